@@ -1,0 +1,3 @@
+module github.com/veltrane/packlog
+
+go 1.26

@@ -1,0 +1,89 @@
+// Package objstore defines the object storage interface that holds all of
+// packlog's state, its S3 and in-memory implementations, and wrappers that add
+// retries, hedging and metrics.
+package objstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"time"
+)
+
+var (
+	// ErrNotFound reports that the key did not exist at some instant during the call.
+	ErrNotFound = errors.New("object not found")
+	// ErrExists reports that Create found the key in use. The existing object
+	// may be the caller's own, written by an earlier attempt of the same call.
+	ErrExists = errors.New("object already exists")
+)
+
+// Store is a strongly consistent bucket, safe for concurrent use. A write that
+// returns nil is durable and visible to every later Get and List. A write that
+// returns any other error than ErrExists may have taken effect, or may take
+// effect at any later time.
+type Store interface {
+	// Get returns the bytes of key in byteRange. A range that extends past the
+	// object is truncated to it. Callers must not modify the result.
+	Get(ctx context.Context, key string, byteRange Range) ([]byte, error)
+	// Put writes key atomically, with a multipart upload if body is large.
+	// Concurrent and repeated writers of one key must write identical bytes.
+	// Put reads body only through ReadAt.
+	Put(ctx context.Context, key string, body *io.SectionReader) error
+	// Create writes key if it is absent and returns ErrExists otherwise. Of
+	// concurrent calls for one key, at most one takes effect.
+	Create(ctx context.Context, key string, data []byte) error
+	// List returns one page of keys in ascending byte order. The page may be
+	// shorter than query.MaxKeys although more keys follow.
+	List(ctx context.Context, query ListQuery) (ListPage, error)
+	// Delete removes keys. An absent key is not an error.
+	Delete(ctx context.Context, keys ...string) error
+	// AbortMultipartUploads aborts the incomplete multipart uploads under
+	// prefix that began before startedBefore, and returns their count.
+	AbortMultipartUploads(ctx context.Context, prefix string, startedBefore time.Time) (int, error)
+}
+
+// Range selects bytes of an object. The zero value selects all of them.
+type Range struct {
+	// Offset is the first byte. A negative Offset selects the last -Offset bytes.
+	Offset int64
+	// Length is the byte count, or 0 to read to the end.
+	Length int64
+}
+
+// ListQuery selects the keys of one ListPage.
+type ListQuery struct {
+	Prefix string
+	// StartAfter excludes every key that is not greater than it.
+	StartAfter string
+	// GroupByDirectory reports the keys that have a "/" after Prefix as
+	// ListPage.Directories.
+	GroupByDirectory bool
+	// MaxKeys limits the page; 0 selects the store's limit of 1,000.
+	MaxKeys int
+	// PageToken is the NextPageToken of the previous page of the same query.
+	PageToken string
+}
+
+// ListPage is one page of a listing.
+type ListPage struct {
+	Objects []ObjectInfo
+	// Directories holds key prefixes that end in "/".
+	Directories []string
+	// NextPageToken is empty on the last page.
+	NextPageToken string
+}
+
+// ObjectInfo describes a stored object.
+type ObjectInfo struct {
+	Key  string
+	Size int64
+	// ModifiedAt is read from the store's clock.
+	ModifiedAt time.Time
+}
+
+// NewBody returns data as the body of a Put.
+func NewBody(data []byte) *io.SectionReader {
+	return io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
+}
