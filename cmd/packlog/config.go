@@ -1,0 +1,100 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/BurntSushi/toml"
+	"github.com/alecthomas/kong"
+
+	"github.com/veltrane/packlog/internal/textfile"
+)
+
+// getConfigurableFlags returns the flags of every command, except --help and --version.
+func getConfigurableFlags(application *kong.Application) []*kong.Flag {
+	var flags []*kong.Flag
+	_ = kong.Visit(application, func(node kong.Visitable, next kong.Next) error {
+		if flag, isFlag := node.(*kong.Flag); isFlag && flag.Name != "help" && flag.Name != "version" {
+			flags = append(flags, flag)
+		}
+		return next(nil)
+	})
+	return flags
+}
+
+// assignEnvironmentVariables maps each flag to PACKLOG_<FLAG>. It replaces
+// kong.DefaultEnvars, which maps --s3-endpoint to PACKLOG_S_3_ENDPOINT.
+func assignEnvironmentVariables(parser *kong.Kong) error {
+	for _, flag := range getConfigurableFlags(parser.Model) {
+		flag.Envs = []string{"PACKLOG_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))}
+		flag.Tag.Envs = flag.Envs
+	}
+	return nil
+}
+
+// BeforeResolve is a kong hook that supplies flag values from the file that
+// --config names, below the command line and the environment in precedence.
+func (c *commandLine) BeforeResolve(command *kong.Context) error {
+	index := slices.IndexFunc(command.Flags(), func(flag *kong.Flag) bool { return flag.Name == "config" })
+	path, _ := command.FlagValue(command.Flags()[index]).(string)
+	if path == "" {
+		return nil
+	}
+	values, err := loadConfigFile(path, getConfigurableFlags(command.Model))
+	if err != nil {
+		return fmt.Errorf("config file %s: %w", path, err)
+	}
+	command.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+		for _, variable := range flag.Envs {
+			if _, isSet := os.LookupEnv(variable); isSet {
+				return nil, nil
+			}
+		}
+		return values[flag.Name], nil
+	}))
+	return nil
+}
+
+// loadConfigFile returns the values of a TOML file by flag name, as a user
+// would type them on the command line. One file serves every command, so a key
+// is valid if it names any of flags.
+func loadConfigFile(path string, flags []*kong.Flag) (map[string]any, error) {
+	text, err := textfile.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	var document map[string]any
+	if err := toml.Unmarshal(text, &document); err != nil {
+		return nil, err
+	}
+	values := map[string]any{}
+	for _, key := range slices.Sorted(maps.Keys(document)) {
+		name := strings.ReplaceAll(strings.ToLower(key), "_", "-")
+		if _, isTable := document[key].(map[string]any); isTable {
+			return nil, fmt.Errorf("unexpected table [%s]: keys belong at the top level", key)
+		}
+		if name == "config" || !slices.ContainsFunc(flags, func(flag *kong.Flag) bool { return flag.Name == name }) {
+			return nil, fmt.Errorf("unknown key %q: expected the name of a flag, such as store or listen", key)
+		}
+		if values[name] != nil {
+			return nil, fmt.Errorf("key %q is set twice, in different spellings", name)
+		}
+		values[name] = formatConfigValue(document[key])
+	}
+	return values, nil
+}
+
+func formatConfigValue(value any) string {
+	list, isList := value.([]any)
+	if !isList {
+		return fmt.Sprint(value)
+	}
+	elements := make([]string, len(list))
+	for index, element := range list {
+		elements[index] = fmt.Sprint(element)
+	}
+	return kong.JoinEscaped(elements, ',')
+}

@@ -1,0 +1,60 @@
+// Command packlog is a leaderless git server on object storage.
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// commandLine is the grammar of the program. A command's Run method may take a
+// context.Context, which SIGINT and SIGTERM cancel, and a *console.
+type commandLine struct {
+	Config  string           `help:"TOML file with flag names as keys. Flags override variables, which override the file." placeholder:"FILE"`
+	Version kong.VersionFlag `help:"Print the version and exit."`
+
+	Serve serveCommand `cmd:"" help:"Run one server instance."`
+	Token tokenCommand `cmd:"" help:"Manage access tokens."`
+	Key   keyCommand   `cmd:"" help:"Manage the keys that sign and verify tokens."`
+}
+
+const description = `A leaderless git server on object storage.
+
+Try it with 'packlog dev', which starts a local cluster and prints a push command.`
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// After the first signal, a second one ends the process at once.
+	context.AfterFunc(ctx, stop)
+	os.Exit(run(ctx, os.Args[1:], os.Stdout, os.Stderr))
+}
+
+// run executes one command and returns the exit code.
+func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
+	parser := kong.Must(&commandLine{},
+		kong.Name("packlog"),
+		kong.Description(description),
+		kong.Vars{"version": "packlog " + getVersion()},
+		kong.Writers(stdout, stderr),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, WrapUpperBound: 120}),
+		kong.PostBuild(assignEnvironmentVariables),
+		withDurationMapper(),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Bind(&console{Stdout: stdout, Stderr: stderr}),
+	)
+	command, err := parser.Parse(arguments)
+	if err != nil {
+		_, _ = fmt.Fprintf(stderr, "packlog: %v\nRun 'packlog [COMMAND] --help' for usage.\n", err)
+		return exitUsage
+	}
+	if err := command.Run(); err != nil {
+		_, _ = fmt.Fprintf(stderr, "packlog: %v\n", err)
+		return getExitCode(err)
+	}
+	return exitSuccess
+}

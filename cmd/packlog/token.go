@@ -1,0 +1,51 @@
+package main
+
+import (
+	"errors"
+	"time"
+
+	"github.com/veltrane/packlog/internal/auth"
+)
+
+type tokenCommand struct {
+	Create tokenCreateCommand `cmd:"" help:"Print a signed, expiring access token."`
+}
+
+type tokenCreateCommand struct {
+	SigningKey string        `required:"" placeholder:"FILE" help:"Private key from 'packlog key generate'."`
+	Repository []string      `default:"*" placeholder:"PATTERN" help:"Accessible repositories: NAMESPACE/NAME, NAMESPACE/* or * (default). Repeatable."`
+	Scope      auth.Scope    `default:"read" help:"Access level: read, write or admin."`
+	Ref        []string      `placeholder:"PATTERN" help:"With --scope=write, the only writable refs, such as refs/heads/agent-7/*. Repeatable."`
+	Subject    string        `default:"token" help:"Actor that the log records for the token's operations."`
+	TTL        time.Duration `name:"ttl" default:"1h" help:"Time until the token expires."`
+	outputFlags
+}
+
+func (*tokenCreateCommand) Help() string {
+	return `Examples:
+
+	packlog token create --repository 'acme/*' --scope read --ttl 30d
+	packlog token create --repository acme/app --scope write --subject agent-7 --ref 'refs/heads/agent-7/*'`
+}
+
+func (c *tokenCreateCommand) Run(output *console) error {
+	if c.TTL == 0 {
+		return withExitCode(exitUsage, errors.New("--ttl must be positive: every token expires"))
+	}
+	key, err := auth.LoadSigningKey(c.SigningKey)
+	if err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	// A token holds whole seconds. Round up, so that it is valid for at least the TTL.
+	expiresAt := time.Now().Add(c.TTL).Add(time.Second - 1).Truncate(time.Second).UTC()
+	token, err := auth.SignToken(key, &auth.Grant{
+		Subject: c.Subject, Scope: c.Scope, Repositories: c.Repository, Refs: c.Ref, ExpiresAt: expiresAt,
+	})
+	if err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	if c.JSON {
+		return output.printJSON(map[string]any{"token": token, "expires_at": expiresAt})
+	}
+	return output.printf("%s\n", token)
+}

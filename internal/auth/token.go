@@ -1,0 +1,133 @@
+package auth
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	"github.com/maypok86/otter/v2"
+)
+
+const (
+	tokenAudience    = "packlog"
+	maxTokenLength   = 8 << 10
+	maxCachedTokens  = 10_000
+	anonymousSubject = "anonymous"
+)
+
+type tokenClaims struct {
+	jwt.RegisteredClaims
+	Scope        Scope    `json:"scope"`
+	Repositories []string `json:"repositories"`
+	Refs         []string `json:"refs,omitempty"`
+}
+
+// SignToken returns a JWT that gives grant until grant.ExpiresAt, which is
+// truncated to whole seconds.
+func SignToken(key ed25519.PrivateKey, grant *Grant) (string, error) {
+	grant, err := grant.Normalize()
+	if err != nil {
+		return "", err
+	}
+	token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, tokenClaims{
+		RegisteredClaims: jwt.RegisteredClaims{
+			Subject:   grant.Subject,
+			Audience:  jwt.ClaimStrings{tokenAudience},
+			ExpiresAt: jwt.NewNumericDate(grant.ExpiresAt),
+		},
+		Scope:        grant.Scope,
+		Repositories: grant.Repositories,
+		Refs:         grant.Refs,
+	}).SignedString(key)
+	if len(token) > maxTokenLength {
+		return "", fmt.Errorf("the token has %d bytes, above the limit of %d: use fewer patterns", len(token), maxTokenLength)
+	}
+	return token, err
+}
+
+// Authenticator maps tokens to grants without I/O. It is safe for concurrent use.
+type Authenticator struct {
+	keys      jwt.VerificationKeySet
+	parser    *jwt.Parser
+	anonymous *Grant
+	// verified is keyed by the token's SHA-256, so that it retains no secret.
+	// It holds only valid tokens, so that invalid ones cannot evict them.
+	verified *otter.Cache[[sha256.Size]byte, *Grant]
+}
+
+// NewAuthenticator accepts the tokens that any of keys verifies, and gives
+// clients without a token anonymousScope on every repository.
+func NewAuthenticator(keys []ed25519.PublicKey, anonymousScope Scope) *Authenticator {
+	authenticator := &Authenticator{
+		parser: jwt.NewParser(
+			jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}),
+			jwt.WithAudience(tokenAudience),
+			jwt.WithExpirationRequired(),
+			jwt.WithStrictDecoding(),
+		),
+		anonymous: &Grant{
+			Subject:      anonymousSubject,
+			Scope:        anonymousScope,
+			Repositories: []string{AllRepositories},
+			isAnonymous:  true,
+		},
+		verified: otter.Must(&otter.Options[[sha256.Size]byte, *Grant]{MaximumSize: maxCachedTokens}),
+	}
+	for _, key := range keys {
+		authenticator.keys.Keys = append(authenticator.keys.Keys, key)
+	}
+	return authenticator
+}
+
+var errMissingToken = fmt.Errorf("%w: send a token as the HTTP Basic password or as a Bearer token", ErrUnauthenticated)
+
+// Authenticate returns the grant of token, or the anonymous grant if token is
+// empty or there is no key to verify it with. Every error is ErrUnauthenticated.
+func (a *Authenticator) Authenticate(token string) (*Grant, error) {
+	if token == "" || len(a.keys.Keys) == 0 {
+		if a.anonymous.Scope == ScopeNone {
+			return nil, errMissingToken
+		}
+		return a.anonymous, nil
+	}
+	if len(token) > maxTokenLength {
+		return nil, fmt.Errorf("%w: the token exceeds %d bytes", ErrUnauthenticated, maxTokenLength)
+	}
+	digest := sha256.Sum256([]byte(token))
+	if grant, found := a.verified.GetIfPresent(digest); found && time.Now().Before(grant.ExpiresAt) {
+		return grant, nil
+	}
+	grant, err := a.verifyToken(token)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnauthenticated, err)
+	}
+	a.verified.Set(digest, grant)
+	return grant, nil
+}
+
+func (a *Authenticator) verifyToken(token string) (*Grant, error) {
+	var claims tokenClaims
+	_, err := a.parser.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return a.keys, nil })
+	switch {
+	case errors.Is(err, jwt.ErrTokenExpired):
+		return nil, fmt.Errorf("the token expired at %s", claims.ExpiresAt.UTC().Format(time.RFC3339))
+	case errors.Is(err, jwt.ErrTokenInvalidClaims):
+		return nil, err
+	case errors.Is(err, jwt.ErrTokenSignatureInvalid):
+		return nil, errors.New("the token is not signed by an active Ed25519 key")
+	case err != nil:
+		// The parser's message can quote a part of the token.
+		return nil, errors.New("the token is malformed")
+	}
+	grant := Grant{
+		Subject:      claims.Subject,
+		Scope:        claims.Scope,
+		Repositories: claims.Repositories,
+		Refs:         claims.Refs,
+		ExpiresAt:    claims.ExpiresAt.Time,
+	}
+	return grant.Normalize()
+}

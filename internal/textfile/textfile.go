@@ -1,0 +1,20 @@
+// Package textfile reads the text files that operators write by hand.
+package textfile
+
+import (
+	"os"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Read returns the file at path as UTF-8. A byte order mark selects UTF-8 or
+// UTF-16 and is removed.
+func Read(path string) ([]byte, error) {
+	data, err := os.ReadFile(path) //nolint:gosec // The operator chooses path.
+	if err != nil {
+		return nil, err
+	}
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	return text, err
+}
