@@ -5,8 +5,8 @@ import (
 	"iter"
 )
 
-// maxPageKeys is the largest page that S3 lists, and the largest batch that it deletes.
-const maxPageKeys = 1000
+// MaxPageKeys is the largest page that S3 lists, and the largest batch that it deletes.
+const MaxPageKeys = 1000
 
 // ListPages yields every page of query. An error ends the sequence.
 func ListPages(ctx context.Context, store Store, query ListQuery) iter.Seq2[ListPage, error] {
@@ -38,10 +38,10 @@ func ListAll(ctx context.Context, store Store, query ListQuery) iter.Seq2[Object
 	}
 }
 
-// getPageSize returns the largest number of entries in one page of q.
-func (q ListQuery) getPageSize() int {
+// GetPageSize returns the largest number of entries in one page of q.
+func (q ListQuery) GetPageSize() int {
 	if q.MaxKeys <= 0 {
-		return maxPageKeys
+		return MaxPageKeys
 	}
-	return min(q.MaxKeys, maxPageKeys)
+	return min(q.MaxKeys, MaxPageKeys)
 }

@@ -40,11 +40,11 @@ func (m *Memory) Get(ctx context.Context, key string, byteRange Range) ([]byte, 
 	if !found {
 		return nil, fmt.Errorf("get %s: %w", key, ErrNotFound)
 	}
-	return byteRange.slice(object.data), nil
+	return byteRange.Slice(object.data), nil
 }
 
-// slice returns the part of a whole object that r selects.
-func (r Range) slice(data []byte) []byte {
+// Slice returns the part of a whole object that r selects.
+func (r Range) Slice(data []byte) []byte {
 	size := int64(len(data))
 	start := min(r.Offset, size)
 	if start < 0 {
@@ -113,7 +113,7 @@ func (m *Memory) List(ctx context.Context, query ListQuery) (ListPage, error) {
 		}
 		switch {
 		case len(page.Directories) > 0 && page.Directories[len(page.Directories)-1] == directory:
-		case len(page.Objects)+len(page.Directories) == query.getPageSize():
+		case len(page.Objects)+len(page.Directories) == query.GetPageSize():
 			page.NextPageToken = key
 			return page, nil
 		case directory != "":

@@ -1,6 +1,6 @@
 // Package objstore defines the object storage interface that holds all of
-// packlog's state, its S3 and in-memory implementations, and wrappers that add
-// retries, hedging and metrics.
+// packlog's state, its in-memory implementation, and wrappers that add retries,
+// hedging and metrics. Package s3store implements it on S3.
 package objstore
 
 import (
@@ -17,12 +17,17 @@ var (
 	// ErrExists reports that Create found the key in use. The existing object
 	// may be the caller's own, written by an earlier attempt of the same call.
 	ErrExists = errors.New("object already exists")
+	// ErrTransient marks a failed attempt that a Retrier repeats.
+	ErrTransient = errors.New("transient store error")
+	// ErrUnavailable reports that a Retrier has stopped repeating a request.
+	ErrUnavailable = errors.New("object store unavailable")
 )
 
 // Store is a strongly consistent bucket, safe for concurrent use. A write that
 // returns nil is durable and visible to every later Get and List. A write that
 // returns any other error than ErrExists may have taken effect, or may take
-// effect at any later time.
+// effect at any later time. So may the earlier attempts of a retried or hedged
+// write, whatever the call returned.
 type Store interface {
 	// Get returns the bytes of key in byteRange. A range that extends past the
 	// object is truncated to it. Callers must not modify the result.
@@ -86,4 +91,9 @@ type ObjectInfo struct {
 // NewBody returns data as the body of a Put.
 func NewBody(data []byte) *io.SectionReader {
 	return io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
+}
+
+// isConclusive reports whether err is the store's answer rather than a failure.
+func isConclusive(err error) bool {
+	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrExists)
 }

@@ -1,0 +1,126 @@
+package objstore
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	maxHedgedSize = 1 << 20
+	// initialHedgeDelay applies until minLatencySamples requests have completed.
+	initialHedgeDelay = 200 * time.Millisecond
+	minHedgeDelay     = 25 * time.Millisecond
+	minLatencySamples = 4
+	maxLatencySamples = 64
+	// Each answered request earns one token and each hedge costs hedgeCost, so
+	// that hedges add at most a tenth to the load.
+	hedgeCost      = 10
+	maxHedgeTokens = 16 * hedgeCost
+)
+
+// WithHedging returns a Store that sends a second copy of a small request that
+// is slower than recent ones, and returns the first answer. A hedged Create may
+// return ErrExists for its own write. See journal/store-hedging.md.
+func WithHedging(store Store) Store {
+	reads, writes := newHedger(), newHedger()
+	return Intercept(store, func(ctx context.Context, request Request, send Sender) (Response, error) {
+		switch {
+		case request.Size > maxHedgedSize, request.Kind == KindDelete, request.Kind == KindAbort:
+			return send(ctx)
+		case request.Kind == KindGet, request.Kind == KindList:
+			return reads.sendHedged(ctx, send)
+		default:
+			return writes.sendHedged(ctx, send)
+		}
+	})
+}
+
+// hedger holds the latency estimate and the budget of one class of requests.
+type hedger struct {
+	mutex       sync.Mutex
+	latencies   [maxLatencySamples]time.Duration
+	sampleCount int
+	delay       time.Duration
+	tokens      int
+}
+
+func newHedger() *hedger {
+	return &hedger{delay: initialHedgeDelay, tokens: maxHedgeTokens}
+}
+
+// sendHedged runs the first attempt on the calling goroutine, so that a request
+// that needs no hedge costs only a timer. Both attempts end before it returns.
+func (h *hedger) sendHedged(ctx context.Context, send Sender) (Response, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	hedgeAnswer := make(chan *answer, 1)
+	timer := time.AfterFunc(h.getDelay(), func() {
+		defer close(hedgeAnswer)
+		if !h.spendTokens() {
+			return
+		}
+		if response, err := h.sendTimed(context.WithValue(ctx, hedgedKey{}, true), send); isConclusive(err) {
+			hedgeAnswer <- &answer{response, err}
+			cancel()
+		}
+	})
+	response, err := h.sendTimed(ctx, send)
+	if timer.Stop() {
+		return response, err
+	}
+	if isConclusive(err) {
+		cancel()
+	}
+	if hedge := <-hedgeAnswer; hedge != nil && err != nil {
+		return hedge.response, hedge.err
+	}
+	return response, err
+}
+
+type answer struct {
+	response Response
+	err      error
+}
+
+func (h *hedger) sendTimed(ctx context.Context, send Sender) (Response, error) {
+	start := time.Now()
+	response, err := send(ctx)
+	if isConclusive(err) {
+		h.recordLatency(time.Since(start))
+	}
+	return response, err
+}
+
+// recordLatency keeps the delay a quarter above the recent 90th percentile.
+func (h *hedger) recordLatency(latency time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.tokens = min(h.tokens+1, maxHedgeTokens)
+	h.latencies[h.sampleCount%maxLatencySamples] = latency
+	h.sampleCount++
+	if h.sampleCount%minLatencySamples != 0 {
+		return
+	}
+	latencies := h.latencies
+	sorted := latencies[:min(h.sampleCount, maxLatencySamples)]
+	slices.Sort(sorted)
+	h.delay = max(sorted[len(sorted)*9/10]*5/4, minHedgeDelay)
+}
+
+func (h *hedger) getDelay() time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.delay
+}
+
+func (h *hedger) spendTokens() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.tokens < hedgeCost {
+		return false
+	}
+	h.tokens -= hedgeCost
+	return true
+}

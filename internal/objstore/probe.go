@@ -1,0 +1,156 @@
+package objstore
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// ErrUnsuitable reports that a store lacks a guarantee that packlog relies on.
+var ErrUnsuitable = errors.New("unsuitable object store")
+
+const (
+	probeDirectory  = "probe/"
+	probeRacerCount = 4
+	// abandonedProbeAge is the age at which the objects of a crashed probe are deleted.
+	abandonedProbeAge = 24 * time.Hour
+)
+
+// Probe checks that store enforces put-if-absent under concurrency, lists new
+// keys in order, and reports absent keys as such. It takes four round trips and
+// about twenty requests, and deletes what it wrote.
+func Probe(ctx context.Context, store Store) error {
+	prefix := probeDirectory + formatProbeTime(time.Now()) + "-" + rand.Text() + "-"
+	keys := []string{prefix + "a", prefix + "b", prefix + "c"}
+	if err := checkAbsentKey(ctx, store, keys[0]); err != nil {
+		return err
+	}
+	err := checkWrites(ctx, store, prefix, keys)
+	if deleteErr := store.Delete(ctx, keys...); err == nil && deleteErr != nil {
+		return fmt.Errorf("probe DELETE: %w", deleteErr)
+	}
+	return err
+}
+
+func formatProbeTime(instant time.Time) string {
+	return instant.UTC().Format("20060102T150405")
+}
+
+func checkAbsentKey(ctx context.Context, store Store, key string) error {
+	switch _, err := store.Get(ctx, key, Range{}); {
+	case err == nil:
+		return fmt.Errorf("%w: GET of the absent key %s succeeded", ErrUnsuitable, key)
+	case errors.Is(err, ErrNotFound):
+		return nil
+	default:
+		return fmt.Errorf("probe GET of an absent key, which must return 404 NoSuchKey: %w", err)
+	}
+}
+
+func checkWrites(ctx context.Context, store Store, prefix string, keys []string) error {
+	var group errgroup.Group
+	winners := make([][]byte, len(keys))
+	for index, key := range keys {
+		group.Go(func() (err error) {
+			winners[index], err = raceCreates(ctx, store, key)
+			return err
+		})
+	}
+	group.Go(func() error { return deleteAbandonedProbes(ctx, store) })
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	group.Go(func() error { return checkListing(ctx, store, ListQuery{Prefix: prefix, StartAfter: keys[0]}, keys[1:]) })
+	group.Go(func() error { return checkExistingKey(ctx, store, keys[0]) })
+	for index, key := range keys {
+		group.Go(func() error { return checkContent(ctx, store, key, winners[index]) })
+	}
+	return group.Wait()
+}
+
+// raceCreates returns the data of the Create that succeeded. That is nil if the
+// winner was retried or hedged and saw its own write.
+func raceCreates(ctx context.Context, store Store, key string) ([]byte, error) {
+	var group errgroup.Group
+	winners := make(chan []byte, probeRacerCount)
+	for racer := range probeRacerCount {
+		group.Go(func() error {
+			data := fmt.Appendf(nil, "racer %d", racer)
+			err := store.Create(ctx, key, data)
+			if err == nil {
+				winners <- data
+			} else if !errors.Is(err, ErrExists) {
+				return fmt.Errorf("probe PUT with If-None-Match: %w", err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	close(winners)
+	if len(winners) > 1 {
+		return nil, fmt.Errorf("%w: put-if-absent is not enforced: %d of %d concurrent PUTs of one key with If-None-Match succeeded",
+			ErrUnsuitable, len(winners), probeRacerCount)
+	}
+	return <-winners, nil
+}
+
+func checkExistingKey(ctx context.Context, store Store, key string) error {
+	switch err := store.Create(ctx, key, []byte("overwrite")); {
+	case err == nil:
+		return fmt.Errorf("%w: put-if-absent is not enforced: PUT with If-None-Match overwrote %s", ErrUnsuitable, key)
+	case errors.Is(err, ErrExists):
+		return nil
+	default:
+		return fmt.Errorf("probe PUT of an existing key: %w", err)
+	}
+}
+
+func checkContent(ctx context.Context, store Store, key string, expected []byte) error {
+	switch data, err := store.Get(ctx, key, Range{}); {
+	case errors.Is(err, ErrNotFound):
+		return fmt.Errorf("%w: GET does not find %s after its PUT", ErrUnsuitable, key)
+	case err != nil:
+		return fmt.Errorf("probe GET: %w", err)
+	case expected != nil && !bytes.Equal(data, expected):
+		return fmt.Errorf("%w: %s holds %q, but the successful PUT wrote %q", ErrUnsuitable, key, data, expected)
+	default:
+		return nil
+	}
+}
+
+func checkListing(ctx context.Context, store Store, query ListQuery, expected []string) error {
+	var listed []string
+	for object, err := range ListAll(ctx, store, query) {
+		if err != nil {
+			return fmt.Errorf("probe LIST: %w", err)
+		}
+		listed = append(listed, object.Key)
+	}
+	if !slices.Equal(listed, expected) {
+		return fmt.Errorf("%w: LIST must be ordered and consistent and honor start-after: listed %q, expected %q", ErrUnsuitable, listed, expected)
+	}
+	return nil
+}
+
+// deleteAbandonedProbes deletes a few of the oldest probe objects, which sort first.
+func deleteAbandonedProbes(ctx context.Context, store Store) error {
+	page, err := store.List(ctx, ListQuery{Prefix: probeDirectory, MaxKeys: 16})
+	if err != nil {
+		return fmt.Errorf("probe LIST: %w", err)
+	}
+	var keys []string
+	for _, object := range page.Objects {
+		if time.Since(object.ModifiedAt) > abandonedProbeAge {
+			keys = append(keys, object.Key)
+		}
+	}
+	return store.Delete(ctx, keys...)
+}

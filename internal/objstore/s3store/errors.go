@@ -1,0 +1,91 @@
+package s3store
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+
+	"github.com/veltrane/packlog/internal/objstore"
+)
+
+// responseError is an error response of the store.
+type responseError struct {
+	status  int
+	code    string
+	message string
+	// class is the objstore error that tells the caller what to do, or nil.
+	class error
+}
+
+// hintsByCode names the usual cause of the errors that come from configuration.
+var hintsByCode = map[string]string{
+	"AccessDenied":                 "packlog needs GetObject, PutObject, DeleteObject and ListBucket; without ListBucket an absent key is 403",
+	"AuthorizationHeaderMalformed": "check AWS_REGION",
+	"InvalidAccessKeyId":           "check AWS_ACCESS_KEY_ID",
+	"NoSuchBucket":                 "create the bucket or check the store URL",
+	"PermanentRedirect":            "check AWS_REGION",
+	"RequestTimeTooSkewed":         "check this machine's clock",
+	"SignatureDoesNotMatch":        "check AWS_SECRET_ACCESS_KEY",
+}
+
+func (e *responseError) Error() string {
+	text := fmt.Sprintf("HTTP %d %s: %s", e.status, e.code, e.message)
+	if hint, found := hintsByCode[e.code]; found {
+		text += " (" + hint + ")"
+	}
+	return text
+}
+
+func (e *responseError) Unwrap() error { return e.class }
+
+func hasErrorCode(err error, code string) bool {
+	responseErr, found := errors.AsType[*responseError](err)
+	return found && responseErr.code == code
+}
+
+func (c *client) classifyResponse(method string, result response) error {
+	err := &responseError{status: result.status, code: findText(result.body, "Code"), message: findText(result.body, "Message")}
+	switch {
+	case err.status == http.StatusNotFound && err.code == "NoSuchKey" && method == http.MethodGet:
+		// Only this exact answer means "absent". A 403, a missing bucket or an
+		// intermediary's 404 would otherwise pass for the end of a log.
+		err.class = objstore.ErrNotFound
+	case err.status == http.StatusPreconditionFailed:
+		err.class = objstore.ErrExists
+	case err.code == "ExpiredToken":
+		if cache, found := c.credentials.(*aws.CredentialsCache); found {
+			cache.Invalidate()
+		}
+		err.class = objstore.ErrTransient
+	case isTransient(method, err):
+		err.class = objstore.ErrTransient
+	}
+	return err
+}
+
+func isTransient(method string, err *responseError) bool {
+	switch err.status {
+	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests:
+		return true
+	case http.StatusNotImplemented:
+		return false
+	}
+	switch err.code {
+	case "InternalError", "SlowDown", "RequestTimeout", "IncompleteBody", "XAmzContentSHA256Mismatch":
+		return true
+	case "AccessDenied", "NoSuchKey":
+		// File-backed stores fail a PUT this way while its siblings are deleted.
+		return method == http.MethodPut
+	}
+	return err.status >= http.StatusInternalServerError
+}
+
+func classifyTransportError(err error) error {
+	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
+		return err
+	}
+	return fmt.Errorf("%w: %w", objstore.ErrTransient, err)
+}

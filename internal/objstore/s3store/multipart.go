@@ -1,0 +1,153 @@
+package s3store
+
+import (
+	"context"
+	"encoding/xml"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/veltrane/packlog/internal/objstore"
+)
+
+const (
+	// multipartThreshold is where parallel parts repay two additional round trips.
+	multipartThreshold = 16 << 20
+	minPartSize        = 8 << 20
+	maxPartCount       = 10_000
+	parallelPartCount  = 8
+	// assemblyBytesPerSecond is the slowest rate at which a store may join the parts.
+	assemblyBytesPerSecond = 4 << 20
+)
+
+type completeRequest struct {
+	XMLName xml.Name       `xml:"CompleteMultipartUpload"`
+	Parts   []uploadedPart `xml:"Part"`
+}
+
+type uploadedPart struct {
+	PartNumber int
+	ETag       string
+}
+
+func (c *client) putMultipart(ctx context.Context, key string, body *io.SectionReader) error {
+	result, err := c.sendWithRetries(ctx, request{method: http.MethodPost, key: key, query: url.Values{"uploads": {""}}})
+	if err != nil {
+		return err
+	}
+	uploadID := findText(result.body, "UploadId")
+	parts, err := c.uploadParts(ctx, key, uploadID, body)
+	if err == nil {
+		err = c.completeUpload(ctx, key, uploadID, parts, body.Size())
+	}
+	if err == nil {
+		return nil
+	}
+	// Best effort: AbortMultipartUploads finds the uploads that remain.
+	_ = c.abortUpload(context.WithoutCancel(ctx), key, uploadID)
+	if hasErrorCode(err, "NoSuchUpload") {
+		// A collector aborted the upload, or the reply to its completion was lost.
+		return fmt.Errorf("%w: %w", objstore.ErrTransient, err)
+	}
+	return err
+}
+
+func (c *client) sendWithRetries(ctx context.Context, r request) (result response, err error) {
+	err = c.retrier.Run(ctx, func(ctx context.Context) error {
+		result, err = c.send(ctx, r)
+		return err
+	})
+	return result, err
+}
+
+func (c *client) uploadParts(ctx context.Context, key, uploadID string, body *io.SectionReader) ([]uploadedPart, error) {
+	partSize := max(minPartSize, (body.Size()+maxPartCount-1)/maxPartCount)
+	parts := make([]uploadedPart, (body.Size()+partSize-1)/partSize)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelPartCount)
+	for index := range parts {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			offset := int64(index) * partSize
+			result, err := c.sendWithRetries(ctx, request{
+				method: http.MethodPut,
+				key:    key,
+				query:  url.Values{"uploadId": {uploadID}, "partNumber": {strconv.Itoa(index + 1)}},
+				body:   io.NewSectionReader(body, offset, min(partSize, body.Size()-offset)),
+			})
+			parts[index] = uploadedPart{PartNumber: index + 1, ETag: result.header.Get("ETag")}
+			return err
+		})
+	}
+	return parts, group.Wait()
+}
+
+func (c *client) completeUpload(ctx context.Context, key, uploadID string, parts []uploadedPart, size int64) error {
+	body, err := xml.Marshal(completeRequest{Parts: parts})
+	if err != nil {
+		return err
+	}
+	r := request{
+		method:         http.MethodPost,
+		key:            key,
+		query:          url.Values{"uploadId": {uploadID}},
+		body:           objstore.NewBody(body),
+		processingTime: time.Duration(size/assemblyBytesPerSecond) * time.Second,
+	}
+	return c.retrier.Run(ctx, func(ctx context.Context) error {
+		result, err := c.send(ctx, r)
+		switch {
+		case err != nil || findText(result.body, "ETag") != "":
+			return err
+		case findText(result.body, "Code") != "": // S3 sends status 200 before it knows the outcome.
+			return c.describeError(r, c.classifyResponse(r.method, result))
+		default:
+			return c.describeError(r, fmt.Errorf("%w: the response has neither an ETag nor an error", objstore.ErrTransient))
+		}
+	})
+}
+
+func (c *client) abortUpload(ctx context.Context, key, uploadID string) error {
+	_, err := c.send(ctx, request{method: http.MethodDelete, key: key, query: url.Values{"uploadId": {uploadID}}})
+	if hasErrorCode(err, "NoSuchUpload") {
+		return nil
+	}
+	return err
+}
+
+// AbortMultipartUploads implements objstore.Store.
+func (c *client) AbortMultipartUploads(ctx context.Context, prefix string, startedBefore time.Time) (int, error) {
+	query := url.Values{"uploads": {""}, "prefix": {c.keyPrefix + prefix}}
+	for abortedCount := 0; ; {
+		result, err := c.send(ctx, request{method: http.MethodGet, query: query})
+		if err != nil {
+			return abortedCount, fmt.Errorf("list multipart uploads under %s: %w", prefix, err)
+		}
+		for upload := range findElements(result.body, "Upload") {
+			startedAt, err := time.Parse(time.RFC3339, findText(upload, "Initiated"))
+			if err != nil {
+				return abortedCount, fmt.Errorf("list multipart uploads under %s: %w", prefix, err)
+			}
+			if !startedAt.Before(startedBefore) {
+				continue
+			}
+			if err := c.abortUpload(ctx, strings.TrimPrefix(findText(upload, "Key"), c.keyPrefix), findText(upload, "UploadId")); err != nil {
+				return abortedCount, err
+			}
+			abortedCount++
+		}
+		if findText(result.body, "IsTruncated") != "true" {
+			return abortedCount, nil
+		}
+		query.Set("key-marker", findText(result.body, "NextKeyMarker"))
+		query.Set("upload-id-marker", findText(result.body, "NextUploadIdMarker"))
+	}
+}

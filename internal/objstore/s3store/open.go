@@ -1,0 +1,142 @@
+// Package s3store implements objstore.Store on the S3 API. It uses the AWS SDK
+// for credentials and signatures and net/http for requests; see
+// journal/s3-client.md.
+package s3store
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/config"
+
+	"github.com/veltrane/packlog/internal/objstore"
+)
+
+const (
+	defaultRegion      = "us-east-1"
+	maxIdleConnections = 256
+	// idleConnectionTimeout is below the 20 s after which S3 closes an idle connection.
+	idleConnectionTimeout = 15 * time.Second
+)
+
+// Options selects a bucket. Only URL is required.
+type Options struct {
+	// URL has the form s3://BUCKET or s3://BUCKET/PREFIX.
+	URL string
+	// Endpoint is the URL of an S3-compatible store, addressed in path style.
+	// It defaults to the AWS configuration's, and then to AWS S3.
+	Endpoint string
+	// Region defaults to the AWS configuration's, and then to us-east-1.
+	Region string
+	// Credentials defaults to the AWS SDK's credential chain.
+	Credentials aws.CredentialsProvider
+	// Observe is called after every attempt of every request.
+	Observe func(objstore.Observation)
+}
+
+// Open returns the store that options selects, with retries and hedging. It
+// sends no request.
+func Open(ctx context.Context, options Options) (objstore.Store, error) {
+	client, err := newClient(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	var store objstore.Store = client
+	if options.Observe != nil {
+		store = objstore.WithObserver(store, options.Observe)
+	}
+	return client.retrier.Wrap(objstore.WithHedging(store)), nil
+}
+
+func newClient(ctx context.Context, options Options) (*client, error) {
+	bucket, keyPrefix, err := ParseURL(options.URL)
+	if err != nil {
+		return nil, err
+	}
+	awsConfig, err := config.LoadDefaultConfig(ctx, config.WithRegion(options.Region), config.WithCredentialsProvider(options.Credentials))
+	if err != nil {
+		return nil, fmt.Errorf("load the AWS configuration: %w", err)
+	}
+	region := cmp.Or(awsConfig.Region, defaultRegion)
+	bucketURL, err := resolveBucketURL(cmp.Or(options.Endpoint, aws.ToString(awsConfig.BaseEndpoint)), region, bucket)
+	if err != nil {
+		return nil, err
+	}
+	userAgent := "packlog"
+	if awsConfig.AppID != "" {
+		userAgent += " app/" + awsConfig.AppID
+	}
+	return &client{
+		bucketURL:   *bucketURL,
+		keyPrefix:   keyPrefix,
+		region:      region,
+		userAgent:   []string{userAgent},
+		credentials: awsConfig.Credentials,
+		signer:      v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }),
+		transport:   newTransport(awsConfig),
+		baseTimeout: defaultBaseTimeout,
+	}, nil
+}
+
+// ParseURL splits s3://BUCKET/PREFIX. The key prefix is empty or ends in "/".
+func ParseURL(storeURL string) (bucket, keyPrefix string, err error) {
+	scheme, path, _ := strings.Cut(strings.TrimSpace(storeURL), "://")
+	if !strings.EqualFold(scheme, "s3") || path == "" || path[0] == '/' {
+		return "", "", fmt.Errorf("store URL %q does not have the form s3://BUCKET/PREFIX", storeURL)
+	}
+	segments := strings.FieldsFunc(path, func(character rune) bool { return character == '/' })
+	if strings.ContainsAny(segments[0], ":@?# ") {
+		return "", "", fmt.Errorf("store URL %q: %q is not a bucket name; a host belongs in the S3 endpoint", storeURL, segments[0])
+	}
+	for _, segment := range segments[1:] {
+		if segment == "." || segment == ".." {
+			return "", "", fmt.Errorf("store URL %q has the path segment %q", storeURL, segment)
+		}
+		keyPrefix += segment + "/"
+	}
+	return segments[0], keyPrefix, nil
+}
+
+// resolveBucketURL returns the URL of bucket, whose path has no trailing slash.
+func resolveBucketURL(endpoint, region, bucket string) (*url.URL, error) {
+	if endpoint == "" {
+		host := "s3." + region + ".amazonaws.com"
+		if strings.HasPrefix(region, "cn-") {
+			host += ".cn"
+		}
+		if strings.Contains(bucket, ".") { // S3's wildcard certificate covers only one label.
+			return &url.URL{Scheme: "https", Host: host, Path: "/" + bucket}, nil
+		}
+		return &url.URL{Scheme: "https", Host: bucket + "." + host}, nil
+	}
+	parsed, err := url.Parse(strings.TrimSpace(endpoint))
+	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return nil, fmt.Errorf("S3 endpoint %q does not have the form http://HOST[:PORT] or https://HOST[:PORT]", endpoint)
+	}
+	return &url.URL{Scheme: parsed.Scheme, Host: parsed.Host, Path: strings.TrimRight(parsed.Path, "/") + "/" + bucket}, nil
+}
+
+func newTransport(awsConfig aws.Config) *http.Transport {
+	transport := &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         (&net.Dialer{Timeout: defaultBaseTimeout}).DialContext,
+		TLSHandshakeTimeout: defaultBaseTimeout,
+		MaxIdleConnsPerHost: maxIdleConnections,
+		IdleConnTimeout:     idleConnectionTimeout,
+		DisableCompression:  true,
+	}
+	if sdkClient, found := awsConfig.HTTPClient.(*awshttp.BuildableClient); found { // Honors AWS_CA_BUNDLE.
+		transport.TLSClientConfig = sdkClient.GetTransport().TLSClientConfig
+		transport.TLSClientConfig.NextProtos = nil // This transport speaks only HTTP/1.1.
+	}
+	return transport
+}

@@ -1,0 +1,165 @@
+package s3store
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/smithy-go/encoding/httpbinding"
+
+	"github.com/veltrane/packlog/internal/objstore"
+)
+
+const (
+	// An attempt may take defaultBaseTimeout plus the time to transfer its
+	// bytes at minBytesPerSecond, in each direction.
+	defaultBaseTimeout = 5 * time.Second
+	minBytesPerSecond  = 128 << 10
+	// unknownResponseSize stands in for a missing Content-Length in the timeout.
+	unknownResponseSize = 1 << 20
+	// maxBufferedBody is the size up to which a body is read once, into memory.
+	maxBufferedBody = 256 << 10
+	emptyBodyHash   = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
+)
+
+var errAttemptTimeout = errors.New("request timed out")
+
+// client implements objstore.Store with one attempt per call. Only the requests
+// of a multipart upload are retried here, so that a failure costs one part.
+type client struct {
+	bucketURL   url.URL
+	keyPrefix   string
+	region      string
+	userAgent   []string
+	credentials aws.CredentialsProvider
+	signer      *v4.Signer
+	transport   http.RoundTripper
+	baseTimeout time.Duration
+	retrier     objstore.Retrier
+}
+
+type request struct {
+	method string
+	// key excludes the client's keyPrefix. An empty key addresses the bucket.
+	key    string
+	query  url.Values
+	header http.Header
+	body   *io.SectionReader
+	// processingTime extends the timeout of a request that the store is slow to execute.
+	processingTime time.Duration
+}
+
+type response struct {
+	status int
+	header http.Header
+	body   []byte
+}
+
+// send makes one attempt of r. A status other than 2xx is an error.
+func (c *client) send(ctx context.Context, r request) (response, error) {
+	attemptContext, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	httpRequest, err := c.buildSignedRequest(attemptContext, r)
+	if err != nil {
+		return response{}, c.describeError(r, err)
+	}
+	result, err := c.exchangeWithTimeout(httpRequest, r.processingTime, cancel)
+	switch {
+	case err != nil && ctx.Err() != nil:
+		err = ctx.Err()
+	case err != nil:
+		err = classifyTransportError(err)
+	case result.status/100 != 2:
+		err = c.classifyResponse(r.method, result)
+	default:
+		return result, nil
+	}
+	return result, c.describeError(r, err)
+}
+
+func (c *client) describeError(r request, err error) error {
+	if r.key == "" {
+		return fmt.Errorf("%s bucket: %w", r.method, err)
+	}
+	return fmt.Errorf("%s %s%s: %w", r.method, c.keyPrefix, r.key, err)
+}
+
+func (c *client) exchangeWithTimeout(httpRequest *http.Request, processingTime time.Duration, cancel context.CancelCauseFunc) (response, error) {
+	timer := time.AfterFunc(processingTime+c.getTimeout(httpRequest.ContentLength), func() { cancel(errAttemptTimeout) })
+	defer timer.Stop()
+	httpResponse, err := c.transport.RoundTrip(httpRequest)
+	if err != nil {
+		return response{}, err
+	}
+	defer httpResponse.Body.Close()
+	result := response{status: httpResponse.StatusCode, header: httpResponse.Header}
+	if httpResponse.ContentLength < 0 {
+		timer.Reset(processingTime + c.getTimeout(unknownResponseSize))
+		result.body, err = io.ReadAll(httpResponse.Body)
+		return result, err
+	}
+	timer.Reset(c.getTimeout(httpResponse.ContentLength))
+	result.body = make([]byte, httpResponse.ContentLength)
+	_, err = io.ReadFull(httpResponse.Body, result.body)
+	return result, err
+}
+
+func (c *client) getTimeout(byteCount int64) time.Duration {
+	return c.baseTimeout + time.Duration(byteCount/minBytesPerSecond)*time.Second
+}
+
+func (c *client) buildSignedRequest(ctx context.Context, r request) (*http.Request, error) {
+	target := c.bucketURL
+	if r.key != "" {
+		target.Path += "/" + c.keyPrefix + r.key
+	} else if target.Path == "" {
+		target.Path = "/"
+	}
+	target.RawPath = httpbinding.EscapePath(target.Path, false)
+	target.RawQuery = r.query.Encode()
+	header := r.header.Clone()
+	if header == nil {
+		header = make(http.Header)
+	}
+	httpRequest := (&http.Request{Method: r.method, URL: &target, Header: header}).WithContext(ctx)
+	bodyHash, err := attachBody(httpRequest, r.body)
+	if err != nil {
+		return nil, fmt.Errorf("read the request body: %w", err)
+	}
+	credentials, err := c.credentials.Retrieve(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("get AWS credentials: %w", err)
+	}
+	header["X-Amz-Content-Sha256"] = []string{bodyHash}
+	header["User-Agent"] = c.userAgent
+	return httpRequest, c.signer.SignHTTP(ctx, credentials, httpRequest, bodyHash, "s3", c.region, time.Now())
+}
+
+// attachBody returns the SHA-256 of body, which the store verifies: a slot that
+// was corrupted in transit could never be rewritten.
+func attachBody(httpRequest *http.Request, body *io.SectionReader) (string, error) {
+	if body == nil || body.Size() == 0 {
+		return emptyBodyHash, nil
+	}
+	httpRequest.ContentLength = body.Size()
+	reader, hash := io.NewSectionReader(body, 0, body.Size()), sha256.New()
+	if body.Size() > maxBufferedBody {
+		httpRequest.Body = io.NopCloser(io.NewSectionReader(body, 0, body.Size()))
+		_, err := io.CopyN(hash, reader, body.Size())
+		return hex.EncodeToString(hash.Sum(nil)), err
+	}
+	data := make([]byte, body.Size())
+	_, err := io.ReadFull(reader, data)
+	hash.Write(data)
+	httpRequest.Body = io.NopCloser(bytes.NewReader(data))
+	return hex.EncodeToString(hash.Sum(nil)), err
+}
