@@ -1,0 +1,135 @@
+package gitclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pktline"
+	"github.com/veltrane/packlog/internal/git/protocol"
+)
+
+// FetchOptions selects the objects of a fetch or clone.
+type FetchOptions struct {
+	// Depth limits the history; 0 selects all of it.
+	Depth int
+	// Filter is a partial clone filter such as "blob:none".
+	Filter string
+	// Output receives the pack if it is not nil.
+	Output io.Writer
+}
+
+// FetchRequest is one protocol v2 fetch.
+type FetchRequest struct {
+	Wants, Haves []object.ID
+	FetchOptions
+}
+
+// FetchResult describes a received pack whose checksum is correct.
+type FetchResult struct {
+	ObjectCount int
+	PackSize    int64
+	// Shallow holds the commits whose parents the server omitted.
+	Shallow []object.ID
+}
+
+// CloneResult is the answer to a clone.
+type CloneResult struct {
+	Refs  []Ref
+	Wants []object.ID
+	FetchResult
+}
+
+// Clone makes the requests of git clone. As in git, a depth selects only the
+// branch of HEAD, and an empty repository sends no fetch.
+func (c *Client) Clone(ctx context.Context, repository string, options FetchOptions) (CloneResult, error) {
+	refs, err := c.ListRefs(ctx, repository, "HEAD", "refs/heads/", "refs/tags/")
+	if err != nil {
+		return CloneResult{}, err
+	}
+	result := CloneResult{Refs: refs}
+	for _, ref := range refs {
+		switch {
+		case ref.ID.IsZero():
+		case options.Depth == 0:
+			result.Wants = append(result.Wants, ref.ID)
+		case ref.Name == "HEAD":
+			// git wants both HEAD and the branch that it points to.
+			result.Wants = append(result.Wants, ref.ID, ref.ID)
+		}
+	}
+	if len(result.Wants) > 0 {
+		result.FetchResult, err = c.Fetch(ctx, repository, FetchRequest{Wants: result.Wants, FetchOptions: options})
+	}
+	return result, err
+}
+
+// Fetch sends the fetch command. With request.Haves it negotiates for one round,
+// and sends "done" in a second request if the server is not ready by then.
+func (c *Client) Fetch(ctx context.Context, repository string, request FetchRequest) (FetchResult, error) {
+	var result FetchResult
+	parse := func(packets *pktline.Reader) error { return result.readResponse(packets, request.Output) }
+	arguments := request.getArguments()
+	if len(request.Haves) > 0 {
+		if err := c.sendCommand(ctx, repository, "fetch", arguments, parse); !errors.Is(err, errNoPack) {
+			return result, err
+		}
+	}
+	err := c.sendCommand(ctx, repository, "fetch", append(arguments, "done"), parse)
+	return result, err
+}
+
+func (r FetchRequest) getArguments() []string {
+	arguments := []string{"thin-pack", "no-progress", "ofs-delta"}
+	if r.Depth > 0 {
+		arguments = append(arguments, "include-tag", "deepen "+strconv.Itoa(r.Depth))
+	}
+	if r.Filter != "" {
+		arguments = append(arguments, "filter "+r.Filter)
+	}
+	for _, id := range r.Wants {
+		arguments = append(arguments, "want "+id.String())
+	}
+	for _, id := range r.Haves {
+		arguments = append(arguments, "have "+id.String())
+	}
+	return arguments
+}
+
+var errNoPack = errors.New("fetch response has no packfile section")
+
+func (r *FetchResult) readResponse(packets *pktline.Reader, output io.Writer) error {
+	for {
+		kind, header, err := readLine(packets)
+		switch {
+		case err != nil:
+			return err
+		case kind != pktline.Data:
+			return errNoPack
+		case string(header) == "packfile":
+			return r.readPack(protocol.NewSidebandReader(packets, io.Discard), output)
+		}
+		if kind, err = readSection(packets, r.parseSectionLine); err != nil {
+			return err
+		} else if kind != pktline.Delimiter {
+			return errNoPack
+		}
+	}
+}
+
+func (r *FetchResult) parseSectionLine(line []byte) error {
+	value, found := strings.CutPrefix(string(line), "shallow ")
+	if !found {
+		return nil
+	}
+	id, err := object.SHA1.ParseID(value)
+	if err != nil {
+		return fmt.Errorf("shallow line: %w", err)
+	}
+	r.Shallow = append(r.Shallow, id)
+	return nil
+}
