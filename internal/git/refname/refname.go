@@ -1,0 +1,68 @@
+// Package refname validates and matches git ref names.
+package refname
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Validate applies the rules of git-check-ref-format(1) and, as git's
+// receive-pack does, requires "refs/" and at least two more components.
+func Validate(name string) error {
+	if problem := findProblem(name); problem != "" {
+		return fmt.Errorf("invalid ref name %.200q: %s", name, problem)
+	}
+	return nil
+}
+
+// ValidatePattern checks that pattern, as Match reads it, can match a valid ref name.
+func ValidatePattern(pattern string) error {
+	if problem := findProblem(strings.ReplaceAll(pattern, "*", "x/x")); problem != "" {
+		return fmt.Errorf("invalid ref pattern %.200q: %s", pattern, problem)
+	}
+	return nil
+}
+
+func findProblem(name string) string {
+	switch {
+	case !strings.HasPrefix(name, "refs/") || strings.Count(name, "/") < 2:
+		return "expected refs/<category>/<name>"
+	case strings.ContainsFunc(name, isForbidden):
+		return `contains a control character, a space or one of ~^:?*[\`
+	case strings.Contains(name, "..") || strings.Contains(name, "@{"):
+		return `contains ".." or "@{"`
+	case strings.HasSuffix(name, "."):
+		return `ends with "."`
+	}
+	for component := range strings.SplitSeq(name, "/") {
+		if component == "" || component[0] == '.' || strings.HasSuffix(component, ".lock") {
+			return `a component is empty, starts with "." or ends with ".lock"`
+		}
+	}
+	return ""
+}
+
+func isForbidden(character rune) bool {
+	return character <= ' ' || character == 0x7f || strings.ContainsRune(`~^:?*[\`, character)
+}
+
+// Match reports whether name matches pattern, in which "*" stands for any
+// text, slashes included, as in a git refspec.
+func Match(pattern, name string) bool {
+	prefix, pattern, hasWildcard := strings.Cut(pattern, "*")
+	name, hasPrefix := strings.CutPrefix(name, prefix)
+	if !hasPrefix || !hasWildcard {
+		return hasPrefix && name == ""
+	}
+	for {
+		literal, rest, hasWildcard := strings.Cut(pattern, "*")
+		if !hasWildcard {
+			return strings.HasSuffix(name, literal)
+		}
+		_, afterLiteral, found := strings.Cut(name, literal)
+		if !found {
+			return false
+		}
+		pattern, name = rest, afterLiteral
+	}
+}

@@ -1,0 +1,116 @@
+package repostate
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// FormatVersion is the version of slots, checkpoints and manifests.
+const FormatVersion = 1
+
+const (
+	recordMagic     = "PLSL"
+	checkpointMagic = "PLCP"
+	manifestMagic   = "PLMF"
+	headerSize      = len(recordMagic) + 1
+)
+
+var (
+	// ErrDamaged reports stored bytes that fail their checksum or are malformed.
+	ErrDamaged = errors.New("damaged")
+	// ErrUnknownVersion reports intact bytes that a newer release wrote.
+	ErrUnknownVersion = errors.New("unknown format version")
+)
+
+var (
+	checksumTable = crc32.MakeTable(crc32.Castagnoli)
+	// The options are constants, so the constructors cannot fail. Ref names need not be UTF-8.
+	encoder, _ = cbor.EncOptions{}.EncMode()
+	decoder, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+)
+
+// Manifest is the part of an upload that lets any instance decide it.
+type Manifest struct {
+	_ struct{} `cbor:",toarray"`
+	// Nonce gives equal operations different uploads.
+	Nonce     [12]byte
+	Operation *Operation
+}
+
+// Encode returns the stored form of the record.
+func (r *Record) Encode() []byte { return encodeFrame(recordMagic, r) }
+
+// Encode returns the stored form of the checkpoint.
+func (c *Checkpoint) Encode() []byte { return encodeFrame(checkpointMagic, c) }
+
+// Encode returns the stored form of the manifest.
+func (m *Manifest) Encode() []byte { return encodeFrame(manifestMagic, m) }
+
+// DecodeRecord parses the stored form of the record of slot.
+func DecodeRecord(data []byte, slot uint64) (*Record, error) {
+	return decodeFrame(recordMagic, data, func(record *Record) bool {
+		return record.Slot == slot && !slices.ContainsFunc(record.Decisions, func(decision Decision) bool {
+			return !decision.Operation.isWellFormed() || decision.Verdict.Code > Superseded
+		})
+	})
+}
+
+// DecodeCheckpoint parses the stored form of the checkpoint of slot against baseSlot.
+func DecodeCheckpoint(data []byte, slot, baseSlot uint64) (*Checkpoint, error) {
+	return decodeFrame(checkpointMagic, data, func(checkpoint *Checkpoint) bool {
+		metadata := State{Metadata: checkpoint.Metadata}
+		return metadata.Slot == slot && checkpoint.BaseSlot == baseSlot && metadata.Status <= Redirected &&
+			!slices.Contains(metadata.GetProtectedPacks(), nil) &&
+			!slices.Contains(checkpoint.Refs, nil) && !slices.Contains(checkpoint.LargeObjects, nil)
+	})
+}
+
+// DecodeManifest parses the stored form of a manifest.
+func DecodeManifest(data []byte) (*Manifest, error) {
+	return decodeFrame(manifestMagic, data, func(manifest *Manifest) bool { return manifest.Operation.isWellFormed() })
+}
+
+func (o *Operation) isWellFormed() bool {
+	if o == nil || (o.Create != nil && slices.Contains(o.Create.Packs, nil)) {
+		return false
+	}
+	change, _ := o.getChange()
+	return change != nil
+}
+
+// encodeFrame returns magic, FormatVersion, value as CBOR, and the CRC-32C of those.
+func encodeFrame(magic string, value any) []byte {
+	body, err := encoder.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err)) // Only a type that CBOR cannot represent fails.
+	}
+	frame := make([]byte, 0, headerSize+len(body)+crc32.Size)
+	frame = append(append(append(frame, magic...), FormatVersion), body...)
+	return binary.BigEndian.AppendUint32(frame, crc32.Checksum(frame, checksumTable))
+}
+
+func decodeFrame[T any](magic string, data []byte, isValid func(*T) bool) (*T, error) {
+	bodyEnd := len(data) - crc32.Size
+	switch {
+	case bodyEnd < headerSize || string(data[:len(magic)]) != magic:
+		return nil, fmt.Errorf("%w: magic number %q is missing", ErrDamaged, magic)
+	case binary.BigEndian.Uint32(data[bodyEnd:]) != crc32.Checksum(data[:bodyEnd], checksumTable):
+		return nil, fmt.Errorf("%w: checksum mismatch", ErrDamaged)
+	case data[len(magic)] != FormatVersion:
+		return nil, fmt.Errorf("%w %d: this release reads version %d", ErrUnknownVersion, data[len(magic)], FormatVersion)
+	}
+	value := new(T)
+	if err := decoder.Unmarshal(data[headerSize:bodyEnd], value); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	if !isValid(value) {
+		return nil, fmt.Errorf("%w: content is incomplete or belongs to another key", ErrDamaged)
+	}
+	return value, nil
+}
