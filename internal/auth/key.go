@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"strings"
 
 	"github.com/veltrane/packlog/internal/textfile"
 )
@@ -75,10 +74,6 @@ func LoadVerificationKeys(paths ...string) ([]ed25519.PublicKey, error) {
 
 // loadKeys returns the keys of the file at path, of which there is at least one.
 func loadKeys[Key any](path, blockType string, parse func([]byte) (any, error)) ([]Key, error) {
-	if strings.Contains(path, "-----") {
-		// Do not let a file system error repeat key material.
-		return nil, errors.New("expected the path of a PEM file, got PEM text")
-	}
 	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err

@@ -53,6 +53,7 @@ type Authenticator struct {
 	keys      jwt.VerificationKeySet
 	parser    *jwt.Parser
 	anonymous *Grant
+	getTime   func() time.Time
 	// verified is keyed by the token's SHA-256, so that it retains no secret.
 	// It holds only valid tokens, so that invalid ones cannot evict them.
 	verified *otter.Cache[[sha256.Size]byte, *Grant]
@@ -62,12 +63,7 @@ type Authenticator struct {
 // clients without a token anonymousScope on every repository.
 func NewAuthenticator(keys []ed25519.PublicKey, anonymousScope Scope) *Authenticator {
 	authenticator := &Authenticator{
-		parser: jwt.NewParser(
-			jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}),
-			jwt.WithAudience(tokenAudience),
-			jwt.WithExpirationRequired(),
-			jwt.WithStrictDecoding(),
-		),
+		getTime: time.Now,
 		anonymous: &Grant{
 			Subject:      anonymousSubject,
 			Scope:        anonymousScope,
@@ -76,6 +72,13 @@ func NewAuthenticator(keys []ed25519.PublicKey, anonymousScope Scope) *Authentic
 		},
 		verified: otter.Must(&otter.Options[[sha256.Size]byte, *Grant]{MaximumSize: maxCachedTokens}),
 	}
+	authenticator.parser = jwt.NewParser(
+		jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}),
+		jwt.WithAudience(tokenAudience),
+		jwt.WithExpirationRequired(),
+		jwt.WithStrictDecoding(),
+		jwt.WithTimeFunc(func() time.Time { return authenticator.getTime() }),
+	)
 	for _, key := range keys {
 		authenticator.keys.Keys = append(authenticator.keys.Keys, key)
 	}
@@ -97,7 +100,7 @@ func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 		return nil, fmt.Errorf("%w: the token exceeds %d bytes", ErrUnauthenticated, maxTokenLength)
 	}
 	digest := sha256.Sum256([]byte(token))
-	if grant, found := a.verified.GetIfPresent(digest); found && time.Now().Before(grant.ExpiresAt) {
+	if grant, found := a.verified.GetIfPresent(digest); found && a.getTime().Before(grant.ExpiresAt) {
 		return grant, nil
 	}
 	grant, err := a.verifyToken(token)

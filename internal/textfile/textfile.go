@@ -2,7 +2,9 @@
 package textfile
 
 import (
+	"errors"
 	"os"
+	"strings"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -11,6 +13,10 @@ import (
 // Read returns the file at path as UTF-8. A byte order mark selects UTF-8 or
 // UTF-16 and is removed.
 func Read(path string) ([]byte, error) {
+	if strings.Contains(path, "-----BEGIN") {
+		// The error of os.ReadFile would copy the key into a log.
+		return nil, errors.New("expected the path of a file, got the PEM text of a key")
+	}
 	data, err := os.ReadFile(path) //nolint:gosec // The operator chooses path.
 	if err != nil {
 		return nil, err
