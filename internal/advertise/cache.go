@@ -1,0 +1,113 @@
+package advertise
+
+import (
+	"runtime"
+	"sync"
+	"weak"
+)
+
+// entryOverhead approximates the memory of a cache entry without its data.
+const entryOverhead = 256
+
+var textPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// Cache holds the encodings of ref chunks for all repositories of a process. It
+// refers to chunks weakly: an entry disappears when no state holds its chunk.
+type Cache struct {
+	maxSize int64
+
+	mutex   sync.Mutex
+	size    int64
+	entries map[cacheKey]*cacheEntry
+}
+
+type cacheKey struct {
+	chunk                weak.Pointer[refChunk]
+	firstIndex, endIndex int
+	style                lineStyle
+	isCompressed         bool
+}
+
+type cacheEntry struct {
+	once    sync.Once
+	segment segment
+	cleanup runtime.Cleanup
+	// size is the entry's share of Cache.size.
+	size int64
+}
+
+// NewCache returns a Cache that holds at most maxSize bytes.
+func NewCache(maxSize int64) *Cache {
+	return &Cache{maxSize: maxSize, entries: map[cacheKey]*cacheEntry{}}
+}
+
+// GetSize returns the bytes in use.
+func (c *Cache) GetSize() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.size
+}
+
+// getSegment returns the encoding of refs. Concurrent callers share one computation.
+func (c *Cache) getSegment(refs refRange, style lineStyle, isCompressed bool) segment {
+	key := cacheKey{weak.Make(refs.chunk), refs.firstIndex, refs.endIndex, style, isCompressed}
+	entry := c.getOrAddEntry(key, refs.chunk)
+	entry.once.Do(func() {
+		entry.segment = encodeRefs(refs, style, isCompressed)
+		c.accountEntry(key, entry)
+	})
+	return entry.segment
+}
+
+func encodeRefs(refs refRange, style lineStyle, isCompressed bool) segment {
+	text := textPool.Get().(*[]byte)
+	defer textPool.Put(text)
+	*text = (*text)[:0]
+	for ref := range refs.iterateRefs() {
+		*text = appendRef(*text, &ref, style, "")
+	}
+	return newSegment(*text, isCompressed)
+}
+
+func (c *Cache) getOrAddEntry(key cacheKey, chunk *refChunk) *cacheEntry {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry := c.entries[key]
+	if entry == nil {
+		entry = &cacheEntry{cleanup: runtime.AddCleanup(chunk, c.removeEntry, key)}
+		c.entries[key] = entry
+	}
+	return entry
+}
+
+// accountEntry charges an encoded entry and evicts down to maxSize. Eviction is
+// in random map order: a listing scans its chunks cyclically, so LRU would miss
+// every chunk of a repository that is slightly larger than the cache.
+func (c *Cache) accountEntry(key cacheKey, entry *cacheEntry) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.entries[key] == entry {
+		entry.size = int64(cap(entry.segment.data)) + entryOverhead
+		c.size += entry.size
+	}
+	for victim := range c.entries {
+		if c.size <= c.maxSize {
+			break
+		}
+		c.removeEntryLocked(victim)
+	}
+}
+
+func (c *Cache) removeEntry(key cacheKey) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.removeEntryLocked(key)
+}
+
+func (c *Cache) removeEntryLocked(key cacheKey) {
+	if entry := c.entries[key]; entry != nil {
+		entry.cleanup.Stop()
+		c.size -= entry.size
+		delete(c.entries, key)
+	}
+}
