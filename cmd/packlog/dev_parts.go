@@ -1,0 +1,86 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/veltrane/packlog/internal/balancer"
+	"github.com/veltrane/packlog/internal/devcluster"
+	"github.com/veltrane/packlog/internal/devcluster/gateway"
+	"github.com/veltrane/packlog/internal/faultproxy"
+)
+
+// hostPort is the type of a flag that names a plain HTTP server, as HOST:PORT or as its URL.
+type hostPort string
+
+func (h *hostPort) UnmarshalText(text []byte) error {
+	address := strings.TrimRight(strings.TrimPrefix(strings.TrimSpace(string(text)), "http://"), "/")
+	if _, _, err := net.SplitHostPort(address); err != nil || strings.Contains(address, "/") {
+		return fmt.Errorf("invalid address %q: expected HOST:PORT or http://HOST:PORT", text)
+	}
+	*h = hostPort(address)
+	return nil
+}
+
+type devStoreCommand struct {
+	Listen string `required:"" placeholder:"ADDR" help:"Address of the S3 API."`
+	Data   string `required:"" placeholder:"DIR" help:"Directory that holds the bucket."`
+}
+
+func (c *devStoreCommand) Run(ctx context.Context) error {
+	return gateway.Serve(ctx, gateway.Options{
+		Directory:  c.Data,
+		Listen:     c.Listen,
+		Bucket:     devcluster.Bucket,
+		Region:     devcluster.Region,
+		AccessKey:  devcluster.AccessKey,
+		SecretKey:  devcluster.SecretKey,
+		HealthPath: devcluster.StoreHealthPath,
+	})
+}
+
+type devProxyCommand struct {
+	Listen        string                   `required:"" placeholder:"ADDR" help:"Address of the S3 API."`
+	ControlListen string                   `required:"" placeholder:"ADDR" help:"Address of /stats, /faults and /trace."`
+	Upstream      hostPort                 `required:"" placeholder:"ADDR" help:"Address of the store."`
+	StoreLatency  faultproxy.DurationRange `default:"0" help:"Initial latency of each request."`
+}
+
+func (c *devProxyCommand) Run(ctx context.Context) error {
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return err
+	}
+	proxy := faultproxy.New(string(c.Upstream), faultproxy.Faults{Latency: c.StoreLatency})
+	control := &http.Server{Addr: c.ControlListen, Handler: proxy.NewControlHandler(), ReadHeaderTimeout: time.Minute}
+	go func() {
+		proxy.Serve(ctx, listener)
+		_ = control.Close()
+	}()
+	if err := control.ListenAndServe(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+type devBalancerCommand struct {
+	Listen   string     `required:"" placeholder:"ADDR" help:"HTTP address."`
+	Backends []hostPort `arg:"" help:"Addresses of the instances."`
+}
+
+func (c *devBalancerCommand) Run(ctx context.Context) error {
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return err
+	}
+	addresses := make([]string, len(c.Backends))
+	for index, backend := range c.Backends {
+		addresses[index] = string(backend)
+	}
+	balancer.Serve(ctx, listener, addresses)
+	return nil
+}

@@ -1,0 +1,132 @@
+package faultproxy
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Faults selects what the proxy injects. The zero value injects nothing. A rate
+// is a probability per request, from 0 to 1.
+type Faults struct {
+	// Latency passes half before and half after a request takes effect.
+	Latency DurationRange `json:"latency"`
+	// SlowRate of the requests take SlowLatency instead of Latency.
+	SlowRate    float64       `json:"slow_rate"`
+	SlowLatency DurationRange `json:"slow_latency"`
+	// UnavailableRate of the requests get 503 SlowDown and have no effect.
+	UnavailableRate float64 `json:"unavailable_rate"`
+	// ConflictRate of the conditional PUTs get 409 and have no effect.
+	ConflictRate float64 `json:"conflict_rate"`
+	// ResetRate of the requests get a TCP reset and have no effect.
+	ResetRate float64 `json:"reset_rate"`
+	// LostReplyRate of the requests take effect and then get a TCP reset.
+	LostReplyRate float64 `json:"lost_reply_rate"`
+	// DelayedEffectRate of the writes get no reply, and take effect EffectDelay
+	// after their client has closed the connection.
+	DelayedEffectRate float64       `json:"delayed_effect_rate"`
+	EffectDelay       DurationRange `json:"effect_delay"`
+	// Throttle answers 503 SlowDown above S3's request rates for one prefix.
+	Throttle bool `json:"throttle"`
+	// Outage resets every request.
+	Outage bool `json:"outage"`
+	// CutOffClients get no reply, and their requests have no effect. A client's
+	// name is its AWS_SDK_UA_APP_ID.
+	CutOffClients []string `json:"cut_off_clients"`
+}
+
+// Fault names what the proxy did to a request.
+type Fault string
+
+// The faults, as they appear in Stats and TraceEntry.
+const (
+	FaultNone          Fault = ""
+	FaultUnavailable   Fault = "unavailable"
+	FaultConflict      Fault = "conflict"
+	FaultReset         Fault = "reset"
+	FaultLostReply     Fault = "lost_reply"
+	FaultDelayedEffect Fault = "delayed_effect"
+	FaultThrottle      Fault = "throttle"
+	FaultOutage        Fault = "outage"
+	FaultCutOff        Fault = "cut_off"
+)
+
+func (f *Faults) validate() error {
+	for _, rate := range []float64{f.SlowRate, f.UnavailableRate, f.ConflictRate, f.ResetRate, f.LostReplyRate, f.DelayedEffectRate} {
+		if rate < 0 || rate > 1 {
+			return fmt.Errorf("fault rate %v is not between 0 and 1", rate)
+		}
+	}
+	return nil
+}
+
+func (f *Faults) drawLatency() time.Duration {
+	if isDrawn(f.SlowRate) {
+		return f.SlowLatency.Draw()
+	}
+	return f.Latency.Draw()
+}
+
+func (f *Faults) drawFault(request *storeRequest, limiter *prefixLimiter) Fault {
+	switch {
+	case f.Outage:
+		return FaultOutage
+	case slices.Contains(f.CutOffClients, request.client):
+		return FaultCutOff
+	case f.Throttle && !limiter.allowRequest(request):
+		return FaultThrottle
+	case isDrawn(f.UnavailableRate):
+		return FaultUnavailable
+	case isDrawn(f.ConflictRate) && request.head.GetHeader("If-None-Match") != "":
+		return FaultConflict
+	case isDrawn(f.ResetRate):
+		return FaultReset
+	case isDrawn(f.LostReplyRate):
+		return FaultLostReply
+	case isDrawn(f.DelayedEffectRate) && request.isWrite():
+		return FaultDelayedEffect
+	default:
+		return FaultNone
+	}
+}
+
+func isDrawn(rate float64) bool { return rand.Float64() < rate }
+
+// DurationRange is a uniform distribution, written "30ms-80ms" or "50ms".
+type DurationRange struct{ Min, Max time.Duration }
+
+// Draw returns a random duration of the range.
+func (r DurationRange) Draw() time.Duration {
+	return r.Min + rand.N(max(r.Max-r.Min, 0)+1)
+}
+
+func (r DurationRange) String() string {
+	if r.Max <= r.Min {
+		return r.Min.String()
+	}
+	return r.Min.String() + "-" + r.Max.String()
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (r DurationRange) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler. In "30-80ms" the unit
+// applies to both bounds.
+func (r *DurationRange) UnmarshalText(text []byte) error {
+	const number = "0123456789."
+	minText, maxText, isRange := strings.Cut(strings.ToLower(strings.ReplaceAll(string(text), " ", "")), "-")
+	if !isRange {
+		maxText = minText
+	} else if strings.TrimLeft(minText, number) == "" {
+		minText += strings.TrimLeft(maxText, number)
+	}
+	minimum, minErr := time.ParseDuration(minText)
+	maximum, maxErr := time.ParseDuration(maxText)
+	if minErr != nil || maxErr != nil || maximum < minimum {
+		return fmt.Errorf("invalid duration range %q: expected a value such as 30ms-80ms, 50ms or 0", text)
+	}
+	*r = DurationRange{Min: minimum, Max: maximum}
+	return nil
+}

@@ -1,0 +1,118 @@
+package faultproxy
+
+import (
+	"maps"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// maxTraceEntries bounds the memory of a trace that is never stopped.
+const maxTraceEntries = 2_000_000
+
+// Stats holds the proxy's running counts.
+type Stats struct {
+	// Requests counts received requests by kind: GET, PUT, LIST, DELETE, POST and HEAD.
+	Requests map[string]int64 `json:"requests"`
+	// Faults counts the requests that had a fault.
+	Faults       map[Fault]int64 `json:"faults"`
+	BytesRead    int64           `json:"bytes_read"`
+	BytesWritten int64           `json:"bytes_written"`
+	// RoundTripCount counts the requests that the store answered. Each adds the
+	// time from its arrival to the start of its response to RoundTripTotal.
+	RoundTripCount int64         `json:"round_trip_count"`
+	RoundTripTotal time.Duration `json:"round_trip_total_ns"`
+}
+
+// GetMeanRoundTrip returns the mean time to the start of the store's response.
+func (s Stats) GetMeanRoundTrip() time.Duration {
+	return s.RoundTripTotal / time.Duration(max(s.RoundTripCount, 1))
+}
+
+// Subtract returns the counts since earlier.
+func (s Stats) Subtract(earlier Stats) Stats {
+	return Stats{
+		Requests:       subtractCounts(s.Requests, earlier.Requests),
+		Faults:         subtractCounts(s.Faults, earlier.Faults),
+		BytesRead:      s.BytesRead - earlier.BytesRead,
+		BytesWritten:   s.BytesWritten - earlier.BytesWritten,
+		RoundTripCount: s.RoundTripCount - earlier.RoundTripCount,
+		RoundTripTotal: s.RoundTripTotal - earlier.RoundTripTotal,
+	}
+}
+
+func subtractCounts[K comparable](later, earlier map[K]int64) map[K]int64 {
+	difference := make(map[K]int64, len(later))
+	for key, count := range later {
+		difference[key] = count - earlier[key]
+	}
+	return difference
+}
+
+// TraceEntry describes one request.
+type TraceEntry struct {
+	Kind   string `json:"kind"`
+	Key    string `json:"key"`
+	Client string `json:"client,omitempty"`
+	// Start is the request's arrival. End is the start of its response, or the end of its fault.
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+	// Status is the store's, or 0 if the request did not reach it.
+	Status       int   `json:"status"`
+	Fault        Fault `json:"fault,omitempty"`
+	BytesRead    int64 `json:"bytes_read"`
+	BytesWritten int64 `json:"bytes_written"`
+}
+
+// recorder accumulates Stats and, on request, a trace.
+type recorder struct {
+	mutex   sync.Mutex
+	stats   Stats
+	tracing bool
+	trace   []TraceEntry
+}
+
+func newRecorder() *recorder {
+	requests := map[string]int64{http.MethodGet: 0, http.MethodPut: 0, kindList: 0, kindDelete: 0}
+	return &recorder{stats: Stats{Requests: requests, Faults: make(map[Fault]int64)}}
+}
+
+func (r *recorder) recordArrival(entry *TraceEntry) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.stats.Requests[entry.Kind]++
+	r.stats.BytesWritten += entry.BytesWritten
+	if entry.Fault != FaultNone {
+		r.stats.Faults[entry.Fault]++
+	}
+}
+
+func (r *recorder) recordCompletion(entry *TraceEntry) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.stats.BytesRead += entry.BytesRead
+	if entry.Fault == FaultNone && entry.Status != 0 {
+		r.stats.RoundTripCount++
+		r.stats.RoundTripTotal += entry.End.Sub(entry.Start)
+	}
+	if r.tracing && len(r.trace) < maxTraceEntries {
+		r.trace = append(r.trace, *entry)
+	}
+}
+
+func (r *recorder) getStats() Stats {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	stats := r.stats
+	stats.Requests, stats.Faults = maps.Clone(stats.Requests), maps.Clone(stats.Faults)
+	return stats
+}
+
+// resetTrace returns the trace so far and starts or stops tracing.
+func (r *recorder) resetTrace(tracing bool) []TraceEntry {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	trace := r.trace
+	r.trace, r.tracing = nil, tracing
+	return trace
+}

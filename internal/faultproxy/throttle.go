@@ -1,0 +1,68 @@
+package faultproxy
+
+import (
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	maxReadsPerSecond  = 5500
+	maxWritesPerSecond = 3500
+	// prefixSegmentCount makes each of a repository's top-level directories,
+	// such as log/NAMESPACE/NAME/, one partition of the bucket.
+	prefixSegmentCount = 3
+	// maxBurst is the period whose quota a prefix may use at once.
+	maxBurst = time.Second
+)
+
+// prefixLimiter enforces S3's request rates per prefix with the generic cell
+// rate algorithm, which needs no state for a prefix that is idle.
+type prefixLimiter struct {
+	mutex sync.Mutex
+	// busyUntil holds when each quota will have paid for its admitted requests.
+	busyUntil map[quota]time.Time
+	prunedAt  time.Time
+}
+
+type quota struct {
+	prefix  string
+	isWrite bool
+}
+
+func (l *prefixLimiter) allowRequest(request *storeRequest) bool {
+	key, interval := quota{getPrefix(request.key), request.isWrite()}, time.Second/maxReadsPerSecond
+	if key.isWrite {
+		interval = time.Second / maxWritesPerSecond
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := time.Now()
+	if now.Sub(l.prunedAt) > maxBurst {
+		l.pruneIdleQuotas(now)
+	}
+	backlog := max(l.busyUntil[key].Sub(now), 0) + interval
+	if backlog > maxBurst {
+		return false
+	}
+	l.busyUntil[key] = now.Add(backlog)
+	return true
+}
+
+func (l *prefixLimiter) pruneIdleQuotas(now time.Time) {
+	busy := make(map[quota]time.Time)
+	for key, until := range l.busyUntil {
+		if until.After(now) {
+			busy[key] = until
+		}
+	}
+	l.busyUntil, l.prunedAt = busy, now
+}
+
+func getPrefix(key string) string {
+	length := 0
+	for range prefixSegmentCount {
+		length += strings.IndexByte(key[length:], '/') + 1
+	}
+	return key[:length]
+}
