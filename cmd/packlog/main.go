@@ -21,6 +21,11 @@ type commandLine struct {
 	Serve serveCommand `cmd:"" help:"Run one server instance."`
 	Token tokenCommand `cmd:"" help:"Manage access tokens."`
 	Key   keyCommand   `cmd:"" help:"Manage the keys that sign and verify tokens."`
+
+	Dev         devCommand         `cmd:"" help:"Run a local cluster with an embedded store."`
+	DevStore    devStoreCommand    `cmd:"" hidden:"" help:"Run only the development cluster's S3 store."`
+	DevProxy    devProxyCommand    `cmd:"" hidden:"" help:"Run only the development cluster's fault proxy."`
+	DevBalancer devBalancerCommand `cmd:"" hidden:"" help:"Run only the development cluster's balancer."`
 }
 
 const description = `A leaderless git server on object storage.

@@ -1,0 +1,86 @@
+// Package e2e tests packlog as its users run it: the real executable, a cluster
+// of processes and stock git. Its exported API is the harness of those tests.
+package e2e
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Variables that switch on the tests that need more than Go and git, or more time.
+const (
+	// MinIOVariable names a MinIO executable.
+	MinIOVariable = "TEST_MINIO_BINARY"
+	// RaceVariable, if set, builds the executable with the race detector.
+	RaceVariable = "TEST_RACE_BINARY"
+)
+
+// scratchDirectory holds the executable for the duration of Main.
+var scratchDirectory string
+
+// Main runs the tests of a package that uses the harness. Call it from TestMain.
+func Main(m *testing.M) {
+	var err error
+	if scratchDirectory, err = os.MkdirTemp("", "packlog-e2e-"); err != nil {
+		panic(err)
+	}
+	exitCode := m.Run()
+	if err := closeSharedCluster(); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		exitCode = 1
+	}
+	_ = os.RemoveAll(scratchDirectory)
+	os.Exit(exitCode)
+}
+
+// GetBinary returns the path of the packlog executable, which is built once.
+func GetBinary(t testing.TB) string {
+	t.Helper()
+	binary, err := buildBinary()
+	require.NoError(t, err)
+	return binary
+}
+
+// GetMinIOBinary skips the test unless MinIOVariable is set.
+func GetMinIOBinary(t testing.TB) string {
+	t.Helper()
+	binary := os.Getenv(MinIOVariable)
+	if binary == "" {
+		t.Skipf("%s is not set", MinIOVariable)
+	}
+	return binary
+}
+
+var buildBinary = sync.OnceValues(func() (string, error) {
+	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
+	if err != nil {
+		return "", fmt.Errorf("find the module root: %w", err)
+	}
+	binary := filepath.Join(scratchDirectory, "packlog")
+	build := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", fmt.Sprintf("-race=%t", os.Getenv(RaceVariable) != ""), "-o", binary, "./cmd/packlog")
+	build.Dir = strings.TrimSpace(string(root))
+	if output, err := build.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build packlog: %w\n%s", err, output)
+	}
+	return binary, registerSources(build.Dir)
+})
+
+// registerSources opens every source directory. "go test" tracks the files in
+// the directories that a test opens, so a change to the server then invalidates
+// the cached result although the test does not import it.
+func registerSources(root string) error {
+	for _, directory := range []string{"cmd", "internal"} {
+		if err := filepath.WalkDir(filepath.Join(root, directory), func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
