@@ -10,6 +10,8 @@ const (
 	deltaCopyFlag = 0x80
 	// defaultCopyLength is the length of a copy instruction that encodes 0.
 	defaultCopyLength = 0x10000
+	// minDeltaSize is the length below which git refuses a delta.
+	minDeltaSize = 4
 )
 
 // ParseDeltaSizes returns the sizes of the base and of the result that the
@@ -29,30 +31,45 @@ func ParseDeltaSizes(delta []byte) (baseSize, resultSize int64, instructions []b
 // ApplyDelta appends to buffer the object that delta derives from base. A
 // short delta can have a huge result: check ParseDeltaSizes on untrusted input.
 func ApplyDelta(buffer, base, delta []byte) ([]byte, error) {
-	baseSize, resultSize, instructions, err := ParseDeltaSizes(delta)
+	_, resultSize, _, err := ParseDeltaSizes(delta)
 	if err != nil {
 		return nil, err
 	}
-	if baseSize != int64(len(base)) {
-		return nil, newCorruptError("delta expects a base of %d bytes, but the base has %d", baseSize, len(base))
-	}
 	// A declared size that the input does not make plausible is not allocated in advance.
-	buffer = slices.Grow(buffer, int(min(resultSize, 2*baseSize+int64(len(delta)))))
+	buffer = slices.Grow(buffer, int(min(resultSize, int64(2*len(base)+len(delta)))))
+	if err := visitDeltaFragments(base, delta, func(fragment []byte) { buffer = append(buffer, fragment...) }); err != nil {
+		return nil, err
+	}
+	return buffer, nil
+}
+
+// visitDeltaFragments calls visit with consecutive parts of the delta's result.
+func visitDeltaFragments(base, delta []byte, visit func(fragment []byte)) error {
+	baseSize, resultSize, instructions, err := ParseDeltaSizes(delta)
+	if err != nil {
+		return err
+	}
+	if baseSize != int64(len(base)) {
+		return newCorruptError("delta expects a base of %d bytes, but the base has %d", baseSize, len(base))
+	}
+	if len(delta) < minDeltaSize {
+		return newCorruptError("delta is shorter than %d bytes", minDeltaSize)
+	}
 	remaining := resultSize
 	for len(instructions) > 0 {
 		var fragment []byte
 		if fragment, instructions, err = cutDeltaInstruction(base, instructions); err != nil {
-			return nil, err
+			return err
 		}
 		if remaining -= int64(len(fragment)); remaining < 0 {
 			break
 		}
-		buffer = append(buffer, fragment...)
+		visit(fragment)
 	}
 	if remaining != 0 {
-		return nil, newCorruptError("delta does not produce the %d bytes that it declares", resultSize)
+		return newCorruptError("delta does not produce the %d bytes that it declares", resultSize)
 	}
-	return buffer, nil
+	return nil
 }
 
 // cutDeltaInstruction returns the bytes that the first instruction produces.

@@ -3,6 +3,8 @@ package pack
 import (
 	"errors"
 	"fmt"
+
+	"github.com/veltrane/packlog/internal/git/object"
 )
 
 var (
@@ -15,3 +17,10 @@ var (
 func newCorruptError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...))
 }
+
+// MissingBaseError reports a delta whose base is neither in the pack nor in the repository.
+type MissingBaseError struct {
+	ID object.ID
+}
+
+func (e *MissingBaseError) Error() string { return fmt.Sprintf("delta base %s is missing", e.ID) }

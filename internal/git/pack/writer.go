@@ -3,7 +3,6 @@ package pack
 import (
 	"fmt"
 	"hash"
-	"hash/crc32"
 	"io"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -14,15 +13,16 @@ type Writer struct {
 	output        io.Writer
 	hash          hash.Hash
 	offset        int64
-	entryCRC      uint32
 	declaredCount uint32
 	writtenCount  int64
 	scratch       []byte
+	copyBuffer    []byte
+	format        object.Format
 }
 
 // NewWriter writes the header of a pack with objectCount entries to output.
 func NewWriter(output io.Writer, format object.Format, objectCount uint32) (*Writer, error) {
-	w := &Writer{output: output, hash: format.NewHash(), declaredCount: objectCount}
+	w := &Writer{output: output, format: format, hash: format.NewHash(), declaredCount: objectCount}
 	w.scratch = AppendHeader(make([]byte, 0, MaxEntryHeaderSize), objectCount)
 	if _, err := w.Write(w.scratch); err != nil {
 		return nil, err
@@ -33,10 +33,6 @@ func NewWriter(output io.Writer, format object.Format, objectCount uint32) (*Wri
 // GetOffset returns the number of bytes written, which is the offset of the next entry.
 func (w *Writer) GetOffset() int64 { return w.offset }
 
-// GetEntryCRC returns the CRC-32 of the last entry, as a pack index records it.
-// It is undefined after WriteEncodedEntries.
-func (w *Writer) GetEntryCRC() uint32 { return w.entryCRC }
-
 // WriteObject compresses content and writes it as a whole object.
 func (w *Writer) WriteObject(objectType object.Type, content []byte) error {
 	return w.CompressEntry(EntryHeader{Type: objectType}, content)
@@ -46,14 +42,14 @@ func (w *Writer) WriteObject(objectType object.Type, content []byte) error {
 func (w *Writer) CompressEntry(header EntryHeader, payload []byte) error {
 	header.Size = int64(len(payload))
 	w.scratch = Deflate(AppendEntryHeader(w.scratch[:0], header), payload)
-	return w.beginEntry(w.scratch)
+	return w.WriteEncodedEntries(w.scratch, 1)
 }
 
 // WriteEntry writes an entry whose zlib stream is compressed. The rest of a
 // long stream may follow through Write.
 func (w *Writer) WriteEntry(header EntryHeader, compressed []byte) error {
 	w.scratch = AppendEntryHeader(w.scratch[:0], header)
-	if err := w.beginEntry(w.scratch); err != nil {
+	if err := w.WriteEncodedEntries(w.scratch, 1); err != nil {
 		return err
 	}
 	_, err := w.Write(compressed)
@@ -64,14 +60,16 @@ func (w *Writer) WriteEntry(header EntryHeader, compressed []byte) error {
 // start. The base distances in them must be valid at their new offsets.
 func (w *Writer) WriteEncodedEntries(encoded []byte, entryCount int) error {
 	w.writtenCount += int64(entryCount)
-	_, err := w.writeHashed(encoded)
+	_, err := w.Write(encoded)
 	return err
 }
 
 // Write appends data to the current entry.
 func (w *Writer) Write(data []byte) (int, error) {
-	w.entryCRC = crc32.Update(w.entryCRC, crc32.IEEETable, data)
-	return w.writeHashed(data)
+	w.hash.Write(data)
+	count, err := w.output.Write(data)
+	w.offset += int64(count)
+	return count, err
 }
 
 // WriteTrailer ends the pack with its checksum, and returns that checksum.
@@ -83,18 +81,4 @@ func (w *Writer) WriteTrailer() ([]byte, error) {
 	count, err := w.output.Write(checksum)
 	w.offset += int64(count)
 	return checksum, err
-}
-
-func (w *Writer) beginEntry(data []byte) error {
-	w.writtenCount++
-	w.entryCRC = 0
-	_, err := w.Write(data)
-	return err
-}
-
-func (w *Writer) writeHashed(data []byte) (int, error) {
-	w.hash.Write(data)
-	count, err := w.output.Write(data)
-	w.offset += int64(count)
-	return count, err
 }
