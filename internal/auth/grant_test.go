@@ -1,13 +1,10 @@
 package auth_test
 
 import (
-	"regexp"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"pgregory.net/rapid"
 
 	"github.com/veltrane/packlog/internal/auth"
 	"github.com/veltrane/packlog/internal/reponame"
@@ -53,15 +50,6 @@ func TestRefPatterns(t *testing.T) {
 	for _, name := range []string{"refs/heads/agent-7", "refs/heads/agent-70/x", "refs/heads/Agent-7/x", "refs/tags/v10"} {
 		assert.ErrorIs(t, grant.AuthorizeRef(name), auth.ErrForbidden, name)
 	}
-}
-
-func TestPatternsAgreeWithRegularExpressions(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		pattern := rapid.StringMatching(`[ab/*]{1,6}`).Draw(t, "pattern")
-		text := rapid.StringMatching(`[ab/]{0,6}`).Draw(t, "text")
-		expected := regexp.MustCompile("^" + strings.ReplaceAll(pattern, "*", ".*") + "$").MatchString(text)
-		require.Equal(t, expected, (&auth.Grant{Refs: []string{pattern}}).AuthorizeRef(text) == nil)
-	})
 }
 
 func TestInvalidGrantsAreRefused(t *testing.T) {

@@ -1,0 +1,102 @@
+package auth
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"golang.org/x/crypto/ssh"
+)
+
+// extensionSuffix ends the name of each certificate extension that is an attribute of a Grant.
+const extensionSuffix = "@packlog"
+
+// SSHAuthenticator maps SSH keys and certificates to grants. It reads its files
+// again when they change, so that removing a key needs no restart.
+type SSHAuthenticator struct {
+	authorities    *keyFile
+	authorizedKeys *keyFile
+}
+
+// NewSSHAuthenticator accepts the user certificates of the authorities in the
+// file at authoritiesPath, and the keys in the file at authorizedKeysPath. Both
+// have the authorized_keys format. An empty path names no file.
+func NewSSHAuthenticator(authoritiesPath, authorizedKeysPath string) (*SSHAuthenticator, error) {
+	authenticator := &SSHAuthenticator{
+		authorities:    &keyFile{path: authoritiesPath, parseEntry: parseAuthorityEntry},
+		authorizedKeys: &keyFile{path: authorizedKeysPath, parseEntry: parseUserEntry},
+	}
+	_, authoritiesErr := authenticator.authorities.load()
+	_, keysErr := authenticator.authorizedKeys.load()
+	return authenticator, errors.Join(authoritiesErr, keysErr)
+}
+
+// Authenticate returns the grant of key. It does not prove that the client
+// holds the private key, nor enforce a certificate's source-address option:
+// the SSH handshake does both. A refusal is ErrUnauthenticated.
+func (a *SSHAuthenticator) Authenticate(key ssh.PublicKey) (*Grant, error) {
+	certificate, isCertificate := key.(*ssh.Certificate)
+	if !isCertificate {
+		return a.authorizedKeys.findKey(key)
+	}
+	if _, err := a.authorities.findKey(certificate.SignatureKey); err != nil {
+		return nil, fmt.Errorf("certificate authority: %w", err)
+	}
+	grant, err := verifyCertificate(certificate)
+	if err != nil {
+		return nil, fmt.Errorf("%w: certificate %.80q: %w", ErrUnauthenticated, certificate.KeyId, err)
+	}
+	return grant, nil
+}
+
+// verifyCertificate requires explicit extensions, so that an authority which
+// also issues login certificates gives their holders no access.
+func verifyCertificate(certificate *ssh.Certificate) (*Grant, error) {
+	if certificate.CertType != ssh.UserCert {
+		return nil, errors.New("not a user certificate")
+	}
+	// The SSH user name has no meaning, so any of the certificate's principals will do.
+	principal := ""
+	if len(certificate.ValidPrincipals) > 0 {
+		principal = certificate.ValidPrincipals[0]
+	}
+	checker := ssh.CertChecker{SupportedCriticalOptions: []string{"source-address"}}
+	if err := checker.CheckCert(principal, certificate); err != nil {
+		return nil, err
+	}
+	grant := Grant{Subject: certificate.KeyId}
+	if certificate.ValidBefore <= math.MaxUint32 {
+		grant.ExpiresAt = time.Unix(int64(certificate.ValidBefore), 0)
+	}
+	for extension, value := range certificate.Extensions {
+		if name, found := strings.CutSuffix(extension, extensionSuffix); found {
+			if err := grant.setAttribute(name, value); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if grant.Scope == ScopeNone || len(grant.Repositories) == 0 {
+		return nil, errors.New("missing extension scope@packlog or repositories@packlog")
+	}
+	return grant.Normalize()
+}
+
+// setAttribute applies one certificate extension or authorized_keys option. An
+// unknown name is an error, because it may be a misspelled restriction.
+func (g *Grant) setAttribute(name, value string) error {
+	switch name {
+	case "subject":
+		g.Subject = value
+	case "scope":
+		return g.Scope.UnmarshalText([]byte(value))
+	case "repositories":
+		g.Repositories = strings.Split(value, ",")
+	case "refs":
+		g.Refs = strings.Split(value, ",")
+	default:
+		return fmt.Errorf("unsupported attribute %.40q: expected subject, scope, repositories or refs", name)
+	}
+	return nil
+}
