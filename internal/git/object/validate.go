@@ -13,14 +13,21 @@ func Validate(format Format, objectType Type, content []byte) error {
 	return ValidateAndVisit(format, objectType, content, func(ID, Type) error { return nil })
 }
 
-// ValidateAndVisit combines Validate and VisitReferences, and parses a tree
-// only once. It may call visit before it finds that content is invalid.
+// ValidateAndVisit combines Validate and VisitReferences. It may call visit
+// before it finds that content is invalid.
 func ValidateAndVisit(format Format, objectType Type, content []byte, visit ReferenceVisitor) error {
+	return ValidateAndVisitChanges(format, objectType, content, nil, visit)
+}
+
+// ValidateAndVisitChanges is ValidateAndVisit, except that it skips the tree
+// entries that base has too. base is empty, or a valid object of the same type
+// whose references are accounted for.
+func ValidateAndVisitChanges(format Format, objectType Type, content, base []byte, visit ReferenceVisitor) error {
 	switch objectType {
 	case TypeBlob:
 		return nil
 	case TypeTree:
-		return validateTree(format, content, visit)
+		return validateTree(format, content, base, visit)
 	}
 	headers, _ := splitMessage(content)
 	if bytes.IndexByte(headers, 0) >= 0 {
@@ -37,33 +44,44 @@ func ValidateAndVisit(format Format, objectType Type, content []byte, visit Refe
 	})
 }
 
-func validateTree(format Format, content []byte, visit ReferenceVisitor) error {
-	var previousName []byte
-	var previousMode Mode
-	// Names are unique if they ascend and no tree follows an entry whose name
-	// extends its own, as in the order "a", "a.txt", "a/".
-	namesAreUnique := true
-	scanner := NewTreeScanner(format, content)
-	for scanner.Scan() {
-		entry := &scanner.Entry
-		if err := validateTreeEntry(entry); err != nil {
+func validateTree(format Format, content, base []byte, visit ReferenceVisitor) error {
+	hasNewNames := false
+	err := VisitChangedEntries(format, content, base, func(entry TreeEntry, hasNewName bool) error {
+		hasNewNames = hasNewNames || hasNewName
+		if err := validateTreeEntry(&entry); err != nil {
 			return err
 		}
-		entryType := entry.Mode.GetType()
-		namesAreUnique = namesAreUnique &&
-			compareEntryNames(previousName, previousMode, entry.Name, entry.Mode) < 0 &&
-			(entryType != TypeTree || !bytes.HasPrefix(previousName, entry.Name))
-		previousName, previousMode = entry.Name, entry.Mode
-		if entryType != TypeCommit {
-			if err := visit(entry.ID, entryType); err != nil {
-				return err
-			}
+		if entryType := entry.Mode.GetType(); entryType != TypeCommit {
+			return visit(entry.ID, entryType)
 		}
-	}
-	if scanner.Err() != nil || namesAreUnique {
-		return scanner.Err()
+		return nil
+	})
+	if err != nil || !hasNewNames || hasAscendingNames(format, content) {
+		return err
 	}
 	return checkUniqueNames(format, content)
+}
+
+// hasAscendingNames reports whether a tree is sorted and its names are unique.
+// Comparing neighbors is not enough: "a", "a.txt", "a/" is sorted too.
+func hasAscendingNames(format Format, content []byte) bool {
+	var previous TreeEntry
+	// prefixes holds the names so far that are prefixes of previous.Name, shortest first.
+	prefixes := make([][]byte, 0, 8)
+	for scanner := NewTreeScanner(format, content); scanner.Scan(); previous = scanner.Entry {
+		name := scanner.Entry.Name
+		if compareEntryNames(previous.Name, previous.Mode, name, scanner.Entry.Mode) >= 0 {
+			return false
+		}
+		for len(prefixes) > 0 && !bytes.HasPrefix(name, prefixes[len(prefixes)-1]) {
+			prefixes = prefixes[:len(prefixes)-1]
+		}
+		if len(prefixes) > 0 && len(prefixes[len(prefixes)-1]) == len(name) {
+			return false
+		}
+		prefixes = append(prefixes, name)
+	}
+	return true
 }
 
 func validateTreeEntry(entry *TreeEntry) error {

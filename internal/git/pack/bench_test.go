@@ -16,7 +16,9 @@ func BenchmarkIndexFile(b *testing.B) {
 	if path == "" {
 		b.Skip("PACKLOG_BENCH_PACK is not set")
 	}
-	validate := func(parsed pack.ParsedObject) error { return object.Validate(object.SHA1, parsed.Type, parsed.Content) }
+	validate := func(parsed pack.ParsedObject) error {
+		return object.ValidateAndVisitChanges(object.SHA1, parsed.Type, parsed.Content, parsed.BaseContent, func(object.ID, object.Type) error { return nil })
+	}
 	options := pack.IndexOptions{NewVisitor: func() pack.ObjectVisitor { return validate }}
 	for b.Loop() {
 		file, err := os.Open(path)

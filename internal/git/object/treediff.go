@@ -1,0 +1,62 @@
+package object
+
+import (
+	"bytes"
+
+	"github.com/veltrane/packlog/internal/git/bytematch"
+)
+
+// VisitChangedEntries calls visit for each entry of the tree content that the
+// tree base lacks, and skips the others at a fraction of the cost of parsing
+// them. base must be well formed, and may be empty. If a tree is unsorted,
+// unchanged entries may be visited too. hasNewName is false only if the entry
+// replaces one of base that has the same name.
+func VisitChangedEntries(format Format, content, base []byte, visit func(entry TreeEntry, hasNewName bool) error) error {
+	scanner, baseScanner := NewTreeScanner(format, content), NewTreeScanner(format, base)
+	for {
+		skipCommonEntries(&scanner, &baseScanner)
+		if !scanner.Scan() {
+			return scanner.Err()
+		}
+		entry := &scanner.Entry
+		hasNewName := !baseScanner.scanTo(entry)
+		if hasNewName || entry.ID != baseScanner.Entry.ID || entry.Mode != baseScanner.Entry.Mode {
+			if err := visit(*entry, hasNewName); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// skipCommonEntries advances both scanners past the entries that they share byte for byte.
+func skipCommonEntries(scanner, baseScanner *TreeScanner) {
+	common := scanner.rest[:bytematch.CountCommonPrefix(scanner.rest, baseScanner.rest)]
+	length := 0
+	for {
+		nameEnd := bytes.IndexByte(common[length:], 0)
+		entryEnd := length + nameEnd + 1 + scanner.idSize
+		if nameEnd < 0 || entryEnd > len(common) {
+			break
+		}
+		length = entryEnd
+	}
+	scanner.rest, baseScanner.rest = scanner.rest[length:], baseScanner.rest[length:]
+}
+
+// scanTo consumes the entries that do not sort after target, and reports
+// whether the last of them has target's name.
+func (s *TreeScanner) scanTo(target *TreeEntry) bool {
+	for {
+		rest := s.rest
+		if !s.Scan() {
+			return false
+		}
+		switch order := compareEntryNames(s.Entry.Name, s.Entry.Mode, target.Name, target.Mode); {
+		case order > 0:
+			s.rest = rest
+			return false
+		case order == 0:
+			return bytes.Equal(s.Entry.Name, target.Name)
+		}
+	}
+}
