@@ -93,7 +93,7 @@ func reusePacks(packs, knownPacks []*Pack) []*Pack {
 	reused := make([]*Pack, len(packs))
 	for index, pack := range packs {
 		reused[index] = pack
-		if known := knownByKey[pack.Key]; known != nil && known.Condemned == pack.Condemned && known.AddedAt == pack.AddedAt {
+		if known := knownByKey[pack.Key]; known != nil && known.Condemned == pack.Condemned && known.Slot == pack.Slot {
 			reused[index] = known
 		}
 	}

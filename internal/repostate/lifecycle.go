@@ -50,7 +50,7 @@ func (c *Create) apply(state *State) {
 			state.addPack(pack, pack.AddedAt)
 		}
 		state.removePin(c.RestoredPinID)
-		state.LastDiscardSlot = state.Slot
+		state.recordDiscard()
 	}
 }
 

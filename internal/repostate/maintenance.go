@@ -76,6 +76,14 @@ func (c *Condemn) apply(state *State) {
 	}
 }
 
+// recordDiscard notes that the current slot may have made objects unreachable.
+func (s *State) recordDiscard() {
+	if s.LastDiscardSlot <= s.PrunedThroughSlot {
+		s.PrunedThroughSlot = s.Slot - 1
+	}
+	s.LastDiscardSlot = s.Slot
+}
+
 // Retire ends pruning by removing the condemned packs. Operation.Pack holds
 // what refs and uncondemned packs needed from them at Operation.ValidatedAt.
 type Retire struct{}

@@ -22,6 +22,8 @@ type Pack struct {
 	Condemned bool `cbor:"6,keyasint,omitempty"`
 	// AddedAt is the State.Sequence of the operation that made the pack live.
 	AddedAt uint64 `cbor:"7,keyasint,omitempty"`
+	// Slot is the slot in which the pack became live.
+	Slot uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // IsVolume reports whether Key is a prefix of Git LFS objects.
@@ -120,7 +122,7 @@ func (s *State) isPinned(retained RetainedPack) bool {
 // addPack makes a copy of pack live, as a pack or as a volume.
 func (s *State) addPack(pack *Pack, addedAt uint64) {
 	added := *pack
-	added.Condemned, added.AddedAt = false, addedAt
+	added.Condemned, added.AddedAt, added.Slot = false, addedAt, s.Slot
 	if added.IsVolume() {
 		s.Volumes = append(s.Volumes, &added)
 	} else {

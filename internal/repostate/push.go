@@ -148,7 +148,7 @@ func (p *Push) apply(state *State) {
 	for index := range p.Updates {
 		update := &p.Updates[index]
 		if update.MayDiscardObjects() {
-			state.LastDiscardSlot = state.Slot
+			state.recordDiscard()
 		}
 		if !update.New.IsZero() {
 			state.Refs.set(state.Slot, &Ref{Name: update.Name, ID: update.New, Peeled: update.Peeled, Slot: state.Slot})

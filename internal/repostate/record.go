@@ -12,10 +12,20 @@ type Ticket struct {
 	Expiry uint64
 }
 
+// Stamp describes the writing of a slot. No rule reads it.
+type Stamp struct {
+	_    struct{} `cbor:",toarray"`
+	Time Timestamp
+	// WriterID is a random number by which a writer recognizes its own slots.
+	WriterID uint64
+	// Combining means that the writer goes on deciding other instances' uploads.
+	Combining bool
+}
+
 // Record is the content of a slot.
 type Record struct {
-	Slot      uint64     `cbor:"1,keyasint"`
-	Time      Timestamp  `cbor:"2,keyasint"`
+	Slot      uint64 `cbor:"1,keyasint"`
+	Stamp     `cbor:"2,keyasint"`
 	Decisions []Decision `cbor:"3,keyasint"`
 }
 
@@ -28,14 +38,14 @@ type Decision struct {
 	Verdict   Verdict
 }
 
-// CanDecide reports whether the slot after s may hold a decision on ticket.
-func (s *State) CanDecide(ticket Ticket) bool {
-	return ticket.Base <= s.Slot && s.Slot < ticket.Expiry && !s.decided.contains(ticket.ID)
+// NeedsDecision reports whether some slot after s may hold a decision on ticket.
+func (s *State) NeedsDecision(ticket Ticket) bool {
+	return s.Slot < ticket.Expiry && !s.decided.contains(ticket.ID)
 }
 
 // Apply returns the state after record, which must be that of slot s.Slot+1.
 func (s *State) Apply(record *Record) *State {
-	next := s.beginSlot(record.Slot, record.Time)
+	next := s.beginSlot(record.Slot, record.Stamp)
 	for _, decision := range record.Decisions {
 		next.applyDecision(decision)
 	}
@@ -44,9 +54,9 @@ func (s *State) Apply(record *Record) *State {
 }
 
 // beginSlot returns an unpublished copy of s whose appends cannot reach s.
-func (s *State) beginSlot(slot uint64, time Timestamp) *State {
+func (s *State) beginSlot(slot uint64, stamp Stamp) *State {
 	next := *s
-	next.Slot, next.Time = slot, time
+	next.Slot, next.Stamp = slot, stamp
 	next.Packs, next.Volumes, next.Retained = slices.Clip(s.Packs), slices.Clip(s.Volumes), slices.Clip(s.Retained)
 	next.Pins, next.Sources, next.Tombstones = slices.Clip(s.Pins), slices.Clip(s.Sources), slices.Clip(s.Tombstones)
 	return &next
@@ -73,13 +83,13 @@ type Proposal struct {
 // Decide judges proposals in order, each on the state that the earlier ones
 // left, and returns the record for slot s.Slot+1. It omits proposals that the
 // slot may not hold, and repeated ones.
-func (s *State) Decide(proposals []Proposal, time Timestamp) *Record {
-	record := &Record{Slot: s.Slot + 1, Time: time}
-	scratch := s.beginSlot(record.Slot, time)
+func (s *State) Decide(proposals []Proposal, stamp Stamp) *Record {
+	record := &Record{Slot: s.Slot + 1, Stamp: stamp}
+	scratch := s.beginSlot(record.Slot, stamp)
 	isIncluded := make(map[UploadID]bool, len(proposals))
 	for _, proposal := range proposals {
 		ticket := proposal.Ticket
-		if !s.CanDecide(ticket) || isIncluded[ticket.ID] {
+		if s.Slot < ticket.Base || !s.NeedsDecision(ticket) || isIncluded[ticket.ID] {
 			continue
 		}
 		isIncluded[ticket.ID] = true

@@ -50,8 +50,8 @@ type State struct {
 type Metadata struct {
 	// Slot is the last applied slot. Slots are numbered from 1.
 	Slot uint64 `cbor:"1,keyasint"`
-	// Time is the Record.Time of Slot.
-	Time Timestamp `cbor:"2,keyasint"`
+	// Stamp is that of the record in Slot.
+	Stamp `cbor:"2,keyasint"`
 	// Sequence counts accepted operations, and so orders those inside one slot.
 	Sequence uint64 `cbor:"3,keyasint"`
 	Status   Status `cbor:"4,keyasint"`

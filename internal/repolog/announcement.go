@@ -1,0 +1,150 @@
+package repolog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/layout"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// errExpired reports that every slot of an announcement's window was written without it.
+var errExpired = errors.New("announcement expired")
+
+// announcement is an upload of this Log that waits for its verdict.
+type announcement struct {
+	key      string
+	proposal repostate.Proposal
+	// storedAt is zero until the upload is stored. Only then may this Log propose it.
+	storedAt time.Time
+
+	done   chan struct{}
+	result Result
+	err    error
+}
+
+// announce stores an upload, after which any instance may decide it. A crash
+// before the PUT leaves nothing; after it, an upload that is decided or collected.
+func (l *Log) announce(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader, window uint64) (*announcement, error) {
+	body := l.client.newUploadBody(&operation, storedPack)
+	hash, err := hashContent(body)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := l.getRecentHead(ctx); err != nil {
+		return nil, err
+	}
+	announced := l.register(layout.Upload{Hash: hash, HasPack: storedPack != nil}, &operation, window)
+	l.joinNextRound() // The first slot attempt then starts from a newer state.
+	err = l.client.store.Put(ctx, announced.key, body)
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err != nil {
+		// The PUT may have taken effect. If the window has closed, the pack still may be missing.
+		l.resolveLocked(announced, Result{}, err)
+		if announced.err != nil {
+			return nil, fmt.Errorf("%w: store upload: %w", ErrOutcomeUnknown, err)
+		}
+	}
+	announced.storedAt = time.Now()
+	l.notifyLocked()
+	l.startCommitterLocked()
+	return announced, nil
+}
+
+// register opens the window of upload at the head. From here on the Log reads
+// every slot of the window and skips none by a checkpoint, so it sees the verdict.
+func (l *Log) register(upload layout.Upload, operation *repostate.Operation, window uint64) *announcement {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	upload.Base, upload.Expiry = l.view.head, l.view.head+window
+	key := upload.GetKey(l.name)
+	announced := &announcement{key: key, proposal: newProposal(key, upload, operation), done: make(chan struct{})}
+	l.announcements[announced.proposal.Ticket.ID] = announced
+	return announced
+}
+
+func (l *Log) awaitVerdict(ctx context.Context, announced *announcement) (Result, error) {
+	select {
+	case <-announced.done:
+	case <-ctx.Done():
+		l.mutex.Lock()
+		l.resolveLocked(announced, Result{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, context.Cause(ctx)))
+		l.mutex.Unlock()
+	}
+	return announced.result, announced.err
+}
+
+// resolveLocked ends the wait of announced, unless it has ended.
+func (l *Log) resolveLocked(announced *announcement, result Result, err error) {
+	if id := announced.proposal.Ticket.ID; l.announcements[id] != nil {
+		delete(l.announcements, id)
+		announced.result, announced.err = result, err
+		close(announced.done)
+	}
+}
+
+// deliverVerdictsLocked resolves the announcements that record decides or outlives.
+func (l *Log) deliverVerdictsLocked(previous *repostate.State, record *repostate.Record, state *repostate.State) {
+	if len(l.announcements) == 0 {
+		return
+	}
+	for index, decision := range record.Decisions {
+		if announced := l.announcements[decision.ID]; announced != nil {
+			l.resolveLocked(announced, Result{
+				Verdict: decision.Verdict, Slot: record.Slot, Pack: decision.Operation.Pack, State: state,
+				UploadKey: announced.key, previous: previous, record: record, decisionIndex: index,
+			}, nil)
+		}
+	}
+	for _, announced := range l.announcements {
+		if announced.proposal.Ticket.Expiry <= record.Slot {
+			l.resolveLocked(announced, Result{}, errExpired)
+		}
+	}
+}
+
+// backlog is the stored announcements of a Log that have no verdict, oldest first.
+type backlog struct {
+	proposals []repostate.Proposal
+	// since is when the oldest was stored.
+	since time.Time
+}
+
+func (l *Log) getBacklog() backlog {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var waiting backlog
+	for index, announced := range l.listStoredLocked() {
+		if index == 0 {
+			waiting.since = announced.storedAt
+		}
+		waiting.proposals = append(waiting.proposals, announced.proposal)
+	}
+	return waiting
+}
+
+func (l *Log) listStoredLocked() []*announcement {
+	var stored []*announcement
+	for _, announced := range l.announcements {
+		if !announced.storedAt.IsZero() {
+			stored = append(stored, announced)
+		}
+	}
+	slices.SortFunc(stored, func(left, right *announcement) int {
+		return cmp.Or(left.storedAt.Compare(right.storedAt), cmp.Compare(left.key, right.key))
+	})
+	return stored
+}
+
+func (l *Log) isAnnounced(id repostate.UploadID) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.announcements[id] != nil
+}

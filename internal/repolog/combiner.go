@@ -1,0 +1,181 @@
+package repolog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/veltrane/packlog/internal/layout"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+const (
+	// lingerTime is how long a combiner goes on listing after its last slot.
+	lingerTime roundTrips = 10
+	// listingMargin is the part of lingerTime on which followers do not count.
+	listingMargin roundTrips = 2
+	// listingInterval is the time between two listings, which overlap.
+	listingInterval       roundTrips = 0.5
+	maxConcurrentListings            = 4
+	// maxAnnouncementAge keeps the upload of a crashed push from landing much later.
+	maxAnnouncementAge = 5 * time.Minute
+)
+
+// listedUpload is an announcement as a listing shows it.
+type listedUpload struct {
+	key      string
+	upload   layout.Upload
+	ticket   repostate.Ticket
+	storedAt time.Time
+}
+
+// combiner writes slots that hold the uploads of all instances. Listings,
+// manifest reads and slot writes overlap, so it writes a slot every round trip.
+type combiner struct {
+	log *Log
+	// arrived has a value when ready has grown.
+	arrived chan struct{}
+
+	mutex sync.Mutex
+	// requested holds the expiry of the uploads whose manifest is read or being read.
+	requested map[repostate.UploadID]uint64
+	ready     []repostate.Proposal
+	// storeTime is the latest time seen on the store's clock, which has no skew against storedAt.
+	storeTime time.Time
+}
+
+func newCombiner(log *Log) *combiner {
+	return &combiner{log: log, arrived: make(chan struct{}, 1), requested: map[repostate.UploadID]uint64{}}
+}
+
+// run combines until another combiner wins a slot or nothing has waited for lingerTime.
+func (c *combiner) run(ctx context.Context, candidates []listedUpload) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c.loadManifests(ctx, candidates)
+	c.log.client.startTask(func(context.Context) { c.pollUploads(ctx) })
+	startSlot, idleSince := c.log.GetCachedState().Slot, time.Now()
+	for ctx.Err() == nil {
+		current, changed := c.log.watch()
+		if state := current.state; state.Slot > startSlot && state.Combining && state.WriterID != c.log.writerID {
+			return nil
+		}
+		proposals := append(c.log.getBacklog().proposals, c.getReady(current.state)...)
+		if len(proposals) > 0 {
+			if err := c.propose(ctx, proposals); err != nil {
+				return err
+			}
+			idleSince = time.Now()
+			continue
+		}
+		select {
+		case <-c.arrived:
+		case <-changed:
+		case <-ctx.Done():
+		case <-time.After(c.log.client.toDuration(lingerTime) - time.Since(idleSince)):
+			return nil
+		}
+	}
+	return nil
+}
+
+func (c *combiner) propose(ctx context.Context, proposals []repostate.Proposal) error {
+	won, err := c.log.proposeSlot(ctx, proposals, true)
+	if !won && err == nil {
+		_, err = c.log.Sync(ctx)
+	}
+	return err
+}
+
+// getReady returns the loaded proposals that still need a verdict, and forgets the others.
+func (c *combiner) getReady(state *repostate.State) []repostate.Proposal {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.ready = slices.DeleteFunc(c.ready, func(proposal repostate.Proposal) bool { return !state.NeedsDecision(proposal.Ticket) })
+	for id, expiry := range c.requested {
+		if expiry <= state.Slot {
+			delete(c.requested, id)
+		}
+	}
+	return slices.Clone(c.ready)
+}
+
+func (c *combiner) pollUploads(ctx context.Context) {
+	client := c.log.client
+	permits := make(chan struct{}, maxConcurrentListings)
+	for ; ctx.Err() == nil; sleep(ctx, client.toDuration(listingInterval)) {
+		permits <- struct{}{}
+		client.startTask(func(context.Context) {
+			// After a failed listing the next one, or a takeover, finds the uploads.
+			listed, _ := c.listUploads(ctx)
+			<-permits
+			c.loadManifests(ctx, c.selectCandidates(listed, c.log.GetCachedState()))
+		})
+	}
+}
+
+// listUploads returns the unexpired uploads, oldest window first.
+func (c *combiner) listUploads(ctx context.Context) (listed []listedUpload, err error) {
+	name := c.log.name
+	query := objstore.ListQuery{
+		Prefix:     layout.GetPrefix(layout.UploadsRoot, name),
+		StartAfter: layout.GetUploadsStartKey(name, c.log.GetCachedState().Slot+1),
+	}
+	for info, err := range objstore.ListAll(ctx, c.log.client.store, query) {
+		if err != nil {
+			return listed, fmt.Errorf("list uploads of %s: %w", name, err)
+		}
+		if upload, ok := layout.ParseUploadKey(info.Key); ok {
+			listed = append(listed, listedUpload{key: info.Key, upload: upload, ticket: getTicket(upload), storedAt: info.ModifiedAt})
+		}
+	}
+	return listed, nil
+}
+
+// selectCandidates drops the uploads that are decided, expired or abandoned.
+func (c *combiner) selectCandidates(listed []listedUpload, state *repostate.State) []listedUpload {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, candidate := range listed {
+		if candidate.storedAt.After(c.storeTime) {
+			c.storeTime = candidate.storedAt
+		}
+	}
+	return slices.DeleteFunc(listed, func(candidate listedUpload) bool {
+		return c.storeTime.Sub(candidate.storedAt) > maxAnnouncementAge || !state.NeedsDecision(candidate.ticket)
+	})
+}
+
+// loadManifests starts to read the manifests of the candidates that are new and not this Log's own.
+func (c *combiner) loadManifests(ctx context.Context, candidates []listedUpload) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, candidate := range candidates {
+		if _, isRequested := c.requested[candidate.ticket.ID]; !isRequested && !c.log.isAnnounced(candidate.ticket.ID) {
+			c.requested[candidate.ticket.ID] = candidate.ticket.Expiry
+			c.log.client.startTask(func(context.Context) { c.loadManifest(ctx, candidate) })
+		}
+	}
+}
+
+func (c *combiner) loadManifest(ctx context.Context, candidate listedUpload) {
+	proposal, err := c.log.client.readProposal(ctx, candidate)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case err == nil:
+		c.ready = append(c.ready, proposal)
+		select {
+		case c.arrived <- struct{}{}:
+		default:
+		}
+	case errors.Is(err, repostate.ErrDamaged) || errors.Is(err, repostate.ErrUnknownVersion):
+		c.log.client.options.Logger.WarnContext(ctx, "skipping unreadable upload", "error", err)
+	default:
+		delete(c.requested, candidate.ticket.ID)
+	}
+}

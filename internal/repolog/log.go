@@ -1,0 +1,171 @@
+package repolog
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/veltrane/packlog/internal/reponame"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// Log is one process's view of the log of one repository. It is safe for
+// concurrent use, and runs no goroutine or timer while nothing waits on it.
+// Several Logs for one repository behave like several processes.
+type Log struct {
+	client   *Client
+	name     reponame.Name
+	writerID uint64
+	// reads merges concurrent reads of objects that are known to exist.
+	reads singleflight.Group
+	// syncPermits bounds the sync rounds in flight.
+	syncPermits chan struct{}
+
+	mutex sync.Mutex
+	view  view
+	// changed is closed and replaced when view or announcements change.
+	changed chan struct{}
+	// unapplied holds the records that arrived before their predecessors.
+	unapplied     map[uint64]*repostate.Record
+	announcements map[repostate.UploadID]*announcement
+	// nextRound is the sync round that has not sent a request yet.
+	nextRound        *syncRound
+	lastRoundStartAt time.Time
+	isCommitting     bool
+	isCheckpointing  bool
+}
+
+// view is what a Log knows at one instant.
+type view struct {
+	state *repostate.State
+	// head is the newest slot that is known to exist. It is not before state.Slot.
+	head uint64
+	// freshAt is an instant at which no slot after head existed.
+	freshAt time.Time
+	// writtenAt estimates, on the local clock, when state.Slot was written.
+	writtenAt time.Time
+}
+
+// Open returns a cold Log for the repository. It sends no request.
+func (c *Client) Open(name reponame.Name) *Log {
+	return &Log{
+		client:        c,
+		name:          name,
+		writerID:      c.drawRandom(),
+		syncPermits:   make(chan struct{}, maxConcurrentRounds),
+		view:          view{state: &repostate.State{}},
+		changed:       make(chan struct{}),
+		unapplied:     map[uint64]*repostate.Record{},
+		announcements: map[repostate.UploadID]*announcement{},
+	}
+}
+
+// GetCachedState returns the last applied state, which may be of any age.
+func (l *Log) GetCachedState() *repostate.State {
+	current, _ := l.watch()
+	return current.state
+}
+
+// watch returns the view, and a channel that is closed at the next change.
+func (l *Log) watch() (view, <-chan struct{}) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.view, l.changed
+}
+
+func (l *Log) notifyLocked() {
+	close(l.changed)
+	l.changed = make(chan struct{})
+}
+
+// observeHead records that head exists, and that no later slot did at freshAt.
+func (l *Log) observeHead(head uint64, freshAt time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.view.head = max(l.view.head, head)
+	if freshAt.After(l.view.freshAt) {
+		l.view.freshAt = freshAt
+	}
+	l.notifyLocked()
+}
+
+func (l *Log) hasRecord(slot uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slot <= l.view.state.Slot || l.unapplied[slot] != nil
+}
+
+// publishRecord applies a record of the log as soon as its predecessors are applied.
+func (l *Log) publishRecord(record *repostate.Record) {
+	l.mutex.Lock()
+	if record.Slot > l.view.state.Slot {
+		l.unapplied[record.Slot] = record
+		l.view.head = max(l.view.head, record.Slot)
+	}
+	l.applyRecordsAndUnlock()
+}
+
+// publishCheckpoint skips ahead to checkpoint. If the skipped slots could hold
+// a verdict that an announcement waits for, it instead returns the last such
+// slot, which the caller must read before it tries again.
+func (l *Log) publishCheckpoint(checkpoints ...*repostate.Checkpoint) (lastRequiredSlot uint64) {
+	targetSlot := checkpoints[len(checkpoints)-1].Metadata.Slot
+	l.mutex.Lock()
+	defer l.applyRecordsAndUnlock()
+	for _, announced := range l.announcements {
+		if ticket := announced.proposal.Ticket; max(ticket.Base, l.view.state.Slot) < targetSlot {
+			lastRequiredSlot = max(lastRequiredSlot, min(ticket.Expiry, targetSlot))
+		}
+	}
+	for _, checkpoint := range checkpoints {
+		if lastRequiredSlot == 0 && checkpoint.Metadata.Slot > l.view.state.Slot {
+			l.setStateLocked(l.view.state.ApplyCheckpoint(checkpoint))
+		}
+	}
+	maps.DeleteFunc(l.unapplied, func(slot uint64, _ *repostate.Record) bool { return slot <= l.view.state.Slot })
+	return lastRequiredSlot
+}
+
+// applyRecordsAndUnlock applies the records that follow the state without a
+// gap, and handles this Log's own among them after it releases the mutex.
+func (l *Log) applyRecordsAndUnlock() {
+	var followUps []func()
+	for {
+		previous := l.view.state
+		record := l.unapplied[previous.Slot+1]
+		if record == nil {
+			break
+		}
+		delete(l.unapplied, record.Slot)
+		state := previous.Apply(record)
+		l.setStateLocked(state)
+		l.deliverVerdictsLocked(previous, record, state)
+		if record.WriterID == l.writerID {
+			followUps = append(followUps, func() { l.handleSlotWon(record, state) })
+		}
+	}
+	l.mutex.Unlock()
+	for _, followUp := range followUps {
+		followUp()
+	}
+}
+
+// setStateLocked advances the state. The slot's own timestamp is trusted only
+// inside the bounds that the local clock gives, so that clock skew costs little.
+func (l *Log) setStateLocked(state *repostate.State) {
+	now := time.Now()
+	age := min(now.Sub(state.Time.ToTime()), now.Sub(l.view.freshAt))
+	l.view.state, l.view.head, l.view.writtenAt = state, max(l.view.head, state.Slot), now.Add(-max(age, 0))
+	l.notifyLocked()
+}
+
+func (l *Log) handleSlotWon(record *repostate.Record, state *repostate.State) {
+	if state.Slot%checkpointInterval == 0 {
+		l.startCheckpoint(state)
+	}
+	if onSlotWon := l.client.options.OnSlotWon; onSlotWon != nil {
+		onSlotWon(l.name, record, state)
+	}
+}

@@ -1,0 +1,133 @@
+package repolog
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+const (
+	// maxConcurrentRounds and minRoundInterval bound the requests of one Log, however many callers sync.
+	maxConcurrentRounds            = 8
+	minRoundInterval    roundTrips = 0.125
+	// recentAge is the age up to which a view is good enough to validate and announce with.
+	recentAge roundTrips = 4
+	// maxProbeAge is the age past which a listing finds the head sooner than probes do.
+	maxProbeAge roundTrips = 12
+	// busyAge is the age of the newest slot up to which a new slot is expected every round trip.
+	busyAge roundTrips = 4
+	// widenedProbeCount is the number of slots to probe after every earlier probe found one.
+	widenedProbeCount = 6
+)
+
+// syncRound is one search for the head, shared by the callers that arrived before it began.
+type syncRound struct {
+	done chan struct{}
+	err  error
+}
+
+// Sync returns a state that holds every slot that was created before the call.
+func (l *Log) Sync(ctx context.Context) (*repostate.State, error) {
+	round := l.joinNextRound()
+	select {
+	case <-round.done:
+		return l.GetCachedState(), round.err
+	case <-ctx.Done():
+		return l.GetCachedState(), context.Cause(ctx)
+	}
+}
+
+// GetRecentState is Sync, but sends no request if the log was synced moments
+// ago. The result suits validation, which the log checks again, but not a ref
+// advertisement or a rejection.
+func (l *Log) GetRecentState(ctx context.Context) (*repostate.State, error) {
+	if current, _ := l.watch(); current.head == current.state.Slot && l.client.getAge(current.freshAt) < recentAge {
+		return current.state, nil
+	}
+	return l.Sync(ctx)
+}
+
+// joinNextRound returns a round that sends its first request after this call.
+// A round in flight would not do: its reply may predate a push that the caller knows of.
+func (l *Log) joinNextRound() *syncRound {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.nextRound == nil {
+		round := &syncRound{done: make(chan struct{})}
+		delay := l.client.toDuration(minRoundInterval) - time.Since(l.lastRoundStartAt)
+		l.nextRound = round
+		l.client.startTask(func(ctx context.Context) { l.runRound(ctx, round, delay) })
+	}
+	return l.nextRound
+}
+
+func (l *Log) runRound(ctx context.Context, round *syncRound, delay time.Duration) {
+	sleep(ctx, delay)
+	l.syncPermits <- struct{}{}
+	l.mutex.Lock()
+	l.nextRound, l.lastRoundStartAt = nil, time.Now()
+	l.mutex.Unlock()
+	round.err = l.catchUp(ctx)
+	<-l.syncPermits
+	close(round.done)
+}
+
+// catchUp applies every slot that exists now. It probes as many slots as the
+// recent rate predicts, and lists the log if the view is old or far behind.
+func (l *Log) catchUp(ctx context.Context) error {
+	current, _ := l.watch()
+	age := l.client.getAge(current.freshAt)
+	if age > maxProbeAge || current.head > current.state.Slot+checkpointInterval {
+		return l.catchUpByListing(ctx)
+	}
+	predictedCount := 1
+	if l.client.toRoundTrips(current.freshAt.Sub(current.writtenAt)) < busyAge {
+		predictedCount += int(age) + int(current.head-current.state.Slot)
+	}
+	for _, probeCount := range []int{predictedCount, widenedProbeCount} {
+		if reachedHead, err := l.probeSlots(ctx, probeCount); reachedHead || err != nil {
+			return err
+		}
+	}
+	return l.catchUpByListing(ctx)
+}
+
+// probeSlots reads the next count slots at once and applies those that exist.
+// It returns as soon as the first absent one is known.
+func (l *Log) probeSlots(ctx context.Context, count int) (reachedHead bool, err error) {
+	firstSlot, sentAt := l.GetCachedState().Slot+1, time.Now()
+	results := make([]chan error, count)
+	for index := range results {
+		results[index] = make(chan error, 1)
+		l.client.startTask(func(ctx context.Context) { results[index] <- l.fetchSlot(ctx, firstSlot+uint64(index)) })
+	}
+	for index, result := range results {
+		select {
+		case err = <-result:
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		}
+		if errors.Is(err, objstore.ErrNotFound) {
+			l.observeHead(firstSlot+uint64(index)-1, sentAt)
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
+// fetchSlot publishes the record of slot, or returns objstore.ErrNotFound.
+func (l *Log) fetchSlot(ctx context.Context, slot uint64) error {
+	if l.hasRecord(slot) {
+		return nil
+	}
+	record, err := l.ReadRecord(ctx, slot)
+	if err == nil {
+		l.publishRecord(record)
+	}
+	return err
+}
