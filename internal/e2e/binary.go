@@ -19,6 +19,8 @@ import (
 const (
 	// MinIOVariable names a MinIO executable.
 	MinIOVariable = "TEST_MINIO_BINARY"
+	// LongVariable, if set, enables the tests that take more than a few seconds.
+	LongVariable = "TEST_LONG"
 	// RaceVariable, if set, builds the executable with the race detector.
 	RaceVariable = "TEST_RACE_BINARY"
 )
@@ -57,6 +59,14 @@ func GetMinIOBinary(t testing.TB) string {
 		t.Skipf("%s is not set", MinIOVariable)
 	}
 	return binary
+}
+
+// SkipUnlessLong skips the test unless LongVariable is set.
+func SkipUnlessLong(t testing.TB) {
+	t.Helper()
+	if os.Getenv(LongVariable) == "" {
+		t.Skipf("%s is not set", LongVariable)
+	}
 }
 
 var buildBinary = sync.OnceValues(func() (string, error) {

@@ -20,6 +20,8 @@ func getEmptyStoreOptions(cluster *Cluster) s3store.Options {
 		Endpoint:    cluster.Env["PACKLOG_S3_ENDPOINT"],
 		Region:      devcluster.Region,
 		Credentials: credentials.NewStaticCredentialsProvider(devcluster.AccessKey, devcluster.SecretKey, ""),
+		// A hedge could write a key again after the test has deleted it.
+		DisableHedging: true,
 	}
 }
 

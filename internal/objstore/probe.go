@@ -26,7 +26,7 @@ const (
 // keys in order, and reports absent keys as such. It takes four round trips and
 // about twenty requests, and deletes what it wrote.
 func Probe(ctx context.Context, store Store) error {
-	prefix := probeDirectory + formatProbeTime(time.Now()) + "-" + rand.Text() + "-"
+	prefix := NewProbeKeyPrefix()
 	keys := []string{prefix + "a", prefix + "b", prefix + "c"}
 	if err := checkAbsentKey(ctx, store, keys[0]); err != nil {
 		return err
@@ -38,8 +38,10 @@ func Probe(ctx context.Context, store Store) error {
 	return err
 }
 
-func formatProbeTime(instant time.Time) string {
-	return instant.UTC().Format("20060102T150405")
+// NewProbeKeyPrefix returns an unused prefix for temporary objects. A later
+// Probe deletes those that are abandoned.
+func NewProbeKeyPrefix() string {
+	return probeDirectory + time.Now().UTC().Format("20060102T150405") + "-" + rand.Text() + "-"
 }
 
 func checkAbsentKey(ctx context.Context, store Store, key string) error {
@@ -66,7 +68,9 @@ func checkWrites(ctx context.Context, store Store, prefix string, keys []string)
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	group.Go(func() error { return checkListing(ctx, store, ListQuery{Prefix: prefix, StartAfter: keys[0]}, keys[1:]) })
+	group.Go(func() error {
+		return checkListing(ctx, store, ListQuery{Prefix: prefix, StartAfter: keys[0]}, keys[1:])
+	})
 	group.Go(func() error { return checkExistingKey(ctx, store, keys[0]) })
 	for index, key := range keys {
 		group.Go(func() error { return checkContent(ctx, store, key, winners[index]) })

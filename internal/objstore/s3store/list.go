@@ -14,6 +14,10 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 )
 
+// temporaryFileMarker is in the name of a file that versitygw lists, as if it
+// were an object, while a repeated PUT replaces a key.
+const temporaryFileMarker = ".sgwtmp."
+
 // List implements objstore.Store.
 func (c *client) List(ctx context.Context, query objstore.ListQuery) (objstore.ListPage, error) {
 	parameters := url.Values{
@@ -51,7 +55,9 @@ func parseListing(document []byte, keyPrefix string) (objstore.ListPage, error) 
 		if err != nil {
 			return page, err
 		}
-		page.Objects = append(page.Objects, object)
+		if !strings.Contains(object.Key, temporaryFileMarker) {
+			page.Objects = append(page.Objects, object)
+		}
 	}
 	for element := range findElements(document, "CommonPrefixes") {
 		page.Directories = append(page.Directories, strings.TrimPrefix(findText(element, "Prefix"), keyPrefix))

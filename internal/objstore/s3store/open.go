@@ -41,6 +41,10 @@ type Options struct {
 	Credentials aws.CredentialsProvider
 	// Observe is called after every attempt of every request.
 	Observe func(objstore.Observation)
+	// DisableHedging makes request counts and latencies exact. It is off because
+	// hedging cuts the latency tail; turn it on to measure or test the store
+	// itself. See journal/store-hedging.md.
+	DisableHedging bool
 }
 
 // Open returns the store that options selects, with retries and hedging. It
@@ -54,7 +58,10 @@ func Open(ctx context.Context, options Options) (objstore.Store, error) {
 	if options.Observe != nil {
 		store = objstore.WithObserver(store, options.Observe)
 	}
-	return client.retrier.Wrap(objstore.WithHedging(store)), nil
+	if !options.DisableHedging {
+		store = objstore.WithHedging(store)
+	}
+	return client.retrier.Wrap(store), nil
 }
 
 func newClient(ctx context.Context, options Options) (*client, error) {

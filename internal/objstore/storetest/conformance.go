@@ -3,7 +3,6 @@ package storetest
 import (
 	"crypto/rand"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -20,16 +19,18 @@ import (
 func RunConformance(t *testing.T, newStore func(*testing.T) objstore.Store) {
 	t.Helper()
 	for name, test := range map[string]func(*testing.T, objstore.Store){
-		"AbsentKey":       testAbsentKey,
-		"Ranges":          testRanges,
-		"BodySizes":       testBodySizes,
-		"KeyCharacters":   testKeyCharacters,
-		"CreateOnce":      testCreateOnce,
-		"CreateRace":      testCreateRace,
-		"ListOrder":       testListOrder,
-		"ListDirectories": testListDirectories,
-		"ManyKeys":        testManyKeys,
-		"Probe":           testProbe,
+		"AbsentKey":         testAbsentKey,
+		"Ranges":            testRanges,
+		"BodySizes":         testBodySizes,
+		"KeyCharacters":     testKeyCharacters,
+		"CreateOnce":        testCreateOnce,
+		"CreateRace":        testCreateRace,
+		"RepeatedPut":       testRepeatedPut,
+		"ListDuringDeletes": testListDuringDeletes,
+		"ListOrder":         testListOrder,
+		"ListDirectories":   testListDirectories,
+		"ManyKeys":          testManyKeys,
+		"Probe":             testProbe,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newStore(t)) })
 	}
@@ -167,47 +168,24 @@ func testCreateRace(t *testing.T, store objstore.Store) {
 	}
 }
 
-func testListOrder(t *testing.T, store objstore.Store) {
-	// "-" and "." sort before "/", which a store that walks directories can get wrong.
-	keys := []string{"log/a-b/1", "log/a.b/1", "log/a/0/9", "log/a/1/0", "log/a/1/0.checkpoint", "log/a/1/1", "log/a0", "log/ab/1"}
-	putKeys(t, store, append([]string{"lof", "logs"}, keys...)...)
-	for _, maxKeys := range []int{0, 1, 3} {
-		assert.Equal(t, keys, listKeys(t, store, objstore.ListQuery{Prefix: "log/", MaxKeys: maxKeys}))
-	}
-	for index, key := range keys[:len(keys)-1] {
-		assert.Equal(t, keys[index+1:], listKeys(t, store, objstore.ListQuery{Prefix: "log/", StartAfter: key, MaxKeys: 2}))
-	}
-	assert.Equal(t, keys[2:6], listKeys(t, store, objstore.ListQuery{Prefix: "log/a/", StartAfter: "log"}))
-	assert.Equal(t, keys[3:6], listKeys(t, store, objstore.ListQuery{Prefix: "log/a/", StartAfter: "log/a/1"}))
-	assert.Equal(t, keys[3:5], listKeys(t, store, objstore.ListQuery{Prefix: "log/a/1/0"}))
-	assert.Empty(t, listKeys(t, store, objstore.ListQuery{Prefix: "log/a/", StartAfter: "log/b"}))
-}
-
-func testListDirectories(t *testing.T, store objstore.Store) {
-	putKeys(t, store, "d/a-b/1", "d/a/1", "d/a/2/3", "d/b", "d/c/1", "e/1")
-	for _, maxKeys := range []int{0, 1} {
-		var entries []string
-		for page, err := range objstore.ListPages(t.Context(), store, objstore.ListQuery{Prefix: "d/", GroupByDirectory: true, MaxKeys: maxKeys}) {
-			require.NoError(t, err)
-			assert.True(t, slices.IsSorted(page.Directories), "%q", page.Directories)
-			entries = append(entries, page.Directories...)
-			for _, object := range page.Objects {
-				entries = append(entries, object.Key)
+// testRepeatedPut covers the duplicates that retries and hedges send.
+func testRepeatedPut(t *testing.T, store objstore.Store) {
+	const key = "directory/key"
+	putKeys(t, store, key)
+	var writers errgroup.Group
+	for range 4 {
+		writers.Go(func() (err error) {
+			for count := 0; count < 50 && err == nil; count++ {
+				err = store.Put(t.Context(), key, objstore.NewBody([]byte(key)))
 			}
-		}
-		assert.ElementsMatch(t, []string{"d/a-b/", "d/a/", "d/b", "d/c/"}, entries)
+			return err
+		})
 	}
-}
-
-func testManyKeys(t *testing.T, store objstore.Store) {
-	keys := make([]string, objstore.MaxPageKeys+5)
-	for index := range keys {
-		keys[index] = fmt.Sprintf("many/%04d", index)
+	defer func() { assert.NoError(t, writers.Wait()) }()
+	for range 50 {
+		require.Equal(t, key, getString(t, store, key, objstore.Range{}))
+		require.Equal(t, []string{key}, listKeys(t, store, objstore.ListQuery{Prefix: "directory/"}))
 	}
-	putKeys(t, store, keys...)
-	assert.Equal(t, keys, listKeys(t, store, objstore.ListQuery{Prefix: "many/"}))
-	require.NoError(t, store.Delete(t.Context(), keys...))
-	assert.Empty(t, listKeys(t, store, objstore.ListQuery{}))
 }
 
 func testProbe(t *testing.T, store objstore.Store) {

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/doctor"
+	"github.com/veltrane/packlog/internal/objstore/s3store"
+)
+
+type doctorCommand struct {
+	storeFlags
+	outputFlags
+}
+
+func (*doctorCommand) Help() string {
+	return `Writes and deletes about 17 MiB under probe/. The exit code is 5 if a check fails.
+
+Examples:
+
+	packlog doctor --store s3://bucket/git
+	packlog doctor --store s3://bucket --s3-endpoint http://127.0.0.1:9000 --json`
+}
+
+func (c *doctorCommand) Run(ctx context.Context, output *console) error {
+	store, err := s3store.Open(ctx, s3store.Options{URL: c.Store, Endpoint: c.S3Endpoint, DisableHedging: true})
+	if err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	findings := doctor.Examine(ctx, store)
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if c.JSON {
+		err = output.printJSON(map[string]any{"checks": findings})
+	} else {
+		err = output.printf("%s", formatFindings(findings))
+	}
+	if err != nil {
+		return err
+	}
+	return withExitCode(exitCheckFailed, doctor.CheckFindings(findings))
+}
+
+func formatFindings(findings []doctor.Finding) string {
+	var text strings.Builder
+	for _, finding := range findings {
+		fmt.Fprintln(&text, strings.TrimSpace(fmt.Sprintf("%-8s %-19s %s", finding.Status, finding.Check, finding.Detail)))
+		if finding.Fix != "" {
+			fmt.Fprintf(&text, "%-8s fix: %s\n", "", finding.Fix)
+		}
+	}
+	return text.String()
+}

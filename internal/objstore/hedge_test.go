@@ -1,0 +1,131 @@
+package objstore_test
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/objstore"
+)
+
+const usualLatency = 40 * time.Millisecond
+
+// attempt scripts one request: it takes effect unless err is set, and replies after latency.
+type attempt struct {
+	latency time.Duration
+	err     error
+}
+
+// hedgeFixture is a hedged store that has learned usualLatency.
+type hedgeFixture struct {
+	objstore.Store
+	mutex      sync.Mutex
+	script     []attempt
+	hedgeCount int
+}
+
+func newHedgeFixture(t *testing.T, script ...attempt) *hedgeFixture {
+	fixture := &hedgeFixture{}
+	fixture.Store = objstore.WithHedging(objstore.WithObserver(objstore.Intercept(objstore.NewMemory(), fixture.runAttempt), fixture.countHedge))
+	for range 8 {
+		require.NoError(t, fixture.Put(t.Context(), "key", objstore.NewBody([]byte("data"))))
+		_, err := fixture.Get(t.Context(), "key", objstore.Range{})
+		require.NoError(t, err)
+	}
+	fixture.script = script
+	return fixture
+}
+
+func (f *hedgeFixture) countHedge(observation objstore.Observation) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if observation.Hedged {
+		f.hedgeCount++
+	}
+}
+
+func (f *hedgeFixture) runAttempt(ctx context.Context, _ objstore.Request, send objstore.Sender) (response objstore.Response, err error) {
+	next := attempt{latency: usualLatency}
+	f.mutex.Lock()
+	if len(f.script) > 0 {
+		next, f.script = f.script[0], f.script[1:]
+	}
+	f.mutex.Unlock()
+	if err = next.err; err == nil {
+		response, err = send(ctx)
+	}
+	select {
+	case <-time.After(next.latency):
+		return response, err
+	case <-ctx.Done():
+		return objstore.Response{}, ctx.Err()
+	}
+}
+
+func TestHedgingReturnsTheFirstAnswer(t *testing.T) {
+	const hedgeDelay = usualLatency * 5 / 4
+	for name, test := range map[string]struct {
+		script             []attempt
+		expectedLatency    time.Duration
+		expectedHedgeCount int
+	}{
+		"fast request":       {nil, usualLatency, 0},
+		"slow request":       {[]attempt{{latency: time.Second}}, hedgeDelay + usualLatency, 1},
+		"slower hedge":       {[]attempt{{latency: time.Second}, {latency: time.Minute}}, time.Second, 1},
+		"failed hedge":       {[]attempt{{latency: time.Second}, {err: objstore.ErrTransient}}, time.Second, 1},
+		"slow first failure": {[]attempt{{latency: hedgeDelay + 1, err: objstore.ErrTransient}}, hedgeDelay + usualLatency, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store := newHedgeFixture(t, test.script...)
+				start := time.Now()
+				data, err := store.Get(t.Context(), "key", objstore.Range{})
+				require.NoError(t, err)
+				assert.Equal(t, "data", string(data))
+				assert.Equal(t, test.expectedLatency, time.Since(start))
+				assert.Equal(t, test.expectedHedgeCount, store.hedgeCount)
+			})
+		})
+	}
+}
+
+func TestHedgedCreateReportsItsOwnWriteAsExisting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newHedgeFixture(t, attempt{latency: time.Second})
+		require.ErrorIs(t, store.Create(t.Context(), "slot", []byte("mine")), objstore.ErrExists)
+		data, err := store.Get(t.Context(), "slot", objstore.Range{})
+		require.NoError(t, err)
+		assert.Equal(t, "mine", string(data))
+	})
+}
+
+func TestLargeRequestsAndDeletesAreNotHedged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newHedgeFixture(t, attempt{latency: time.Second}, attempt{latency: time.Second})
+		require.NoError(t, store.Put(t.Context(), "large", objstore.NewBody(make([]byte, 2<<20))))
+		require.NoError(t, store.Delete(t.Context(), "large"))
+		assert.Zero(t, store.hedgeCount)
+	})
+}
+
+func TestHedgesStayInsideTheirBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount = 500
+		store := newHedgeFixture(t, slices.Repeat([]attempt{{latency: time.Second}}, 2*requestCount)...)
+		var requests sync.WaitGroup
+		for range requestCount {
+			requests.Go(func() {
+				_, err := store.Get(t.Context(), "key", objstore.Range{})
+				assert.NoError(t, err)
+			})
+		}
+		requests.Wait()
+		assert.Equal(t, 16, store.hedgeCount)
+	})
+}

@@ -1,0 +1,151 @@
+package s3store
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/objstore"
+)
+
+func newTestClient(t testing.TB, handler http.HandlerFunc) *client {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	testClient, err := newClient(t.Context(), Options{
+		URL: "s3://bucket/git", Endpoint: server.URL, Region: "test",
+		Credentials: credentials.NewStaticCredentialsProvider("access", "secret", ""),
+	})
+	require.NoError(t, err)
+	return testClient
+}
+
+func writeError(response http.ResponseWriter, status int, code string) {
+	response.WriteHeader(status)
+	fmt.Fprintf(response, "<Error><Code>%s</Code><Message>text</Message></Error>", code)
+}
+
+func TestErrorClasses(t *testing.T) {
+	for _, test := range []struct {
+		status                     int
+		code                       string
+		expectedGet, expectedWrite error
+	}{
+		{404, "NoSuchKey", objstore.ErrNotFound, objstore.ErrTransient},
+		{404, "NoSuchBucket", nil, nil},
+		{404, "", nil, nil},
+		{403, "AccessDenied", nil, objstore.ErrTransient},
+		{403, "SignatureDoesNotMatch", nil, nil},
+		{412, "PreconditionFailed", objstore.ErrExists, objstore.ErrExists},
+		{409, "ConditionalRequestConflict", objstore.ErrTransient, objstore.ErrTransient},
+		{429, "", objstore.ErrTransient, objstore.ErrTransient},
+		{400, "ExpiredToken", objstore.ErrTransient, objstore.ErrTransient},
+		{503, "SlowDown", objstore.ErrTransient, objstore.ErrTransient},
+		{501, "NotImplemented", nil, nil},
+	} {
+		store := newTestClient(t, func(response http.ResponseWriter, _ *http.Request) { writeError(response, test.status, test.code) })
+		_, getErr := store.Get(t.Context(), "key", objstore.Range{})
+		var responseErr *responseError
+		require.ErrorAs(t, getErr, &responseErr)
+		assert.Equal(t, test.expectedGet, responseErr.class, "GET %+v", test)
+		require.ErrorAs(t, store.Create(t.Context(), "key", []byte("data")), &responseErr)
+		assert.Equal(t, test.expectedWrite, responseErr.class, "PUT %+v", test)
+	}
+}
+
+func TestBrokenResponsesAreTransient(t *testing.T) {
+	for name, handler := range map[string]http.HandlerFunc{
+		"reset":     func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"truncated": func(response http.ResponseWriter, _ *http.Request) { response.Header().Set("Content-Length", "9") },
+		"no reply":  func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() },
+		"stalled body": func(response http.ResponseWriter, request *http.Request) {
+			response.Header().Set("Content-Length", "9")
+			_ = http.NewResponseController(response).Flush()
+			<-request.Context().Done()
+		},
+	} {
+		store := newTestClient(t, handler)
+		store.baseTimeout = 50 * time.Millisecond
+		_, err := store.Get(t.Context(), "key", objstore.Range{})
+		assert.ErrorIs(t, err, objstore.ErrTransient, name)
+	}
+}
+
+func TestDeleteReportsFailuresInsideStatus200(t *testing.T) {
+	store := newTestClient(t, func(response http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(response, "<DeleteResult><Error><Key>git/a</Key><Code>NoSuchKey</Code></Error>"+
+			"<Error><Key>git/b</Key><Code>AccessDenied</Code></Error></DeleteResult>")
+	})
+	assert.ErrorContains(t, store.Delete(t.Context(), "a", "b"), "DELETE git/b: HTTP 200 AccessDenied")
+}
+
+func TestMultipartUploadRetriesOnlyWhatFailed(t *testing.T) {
+	var mutex sync.Mutex
+	counts := make(map[string]int)
+	store := newTestClient(t, func(response http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		mutex.Lock()
+		defer mutex.Unlock()
+		name := request.Method + " " + request.URL.RawQuery
+		counts[name]++
+		switch isFirst := counts[name] == 1; {
+		case name == "POST uploads=":
+			fmt.Fprint(response, "<R><UploadId>id</UploadId></R>")
+		case name == "PUT partNumber=2&uploadId=id" && isFirst:
+			writeError(response, http.StatusServiceUnavailable, "SlowDown")
+		case name == "POST uploadId=id" && isFirst:
+			writeError(response, http.StatusOK, "InternalError")
+		default:
+			fmt.Fprint(response, "<R><ETag>tag</ETag></R>")
+		}
+	})
+	require.NoError(t, store.Put(t.Context(), "key", objstore.NewBody(make([]byte, multipartThreshold+1))))
+	assert.Equal(t, map[string]int{
+		"POST uploads=": 1, "POST uploadId=id": 2,
+		"PUT partNumber=1&uploadId=id": 1, "PUT partNumber=2&uploadId=id": 2, "PUT partNumber=3&uploadId=id": 1,
+	}, counts)
+}
+
+func TestAbortedMultipartUploadIsTransient(t *testing.T) {
+	var abortCount atomic.Int64
+	store := newTestClient(t, func(response http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		switch request.Method {
+		case http.MethodPost:
+			fmt.Fprint(response, "<R><UploadId>id</UploadId></R>")
+		case http.MethodDelete:
+			abortCount.Add(1)
+		default:
+			writeError(response, http.StatusNotFound, "NoSuchUpload")
+		}
+	})
+	require.ErrorIs(t, store.Put(t.Context(), "key", objstore.NewBody(make([]byte, multipartThreshold+1))), objstore.ErrTransient)
+	assert.EqualValues(t, 1, abortCount.Load())
+}
+
+func TestAbortMultipartUploadsFollowsPagesAndSparesRecentUploads(t *testing.T) {
+	aborted := make(chan string, 3)
+	store := newTestClient(t, func(response http.ResponseWriter, request *http.Request) {
+		const upload = "<Upload><Key>git/%s</Key><UploadId>id</UploadId><Initiated>%d-01-01T00:00:00Z</Initiated></Upload>"
+		switch {
+		case request.Method == http.MethodDelete:
+			aborted <- request.URL.Path
+		case request.URL.Query().Get("key-marker") == "":
+			fmt.Fprintf(response, "<R><IsTruncated>true</IsTruncated><NextKeyMarker>git/b</NextKeyMarker>"+upload+upload+"</R>", "a", 2001, "b", 2003)
+		default:
+			fmt.Fprintf(response, "<R>"+upload+"</R>", "c", 2001)
+		}
+	})
+	count, err := store.AbortMultipartUploads(t.Context(), "", time.Date(2002, 1, 1, 0, 0, 0, 0, time.UTC))
+	require.NoError(t, err)
+	require.Equal(t, 2, count)
+	assert.Equal(t, []string{"/bucket/git/a", "/bucket/git/c"}, []string{<-aborted, <-aborted})
+}

@@ -1,0 +1,76 @@
+package s3store
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/objstore"
+)
+
+func TestParseURL(t *testing.T) {
+	for storeURL, expectedPrefix := range map[string]string{
+		"s3://bucket": "", "s3://bucket/": "", "s3://bucket/a/b": "a/b/", "S3://bucket//a/b/\r\n": "a/b/",
+	} {
+		bucket, keyPrefix, err := ParseURL(storeURL)
+		require.NoError(t, err)
+		assert.Equal(t, []string{"bucket", expectedPrefix}, []string{bucket, keyPrefix})
+	}
+	for _, storeURL := range []string{"", "bucket", "s3://", "s3:///a", "https://bucket", "s3://host:9000/bucket", "s3://bucket/../a"} {
+		_, _, err := ParseURL(storeURL)
+		assert.Error(t, err, storeURL)
+	}
+}
+
+func TestResolveBucketURL(t *testing.T) {
+	for _, test := range [][4]string{
+		{"", "eu-west-1", "bucket", "https://bucket.s3.eu-west-1.amazonaws.com"},
+		{"", "cn-north-1", "a.b", "https://s3.cn-north-1.amazonaws.com.cn/a.b"},
+		{"http://store.test:9000/", "", "bucket", "http://store.test:9000/bucket"},
+	} {
+		bucketURL, err := resolveBucketURL(test[0], test[1], test[2])
+		require.NoError(t, err)
+		assert.Equal(t, test[3], bucketURL.String())
+	}
+	_, err := resolveBucketURL("store.test:9000", "", "bucket")
+	assert.ErrorContains(t, err, "http://HOST")
+}
+
+const listing = `<?xml version="1.0" encoding="UTF-8"?>
+<ListBucketResult xmlns="http://s3.amazonaws.com/doc/2006-03-01/">
+  <Prefix>git/</Prefix><NextContinuationToken>token</NextContinuationToken><KeyCount>2</KeyCount><IsTruncated>true</IsTruncated>
+  <Contents><Key>git/a&amp;Key></Key><LastModified>2026-01-02T03:04:05.000Z</LastModified><ETag>&quot;0&quot;</ETag><Size>7</Size></Contents>
+  <CommonPrefixes><Prefix>git/d/</Prefix></CommonPrefixes>
+</ListBucketResult>
+`
+
+func TestParseListing(t *testing.T) {
+	page, err := parseListing([]byte(listing), "git/")
+	require.NoError(t, err)
+	assert.Equal(t, objstore.ListPage{
+		Objects:       []objstore.ObjectInfo{{Key: "a&Key>", Size: 7, ModifiedAt: time.Date(2026, 1, 2, 3, 4, 5, 0, time.UTC)}},
+		Directories:   []string{"d/"},
+		NextPageToken: "token",
+	}, page)
+}
+
+func TestIncompleteListingIsAnError(t *testing.T) {
+	for length := range len(strings.TrimSpace(listing)) {
+		_, err := parseListing([]byte(listing[:length]), "git/")
+		require.Error(t, err, "length %d", length)
+	}
+	_, err := parseListing([]byte(strings.Replace(listing, ">token<", "><", 1)), "git/")
+	assert.ErrorContains(t, err, "no NextContinuationToken")
+}
+
+func FuzzParseListing(f *testing.F) {
+	f.Add([]byte(listing))
+	f.Fuzz(func(t *testing.T, document []byte) {
+		if page, err := parseListing(document, "git/"); err == nil {
+			assert.LessOrEqual(t, len(page.Objects), strings.Count(string(document), "</Contents>"))
+		}
+	})
+}
