@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -26,12 +27,20 @@ func (h *hostPort) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// reduceCollectionRate spends memory to save CPU in the parts of the cluster
+// that every request passes. See journal/development-cluster.md.
+func reduceCollectionRate() {
+	debug.SetGCPercent(800)
+	debug.SetMemoryLimit(4 << 30)
+}
+
 type devStoreCommand struct {
 	Listen string `required:"" placeholder:"ADDR" help:"Address of the S3 API."`
 	Data   string `required:"" placeholder:"DIR" help:"Directory that holds the bucket."`
 }
 
 func (c *devStoreCommand) Run(ctx context.Context) error {
+	reduceCollectionRate()
 	return gateway.Serve(ctx, gateway.Options{
 		Directory:  c.Data,
 		Listen:     c.Listen,
@@ -51,6 +60,7 @@ type devProxyCommand struct {
 }
 
 func (c *devProxyCommand) Run(ctx context.Context) error {
+	reduceCollectionRate()
 	listener, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return err
@@ -73,6 +83,7 @@ type devBalancerCommand struct {
 }
 
 func (c *devBalancerCommand) Run(ctx context.Context) error {
+	reduceCollectionRate()
 	listener, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return err

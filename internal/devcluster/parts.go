@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -124,7 +125,8 @@ func (c *Cluster) defineKey() error {
 
 func (c *Cluster) defineInstances() error {
 	// The cluster's variables override inherited ones, which may name a production bucket.
-	environment := slices.Concat(getEnvironmentWithout("AWS_"), formatEnvironment(c.clientEnvironment), c.options.Env)
+	environment := slices.Concat([]string{fmt.Sprint("GOMAXPROCS=", getInstanceThreadCount(c.options.InstanceCount))},
+		getEnvironmentWithout("AWS_"), formatEnvironment(c.clientEnvironment), c.options.Env)
 	for index := range c.options.InstanceCount {
 		address, err := c.ports.reserveAddress(anyLoopbackPort)
 		if err != nil {
@@ -139,6 +141,15 @@ func (c *Cluster) defineInstances() error {
 		c.Instances = append(c.Instances, instance)
 	}
 	return nil
+}
+
+// getInstanceThreadCount limits each of many instances as a container's CPU
+// limit would. A Go process that assumes that it owns every core spends most of
+// its time waking idle threads. An inherited GOMAXPROCS overrides this.
+func getInstanceThreadCount(instanceCount int) int {
+	const oversubscription, minThreadCount = 4, 2
+	coreCount := runtime.GOMAXPROCS(0)
+	return min(coreCount, max(minThreadCount, oversubscription*coreCount/max(instanceCount, 1)))
 }
 
 func (c *Cluster) defineBalancer() error {

@@ -49,7 +49,7 @@ func Serve(ctx context.Context, options Options) error {
 	if err != nil {
 		return fmt.Errorf("open store directory %s: %w", directory, err)
 	}
-	err = embedgw.RunVersityGW(ctx, backend, &embedgw.Config{
+	err = embedgw.RunVersityGW(ctx, statListingBackend{backend}, &embedgw.Config{
 		RootUserAccess:    options.AccessKey,
 		RootUserSecret:    options.SecretKey,
 		Region:            options.Region,
