@@ -44,8 +44,16 @@ type view struct {
 	head uint64
 	// freshAt is an instant at which no slot after head existed.
 	freshAt time.Time
+	// headAbsentAt is an instant at which head did not exist yet.
+	headAbsentAt time.Time
 	// writtenAt estimates, on the local clock, when state.Slot was written.
 	writtenAt time.Time
+}
+
+func (v *view) raiseHead(slot uint64) {
+	if slot > v.head {
+		v.head, v.headAbsentAt = slot, v.freshAt
+	}
 }
 
 // Open returns a cold Log for the repository. It sends no request.
@@ -84,7 +92,7 @@ func (l *Log) notifyLocked() {
 func (l *Log) observeHead(head uint64, freshAt time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.view.head = max(l.view.head, head)
+	l.view.raiseHead(head)
 	if freshAt.After(l.view.freshAt) {
 		l.view.freshAt = freshAt
 	}
@@ -102,7 +110,7 @@ func (l *Log) publishRecord(record *repostate.Record) {
 	l.mutex.Lock()
 	if record.Slot > l.view.state.Slot {
 		l.unapplied[record.Slot] = record
-		l.view.head = max(l.view.head, record.Slot)
+		l.view.raiseHead(record.Slot)
 	}
 	l.applyRecordsAndUnlock()
 }
@@ -155,9 +163,9 @@ func (l *Log) applyRecordsAndUnlock() {
 // setStateLocked advances the state. The slot's own timestamp is trusted only
 // inside the bounds that the local clock gives, so that clock skew costs little.
 func (l *Log) setStateLocked(state *repostate.State) {
-	now := time.Now()
-	age := min(now.Sub(state.Time.ToTime()), now.Sub(l.view.freshAt))
-	l.view.state, l.view.head, l.view.writtenAt = state, max(l.view.head, state.Slot), now.Add(-max(age, 0))
+	l.view.raiseHead(state.Slot)
+	age := max(0, min(time.Since(state.Time.ToTime()), time.Since(l.view.headAbsentAt)))
+	l.view.state, l.view.writtenAt = state, time.Now().Add(-age)
 	l.notifyLocked()
 }
 

@@ -83,9 +83,9 @@ func (l *Log) catchUp(ctx context.Context) error {
 	if age > maxProbeAge || current.head > current.state.Slot+checkpointInterval {
 		return l.catchUpByListing(ctx)
 	}
-	predictedCount := 1
-	if l.client.toRoundTrips(current.freshAt.Sub(current.writtenAt)) < busyAge {
-		predictedCount += int(age) + int(current.head-current.state.Slot)
+	predictedCount := 1 + int(current.head-current.state.Slot)
+	if current.state.WriterID != l.writerID && l.client.toRoundTrips(current.freshAt.Sub(current.writtenAt)) < busyAge {
+		predictedCount += int(age)
 	}
 	for _, probeCount := range []int{predictedCount, widenedProbeCount} {
 		if reachedHead, err := l.probeSlots(ctx, probeCount); reachedHead || err != nil {
@@ -98,7 +98,8 @@ func (l *Log) catchUp(ctx context.Context) error {
 // probeSlots reads the next count slots at once and applies those that exist.
 // It returns as soon as the first absent one is known.
 func (l *Log) probeSlots(ctx context.Context, count int) (reachedHead bool, err error) {
-	firstSlot, sentAt := l.GetCachedState().Slot+1, time.Now()
+	known, _ := l.watch()
+	firstSlot, sentAt := known.state.Slot+1, time.Now()
 	results := make([]chan error, count)
 	for index := range results {
 		results[index] = make(chan error, 1)
@@ -110,11 +111,11 @@ func (l *Log) probeSlots(ctx context.Context, count int) (reachedHead bool, err 
 		case <-ctx.Done():
 			err = context.Cause(ctx)
 		}
-		if errors.Is(err, objstore.ErrNotFound) {
-			l.observeHead(firstSlot+uint64(index)-1, sentAt)
+		if slot := firstSlot + uint64(index); errors.Is(err, objstore.ErrNotFound) && slot > known.head {
+			l.observeHead(slot-1, sentAt)
 			return true, nil
 		} else if err != nil {
-			return false, err
+			return false, reportGap(err)
 		}
 	}
 	return false, nil

@@ -1,0 +1,200 @@
+package repolog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+const meanLatency = 55 * time.Millisecond
+
+// scenario is an open-loop load in virtual time, on a store with 30-80 ms of latency.
+// Each push syncs on one random instance, for its advertisement, and commits on another.
+type scenario struct {
+	name          string
+	strategy      Strategy
+	instanceCount int
+	pushCount     int
+	spread        time.Duration
+	// slowFraction of the requests take 0.3-1 s.
+	slowFraction float64
+	// crashAt is when the writer of the newest slot stops for good.
+	crashAt time.Duration
+}
+
+type scenarioResult struct {
+	latencies []time.Duration
+	counts    map[objstore.Kind]*atomic.Int64
+	// listedKeyCount is the total length of all listings.
+	listedKeyCount atomic.Int64
+	slotCount      uint64
+}
+
+func (r *scenarioResult) getPercentile(percent int) float64 {
+	return float64(r.latencies[(len(r.latencies)*percent-1)/100]) / float64(meanLatency)
+}
+
+func (s scenario) newStore(memory objstore.Store, result *scenarioResult) objstore.Store {
+	return objstore.Intercept(memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		result.counts[request.Kind].Add(1)
+		latency := 30*time.Millisecond + rand.N(50*time.Millisecond)
+		if rand.Float64() < s.slowFraction {
+			latency = 300*time.Millisecond + rand.N(700*time.Millisecond)
+		}
+		sleep(ctx, latency/2)
+		response, err := send(ctx)
+		result.listedKeyCount.Add(int64(len(response.Page.Objects)))
+		sleep(ctx, latency/2)
+		return response, cmp.Or(ctx.Err(), err)
+	})
+}
+
+func (s scenario) run(t *testing.T) *scenarioResult {
+	t.Helper()
+	result := &scenarioResult{counts: map[objstore.Kind]*atomic.Int64{}}
+	for _, kind := range []objstore.Kind{objstore.KindGet, objstore.KindPut, objstore.KindCreate, objstore.KindList, objstore.KindDelete} {
+		result.counts[kind] = &atomic.Int64{}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		memory := objstore.NewMemory()
+		createBranches(t, openLog(t, memory, Options{}), -20, -1)
+		logs := make([]*Log, s.instanceCount)
+		for index := range logs {
+			logs[index] = openLog(t, objstore.WithHedging(s.newStore(memory, result)), Options{Strategy: s.strategy})
+		}
+		s.warmUp(t, logs, result)
+		if s.crashAt > 0 {
+			time.AfterFunc(s.crashAt, func() { crashNewestWriter(t, memory, logs) })
+		}
+		s.runPushes(t, logs, result)
+		for name, count := range countDecisions(t, memory) {
+			require.Equal(t, 1, count, "decisions on %s", name)
+		}
+		result.slotCount = syncLog(t, openLog(t, memory, Options{})).Slot - 20
+	})
+	slices.Sort(result.latencies)
+	return result
+}
+
+// warmUp lets every instance learn the state and the store's latency, then idles.
+func (scenario) warmUp(t *testing.T, logs []*Log, result *scenarioResult) {
+	t.Helper()
+	var group sync.WaitGroup
+	for _, log := range logs {
+		group.Go(func() {
+			for range 30 {
+				_, err := log.Sync(t.Context())
+				assert.NoError(t, err)
+			}
+		})
+	}
+	group.Wait()
+	time.Sleep(10 * time.Second)
+	for _, count := range result.counts {
+		count.Store(0)
+	}
+}
+
+func (s scenario) runPushes(t *testing.T, logs []*Log, result *scenarioResult) {
+	t.Helper()
+	var group sync.WaitGroup
+	var mutex sync.Mutex
+	for branch := range s.pushCount {
+		group.Go(func() {
+			time.Sleep(rand.N(s.spread + 1))
+			start, reader, writer := time.Now(), logs[rand.N(len(logs))], logs[rand.N(len(logs))]
+			_, syncErr := reader.Sync(t.Context())
+			pushed, err := submitPush(t.Context(), writer, newBranchUpdate(branch, object.ID{}, newID(branch)))
+			if reader.client.ctx.Err() != nil || writer.client.ctx.Err() != nil {
+				return
+			}
+			assert.NoError(t, cmp.Or(syncErr, err))
+			assert.Equal(t, repostate.Verdict{}, pushed.Verdict)
+			mutex.Lock()
+			defer mutex.Unlock()
+			result.latencies = append(result.latencies, time.Since(start))
+		})
+	}
+	group.Wait()
+}
+
+func crashNewestWriter(t *testing.T, memory objstore.Store, logs []*Log) {
+	t.Helper()
+	writerID := syncLog(t, openLog(t, memory, Options{})).WriterID
+	for _, log := range logs {
+		if log.writerID == writerID {
+			log.client.Close()
+		}
+	}
+}
+
+func TestEveryStrategyDecidesEachPushExactlyOnce(t *testing.T) {
+	for _, strategy := range []Strategy{Cooperative, Group, Backoff} {
+		result := scenario{strategy: strategy, instanceCount: 20, pushCount: 60, spread: 200 * time.Millisecond}.run(t)
+		assert.Len(t, result.latencies, 60, strategy)
+	}
+}
+
+func TestCooperativeSlotsCarryOtherInstancesPushes(t *testing.T) {
+	result := scenario{instanceCount: 200, pushCount: 300}.run(t)
+	assert.Len(t, result.latencies, 300)
+	assert.Less(t, result.slotCount, uint64(20))
+}
+
+func TestAnotherInstanceTakesOverFromACrashedCombiner(t *testing.T) {
+	result := scenario{instanceCount: 100, pushCount: 200, spread: 2 * time.Second, crashAt: time.Second}.run(t)
+	assert.Greater(t, len(result.latencies), 180)
+	assert.Less(t, result.slotCount, uint64(60))
+}
+
+// TestPrintCommitLatencies prints the table on which the timing constants were chosen.
+func TestPrintCommitLatencies(t *testing.T) {
+	if os.Getenv("PACKLOG_TEST_LATENCY_TABLE") == "" {
+		t.Skip("set PACKLOG_TEST_LATENCY_TABLE=1 to print the table")
+	}
+	const runCount = 9
+	fmt.Printf("%-22s%8s%8s%10s%8s%8s%8s%8s%8s%8s\n", "", "p50 R", "p99 R", "worst p99", "slots", "PUT", "LIST", "GET", "keys", "$/M")
+	for _, load := range []scenario{
+		{name: "at once", pushCount: 300},
+		{name: "300 in 2 s", pushCount: 300, spread: 2 * time.Second},
+		{name: "combiner crashes", pushCount: 300, spread: 2 * time.Second, crashAt: time.Second},
+		{name: "1% slow", pushCount: 300, spread: 2 * time.Second, slowFraction: 0.01},
+		{name: "0.2/s", pushCount: 300, spread: 1500 * time.Second},
+		{name: "2/s", pushCount: 300, spread: 150 * time.Second},
+		{name: "10/s", pushCount: 300, spread: 30 * time.Second},
+		{name: "40/s", pushCount: 400, spread: 10 * time.Second},
+		{name: "1,200/s", pushCount: 3600, spread: 3 * time.Second},
+	} {
+		load.instanceCount = 200
+		results := make([]*scenarioResult, runCount)
+		var group sync.WaitGroup
+		for index := range results {
+			group.Go(func() { t.Run(load.name, func(t *testing.T) { results[index] = load.run(t) }) })
+		}
+		group.Wait()
+		slices.SortFunc(results, func(left, right *scenarioResult) int {
+			return cmp.Compare(left.getPercentile(99), right.getPercentile(99))
+		})
+		median := results[runCount/2]
+		getRate := func(kind objstore.Kind) float64 { return float64(median.counts[kind].Load()) / float64(load.pushCount) }
+		puts, lists, gets := getRate(objstore.KindPut)+getRate(objstore.KindCreate), getRate(objstore.KindList), getRate(objstore.KindGet)
+		fmt.Printf("%-22s%8.1f%8.1f%10.1f%8d%8.2f%8.2f%8.1f%8.1f%8.1f\n", load.name, median.getPercentile(50), median.getPercentile(99),
+			results[runCount-1].getPercentile(99), median.slotCount, puts, lists, gets,
+			float64(median.listedKeyCount.Load())/float64(load.pushCount), 5*(puts+lists)+0.4*gets)
+	}
+}

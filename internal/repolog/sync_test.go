@@ -1,0 +1,174 @@
+package repolog
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/layout"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/objstore/storetest"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// newHistory returns a store whose log has slotCount slots that each create a branch.
+func newHistory(t *testing.T, slotCount int) (objstore.Store, *Log) {
+	t.Helper()
+	memory := objstore.NewMemory()
+	writer := openLog(t, storetest.NewRecorder(memory, testLatency), Options{})
+	createBranches(t, writer, 1, slotCount)
+	time.Sleep(time.Second)
+	return memory, writer
+}
+
+func listCheckpointKeys(t *testing.T, store objstore.Store) []string {
+	t.Helper()
+	return listKeys(t, store, layout.GetCheckpointsPrefix(testRepository))
+}
+
+func TestColdSyncTakesTwoRoundTripsWhateverTheHistory(t *testing.T) {
+	for _, slotCount := range []int{15, 1007} {
+		synctest.Test(t, func(t *testing.T) {
+			memory, writer := newHistory(t, slotCount)
+			log, recorder := openRecordedLog(t, memory)
+			assert.Equal(t, slices.Collect(writer.GetCachedState().Refs.All()), slices.Collect(syncLog(t, log).Refs.All()))
+			stats := recorder.GetStats()
+			assert.Equal(t, 2, stats.RoundTrips)
+			assert.LessOrEqual(t, len(stats.Requests), 1+2+checkpointInterval-1)
+			assert.LessOrEqual(t, len(listCheckpointKeys(t, memory)), 4)
+		})
+	}
+}
+
+func TestWarmSyncOfAQuietLogIsOneRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, _ := newHistory(t, 3)
+		log, recorder := openRecordedLog(t, memory)
+		syncLog(t, log)
+		for _, idleTime := range []time.Duration{0, time.Hour} {
+			recorder.Reset()
+			time.Sleep(idleTime)
+			syncLog(t, log)
+			assert.Len(t, recorder.GetStats().Requests, 1)
+		}
+	})
+}
+
+func TestSyncDoesNotJoinAProbeInFlight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, _ := newHistory(t, 1)
+		log, _ := openRecordedLog(t, memory)
+		syncLog(t, log)
+		var group sync.WaitGroup
+		group.Go(func() { _, _ = log.Sync(t.Context()) })
+		time.Sleep(testLatency * 3 / 4) // The probe has taken effect, and its reply is under way.
+		createBranches(t, openLog(t, memory, Options{}), 2, 2)
+		assert.Equal(t, 2, syncLog(t, log).Refs.Len())
+		group.Wait()
+	})
+}
+
+func TestConcurrentSyncsShareRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, _ := newHistory(t, 12)
+		log, recorder := openRecordedLog(t, memory)
+		var group sync.WaitGroup
+		for range 1000 {
+			group.Go(func() {
+				state, err := log.Sync(t.Context())
+				assert.NoError(t, err)
+				assert.EqualValues(t, 12, state.Slot)
+			})
+		}
+		group.Wait()
+		assert.LessOrEqual(t, len(recorder.GetStats().Requests), 2+1+4)
+	})
+}
+
+func TestCheckpointCostFollowsTheChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, recorder := openRecordedLog(t, objstore.NewMemory())
+		updates := make([]repostate.RefUpdate, 50_000)
+		for index := range updates {
+			updates[index] = newBranchUpdate(-1-index, object.ID{}, newID(index))
+		}
+		_, err := submitPush(t.Context(), log, updates...)
+		require.NoError(t, err)
+		require.NoError(t, log.Settle(t.Context()))
+		recorder.Reset()
+		createBranches(t, log, 1, 4*checkpointInterval)
+		assert.Less(t, recorder.GetStats().BytesWritten, int64(64<<10))
+	})
+}
+
+func TestDamagedCheckpointsAreRebuiltFromTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, _ := newHistory(t, 300)
+		for _, key := range listCheckpointKeys(t, memory) {
+			require.NoError(t, memory.Put(t.Context(), key, objstore.NewBody([]byte("PLCP damaged bytes"))))
+		}
+		assert.Equal(t, 300, syncLog(t, openLog(t, memory, Options{})).Refs.Len())
+		synctest.Wait()
+		log, recorder := openRecordedLog(t, memory)
+		assert.Equal(t, 300, syncLog(t, log).Refs.Len())
+		assert.Len(t, recorder.GetStats().Requests, 2)
+	})
+}
+
+func TestCheckpointCollectedAfterTheListingIsListedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, writer := newHistory(t, 12)
+		settleOnce := sync.OnceFunc(func() { assert.NoError(t, writer.Settle(t.Context())) })
+		store := objstore.Intercept(memory, func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			defer settleOnce()
+			return send(ctx)
+		})
+		assert.Equal(t, 12, syncLog(t, openLog(t, store, Options{})).Refs.Len())
+		assert.Len(t, listCheckpointKeys(t, memory), 1)
+	})
+}
+
+func TestDamagedOrMissingSlotIsAnError(t *testing.T) {
+	key := layout.GetSlotKey(testRepository, 2)
+	for name, damage := range map[string]func(objstore.Store) error{
+		"damaged": func(store objstore.Store) error {
+			return store.Put(t.Context(), key, objstore.NewBody([]byte("PLSL\x01 damaged")))
+		},
+		"missing": func(store objstore.Store) error { return store.Delete(t.Context(), key) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			memory, _ := newHistory(t, 3)
+			require.NoError(t, damage(memory))
+			log := openLog(t, memory, Options{})
+			for range 2 {
+				_, err := log.Sync(t.Context())
+				require.ErrorIs(t, err, repostate.ErrDamaged, name)
+			}
+		})
+	}
+}
+
+func TestHistoryIsReadableInBothDirectionsAndAtAnySlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, log := newHistory(t, 70)
+		expectedSlot := uint64(60)
+		for record, err := range log.ReadRecordsBackward(t.Context(), 3, 60) {
+			require.NoError(t, err)
+			require.Equal(t, expectedSlot, record.Slot)
+			expectedSlot--
+		}
+		assert.EqualValues(t, 2, expectedSlot)
+		for _, slot := range []int{0, 5, 66} {
+			state, err := log.LoadStateAt(t.Context(), uint64(slot))
+			require.NoError(t, err)
+			assert.Equal(t, slot, state.Refs.Len())
+		}
+	})
+}

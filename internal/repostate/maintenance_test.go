@@ -1,0 +1,104 @@
+package repostate
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func newMachineWithPacks(t *testing.T, keys ...string) *machine {
+	t.Helper()
+	machine := newMachine(t)
+	for _, key := range keys {
+		machine.accept(newPush(newUpdate(key, 0, 1)), key)
+	}
+	return machine
+}
+
+func TestReplaceNeedsEveryInputLiveAndUncondemned(t *testing.T) {
+	machine := newMachineWithPacks(t, "a", "b", "c")
+	machine.accept(Operation{Replace: &Replace{Inputs: []string{"a", "b"}}}, "ab")
+	assert.Equal(t, Superseded, machine.runFresh(Operation{Replace: &Replace{Inputs: []string{"b", "c"}}}, "bc"))
+	machine.accept(Operation{Condemn: &Condemn{Inputs: []string{"c"}}}, "")
+	assert.Equal(t, Superseded, machine.runFresh(Operation{Replace: &Replace{Inputs: []string{"ab", "c"}}}, "abc"))
+	assert.Equal(t, []string{"c", "ab"}, listPackKeys(t, machine.state.Packs))
+}
+
+func TestPackBelowTheFloorIsFenced(t *testing.T) {
+	machine := newMachineWithPacks(t, "a")
+	machine.accept(Operation{Fence: &Fence{Floor: 1000}}, "")
+	assert.Equal(t, machine.state.Slot, machine.state.Floor)
+	push := newPush(newUpdate("b", 0, 1))
+	push.Pack = &Pack{Key: "b", Base: 1}
+	assert.Equal(t, Fenced, machine.run(push))
+	machine.accept(push, "b")
+}
+
+func TestCondemnInvalidatesEarlierValidation(t *testing.T) {
+	machine := newMachineWithPacks(t, "a", "b")
+	beforeCondemn := machine.state
+	machine.accept(Operation{Condemn: &Condemn{Inputs: []string{"a"}}}, "kept")
+	assert.False(t, beforeCondemn.HasCondemnedPacks(), "an earlier state was modified")
+	for _, operation := range []Operation{newPush(newUpdate("c", 0, 1)), {Retire: &Retire{}}} {
+		operation.ValidatedAt = beforeCondemn.Slot
+		assert.Equal(t, Revalidate, machine.run(operation))
+	}
+	assert.Equal(t, Superseded, machine.runFresh(Operation{Condemn: &Condemn{Inputs: []string{"b"}}}, ""))
+	machine.accept(Operation{Retire: &Retire{}}, "rescued")
+	assert.Equal(t, []string{"b", "kept", "rescued"}, listPackKeys(t, machine.state.Packs))
+}
+
+func TestPinProtectsOnlyThePacksThatWereLive(t *testing.T) {
+	machine := newMachineWithPacks(t, "a")
+	machine.accept(Operation{AddPin: &AddPin{Holder: "acme/fork"}}, "")
+	pinID := machine.state.Sequence
+	machine.accept(newPush(newUpdate("b", 0, 1)), "b")
+	machine.accept(Operation{Replace: &Replace{Inputs: []string{"a", "b"}}}, "ab")
+	assert.Equal(t, []string{"ab", "a"}, listPackKeys(t, machine.state.GetProtectedPacks()))
+	machine.accept(Operation{Unpin: &Unpin{PinIDs: []uint64{pinID}}}, "")
+	assert.Equal(t, []string{"ab"}, listPackKeys(t, machine.state.GetProtectedPacks()))
+}
+
+func TestDeletedForkKeepsItsSourceUntilItCannotBeRestored(t *testing.T) {
+	machine := newMachine(t)
+	machine.accept(Operation{Create: &Create{Source: &Source{Name: "acme/app", PinID: 7}, Packs: []*Pack{{Key: "inherited"}}}}, "")
+	release := Operation{ReleaseSource: &ReleaseSource{Source: machine.state.Sources[0]}}
+	deleteRepository := func() (pinID uint64) {
+		machine.accept(Operation{Delete: &Delete{}}, "")
+		require.Empty(t, machine.state.Packs)
+		assert.Equal(t, Invalid, machine.run(release))
+		return machine.state.Sequence
+	}
+	machine.accept(Operation{Create: &Create{RestoredPinID: deleteRepository()}}, "")
+	require.Len(t, machine.state.Packs, 1)
+	assert.True(t, machine.state.IsInherited(machine.state.Packs[0]))
+
+	pinID := deleteRepository()
+	machine.accept(Operation{Unpin: &Unpin{PinIDs: []uint64{pinID}}}, "")
+	assert.Equal(t, NotFound, machine.runFresh(Operation{Create: &Create{RestoredPinID: pinID}}, ""))
+	machine.accept(release, "")
+	assert.Empty(t, machine.state.Sources)
+}
+
+func TestDeletionInvalidatesPushesInFlight(t *testing.T) {
+	machine := newMachineWithPacks(t, "a")
+	push := newPush(newUpdate("b", 0, 1))
+	push.ValidatedAt = machine.state.Slot
+	machine.accept(Operation{Delete: &Delete{}}, "")
+	assert.Equal(t, Revalidate, machine.run(push))
+	machine.accept(push, "b")
+	assert.Equal(t, 1, machine.state.Refs.Len())
+	assert.Equal(t, machine.state.Slot, machine.state.CreatedSlot)
+}
+
+func TestRenameRefusesPushesFromFreezeOn(t *testing.T) {
+	machine := newMachineWithPacks(t, "a")
+	machine.accept(Operation{Freeze: &Freeze{Target: "acme/new"}}, "")
+	assert.Equal(t, Renamed, machine.push(newUpdate("b", 0, 1)))
+	assert.Equal(t, Superseded, machine.runFresh(Operation{Delete: &Delete{RedirectTo: "acme/other"}}, ""))
+	assert.Equal(t, Superseded, machine.run(Operation{Freeze: &Freeze{}}), "cancellation of an earlier rename")
+	machine.accept(Operation{Delete: &Delete{RedirectTo: "acme/new"}}, "")
+	assert.Equal(t, Redirected, machine.state.Status)
+	assert.Equal(t, Renamed, machine.push(newUpdate("b", 0, 1)))
+}
