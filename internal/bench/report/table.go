@@ -1,0 +1,95 @@
+package report
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// WriteTable prints the report for a terminal.
+func (r *Report) WriteTable(output io.Writer) error {
+	var text bytes.Buffer
+	fmt.Fprintf(&text, "%s: seed %d, %d cores", r.Workload, r.Seed, r.CoreCount)
+	if r.Repository != "" {
+		fmt.Fprintf(&text, ", repository of %s", r.Repository)
+	}
+	text.WriteString("\n")
+	for _, run := range r.Runs {
+		run.appendTable(&text)
+	}
+	if len(r.Comparisons) > 0 {
+		text.WriteString("\n")
+		appendMetrics(&text, "", r.Comparisons)
+	}
+	_, err := text.WriteTo(output)
+	return err
+}
+
+// GetTitle names the run's server, strategy and label.
+func (r *Run) GetTitle() string {
+	return strings.TrimSpace(r.Server+" "+r.Strategy) + ", " + r.Label
+}
+
+func (r *Run) appendTable(text *bytes.Buffer) {
+	fmt.Fprintf(text, "\n%s (instances: %d, %.1f s)\n", r.GetTitle(), r.InstanceCount, r.Seconds)
+	r.appendOperations(text)
+	if store := r.Store; store != nil {
+		fmt.Fprintf(text, "  store: R %.1f ms; %s; %.1f MB read, %.1f MB written; $%.4f", store.RoundTrip,
+			formatMap(store.Requests, "%s %d"), float64(store.BytesRead)/1e6, float64(store.BytesWritten)/1e6, store.Dollars)
+		if store.DollarsPerMillionPushes > 0 {
+			fmt.Fprintf(text, ", $%.2f per million pushes", store.DollarsPerMillionPushes)
+		}
+		text.WriteString("\n")
+	}
+	fmt.Fprintf(text, "  CPU seconds: %s\n", formatMap(r.CPUSeconds, "%s %.2f"))
+	if memory := r.Memory; memory != nil {
+		fmt.Fprintf(text, "  resident MiB per instance: mean %.1f, max %.1f, peak %.1f\n",
+			memory.MeanMiB, memory.MaxMiB, memory.PeakMiB)
+	}
+	appendMetrics(text, "  ", r.Metrics)
+	if r.FailureCount > 0 {
+		fmt.Fprintf(text, "  FAILURES: %d\n    %s\n", r.FailureCount, strings.Join(r.Failures, "\n    "))
+	}
+}
+
+func (r *Run) appendOperations(text *bytes.Buffer) {
+	if len(r.Operations) == 0 {
+		return
+	}
+	rows := []string{"operation\tcount\tper s\tp50 ms\tp99 ms\tmax ms\tp50 R\tp99 R\tmax R\t"}
+	for _, operation := range r.Operations {
+		rows = append(rows, fmt.Sprintf("%s\t%d\t%.1f\t%.0f\t%.0f\t%.0f\t%s\t%s\t%s\t",
+			operation.Name, operation.Count, operation.PerSecond, operation.P50, operation.P99, operation.Max,
+			r.formatRoundTrips(operation.P50), r.formatRoundTrips(operation.P99), r.formatRoundTrips(operation.Max)))
+	}
+	// The table writes to a bytes.Buffer, which does not fail.
+	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', tabwriter.AlignRight)
+	_, _ = fmt.Fprintln(table, strings.Join(rows, "\n"))
+	_ = table.Flush()
+}
+
+func (r *Run) formatRoundTrips(milliseconds float64) string {
+	if r.Store == nil || r.Store.RoundTrip == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.2f", milliseconds/r.Store.RoundTrip)
+}
+
+func formatMap[Value any](values map[string]Value, format string) string {
+	var parts []string
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		parts = append(parts, fmt.Sprintf(format, key, values[key]))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func appendMetrics(text *bytes.Buffer, indent string, metrics []Metric) {
+	for _, metric := range metrics {
+		value := strings.TrimSuffix(strings.TrimRight(fmt.Sprintf("%.3f", metric.Value), "0"), ".")
+		fmt.Fprintf(text, "%s%s: %s\n", indent, metric.Name, strings.TrimSpace(value+" "+metric.Unit))
+	}
+}

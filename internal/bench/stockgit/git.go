@@ -1,0 +1,77 @@
+// Package stockgit runs the git program with a fixed, empty configuration.
+package stockgit
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// consumedCPU is process-wide, like the kernel's counter of children's CPU time from which callers subtract it.
+var consumedCPU atomic.Int64
+
+// GetConsumedCPU returns the CPU time of all git commands that this package has run.
+func GetConsumedCPU() time.Duration { return time.Duration(consumedCPU.Load()) }
+
+// GetEnvironment returns the variables that isolate git from the user's configuration and proxies.
+func GetEnvironment() []string {
+	return []string{
+		"PATH=" + os.Getenv("PATH"), "LC_ALL=C",
+		"GIT_CONFIG_NOSYSTEM=1", "GIT_CONFIG_GLOBAL=" + os.DevNull, "GIT_TERMINAL_PROMPT=0",
+	}
+}
+
+// Directory is the working directory of git commands, usually a repository.
+type Directory string
+
+// Run runs git with arguments and returns its standard output without surrounding white space.
+func (d Directory) Run(ctx context.Context, arguments ...string) (string, error) {
+	output, err := d.RunWithInput(ctx, nil, arguments...)
+	return strings.TrimSpace(string(output)), err
+}
+
+// RunWithInput runs git with input as its standard input and returns its standard output.
+func (d Directory) RunWithInput(ctx context.Context, input []byte, arguments ...string) ([]byte, error) {
+	command := exec.CommandContext(ctx, "git", arguments...)
+	command.Dir, command.Env = string(d), GetEnvironment()
+	command.WaitDelay = time.Second
+	if input != nil {
+		command.Stdin = bytes.NewReader(input)
+	}
+	var stderr bytes.Buffer
+	command.Stderr = &stderr
+	output, err := command.Output()
+	if state := command.ProcessState; state != nil {
+		consumedCPU.Add(int64(state.UserTime() + state.SystemTime()))
+	}
+	if err != nil {
+		// Only the subcommand is named, since the other arguments can hold a token.
+		return output, fmt.Errorf("git %s: %w: %s", arguments[0], err, bytes.TrimSpace(stderr.Bytes()))
+	}
+	return output, nil
+}
+
+// InitBare creates a bare repository at path whose HEAD is refs/heads/main.
+func InitBare(ctx context.Context, path string) (Directory, error) {
+	_, err := Directory("").Run(ctx, "init", "--quiet", "--bare", "--template=", "--initial-branch=main", path)
+	return Directory(path), err
+}
+
+// AddPack indexes a pack, which may be thin, into the repository.
+func (d Directory) AddPack(ctx context.Context, pack []byte, options ...string) error {
+	_, err := d.RunWithInput(ctx, pack, append([]string{"index-pack", "--stdin", "--fix-thin"}, options...)...)
+	return err
+}
+
+// CountObjects returns the number of objects that git rev-list --objects prints with arguments
+// and the revisions in input. It fails if an object is missing.
+func (d Directory) CountObjects(ctx context.Context, input []byte, arguments ...string) (int, error) {
+	arguments = append([]string{"rev-list", "--objects", "--no-object-names", "--stdin"}, arguments...)
+	output, err := d.RunWithInput(ctx, input, arguments...)
+	return bytes.Count(output, []byte{'\n'}), err
+}
