@@ -1,0 +1,95 @@
+// Command packlog-bench measures packlog under its target workloads, and checks every answer.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/veltrane/packlog/internal/bench"
+	"github.com/veltrane/packlog/internal/bench/repogen"
+	"github.com/veltrane/packlog/internal/bench/report"
+)
+
+// The exit codes have the same meaning as packlog's.
+const (
+	exitSuccess     = 0
+	exitFailure     = 1
+	exitUsage       = 2
+	exitCheckFailed = 5
+	exitInterrupted = 130
+)
+
+// commandLine is the grammar of the program. A command's Run method may take a
+// context.Context, which SIGINT and SIGTERM cancel, and a *bench.Harness.
+type commandLine struct {
+	bench.Options
+	JSON bool `help:"Print the report as JSON."`
+
+	Single      bench.Single      `cmd:"" help:"Small pushes to a quiet repository, one at a time."`
+	Burst       bench.Burst       `cmd:"" help:"300 pushes to 300 branches in 2 s, and at once."`
+	BurstClones bench.BurstClones `cmd:"" help:"The main job: the burst on cold instances, among 2,000 clones in 10 s."`
+}
+
+const description = `Measures packlog under its target workloads, and checks every answer.
+
+Each workload starts its own cluster, unless --ready-file or --urls names a running one.
+Instances inherit PACKLOG_* variables. Progress goes to standard error.`
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// After the first signal, a second one ends the process at once.
+	context.AfterFunc(ctx, stop)
+	os.Exit(run(ctx, os.Args[1:], os.Stdout, os.Stderr))
+}
+
+// run executes one command and returns the exit code.
+func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
+	var flags commandLine
+	parser := kong.Must(&flags,
+		kong.Name("packlog-bench"),
+		kong.Description(description),
+		kong.Vars{"shapes": strings.Join(repogen.GetShapeNames(), ", ")},
+		kong.Writers(stdout, stderr),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, WrapUpperBound: 120}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	)
+	command, err := parser.Parse(arguments)
+	if err != nil {
+		_, _ = fmt.Fprintf(stderr, "packlog-bench: %v\nRun 'packlog-bench [WORKLOAD] --help' for usage.\n", err)
+		return exitUsage
+	}
+	harness := bench.NewHarness(command.Selected().Name, flags.Options, stderr)
+	err = errors.Join(command.Run(harness), harness.Close(), writeReport(stdout, &harness.Report, flags.JSON))
+	if err != nil {
+		_, _ = fmt.Fprintf(stderr, "packlog-bench: %v\n", err)
+	}
+	switch {
+	case ctx.Err() != nil:
+		return exitInterrupted
+	case err != nil:
+		return exitFailure
+	case harness.Report.GetFailureCount() > 0:
+		return exitCheckFailed
+	}
+	return exitSuccess
+}
+
+// writeReport prints the finished runs, if there are any.
+func writeReport(output io.Writer, results *report.Report, isJSON bool) error {
+	switch {
+	case len(results.Runs) == 0:
+		return nil
+	case isJSON:
+		return json.NewEncoder(output).Encode(results)
+	}
+	return results.WriteTable(output)
+}

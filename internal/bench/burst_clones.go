@@ -1,0 +1,92 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/veltrane/packlog/internal/bench/report"
+)
+
+// cloneMix is the agents' usual traffic: 70% depth 1, 20% blobless and 10% full.
+var cloneMix = []cloneKind{
+	shallowClone, shallowClone, bloblessClone, shallowClone, fullClone,
+	shallowClone, shallowClone, bloblessClone, shallowClone, shallowClone,
+}
+
+// plannedClone is one clone of a run.
+type plannedClone struct {
+	kind     cloneKind
+	isSample bool
+}
+
+// planClones returns count clones of cloneMix in random order, with samplesPerKind samples of each kind.
+func planClones(random *rand.Rand, count int) []plannedClone {
+	clones := make([]plannedClone, count)
+	counts := map[cloneKind]int{}
+	for i := range clones {
+		kind := cloneMix[i%len(cloneMix)]
+		counts[kind]++
+		clones[i] = plannedClone{kind: kind, isSample: counts[kind] <= samplesPerKind}
+	}
+	random.Shuffle(count, func(i, j int) { clones[i], clones[j] = clones[j], clones[i] })
+	return clones
+}
+
+// BurstClones is the main job: a burst on cold instances, among thousands of clones.
+type BurstClones struct {
+	BurstOptions
+	Spread      time.Duration `help:"Window over which the pushes arrive." default:"2s"`
+	BurstDelay  time.Duration `help:"Time from the start of the clones to the start of the pushes." default:"0s"`
+	Clones      int           `help:"Number of clones: 70% depth 1, 20% blobless and 10% full." default:"2000"`
+	CloneWindow time.Duration `help:"Window over which the clones arrive." default:"10s"`
+	Warm        bool          `help:"Warm up the instances."`
+}
+
+// Run runs the workload.
+func (w *BurstClones) Run(ctx context.Context, h *Harness) error {
+	repository, err := h.setUp(ctx, defaultInstanceCount, "default")
+	if err != nil {
+		return err
+	}
+	fixtures, err := h.importOnEachTarget(ctx, repository)
+	if err != nil {
+		return err
+	}
+	for _, f := range fixtures {
+		if err := w.runOn(ctx, h, f); err != nil {
+			return err
+		}
+	}
+	h.compareWithPeer("push p99", getPushP99)
+	h.compareWithPeer("depth-1 clone p99", func(run *report.Run) float64 { return run.GetOperation(shallowClone.operation).P99 })
+	return nil
+}
+
+func (w *BurstClones) runOn(ctx context.Context, h *Harness, f *fixture) error {
+	sendPushes, err := w.prepare(ctx, h, f, w.Spread)
+	if err != nil {
+		return err
+	}
+	if err := h.resetInstances(ctx, f, "", w.Warm); err != nil {
+		return err
+	}
+	random := h.newRandom(cloneStream)
+	clones, arrivals := planClones(random, w.Clones), drawArrivals(random, w.Clones, w.CloneWindow)
+	label := fmt.Sprintf("%s among %d clones in %s", w.formatLabel(w.Spread), w.Clones, w.CloneWindow)
+	run, err := h.measure(ctx, f.server, label, func(results *recorder) {
+		var pushes sync.WaitGroup
+		pushes.Go(func() { sendPushes(results, results.startedAt.Add(w.BurstDelay)) })
+		runOpenLoop(ctx, results.startedAt, arrivals, func(index int, scheduledAt time.Time) {
+			clone := clones[index]
+			results.record(clone.kind.operation, scheduledAt, f.cloneAndSample(ctx, f.client, clone.kind, clone.isSample))
+		})
+		pushes.Wait()
+	})
+	if err == nil {
+		h.verify(ctx, f, run)
+	}
+	return err
+}

@@ -1,0 +1,114 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/veltrane/packlog/internal/bench/repogen"
+	"github.com/veltrane/packlog/internal/bench/target"
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/gitclient"
+)
+
+// fixture is a repository on a server, with the record of its pushes against which answers are checked.
+type fixture struct {
+	name       string
+	repository *repogen.Repository
+	server     target.Target
+	client     *gitclient.Client
+	seed       uint64
+	timeout    time.Duration
+	// importedRefs maps HEAD and the refs of repository to their values.
+	importedRefs map[string]object.ID
+	// agents is keyed by branch. It must not change while operations run.
+	agents map[string]*agent
+
+	sampleMutex sync.Mutex
+	samples     []packSample
+}
+
+// newFixture returns the fixture of a repository that is not on server yet.
+func (h *Harness) newFixture(server target.Target, repository *repogen.Repository) *fixture {
+	h.repositoryCount++
+	return h.newNamedFixture(server, repository, fmt.Sprintf("bench-%s/%s-%d", h.runID, h.Report.Workload, h.repositoryCount))
+}
+
+func (h *Harness) newNamedFixture(server target.Target, repository *repogen.Repository, name string) *fixture {
+	importedRefs := map[string]object.ID{"HEAD": repository.GetHead().ID}
+	for _, ref := range repository.Refs {
+		importedRefs[ref.Name] = ref.ID
+	}
+	return &fixture{
+		name: name, repository: repository, server: server, client: server.GetEndpoints().Client,
+		seed: h.options.Seed, timeout: h.options.Timeout, importedRefs: importedRefs, agents: map[string]*agent{},
+	}
+}
+
+// upload pushes the repository through client.
+func (f *fixture) upload(ctx context.Context, client *gitclient.Client) error {
+	if err := f.server.CreateRepository(ctx, f.name); err != nil {
+		return err
+	}
+	if result := client.Push(ctx, f.name, f.repository.GetImportRequest()); result.Err != nil {
+		return fmt.Errorf("import %s: %s: %w", f.name, result.Outcome, result.Err)
+	}
+	return nil
+}
+
+// getInstanceClient returns a client that uses only the instance at index, modulo the instance count.
+func (f *fixture) getInstanceClient(index int) *gitclient.Client {
+	urls := f.server.GetEndpoints().InstanceURLs
+	return f.client.WithURL(urls[index%len(urls)])
+}
+
+// importFixtures pushes and settles each repository. It uses only the first
+// instance, so that the others stay cold on a cluster that cannot be restarted.
+func (h *Harness) importFixtures(ctx context.Context, fixtures ...*fixture) error {
+	h.logf("importing and settling repositories: %d", len(fixtures))
+	return h.cluster.RunWithoutLatency(ctx, func() error {
+		return runWorkers(ctx, runtime.GOMAXPROCS(0), len(fixtures), func(index int) error {
+			f := fixtures[index]
+			if err := f.upload(ctx, f.getInstanceClient(0)); err != nil {
+				return err
+			}
+			return f.server.Settle(ctx, f.name)
+		})
+	})
+}
+
+// importOnEachTarget returns a settled copy of repository on the cluster and, if requested, on the peer.
+func (h *Harness) importOnEachTarget(ctx context.Context, repository *repogen.Repository) ([]*fixture, error) {
+	var fixtures []*fixture
+	for _, server := range h.getTargets() {
+		fixtures = append(fixtures, h.newFixture(server, repository))
+	}
+	return fixtures, h.importFixtures(ctx, fixtures...)
+}
+
+// warmUp makes each instance serve one depth-1 clone, which loads the refs and the tip's objects.
+func (h *Harness) warmUp(ctx context.Context, f *fixture) error {
+	h.logf("warming up %s", f.server.GetEndpoints().ServerName)
+	return h.cluster.RunWithoutLatency(ctx, func() error {
+		return runWorkers(ctx, runtime.GOMAXPROCS(0), len(f.server.GetEndpoints().InstanceURLs), func(index int) error {
+			return f.clone(ctx, f.getInstanceClient(index), shallowClone)
+		})
+	})
+}
+
+// resetInstances restarts the instances of f with empty caches and with strategy,
+// unless that is empty. If isWarm is set, it then warms them up.
+func (h *Harness) resetInstances(ctx context.Context, f *fixture, strategy string, isWarm bool) error {
+	if f.server == target.Target(h.cluster) {
+		h.logf("restarting the instances with empty caches")
+		if err := h.cluster.Restart(ctx, strategy); err != nil {
+			return err
+		}
+	}
+	if !isWarm {
+		return nil
+	}
+	return h.warmUp(ctx, f)
+}

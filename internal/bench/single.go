@@ -1,0 +1,70 @@
+package bench
+
+import (
+	"context"
+	"time"
+
+	"github.com/veltrane/packlog/internal/bench/report"
+)
+
+// Single measures small pushes to a quiet repository, one at a time, each on one connection.
+type Single struct {
+	Pushes      int           `help:"Number of pushes." default:"30"`
+	Pause       time.Duration `help:"Idle time before each push." default:"1s"`
+	Rotate      bool          `help:"Use another instance for each push. By default all use one."`
+	Maintenance bool          `help:"Also report the cost of the maintenance that follows the pushes."`
+}
+
+// Run runs the workload.
+func (w *Single) Run(ctx context.Context, h *Harness) error {
+	instanceCount := 1
+	if w.Rotate {
+		instanceCount = defaultInstanceCount
+	}
+	repository, err := h.setUp(ctx, instanceCount, "default")
+	if err != nil {
+		return err
+	}
+	fixtures, err := h.importOnEachTarget(ctx, repository)
+	if err != nil {
+		return err
+	}
+	for _, f := range fixtures {
+		if err := w.runOn(ctx, h, f); err != nil {
+			return err
+		}
+	}
+	h.compareWithPeer("push p50", func(run *report.Run) float64 { return run.GetOperation(pushOperation).P50 })
+	return nil
+}
+
+func (w *Single) runOn(ctx context.Context, h *Harness, f *fixture) error {
+	agents, err := f.addAgents(ctx, w.Pushes)
+	if err != nil {
+		return err
+	}
+	if err := h.resetInstances(ctx, f, "", true); err != nil {
+		return err
+	}
+	run, err := h.measure(ctx, f.server, "one push at a time", func(results *recorder) {
+		client := f.getInstanceClient(0)
+		for index, agent := range agents {
+			if !sleepUntil(ctx, time.Now().Add(w.Pause)) {
+				return
+			}
+			if w.Rotate {
+				client = f.getInstanceClient(index)
+			}
+			startedAt := time.Now()
+			results.record(pushOperation, startedAt, agent.push(ctx, client))
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if w.Maintenance {
+		err = h.addMaintenanceCost(ctx, run, f.name)
+	}
+	h.verify(ctx, f, run)
+	return err
+}
