@@ -137,7 +137,7 @@ func (a *Agent) editFiles(root *node) []fileChange {
 // writeThinEntry writes current as a delta against previous if, as git requires, that halves its size.
 func writeThinEntry(writer *pack.Writer, previous, current *node) error {
 	if previous != nil {
-		if delta := createDelta(previous.content, current.content); len(delta) < len(current.content)/2 {
+		if delta := pack.CreateDelta(nil, previous.content, current.content, len(current.content)/2); delta != nil {
 			return writer.CompressEntry(pack.EntryHeader{Type: pack.TypeRefDelta, BaseID: previous.id}, delta)
 		}
 	}

@@ -3,6 +3,7 @@ package repogen
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"runtime"
 	"slices"
 
@@ -93,7 +94,7 @@ func (b *packBuilder) encode(entry *packEntry, base *node, content []byte) {
 	}
 	b.pending = append(b.pending, func() {
 		if base != nil {
-			content = createDelta(base.content, content)
+			content = pack.CreateDelta(nil, base.content, content, math.MaxInt32)
 		}
 		entry.size, entry.compressed = len(content), pack.Deflate(nil, content)
 	})
