@@ -71,7 +71,7 @@ func (c *Client) Close() {
 }
 
 // startTask runs task in the background. After Close the task still runs, with
-// a cancelled context, so that it releases those who wait for it.
+// a canceled context, so that it releases those who wait for it.
 func (c *Client) startTask(task func(ctx context.Context)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

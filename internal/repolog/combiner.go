@@ -19,8 +19,9 @@ const (
 	// listingMargin is the part of lingerTime on which followers do not count.
 	listingMargin roundTrips = 2
 	// listingInterval is the time between two listings, which overlap.
-	listingInterval       roundTrips = 0.5
-	maxConcurrentListings            = 4
+	listingInterval roundTrips = 0.5
+	// maxConcurrentListings bounds the requests to a store that has stopped answering.
+	maxConcurrentListings = 4
 	// maxAnnouncementAge keeps the upload of a crashed push from landing much later.
 	maxAnnouncementAge = 5 * time.Minute
 )
@@ -64,7 +65,7 @@ func (c *combiner) run(ctx context.Context, candidates []listedUpload) error {
 		if state := current.state; state.Slot > startSlot && state.Combining && state.WriterID != c.log.writerID {
 			return nil
 		}
-		proposals := append(c.log.getBacklog().proposals, c.getReady(current.state)...)
+		proposals := slices.Concat(c.log.getBacklog().proposals, c.getReady(current.state))
 		if len(proposals) > 0 {
 			if err := c.propose(ctx, proposals); err != nil {
 				return err

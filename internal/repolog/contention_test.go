@@ -168,7 +168,7 @@ func TestPrintCommitLatencies(t *testing.T) {
 		t.Skip("set PACKLOG_TEST_LATENCY_TABLE=1 to print the table")
 	}
 	const runCount = 9
-	fmt.Printf("%-22s%8s%8s%10s%8s%8s%8s%8s%8s%8s\n", "", "p50 R", "p99 R", "worst p99", "slots", "PUT", "LIST", "GET", "keys", "$/M")
+	fmt.Fprintf(os.Stdout, "%-22s%8s%8s%10s%8s%8s%8s%8s%8s%8s\n", "", "p50 R", "p99 R", "worst p99", "slots", "PUT", "LIST", "GET", "keys", "$/M")
 	for _, load := range []scenario{
 		{name: "at once", pushCount: 300},
 		{name: "300 in 2 s", pushCount: 300, spread: 2 * time.Second},
@@ -193,7 +193,7 @@ func TestPrintCommitLatencies(t *testing.T) {
 		median := results[runCount/2]
 		getRate := func(kind objstore.Kind) float64 { return float64(median.counts[kind].Load()) / float64(load.pushCount) }
 		puts, lists, gets := getRate(objstore.KindPut)+getRate(objstore.KindCreate), getRate(objstore.KindList), getRate(objstore.KindGet)
-		fmt.Printf("%-22s%8.1f%8.1f%10.1f%8d%8.2f%8.2f%8.1f%8.1f%8.1f\n", load.name, median.getPercentile(50), median.getPercentile(99),
+		fmt.Fprintf(os.Stdout, "%-22s%8.1f%8.1f%10.1f%8d%8.2f%8.2f%8.1f%8.1f%8.1f\n", load.name, median.getPercentile(50), median.getPercentile(99),
 			results[runCount-1].getPercentile(99), median.slotCount, puts, lists, gets,
 			float64(median.listedKeyCount.Load())/float64(load.pushCount), 5*(puts+lists)+0.4*gets)
 	}

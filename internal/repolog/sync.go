@@ -44,7 +44,12 @@ func (l *Log) Sync(ctx context.Context) (*repostate.State, error) {
 // ago. The result suits validation, which the log checks again, but not a ref
 // advertisement or a rejection.
 func (l *Log) GetRecentState(ctx context.Context) (*repostate.State, error) {
-	if current, _ := l.watch(); current.head == current.state.Slot && l.client.getAge(current.freshAt) < recentAge {
+	return l.GetStateWithin(ctx, l.client.toDuration(recentAge))
+}
+
+// GetStateWithin is Sync, but sends no request if the log was synced within maxAge.
+func (l *Log) GetStateWithin(ctx context.Context, maxAge time.Duration) (*repostate.State, error) {
+	if current, _ := l.watch(); current.head == current.state.Slot && time.Since(current.freshAt) < maxAge {
 		return current.state, nil
 	}
 	return l.Sync(ctx)

@@ -116,7 +116,7 @@ func (f *Freeze) apply(state *State) {
 	}
 }
 
-// checkSameFreeze stops a paused renamer from ending or cancelling a later rename.
+// checkSameFreeze stops a paused renamer from ending or canceling a later rename.
 func (s *State) checkSameFreeze(operation *Operation) Verdict {
 	if operation.ValidatedAt < s.FrozenSlot {
 		return reject(Superseded, "another rename started in slot %d", s.FrozenSlot)
