@@ -1,0 +1,82 @@
+package history
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+type refs = map[string]Value
+
+func newPush(call, reply time.Duration, outcome Outcome, updates ...Update) *Operation {
+	return &Operation{Kind: KindPush, Call: call, Return: reply, Outcome: outcome, Updates: updates}
+}
+
+func newListing(call, reply time.Duration, values refs) *Operation {
+	return &Operation{Kind: KindList, Call: call, Return: reply, Outcome: OutcomeOK, Refs: values}
+}
+
+func getBrokenRules(operations []*Operation) []Rule {
+	var rules []Rule
+	for _, violation := range Check(operations) {
+		rules = append(rules, violation.Rule)
+	}
+	return slices.Compact(rules)
+}
+
+func TestCheck(t *testing.T) {
+	const a, b, other = "g/a", "g/b", "h/a"
+	for name, test := range map[string]struct {
+		operations []*Operation
+		expected   []Rule
+	}{
+		"one winner of a race": {[]*Operation{
+			newPush(1, 4, OutcomeRejected, Update{a, 0, 1}), newPush(2, 5, OutcomeOK, Update{a, 0, 2}), newListing(6, 7, refs{a: 2}),
+		}, nil},
+		"lost reply takes effect much later": {[]*Operation{
+			newPush(1, 2, OutcomeUnknown, Update{a, 0, 1}), newListing(3, 4, nil),
+			newPush(5, 6, OutcomeRejected, Update{a, 0, 2}), newListing(7, 8, refs{a: 1}),
+		}, nil},
+		"lost reply never takes effect": {[]*Operation{
+			newPush(1, 2, OutcomeOK, Update{a, 0, 1}), newPush(3, 4, OutcomeUnknown, Update{a, 1, 0}), newListing(5, 6, refs{a: 1}),
+		}, nil},
+		"two winners of a race": {[]*Operation{
+			newPush(1, 4, OutcomeOK, Update{a, 0, 1}), newPush(2, 5, OutcomeOK, Update{a, 0, 2}), newListing(6, 7, refs{a: 2}),
+		}, []Rule{RuleLinearizable}},
+		"stale listing": {[]*Operation{
+			newPush(1, 2, OutcomeOK, Update{a, 0, 1}), newListing(3, 4, nil), newListing(5, 6, refs{a: 1}),
+		}, []Rule{RuleLinearizable}},
+		"half of a push": {[]*Operation{
+			newPush(1, 4, OutcomeOK, Update{a, 0, 1}, Update{b, 0, 2}), newListing(2, 3, refs{a: 1}), newListing(5, 6, refs{a: 1, b: 2}),
+		}, []Rule{RuleLinearizable}},
+		"rejected push appears": {[]*Operation{
+			newPush(1, 2, OutcomeRejected, Update{a, 9, 1}), newListing(3, 4, refs{a: 1}),
+		}, []Rule{RuleOnlyAccepted, RuleLinearizable}},
+		"push applied twice": {[]*Operation{
+			newPush(1, 2, OutcomeUnknown, Update{a, 0, 1}), newPush(3, 4, OutcomeOK, Update{a, 1, 0}), newListing(5, 6, refs{a: 1}),
+		}, []Rule{RuleAppliedOnce, RuleLinearizable}},
+		"refusal without a conflict": {[]*Operation{
+			newPush(1, 2, OutcomeRejected, Update{a, 0, 1}), newListing(3, 4, nil),
+		}, []Rule{RuleNoRefusal, RuleLinearizable}},
+		"listings disagree on the order": {[]*Operation{
+			newPush(1, 6, OutcomeOK, Update{a, 0, 1}), newPush(1, 6, OutcomeOK, Update{other, 0, 2}),
+			newListing(2, 5, refs{a: 1}), newListing(2, 5, refs{other: 2}), newListing(7, 8, refs{a: 1, other: 2}),
+		}, []Rule{RuleSingleOrder}},
+		"listing mixes two instants": {[]*Operation{
+			newPush(2, 3, OutcomeOK, Update{a, 0, 1}), newPush(4, 5, OutcomeOK, Update{other, 0, 2}),
+			newListing(1, 6, refs{other: 2}), newListing(7, 8, refs{a: 1, other: 2}),
+		}, []Rule{RuleSingleOrder}},
+		"commit never fetched": {[]*Operation{
+			newPush(1, 2, OutcomeOK, Update{a, 0, 3}), newListing(3, 4, refs{a: 3}), {Kind: KindFetch, Outcome: OutcomeUnknown, Wants: []Value{3}},
+		}, []Rule{RuleFetchable}},
+		"incomplete pack":  {[]*Operation{{Kind: KindFetch, Outcome: OutcomeInvalid}}, []Rule{RuleValidAnswer}},
+		"no final listing": {[]*Operation{newListing(1, 2, nil), newPush(3, 4, OutcomeOK, Update{a, 0, 1})}, []Rule{RuleCompleteEvidence}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fetch := &Operation{Kind: KindFetch, Outcome: OutcomeOK, Wants: []Value{1, 2}}
+			assert.ElementsMatch(t, test.expected, getBrokenRules(append(test.operations, fetch)))
+		})
+	}
+}

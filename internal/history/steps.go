@@ -1,0 +1,97 @@
+package history
+
+import (
+	"slices"
+	"strings"
+	"time"
+)
+
+// The search for a linearization is exponential in the number of overlapping
+// steps. The reductions in this file shrink it without changing its verdict;
+// a property test compares them with the plain search.
+
+func (r *record) listGroupRefs(group string) []string {
+	var refs []string
+	for _, push := range r.pushesByGroup[group] {
+		for _, update := range push.Updates {
+			if !slices.Contains(refs, update.Ref) {
+				refs = append(refs, update.Ref)
+			}
+		}
+	}
+	slices.Sort(refs)
+	return refs
+}
+
+func (r *record) buildSteps(group string, refs []string) []*step {
+	end := time.Duration(0)
+	for _, operation := range r.operations {
+		end = max(end, operation.Return+1)
+	}
+	steps := append(r.buildListingSteps(group, refs), &step{kind: stepEnd, call: end, reply: end})
+	for _, push := range r.pushesByGroup[group] {
+		if push.Outcome == OutcomeExcused {
+			continue
+		}
+		if pushStep := newPushStep(push, refs, end); pushStep.kind == stepReject || r.narrowPush(pushStep) {
+			steps = append(steps, pushStep)
+		}
+	}
+	return steps
+}
+
+// buildListingSteps omits a listing that encloses another with the same
+// answer, because it can take effect at the same instant.
+func (r *record) buildListingSteps(group string, refs []string) []*step {
+	var steps []*step
+	earliestReply := make(map[[MaxGroupSize]Value]time.Duration)
+	for _, listing := range slices.Backward(r.listings) {
+		if !strings.HasPrefix(group, listing.Prefix) {
+			continue
+		}
+		listingStep := &step{operation: listing, kind: stepList, call: listing.Call, reply: listing.Return}
+		for index, ref := range refs {
+			listingStep.uses[index], listingStep.expected[index] = true, listing.Refs[ref]
+		}
+		if reply, found := earliestReply[listingStep.expected]; !found || listing.Return < reply {
+			earliestReply[listingStep.expected] = listing.Return
+			steps = append(steps, listingStep)
+		}
+	}
+	return steps
+}
+
+func newPushStep(push *Operation, refs []string, end time.Duration) *step {
+	pushStep := &step{operation: push, kind: stepApply, call: push.Call, reply: push.Return}
+	if push.Outcome == OutcomeRejected {
+		pushStep.kind = stepReject
+	} else if push.Outcome != OutcomeOK {
+		pushStep.kind, pushStep.reply = stepMayApply, end+1
+	}
+	for _, update := range push.Updates {
+		index := slices.Index(refs, update.Ref)
+		pushStep.uses[index], pushStep.expected[index], pushStep.assigned[index] = true, update.Old, update.New
+	}
+	return pushStep
+}
+
+// narrowPush shortens the interval of a push that may have applied, using the
+// values that have one writer. It returns false if the push cannot have applied.
+func (r *record) narrowPush(push *step) bool {
+	for _, update := range push.operation.Updates {
+		switch written := r.findUnique(version{update.Ref, update.New}); {
+		case written == nil:
+		case written.firstListing != nil: // The push applied, before the first listing of its value ended.
+			push.kind, push.reply = stepApply, max(push.call, min(push.reply, written.firstListing.Return))
+		case push.operation.Outcome != OutcomeOK && len(written.successors) == 0: // The final listing would have had its value.
+			return false
+		}
+	}
+	for _, update := range push.operation.Updates {
+		// The push applied after the last listing of its old value began.
+		if replaced := r.findUnique(version{update.Ref, update.Old}); replaced != nil && replaced.lastListing != nil {
+			push.call = min(push.reply, max(push.call, replaced.lastListing.Call))
+		}
+	}
+	return true
+}

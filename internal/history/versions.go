@@ -1,0 +1,86 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+)
+
+// version is one value of one ref.
+type version struct {
+	ref   string
+	value Value
+}
+
+// versionHistory holds the operations that mention a version.
+type versionHistory struct {
+	// writers set the ref to the value, and successors expected it as the old
+	// value. Both were acknowledged or have an unknown outcome.
+	writers, successors []*Operation
+	refusedWriters      []*Operation
+	// firstListing has the earliest Return and lastListing the latest Call. They
+	// are not tracked for Absent.
+	firstListing, lastListing *Operation
+}
+
+func newRecord(repository string, operations []*Operation) *record {
+	slices.SortStableFunc(operations, func(a, b *Operation) int { return cmp.Compare(a.Call, b.Call) })
+	r := &record{
+		repository: repository, operations: operations,
+		pushesByGroup: make(map[string][]*Operation), versions: make(map[version]*versionHistory),
+	}
+	for _, operation := range operations {
+		if operation.isListing() {
+			r.indexListing(operation)
+		} else if operation.Kind == KindPush {
+			r.indexPush(operation)
+		}
+	}
+	return r
+}
+
+func (r *record) addVersion(key version) *versionHistory {
+	if r.versions[key] == nil {
+		r.versions[key] = &versionHistory{}
+	}
+	return r.versions[key]
+}
+
+func (r *record) indexListing(listing *Operation) {
+	r.listings = append(r.listings, listing)
+	for ref, value := range listing.Refs {
+		history := r.addVersion(version{ref, value})
+		if history.firstListing == nil || listing.Return < history.firstListing.Return {
+			history.firstListing = listing
+		}
+		history.lastListing = listing
+	}
+}
+
+func (r *record) indexPush(push *Operation) {
+	group := getGroup(push.Updates[0].Ref)
+	r.pushesByGroup[group] = append(r.pushesByGroup[group], push)
+	for _, update := range push.Updates {
+		before, after := r.addVersion(version{update.Ref, update.Old}), r.addVersion(version{update.Ref, update.New})
+		if push.Outcome == OutcomeRejected || push.Outcome == OutcomeExcused {
+			after.refusedWriters = append(after.refusedWriters, push)
+		} else {
+			before.successors, after.writers = append(before.successors, push), append(after.writers, push)
+		}
+	}
+}
+
+// findUnique returns the history of a version that only one push can have written, or nil.
+func (r *record) findUnique(key version) *versionHistory {
+	if history := r.versions[key]; key.value != Absent && len(history.writers) == 1 {
+		return history
+	}
+	return nil
+}
+
+// isCurrentSince reports whether key was current before operation began, and nothing can have replaced it.
+func (r *record) isCurrentSince(key version, operation *Operation) bool {
+	history := r.versions[key]
+	wasListed := history.firstListing != nil && history.firstListing.Return < operation.Call
+	return (wasListed || key.value == Absent) &&
+		!slices.ContainsFunc(history.successors, func(successor *Operation) bool { return successor.Call <= operation.Return })
+}
