@@ -159,6 +159,7 @@ linters:
             - "**/internal/**"
             - "!**/internal/bench/**"
             - "!**/internal/balancer/**"
+            - "!**/internal/chaos/**"
             - "!**/internal/devcluster/**"
             - "!**/internal/e2e/**"
             - "!**/internal/faultproxy/**"
@@ -172,6 +173,7 @@ linters:
             - { pkg: os/exec, desc: the server runs no subprocess }
             - { pkg: github.com/veltrane/packlog/internal/bench, desc: development tool }
             - { pkg: github.com/veltrane/packlog/internal/balancer, desc: development tool }
+            - { pkg: github.com/veltrane/packlog/internal/chaos, desc: development tool }
             - { pkg: github.com/veltrane/packlog/internal/devcluster, desc: development tool }
             - { pkg: github.com/veltrane/packlog/internal/e2e, desc: development tool }
             - { pkg: github.com/veltrane/packlog/internal/faultproxy, desc: development tool }

@@ -37,6 +37,7 @@ type commandLine struct {
 	Single      bench.Single      `cmd:"" help:"Small pushes to a quiet repository, one at a time."`
 	Burst       bench.Burst       `cmd:"" help:"300 pushes to 300 branches in 2 s, and at once."`
 	BurstClones bench.BurstClones `cmd:"" help:"The main job: the burst on cold instances, among 2,000 clones in 10 s."`
+	Chaos       bench.Chaos       `cmd:"" help:"Conflicting traffic under every fault, checked against the guarantees."`
 }
 
 const description = `Measures packlog under its target workloads, and checks every answer.

@@ -6,7 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -171,6 +173,15 @@ func (c *Cluster) RestartStore(ctx context.Context) error {
 	}
 	c.store.Kill()
 	return c.store.Start(ctx)
+}
+
+// StartCommand starts a packlog command that works on the cluster and ends with
+// it or with ctx. The caller must wait for the command.
+func (c *Cluster) StartCommand(ctx context.Context, output io.Writer, arguments ...string) (*exec.Cmd, error) {
+	command := exec.CommandContext(ctx, c.options.Binary, arguments...)
+	command.Env = slices.Concat(getEnvironmentWithout("AWS_"), formatEnvironment(c.clientEnvironment))
+	command.Stdout, command.Stderr = output, output
+	return command, c.group.startMember(command)
 }
 
 // ListProcesses returns every part of the cluster, the store last.

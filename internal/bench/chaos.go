@@ -1,0 +1,158 @@
+package bench
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/bench/report"
+	"github.com/veltrane/packlog/internal/chaos"
+	"github.com/veltrane/packlog/internal/history"
+)
+
+const chaosInstanceCount = 12
+
+// chaosEnvironment makes the instances' own maintenance as aggressive as it can be.
+var chaosEnvironment = []string{"PACKLOG_GRACE=0s", "PACKLOG_SWEEP_INTERVAL=10s"}
+
+// Chaos records what clients send and receive under faults, and checks the record against the guarantees.
+type Chaos struct {
+	Duration time.Duration `help:"Length of the traffic." default:"1m"`
+	Clients  int           `help:"Concurrent clients." default:"96"`
+	Window   time.Duration `help:"Report latencies for each window of this length. The default is a tenth of the duration."`
+	History  string        `help:"Write every operation to this file, as JSON lines." type:"path" placeholder:"FILE"`
+}
+
+// Help is the command's detailed help.
+func (*Chaos) Help() string {
+	return `On a new cluster it kills, pauses, restarts and cuts off instances, restarts the store, makes store requests
+fail in every way, and collects garbage with zero grace. On a running cluster (--urls or --ready-file) it only
+records and checks, while something else injects the faults; they must end within --timeout after --duration.`
+}
+
+// Validate rejects the options with which a run would prove nothing.
+func (c *Chaos) Validate() error {
+	if c.Duration < time.Second || c.Clients < 1 || c.Window < 0 {
+		return errors.New("--duration must be at least 1s, --clients at least 1, and --window not negative")
+	}
+	return nil
+}
+
+// Run implements the workload.
+func (c *Chaos) Run(ctx context.Context, h *Harness) error {
+	if err := h.openServers(ctx, chaosInstanceCount); err != nil {
+		return err
+	}
+	if h.cluster.Processes != nil {
+		if err := h.cluster.Processes.RestartInstances(ctx, chaosEnvironment...); err != nil {
+			return err
+		}
+	}
+	endpoints := h.cluster.GetEndpoints()
+	h.logf("seed %d: %d clients on %d instances for %s", h.options.Seed, c.Clients, len(endpoints.InstanceURLs), c.Duration)
+	run := &report.Run{Label: "chaos", Server: endpoints.ServerName, Strategy: endpoints.Strategy, InstanceCount: len(endpoints.InstanceURLs)}
+	operations := c.recordTraffic(ctx, h, run, chaos.NewTraffic(chaos.TrafficOptions{
+		URLs: endpoints.RequestURLs, Token: endpoints.Token, Namespace: "chaos-" + h.runID,
+		ClientCount: c.Clients, Seed: h.options.Seed, Purge: h.cluster.Processes != nil,
+	}))
+	if err := errors.Join(ctx.Err(), c.writeHistory(operations)); err != nil {
+		return err
+	}
+	h.logf("checking %d operations", len(operations))
+	checkStart := time.Now()
+	for _, violation := range history.Check(operations) {
+		run.AddFailure(fmt.Errorf("%s: violated %q: %s", violation.Repository, violation.Rule, violation.Detail))
+	}
+	run.AddMetric("checked operations", float64(len(operations)), "")
+	run.AddMetric("check time", time.Since(checkStart).Seconds(), "s")
+	c.summarizeOperations(run, operations)
+	h.Report.Runs = append(h.Report.Runs, run)
+	return nil
+}
+
+func (c *Chaos) recordTraffic(ctx context.Context, h *Harness, run *report.Run, traffic *chaos.Traffic) (operations []*history.Operation) {
+	trafficContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	start, stop := time.Now(), make(chan struct{})
+	go func() {
+		run.AddFailure(c.injectFaults(ctx, h, run, traffic))
+		time.AfterFunc(h.options.Timeout, cancel)
+		close(stop)
+	}()
+	h.runWithProgress(
+		func() string { return fmt.Sprint("operations ", len(traffic.GetOperations())) },
+		func() { operations = traffic.Run(trafficContext, stop) })
+	<-stop
+	run.Seconds = time.Since(start).Seconds()
+	return operations
+}
+
+// injectFaults returns after c.Duration, or after an error. It only waits if the cluster is not the harness's own.
+func (c *Chaos) injectFaults(ctx context.Context, h *Harness, run *report.Run, traffic *chaos.Traffic) error {
+	cluster := h.cluster.Processes
+	if cluster == nil {
+		select {
+		case <-time.After(c.Duration):
+		case <-ctx.Done():
+		}
+		return nil
+	}
+	injector := chaos.Injector{Cluster: cluster, Traffic: traffic, InstanceEnvironment: chaosEnvironment, Seed: h.options.Seed, Duration: c.Duration}
+	counts, injectErr := injector.Run(ctx)
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		run.AddMetric(name, float64(counts[name]), "")
+	}
+	stats, statsErr := cluster.Proxy.GetStats(ctx)
+	for _, fault := range slices.Sorted(maps.Keys(stats.Faults)) {
+		run.AddMetric("store requests with fault "+string(fault), float64(stats.Faults[fault]), "")
+	}
+	run.Store = summarizeStore(stats, 0)
+	return errors.Join(injectErr, statsErr)
+}
+
+// summarizeOperations adds the latencies of each outcome, and those of each kind in each window.
+func (c *Chaos) summarizeOperations(run *report.Run, operations []*history.Operation) {
+	window := cmp.Or(c.Window, c.Duration/10)
+	byOutcome, byWindow := map[string][]time.Duration{}, map[string][]time.Duration{}
+	for _, operation := range operations {
+		latency := operation.Return - operation.Call
+		name := fmt.Sprint(operation.Kind, " ", operation.Outcome)
+		byOutcome[name] = append(byOutcome[name], latency)
+		if operation.Outcome != history.OutcomeUnknown {
+			name = string(operation.Kind) + " answered"
+		}
+		name = fmt.Sprintf("%s from %7.1f s", name, operation.Call.Truncate(window).Seconds())
+		byWindow[name] = append(byWindow[name], latency)
+	}
+	for _, name := range slices.Sorted(maps.Keys(byOutcome)) {
+		run.Operations = append(run.Operations, report.Summarize(name, byOutcome[name], c.Duration))
+	}
+	for _, name := range slices.Sorted(maps.Keys(byWindow)) {
+		run.Operations = append(run.Operations, report.Summarize(name, byWindow[name], window))
+	}
+	if len(byOutcome["push ok"]) == 0 {
+		run.AddFailure(errors.New("no push succeeded, so the record proves nothing"))
+	}
+}
+
+func (c *Chaos) writeHistory(operations []*history.Operation) error {
+	if c.History == "" {
+		return nil
+	}
+	file, err := os.Create(c.History)
+	if err != nil {
+		return err
+	}
+	writer := bufio.NewWriter(file)
+	for _, operation := range operations {
+		_ = json.NewEncoder(writer).Encode(operation) // Flush reports a failed write.
+	}
+	return errors.Join(writer.Flush(), file.Close())
+}

@@ -1,0 +1,161 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/history"
+)
+
+const (
+	sharedGroupCount = 12
+	// maxHistorySize makes a branch start again from a new root, which keeps
+	// fetches small and leaves garbage to collect.
+	maxHistorySize = 24
+)
+
+// client runs one operation at a time.
+type client struct {
+	*Traffic
+	random                    *rand.Rand
+	repositoryRank, groupRank *rand.Zipf
+	// ownGroup holds a branch that no other client updates.
+	ownGroup group
+}
+
+// group is the refs that one push may update together.
+type group struct {
+	prefix string
+	refs   []string
+}
+
+func newGroup(name string, refCount int) group {
+	created := group{prefix: "refs/heads/" + name + "/"}
+	for index := range refCount {
+		created.refs = append(created.refs, fmt.Sprint(created.prefix, index))
+	}
+	return created
+}
+
+func (t *Traffic) newClient(index int) *client {
+	random := rand.New(rand.NewPCG(t.options.Seed, uint64(index)))
+	return &client{
+		Traffic:        t,
+		random:         random,
+		repositoryRank: rand.NewZipf(random, zipfExponent, 1, activeRepositoryCount-1),
+		groupRank:      rand.NewZipf(random, zipfExponent, 1, sharedGroupCount-1),
+		ownGroup:       newGroup(fmt.Sprint("own-", index), 1),
+	}
+}
+
+func (c *client) isDrawn(percent int) bool { return c.random.IntN(100) < percent }
+
+func (c *client) sendTraffic(ctx context.Context, stop <-chan struct{}) {
+	for ctx.Err() == nil {
+		select {
+		case <-stop:
+			return
+		default:
+		}
+		repository := c.ListActiveRepositories()[c.repositoryRank.Uint64()]
+		switch choice := c.random.IntN(100); {
+		case choice < 45:
+			c.updateOwnBranch(ctx, repository)
+		case choice < 90:
+			c.updateSharedGroup(ctx, repository)
+		default:
+			tips, _ := c.listRefs(ctx, repository, group{})
+			c.fetchTips(ctx, repository, tips, c.isDrawn(20))
+		}
+	}
+}
+
+// verifyRepository records the final listing and fetches all of it.
+func (c *client) verifyRepository(ctx context.Context, repository Repository) {
+	for ctx.Err() == nil {
+		if tips, listed := c.listRefs(ctx, repository, group{}); listed {
+			c.fetchTips(ctx, repository, tips, true)
+			return
+		}
+	}
+}
+
+func (c *client) updateOwnBranch(ctx context.Context, repository Repository) {
+	tips, listed := c.listRefs(ctx, repository, c.ownGroup)
+	if !listed {
+		return
+	}
+	var request pushRequest
+	ref := c.ownGroup.refs[0]
+	request.addUpdate(ref, tips[ref], c.createSuccessor(&request, tips[ref], nil))
+	if c.sendPush(ctx, repository, &request) == history.OutcomeOK && c.isDrawn(30) {
+		pushed, _ := c.listRefs(ctx, repository, c.ownGroup) // The push must be visible at once, on any instance.
+		c.fetchTips(ctx, repository, pushed, false)
+	}
+	c.fetchTips(ctx, repository, tips, false)
+}
+
+func (c *client) updateSharedGroup(ctx context.Context, repository Repository) {
+	shared := newGroup(fmt.Sprint("shared-", c.groupRank.Uint64()), history.MaxGroupSize)
+	tips, listed := c.listRefs(ctx, repository, shared)
+	if !listed {
+		return
+	}
+	refCount := 1
+	if c.isDrawn(35) {
+		refCount = 2 + c.random.IntN(len(shared.refs)-1)
+	}
+	var request pushRequest
+	order := c.random.Perm(len(shared.refs))
+	for position, index := range order[:refCount] {
+		ref, sibling := shared.refs[index], shared.refs[order[(position+1)%len(order)]]
+		c.addSharedUpdate(&request, ref, tips[ref], tips[sibling])
+	}
+	c.sendPush(ctx, repository, &request)
+	c.fetchTips(ctx, repository, tips, false)
+}
+
+// addSharedUpdate mixes in the updates that bring an earlier value back, after
+// which a push that is applied a second time would succeed.
+func (c *client) addSharedUpdate(request *pushRequest, ref string, tip, sibling *commit) {
+	switch choice := c.random.IntN(100); {
+	case choice < 8 && tip != nil:
+		request.addUpdate(ref, tip, nil)
+	case choice < 14 && tip.getFirstParent() != nil:
+		request.addUpdate(ref, tip, tip.getFirstParent())
+	case choice < 20 && tip != nil: // A stale or zero old value.
+		request.addUpdate(ref, tip.getFirstParent(), c.createSuccessor(request, nil, nil))
+	case choice < 45:
+		request.addUpdate(ref, tip, c.createSuccessor(request, tip, sibling))
+	default:
+		request.addUpdate(ref, tip, c.createSuccessor(request, tip, nil))
+	}
+}
+
+// createSuccessor returns a child of tip, a merge of tip and merged, or a new root.
+func (c *client) createSuccessor(request *pushRequest, tip, merged *commit) *commit {
+	switch {
+	case tip == nil || tip.historySize >= maxHistorySize || c.isDrawn(5):
+		return c.commits.createCommit(&request.pack)
+	case merged == nil || tip.historySize+merged.historySize >= maxHistorySize:
+		return c.commits.createCommit(&request.pack, tip)
+	default:
+		request.hasMerge = true
+		return c.commits.createCommit(&request.pack, tip, merged)
+	}
+}
+
+// fetchTips fetches the listed commits that no client has fetched yet, or all
+// of them, and retries until it has an answer.
+func (c *client) fetchTips(ctx context.Context, repository Repository, tips map[string]*commit, fetchAll bool) {
+	wants := maps.Clone(tips)
+	maps.DeleteFunc(wants, func(_ string, tip *commit) bool { return tip.isFetched.Swap(true) && !fetchAll })
+	for len(wants) > 0 && ctx.Err() == nil {
+		if c.sendFetch(ctx, repository, slices.Collect(maps.Values(wants))) != history.OutcomeUnknown {
+			return
+		}
+	}
+}

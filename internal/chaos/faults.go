@@ -1,0 +1,149 @@
+package chaos
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/veltrane/packlog/internal/devcluster"
+	"github.com/veltrane/packlog/internal/faultproxy"
+)
+
+const (
+	maxDowntime        = 3 * time.Second
+	maxCutOff          = 30 * time.Second
+	maxRestartAttempts = 5
+	// exitNotFound is the exit code of packlog gc before the first push of a repository.
+	exitNotFound = 3
+)
+
+func (l *lane) disturbInstance(ctx context.Context, instance *devcluster.Instance) error {
+	l.sleepUpTo(ctx, maxDowntime)
+	if err := instance.CheckCrash(); err != nil {
+		return err
+	}
+	switch l.faultIndex++; l.faultIndex % 5 {
+	case 1:
+		l.countFault("instance killed")
+		instance.Kill()
+	case 2:
+		l.countFault("instance paused")
+		instance.Pause()
+		l.sleepUpTo(ctx, maxPause)
+		instance.Resume()
+		return nil
+	case 3:
+		l.countFault("instance cut off from the store")
+		return l.cutOffInstance(ctx, instance.Name)
+	case 4:
+		l.countFault("instance killed and wiped")
+		instance.Kill()
+		if err := instance.WipeCache(); err != nil {
+			return err
+		}
+	default:
+		l.countFault("instance terminated")
+		instance.Terminate()
+	}
+	l.sleepUpTo(ctx, maxDowntime)
+	return l.restartInstance(ctx, instance)
+}
+
+// restartInstance tries again as a supervisor would: the start-up probe fails during a store outage.
+func (l *lane) restartInstance(ctx context.Context, instance *devcluster.Instance) (err error) {
+	for range maxRestartAttempts {
+		if err = instance.Start(ctx, l.InstanceEnvironment...); err == nil || !strings.Contains(err.Error(), "unavailable") {
+			break
+		}
+	}
+	return err
+}
+
+func (l *lane) cutOffInstance(ctx context.Context, name string) error {
+	return l.holdFault(ctx, maxCutOff,
+		func(faults *faultproxy.Faults) { faults.CutOffClients = append(faults.CutOffClients, name) },
+		func(faults *faultproxy.Faults) {
+			faults.CutOffClients = slices.DeleteFunc(faults.CutOffClients, func(client string) bool { return client == name })
+		})
+}
+
+func (l *lane) holdFault(ctx context.Context, limit time.Duration, inject, heal func(*faultproxy.Faults)) error {
+	if err := l.changeFaults(ctx, inject); err != nil {
+		return err
+	}
+	l.sleepUpTo(ctx, limit)
+	return l.changeFaults(ctx, heal)
+}
+
+func (l *lane) disturbStore(ctx context.Context) error {
+	if l.sleep(ctx, min(30*time.Second, l.Duration/4)); time.Now().After(l.deadline) {
+		return nil
+	}
+	switch l.faultIndex++; l.faultIndex % 3 {
+	case 1:
+		l.countFault("store killed")
+		return l.Cluster.RestartStore(ctx)
+	case 2:
+		l.countFault("store outage")
+		return l.holdFault(ctx, maxStoreOutage,
+			func(faults *faultproxy.Faults) { faults.Outage = true },
+			func(faults *faultproxy.Faults) { faults.Outage = false })
+	default:
+		l.countFault("store degraded")
+		return l.holdFault(ctx, maxStoreOutage,
+			func(faults *faultproxy.Faults) { faults.LostReplyRate, faults.DelayedEffectRate = 0.25, 0.1 },
+			func(faults *faultproxy.Faults) {
+				usual := addRequestFaults(*faults)
+				faults.LostReplyRate, faults.DelayedEffectRate = usual.LostReplyRate, usual.DelayedEffectRate
+			})
+	}
+}
+
+// runCollector runs packlog gc with zero grace on a busy repository, and sometimes pauses or kills it.
+func (l *lane) runCollector(ctx context.Context) error {
+	repositories := l.Traffic.ListActiveRepositories()
+	repository := repositories[l.random.IntN(len(repositories))]
+	arguments := []string{"gc", repository.Name, "--grace=0s"}
+	if repository.IsPurged {
+		arguments = append(arguments, "--retention=0s")
+	}
+	var output bytes.Buffer
+	command, err := l.Cluster.StartCommand(ctx, &output, arguments...)
+	if err != nil {
+		return err
+	}
+	// A signal fails only if the collector has already exited.
+	l.sleepUpTo(ctx, maxDowntime)
+	switch l.faultIndex++; l.faultIndex % 4 {
+	case 2:
+		l.countFault("collector paused")
+		_ = command.Process.Signal(syscall.SIGSTOP)
+		l.sleepUpTo(ctx, maxCutOff)
+		_ = command.Process.Signal(syscall.SIGCONT)
+	case 0:
+		_ = command.Process.Kill()
+	}
+	return l.judgeCollector(command.Wait(), output.String())
+}
+
+// judgeCollector returns an error unless the collector succeeded, was killed, or met an injected fault.
+func (l *lane) judgeCollector(err error, output string) error {
+	exit, hasExited := errors.AsType[*exec.ExitError](err)
+	switch {
+	case err == nil:
+		l.countFault("collection completed")
+	case hasExited && !exit.Exited():
+		l.countFault("collector killed")
+	case strings.Contains(output, "unavailable"), hasExited && exit.ExitCode() == exitNotFound:
+		l.countFault("collection failed cleanly")
+	default:
+		return fmt.Errorf("packlog gc: %w: %s", err, output)
+	}
+	return nil
+}

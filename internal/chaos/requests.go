@@ -1,0 +1,157 @@
+package chaos
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"unique"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/gitclient"
+	"github.com/veltrane/packlog/internal/history"
+)
+
+var errUnknownCommit = errors.New("the listing has a ref or commit that no client pushed")
+
+// listRefs lists a group, or all refs for the zero group.
+func (c *client) listRefs(ctx context.Context, repository Repository, refs group) (tips map[string]*commit, listed bool) {
+	operation := &history.Operation{Kind: history.KindList, Repository: repository.Name, Prefix: refs.prefix}
+	c.recordOperation(ctx, operation, func(ctx context.Context, url string) {
+		ids, err := c.requestListing(ctx, url, repository, refs)
+		if err == nil {
+			tips, err = c.resolveTips(ids)
+		}
+		setReadOutcome(operation, err)
+		operation.Refs = make(map[string]history.Value, len(tips))
+		for ref, tip := range tips {
+			operation.Refs[unique.Make(ref).Value()] = tip.value
+		}
+	})
+	return tips, operation.Outcome == history.OutcomeOK
+}
+
+// requestListing reads the push advertisement or ls-refs, at random.
+func (c *client) requestListing(ctx context.Context, url string, repository Repository, refs group) (map[string]object.ID, error) {
+	git := c.git.WithURL(url)
+	if refs.prefix != "" && c.isDrawn(70) {
+		return git.GetAdvertisedRefs(ctx, repository.Name, refs.refs...)
+	}
+	listed, err := git.ListRefs(ctx, repository.Name, cmp.Or(refs.prefix, "refs/"))
+	if status, found := errors.AsType[*gitclient.StatusError](err); found && status.StatusCode == http.StatusNotFound {
+		return nil, nil // A repository has no refs before its first push.
+	}
+	ids := make(map[string]object.ID, len(listed))
+	for _, ref := range listed {
+		ids[ref.Name] = ref.ID
+	}
+	return ids, err
+}
+
+func (c *client) resolveTips(ids map[string]object.ID) (map[string]*commit, error) {
+	tips := make(map[string]*commit, len(ids))
+	for ref, id := range ids {
+		var isKnown bool
+		if tips[ref], isKnown = c.commits.findCommit(id); !isKnown {
+			return nil, fmt.Errorf("%w: %s at %s", errUnknownCommit, ref, id)
+		}
+	}
+	return tips, nil
+}
+
+type pushRequest struct {
+	commands []gitclient.RefUpdate
+	updates  []history.Update
+	pack     packBuilder
+	// needsPack is false while every command is a deletion.
+	needsPack bool
+	// hasMerge is set if the push builds on a ref whose old value it does not assert.
+	hasMerge bool
+}
+
+func (r *pushRequest) addUpdate(ref string, oldTip, newTip *commit) {
+	r.commands = append(r.commands, gitclient.RefUpdate{Name: ref, Old: oldTip.getID(), New: newTip.getID()})
+	r.updates = append(r.updates, history.Update{Ref: ref, Old: oldTip.getValue(), New: newTip.getValue()})
+	r.needsPack = r.needsPack || newTip != nil
+}
+
+func (c *client) sendPush(ctx context.Context, repository Repository, request *pushRequest) history.Outcome {
+	body := gitclient.PushRequest{Updates: request.commands}
+	if request.needsPack {
+		body.Pack = request.pack.encodePack()
+	}
+	operation := &history.Operation{Kind: history.KindPush, Repository: repository.Name, Updates: request.updates}
+	c.recordOperation(ctx, operation, func(ctx context.Context, url string) {
+		result := c.git.WithURL(url).SendPush(ctx, repository.Name, body)
+		operation.Outcome = pushOutcomes[result.Outcome]
+		if result.Err != nil {
+			operation.Error = result.Err.Error()
+		}
+		if operation.Outcome == history.OutcomeRejected && repository.IsPurged && request.hasMerge && strings.Contains(operation.Error, "missing") {
+			operation.Outcome = history.OutcomeExcused
+		}
+	})
+	return operation.Outcome
+}
+
+var pushOutcomes = map[gitclient.Outcome]history.Outcome{
+	gitclient.OutcomeOK:       history.OutcomeOK,
+	gitclient.OutcomeRejected: history.OutcomeRejected,
+	gitclient.OutcomeUnknown:  history.OutcomeUnknown,
+	gitclient.OutcomePartial:  history.OutcomeInvalid,
+}
+
+func (c *client) sendFetch(ctx context.Context, repository Repository, wants []*commit) history.Outcome {
+	var data bytes.Buffer
+	request := gitclient.FetchRequest{FetchOptions: gitclient.FetchOptions{Output: &data}}
+	operation := &history.Operation{Kind: history.KindFetch, Repository: repository.Name}
+	for _, want := range wants {
+		request.Wants, operation.Wants = append(request.Wants, want.id), append(operation.Wants, want.value)
+	}
+	c.recordOperation(ctx, operation, func(ctx context.Context, url string) {
+		_, err := c.git.WithURL(url).Fetch(ctx, repository.Name, request)
+		if err != nil {
+			setReadOutcome(operation, err)
+		} else {
+			setReadOutcome(operation, verifyPack(data.Bytes(), wants))
+		}
+		if _, isCleanError := errors.AsType[*protocol.RemoteError](err); isCleanError && repository.IsPurged {
+			operation.Outcome = c.judgePurgedFetch(ctx, repository, request.Wants, operation.Outcome)
+		}
+	})
+	return operation.Outcome
+}
+
+// judgePurgedFetch excuses a failed fetch unless all of wants are still the tips of refs.
+func (c *client) judgePurgedFetch(ctx context.Context, repository Repository, wants []object.ID, outcome history.Outcome) history.Outcome {
+	ids, err := c.requestListing(ctx, c.options.URLs[c.pickInstance()], repository, group{})
+	if err != nil {
+		return history.OutcomeUnknown
+	}
+	tips := slices.Collect(maps.Values(ids))
+	if slices.ContainsFunc(wants, func(want object.ID) bool { return !slices.Contains(tips, want) }) {
+		return history.OutcomeExcused
+	}
+	return outcome
+}
+
+// setReadOutcome accepts only a broken connection and unavailability as reasons for a read to fail.
+func setReadOutcome(operation *history.Operation, err error) {
+	if operation.Outcome = history.OutcomeOK; err == nil {
+		return
+	}
+	operation.Outcome, operation.Error = history.OutcomeUnknown, err.Error()
+	status, hasStatus := errors.AsType[*gitclient.StatusError](err)
+	remote, isRemote := errors.AsType[*protocol.RemoteError](err)
+	if errors.Is(err, errUnknownCommit) || errors.Is(err, errIncompletePack) || errors.Is(err, gitclient.ErrCorruptPack) ||
+		hasStatus && status.StatusCode < http.StatusBadGateway ||
+		isRemote && !strings.Contains(remote.Message, "unavailable") {
+		operation.Outcome = history.OutcomeInvalid
+	}
+}

@@ -1,0 +1,139 @@
+// Package chaos sends conflicting git traffic to a cluster, records it for
+// package history, and injects faults meanwhile.
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltrane/packlog/internal/gitclient"
+	"github.com/veltrane/packlog/internal/history"
+)
+
+const (
+	// activeRepositoryCount repositories get traffic at a time. They are replaced
+	// every operationsPerGeneration operations, which bounds the checker's memory.
+	activeRepositoryCount   = 3
+	operationsPerGeneration = 100_000
+	// purgedRank is the popularity rank of the repository that is collected with zero retention.
+	purgedRank   = 1
+	zipfExponent = 1.2
+)
+
+// TrafficOptions configures Traffic.
+type TrafficOptions struct {
+	URLs  []string
+	Token string
+	// Namespace must hold no repository yet.
+	Namespace   string
+	ClientCount int
+	Seed        uint64
+	// Purge tells the clients that one repository is collected with zero
+	// retention, where a request for an unreachable commit may fail cleanly.
+	Purge bool
+}
+
+// Repository is a repository that gets traffic.
+type Repository struct {
+	Name     string
+	IsPurged bool
+}
+
+// Traffic is a set of clients and their record.
+type Traffic struct {
+	options   TrafficOptions
+	git       *gitclient.Client
+	commits   commitTable
+	startedAt time.Time
+	// inFlight counts the requests at each of options.URLs.
+	inFlight []atomic.Int64
+
+	mutex      sync.Mutex
+	operations []*history.Operation
+}
+
+// NewTraffic starts the record's clock.
+func NewTraffic(options TrafficOptions) *Traffic {
+	return &Traffic{
+		options:   options,
+		git:       gitclient.New(gitclient.Options{URLs: options.URLs, Token: options.Token}),
+		startedAt: time.Now(),
+		inFlight:  make([]atomic.Int64, len(options.URLs)),
+	}
+}
+
+// Run starts operations until stop is closed, and waits for them. It then lists
+// and fetches every repository, for which the faults must have ended. ctx
+// bounds the retries of those requests.
+func (t *Traffic) Run(ctx context.Context, stop <-chan struct{}) []*history.Operation {
+	defer t.git.Close()
+	var clients sync.WaitGroup
+	for index := range t.options.ClientCount {
+		clients.Go(func() { t.newClient(index).sendTraffic(ctx, stop) })
+	}
+	clients.Wait()
+	for generation := range t.getGeneration() + 1 {
+		for _, repository := range t.listRepositories(generation) {
+			clients.Go(func() { t.newClient(0).verifyRepository(ctx, repository) })
+		}
+	}
+	clients.Wait()
+	return t.GetOperations()
+}
+
+// GetOperations returns the operations that have completed so far.
+func (t *Traffic) GetOperations() []*history.Operation {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Clip(t.operations)
+}
+
+// ListActiveRepositories returns the repositories that get traffic now, the most popular first.
+func (t *Traffic) ListActiveRepositories() []Repository { return t.listRepositories(t.getGeneration()) }
+
+func (t *Traffic) getGeneration() int { return len(t.GetOperations()) / operationsPerGeneration }
+
+func (t *Traffic) listRepositories(generation int) []Repository {
+	repositories := make([]Repository, activeRepositoryCount)
+	for rank := range repositories {
+		repositories[rank] = Repository{
+			Name:     fmt.Sprintf("%s/generation-%d-rank-%d", t.options.Namespace, generation, rank),
+			IsPurged: t.options.Purge && rank == purgedRank,
+		}
+	}
+	return repositories
+}
+
+// recordOperation times send, which must set the outcome of operation.
+func (t *Traffic) recordOperation(ctx context.Context, operation *history.Operation, send func(ctx context.Context, url string)) {
+	const (
+		operationTimeout = 45 * time.Second
+		failureDelay     = 200 * time.Millisecond
+	)
+	instance := t.pickInstance()
+	t.inFlight[instance].Add(1)
+	defer t.inFlight[instance].Add(-1)
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+
+	operation.Instance, operation.Call = t.options.URLs[instance], time.Since(t.startedAt)
+	send(ctx, operation.Instance)
+	operation.Return = time.Since(t.startedAt)
+	t.mutex.Lock()
+	t.operations = append(t.operations, operation)
+	t.mutex.Unlock()
+	if operation.Outcome == history.OutcomeUnknown {
+		time.Sleep(failureDelay) // An instance that fails at once must not look idle.
+	}
+}
+
+// pickInstance returns an instance with the fewest requests in flight. Random
+// routing would soon leave every client waiting for one paused instance.
+func (t *Traffic) pickInstance() int {
+	return slices.MinFunc(rand.Perm(len(t.inFlight)), func(a, b int) int { return int(t.inFlight[a].Load() - t.inFlight[b].Load()) })
+}
