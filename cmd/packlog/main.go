@@ -19,6 +19,7 @@ type commandLine struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
 
 	Serve serveCommand `cmd:"" help:"Run one server instance."`
+	Log   logCommand   `cmd:"" help:"Show who changed which ref, when, and in which slot."`
 	Token tokenCommand `cmd:"" help:"Manage access tokens."`
 	Key   keyCommand   `cmd:"" help:"Manage the keys that sign and verify tokens."`
 

@@ -6,6 +6,7 @@
 //	packs/<repository>/<base>-<sha256>.pack
 //	lfs/<repository>/<created slot>/<sha256>
 //	due/<time>/<repository>
+//	sweeps/<time>/<inverted page index>
 //
 // Numbers are hexadecimal. Those that order a long listing have a fixed width
 // and are split by "/", because file-backed stores list in time per sibling.

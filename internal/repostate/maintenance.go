@@ -86,7 +86,10 @@ func (s *State) recordDiscard() {
 
 // Retire ends pruning by removing the condemned packs. Operation.Pack holds
 // what refs and uncondemned packs needed from them at Operation.ValidatedAt.
-type Retire struct{}
+type Retire struct {
+	// Inputs holds the keys of the condemned packs, so that the log shows when each was retired.
+	Inputs []string `cbor:"1,keyasint,omitempty"`
+}
 
 func (*Retire) judge(state *State, operation *Operation) Verdict {
 	if !state.HasCondemnedPacks() {

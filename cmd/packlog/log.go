@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/git/refname"
+	"github.com/veltrane/packlog/internal/logevent"
+	"github.com/veltrane/packlog/internal/repolog"
+	"github.com/veltrane/packlog/internal/reponame"
+)
+
+type logCommand struct {
+	storeFlags
+	outputFlags
+	Name     string `arg:"" placeholder:"NAMESPACE/NAME" help:"Repository."`
+	Ref      string `placeholder:"PATTERN" help:"Show only updates of matching refs. A name outside refs/ means a branch."`
+	FromSlot uint64 `placeholder:"SLOT" help:"Start at this slot."`
+	All      bool   `help:"Also show rejected operations and maintenance."`
+}
+
+func (*logCommand) Help() string {
+	return `Prints the oldest change first. With --json, each line is one object.
+
+Examples:
+  packlog log acme/web
+  packlog log acme/web --ref main
+  packlog log acme/web --ref 'refs/tags/*' --from-slot 5000 --json`
+}
+
+func (c *logCommand) Run(ctx context.Context, output *console) error {
+	name, err := reponame.Parse(c.Name)
+	if err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	if c.Ref != "" && !strings.HasPrefix(c.Ref, "refs/") {
+		c.Ref = "refs/heads/" + c.Ref
+	}
+	if err := refname.ValidatePattern(c.Ref); c.Ref != "" && err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	store, err := c.openStore(ctx, nil)
+	if err != nil {
+		return err
+	}
+	client := repolog.NewClient(store, repolog.Options{})
+	defer client.Close()
+	return c.printLog(ctx, output, name, client.Open(name))
+}
+
+func (c *logCommand) printLog(ctx context.Context, output *console, name reponame.Name, log *repolog.Log) error {
+	state, err := log.Sync(ctx)
+	if err != nil {
+		return err
+	}
+	if state.Slot == 0 {
+		return newNotFoundError(name)
+	}
+	for record, err := range log.ReadRecords(ctx, c.FromSlot, state.Slot) {
+		if err != nil {
+			return err
+		}
+		for _, event := range logevent.ListEvents(record) {
+			if err := c.printEvent(output, event); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *logCommand) printEvent(output *console, event logevent.Event) error {
+	if c.Ref != "" {
+		event.Updates = slices.DeleteFunc(event.Updates, func(update logevent.RefUpdate) bool { return !refname.Match(c.Ref, update.Ref) })
+	}
+	switch {
+	case !c.All && !event.IsUserChange(), c.Ref != "" && len(event.Updates) == 0:
+		return nil
+	case c.JSON:
+		return output.printJSON(event)
+	default:
+		return output.printf("%s", event.FormatText())
+	}
+}
+
+func newNotFoundError(name reponame.Name) error {
+	return withExitCode(exitNotFound, fmt.Errorf("repository %s does not exist", name))
+}

@@ -1,0 +1,84 @@
+// Package logevent describes the decisions in a repository's log to users, in
+// the JSON form that scripts rely on.
+package logevent
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// Event is one decided operation.
+type Event struct {
+	Slot uint64 `json:"slot"`
+	// Index is the position of the decision in its slot, from 0.
+	Index int `json:"index"`
+	// Time is read from the clock of the instance that wrote the slot.
+	Time  time.Time `json:"time"`
+	Actor string    `json:"actor"`
+	// Kind is the operation's kind, such as "push".
+	Kind string `json:"kind"`
+	// Verdict is "accepted" or the class of a rejection, which Reason explains.
+	Verdict     string      `json:"verdict"`
+	Reason      string      `json:"reason,omitempty"`
+	Updates     []RefUpdate `json:"updates,omitempty"`
+	PushOptions []string    `json:"push_options,omitempty"`
+	// Pack is the key of the pack that the operation carried.
+	Pack string `json:"pack,omitempty"`
+}
+
+// RefUpdate is the change of one ref. An ID of all zeros means that the ref is absent.
+type RefUpdate struct {
+	Ref string `json:"ref"`
+	Old string `json:"old"`
+	New string `json:"new"`
+	// Forced is true if Old is known not to be an ancestor of New.
+	Forced bool `json:"forced,omitempty"`
+}
+
+// ListEvents returns the decisions of record, in order.
+func ListEvents(record *repostate.Record) []Event {
+	events := make([]Event, len(record.Decisions))
+	for index, decision := range record.Decisions {
+		operation := decision.Operation
+		event := Event{
+			Slot: record.Slot, Index: index, Time: record.Time.ToTime(), Actor: operation.Actor, Kind: operation.GetKind(),
+			Verdict: decision.Verdict.Code.String(), Reason: decision.Verdict.Message, Updates: listUpdates(operation),
+		}
+		if operation.Push != nil {
+			event.PushOptions = operation.Push.Options
+		}
+		if operation.Pack != nil {
+			event.Pack = operation.Pack.Key
+		}
+		events[index] = event
+	}
+	return events
+}
+
+func listUpdates(operation *repostate.Operation) []RefUpdate {
+	var updates []RefUpdate
+	if push := operation.Push; push != nil {
+		for _, update := range push.Updates {
+			updates = append(updates, RefUpdate{
+				Ref: update.Name, Old: push.Format.FormatID(update.Old), New: push.Format.FormatID(update.New),
+				Forced: update.Ancestry == repostate.Forced,
+			})
+		}
+	}
+	if create := operation.Create; create != nil {
+		format := create.Settings.Format
+		for _, ref := range create.Refs {
+			updates = append(updates, RefUpdate{Ref: ref.Name, Old: format.FormatID(object.ID{}), New: format.FormatID(ref.ID)})
+		}
+	}
+	return updates
+}
+
+// IsUserChange reports whether the event is an accepted change of refs, of
+// settings or of the repository's existence, as opposed to a rejection or maintenance.
+func (e *Event) IsUserChange() bool {
+	return e.Verdict == repostate.Accepted.String() && slices.Contains([]string{"push", "create", "delete", "configure", "freeze"}, e.Kind)
+}

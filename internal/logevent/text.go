@@ -1,0 +1,51 @@
+package logevent
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+)
+
+const abbreviatedIDLength = 12
+
+// FormatText returns a line for the event, and an indented line for each of its
+// ref updates and push options.
+func (e *Event) FormatText() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "slot %d  %s  %s  %s", e.Slot, e.Time.Format(time.RFC3339), quoteIfUnsafe(e.Actor), e.Kind)
+	if e.Reason != "" {
+		fmt.Fprintf(&text, "  %s: %s", e.Verdict, quoteIfUnsafe(e.Reason))
+	}
+	text.WriteByte('\n')
+	for _, update := range e.Updates {
+		fmt.Fprintf(&text, "    %s  %s\n", quoteIfUnsafe(update.Ref), update.describeChange())
+	}
+	for _, option := range e.PushOptions {
+		fmt.Fprintf(&text, "    option %s\n", quoteIfUnsafe(option))
+	}
+	return text.String()
+}
+
+func (u RefUpdate) describeChange() string {
+	oldID, newID := u.Old[:abbreviatedIDLength], u.New[:abbreviatedIDLength]
+	switch {
+	case strings.Trim(u.New, "0") == "":
+		return "deleted, was " + oldID
+	case strings.Trim(u.Old, "0") == "":
+		return "created at " + newID
+	case u.Forced:
+		return oldID + "..." + newID + " (forced)"
+	default:
+		return oldID + ".." + newID
+	}
+}
+
+// quoteIfUnsafe keeps text that a client chose from forging lines or controlling the terminal.
+func quoteIfUnsafe(text string) string {
+	if text == "" || strings.ContainsFunc(text, func(char rune) bool { return char == unicode.ReplacementChar || !unicode.IsPrint(char) }) {
+		return strconv.Quote(text)
+	}
+	return text
+}
