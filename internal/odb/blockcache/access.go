@@ -1,0 +1,177 @@
+package blockcache
+
+import (
+	"context"
+	"errors"
+)
+
+const (
+	// maxBatchMisses limits the blocks that one round of a batch loads, so that
+	// they stay pinned until they are used.
+	maxBatchMisses = 384
+	// maxDeferrals is the number of rounds after which an item of a batch waits
+	// for its blocks by itself. That guarantees progress under any eviction.
+	maxDeferrals = 6
+)
+
+// ErrDeferred reports, inside Reader.RunBatch, that a read needs blocks which
+// are not in memory yet.
+var ErrDeferred = errors.New("read deferred until its blocks are loaded")
+
+// Access reads spans for one goroutine. Outside a batch, a read waits for its blocks.
+type Access struct {
+	ctx context.Context
+	// reader is nil for reads that must not read ahead.
+	reader      *Reader
+	isDeferring bool
+	misses      []Span
+	isMissed    map[Span]struct{}
+}
+
+// NewAccess returns an Access whose reads wait until ctx ends.
+func (r *Reader) NewAccess(ctx context.Context) *Access { return &Access{ctx: ctx, reader: r} }
+
+// Read returns the bytes of span, which callers must not modify.
+func (a *Access) Read(span Span) ([]byte, error) {
+	if err := span.checkBounds(); err != nil {
+		return nil, err
+	}
+	if span.File.local != nil {
+		return span.File.local.read(span)
+	}
+	if start := span.Offset % BlockSize; span.Length > 0 && start+span.Length <= BlockSize {
+		if block := span.File.getBlock(span.Offset / BlockSize); block != nil {
+			return block[start : start+span.Length : start+span.Length], nil
+		}
+	}
+	if err := a.Require(span); err != nil {
+		return nil, err
+	}
+	data := make([]byte, 0, span.Length)
+	err := a.visitBlocks(span, func(part []byte) { data = append(data, part...) })
+	return data, err
+}
+
+// AppendParts appends to parts the slices that make up span, without copying.
+func (a *Access) AppendParts(parts [][]byte, span Span) ([][]byte, error) {
+	if err := span.checkBounds(); err != nil {
+		return nil, err
+	}
+	if err := a.Require(span); err != nil {
+		return nil, err
+	}
+	err := a.visitBlocks(span, func(part []byte) { parts = append(parts, part) })
+	return parts, err
+}
+
+// Require loads spans with parallel requests. Inside a batch it returns
+// ErrDeferred instead of waiting.
+func (a *Access) Require(spans ...Span) error {
+	isLoaded := true
+	for _, span := range spans {
+		for index, end := span.getBlockRange(); index < end; index++ {
+			if span.File.getBlock(index) == nil {
+				isLoaded = false
+				a.addMiss(span.File.GetSpan(index*BlockSize, BlockSize))
+			}
+		}
+	}
+	switch {
+	case isLoaded:
+		return nil
+	case a.isDeferring:
+		return ErrDeferred
+	}
+	return a.loadMisses()
+}
+
+func (a *Access) addMiss(block Span) {
+	if _, isFound := a.isMissed[block]; isFound {
+		return
+	}
+	if a.isMissed == nil {
+		a.isMissed = map[Span]struct{}{}
+	}
+	a.isMissed[block] = struct{}{}
+	a.misses = append(a.misses, block)
+}
+
+func (a *Access) loadMisses() error {
+	misses := a.misses
+	a.misses, a.isMissed = nil, nil
+	if len(misses) == 0 {
+		return nil
+	}
+	spans := misses
+	if a.reader != nil && a.reader.readAhead != nil && !areInFlight(misses) {
+		roundCount := a.reader.roundCount.Load()
+		defer a.reader.roundCount.CompareAndSwap(roundCount, roundCount+1)
+		spans = append(a.reader.readAhead(misses, int(roundCount)), misses...)
+	}
+	StartLoads(a.ctx, spans...)
+	for _, miss := range misses {
+		if _, err := miss.File.waitForBlock(a.ctx, miss.Offset/BlockSize); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func areInFlight(blocks []Span) bool {
+	for _, block := range blocks {
+		index := block.Offset / BlockSize
+		if block.File.getChunk(index/blocksPerChunk).getLoad(int(index%blocksPerChunk)) == nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (a *Access) visitBlocks(span Span, visit func(part []byte)) error {
+	for index, end := span.getBlockRange(); index < end; index++ {
+		block, err := span.File.waitForBlock(a.ctx, index)
+		if err != nil {
+			return err
+		}
+		start := index * BlockSize
+		visit(block[max(span.Offset-start, 0):min(span.GetEnd()-start, int64(len(block)))])
+	}
+	return nil
+}
+
+// RunBatch calls visit for each index below count, until it succeeds. A visit
+// that needs absent blocks returns ErrDeferred, and is repeated after the
+// blocks that the whole batch missed have been loaded in parallel. So a batch
+// costs as many round trips as its slowest item, and visit must have no effect
+// before its last read.
+func (r *Reader) RunBatch(ctx context.Context, count int, visit func(access *Access, index int) error) error {
+	type item struct{ index, deferralCount int }
+	access := r.NewAccess(ctx)
+	var deferred, retried []item
+	attempt := func(current item) error {
+		access.isDeferring = current.deferralCount < maxDeferrals
+		err := visit(access, current.index)
+		if err != nil && errors.Is(err, ErrDeferred) {
+			deferred = append(deferred, item{current.index, current.deferralCount + 1})
+			return nil
+		}
+		return err
+	}
+	for next := 0; next < count || len(deferred) > 0; {
+		retried, deferred = deferred, retried[:0]
+		for _, current := range retried {
+			if err := attempt(current); err != nil {
+				return err
+			}
+		}
+		for ; next < count && len(access.misses) < maxBatchMisses; next++ {
+			if err := attempt(item{index: next}); err != nil {
+				return err
+			}
+		}
+		if err := access.loadMisses(); err != nil {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}

@@ -1,0 +1,139 @@
+package blockcache
+
+import (
+	"iter"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// maxGapBlocks is the longest run of unrequested blocks that one request
+	// spans. Copying that many costs about as much CPU as a second request.
+	maxGapBlocks = 4
+	// blockOverhead is the memory that a chunk needs for each of its blocks.
+	blockOverhead = 40
+)
+
+type chunkKey struct {
+	storeKey string
+	index    int64
+}
+
+// chunk holds the loaded blocks of one aligned range of a store object.
+type chunk struct {
+	key       chunkKey
+	blocks    []atomic.Pointer[[]byte]
+	byteCount atomic.Int64
+
+	mutex sync.Mutex
+	// loads has, for each block, the load in flight that includes it.
+	loads []*load
+}
+
+// load is one read of the blocks [first, end) of a chunk.
+type load struct {
+	first, end int
+	done       chan struct{}
+	err        error
+}
+
+// blockMask has one bit for each block of a chunk.
+type blockMask uint64
+
+func newBlockMask(first, end int) blockMask { return (1<<(end-first) - 1) << first }
+
+func (m blockMask) countBlocks() int { return bits.OnesCount64(uint64(m)) }
+
+// iterateRuns yields the ranges [first, end) of consecutive set bits.
+func (m blockMask) iterateRuns() iter.Seq2[int, int] {
+	return func(yield func(int, int) bool) {
+		for remaining := m; remaining != 0; {
+			first := bits.TrailingZeros64(uint64(remaining))
+			end := first + bits.TrailingZeros64(^uint64(remaining>>first))
+			if !yield(first, end) {
+				return
+			}
+			remaining &^= newBlockMask(first, end)
+		}
+	}
+}
+
+func newChunk(key chunkKey, blockCount int) *chunk {
+	created := &chunk{key: key, blocks: make([]atomic.Pointer[[]byte], blockCount), loads: make([]*load, blockCount)}
+	created.byteCount.Store(int64(blockCount) * blockOverhead)
+	return created
+}
+
+// getBlock returns nil if the block is not loaded.
+func (c *chunk) getBlock(index int) []byte {
+	if block := c.blocks[index].Load(); block != nil {
+		return *block
+	}
+	return nil
+}
+
+func (c *chunk) setBlock(index int, block []byte) {
+	if c.blocks[index].CompareAndSwap(nil, &block) {
+		c.byteCount.Add(int64(len(block)))
+	}
+}
+
+func (c *chunk) getLoadedMask() (mask blockMask) {
+	for index := range c.blocks {
+		if c.getBlock(index) != nil {
+			mask |= 1 << index
+		}
+	}
+	return mask
+}
+
+// claimBlocks returns new loads, which the caller must finish, for the
+// requested blocks that are neither loaded nor in flight.
+func (c *chunk) claimBlocks(requested blockMask) []*load {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var absent blockMask
+	for index := range c.blocks {
+		if c.loads[index] == nil && c.getBlock(index) == nil {
+			absent |= 1 << index
+		}
+	}
+	var claimed []*load
+	for first, end := range fillGaps(requested&absent, absent).iterateRuns() {
+		created := &load{first: first, end: end, done: make(chan struct{})}
+		for index := first; index < end; index++ {
+			c.loads[index] = created
+		}
+		claimed = append(claimed, created)
+	}
+	return claimed
+}
+
+// fillGaps adds to requested its short gaps that consist of absent blocks.
+func fillGaps(requested, absent blockMask) blockMask {
+	filled, previousEnd := requested, 0
+	for first, end := range requested.iterateRuns() {
+		gap := newBlockMask(previousEnd, first)
+		if previousEnd > 0 && first-previousEnd <= maxGapBlocks && absent&gap == gap {
+			filled |= gap
+		}
+		previousEnd = end
+	}
+	return filled
+}
+
+func (c *chunk) finishLoad(finished *load, err error) {
+	c.mutex.Lock()
+	clear(c.loads[finished.first:finished.end])
+	c.mutex.Unlock()
+	finished.err = err
+	close(finished.done)
+}
+
+// getLoad returns nil if the block is not in flight.
+func (c *chunk) getLoad(index int) *load {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.loads[index]
+}

@@ -1,0 +1,205 @@
+package blockcache
+
+import (
+	"container/list"
+	"errors"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+)
+
+const (
+	// diskLifetime is how long a chunk stays on disk, and its index entry in memory.
+	diskLifetime = 30 * time.Minute
+	// maxDiskEntries bounds the memory of the index to about 20 MB.
+	maxDiskEntries = 64 << 10
+	// maxPendingWrites bounds the evicted chunks that wait in memory for a slow disk.
+	maxPendingWrites = 8
+)
+
+// diskCache holds the chunks that the memory cache evicted. It is a ring buffer
+// in one unlinked file, so it cannot outgrow its limit or outlive the process.
+// Every failure only causes misses. Its blocks are verified like the store's.
+type diskCache struct {
+	directory     string
+	capacity      int64
+	pendingWrites chan struct{}
+
+	// mutex is held for reading during a file read, so that its bytes are not overwritten.
+	mutex sync.RWMutex
+	file  *os.File
+	// head is the count of bytes ever written. It is at offset head % capacity of file.
+	head        int64
+	entries     map[chunkKey]*diskEntry
+	queue       list.List // of *diskEntry, oldest first
+	expiryTimer *time.Timer
+	hasFailed   bool
+}
+
+// diskEntry is a chunk's blocks in mask, stored consecutively.
+type diskEntry struct {
+	key       chunkKey
+	mask      blockMask
+	start     int64
+	writtenAt time.Time
+}
+
+func newDiskCache(options Options) *diskCache {
+	return &diskCache{
+		directory:     options.DiskDirectory,
+		capacity:      options.DiskBytes,
+		pendingWrites: make(chan struct{}, maxPendingWrites),
+	}
+}
+
+// readBlocks returns the length bytes of the blocks [first, end) of a chunk, or nil.
+func (d *diskCache) readBlocks(key chunkKey, first, end int, length int64) []byte {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	entry, requested := d.entries[key], newBlockMask(first, end)
+	if entry == nil || entry.mask&requested != requested {
+		return nil
+	}
+	data := make([]byte, length)
+	offset := entry.start%d.capacity + int64((entry.mask&newBlockMask(0, first)).countBlocks())*BlockSize
+	if _, err := d.file.ReadAt(data, offset); err != nil {
+		return nil
+	}
+	return data
+}
+
+func (d *diskCache) removeChunk(key chunkKey) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delete(d.entries, key)
+}
+
+func (d *diskCache) writeChunk(key chunkKey, evicted *chunk) {
+	select {
+	case d.pendingWrites <- struct{}{}:
+		defer func() { <-d.pendingWrites }()
+	default:
+		return
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	mask := evicted.getLoadedMask()
+	if existing := d.entries[key]; mask == 0 || existing != nil && existing.mask&mask == mask {
+		return
+	}
+	err := d.appendBlocks(evicted, mask)
+	if err != nil && !d.hasFailed {
+		slog.Warn("the disk cache is not writable; evicted blocks will be read from the store again", "error", err)
+	}
+	d.hasFailed = err != nil
+}
+
+func (d *diskCache) appendBlocks(source *chunk, mask blockMask) error {
+	var blocks [][]byte
+	var length int64
+	for index := range source.blocks {
+		if mask&(1<<index) != 0 {
+			blocks = append(blocks, source.getBlock(index))
+			length += int64(len(source.getBlock(index)))
+		}
+	}
+	if length > d.capacity {
+		return nil
+	}
+	if err := d.openFile(); err != nil {
+		return err
+	}
+	entry := &diskEntry{key: source.key, mask: mask, start: d.allocate(length), writtenAt: time.Now()}
+	offset := entry.start % d.capacity
+	for _, block := range blocks {
+		if _, err := d.file.WriteAt(block, offset); err != nil {
+			// Wrap around, to go on with the space that the file already has.
+			d.allocate(d.capacity - d.head%d.capacity)
+			return err
+		}
+		offset += int64(len(block))
+	}
+	d.entries[entry.key] = entry
+	d.queue.PushBack(entry)
+	return nil
+}
+
+// allocate returns the start of length contiguous bytes, and drops the entries that they overwrite.
+func (d *diskCache) allocate(length int64) int64 {
+	if remaining := d.capacity - d.head%d.capacity; length > remaining {
+		d.head += remaining
+	}
+	d.head += length
+	d.dropOldestWhile(func(entry *diskEntry) bool {
+		return entry.start < d.head-d.capacity || d.queue.Len() >= maxDiskEntries
+	})
+	return d.head - length
+}
+
+func (d *diskCache) dropOldestWhile(isObsolete func(*diskEntry) bool) {
+	for element := d.queue.Front(); element != nil; element = d.queue.Front() {
+		entry, _ := element.Value.(*diskEntry)
+		if !isObsolete(entry) {
+			return
+		}
+		d.queue.Remove(element)
+		if d.entries[entry.key] == entry {
+			delete(d.entries, entry.key)
+		}
+	}
+}
+
+func (d *diskCache) openFile() error {
+	if d.file != nil {
+		return nil
+	}
+	if d.directory != "" {
+		if err := os.MkdirAll(d.directory, 0o700); err != nil {
+			return err
+		}
+	}
+	file, err := os.CreateTemp(d.directory, "packlog-cache-")
+	if err != nil {
+		return err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	d.file, d.head, d.entries = file, 0, map[chunkKey]*diskEntry{}
+	d.expiryTimer = time.AfterFunc(diskLifetime/2, d.dropExpiredEntries)
+	return nil
+}
+
+func (d *diskCache) dropExpiredEntries() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.dropOldestWhile(func(entry *diskEntry) bool { return time.Since(entry.writtenAt) >= diskLifetime/2 })
+	if d.queue.Len() == 0 {
+		d.closeFile()
+	} else {
+		d.expiryTimer.Reset(diskLifetime / 2)
+	}
+}
+
+func (d *diskCache) getByteCount() int64 {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return min(d.head, d.capacity)
+}
+
+func (d *diskCache) close() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.closeFile()
+	d.capacity = 0
+}
+
+func (d *diskCache) closeFile() {
+	if d.file != nil {
+		d.expiryTimer.Stop()
+		_ = d.file.Close() // The content is discarded.
+	}
+	d.file, d.head, d.entries = nil, 0, nil
+	d.queue.Init()
+}

@@ -1,0 +1,35 @@
+package blockcache
+
+import (
+	"context"
+	"io"
+)
+
+// streamReadAheadBytes is how far a sequential read loads ahead of its position.
+const streamReadAheadBytes = 4 * ChunkSize
+
+// NewSectionReader returns a reader of span for mostly sequential reads: it
+// loads the chunks that follow the bytes read.
+func NewSectionReader(ctx context.Context, span Span) *io.SectionReader {
+	return io.NewSectionReader(spanReader{ctx, span}, 0, span.Length)
+}
+
+type spanReader struct {
+	ctx  context.Context
+	span Span
+}
+
+// ReadAt relies on io.SectionReader to keep buffer inside the span.
+func (r spanReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	requested := r.span.Slice(offset, int64(len(buffer)))
+	if err := requested.checkBounds(); err != nil {
+		return 0, err
+	}
+	if startsChunk := requested.Offset/ChunkSize != requested.GetEnd()/ChunkSize; startsChunk || !requested.IsLoaded() {
+		end := (requested.GetEnd() + streamReadAheadBytes) / ChunkSize * ChunkSize
+		StartLoads(r.ctx, r.span.Slice(offset, end-requested.Offset))
+	}
+	access, length := Access{ctx: r.ctx}, 0
+	err := access.visitBlocks(requested, func(part []byte) { length += copy(buffer[length:], part) })
+	return length, err
+}

@@ -1,0 +1,107 @@
+package odb
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/odb/blockcache"
+	"github.com/veltrane/packlog/internal/odb/storedpack"
+)
+
+// Info is what the indexes know about an object.
+type Info struct {
+	// Size is the inflated size in bytes.
+	Size int64
+	// Type is 0 if no live pack has the object.
+	Type object.Type
+	// Condemned reports that only condemned packs have the object.
+	Condemned bool
+}
+
+// Lookup returns one Info for each of ids. The whole batch costs the round
+// trips of a single lookup.
+func (s *Snapshot) Lookup(ctx context.Context, ids []object.ID) ([]Info, error) {
+	return retryWithResult(ctx, s, func(v *view) ([]Info, error) {
+		infos := make([]Info, len(ids))
+		var row storedpack.Row
+		return infos, v.reader.RunBatch(ctx, len(ids), func(access *blockcache.Access, index int) error {
+			at, err := v.locate(access, &ids[index], &row)
+			if at != noLocation {
+				infos[index] = v.newInfo(at, &row)
+			}
+			return err
+		})
+	})
+}
+
+func (v *view) newInfo(at location, row *storedpack.Row) Info {
+	return Info{Size: row.Size, Type: row.Type, Condemned: at >= v.packs.starts[v.packs.groups[1].first]}
+}
+
+// locate returns the lowest location of id and sets row to its row, or returns noLocation.
+func (v *view) locate(access *blockcache.Access, id *object.ID, row *storedpack.Row) (location, error) {
+	at := noLocation
+	var resultErr error
+	v.packs.visitCandidates(storedpack.GetKey(id), func(ordinal int) bool {
+		stored, err := v.openPack(ordinal)
+		if err != nil {
+			resultErr = err
+			return false
+		}
+		position, isFound, err := stored.FindObject(access, id, row)
+		if err != nil {
+			// A deferred search goes on, so that the later candidates load in the same round.
+			resultErr = err
+			return errors.Is(err, blockcache.ErrDeferred)
+		}
+		if isFound && resultErr == nil {
+			at = v.packs.starts[ordinal] + position
+		}
+		return !isFound
+	})
+	return at, resultErr
+}
+
+// locateAll returns the location of each of ids, or noLocation for an absent one.
+func (v *view) locateAll(ctx context.Context, ids []object.ID) ([]location, error) {
+	locations := make([]location, len(ids))
+	var row storedpack.Row
+	return locations, v.reader.RunBatch(ctx, len(ids), func(access *blockcache.Access, index int) (err error) {
+		locations[index], err = v.locate(access, &ids[index], &row)
+		return err
+	})
+}
+
+// requireAll is locateAll with ErrNotFound for an absent object.
+func (v *view) requireAll(ctx context.Context, ids []object.ID) ([]location, error) {
+	locations, err := v.locateAll(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	for index, at := range locations {
+		if at == noLocation {
+			return nil, newNotFoundError(ids[index])
+		}
+	}
+	return locations, nil
+}
+
+// requireLocation is locate with ErrNotFound for an absent object.
+func (v *view) requireLocation(access *blockcache.Access, id object.ID, row *storedpack.Row) (location, error) {
+	at, err := v.locate(access, &id, row)
+	if err == nil && at == noLocation {
+		return at, newNotFoundError(id)
+	}
+	return at, err
+}
+
+func newNotFoundError(id object.ID) error { return fmt.Errorf("%w: %s", ErrNotFound, id) }
+
+// runOne calls visit as a batch of one, so that its independent reads share round trips.
+func (s *Snapshot) runOne(ctx context.Context, visit func(v *view, access *blockcache.Access) error) error {
+	return s.retry(ctx, func(v *view) error {
+		return v.reader.RunBatch(ctx, 1, func(access *blockcache.Access, _ int) error { return visit(v, access) })
+	})
+}

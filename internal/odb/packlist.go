@@ -1,0 +1,151 @@
+package odb
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// location numbers the entries of a packList, pack after pack. An object that
+// is in several packs is always known by its lowest location.
+type location = uint32
+
+const noLocation location = math.MaxUint32
+
+// packList is the live packs in their one fixed search order. It is immutable.
+type packList struct {
+	format object.Format
+	// ordered has the trusted packs before the condemned ones. Each of these two
+	// groups has the packs without a filter first, largest first, and then the
+	// packs with a filter in log order. An index into it is an ordinal.
+	ordered []*repostate.Pack
+	// starts has the first location of each pack, and then the total count.
+	starts []location
+	groups [2]packGroup
+}
+
+// packGroup is the ordinals [first, end), of which [firstFiltered, end) have a filter.
+type packGroup struct {
+	first, firstFiltered, end int
+	getFilters                func() filterTable
+}
+
+func newPackList(format object.Format, live []*repostate.Pack) *packList {
+	list := &packList{format: format, ordered: make([]*repostate.Pack, 0, len(live))}
+	list.groups[0] = list.appendGroup(live, false)
+	list.groups[1] = list.appendGroup(live, true)
+	list.computeStarts()
+	return list
+}
+
+func (l *packList) appendGroup(live []*repostate.Pack, isCondemned bool) packGroup {
+	appendPacks := func(isFiltered bool) int {
+		for _, candidate := range live {
+			if candidate.Condemned == isCondemned && isFilteredPack(candidate) == isFiltered {
+				l.ordered = append(l.ordered, candidate)
+			}
+		}
+		return len(l.ordered)
+	}
+	group := packGroup{first: len(l.ordered)}
+	if group.first == len(live) {
+		return packGroup{first: group.first, firstFiltered: group.first, end: group.first}
+	}
+	group.firstFiltered = appendPacks(false)
+	group.end = appendPacks(true)
+	slices.SortStableFunc(l.ordered[group.first:group.firstFiltered], func(a, b *repostate.Pack) int {
+		return cmp.Compare(b.ObjectCount, a.ObjectCount)
+	})
+	filtered := l.ordered[group.firstFiltered:group.end]
+	group.getFilters = sync.OnceValue(func() filterTable { return newFilterTable(filtered) })
+	return group
+}
+
+func isFilteredPack(candidate *repostate.Pack) bool {
+	_, isFound := storedpack.GetFilter(candidate.Summary, candidate.ObjectCount)
+	return isFound
+}
+
+func (l *packList) computeStarts() {
+	l.starts = make([]location, len(l.ordered)+1)
+	for ordinal, listed := range l.ordered {
+		l.starts[ordinal+1] = l.starts[ordinal] + listed.ObjectCount
+	}
+}
+
+// prependPack returns a list in which first precedes the packs of l.
+func (l *packList) prependPack(first *repostate.Pack) *packList {
+	list := &packList{format: l.format, ordered: append([]*repostate.Pack{first}, l.ordered...), groups: l.groups}
+	for index := range list.groups {
+		group := &list.groups[index]
+		group.first, group.firstFiltered, group.end = group.first+index, group.firstFiltered+1, group.end+1
+	}
+	list.computeStarts()
+	return list
+}
+
+func (l *packList) splitLocation(at location) (ordinal int, position uint32) {
+	if at < l.starts[1] {
+		return 0, at
+	}
+	next, _ := slices.BinarySearch(l.starts, at+1)
+	return next - 1, at - l.starts[next-1]
+}
+
+// visitCandidates calls visit, until it returns false, with the ascending
+// ordinals of the packs that may have an ID with the given key.
+func (l *packList) visitCandidates(key uint32, visit func(ordinal int) bool) {
+	for index := range l.groups {
+		group := &l.groups[index]
+		for ordinal := group.first; ordinal < group.firstFiltered; ordinal++ {
+			if !visit(ordinal) {
+				return
+			}
+		}
+		if group.firstFiltered == group.end {
+			continue
+		}
+		filters := group.getFilters()
+		for link := filters.heads[filters.getBucket(key)]; link != 0; link = filters.nodes[link].next {
+			if node := filters.nodes[link]; node.key == key && !visit(group.firstFiltered+int(node.packIndex)) {
+				return
+			}
+		}
+	}
+}
+
+// filterTable is a chained hash table of the filters of many small packs. Each
+// chain is in ascending pack order. Node 0 is unused, so that 0 ends a chain.
+type filterTable struct {
+	heads []uint32
+	nodes []filterNode
+}
+
+type filterNode struct{ key, packIndex, next uint32 }
+
+func newFilterTable(packs []*repostate.Pack) filterTable {
+	keyCount := 0
+	for _, filtered := range packs {
+		keyCount += int(filtered.ObjectCount)
+	}
+	table := filterTable{heads: make([]uint32, 1<<bits.Len(uint(keyCount/2))), nodes: make([]filterNode, 1, keyCount+1)}
+	for packIndex, filtered := range slices.Backward(packs) {
+		filter, _ := storedpack.GetFilter(filtered.Summary, filtered.ObjectCount)
+		for ; len(filter) > 0; filter = filter[storedpack.KeySize:] {
+			key := binary.BigEndian.Uint32(filter)
+			head := &table.heads[table.getBucket(key)]
+			table.nodes = append(table.nodes, filterNode{key, uint32(packIndex), *head})
+			*head = uint32(len(table.nodes) - 1)
+		}
+	}
+	return table
+}
+
+func (t *filterTable) getBucket(key uint32) uint32 { return key & uint32(len(t.heads)-1) }

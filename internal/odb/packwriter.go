@@ -1,0 +1,231 @@
+package odb
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/odb/blockcache"
+)
+
+const (
+	// windowBytes and maxWindowSteps limit the steps that are read before any of them is written.
+	windowBytes    = 4 << 20
+	maxWindowSteps = 4096
+	// writeAheadBytes is how much of the following steps loads while a window is written.
+	writeAheadBytes = 16 << 20
+	// maxBufferedEntryBytes is the largest entry that is held in memory to be copied.
+	maxBufferedEntryBytes = 8 << 20
+)
+
+// Write writes the pack to output, which should be buffered. If a stored pack
+// is deleted meanwhile, the remaining objects come from its replacement.
+func (p *PackPlan) Write(ctx context.Context, output io.Writer) error {
+	stream, err := pack.NewWriter(output, p.packs.format, uint32(p.ObjectCount()))
+	if err != nil {
+		return err
+	}
+	snapshot := p.cache.newSnapshot(p.cache.newView(p.packs), p.refresh)
+	var writtenIDs []byte
+	for remaining := p; ; {
+		writer := packWriter{plan: remaining, view: snapshot.current.Load(), stream: stream}
+		err := writer.writeSteps(ctx)
+		if !errors.Is(err, ErrPackMissing) {
+			if err == nil {
+				_, err = stream.WriteTrailer()
+			}
+			return err
+		}
+		if err := snapshot.replaceView(ctx, writer.view, err); err != nil {
+			return err
+		}
+		split := writer.objectCount * p.packs.format.Size()
+		writtenIDs = append(writtenIDs, remaining.rawIDs[:split]...)
+		if remaining, err = remaining.planRemainder(ctx, snapshot, writtenIDs, remaining.rawIDs[split:]); err != nil {
+			return fmt.Errorf("continue after a pack was deleted: %w", err)
+		}
+		snapshot = p.cache.newSnapshot(p.cache.newView(remaining.packs), p.refresh)
+	}
+}
+
+// planRemainder plans unwrittenIDs on the current packs of snapshot. The objects
+// written before can serve as delta bases, by ID.
+func (p *PackPlan) planRemainder(ctx context.Context, snapshot *Snapshot, writtenIDs, unwrittenIDs []byte) (*PackPlan, error) {
+	splitIDs := func(rawIDs []byte) (ids []object.ID) {
+		for raw := range slices.Chunk(rawIDs, p.packs.format.Size()) {
+			ids = append(ids, object.NewID(raw))
+		}
+		return ids
+	}
+	return retryWithResult(ctx, snapshot, func(v *view) (*PackPlan, error) {
+		written, unwritten := snapshot.NewSet(), snapshot.NewSet()
+		locations, err := v.locateAll(ctx, splitIDs(writtenIDs))
+		if err != nil {
+			return nil, err
+		}
+		written.members.AddMany(locations)
+		if err := unwritten.Add(ctx, splitIDs(unwrittenIDs)...); err != nil {
+			return nil, err
+		}
+		return unwritten.PlanPack(ctx, PackOptions{OffsetDeltas: p.offsetDeltas, ClientObjects: written})
+	})
+}
+
+// packWriter executes one plan. It reads all of a step before it writes any of
+// it, so that a read error always leaves the output between two entries.
+type packWriter struct {
+	plan   *PackPlan
+	view   *view
+	stream *pack.Writer
+	// offsets has the output offset of each step that was written.
+	offsets     []int64
+	objectCount int
+	// nextLoadedStep is the first step whose load has not been started.
+	nextLoadedStep int
+}
+
+// stepData is a step's bytes: header, and then parts. The header is absent for stepCopy.
+type stepData struct {
+	header pack.EntryHeader
+	parts  [][]byte
+}
+
+func (w *packWriter) writeSteps(ctx context.Context) error {
+	steps := w.plan.steps
+	w.offsets = make([]int64, 0, len(steps))
+	for first := 0; first < len(steps); first = len(w.offsets) {
+		w.startLoads(ctx, findWindowEnd(steps, first, writeAheadBytes, 4*maxWindowSteps))
+		var err error
+		if isHugeStep(&steps[first]) {
+			err = w.writeHugeEntry(ctx, &steps[first])
+		} else {
+			err = w.writeWindow(ctx, steps[first:findWindowEnd(steps, first, windowBytes, maxWindowSteps)])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func isHugeStep(step *packStep) bool { return step.kind != stepEncode && step.length > maxBufferedEntryBytes }
+
+// findWindowEnd returns the end of the steps from first that fit the limits. It includes at least one.
+func findWindowEnd(steps []packStep, first int, maxBytes int64, maxSteps int) int {
+	end, byteCount := first+1, steps[first].length
+	for ; end < len(steps) && end-first < maxSteps && byteCount+steps[end].length <= maxBytes; end++ {
+		byteCount += steps[end].length
+	}
+	return end
+}
+
+// startLoads starts to load the stored entries of the steps before end.
+func (w *packWriter) startLoads(ctx context.Context, end int) {
+	var spans []blockcache.Span
+	for ; w.nextLoadedStep < end; w.nextLoadedStep++ {
+		step := &w.plan.steps[w.nextLoadedStep]
+		if span, err := w.getStepSpan(step); err == nil && step.kind != stepEncode && !isHugeStep(step) && !span.IsLoaded() {
+			spans = append(spans, span)
+		}
+	}
+	blockcache.StartLoads(ctx, spans...)
+}
+
+func (w *packWriter) getStepSpan(step *packStep) (blockcache.Span, error) {
+	stored, _, err := w.view.openLocation(step.first)
+	if err != nil {
+		return blockcache.Span{}, err
+	}
+	return stored.File.GetSpan(step.offset, step.length), nil
+}
+
+func (w *packWriter) writeWindow(ctx context.Context, steps []packStep) error {
+	data := make([]stepData, len(steps))
+	err := w.view.reader.RunBatch(ctx, len(steps), func(access *blockcache.Access, index int) (err error) {
+		data[index], err = w.readStep(access, &steps[index])
+		return err
+	})
+	for index := 0; err == nil && index < len(steps); index++ {
+		err = w.beginStep(&steps[index], data[index].header)
+		for _, part := range data[index].parts {
+			if err == nil {
+				_, err = w.stream.Write(part)
+			}
+		}
+	}
+	return err
+}
+
+func (w *packWriter) readStep(access *blockcache.Access, step *packStep) (data stepData, err error) {
+	if step.kind == stepEncode {
+		entry, err := w.view.encodeEntry(access, step.first, step.baseID)
+		return stepData{entry.header, [][]byte{entry.compressed}}, err
+	}
+	var body blockcache.Span
+	if data.header, body, err = w.splitStep(access, step); err == nil {
+		data.parts, err = access.AppendParts(nil, body)
+	}
+	return data, err
+}
+
+// splitStep returns the stored header that step replaces, and the bytes that it copies.
+func (w *packWriter) splitStep(access *blockcache.Access, step *packStep) (header pack.EntryHeader, body blockcache.Span, err error) {
+	if body, err = w.getStepSpan(step); err != nil || step.kind == stepCopy {
+		return header, body, err
+	}
+	start, err := access.Read(body.Slice(0, pack.MaxEntryHeaderSize))
+	if err != nil {
+		return header, body, err
+	}
+	header, headerLength, err := pack.ParseEntryHeader(w.plan.packs.format, start)
+	if err != nil {
+		return header, body, fmt.Errorf("%w: %s at offset %d: %w", ErrDamaged, body.File.GetKey(), body.Offset, err)
+	}
+	return header, body.Slice(int64(headerLength), body.Length), nil
+}
+
+// beginStep writes what precedes the copied bytes of step.
+func (w *packWriter) beginStep(step *packStep, header pack.EntryHeader) error {
+	offset := w.stream.GetOffset()
+	w.offsets = append(w.offsets, offset)
+	w.objectCount += int(step.count)
+	switch step.kind {
+	case stepCopy:
+		return w.stream.WriteEncodedEntries(nil, int(step.count))
+	case stepOffsetDelta:
+		header.Type, header.BaseDistance = pack.TypeOffsetDelta, offset-w.offsets[step.baseStep]-step.baseOffset
+	case stepRefDelta:
+		header.Type, header.BaseID = pack.TypeRefDelta, step.baseID
+	case stepEncode:
+	}
+	return w.stream.WriteEntry(header, nil)
+}
+
+// writeHugeEntry reads an entry into a temporary file first, because the
+// replacement of a deleted pack may encode it differently. Without disk space
+// it streams the entry, and the deletion of its pack meanwhile is an error.
+func (w *packWriter) writeHugeEntry(ctx context.Context, step *packStep) error {
+	header, body, err := w.splitStep(w.view.reader.NewAccess(ctx), step)
+	if err != nil {
+		return err
+	}
+	spool := pack.NewSpool(w.plan.cache.options.Directory)
+	defer func() { _ = spool.Close() }() // The content is no longer needed.
+	source := blockcache.NewSectionReader(ctx, body)
+	if _, err := io.Copy(spool, blockcache.NewSectionReader(ctx, body)); err == nil {
+		source = spool.NewReader()
+	} else if !errors.Is(err, pack.ErrSpool) {
+		return err
+	}
+	if err := w.beginStep(step, header); err != nil {
+		return err
+	}
+	if _, err = io.Copy(w.stream, source); errors.Is(err, ErrPackMissing) {
+		return fmt.Errorf("pack %s was deleted while an entry of %d bytes was sent", body.File.GetKey(), body.Length)
+	}
+	return err
+}

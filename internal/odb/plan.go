@@ -1,0 +1,199 @@
+package odb
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"unsafe"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/odb/blockcache"
+	"github.com/veltrane/packlog/internal/odb/storedpack"
+)
+
+// maxRunBytes limits the adjacent entries that one step copies.
+const maxRunBytes = 1 << 20
+
+// PackOptions describes the client that a pack is for.
+type PackOptions struct {
+	// OffsetDeltas allows deltas that name their base by offset.
+	OffsetDeltas bool
+	// ClientObjects may be delta bases without being sent. Nil makes the pack self-contained.
+	ClientObjects *ObjectSet
+	// DeltaBases maps an object to a similar one that the client has. If the
+	// object would be sent whole, a new delta against that base is tried.
+	DeltaBases map[object.ID]object.ID
+}
+
+// PackPlan says how to write a set of objects from their stored entries. It is
+// immutable and pins no cached data, so it may be kept and shared.
+type PackPlan struct {
+	cache        *Cache
+	refresh      RefreshFunc
+	packs        *packList
+	offsetDeltas bool
+	steps        []packStep
+	// rawIDs has the IDs in output order, to find the objects again if a pack is deleted.
+	rawIDs    []byte
+	byteCount int64
+}
+
+type stepKind uint8
+
+const (
+	// stepCopy copies adjacent entries verbatim.
+	stepCopy stepKind = iota
+	// stepOffsetDelta copies one delta with a new distance to its base.
+	stepOffsetDelta
+	// stepRefDelta copies one delta with a header that names baseID.
+	stepRefDelta
+	// stepEncode compresses one object again: as a delta against baseID if that
+	// is set and saves bytes, and otherwise whole.
+	stepEncode
+)
+
+// packStep writes count objects, from location first on.
+type packStep struct {
+	first location
+	count uint32
+	// offset and length locate the stored entries. For stepEncode, length is the object's size.
+	offset, length int64
+	// baseStep and baseOffset locate the base of a stepOffsetDelta in the output of an earlier step.
+	baseOffset int64
+	baseStep   int32
+	kind       stepKind
+	baseID     object.ID
+}
+
+// ObjectCount returns the number of objects in the pack.
+func (p *PackPlan) ObjectCount() int { return len(p.rawIDs) / p.packs.format.Size() }
+
+// EstimateSize returns the approximate length of the pack in bytes.
+func (p *PackPlan) EstimateSize() int64 { return p.byteCount }
+
+// GetMemorySize returns the bytes that the plan occupies.
+func (p *PackPlan) GetMemorySize() int64 {
+	return int64(cap(p.rawIDs) + cap(p.steps)*int(unsafe.Sizeof(packStep{})) + 12*len(p.packs.ordered))
+}
+
+// PlanPack plans a pack of the set's members. They are written in location
+// order, and a stored delta is reused only if its base was written earlier or
+// is not sent and is at the client. So there is never a delta cycle, even if
+// two packs hold deltas in opposite directions.
+func (s *ObjectSet) PlanPack(ctx context.Context, options PackOptions) (*PackPlan, error) {
+	planner := packPlanner{
+		view: s.view, access: s.view.reader.NewAccess(ctx), deltaBases: options.DeltaBases,
+		members: s.members, clientObjects: s.getMembersOf(options.ClientObjects),
+		PackPlan: PackPlan{
+			cache: s.snapshot.cache, refresh: s.snapshot.refresh, packs: s.view.packs, offsetDeltas: options.OffsetDeltas,
+			rawIDs: make([]byte, 0, s.Len()*s.view.packs.format.Size()),
+		},
+	}
+	if err := s.visitRows(ctx, planner.addObject); err != nil {
+		return nil, err
+	}
+	plan := planner.PackPlan
+	return &plan, nil
+}
+
+type packPlanner struct {
+	PackPlan
+	view          *view
+	access        *blockcache.Access
+	members       *roaring.Bitmap
+	clientObjects *roaring.Bitmap
+	deltaBases    map[object.ID]object.ID
+}
+
+func (p *packPlanner) addObject(at location, row *storedpack.Row) error {
+	p.rawIDs = append(p.rawIDs, row.RawID...)
+	p.byteCount += row.Length
+	if p.extendRun(at, row) {
+		return nil
+	}
+	step := packStep{first: at, count: 1, offset: row.Offset, length: row.Length}
+	isReusable := row.Base == storedpack.NoBase
+	if !isReusable {
+		var err error
+		if isReusable, err = p.planDelta(&step, row); err != nil {
+			return err
+		}
+	}
+	if step.kind == stepCopy {
+		if err := p.planWholeObject(&step, row, isReusable); err != nil {
+			return err
+		}
+	}
+	p.steps = append(p.steps, step)
+	return nil
+}
+
+// extendRun appends an entry to the last step if it follows it and needs no change.
+func (p *packPlanner) extendRun(at location, row *storedpack.Row) bool {
+	if len(p.steps) == 0 {
+		return false
+	}
+	run := &p.steps[len(p.steps)-1]
+	if run.kind != stepCopy || run.first+run.count != at || run.offset+run.length != row.Offset || run.length+row.Length > maxRunBytes {
+		return false
+	}
+	if row.Base == storedpack.NoBase {
+		if len(p.deltaBases) > 0 && !p.deltaBases[row.GetID()].IsZero() {
+			return false
+		}
+	} else if _, position := p.packs.splitLocation(at); row.IsRefDelta || !p.offsetDeltas || position-row.Base > run.count {
+		return false
+	}
+	run.count++
+	run.length += row.Length
+	return true
+}
+
+// planDelta sets the kind and base of step if the stored delta can be sent.
+func (p *packPlanner) planDelta(step *packStep, row *storedpack.Row) (isReusable bool, err error) {
+	ordinal, _ := p.packs.splitLocation(step.first)
+	base := p.packs.starts[ordinal] + row.Base
+	var baseRow storedpack.Row
+	if _, err := p.view.readRow(p.access, base, &baseRow); err != nil {
+		return false, err
+	}
+	baseID, isSent := baseRow.GetID(), p.members.Contains(base)
+	if !isSent && ordinal > 0 {
+		if base, err = p.view.requireLocation(p.access, baseID, &baseRow); err != nil {
+			return false, err
+		}
+		isSent = p.members.Contains(base)
+	}
+	switch {
+	case isSent && base >= step.first, !isSent && !p.clientObjects.Contains(base):
+		return false, nil
+	case isSent && p.offsetDeltas:
+		index, _ := slices.BinarySearchFunc(p.steps, base+1, func(step packStep, at location) int { return cmp.Compare(step.first, at) })
+		step.kind, step.baseStep, step.baseOffset = stepOffsetDelta, int32(index-1), baseRow.Offset-p.steps[index-1].offset
+	default:
+		step.kind, step.baseID = stepRefDelta, baseID
+	}
+	return true, nil
+}
+
+// planWholeObject turns step into a stepEncode if its entry is not reusable, or
+// if the client has a base for it.
+func (p *packPlanner) planWholeObject(step *packStep, row *storedpack.Row, isReusable bool) error {
+	if baseID := p.deltaBases[row.GetID()]; !baseID.IsZero() && row.Size <= maxDeltaObjectBytes {
+		var baseRow storedpack.Row
+		base, err := p.view.locate(p.access, &baseID, &baseRow)
+		if err != nil {
+			return err
+		}
+		if base != noLocation && !p.members.Contains(base) && baseRow.Type == row.Type && baseRow.Size <= maxDeltaObjectBytes {
+			step.baseID, isReusable = baseID, false
+		}
+	}
+	if !isReusable {
+		step.kind, step.length = stepEncode, row.Size
+		p.byteCount += row.Size / 4
+	}
+	return nil
+}

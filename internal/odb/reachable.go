@@ -1,0 +1,157 @@
+package odb
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/odb/blockcache"
+	"github.com/veltrane/packlog/internal/odb/storedpack"
+)
+
+// AddHistory adds the objects that are reachable from tips, which may be of any
+// type, and are not in exclude. It does not walk past a commit that is in the
+// set or in exclude, nor past a tree in exclude. exclude may be nil.
+func (s *ObjectSet) AddHistory(ctx context.Context, tips []object.ID, exclude *ObjectSet) error {
+	walk := s.newWalk(exclude)
+	commits, trees, err := walk.peelTips(ctx, tips)
+	if err == nil {
+		err = walk.walkLevels(ctx, commits, s.members, walk.visitHistory)
+	}
+	if err == nil {
+		err = walk.walkLevels(ctx, trees, roaring.New(), walk.visitTree)
+	}
+	return walk.finish(ctx, err)
+}
+
+// AddTrees adds the trees in roots and everything below them that is not in
+// exclude, which may be nil. It does not walk past a tree in exclude.
+func (s *ObjectSet) AddTrees(ctx context.Context, roots []object.ID, exclude *ObjectSet) error {
+	walk := s.newWalk(exclude)
+	return walk.finish(ctx, walk.walkLevels(ctx, objectList{ids: roots}, roaring.New(), walk.visitTree))
+}
+
+// AddChanges adds each of commits, and the objects of its tree that no parent
+// has at the same path.
+func (s *ObjectSet) AddChanges(ctx context.Context, commits []object.ID) error {
+	walk := s.newWalk(nil)
+	return walk.finish(ctx, walk.walkLevels(ctx, objectList{ids: commits}, roaring.New(),
+		func(access *blockcache.Access, at location) error {
+			return walk.visitCommit(access, at, &objectList{})
+		}))
+}
+
+// peelTips adds the tags and blobs among tips, and returns the commits and trees that remain.
+func (w *walk) peelTips(ctx context.Context, tips []object.ID) (commits, trees objectList, err error) {
+	var row storedpack.Row
+	for len(tips) > 0 && err == nil {
+		level := tips
+		tips = nil
+		err = w.view.reader.RunBatch(ctx, len(level), func(access *blockcache.Access, index int) error {
+			at, err := w.view.requireLocation(access, level[index], &row)
+			switch {
+			case err != nil:
+				return err
+			case row.Type == object.TypeCommit:
+				commits.locations = append(commits.locations, at)
+			case row.Type == object.TypeTree:
+				trees.locations = append(trees.locations, at)
+			case row.Type == object.TypeTag:
+				target, err := w.view.readTagTarget(access, at)
+				if err != nil {
+					return err
+				}
+				tips = append(tips, target)
+				fallthrough
+			default:
+				w.leaves.locations = append(w.leaves.locations, at)
+			}
+			return nil
+		})
+	}
+	return commits, trees, err
+}
+
+func (v *view) readTagTarget(access *blockcache.Access, at location) (object.ID, error) {
+	content, err := v.readContent(access, at)
+	if err != nil {
+		return object.ID{}, err
+	}
+	tag, err := object.ParseTag(v.packs.format, content)
+	return tag.Target, err
+}
+
+// addBitmap adds everything that is reachable from an object if it has a bitmap.
+func (w *walk) addBitmap(access *blockcache.Access, at location) (isFound bool, err error) {
+	stored, position, err := w.view.openLocation(at)
+	if err != nil {
+		return false, err
+	}
+	bitmap, err := stored.ReadBitmap(access, position)
+	if bitmap == nil {
+		return false, err
+	}
+	if stored.File.Tag != 0 {
+		return true, w.leaves.addReferences(access, stored, bitmap.ToArray())
+	}
+	bitmap.AndNot(w.exclude)
+	w.set.members.Or(bitmap)
+	if w.visited != w.set.members {
+		w.visited.Or(bitmap)
+	}
+	return true, nil
+}
+
+func (w *walk) visitTree(access *blockcache.Access, at location) error {
+	if isFound, err := w.addBitmap(access, at); isFound || err != nil {
+		return err
+	}
+	content, err := w.view.readTypedContent(access, at, object.TypeTree)
+	if err != nil {
+		return err
+	}
+	scanner := object.NewTreeScanner(w.view.packs.format, content)
+	for scanner.Scan() {
+		if entryType := scanner.Entry.Mode.GetType(); entryType == object.TypeTree {
+			w.next.ids = append(w.next.ids, scanner.Entry.ID)
+		} else if entryType == object.TypeBlob {
+			w.leaves.ids = append(w.leaves.ids, scanner.Entry.ID)
+		}
+	}
+	return scanner.Err()
+}
+
+func (w *walk) visitHistory(access *blockcache.Access, at location) error {
+	if isFound, err := w.addBitmap(access, at); isFound || err != nil {
+		return err
+	}
+	return w.visitCommit(access, at, &w.next)
+}
+
+// visitCommit adds a commit's changes to the walk, and its parents to parents.
+func (w *walk) visitCommit(access *blockcache.Access, at location, parents *objectList) error {
+	stored, position, err := w.view.openLocation(at)
+	if err != nil {
+		return err
+	}
+	isFound, err := stored.ReadCommit(access, position, &w.record)
+	if err != nil {
+		return err
+	}
+	if isFound && w.record.HasChanges {
+		return cmp.Or(parents.addReferences(access, stored, w.record.Parents), w.leaves.addReferences(access, stored, w.record.Changes))
+	}
+	commit, err := w.view.readCommit(access, at)
+	if err != nil {
+		return err
+	}
+	parents.ids = append(parents.ids, commit.Parents...)
+	if changes, isCached := getDerived[[]object.ID](w.view, w.view.newDerivedKey(at, derivedChanges)); isCached {
+		w.leaves.ids = append(w.leaves.ids, changes...)
+	} else {
+		w.uncompared = append(w.uncompared, at)
+	}
+	return nil
+}

@@ -1,0 +1,139 @@
+package odb
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/odb/blockcache"
+	"github.com/veltrane/packlog/internal/odb/storedpack"
+)
+
+// rowsPerBatch is the number of members whose rows are read together.
+const rowsPerBatch = 1 << 16
+
+// ObjectSet is a set of objects of one Snapshot. It is bound to the packs that
+// were live when it was created, so its methods can fail with ErrPackMissing:
+// use it inside Snapshot.Retry. It must not be used concurrently with a change.
+type ObjectSet struct {
+	snapshot *Snapshot
+	view     *view
+	members  *roaring.Bitmap
+	// err is set once the set has been combined with one of other packs.
+	err error
+}
+
+// NewSet returns an empty set.
+func (s *Snapshot) NewSet() *ObjectSet {
+	return &ObjectSet{snapshot: s, view: s.current.Load(), members: roaring.New()}
+}
+
+// Len returns the number of objects.
+func (s *ObjectSet) Len() int { return int(s.members.GetCardinality()) }
+
+// Clone returns an independent copy.
+func (s *ObjectSet) Clone() *ObjectSet {
+	clone := *s
+	clone.members = s.members.Clone()
+	return &clone
+}
+
+// Add adds ids, and nothing that they refer to. An absent one gives ErrNotFound.
+func (s *ObjectSet) Add(ctx context.Context, ids ...object.ID) error {
+	locations, err := s.view.requireAll(ctx, ids)
+	s.members.AddMany(locations)
+	return cmp.Or(s.err, err)
+}
+
+// Contains reports whether id is a member.
+func (s *ObjectSet) Contains(ctx context.Context, id object.ID) (bool, error) {
+	var row storedpack.Row
+	at, err := s.view.locate(s.view.reader.NewAccess(ctx), &id, &row)
+	return s.members.Contains(at), cmp.Or(s.err, err)
+}
+
+// Union adds the members of other, which may be nil.
+func (s *ObjectSet) Union(other *ObjectSet) { s.members.Or(s.getMembersOf(other)) }
+
+// Subtract removes the members of other, which may be nil.
+func (s *ObjectSet) Subtract(other *ObjectSet) { s.members.AndNot(s.getMembersOf(other)) }
+
+// getMembersOf returns the members of other as locations of s, or sets s.err.
+func (s *ObjectSet) getMembersOf(other *ObjectSet) *roaring.Bitmap {
+	switch {
+	case other == nil:
+	case other.err != nil || other.view != s.view && !slices.Equal(other.view.packs.ordered, s.view.packs.ordered):
+		s.err = errViewReplaced
+	default:
+		return other.members
+	}
+	return roaring.New()
+}
+
+// Filter removes the members for which keep returns false.
+func (s *ObjectSet) Filter(ctx context.Context, keep func(Info) bool) error {
+	kept := make([]location, 0, s.Len())
+	err := s.visitRows(ctx, func(at location, row *storedpack.Row) error {
+		if keep(s.view.newInfo(at, row)) {
+			kept = append(kept, at)
+		}
+		return nil
+	})
+	s.members = roaring.BitmapOf(kept...)
+	return err
+}
+
+// ListIDs returns the members in stored order.
+func (s *ObjectSet) ListIDs(ctx context.Context) ([]object.ID, error) {
+	ids := make([]object.ID, 0, s.Len())
+	err := s.visitRows(ctx, func(_ location, row *storedpack.Row) error {
+		ids = append(ids, row.GetID())
+		return nil
+	})
+	return ids, err
+}
+
+// visitRows calls visit for the members in ascending order.
+func (s *ObjectSet) visitRows(ctx context.Context, visit func(at location, row *storedpack.Row) error) error {
+	if s.err != nil {
+		return s.err
+	}
+	var row storedpack.Row
+	access, iterator := s.view.reader.NewAccess(ctx), s.members.ManyIterator()
+	buffer := make([]location, min(s.Len(), rowsPerBatch))
+	for count := iterator.NextMany(buffer); count > 0; count = iterator.NextMany(buffer) {
+		if err := s.view.loadRows(ctx, buffer[:count]); err != nil {
+			return err
+		}
+		for _, at := range buffer[:count] {
+			if _, err := s.view.readRow(access, at, &row); err != nil {
+				return err
+			}
+			if err := visit(at, &row); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// loadRows loads the rows of locations, which are in ascending order, in parallel.
+func (v *view) loadRows(ctx context.Context, locations []location) error {
+	const rowsPerSpan = 512
+	var spans []blockcache.Span
+	for len(locations) > 0 {
+		stored, position, err := v.openLocation(locations[0])
+		if err != nil {
+			return err
+		}
+		count, _ := slices.BinarySearch(locations, locations[0]+min(rowsPerSpan, stored.ObjectCount-position))
+		spans = append(spans, stored.GetRowsSpan(position, locations[count-1]-locations[0]+1))
+		locations = locations[count:]
+	}
+	return v.reader.RunBatch(ctx, len(spans), func(access *blockcache.Access, index int) error {
+		return access.Require(spans[index])
+	})
+}

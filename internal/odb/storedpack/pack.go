@@ -1,0 +1,98 @@
+package storedpack
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/odb/blockcache"
+)
+
+// Pack reads a stored pack in place. It is safe for concurrent use.
+type Pack struct {
+	*Summary
+	File *blockcache.File
+
+	sections layout
+	rowSize  int64
+	lookup   table
+	commits  recordSet
+	bitmaps  recordSet
+}
+
+// Open returns the pack in file, which summary describes. It does no I/O.
+func Open(summary *Summary, file *blockcache.File) *Pack {
+	p := &Pack{Summary: summary, File: file, sections: summary.getLayout(), rowSize: getRowSize(summary.Format)}
+	p.lookup = table{p.GetLookupSpan(), int64(summary.ObjectCount)}
+	if graph := summary.Graph; graph != nil {
+		p.commits = recordSet{table{p.getSpan(p.sections.commitTable), graph.CommitCount}, p.getSpan(p.sections.commits)}
+		p.bitmaps = recordSet{table{p.getSpan(p.sections.bitmapTable), graph.BitmapCount}, p.getSpan(p.sections.bitmaps)}
+	}
+	return p
+}
+
+// FindObject returns the position of id and sets row to its row.
+func (p *Pack) FindObject(access *blockcache.Access, id *object.ID, row *Row) (position uint32, isFound bool, err error) {
+	key := GetKey(id)
+	index, err := p.lookup.findLowerBound(access, key, true)
+	for ; err == nil && index < p.lookup.count; index++ {
+		var foundKey uint32
+		if foundKey, position, err = p.lookup.readPair(access, index); err != nil || foundKey != key {
+			break
+		}
+		if err = p.ReadRow(access, position, row); err == nil && bytes.Equal(row.RawID, id.Bytes()) {
+			return position, true, nil
+		}
+	}
+	return 0, false, err
+}
+
+// ReadRow sets row to the row at position.
+func (p *Pack) ReadRow(access *blockcache.Access, position uint32, row *Row) error {
+	if position >= p.ObjectCount {
+		return p.NewDamageError("position %d is out of range", position)
+	}
+	encoded, err := access.Read(p.GetRowsSpan(position, 1))
+	if err != nil {
+		return err
+	}
+	row.decode(encoded)
+	if row.Offset < pack.HeaderSize || row.Length <= 0 || row.Offset+row.Length > p.PackSize ||
+		row.Type < object.TypeCommit || row.Type > object.TypeTag || row.Base != NoBase && row.Base >= p.ObjectCount {
+		return p.NewDamageError("malformed row at position %d", position)
+	}
+	return nil
+}
+
+// NewDamageError returns an error that wraps blockcache.ErrDamaged and names the pack.
+func (p *Pack) NewDamageError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s: %w", blockcache.ErrDamaged, p.File.GetKey(), fmt.Errorf(format, arguments...))
+}
+
+// GetFileSpan returns the git pack and the trailer.
+func (p *Pack) GetFileSpan() blockcache.Span { return p.File.GetSpan(0, p.Checksums.GetFileSize()) }
+
+// GetPackSpan returns the git pack.
+func (p *Pack) GetPackSpan() blockcache.Span { return p.File.GetSpan(0, p.PackSize) }
+
+// GetTrailerSpan returns what follows the git pack.
+func (p *Pack) GetTrailerSpan() blockcache.Span { return p.GetFileSpan().Slice(p.PackSize, maxFileSize) }
+
+// GetEntrySpan returns the entry that row describes.
+func (p *Pack) GetEntrySpan(row *Row) blockcache.Span { return p.File.GetSpan(row.Offset, row.Length) }
+
+// GetRowsSpan returns the bytes that count rows from position first are read from.
+func (p *Pack) GetRowsSpan(first, count uint32) blockcache.Span {
+	return p.File.GetSpan(p.sections.rows.offset+int64(first)*p.rowSize, int64(count)*p.rowSize+offsetSize)
+}
+
+// GetGraphSpan returns the commit graph and the bitmaps.
+func (p *Pack) GetGraphSpan() blockcache.Span {
+	return p.File.GetSpan(p.sections.rows.getEnd(), p.sections.lookup.offset-p.sections.rows.getEnd())
+}
+
+// GetLookupSpan returns the table from ID prefix to position.
+func (p *Pack) GetLookupSpan() blockcache.Span { return p.getSpan(p.sections.lookup) }
+
+func (p *Pack) getSpan(part section) blockcache.Span { return p.File.GetSpan(part.offset, part.length) }

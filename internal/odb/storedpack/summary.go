@@ -1,0 +1,156 @@
+// Package storedpack encodes and decodes the trailer that follows a git pack in
+// the store: its index, commit graph, bitmaps and checksums. The format is in
+// docs/pack-format.md.
+package storedpack
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/odb/blockcache"
+)
+
+const (
+	version = 1
+
+	flagSHA256 = 1 << 0
+	flagGraph  = 1 << 1
+	flagFilter = 1 << 2
+	knownFlags = flagSHA256 | flagGraph | flagFilter
+
+	// MaxFilteredObjects is the largest object count of a pack whose summary has a filter.
+	MaxFilteredObjects = 48
+	// KeySize is the length of the ID prefixes in a filter and in the lookup table.
+	KeySize = 4
+	// maxFileSize is the limit of a row's offset field.
+	maxFileSize = 1 << 40
+)
+
+// Summary is what a reader must know before its first read. The log holds it.
+type Summary struct {
+	Format      object.Format
+	ObjectCount uint32
+	// PackSize is the length of the git pack, and so the offset of the trailer.
+	PackSize int64
+	// Graph is nil if the pack has no commit graph and no bitmaps.
+	Graph     *GraphSummary
+	Checksums blockcache.Checksums
+	// Filter holds the first KeySize bytes of every ID, or nothing if the pack is large.
+	Filter []byte
+}
+
+// GraphSummary has the sizes of the sections that only a compacted pack has.
+type GraphSummary struct {
+	// PrefixCount and PrefixSize delimit the entries at the start of the pack
+	// that include its part of the default branch's tree.
+	PrefixCount, PrefixSize  int64
+	CommitCount, CommitBytes int64
+	ExternalCount            int64
+	BitmapCount, BitmapBytes int64
+}
+
+func (g *GraphSummary) listFields() []*int64 {
+	return []*int64{&g.PrefixCount, &g.PrefixSize, &g.CommitCount, &g.CommitBytes, &g.ExternalCount, &g.BitmapCount, &g.BitmapBytes}
+}
+
+// HasGraph reports whether an encoded summary has a commit graph.
+func HasGraph(encoded []byte) bool { return hasFlag(encoded, flagGraph) }
+
+// GetFilter returns the filter of an encoded summary without parsing the rest.
+func GetFilter(encoded []byte, objectCount uint32) (filter []byte, isFound bool) {
+	length := int(objectCount) * KeySize
+	if !hasFlag(encoded, flagFilter) || length > len(encoded) {
+		return nil, false
+	}
+	return encoded[len(encoded)-length:], true
+}
+
+// GetKey returns the prefix of id that filters and lookup tables hold.
+func GetKey(id *object.ID) uint32 {
+	if id.IsZero() {
+		return 0
+	}
+	return binary.BigEndian.Uint32(id.Bytes())
+}
+
+func hasFlag(encoded []byte, flag byte) bool {
+	return len(encoded) >= 2 && encoded[0] == version && encoded[1]&flag != 0
+}
+
+// Encode returns the bytes that ParseSummary accepts.
+func (s *Summary) Encode() []byte {
+	encoded := []byte{version, 0}
+	if s.Format == object.SHA256 {
+		encoded[1] |= flagSHA256
+	}
+	encoded = binary.AppendUvarint(encoded, uint64(s.ObjectCount))
+	encoded = binary.AppendUvarint(encoded, uint64(s.PackSize))
+	if s.Graph != nil {
+		encoded[1] |= flagGraph
+		for _, field := range s.Graph.listFields() {
+			encoded = binary.AppendUvarint(encoded, uint64(*field))
+		}
+	}
+	if s.ObjectCount <= MaxFilteredObjects {
+		encoded[1] |= flagFilter
+	}
+	return append(append(encoded, s.Checksums.Tail...), s.Filter...)
+}
+
+// ParseSummary decodes a summary. The result refers to encoded.
+func ParseSummary(encoded []byte) (*Summary, error) {
+	if len(encoded) < 2 || encoded[0] != version || encoded[1]&^knownFlags != 0 {
+		return nil, fmt.Errorf("unsupported stored pack version or flags %x: this release reads version %d",
+			encoded[:min(len(encoded), 2)], version)
+	}
+	summary, input := &Summary{}, decoder{data: encoded[2:]}
+	if hasFlag(encoded, flagSHA256) {
+		summary.Format = object.SHA256
+	}
+	summary.ObjectCount = uint32(input.readInteger(math.MaxUint32))
+	summary.PackSize = input.readInteger(maxFileSize)
+	if hasFlag(encoded, flagGraph) {
+		summary.Graph = &GraphSummary{}
+		for _, field := range summary.Graph.listFields() {
+			*field = input.readInteger(maxFileSize)
+		}
+	}
+	summary.Checksums.TableOffset = summary.getLayout().lookup.getEnd()
+	summary.Checksums.Tail = input.readBytes(summary.Checksums.GetTailSize())
+	if hasFlag(encoded, flagFilter) {
+		summary.Filter = input.readBytes(int64(summary.ObjectCount) * KeySize)
+	}
+	if !input.isComplete() || summary.PackSize < int64(pack.HeaderSize+summary.Format.Size()) {
+		return nil, fmt.Errorf("%w: malformed summary of %d bytes", blockcache.ErrDamaged, len(encoded))
+	}
+	return summary, nil
+}
+
+// section is a byte range of a stored pack.
+type section struct{ offset, length int64 }
+
+func (s section) getEnd() int64 { return s.offset + s.length }
+
+// layout lists the sections of a trailer in stored order.
+type layout struct{ rows, commitTable, commits, externals, bitmapTable, bitmaps, lookup section }
+
+func (s *Summary) getLayout() (sections layout) {
+	offset := s.PackSize
+	appendSection := func(length int64) section {
+		offset += length
+		return section{offset - length, length}
+	}
+	sections.rows = appendSection(int64(s.ObjectCount)*getRowSize(s.Format) + offsetSize)
+	if graph := s.Graph; graph != nil {
+		sections.commitTable = appendSection((graph.CommitCount + 1) * pairSize)
+		sections.commits = appendSection(graph.CommitBytes)
+		sections.externals = appendSection(graph.ExternalCount * int64(s.Format.Size()))
+		sections.bitmapTable = appendSection((graph.BitmapCount + 1) * pairSize)
+		sections.bitmaps = appendSection(graph.BitmapBytes)
+	}
+	sections.lookup = appendSection(int64(s.ObjectCount) * pairSize)
+	return sections
+}
