@@ -95,14 +95,9 @@ func (c *commitComparer) compareRoots(access *blockcache.Access, commitIndex int
 	if err != nil {
 		return err
 	}
-	var row storedpack.Row
 	parentTrees := make([]object.ID, len(commit.Parents))
 	for index, id := range commit.Parents {
-		parentLocation, err := c.view.requireLocation(access, id, &row)
-		if err != nil {
-			return err
-		}
-		parent, err := c.view.readCommit(access, parentLocation)
+		parent, err := c.view.readCommitByID(access, id)
 		if err != nil {
 			return err
 		}

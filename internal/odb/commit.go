@@ -20,7 +20,8 @@ type Commit struct {
 	// Time is the committer's time in Unix seconds.
 	Time int64
 	// Generation is 1 for a root commit and otherwise exceeds that of every
-	// parent. It is 0 if it is unknown, which says nothing about the relatives.
+	// parent. It is 0 if it is unknown, which can happen to the ancestor of a
+	// commit whose generation is known.
 	Generation uint32
 }
 
@@ -28,14 +29,30 @@ type Commit struct {
 // object. It returns ErrNotFound if id is absent, and another error if it is no commit.
 func (s *Snapshot) ReadCommit(ctx context.Context, id object.ID) (commit Commit, err error) {
 	err = s.runOne(ctx, func(v *view, access *blockcache.Access) error {
-		var row storedpack.Row
-		at, err := v.requireLocation(access, id, &row)
-		if err == nil {
-			commit, err = v.readCommit(access, at)
-		}
+		commit, err = v.readCommitByID(access, id)
 		return err
 	})
 	return commit, err
+}
+
+// ReadCommits is ReadCommit for a batch, in the round trips of one commit.
+func (s *Snapshot) ReadCommits(ctx context.Context, ids []object.ID) ([]Commit, error) {
+	return retryWithResult(ctx, s, func(v *view) ([]Commit, error) {
+		commits := make([]Commit, len(ids))
+		return commits, v.reader.RunBatch(ctx, len(ids), func(access *blockcache.Access, index int) (err error) {
+			commits[index], err = v.readCommitByID(access, ids[index])
+			return err
+		})
+	})
+}
+
+func (v *view) readCommitByID(access *blockcache.Access, id object.ID) (Commit, error) {
+	var row storedpack.Row
+	at, err := v.requireLocation(access, id, &row)
+	if err != nil {
+		return Commit{}, err
+	}
+	return v.readCommit(access, at)
 }
 
 func (v *view) readCommit(access *blockcache.Access, at location) (Commit, error) {

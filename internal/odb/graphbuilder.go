@@ -77,7 +77,9 @@ func (b *graphBuilder) findPosition(id *object.ID) (position uint32, isFound boo
 	return position, isFound
 }
 
-func (b *graphBuilder) isExternal(reference storedpack.Reference) bool { return int(reference) >= len(b.entries) }
+func (b *graphBuilder) isExternal(reference storedpack.Reference) bool {
+	return int(reference) >= len(b.entries)
+}
 
 func (b *graphBuilder) addReferences(ids []object.ID) []storedpack.Reference {
 	references := make([]storedpack.Reference, len(ids))

@@ -112,7 +112,9 @@ func (w *packWriter) writeSteps(ctx context.Context) error {
 	return nil
 }
 
-func isHugeStep(step *packStep) bool { return step.kind != stepEncode && step.length > maxBufferedEntryBytes }
+func isHugeStep(step *packStep) bool {
+	return step.kind != stepEncode && step.length > maxBufferedEntryBytes
+}
 
 // findWindowEnd returns the end of the steps from first that fit the limits. It includes at least one.
 func findWindowEnd(steps []packStep, first int, maxBytes int64, maxSteps int) int {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repostate"
 )
@@ -42,6 +43,9 @@ func (c *Cache) newSnapshot(initial *view, refresh RefreshFunc) *Snapshot {
 
 // Seed calls Seed on the snapshot's Cache.
 func (s *Snapshot) Seed(seeded *repostate.Pack, source io.ReaderAt) { s.cache.Seed(seeded, source) }
+
+// GetFormat returns the repository's object format.
+func (s *Snapshot) GetFormat() object.Format { return s.current.Load().packs.format }
 
 // HasGraph reports whether the largest pack has a commit graph.
 func (s *Snapshot) HasGraph() bool {

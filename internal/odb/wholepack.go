@@ -46,6 +46,5 @@ func (s *Snapshot) ReadEntries(ctx context.Context, listed *repostate.Pack) ([]p
 }
 
 func (s *Snapshot) openSinglePack(listed *repostate.Pack) *Snapshot {
-	state := repostate.State{Format: s.current.Load().packs.format, Packs: []*repostate.Pack{listed}}
-	return s.cache.OpenSnapshot(&state, nil)
+	return s.cache.newSnapshot(s.cache.newView(newPackList(s.GetFormat(), []*repostate.Pack{listed})), nil)
 }

@@ -123,7 +123,9 @@ type Span struct {
 func (s Span) GetEnd() int64 { return s.Offset + s.Length }
 
 // Overlaps reports whether s and other, a span of the same file, share a byte.
-func (s Span) Overlaps(other Span) bool { return s.Offset < other.GetEnd() && other.Offset < s.GetEnd() }
+func (s Span) Overlaps(other Span) bool {
+	return s.Offset < other.GetEnd() && other.Offset < s.GetEnd()
+}
 
 // Slice returns the part of s that starts offset bytes into it and has at most length bytes.
 func (s Span) Slice(offset, length int64) Span {

@@ -77,7 +77,9 @@ func (p *Pack) GetFileSpan() blockcache.Span { return p.File.GetSpan(0, p.Checks
 func (p *Pack) GetPackSpan() blockcache.Span { return p.File.GetSpan(0, p.PackSize) }
 
 // GetTrailerSpan returns what follows the git pack.
-func (p *Pack) GetTrailerSpan() blockcache.Span { return p.GetFileSpan().Slice(p.PackSize, maxFileSize) }
+func (p *Pack) GetTrailerSpan() blockcache.Span {
+	return p.GetFileSpan().Slice(p.PackSize, maxFileSize)
+}
 
 // GetEntrySpan returns the entry that row describes.
 func (p *Pack) GetEntrySpan(row *Row) blockcache.Span { return p.File.GetSpan(row.Offset, row.Length) }
