@@ -1,0 +1,47 @@
+# The S3 client
+
+## Problem
+
+Every instance probes, lists and reads the bucket on every request, and the main job runs 200 of them on one machine.
+The client's CPU time per request competes with serving clones.
+
+The floor is one write and one read system call plus a SigV4 signature. The fault proxy makes two writes and two reads
+per request, and costs 76-109 µs on one thread of the test machine, so about half of that is the floor here.
+
+## Options
+
+CPU time of the calling process per request: 16 concurrent callers (4 for LIST), loopback, 32 shared virtual cores. The SDK
+had its checksums off and 256 idle connections.
+
+| Request | aws-sdk-go-v2 | net/http and the SDK's signer |
+|---|---:|---:|
+| GET 1 KiB, `GOMAXPROCS=1` | 234 µs | 126 µs |
+| GET of an absent key, `GOMAXPROCS=1` | 258 µs | 93 µs |
+| PUT 1 KiB, `GOMAXPROCS=1` | 395 µs | 194 µs |
+| LIST of 1,000 keys, `GOMAXPROCS=1` | 23.7 ms | 2.6 ms |
+| GET 1 KiB, `GOMAXPROCS=4` | 449 µs | 193 µs |
+| GET 1 KiB, `GOMAXPROCS=32` | 782 µs | 479 µs |
+| LIST of 1,000 keys, `GOMAXPROCS=32` | 35.1 ms | 4.5 ms |
+
+net/http is about twice as cheap for small requests and nine times for listings, where it searches for tags instead of
+running an XML decoder. A combiner lists hundreds of uploads on the critical path of a burst, so the SDK's 24 µs a key
+would have been visible latency. The SDK still supplies credentials and signatures.
+
+The price is our own code for seven S3 calls, which has never run against AWS itself. The conformance suite runs it on two
+independent stores.
+
+## Retries
+
+- The retry period starts at a call's first failure, not at its start. Otherwise a process that was paused, or a large
+  transfer, would get no retry at all.
+- A token bucket for retries, as in the SDK, fails requests during throttling although the store is answering. We limit
+  retries only while *nothing* succeeds. In the unit test 1,000 calls in an outage send at most 1,045 attempts.
+- The parts of a multipart upload are retried one by one. `NoSuchUpload` restarts the whole upload, because a collector
+  with zero grace aborts uploads in progress.
+
+## Wrong guesses
+
+- We expected the choice of client to matter most. The Go runtime mattered more: the same code costs 479 µs with 32
+  threads and 126 µs with one. See [development-cluster.md](development-cluster.md).
+- We assumed that repeating a PUT is invisible. While versitygw replaces a key, it lists its temporary file
+  (`.KEY.sgwtmp.N`) as an object. A conformance test for repeated PUTs found it; the client drops those names.

@@ -1,0 +1,34 @@
+# Hedging store requests
+
+## Problem
+
+A push is a chain of sequential store requests. If 1% of requests take 0.3-1 s, about 5% of five-request chains contain one,
+so the store's tail becomes the push's p99. The floor is the p99 of the same chain without a tail.
+
+## Measurement
+
+2,000 chains of five sequential GETs, 200 at a time, through the fault proxy at 30-80 ms:
+
+| Store | Hedging | p50 | p99 | p99.9 | Requests |
+|---|---|---:|---:|---:|---:|
+| no tail | off | 286 ms | 371 ms | 405 ms | 10,000 |
+| no tail | on | 285 ms | 367 ms | 387 ms | 10,023 |
+| 1% take 0.3-1 s | off | 291 ms | 1,155 ms | 1,582 ms | 10,000 |
+| 1% take 0.3-1 s | on | 288 ms | 410 ms | 485 ms | 10,122 |
+
+Hedging removes 95% of the tail's cost at p99 for 1.2% more requests, and costs 0.2% without a tail. It is on by default.
+`Options.DisableHedging` exists for `packlog doctor` and the conformance suite, which examine the store itself.
+
+## Decisions
+
+These were reasoned, not measured against each other.
+
+- **Delay: 1.25 times the 90th percentile of the last 64 requests.** Hedging at the 95th percentile itself would add 5% to the
+  bill of a store without a tail. With a margin, a uniform 30-80 ms gives about 94 ms, which no ordinary request reaches.
+  Reads and writes have separate estimates, and the start-up probe supplies the first samples.
+- **Budget: one hedge per ten answers, at most 16 in a row.** When a machine is overloaded every request is late, and
+  hedging all of them would add to the overload.
+- **Put-if-absent is hedged too.** The copy may get 412 for the caller's own write. The caller already has to read the slot
+  after any answer but 200, and one more round trip is shorter than the tail.
+- **Deletes are not hedged.** No client waits for them.
+- **The first attempt runs on the caller's goroutine**, so a request that needs no hedge costs only a timer.
