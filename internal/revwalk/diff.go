@@ -1,0 +1,139 @@
+package revwalk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/git/object"
+)
+
+// maxPathLength bounds the memory of a deep chain of trees, whose paths are quadratic in its depth.
+const maxPathLength = 4096
+
+// ErrTooManyChanges reports that the changed paths of two trees are too many or too long.
+var ErrTooManyChanges = errors.New("too many changed paths")
+
+// Change is a path that differs between two trees. The mode and ID of a side
+// that lacks the path are zero.
+type Change struct {
+	Path             string
+	OldMode, NewMode object.Mode
+	OldID, NewID     object.ID
+}
+
+// isTree reports whether the path is a directory. A directory that replaces a
+// file makes two changes, so both sides agree.
+func (c *Change) isTree() bool {
+	return max(c.OldMode, c.NewMode).GetType() == object.TypeTree
+}
+
+// DiffTrees returns the files, symbolic links and submodules that differ
+// between two trees, sorted by path. The zero ID stands for the empty tree.
+// maxCount limits the changed paths, directories included.
+func (w *Walker) DiffTrees(ctx context.Context, oldTree, newTree object.ID, maxCount int) ([]Change, error) {
+	var changes []Change
+	count := 0
+	err := w.walkChanges(ctx, []Change{{OldID: oldTree, NewID: newTree}}, func(change Change) (bool, error) {
+		if count++; count > maxCount {
+			return false, fmt.Errorf("%w: the limit is %d", ErrTooManyChanges, maxCount)
+		}
+		if len(change.Path) > maxPathLength {
+			return false, fmt.Errorf("%w: a path exceeds the limit of %d bytes", ErrTooManyChanges, maxPathLength)
+		}
+		if !change.isTree() {
+			changes = append(changes, change)
+		}
+		return true, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(changes, func(a, b Change) int { return strings.Compare(a.Path, b.Path) })
+	return changes, nil
+}
+
+// walkChanges compares the pairs of trees in level, breadth first, and visits
+// each entry that differs. It descends into a directory if visit returns true.
+func (w *Walker) walkChanges(ctx context.Context, level []Change, visit func(Change) (bool, error)) error {
+	for len(level) > 0 {
+		trees := make([]object.ID, 0, 2*len(level))
+		for _, directory := range level {
+			trees = append(trees, directory.OldID, directory.NewID)
+		}
+		if err := w.objects.Prefetch(ctx, slices.DeleteFunc(trees, object.ID.IsZero)); err != nil {
+			return err
+		}
+		var nextLevel []Change
+		for _, directory := range level {
+			changes, err := w.compareTrees(ctx, directory)
+			if err != nil {
+				return err
+			}
+			for _, change := range changes {
+				descend, err := visit(change)
+				if err != nil {
+					return err
+				}
+				if descend && change.isTree() {
+					nextLevel = append(nextLevel, change)
+				}
+			}
+		}
+		level = nextLevel
+	}
+	return nil
+}
+
+// compareTrees returns the direct children of directory that differ.
+func (w *Walker) compareTrees(ctx context.Context, directory Change) ([]Change, error) {
+	before, err := w.openTree(ctx, directory.OldID)
+	if err != nil {
+		return nil, err
+	}
+	after, err := w.openTree(ctx, directory.NewID)
+	if err != nil {
+		return nil, err
+	}
+	var changes []Change
+	for hasOld, hasNew := before.Scan(), after.Scan(); hasOld || hasNew; {
+		isOld, isNew := hasOld, hasNew
+		if hasOld && hasNew {
+			order := object.CompareTreeEntries(before.Entry, after.Entry)
+			isOld, isNew = order <= 0, order >= 0
+		}
+		var change Change
+		var name []byte
+		if isOld {
+			name, change.OldMode, change.OldID = before.Entry.Name, before.Entry.Mode, before.Entry.ID
+			hasOld = before.Scan()
+		}
+		if isNew {
+			name, change.NewMode, change.NewID = after.Entry.Name, after.Entry.Mode, after.Entry.ID
+			hasNew = after.Scan()
+		}
+		if change.OldID != change.NewID || change.OldMode != change.NewMode {
+			change.Path = joinPath(directory.Path, name)
+			changes = append(changes, change)
+		}
+	}
+	return changes, errors.Join(before.Err(), after.Err())
+}
+
+func joinPath(directory string, name []byte) string {
+	if directory == "" {
+		return string(name)
+	}
+	return directory + "/" + string(name)
+}
+
+// openTree returns a scanner of the tree id, which has no entries for the zero ID.
+func (w *Walker) openTree(ctx context.Context, id object.ID) (object.TreeScanner, error) {
+	if id.IsZero() {
+		return object.TreeScanner{}, nil
+	}
+	content, err := w.readContent(ctx, id, object.TypeTree)
+	return object.NewTreeScanner(w.objects.GetFormat(), content), err
+}

@@ -1,0 +1,55 @@
+package revwalk
+
+import (
+	"context"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+)
+
+// missingHistory holds the commits that a client needs and lacks.
+type missingHistory struct {
+	// commits is ordered roughly children first.
+	commits []*Commit
+	// tips holds the members of commits that the client asked for.
+	tips []object.ID
+	// cuts holds the commits whose parents the client may lack after the fetch.
+	cuts idSet
+	// clientCommits holds the commits of the client that are most like commits.
+	clientCommits []*Commit
+}
+
+func (w *Walker) findMissingHistory(ctx context.Context, query *Query) (*missingHistory, error) {
+	unshallowed, err := w.readCommits(ctx, query.ShallowUpdate.Unshallow)
+	if err != nil {
+		return nil, err
+	}
+	bounds := commitRange{
+		included:     slices.Clone(query.Wants.Commits),
+		excluded:     slices.Concat(query.Haves, query.ShallowUpdate.Unshallow),
+		includedCuts: newIDSet(query.ClientShallow, query.ShallowUpdate.Shallow),
+		excludedCuts: newIDSet(query.ClientShallow),
+	}
+	for _, commit := range unshallowed {
+		bounds.included = append(bounds.included, commit.Parents...)
+	}
+	history := &missingHistory{cuts: bounds.includedCuts}
+	if history.commits, err = w.listRange(ctx, bounds); err != nil {
+		return nil, err
+	}
+	isMissing := newIDSet(getCommitIDs(history.commits))
+	history.tips = slices.DeleteFunc(bounds.included, func(id object.ID) bool { return !isMissing[id] })
+
+	var clientIDs []object.ID
+	for _, commit := range history.commits {
+		if !history.cuts[commit.ID] {
+			clientIDs = append(clientIDs, commit.Parents...)
+		}
+	}
+	if query.isShallow() && len(history.commits) > 0 {
+		// Shallow history may be adjacent to none of the client's commits.
+		clientIDs = append(clientIDs, bounds.excluded...)
+	}
+	history.clientCommits, err = w.readCommits(ctx, removeSeenIDs(clientIDs, isMissing))
+	return history, err
+}

@@ -1,0 +1,138 @@
+// Package revwalk walks a repository's object graph: it tests ancestry, lists
+// history, compares trees, and selects the objects of a fetch.
+//
+// A store read costs tens of milliseconds, so every walk requests the objects
+// of a whole breadth-first level at once.
+package revwalk
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/odb"
+)
+
+// Commit is a node of the commit graph. A Walker returns one pointer per ID.
+type Commit struct {
+	ID object.ID
+	odb.Commit
+}
+
+// hasGeneration reports whether the commit came from a stored commit graph.
+func (c *Commit) hasGeneration() bool { return c.Generation != 0 }
+
+// idSet is a set of object IDs.
+type idSet = map[object.ID]bool
+
+func newIDSet(lists ...[]object.ID) idSet {
+	set := idSet{}
+	for _, ids := range lists {
+		for _, id := range ids {
+			set[id] = true
+		}
+	}
+	return set
+}
+
+// Walker runs walks over one snapshot. It keeps every commit that it has read,
+// so it should live for one request. It is not safe for concurrent use.
+type Walker struct {
+	objects *odb.Snapshot
+	commits map[object.ID]*Commit
+	// frontier holds the unread parents of commits that are in no commit graph.
+	// Each may cost a store read, so the first one that is needed loads them all.
+	frontier idSet
+}
+
+// NewWalker returns a Walker of objects.
+func NewWalker(objects *odb.Snapshot) *Walker {
+	return &Walker{objects: objects, commits: map[object.ID]*Commit{}, frontier: idSet{}}
+}
+
+func (w *Walker) readCommit(ctx context.Context, id object.ID) (*Commit, error) {
+	if commit := w.commits[id]; commit != nil {
+		return commit, nil
+	}
+	batch := []object.ID{id}
+	if w.frontier[id] {
+		batch = slices.Collect(maps.Keys(w.frontier))
+	}
+	err := w.loadCommits(ctx, batch)
+	return w.commits[id], err
+}
+
+// readCommits reads ids with overlapping store requests.
+func (w *Walker) readCommits(ctx context.Context, ids []object.ID) ([]*Commit, error) {
+	unread := slices.DeleteFunc(slices.Clone(ids), func(id object.ID) bool { return w.commits[id] != nil })
+	if err := w.loadCommits(ctx, unread); err != nil {
+		return nil, err
+	}
+	commits := make([]*Commit, len(ids))
+	for i, id := range ids {
+		commits[i] = w.commits[id]
+	}
+	return commits, nil
+}
+
+func (w *Walker) loadCommits(ctx context.Context, ids []object.ID) error {
+	if err := ctx.Err(); err != nil || len(ids) == 0 {
+		return err
+	}
+	stored, err := w.objects.ReadCommits(ctx, ids)
+	if err != nil {
+		return err
+	}
+	for i, id := range ids {
+		commit := &Commit{ID: id, Commit: stored[i]}
+		w.commits[id] = commit
+		delete(w.frontier, id)
+		for _, parent := range commit.Parents {
+			if !commit.hasGeneration() && w.commits[parent] == nil {
+				w.frontier[parent] = true
+			}
+		}
+	}
+	return nil
+}
+
+// walkAction is a visitor's decision about one commit.
+type walkAction int
+
+const (
+	visitParents walkAction = iota
+	skipParents
+	stopWalk
+)
+
+// walkBreadthFirst visits each commit that is reachable from tips once, at its
+// smallest depth. The depth of a tip is 1.
+func (w *Walker) walkBreadthFirst(ctx context.Context, tips []object.ID, visit func(commit *Commit, depth int) walkAction) error {
+	if _, err := w.readCommits(ctx, tips); err != nil {
+		return err
+	}
+	visited := map[*Commit]bool{}
+	for depth, level := 1, tips; len(level) > 0; depth++ {
+		var nextLevel []object.ID
+		for _, id := range level {
+			commit, err := w.readCommit(ctx, id)
+			if err != nil {
+				return err
+			}
+			if visited[commit] {
+				continue
+			}
+			visited[commit] = true
+			switch visit(commit, depth) {
+			case visitParents:
+				nextLevel = append(nextLevel, commit.Parents...)
+			case stopWalk:
+				return nil
+			case skipParents:
+			}
+		}
+		level = nextLevel
+	}
+	return nil
+}

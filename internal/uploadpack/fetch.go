@@ -1,0 +1,104 @@
+package uploadpack
+
+import (
+	"context"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/odb"
+	"github.com/veltrane/packlog/internal/revwalk"
+)
+
+// fetch is a request whose objects have been looked up, and its negotiation so far.
+type fetch struct {
+	*view
+	request *fetchRequest
+	query   revwalk.Query
+	// isCommon holds the haves that the repository has too, of any type.
+	isCommon map[object.ID]bool
+}
+
+// openFetch resolves the wants and shallow commits of request. Any object of
+// the repository may be wanted, so a ref may move after it was listed.
+func (s *session) openFetch(ctx context.Context, request *fetchRequest) (*fetch, error) {
+	view, err := openView(ctx, s.repo, request.format)
+	if err != nil {
+		return nil, err
+	}
+	fetch := &fetch{view: view, request: request, isCommon: map[object.ID]bool{}}
+	fetch.query.Filter, fetch.query.IsThin = request.filter, request.isThin
+	if err := fetch.resolveWants(ctx); err != nil {
+		return nil, err
+	}
+	return fetch, fetch.resolveShallow(ctx)
+}
+
+func (f *fetch) resolveWants(ctx context.Context) error {
+	wants := sortIDs(f.request.wants)
+	infos, err := f.lookUpFresh(ctx, wants)
+	if err != nil {
+		return err
+	}
+	if index := slices.IndexFunc(infos, isAbsent); index >= 0 {
+		return newRequestError("not our ref %s", f.request.format.FormatID(wants[index]))
+	}
+	f.query.Wants, err = f.walker.ResolveRoots(ctx, wants)
+	return err
+}
+
+// resolveShallow keeps the shallow commits that the repository has. It looks
+// on fresh state: a have that is found later may lead to one of them.
+func (f *fetch) resolveShallow(ctx context.Context) error {
+	shallow := sortIDs(f.request.shallow)
+	infos, err := f.lookUpFresh(ctx, shallow)
+	if err != nil {
+		return err
+	}
+	for i, info := range infos {
+		if info.Type == object.TypeCommit {
+			f.query.ClientShallow = append(f.query.ClientShallow, shallow[i])
+		} else if !isAbsent(info) {
+			return newRequestError("invalid shallow object %s: it is a %s", shallow[i], info.Type)
+		}
+	}
+	return nil
+}
+
+// sortIDs returns a sorted copy of ids without duplicates.
+func sortIDs(ids []object.ID) []object.ID {
+	ids = slices.Clone(ids)
+	slices.SortFunc(ids, object.ID.Compare)
+	return slices.Compact(ids)
+}
+
+// addHaves returns the haves that the repository has too, and records them.
+// The last round needs fresh state: it repeats the haves that another
+// instance, which may be ahead of this one, has acknowledged.
+func (f *fetch) addHaves(ctx context.Context, haves []object.ID, needsFreshState bool) (common []object.ID, err error) {
+	var infos []odb.Info
+	if needsFreshState {
+		infos, err = f.lookUpFresh(ctx, haves)
+	} else {
+		infos, err = f.objects.Lookup(ctx, haves)
+	}
+	for i, info := range infos {
+		if isAbsent(info) {
+			continue
+		}
+		id := haves[i]
+		if info.Type == object.TypeCommit && !f.isCommon[id] {
+			f.query.Haves = append(f.query.Haves, id)
+		}
+		f.isCommon[id] = true
+		common = append(common, id)
+	}
+	return common, err
+}
+
+// isReady reports whether more haves are unlikely to make the pack smaller.
+func (f *fetch) isReady(ctx context.Context) (bool, error) {
+	if len(f.query.Haves) == 0 {
+		return false, nil
+	}
+	return f.walker.CanAllReach(ctx, f.query.Wants.Commits, f.query.Haves)
+}

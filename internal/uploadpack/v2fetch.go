@@ -1,0 +1,91 @@
+package uploadpack
+
+import (
+	"context"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pktline"
+	"github.com/veltrane/packlog/internal/git/protocol"
+)
+
+// requestV2 holds the arguments of the fetch command.
+type requestV2 struct {
+	fetchRequest
+	haves                []object.ID
+	isDone, waitsForDone bool
+}
+
+func (r *requestV2) parseLine(line string) (err error) {
+	switch id, isHave := strings.CutPrefix(line, "have "); {
+	case isHave:
+		r.haves, err = r.appendID(r.haves, id)
+	case line == "done":
+		r.isDone = true
+	case line == "wait-for-done":
+		r.waitsForDone = true
+	case !r.setFlag(line):
+		err = r.parseArgument(line)
+	}
+	return err
+}
+
+// fetchV2 answers the fetch command of protocol v2.
+func (s *session) fetchV2(ctx context.Context, command commandV2) error {
+	var request requestV2
+	request.format, request.sidebandSize = command.format, protocol.Sideband64kPacketSize
+	if err := s.readArguments(command, request.parseLine); err != nil {
+		return err
+	}
+	if len(request.wants) == 0 && !request.waitsForDone {
+		return nil
+	}
+	fetch, err := s.openFetch(ctx, &request.fetchRequest)
+	if err != nil {
+		return err
+	}
+	if isComplete, err := s.negotiateV2(ctx, fetch, &request); err != nil {
+		return err
+	} else if !isComplete {
+		return s.endResponse()
+	}
+	if request.limitsHistory() || len(request.shallow) > 0 {
+		s.addLine("shallow-info")
+		if err := s.addShallowUpdate(ctx, fetch); err != nil {
+			return err
+		}
+		s.addControlPacket(pktline.DelimiterPacket)
+	}
+	s.addLine("packfile")
+	return s.sendPack(ctx, fetch)
+}
+
+// negotiateV2 adds the acknowledgments section if the client expects one, and
+// reports whether the pack follows.
+func (s *session) negotiateV2(ctx context.Context, fetch *fetch, request *requestV2) (bool, error) {
+	// With wait-for-done the client asks which commits the repository has, so the answer must be fresh.
+	common, err := fetch.addHaves(ctx, request.haves, request.isDone || request.waitsForDone)
+	if err != nil || request.isDone || len(request.haves) == 0 {
+		return err == nil, err
+	}
+	s.addLine("acknowledgments")
+	for _, id := range common {
+		s.addLine("ACK ", id.String())
+	}
+	if len(common) == 0 {
+		s.addLine("NAK")
+	}
+	isReady := false
+	if !request.waitsForDone {
+		if isReady, err = fetch.isReady(ctx); err != nil {
+			return false, err
+		}
+	}
+	if isReady {
+		s.addLine("ready")
+		s.addControlPacket(pktline.DelimiterPacket)
+	} else {
+		s.addControlPacket(pktline.FlushPacket)
+	}
+	return isReady, nil
+}

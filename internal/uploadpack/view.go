@@ -1,0 +1,106 @@
+package uploadpack
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/odb"
+	"github.com/veltrane/packlog/internal/repolog"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/revwalk"
+)
+
+// maxStateAge bounds how long an instance that lists no refs still serves the
+// objects of a deleted repository.
+const maxStateAge = 10 * time.Second
+
+// requireRepository passes on the results of a sync, and fails if the repository does not exist.
+func requireRepository(state *repostate.State, err error) (*repostate.State, error) {
+	if err == nil && !state.Exists() {
+		return nil, ErrRepositoryNotFound
+	}
+	return state, err
+}
+
+// loadState returns a recent state if that shows the repository, and fresh state otherwise.
+func loadState(ctx context.Context, log *repolog.Log) (state *repostate.State, isFresh bool, err error) {
+	if log.GetCachedState().Exists() {
+		if state, err = log.GetStateWithin(ctx, maxStateAge); err != nil || state.Exists() {
+			return state, false, err
+		}
+	}
+	state, err = requireRepository(log.Sync(ctx))
+	return state, true, err
+}
+
+func newFormatError(server, client object.Format) error {
+	return newRequestError("mismatched object format: the repository uses %s and the client %s", server, client)
+}
+
+// view is the state from which one fetch is served. It starts from cached
+// state and moves to fresh state at most once.
+type view struct {
+	repo    *repository.Repository
+	state   *repostate.State
+	isFresh bool
+	objects *odb.Snapshot
+	walker  *revwalk.Walker
+}
+
+func openView(ctx context.Context, repo *repository.Repository, format object.Format) (*view, error) {
+	state, isFresh, err := loadState(ctx, repo.Log)
+	if err == nil && !isFresh && state.Format != format {
+		isFresh = true
+		state, err = requireRepository(repo.Log.Sync(ctx))
+	}
+	if err != nil {
+		return nil, err
+	}
+	if state.Format != format {
+		return nil, newFormatError(state.Format, format)
+	}
+	view := &view{repo: repo, isFresh: isFresh}
+	view.setState(ctx, state)
+	return view, nil
+}
+
+func (v *view) setState(ctx context.Context, state *repostate.State) {
+	v.state = state
+	v.objects = v.repo.OpenObjects(state)
+	v.objects.ReadAhead(ctx)
+	v.walker = revwalk.NewWalker(v.objects)
+}
+
+func (v *view) refreshState(ctx context.Context) error {
+	if v.isFresh {
+		return nil
+	}
+	state, err := requireRepository(v.repo.Log.Sync(ctx))
+	if err != nil {
+		return err
+	}
+	if state.Format != v.state.Format {
+		return newFormatError(state.Format, v.state.Format)
+	}
+	if v.isFresh = true; state.Slot != v.state.Slot {
+		v.setState(ctx, state)
+	}
+	return nil
+}
+
+// lookUpFresh is Snapshot.Lookup, except that only fresh state can report an object as absent.
+func (v *view) lookUpFresh(ctx context.Context, ids []object.ID) ([]odb.Info, error) {
+	infos, err := v.objects.Lookup(ctx, ids)
+	if err != nil || v.isFresh || !slices.ContainsFunc(infos, isAbsent) {
+		return infos, err
+	}
+	if err := v.refreshState(ctx); err != nil {
+		return nil, err
+	}
+	return v.objects.Lookup(ctx, ids)
+}
+
+func isAbsent(info odb.Info) bool { return info.Type == 0 }
