@@ -34,10 +34,22 @@ type commandLine struct {
 	bench.Options
 	JSON bool `help:"Print the report as JSON."`
 
-	Single      bench.Single      `cmd:"" help:"Small pushes to a quiet repository, one at a time."`
-	Burst       bench.Burst       `cmd:"" help:"300 pushes to 300 branches in 2 s, and at once."`
-	BurstClones bench.BurstClones `cmd:"" help:"The main job: the burst on cold instances, among 2,000 clones in 10 s."`
-	Chaos       bench.Chaos       `cmd:"" help:"Conflicting traffic under every fault, checked against the guarantees."`
+	Single          bench.Single          `cmd:"" help:"Small pushes to a quiet repository, one at a time."`
+	Burst           bench.Burst           `cmd:"" help:"300 pushes to 300 branches in 2 s, and at once."`
+	BurstClones     bench.BurstClones     `cmd:"" help:"The main job: the burst on cold instances, among 2,000 clones in 10 s."`
+	BurstFaults     bench.BurstFaults     `cmd:"" help:"The burst during collection, with failing instances and a failing store."`
+	Steady          bench.Steady          `cmd:"" help:"10 pushes per second to one repository."`
+	Sustained       bench.Sustained       `cmd:"" help:"1,000 agents push to one repository for 5 minutes."`
+	Trunk           bench.Trunk           `cmd:"" help:"16 agents rebase and race for the default branch."`
+	History         bench.History         `cmd:"" help:"A cold instance on a repository with 50,000 pushes."`
+	Wake            bench.Wake            `cmd:"" help:"The first clone or push of an idle repository, on a cold instance."`
+	Clone           bench.Clone           `cmd:"" help:"Server CPU per clone and fetch, against git http-backend."`
+	CloneThroughput bench.CloneThroughput `cmd:"" help:"Clones per second against the number of instances."`
+	Import          bench.Import          `cmd:"" help:"The first push of 400,000 objects, against git index-pack."`
+	Fleet           bench.Fleet           `cmd:"" help:"Zipf traffic over 100,000 repositories, with creations."`
+	Cost            bench.Cost            `cmd:"" help:"Idle instances, idle repositories, and settled bytes against git gc."`
+	Plot            plotCommand           `cmd:"" help:"Draw JSON reports as an SVG file."`
+	Chaos           bench.Chaos           `cmd:"" help:"Conflicting traffic under every fault, checked against the guarantees."`
 }
 
 const description = `Measures packlog under its target workloads, and checks every answer.

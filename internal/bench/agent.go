@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -97,8 +98,7 @@ func getPushError(result gitclient.PushResult) error {
 func (a *agent) checkValue(id object.ID, startedAt time.Time) (*repogen.Commit, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	for i := len(a.history) - 1; i >= 0; i-- {
-		record := a.history[i]
+	for _, record := range slices.Backward(a.history) {
 		if record.commit.ID == id {
 			return record.commit, nil
 		}

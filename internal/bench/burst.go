@@ -65,10 +65,9 @@ func (o BurstOptions) formatLabel(spread time.Duration) string {
 // Burst measures many agents that push to their own branches of one repository within seconds.
 type Burst struct {
 	BurstOptions
-	Spread      []time.Duration `help:"Windows over which the pushes arrive; one run for each." default:"2s,0s"`
-	Strategies  []string        `help:"Commit strategies to compare, such as cooperative,group,backoff." placeholder:"NAME"`
-	Cold        bool            `help:"Do not warm up the instances."`
-	Maintenance bool            `help:"Also report the cost of the maintenance that follows the pushes."`
+	Spread     []time.Duration `help:"Windows over which the pushes arrive; one run for each." default:"2s,0s"`
+	Strategies []string        `help:"Commit strategies to compare, such as cooperative,group,backoff." placeholder:"NAME"`
+	Cold       bool            `help:"Do not warm up the instances."`
 }
 
 // burstCase is one run of Burst, on its own copy of the repository.
@@ -141,9 +140,5 @@ func (w *Burst) runCase(ctx context.Context, h *Harness, burst burstCase) (*repo
 	if err != nil {
 		return nil, err
 	}
-	if w.Maintenance {
-		err = h.addMaintenanceCost(ctx, run, f.name)
-	}
-	h.verify(ctx, f, run)
-	return run, err
+	return run, h.finishRun(ctx, f, run)
 }

@@ -47,18 +47,8 @@ type BurstClones struct {
 
 // Run runs the workload.
 func (w *BurstClones) Run(ctx context.Context, h *Harness) error {
-	repository, err := h.setUp(ctx, defaultInstanceCount, "default")
-	if err != nil {
+	if err := h.runOnEachTarget(ctx, defaultInstanceCount, w.runOn); err != nil {
 		return err
-	}
-	fixtures, err := h.importOnEachTarget(ctx, repository)
-	if err != nil {
-		return err
-	}
-	for _, f := range fixtures {
-		if err := w.runOn(ctx, h, f); err != nil {
-			return err
-		}
 	}
 	h.compareWithPeer("push p99", getPushP99)
 	h.compareWithPeer("depth-1 clone p99", func(run *report.Run) float64 { return run.GetOperation(shallowClone.operation).P99 })
@@ -85,8 +75,8 @@ func (w *BurstClones) runOn(ctx context.Context, h *Harness, f *fixture) error {
 		})
 		pushes.Wait()
 	})
-	if err == nil {
-		h.verify(ctx, f, run)
+	if err != nil {
+		return err
 	}
-	return err
+	return h.finishRun(ctx, f, run)
 }

@@ -82,6 +82,16 @@ func checkObjectCount(actual, expected int) error {
 	return nil
 }
 
+// listRefs lists all refs through client and checks them.
+func (f *fixture) listRefs(ctx context.Context, client *gitclient.Client) ([]gitclient.Ref, error) {
+	startedAt := time.Now()
+	refs, err := client.ListRefs(ctx, f.name)
+	if err == nil {
+		_, err = f.checkRefs(refs, startedAt)
+	}
+	return refs, err
+}
+
 // checkRefs fails unless refs is a complete and fresh listing for a read that
 // started at startedAt. It returns the number of objects that refs reach.
 func (f *fixture) checkRefs(refs []gitclient.Ref, startedAt time.Time) (repogen.ObjectCounts, error) {
@@ -93,7 +103,7 @@ func (f *fixture) checkRefs(refs []gitclient.Ref, startedAt time.Time) (repogen.
 			importedCount++
 		case f.agents[ref.Name] != nil:
 			agentValues[ref.Name] = ref.ID
-		default:
+		case isImported || !f.hasForeignRefs:
 			return counts, fmt.Errorf("%s is at %q, expected %q", ref.Name, ref.ID, expected)
 		}
 	}

@@ -23,6 +23,8 @@ type fixture struct {
 	timeout    time.Duration
 	// importedRefs maps HEAD and the refs of repository to their values.
 	importedRefs map[string]object.ID
+	// hasForeignRefs is set if an earlier benchmark may have pushed to the repository.
+	hasForeignRefs bool
 	// agents is keyed by branch. It must not change while operations run.
 	agents map[string]*agent
 
@@ -79,13 +81,34 @@ func (h *Harness) importFixtures(ctx context.Context, fixtures ...*fixture) erro
 	})
 }
 
-// importOnEachTarget returns a settled copy of repository on the cluster and, if requested, on the peer.
-func (h *Harness) importOnEachTarget(ctx context.Context, repository *repogen.Repository) ([]*fixture, error) {
-	var fixtures []*fixture
-	for _, server := range h.getTargets() {
-		fixtures = append(fixtures, h.newFixture(server, repository))
+// runOnEachTarget sets up the servers, and calls run with a settled copy of the
+// default repository on the cluster and, if it was requested, on the peer.
+func (h *Harness) runOnEachTarget(
+	ctx context.Context, instanceCount int, run func(context.Context, *Harness, *fixture) error,
+) error {
+	repository, err := h.setUp(ctx, instanceCount, "default")
+	if err != nil {
+		return err
 	}
-	return fixtures, h.importFixtures(ctx, fixtures...)
+	fixtures := h.newFixtures(repository)
+	if err := h.importFixtures(ctx, fixtures...); err != nil {
+		return err
+	}
+	for _, f := range fixtures {
+		if err := run(ctx, h, f); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// newFixtures returns a fixture on the cluster and, if it was requested, one on the peer.
+func (h *Harness) newFixtures(repository *repogen.Repository) []*fixture {
+	fixtures := []*fixture{h.newFixture(h.cluster, repository)}
+	if h.peer != nil {
+		fixtures = append(fixtures, h.newFixture(h.peer, repository))
+	}
+	return fixtures
 }
 
 // warmUp makes each instance serve one depth-1 clone, which loads the refs and the tip's objects.

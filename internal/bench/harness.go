@@ -10,6 +10,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,13 +24,14 @@ const defaultInstanceCount = 200
 
 // Options holds the options that all workloads share.
 type Options struct {
-	Seed       uint64        `help:"Seed of the data and the arrival times. The default is random." placeholder:"N"`
-	Shape      string        `help:"Shape of the generated repository: ${shapes}. The default depends on the workload." placeholder:"NAME"`
-	Objects    int           `help:"Override the shape's object count." placeholder:"N"`
-	Branches   int           `help:"Override the shape's branch count." placeholder:"N"`
-	Repository string        `help:"Use this local repository instead of a generated one." type:"existingdir" placeholder:"DIR"`
-	Peer       bool          `help:"Also run the workload on git http-backend."`
-	Timeout    time.Duration `help:"Timeout of each measured push or clone." default:"2m"`
+	Seed        uint64        `help:"Seed of the data and the arrival times. The default is random." placeholder:"N"`
+	Shape       string        `help:"Shape of the generated repository: ${shapes}. The default depends on the workload." placeholder:"NAME"`
+	Objects     int           `help:"Override the shape's object count." placeholder:"N"`
+	Branches    int           `help:"Override the shape's branch count." placeholder:"N"`
+	Repository  string        `help:"Use this local repository instead of a generated one." type:"existingdir" placeholder:"DIR"`
+	Peer        bool          `help:"Also run the workload on git http-backend."`
+	Maintenance bool          `help:"Also report the cost of the maintenance that follows the pushes."`
+	Timeout     time.Duration `help:"Timeout of each measured push or clone." default:"2m"`
 
 	Cluster target.ClusterOptions `embed:"" group:"Cluster:"`
 }
@@ -62,8 +64,8 @@ func NewHarness(workload string, options Options, progress io.Writer) *Harness {
 // Close stops the servers that the workload started.
 func (h *Harness) Close() error {
 	var err error
-	for i := len(h.cleanups) - 1; i >= 0; i-- {
-		err = errors.Join(err, h.cleanups[i]())
+	for _, cleanup := range slices.Backward(h.cleanups) {
+		err = errors.Join(err, cleanup())
 	}
 	return err
 }
@@ -120,14 +122,6 @@ func (h *Harness) createRepository(ctx context.Context, defaultShapeName string,
 	shape.ObjectCount = cmp.Or(h.options.Objects, shape.ObjectCount)
 	shape.BranchCount = cmp.Or(h.options.Branches, shape.BranchCount)
 	return repogen.Generate(shape, seed)
-}
-
-// getTargets returns the cluster and, if it was requested, the peer.
-func (h *Harness) getTargets() []target.Target {
-	if h.peer == nil {
-		return []target.Target{h.cluster}
-	}
-	return []target.Target{h.cluster, h.peer}
 }
 
 // compareWithPeer records the ratio of packlog's figure to the peer's, for each run label that both have.

@@ -145,6 +145,18 @@ func summarizeStore(stats faultproxy.Stats, pushCount int) *report.Store {
 	return store
 }
 
+// finishRun measures the maintenance after run, if that was requested, and verifies the repository.
+func (h *Harness) finishRun(ctx context.Context, f *fixture, run *report.Run) error {
+	if h.options.Maintenance {
+		if err := h.addMaintenanceCost(ctx, run, f.name); err != nil {
+			return err
+		}
+	}
+	h.logf("verifying")
+	f.verify(ctx, run)
+	return nil
+}
+
 // addMaintenanceCost records the requests of the maintenance that follows the pushes of run:
 // what the instances do by themselves, and then a collection with no grace period.
 func (h *Harness) addMaintenanceCost(ctx context.Context, run *report.Run, repositoryName string) error {

@@ -9,10 +9,9 @@ import (
 
 // Single measures small pushes to a quiet repository, one at a time, each on one connection.
 type Single struct {
-	Pushes      int           `help:"Number of pushes." default:"30"`
-	Pause       time.Duration `help:"Idle time before each push." default:"1s"`
-	Rotate      bool          `help:"Use another instance for each push. By default all use one."`
-	Maintenance bool          `help:"Also report the cost of the maintenance that follows the pushes."`
+	Pushes int           `help:"Number of pushes." default:"30"`
+	Pause  time.Duration `help:"Idle time before each push." default:"1s"`
+	Rotate bool          `help:"Use another instance for each push. By default all use one."`
 }
 
 // Run runs the workload.
@@ -21,18 +20,8 @@ func (w *Single) Run(ctx context.Context, h *Harness) error {
 	if w.Rotate {
 		instanceCount = defaultInstanceCount
 	}
-	repository, err := h.setUp(ctx, instanceCount, "default")
-	if err != nil {
+	if err := h.runOnEachTarget(ctx, instanceCount, w.runOn); err != nil {
 		return err
-	}
-	fixtures, err := h.importOnEachTarget(ctx, repository)
-	if err != nil {
-		return err
-	}
-	for _, f := range fixtures {
-		if err := w.runOn(ctx, h, f); err != nil {
-			return err
-		}
 	}
 	h.compareWithPeer("push p50", func(run *report.Run) float64 { return run.GetOperation(pushOperation).P50 })
 	return nil
@@ -62,9 +51,5 @@ func (w *Single) runOn(ctx context.Context, h *Harness, f *fixture) error {
 	if err != nil {
 		return err
 	}
-	if w.Maintenance {
-		err = h.addMaintenanceCost(ctx, run, f.name)
-	}
-	h.verify(ctx, f, run)
-	return err
+	return h.finishRun(ctx, f, run)
 }

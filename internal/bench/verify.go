@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/veltrane/packlog/internal/bench/report"
 	"github.com/veltrane/packlog/internal/bench/stockgit"
@@ -34,8 +33,7 @@ func (f *fixture) addSample(sample packSample) {
 
 // verify checks a finished run and adds what is wrong to it: every acknowledged push
 // must be listed, and stock git must accept the sampled packs and the agents' branches.
-func (h *Harness) verify(ctx context.Context, f *fixture, run *report.Run) {
-	h.logf("verifying")
+func (f *fixture) verify(ctx context.Context, run *report.Run) {
 	if err := f.sampleAgentBranches(ctx); err != nil {
 		run.AddFailure(fmt.Errorf("after the run: %w", err))
 	}
@@ -51,12 +49,8 @@ func (h *Harness) verify(ctx context.Context, f *fixture, run *report.Run) {
 
 // sampleAgentBranches checks the refs, and fetches agents' branches with up to maxVerifiedObjects objects.
 func (f *fixture) sampleAgentBranches(ctx context.Context) error {
-	startedAt := time.Now()
-	refs, err := f.client.ListRefs(ctx, f.name)
+	refs, err := f.listRefs(ctx, f.client)
 	if err != nil {
-		return err
-	}
-	if _, err := f.checkRefs(refs, startedAt); err != nil {
 		return err
 	}
 	var wants []object.ID

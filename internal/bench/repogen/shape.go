@@ -32,7 +32,7 @@ type Shape struct {
 var shapes = map[string]Shape{
 	"default": {
 		ObjectCount: 100_000, BranchCount: 1000, TagCount: 50, FileCount: 1500, MedianFileSize: 4500,
-		FilesPerDirectory: 8, Subdirectories: 5, MaxFilesPerCommit: 5, MaxEditSize: 900,
+		FilesPerDirectory: 8, Subdirectories: 5, MaxFilesPerCommit: 5, MaxEditSize: 1150,
 	},
 	"deep": {
 		ObjectCount: 100_000, BranchCount: 1000, TagCount: 10, FileCount: 6000, MedianFileSize: 2000,
@@ -48,11 +48,11 @@ var shapes = map[string]Shape{
 	},
 	"large": {
 		ObjectCount: 400_000, BranchCount: 1000, TagCount: 200, FileCount: 12_000, MedianFileSize: 6000,
-		FilesPerDirectory: 10, Subdirectories: 6, MaxFilesPerCommit: 8, MaxEditSize: 1800,
+		FilesPerDirectory: 10, Subdirectories: 6, MaxFilesPerCommit: 8, MaxEditSize: 2900,
 	},
 	"small": {
 		ObjectCount: 3000, BranchCount: 10, TagCount: 3, FileCount: 250, MedianFileSize: 3500,
-		FilesPerDirectory: 8, Subdirectories: 4, MaxFilesPerCommit: 5, MaxEditSize: 900,
+		FilesPerDirectory: 8, Subdirectories: 4, MaxFilesPerCommit: 5, MaxEditSize: 1600,
 	},
 	"tiny": {
 		BranchCount: 1, FileCount: 6, MedianFileSize: 1500,

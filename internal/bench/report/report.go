@@ -29,6 +29,8 @@ type Run struct {
 	OfferedRate float64     `json:"offered_rate,omitempty"`
 	Seconds     float64     `json:"seconds"`
 	Operations  []Operation `json:"operations"`
+	// Windows summarizes the pushes that ended in consecutive intervals of a long run.
+	Windows []Operation `json:"windows,omitempty"`
 	// Store is nil if no proxy counts the store's requests.
 	Store *Store `json:"store,omitempty"`
 	// CPUSeconds is keyed by component: server, store, proxy, balancer and generator.
@@ -76,6 +78,8 @@ type Metric struct {
 	Name  string  `json:"name"`
 	Value float64 `json:"value"`
 	Unit  string  `json:"unit,omitempty"`
+	// Max is set if Value is the median of several samples.
+	Max float64 `json:"max,omitempty"`
 }
 
 const maxFailureMessages = 5
@@ -94,6 +98,12 @@ func (r *Run) AddFailure(err error) {
 // AddMetric records a figure of the run.
 func (r *Run) AddMetric(name string, value float64, unit string) {
 	r.Metrics = append(r.Metrics, Metric{Name: name, Value: value, Unit: unit})
+}
+
+// AddRange records the median and the maximum of values, which must not be empty.
+func (r *Run) AddRange(name string, values []int) {
+	sorted := slices.Sorted(slices.Values(values))
+	r.Metrics = append(r.Metrics, Metric{Name: name, Value: float64(sorted[len(sorted)/2]), Max: float64(sorted[len(sorted)-1])})
 }
 
 // GetOperation returns the summary called name, or the zero value.

@@ -61,7 +61,7 @@ func (r *Run) appendOperations(text *bytes.Buffer) {
 		return
 	}
 	rows := []string{"operation\tcount\tper s\tp50 ms\tp99 ms\tmax ms\tp50 R\tp99 R\tmax R\t"}
-	for _, operation := range r.Operations {
+	for _, operation := range slices.Concat(r.Operations, r.Windows) {
 		rows = append(rows, fmt.Sprintf("%s\t%d\t%.1f\t%.0f\t%.0f\t%.0f\t%s\t%s\t%s\t",
 			operation.Name, operation.Count, operation.PerSecond, operation.P50, operation.P99, operation.Max,
 			r.formatRoundTrips(operation.P50), r.formatRoundTrips(operation.P99), r.formatRoundTrips(operation.Max)))
@@ -90,6 +90,9 @@ func formatMap[Value any](values map[string]Value, format string) string {
 func appendMetrics(text *bytes.Buffer, indent string, metrics []Metric) {
 	for _, metric := range metrics {
 		value := strings.TrimSuffix(strings.TrimRight(fmt.Sprintf("%.3f", metric.Value), "0"), ".")
+		if metric.Max > metric.Value {
+			value += fmt.Sprintf(" (max %g)", metric.Max)
+		}
 		fmt.Fprintf(text, "%s%s: %s\n", indent, metric.Name, strings.TrimSpace(value+" "+metric.Unit))
 	}
 }

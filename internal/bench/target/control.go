@@ -82,14 +82,18 @@ func (c *Cluster) TraceStore(ctx context.Context, work func() error) ([]faultpro
 	return trace, errors.Join(workErr, err)
 }
 
-// Settle implements Target with packlog gc. Without a ready file, which has the
-// store's credentials, it only waits for the instances' own maintenance.
+// Settle implements Target with packlog gc, on every repository if name is empty.
+// Without a ready file, which has the store's credentials, it only waits for
+// the instances' own maintenance.
 func (c *Cluster) Settle(ctx context.Context, name string) error {
 	environment := c.describe().FormatEnvironment()
 	if len(environment) == 0 {
 		return c.WaitUntilQuiet(ctx)
 	}
-	command := exec.CommandContext(ctx, c.binary, "gc", name, "--grace", "0s")
+	command := exec.CommandContext(ctx, c.binary, "gc", "--grace", "0s")
+	if name != "" {
+		command.Args = append(command.Args, name)
+	}
 	command.Env = append(os.Environ(), environment...)
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("packlog gc %s: %w: %s", name, err, bytes.TrimSpace(output))
