@@ -34,7 +34,7 @@ type scanner struct {
 // scanPack copies the pack, without its checksum, to the spool, and returns that checksum.
 func (ix *indexer) scanPack(ctx context.Context, source io.Reader) ([]byte, error) {
 	stream := openStream(ctx, source, ix.spool, ix.Limits.MaxPackSize)
-	defer stream.release()
+	defer stream.releaseStream()
 	s := scanner{indexer: ix, stream: stream, retentionBudget: ix.MemoryLimit / 2}
 	objectCount, err := s.readPackHeader()
 	if err != nil {
@@ -42,8 +42,8 @@ func (ix *indexer) scanPack(ctx context.Context, source io.Reader) ([]byte, erro
 	}
 	for range objectCount {
 		s.growTables(objectCount)
-		offset := stream.getOffset()
-		if err := s.scanEntry(offset); errors.Is(err, ErrCorrupt) {
+		offset := stream.Input.GetOffset()
+		if err := wrapInflateError(s.scanEntry(offset)); errors.Is(err, ErrCorrupt) {
 			return nil, fmt.Errorf("%w (entry at offset %d)", err, offset)
 		} else if err != nil {
 			return nil, err
@@ -61,7 +61,7 @@ func (s *scanner) readPackHeader() (objectCount int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	s.stream.skipBytes(HeaderSize)
+	s.stream.Input.Skip(HeaderSize)
 	// Entry indexes have 31 bits, and a thin pack can double in length.
 	return int(count), checkLimit(LimitObjectCount, int64(count), min(s.Limits.MaxObjectCount, math.MaxInt32/2))
 }
@@ -109,7 +109,7 @@ func (s *scanner) readEntryHeader() (EntryHeader, error) {
 		}
 		header, length, err := ParseEntryHeader(s.Format, data)
 		if !errors.Is(err, ErrTruncated) {
-			s.stream.skipBytes(length)
+			s.stream.Input.Skip(length)
 			return header, err
 		}
 		count = len(data) + 1
@@ -119,7 +119,7 @@ func (s *scanner) readEntryHeader() (EntryHeader, error) {
 func (s *scanner) scanLargeBlob(entry Entry) error {
 	hasher := object.NewDetectingHasher(s.Format)
 	hasher.BeginObject(entry.Type, entry.Size)
-	err := s.stream.inflateChunks(entry.Size, func(chunk []byte) { _, _ = hasher.Write(chunk) })
+	err := s.stream.DecodeChunks(entry.Size, func(chunk []byte) { _, _ = hasher.Write(chunk) })
 	if err != nil {
 		return err
 	}
@@ -159,11 +159,12 @@ func (s *scanner) scanDelta(entry Entry, header *EntryHeader) error {
 // and otherwise its first prefixSize bytes.
 func (s *scanner) inflatePayload(size, prefixSize int64) ([]byte, error) {
 	if size <= min(largeObjectSize, s.retentionBudget) {
-		prefixSize = size
 		s.retentionBudget -= size
+		payload := make([]byte, size)
+		return payload, s.stream.Decode(payload)
 	}
 	payload := make([]byte, 0, min(size, prefixSize))
-	err := s.stream.inflateChunks(size, func(chunk []byte) {
+	err := s.stream.DecodeChunks(size, func(chunk []byte) {
 		payload = append(payload, chunk[:min(len(chunk), cap(payload)-len(payload))]...)
 	})
 	return payload, err
@@ -173,7 +174,7 @@ func (s *scanner) finishEntry(entry Entry, payload []byte, header *EntryHeader) 
 	if int64(len(payload)) < header.Size {
 		payload = nil
 	}
-	entry.Length = s.stream.getOffset() - entry.Offset
+	entry.Length = s.stream.Input.GetOffset() - entry.Offset
 	return s.appendEntry(entry, payload, header.IsDelta())
 }
 

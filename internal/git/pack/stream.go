@@ -1,105 +1,91 @@
 package pack
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"io"
 	"sync"
 
-	"github.com/klauspost/compress/zlib"
+	"github.com/veltrane/packlog/internal/git/inflate"
 )
 
-// packStream decodes a pack from a reader and copies what it consumes to a spool.
+// The read buffer starts small, for the usual push, and grows with the pack.
+const (
+	smallReadSize = 16 << 10
+	largeReadSize = 256 << 10
+)
+
+// packStream feeds a decoder from a reader, and copies what the decoder has
+// consumed to a spool. It reads only when the decoder needs more, and the
+// checksum after the last entry is longer than the decoder's lookahead, so it
+// never waits for bytes beyond the end of a valid pack.
 type packStream struct {
-	ctx      context.Context
-	source   io.Reader
-	spool    *Spool
-	maxSize  int64
-	received int64
-	pending  []byte
-	buffered *bufio.Reader
-	zlib     io.ReadCloser
-	chunk    []byte
-	err      error
+	inflate.Decoder
+	ctx     context.Context //nolint:containedctx // inflate.Source has no context parameter.
+	source  io.Reader
+	spool   *Spool
+	maxSize int64
+	// buffer holds the bytes that follow those in the spool.
+	buffer []byte
 }
 
-var streamPool = sync.Pool{New: func() any {
-	s := &packStream{chunk: make([]byte, 32<<10)}
-	s.buffered = bufio.NewReaderSize(s, 32<<10)
-	return s
-}}
+var streamPool = sync.Pool{New: func() any { return &packStream{buffer: make([]byte, 0, smallReadSize)} }}
 
 func openStream(ctx context.Context, source io.Reader, spool *Spool, maxSize int64) *packStream {
 	s := streamPool.Get().(*packStream)
-	s.ctx, s.source, s.spool, s.maxSize, s.received, s.pending, s.err = ctx, source, spool, maxSize, 0, s.pending[:0], nil
-	s.buffered.Reset(s)
+	s.ctx, s.source, s.spool, s.maxSize, s.buffer = ctx, source, spool, maxSize, s.buffer[:0]
+	s.Input = inflate.NewInput(nil, s)
 	return s
 }
 
-func (s *packStream) release() {
+func (s *packStream) releaseStream() {
 	s.ctx, s.source, s.spool = nil, nil, nil
 	streamPool.Put(s)
 }
 
-func (s *packStream) Read(buffer []byte) (count int, err error) {
-	if s.err = errors.Join(s.ctx.Err(), checkLimit(LimitPackSize, s.received+1, s.maxSize), s.flushToSpool(s.received-64)); s.err != nil {
-		return 0, s.err
+// Refill implements inflate.Source.
+func (s *packStream) Refill(unread []byte) ([]byte, error) {
+	if err := s.ctx.Err(); err != nil {
+		return nil, err
 	}
-	count, s.err = io.ReadAtLeast(s.source, buffer[:min(int64(len(buffer)), s.maxSize-s.received)], 1)
-	if errors.Is(s.err, io.EOF) {
-		s.err = ErrTruncated
+	room := s.maxSize - s.spool.Size() - int64(len(s.buffer))
+	if room <= 0 {
+		return nil, &LimitError{Name: LimitPackSize, Limit: s.maxSize}
 	}
-	s.received += int64(count)
-	s.pending = append(s.pending, buffer[:count]...)
-	return count, s.err
+	if err := s.flushConsumed(); err != nil {
+		return nil, err
+	}
+	if s.spool.Size() >= largeReadSize && cap(s.buffer) < largeReadSize {
+		s.buffer = make([]byte, 0, largeReadSize)
+	}
+	s.buffer = append(s.buffer[:0], unread...)
+	free := s.buffer[len(unread):cap(s.buffer)]
+	count, err := io.ReadAtLeast(s.source, free[:min(int64(len(free)), room)], 1)
+	if errors.Is(err, io.EOF) {
+		return nil, ErrTruncated
+	}
+	s.buffer = s.buffer[:len(unread)+count]
+	return s.buffer, err
 }
 
-func (s *packStream) flushToSpool(end int64) error {
-	length := max(end-s.spool.Size(), 0)
-	_, err := s.spool.Write(s.pending[:length])
-	s.pending = append(s.pending[:0], s.pending[length:]...)
+func (s *packStream) flushConsumed() error {
+	_, err := s.spool.Write(s.buffer[:s.Input.GetOffset()-s.spool.Size()])
 	return err
 }
 
-func (s *packStream) getOffset() int64 { return s.received - int64(s.buffered.Buffered()) }
-
+// peekBytes returns at least count unread bytes.
 func (s *packStream) peekBytes(count int) ([]byte, error) {
-	if _, err := s.buffered.Peek(count); err != nil {
+	if err := s.Input.Require(count); err != nil {
 		return nil, err
 	}
-	return s.buffered.Peek(s.buffered.Buffered())
+	return s.Input.GetBuffered(), nil
 }
 
-func (s *packStream) skipBytes(count int) { _, _ = s.buffered.Discard(count) }
-
+// readTrailer returns the last size bytes of the pack, which stay out of the spool.
 func (s *packStream) readTrailer(size int) ([]byte, error) {
 	trailer, err := s.peekBytes(size)
 	if err != nil {
 		return nil, err
 	}
-	return append([]byte(nil), trailer[:size]...), s.flushToSpool(s.getOffset())
-}
-
-// inflateChunks passes the size bytes of the next zlib stream to consume.
-func (s *packStream) inflateChunks(size int64, consume func(chunk []byte)) (err error) {
-	if s.zlib == nil {
-		s.zlib, err = zlib.NewReader(s.buffered)
-	} else {
-		err = s.zlib.(zlib.Resetter).Reset(s.buffered, nil)
-	}
-	for err == nil && size >= 0 {
-		var count int
-		count, err = s.zlib.Read(s.chunk)
-		if size -= int64(count); size >= 0 {
-			consume(s.chunk[:count])
-		}
-	}
-	if s.err != nil {
-		return s.err
-	}
-	if size != 0 || !errors.Is(err, io.EOF) {
-		return newCorruptError("zlib stream is malformed or does not have its declared size")
-	}
-	return nil
+	return append([]byte(nil), trailer[:size]...), s.flushConsumed()
 }

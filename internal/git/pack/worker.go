@@ -198,7 +198,7 @@ func (w *worker) loadPayload(ctx context.Context, index int32) (payload []byte, 
 	if err != nil {
 		return nil, false, err
 	}
-	if payload, err = w.allocateBuffer(ctx, header.Size+1); err != nil {
+	if payload, err = w.allocateBuffer(ctx, header.Size); err != nil {
 		return nil, false, err
 	}
 	payload, _, err = Inflate(payload, compressed, header.Size)

@@ -3,25 +3,40 @@ package pack
 import (
 	"bytes"
 	"errors"
-	"io"
+	"fmt"
 	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zlib"
+
+	"github.com/veltrane/packlog/internal/git/inflate"
 )
 
 // maxCompressionRatio is the largest ratio that the DEFLATE format can reach.
 const maxCompressionRatio = 1032
 
-type inflater struct {
-	source bytes.Reader
-	reader io.ReadCloser
-}
-
 var (
 	inflaterPool = sync.Pool{New: func() any { return new(inflater) }}
 	deflaterPool = sync.Pool{New: func() any { return zlib.NewWriter(nil) }}
 )
+
+// inflater decodes a stream that is wholly in memory.
+type inflater struct {
+	decoder inflate.Decoder
+	// padding holds the last bytes of the stream, and zeros for the decoder's lookahead.
+	padding  [2 * inflate.Lookahead]byte
+	isPadded bool
+}
+
+// Refill implements inflate.Source.
+func (i *inflater) Refill(unread []byte) ([]byte, error) {
+	if i.isPadded {
+		return nil, ErrTruncated
+	}
+	i.isPadded = true
+	clear(i.padding[copy(i.padding[:], unread):])
+	return i.padding[:], nil
+}
 
 // Inflate appends to buffer the size bytes that the zlib stream at the start
 // of compressed holds, and returns the length of that stream.
@@ -29,26 +44,27 @@ func Inflate(buffer, compressed []byte, size int64) (result []byte, streamLength
 	if size < 0 || size/maxCompressionRatio > int64(len(compressed)) {
 		return nil, 0, ErrTruncated
 	}
+	result = slices.Grow(buffer, int(size))[:len(buffer)+int(size)]
 	state := inflaterPool.Get().(*inflater)
-	defer inflaterPool.Put(state)
-	defer state.source.Reset(nil)
-	state.source.Reset(compressed)
-	if state.reader == nil {
-		state.reader, err = zlib.NewReader(&state.source)
-	} else {
-		err = state.reader.(zlib.Resetter).Reset(&state.source, nil)
+	state.decoder.Input, state.isPadded = inflate.NewInput(compressed, state), false
+	err = state.decoder.Decode(result[len(buffer):])
+	streamLength = int(state.decoder.Input.GetOffset())
+	state.decoder.Input = inflate.Input{}
+	inflaterPool.Put(state)
+	if streamLength > len(compressed) {
+		return nil, 0, ErrTruncated
 	}
 	if err != nil {
-		return nil, 0, newCorruptError("%v", err)
+		return nil, 0, wrapInflateError(err)
 	}
-	result = slices.Grow(buffer, int(size)+1)[:len(buffer)+int(size)]
-	if _, err := io.ReadFull(state.reader, result[len(buffer):]); err != nil {
-		return nil, 0, newCorruptError("%v", err)
+	return result, streamLength, nil
+}
+
+func wrapInflateError(err error) error {
+	if errors.Is(err, inflate.ErrMalformed) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
-	if count, err := state.reader.Read(result[len(result) : len(result)+1]); count > 0 || !errors.Is(err, io.EOF) {
-		return nil, 0, newCorruptError("zlib stream does not end after %d bytes", size)
-	}
-	return result, len(compressed) - state.source.Len(), nil
+	return err
 }
 
 // Deflate appends the zlib stream of content to buffer.
