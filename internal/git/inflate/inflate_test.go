@@ -68,9 +68,10 @@ func requireDecoded(t require.TestingT, stream, expected []byte, stepSize int) {
 	require.True(t, bytes.Equal(expected, actual), "Decode")
 	require.EqualValues(t, len(stream), decoder.Input.GetOffset())
 
-	decoder, actual = newDecoder(stream, stepSize), nil
-	require.NoError(t, decoder.DecodeChunks(int64(len(expected)), func(chunk []byte) { actual = append(actual, chunk...) }))
-	require.True(t, bytes.Equal(expected, actual), "DecodeChunks")
+	var chunks bytes.Buffer
+	decoder = newDecoder(stream, stepSize)
+	require.NoError(t, decoder.DecodeChunks(int64(len(expected)), func(chunk []byte) { chunks.Write(chunk) }))
+	require.True(t, bytes.Equal(expected, chunks.Bytes()), "DecodeChunks")
 	require.EqualValues(t, len(stream), decoder.Input.GetOffset())
 }
 

@@ -7,6 +7,8 @@ const copyWidth = 16
 
 // decodeSymbols is the inner loop. It returns at the end of the block, or when
 // it needs prepareStep. It is one function so that its state stays in registers.
+//
+//nolint:gocognit // See above.
 func (d *Decoder) decodeSymbols(literals, distances *huffmanTable) (isComplete bool, err error) {
 	buffer, bitOffset := d.Input.buffer, d.Input.bitOffset
 	output, written := d.output, d.written

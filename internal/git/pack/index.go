@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"runtime"
 	"sync/atomic"
@@ -55,6 +54,9 @@ type ObjectVisitor func(ParsedObject) error
 type IndexOptions struct {
 	Format object.Format
 	Limits Limits
+	// SkipCollisionDetection halves the cost of SHA-1, and is only for objects
+	// that passed the detection when they were pushed; see journal/pack-indexing.md.
+	SkipCollisionDetection bool
 	// SpoolDirectory holds the temporary file of a large pack.
 	SpoolDirectory string
 	// Concurrency limits the goroutines that resolve deltas; 0 selects GOMAXPROCS.
@@ -117,7 +119,8 @@ func Index(ctx context.Context, source io.Reader, options IndexOptions) (*Indexe
 	options.MemoryLimit = cmp.Or(options.MemoryLimit, defaultMemoryLimit)
 	ix := &indexer{IndexOptions: options, spool: NewSpool(options.SpoolDirectory)}
 	if err := ix.indexPack(ctx, source); err != nil {
-		return nil, errors.Join(err, ix.spool.Close())
+		_ = ix.spool.Close() // The first error is the cause.
+		return nil, err
 	}
 	return &IndexedPack{Spool: ix.spool, Entries: ix.entries}, nil
 }
@@ -155,6 +158,13 @@ func (ix *indexer) computeChecksum() ([]byte, error) {
 	hash := ix.Format.NewHash()
 	err := ix.spool.copyTo(hash)
 	return hash.Sum(nil), err
+}
+
+func (ix *indexer) newHasher() *object.Hasher {
+	if ix.SkipCollisionDetection {
+		return object.NewHasher(ix.Format)
+	}
+	return object.NewDetectingHasher(ix.Format)
 }
 
 // addInflatedSize counts size bytes of work against the limits.

@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/veltrane/packlog/internal/git/object"
 )
 
 // resolver is the second pass. Each whole object is the root of a family, the
@@ -24,7 +22,7 @@ func newResolver(ix *indexer) *resolver {
 	r := &resolver{indexer: ix, overdraft: make(chan struct{}, 1)}
 	workerCount := min(int64(ix.Concurrency), int64(len(ix.entries)), 1+ix.inflatedSize.Load()/bytesPerWorker)
 	for range max(workerCount, 1) {
-		w := &worker{resolver: r, hasher: object.NewDetectingHasher(ix.Format)}
+		w := &worker{resolver: r, hasher: ix.newHasher()}
 		if ix.NewVisitor != nil {
 			w.visit = ix.NewVisitor()
 		}

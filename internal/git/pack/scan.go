@@ -1,7 +1,6 @@
 package pack
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -9,6 +8,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/veltrane/packlog/internal/git/object"
 )
@@ -117,7 +117,7 @@ func (s *scanner) readEntryHeader() (EntryHeader, error) {
 }
 
 func (s *scanner) scanLargeBlob(entry Entry) error {
-	hasher := object.NewDetectingHasher(s.Format)
+	hasher := s.newHasher()
 	hasher.BeginObject(entry.Type, entry.Size)
 	err := s.stream.DecodeChunks(entry.Size, func(chunk []byte) { _, _ = hasher.Write(chunk) })
 	if err != nil {
@@ -146,7 +146,7 @@ func (s *scanner) scanDelta(entry Entry, header *EntryHeader) error {
 		s.refDeltas.addDelta(header.BaseID, index)
 		return nil
 	}
-	baseIndex, found := FindEntry(s.entries, entry.Offset-header.BaseDistance)
+	baseIndex, found := findRecentEntry(s.entries, entry.Offset-header.BaseDistance)
 	if !found {
 		return newCorruptError("no entry starts at delta base offset %d", entry.Offset-header.BaseDistance)
 	}
@@ -180,7 +180,17 @@ func (s *scanner) finishEntry(entry Entry, payload []byte, header *EntryHeader) 
 
 // FindEntry returns the index of the entry at offset. entries must be in offset order.
 func FindEntry(entries []Entry, offset int64) (index int, found bool) {
-	return slices.BinarySearchFunc(entries, offset, func(entry Entry, offset int64) int {
-		return cmp.Compare(entry.Offset, offset)
-	})
+	index = sort.Search(len(entries), func(i int) bool { return entries[i].Offset >= offset })
+	return index, index < len(entries) && entries[index].Offset == offset
+}
+
+// findRecentEntry is FindEntry for a delta base, which is usually among the
+// last entries, where a search causes no cache miss.
+func findRecentEntry(entries []Entry, offset int64) (index int, found bool) {
+	start := len(entries)
+	for step := 1; start > 0 && (start == len(entries) || entries[start].Offset > offset); step *= 4 {
+		start = max(start-step, 0)
+	}
+	index, found = FindEntry(entries[start:], offset)
+	return start + index, found
 }

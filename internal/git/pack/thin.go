@@ -10,6 +10,11 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 )
 
+// uncompressedBaseBudget is how many bytes of bases are appended without
+// compression. They duplicate objects of older packs, whose copies fetches and
+// compaction prefer, and compressing them would be most of a small push's CPU time.
+const uncompressedBaseBudget = 128 << 10
+
 // thinBase is an object from the BaseReader and the deltas against it.
 type thinBase struct {
 	index    int32
@@ -26,7 +31,7 @@ func (r *resolver) completeThinPack(ctx context.Context) ([]byte, error) {
 	}
 	// Workers read the spool and the tables meanwhile, so neither may move or grow.
 	appendix := NewSpool(r.SpoolDirectory)
-	defer appendix.Close() //nolint:errcheck // The file is only read back.
+	defer appendix.Close()
 	receivedCount := len(r.entries)
 	r.entries = append(r.entries, make([]Entry, len(ids))...)
 	r.records = append(r.records, make([]record, len(ids))...)
@@ -112,7 +117,11 @@ func (a *baseAppender) appendBase(id object.ID, objectType object.Type, content 
 	if err := checkLimit(LimitInflatedSize, a.inflatedSize.Add(size), a.Limits.MaxInflatedSize); err != nil {
 		return 0, err
 	}
-	a.scratch = Deflate(AppendEntryHeader(a.scratch[:0], EntryHeader{Type: objectType, Size: size}), content)
+	encode := Deflate
+	if a.appendix.Size()+size <= uncompressedBaseBudget {
+		encode = appendUncompressed
+	}
+	a.scratch = encode(AppendEntryHeader(a.scratch[:0], EntryHeader{Type: objectType, Size: size}), content)
 	index = a.nextIndex
 	a.nextIndex++
 	offset := a.spool.Size() + a.appendix.Size()

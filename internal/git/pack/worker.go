@@ -159,7 +159,7 @@ func (w *worker) loadContent(ctx context.Context, depth int) ([]byte, error) {
 // withDelta calls use with the delta of chain[depth] and the content of its base.
 func (w *worker) withDelta(ctx context.Context, depth int, use func(base, delta []byte) error) error {
 	index := w.chain[depth].index
-	if w.chain[depth-1].content == nil && depth > 1 {
+	if w.chain[depth-1].content == nil {
 		// Rebuilding an evicted base counts as work, or a crafted family would take quadratic time.
 		if err := w.addInflatedSize(w.entries[w.chain[depth-1].index].Size); err != nil {
 			return err

@@ -2,8 +2,11 @@ package pack
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/adler32"
+	"math"
 	"slices"
 	"sync"
 
@@ -12,8 +15,12 @@ import (
 	"github.com/veltrane/packlog/internal/git/inflate"
 )
 
-// maxCompressionRatio is the largest ratio that the DEFLATE format can reach.
-const maxCompressionRatio = 1032
+const (
+	// maxCompressionRatio is the largest ratio that the DEFLATE format can reach.
+	maxCompressionRatio = 1032
+	// minDeflateSize is the size below which the compressor saves nothing.
+	minDeflateSize = 128
+)
 
 var (
 	inflaterPool = sync.Pool{New: func() any { return new(inflater) }}
@@ -69,6 +76,9 @@ func wrapInflateError(err error) error {
 
 // Deflate appends the zlib stream of content to buffer.
 func Deflate(buffer, content []byte) []byte {
+	if len(content) < minDeflateSize {
+		return appendUncompressed(buffer, content)
+	}
 	output := bytes.NewBuffer(buffer)
 	writer := deflaterPool.Get().(*zlib.Writer)
 	defer deflaterPool.Put(writer)
@@ -76,4 +86,20 @@ func Deflate(buffer, content []byte) []byte {
 	_, _ = writer.Write(content) // A bytes.Buffer never fails.
 	_ = writer.Close()
 	return output.Bytes()
+}
+
+// appendUncompressed appends a zlib stream of stored blocks, which needs no
+// compressor: the first use of one allocates 1 MiB.
+func appendUncompressed(buffer, content []byte) []byte {
+	buffer = append(buffer, 0x78, 0x01)
+	for rest, isFinal := content, byte(0); isFinal == 0; {
+		length := min(len(rest), math.MaxUint16)
+		if length == len(rest) {
+			isFinal = 1
+		}
+		buffer = binary.LittleEndian.AppendUint16(append(buffer, isFinal), uint16(length))
+		buffer = binary.LittleEndian.AppendUint16(buffer, ^uint16(length))
+		buffer, rest = append(buffer, rest[:length]...), rest[length:]
+	}
+	return binary.BigEndian.AppendUint32(buffer, adler32.Checksum(content))
 }
