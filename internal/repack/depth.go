@@ -1,0 +1,106 @@
+package repack
+
+import (
+	"context"
+	"slices"
+)
+
+const (
+	// maxDepth bounds delta chains, as git's pack.depth does by default.
+	maxDepth = 50
+	// maxTipDepth bounds the chains of the objects that most requests read.
+	maxTipDepth = 10
+)
+
+func (n *node) getDepthLimit() int32 {
+	if n.isTip {
+		return maxTipDepth
+	}
+	return maxDepth
+}
+
+// boundChains rewrites the deltas that are too deep, and the tip objects whose
+// base is not a tip object.
+func (c *catalog) boundChains(ctx context.Context) error {
+	families := slices.DeleteFunc(c.listFamilies(), func(members family) bool { return len(members) == 1 })
+	// Rewriting an object holds it, a base and a delta index in memory, so the
+	// families of large objects are processed one at a time.
+	var small, large []family
+	for _, members := range families {
+		if slices.ContainsFunc(members, c.isLargeObject) {
+			large = append(large, members)
+		} else {
+			small = append(small, members)
+		}
+	}
+	if err := processInParallel(ctx, c, small, boundFamily); err != nil {
+		return err
+	}
+	return processInParallel(ctx, c, []family{slices.Concat(large...)}, boundFamily)
+}
+
+// isLargeObject reports whether a few copies of an object exceed a worker's memory.
+func (c *catalog) isLargeObject(index int32) bool {
+	return c.nodes[index].Size > c.options.MemoryLimit/int64(c.options.Concurrency)/8
+}
+
+func boundFamily(ctx context.Context, w *worker, members family) error {
+	for _, index := range members {
+		w.updateDepth(index)
+		current := &w.nodes[index]
+		var candidates []int32
+		switch {
+		case current.base == noNode:
+			continue
+		case current.isTip && !w.nodes[current.base].isTip:
+		// Moving a base at the limit spares rewriting each of its deltas.
+		case current.depth > current.getDepthLimit(), current.depth == maxDepth && current.height > 0:
+			candidates = w.listShallowAncestors(index)
+		default:
+			continue
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if err := w.rebaseObject(index, candidates); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listShallowAncestors returns the ancestors at depths 32, 16, 8, 4, 2, 1 and 0.
+func (w *worker) listShallowAncestors(index int32) (ancestors []int32) {
+	for ancestor := w.nodes[index].base; ancestor != noNode; ancestor = w.nodes[ancestor].base {
+		if depth := w.nodes[ancestor].depth; depth&(depth-1) == 0 {
+			ancestors = append(ancestors, ancestor)
+		}
+	}
+	return ancestors
+}
+
+// rebaseObject stores an object whole or against one of candidates, whichever
+// costs the fewest bytes for each level of depth that it frees. Successive
+// pushes form one long chain, which thereby becomes a skip list instead of
+// holding a whole copy every maxDepth versions; see journal/repack.md.
+func (w *worker) rebaseObject(index int32, candidates []int32) error {
+	content, err := w.readContent(index)
+	if err != nil {
+		return err
+	}
+	limit := w.nodes[index].getDepthLimit()
+	best := deltaChoice{base: noNode}
+	for _, candidate := range candidates {
+		baseContent, err := w.readContent(candidate)
+		if err != nil {
+			return err
+		}
+		w.deltaIndex.Reset(baseContent)
+		depth := w.nodes[candidate].depth + 1
+		best.tryDelta(&w.deltaIndex, candidate, depth, content, best.getSizeLimit(len(content), depth, limit))
+	}
+	if best.base == noNode {
+		return w.replaceEntry(index, noNode, w.encodeEntry(index, noNode, content))
+	}
+	return w.replaceEntry(index, best.base, w.encodeEntry(index, best.base, best.delta))
+}

@@ -1,0 +1,115 @@
+package repack
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+)
+
+const pipeBufferSize = 64 << 10
+
+// noLimits applies to objects that were accepted under earlier limits.
+var noLimits = pack.Limits{
+	MaxPackSize: math.MaxInt64, MaxObjectSize: math.MaxInt64, MaxParsedObjectSize: math.MaxInt64,
+	MaxInflatedSize: math.MaxInt64, MaxObjectCount: math.MaxInt64, MaxDeltaDepth: math.MaxInt64,
+}
+
+// The sections of the output, in order. The tip objects are one range for a
+// depth-1 clone, and everything before the other blobs is one for a blobless clone.
+var (
+	tipSections   = [...]int{object.TypeCommit: 0, object.TypeTag: 0, object.TypeTree: 1, object.TypeBlob: 2}
+	otherSections = [...]int{object.TypeCommit: 3, object.TypeTag: 4, object.TypeTree: 5, object.TypeBlob: 6}
+)
+
+const sectionCount = 7
+
+// listSections keeps the members of a family together within each section. A
+// base precedes its deltas, because the base of a tip object is a tip object.
+func (c *catalog) listSections() (sections [sectionCount][]int32) {
+	for _, members := range c.listFamilies() {
+		for _, index := range members {
+			section := otherSections[c.nodes[index].Type]
+			if c.nodes[index].isTip {
+				section = tipSections[c.nodes[index].Type]
+			}
+			sections[section] = append(sections[section], index)
+		}
+	}
+	return sections
+}
+
+func (c *catalog) writePack(output io.Writer) error {
+	writer, err := pack.NewWriter(output, c.format, uint32(len(c.nodes)))
+	if err != nil {
+		return err
+	}
+	offsets := make([]int64, len(c.nodes))
+	for _, section := range c.listSections() {
+		for _, index := range section {
+			var baseOffset int64
+			if base := c.nodes[index].base; base != noNode {
+				baseOffset = offsets[base]
+			}
+			offsets[index] = writer.GetOffset()
+			if err := writer.CopyEntry(c.staging, &c.nodes[index].Entry, baseOffset); err != nil {
+				return err
+			}
+		}
+	}
+	_, err = writer.WriteTrailer()
+	return err
+}
+
+// writeVerifiedPack indexes the output as if it had been pushed, so that every
+// object is rebuilt from the new bytes and hashed, and compares the IDs.
+func (c *catalog) writeVerifiedPack(ctx context.Context) (*pack.IndexedPack, error) {
+	indexed, err := indexOutput(ctx, c.options, c.writePack)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkObjects(indexed.Entries, c.indexes); err != nil {
+		return nil, errors.Join(err, indexed.Spool.Close())
+	}
+	return indexed, nil
+}
+
+// checkObjects reports whether entries, which are distinct, are exactly the keys of expected.
+func checkObjects[Value any](entries []pack.Entry, expected map[object.ID]Value) error {
+	if len(entries) != len(expected) {
+		return fmt.Errorf("verify repacked objects: got %d, expected %d", len(entries), len(expected))
+	}
+	for i := range entries {
+		if _, found := expected[entries[i].ID]; !found {
+			return fmt.Errorf("verify repacked objects: %s is not among the inputs", entries[i].ID)
+		}
+	}
+	return nil
+}
+
+// indexOutput indexes the pack that write produces, while it is being written.
+func indexOutput(ctx context.Context, options Options, write func(io.Writer) error) (*pack.IndexedPack, error) {
+	reader, writer := io.Pipe()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		buffered := bufio.NewWriterSize(writer, pipeBufferSize)
+		err := write(buffered)
+		if err == nil {
+			err = buffered.Flush()
+		}
+		writer.CloseWithError(err)
+	}()
+	indexed, err := pack.Index(ctx, reader, pack.IndexOptions{
+		Format: options.Format, Limits: noLimits, SkipCollisionDetection: true, SpoolDirectory: options.SpoolDirectory,
+		Concurrency: options.Concurrency, MemoryLimit: options.MemoryLimit,
+	})
+	reader.CloseWithError(err)
+	<-done
+	return indexed, err
+}

@@ -1,0 +1,128 @@
+// Package repack builds one stored pack from several, or from a set of objects.
+// The output is self-contained, holds each object once, has bounded delta
+// chains, and has been verified by rebuilding and hashing every object.
+package repack
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"runtime"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/odb"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// MemoryPerObject is the memory, in bytes, that each input object costs
+// besides Options.MemoryLimit.
+const MemoryPerObject = 400
+
+const defaultMemoryLimit = 256 << 20
+
+// Options configures a repack.
+type Options struct {
+	Format object.Format
+	// Concurrency limits the goroutines that compute; 0 selects GOMAXPROCS.
+	Concurrency int
+	// MemoryLimit bounds the memory for object content; 0 selects 256 MiB. One
+	// large delta and its base may exceed it.
+	MemoryLimit int64
+	// SpoolDirectory holds temporary copies of the inputs and of the output.
+	SpoolDirectory string
+	// Tips are the values of the refs, the default branch first. An optimizing
+	// repack puts that branch's snapshot first, and chooses bitmaps by them.
+	Tips []object.ID
+}
+
+// Result is a stored pack that is ready for upload. The caller must close it.
+type Result struct {
+	// Pack has Size, ObjectCount and Summary.
+	Pack  *repostate.Pack
+	spool *pack.Spool
+}
+
+// NewReader returns the bytes of the stored pack.
+func (r *Result) NewReader() *io.SectionReader { return r.spool.NewReader() }
+
+// Close frees the temporary file.
+func (r *Result) Close() error { return r.spool.Close() }
+
+// MergePacks copies the entries of packs, which are oldest first, without a
+// delta search, a commit graph or bitmaps.
+func MergePacks(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack, options Options) (*Result, error) {
+	return repackStoredPacks(ctx, objects, packs, options, nil)
+}
+
+// OptimizePacks is MergePacks with a delta search, a layout for ranged reads, a
+// commit graph and bitmaps. packs need not be closed.
+func OptimizePacks(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack, options Options) (*Result, error) {
+	return repackStoredPacks(ctx, objects, packs, options, &odb.GraphInput{Tips: options.Tips, Objects: objects})
+}
+
+// OptimizeObjects is OptimizePacks for exactly the objects with the given IDs.
+func OptimizeObjects(ctx context.Context, objects *odb.Snapshot, ids []object.ID, options Options) (*Result, error) {
+	options.applyDefaults()
+	indexed, err := extractObjects(ctx, objects, ids, options)
+	if err != nil {
+		return nil, err
+	}
+	staging := &stagingArea{spool: indexed.Spool}
+	defer staging.spool.Close()
+	return buildStoredPack(ctx, staging, []stagedPack{{entries: indexed.Entries}}, options, &odb.GraphInput{Tips: options.Tips, Objects: objects})
+}
+
+func (o *Options) applyDefaults() {
+	o.Concurrency = cmp.Or(o.Concurrency, runtime.GOMAXPROCS(0))
+	o.MemoryLimit = cmp.Or(o.MemoryLimit, defaultMemoryLimit)
+}
+
+func repackStoredPacks(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack, options Options, graph *odb.GraphInput) (*Result, error) {
+	options.applyDefaults()
+	staging := &stagingArea{spool: pack.NewSpool(options.SpoolDirectory)}
+	defer staging.spool.Close()
+	inputs, err := staging.stagePacks(ctx, objects, packs)
+	if err != nil {
+		return nil, err
+	}
+	return buildStoredPack(ctx, staging, inputs, options, graph)
+}
+
+// buildStoredPack optimizes unless graph is nil.
+func buildStoredPack(ctx context.Context, staging *stagingArea, inputs []stagedPack, options Options, graph *odb.GraphInput) (*Result, error) {
+	indexed, err := buildPack(ctx, staging, inputs, options, graph != nil)
+	if err != nil {
+		return nil, err
+	}
+	spool := indexed.Spool
+	stored, err := odb.WriteTrailer(ctx, spool, odb.TrailerInput{
+		Format: options.Format, Pack: spool.NewReader(), Entries: indexed.Entries, Graph: graph,
+	})
+	if err != nil {
+		return nil, errors.Join(err, spool.Close())
+	}
+	return &Result{Pack: stored, spool: spool}, nil
+}
+
+func buildPack(ctx context.Context, staging *stagingArea, inputs []stagedPack, options Options, shouldOptimize bool) (*pack.IndexedPack, error) {
+	c, err := newCatalog(staging, inputs, options)
+	if err != nil {
+		return nil, err
+	}
+	if shouldOptimize && len(options.Tips) > 0 {
+		if err := c.markSnapshot(ctx, options.Tips[0]); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.boundChains(ctx); err != nil {
+		return nil, err
+	}
+	if shouldOptimize {
+		if err := c.searchDeltas(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return c.writeVerifiedPack(ctx)
+}
