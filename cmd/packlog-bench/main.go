@@ -76,6 +76,9 @@ func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 	command, err := parser.Parse(arguments)
+	if err == nil {
+		err = checkRanges(command.Flags())
+	}
 	if err != nil {
 		_, _ = fmt.Fprintf(stderr, "packlog-bench: %v\nRun 'packlog-bench [WORKLOAD] --help' for usage.\n", err)
 		return exitUsage

@@ -20,7 +20,7 @@ const (
 
 // BurstOptions describes the pushes of a burst, each by one agent to its own branch.
 type BurstOptions struct {
-	Pushes   int  `help:"Number of agents, each of which pushes once." default:"300"`
+	Pushes   int  `help:"Number of agents, each of which pushes once." default:"300" positive:""`
 	StockGit bool `help:"Push with git processes, and check that each push is visible at once on another instance."`
 }
 

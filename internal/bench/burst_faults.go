@@ -21,7 +21,7 @@ const (
 
 // BurstFaults measures the burst while collection runs, instances fail, and the store is slow, failing and throttled.
 type BurstFaults struct {
-	Pushes        int           `help:"Number of agents, each of which pushes once." default:"300"`
+	Pushes        int           `help:"Number of agents, each of which pushes once." default:"300" positive:""`
 	Spread        time.Duration `help:"Window over which the pushes arrive." default:"2s"`
 	InstanceShare float64       `help:"Fraction of the instances that are killed or paused, besides two current combiners." default:"0.1"`
 	Pause         time.Duration `help:"Length of a pause." default:"3s"`

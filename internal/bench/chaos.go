@@ -24,7 +24,7 @@ var chaosEnvironment = []string{"PACKLOG_GRACE=0s", "PACKLOG_SWEEP_INTERVAL=10s"
 
 // Chaos records what clients send and receive under faults, and checks the record against the guarantees.
 type Chaos struct {
-	Duration time.Duration `help:"Length of the traffic." default:"1m"`
+	Duration time.Duration `help:"Length of the traffic." default:"1m" positive:""`
 	Clients  int           `help:"Concurrent clients." default:"96"`
 	Window   time.Duration `help:"Report latencies for each window of this length. The default is a tenth of the duration."`
 	History  string        `help:"Write every operation to this file, as JSON lines." type:"path" placeholder:"FILE"`

@@ -23,8 +23,8 @@ const (
 
 // Clone measures the server CPU time of each kind of clone on a warm instance, against the peer.
 type Clone struct {
-	Requests    int `help:"Number of requests of each kind." default:"100"`
-	Concurrency int `help:"Concurrent requests." default:"1"`
+	Requests    int `help:"Number of requests of each kind." default:"100" positive:""`
+	Concurrency int `help:"Concurrent requests." default:"1" positive:""`
 }
 
 // Run runs the workload.

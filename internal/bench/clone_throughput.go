@@ -10,8 +10,8 @@ import (
 // CloneThroughput measures how many clones per second a number of instances serve.
 type CloneThroughput struct {
 	Kind           string        `help:"Kind of clone: ${enum}. The mix is that of burst-clones." enum:"mix,depth-1,blobless,full" default:"mix"`
-	Duration       time.Duration `help:"Length of each run." default:"10s"`
-	Concurrency    int           `help:"Concurrent clones." default:"64"`
+	Duration       time.Duration `help:"Length of each run." default:"10s" positive:""`
+	Concurrency    int           `help:"Concurrent clones." default:"64" positive:""`
 	InstanceCounts []int         `help:"Use only the first N instances; one run for each. The default is all." placeholder:"N"`
 }
 

@@ -13,10 +13,10 @@ const costInstanceCount = 3
 
 // Cost measures what idle instances and idle repositories cost, and the bytes of a settled repository.
 type Cost struct {
-	Repositories int           `help:"Number of idle repositories." default:"1000"`
+	Repositories int           `help:"Number of idle repositories." default:"1000" positive:""`
 	Idle         time.Duration `help:"Length of each idle measurement." default:"10s"`
 	Cooldown     time.Duration `help:"Time without traffic after which repositories count as idle." default:"2m"`
-	Pushes       int           `help:"Pushes to the repository whose bytes are compared with git gc." default:"1000"`
+	Pushes       int           `help:"Pushes to the repository whose bytes are compared with git gc." default:"1000" positive:""`
 }
 
 // Run runs the workload.

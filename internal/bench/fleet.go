@@ -14,7 +14,7 @@ const createOperation = pushOperation + ", new repository"
 
 // Fleet measures traffic with Zipf popularity over many small repositories, while new ones are created.
 type Fleet struct {
-	Repositories []int         `help:"Fill the store to this many repositories; one run for each." default:"10000,100000"`
+	Repositories []int         `help:"Fill the store to this many repositories; one run for each." default:"10000,100000" positive:""`
 	Existing     int           `help:"Number of repositories that an earlier run with the same --seed left in the store." placeholder:"N"`
 	Duration     time.Duration `help:"Length of each run. With 0s the store is only filled." default:"10s"`
 	PushRate     float64       `help:"Pushes per second to existing repositories." default:"250"`

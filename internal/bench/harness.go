@@ -31,7 +31,7 @@ type Options struct {
 	Repository  string        `help:"Use this local repository instead of a generated one." type:"existingdir" placeholder:"DIR"`
 	Peer        bool          `help:"Also run the workload on git http-backend."`
 	Maintenance bool          `help:"Also report the cost of the maintenance that follows the pushes."`
-	Timeout     time.Duration `help:"Timeout of each measured push or clone." default:"2m"`
+	Timeout     time.Duration `help:"Timeout of each measured push or clone." default:"2m" positive:""`
 
 	Cluster target.ClusterOptions `embed:"" group:"Cluster:"`
 }

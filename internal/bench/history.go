@@ -11,10 +11,10 @@ import (
 
 // History measures a cold instance on a repository that has received many pushes.
 type History struct {
-	Pushes        int   `help:"Number of pushes in the repository's history." default:"50000"`
-	AgentBranches []int `help:"Number of branches that the pushes go to; one run for each." default:"300,50000"`
-	Concurrency   int   `help:"Concurrent pushes while the history is written." default:"300"`
-	Samples       int   `help:"Cold instances that list the refs; as many others clone with depth 1." default:"5"`
+	Pushes        int   `help:"Number of pushes in the repository's history." default:"50000" positive:""`
+	AgentBranches []int `help:"Number of branches that the pushes go to; one run for each." default:"300,50000" positive:""`
+	Concurrency   int   `help:"Concurrent pushes while the history is written." default:"300" positive:""`
+	Samples       int   `help:"Cold instances that list the refs; as many others clone with depth 1." default:"5" positive:""`
 	Settle        bool  `help:"Run packlog gc before the measurement. By default only the instances' own maintenance has run."`
 }
 

@@ -9,7 +9,7 @@ import (
 
 // Single measures small pushes to a quiet repository, one at a time, each on one connection.
 type Single struct {
-	Pushes int           `help:"Number of pushes." default:"30"`
+	Pushes int           `help:"Number of pushes." default:"30" positive:""`
 	Pause  time.Duration `help:"Idle time before each push." default:"1s"`
 	Rotate bool          `help:"Use another instance for each push. By default all use one."`
 }

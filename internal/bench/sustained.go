@@ -13,9 +13,9 @@ const closedLoopRampUp = time.Second
 
 // Steady measures a moderate, constant rate of pushes to one repository.
 type Steady struct {
-	Rate     float64       `help:"Pushes per second." default:"10"`
-	Duration time.Duration `help:"Length of the run." default:"30s"`
-	Agents   int           `help:"Number of agents, which push in turn." default:"100"`
+	Rate     float64       `help:"Pushes per second." default:"10" positive:""`
+	Duration time.Duration `help:"Length of the run." default:"30s" positive:""`
+	Agents   int           `help:"Number of agents, which push in turn." default:"100" positive:""`
 }
 
 // Run runs the workload.
@@ -25,8 +25,8 @@ func (w *Steady) Run(ctx context.Context, h *Harness) error {
 
 // Sustained measures the throughput of one repository, and whether its latency drifts.
 type Sustained struct {
-	Agents   int           `help:"Number of agents." default:"1000"`
-	Duration time.Duration `help:"Length of each run." default:"5m"`
+	Agents   int           `help:"Number of agents." default:"1000" positive:""`
+	Duration time.Duration `help:"Length of each run." default:"5m" positive:""`
 	Windows  int           `help:"Number of intervals to report separately." default:"10"`
 	Rates    []float64     `help:"Offered pushes per second; one run for each. With 0, each agent pushes again as soon as it has its answer." default:"0"`
 }

@@ -18,8 +18,8 @@ const (
 
 // Trunk measures agents that rebase onto the default branch and race to update it.
 type Trunk struct {
-	Agents   int           `help:"Number of agents." default:"16"`
-	Duration time.Duration `help:"Length of the run." default:"20s"`
+	Agents   int           `help:"Number of agents." default:"16" positive:""`
+	Duration time.Duration `help:"Length of the run." default:"20s" positive:""`
 }
 
 // Run runs the workload.

@@ -4,7 +4,7 @@ import "context"
 
 // Wake measures the first request to an idle repository on a cold instance, on one connection.
 type Wake struct {
-	Samples int `help:"Number of repositories. Each operation on each of them gets its own instance." default:"15"`
+	Samples int `help:"Number of repositories. Each operation on each of them gets its own instance." default:"15" positive:""`
 }
 
 // Run runs the workload.
