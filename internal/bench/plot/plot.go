@@ -58,7 +58,7 @@ func (c *Chart) addPoint(name string, x, y float64) {
 	if index < 0 {
 		index, c.Series = len(c.Series), append(c.Series, Series{Name: name})
 	}
-	points := append(c.Series[index].Points, Point{x, y})
-	slices.SortStableFunc(points, func(a, b Point) int { return cmp.Compare(a.X, b.X) })
-	c.Series[index].Points = points
+	series := &c.Series[index]
+	series.Points = append(series.Points, Point{x, y})
+	slices.SortStableFunc(series.Points, func(a, b Point) int { return cmp.Compare(a.X, b.X) })
 }
