@@ -1,0 +1,143 @@
+package ingest
+
+import (
+	"fmt"
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+)
+
+const (
+	// shardCount keeps the indexer's goroutines from contending for one lock.
+	shardCount = 64
+	// referencesPerObject bounds the distinct references, and so their memory,
+	// by a multiple of the object count limit.
+	referencesPerObject = 2
+)
+
+// objectGraph collects, while a pack is indexed, what its objects refer to.
+type objectGraph struct {
+	format            object.Format
+	maxReferenceCount int64
+	referenceCount    atomic.Int64
+	shards            [shardCount]referenceShard
+
+	mutex sync.Mutex
+	// parents and tagTargets describe the received commits and tags.
+	parents    map[object.ID][]object.ID
+	tagTargets map[object.ID]typedID
+}
+
+// referenceShard maps referenced objects to the type that they must have.
+type referenceShard struct {
+	mutex sync.Mutex
+	types map[object.ID]object.Type
+}
+
+type typedID struct {
+	id         object.ID
+	objectType object.Type
+}
+
+func newObjectGraph(format object.Format, maxObjectCount int64) *objectGraph {
+	return &objectGraph{
+		format:            format,
+		maxReferenceCount: referencesPerObject * maxObjectCount,
+		parents:           map[object.ID][]object.ID{},
+		tagTargets:        map[object.ID]typedID{},
+	}
+}
+
+// addObject validates parsed and records its references. It skips those that a
+// tree shares with its delta base: they are checked as references of that base.
+// It is safe for concurrent use.
+func (g *objectGraph) addObject(parsed pack.ParsedObject) error {
+	var parents []object.ID
+	var lastReference typedID
+	err := object.ValidateAndVisitChanges(g.format, parsed.Type, parsed.Content, parsed.BaseContent,
+		func(id object.ID, expectedType object.Type) error {
+			if lastReference = (typedID{id, expectedType}); expectedType == object.TypeCommit {
+				parents = append(parents, id)
+			}
+			return g.addReference(id, expectedType)
+		})
+	if err != nil {
+		return fmt.Errorf("%s %s: %w", parsed.Type, parsed.ID, err)
+	}
+	if parsed.Type == object.TypeTree {
+		return nil
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if parsed.Type == object.TypeCommit {
+		g.parents[parsed.ID] = parents
+	} else {
+		g.tagTargets[parsed.ID] = lastReference
+	}
+	return nil
+}
+
+func (g *objectGraph) getShard(id object.ID) *referenceShard {
+	return &g.shards[id.Bytes()[0]%shardCount]
+}
+
+func (g *objectGraph) addReference(id object.ID, expectedType object.Type) error {
+	shard := g.getShard(id)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if knownType, isKnown := shard.types[id]; isKnown {
+		if knownType != expectedType {
+			return fmt.Errorf("%w: %s is referenced as a %s and as a %s", object.ErrInvalid, id, knownType, expectedType)
+		}
+		return nil
+	}
+	if g.referenceCount.Add(1) > g.maxReferenceCount {
+		return &PackError{fmt.Errorf("count of referenced objects exceeds the limit of %d", g.maxReferenceCount)}
+	}
+	if shard.types == nil {
+		shard.types = map[object.ID]object.Type{}
+	}
+	shard.types[id] = expectedType
+	return nil
+}
+
+// listExternalParents returns the parents that are not among the commits received so far.
+func (g *objectGraph) listExternalParents() []object.ID {
+	var external []object.ID
+	for parents := range maps.Values(g.parents) {
+		for _, parent := range parents {
+			if _, isReceived := g.parents[parent]; !isReceived {
+				external = append(external, parent)
+			}
+		}
+	}
+	return external
+}
+
+// takeExternalReferences checks the references that entries satisfy, and
+// returns the others. It empties the set of references.
+func (g *objectGraph) takeExternalReferences(entries []pack.Entry) ([]typedID, error) {
+	for index := range entries {
+		entry := &entries[index]
+		types := g.getShard(entry.ID).types
+		if expectedType, isReferenced := types[entry.ID]; isReferenced && expectedType != entry.Type {
+			return nil, &PackError{newTypeError(typedID{entry.ID, expectedType}, entry.Type)}
+		}
+		delete(types, entry.ID)
+	}
+	var external []typedID
+	for index := range g.shards {
+		for id, expectedType := range g.shards[index].types {
+			external = append(external, typedID{id, expectedType})
+		}
+		g.shards[index].types = nil
+	}
+	return external, nil
+}
+
+func newTypeError(reference typedID, actualType object.Type) error {
+	return fmt.Errorf("object %s is referenced as a %s, but is a %s", reference.id, reference.objectType, actualType)
+}

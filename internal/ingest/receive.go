@@ -1,0 +1,127 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/odb"
+)
+
+// maxPrefetchSize bounds the thin bases that are loaded in parallel, in inflated bytes.
+const maxPrefetchSize = 16 << 20
+
+// receivePack indexes the request's pack, completes it if it is thin, and
+// records what the closure check has to find in the repository.
+func (t *transaction) receivePack(ctx context.Context) error {
+	if t.request.Pack == nil {
+		return nil
+	}
+	var baseIDs []object.ID
+	indexed, err := pack.Index(ctx, t.request.Pack, pack.IndexOptions{
+		Format:         t.request.Format,
+		Limits:         t.options.Limits.Limits,
+		SpoolDirectory: t.options.SpoolDirectory,
+		NewVisitor:     func() pack.ObjectVisitor { return t.graph.addObject },
+		ReadBases: func(ctx context.Context, ids []object.ID, yield baseConsumer) error {
+			return t.readBases(ctx, ids, func(id object.ID, objectType object.Type, content []byte) error {
+				if objectType != object.TypeBlob {
+					baseIDs = append(baseIDs, id)
+				}
+				return yield(id, objectType, content)
+			})
+		},
+	})
+	if err != nil {
+		return classifyIndexError(err)
+	}
+	t.received = newSpooledPack(t.request.Format, indexed)
+	t.thinBases = selectEntries(indexed.Entries, baseIDs)
+	t.externalReferences, err = t.graph.takeExternalReferences(indexed.Entries)
+	return err
+}
+
+type baseConsumer = func(id object.ID, objectType object.Type, content []byte) error
+
+// readBases implements pack.BaseReader.
+func (t *transaction) readBases(ctx context.Context, ids []object.ID, yield baseConsumer) error {
+	infos, err := t.lookUpBases(ctx, ids)
+	if err != nil {
+		return &baseReadError{err}
+	}
+	for _, batch := range splitIntoBatches(ids, infos) {
+		if err := t.view.objects.Prefetch(ctx, batch); err != nil {
+			return &baseReadError{err}
+		}
+		for _, id := range batch {
+			objectType, content, err := t.view.objects.ReadObject(ctx, id)
+			if err != nil {
+				return &baseReadError{err}
+			}
+			if err := yield(id, objectType, content); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// lookUpBases returns an Info for each of ids. The same batch loads the index
+// blocks of the pushed commits' parents, which saves the closure check a round trip.
+func (t *transaction) lookUpBases(ctx context.Context, ids []object.ID) (infos []odb.Info, err error) {
+	batch := slices.Concat(ids, t.graph.listExternalParents())
+	err = t.view.runCheck(ctx, func() error {
+		if err := t.judge(); err != nil {
+			return err
+		}
+		if infos, err = t.view.objects.Lookup(ctx, batch); err != nil {
+			return err
+		}
+		// On fresh state an absent base is left to the indexer, because the pack itself may hold it.
+		if infos = infos[:len(ids)]; slices.ContainsFunc(infos, isAbsent) {
+			return errAbsentBase
+		}
+		return nil
+	})
+	if errors.Is(err, errAbsentBase) {
+		err = nil
+	}
+	return infos, err
+}
+
+var errAbsentBase = newRejection("", "a delta base is absent")
+
+func isAbsent(info odb.Info) bool { return info.Type == 0 }
+
+// splitIntoBatches groups the present objects among ids by maxPrefetchSize.
+func splitIntoBatches(ids []object.ID, infos []odb.Info) [][]object.ID {
+	var batches [][]object.ID
+	var batchSize int64
+	for index, info := range infos {
+		if isAbsent(info) {
+			continue
+		}
+		if batchSize += info.Size; batches == nil || batchSize > maxPrefetchSize {
+			batches, batchSize = append(batches, nil), info.Size
+		}
+		batches[len(batches)-1] = append(batches[len(batches)-1], ids[index])
+	}
+	return batches
+}
+
+// selectEntries returns the entries whose ID is in ids, which it sorts.
+func selectEntries(entries []pack.Entry, ids []object.ID) []pack.Entry {
+	if len(ids) == 0 {
+		return nil
+	}
+	slices.SortFunc(ids, object.ID.Compare)
+	var selected []pack.Entry
+	for _, entry := range entries {
+		if _, found := slices.BinarySearchFunc(ids, entry.ID, object.ID.Compare); found {
+			selected = append(selected, entry)
+		}
+	}
+	return selected
+}

@@ -1,0 +1,152 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/odb"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// storedObjectLimits admits objects that the repository already holds.
+var storedObjectLimits = pack.Limits{
+	MaxPackSize: math.MaxInt64 / 2, MaxObjectSize: math.MaxInt64 / 2, MaxParsedObjectSize: math.MaxInt64 / 2,
+	MaxInflatedSize: math.MaxInt64 / 2, MaxObjectCount: math.MaxInt32,
+}
+
+// spooledPack is an indexed, self-contained pack. A nil *spooledPack has no objects.
+type spooledPack struct {
+	*pack.IndexedPack
+	format object.Format
+	// size is the length of the git pack. The trailer follows it once descriptor is set.
+	size       int64
+	descriptor *repostate.Pack
+}
+
+// newSpooledPack takes ownership of indexed, and returns nil if it is empty.
+func newSpooledPack(format object.Format, indexed *pack.IndexedPack) *spooledPack {
+	spooled := &spooledPack{IndexedPack: indexed, format: format, size: indexed.Spool.Size()}
+	if len(indexed.Entries) == 0 {
+		spooled.close()
+		return nil
+	}
+	return spooled
+}
+
+func (p *spooledPack) getEntries() []pack.Entry {
+	if p == nil {
+		return nil
+	}
+	return p.Entries
+}
+
+// getStoredPack returns the arguments of Submit. It requires appendTrailer.
+func (p *spooledPack) getStoredPack() (*repostate.Pack, *io.SectionReader) {
+	if p == nil {
+		return nil, nil
+	}
+	return new(*p.descriptor), p.Spool.NewReader()
+}
+
+func (p *spooledPack) appendTrailer(ctx context.Context) (err error) {
+	if p != nil && p.descriptor == nil {
+		input := odb.TrailerInput{Format: p.format, Pack: p.Spool.NewReader(), Entries: p.Entries}
+		p.descriptor, err = odb.WriteTrailer(ctx, p.Spool, input)
+	}
+	return err
+}
+
+// visitReferences calls visit for the references of entry, which is not a delta.
+func (p *spooledPack) visitReferences(entry *pack.Entry, visit object.ReferenceVisitor) error {
+	header, compressed, err := pack.ReadEntry(p.format, p.Spool, entry, nil)
+	if err != nil {
+		return err
+	}
+	content, _, err := pack.Inflate(nil, compressed, header.Size)
+	if err != nil {
+		return err
+	}
+	return object.VisitReferences(p.format, entry.Type, content, visit)
+}
+
+func (p *spooledPack) close() {
+	if p != nil {
+		_ = p.Spool.Close() // The file has no name, and nothing reads it again.
+	}
+}
+
+// prepareUpload sets t.upload to a stored pack of the received and the condemned objects.
+func (t *transaction) prepareUpload(ctx context.Context, condemned []object.ID) error {
+	t.setUpload(t.received)
+	if len(condemned) > 0 {
+		extended, err := t.extendPack(ctx, condemned)
+		if err != nil {
+			return fmt.Errorf("copy objects from condemned packs: %w", err)
+		}
+		t.setUpload(extended)
+	}
+	return t.upload.appendTrailer(ctx)
+}
+
+// extendPack returns a pack of the received entries and of the stored objects ids.
+func (t *transaction) extendPack(ctx context.Context, ids []object.ID) (*spooledPack, error) {
+	copied := pack.NewSpool(t.options.SpoolDirectory)
+	defer copied.Close() //nolint:errcheck // The file is only read back.
+	if err := writeStoredObjects(ctx, t.view.objects, ids, copied); err != nil {
+		return nil, err
+	}
+	getBody := func(source io.ReaderAt, size int64) io.Reader {
+		return io.NewSectionReader(source, pack.HeaderSize, size-pack.HeaderSize-int64(t.request.Format.Size()))
+	}
+	body := getBody(copied, copied.Size())
+	if t.received != nil {
+		body = io.MultiReader(getBody(t.received.Spool, t.received.size), body)
+	}
+	// Offset deltas stay valid when the entries of two packs are concatenated.
+	merged := pack.NewSpool(t.options.SpoolDirectory)
+	defer merged.Close() //nolint:errcheck // The file is only read back.
+	if err := writePack(merged, t.request.Format, len(t.received.getEntries())+len(ids), body); err != nil {
+		return nil, err
+	}
+	options := pack.IndexOptions{Format: t.request.Format, Limits: storedObjectLimits, SpoolDirectory: t.options.SpoolDirectory}
+	indexed, err := pack.Index(ctx, merged.NewReader(), options)
+	if err != nil {
+		return nil, err
+	}
+	return newSpooledPack(t.request.Format, indexed), nil
+}
+
+// writeStoredObjects writes a self-contained pack of exactly the objects ids.
+func writeStoredObjects(ctx context.Context, objects *odb.Snapshot, ids []object.ID, output io.Writer) error {
+	var plan *odb.PackPlan
+	err := objects.Retry(ctx, func() (err error) {
+		set := objects.NewSet()
+		if err := set.Add(ctx, ids...); err != nil {
+			return err
+		}
+		plan, err = set.PlanPack(ctx, odb.PackOptions{OffsetDeltas: true})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return plan.Write(ctx, output)
+}
+
+// writePack writes a pack whose objectCount entries are encoded in body.
+func writePack(output io.Writer, format object.Format, objectCount int, body io.Reader) error {
+	hash := format.NewHash()
+	hashed := io.MultiWriter(output, hash)
+	if _, err := hashed.Write(pack.AppendHeader(nil, uint32(objectCount))); err != nil {
+		return err
+	}
+	if _, err := io.Copy(hashed, body); err != nil {
+		return err
+	}
+	_, err := output.Write(hash.Sum(nil))
+	return err
+}

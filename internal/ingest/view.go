@@ -1,0 +1,104 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+
+	"github.com/veltrane/packlog/internal/odb"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// freshness orders the states that a view may hold by the cost of obtaining them.
+type freshness uint8
+
+const (
+	// cached is a state of any age.
+	cached freshness = iota
+	// recent is a state that was the newest moments before the push arrived.
+	recent
+	// fresh is a state that holds every slot from before the push arrived.
+	fresh
+)
+
+// view is the state against which a push is validated. A state of any age can
+// accept a push, because the log judges it again. Only a fresh one can reject it.
+type view struct {
+	repo      *repository.Repository
+	state     *repostate.State
+	objects   *odb.Snapshot
+	freshness freshness
+
+	// recentLoaded is closed once recentState and recentErr are set.
+	recentLoaded chan struct{}
+	recentState  *repostate.State
+	recentErr    error
+}
+
+// startView starts with the cached state. It loads a recent one in the
+// background, and then the pack indexes if readsObjects is set.
+func startView(ctx context.Context, repo *repository.Repository, readsObjects bool) *view {
+	v := &view{repo: repo, recentLoaded: make(chan struct{})}
+	v.setState(repo.Log.GetCachedState(), cached)
+	go func() {
+		defer close(v.recentLoaded)
+		if v.recentState, v.recentErr = repo.Log.GetRecentState(ctx); v.recentErr == nil && readsObjects {
+			repo.OpenObjects(v.recentState).ReadAhead(ctx)
+		}
+	}()
+	return v
+}
+
+func (v *view) setState(state *repostate.State, level freshness) {
+	if v.freshness = level; state != v.state {
+		v.state, v.objects = state, v.repo.OpenObjects(state)
+	}
+}
+
+// waitForRecentState blocks until the background load ends. Submit needs a
+// recent state too, and would start another sync while this one is in flight.
+func (v *view) waitForRecentState() error {
+	<-v.recentLoaded
+	return v.recentErr
+}
+
+// runCheck calls check, and calls it again on each fresher state while it returns a *rejectionError.
+func (v *view) runCheck(ctx context.Context, check func() error) error {
+	if v.state.Slot == 0 && v.freshness == cached {
+		if err := v.advance(ctx); err != nil {
+			return err
+		}
+	}
+	checkErr := check()
+	for v.freshness != fresh && isRejection(checkErr) {
+		checkedSlot := v.state.Slot
+		if err := v.advance(ctx); err != nil {
+			return err
+		}
+		if v.state.Slot != checkedSlot {
+			checkErr = check()
+		}
+	}
+	return checkErr
+}
+
+// advance moves the view to the next level of freshness.
+func (v *view) advance(ctx context.Context) error {
+	if v.freshness == cached {
+		err := v.waitForRecentState()
+		if err == nil {
+			v.setState(v.recentState, recent)
+		}
+		return err
+	}
+	state, err := v.repo.Log.Sync(ctx)
+	if err == nil {
+		v.setState(state, fresh)
+	}
+	return err
+}
+
+func isRejection(err error) bool {
+	_, found := errors.AsType[*rejectionError](err)
+	return found
+}
