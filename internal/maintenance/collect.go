@@ -1,0 +1,103 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/veltrane/packlog/internal/layout"
+	"github.com/veltrane/packlog/internal/reponame"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// collection is one run of the collector on one repository.
+type collection struct {
+	*Maintainer
+	repository *repository.Repository
+	policy     Policy
+	observer   Observer
+	report     *Report
+	// spentManifests holds the keys of announcements that mark no work
+	// but what this run does or records.
+	spentManifests []string
+}
+
+// ErrNotFound reports a name under which the bucket holds nothing.
+var ErrNotFound = errors.New("repository does not exist")
+
+// Collect prunes, settles and deletes the garbage of one repository, as far as
+// policy allows, and passes the result to observer. With zero grace and
+// retention, one call does the whole job. It lists all of due/ to find the
+// repository's markers.
+func (m *Maintainer) Collect(ctx context.Context, name reponame.Name, policy Policy, observer Observer) (abortedUploadCount int, err error) {
+	markers, err := m.listDueMarkers(ctx, name)
+	if err != nil {
+		return 0, err
+	}
+	report, err := m.collectRepository(ctx, visit{name: name, dueMarkers: markers}, policy, observer)
+	if err != nil {
+		return 0, err
+	}
+	for _, root := range []string{layout.UploadsRoot, layout.PacksRoot, layout.LFSRoot} {
+		count, err := m.abortMultipartUploads(ctx, layout.GetPrefix(root, name), policy)
+		if abortedUploadCount += count; err != nil {
+			return abortedUploadCount, err
+		}
+	}
+	if report.Slot == 0 && report.Deleted.KeyCount+report.Deferred.KeyCount+abortedUploadCount == 0 {
+		return 0, ErrNotFound
+	}
+	return abortedUploadCount, nil
+}
+
+func (m *Maintainer) abortMultipartUploads(ctx context.Context, prefix string, policy Policy) (int, error) {
+	if policy.DryRun {
+		return 0, nil
+	}
+	return m.options.Store.AbortMultipartUploads(ctx, prefix, time.Now().Add(-policy.Grace))
+}
+
+func (m *Maintainer) collectRepository(ctx context.Context, visit visit, policy Policy, observer Observer) (Report, error) {
+	report := Report{Repository: visit.name}
+	run := &collection{Maintainer: m, repository: m.options.OpenRepository(visit.name), policy: policy, observer: observer, report: &report}
+	err := run.runSteps(ctx)
+	if err == nil {
+		err = run.deleteDueMarkers(ctx, visit.dueMarkers)
+	}
+	m.stats.collectionCount.Add(1)
+	if observer.OnReport != nil {
+		observer.OnReport(report, err)
+	}
+	return report, err
+}
+
+// runSteps first removes packs from the state, and then from the bucket. A
+// crash between any two writes leaves an object under uploads/ or due/, which
+// leads a later sweep to the remaining work.
+func (c *collection) runSteps(ctx context.Context) error {
+	state, err := c.repository.Log.Sync(ctx)
+	if err != nil {
+		return err
+	}
+	isQuiet := hasElapsed(c.policy.Grace, state.Time.ToTime())
+	if err := c.releaseExpiredDeletions(ctx, state); err != nil {
+		return err
+	}
+	// A pack that cannot be rewritten must not keep garbage in the bucket.
+	rewriteErr := c.pruneObjects(ctx)
+	if rewriteErr == nil && (isQuiet || c.policy.Exhaustive) {
+		rewriteErr = c.settlePacks(ctx)
+	}
+	return errors.Join(rewriteErr, c.collectGarbage(ctx))
+}
+
+// getState returns the newest state that this process knows. Every step may start from a stale one.
+func (c *collection) getState() *repostate.State { return c.repository.Log.GetCachedState() }
+
+func (c *collection) reportProgress(format string, arguments ...any) {
+	if c.observer.OnProgress != nil {
+		c.observer.OnProgress(c.repository.Name, fmt.Sprintf(format, arguments...))
+	}
+}

@@ -1,0 +1,164 @@
+package maintenance
+
+import (
+	"context"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/layout"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// maxListedKeys bounds the memory of one pass over a repository, at about 60 MB.
+const maxListedKeys = 200_000
+
+// collectGarbage deletes what is neither live nor pinned, and releases the pins that nothing needs.
+func (c *collection) collectGarbage(ctx context.Context) error {
+	for {
+		objects, isTruncated, err := c.listStoredObjects(ctx)
+		if err != nil {
+			return err
+		}
+		deletedCount := c.report.Deleted.KeyCount
+		if err := c.collectListedObjects(ctx, objects); err != nil {
+			return err
+		}
+		if !isTruncated || c.policy.DryRun || c.report.Deleted.KeyCount == deletedCount {
+			return nil
+		}
+	}
+}
+
+// listStoredObjects lists packs/, and uploads/ from the oldest until a page has nothing expired.
+func (c *collection) listStoredObjects(ctx context.Context) (objects []storedObject, isTruncated bool, err error) {
+	for _, root := range []string{layout.PacksRoot, layout.UploadsRoot} {
+		query, limit := objstore.ListQuery{Prefix: layout.GetPrefix(root, c.repository.Name)}, len(objects)+maxListedKeys/2
+		for page, err := range objstore.ListPages(ctx, c.options.Store, query) {
+			if err != nil {
+				return nil, false, err
+			}
+			pageStart := len(objects)
+			for _, info := range page.Objects {
+				if stored, ok := parseStoredObject(info, c.policy.Grace); ok {
+					objects = append(objects, stored)
+				}
+			}
+			isTruncated = isTruncated || len(objects) >= limit
+			if len(objects) >= limit || len(page.Objects) == objstore.MaxPageKeys && !slices.ContainsFunc(objects[pageStart:], isNotYoungUpload) {
+				break
+			}
+		}
+	}
+	return objects, isTruncated, nil
+}
+
+func isYoungUpload(stored storedObject) bool    { return stored.isUpload && !stored.isExpired }
+func isNotYoungUpload(stored storedObject) bool { return !isYoungUpload(stored) }
+
+// collectListedObjects deletes an upload only after it has done or recorded the
+// work that the upload marks. That needs a state that is newer than the listing.
+func (c *collection) collectListedObjects(ctx context.Context, objects []storedObject) error {
+	state, err := c.repository.Log.Sync(ctx)
+	if err != nil {
+		return err
+	}
+	if err := c.releaseOrphanPins(ctx, state, objects); err != nil {
+		return err
+	}
+	if err := c.releaseUnusedSources(ctx); err != nil {
+		return err
+	}
+	if err := c.deleteVolumes(ctx); err != nil {
+		return err
+	}
+	plan, err := c.planDeletions(ctx, objects)
+	if err != nil {
+		return err
+	}
+	c.report.Deferred = plan.deferred
+	// A young upload brings a sweep back, so nothing else has to.
+	isLastVisit := !slices.ContainsFunc(objects, isYoungUpload)
+	if isLastVisit {
+		if err := c.writeDueMarker(ctx); err != nil {
+			return err
+		}
+	}
+	if err := c.executeDeletions(ctx, plan); err != nil {
+		return err
+	}
+	c.recordUsage(c.getState())
+	if c.policy.DryRun || !isLastVisit && !c.policy.Exhaustive {
+		return nil
+	}
+	return c.repository.Log.Settle(ctx)
+}
+
+func (c *collection) planDeletions(ctx context.Context, objects []storedObject) (garbagePlan, error) {
+	state := c.getState()
+	unprotected := listUnprotected(objects, state)
+	retiredKeys, lowestBase := make(map[string]bool), state.Slot
+	for _, stored := range unprotected {
+		retiredKeys[stored.key] = false
+		if stored.isExpired && !stored.isManifest {
+			lowestBase = min(lowestBase, stored.base)
+		}
+	}
+	err := c.visitRecentRetirements(ctx, lowestBase+1, state.Slot, func(key string) {
+		if _, isListed := retiredKeys[key]; isListed {
+			retiredKeys[key] = true
+		}
+	})
+	return planGarbage(unprotected, state.Floor, retiredKeys), err
+}
+
+func (c *collection) executeDeletions(ctx context.Context, plan garbagePlan) error {
+	deletions := plan.deletions
+	if !c.policy.DryRun {
+		if plan.floor > c.getState().Floor {
+			if err := c.submitFinal(ctx, c.repository, repostate.Operation{Fence: &repostate.Fence{Floor: plan.floor}}); err != nil {
+				return err
+			}
+		}
+		deletions = listDeletable(deletions, c.getState())
+	}
+	if err := c.deleteObjects(ctx, deletions); err != nil {
+		return err
+	}
+	keys := c.spentManifests
+	c.spentManifests = nil
+	return c.deleteKeys(ctx, keys)
+}
+
+func (c *collection) deleteObjects(ctx context.Context, objects []storedObject) error {
+	if len(objects) > 0 {
+		c.reportProgress("deleting %d stored objects", len(objects))
+	}
+	for batch := range slices.Chunk(objects, objstore.MaxPageKeys) {
+		keys, size := make([]string, len(batch)), int64(0)
+		for index, stored := range batch {
+			keys[index], size = stored.key, size+stored.size
+		}
+		if err := c.deleteKeys(ctx, keys); err != nil {
+			return err
+		}
+		c.report.Deleted.Add(Usage{KeyCount: len(keys), Bytes: size})
+		c.stats.deletedKeyCount.Add(int64(len(keys)))
+		c.stats.deletedBytes.Add(size)
+	}
+	return nil
+}
+
+func (c *collection) deleteKeys(ctx context.Context, keys []string) error {
+	if c.policy.DryRun || len(keys) == 0 {
+		return nil
+	}
+	return c.options.Store.Delete(ctx, keys...)
+}
+
+func (c *collection) recordUsage(state *repostate.State) {
+	c.report.Slot = state.Slot
+	c.report.Live, c.report.Pinned = Usage{KeyCount: len(state.Packs), Bytes: sumSizes(state.Packs)}, Usage{}
+	for _, retained := range state.Retained {
+		c.report.Pinned.addKey(retained.Pack.Size)
+	}
+}

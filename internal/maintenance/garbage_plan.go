@@ -1,0 +1,92 @@
+package maintenance
+
+import (
+	"math"
+	"time"
+
+	"github.com/veltrane/packlog/internal/layout"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// storedObject is a listed pack or manifest.
+type storedObject struct {
+	key  string
+	size int64
+	base uint64
+	// isManifest is true of an upload that holds no pack, and so can never be live.
+	isManifest bool
+	isUpload   bool
+	// isExpired means that the grace period has passed since the upload.
+	isExpired bool
+}
+
+// parseStoredObject returns false for a key that packlog did not write.
+func parseStoredObject(info objstore.ObjectInfo, grace time.Duration) (storedObject, bool) {
+	stored := storedObject{key: info.Key, size: info.Size, isExpired: hasElapsed(grace, info.ModifiedAt)}
+	if upload, ok := layout.ParseUploadKey(info.Key); ok {
+		stored.base, stored.isManifest, stored.isUpload = upload.Base, !upload.HasPack, true
+		return stored, true
+	}
+	base, ok := layout.ParsePackKey(info.Key)
+	stored.base = base
+	return stored, ok
+}
+
+// garbagePlan lists what to delete once the state's floor is at least floor.
+type garbagePlan struct {
+	floor     uint64
+	deletions []storedObject
+	deferred  Usage
+}
+
+// listUnprotected returns the objects that are neither live nor pinned in state.
+func listUnprotected(objects []storedObject, state *repostate.State) []storedObject {
+	isProtected := newKeySet(state.GetProtectedPacks())
+	var unprotected []storedObject
+	for _, stored := range objects {
+		if !isProtected[stored.key] {
+			unprotected = append(unprotected, stored)
+		}
+	}
+	return unprotected
+}
+
+// planGarbage chooses among unprotected objects. retiredKeys holds the packs
+// that stopped being live within the grace period. The floor stays at or below
+// the base of every young pack that may yet be committed, so that its writer
+// need not upload it again.
+func planGarbage(unprotected []storedObject, currentFloor uint64, retiredKeys map[string]bool) garbagePlan {
+	maxFloor := uint64(math.MaxUint64)
+	for _, stored := range unprotected {
+		if !stored.isExpired && !stored.isManifest && !retiredKeys[stored.key] && stored.base >= currentFloor {
+			maxFloor = min(maxFloor, stored.base)
+		}
+	}
+	var plan garbagePlan
+	for _, stored := range unprotected {
+		switch {
+		case !stored.isExpired, retiredKeys[stored.key], !stored.isManifest && stored.base >= maxFloor:
+			plan.deferred.addKey(stored.size)
+		case stored.isManifest:
+			plan.deletions = append(plan.deletions, stored)
+		default:
+			plan.deletions = append(plan.deletions, stored)
+			plan.floor = max(plan.floor, stored.base+1)
+		}
+	}
+	return plan
+}
+
+// listDeletable applies the safety rule of collection: a pack may be deleted
+// only if, in one state, it is unprotected and its base is below the floor.
+// No later state can then make it live.
+func listDeletable(deletions []storedObject, state *repostate.State) []storedObject {
+	var deletable []storedObject
+	for _, stored := range listUnprotected(deletions, state) {
+		if stored.isManifest || stored.base < state.Floor {
+			deletable = append(deletable, stored)
+		}
+	}
+	return deletable
+}

@@ -1,0 +1,77 @@
+// Package maintenance compacts packs, prunes unreachable objects and deletes
+// garbage from the bucket. Any number of instances may run any step at once,
+// and may pause or crash anywhere: the log decides every change, and clocks
+// decide only when work is attempted. docs/maintenance.md has the rules.
+package maintenance
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/reponame"
+	"github.com/veltrane/packlog/internal/repository"
+)
+
+// DefaultMemoryLimit is the default of Options.MemoryLimit.
+const DefaultMemoryLimit = 2 << 30
+
+// Options configures a Maintainer. Store and OpenRepository are required.
+type Options struct {
+	Store          objstore.Store
+	OpenRepository func(reponame.Name) *repository.Repository
+	// MemoryLimit bounds, in bytes, the memory of all merges and repacks together.
+	MemoryLimit int64
+	// ThreadCount bounds the goroutines of one repack. The default is a quarter
+	// of the cores, at most 4, which leaves the others to requests.
+	ThreadCount int
+	// SpoolDirectory holds the packs being written. The default is the system's temporary directory.
+	SpoolDirectory string
+	Logger         *slog.Logger
+}
+
+// Maintainer runs the maintenance of one process. It is safe for concurrent use.
+type Maintainer struct {
+	options Options
+	lanes   lanes
+	stats   counters
+	// nonce tells this process's sweep claims from those of others.
+	nonce uint64
+
+	// backgroundContext is canceled by Close.
+	backgroundContext context.Context
+	cancelBackground  context.CancelFunc
+	background        sync.WaitGroup
+	// mutex orders additions to background before Close, and guards scheduledKeys.
+	mutex sync.Mutex
+	// scheduledKeys holds the key of the first input of each background merge.
+	scheduledKeys map[string]bool
+}
+
+// New returns a Maintainer. It starts no goroutine.
+func New(options Options) *Maintainer {
+	options.MemoryLimit = cmp.Or(options.MemoryLimit, DefaultMemoryLimit)
+	options.ThreadCount = cmp.Or(options.ThreadCount, min(max(runtime.GOMAXPROCS(0)/4, 1), 4))
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Maintainer{
+		options:           options,
+		lanes:             newLanes(options.MemoryLimit),
+		nonce:             rand.Uint64(),
+		backgroundContext: ctx,
+		cancelBackground:  cancel,
+		scheduledKeys:     make(map[string]bool),
+	}
+}
+
+// Close cancels the background merges and waits until they have returned.
+func (m *Maintainer) Close() {
+	m.mutex.Lock()
+	m.cancelBackground()
+	m.mutex.Unlock()
+	m.background.Wait()
+}

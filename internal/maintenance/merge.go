@@ -1,0 +1,95 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repack"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// mergePacks replaces the packs of group with one. It returns errSuperseded if
+// one of them stops being live first.
+func (m *Maintainer) mergePacks(ctx context.Context, repository *repository.Repository, group mergeGroup) error {
+	lane := m.lanes.chooseLane(group)
+	output, err := lane.buildPack(ctx, func() (*repack.Result, error) { return m.buildMergedPack(ctx, repository, group, lane) })
+	if err == nil {
+		defer output.Close()
+		operation := repostate.Operation{Replace: &repostate.Replace{Inputs: listKeys(group.packs)}}
+		if group.isTemporary {
+			_, err = submitUpload(ctx, repository, operation, output)
+		} else {
+			_, err = m.submitDurable(ctx, repository, operation, output, slices.ContainsFunc(group.packs, isUpload))
+		}
+	}
+	switch {
+	case err == nil:
+		m.stats.mergeCount.Add(1)
+	case errors.Is(err, errSuperseded):
+		m.stats.supersededMergeCount.Add(1)
+	}
+	return err
+}
+
+func (m *Maintainer) buildMergedPack(ctx context.Context, repository *repository.Repository, group mergeGroup, lane *lane) (*repack.Result, error) {
+	state := repository.Log.GetCachedState()
+	if state.Slot < group.getLastSlot() {
+		// The repository was evicted from memory while the merge was queued.
+		var err error
+		if state, err = repository.Log.Sync(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if !areLive(group.packs, listMergeablePacks(state)) {
+		return nil, errSuperseded
+	}
+	build, options := repack.MergePacks, m.getRepackOptions(state, lane)
+	if group.optimize {
+		build, options.Tips = repack.OptimizePacks, listTips(state)
+	}
+	output, err := build(ctx, repository.OpenObjects(state), group.packs, options)
+	if err != nil {
+		return nil, classifyReadError(ctx, repository, state, group.packs, err)
+	}
+	return output, nil
+}
+
+func (m *Maintainer) getRepackOptions(state *repostate.State, lane *lane) repack.Options {
+	return repack.Options{
+		Format: state.Format, Concurrency: m.options.ThreadCount,
+		MemoryLimit: lane.contentMemoryLimit, SpoolDirectory: m.options.SpoolDirectory,
+	}
+}
+
+// listTips returns the values of the refs, the default branch first.
+func listTips(state *repostate.State) []object.ID {
+	tips := make([]object.ID, 0, state.Refs.Len())
+	if head, exists := state.Refs.Get(state.Head); exists {
+		tips = append(tips, head.ID)
+	}
+	for ref := range state.Refs.All() {
+		if ref.Name != state.Head {
+			tips = append(tips, ref.ID)
+		}
+	}
+	return tips
+}
+
+// classifyReadError returns errSuperseded in place of readErr if packs, which
+// are live in state, have since been replaced or pruned: their absence is then no damage.
+func classifyReadError(ctx context.Context, repository *repository.Repository, state *repostate.State, packs []*repostate.Pack, readErr error) error {
+	current, err := repository.Log.Sync(ctx)
+	if err == nil && (current.ValidationFloor > state.Slot || !areLive(packs, current.Packs) ||
+		state.HasCondemnedPacks() && !current.HasCondemnedPacks()) {
+		return errSuperseded
+	}
+	return readErr
+}
+
+func areLive(packs, livePacks []*repostate.Pack) bool {
+	_, missing := splitPacks(packs, newPackMatcher(livePacks))
+	return len(missing) == 0
+}

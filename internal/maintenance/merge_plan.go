@@ -1,0 +1,130 @@
+package maintenance
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/odb"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// The constants are derived in journal/compaction-policy.md.
+const (
+	// mergeFanIn is the number of packs of one size class that form a group,
+	// and the ratio between consecutive size classes.
+	mergeFanIn     = 1 << mergeFanInBits
+	mergeFanInBits = 3
+	sizeClassCount = 8
+	// smallestClassSize is the exclusive upper bound of size class 0.
+	smallestClassSize = 128 << 10
+	// minRepackSize is the smallest unoptimized size that starts a full repack.
+	minRepackSize = 256 << 10
+	// repackSizeDivisor starts a full repack when the unoptimized size reaches
+	// the optimized size divided by it.
+	repackSizeDivisor = 2
+
+	// A group that is still live after minTakeoverSlots, plus one slot for
+	// every so many input bytes, passes to another instance.
+	minTakeoverSlots           = 64
+	mergeBytesPerTakeoverSlot  = 256 << 10
+	repackBytesPerTakeoverSlot = 8 << 10
+)
+
+// mergeGroup is a set of live packs, oldest first, that one pack is to replace.
+type mergeGroup struct {
+	packs []*repostate.Pack
+	// optimize selects delta search, a commit graph and bitmaps instead of copying entries.
+	optimize bool
+	// isTemporary means that a later merge is expected to replace the output, which is stored under uploads/.
+	isTemporary bool
+}
+
+// planOwnedMerges returns the merges that fall to the instance that won the
+// last slot of state. Groups are disjoint and each has one owner at a time, so
+// instances neither repeat nor invalidate each other's merges.
+func planOwnedMerges(state *repostate.State, maxObjectCount int) []mergeGroup {
+	return slices.DeleteFunc(partitionPacks(listMergeablePacks(state), maxObjectCount), func(group mergeGroup) bool {
+		return (state.Slot-group.getLastSlot())%group.getTakeoverSlots() != 0
+	})
+}
+
+// listMergeablePacks omits condemned packs, and inherited ones: a fork must not store its source again.
+func listMergeablePacks(state *repostate.State) []*repostate.Pack {
+	return slices.DeleteFunc(slices.Clone(state.Packs), func(pack *repostate.Pack) bool {
+		return pack.Condemned || state.IsInherited(pack)
+	})
+}
+
+// partitionPacks replays the arrival of packs slot by slot, and returns each
+// group that became complete. Neither a later slot's packs nor the removal of a
+// whole group changes another group, so all later states agree on it.
+func partitionPacks(packs []*repostate.Pack, maxObjectCount int) []mergeGroup {
+	optimized, _ := splitPacks(packs, odb.HasGraph)
+	partition := partition{optimized: optimized, maxObjectCount: maxObjectCount}
+	for index, pack := range packs {
+		if !odb.HasGraph(pack) {
+			class := getSizeClass(pack.Size)
+			partition.pending[class] = append(partition.pending[class], pack)
+		}
+		if index+1 == len(packs) || packs[index+1].Slot != pack.Slot {
+			partition.completeRepack(pack.Slot)
+			partition.completeMerges()
+		}
+	}
+	return partition.groups
+}
+
+type partition struct {
+	maxObjectCount int
+	optimized      []*repostate.Pack
+	// pending holds, by size class, the unoptimized packs that are in no group.
+	pending   [sizeClassCount][]*repostate.Pack
+	groups    []mergeGroup
+	hasRepack bool
+}
+
+// completeRepack groups the optimized packs with all pending ones, once those are large enough.
+func (p *partition) completeRepack(slot uint64) {
+	if p.hasRepack || len(p.optimized) > 0 && slot < p.optimized[len(p.optimized)-1].Slot {
+		return
+	}
+	packs := slices.Concat(p.pending[:]...)
+	if sumSizes(packs) < max(minRepackSize, sumSizes(p.optimized)/repackSizeDivisor) {
+		return
+	}
+	if packs = append(packs, p.optimized...); sumObjectCounts(packs) <= p.maxObjectCount {
+		slices.SortFunc(packs, compareAges)
+		p.groups, p.hasRepack = append(p.groups, mergeGroup{packs: packs, optimize: true}), true
+		clear(p.pending[:])
+	}
+}
+
+// completeMerges groups each size class that has mergeFanIn packs. Packs that
+// are too large to merge within the memory limit stay as they are.
+func (p *partition) completeMerges() {
+	for class, packs := range p.pending {
+		if len(packs) < mergeFanIn {
+			continue
+		}
+		if sumObjectCounts(packs) <= p.maxObjectCount {
+			p.groups = append(p.groups, mergeGroup{packs: packs, isTemporary: true})
+		}
+		p.pending[class] = nil
+	}
+}
+
+func getSizeClass(size int64) int {
+	return min((bits.Len64(uint64(size/smallestClassSize))+mergeFanInBits-1)/mergeFanInBits, sizeClassCount-1)
+}
+
+// getLastSlot returns the slot that completed the group.
+func (g mergeGroup) getLastSlot() uint64 { return g.packs[len(g.packs)-1].Slot }
+
+// getTakeoverSlots returns the number of slots after which the group's owner is presumed to have failed.
+func (g mergeGroup) getTakeoverSlots() uint64 {
+	bytesPerSlot := int64(mergeBytesPerTakeoverSlot)
+	if g.optimize {
+		bytesPerSlot = repackBytesPerTakeoverSlot
+	}
+	return uint64(minTakeoverSlots + sumSizes(g.packs)/bytesPerSlot)
+}

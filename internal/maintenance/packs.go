@@ -1,0 +1,65 @@
+package maintenance
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/layout"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// splitPacks returns the packs that match and those that do not, each in their order.
+func splitPacks(packs []*repostate.Pack, matches func(*repostate.Pack) bool) (matching, others []*repostate.Pack) {
+	for _, pack := range packs {
+		if matches(pack) {
+			matching = append(matching, pack)
+		} else {
+			others = append(others, pack)
+		}
+	}
+	return matching, others
+}
+
+func sumSizes(packs []*repostate.Pack) int64 {
+	var size int64
+	for _, pack := range packs {
+		size += pack.Size
+	}
+	return size
+}
+
+func sumObjectCounts(packs []*repostate.Pack) int {
+	count := 0
+	for _, pack := range packs {
+		count += int(pack.ObjectCount)
+	}
+	return count
+}
+
+func listKeys(packs []*repostate.Pack) []string {
+	keys := make([]string, len(packs))
+	for index, pack := range packs {
+		keys[index] = pack.Key
+	}
+	return keys
+}
+
+// newPackMatcher returns a predicate that is true of a pack whose key is that of one of packs.
+func newPackMatcher(packs []*repostate.Pack) func(*repostate.Pack) bool {
+	keys := newKeySet(packs)
+	return func(pack *repostate.Pack) bool { return keys[pack.Key] }
+}
+
+func newKeySet(packs []*repostate.Pack) map[string]bool {
+	keys := make(map[string]bool, len(packs))
+	for _, pack := range packs {
+		keys[pack.Key] = true
+	}
+	return keys
+}
+
+func compareAges(left, right *repostate.Pack) int { return cmp.Compare(left.AddedAt, right.AddedAt) }
+
+func isUpload(pack *repostate.Pack) bool { return strings.HasPrefix(pack.Key, layout.UploadsRoot) }
+
+func isCondemned(pack *repostate.Pack) bool { return pack.Condemned }

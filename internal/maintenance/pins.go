@@ -1,0 +1,164 @@
+package maintenance
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/layout"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// getDeletionRetention returns how long a deleted repository keeps its packs.
+func (p Policy) getDeletionRetention() time.Duration { return max(p.Retention, p.Grace) }
+
+// releaseExpiredDeletions removes the pins that keep deleted repositories restorable.
+func (c *collection) releaseExpiredDeletions(ctx context.Context, state *repostate.State) error {
+	var pinIDs []uint64
+	for _, pin := range state.Pins {
+		if pin.Holder == "" && hasElapsed(c.policy.getDeletionRetention(), pin.Time.ToTime()) {
+			c.reportProgress("releasing the repository that was deleted in slot %d", pin.Slot)
+			pinIDs = append(pinIDs, pin.ID)
+		}
+	}
+	return c.releasePins(ctx, pinIDs)
+}
+
+// releaseOrphanPins removes the pins of forks that crashed before they were
+// created. A pin is checked when its announcement is about to be deleted, so a
+// template with many forks does not pay for all of them in every collection.
+func (c *collection) releaseOrphanPins(ctx context.Context, state *repostate.State, objects []storedObject) error {
+	lowestBase := state.Slot
+	for _, stored := range objects {
+		if stored.isManifest && stored.isExpired {
+			lowestBase = min(lowestBase, stored.base)
+		}
+	}
+	var pinIDs []uint64
+	for _, pin := range state.Pins {
+		// A pin is slightly younger than its announcement, hence half the grace period.
+		if pin.Holder == "" || pin.Slot <= lowestBase && !c.policy.Exhaustive || !hasElapsed(c.policy.Grace/2, pin.Time.ToTime()) {
+			continue
+		}
+		isOrphan, err := c.fenceUnlessHeld(ctx, pin)
+		if err != nil {
+			return err
+		}
+		if isOrphan {
+			c.reportProgress("releasing the pin of %s, which does not use it", pin.Holder)
+			pinIDs = append(pinIDs, pin.ID)
+		}
+	}
+	return c.releasePins(ctx, pinIDs)
+}
+
+// fenceUnlessHeld reports whether the holder does not have pin and never will.
+// The fence makes the Create of a fork that is only paused fail and start again.
+func (c *collection) fenceUnlessHeld(ctx context.Context, pin repostate.Pin) (isOrphan bool, err error) {
+	holder := c.options.OpenRepository(pin.Holder)
+	isPin := func(source repostate.Source) bool { return source.Name == c.repository.Name && source.PinID == pin.ID }
+	state, err := holder.Log.Sync(ctx)
+	if err != nil || slices.ContainsFunc(state.Sources, isPin) {
+		return false, err
+	}
+	if c.policy.DryRun || state.ValidationFloor > pin.HolderSlot {
+		return true, nil
+	}
+	if err := c.submitFinal(ctx, holder, repostate.Operation{Fence: &repostate.Fence{ValidationFloor: pin.HolderSlot + 1}}); err != nil {
+		return false, err
+	}
+	state = holder.Log.GetCachedState()
+	return state.ValidationFloor > pin.HolderSlot && !slices.ContainsFunc(state.Sources, isPin), nil
+}
+
+func (c *collection) releasePins(ctx context.Context, pinIDs []uint64) error {
+	if len(pinIDs) == 0 {
+		return nil
+	}
+	c.report.ReleasedPinCount += len(pinIDs)
+	return c.submitFinal(ctx, c.repository, repostate.Operation{Unpin: &repostate.Unpin{PinIDs: pinIDs}})
+}
+
+// releaseUnusedSources removes this repository's pins in the logs of the
+// sources whose packs it stopped using at least a grace period ago.
+func (c *collection) releaseUnusedSources(ctx context.Context) error {
+	state := c.getState()
+	unused := slices.DeleteFunc(slices.Clone(state.Sources), state.NeedsSource)
+	if len(unused) == 0 {
+		return nil
+	}
+	isWithinGrace := false
+	err := c.visitRecentRetirements(ctx, 1, state.Slot, func(key string) {
+		owner, _ := layout.ParseRepository(key)
+		isWithinGrace = isWithinGrace || owner != c.repository.Name
+	})
+	if err != nil || isWithinGrace {
+		return err
+	}
+	for _, source := range unused {
+		c.reportProgress("releasing the pin in %s", source.Name)
+		c.report.ReleasedPinCount++
+		if err := c.releaseSource(ctx, source); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *collection) releaseSource(ctx context.Context, source repostate.Source) error {
+	if c.policy.DryRun {
+		return nil
+	}
+	// The announcement of the Unpin stays, and leads a sweep to the source's garbage.
+	origin := c.options.OpenRepository(source.Name)
+	if _, err := submitUpload(ctx, origin, repostate.Operation{Unpin: &repostate.Unpin{PinIDs: []uint64{source.PinID}}}, nil); err != nil {
+		return err
+	}
+	if err := c.submitFinal(ctx, c.repository, repostate.Operation{ReleaseSource: &repostate.ReleaseSource{Source: source}}); err != nil {
+		return err
+	}
+	if !c.policy.Exhaustive {
+		return nil
+	}
+	return c.collectSourceGarbage(ctx, origin)
+}
+
+// collectSourceGarbage deletes the packs that only this repository kept in
+// origin, such as those under its name before a rename. It prunes nothing there.
+func (c *collection) collectSourceGarbage(ctx context.Context, origin *repository.Repository) error {
+	policy := Policy{Grace: c.policy.Grace, Retention: max(c.policy.Retention, DefaultRetention), Exhaustive: true}
+	run := &collection{Maintainer: c.Maintainer, repository: origin, policy: policy, observer: c.observer, report: &Report{}}
+	err := run.collectGarbage(ctx)
+	c.report.Deleted.Add(run.report.Deleted)
+	return err
+}
+
+// isSoleUser reports whether the packs that came from source are stored for
+// this repository alone, as they are after a rename. Copying them then stores nothing twice.
+func (c *collection) isSoleUser(ctx context.Context, source repostate.Source) (bool, error) {
+	state, err := c.options.OpenRepository(source.Name).Log.Sync(ctx)
+	if err != nil {
+		return false, err
+	}
+	pin, found := state.GetPin(source.PinID)
+	if !found || state.Exists() && state.CreatedSlot <= pin.Slot {
+		return false, nil
+	}
+	isOtherUse := func(retained repostate.RetainedPack) bool {
+		return pin.Covers(retained) && (newKeySet(state.Packs)[retained.Pack.Key] ||
+			slices.ContainsFunc(state.Pins, func(other repostate.Pin) bool { return other.ID != pin.ID && other.Covers(retained) }))
+	}
+	if slices.ContainsFunc(state.Retained, isOtherUse) {
+		return false, nil
+	}
+	for _, origin := range state.Sources {
+		isFromOrigin := func(retained repostate.RetainedPack) bool {
+			return pin.Covers(retained) && retained.Pack.AddedAt == origin.AddedAt
+		}
+		if slices.ContainsFunc(state.Retained, isFromOrigin) {
+			return c.isSoleUser(ctx, origin)
+		}
+	}
+	return true, nil
+}

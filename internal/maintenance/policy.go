@@ -1,0 +1,32 @@
+package maintenance
+
+import "time"
+
+// The defaults of Policy and of the interval between sweeps.
+const (
+	DefaultGrace         = time.Hour
+	DefaultRetention     = 14 * 24 * time.Hour
+	DefaultSweepInterval = 15 * time.Minute
+	// MinServingRetention is the shortest retention for a server's own sweeps:
+	// retention lets a request finish after the branch that it saw was deleted.
+	MinServingRetention = time.Hour
+)
+
+// Policy selects what a collection does. No value endangers reachable objects.
+type Policy struct {
+	// Grace is how long an orphan stays after its upload, and a replaced pack after its retirement.
+	Grace time.Duration
+	// Retention is how long a deleted repository, and the objects of a former ref value, stay.
+	Retention time.Duration
+	// Exhaustive also does the work that is not due: it searches for
+	// unreachable objects, merges all packs into one, and checks every pin.
+	Exhaustive bool
+	// DryRun reports the plan of each step and writes nothing.
+	DryRun bool
+}
+
+// hasElapsed reports whether period has passed since start, which another clock
+// may have measured. A zero period has always passed.
+func hasElapsed(period time.Duration, start time.Time) bool {
+	return period == 0 || time.Since(start) >= period
+}

@@ -1,0 +1,152 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/odb"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// pruneDelayDivisor delays pruning by Policy.Retention divided by it, so that
+// a repository with constant forced updates is not pruned in every sweep.
+const pruneDelayDivisor = 4
+
+// pruneObjects drops the objects that have been unreachable for the retention
+// period, in two operations: Condemn and Retire. It first finishes a pruning
+// that another instance left between the two.
+func (c *collection) pruneObjects(ctx context.Context) error {
+	for range maxStepAttempts {
+		err := c.retireCondemnedPacks(ctx, closedPacks{})
+		if err == nil {
+			err = c.pruneIfDue(ctx, c.getState())
+		}
+		if !errors.Is(err, errSuperseded) {
+			return err
+		}
+	}
+	if c.policy.Exhaustive {
+		return errSuperseded
+	}
+	return nil
+}
+
+// getPruneTime returns when pruning is due, or the zero time if no ref update has discarded objects since the last one.
+func (c *collection) getPruneTime(ctx context.Context, state *repostate.State) (time.Time, error) {
+	if !state.Exists() || state.LastDiscardSlot <= state.PrunedThroughSlot {
+		return time.Time{}, nil
+	}
+	record, err := c.repository.Log.ReadRecord(ctx, state.PrunedThroughSlot+1)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return record.Time.ToTime().Add(c.policy.Retention + c.policy.Retention/pruneDelayDivisor), nil
+}
+
+func (c *collection) pruneIfDue(ctx context.Context, state *repostate.State) error {
+	pruneAt, err := c.getPruneTime(ctx, state)
+	isDue := !pruneAt.IsZero() && (c.policy.Retention == 0 || !time.Now().Before(pruneAt))
+	if err != nil || !state.Exists() || !isDue && !c.policy.Exhaustive {
+		return err
+	}
+	c.reportProgress("searching %d packs for unreachable objects", len(state.Packs))
+	plan, err := c.planPrune(ctx, state)
+	if err != nil {
+		return classifyReadError(ctx, c.repository, state, state.Packs, err)
+	}
+	c.report.InheritedObjectCount = plan.inheritedObjectCount
+	if len(plan.inputs) > 0 {
+		c.reportProgress("pruning %d objects from %d packs", plan.prunedObjectCount, len(plan.inputs))
+	}
+	if !c.policy.DryRun {
+		if err := c.executePrune(ctx, state, plan); err != nil {
+			return err
+		}
+		c.stats.prunedObjectCount.Add(int64(plan.prunedObjectCount))
+	}
+	c.report.PrunedObjectCount += plan.prunedObjectCount
+	return nil
+}
+
+func (c *collection) executePrune(ctx context.Context, state *repostate.State, plan prunePlan) error {
+	if len(plan.inputs) == 0 && min(plan.prunedThroughSlot, state.LastDiscardSlot) <= state.PrunedThroughSlot {
+		return nil
+	}
+	condemn := &repostate.Condemn{Inputs: listKeys(plan.inputs), PrunedThroughSlot: plan.prunedThroughSlot}
+	result, err := c.submitObjects(ctx, state, plan.keptObjects, repostate.Operation{Condemn: condemn})
+	if err != nil {
+		return err
+	}
+	_, closed := splitPacks(state.Packs, newPackMatcher(plan.inputs))
+	if result.Pack != nil {
+		closed = append(closed, result.Pack)
+	}
+	if err := c.retireCondemnedPacks(ctx, closedPacks{keys: newKeySet(closed), condemnSlot: result.Slot}); err != nil {
+		return err
+	}
+	// An input that compaction replaced before the Condemn has passed its unreachable objects on.
+	if condemned, _ := splitPacks(result.State.Packs, isCondemned); len(condemned) < len(plan.inputs) {
+		return errSuperseded
+	}
+	return nil
+}
+
+// closedPacks names packs whose objects refer to nothing that the Condemn in
+// condemnSlot drops. It only saves the rescue from reading them.
+type closedPacks struct {
+	keys        map[string]bool
+	condemnSlot uint64
+}
+
+// retireCondemnedPacks copies what is still needed out of the condemned packs, and retires them.
+func (c *collection) retireCondemnedPacks(ctx context.Context, closed closedPacks) error {
+	state := c.getState()
+	condemned, others := splitPacks(state.Packs, isCondemned)
+	if len(condemned) == 0 || c.policy.DryRun {
+		return nil
+	}
+	if state.ValidationFloor == closed.condemnSlot {
+		others = slices.DeleteFunc(others, func(pack *repostate.Pack) bool { return closed.keys[pack.Key] })
+	}
+	c.reportProgress("retiring %d condemned packs", len(condemned))
+	rescued, err := c.listRescuedObjects(ctx, state, others)
+	if err != nil {
+		return classifyReadError(ctx, c.repository, state, state.Packs, err)
+	}
+	_, err = c.submitObjects(ctx, state, rescued, repostate.Operation{Retire: &repostate.Retire{Inputs: listKeys(condemned)}})
+	return err
+}
+
+// listRescuedObjects returns the objects that only condemned packs hold, and
+// that a ref, a retained ref value or any object in rootPacks reaches.
+func (c *collection) listRescuedObjects(ctx context.Context, state *repostate.State, rootPacks []*repostate.Pack) ([]object.ID, error) {
+	objects := c.repository.OpenObjects(state)
+	roots, _, err := c.listRoots(ctx, state, objects)
+	if err != nil {
+		return nil, err
+	}
+	for _, pack := range rootPacks {
+		ids, err := listPackObjects(ctx, objects, pack)
+		if err != nil {
+			return nil, err
+		}
+		roots = append(roots, ids...)
+	}
+	var rescued []object.ID
+	err = objects.Retry(ctx, func() error {
+		reachable := objects.NewSet()
+		err := reachable.AddHistory(ctx, roots, nil)
+		if err != nil {
+			return err
+		}
+		if err := reachable.Filter(ctx, func(info odb.Info) bool { return info.Condemned }); err != nil {
+			return err
+		}
+		rescued, err = reachable.ListIDs(ctx)
+		return err
+	})
+	return rescued, err
+}

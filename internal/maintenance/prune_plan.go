@@ -1,0 +1,117 @@
+package maintenance
+
+import (
+	"context"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/odb"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// prunePlan replaces inputs, the packs that hold unreachable objects, with one pack of keptObjects.
+type prunePlan struct {
+	inputs            []*repostate.Pack
+	keptObjects       []object.ID
+	prunedThroughSlot uint64
+	prunedObjectCount int
+	// inheritedObjectCount counts the unreachable objects that stay in inherited packs.
+	inheritedObjectCount int
+}
+
+func (c *collection) planPrune(ctx context.Context, state *repostate.State) (prunePlan, error) {
+	objects := c.repository.OpenObjects(state)
+	roots, prunedThroughSlot, err := c.listRoots(ctx, state, objects)
+	if err != nil {
+		return prunePlan{}, err
+	}
+	plan := prunePlan{prunedThroughSlot: prunedThroughSlot}
+	err = objects.Retry(ctx, func() error {
+		reachable := objects.NewSet()
+		err := reachable.AddHistory(ctx, roots, nil)
+		if err != nil {
+			return err
+		}
+		survey := packSurvey{objects: objects, reachable: reachable}
+		if plan.inputs, err = c.choosePruneInputs(ctx, state, survey); err != nil {
+			return err
+		}
+		return plan.divideObjects(ctx, state, survey)
+	})
+	return plan, err
+}
+
+// packSurvey compares the content of packs with the reachable objects.
+type packSurvey struct {
+	objects   *odb.Snapshot
+	reachable *odb.ObjectSet
+}
+
+// readObjects returns the objects in packs, and the unreachable ones among them.
+func (s packSurvey) readObjects(ctx context.Context, packs ...*repostate.Pack) (all, unreachable *odb.ObjectSet, err error) {
+	all = s.objects.NewSet()
+	for _, pack := range packs {
+		ids, err := listPackObjects(ctx, s.objects, pack)
+		if err != nil {
+			return nil, nil, err
+		}
+		if err := all.Add(ctx, ids...); err != nil {
+			return nil, nil, err
+		}
+	}
+	unreachable = all.Clone()
+	unreachable.Subtract(s.reachable)
+	return all, unreachable, nil
+}
+
+func (c *collection) choosePruneInputs(ctx context.Context, state *repostate.State, survey packSurvey) ([]*repostate.Pack, error) {
+	inherited, own := splitPacks(state.Packs, state.IsInherited)
+	var inputs []*repostate.Pack
+	if isDropped, err := c.shouldDropInherited(ctx, state, survey, inherited); err != nil {
+		return nil, err
+	} else if isDropped {
+		inputs = inherited
+	}
+	for _, pack := range own {
+		_, unreachable, err := survey.readObjects(ctx, pack)
+		if err != nil {
+			return nil, err
+		}
+		if unreachable.Len() > 0 {
+			inputs = append(inputs, pack)
+		}
+	}
+	return inputs, nil
+}
+
+// shouldDropInherited decides on all inherited packs at once, since one pin
+// covers them. They go if that copies nothing, or nothing that is stored for others too.
+func (c *collection) shouldDropInherited(ctx context.Context, state *repostate.State, survey packSurvey, inherited []*repostate.Pack) (bool, error) {
+	// The ref values that the source lost before the fork are not in this log, and may still be retained.
+	if len(inherited) == 0 || !hasElapsed(c.policy.Retention, state.CreatedAt.ToTime()) {
+		return false, nil
+	}
+	all, unreachable, err := survey.readObjects(ctx, inherited...)
+	if err != nil || unreachable.Len() == 0 || unreachable.Len() == all.Len() {
+		return err == nil && unreachable.Len() > 0, err
+	}
+	index := slices.IndexFunc(state.Sources, func(source repostate.Source) bool { return source.AddedAt == inherited[0].AddedAt })
+	return c.isSoleUser(ctx, state.Sources[index])
+}
+
+func (p *prunePlan) divideObjects(ctx context.Context, state *repostate.State, survey packSurvey) error {
+	_, remainingPacks := splitPacks(state.Packs, newPackMatcher(p.inputs))
+	remaining, inherited, err := survey.readObjects(ctx, remainingPacks...)
+	if err != nil {
+		return err
+	}
+	kept, pruned, err := survey.readObjects(ctx, p.inputs...)
+	if err != nil {
+		return err
+	}
+	kept.Subtract(pruned)
+	kept.Subtract(remaining)
+	p.prunedObjectCount, p.inheritedObjectCount = pruned.Len(), inherited.Len()
+	p.keptObjects, err = kept.ListIDs(ctx)
+	return err
+}

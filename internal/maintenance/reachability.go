@@ -1,0 +1,56 @@
+package maintenance
+
+import (
+	"context"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/odb"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// listRoots returns the values of the refs, and the values that refs lost
+// within the retention period. No value lost in or before prunedThroughSlot is among them.
+func (c *collection) listRoots(ctx context.Context, state *repostate.State, objects *odb.Snapshot) (roots []object.ID, prunedThroughSlot uint64, err error) {
+	discarded, prunedThroughSlot, err := c.listDiscardedValues(ctx, state)
+	if err != nil {
+		return nil, 0, err
+	}
+	// A value is absent after a pruning with a shorter retention, or if it belonged to a deleted repository.
+	infos, err := objects.Lookup(ctx, discarded)
+	if err != nil {
+		return nil, 0, err
+	}
+	for index, info := range infos {
+		if info.Type != 0 {
+			roots = append(roots, discarded[index])
+		}
+	}
+	for ref := range state.Refs.All() {
+		roots = append(roots, ref.ID)
+	}
+	return roots, prunedThroughSlot, nil
+}
+
+func (c *collection) listDiscardedValues(ctx context.Context, state *repostate.State) (values []object.ID, prunedThroughSlot uint64, err error) {
+	prunedThroughSlot = state.Slot
+	err = c.visitRecentOperations(ctx, 1, state.LastDiscardSlot, c.policy.Retention, func(slot uint64, operation *repostate.Operation) {
+		if operation.Push == nil || operation.Push.Format != state.Format {
+			return
+		}
+		for _, update := range operation.Push.Updates {
+			if update.MayDiscardObjects() {
+				values, prunedThroughSlot = append(values, update.Old), slot-1
+			}
+		}
+	})
+	return values, prunedThroughSlot, err
+}
+
+func listPackObjects(ctx context.Context, objects *odb.Snapshot, pack *repostate.Pack) ([]object.ID, error) {
+	entries, err := objects.ReadEntries(ctx, pack)
+	ids := make([]object.ID, len(entries))
+	for index, entry := range entries {
+		ids[index] = entry.ID
+	}
+	return ids, err
+}

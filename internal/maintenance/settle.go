@@ -1,0 +1,38 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// maxStepAttempts bounds how often a collection repeats a superseded step.
+const maxStepAttempts = 3
+
+// settlePacks moves the repository's packs out of uploads/ and optimizes them.
+// Background merges may replace small inputs meanwhile, so a repeated attempt
+// takes only the inputs that are still live.
+func (c *collection) settlePacks(ctx context.Context) error {
+	wasLive := newPackMatcher(c.getState().Packs)
+	for range maxStepAttempts {
+		packs, _ := splitPacks(listMergeablePacks(c.getState()), wasLive)
+		if err := c.mergeGroups(ctx, packs); !errors.Is(err, errSuperseded) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *collection) mergeGroups(ctx context.Context, packs []*repostate.Pack) error {
+	for _, group := range planSettlement(packs, c.policy.Exhaustive, c.getMaxObjectCount()) {
+		c.reportProgress("merging %d packs with %d objects", len(group.packs), sumObjectCounts(group.packs))
+		if !c.policy.DryRun {
+			if err := c.mergePacks(ctx, c.repository, group); err != nil {
+				return err
+			}
+		}
+		c.report.MergedPackCount += len(group.packs)
+	}
+	return nil
+}

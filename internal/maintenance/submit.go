@@ -1,0 +1,104 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repack"
+	"github.com/veltrane/packlog/internal/repolog"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// actor is the Operation.Actor of every operation that this package submits.
+const actor = "maintenance"
+
+// errSuperseded reports that a concurrent operation made a step pointless or invalid.
+var errSuperseded = errors.New("superseded by a concurrent operation")
+
+func ignoreSuperseded(err error) error {
+	if errors.Is(err, errSuperseded) {
+		return nil
+	}
+	return err
+}
+
+// submitUpload commits operation. Its output, which may be nil, is stored under uploads/.
+func submitUpload(ctx context.Context, repository *repository.Repository, operation repostate.Operation, output *repack.Result) (repolog.Result, error) {
+	var storedPack *io.SectionReader
+	if operation.Actor = actor; output != nil {
+		operation.Pack, storedPack = output.Pack, output.NewReader()
+	}
+	return checkVerdict(repository.Log.Submit(ctx, operation, storedPack))
+}
+
+// submitDurable commits operation, and stores its output under packs/. Sweeps do
+// not list that prefix, so a due marker stands for the output until the
+// operation's announcement does, unless the caller knows of a live upload.
+func (m *Maintainer) submitDurable(
+	ctx context.Context, repository *repository.Repository, operation repostate.Operation, output *repack.Result, hasLiveUpload bool,
+) (repolog.Result, error) {
+	operation.Actor, operation.Pack = actor, output.Pack
+	if hasLiveUpload {
+		return checkVerdict(repository.Log.SubmitDurable(ctx, operation, output.NewReader()))
+	}
+	markerKey, err := m.putDueMarker(ctx, repository.Name, time.Now().Add(DefaultGrace))
+	if err != nil {
+		return repolog.Result{}, err
+	}
+	result, err := repository.Log.SubmitDurable(ctx, operation, output.NewReader())
+	if err == nil {
+		err = m.options.Store.Delete(ctx, markerKey)
+	}
+	return checkVerdict(result, err)
+}
+
+func checkVerdict(result repolog.Result, err error) (repolog.Result, error) {
+	switch {
+	case err != nil || result.Verdict.IsAccepted():
+		return result, err
+	case result.Verdict.Code == repostate.Invalid:
+		return result, fmt.Errorf("slot %d rejected the operation: %s", result.Slot, result.Verdict.Message)
+	default:
+		return result, fmt.Errorf("%w: %s", errSuperseded, result.Verdict.Message)
+	}
+}
+
+// submitFinal commits an operation whose consequences this collection handles,
+// and notes its announcement for deletion at the end.
+func (c *collection) submitFinal(ctx context.Context, repository *repository.Repository, operation repostate.Operation) error {
+	if c.policy.DryRun {
+		return nil
+	}
+	result, err := submitUpload(ctx, repository, operation, nil)
+	if err == nil {
+		c.spentManifests = append(c.spentManifests, result.UploadKey)
+	}
+	return err
+}
+
+// submitObjects commits operation, validated on state, with a pack of the objects with the given IDs.
+func (c *collection) submitObjects(ctx context.Context, state *repostate.State, ids []object.ID, operation repostate.Operation) (repolog.Result, error) {
+	if operation.ValidatedAt = state.Slot; len(ids) == 0 {
+		return submitUpload(ctx, c.repository, operation, nil)
+	}
+	lane := c.lanes.repacks
+	if len(ids) > lane.maxObjectCount {
+		return repolog.Result{}, fmt.Errorf("%d objects must be rewritten, and the memory limit of %d bytes allows %d",
+			len(ids), c.options.MemoryLimit, lane.maxObjectCount)
+	}
+	output, err := lane.buildPack(ctx, func() (*repack.Result, error) {
+		options := c.getRepackOptions(state, lane)
+		options.Tips = listTips(state)
+		return repack.OptimizeObjects(ctx, c.repository.OpenObjects(state), ids, options)
+	})
+	if err != nil {
+		return repolog.Result{}, classifyReadError(ctx, c.repository, state, state.Packs, err)
+	}
+	defer output.Close()
+	return c.submitDurable(ctx, c.repository, operation, output, false)
+}

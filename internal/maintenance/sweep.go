@@ -1,0 +1,91 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// sweepConcurrency is the number of repositories that one process collects at once.
+const sweepConcurrency = 8
+
+// RunSweeps joins the shared sweep about once per interval, at random times, until ctx is canceled.
+func (m *Maintainer) RunSweeps(ctx context.Context, policy Policy, interval time.Duration) {
+	for {
+		select {
+		case <-time.After(interval/2 + rand.N(interval)):
+			m.logFailure(ctx, "sweep failed", "", m.Sweep(ctx, policy, interval))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// Sweep joins the sweep of the current interval, which all instances share: it
+// claims pages of due/ and uploads/ until none is left, and collects the
+// repositories there that have work due. It logs their errors.
+func (m *Maintainer) Sweep(ctx context.Context, policy Policy, interval time.Duration) error {
+	round := sweepRound{Maintainer: m, start: time.Now().Truncate(interval), interval: interval}
+	observer := Observer{OnReport: func(report Report, err error) { m.logFailure(ctx, "collection failed", report.Repository, err) }}
+	for minPageIndex := uint64(0); ; {
+		pageIndex, cursor, err := round.findNextPage(ctx)
+		// The index decreases if a much later sweep has deleted this one's claims.
+		if err != nil || cursor == endCursor || pageIndex < minPageIndex {
+			return err
+		}
+		minPageIndex = pageIndex + 1
+		page, err := listSweepPage(ctx, m.options.Store, cursor, time.Now())
+		if err != nil {
+			return err
+		}
+		isClaimed, err := round.claimPage(ctx, pageIndex, page.nextCursor)
+		if err != nil {
+			return err
+		}
+		if !isClaimed {
+			continue
+		}
+		m.collectVisits(ctx, round.selectVisits(page.visits, policy.Grace), policy, observer)
+		if page.nextCursor == endCursor {
+			_, err := m.abortMultipartUploads(ctx, "", policy)
+			return errors.Join(err, round.deleteOldClaims(ctx))
+		}
+	}
+}
+
+// CollectActive collects every repository that has an upload or a due marker,
+// without sharing the work, and returns the count of aborted multipart uploads.
+// The result of each repository goes to observer.
+func (m *Maintainer) CollectActive(ctx context.Context, policy Policy, observer Observer) (abortedUploadCount int, err error) {
+	// Markers were written for the servers' periods, so shorter ones make any of them due.
+	dueBefore := time.Now()
+	if policy.Grace < DefaultGrace || policy.Retention < DefaultRetention {
+		dueBefore = dueBefore.AddDate(1000, 0, 0)
+	}
+	for cursor := startCursor; cursor != endCursor; {
+		page, err := listSweepPage(ctx, m.options.Store, cursor, dueBefore)
+		if err != nil {
+			return 0, err
+		}
+		m.collectVisits(ctx, page.visits, policy, observer)
+		cursor = page.nextCursor
+	}
+	return m.abortMultipartUploads(ctx, "", policy)
+}
+
+func (m *Maintainer) collectVisits(ctx context.Context, visits []visit, policy Policy, observer Observer) {
+	m.stats.pendingRepositoryCount.Add(int64(len(visits)))
+	var group errgroup.Group
+	group.SetLimit(sweepConcurrency)
+	for _, visit := range visits {
+		group.Go(func() error {
+			defer m.stats.pendingRepositoryCount.Add(-1)
+			_, _ = m.collectRepository(ctx, visit, policy, observer) // The observer gets the result.
+			return nil
+		})
+	}
+	_ = group.Wait() // The goroutines return no error.
+}

@@ -1,0 +1,124 @@
+package maintenance
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/veltrane/packlog/internal/layout"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/reponame"
+)
+
+// A cursor is the key after which a sweep continues. It passes through due/ and then uploads/.
+const (
+	startCursor = layout.DueRoot
+	endCursor   = "~"
+)
+
+// visit is a repository that may have work, and the objects that mark it.
+type visit struct {
+	name       reponame.Name
+	dueMarkers []string
+	// oldestUpload and newestUpload are zero if the page has no upload of the repository.
+	oldestUpload, newestUpload time.Time
+}
+
+// sweepPage is the unit of work that an instance claims.
+type sweepPage struct {
+	visits     []visit
+	nextCursor string
+}
+
+// listSweepPage returns the repositories of one listing after cursor. When the
+// markers before dueBefore run out, the same page continues in uploads/.
+func listSweepPage(ctx context.Context, store objstore.Store, cursor string, dueBefore time.Time) (sweepPage, error) {
+	page := sweepPage{nextCursor: cursor}
+	if strings.HasPrefix(cursor, layout.DueRoot) {
+		listing, err := store.List(ctx, objstore.ListQuery{Prefix: layout.DueRoot, StartAfter: cursor})
+		if err != nil {
+			return page, err
+		}
+		page.addMarkers(listing, dueBefore)
+	}
+	if strings.HasPrefix(page.nextCursor, layout.UploadsRoot) {
+		listing, err := store.List(ctx, objstore.ListQuery{Prefix: layout.UploadsRoot, StartAfter: page.nextCursor})
+		if err != nil {
+			return page, err
+		}
+		page.addUploads(listing)
+	}
+	return page, nil
+}
+
+func (p *sweepPage) addMarkers(listing objstore.ListPage, dueBefore time.Time) {
+	for _, info := range listing.Objects {
+		dueAt, name, ok := layout.ParseDueKey(info.Key)
+		if ok && dueAt.After(dueBefore) {
+			p.nextCursor = layout.UploadsRoot
+			return
+		}
+		if p.nextCursor = info.Key; ok {
+			visit := p.getVisit(name)
+			visit.dueMarkers = append(visit.dueMarkers, info.Key)
+		}
+	}
+	if listing.NextPageToken == "" {
+		p.nextCursor = layout.UploadsRoot
+	}
+}
+
+// addUploads moves the cursor past the last repository, so that a repository
+// with a million uploads costs a sweep one listing.
+func (p *sweepPage) addUploads(listing objstore.ListPage) {
+	for _, info := range listing.Objects {
+		p.nextCursor = max(p.nextCursor, info.Key)
+		name, _ := layout.ParseRepository(info.Key)
+		if _, ok := layout.ParseUploadKey(info.Key); ok {
+			p.getVisit(name).addUpload(info.ModifiedAt)
+			p.nextCursor = layout.GetPrefix(layout.UploadsRoot, name) + endCursor
+		}
+	}
+	if listing.NextPageToken == "" {
+		p.nextCursor = endCursor
+	}
+}
+
+func (p *sweepPage) getVisit(name reponame.Name) *visit {
+	for index, visit := range slices.Backward(p.visits) {
+		if visit.name == name {
+			return &p.visits[index]
+		}
+	}
+	p.visits = append(p.visits, visit{name: name})
+	return &p.visits[len(p.visits)-1]
+}
+
+func (v *visit) addUpload(modifiedAt time.Time) {
+	if v.oldestUpload.IsZero() || modifiedAt.Before(v.oldestUpload) {
+		v.oldestUpload = modifiedAt
+	}
+	if modifiedAt.After(v.newestUpload) {
+		v.newestUpload = modifiedAt
+	}
+}
+
+// visitBackoffStep is the time after which uploads that every collection has
+// left in place, because pins cover them, wait one more sweep between visits.
+const visitBackoffStep = time.Hour
+
+// getPeriod returns the number of sweeps per visit of the repository, or 0 if nothing can be due.
+func (v *visit) getPeriod(grace, interval time.Duration) int64 {
+	switch {
+	case len(v.dueMarkers) > 0:
+		return 1
+	case hasElapsed(grace, v.newestUpload):
+		return 1 + int64(max(time.Since(v.newestUpload)-grace, 0)/visitBackoffStep)
+	case hasElapsed(2*grace, v.oldestUpload):
+		// The repository is busy. A visit reads the slots of one grace period, so it gets one per period.
+		return max(int64(grace/interval), 1)
+	default:
+		return 0
+	}
+}

@@ -1,0 +1,57 @@
+package maintenance
+
+import (
+	"context"
+
+	"github.com/veltrane/packlog/internal/layout"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// deleteVolumes deletes the Git LFS objects of the repositories that held the
+// name before, unless a pin covers them.
+func (c *collection) deleteVolumes(ctx context.Context) error {
+	state := c.getState()
+	if state.Status == repostate.Absent || state.Exists() && state.CreatedSlot == 1 {
+		return nil
+	}
+	query := objstore.ListQuery{Prefix: layout.GetPrefix(layout.LFSRoot, c.repository.Name), GroupByDirectory: true}
+	for page, err := range objstore.ListPages(ctx, c.options.Store, query) {
+		if err != nil {
+			return err
+		}
+		for _, prefix := range page.Directories {
+			if !isVolumeGarbage(prefix, state) {
+				continue
+			}
+			if err := c.deletePrefix(ctx, prefix); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// isVolumeGarbage needs no fence: the Delete that ended the volume's repository
+// raised the validation floor, so nothing can register the volume again.
+func isVolumeGarbage(prefix string, state *repostate.State) bool {
+	createdSlot, ok := layout.ParseVolumeKey(prefix)
+	isDeleted := createdSlot < state.CreatedSlot || createdSlot == state.CreatedSlot && !state.Exists()
+	return ok && isDeleted && !newKeySet(state.GetProtectedPacks())[prefix]
+}
+
+func (c *collection) deletePrefix(ctx context.Context, prefix string) error {
+	for page, err := range objstore.ListPages(ctx, c.options.Store, objstore.ListQuery{Prefix: prefix}) {
+		if err != nil {
+			return err
+		}
+		objects := make([]storedObject, len(page.Objects))
+		for index, info := range page.Objects {
+			objects[index] = storedObject{key: info.Key, size: info.Size}
+		}
+		if err := c.deleteObjects(ctx, objects); err != nil {
+			return err
+		}
+	}
+	return nil
+}

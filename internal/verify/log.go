@@ -1,0 +1,112 @@
+package verify
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/layout"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+type storedCheckpoint struct {
+	layout.Checkpoint
+	data []byte
+}
+
+// checkLog replays the log from its first slot, and reports whether it reached the last one.
+func (c *checker) checkLog(ctx context.Context) (isReplayed bool, err error) {
+	// Checkpoints are read first, since newer ones soon replace them.
+	checkpoints, err := c.readCheckpoints(ctx)
+	if err != nil {
+		return false, err
+	}
+	if isReplayed, err = c.replayNewSlots(ctx, checkpoints); err != nil || !isReplayed {
+		return false, err
+	}
+	for _, checkpoint := range checkpoints {
+		if checkpoint.Slot > c.state.Slot {
+			c.addProblem("slot", layout.GetSlotKey(c.name, c.state.Slot+1), "missing, although slot %d has a checkpoint", checkpoint.Slot)
+			return false, nil
+		}
+	}
+	if c.state.Slot == 0 {
+		return false, ErrNotFound
+	}
+	return true, nil
+}
+
+func (c *checker) readCheckpoints(ctx context.Context) ([]storedCheckpoint, error) {
+	var checkpoints []storedCheckpoint
+	for info, err := range objstore.ListAll(ctx, c.Store, objstore.ListQuery{Prefix: layout.GetCheckpointsPrefix(c.name)}) {
+		if err != nil {
+			return nil, err
+		}
+		name, ok := layout.ParseCheckpointKey(info.Key)
+		if !ok {
+			continue
+		}
+		data, err := c.Store.Get(ctx, info.Key, objstore.Range{})
+		if err == nil {
+			checkpoints = append(checkpoints, storedCheckpoint{Checkpoint: name, data: data})
+		} else if !errors.Is(err, objstore.ErrNotFound) {
+			return nil, err
+		}
+	}
+	c.report.CheckpointCount = len(checkpoints)
+	return checkpoints, nil
+}
+
+func (c *checker) findLastSlot(ctx context.Context) (uint64, error) {
+	for info, err := range objstore.ListAll(ctx, c.Store, objstore.ListQuery{Prefix: layout.GetSlotsPrefix(c.name), MaxKeys: 1}) {
+		if slot, ok := layout.ParseSlotKey(info.Key); ok || err != nil {
+			return slot, err
+		}
+	}
+	return 0, nil
+}
+
+func (c *checker) replayNewSlots(ctx context.Context, checkpoints []storedCheckpoint) (isReplayed bool, err error) {
+	lastSlot, err := c.findLastSlot(ctx)
+	if err != nil || lastSlot <= c.state.Slot {
+		return err == nil, err
+	}
+	c.reportProgress("replaying slots %d through %d", c.state.Slot+1, lastSlot)
+	for record, err := range c.log.ReadRecords(ctx, c.state.Slot+1, lastSlot) {
+		if errors.Is(err, repostate.ErrDamaged) || errors.Is(err, objstore.ErrNotFound) {
+			c.addProblem("slot", layout.GetSlotKey(c.name, c.state.Slot+1), "%v", err)
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		c.checkVerdicts(record)
+		c.state = c.state.Apply(record)
+		c.compareCheckpoints(checkpoints)
+	}
+	return true, nil
+}
+
+// checkVerdicts decides the record's operations again, which no reader does. It
+// finds an upload that was decided twice or too late, and a wrong old value.
+func (c *checker) checkVerdicts(record *repostate.Record) {
+	proposals := make([]repostate.Proposal, len(record.Decisions))
+	for index, decision := range record.Decisions {
+		proposals[index] = repostate.Proposal{Ticket: repostate.Ticket{ID: decision.ID, Expiry: decision.Expiry}, Operation: decision.Operation}
+	}
+	isSameOutcome := func(left, right repostate.Decision) bool {
+		return left.Verdict.IsAccepted() == right.Verdict.IsAccepted()
+	}
+	if !slices.EqualFunc(c.state.Decide(proposals, record.Stamp).Decisions, record.Decisions, isSameOutcome) {
+		c.addProblem("slot", layout.GetSlotKey(c.name, record.Slot), "the verdicts of slot %d do not follow from the earlier slots", record.Slot)
+	}
+}
+
+func (c *checker) compareCheckpoints(checkpoints []storedCheckpoint) {
+	for _, stored := range checkpoints {
+		if stored.Slot == c.state.Slot && !bytes.Equal(stored.data, c.state.NewCheckpoint(stored.BaseSlot).Encode()) {
+			c.addProblem("checkpoint", stored.GetKey(c.name), "differs from the replay of slots 1 through %d; deleting it is safe", stored.Slot)
+		}
+	}
+}
