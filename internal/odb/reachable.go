@@ -86,7 +86,7 @@ func (v *view) readTagTarget(access *blockcache.Access, at location) (object.ID,
 // addBitmap adds everything that is reachable from an object if it has a bitmap.
 func (w *walk) addBitmap(access *blockcache.Access, at location) (isFound bool, err error) {
 	stored, position, err := w.view.openLocation(at)
-	if err != nil {
+	if err != nil || w.ignoresBitmaps {
 		return false, err
 	}
 	bitmap, err := stored.ReadBitmap(access, position)
