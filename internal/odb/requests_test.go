@@ -1,0 +1,143 @@
+package odb_test
+
+import (
+	"io"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/odb"
+)
+
+// cost is what an operation needed from the store.
+type cost struct{ roundTrips, requestCount int }
+
+func (f *fixture) getCost() cost {
+	stats := f.recorder.GetStats()
+	return cost{stats.RoundTrips, len(stats.Requests)}
+}
+
+// addLargeHistory returns the tip of 12 MB of history, of which its tree has 2 MB.
+func (f *fixture) addLargeHistory() (tip object.ID) {
+	for index := range 6 {
+		files := f.files[f.addRootCommit(2000, 1000)]
+		f.commits = f.commits[:index]
+		tip = f.addCommit(files, f.commits[max(index-1, 0):]...)
+	}
+	return tip
+}
+
+// validatePush reads what a thin push on top of tip needs.
+func validatePush(f *fixture, snapshot *odb.Snapshot, tip object.ID) {
+	ids := f.listReachable([]object.ID{f.getTree(tip)})
+	bases := []object.ID{ids[0], ids[20], ids[500], ids[len(ids)-1]}
+	require.NoError(f.t, snapshot.Prefetch(f.ctx, bases))
+	f.requireContent(snapshot, bases...)
+	_, err := snapshot.Lookup(f.ctx, append(ids, tip))
+	require.NoError(f.t, err)
+}
+
+func cloneShallow(f *fixture, snapshot *odb.Snapshot, tip object.ID) {
+	commit, err := snapshot.ReadCommit(f.ctx, tip)
+	require.NoError(f.t, err)
+	set := snapshot.NewSet()
+	require.NoError(f.t, set.Add(f.ctx, tip))
+	require.NoError(f.t, set.AddTrees(f.ctx, []object.ID{commit.Tree}, nil))
+	f.writePack(set, odb.PackOptions{OffsetDeltas: true})
+}
+
+func TestColdCostsOfALargeRepository(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		tip := f.addLargeHistory()
+		stored := f.addCompactedPack(tip)
+		validatePush(f, f.openColdSnapshot(), tip)
+		assert.Equal(t, cost{1, 3}, f.getCost(), "push")
+		assert.Less(t, f.recorder.GetStats().BytesRead, stored.Size/4)
+		cloneShallow(f, f.openColdSnapshot(), tip)
+		assert.Equal(t, cost{1, 3}, f.getCost(), "depth-1 clone")
+		require.NoError(t, cloneAll(f, f.openColdSnapshot(), io.Discard))
+		assert.Equal(t, cost{2, 8}, f.getCost(), "full clone")
+		validatePush(f, f.openColdSnapshot(), f.commits[2])
+		assert.Equal(t, cost{2, 9}, f.getCost(), "push on another branch")
+
+		f.setPacks()
+		f.addPack(f.listReachable([]object.ID{tip}), nil)
+		validatePush(f, f.openColdSnapshot(), tip)
+		assert.Equal(t, cost{2, 5}, f.getCost(), "push before compaction")
+		cloneShallow(f, f.openColdSnapshot(), tip)
+		assert.Equal(t, cost{4, 6}, f.getCost(), "depth-1 clone before compaction")
+	})
+}
+
+func TestSmallRepositoryIsOneRequestForAllReaders(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.addCompactedPack(f.addEdit(f.addRootCommit(1000, 1000), 10))
+		cache := f.newCache(odb.CacheOptions{})
+		var group sync.WaitGroup
+		for range 20 {
+			snapshot := f.openSnapshot(cache)
+			group.Go(func() {
+				time.Sleep(time.Millisecond)
+				snapshot.ReadAhead(f.ctx)
+				assert.NoError(t, cloneAll(f, snapshot, io.Discard))
+			})
+		}
+		group.Wait()
+		require.Equal(t, cost{1, 1}, f.getCost())
+	})
+}
+
+func TestLookupAmongManyUploadsReadsOne(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var blobs []object.ID
+		for range 2000 {
+			blobs = append(blobs, f.addObject(object.TypeBlob, "", f.generateBytes(10)))
+			f.addPack(blobs[len(blobs)-1:], nil)
+		}
+		f.requireContent(f.openColdSnapshot(), blobs[1234])
+		require.Equal(t, cost{1, 1}, f.getCost())
+	})
+}
+
+func TestChainOfUploadsIsReadAhead(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		tip := f.addRootCommit(50, 100)
+		f.addCompactedPack(tip)
+		for range 150 {
+			tip = f.addPush(tip)
+		}
+		set := f.selectHistory(f.openColdSnapshot(), []object.ID{tip}, nil)
+		f.requirePack(f.listReachable(f.commits), f.writePack(set, odb.PackOptions{}))
+		require.Equal(t, cost{4, 151}, f.getCost())
+	})
+}
+
+func TestSeededPackIsNotRead(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		stored, cache := f.addCompactedPack(f.addRootCommit(3000, 1000)), f.newCache(odb.CacheOptions{})
+		cache.Seed(stored, objstore.NewBody(f.readStored(stored)))
+		require.NoError(t, cloneAll(f, f.openSnapshot(cache), io.Discard))
+		require.Equal(t, cost{}, f.getCost())
+	})
+}
+
+func TestIdleRepositoryLeavesMemoryAndThenDisk(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.addPack(f.listReachable([]object.ID{f.addRootCommit(100, 1000)}), nil)
+		cache := f.newCache(odb.CacheOptions{DiskBytes: 1 << 20, Directory: t.TempDir()})
+		require.NoError(t, cloneAll(f, f.openSnapshot(cache), io.Discard))
+		time.Sleep(odb.DefaultIdleTimeout + time.Second)
+		require.Zero(t, cache.GetStats().MemoryBytes)
+
+		require.NoError(t, cloneAll(f, f.openSnapshot(cache), io.Discard))
+		require.Equal(t, cost{}, f.getCost())
+		time.Sleep(time.Hour)
+		require.Zero(t, cache.GetStats().MemoryBytes)
+		require.Zero(t, cache.GetStats().DiskBytes)
+	})
+}
