@@ -60,3 +60,10 @@ func SetHeaders(header http.Header, status int) {
 		header.Set("Retry-After", "1")
 	}
 }
+
+// Record attaches err to the access log record of response's request.
+func Record(response http.ResponseWriter, err error) {
+	if recorder, found := response.(interface{ RecordError(err error) }); found {
+		recorder.RecordError(err)
+	}
+}
