@@ -40,7 +40,7 @@ func GenerateKeyFiles(signingKeyPath, verificationKeyPath string) (ed25519.Priva
 }
 
 func createPEMFile(path string, mode fs.FileMode, blockType string, data []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode) //nolint:gosec // The operator chooses path.
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}

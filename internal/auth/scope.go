@@ -30,6 +30,6 @@ func (s *Scope) UnmarshalText(text []byte) error {
 	if index < 0 {
 		return fmt.Errorf("invalid scope %.40q: expected read, write or admin", text)
 	}
-	*s = Scope(index) //nolint:gosec // index is below len(scopeNames).
+	*s = Scope(index)
 	return nil
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/veltrane/packlog/internal/admission"
 	"github.com/veltrane/packlog/internal/auth"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/reponame"
+	"github.com/veltrane/packlog/internal/repostate"
 )
 
 // statusClientClosedRequest is nginx's status for a client that disconnected. Only logs show it.
@@ -26,6 +28,14 @@ func (e statusError) Unwrap() error { return e.error }
 // Errorf returns an error that clients receive verbatim, with status.
 func Errorf(status int, format string, arguments ...any) error {
 	return statusError{error: fmt.Errorf(format, arguments...), status: status}
+}
+
+// NewMissingRepository returns the error for a name whose state holds no repository.
+func NewMissingRepository(name reponame.Name, state *repostate.State) error {
+	if state.Status == repostate.Redirected {
+		return Errorf(http.StatusNotFound, "repository %s was renamed to %s; update the remote's URL", name, state.RenameTarget)
+	}
+	return Errorf(http.StatusNotFound, "repository %s does not exist", name)
 }
 
 // Describe returns the status of err and a message that is safe to send.

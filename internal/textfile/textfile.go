@@ -17,7 +17,7 @@ func Read(path string) ([]byte, error) {
 		// The error of os.ReadFile would copy the key into a log.
 		return nil, errors.New("expected the path of a file, got the PEM text of a key")
 	}
-	data, err := os.ReadFile(path) //nolint:gosec // The operator chooses path.
+	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,84 @@
+# Untested: no Kubernetes cluster was available. Replace BUCKET, PREFIX, the role and the image, then:
+#   kubectl create configmap packlog-keys --from-file=token.key.pub
+#   kubectl apply -f deploy/kubernetes.yaml
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  name: packlog
+  annotations:
+    eks.amazonaws.com/role-arn: arn:aws:iam::111122223333:role/packlog # Has deploy/iam-policy.json.
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: packlog
+spec:
+  replicas: 3
+  selector:
+    matchLabels: { app: packlog }
+  template:
+    metadata:
+      labels: { app: packlog }
+    spec:
+      serviceAccountName: packlog
+      enableServiceLinks: false # They would add unrelated PACKLOG_* variables.
+      terminationGracePeriodSeconds: 330 # Above the drain delay plus the drain timeout.
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 65532
+        seccompProfile: { type: RuntimeDefault }
+      containers:
+        - name: packlog
+          image: registry.example.com/packlog:v0.1.0
+          env:
+            - { name: AWS_REGION, value: us-east-1 }
+            - { name: GOMEMLIMIT, value: 3500MiB }
+            - { name: PACKLOG_STORE, value: "s3://BUCKET/PREFIX" }
+            - { name: PACKLOG_VERIFICATION_KEY, value: /etc/packlog/token.key.pub }
+            - { name: PACKLOG_CACHE_DIRECTORY, value: /tmp/cache }
+            - { name: PACKLOG_DRAIN_DELAY, value: 15s } # Above the time that the load balancer needs to remove a pod.
+          ports:
+            - { name: http, containerPort: 8080 }
+          startupProbe:
+            httpGet: { path: /livez, port: http }
+            periodSeconds: 1
+            failureThreshold: 60
+          livenessProbe:
+            httpGet: { path: /livez, port: http }
+            timeoutSeconds: 5
+          readinessProbe:
+            httpGet: { path: /readyz, port: http }
+            periodSeconds: 2
+          resources:
+            requests: { cpu: "2", memory: 4Gi, ephemeral-storage: 30Gi }
+            limits: { memory: 4Gi }
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: keys, mountPath: /etc/packlog, readOnly: true }
+            - { name: scratch, mountPath: /tmp }
+      volumes:
+        - name: keys
+          configMap: { name: packlog-keys }
+        - name: scratch
+          emptyDir: {}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: packlog
+spec:
+  selector: { app: packlog }
+  ports:
+    - { name: http, port: 80, targetPort: http }
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: packlog
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: { app: packlog }

@@ -1,0 +1,63 @@
+package auth_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/crypto/ssh"
+
+	"github.com/veltrane/packlog/internal/auth"
+)
+
+// generateSSHKey returns a key and its line in an authorized_keys file, without the newline.
+func generateSSHKey(t *testing.T) (ssh.PublicKey, string) {
+	publicKey, _ := generateKey(t)
+	key, err := ssh.NewPublicKey(publicKey)
+	require.NoError(t, err)
+	line := ssh.MarshalAuthorizedKey(key)
+	return key, string(line[:len(line)-1])
+}
+
+func TestAuthorizedKeys(t *testing.T) {
+	plainKey, plainLine := generateSSHKey(t)
+	agentKey, agentLine := generateSSHKey(t)
+	path := writeFile(t, "\ufeff# comment\r\n\r\n"+plainLine+" alice@laptop\r\n"+
+		`no-X11-forwarding,subject="agent 7",repositories="Acme/*, b/c",refs="refs/heads/agent-7/*" `+agentLine)
+	authenticator, err := auth.NewSSHAuthenticator("", path)
+	require.NoError(t, err)
+
+	grant, err := authenticator.Authenticate(plainKey)
+	require.NoError(t, err)
+	assert.Equal(t, &auth.Grant{Subject: "alice@laptop", Scope: auth.ScopeWrite, Repositories: []string{"*"}}, grant)
+	grant, err = authenticator.Authenticate(agentKey)
+	require.NoError(t, err)
+	assert.Equal(t, &auth.Grant{
+		Subject: "agent 7", Scope: auth.ScopeWrite, Repositories: []string{"acme/*", "b/c"}, Refs: []string{"refs/heads/agent-7/*"},
+	}, grant)
+
+	require.NoError(t, os.WriteFile(path, []byte(plainLine), 0o600))
+	_, err = authenticator.Authenticate(agentKey)
+	require.ErrorIs(t, err, auth.ErrUnauthenticated)
+
+	require.NoError(t, os.Remove(path))
+	_, err = authenticator.Authenticate(plainKey)
+	require.ErrorIs(t, err, os.ErrNotExist)
+}
+
+func TestInvalidAuthorizedKeysNameTheLine(t *testing.T) {
+	_, line := generateSSHKey(t)
+	for text, expectedMessage := range map[string]string{
+		"\n" + line[:40]:             "line 2: expected [OPTIONS]",
+		line + "\n" + line:           "line 2: the key is listed twice",
+		`from="10.0.0.1" ` + line:    `line 1: unsupported attribute "from"`,
+		`cert-authority ` + line:     `line 1: unsupported attribute "cert-authority"`,
+		`refs="" ` + line:            "line 1: invalid ref pattern",
+		`repositories="" ` + line:    "line 1: invalid repository pattern",
+		`scope="everything" ` + line: "line 1: invalid scope",
+	} {
+		_, err := auth.NewSSHAuthenticator("", writeFile(t, text))
+		assert.ErrorContains(t, err, expectedMessage)
+	}
+}

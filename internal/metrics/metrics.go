@@ -1,0 +1,136 @@
+// Package metrics defines an instance's Prometheus metrics. Every label has a
+// small fixed set of values: none names a repository or a client.
+package metrics
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/veltrane/packlog/internal/admission"
+	"github.com/veltrane/packlog/internal/objstore"
+)
+
+// durationBuckets spans a cache hit to a large clone, in seconds.
+var durationBuckets = []float64{0.001, 0.005, 0.025, 0.05, 0.1, 0.15, 0.25, 0.4, 0.6, 1, 1.5, 2.5, 5, 15, 60, 300}
+
+// Metrics holds the collectors of one instance. Its Observe methods have the
+// signatures of the hooks in other packages.
+type Metrics struct {
+	registry *prometheus.Registry
+	factory  promauto.Factory
+
+	requests          *prometheus.CounterVec
+	requestDuration   *prometheus.HistogramVec
+	pushPhaseDuration *prometheus.HistogramVec
+	storeRequests     *prometheus.CounterVec
+	storeDuration     *prometheus.HistogramVec
+	storeBytes        *prometheus.CounterVec
+	log               logMetrics
+}
+
+// New returns Metrics with a registry of its own.
+func New(version string) *Metrics {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m := &Metrics{registry: registry, factory: promauto.With(prometheus.WrapRegistererWithPrefix("packlog_", registry))}
+	m.addGauge("build_info", "Always 1.", prometheus.Labels{"version": version}, func() float64 { return 1 })
+	m.requests = m.newCounter("requests_total", "Completed client requests.", "transport", "operation", "status")
+	m.requestDuration = m.newDuration("request_duration_seconds", "Duration of client requests.", "transport", "operation")
+	m.pushPhaseDuration = m.newDuration("push_phase_duration_seconds", "Duration of each phase of a push.", "phase")
+	m.storeRequests = m.newCounter("store_requests_total", "Requests sent to the object store.", "kind", "attempt", "result")
+	m.storeDuration = m.newDuration("store_request_duration_seconds", "Duration of requests to the object store.", "kind")
+	m.storeBytes = m.newCounter("store_bytes_total", "Bytes read from or written to the object store.", "kind")
+	m.log = m.newLogMetrics()
+	return m
+}
+
+func (m *Metrics) newCounter(name, help string, labels ...string) *prometheus.CounterVec {
+	return m.factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, labels)
+}
+
+func (m *Metrics) newDuration(name, help string, labels ...string) *prometheus.HistogramVec {
+	return m.factory.NewHistogramVec(prometheus.HistogramOpts{Name: name, Help: help, Buckets: durationBuckets}, labels)
+}
+
+func (m *Metrics) addGauge(name, help string, labels prometheus.Labels, getValue func() float64) {
+	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, getValue)
+}
+
+// NewHandler returns the handler of /metrics.
+func (m *Metrics) NewHandler() http.Handler {
+	// The response is about 30 KB, and a gzip encoder would hold 1 MB.
+	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{DisableCompression: true})
+}
+
+// ObserveHTTPRequest counts one HTTP request.
+func (m *Metrics) ObserveHTTPRequest(operation string, status int, duration time.Duration) {
+	m.observeRequest("http", operation, strconv.Itoa(status), duration)
+}
+
+// ObserveSSHCommand counts one SSH command.
+func (m *Metrics) ObserveSSHCommand(operation string, succeeded bool, duration time.Duration) {
+	status := "error"
+	if succeeded {
+		status = "ok"
+	}
+	m.observeRequest("ssh", operation, status, duration)
+}
+
+func (m *Metrics) observeRequest(transport, operation, status string, duration time.Duration) {
+	m.requests.WithLabelValues(transport, operation, status).Inc()
+	m.requestDuration.WithLabelValues(transport, operation).Observe(duration.Seconds())
+}
+
+// ObservePushPhase records the duration of one phase of a push.
+func (m *Metrics) ObservePushPhase(phase string, duration time.Duration) {
+	m.pushPhaseDuration.WithLabelValues(phase).Observe(duration.Seconds())
+}
+
+// ObserveStoreRequest counts one attempt of a store request.
+func (m *Metrics) ObserveStoreRequest(observation objstore.Observation) {
+	kind, attempt := string(observation.Kind), "first"
+	if observation.Hedged {
+		attempt = "hedge"
+	} else if observation.Retried {
+		attempt = "retry"
+	}
+	m.storeRequests.WithLabelValues(kind, attempt, classifyStoreResult(observation.Err)).Inc()
+	m.storeDuration.WithLabelValues(kind).Observe(observation.Duration.Seconds())
+	m.storeBytes.WithLabelValues(kind).Add(float64(observation.Bytes))
+}
+
+func classifyStoreResult(err error) string {
+	switch {
+	case err == nil:
+		return "ok"
+	case errors.Is(err, objstore.ErrNotFound):
+		return "not_found"
+	case errors.Is(err, objstore.ErrExists):
+		return "exists"
+	case errors.Is(err, context.Canceled):
+		return "canceled"
+	default:
+		return "error"
+	}
+}
+
+// AddQueue reports the occupancy of an admission queue under the label name.
+func (m *Metrics) AddQueue(name string, queue *admission.Queue) {
+	labels := prometheus.Labels{"queue": name}
+	m.addGauge("admission_running", "Requests that an admission queue has admitted.", labels, func() float64 {
+		runningCount, _ := queue.GetCounts()
+		return float64(runningCount)
+	})
+	m.addGauge("admission_waiting", "Requests that wait in an admission queue.", labels, func() float64 {
+		_, waitingCount := queue.GetCounts()
+		return float64(waitingCount)
+	})
+}
