@@ -15,7 +15,7 @@ import (
 // commandLine is the grammar of the program. A command's Run method may take a
 // context.Context, which SIGINT and SIGTERM cancel, and a *console.
 type commandLine struct {
-	Config  string           `help:"TOML file with flag names as keys. Flags override variables, which override the file." placeholder:"FILE"`
+	Config  string           `type:"path" help:"TOML file with flag names as keys. Flags override variables, which override the file." placeholder:"FILE"`
 	Version kong.VersionFlag `help:"Print the version and exit."`
 
 	Serve serveCommand `cmd:"" help:"Run one server instance."`
@@ -48,13 +48,19 @@ func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 		kong.Description(description),
 		kong.Vars{"version": "packlog " + getVersion()},
 		kong.Writers(stdout, stderr),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true, WrapUpperBound: 120}),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 120}),
 		kong.PostBuild(assignEnvironmentVariables),
 		withDurationMapper(),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Bind(&console{Stdout: stdout, Stderr: stderr}),
 	)
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
 	command, err := parser.Parse(arguments)
+	if err == nil {
+		err = checkPositiveFlags(command)
+	}
 	if err != nil {
 		_, _ = fmt.Fprintf(stderr, "packlog: %v\nRun 'packlog [COMMAND] --help' for usage.\n", err)
 		return exitUsage

@@ -2,30 +2,151 @@ package main
 
 import (
 	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
 	"net"
-	"net/http"
-	"time"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/auth"
+	"github.com/veltrane/packlog/internal/heaptuner"
+	"github.com/veltrane/packlog/internal/httpserver"
+	"github.com/veltrane/packlog/internal/lfs"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repolog"
+	"github.com/veltrane/packlog/internal/sshserver"
 )
 
 type serveCommand struct {
 	storeFlags
-	Listen          string     `default:"127.0.0.1:8080" help:"HTTP address."`
-	VerificationKey []string   `placeholder:"FILE" help:"Public keys that verify tokens. Repeatable."`
-	AnonymousAccess auth.Scope `default:"none" help:"Access without a token: none, read, write or admin."`
+	CommitStrategy repolog.Strategy `default:"cooperative" enum:"cooperative,group,backoff" help:"How contending pushes share slots: cooperative, or for comparison group or backoff."`
+
+	httpFlags    `group:"HTTP"`
+	accessFlags  `group:"Access"`
+	sshFlags     `group:"SSH"`
+	cacheFlags   `group:"Caches"`
+	limitFlags   `group:"Limits"`
+	timeoutFlags `group:"Timeouts"`
+	loggingFlags `group:"Observability"`
+	// Pprof gives CPU and heap profiles of a running instance. It is off because
+	// the endpoints need no token and cost CPU time. Turn it on for a measurement
+	// on a private network. See journal/server-runtime.md.
+	Pprof bool `group:"Observability" help:"Serve /debug/pprof/ without authentication."`
 }
 
-func (c *serveCommand) Run(ctx context.Context) error {
-	listener, err := net.Listen("tcp", c.Listen)
+func (*serveCommand) Help() string {
+	return `Credentials and the region come from the AWS SDK's usual variables and files.
+SIGTERM finishes the requests in flight; a second signal stops at once.
+
+Examples:
+
+	packlog serve --store s3://bucket/git --verification-key token.key.pub --listen :8080
+	packlog serve --store s3://bucket --s3-endpoint http://127.0.0.1:9000 --anonymous-access write
+	packlog serve --config /etc/packlog.toml`
+}
+
+// credentials is what serve reads from files before it uses the network.
+type credentials struct {
+	authenticator *auth.Authenticator
+	tls           *tls.Config
+	// ssh is nil if SSH is off.
+	ssh *sshserver.Options
+}
+
+func (c *serveCommand) Run(ctx context.Context, output *console) error {
+	loaded, err := c.loadCredentials()
+	if err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	running, err := c.newInstance(ctx, c.newLogger(output.Stderr))
 	if err != nil {
 		return err
 	}
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /livez", func(http.ResponseWriter, *http.Request) {})
-	mux.HandleFunc("GET /readyz", func(http.ResponseWriter, *http.Request) {})
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}
-	go server.Serve(listener)
-	<-ctx.Done()
-	return server.Close()
+	defer running.close()
+	if err := objstore.Probe(ctx, running.store); errors.Is(err, objstore.ErrUnsuitable) {
+		return withExitCode(exitCheckFailed, err)
+	} else if err != nil {
+		return fmt.Errorf("%w; 'packlog doctor' diagnoses the store", err)
+	}
+	go heaptuner.Run(ctx)
+	return c.serveClients(ctx, running, loaded)
+}
+
+func (c *serveCommand) loadCredentials() (loaded credentials, err error) {
+	keys, err := c.loadVerificationKeys()
+	if err = errors.Join(err, c.checkPublicURL()); err != nil {
+		return loaded, err
+	}
+	loaded.authenticator = auth.NewAuthenticator(keys, c.AnonymousAccess)
+	if c.TLSCertificate != "" {
+		if loaded.tls, err = httpserver.LoadTLSConfig(c.TLSCertificate, c.TLSKey); err != nil {
+			return loaded, err
+		}
+	}
+	if loaded.ssh, err = c.loadSSHOptions(c.PublicURL); err != nil || loaded.ssh == nil || loaded.ssh.LFS == nil {
+		return loaded, err
+	}
+	if !slices.ContainsFunc(keys, func(key ed25519.PublicKey) bool { return key.Equal(loaded.ssh.LFS.SigningKey.Public()) }) {
+		return loaded, errors.New("the public key of --ssh-lfs-signing-key must be in a --verification-key file")
+	}
+	return loaded, nil
+}
+
+// serveClients returns once ctx is canceled and every transport has drained.
+func (c *serveCommand) serveClients(ctx context.Context, running *instance, loaded credentials) error {
+	httpListener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	logger := running.logger.With("version", getVersion(), "address", httpListener.Addr().String())
+	group, ctx := errgroup.WithContext(ctx)
+	if loaded.ssh != nil {
+		sshListener, err := net.Listen("tcp", c.SSHListen)
+		if err != nil {
+			return fmt.Errorf("--ssh-listen: %w", errors.Join(err, httpListener.Close()))
+		}
+		logger = logger.With("ssh_address", sshListener.Addr().String())
+		group.Go(func() error { return c.newSSHServer(running, *loaded.ssh).Serve(ctx, sshListener) })
+	}
+	group.Go(func() error { return c.newHTTPServer(running, loaded).Serve(ctx, httpListener) })
+	logger.Info("listening", "commit_strategy", c.CommitStrategy, "anonymous_access", c.AnonymousAccess)
+	defer running.logger.Info("stopped")
+	return group.Wait()
+}
+
+func (c *serveCommand) newHTTPServer(running *instance, loaded credentials) *httpserver.Server {
+	return httpserver.New(httpserver.Options{
+		Git: &httpserver.GitHandler{
+			Authenticator: loaded.authenticator,
+			Repositories:  running.repositories,
+			UploadPack:    running.uploadPack,
+			ReceivePack:   running.receivePack,
+			LFS: lfs.NewHandler(lfs.Options{
+				Store:          running.store,
+				PublicURL:      c.PublicURL,
+				SpoolDirectory: c.SpoolDirectory,
+				MaxObjectSize:  int64(c.MaxLFSObjectSize),
+				Admit:          c.newQueue(running, "lfs", c.MaxConcurrentLFS).Acquire,
+			}),
+		},
+		Metrics:         running.metrics.NewHandler(),
+		EnableProfiling: c.Pprof,
+		TLS:             loaded.tls,
+		HeaderTimeout:   c.HeaderTimeout,
+		IdleTimeout:     c.IdleTimeout,
+		DrainDelay:      c.DrainDelay,
+		DrainTimeout:    c.DrainTimeout,
+		Logger:          running.logger,
+		OnRequest:       running.metrics.ObserveHTTPRequest,
+	})
+}
+
+func (c *serveCommand) newSSHServer(running *instance, options sshserver.Options) *sshserver.Server {
+	options.Repositories, options.UploadPack, options.ReceivePack = running.repositories, running.uploadPack, running.receivePack
+	options.HandshakeTimeout, options.DrainDelay, options.DrainTimeout = c.HeaderTimeout, c.DrainDelay, c.DrainTimeout
+	options.Logger, options.OnCommand = running.logger, running.metrics.ObserveSSHCommand
+	return sshserver.New(options)
 }

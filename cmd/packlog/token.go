@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/veltrane/packlog/internal/auth"
@@ -12,10 +13,10 @@ type tokenCommand struct {
 }
 
 type tokenCreateCommand struct {
-	SigningKey string        `required:"" placeholder:"FILE" help:"Private key from 'packlog key generate'."`
+	SigningKey string        `required:"" type:"path" placeholder:"FILE" help:"Private key from 'packlog key generate'."`
 	Repository []string      `default:"*" placeholder:"PATTERN" help:"Accessible repositories: NAMESPACE/NAME, NAMESPACE/* or * (default). Repeatable."`
 	Scope      auth.Scope    `default:"read" help:"Access level: read, write or admin."`
-	Ref        []string      `placeholder:"PATTERN" help:"With --scope=write, the only writable refs, such as refs/heads/agent-7/*. Repeatable."`
+	Ref        []string      `sep:"none" placeholder:"PATTERN" help:"With --scope=write, the only writable refs, such as refs/heads/agent-7/*. Repeatable."`
 	Subject    string        `default:"token" help:"Actor that the log records for the token's operations."`
 	TTL        time.Duration `name:"ttl" default:"1h" help:"Time until the token expires."`
 	outputFlags
@@ -36,10 +37,15 @@ func (c *tokenCreateCommand) Run(output *console) error {
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
+	// kong's own splitting drops an empty value, and --ref "$UNSET" would allow every ref.
+	var refs []string
+	for _, list := range c.Ref {
+		refs = append(refs, strings.Split(list, ",")...)
+	}
 	// A token holds whole seconds. Round up, so that it is valid for at least the TTL.
 	expiresAt := time.Now().Add(c.TTL).Add(time.Second - 1).Truncate(time.Second).UTC()
 	token, err := auth.SignToken(key, &auth.Grant{
-		Subject: c.Subject, Scope: c.Scope, Repositories: c.Repository, Refs: c.Ref, ExpiresAt: expiresAt,
+		Subject: c.Subject, Scope: c.Scope, Repositories: c.Repository, Refs: refs, ExpiresAt: expiresAt,
 	})
 	if err != nil {
 		return withExitCode(exitUsage, err)

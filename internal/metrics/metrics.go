@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,13 +28,14 @@ type Metrics struct {
 	registry *prometheus.Registry
 	factory  promauto.Factory
 
-	requests          *prometheus.CounterVec
-	requestDuration   *prometheus.HistogramVec
-	pushPhaseDuration *prometheus.HistogramVec
-	storeRequests     *prometheus.CounterVec
-	storeDuration     *prometheus.HistogramVec
-	storeBytes        *prometheus.CounterVec
-	log               logMetrics
+	requests                           *prometheus.CounterVec
+	requestDuration                    *prometheus.HistogramVec
+	pushPhaseDuration                  *prometheus.HistogramVec
+	storeRequests                      *prometheus.CounterVec
+	storeDuration                      *prometheus.HistogramVec
+	storeBytes                         *prometheus.CounterVec
+	resultCacheHits, resultCacheMisses atomic.Int64
+	log                                logMetrics
 }
 
 // New returns Metrics with a registry of its own.
@@ -41,7 +43,7 @@ func New(version string) *Metrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	m := &Metrics{registry: registry, factory: promauto.With(prometheus.WrapRegistererWithPrefix("packlog_", registry))}
-	m.addGauge("build_info", "Always 1.", prometheus.Labels{"version": version}, func() float64 { return 1 })
+	m.addGauge("build_info", "Always 1.", prometheus.Labels{"version": version}, func() int64 { return 1 })
 	m.requests = m.newCounter("requests_total", "Completed client requests.", "transport", "operation", "status")
 	m.requestDuration = m.newDuration("request_duration_seconds", "Duration of client requests.", "transport", "operation")
 	m.pushPhaseDuration = m.newDuration("push_phase_duration_seconds", "Duration of each phase of a push.", "phase")
@@ -60,8 +62,12 @@ func (m *Metrics) newDuration(name, help string, labels ...string) *prometheus.H
 	return m.factory.NewHistogramVec(prometheus.HistogramOpts{Name: name, Help: help, Buckets: durationBuckets}, labels)
 }
 
-func (m *Metrics) addGauge(name, help string, labels prometheus.Labels, getValue func() float64) {
-	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, getValue)
+func (m *Metrics) addGauge(name, help string, labels prometheus.Labels, getValue func() int64) {
+	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(getValue()) })
+}
+
+func (m *Metrics) addTotal(name, help string, labels prometheus.Labels, getValue func() int64) {
+	m.factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(getValue()) })
 }
 
 // NewHandler returns the handler of /metrics.
@@ -125,12 +131,12 @@ func classifyStoreResult(err error) string {
 // AddQueue reports the occupancy of an admission queue under the label name.
 func (m *Metrics) AddQueue(name string, queue *admission.Queue) {
 	labels := prometheus.Labels{"queue": name}
-	m.addGauge("admission_running", "Requests that an admission queue has admitted.", labels, func() float64 {
+	m.addGauge("admission_running", "Requests that an admission queue has admitted.", labels, func() int64 {
 		runningCount, _ := queue.GetCounts()
-		return float64(runningCount)
+		return int64(runningCount)
 	})
-	m.addGauge("admission_waiting", "Requests that wait in an admission queue.", labels, func() float64 {
+	m.addGauge("admission_waiting", "Requests that wait in an admission queue.", labels, func() int64 {
 		_, waitingCount := queue.GetCounts()
-		return float64(waitingCount)
+		return int64(waitingCount)
 	})
 }

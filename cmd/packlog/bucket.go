@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/odb"
+	"github.com/veltrane/packlog/internal/repolog"
+	"github.com/veltrane/packlog/internal/repository"
+)
+
+// bucket is the layers through which a process reads and writes repositories.
+type bucket struct {
+	store        objstore.Store
+	objects      *odb.Cache
+	logs         *repolog.Client
+	repositories *repository.Manager
+}
+
+// bucketOptions configures each layer of a bucket. The zero value is valid.
+type bucketOptions struct {
+	observeStore func(objstore.Observation)
+	objects      odb.CacheOptions
+	logs         repolog.Options
+	repositories repository.Options
+}
+
+// openBucket returns a bucket for a command that runs once. It sends no request.
+func (f *storeFlags) openBucket(ctx context.Context) (*bucket, error) {
+	return f.openBucketWith(ctx, bucketOptions{logs: repolog.Options{Logger: slog.New(slog.DiscardHandler)}})
+}
+
+func (f *storeFlags) openBucketWith(ctx context.Context, options bucketOptions) (*bucket, error) {
+	store, err := f.openStore(ctx, options.observeStore)
+	if err != nil {
+		return nil, err
+	}
+	objects, err := odb.NewCache(store, options.objects)
+	if err != nil {
+		return nil, err
+	}
+	options.logs.OnPackRead = objects.Seed
+	logs := repolog.NewClient(store, options.logs)
+	return &bucket{store: store, objects: objects, logs: logs, repositories: repository.NewManager(logs, objects, options.repositories)}, nil
+}
+
+func (b *bucket) close() {
+	b.repositories.Close()
+	b.logs.Close()
+	b.objects.Close()
+}

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/veltrane/packlog/internal/admission"
+	"github.com/veltrane/packlog/internal/advertise"
+	"github.com/veltrane/packlog/internal/ingest"
+	"github.com/veltrane/packlog/internal/metrics"
+	"github.com/veltrane/packlog/internal/odb"
+	"github.com/veltrane/packlog/internal/receivepack"
+	"github.com/veltrane/packlog/internal/repolog"
+	"github.com/veltrane/packlog/internal/reponame"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/uploadpack"
+)
+
+// instance is the services that the transports of one server share.
+type instance struct {
+	*bucket
+	logger      *slog.Logger
+	metrics     *metrics.Metrics
+	ingester    *ingest.Service
+	receivePack *receivepack.Service
+	uploadPack  *uploadpack.Service
+}
+
+// newInstance sends no request. The caller closes the result.
+func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger) (*instance, error) {
+	if c.SpoolDirectory != "" {
+		if err := os.MkdirAll(c.SpoolDirectory, 0o700); err != nil {
+			return nil, withExitCode(exitUsage, fmt.Errorf("--spool-directory: %w", err))
+		}
+	}
+	running := &instance{logger: logger, metrics: metrics.New(getVersion())}
+	var err error
+	running.bucket, err = c.openBucketWith(ctx, bucketOptions{
+		observeStore: running.metrics.ObserveStoreRequest,
+		objects:      odb.CacheOptions{MemoryBytes: int64(c.MemoryCacheSize), DiskBytes: int64(c.DiskCacheSize), Directory: c.CacheDirectory},
+		logs:         repolog.Options{Strategy: c.CommitStrategy, Logger: logger, OnSlotWon: running.observeWonSlot, OnRaceLost: running.metrics.ObserveRaceLost},
+		repositories: repository.Options{MemoryLimit: int64(c.StateCacheSize)},
+	})
+	if err != nil {
+		return nil, err
+	}
+	running.metrics.AddCaches(running.objects, running.repositories)
+	advertisements := advertise.NewCache(int64(c.AdvertisementCacheSize))
+	running.ingester = ingest.NewService(ingest.Options{
+		Limits:         c.getPushLimits(),
+		SpoolDirectory: c.SpoolDirectory,
+		Admit:          c.newQueue(running, "push", c.MaxConcurrentPushes).Acquire,
+		OnPhase:        running.metrics.ObservePushPhase,
+	})
+	running.receivePack = receivepack.NewService(running.ingester, advertisements)
+	running.uploadPack = uploadpack.NewService(uploadpack.Options{
+		Refs:                advertisements,
+		ResultCacheBytes:    int64(c.ResultCacheSize),
+		MaxNegotiationBytes: int64(c.MaxNegotiationSize),
+		Admit:               c.newQueue(running, "fetch", c.MaxConcurrentFetches).Acquire,
+		OnResultCacheLookup: running.metrics.ObserveResultCacheLookup,
+	})
+	return running, nil
+}
+
+func (c *serveCommand) newQueue(running *instance, name string, maxRunning int) *admission.Queue {
+	queue := admission.NewQueue(admission.Limits{MaxRunning: maxRunning, MaxWaiting: c.MaxQueuedRequests})
+	running.metrics.AddQueue(name, queue)
+	return queue
+}
+
+func (i *instance) observeWonSlot(_ reponame.Name, record *repostate.Record, _ *repostate.State) {
+	i.metrics.ObserveSlotWon(record)
+}

@@ -1,0 +1,168 @@
+package e2e
+
+import (
+	"bytes"
+	"compress/gzip"
+	"crypto/x509"
+	"encoding/json"
+	"encoding/pem"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/pktline"
+)
+
+const fetchAdvertisementPath = "/info/refs?service=git-upload-pack"
+
+type httpResponse struct {
+	status int
+	header http.Header
+	body   string
+}
+
+// sendHTTPRequest omits the Authorization header if token is empty. headers alternates names and values.
+func sendHTTPRequest(t *testing.T, method, url, token, body string, headers ...string) httpResponse {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
+	require.NoError(t, err)
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	for index := 0; index < len(headers); index += 2 {
+		request.Header.Set(headers[index], headers[index+1])
+	}
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return httpResponse{status: response.StatusCode, header: response.Header, body: string(data)}
+}
+
+// pushNewRepository creates a repository with one commit on main.
+func pushNewRepository(t *testing.T, cluster *Cluster) (name string, workspace *Workspace) {
+	t.Helper()
+	name, workspace = NewRepositoryName(), InitRepository(t)
+	workspace.CommitFile("name", name)
+	workspace.RunGit("push", cluster.GetRemote(name), "main")
+	return name, workspace
+}
+
+func requireFailure(t *testing.T, result Result, expectedMessage string) {
+	t.Helper()
+	require.NotZero(t, result.ExitCode, result.Stderr)
+	require.Contains(t, result.Stderr, expectedMessage)
+}
+
+func TestSpellingsOfARepositoryURL(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	name, workspace := pushNewRepository(t, cluster)
+	base := strings.TrimSuffix(cluster.GetRemote(name), name+".git")
+	for _, path := range []string{name, name + "/", name + ".git/", strings.ToUpper(name + ".git"), "/" + name} {
+		assert.Equal(t, workspace.ListRefs("."), workspace.ListRefs(base+path), path)
+	}
+	requireFailure(t, workspace.TryGit("ls-remote", base+name+"-absent"), "does not exist")
+	requireFailure(t, workspace.TryGit("push", base+"no-namespace.git", "main"), "/NAMESPACE/NAME.git")
+	requireFailure(t, workspace.TryGit("push", base+"e2e/a+b.git", "main"), "invalid repository name")
+}
+
+func TestMalformedHTTPRequests(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	name, _ := pushNewRepository(t, cluster)
+	url := cluster.URL + "/" + name + ".git"
+	const fetchType = "application/x-git-upload-pack-request"
+	for _, test := range []struct {
+		method, path, contentType, encoding string
+		status                              int
+	}{
+		{"GET", "/info/refs", "", "", http.StatusForbidden},
+		{"GET", "/HEAD", "", "", http.StatusNotFound},
+		{"GET", "/git-upload-pack", "", "", http.StatusMethodNotAllowed},
+		{"POST", "/git-receive-pack", "text/plain", "", http.StatusUnsupportedMediaType},
+		{"POST", "/git-upload-pack", fetchType, "br", http.StatusUnsupportedMediaType},
+		{"POST", "/git-upload-pack", fetchType, "gzip", http.StatusBadRequest},
+	} {
+		response := sendHTTPRequest(t, test.method, url+test.path, cluster.Token, "0000", "Content-Type", test.contentType, "Content-Encoding", test.encoding)
+		assert.Equal(t, test.status, response.status, "%+v: %s", test, response.body)
+	}
+}
+
+func TestNegotiationLimitAppliesToTheDecompressedBody(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	name, workspace := pushNewRepository(t, cluster)
+	server := cluster.StartServer(t, "--max-negotiation-size", "64KiB")
+	want := pktline.AppendLine(nil, "want ", workspace.RunGit("rev-parse", "HEAD"))
+	var body bytes.Buffer
+	compressor := gzip.NewWriter(&body)
+	_, err := compressor.Write(bytes.Repeat(want, 100_000))
+	require.NoError(t, err)
+	require.NoError(t, compressor.Close())
+	require.Less(t, body.Len(), 64<<10)
+
+	response := sendHTTPRequest(t, "POST", server.URL+"/"+name+"/git-upload-pack", cluster.Token, body.String(),
+		"Content-Type", "application/x-git-upload-pack-request", "Content-Encoding", "gzip")
+	assert.Contains(t, response.body, "65536")
+}
+
+func TestPushAndCloneOverTLS(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	// httptest supplies a self-signed certificate for 127.0.0.1.
+	certificateSource := httptest.NewTLSServer(nil)
+	certificateSource.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(certificateSource.TLS.Certificates[0].PrivateKey)
+	require.NoError(t, err)
+	files := NewWorkspace(t)
+	files.WriteFile("key", string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})))
+	files.WriteFile("certificate", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateSource.Certificate().Raw})))
+	certificatePath := filepath.Join(files.Directory, "certificate")
+	server := cluster.StartServer(t, "--tls-certificate", certificatePath, "--tls-key", filepath.Join(files.Directory, "key"))
+
+	for _, version := range []string{"HTTP/1.1", "HTTP/2"} {
+		remote := FormatRemote("https://"+server.Address, cluster.Token, NewRepositoryName())
+		workspace := InitRepository(t).WithEnv("GIT_SSL_CAINFO=" + certificatePath)
+		commit := workspace.CommitFile("large", generateRandomBytes(3<<20))
+		workspace.RunGit("-c", "http.version="+version, "push", remote, "main")
+		workspace.RunGit("-c", "http.version="+version, "clone", remote, "clone")
+		assert.Equal(t, commit, workspace.RunGit("-C", "clone", "rev-parse", "HEAD"))
+	}
+}
+
+func TestLogsAndMetricsDescribeAPush(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	server := cluster.StartServer(t)
+	name, workspace := NewRepositoryName(), InitRepository(t)
+	workspace.CommitFile("file", "content")
+	remote := FormatRemote(server.URL, cluster.CreateToken(t, "--scope", "write", "--subject", "agent-7"), name)
+	workspace.RunGit("-c", "http.extraHeader=X-Request-Id: trace-1", "push", remote, "main")
+	CloneRepository(t, remote)
+
+	var record map[string]any
+	require.NoError(t, json.Unmarshal([]byte(server.WaitForLogLine(`"operation":"push"`)), &record))
+	assert.Subset(t, record, map[string]any{"request_id": "trace-1", "repository": name, "actor": "agent-7", "status": 200.0})
+
+	metrics := sendHTTPRequest(t, "GET", server.URL+"/metrics", "", "").body
+	for _, expected := range []string{
+		`packlog_requests_total{operation="push",status="200",transport="http"} 1`,
+		`packlog_push_phase_duration_seconds_count{phase="commit"} 1`,
+		`packlog_operations_decided_total{kind="push",verdict="accepted"} 1`,
+		`packlog_slot_batch_size_count`, `packlog_slot_races_lost_total 0`,
+		`packlog_store_requests_total{attempt="first",kind="create",result="ok"}`,
+		`packlog_admission_waiting{queue="push"} 0`,
+	} {
+		assert.Contains(t, metrics, expected)
+	}
+	assert.NotContains(t, metrics, name)
+	assert.Equal(t, http.StatusNotFound, sendHTTPRequest(t, "GET", server.URL+"/debug/pprof/", "", "").status)
+}

@@ -1,0 +1,109 @@
+package e2e
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// initLFSRepository commits content as the Git LFS file model.bin.
+func initLFSRepository(t *testing.T, content string) *Workspace {
+	SkipUnlessInstalled(t, "git-lfs")
+	workspace := InitRepository(t)
+	workspace.RunGit("lfs", "install")
+	workspace.CommitFile(".gitattributes", "*.bin filter=lfs -text\n")
+	workspace.CommitFile("model.bin", content)
+	return workspace
+}
+
+// requireLFSClone clones remote with the configuration of workspace, and compares model.bin.
+func requireLFSClone(t *testing.T, workspace *Workspace, remote, expected string) {
+	t.Helper()
+	clone := workspace.WithEnv()
+	clone.Directory = t.TempDir()
+	clone.RunGit("clone", remote, ".")
+	require.Equal(t, sha256.Sum256([]byte(expected)), sha256.Sum256([]byte(clone.ReadFile("model.bin"))))
+}
+
+func TestLFSPushAndCloneAcrossInstances(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	name, content := NewRepositoryName(), generateRandomBytes(10<<20)
+	workspace := initLFSRepository(t, content)
+	for index := range 4 {
+		workspace.CommitFile(fmt.Sprint(index, ".bin"), generateRandomBytes(index*100))
+	}
+	workspace.RunGit("remote", "add", "origin", cluster.GetRemote(name))
+	workspace.RunGit("push", "origin", "main")
+
+	reader := FormatRemote(cluster.URL, cluster.CreateToken(t, "--repository", name), name)
+	requireLFSClone(t, workspace, reader, content)
+	workspace.RunGit("remote", "set-url", "origin", reader)
+	workspace.CommitFile("model.bin", "changed")
+	requireFailure(t, workspace.TryGit("lfs", "push", "origin", "main"), "requires scope write")
+}
+
+func TestLFSOverSSH(t *testing.T) {
+	t.Parallel()
+	cluster, fixture, name := GetSharedCluster(t), newSSHFixture(t), NewRepositoryName()
+	content := generateRandomBytes(100_000)
+	workspace := initLFSRepository(t, content)
+	fixture.files.WriteFile("authorized_keys", fixture.generateKey("writer")+`scope="read" `+fixture.generateKey("reader"))
+	server := fixture.startServer(t, cluster, "--public-url", cluster.URL+"/", "--ssh-lfs-signing-key", cluster.Env["PACKLOG_SIGNING_KEY"])
+	workspace.RunGit("remote", "add", "origin", formatSSHRemote(server, name))
+
+	requireFailure(t, fixture.useKey(workspace, "reader").TryGit("lfs", "push", "origin", "main"), "requires scope write")
+	fixture.useKey(workspace, "writer").RunGit("push", "origin", "main")
+	requireLFSClone(t, fixture.useKey(workspace, "reader"), formatSSHRemote(server, name), content)
+}
+
+func TestLFSVerifiesContentAndIsolatesRepositories(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	server := cluster.StartServer(t, "--max-lfs-object-size", "1KiB")
+	name, _ := pushNewRepository(t, cluster)
+	otherName, _ := pushNewRepository(t, cluster)
+	objects, otherObjects := server.URL+"/"+name+".git/info/lfs/objects/", server.URL+"/"+otherName+".git/info/lfs/objects/"
+	content := generateRandomBytes(1024)
+	oid := fmt.Sprintf("%x", sha256.Sum256([]byte(content)))
+	formatBatch := func(operation, oid string, size int) string {
+		return fmt.Sprintf(`{"operation":%q,"objects":[{"oid":%q,"size":%d}]}`, operation, oid, size)
+	}
+	admin, reader := cluster.Token, cluster.CreateToken(t, "--repository", name)
+
+	for index, step := range []struct {
+		method, url, token, body string
+		status                   int
+		expected                 string
+	}{
+		{"PUT", objects + oid, "", content, 401, "token"},
+		{"PUT", objects + oid, reader, content, 403, "scope write"},
+		{"PUT", objects + oid, admin, content[1:], 422, "expected " + oid},
+		{"PUT", objects + oid, admin, content + "x", 413, "max-lfs-object-size"},
+		{"PUT", objects + "not-an-oid", admin, content, 404, "SHA-256"},
+		{"GET", objects + oid, reader, "", 404, "does not exist"},
+		{"POST", objects + "batch", admin, "{", 422, "invalid batch request"},
+		{"POST", objects + "batch", admin, formatBatch("delete", oid, 1), 422, "invalid operation"},
+		{"POST", objects + "batch", admin, formatBatch("upload", "../x", 1), 200, `"code":422`},
+		{"POST", objects + "batch", admin, formatBatch("upload", oid, 1025), 200, `"code":413`},
+		{"PUT", objects + oid, admin, content, 200, ""},
+		{"PUT", objects + oid, admin, content, 200, ""},
+		{"GET", objects + oid, reader, "", 200, content},
+		{"POST", objects + "batch", admin, formatBatch("upload", oid, 1024), 200, `"size":1024}]`},
+		{"GET", otherObjects + oid, reader, "", 403, "limited to"},
+		{"GET", otherObjects + oid, admin, "", 404, "does not exist"},
+		{"POST", otherObjects + "batch", admin, formatBatch("download", oid, 1024), 200, `"code":404`},
+		{"POST", otherObjects + "batch", admin, formatBatch("upload", oid, 1024), 200, `"href":"` + otherObjects + oid},
+	} {
+		response := sendHTTPRequest(t, step.method, step.url, step.token, step.body)
+		assert.Equal(t, step.status, response.status, "step %d", index)
+		assert.Contains(t, response.body, step.expected, "step %d", index)
+	}
+	resumed := sendHTTPRequest(t, "GET", objects+oid, reader, "", "Range", "bytes=1000-")
+	assert.Equal(t, http.StatusPartialContent, resumed.status)
+	assert.Equal(t, content[1000:], resumed.body)
+}

@@ -1,0 +1,104 @@
+package httpserver
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"sync/atomic"
+	"time"
+)
+
+// maxWriteSize is the most bytes that a client must accept within one idle timeout.
+const maxWriteSize = 256 << 10
+
+// exchange is the http.ResponseWriter of one request. It records what the
+// access log reports, and applies the idle timeout to each read and write. No
+// deadline is set between them, so neither a long transfer nor a slow store
+// times out.
+type exchange struct {
+	http.ResponseWriter
+	controller  *http.ResponseController
+	idleTimeout time.Duration
+
+	operation  string
+	repository string
+	actor      string
+	err        error
+	status     int
+	// A handler may read the request in another goroutine than it writes in.
+	bytesRead    atomic.Int64
+	bytesWritten int64
+}
+
+// Unwrap supports http.ResponseController.
+func (e *exchange) Unwrap() http.ResponseWriter { return e.ResponseWriter }
+
+// RecordError supports httperror.Record.
+func (e *exchange) RecordError(err error) { e.err = err }
+
+// hasResponded reports whether the status can no longer change.
+func (e *exchange) hasResponded() bool { return e.status != 0 }
+
+func (e *exchange) WriteHeader(status int) {
+	e.status = status
+	e.ResponseWriter.WriteHeader(status)
+}
+
+func (e *exchange) Write(data []byte) (int, error) {
+	e.status = cmp.Or(e.status, http.StatusOK)
+	defer e.clearWriteDeadline()
+	total := 0
+	for total < len(data) {
+		e.setWriteDeadline()
+		count, err := e.ResponseWriter.Write(data[total:min(len(data), total+maxWriteSize)])
+		total += count
+		e.bytesWritten += int64(count)
+		if err != nil {
+			return total, err
+		}
+	}
+	return total, nil
+}
+
+// Flush implements http.Flusher. After a failure, the next Write fails too.
+func (e *exchange) Flush() {
+	e.status = cmp.Or(e.status, http.StatusOK)
+	defer e.clearWriteDeadline()
+	e.setWriteDeadline()
+	_ = e.controller.Flush()
+}
+
+// A deadline cannot be set on a closed connection, whose next use fails anyway.
+func (e *exchange) setWriteDeadline()   { _ = e.controller.SetWriteDeadline(e.getDeadline()) }
+func (e *exchange) clearWriteDeadline() { _ = e.controller.SetWriteDeadline(time.Time{}) }
+func (e *exchange) setReadDeadline()    { _ = e.controller.SetReadDeadline(e.getDeadline()) }
+func (e *exchange) clearReadDeadline()  { _ = e.controller.SetReadDeadline(time.Time{}) }
+
+func (e *exchange) getDeadline() time.Time { return time.Now().Add(e.idleTimeout) }
+
+// requestBody is the body of an exchange's request.
+type requestBody struct {
+	io.ReadCloser
+	exchange *exchange
+	// err is the first error. net/http would wait for a stalled client again.
+	err error
+}
+
+func (b *requestBody) Read(buffer []byte) (int, error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	b.exchange.setReadDeadline()
+	count, err := b.ReadCloser.Read(buffer)
+	b.exchange.bytesRead.Add(int64(count))
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = fmt.Errorf("the client sent nothing for the idle timeout of %s: %w", b.exchange.idleTimeout, os.ErrDeadlineExceeded)
+	} else {
+		b.exchange.clearReadDeadline()
+	}
+	b.err = err
+	return count, err
+}

@@ -1,0 +1,107 @@
+// Package httpserver serves git's smart HTTP protocol and the operational
+// endpoints, and mounts the JSON API and Git LFS beside them.
+package httpserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	maxHeaderBytes = 64 << 10
+	// acceptedConnectionDelay lets a connection that was accepted just before
+	// the listener closed deliver its request. Shutdown would drop that request.
+	acceptedConnectionDelay = 100 * time.Millisecond
+)
+
+// Options configures a Server.
+type Options struct {
+	// Git serves the paths of repositories.
+	Git *GitHandler
+	// API, if not nil, serves the other paths under /api/.
+	API http.Handler
+	// Metrics serves /metrics.
+	Metrics http.Handler
+	// EnableProfiling serves /debug/pprof/, without authentication.
+	EnableProfiling bool
+	// TLS, if not nil, enables HTTPS and HTTP/2.
+	TLS *tls.Config
+
+	// HeaderTimeout limits the TLS handshake and the receipt of a request's header.
+	HeaderTimeout time.Duration
+	// IdleTimeout limits each wait for the client to send or accept bytes.
+	IdleTimeout time.Duration
+	// DrainDelay is how long a stopping server still accepts requests while
+	// /readyz fails, so that load balancers can remove it.
+	DrainDelay time.Duration
+	// DrainTimeout limits the subsequent wait for requests in flight.
+	DrainTimeout time.Duration
+
+	Logger *slog.Logger
+	// OnRequest is called after each response. operation is one of a few fixed strings.
+	OnRequest func(operation string, status int, duration time.Duration)
+}
+
+// Server is an HTTP server that stops without failing a request.
+type Server struct {
+	options    Options
+	endpoints  *http.ServeMux
+	isDraining atomic.Bool
+}
+
+// New returns a Server that is not yet listening.
+func New(options Options) *Server {
+	server := &Server{options: options}
+	server.endpoints = server.newOperationalEndpoints()
+	return server
+}
+
+// Serve answers requests on listener until ctx is canceled, and then drains:
+// it returns nil once every request in flight has its response.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	server := &http.Server{
+		Handler:           s,
+		TLSConfig:         s.options.TLS,
+		ReadHeaderTimeout: s.options.HeaderTimeout,
+		IdleTimeout:       s.options.IdleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelWarn),
+	}
+	served := make(chan error, 1)
+	go func() {
+		if s.options.TLS != nil {
+			served <- server.ServeTLS(listener, "", "")
+		} else {
+			served <- server.Serve(listener)
+		}
+	}()
+	select {
+	case err := <-served:
+		return fmt.Errorf("serve HTTP: %w", errors.Join(err, server.Close()))
+	case <-ctx.Done():
+	}
+
+	// Closing an idle connection races with the client's next request on it.
+	// So first ask clients to close theirs, in every response (see ServeHTTP).
+	s.isDraining.Store(true)
+	s.options.Logger.Info("draining", "delay", s.options.DrainDelay.String())
+	time.Sleep(s.options.DrainDelay)
+	_ = listener.Close()
+	<-served
+	time.Sleep(acceptedConnectionDelay)
+
+	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.options.DrainTimeout)
+	defer cancel()
+	if err := server.Shutdown(drainContext); err != nil {
+		_ = server.Close()
+		return fmt.Errorf("HTTP requests were still in flight after the drain timeout of %s", s.options.DrainTimeout)
+	}
+	return nil
+}

@@ -1,0 +1,90 @@
+package sshserver
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"time"
+
+	"golang.org/x/crypto/ssh"
+)
+
+const (
+	// maxSessions is sshd's default limit of concurrent sessions on one connection.
+	maxSessions = 10
+	// drainingIdleTimeout is how long a stopping server keeps a connection without sessions.
+	drainingIdleTimeout = time.Second
+)
+
+// connection is an authenticated SSH connection.
+type connection struct {
+	*Server
+	clientKey     ssh.PublicKey
+	remoteAddress string
+	// disconnect closes the socket and cancels the connection's commands.
+	disconnect context.CancelFunc
+}
+
+func (s *Server) serveConnection(ctx context.Context, socket net.Conn, draining <-chan struct{}) {
+	ctx, disconnect := context.WithCancel(ctx)
+	defer disconnect()
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+
+	timeout := time.AfterFunc(s.options.HandshakeTimeout, disconnect)
+	transport, channels, globalRequests, err := ssh.NewServerConn(socket, s.config)
+	timeout.Stop()
+	if err != nil {
+		// A TCP health check fails before authentication.
+		level := slog.LevelDebug
+		if refusal, found := errors.AsType[*ssh.ServerAuthError](err); found && len(refusal.Errors) > 0 {
+			level = slog.LevelInfo
+		}
+		s.options.Logger.Log(ctx, level, "SSH handshake failed", "remote_address", socket.RemoteAddr().String(), "error", err)
+		return
+	}
+	go ssh.DiscardRequests(globalRequests)
+	current := &connection{
+		Server:        s,
+		clientKey:     transport.Permissions.ExtraData[clientKeyEntry{}].(ssh.PublicKey),
+		remoteAddress: socket.RemoteAddr().String(),
+		disconnect:    disconnect,
+	}
+	current.serveChannels(ctx, channels, draining)
+}
+
+// serveChannels returns when the connection is closed and its sessions have ended.
+func (c *connection) serveChannels(ctx context.Context, channels <-chan ssh.NewChannel, draining <-chan struct{}) {
+	sessionEnded := make(chan struct{})
+	sessionCount, idleTimeout := 0, c.options.IdleTimeout
+	for channels != nil || sessionCount > 0 {
+		var idle <-chan time.Time
+		if sessionCount == 0 {
+			idle = time.After(idleTimeout)
+		}
+		select {
+		case request, isOpen := <-channels:
+			switch {
+			case !isOpen:
+				channels = nil
+			case request.ChannelType() != "session":
+				_ = request.Reject(ssh.UnknownChannelType, "only sessions are supported")
+			case sessionCount >= maxSessions:
+				_ = request.Reject(ssh.ResourceShortage, "too many sessions on one connection")
+			default:
+				sessionCount++
+				go func() {
+					c.serveSession(ctx, request)
+					sessionEnded <- struct{}{}
+				}()
+			}
+		case <-sessionEnded:
+			sessionCount--
+		case <-draining:
+			draining, idleTimeout = nil, drainingIdleTimeout
+		case <-idle:
+			// The library delivers channels until it sees that the socket is closed.
+			c.disconnect()
+		}
+	}
+}
