@@ -1,0 +1,93 @@
+package e2e
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/devcluster"
+	"github.com/veltrane/packlog/internal/faultproxy"
+)
+
+func countRequests(stats faultproxy.Stats) (total int64) {
+	for _, count := range stats.Requests {
+		total += count
+	}
+	return total
+}
+
+func TestStoreOutageGivesHonestErrorsAndEndsWithoutARestart(t *testing.T) {
+	t.Parallel()
+	const clientCount = 20
+	cluster := StartCluster(t, devcluster.Options{InstanceCount: 1})
+	remote := cluster.GetRemote(NewRepositoryName())
+	source := pushInitialCommit(t, remote)
+	branches := source.CreateBranches("agent-", clientCount)
+	// The outage begins once this push has its advertisement, so that it meets the upload.
+	source.WriteFile("hooks/pre-push", "#!/bin/sh\ntouch advertised\nuntil [ -e outage ]; do sleep 0.1; done\n")
+	source.Run("", "chmod", "+x", "hooks/pre-push")
+	var clients sync.WaitGroup
+	clients.Go(func() {
+		result := source.TryGit("-c", "core.hooksPath=hooks", "push", remote, branches[0])
+		assert.Positive(t, result.ExitCode)
+		assert.Contains(t, result.Stderr, "the outcome of this push is unknown")
+		assert.NotContains(t, result.Stderr, "remote rejected", "a push whose outcome is unknown must not get ng")
+	})
+	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.FileExists(t, source.Directory+"/advertised") }, time.Minute, 10*time.Millisecond)
+
+	cluster.SetFaults(t, faultproxy.Faults{Outage: true})
+	before, start := cluster.GetStoreStats(t), time.Now()
+	source.WriteFile("outage", "")
+	for _, branch := range branches[1:] {
+		clients.Go(func() {
+			result := source.TryGit("push", remote, branch)
+			assert.Positive(t, result.ExitCode)
+			assert.Contains(t, result.Stderr, "unavailable")
+		})
+	}
+	clients.Wait()
+	// Each client may cause a first attempt, and the instance four retries a second.
+	// net/http may repeat each of those on another connection.
+	maxRequestCount := 2 * (2*clientCount + 16 + 5*int64(time.Since(start).Seconds()))
+	assert.LessOrEqual(t, countRequests(cluster.GetStoreStats(t).Subtract(before)), maxRequestCount)
+
+	cluster.SetFaults(t, faultproxy.Faults{})
+	source.RunGit("push", "--all", remote)
+	assert.Equal(t, source.ListRefs("."), CloneRepository(t, remote, "--mirror").ListRefs("."))
+}
+
+func TestRollingRestartUnderLoadFailsNoPush(t *testing.T) {
+	t.Parallel()
+	const clientCount = 8
+	latency := faultproxy.DurationRange{Min: 30 * time.Millisecond, Max: 80 * time.Millisecond}
+	cluster := StartCluster(t, devcluster.Options{InstanceCount: 3, Faults: faultproxy.Faults{Latency: latency}})
+	remote := cluster.GetRemote(NewRepositoryName())
+	source := pushInitialCommit(t, remote)
+	branches := source.CreateBranches("agent-", 2000)
+
+	var clients sync.WaitGroup
+	var restarted atomic.Bool
+	var pushCount atomic.Int64
+	for range clientCount {
+		clients.Go(func() {
+			for !restarted.Load() && pushCount.Load() < int64(len(branches)-clientCount) {
+				result := source.TryGit("push", remote, branches[pushCount.Add(1)-1])
+				assert.Zero(t, result.ExitCode, result.Stderr)
+			}
+		})
+	}
+	for _, instance := range cluster.Instances {
+		instance.Terminate()
+		assert.NoError(t, instance.Start(t.Context()))
+	}
+	restarted.Store(true)
+	clients.Wait()
+
+	expected, actual := source.ListRefs("."), source.ListRefs(remote)
+	assert.Len(t, actual, int(pushCount.Load())+1)
+	assert.Subset(t, expected, actual)
+}
