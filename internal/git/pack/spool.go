@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 )
 
 const (
@@ -45,6 +46,10 @@ func (s *Spool) Write(data []byte) (int, error) {
 		capacity = spoolWriteSize
 	}
 	if len(s.tail)+len(data) <= capacity {
+		if len(data) > cap(s.tail)-len(s.tail) {
+			// append grows by a quarter, and so would copy each byte five times.
+			s.tail = slices.Grow(s.tail, min(len(s.tail)+2*len(data), capacity-len(s.tail)))
+		}
 		s.tail = append(s.tail, data...)
 		return len(data), nil
 	}

@@ -1,0 +1,81 @@
+package repack_test
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/git/pack/packtest"
+	"github.com/veltrane/packlog/internal/odb"
+	"github.com/veltrane/packlog/internal/repack"
+)
+
+const commitCount = 121
+
+// pushHistory pushes a history of git in steps of 4 commits.
+func pushHistory(t *testing.T, format object.Format, packOptions ...string) (*fixture, *packtest.GitRepository) {
+	f, git := newFixture(t, format), packtest.InitGitRepository(t, format)
+	git.ImportHistory(commitCount)
+	f.pushPack(git.PackObjects(fmt.Sprintf("main~%d", commitCount-1), packOptions...))
+	for age := commitCount - 1; age > 0; age -= 4 {
+		f.pushPack(git.PackObjects(fmt.Sprintf("main~%d..main~%d", age, age-4), packOptions...))
+	}
+	return f, git
+}
+
+func TestGitReadsEveryOutput(t *testing.T) {
+	for _, format := range []object.Format{object.SHA1, object.SHA256} {
+		f, _ := pushHistory(t, format, "--thin")
+		inputs := f.packs
+		for name, mode := range modes {
+			f.packs = inputs
+			f.replacePacks(mode, 0)
+			require.Equal(t, name == "optimize", odb.HasGraph(f.packs[0]))
+			clone := packtest.InitGitRepository(t, format)
+			clone.RunGit(f.readLastPack(), "index-pack", "--stdin", "--strict")
+			clone.RunGit(nil, "update-ref", "refs/heads/main", f.options.Tips[0].String())
+			require.Empty(t, string(clone.RunGit(nil, "fsck", "--full")))
+		}
+	}
+}
+
+func TestOptimizedSizeIsCloseToGits(t *testing.T) {
+	for _, packOption := range []string{"--thin", "--window=0"} {
+		f, git := pushHistory(t, object.SHA1, packOption)
+		f.replacePacks(repack.OptimizePacks, 0)
+		require.Less(t, float64(len(f.readLastPack())), 1.2*float64(len(git.PackObjects("main", "--delta-base-offset"))), packOption)
+	}
+}
+
+func TestOptimizedLayoutServesPartialClonesFromOneRange(t *testing.T) {
+	f, git := pushHistory(t, object.SHA1, "--thin")
+	entries := f.replacePacks(repack.OptimizePacks, 0)
+	var expected, actual []string
+	for line := range strings.Lines(string(git.RunGit(nil, "rev-list", "--objects", "--max-count=1", "main"))) {
+		expected, actual = append(expected, line[:40]), append(actual, entries[len(actual)].ID.String())
+	}
+	require.ElementsMatch(t, expected, actual)
+	tip, rest := entries[:len(expected)], entries[len(expected):]
+	require.LessOrEqual(t, slices.Max(measureDepths(t, tip)), 10)
+	compareTypes := func(a, b pack.Entry) int { return cmp.Compare(a.Type, b.Type) }
+	require.True(t, slices.IsSortedFunc(tip, compareTypes))
+	require.True(t, slices.IsSortedFunc(rest, compareTypes))
+}
+
+func TestOutputIsIndependentOfConcurrency(t *testing.T) {
+	f, _ := pushHistory(t, object.SHA1, "--window=0")
+	inputs := f.packs
+	var outputs []string
+	for _, f.options.Concurrency = range []int{1, 4} {
+		f.packs = inputs
+		f.replacePacks(repack.OptimizePacks, 0)
+		outputs = append(outputs, string(f.readLastPack()))
+	}
+	require.Len(t, slices.Compact(outputs), 1)
+}
