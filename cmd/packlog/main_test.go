@@ -157,6 +157,8 @@ func TestEveryFlagOfServeIsDocumented(t *testing.T) {
 		if flag.Default != "" {
 			row += " `" + flag.Default + "` |"
 		}
-		assert.True(t, strings.Contains(string(page), row), "docs/configuration.md has no row %s", row)
+		if !strings.Contains(string(page), row) {
+			t.Errorf("docs/configuration.md has no row %s", row)
+		}
 	}
 }
