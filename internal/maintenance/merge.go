@@ -17,7 +17,7 @@ func (m *Maintainer) mergePacks(ctx context.Context, repository *repository.Repo
 	lane := m.lanes.chooseLane(group)
 	output, err := lane.buildPack(ctx, func() (*repack.Result, error) { return m.buildMergedPack(ctx, repository, group, lane) })
 	if err == nil {
-		defer output.Close()
+		defer output.Close() //nolint:errcheck // The file is only read back.
 		operation := repostate.Operation{Replace: &repostate.Replace{Inputs: listKeys(group.packs)}}
 		if group.isTemporary {
 			_, err = submitUpload(ctx, repository, operation, output)

@@ -99,6 +99,6 @@ func (c *collection) submitObjects(ctx context.Context, state *repostate.State, 
 	if err != nil {
 		return repolog.Result{}, classifyReadError(ctx, c.repository, state, state.Packs, err)
 	}
-	defer output.Close()
+	defer output.Close() //nolint:errcheck // The file is only read back.
 	return c.submitDurable(ctx, c.repository, operation, output, false)
 }
