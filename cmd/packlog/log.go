@@ -25,9 +25,10 @@ func (*logCommand) Help() string {
 	return `Prints the oldest change first. With --json, each line is one object.
 
 Examples:
-  packlog log acme/web
-  packlog log acme/web --ref main
-  packlog log acme/web --ref 'refs/tags/*' --from-slot 5000 --json`
+
+	packlog log acme/web
+	packlog log acme/web --ref main
+	packlog log acme/web --ref 'refs/tags/*' --from-slot 5000 --json`
 }
 
 func (c *logCommand) Run(ctx context.Context, output *console) error {

@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/heaptuner"
 	"github.com/veltrane/packlog/internal/httpserver"
 	"github.com/veltrane/packlog/internal/lfs"
+	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repolog"
 	"github.com/veltrane/packlog/internal/sshserver"
@@ -24,13 +25,14 @@ type serveCommand struct {
 	storeFlags
 	CommitStrategy repolog.Strategy `default:"cooperative" enum:"cooperative,group,backoff" help:"How contending pushes share slots: cooperative, or for comparison group or backoff."`
 
-	httpFlags    `group:"HTTP"`
-	accessFlags  `group:"Access"`
-	sshFlags     `group:"SSH"`
-	cacheFlags   `group:"Caches"`
-	limitFlags   `group:"Limits"`
-	timeoutFlags `group:"Timeouts"`
-	loggingFlags `group:"Observability"`
+	httpFlags        `group:"HTTP"`
+	accessFlags      `group:"Access"`
+	sshFlags         `group:"SSH"`
+	cacheFlags       `group:"Caches"`
+	maintenanceFlags `group:"Maintenance"`
+	limitFlags       `group:"Limits"`
+	timeoutFlags     `group:"Timeouts"`
+	loggingFlags     `group:"Observability"`
 	// Pprof gives CPU and heap profiles of a running instance. It is off because
 	// the endpoints need no token and cost CPU time. Turn it on for a measurement
 	// on a private network. See journal/server-runtime.md.
@@ -58,7 +60,7 @@ type credentials struct {
 
 func (c *serveCommand) Run(ctx context.Context, output *console) error {
 	loaded, err := c.loadCredentials()
-	if err != nil {
+	if err = errors.Join(err, c.checkPeriods()); err != nil {
 		return withExitCode(exitUsage, err)
 	}
 	running, err := c.newInstance(ctx, c.newLogger(output.Stderr))
@@ -112,6 +114,12 @@ func (c *serveCommand) serveClients(ctx context.Context, running *instance, load
 		group.Go(func() error { return c.newSSHServer(running, *loaded.ssh).Serve(ctx, sshListener) })
 	}
 	group.Go(func() error { return c.newHTTPServer(running, loaded).Serve(ctx, httpListener) })
+	if c.SweepInterval > 0 {
+		group.Go(func() error {
+			running.maintainer.RunSweeps(ctx, maintenance.Policy{Grace: c.Grace, Retention: c.Retention}, c.SweepInterval)
+			return nil
+		})
+	}
 	logger.Info("listening", "commit_strategy", c.CommitStrategy, "anonymous_access", c.AnonymousAccess)
 	defer running.logger.Info("stopped")
 	return group.Wait()

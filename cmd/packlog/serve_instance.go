@@ -9,6 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/admission"
 	"github.com/veltrane/packlog/internal/advertise"
 	"github.com/veltrane/packlog/internal/ingest"
+	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/metrics"
 	"github.com/veltrane/packlog/internal/odb"
 	"github.com/veltrane/packlog/internal/receivepack"
@@ -22,11 +23,14 @@ import (
 // instance is the services that the transports of one server share.
 type instance struct {
 	*bucket
-	logger      *slog.Logger
-	metrics     *metrics.Metrics
-	ingester    *ingest.Service
-	receivePack *receivepack.Service
-	uploadPack  *uploadpack.Service
+	logger     *slog.Logger
+	metrics    *metrics.Metrics
+	maintainer *maintenance.Maintainer
+	// isCompacting makes the instance run the merges of the slots that it wins.
+	isCompacting bool
+	ingester     *ingest.Service
+	receivePack  *receivepack.Service
+	uploadPack   *uploadpack.Service
 }
 
 // newInstance sends no request. The caller closes the result.
@@ -36,7 +40,7 @@ func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger) (*i
 			return nil, withExitCode(exitUsage, fmt.Errorf("--spool-directory: %w", err))
 		}
 	}
-	running := &instance{logger: logger, metrics: metrics.New(getVersion())}
+	running := &instance{logger: logger, metrics: metrics.New(getVersion()), isCompacting: c.Compaction}
 	var err error
 	running.bucket, err = c.openBucketWith(ctx, bucketOptions{
 		observeStore: running.metrics.ObserveStoreRequest,
@@ -48,6 +52,11 @@ func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger) (*i
 		return nil, err
 	}
 	running.metrics.AddCaches(running.objects, running.repositories)
+	running.maintainer = maintenance.New(maintenance.Options{
+		Store: running.store, OpenRepository: running.repositories.Open, Logger: logger,
+		MemoryLimit: int64(c.MaintenanceMemory), SpoolDirectory: c.SpoolDirectory,
+	})
+	running.metrics.AddMaintenance(running.maintainer.GetStats)
 	advertisements := advertise.NewCache(int64(c.AdvertisementCacheSize))
 	running.ingester = ingest.NewService(ingest.Options{
 		Limits:         c.getPushLimits(),
@@ -72,6 +81,14 @@ func (c *serveCommand) newQueue(running *instance, name string, maxRunning int) 
 	return queue
 }
 
-func (i *instance) observeWonSlot(_ reponame.Name, record *repostate.Record, _ *repostate.State) {
+func (i *instance) observeWonSlot(name reponame.Name, record *repostate.Record, state *repostate.State) {
 	i.metrics.ObserveSlotWon(record)
+	if i.isCompacting {
+		i.maintainer.ObserveWonSlot(name, state)
+	}
+}
+
+func (i *instance) close() {
+	i.maintainer.Close()
+	i.bucket.close()
 }

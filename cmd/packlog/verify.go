@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/veltrane/packlog/internal/reponame"
+	"github.com/veltrane/packlog/internal/verify"
+)
+
+type verifyCommand struct {
+	storeFlags
+	outputFlags
+	progressFlags
+	Name string `arg:"" placeholder:"NAMESPACE/NAME" help:"Repository."`
+}
+
+func (*verifyCommand) Help() string {
+	return `Replays the whole log, compares each checkpoint with the replay, hashes every object in every pack,
+and checks that nothing that an object or a ref refers to is missing. It is safe on a repository in use.
+
+The exit code is 0 if the repository is intact, 5 if it is damaged, 3 if it does not exist,
+and 1 if the check could not finish.
+
+Examples:
+
+	packlog verify acme/web
+	packlog verify acme/web --json`
+}
+
+func (c *verifyCommand) Run(ctx context.Context, output *console) error {
+	name, err := reponame.Parse(c.Name)
+	if err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	bucket, err := c.openBucket(ctx)
+	if err != nil {
+		return err
+	}
+	defer bucket.close()
+	report, err := verify.Check(ctx, name, verify.Options{
+		Store: bucket.store, Logs: bucket.logs, Objects: bucket.objects,
+		OnProgress: func(message string) { c.printProgress(output, name, message) },
+	})
+	if errors.Is(err, verify.ErrNotFound) {
+		return newNotFoundError(name)
+	} else if err != nil {
+		return err
+	}
+	if err := c.printReport(output, report); err != nil || len(report.Problems) == 0 {
+		return err
+	}
+	return withExitCode(exitCheckFailed, fmt.Errorf("repository %s is damaged", name))
+}
+
+func (c *verifyCommand) printReport(output *console, report verify.Report) error {
+	if c.JSON {
+		return output.printJSON(report)
+	}
+	for _, problem := range report.Problems {
+		if err := output.printf("%s %s: %s\n", problem.Kind, problem.Subject, problem.Message); err != nil {
+			return err
+		}
+	}
+	if len(report.Problems) > 0 {
+		return nil
+	}
+	return output.printf("%s: ok (%s, %d slots, %d checkpoints, %d packs, %d refs, %d objects of which %d reachable, %d LFS objects)\n",
+		report.Repository, report.Status, report.Slot, report.CheckpointCount, report.PackCount, report.RefCount,
+		report.ObjectCount, report.ReachableObjectCount, report.LargeObjectCount)
+}

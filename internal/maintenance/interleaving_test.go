@@ -1,0 +1,235 @@
+package maintenance_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/odb"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+func purgeProject(c *cluster) { c.RequireCollect(project, purgePolicy) }
+
+// checkPurgeSettles checks that nothing is damaged, and that nothing is left that collection cannot find.
+func checkPurgeSettles(_ *testing.T, c *cluster) {
+	c.requireIntact(project)
+	purgeProject(c)
+	c.assertSettled(project)
+}
+
+func newCollector(policy maintenance.Policy) func(context.Context, *cluster, *maintenancetest.Instance) {
+	return func(ctx context.Context, c *cluster, paused *maintenancetest.Instance) {
+		if _, err := paused.TryCollect(ctx, project, policy); ctx.Err() == nil {
+			assert.NoError(c.t, err)
+		}
+	}
+}
+
+// discardTopic leaves topicCommit unreachable, in one pack with the reachable baseCommit.
+func discardTopic(c *cluster) {
+	c.Push(project, "topic", noCommit, topicCommit)
+	c.RequireCollect(project, zeroGrace)
+	c.Push(project, "topic", topicCommit, noCommit)
+}
+
+func pushBranches(c *cluster, count int) {
+	for index := range count {
+		branch := fmt.Sprint("branch-", index)
+		c.Push(project, branch, noCommit, maintenancetest.NewCommit(branch, baseCommit))
+	}
+}
+
+func TestPausedPushSucceedsWithZeroGrace(t *testing.T) {
+	interleaving{
+		runPaused: func(ctx context.Context, c *cluster, paused *maintenancetest.Instance) {
+			result, err := paused.TryPush(ctx, project, "topic", noCommit, topicCommit)
+			assert.NoError(c.t, err)
+			assert.Equal(c.t, repostate.Verdict{}, result.Verdict)
+		},
+		runMeanwhile: purgeProject,
+		check: func(t *testing.T, c *cluster) {
+			checkPurgeSettles(t, c)
+			assert.True(t, c.HasObject(project, topicCommit.BlobID))
+		},
+	}.runAtEveryPause(t)
+}
+
+func TestCollectorPausedWhileSameContentIsPushedAgain(t *testing.T) {
+	interleaving{
+		prepare:      func(c *cluster) { crashPush(c, topicCommit) },
+		runPaused:    newCollector(purgePolicy),
+		runMeanwhile: func(c *cluster) { c.Push(project, "again", noCommit, topicCommit) },
+		check: func(t *testing.T, c *cluster) {
+			checkPurgeSettles(t, c)
+			assert.True(t, c.HasObject(project, topicCommit.BlobID))
+		},
+	}.runAtEveryPause(t)
+}
+
+func TestTwoCollectors(t *testing.T) {
+	interleaving{
+		prepare:      func(c *cluster) { discardTopic(c); pushBranches(c, 2) },
+		runPaused:    newCollector(purgePolicy),
+		runMeanwhile: purgeProject,
+		check: func(t *testing.T, c *cluster) {
+			assert.False(t, c.HasObject(project, topicCommit.BlobID))
+			checkPurgeSettles(t, c)
+		},
+	}.runAtEveryPause(t)
+}
+
+func TestTwoCompactorsAndCollector(t *testing.T) {
+	interleaving{
+		prepare: func(c *cluster) { pushBranches(c, 8) },
+		runPaused: func(ctx context.Context, c *cluster, paused *maintenancetest.Instance) {
+			assert.NoError(c.t, paused.Compact(ctx, project))
+		},
+		runMeanwhile: func(c *cluster) {
+			require.NoError(c.t, c.Compact(c.t.Context(), project))
+			c.RequireCollect(project, zeroGrace)
+		},
+		check: checkPurgeSettles,
+	}.runAtEveryPause(t)
+}
+
+func TestCompactionDuringPruning(t *testing.T) {
+	interleaving{
+		prepare: func(c *cluster) {
+			c.Push(project, "topic", noCommit, topicCommit)
+			c.Push(project, "topic", topicCommit, noCommit)
+			pushBranches(c, 6)
+		},
+		runPaused:    newCollector(purgePolicy),
+		runMeanwhile: func(c *cluster) { require.NoError(c.t, c.Compact(c.t.Context(), project)) },
+		check: func(t *testing.T, c *cluster) {
+			assert.False(t, c.HasObject(project, topicCommit.BlobID))
+			checkPurgeSettles(t, c)
+		},
+	}.runAtEveryPause(t)
+}
+
+// pushesOnTopic build on topicCommit without sending it.
+var pushesOnTopic = map[string]maintenancetest.Commit{"with a pack": secondCommit, "without a pack": {ID: topicCommit.ID}}
+
+// pushOnTopic requires the push to be rejected cleanly, or else to be complete.
+func pushOnTopic(ctx context.Context, c *cluster, pusher *maintenancetest.Instance, commit maintenancetest.Commit) {
+	result, err := pusher.TryPush(ctx, project, "revived", noCommit, commit)
+	assert.NoError(c.t, err)
+	state, err := pusher.Open(project).Log.Sync(ctx)
+	assert.NoError(c.t, err)
+	_, exists := state.Refs.Get("refs/heads/revived")
+	assert.Equal(c.t, result.Verdict.IsAccepted(), exists)
+}
+
+func TestPausedPushOnBranchThatIsPruned(t *testing.T) {
+	for name, commit := range pushesOnTopic {
+		t.Run(name, interleaving{
+			prepare: func(c *cluster) { c.Push(project, "topic", noCommit, topicCommit) },
+			runPaused: func(ctx context.Context, c *cluster, paused *maintenancetest.Instance) {
+				pushOnTopic(ctx, c, paused, commit)
+			},
+			runMeanwhile: func(c *cluster) {
+				c.Push(project, "topic", topicCommit, noCommit)
+				purgeProject(c)
+			},
+			check: checkPurgeSettles,
+		}.runAtEveryPause)
+	}
+}
+
+func TestPushOnDeletedBranchDuringPruning(t *testing.T) {
+	for name, commit := range pushesOnTopic {
+		t.Run(name, interleaving{
+			prepare:      discardTopic,
+			runPaused:    newCollector(purgePolicy),
+			runMeanwhile: func(c *cluster) { pushOnTopic(c.t.Context(), c, c.Instance, commit) },
+			check:        checkPurgeSettles,
+		}.runAtEveryPause)
+	}
+}
+
+// No ref reaches secondCommit, but later pushes may rely on its pack's closure.
+func TestPruningRescuesParentsOfUnreachableLivePacks(t *testing.T) {
+	interleaving{
+		prepare:   discardTopic,
+		runPaused: newCollector(purgePolicy),
+		runMeanwhile: func(c *cluster) {
+			if result, _ := c.TryPush(c.t.Context(), project, "revived", noCommit, secondCommit); result.Verdict.IsAccepted() {
+				c.Push(project, "revived", secondCommit, noCommit)
+			}
+		},
+		check: checkPurgeSettles,
+	}.runAtEveryPause(t)
+}
+
+func TestSweepsFinishTheWorkOfCrashedCollector(t *testing.T) {
+	interleaving{
+		prepare: func(c *cluster) {
+			discardTopic(c)
+			c.RequireCollect(project, zeroGrace)
+			time.Sleep(2 * maintenance.DefaultRetention)
+		},
+		runPaused:    newCollector(defaultPolicy),
+		crashes:      true,
+		runMeanwhile: func(c *cluster) { c.runSweeps(6 * time.Hour) },
+		check: func(t *testing.T, c *cluster) {
+			assert.False(t, c.HasObject(project, topicCommit.BlobID))
+			c.assertSettled(project)
+		},
+	}.runAtEveryPause(t)
+}
+
+func TestCloneWhosePacksAreDeleted(t *testing.T) {
+	interleaving{
+		prepare: func(c *cluster) { pushBranches(c, 3) },
+		runPaused: func(ctx context.Context, c *cluster, paused *maintenancetest.Instance) {
+			objectCount, err := countClonedObjects(ctx, paused)
+			assert.NoError(c.t, err)
+			assert.Equal(c.t, 12, objectCount)
+		},
+		runMeanwhile: purgeProject,
+		check:        checkPurgeSettles,
+	}.runAtEveryPause(t)
+}
+
+func countClonedObjects(ctx context.Context, server *maintenancetest.Instance) (int, error) {
+	state, err := server.Open(project).Log.Sync(ctx)
+	if err != nil {
+		return 0, err
+	}
+	var tips []object.ID
+	for ref := range state.Refs.All() {
+		tips = append(tips, ref.ID)
+	}
+	var plan *odb.PackPlan
+	objects := server.Open(project).OpenObjects(state)
+	err = objects.Retry(ctx, func() (err error) {
+		set := objects.NewSet()
+		if err = set.AddHistory(ctx, tips, nil); err == nil {
+			plan, err = set.PlanPack(ctx, odb.PackOptions{})
+		}
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	var response bytes.Buffer
+	if err := plan.Write(ctx, &response); err != nil {
+		return 0, err
+	}
+	indexed, err := pack.Index(ctx, &response, pack.IndexOptions{})
+	if err != nil {
+		return 0, err
+	}
+	return len(indexed.Entries), indexed.Spool.Close()
+}

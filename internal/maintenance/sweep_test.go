@@ -1,0 +1,133 @@
+package maintenance_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/layout"
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/reponame"
+)
+
+func createRepositories(c *cluster, count int) []reponame.Name {
+	names := make([]reponame.Name, count)
+	for index := range names {
+		names[index] = reponame.Name(fmt.Sprint("fleet/repository-", index))
+		c.Push(names[index], "main", noCommit, baseCommit)
+	}
+	return names
+}
+
+// limitPageSize makes every listing short, as a store may.
+type limitPageSize struct{ objstore.Store }
+
+func (s limitPageSize) List(ctx context.Context, query objstore.ListQuery) (objstore.ListPage, error) {
+	if query.Prefix == layout.UploadsRoot || query.Prefix == layout.DueRoot {
+		query.MaxKeys = 5
+	}
+	return s.Store.List(ctx, query)
+}
+
+func TestQuietRepositorySettlesInTwoVisits(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		pushBranches(c, 3)
+		sweeper := c.runSweeps(3 * time.Hour)
+		c.assertSettled(project)
+		assert.Len(t, c.Sync(project).Packs, 1)
+		assert.LessOrEqual(t, sweeper.GetStats().CollectionCount, int64(3))
+		assert.Equal(t, []string{layout.Checkpoint{Slot: c.Sync(project).Slot}.GetKey(project)}, c.listKeys(layout.GetCheckpointsPrefix(project)))
+	})
+}
+
+func TestIdleRepositoriesCostSweepsNothing(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		createRepositories(c, 10)
+		c.runSweeps(3 * time.Hour)
+		first, later := c.startInstance(), c.startInstance()
+		require.NoError(t, first.Sweep(t.Context(), defaultPolicy, 24*time.Hour))
+		require.NoError(t, later.Sweep(t.Context(), defaultPolicy, 24*time.Hour))
+		assert.Equal(t, map[objstore.Kind]int{objstore.KindList: 4, objstore.KindCreate: 1, objstore.KindAbort: 1}, first.Recorder.GetStats().Counts)
+		assert.Equal(t, map[objstore.Kind]int{objstore.KindList: 1, objstore.KindGet: 1}, later.Recorder.GetStats().Counts)
+	})
+}
+
+func TestInstancesDivideASweep(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		names := append(createRepositories(c, 39), project)
+		time.Sleep(maintenance.DefaultGrace)
+		instances := make([]*maintenancetest.Instance, 6)
+		var sweeps sync.WaitGroup
+		for index := range instances {
+			instances[index] = maintenancetest.StartInstance(t, limitPageSize{c.store})
+			sweeps.Go(func() {
+				assert.NoError(t, instances[index].Sweep(t.Context(), defaultPolicy, maintenance.DefaultSweepInterval))
+			})
+		}
+		sweeps.Wait()
+		assert.Equal(t, maintenance.Stats{CollectionCount: int64(len(names)), MergeCount: int64(len(names))}, sumStats(instances))
+		for _, instance := range instances {
+			assert.Less(t, instance.GetStats().CollectionCount, int64(len(names)))
+		}
+	})
+}
+
+func TestRunSweepsSettlesAndDeletesOldClaims(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		ctx, cancel := context.WithTimeout(t.Context(), 12*time.Hour)
+		defer cancel()
+		var sweeps sync.WaitGroup
+		for range 3 {
+			instance := c.startInstance()
+			sweeps.Go(func() { instance.RunSweeps(ctx, defaultPolicy, maintenance.DefaultSweepInterval) })
+		}
+		sweeps.Wait()
+		c.assertSettled(project)
+		assert.LessOrEqual(t, len(c.listKeys(layout.SweepsRoot)), 10)
+	})
+}
+
+func TestBusyRepositoryKeepsBoundedGarbage(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.CompactsInBackground = true
+		const pushesPerHour = 4
+		for index := range 24 * pushesPerHour {
+			branch := fmt.Sprint("branch-", index)
+			c.Push(project, branch, noCommit, maintenancetest.NewCommit(branch, baseCommit))
+			c.runSweeps(maintenance.DefaultSweepInterval)
+			require.Less(t, len(c.listKeys(layout.UploadsRoot)), 8+4*pushesPerHour)
+		}
+		c.requireIntact(project)
+	})
+}
+
+func TestCollectActiveWithShortPeriodsIgnoresDueTimes(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		names := append(createRepositories(c, 12), project)
+		discardTopic(c)
+		c.RequireCollect(project, zeroGrace)
+		require.Len(t, c.listKeys(layout.DueRoot), 1)
+		observer := maintenance.Observer{OnReport: func(_ maintenance.Report, err error) { assert.NoError(t, err) }}
+		_, err := maintenancetest.StartInstance(t, limitPageSize{c.store}).CollectActive(t.Context(), maintenance.Policy{}, observer)
+		require.NoError(t, err)
+		assert.False(t, c.HasObject(project, topicCommit.ID))
+		c.assertSettled(names...)
+	})
+}
+
+func TestDamagedClaimStopsOnlyItsSweep(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		key := layout.GetSweepClaimKey(time.Now().Truncate(time.Hour), 0)
+		require.NoError(t, c.store.Create(t.Context(), key, []byte(`PLSW 1 0 0 "~" 00000000`)))
+		assert.ErrorContains(t, c.Sweep(t.Context(), defaultPolicy, time.Hour), "damaged")
+		time.Sleep(time.Hour)
+		assert.NoError(t, c.Sweep(t.Context(), defaultPolicy, time.Hour))
+	})
+}

@@ -1,0 +1,28 @@
+package metrics
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/veltrane/packlog/internal/maintenance"
+)
+
+// AddMaintenance reports the backlog and the totals of an instance's maintenance.
+func (m *Metrics) AddMaintenance(getStats func() maintenance.Stats) {
+	addBacklog := func(kind string, getValue func() int64) {
+		m.addGauge("maintenance_backlog", "Maintenance that this instance has queued or is running.", prometheus.Labels{"kind": kind}, getValue)
+	}
+	addBacklog("merges", func() int64 { return getStats().PendingMergeCount })
+	addBacklog("packs", func() int64 { return getStats().PendingPackCount })
+	addBacklog("repositories", func() int64 { return getStats().PendingRepositoryCount })
+
+	addMerges := func(result string, getValue func() int64) {
+		m.addTotal("maintenance_merges_total", "Merges and repacks.", prometheus.Labels{"result": result}, getValue)
+	}
+	addMerges("accepted", func() int64 { return getStats().MergeCount })
+	addMerges("superseded", func() int64 { return getStats().SupersededMergeCount })
+	m.addTotal("maintenance_collections_total", "Collections of one repository.", nil, func() int64 { return getStats().CollectionCount })
+	m.addTotal("maintenance_failures_total", "Failed merges, collections and sweeps.", nil, func() int64 { return getStats().FailureCount })
+	m.addTotal("maintenance_pruned_objects_total", "Unreachable git objects dropped.", nil, func() int64 { return getStats().PrunedObjectCount })
+	m.addTotal("maintenance_deleted_keys_total", "Keys deleted from the bucket.", nil, func() int64 { return getStats().DeletedKeyCount })
+	m.addTotal("maintenance_deleted_bytes_total", "Bytes deleted from the bucket.", nil, func() int64 { return getStats().DeletedBytes })
+}
