@@ -18,7 +18,8 @@ to socket. The standard proxy hands each request between several goroutines, and
 also keeps S3 signatures valid, and lets the proxy reset a connection at an exact point.
 
 The balancer must not repeat a request, yet a rolling restart must fail none. It therefore learns about a drain before the
-listener closes (it polls `/readyz`), and checks with a non-blocking read that an idle connection is still open.
+listener closes (it polls `/readyz`), and checks with a non-blocking read that an idle connection is still open. With polling
+always on, 200 idle instances and the balancer used 0.65 cores of a loaded machine, so it stops while the balancer has no traffic.
 
 ## Threads and garbage collection
 

@@ -18,6 +18,9 @@ import (
 const (
 	healthCheckInterval = 500 * time.Millisecond
 	healthCheckTimeout  = 2 * time.Second
+	// Health checks stop after idlePeriod without a request, so that an unused
+	// balancer does not wake 200 instances twice a second.
+	idlePeriod = 10 * time.Second
 )
 
 type backend struct {
@@ -26,7 +29,10 @@ type backend struct {
 	unready atomic.Bool
 }
 
-type balancer struct{ backends []*backend }
+type balancer struct {
+	backends      []*backend
+	lastRequestAt atomic.Pointer[time.Time]
+}
 
 // Serve balances the requests of listener over addresses (HOST:PORT) until ctx
 // is canceled. It skips the instances that refuse connections or fail /readyz.
@@ -43,16 +49,18 @@ func Serve(ctx context.Context, listener net.Listener, addresses []string) {
 	for _, address := range addresses {
 		instance := &backend{pool: httprelay.Pool{Address: address}}
 		b.backends = append(b.backends, instance)
-		healthChecks.Go(func() { instance.watchReadiness(ctx, client) })
+		healthChecks.Go(func() { b.watchReadiness(ctx, client, instance) })
 	}
 	httprelay.Serve(ctx, listener, b.handleRequest)
 }
 
-func (b *backend) watchReadiness(ctx context.Context, client *http.Client) {
+func (b *balancer) watchReadiness(ctx context.Context, client *http.Client, instance *backend) {
 	for delay := rand.N(healthCheckInterval); ; delay = healthCheckInterval {
 		select {
 		case <-time.After(delay):
-			b.unready.Store(!IsReady(ctx, client, "http://"+b.pool.Address+"/readyz"))
+			lastRequestAt := b.lastRequestAt.Load()
+			isActive := lastRequestAt != nil && time.Since(*lastRequestAt) < idlePeriod
+			instance.unready.Store(isActive && !IsReady(ctx, client, "http://"+instance.pool.Address+"/readyz"))
 		case <-ctx.Done():
 			return
 		}
@@ -75,6 +83,7 @@ func IsReady(ctx context.Context, client *http.Client, url string) bool {
 }
 
 func (b *balancer) handleRequest(client *httprelay.Connection, request *httprelay.Head) bool {
+	b.lastRequestAt.Store(new(time.Now()))
 	instance, upstream := b.connect()
 	if instance == nil {
 		_ = client.WriteResponse(http.StatusServiceUnavailable, "no instance accepts connections\n", false)

@@ -71,6 +71,9 @@ func (c *Chaos) Run(ctx context.Context, h *Harness) error {
 		run.AddFailure(fmt.Errorf("%s: violated %q: %s", violation.Repository, violation.Rule, violation.Detail))
 	}
 	run.AddMetric("checked operations", float64(len(operations)), "")
+	run.AddMetric("operations with an answer", float64(len(slices.DeleteFunc(slices.Clone(operations), func(operation *history.Operation) bool {
+		return operation.Outcome == history.OutcomeUnknown
+	}))), "")
 	run.AddMetric("check time", time.Since(checkStart).Seconds(), "s")
 	c.summarizeOperations(run, operations)
 	h.Report.Runs = append(h.Report.Runs, run)

@@ -64,6 +64,9 @@ func (i *Injector) Run(ctx context.Context) (map[string]int, error) {
 		})
 	}
 	err = lanes.Wait()
+	for _, process := range i.Cluster.ListProcesses() {
+		err = errors.Join(err, process.CheckLog())
+	}
 	return maps.Clone(i.counts), errors.Join(err, i.Cluster.Proxy.SetFaults(ctx, original))
 }
 

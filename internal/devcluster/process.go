@@ -117,6 +117,15 @@ func (p *Process) CheckCrash() error {
 	return nil
 }
 
+// CheckLog returns an error if the process has logged a panic, even one that it survived.
+func (p *Process) CheckLog() error {
+	log, _ := os.ReadFile(p.LogPath)
+	if index := bytes.Index(log, []byte("panic")); index >= 0 {
+		return fmt.Errorf("%s logged a %s", p.Name, log[index:min(index+logTailSize, len(log))])
+	}
+	return nil
+}
+
 // Kill sends SIGKILL and waits for the process to exit.
 func (p *Process) Kill() { p.stopWithSignal(syscall.SIGKILL) }
 

@@ -9,11 +9,12 @@ import (
 
 const (
 	maxHedgedSize = 1 << 20
-	// initialHedgeDelay applies until minLatencySamples requests have completed.
-	initialHedgeDelay = 200 * time.Millisecond
-	minHedgeDelay     = 25 * time.Millisecond
-	minLatencySamples = 4
-	maxLatencySamples = 64
+	// initialHedgeDelay caps the delay until maxLatencySamples requests have
+	// completed. The first few, at start-up, are often unusually slow.
+	initialHedgeDelay  = 150 * time.Millisecond
+	minHedgeDelay      = 25 * time.Millisecond
+	samplesPerEstimate = 4
+	maxLatencySamples  = 64
 	// Each answered request earns one token and each hedge costs hedgeCost, so
 	// that hedges add at most a tenth to the load.
 	hedgeCost      = 10
@@ -37,6 +38,9 @@ func WithHedging(store Store) Store {
 	})
 }
 
+// unhedgedKey marks the context of requests that must not be hedged.
+type unhedgedKey struct{}
+
 // hedger holds the latency estimate and the budget of one class of requests.
 type hedger struct {
 	mutex       sync.Mutex
@@ -53,6 +57,9 @@ func newHedger() *hedger {
 // sendHedged runs the first attempt on the calling goroutine, so that a request
 // that needs no hedge costs only a timer. Both attempts end before it returns.
 func (h *hedger) sendHedged(ctx context.Context, send Sender) (Response, error) {
+	if ctx.Value(unhedgedKey{}) != nil {
+		return h.sendTimed(ctx, send)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	hedgeAnswer := make(chan *answer, 1)
@@ -100,13 +107,16 @@ func (h *hedger) recordLatency(latency time.Duration) {
 	h.tokens = min(h.tokens+1, maxHedgeTokens)
 	h.latencies[h.sampleCount%maxLatencySamples] = latency
 	h.sampleCount++
-	if h.sampleCount%minLatencySamples != 0 {
+	if h.sampleCount%samplesPerEstimate != 0 {
 		return
 	}
 	latencies := h.latencies
 	sorted := latencies[:min(h.sampleCount, maxLatencySamples)]
 	slices.Sort(sorted)
 	h.delay = max(sorted[len(sorted)*9/10]*5/4, minHedgeDelay)
+	if h.sampleCount < maxLatencySamples {
+		h.delay = min(h.delay, initialHedgeDelay)
+	}
 }
 
 func (h *hedger) getDelay() time.Duration {

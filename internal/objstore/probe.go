@@ -26,6 +26,8 @@ const (
 // keys in order, and reports absent keys as such. It takes four round trips and
 // about twenty requests, and deletes what it wrote.
 func Probe(ctx context.Context, store Store) error {
+	// A hedge could create a key again after its deletion.
+	ctx = context.WithValue(ctx, unhedgedKey{}, true)
 	prefix := NewProbeKeyPrefix()
 	keys := []string{prefix + "a", prefix + "b", prefix + "c"}
 	if err := checkAbsentKey(ctx, store, keys[0]); err != nil {
@@ -79,7 +81,7 @@ func checkWrites(ctx context.Context, store Store, prefix string, keys []string)
 }
 
 // raceCreates returns the data of the Create that succeeded. That is nil if the
-// winner was retried or hedged and saw its own write.
+// winner was retried and saw its own write.
 func raceCreates(ctx context.Context, store Store, key string) ([]byte, error) {
 	var group errgroup.Group
 	winners := make(chan []byte, probeRacerCount)
