@@ -106,7 +106,7 @@ func (v *view) parseCommit(access *blockcache.Access, at location) (Commit, erro
 
 func (v *view) readTypedContent(access *blockcache.Access, at location, expected object.Type) ([]byte, error) {
 	var row storedpack.Row
-	if _, err := v.readRow(access, at, &row); err != nil {
+	if err := v.readRow(access, at, &row); err != nil {
 		return nil, err
 	}
 	if row.Type != expected {

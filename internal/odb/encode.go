@@ -28,7 +28,7 @@ func (v *view) encodeEntry(access *blockcache.Access, at location, baseID object
 		return entry, nil
 	}
 	var row storedpack.Row
-	if _, err := v.readRow(access, at, &row); err != nil {
+	if err := v.readRow(access, at, &row); err != nil {
 		return encodedEntry{}, err
 	}
 	payload, base, err := v.readTargetAndBase(access, at, baseID)

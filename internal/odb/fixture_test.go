@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -81,11 +82,15 @@ func (f *fixture) addPack(ids []object.ID, graph *odb.GraphInput) *repostate.Pac
 	stored, err := odb.WriteTrailer(f.ctx, output, input)
 	require.NoError(f.t, err)
 	require.EqualValues(f.t, output.Len(), stored.Size)
+	f.storePack(stored, objstore.NewBody(append(output.Bytes(), "manifest"...)))
+	return stored
+}
+
+func (f *fixture) storePack(stored *repostate.Pack, body *io.SectionReader) {
 	f.packCount++
 	stored.Key = fmt.Sprintf("packs/%d", f.packCount)
-	require.NoError(f.t, f.bucket.Put(f.ctx, stored.Key, objstore.NewBody(append(output.Bytes(), "manifest"...))))
+	require.NoError(f.t, f.bucket.Put(f.ctx, stored.Key, body))
 	f.setPacks(append(slices.Clone(f.state.Packs), stored)...)
-	return stored
 }
 
 func (f *fixture) addCompactedPack(tips ...object.ID) *repostate.Pack {
@@ -145,6 +150,15 @@ func (f *fixture) openColdSnapshot() *odb.Snapshot {
 func (f *fixture) selectHistory(snapshot *odb.Snapshot, tips []object.ID, exclude *odb.ObjectSet) *odb.ObjectSet {
 	set := snapshot.NewSet()
 	require.NoError(f.t, set.AddHistory(f.ctx, tips, exclude))
+	return set
+}
+
+func (f *fixture) selectShallow(snapshot *odb.Snapshot, tip object.ID) *odb.ObjectSet {
+	commit, err := snapshot.ReadCommit(f.ctx, tip)
+	require.NoError(f.t, err)
+	set := snapshot.NewSet()
+	require.NoError(f.t, set.Add(f.ctx, tip))
+	require.NoError(f.t, set.AddTrees(f.ctx, []object.ID{commit.Tree}, nil))
 	return set
 }
 

@@ -41,27 +41,49 @@ func (v *view) newInfo(at location, row *storedpack.Row) Info {
 }
 
 // locate returns the lowest location of id and sets row to its row, or returns noLocation.
-func (v *view) locate(access *blockcache.Access, id *object.ID, row *storedpack.Row) (location, error) {
-	at := noLocation
-	var resultErr error
-	v.packs.visitCandidates(storedpack.GetKey(id), func(ordinal int) bool {
-		stored, err := v.openPack(ordinal)
-		if err != nil {
-			resultErr = err
-			return false
-		}
-		position, isFound, err := stored.FindObject(access, id, row)
-		if err != nil {
-			// A deferred search goes on, so that the later candidates load in the same round.
-			resultErr = err
-			return errors.Is(err, blockcache.ErrDeferred)
-		}
-		if isFound && resultErr == nil {
-			at = v.packs.starts[ordinal] + position
-		}
-		return !isFound
+func (v *view) locate(access *blockcache.Access, id *object.ID, row *storedpack.Row) (at location, err error) {
+	at, lastOrdinal := noLocation, 0
+	v.packs.visitCandidates(storedpack.GetKey(id), func(ordinal int, _ bool) bool {
+		lastOrdinal = ordinal
+		at, err = v.locateInPack(access, ordinal, id, row)
+		return at == noLocation && err == nil
 	})
-	return at, resultErr
+	if errors.Is(err, blockcache.ErrDeferred) {
+		v.requestLaterCandidates(access, id, lastOrdinal)
+	}
+	return at, err
+}
+
+func (v *view) locateInPack(access *blockcache.Access, ordinal int, id *object.ID, row *storedpack.Row) (location, error) {
+	stored, err := v.openPack(ordinal)
+	if err != nil {
+		return noLocation, err
+	}
+	position, isFound, err := stored.FindObject(access, id, row)
+	if !isFound {
+		return noLocation, err
+	}
+	return v.packs.starts[ordinal] + position, nil
+}
+
+// requestLaterCandidates makes the packs after deferredOrdinal that may have id
+// load in the same round. An ID in several small packs is skipped: it is a
+// popular base that completed thin packs, so an earlier pack has it too.
+func (v *view) requestLaterCandidates(access *blockcache.Access, id *object.ID, deferredOrdinal int) {
+	var row storedpack.Row
+	var matches []int
+	v.packs.visitCandidates(storedpack.GetKey(id), func(ordinal int, isFilterMatch bool) bool {
+		if isFilterMatch {
+			matches = append(matches, ordinal)
+		} else if ordinal > deferredOrdinal {
+			at, _ := v.locateInPack(access, ordinal, id, &row)
+			return at == noLocation
+		}
+		return len(matches) < 2
+	})
+	if len(matches) == 1 {
+		_, _ = v.locateInPack(access, matches[0], id, &row)
+	}
 }
 
 // locateAll returns the location of each of ids, or noLocation for an absent one.

@@ -100,12 +100,13 @@ func (l *packList) splitLocation(at location) (ordinal int, position uint32) {
 }
 
 // visitCandidates calls visit, until it returns false, with the ascending
-// ordinals of the packs that may have an ID with the given key.
-func (l *packList) visitCandidates(key uint32, visit func(ordinal int) bool) {
+// ordinals of the packs that may have an ID with the given key: those without
+// a filter, and those whose filter matches.
+func (l *packList) visitCandidates(key uint32, visit func(ordinal int, isFilterMatch bool) bool) {
 	for index := range l.groups {
 		group := &l.groups[index]
 		for ordinal := group.first; ordinal < group.firstFiltered; ordinal++ {
-			if !visit(ordinal) {
+			if !visit(ordinal, false) {
 				return
 			}
 		}
@@ -114,7 +115,7 @@ func (l *packList) visitCandidates(key uint32, visit func(ordinal int) bool) {
 		}
 		filters := group.getFilters()
 		for link := filters.heads[filters.getBucket(key)]; link != 0; link = filters.nodes[link].next {
-			if node := filters.nodes[link]; node.key == key && !visit(group.firstFiltered+int(node.packIndex)) {
+			if node := filters.nodes[link]; node.key == key && !visit(group.firstFiltered+int(node.packIndex), true) {
 				return
 			}
 		}

@@ -86,6 +86,8 @@ type packWriter struct {
 	objectCount int
 	// nextLoadedStep is the first step whose load has not been started.
 	nextLoadedStep int
+	// parts backs the stepData.parts of one window.
+	parts [][]byte
 }
 
 // stepData is a step's bytes: header, and then parts. The header is absent for stepCopy.
@@ -147,6 +149,7 @@ func (w *packWriter) getStepSpan(step *packStep) (blockcache.Span, error) {
 
 func (w *packWriter) writeWindow(ctx context.Context, steps []packStep) error {
 	data := make([]stepData, len(steps))
+	w.parts = w.parts[:0]
 	err := w.view.reader.RunBatch(ctx, len(steps), func(access *blockcache.Access, index int) (err error) {
 		data[index], err = w.readStep(access, &steps[index])
 		return err
@@ -168,8 +171,12 @@ func (w *packWriter) readStep(access *blockcache.Access, step *packStep) (data s
 		return stepData{entry.header, [][]byte{entry.compressed}}, err
 	}
 	var body blockcache.Span
-	if data.header, body, err = w.splitStep(access, step); err == nil {
-		data.parts, err = access.AppendParts(nil, body)
+	if data.header, body, err = w.splitStep(access, step); err != nil {
+		return data, err
+	}
+	parts, err := access.AppendParts(w.parts, body)
+	if err == nil {
+		data.parts, w.parts = parts[len(w.parts):], parts
 	}
 	return data, err
 }

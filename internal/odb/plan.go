@@ -105,15 +105,17 @@ type packPlanner struct {
 	members       *roaring.Bitmap
 	clientObjects *roaring.Bitmap
 	deltaBases    map[object.ID]object.ID
+	// verbatimCount is the number of last entries that are adjacent and unchanged.
+	verbatimCount uint32
 }
 
 func (p *packPlanner) addObject(at location, row *storedpack.Row) error {
 	p.rawIDs = append(p.rawIDs, row.RawID...)
 	p.byteCount += row.Length
-	if p.extendRun(at, row) {
+	step := packStep{first: at, count: 1, offset: row.Offset, length: row.Length}
+	if p.extendRun(&step, row) {
 		return nil
 	}
-	step := packStep{first: at, count: 1, offset: row.Offset, length: row.Length}
 	isReusable := row.Base == storedpack.NoBase
 	if !isReusable {
 		var err error
@@ -126,28 +128,33 @@ func (p *packPlanner) addObject(at location, row *storedpack.Row) error {
 			return err
 		}
 	}
-	p.steps = append(p.steps, step)
+	p.steps, p.verbatimCount = append(p.steps, step), 1
 	return nil
 }
 
-// extendRun appends an entry to the last step if it follows it and needs no change.
-func (p *packPlanner) extendRun(at location, row *storedpack.Row) bool {
+// extendRun adds step if its entry follows a verbatim one and needs no change
+// either. An offset delta needs none if everything from its base on is verbatim.
+func (p *packPlanner) extendRun(step *packStep, row *storedpack.Row) bool {
 	if len(p.steps) == 0 {
 		return false
 	}
 	run := &p.steps[len(p.steps)-1]
-	if run.kind != stepCopy || run.first+run.count != at || run.offset+run.length != row.Offset || run.length+row.Length > maxRunBytes {
+	if run.kind != stepCopy || run.first+run.count != step.first || run.offset+run.length != step.offset {
 		return false
 	}
 	if row.Base == storedpack.NoBase {
 		if len(p.deltaBases) > 0 && !p.deltaBases[row.GetID()].IsZero() {
 			return false
 		}
-	} else if _, position := p.packs.splitLocation(at); row.IsRefDelta || !p.offsetDeltas || position-row.Base > run.count {
+	} else if _, position := p.packs.splitLocation(step.first); row.IsRefDelta || !p.offsetDeltas || position-row.Base > p.verbatimCount {
 		return false
 	}
-	run.count++
-	run.length += row.Length
+	p.verbatimCount++
+	if run.length+step.length > maxRunBytes {
+		p.steps = append(p.steps, *step)
+	} else {
+		run.count, run.length = run.count+1, run.length+step.length
+	}
 	return true
 }
 
@@ -156,7 +163,7 @@ func (p *packPlanner) planDelta(step *packStep, row *storedpack.Row) (isReusable
 	ordinal, _ := p.packs.splitLocation(step.first)
 	base := p.packs.starts[ordinal] + row.Base
 	var baseRow storedpack.Row
-	if _, err := p.view.readRow(p.access, base, &baseRow); err != nil {
+	if err := p.view.readRow(p.access, base, &baseRow); err != nil {
 		return false, err
 	}
 	baseID, isSent := baseRow.GetID(), p.members.Contains(base)

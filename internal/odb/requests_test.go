@@ -43,12 +43,7 @@ func validatePush(f *fixture, snapshot *odb.Snapshot, tip object.ID) {
 }
 
 func cloneShallow(f *fixture, snapshot *odb.Snapshot, tip object.ID) {
-	commit, err := snapshot.ReadCommit(f.ctx, tip)
-	require.NoError(f.t, err)
-	set := snapshot.NewSet()
-	require.NoError(f.t, set.Add(f.ctx, tip))
-	require.NoError(f.t, set.AddTrees(f.ctx, []object.ID{commit.Tree}, nil))
-	f.writePack(set, odb.PackOptions{OffsetDeltas: true})
+	f.writePack(f.selectShallow(snapshot, tip), odb.PackOptions{OffsetDeltas: true})
 }
 
 func TestColdCostsOfALargeRepository(t *testing.T) {

@@ -109,7 +109,7 @@ func (s *ObjectSet) visitRows(ctx context.Context, visit func(at location, row *
 			return err
 		}
 		for _, at := range buffer[:count] {
-			if _, err := s.view.readRow(access, at, &row); err != nil {
+			if err := s.view.readRow(access, at, &row); err != nil {
 				return err
 			}
 			if err := visit(at, &row); err != nil {

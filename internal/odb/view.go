@@ -61,11 +61,11 @@ func (v *view) openLocation(at location) (stored *storedpack.Pack, position uint
 	return stored, position, err
 }
 
-// readRow sets row to the row at a location, and returns its pack.
-func (v *view) readRow(access *blockcache.Access, at location, row *storedpack.Row) (*storedpack.Pack, error) {
+// readRow sets row to the row at a location.
+func (v *view) readRow(access *blockcache.Access, at location, row *storedpack.Row) error {
 	stored, position, err := v.openLocation(at)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return stored, stored.ReadRow(access, position, row)
+	return stored.ReadRow(access, position, row)
 }

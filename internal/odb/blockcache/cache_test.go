@@ -38,7 +38,7 @@ func runWithFile(t *testing.T, size int, options Options, test func(t *testing.T
 		var writer ChecksumWriter
 		_, _ = writer.Write(f.data)
 		table, checksums := writer.FinishTable()
-		require.EqualValues(t, checksums.GetTailSize(), len(checksums.Tail))
+		require.Len(t, checksums.Tail, int(checksums.GetTailSize()))
 		bucket := objstore.NewMemory()
 		require.NoError(t, bucket.Put(t.Context(), "key", objstore.NewBody(append(bytes.Clone(f.data), table...))))
 		f.checksums, f.recorder = checksums, storetest.NewRecorder(failingStore{bucket, &f.isFailing}, latency)

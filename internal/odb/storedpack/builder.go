@@ -105,9 +105,12 @@ func (b *Builder) encodeLookup() {
 	}
 	slices.Sort(pairs)
 	b.lookup = make([]byte, 0, len(pairs)*pairSize)
+	if len(pairs) <= MaxFilteredObjects {
+		b.summary.Filter = make([]byte, 0, len(pairs)*KeySize)
+	}
 	for _, pair := range pairs {
 		b.lookup = appendPair(b.lookup, uint32(pair>>32), uint32(pair))
-		if len(pairs) <= MaxFilteredObjects {
+		if b.summary.Filter != nil {
 			b.summary.Filter = binary.BigEndian.AppendUint32(b.summary.Filter, uint32(pair>>32))
 		}
 	}
@@ -162,7 +165,7 @@ func (b *Builder) encodeGraph(graph *Graph) (sections [][]byte, err error) {
 		commitRecords[position] = commit.encode()
 	}
 	for position, bitmap := range graph.Bitmaps {
-		bitmap.RunOptimize()
+		// Run containers would be smaller, but validating and changing them is quadratic.
 		if bitmapRecords[position], err = bitmap.ToBytes(); err != nil {
 			return nil, fmt.Errorf("encode bitmap: %w", err)
 		}

@@ -22,7 +22,7 @@ const (
 	knownFlags = flagSHA256 | flagGraph | flagFilter
 
 	// MaxFilteredObjects is the largest object count of a pack whose summary has a filter.
-	MaxFilteredObjects = 48
+	MaxFilteredObjects = 256
 	// KeySize is the length of the ID prefixes in a filter and in the lookup table.
 	KeySize = 4
 	// maxFileSize is the limit of a row's offset field.
@@ -38,7 +38,7 @@ type Summary struct {
 	// Graph is nil if the pack has no commit graph and no bitmaps.
 	Graph     *GraphSummary
 	Checksums blockcache.Checksums
-	// Filter holds the first KeySize bytes of every ID, or nothing if the pack is large.
+	// Filter holds the first KeySize bytes of every ID, and is nil if the pack is large.
 	Filter []byte
 }
 
@@ -94,7 +94,7 @@ func (s *Summary) Encode() []byte {
 			encoded = binary.AppendUvarint(encoded, uint64(*field))
 		}
 	}
-	if s.ObjectCount <= MaxFilteredObjects {
+	if s.Filter != nil {
 		encoded[1] |= flagFilter
 	}
 	return append(append(encoded, s.Checksums.Tail...), s.Filter...)
