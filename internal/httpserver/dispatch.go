@@ -36,7 +36,8 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 	}
 	// net/http inspects the type of the original request's Body, so replace it in a copy.
 	request = request.WithContext(request.Context())
-	request.Body = &requestBody{ReadCloser: request.Body, exchange: current}
+	body := &requestBody{ReadCloser: request.Body, exchange: current}
+	request.Body = body
 
 	// A handler that aborts a broken response does so with a panic.
 	defer func() {
@@ -49,6 +50,10 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 		s.logRequest(current, request, requestID, duration)
 	}()
 	s.routeRequest(current, request)
+	if current.isFullDuplex && !body.finish() {
+		// net/http would parse the rest of this body as the connection's next request.
+		panic(http.ErrAbortHandler)
+	}
 }
 
 func (s *Server) routeRequest(current *exchange, request *http.Request) {

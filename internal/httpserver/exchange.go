@@ -20,8 +20,9 @@ const maxWriteSize = 256 << 10
 // times out.
 type exchange struct {
 	http.ResponseWriter
-	controller  *http.ResponseController
-	idleTimeout time.Duration
+	controller   *http.ResponseController
+	idleTimeout  time.Duration
+	isFullDuplex bool
 
 	operation  string
 	repository string
@@ -35,6 +36,12 @@ type exchange struct {
 
 // Unwrap supports http.ResponseController.
 func (e *exchange) Unwrap() http.ResponseWriter { return e.ResponseWriter }
+
+// EnableFullDuplex supports http.ResponseController.
+func (e *exchange) EnableFullDuplex() error {
+	e.isFullDuplex = true
+	return e.controller.EnableFullDuplex()
+}
 
 // RecordError supports httperror.Record.
 func (e *exchange) RecordError(err error) { e.err = err }
@@ -101,4 +108,21 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 	}
 	b.err = err
 	return count, err
+}
+
+// finish consumes the end of a full-duplex request, such as the last chunk after
+// a pack, and reports whether the body ended without an error. If net/http
+// did that after the handler, it would start a background read that collides
+// with the connection's next request.
+func (b *requestBody) finish() bool {
+	if errors.Is(b.err, io.EOF) {
+		return true
+	}
+	b.exchange.Flush()
+	if b.err != nil {
+		return false
+	}
+	b.exchange.setReadDeadline()
+	// Close reads at most 256 KiB, and otherwise has the connection closed.
+	return b.Close() == nil
 }
