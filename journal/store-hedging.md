@@ -27,7 +27,7 @@ These were reasoned, not measured against each other.
   bill of a store without a tail. With a margin, a uniform 30-80 ms gives about 94 ms, which no ordinary request reaches.
   Reads and writes have separate estimates, and the start-up probe supplies the first samples.
 - **Until 64 samples exist, the delay is at most 150 ms, and the probe is not hedged.** When 200 instances started on an overloaded
-  machine, their probes sent 4,690 PUTs in place of 2,600, the late copies left objects behind, and the samples
+  machine, their probes sent 4,690 PUTs in place of 2,600, and the samples
   (mean 194 ms) would have kept the delay high on every cold instance.
 - **Budget: one hedge per ten answers, at most 16 in a row.** When a machine is overloaded every request is late, and
   hedging all of them would add to the overload.

@@ -83,7 +83,9 @@ func IsReady(ctx context.Context, client *http.Client, url string) bool {
 }
 
 func (b *balancer) handleRequest(client *httprelay.Connection, request *httprelay.Head) bool {
-	b.lastRequestAt.Store(new(time.Now()))
+	if request.Target != "/livez" { // A check of the balancer itself is not traffic.
+		b.lastRequestAt.Store(new(time.Now()))
+	}
 	instance, upstream := b.connect()
 	if instance == nil {
 		_ = client.WriteResponse(http.StatusServiceUnavailable, "no instance accepts connections\n", false)

@@ -132,7 +132,8 @@ func (l *lane) runCollector(ctx context.Context) error {
 	return l.judgeCollector(command.Wait(), output.String())
 }
 
-// judgeCollector returns an error unless the collector succeeded, was killed, or met an injected fault.
+// judgeCollector returns an error unless the collector succeeded, was killed, met an injected
+// fault, or repeatedly lost against other collectors.
 func (l *lane) judgeCollector(err error, output string) error {
 	exit, hasExited := errors.AsType[*exec.ExitError](err)
 	switch {
@@ -140,7 +141,8 @@ func (l *lane) judgeCollector(err error, output string) error {
 		l.countFault("collection completed")
 	case hasExited && !exit.Exited():
 		l.countFault("collector killed")
-	case strings.Contains(output, "unavailable"), hasExited && exit.ExitCode() == exitNotFound:
+	case strings.Contains(output, "unavailable"), strings.Contains(output, "superseded by a concurrent operation"),
+		hasExited && exit.ExitCode() == exitNotFound:
 		l.countFault("collection failed cleanly")
 	default:
 		return fmt.Errorf("packlog gc: %w: %s", err, output)
