@@ -19,6 +19,7 @@ type commandLine struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
 
 	Serve  serveCommand  `cmd:"" help:"Run one server instance."`
+	Repo   repoCommand   `cmd:"" help:"Create, fork, rename, protect, delete and restore repositories."`
 	GC     gcCommand     `cmd:"" name:"gc" help:"Compact repositories and delete their garbage."`
 	Verify verifyCommand `cmd:"" help:"Check a repository's log, checkpoints and packs."`
 	Log    logCommand    `cmd:"" help:"Show who changed which ref, when, and in which slot."`
@@ -53,6 +54,7 @@ func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 120}),
 		kong.PostBuild(assignEnvironmentVariables),
 		withDurationMapper(),
+		withRepositoryNameMapper(),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Bind(&console{Stdout: stdout, Stderr: stderr}),
 	)

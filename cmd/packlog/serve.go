@@ -11,12 +11,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/veltrane/packlog/internal/api"
 	"github.com/veltrane/packlog/internal/auth"
 	"github.com/veltrane/packlog/internal/heaptuner"
 	"github.com/veltrane/packlog/internal/httpserver"
 	"github.com/veltrane/packlog/internal/lfs"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repoadmin"
 	"github.com/veltrane/packlog/internal/repolog"
 	"github.com/veltrane/packlog/internal/sshserver"
 )
@@ -113,7 +115,7 @@ func (c *serveCommand) serveClients(ctx context.Context, running *instance, load
 		logger = logger.With("ssh_address", sshListener.Addr().String())
 		group.Go(func() error { return c.newSSHServer(running, *loaded.ssh).Serve(ctx, sshListener) })
 	}
-	group.Go(func() error { return c.newHTTPServer(running, loaded).Serve(ctx, httpListener) })
+	group.Go(func() error { return c.newHTTPServer(running, loaded, ctx.Done()).Serve(ctx, httpListener) })
 	if c.SweepInterval > 0 {
 		group.Go(func() error {
 			running.maintainer.RunSweeps(ctx, maintenance.Policy{Grace: c.Grace, Retention: c.Retention}, c.SweepInterval)
@@ -125,7 +127,7 @@ func (c *serveCommand) serveClients(ctx context.Context, running *instance, load
 	return group.Wait()
 }
 
-func (c *serveCommand) newHTTPServer(running *instance, loaded credentials) *httpserver.Server {
+func (c *serveCommand) newHTTPServer(running *instance, loaded credentials, stopping <-chan struct{}) *httpserver.Server {
 	return httpserver.New(httpserver.Options{
 		Git: &httpserver.GitHandler{
 			Authenticator: loaded.authenticator,
@@ -140,6 +142,15 @@ func (c *serveCommand) newHTTPServer(running *instance, loaded credentials) *htt
 				Admit:          c.newQueue(running, "lfs", c.MaxConcurrentLFS).Acquire,
 			}),
 		},
+		API: api.NewHandler(api.Options{
+			Authenticator:  loaded.authenticator,
+			Repositories:   running.repositories,
+			Admin:          repoadmin.NewService(running.store, running.repositories, running.ingester),
+			Ingester:       running.ingester,
+			MaxRequestSize: int64(c.MaxAPIRequestSize),
+			Admit:          c.newQueue(running, "api", c.MaxConcurrentAPI).Acquire,
+			Stopping:       stopping,
+		}),
 		Metrics:         running.metrics.NewHandler(),
 		EnableProfiling: c.Pprof,
 		TLS:             loaded.tls,

@@ -72,9 +72,11 @@ type limitFlags struct {
 	MaxPushOptionsSize   byteSize `default:"64KiB" positive:"" help:"Size of the options of a push."`
 	MaxNegotiationSize   byteSize `default:"64MiB" positive:"" help:"Size of a fetch request, after decompression."`
 	MaxLFSObjectSize     byteSize `name:"max-lfs-object-size" default:"5GiB" positive:"" help:"Size of a Git LFS object."`
+	MaxAPIRequestSize    byteSize `name:"max-api-request-size" default:"64MiB" positive:"" help:"Size of the body of an API request."`
 	MaxConcurrentPushes  int      `default:"64" positive:"" help:"Pushes being received and validated. Others queue."`
 	MaxConcurrentFetches int      `default:"32" positive:"" help:"Fetches whose pack is being generated. Others queue."`
 	MaxConcurrentLFS     int      `name:"max-concurrent-lfs-transfers" default:"32" positive:"" help:"Git LFS transfers. Others queue."`
+	MaxConcurrentAPI     int      `name:"max-concurrent-api-requests" default:"32" positive:"" help:"API requests that read or write objects. Others queue."`
 	MaxQueuedRequests    int      `default:"10000" positive:"" help:"Requests of one repository in one of those queues."`
 }
 

@@ -4,6 +4,7 @@
 package advertise
 
 import (
+	"regexp"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -12,12 +13,19 @@ import (
 	"github.com/veltrane/packlog/internal/repostate"
 )
 
+// misreadsPlaceholder matches git 2.29 to 2.49. In a SHA-256 repository, some of
+// them (2.39 does) fail on a "capabilities^{}" line with a SHA-1 zero ID. All of
+// them ignore a ".have" line for an unknown object.
+var misreadsPlaceholder = regexp.MustCompile(`^git/2\.(29|[34][0-9])\.`)
+
 // Client describes the receiver of an advertisement.
 type Client struct {
 	Version protocol.Version
 	// HTTP adds the "# service=" header of the smart HTTP transport.
 	HTTP        bool
 	AcceptsGzip bool
+	// UserAgent is empty if the transport has none.
+	UserAgent string
 }
 
 // AdvertisePush returns the advertisement of git-receive-pack. It adds the
@@ -25,10 +33,13 @@ type Client struct {
 // both object formats, and its first push chooses one.
 func (c *Cache) AdvertisePush(state *repostate.State, client Client, capabilities protocol.Capabilities) *Response {
 	capabilities = append(slices.Clip(capabilities), "object-format="+state.Format.String())
+	builder := startAdvertisement("git-receive-pack", client, styleUnpeeled)
 	if !state.Exists() {
 		capabilities = append(capabilities, "object-format="+object.SHA256.String())
+		if misreadsPlaceholder.MatchString(client.UserAgent) {
+			builder.placeholder = ".have"
+		}
 	}
-	builder := startAdvertisement("git-receive-pack", client, styleUnpeeled)
 	builder.addAdvertisedRefs(state, repostate.Ref{}, capabilities)
 	return builder.build(c, client.AcceptsGzip)
 }
@@ -48,7 +59,7 @@ func (c *Cache) AdvertiseFetch(state *repostate.State, client Client, capabiliti
 }
 
 func startAdvertisement(service string, client Client, style lineStyle) *responseBuilder {
-	builder := &responseBuilder{style: style}
+	builder := &responseBuilder{style: style, placeholder: "capabilities^{}"}
 	if client.HTTP {
 		builder.text = append(pktline.AppendLine(nil, "# service=", service), pktline.FlushPacket...)
 	}
@@ -64,7 +75,7 @@ func (b *responseBuilder) addAdvertisedRefs(state *repostate.State, head reposta
 	suffix := "\x00" + capabilities.String() + " " + protocol.AgentCapability
 	chunks := state.Refs.Chunks()
 	if len(chunks) == 0 {
-		b.text = pktline.AppendLine(b.text, state.Format.FormatID(object.ID{}), " capabilities^{}", suffix)
+		b.text = pktline.AppendLine(b.text, state.Format.FormatID(object.ID{}), " ", b.placeholder, suffix)
 		return
 	}
 	firstRef, firstIndex := head, 0

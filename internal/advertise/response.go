@@ -55,8 +55,10 @@ func (r *Response) appendPart(part []byte) {
 
 // responseBuilder collects a listing as alternating text and cacheable ranges.
 type responseBuilder struct {
-	style    lineStyle
-	sections []section
+	style lineStyle
+	// placeholder is the name on the line that carries the capabilities if there is no ref.
+	placeholder string
+	sections    []section
 	// text holds the packets after the last section.
 	text     []byte
 	refCount int

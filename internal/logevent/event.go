@@ -4,9 +4,11 @@ package logevent
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/reponame"
 	"github.com/veltrane/packlog/internal/repostate"
 )
 
@@ -27,6 +29,20 @@ type Event struct {
 	PushOptions []string    `json:"push_options,omitempty"`
 	// Pack is the key of the pack that the operation carried.
 	Pack string `json:"pack,omitempty"`
+	SettingsChange
+}
+
+// SettingsChange holds the details of the kinds create, configure, freeze and delete.
+type SettingsChange struct {
+	DefaultBranch string   `json:"default_branch,omitempty"`
+	Protect       []string `json:"protect,omitempty"`
+	Unprotect     []string `json:"unprotect,omitempty"`
+	// At most one of ForkedFrom, RenamedFrom and Restored tells how a create came about.
+	ForkedFrom  reponame.Name `json:"forked_from,omitempty"`
+	RenamedFrom reponame.Name `json:"renamed_from,omitempty"`
+	Restored    bool          `json:"restored,omitempty"`
+	// RenameTarget is set on the freeze that starts a rename and on the delete that ends it.
+	RenameTarget reponame.Name `json:"rename_target,omitempty"`
 }
 
 // RefUpdate is the change of one ref. An ID of all zeros means that the ref is absent.
@@ -46,6 +62,7 @@ func ListEvents(record *repostate.Record) []Event {
 		event := Event{
 			Slot: record.Slot, Index: index, Time: record.Time.ToTime(), Actor: operation.Actor, Kind: operation.GetKind(),
 			Verdict: decision.Verdict.Code.String(), Reason: decision.Verdict.Message, Updates: listUpdates(operation),
+			SettingsChange: describeSettingsChange(operation),
 		}
 		if operation.Push != nil {
 			event.PushOptions = operation.Push.Options
@@ -75,6 +92,28 @@ func listUpdates(operation *repostate.Operation) []RefUpdate {
 		}
 	}
 	return updates
+}
+
+func describeSettingsChange(operation *repostate.Operation) (change SettingsChange) {
+	switch {
+	case operation.Create != nil:
+		settings := operation.Create.Settings
+		change = SettingsChange{DefaultBranch: settings.Head, Protect: settings.Protected, Restored: operation.Create.RestoredPinID != 0}
+		if !change.Restored && settings.RenamedFrom != "" {
+			change.RenamedFrom = settings.RenamedFrom
+		} else if !change.Restored {
+			change.ForkedFrom = settings.ForkedFrom
+		}
+	case operation.Configure != nil:
+		configure := operation.Configure
+		change = SettingsChange{DefaultBranch: configure.Head, Protect: configure.Protect, Unprotect: configure.Unprotect}
+	case operation.Freeze != nil:
+		change.RenameTarget = operation.Freeze.Target
+	case operation.Delete != nil:
+		change.RenameTarget = operation.Delete.RedirectTo
+	}
+	change.DefaultBranch = strings.TrimPrefix(change.DefaultBranch, "refs/heads/")
+	return change
 }
 
 // IsUserChange reports whether the event is an accepted change of refs, of

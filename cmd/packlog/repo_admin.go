@@ -1,0 +1,96 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"github.com/dustin/go-humanize"
+
+	"github.com/veltrane/packlog/internal/ingest"
+	"github.com/veltrane/packlog/internal/repoadmin"
+	"github.com/veltrane/packlog/internal/reponame"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+var exitCodeByVerdict = map[repostate.VerdictCode]int{repostate.Invalid: exitUsage, repostate.NotFound: exitNotFound}
+
+// adminFlags is embedded by the repo commands.
+type adminFlags struct {
+	storeFlags
+	outputFlags
+	Actor string `default:"cli" help:"Name that the log records for the change."`
+}
+
+// runWithAdmin opens the bucket for run, and gives a rejection its exit code.
+func (f *adminFlags) runWithAdmin(ctx context.Context, run func(*repoadmin.Service) error) error {
+	opened, err := f.openBucket(ctx)
+	if err != nil {
+		return err
+	}
+	defer opened.close()
+	err = run(repoadmin.NewService(opened.store, opened.repositories, ingest.NewService(ingest.Options{})))
+	if rejection, found := errors.AsType[*repoadmin.RejectionError](err); found {
+		return withExitCode(cmp.Or(exitCodeByVerdict[rejection.Verdict.Code], exitConflict), err)
+	}
+	return err
+}
+
+// runAndDescribe is runWithAdmin for a command whose result is a repository.
+func (f *adminFlags) runAndDescribe(ctx context.Context, output *console, run func(*repoadmin.Service) (*repoadmin.Description, error)) error {
+	return f.runWithAdmin(ctx, func(admin *repoadmin.Service) error {
+		description, err := run(admin)
+		if err != nil {
+			return err
+		}
+		return f.printResult(output, description, "%s", formatDescription(description))
+	})
+}
+
+// printResult prints value with --json, and the formatted text otherwise.
+func (f *adminFlags) printResult(output *console, value any, format string, arguments ...any) error {
+	if f.JSON {
+		return output.printJSON(value)
+	}
+	return output.printf(format, arguments...)
+}
+
+func formatDescription(description *repoadmin.Description) string {
+	var text strings.Builder
+	addField := func(label string, value any) {
+		if formatted := fmt.Sprint(value); formatted != "" {
+			fmt.Fprintf(&text, "%-16s%s\n", label, formatted)
+		}
+	}
+	addField("name", description.Name)
+	addField("status", description.Status)
+	addField("rename target", description.RenameTarget)
+	addField("default branch", description.DefaultBranch)
+	addField("object format", description.ObjectFormat)
+	addField("protected refs", strings.Join(description.ProtectedRefs, " "))
+	addField("refs", description.RefCount)
+	addField("size", humanize.IBytes(uint64(description.Size)))
+	addField("slot", description.Slot)
+	addField("created", description.CreatedAt.Format(time.RFC3339))
+	addField("forked from", description.ForkedFrom)
+	addField("renamed from", description.RenamedFrom)
+	return text.String()
+}
+
+// withRepositoryNameMapper normalizes every reponame.Name argument.
+func withRepositoryNameMapper() kong.Option {
+	return kong.TypeMapper(reflect.TypeFor[reponame.Name](), kong.MapperFunc(func(decoding *kong.DecodeContext, target reflect.Value) error {
+		var text string
+		if err := decoding.Scan.PopValueInto("repository name", &text); err != nil {
+			return err
+		}
+		name, err := reponame.Parse(text)
+		target.SetString(string(name))
+		return err
+	}))
+}

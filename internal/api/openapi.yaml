@@ -1,0 +1,650 @@
+openapi: 3.0.3
+info:
+  title: packlog API
+  version: "1"
+  description: |
+    Every instance serves every request. A read reflects every change that was confirmed before it began,
+    and a write is an operation in the repository's log, like a push. Responses to GET have an ETag and
+    answer If-None-Match with status 304. Request bodies are JSON, and unknown fields are refused.
+servers:
+  - url: /api/v1
+security:
+  - bearer: []
+  - basic: []
+
+paths:
+  /repositories:
+    get:
+      operationId: listRepositories
+      summary: List the repositories that the token may read
+      description: Deleted and renamed names count towards the limit, so only a missing next_cursor ends the list.
+      parameters:
+        - { name: prefix, in: query, description: Start of NAMESPACE/NAME., schema: { type: string } }
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: One page, ordered by name.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [repositories]
+                properties:
+                  repositories: { type: array, items: { $ref: "#/components/schemas/Repository" } }
+                  next_cursor: { $ref: "#/components/schemas/Cursor" }
+        "304": { $ref: "#/components/responses/NotModified" }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: createRepository
+      summary: Create an empty repository
+      description: Requires scope write on the name, without ref patterns.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: { $ref: "#/components/schemas/RepositoryName" }
+                default_branch: { type: string, description: "If omitted, the first push chooses it." }
+                object_format: { type: string, enum: [sha1, sha256], default: sha1 }
+      responses:
+        "201": { $ref: "#/components/responses/Repository" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /repositories/{namespace}/{name}:
+    parameters: &repository
+      - $ref: "#/components/parameters/namespace"
+      - $ref: "#/components/parameters/name"
+    get:
+      operationId: getRepository
+      summary: Show a repository
+      responses:
+        "200": { $ref: "#/components/responses/Repository" }
+        "304": { $ref: "#/components/responses/NotModified" }
+        default: { $ref: "#/components/responses/Error" }
+    patch:
+      operationId: configureRepository
+      summary: Change the default branch and the protected refs
+      description: Requires scope admin. A protected ref refuses deletes and forced updates.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                default_branch: { type: string }
+                protect: { $ref: "#/components/schemas/RefPatterns" }
+                unprotect: { $ref: "#/components/schemas/RefPatterns" }
+      responses:
+        "200": { $ref: "#/components/responses/Repository" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteRepository
+      summary: Delete a repository
+      description: >
+        Requires scope admin. The repository can be restored during the retention period.
+        On the old name of a renamed repository, this removes only the redirect.
+      responses:
+        "200":
+          description: The deletion.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [name, slot]
+                properties:
+                  name: { $ref: "#/components/schemas/RepositoryName" }
+                  slot: { $ref: "#/components/schemas/Slot" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /repositories/{namespace}/{name}/fork:
+    parameters: *repository
+    post:
+      operationId: forkRepository
+      summary: Fork a repository without copying its objects
+      description: Requires scope read on the source, and scope write without ref patterns on the new name.
+      requestBody: { $ref: "#/components/requestBodies/NewName" }
+      responses:
+        "201": { $ref: "#/components/responses/Repository" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /repositories/{namespace}/{name}/rename:
+    parameters: *repository
+    post:
+      operationId: renameRepository
+      summary: Rename a repository
+      description: Requires scope admin on both names. Repeating the request resumes an interrupted rename.
+      requestBody: { $ref: "#/components/requestBodies/NewName" }
+      responses:
+        "200": { $ref: "#/components/responses/Repository" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /repositories/{namespace}/{name}/restore:
+    parameters: *repository
+    post:
+      operationId: restoreRepository
+      summary: Restore a deleted repository
+      description: Requires scope admin.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                slot: { type: integer, description: Restore the state after this slot. The default is the state before the latest deletion. }
+      responses:
+        "200": { $ref: "#/components/responses/Repository" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /repositories/{namespace}/{name}/restore-ref:
+    parameters: *repository
+    post:
+      operationId: restoreRef
+      summary: Set a ref to the value that it had after a slot
+      description: Requires scope write on the ref. The update obeys protection, like a push.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [ref, slot]
+              properties:
+                ref: { $ref: "#/components/schemas/RefName" }
+                slot: { $ref: "#/components/schemas/Slot" }
+      responses:
+        "200":
+          description: The update. If old equals new, nothing was written.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [ref, old, new, slot]
+                properties:
+                  ref: { type: string }
+                  old: { $ref: "#/components/schemas/ObjectID" }
+                  new: { $ref: "#/components/schemas/ObjectID" }
+                  slot: { $ref: "#/components/schemas/Slot" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /repositories/{namespace}/{name}/refs:
+    parameters: *repository
+    get:
+      operationId: listRefs
+      summary: List refs
+      parameters:
+        - { name: prefix, in: query, description: "Start of a full ref name, or of a branch.", schema: { type: string } }
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: One page, ordered by name, as of slot.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [refs, slot]
+                properties:
+                  refs: { type: array, items: { $ref: "#/components/schemas/Ref" } }
+                  slot: { $ref: "#/components/schemas/Slot" }
+                  next_cursor: { $ref: "#/components/schemas/Cursor" }
+        "304": { $ref: "#/components/responses/NotModified" }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: updateRefs
+      summary: Create, move and delete refs atomically
+      description: Requires scope write on every ref. Each new value must be an object of the repository.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [updates]
+              properties:
+                updates:
+                  type: array
+                  minItems: 1
+                  items:
+                    type: object
+                    required: [ref, old, new]
+                    properties:
+                      ref: { $ref: "#/components/schemas/RefName" }
+                      old: { $ref: "#/components/schemas/RefValue" }
+                      new: { $ref: "#/components/schemas/RefValue" }
+                push_options: { $ref: "#/components/schemas/PushOptions" }
+      responses:
+        "200":
+          description: Every update was applied.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [slot]
+                properties:
+                  slot: { $ref: "#/components/schemas/Slot" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /repositories/{namespace}/{name}/refs/{ref}:
+    parameters: *repository
+    get:
+      operationId: getRef
+      summary: Show one ref
+      parameters:
+        - { name: ref, in: path, required: true, description: "Name after refs/, such as heads/main, or a branch.", schema: { type: string } }
+      responses:
+        "200":
+          description: The ref.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Ref" } } }
+        "304": { $ref: "#/components/responses/NotModified" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /repositories/{namespace}/{name}/commits:
+    parameters: *repository
+    get:
+      operationId: listCommits
+      summary: List history, in the order of git log
+      description: With a path, one page examines 1,000 commits, so only a missing next_cursor ends the list.
+      parameters:
+        - $ref: "#/components/parameters/revision"
+        - { name: path, in: query, description: Only commits in which this path differs from every parent., schema: { type: string } }
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [commits]
+                properties:
+                  commits: { type: array, items: { $ref: "#/components/schemas/Commit" } }
+                  next_cursor: { $ref: "#/components/schemas/Cursor" }
+        "304": { $ref: "#/components/responses/NotModified" }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: createCommit
+      summary: Create a commit from file changes and point a ref to it
+      description: Requires scope write on the ref.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [ref, old, message]
+              properties:
+                ref: { $ref: "#/components/schemas/RefName" }
+                old: { $ref: "#/components/schemas/RefValue" }
+                parents:
+                  type: array
+                  items: { type: string }
+                  description: >
+                    Revisions. The changes apply to the tree of the first, and [] makes a root commit.
+                    The default is old or, for a new ref, the default branch if it exists.
+                message: { type: string }
+                author: { $ref: "#/components/schemas/Signature" }
+                committer: { $ref: "#/components/schemas/Signature" }
+                changes: { type: array, items: { $ref: "#/components/schemas/FileChange" } }
+                push_options: { $ref: "#/components/schemas/PushOptions" }
+      responses:
+        "201":
+          description: The commit, to which the ref points.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [commit, ref, slot]
+                properties:
+                  commit: { $ref: "#/components/schemas/Commit" }
+                  ref: { type: string }
+                  slot: { $ref: "#/components/schemas/Slot" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /repositories/{namespace}/{name}/commits/{revision}:
+    parameters: *repository
+    get:
+      operationId: getCommit
+      summary: Show one commit
+      parameters:
+        - { name: revision, in: path, required: true, schema: { $ref: "#/components/schemas/Revision" } }
+      responses:
+        "200":
+          description: The commit.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Commit" } } }
+        "304": { $ref: "#/components/responses/NotModified" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /repositories/{namespace}/{name}/tree:
+    parameters: *repository
+    get:
+      operationId: listTree
+      summary: List a directory
+      parameters:
+        - $ref: "#/components/parameters/revision"
+        - $ref: "#/components/parameters/directory"
+        - { name: recursive, in: query, description: List everything below the directory except directories., schema: { type: boolean } }
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: One page, in git's order.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [commit, entries]
+                properties:
+                  commit: { $ref: "#/components/schemas/ObjectID" }
+                  entries: { type: array, items: { $ref: "#/components/schemas/TreeEntry" } }
+                  next_cursor: { $ref: "#/components/schemas/Cursor" }
+        "304": { $ref: "#/components/responses/NotModified" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /repositories/{namespace}/{name}/raw:
+    parameters: *repository
+    get:
+      operationId: getRawFile
+      summary: Download one file
+      parameters:
+        - $ref: "#/components/parameters/revision"
+        - { name: path, in: query, required: true, schema: { type: string } }
+      responses:
+        "200":
+          description: The stored bytes, as an attachment. The ETag is the blob ID.
+          headers: { Packlog-Commit: { $ref: "#/components/headers/Commit" } }
+          content: { application/octet-stream: { schema: { type: string, format: binary } } }
+        "304": { $ref: "#/components/responses/NotModified" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /repositories/{namespace}/{name}/changes:
+    parameters: *repository
+    get:
+      operationId: listChanges
+      summary: List the paths that differ between two commits
+      description: Compares the two trees directly, as git diff --no-renames FROM TO does.
+      parameters:
+        - { name: from, in: query, description: "The default is the first parent of to, or the empty tree.", schema: { $ref: "#/components/schemas/Revision" } }
+        - { name: to, in: query, schema: { $ref: "#/components/schemas/Revision" } }
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: One page, ordered by path.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [to, changes]
+                properties:
+                  from: { $ref: "#/components/schemas/ObjectID" }
+                  to: { $ref: "#/components/schemas/ObjectID" }
+                  changes: { type: array, items: { $ref: "#/components/schemas/Change" } }
+                  next_cursor: { $ref: "#/components/schemas/Cursor" }
+        "304": { $ref: "#/components/responses/NotModified" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /repositories/{namespace}/{name}/archive:
+    parameters: *repository
+    get:
+      operationId: getArchive
+      summary: Download a tar.gz archive
+      parameters:
+        - $ref: "#/components/parameters/revision"
+        - $ref: "#/components/parameters/directory"
+        - { name: prefix, in: query, description: Directory to put in front of every path., schema: { type: string } }
+      responses:
+        "200":
+          description: The files as they are stored. No .gitattributes rule applies.
+          headers: { Packlog-Commit: { $ref: "#/components/headers/Commit" } }
+          content: { application/gzip: { schema: { type: string, format: binary } } }
+        "304": { $ref: "#/components/responses/NotModified" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /repositories/{namespace}/{name}/events:
+    parameters: *repository
+    get:
+      operationId: listEvents
+      summary: Read the event feed
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: Consecutive events, oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [events, next, has_more]
+                properties:
+                  events: { type: array, items: { $ref: "#/components/schemas/Event" } }
+                  next: { type: string, description: "The value of after with which to continue, now or later." }
+                  has_more: { type: boolean }
+        "304": { $ref: "#/components/responses/NotModified" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /repositories/{namespace}/{name}/events/stream:
+    parameters: *repository
+    get:
+      operationId: streamEvents
+      summary: Follow the event feed as server-sent events
+      description: The stream ends when the token expires or the instance stops. Resume it on any instance.
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - { name: Last-Event-ID, in: header, description: Overrides after., schema: { type: string } }
+      responses:
+        "200":
+          description: Each message has the event's id, its kind as the event name, and the Event as data.
+          content: { text/event-stream: { schema: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
+
+components:
+  securitySchemes:
+    bearer: { type: http, scheme: bearer, bearerFormat: JWT }
+    basic: { type: http, scheme: basic, description: "Any user name, and the token as the password." }
+
+  parameters:
+    namespace: { name: namespace, in: path, required: true, schema: { type: string } }
+    name: { name: name, in: path, required: true, schema: { type: string } }
+    limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+    cursor: { name: cursor, in: query, schema: { $ref: "#/components/schemas/Cursor" } }
+    revision: { name: revision, in: query, schema: { $ref: "#/components/schemas/Revision" } }
+    directory: { name: path, in: query, description: The default is the root directory., schema: { type: string } }
+    after:
+      name: after
+      in: query
+      description: An event's id, a slot, or "now". The default is the start of the current repository.
+      schema: { type: string }
+
+  headers:
+    Commit: { description: The commit that the revision named., schema: { $ref: "#/components/schemas/ObjectID" } }
+
+  requestBodies:
+    NewName:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [name]
+            properties:
+              name: { $ref: "#/components/schemas/RepositoryName" }
+
+  responses:
+    Repository:
+      description: The repository.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Repository" } } }
+    NotModified:
+      description: If-None-Match holds the current ETag.
+    Error:
+      description: The request failed. Only after outcome_unknown may it still take effect.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+
+  schemas:
+    RepositoryName: { type: string, description: NAMESPACE/NAME. Letter case is ignored., example: acme/app }
+    RefName: { type: string, description: "A full ref name, or a branch.", example: main }
+    RefPatterns: { type: array, items: { type: string }, description: "Full ref names or branches, in which * stands for any text." }
+    RefValue: { type: string, description: 'An object ID. "" and all zeros mean that the ref is absent.' }
+    Revision: { type: string, description: "A branch, a tag, a full ref name, a full commit ID, or HEAD (the default)." }
+    ObjectID: { type: string, pattern: "^([0-9a-f]{40}|[0-9a-f]{64})$" }
+    Slot: { type: integer, minimum: 1, description: A position in the repository's log. }
+    Cursor: { type: string, description: "The next_cursor of the previous page, to send with the same other parameters." }
+    PushOptions: { type: array, items: { type: string }, description: Text that the log and the event feed keep. }
+    Mode: { type: string, description: Git's octal file mode., example: "100644" }
+    ObjectType: { type: string, enum: [blob, tree, commit], description: A commit is a submodule. }
+    PathBytes: { type: string, format: byte, description: The exact bytes of a path that is not valid UTF-8. }
+
+    Error:
+      type: object
+      additionalProperties: false
+      required: [code, message]
+      properties:
+        code:
+          type: string
+          enum:
+            [invalid, unauthenticated, forbidden, not_found, method_not_allowed, timeout, limit_exceeded, stale,
+             name_conflict, protected, already_exists, renamed, unavailable, outcome_unknown, internal]
+        message: { type: string }
+        ref: { type: string, description: The ref that caused the rejection. }
+
+    Repository:
+      type: object
+      additionalProperties: false
+      required: [name, status, default_branch, object_format, protected_refs, ref_count, size, slot, created_at]
+      properties:
+        name: { $ref: "#/components/schemas/RepositoryName" }
+        status: { type: string, enum: [active, frozen], description: A frozen repository is read-only until its rename ends. }
+        default_branch: { type: string }
+        object_format: { type: string, enum: [sha1, sha256] }
+        protected_refs: { $ref: "#/components/schemas/RefPatterns" }
+        ref_count: { type: integer }
+        size: { type: integer, description: "Bytes of the live packs, including those shared with other repositories." }
+        slot: { $ref: "#/components/schemas/Slot" }
+        created_at: { type: string, format: date-time }
+        forked_from: { $ref: "#/components/schemas/RepositoryName" }
+        renamed_from: { $ref: "#/components/schemas/RepositoryName" }
+        rename_target: { $ref: "#/components/schemas/RepositoryName" }
+
+    Ref:
+      type: object
+      additionalProperties: false
+      required: [name, id, slot]
+      properties:
+        name: { type: string }
+        id: { $ref: "#/components/schemas/ObjectID" }
+        peeled: { $ref: "#/components/schemas/ObjectID" }
+        slot: { $ref: "#/components/schemas/Slot" }
+
+    Signature:
+      type: object
+      additionalProperties: false
+      description: In a request, name defaults to the token's subject, time to now, and the committer to the author.
+      properties:
+        name: { type: string }
+        email: { type: string }
+        time: { type: string, format: date-time }
+
+    Commit:
+      type: object
+      additionalProperties: false
+      required: [id, tree, parents, author, committer, message]
+      properties:
+        id: { $ref: "#/components/schemas/ObjectID" }
+        tree: { $ref: "#/components/schemas/ObjectID" }
+        parents: { type: array, items: { $ref: "#/components/schemas/ObjectID" } }
+        author: { $ref: "#/components/schemas/Signature" }
+        committer: { $ref: "#/components/schemas/Signature" }
+        message: { type: string }
+
+    FileChange:
+      type: object
+      description: Has exactly one of content, content_base64, id and delete.
+      required: [path]
+      properties:
+        path: { type: string }
+        mode: { type: string, enum: ["100644", "100755", "120000", "160000"], description: "The default is the file's current mode, or 100644." }
+        content: { type: string }
+        content_base64: { type: string, format: byte }
+        id: { type: string, description: "A blob of the repository, or the commit of a submodule." }
+        delete: { type: boolean, description: "Removes the file, or the directory with everything in it." }
+
+    TreeEntry:
+      type: object
+      additionalProperties: false
+      required: [path, type, mode, id]
+      properties:
+        path: { type: string }
+        path_base64: { $ref: "#/components/schemas/PathBytes" }
+        type: { $ref: "#/components/schemas/ObjectType" }
+        mode: { $ref: "#/components/schemas/Mode" }
+        id: { $ref: "#/components/schemas/ObjectID" }
+        size: { type: integer, description: Bytes of a blob. }
+
+    ChangedObject:
+      type: object
+      additionalProperties: false
+      required: [type, mode, id]
+      properties:
+        type: { $ref: "#/components/schemas/ObjectType" }
+        mode: { $ref: "#/components/schemas/Mode" }
+        id: { $ref: "#/components/schemas/ObjectID" }
+
+    Change:
+      type: object
+      additionalProperties: false
+      required: [path, status]
+      properties:
+        path: { type: string }
+        path_base64: { $ref: "#/components/schemas/PathBytes" }
+        status: { type: string, enum: [added, deleted, modified] }
+        old: { $ref: "#/components/schemas/ChangedObject" }
+        new: { $ref: "#/components/schemas/ChangedObject" }
+
+    Event:
+      type: object
+      additionalProperties: false
+      required: [id, slot, index, time, actor, kind, verdict]
+      properties:
+        id: { type: string, example: "12.0", description: SLOT.INDEX }
+        slot: { $ref: "#/components/schemas/Slot" }
+        index: { type: integer }
+        time: { type: string, format: date-time }
+        actor: { type: string }
+        kind: { type: string, enum: [push, create, configure, freeze, delete] }
+        verdict: { type: string, enum: [accepted] }
+        updates:
+          type: array
+          description: The ref changes of a push, or the initial refs of a create. All zeros mean that the ref is absent.
+          items:
+            type: object
+            additionalProperties: false
+            required: [ref, old, new]
+            properties:
+              ref: { type: string }
+              old: { $ref: "#/components/schemas/ObjectID" }
+              new: { $ref: "#/components/schemas/ObjectID" }
+              forced: { type: boolean, description: True if the update is known not to be a fast-forward. }
+        push_options: { $ref: "#/components/schemas/PushOptions" }
+        default_branch: { type: string }
+        protect: { $ref: "#/components/schemas/RefPatterns" }
+        unprotect: { $ref: "#/components/schemas/RefPatterns" }
+        forked_from: { $ref: "#/components/schemas/RepositoryName" }
+        renamed_from: { $ref: "#/components/schemas/RepositoryName" }
+        restored: { type: boolean }
+        rename_target: { $ref: "#/components/schemas/RepositoryName" }

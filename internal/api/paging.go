@@ -1,0 +1,67 @@
+package api
+
+import (
+	"encoding/base64"
+	"strconv"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+const (
+	defaultPageSize = 100
+	maxPageSize     = 1000
+)
+
+// cursor is the opaque position of the next page. It grants nothing: a forged
+// one selects only what the other parameters could.
+type cursor struct {
+	_ struct{} `cbor:",toarray"`
+	// From and To hold the commits that the first page resolved, so that later
+	// pages are consistent with it although refs move.
+	From, To string
+	// Key is the position in a list that is ordered by name, and Offset in any other.
+	Key    []byte
+	Offset uint32
+}
+
+// pageRequest holds the paging parameters.
+type pageRequest struct {
+	cursor
+	limit int
+}
+
+// pageLink is embedded by every paged response.
+type pageLink struct {
+	NextCursor string `json:"next_cursor,omitempty"`
+}
+
+func (c cursor) toLink() pageLink {
+	encoded, _ := cbor.Marshal(c) // Every field has an encoding.
+	return pageLink{NextCursor: base64.RawURLEncoding.EncodeToString(encoded)}
+}
+
+func (c *call) parsePageRequest() (page pageRequest, err error) {
+	page.limit = defaultPageSize
+	if text := c.query.Get("limit"); text != "" {
+		if page.limit, err = strconv.Atoi(text); err != nil || page.limit < 1 || page.limit > maxPageSize {
+			return page, newBadRequest("invalid limit %.40q: expected 1 to %d", text, maxPageSize)
+		}
+	}
+	if text := c.query.Get("cursor"); text != "" {
+		encoded, err := base64.RawURLEncoding.DecodeString(text)
+		if err != nil || cbor.Unmarshal(encoded, &page.cursor) != nil {
+			return page, newBadRequest("invalid cursor %.40q: expected the next_cursor of the previous page", text)
+		}
+	}
+	return page, nil
+}
+
+// selectPage returns the part of items that page asks for, and the link to the rest.
+func selectPage[T any](items []T, page pageRequest) ([]T, pageLink) {
+	items = items[min(int(page.Offset), len(items)):]
+	if len(items) <= page.limit {
+		return items, pageLink{}
+	}
+	page.Offset += uint32(page.limit)
+	return items[:page.limit], page.toLink()
+}

@@ -1,0 +1,164 @@
+package commitbuilder
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/git/object"
+)
+
+// maxPathLength is PATH_MAX, past which git cannot check a path out.
+const maxPathLength = 4096
+
+// edit is a node of the trie of changed paths.
+type edit struct {
+	path string
+	// change is nil for a directory that only has changes below it. A node has
+	// both a change and children if a file replaces a directory, or the reverse.
+	change   *Change
+	children map[string]*edit
+	// entries holds the directory's entries in the base tree, by name.
+	entries map[string]object.TreeEntry
+}
+
+func newChangeError(path, problem string) error {
+	return fmt.Errorf("%w: path %.200q %s", ErrInvalidChange, path, problem)
+}
+
+// planEdits arranges changes as a trie, so their order does not matter.
+func planEdits(changes []Change) (*edit, error) {
+	root := &edit{}
+	for index := range changes {
+		change := &changes[index]
+		path := strings.Join(change.Path, "/")
+		if path == "" || len(path) > maxPathLength {
+			return nil, newChangeError(path, fmt.Sprintf("must have 1 to %d bytes", maxPathLength))
+		}
+		node, end := root, -1
+		for _, name := range change.Path {
+			end += len(name) + 1
+			node = node.getOrAddChild(name, path[:end])
+		}
+		if node.change != nil {
+			return nil, newChangeError(path, "has more than one change")
+		}
+		node.change = change
+	}
+	return root, nil
+}
+
+func (e *edit) getOrAddChild(name, path string) *edit {
+	if e.children == nil {
+		e.children = map[string]*edit{}
+	}
+	if e.children[name] == nil {
+		e.children[name] = &edit{path: path}
+	}
+	return e.children[name]
+}
+
+// loadDirectories fills the entries of root and its descendants, one level per batch of reads.
+func (b *builder) loadDirectories(ctx context.Context, root *edit, baseTree object.ID) error {
+	if baseTree.IsZero() {
+		return nil
+	}
+	for level := map[*edit]object.ID{root: baseTree}; len(level) > 0; {
+		if err := b.objects.Prefetch(ctx, slices.Collect(maps.Values(level))); err != nil {
+			return err
+		}
+		nextLevel := map[*edit]object.ID{}
+		for directory, tree := range level {
+			if err := b.loadDirectory(ctx, directory, tree); err != nil {
+				return err
+			}
+			for name, child := range directory.children {
+				if entry := directory.entries[name]; isDirectory(entry) && (child.change == nil || !child.change.IsDelete) {
+					nextLevel[child] = entry.ID
+				}
+			}
+		}
+		level = nextLevel
+	}
+	return nil
+}
+
+func (b *builder) loadDirectory(ctx context.Context, directory *edit, tree object.ID) error {
+	_, content, err := b.objects.ReadObject(ctx, tree)
+	if err != nil {
+		return err
+	}
+	entries, err := object.ParseTree(b.format, content)
+	directory.entries = make(map[string]object.TreeEntry, len(entries))
+	for _, entry := range entries {
+		directory.entries[string(entry.Name)] = entry
+	}
+	return err
+}
+
+// applyEdits returns the new entries of directory, in any order.
+func (b *builder) applyEdits(directory *edit) ([]object.TreeEntry, error) {
+	var entries []object.TreeEntry
+	for name, entry := range directory.entries {
+		if directory.children[name] == nil {
+			entries = append(entries, entry)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(directory.children)) {
+		entry, err := b.applyEdit(directory.children[name], directory.entries[name])
+		if err != nil {
+			return nil, err
+		}
+		if entry.Name = []byte(name); !entry.ID.IsZero() {
+			if err := object.ValidateEntryName(entry.Name, entry.Mode); err != nil {
+				return nil, fmt.Errorf("%w: %w", ErrInvalidChange, err)
+			}
+			entries = append(entries, entry)
+		}
+	}
+	return entries, nil
+}
+
+// applyEdit returns what replaces existing. A zero ID means that the path is absent.
+func (b *builder) applyEdit(node *edit, existing object.TreeEntry) (object.TreeEntry, error) {
+	change, exists := node.change, !existing.ID.IsZero()
+	switch {
+	case change == nil && exists && !isDirectory(existing):
+		return existing, newChangeError(node.path, "is not a directory; delete it in the same commit")
+	case change != nil && change.IsDelete && !exists:
+		return existing, newChangeError(node.path, "does not exist")
+	case change != nil && !change.IsDelete:
+		return b.writeFile(node, existing)
+	}
+	entries, err := b.applyEdits(node)
+	if err != nil || len(entries) == 0 { // Git stores no empty directory.
+		return object.TreeEntry{}, err
+	}
+	return object.TreeEntry{Mode: object.ModeTree, ID: b.addObject(object.TypeTree, object.EncodeTree(entries))}, nil
+}
+
+func (b *builder) writeFile(node *edit, existing object.TreeEntry) (object.TreeEntry, error) {
+	remaining, err := b.applyEdits(node)
+	if err != nil {
+		return existing, err
+	}
+	if len(remaining) > 0 {
+		return existing, newChangeError(node.path, "is a directory; delete every file in it in the same commit")
+	}
+	if existing.Mode.GetType() != object.TypeBlob {
+		existing.Mode = object.ModeFile
+	}
+	entry := object.TreeEntry{Mode: cmp.Or(node.change.Mode, existing.Mode), ID: node.change.ID}
+	if entry.ID.IsZero() {
+		if entry.Mode == object.ModeSubmodule {
+			return existing, newChangeError(node.path, "is a submodule, which needs a commit ID instead of content")
+		}
+		entry.ID = b.addObject(object.TypeBlob, node.change.Content)
+	}
+	return entry, nil
+}
+
+func isDirectory(entry object.TreeEntry) bool { return entry.Mode.GetType() == object.TypeTree }

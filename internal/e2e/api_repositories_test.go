@@ -1,0 +1,201 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAPICreatesConfiguresAndProtects(t *testing.T) {
+	t.Parallel()
+	cluster, name := GetSharedCluster(t), NewRepositoryName()
+	client, remote := newAPIClient(t, cluster), cluster.GetRemote(name)
+	client.requireError(http.StatusNotFound, "not_found", "GET /"+name, nil)
+	created := client.call(http.StatusCreated, "POST ", jsonObject{"name": strings.ToUpper(name) + ".git", "default_branch": "trunk", "object_format": "sha256"})
+	require.Equal(t, created, client.get("/"+name+"/"))
+	client.requireError(http.StatusConflict, "already_exists", "POST ", jsonObject{"name": name})
+
+	first := client.commitFile(name, "trunk", "", "file", "1")
+	second := client.commitFile(name, "trunk", first, "file", "2")
+	configured := client.call(http.StatusOK, "PATCH /"+name, jsonObject{"protect": []string{"trunk", "refs/tags/*"}})
+	require.Equal(t, []any{"refs/heads/trunk", "refs/tags/*"}, configured["protected_refs"])
+
+	clone := CloneRepository(t, remote)
+	require.Equal(t, second, clone.RunGit("rev-parse", "trunk"))
+	clone.RunGit("push", "origin", first+":refs/tags/v1")
+	requireFailure(t, clone.TryGit("push", "--force", "origin", first+":trunk"), "only fast-forward")
+	requireFailure(t, clone.TryGit("push", "--force", "origin", second+":refs/tags/v1"), "only fast-forward")
+	requireFailure(t, clone.TryGit("push", "origin", ":v1"), "cannot be deleted")
+	clone.CommitFile("file", "3")
+	clone.CommitFile("file", "4")
+	clone.RunGit("push", "origin", "trunk:staging")
+	clone.RunGit("push", "origin", "trunk") // The pack is empty, so the proof needs the stored history.
+
+	client.call(http.StatusOK, "PATCH /"+name, jsonObject{"unprotect": []string{"trunk"}, "default_branch": "staging"})
+	clone.RunGit("push", "--force", "origin", first+":trunk")
+	require.Equal(t, "staging", CloneRepository(t, remote).RunGit("branch", "--show-current"))
+}
+
+func TestAPIForkOutlivesItsSource(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	template, source := pushNewRepository(t, cluster)
+	fork, secondFork, client := NewRepositoryName(), NewRepositoryName(), newAPIClient(t, cluster)
+	require.Equal(t, template, client.call(http.StatusCreated, "POST /"+template+"/fork", jsonObject{"name": fork})["forked_from"])
+	client.requireError(http.StatusConflict, "already_exists", "POST /"+template+"/fork", jsonObject{"name": fork})
+	client.requireError(http.StatusNotFound, "not_found", "POST /"+secondFork+"/fork", jsonObject{"name": NewRepositoryName()})
+
+	tip := client.commitFile(fork, "main", source.RunGit("rev-parse", "HEAD"), "file", "only in the fork")
+	client.requireError(http.StatusNotFound, "not_found", "GET /"+template+"/commits/"+tip, nil)
+	client.call(http.StatusCreated, "POST /"+fork+"/fork", jsonObject{"name": secondFork})
+	for _, name := range []string{template, fork} {
+		client.call(http.StatusOK, "DELETE /"+name, nil)
+		cluster.NewWorkspace(t).RunPacklog("gc", name, "--grace", "0s", "--retention", "0s")
+	}
+	coldRemote := FormatRemote(cluster.StartServer(t).URL, cluster.Token, secondFork)
+	require.Equal(t, tip, CloneRepository(t, coldRemote).RunGit("rev-parse", "HEAD"))
+	client.requireError(http.StatusNotFound, "not_found", "POST /"+template+"/restore", nil)
+}
+
+func TestAPIRenameRedirectsWithoutGrantingAccess(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	oldName, source := pushNewRepository(t, cluster)
+	newName, client := NewRepositoryName(), newAPIClient(t, cluster)
+	oldToken := cluster.CreateToken(t, "--scope", "admin", "--repository", oldName)
+	client.withToken(oldToken).requireError(http.StatusForbidden, "forbidden", "POST /"+oldName+"/rename", jsonObject{"name": newName})
+	for range 2 {
+		require.Equal(t, oldName, client.call(http.StatusOK, "POST /"+oldName+"/rename", jsonObject{"name": newName})["renamed_from"])
+	}
+	source.CommitFile("file", "after the rename")
+	source.RunGit("push", cluster.GetRemote(oldName), "main")
+	require.Equal(t, source.RunGit("rev-parse", "HEAD"), client.get("/" + newName + "/refs/heads/main")["id"])
+
+	requireFailure(t, source.TryGit("ls-remote", FormatRemote(cluster.URL, oldToken, oldName)), "403")
+	client.withToken(oldToken).requireError(http.StatusConflict, "renamed", "GET /"+oldName+"/raw?path=name", nil)
+	client.withToken(oldToken).requireError(http.StatusNotFound, "not_found", "POST /"+oldName+"/restore", nil)
+	client.withToken(oldToken).call(http.StatusOK, "DELETE /"+oldName, nil)
+	CloneRepository(t, cluster.GetRemote(newName))
+}
+
+func TestAPIRestoresRefsAndRepositories(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	name, source := pushNewRepository(t, cluster)
+	client, remote, first := newAPIClient(t, cluster), cluster.GetRemote(name), source.RunGit("rev-parse", "HEAD")
+	firstSlot := client.get("/" + name)["slot"]
+	second := source.CommitFile("file", "work")
+	source.RunGit("push", remote, "main", "main:topic")
+	secondSlot := client.get("/" + name)["slot"]
+	source.RunGit("push", "--force", remote, first+":main", ":topic")
+
+	for _, branch := range []string{"main", "topic"} {
+		require.Equal(t, second, client.call(http.StatusOK, "POST /"+name+"/restore-ref", jsonObject{"ref": branch, "slot": secondSlot})["new"])
+	}
+	client.requireError(http.StatusNotFound, "not_found", "POST /"+name+"/restore-ref", jsonObject{"ref": "topic", "slot": firstSlot})
+	client.requireError(http.StatusBadRequest, "invalid", "POST /"+name+"/restore-ref", jsonObject{"ref": "main", "slot": 1 << 40})
+	client.requireError(http.StatusConflict, "already_exists", "POST /"+name+"/restore", nil)
+
+	beforeDeletion := source.ListRefs(remote)
+	client.call(http.StatusOK, "DELETE /"+name, nil)
+	requireFailure(t, source.TryGit("ls-remote", remote), "does not exist")
+	client.call(http.StatusOK, "POST /"+name+"/restore", nil)
+	require.Equal(t, beforeDeletion, source.ListRefs(remote))
+
+	client.call(http.StatusOK, "DELETE /"+name, nil)
+	client.call(http.StatusOK, "POST /"+name+"/restore", jsonObject{"slot": firstSlot})
+	require.Equal(t, first, CloneRepository(t, remote).RunGit("rev-parse", "HEAD"))
+}
+
+func TestAPIListsOnlyWhatTheTokenMayRead(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	client, prefix := newAPIClient(t, cluster), strings.ReplaceAll(NewRepositoryName(), "/", "-")+"."
+	var names []string
+	for _, suffix := range []string{"a-b/x", "a/x-y", "a/x", "a/x0", "b/deleted", "b/x"} {
+		names = append(names, prefix+suffix)
+		client.call(http.StatusCreated, "POST ", jsonObject{"name": prefix + suffix})
+	}
+	client.call(http.StatusOK, "DELETE /"+names[4], nil)
+	for limit := 1; limit <= 3; limit++ {
+		listed := client.listPages(fmt.Sprintf("?limit=%d&prefix=%s", limit, strings.ToUpper(prefix)), "repositories")
+		require.Equal(t, []string{names[0], names[1], names[2], names[3], names[5]}, listField(listed, "name"))
+	}
+	limited := client.withToken(cluster.CreateToken(t, "--repository", names[2], "--repository", prefix+"b/*"))
+	require.Equal(t, []string{names[2], names[5]}, listField(limited.listPages("?limit=1", "repositories"), "name"))
+	require.Empty(t, limited.listPages("?prefix=other", "repositories"))
+}
+
+func TestAPIRefusesWrongTokensOnEveryRoute(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	name, source := pushNewRepository(t, cluster)
+	client, before := newAPIClient(t, cluster), source.ListRefs(cluster.GetRemote(name))
+	otherRepository := client.withToken(cluster.CreateToken(t, "--scope", "admin", "--repository", name+"x"))
+	reader := client.withToken(cluster.CreateToken(t, "--scope", "read"))
+	toPath := strings.NewReplacer("/repositories", "", "{namespace}/{name}", name, "{ref}", "heads/main", "{revision}", "main")
+	for template, item := range client.description.Paths.Map() {
+		for method := range item.Operations() {
+			request, body := method+" "+toPath.Replace(template), jsonObject{"name": NewRepositoryName()}
+			client.withToken("").requireError(http.StatusUnauthorized, "unauthenticated", request, body)
+			client.withToken(cluster.Token+"x").requireError(http.StatusUnauthorized, "unauthenticated", request, body)
+			if request != "GET " {
+				otherRepository.requireError(http.StatusForbidden, "forbidden", request, body)
+			}
+			if method != http.MethodGet {
+				reader.requireError(http.StatusForbidden, "forbidden", request, body)
+			}
+		}
+	}
+	agent := client.withToken(cluster.CreateToken(t, "--scope", "write", "--ref", "refs/heads/agent/*"))
+	for request, body := range map[string]jsonObject{
+		"DELETE /" + name:                nil,
+		"PATCH /" + name:                 {"unprotect": []string{"main"}},
+		"POST /" + name + "/fork":        {"name": NewRepositoryName()},
+		"POST /" + name + "/restore-ref": {"ref": "main", "slot": 1},
+		"POST /" + name + "/refs":        {"updates": []jsonObject{{"ref": "other", "old": "", "new": before["HEAD"]}}},
+		"POST /" + name + "/commits":     {"ref": "other", "old": "", "message": "message"},
+	} {
+		agent.requireError(http.StatusForbidden, "forbidden", request, body)
+	}
+	require.Equal(t, http.StatusForbidden, client.sendRequest("DELETE /"+name, "", "Sec-Fetch-Site", "cross-site").status)
+	require.Equal(t, before, source.ListRefs(cluster.GetRemote(name)))
+	agent.commitFile(name, "agent/task", "", "file", "allowed")
+}
+
+func TestRepoCommands(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	shell, name := cluster.NewWorkspace(t), NewRepositoryName()+"-cli"
+	require.Contains(t, shell.RunPacklog("repo", "create", strings.ToUpper(name)+".git", "--default-branch", "main"), "name            "+name)
+	source := InitRepository(t)
+	first := source.CommitFile("file", "1")
+	source.RunGit("push", cluster.GetRemote(name), "main")
+	var shown struct{ Slot json.Number }
+	require.NoError(t, json.Unmarshal([]byte(shell.RunPacklog("repo", "show", name, "--json")), &shown))
+	source.CommitFile("file", "2")
+	source.RunGit("push", cluster.GetRemote(name), "main")
+
+	restoreMain := []string{"repo", "restore", name, "--ref", "main", "--slot", shown.Slot.String()}
+	shell.RunPacklog("repo", "protect", name, "main")
+	require.Equal(t, 4, shell.TryPacklog(restoreMain...).ExitCode)
+	shell.RunPacklog("repo", "protect", name, "main", "--remove")
+	require.Contains(t, shell.RunPacklog(restoreMain...), "refs/heads/main is at "+first)
+
+	shell.RunPacklog("repo", "fork", name, name+"-fork")
+	shell.RunPacklog("repo", "rename", name+"-fork", name+"-renamed")
+	shell.RunPacklog("repo", "delete", name, "--yes")
+	require.Equal(t, name+"-renamed", shell.RunPacklog("repo", "list", name))
+	for arguments, expectedExitCode := range map[string]int{
+		"show " + name: 3, "create " + name + "-renamed": 4, "delete " + name + "-renamed": 2, "show a/b/c": 2,
+		"list a/b/c": 2, "set-default-branch " + name + "-renamed a..b": 2,
+	} {
+		require.Equal(t, expectedExitCode, shell.TryPacklog(strings.Fields("repo "+arguments)...).ExitCode, arguments)
+	}
+	shell.RunPacklog("repo", "restore", name)
+	require.Equal(t, first, CloneRepository(t, cluster.GetRemote(name)).RunGit("rev-parse", "HEAD"))
+}

@@ -1,0 +1,83 @@
+package repoadmin
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/veltrane/packlog/internal/reponame"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// Rename freezes source, forks it to target, and replaces it with a redirect.
+// Each step follows from the two logs alone, so repeating the call resumes an
+// interrupted rename, and concurrent calls cooperate.
+func (s *Service) Rename(ctx context.Context, actor string, source, target reponame.Name) (*Description, error) {
+	pair, err := s.openPair(actor, source, target)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		if err := pair.syncSourceThenTarget(ctx); err != nil {
+			return nil, err
+		}
+		if pair.sourceState.Status == repostate.Redirected && pair.isTargetCreated() {
+			return describeResult(target, pair.targetState, nil)
+		}
+		if err := pair.checkRename(); err != nil {
+			return nil, err
+		}
+		// A rejected step means that a log has advanced since the states were read.
+		if err := pair.runRenameStep(ctx); err != nil && !isRejection(err) {
+			return nil, err
+		}
+	}
+}
+
+// syncSourceThenTarget makes the target's state include every step that the source's state implies.
+func (p *repositoryPair) syncSourceThenTarget(ctx context.Context) (err error) {
+	if p.sourceState, err = p.source.Log.Sync(ctx); err == nil {
+		p.targetState, err = p.target.Log.Sync(ctx)
+	}
+	return err
+}
+
+// checkRename rejects a rename that is not in progress and cannot start.
+func (p *repositoryPair) checkRename() error {
+	if p.sourceState.Status == repostate.Frozen && p.sourceState.RenameTarget == p.target.Name {
+		return nil
+	}
+	verdict := p.sourceState.Judge(&repostate.Operation{Freeze: &repostate.Freeze{Target: p.target.Name}})
+	return cmp.Or(CheckVerdict(p.source.Name, verdict), p.checkTargetIsFree())
+}
+
+func (p *repositoryPair) runRenameStep(ctx context.Context) (err error) {
+	switch {
+	case p.sourceState.Status == repostate.Active:
+		freeze := &repostate.Freeze{Target: p.target.Name}
+		_, err = submitOperation(ctx, p.source, p.sourceState, repostate.Operation{Actor: p.actor, Freeze: freeze})
+	case p.isTargetCreated():
+		redirect := &repostate.Delete{RedirectTo: p.target.Name}
+		_, err = submitOperation(ctx, p.source, p.sourceState, repostate.Operation{Actor: p.actor, Delete: redirect})
+	case p.targetState.Exists():
+		// Another repository took the name: unfreeze the source, after which checkRename fails.
+		_, err = submitOperation(ctx, p.source, p.sourceState, repostate.Operation{Actor: p.actor, Freeze: &repostate.Freeze{}})
+	default:
+		_, err = p.createCopy(ctx, p.getRenamedSettings)
+	}
+	return err
+}
+
+// isTargetCreated reports whether the target is the result of the source's latest freeze.
+func (p *repositoryPair) isTargetCreated() bool {
+	source, target := p.sourceState, p.targetState
+	return source.RenameTarget == p.target.Name && target.RenamedFrom == p.source.Name && target.OriginSlot == source.FrozenSlot
+}
+
+func (p *repositoryPair) getRenamedSettings(pinned *repostate.State) (repostate.Settings, error) {
+	if pinned.Status != repostate.Frozen || pinned.FrozenSlot != p.sourceState.FrozenSlot {
+		return repostate.Settings{}, newRejection(p.source.Name, repostate.Superseded, "the rename was canceled")
+	}
+	settings := pinned.Settings
+	settings.RenamedFrom, settings.OriginSlot = p.source.Name, pinned.FrozenSlot
+	return settings, nil
+}
