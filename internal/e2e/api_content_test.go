@@ -29,7 +29,8 @@ func TestAPIReadsAgreeWithGit(t *testing.T) {
 	source.RunGit("commit", "-m", "Change modes")
 	source.RunGit("tag", "-a", "-m", "tag", "v1", commits[2])
 	source.RunGit("config", "core.quotePath", "false")
-	source.RunGit("push", "--tags", cluster.GetRemote(name), "main", "main:agent/1")
+	source.RunGit("branch", "agent/1")
+	source.RunGit("push", "--mirror", cluster.GetRemote(name))
 	client := newAPIClient(t, cluster)
 
 	for _, test := range []struct{ path, list, field, gitArguments string }{
