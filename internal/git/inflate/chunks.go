@@ -1,10 +1,5 @@
 package inflate
 
-import (
-	"hash"
-	"hash/adler32"
-)
-
 // chunkWriter is the state of DecodeChunks.
 type chunkWriter struct {
 	consume func(chunk []byte)
@@ -12,7 +7,7 @@ type chunkWriter struct {
 	// flushed is the length of the part of buffer that was already consumed.
 	flushed   int
 	remaining int64
-	checksum  hash.Hash32
+	checksum  uint32
 }
 
 // DecodeChunks passes the next stream, which must hold exactly size bytes, to
@@ -20,10 +15,9 @@ type chunkWriter struct {
 func (d *Decoder) DecodeChunks(size int64, consume func(chunk []byte)) error {
 	c := &d.chunks
 	if c.buffer == nil {
-		c.buffer, c.checksum = make([]byte, streamBufferSize), adler32.New()
+		c.buffer = make([]byte, streamBufferSize)
 	}
-	c.consume, c.flushed, c.remaining = consume, 0, size
-	c.checksum.Reset()
+	c.consume, c.flushed, c.remaining, c.checksum = consume, 0, size, initialChecksum
 	d.output, d.written, d.flushLimit = c.buffer, 0, len(c.buffer)-maxStepLength
 	checksum, err := d.decodeStream()
 	if err == nil {
@@ -35,7 +29,7 @@ func (d *Decoder) DecodeChunks(size int64, consume func(chunk []byte)) error {
 		return err
 	case c.remaining != 0:
 		return errSize
-	case c.checksum.Sum32() != checksum:
+	case c.checksum != checksum:
 		return errChecksum
 	}
 	return nil
@@ -48,7 +42,7 @@ func (d *Decoder) flushChunk() error {
 	if c.remaining -= int64(len(chunk)); c.remaining < 0 {
 		return errSize
 	}
-	c.checksum.Write(chunk)
+	c.checksum = updateChecksum(c.checksum, chunk)
 	c.consume(chunk)
 	if d.written > d.flushLimit {
 		d.written = copy(d.output, d.output[d.written-windowSize:d.written])

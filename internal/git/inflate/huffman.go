@@ -103,8 +103,11 @@ func (t *huffmanTable) lookUpSymbol(input uint64) symbol {
 	return t.lookup[input&t.mask%(1<<maxTableBits)]
 }
 
-// searchSymbol decodes the rare codes that are longer than the table, one length at a time.
-func (t *huffmanTable) searchSymbol(input uint64) symbol {
+// findSymbol also decodes the rare codes that are longer than the table, one length at a time.
+func (t *huffmanTable) findSymbol(input uint64) symbol {
+	if short := t.lookUpSymbol(input); short != 0 {
+		return short
+	}
 	reversed := int(bits.Reverse16(uint16(input)))
 	firstCode, firstIndex := 0, 0
 	for length := 1; length <= maxCodeLength; length++ {

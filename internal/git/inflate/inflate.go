@@ -11,7 +11,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/adler32"
 )
 
 const (
@@ -19,8 +18,8 @@ const (
 	windowSize = 32 << 10
 	// streamBufferSize is the memory of DecodeChunks.
 	streamBufferSize = 8 * windowSize
-	// maxStepLength bounds the output of one iteration of the decoding loop.
-	maxStepLength = 512
+	// maxStepLength bounds the output of one symbol.
+	maxStepLength = 258
 )
 
 var (
@@ -60,7 +59,7 @@ func (d *Decoder) Decode(output []byte) error {
 		return err
 	case d.written != len(output):
 		return errSize
-	case adler32.Checksum(output) != checksum:
+	case updateChecksum(initialChecksum, output) != checksum:
 		return errChecksum
 	}
 	return nil
@@ -82,7 +81,7 @@ func (d *Decoder) decodeStream() (checksum uint32, err error) {
 			return 0, err
 		}
 	}
-	trailer, err := d.Input.readBytes(adler32.Size)
+	trailer, err := d.Input.readBytes(4)
 	if err != nil {
 		return 0, err
 	}
@@ -140,7 +139,11 @@ func (d *Decoder) decodeCompressedBlock(literals, distances *huffmanTable) error
 		if err := d.prepareStep(); err != nil {
 			return err
 		}
-		if isComplete, err := d.decodeSymbols(literals, distances); isComplete || err != nil {
+		d.decodeFast(literals, distances)
+		if err := d.prepareStep(); err != nil {
+			return err
+		}
+		if isEnd, err := d.decodeSymbol(literals, distances); isEnd || err != nil {
 			return err
 		}
 	}

@@ -97,6 +97,11 @@ func TestDecodeInvertsCompression(t *testing.T) {
 	})
 }
 
+func TestChecksumDoesNotOverflow(t *testing.T) {
+	content := bytes.Repeat([]byte{0xff}, 3<<20+5)
+	requireDecoded(t, compress(t, content, zlib.BestSpeed), content, 4096)
+}
+
 // compareWithLibrary requires the same verdict and content as compress/zlib.
 func compareWithLibrary(t require.TestingT, stream []byte, size int) {
 	source := bytes.NewReader(stream)

@@ -2,87 +2,77 @@ package inflate
 
 import "encoding/binary"
 
-// copyWidth is the number of bytes that a short match copies at once.
+// copyWidth is the number of bytes that decodeFast copies at once.
 const copyWidth = 16
 
-// decodeSymbols is the inner loop. It returns at the end of the block, or when
-// it needs prepareStep. It is one function so that its state stays in registers.
-//
-//nolint:gocognit // See above.
-func (d *Decoder) decodeSymbols(literals, distances *huffmanTable) (isComplete bool, err error) {
+// decodeFast is the inner loop. It decodes while the input and the output have a
+// margin, and stops before any symbol that is rare or invalid. It calls
+// nothing, so that its state stays in registers.
+func (d *Decoder) decodeFast(literals, distances *huffmanTable) {
 	buffer, bitOffset := d.Input.buffer, d.Input.bitOffset
 	output, written := d.output, d.written
-	for int(bitOffset/8)+Lookahead <= len(buffer) && written <= d.flushLimit {
-		// The 57 bits hold a length and a distance (48), or five literals of the table (50).
+	current := literals.lookUpSymbol(d.Input.peekBits())
+	for int(bitOffset/8)+Lookahead <= len(buffer) && written < len(output) {
+		// The 57 bits hold a literal (10) or a match (38), and the next code (10),
+		// whose lookup therefore does not wait for the next load.
 		input := binary.LittleEndian.Uint64(buffer[bitOffset/8:]) >> (bitOffset % 8)
-		current := literals.lookUpSymbol(input)
-		if current&flagLiteral != 0 && written+5 <= len(output) {
-			for end := written + 5; ; {
-				output[written] = byte(current >> 16)
-				written++
-				bitOffset += current.getBitCount()
-				input >>= current.getBitCount()
-				if current = literals.lookUpSymbol(input); current&flagLiteral == 0 || written == end {
-					break
-				}
-			}
+		if current&flagLiteral != 0 {
+			output[written] = byte(current >> 16)
+			written, bitOffset = written+1, bitOffset+current.getBitCount()
+			current = literals.lookUpSymbol(input >> current.getBitCount())
 			continue
 		}
-		if current&flagMatch == 0 {
-			if current == 0 {
-				current = literals.searchSymbol(input)
-			}
-			if current&flagMatch == 0 {
-				d.Input.bitOffset, d.written = bitOffset+current.getBitCount(), written
-				return d.handleRareSymbol(current)
-			}
+		afterLength := input >> current.getBitCount()
+		distanceSymbol := distances.lookUpSymbol(afterLength)
+		length, distance := current.getValue(input), distanceSymbol.getValue(afterLength)
+		if current&distanceSymbol&flagMatch == 0 || distance > written || length > distance || written+length+copyWidth > len(output) {
+			break
 		}
-		length := current.getValue(input)
-		bitOffset += current.getBitCount()
-		input >>= current.getBitCount()
-		if current = distances.lookUpSymbol(input); current&flagMatch == 0 {
-			if current = distances.searchSymbol(input); current&flagMatch == 0 {
-				return false, errCode
-			}
-		}
-		bitOffset += current.getBitCount()
-		distance := current.getValue(input)
-		if distance > written {
-			return false, errDistance
-		}
-		switch {
-		case length <= copyWidth && length <= distance && written+copyWidth <= len(output):
+		bitOffset += current.getBitCount() + distanceSymbol.getBitCount()
+		current = literals.lookUpSymbol(afterLength >> distanceSymbol.getBitCount())
+		for end := written + length; written < end; written = min(written+copyWidth, end) {
 			*(*[copyWidth]byte)(output[written:]) = *(*[copyWidth]byte)(output[written-distance:])
-		case written+length <= len(output):
-			copyMatch(output[written-distance:written+length], distance)
-		default:
-			return false, errSize
 		}
-		written += length
 	}
 	d.Input.bitOffset, d.written = bitOffset, written
-	return false, nil
 }
 
-// handleRareSymbol handles the end of the block, and a literal that has a long
-// code or is near the end of the output.
-func (d *Decoder) handleRareSymbol(current symbol) (isComplete bool, err error) {
+// decodeSymbol decodes any one symbol, with all checks.
+func (d *Decoder) decodeSymbol(literals, distances *huffmanTable) (isEnd bool, err error) {
+	input := d.Input.peekBits()
+	current := literals.findSymbol(input)
+	d.Input.bitOffset += current.getBitCount()
 	switch {
 	case current&flagEnd != 0:
 		return true, nil
-	case current&flagLiteral == 0:
-		return false, errCode
-	case d.written == len(d.output):
+	case current&flagLiteral != 0 && d.written < len(d.output):
+		d.output[d.written] = byte(current >> 16)
+		d.written++
+		return false, nil
+	case current&flagLiteral != 0:
 		return false, errSize
 	}
-	d.output[d.written] = byte(current >> 16)
-	d.written++
-	return false, nil
+	afterLength := input >> current.getBitCount()
+	distanceSymbol := distances.findSymbol(afterLength)
+	d.Input.bitOffset += distanceSymbol.getBitCount()
+	if current&distanceSymbol&flagMatch == 0 {
+		return false, errCode
+	}
+	return false, d.copyMatch(current.getValue(input), distanceSymbol.getValue(afterLength))
 }
 
-// copyMatch fills region with repetitions of its first distance bytes.
-func copyMatch(region []byte, distance int) {
+// copyMatch doubles the part that it copies if the match overlaps its source.
+func (d *Decoder) copyMatch(length, distance int) error {
+	if distance > d.written {
+		return errDistance
+	}
+	if d.written+length > len(d.output) {
+		return errSize
+	}
+	region := d.output[d.written-distance : d.written+length]
 	for filled := distance; filled < len(region); {
 		filled += copy(region[filled:], region[:filled])
 	}
+	d.written += length
+	return nil
 }

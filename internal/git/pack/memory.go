@@ -7,7 +7,7 @@ import (
 
 const (
 	// A worker keeps a few buffers for reuse, outside the memory limit.
-	maxFreeBufferCount = 8
+	maxFreeBufferCount = 6
 	maxFreeBufferSize  = 1 << 20
 )
 
