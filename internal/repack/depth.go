@@ -23,11 +23,9 @@ func (n *node) getDepthLimit() int32 {
 // base is not a tip object.
 func (c *catalog) boundChains(ctx context.Context) error {
 	families := slices.DeleteFunc(c.listFamilies(), func(members family) bool { return len(members) == 1 })
-	// Rewriting an object holds it, a base and a delta index in memory, so the
-	// families of large objects are processed one at a time.
 	var small, large []family
 	for _, members := range families {
-		if slices.ContainsFunc(members, c.isLargeObject) {
+		if slices.ContainsFunc(members, func(index int32) bool { return !c.fitsWorker(index, c.options.Concurrency) }) {
 			large = append(large, members)
 		} else {
 			small = append(small, members)
@@ -36,12 +34,7 @@ func (c *catalog) boundChains(ctx context.Context) error {
 	if err := processInParallel(ctx, c, small, boundFamily); err != nil {
 		return err
 	}
-	return processInParallel(ctx, c, []family{slices.Concat(large...)}, boundFamily)
-}
-
-// isLargeObject reports whether a few copies of an object exceed a worker's memory.
-func (c *catalog) isLargeObject(index int32) bool {
-	return c.nodes[index].Size > c.options.MemoryLimit/int64(c.options.Concurrency)/8
+	return boundFamily(ctx, c.newWorker(1), slices.Concat(large...))
 }
 
 func boundFamily(ctx context.Context, w *worker, members family) error {
@@ -53,8 +46,9 @@ func boundFamily(ctx context.Context, w *worker, members family) error {
 		case current.base == noNode:
 			continue
 		case current.isTip && !w.nodes[current.base].isTip:
-		// Moving a base at the limit spares rewriting each of its deltas.
+			// Without candidates, it becomes whole.
 		case current.depth > current.getDepthLimit(), current.depth == maxDepth && current.height > 0:
+			// Moving a base at the limit spares rewriting each of its deltas.
 			candidates = w.listShallowAncestors(index)
 		default:
 			continue

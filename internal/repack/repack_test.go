@@ -95,6 +95,24 @@ func TestOptimizeObjectsKeepsExactlyThoseObjects(t *testing.T) {
 	require.ErrorIs(t, err, odb.ErrNotFound)
 }
 
+func TestOptimizeCompressesThinBases(t *testing.T) {
+	f, random := newFixture(t, object.SHA1), rand.New(rand.NewPCG(1, 1))
+	var builder packtest.Builder
+	addEdit(&builder, random, f.pushFiles(random, 1, 5000)[0])
+	f.pushPack(builder.BuildPack())
+	base := f.replacePacks(repack.OptimizePacks, 1)[0]
+	require.Less(t, base.Length, base.Size/2)
+}
+
+func TestOptimizeSearchesObjectsTooLargeForConcurrentWorkers(t *testing.T) {
+	f, random := newFixture(t, object.SHA1), rand.New(rand.NewPCG(1, 1))
+	f.options.Concurrency, f.options.MemoryLimit = 32, 1<<20
+	var builder packtest.Builder
+	builder.AddObject(object.TypeBlob, packtest.EditText(random, f.pushFiles(random, 1, 100_000)[0]))
+	f.pushPack(builder.BuildPack())
+	require.Equal(t, []int{0, 1}, measureDepths(t, f.replacePacks(repack.OptimizePacks, 0)))
+}
+
 func TestVerificationCatchesWrongIndex(t *testing.T) {
 	var builder packtest.Builder
 	builder.AddObject(object.TypeBlob, []byte("content"))

@@ -10,7 +10,7 @@ import (
 // It does not descend into trees that the catalog lacks: those are in older
 // packs, and so are their entries.
 func (c *catalog) markSnapshot(ctx context.Context, head object.ID) error {
-	w := c.newWorker()
+	w := c.newWorker(1)
 	var pending []int32
 	mark := func(id object.ID) {
 		if index, found := c.indexes[id]; found && !c.nodes[index].isTip {

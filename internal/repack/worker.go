@@ -23,18 +23,27 @@ type worker struct {
 	encoded, delta []byte
 }
 
-func (c *catalog) newWorker() *worker {
-	memoryLimit := c.options.MemoryLimit / int64(c.options.Concurrency)
+// newWorker returns one of workerCount workers.
+func (c *catalog) newWorker(workerCount int) *worker {
+	memoryLimit := c.options.MemoryLimit / int64(workerCount)
 	return &worker{catalog: c, memoryLimit: memoryLimit, cache: newContentCache(memoryLimit / 2)}
+}
+
+// fitsWorker reports whether one of workerCount workers has the memory to compare
+// an object with others, which takes several copies of it and their delta indexes.
+func (c *catalog) fitsWorker(index int32, workerCount int) bool {
+	const copyCount = 8
+	return c.nodes[index].Size <= c.options.MemoryLimit/int64(workerCount)/copyCount
 }
 
 // processInParallel calls process for each of tasks.
 func processInParallel[Task any](ctx context.Context, c *catalog, tasks []Task, process func(context.Context, *worker, Task) error) error {
 	var nextTask atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
-	for range min(c.options.Concurrency, len(tasks)) {
+	workerCount := min(c.options.Concurrency, len(tasks))
+	for range workerCount {
 		group.Go(func() error {
-			w := c.newWorker()
+			w := c.newWorker(workerCount)
 			for i := nextTask.Add(1) - 1; i < int64(len(tasks)); i = nextTask.Add(1) - 1 {
 				if err := ctx.Err(); err != nil {
 					return err
@@ -53,8 +62,9 @@ func processInParallel[Task any](ctx context.Context, c *catalog, tasks []Task, 
 func (w *worker) readContent(index int32) ([]byte, error) {
 	var content []byte
 	var chain []int32
-	for isCached := false; index != noNode; index = w.nodes[index].base {
-		if content, isCached = w.cache.getContent(index); isCached {
+	for ; index != noNode; index = w.nodes[index].base {
+		if cached, found := w.cache.getContent(index); found {
+			content = cached
 			break
 		}
 		chain = append(chain, index)
