@@ -60,6 +60,12 @@ func (i *faultInjector) fail(instance *devcluster.Instance, isKill bool) bool {
 	return true
 }
 
+func (i *faultInjector) isKilled(instance *devcluster.Instance) bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.killed[instance]
+}
+
 // failInstances alternately kills and pauses a share of the instances, at random times in window.
 func (i *faultInjector) failInstances(ctx context.Context, random *rand.Rand, share float64, window time.Duration) {
 	instances := i.cluster.Processes.Instances
@@ -122,13 +128,19 @@ type route struct {
 	current  *devcluster.Instance
 	sentAt   time.Time
 	stalled  bool
+	// avoidsKilled is set after the first request to a killed instance, as in a balancer.
+	avoidsKilled bool
 }
 
 func (r *route) pickURL() string {
 	r.stalled = r.isStalled()
-	instances := r.injector.cluster.Processes.Instances
-	r.current, r.sentAt = instances[rand.IntN(len(instances))], time.Now()
-	return r.current.URL
+	r.avoidsKilled = r.avoidsKilled || r.injector.isKilled(r.current)
+	for instances := r.injector.cluster.Processes.Instances; ; {
+		r.current, r.sentAt = instances[rand.IntN(len(instances))], time.Now()
+		if !r.avoidsKilled || !r.injector.isKilled(r.current) {
+			return r.current.URL
+		}
+	}
 }
 
 // isStalled reports whether a request so far was in flight on an instance during its pause.

@@ -95,11 +95,13 @@ func (h *Harness) measure(ctx context.Context, server target.Target, label strin
 		return nil, err
 	}
 	run.Seconds, run.CPUSeconds, run.Memory = elapsed.Seconds(), after.GetCPUSecondsSince(before), after.Memory
+	run.MachineLoad = min((after.MachineCPUSeconds-before.MachineCPUSeconds)/run.Seconds/float64(runtime.NumCPU()), 1)
 	for _, operation := range slices.Sorted(maps.Keys(results.samples)) {
 		run.Operations = append(run.Operations, summarizeSamples(operation, results.samples[operation], elapsed))
 	}
 	if after.Store != nil {
 		run.Store = summarizeStore(after.Store.Subtract(*before.Store), countPushes(run))
+		run.Store.InjectedLatency = report.ToMilliseconds(after.InjectedLatency)
 	}
 	h.Report.Runs = append(h.Report.Runs, run)
 	return run, nil

@@ -35,8 +35,10 @@ type Run struct {
 	Store *Store `json:"store,omitempty"`
 	// CPUSeconds is keyed by component: server, store, proxy, balancer and generator.
 	CPUSeconds map[string]float64 `json:"cpu_seconds"`
-	Memory     *Memory            `json:"memory,omitempty"`
-	Metrics    []Metric           `json:"metrics,omitempty"`
+	// MachineLoad is the busy fraction of the load generator's machine, other programs included.
+	MachineLoad float64  `json:"machine_load"`
+	Memory      *Memory  `json:"memory,omitempty"`
+	Metrics     []Metric `json:"metrics,omitempty"`
 	// FailureCount counts errors and wrong answers; Failures holds the first few.
 	FailureCount int      `json:"failure_count"`
 	Failures     []string `json:"failures,omitempty"`
@@ -57,7 +59,9 @@ type Operation struct {
 // Store summarizes the object store's traffic during a run, maintenance included.
 type Store struct {
 	// RoundTrip is R, the mean duration of a store request in milliseconds.
-	RoundTrip               float64          `json:"round_trip_ms"`
+	RoundTrip float64 `json:"round_trip_ms"`
+	// InjectedLatency is the part of RoundTrip that the fault proxy adds on purpose.
+	InjectedLatency         float64          `json:"injected_latency_ms"`
 	Requests                map[string]int64 `json:"requests"`
 	BytesRead               int64            `json:"bytes_read"`
 	BytesWritten            int64            `json:"bytes_written"`

@@ -10,6 +10,9 @@ import (
 	"text/tabwriter"
 )
 
+// maxRoundTripInflation is the ratio of R to the injected latency above which the store or the machine is saturated.
+const maxRoundTripInflation = 1.2
+
 // WriteTable prints the report for a terminal.
 func (r *Report) WriteTable(output io.Writer) error {
 	var text bytes.Buffer
@@ -37,15 +40,10 @@ func (r *Run) GetTitle() string {
 func (r *Run) appendTable(text *bytes.Buffer) {
 	fmt.Fprintf(text, "\n%s (instances: %d, %.1f s)\n", r.GetTitle(), r.InstanceCount, r.Seconds)
 	r.appendOperations(text)
-	if store := r.Store; store != nil {
-		fmt.Fprintf(text, "  store: R %.1f ms; %s; %.1f MB read, %.1f MB written; $%.4f", store.RoundTrip,
-			formatMap(store.Requests, "%s %d"), float64(store.BytesRead)/1e6, float64(store.BytesWritten)/1e6, store.Dollars)
-		if store.DollarsPerMillionPushes > 0 {
-			fmt.Fprintf(text, ", $%.2f per million pushes", store.DollarsPerMillionPushes)
-		}
-		text.WriteString("\n")
+	if r.Store != nil {
+		r.Store.appendSummary(text)
 	}
-	fmt.Fprintf(text, "  CPU seconds: %s\n", formatMap(r.CPUSeconds, "%s %.2f"))
+	fmt.Fprintf(text, "  CPU seconds: %s; machine %.0f%% busy\n", formatMap(r.CPUSeconds, "%s %.2f"), 100*r.MachineLoad)
 	if memory := r.Memory; memory != nil {
 		fmt.Fprintf(text, "  resident MiB per instance: mean %.1f, max %.1f, peak %.1f\n",
 			memory.MeanMiB, memory.MaxMiB, memory.PeakMiB)
@@ -53,6 +51,19 @@ func (r *Run) appendTable(text *bytes.Buffer) {
 	appendMetrics(text, "  ", r.Metrics)
 	if r.FailureCount > 0 {
 		fmt.Fprintf(text, "  FAILURES: %d\n    %s\n", r.FailureCount, strings.Join(r.Failures, "\n    "))
+	}
+}
+
+func (s *Store) appendSummary(text *bytes.Buffer) {
+	fmt.Fprintf(text, "  store: R %.1f ms; %s; %.1f MB read, %.1f MB written; $%.4f", s.RoundTrip,
+		formatMap(s.Requests, "%s %d"), float64(s.BytesRead)/1e6, float64(s.BytesWritten)/1e6, s.Dollars)
+	if s.DollarsPerMillionPushes > 0 {
+		fmt.Fprintf(text, ", $%.2f per million pushes", s.DollarsPerMillionPushes)
+	}
+	text.WriteString("\n")
+	if s.InjectedLatency > 0 && s.RoundTrip > maxRoundTripInflation*s.InjectedLatency {
+		fmt.Fprintf(text, "  WARNING: R is %.1f times the injected %.0f ms, so the figures in R understate the latency\n",
+			s.RoundTrip/s.InjectedLatency, s.InjectedLatency)
 	}
 }
 

@@ -7,14 +7,16 @@ import (
 	"net/url"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/veltrane/packlog/internal/devcluster"
+	"github.com/veltrane/packlog/internal/faultproxy"
 )
 
 // ReadCounters implements Target. It omits the processes that do not answer.
 func (c *Cluster) ReadCounters(ctx context.Context) (Counters, error) {
 	description := c.describe()
-	counters := Counters{CPUSeconds: map[string]map[string]float64{
+	counters := Counters{MachineCPUSeconds: getMachineCPUSeconds(), CPUSeconds: map[string]map[string]float64{
 		ComponentServer: {}, ComponentGenerator: getGeneratorCPUSeconds(),
 	}}
 	if c.proxy != nil {
@@ -22,7 +24,11 @@ func (c *Cluster) ReadCounters(ctx context.Context) (Counters, error) {
 		if err != nil {
 			return Counters{}, err
 		}
-		counters.Store = &stats
+		faults, err := c.proxy.GetFaults(ctx)
+		if err != nil {
+			return Counters{}, err
+		}
+		counters.Store, counters.InjectedLatency = &stats, getMeanLatency(faults)
 	}
 	usages := readInstanceUsages(ctx, description)
 	for process, usage := range usages {
@@ -37,6 +43,11 @@ func (c *Cluster) ReadCounters(ctx context.Context) (Counters, error) {
 		}
 	}
 	return counters, nil
+}
+
+func getMeanLatency(faults faultproxy.Faults) time.Duration {
+	usual, slow := (faults.Latency.Min+faults.Latency.Max)/2, (faults.SlowLatency.Min+faults.SlowLatency.Max)/2
+	return usual + time.Duration(faults.SlowRate*float64(slow-usual))
 }
 
 // readInstanceUsages reads /proc for the instances on this machine, and /metrics for the others.

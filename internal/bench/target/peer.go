@@ -37,7 +37,7 @@ func (p *Peer) GetEndpoints() Endpoints {
 // the CGI gateway runs in this process, and counts as the generator.
 func (p *Peer) ReadCounters(context.Context) (Counters, error) {
 	gitSeconds := getOwnCPUSeconds(syscall.RUSAGE_CHILDREN) - stockgit.GetConsumedCPU().Seconds()
-	return Counters{CPUSeconds: map[string]map[string]float64{
+	return Counters{MachineCPUSeconds: getMachineCPUSeconds(), CPUSeconds: map[string]map[string]float64{
 		ComponentServer:    {"git": gitSeconds},
 		ComponentGenerator: getGeneratorCPUSeconds(),
 	}}, nil

@@ -88,6 +88,19 @@ func summarizeMemory(usages map[string]processUsage) *report.Memory {
 	return &memory
 }
 
+func getMachineCPUSeconds() float64 {
+	filesystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	stat, err := filesystem.Stat()
+	if err != nil {
+		return 0
+	}
+	total := stat.CPUTotal
+	return total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ + total.Steal
+}
+
 // getOwnCPUSeconds returns the CPU time of this process or of its finished children.
 func getOwnCPUSeconds(who int) float64 {
 	var usage syscall.Rusage

@@ -4,6 +4,7 @@ package target
 
 import (
 	"context"
+	"time"
 
 	"github.com/veltrane/packlog/internal/bench/report"
 	"github.com/veltrane/packlog/internal/faultproxy"
@@ -46,6 +47,10 @@ const (
 type Counters struct {
 	// CPUSeconds is keyed by component, and then by process or host.
 	CPUSeconds map[string]map[string]float64
+	// MachineCPUSeconds is the busy time of all cores of this machine, or 0 if it is unknown.
+	MachineCPUSeconds float64
+	// InjectedLatency is the mean latency that the fault proxy adds to a store request.
+	InjectedLatency time.Duration
 	// Store and Memory are nil if they are unknown.
 	Store  *faultproxy.Stats
 	Memory *report.Memory

@@ -1,0 +1,105 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/bench/report"
+	"github.com/veltrane/packlog/internal/devcluster"
+	"github.com/veltrane/packlog/internal/e2e"
+)
+
+func TestMain(m *testing.M) { e2e.Main(m) }
+
+func runCommand(t *testing.T, arguments ...string) (exitCode int, stdout, stderr string) {
+	t.Helper()
+	var output, progress bytes.Buffer
+	exitCode = run(t.Context(), arguments, &output, &progress)
+	return exitCode, output.String(), progress.String()
+}
+
+// runTinyWorkload runs a workload, which must succeed, on a tiny repository and returns its output.
+func runTinyWorkload(t *testing.T, arguments string, extraArguments ...string) string {
+	t.Helper()
+	const tinyOptions = " --seed 1 --shape tiny --objects 100 --branches 3 --instances 3 --store-latency 1ms-3ms"
+	extraArguments = append(extraArguments, "--binary", e2e.GetBinary(t))
+	exitCode, stdout, stderr := runCommand(t, append(strings.Fields(arguments+tinyOptions), extraArguments...)...)
+	require.Equal(t, exitSuccess, exitCode, "%s\n%s", stderr, stdout)
+	return stdout
+}
+
+func TestEachWorkloadRuns(t *testing.T) {
+	for _, test := range []struct {
+		arguments string
+		runCount  int
+		// operation has at least minCount successes in the last run.
+		operation string
+		minCount  int
+	}{
+		{"single --pushes 2 --pause 1ms --rotate --maintenance", 1, "push", 2},
+		{"burst --pushes 6 --spread 20ms --strategies cooperative,group --peer", 3, "push", 6},
+		{"burst-clones --pushes 4 --spread 20ms --clones 10 --clone-window 50ms --stock-git --balancer", 1, "clone, depth 1", 7},
+		{"burst-faults --pushes 12 --spread 300ms --instance-share 0.4 --pause 50ms --slow-rate 0", 1, "push", 1},
+		{"steady --rate 40 --duration 200ms --agents 20", 1, "push", 8},
+		{"sustained --agents 4 --duration 200ms --windows 4", 1, "push", 4},
+		{"trunk --agents 4 --duration 200ms", 1, "push, won", 1},
+		{"history --pushes 20 --agent-branches 4 --samples 1", 1, "list refs", 1},
+		{"wake --samples 1", 1, "push", 1},
+		{"clone --requests 2", 8, "fetch, incremental", 2},
+		{"clone-throughput --duration 100ms --concurrency 2 --kind full --instance-counts 1,3", 2, "clone, full", 1},
+		{"import", 1, "import", 1},
+		{"fleet --repositories 2,20 --duration 100ms --push-rate 50 --clone-rate 50 --creation-rate 50", 2, "push, new repository", 5},
+		{"cost --repositories 3 --idle 10ms --cooldown 0s --pushes 4", 3, "", 0},
+	} {
+		t.Run(strings.Fields(test.arguments)[0], func(t *testing.T) {
+			t.Parallel()
+			var results report.Report
+			require.NoError(t, json.Unmarshal([]byte(runTinyWorkload(t, test.arguments, "--json")), &results))
+			require.Len(t, results.Runs, test.runCount)
+			assert.GreaterOrEqual(t, results.Runs[test.runCount-1].GetOperation(test.operation).Count, test.minCount)
+			assert.NotNil(t, results.Runs[0].Store)
+		})
+	}
+}
+
+func TestRunningClusterIsMeasuredAndPlotted(t *testing.T) {
+	t.Parallel()
+	description := e2e.StartCluster(t, devcluster.Options{InstanceCount: 3}).Describe()
+	directory := t.TempDir()
+	readyPath, reportPath := filepath.Join(directory, "ready.json"), filepath.Join(directory, "report.json")
+	require.NoError(t, description.WriteFile(readyPath))
+	const burst = "burst --pushes 4 --spread 0s"
+
+	table := runTinyWorkload(t, burst, "--ready-file", readyPath)
+	assert.Regexp(t, `(?s)4 pushes at once.*p99 R.*push +4 .*per million pushes.*CPU seconds`, table)
+
+	urls := strings.Join(description.InstanceURLs, "/,")
+	output := runTinyWorkload(t, burst, "--urls", urls, "--token", description.Token, "--json")
+	require.NoError(t, os.WriteFile(reportPath, []byte(output), 0o600))
+	exitCode, _, stderr := runCommand(t, "plot", "latency", reportPath, "-o", filepath.Join(directory, "plot.svg"))
+	assert.Equal(t, exitSuccess, exitCode, stderr)
+	assert.FileExists(t, filepath.Join(directory, "plot.svg"))
+
+	exitCode, _, stderr = runCommand(t, "single", "--shape", "tiny", "--urls", urls, "--token", "wrong")
+	assert.Equal(t, exitFailure, exitCode)
+	assert.Contains(t, stderr, "HTTP status 401")
+}
+
+func TestBadOptionsAreRefused(t *testing.T) {
+	for arguments, expected := range map[string]string{
+		"burst --pushes 0":           "--pushes must be greater than 0",
+		"sustained --rates=10,-1":    "--rates is -1, but must not be negative",
+		"burst --store-latency fast": "invalid duration range",
+	} {
+		exitCode, _, stderr := runCommand(t, strings.Fields(arguments)...)
+		assert.Equal(t, exitUsage, exitCode)
+		assert.Contains(t, stderr, expected)
+	}
+}
