@@ -123,6 +123,19 @@ func (r *benchmarkRepository) measureOperations(b *testing.B) {
 	r.recorder = storetest.NewRecorder(r.bucket, 0)
 }
 
+// measureGraph reports the time to build the trailer of the only live pack.
+func (r *benchmarkRepository) measureGraph(b *testing.B) {
+	snapshot, stored := r.openColdSnapshot(), r.state.Packs[0]
+	entries, err := snapshot.ReadEntries(r.ctx, stored)
+	require.NoError(b, err)
+	source, err := snapshot.OpenPack(r.ctx, stored)
+	require.NoError(b, err)
+	for b.Loop() {
+		_, err := odb.WriteTrailer(r.ctx, io.Discard, odb.TrailerInput{Pack: source, Entries: entries, Graph: &odb.GraphInput{Tips: r.tips}})
+		require.NoError(b, err)
+	}
+}
+
 func BenchmarkRepository(b *testing.B) {
 	r := newBenchmarkRepository(b)
 	b.Run("imported", r.measureOperations)
@@ -130,6 +143,7 @@ func BenchmarkRepository(b *testing.B) {
 	summary, err := storedpack.ParseSummary(r.state.Packs[0].Summary)
 	require.NoError(b, err)
 	b.Logf("%s; pack %d bytes, stored %d bytes, %+v", r.source, summary.PackSize, r.state.Packs[0].Size, *summary.Graph)
+	b.Run("graph", r.measureGraph)
 	b.Run("compacted", r.measureOperations)
 	for snapshot := r.openColdSnapshot(); len(r.state.Packs) <= 300; {
 		push := r.createPush()

@@ -127,13 +127,15 @@ func (c *commitComparer) compareTrees(access *blockcache.Access, comparison *tre
 	if err != nil {
 		return err
 	}
-	return visitChangedEntries(c.view.packs.format, contents[0], contents[1:], func(entry *object.TreeEntry, replaced []object.ID) {
+	changed, err := listChangedEntries(c.view.packs.format, contents[0], contents[1:])
+	for _, entry := range changed {
 		if entry.Mode.GetType() == object.TypeTree {
-			c.queueTree(treeComparison{comparison.commitIndex, entry.ID, slices.Clone(replaced)})
+			c.queueTree(treeComparison{comparison.commitIndex, entry.ID, entry.replaced})
 		} else {
 			c.addChange(comparison.commitIndex, entry.ID)
 		}
-	})
+	}
+	return err
 }
 
 // readTrees tries every tree before it returns ErrDeferred, so that they load in one round.

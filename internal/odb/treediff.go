@@ -1,72 +1,72 @@
 package odb
 
 import (
-	"bytes"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 )
 
-// visitChangedEntries calls visit for each tree and blob in tree that no parent
-// tree has under the same name, with the parents' objects of that name and
-// type. Entries in the wrong order only cause additional calls.
-func visitChangedEntries(format object.Format, tree []byte, parents [][]byte, visit func(entry *object.TreeEntry, replaced []object.ID)) error {
-	cursors := make([]treeCursor, len(parents))
+// changedEntry is a tree or blob that no parent tree has under the same name.
+type changedEntry struct {
+	object.TreeEntry
+	// replaced is, for a tree, the parents' trees of that name.
+	replaced []object.ID
+}
+
+// listChangedEntries compares tree with the parents' trees at its path. Entries
+// in the wrong order only cause additional results.
+func listChangedEntries(format object.Format, tree []byte, parents [][]byte) ([]changedEntry, error) {
+	if len(parents) == 0 {
+		parents = [][]byte{nil}
+	}
+	var changed []changedEntry
 	for index, parent := range parents {
-		cursors[index].scanner = object.NewTreeScanner(format, parent)
-		cursors[index].isValid = cursors[index].scanner.Scan()
-	}
-	var replaced []object.ID
-	scanner := object.NewTreeScanner(format, tree)
-	for scanner.Scan() {
-		entry := &scanner.Entry
-		isChanged := entry.Mode.GetType() != object.TypeCommit
-		replaced = replaced[:0]
-		for index := 0; isChanged && index < len(cursors); index++ {
-			if match := cursors[index].seekEntry(entry); match != nil {
-				isChanged = match.ID != entry.ID
-				replaced = append(replaced, match.ID)
-			}
+		added, err := listAddedEntries(format, tree, parent)
+		if err != nil {
+			return nil, err
 		}
-		if isChanged {
-			visit(entry, replaced)
+		if index == 0 {
+			changed = added
+		} else {
+			changed = intersectEntries(changed, added)
+		}
+		if err := addReplacedTrees(format, changed, tree, parent); err != nil {
+			return nil, err
 		}
 	}
-	return scanner.Err()
+	return changed, nil
 }
 
-type treeCursor struct {
-	scanner object.TreeScanner
-	isValid bool
-}
-
-// seekEntry advances to the entry with the name and type of target, and returns nil if there is none.
-func (c *treeCursor) seekEntry(target *object.TreeEntry) *object.TreeEntry {
-	for ; c.isValid; c.isValid = c.scanner.Scan() {
-		entry := &c.scanner.Entry
-		if order := compareEntryNames(entry, target); order == 0 && entry.Mode.GetType() == target.Mode.GetType() {
-			return entry
-		} else if order >= 0 {
-			break
+// listAddedEntries returns the trees and blobs of tree that base lacks.
+func listAddedEntries(format object.Format, tree, base []byte) (added []changedEntry, err error) {
+	err = object.VisitChangedEntries(format, tree, base, func(entry object.TreeEntry, _ bool) error {
+		if entry.Mode.GetType() != object.TypeCommit {
+			added = append(added, changedEntry{TreeEntry: entry})
 		}
-	}
-	return nil
+		return nil
+	})
+	return added, err
 }
 
-// compareEntryNames is git's order, in which a tree's name ends with a slash.
-func compareEntryNames(a, b *object.TreeEntry) int {
-	length := min(len(a.Name), len(b.Name))
-	if order := bytes.Compare(a.Name[:length], b.Name[:length]); order != 0 {
-		return order
+func intersectEntries(entries, others []changedEntry) []changedEntry {
+	isInOthers := make(map[object.ID]bool, len(others))
+	for _, other := range others {
+		isInOthers[other.ID] = true
 	}
-	return getNameByte(a, length) - getNameByte(b, length)
+	return slices.DeleteFunc(entries, func(entry changedEntry) bool { return !isInOthers[entry.ID] })
 }
 
-func getNameByte(entry *object.TreeEntry, index int) int {
-	switch {
-	case index < len(entry.Name):
-		return int(entry.Name[index])
-	case entry.Mode.GetType() == object.TypeTree:
-		return '/'
+func addReplacedTrees(format object.Format, changed []changedEntry, tree, parent []byte) error {
+	if !slices.ContainsFunc(changed, func(entry changedEntry) bool { return entry.Mode.GetType() == object.TypeTree }) {
+		return nil
 	}
-	return 0
+	return object.VisitChangedEntries(format, parent, tree, func(removed object.TreeEntry, _ bool) error {
+		index, isFound := slices.BinarySearchFunc(changed, removed, func(entry changedEntry, target object.TreeEntry) int {
+			return object.CompareTreeEntries(entry.TreeEntry, target)
+		})
+		if isFound && removed.Mode.GetType() == object.TypeTree {
+			changed[index].replaced = append(changed[index].replaced, removed.ID)
+		}
+		return nil
+	})
 }

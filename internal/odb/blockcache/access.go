@@ -11,7 +11,7 @@ const (
 	maxBatchMisses = 384
 	// maxDeferrals is the number of rounds after which an item of a batch waits
 	// for its blocks by itself. That guarantees progress under any eviction.
-	maxDeferrals = 6
+	maxDeferrals = 12
 )
 
 // ErrDeferred reports, inside Reader.RunBatch, that a read needs blocks which
@@ -96,35 +96,39 @@ func (a *Access) addMiss(block Span) {
 	a.misses = append(a.misses, block)
 }
 
+// loadMisses waits for the missed blocks. Inside a batch it waits only for those
+// that were already in flight, if there are any: they arrive sooner, and their
+// items can then request their next blocks.
 func (a *Access) loadMisses() error {
-	misses := a.misses
-	a.misses, a.isMissed = nil, nil
-	if len(misses) == 0 {
+	if len(a.misses) == 0 {
 		return nil
 	}
-	spans := misses
-	if a.reader != nil && a.reader.readAhead != nil && !areInFlight(misses) {
+	var inFlight, absent []Span
+	for _, miss := range a.misses {
+		index := miss.Offset / BlockSize
+		if miss.File.getChunk(index/blocksPerChunk).getLoad(int(index%blocksPerChunk)) != nil || miss.IsLoaded() {
+			inFlight = append(inFlight, miss)
+		} else {
+			absent = append(absent, miss)
+		}
+	}
+	awaited, spans := a.misses, absent
+	a.misses, a.isMissed = nil, nil
+	if a.isDeferring && len(inFlight) > 0 {
+		awaited = inFlight
+	}
+	if len(absent) > 0 && a.reader != nil && a.reader.readAhead != nil {
 		roundCount := a.reader.roundCount.Load()
 		defer a.reader.roundCount.CompareAndSwap(roundCount, roundCount+1)
-		spans = append(a.reader.readAhead(misses, int(roundCount)), misses...)
+		spans = append(a.reader.readAhead(absent, int(roundCount)), absent...)
 	}
 	StartLoads(a.ctx, spans...)
-	for _, miss := range misses {
+	for _, miss := range awaited {
 		if _, err := miss.File.waitForBlock(a.ctx, miss.Offset/BlockSize); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func areInFlight(blocks []Span) bool {
-	for _, block := range blocks {
-		index := block.Offset / BlockSize
-		if block.File.getChunk(index/blocksPerChunk).getLoad(int(index%blocksPerChunk)) == nil {
-			return false
-		}
-	}
-	return true
 }
 
 func (a *Access) visitBlocks(span Span, visit func(part []byte)) error {
