@@ -68,6 +68,19 @@ func TestOptimizedLayoutServesPartialClonesFromOneRange(t *testing.T) {
 	require.True(t, slices.IsSortedFunc(rest, compareTypes))
 }
 
+func TestRefTargetsPrecedeTheSnapshot(t *testing.T) {
+	f, git := pushHistory(t, object.SHA1, "--thin")
+	branch, err := object.SHA1.ParseID(strings.TrimSpace(string(git.RunGit(nil, "rev-parse", "main~50"))))
+	require.NoError(t, err)
+	tag := object.EncodeTag(object.Tag{Target: branch, TargetType: object.TypeCommit, Name: []byte("v1")})
+	var builder packtest.Builder
+	builder.AddObject(object.TypeTag, tag)
+	f.pushPack(builder.BuildPack())
+	f.options.Tips = append(f.options.Tips, branch)
+	entries := f.replacePacks(repack.OptimizePacks, 0)
+	require.ElementsMatch(t, append(f.options.Tips, object.SHA1.HashObject(object.TypeTag, tag)), listIDs(entries[:3]))
+}
+
 func TestOutputIsIndependentOfConcurrency(t *testing.T) {
 	f, _ := pushHistory(t, object.SHA1, "--window=0")
 	inputs := f.packs

@@ -33,7 +33,7 @@ type Options struct {
 	// SpoolDirectory holds temporary copies of the inputs and of the output.
 	SpoolDirectory string
 	// Tips are the values of the refs, the default branch first. An optimizing
-	// repack puts that branch's snapshot first, and chooses bitmaps by them.
+	// repack puts them and that branch's snapshot first, and chooses bitmaps by them.
 	Tips []object.ID
 }
 
@@ -111,8 +111,8 @@ func buildPack(ctx context.Context, staging *stagingArea, inputs []stagedPack, o
 	if err != nil {
 		return nil, err
 	}
-	if shouldOptimize && len(options.Tips) > 0 {
-		if err := c.markSnapshot(ctx, options.Tips[0]); err != nil {
+	if shouldOptimize {
+		if err := c.markTips(ctx, options.Tips); err != nil {
 			return nil, err
 		}
 	}

@@ -6,6 +6,38 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 )
 
+// refTargetBudget limits the stored bytes of tags, and of commits, that precede the snapshot.
+const refTargetBudget = 256 << 10
+
+// markTips chooses the objects at the start of the pack, which a cold instance
+// reads in one range: the default branch's snapshot, and what refs point to.
+func (c *catalog) markTips(ctx context.Context, tips []object.ID) error {
+	if len(tips) == 0 {
+		return nil
+	}
+	if err := c.markSnapshot(ctx, tips[0]); err != nil {
+		return err
+	}
+	budgets := map[object.Type]int64{object.TypeCommit: refTargetBudget, object.TypeTag: refTargetBudget}
+	mark := func(current *node) {
+		if !current.isTip && current.Length < budgets[current.Type] {
+			current.isTip = true
+			budgets[current.Type] -= current.Length
+		}
+	}
+	for _, id := range tips {
+		if index, found := c.indexes[id]; found {
+			mark(&c.nodes[index])
+		}
+	}
+	for i := range c.nodes {
+		if c.nodes[i].Type == object.TypeTag {
+			mark(&c.nodes[i])
+		}
+	}
+	return nil
+}
+
 // markSnapshot marks the commit head, its trees and its blobs as tip objects.
 // It does not descend into trees that the catalog lacks: those are in older
 // packs, and so are their entries.
