@@ -40,7 +40,7 @@ func (l *Log) announce(ctx context.Context, operation repostate.Operation, store
 		return nil, err
 	}
 	announced := l.register(layout.Upload{Hash: hash, HasPack: storedPack != nil}, &operation, window)
-	l.joinNextRound() // The first slot attempt then starts from a newer state.
+	l.joinAnyRound() // The first slot attempt then starts from a newer state.
 	err = l.client.store.Put(ctx, announced.key, body)
 
 	l.mutex.Lock()

@@ -178,7 +178,7 @@ func TestPrintCommitLatencies(t *testing.T) {
 		{name: "2/s", pushCount: 300, spread: 150 * time.Second},
 		{name: "10/s", pushCount: 300, spread: 30 * time.Second},
 		{name: "40/s", pushCount: 400, spread: 10 * time.Second},
-		{name: "1,200/s", pushCount: 3600, spread: 3 * time.Second},
+		{name: "1,200/s", pushCount: 2400, spread: 2 * time.Second},
 	} {
 		load.instanceCount = 200
 		results := make([]*scenarioResult, runCount)

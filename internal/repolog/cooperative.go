@@ -40,7 +40,7 @@ func (c *cooperator) runStep(ctx context.Context) error {
 	isForeign := current.state.WriterID != c.log.writerID
 	switch {
 	case current.head > current.state.Slot && !c.hasLostRace:
-		_, err := c.log.Sync(ctx)
+		_, err := c.log.awaitRound(ctx, c.log.joinAnyRound())
 		return err
 	case c.expectsCombiner(current, waiting):
 		if !c.hasTimedOut(current, waiting) {
@@ -76,7 +76,7 @@ func (c *cooperator) hasTimedOut(current view, waiting backlog) bool {
 // follow reads the next slots once.
 func (c *cooperator) follow(ctx context.Context) error {
 	nextStepAt := time.Now().Add(c.log.client.toDuration(minFollowInterval))
-	_, err := c.log.Sync(ctx)
+	_, err := c.log.awaitRound(ctx, c.log.joinAnyRound())
 	sleep(ctx, time.Until(nextStepAt))
 	return err
 }

@@ -30,8 +30,9 @@ type Log struct {
 	// unapplied holds the records that arrived before their predecessors.
 	unapplied     map[uint64]*repostate.Record
 	announcements map[repostate.UploadID]*announcement
-	// nextRound is the sync round that has not sent a request yet.
+	// nextRound is the sync round that has not sent a request yet, and runningRound the newest one in flight.
 	nextRound        *syncRound
+	runningRound     *syncRound
 	lastRoundStartAt time.Time
 	isCommitting     bool
 	isCheckpointing  bool

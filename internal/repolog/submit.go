@@ -95,12 +95,6 @@ func (l *Log) submitOnce(ctx context.Context, operation repostate.Operation, sto
 	}
 }
 
-// getRecentHead returns a slot that exists and was the newest moments ago.
-func (l *Log) getRecentHead(ctx context.Context) (uint64, error) {
-	state, err := l.GetRecentState(ctx)
-	return state.Slot, err
-}
-
 // withPackKey returns a copy of operation whose pack is stored under key.
 func withPackKey(operation repostate.Operation, key string, base uint64) *repostate.Operation {
 	pack := *operation.Pack

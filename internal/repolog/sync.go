@@ -31,7 +31,10 @@ type syncRound struct {
 
 // Sync returns a state that holds every slot that was created before the call.
 func (l *Log) Sync(ctx context.Context) (*repostate.State, error) {
-	round := l.joinNextRound()
+	return l.awaitRound(ctx, l.joinNextRound())
+}
+
+func (l *Log) awaitRound(ctx context.Context, round *syncRound) (*repostate.State, error) {
 	select {
 	case <-round.done:
 		return l.GetCachedState(), round.err
@@ -55,6 +58,40 @@ func (l *Log) GetStateWithin(ctx context.Context, maxAge time.Duration) (*repost
 	return l.Sync(ctx)
 }
 
+// getRecentHead returns a slot that exists and was the newest moments ago. On
+// a stale Log it returns with the listing, a round trip before the state is there.
+func (l *Log) getRecentHead(ctx context.Context) (uint64, error) {
+	var round *syncRound
+	for {
+		current, changed := l.watch()
+		if l.client.getAge(current.freshAt) < recentAge {
+			return current.head, nil
+		}
+		if round == nil {
+			round = l.joinAnyRound()
+		}
+		select {
+		case <-changed:
+		case <-round.done:
+			return l.GetCachedState().Slot, round.err
+		case <-ctx.Done():
+			return 0, context.Cause(ctx)
+		}
+	}
+}
+
+// joinAnyRound returns a round in flight, or else a new one. It suits callers
+// that want newer slots but need no proof that they have the newest.
+func (l *Log) joinAnyRound() *syncRound {
+	l.mutex.Lock()
+	round := l.runningRound
+	l.mutex.Unlock()
+	if round != nil {
+		return round
+	}
+	return l.joinNextRound()
+}
+
 // joinNextRound returns a round that sends its first request after this call.
 // A round in flight would not do: its reply may predate a push that the caller knows of.
 func (l *Log) joinNextRound() *syncRound {
@@ -73,9 +110,14 @@ func (l *Log) runRound(ctx context.Context, round *syncRound, delay time.Duratio
 	sleep(ctx, delay)
 	l.syncPermits <- struct{}{}
 	l.mutex.Lock()
-	l.nextRound, l.lastRoundStartAt = nil, time.Now()
+	l.nextRound, l.runningRound, l.lastRoundStartAt = nil, round, time.Now()
 	l.mutex.Unlock()
 	round.err = l.catchUp(ctx)
+	l.mutex.Lock()
+	if l.runningRound == round {
+		l.runningRound = nil
+	}
+	l.mutex.Unlock()
 	<-l.syncPermits
 	close(round.done)
 }
