@@ -18,8 +18,11 @@ const (
 	lingerTime roundTrips = 10
 	// listingMargin is the part of lingerTime on which followers do not count.
 	listingMargin roundTrips = 2
-	// listingInterval is the time between two listings, which overlap.
-	listingInterval roundTrips = 0.5
+	// The time between two listings, which overlap, is such that each finds about
+	// uploadsPerListing new uploads. That bounds their cost per push.
+	uploadsPerListing             = 1
+	minListingInterval roundTrips = 0.33
+	maxListingInterval roundTrips = 1
 	// maxConcurrentListings bounds the requests to a store that has stopped answering.
 	maxConcurrentListings = 4
 	// maxAnnouncementAge keeps the upload of a crashed push from landing much later.
@@ -47,10 +50,15 @@ type combiner struct {
 	ready     []repostate.Proposal
 	// storeTime is the latest time seen on the store's clock, which has no skew against storedAt.
 	storeTime time.Time
+	// arrivalCount counts the uploads found in the current listingInterval, and
+	// arrivalRate is their moving average per round trip.
+	arrivalCount    int
+	arrivalRate     float64
+	listingInterval roundTrips
 }
 
 func newCombiner(log *Log) *combiner {
-	return &combiner{log: log, arrived: make(chan struct{}, 1), requested: map[repostate.UploadID]uint64{}}
+	return &combiner{log: log, arrived: make(chan struct{}, 1), requested: map[repostate.UploadID]uint64{}, listingInterval: maxListingInterval}
 }
 
 // run combines until another combiner wins a slot or nothing has waited for lingerTime.
@@ -108,7 +116,7 @@ func (c *combiner) getReady(state *repostate.State) []repostate.Proposal {
 func (c *combiner) pollUploads(ctx context.Context) {
 	client := c.log.client
 	permits := make(chan struct{}, maxConcurrentListings)
-	for ; ctx.Err() == nil; sleep(ctx, client.toDuration(listingInterval)) {
+	for ; ctx.Err() == nil; sleep(ctx, client.toDuration(c.getListingInterval())) {
 		permits <- struct{}{}
 		client.startTask(func(context.Context) {
 			// After a failed listing the next one, or a takeover, finds the uploads.
@@ -117,6 +125,16 @@ func (c *combiner) pollUploads(ctx context.Context) {
 			c.loadManifests(ctx, c.selectCandidates(listed, c.log.GetCachedState()))
 		})
 	}
+}
+
+// getListingInterval updates the estimate of the arrival rate and returns the time until the next listing.
+func (c *combiner) getListingInterval() roundTrips {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.arrivalRate += (float64(c.arrivalCount)/float64(c.listingInterval) - c.arrivalRate) / 4
+	c.arrivalCount = 0
+	c.listingInterval = min(max(roundTrips(uploadsPerListing/c.arrivalRate), minListingInterval), maxListingInterval)
+	return c.listingInterval
 }
 
 // listUploads returns the unexpired uploads, oldest window first.
@@ -158,6 +176,7 @@ func (c *combiner) loadManifests(ctx context.Context, candidates []listedUpload)
 	for _, candidate := range candidates {
 		if _, isRequested := c.requested[candidate.ticket.ID]; !isRequested && !c.log.isAnnounced(candidate.ticket.ID) {
 			c.requested[candidate.ticket.ID] = candidate.ticket.Expiry
+			c.arrivalCount++
 			c.log.client.startTask(func(context.Context) { c.loadManifest(ctx, candidate) })
 		}
 	}

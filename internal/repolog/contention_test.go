@@ -167,7 +167,7 @@ func TestPrintCommitLatencies(t *testing.T) {
 	if os.Getenv("PACKLOG_TEST_LATENCY_TABLE") == "" {
 		t.Skip("set PACKLOG_TEST_LATENCY_TABLE=1 to print the table")
 	}
-	const runCount = 9
+	const runCount = 11
 	fmt.Fprintf(os.Stdout, "%-22s%8s%8s%10s%8s%8s%8s%8s%8s%8s\n", "", "p50 R", "p99 R", "worst p99", "slots", "PUT", "LIST", "GET", "keys", "$/M")
 	for _, load := range []scenario{
 		{name: "at once", pushCount: 300},
