@@ -70,7 +70,7 @@ func (c *combiner) run(ctx context.Context, candidates []listedUpload) error {
 	startSlot, idleSince := c.log.GetCachedState().Slot, time.Now()
 	for ctx.Err() == nil {
 		current, changed := c.log.watch()
-		if state := current.state; state.Slot > startSlot && state.Combining && state.WriterID != c.log.writerID {
+		if current.state.Slot > startSlot && current.hasForeignCombiner(c.log.writerID) {
 			return nil
 		}
 		proposals := slices.Concat(c.log.getBacklog().proposals, c.getReady(current.state))

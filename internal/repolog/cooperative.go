@@ -12,65 +12,81 @@ import (
 const (
 	// contendedAge is the age of another writer's slot up to which a direct attempt is likely to collide.
 	contendedAge roundTrips = 5
-	// takeoverTimeout is the wait for a new slot after which a follower suspects that nobody combines.
-	takeoverTimeout roundTrips = 5
-	takeoverJitter  roundTrips = 1
+	// maxDirectAttempts is the number of lost races after which a Log combines even if nobody else waits.
+	maxDirectAttempts = 2
+	// A follower suspects that nobody combines once a probe shows no slot
+	// slotTimeout after the last one and pickupTimeout after its own upload.
+	slotTimeout   roundTrips = 3
+	pickupTimeout roundTrips = 4
 	// minFollowInterval bounds the polling rate of a follower.
 	minFollowInterval roundTrips = 0.5
-	// rankGrowth multiplies the number of candidates after each takeover timeout.
+	// rankGrowth multiplies the number of candidates after each timeout.
 	rankGrowth = 4
 )
 
 // cooperator is the state of the Cooperative strategy while a Log has a backlog.
 type cooperator struct {
 	log *Log
-	// hasLostRace means that a direct attempt has failed since the backlog was last empty.
-	hasLostRace bool
-	// deferredAt is when the last listing showed that another instance should combine.
-	deferredAt time.Time
-	// timeoutCount counts the takeover timeouts since the slot timeoutSlot appeared.
-	timeoutCount int
-	timeoutSlot  uint64
+	// lostRaceCount counts the direct attempts that failed in a row.
+	lostRaceCount int
+	// deferral is the last listing, if it showed that another instance should go first.
+	deferral *deferral
+}
+
+type deferral struct {
+	at   time.Time
+	slot uint64
+	// rank is the number of undecided uploads before this Log's first, and
+	// rankLimit the rank from which this Log deferred.
+	rank, rankLimit int
 }
 
 // runStep chooses by the newest slot: follow a combiner, contend for that role, or write directly.
 func (c *cooperator) runStep(ctx context.Context) error {
-	client, waiting := c.log.client, c.log.getBacklog()
+	waiting := c.log.getBacklog()
 	current, _ := c.log.watch()
 	isForeign := current.state.WriterID != c.log.writerID
 	switch {
-	case current.head > current.state.Slot && !c.hasLostRace:
+	case current.head > current.state.Slot && c.lostRaceCount == 0:
 		_, err := c.log.awaitRound(ctx, c.log.joinAnyRound())
 		return err
+	case c.expectsCombiner(current, waiting) && !c.hasTimedOut(current, waiting):
+		return c.follow(ctx)
 	case c.expectsCombiner(current, waiting):
-		if !c.hasTimedOut(current, waiting) {
-			return c.follow(ctx)
-		}
-		c.timeoutCount++
-		return c.contend(ctx)
-	case c.hasLostRace || (isForeign && client.getAge(current.writtenAt) < contendedAge):
-		return c.contend(ctx)
+		return c.contend(ctx, c.getTakeoverRankLimit(current))
+	case c.lostRaceCount > 0 || (isForeign && c.log.client.getAge(current.writtenAt) < contendedAge):
+		return c.contend(ctx, 1)
 	default:
-		won, err := c.log.proposeSlot(ctx, waiting.proposals, false)
-		c.hasLostRace = !won
-		return err
+		return c.writeDirectly(ctx, waiting)
 	}
 }
 
-// expectsCombiner reports whether another instance should list the backlog's uploads.
+// expectsCombiner reports whether another instance should pick up the backlog's uploads.
 func (c *cooperator) expectsCombiner(current view, waiting backlog) bool {
-	if current.state.Slot != c.timeoutSlot {
-		c.timeoutCount, c.timeoutSlot = 0, current.state.Slot
+	if current.hasForeignCombiner(c.log.writerID) &&
+		c.log.client.toRoundTrips(waiting.since.Sub(current.writtenAt)) < lingerTime-listingMargin {
+		return true
 	}
-	isCombining := current.state.Combining && current.state.WriterID != c.log.writerID &&
-		c.log.client.toRoundTrips(waiting.since.Sub(current.writtenAt)) < lingerTime-listingMargin
-	return isCombining || !c.deferredAt.IsZero()
+	// After a direct slot the instance that went first has left, so the next few list again.
+	return c.deferral != nil && (c.deferral.slot == current.state.Slot || c.deferral.rank >= rankGrowth)
 }
 
+// hasTimedOut judges by probes rather than by the local clock, so that a
+// paused or overloaded follower does not suspect a healthy combiner.
 func (c *cooperator) hasTimedOut(current view, waiting backlog) bool {
-	client := c.log.client
-	lastEvent := slices.MaxFunc([]time.Time{current.writtenAt, waiting.since, c.deferredAt}, time.Time.Compare)
-	return time.Since(lastEvent) > client.toDuration(takeoverTimeout)+client.drawDuration(client.toDuration(takeoverJitter))
+	hasPassed := func(timeout roundTrips, start time.Time) bool {
+		return c.log.client.toRoundTrips(current.freshAt.Sub(start)) > timeout
+	}
+	return hasPassed(slotTimeout, current.writtenAt) && hasPassed(pickupTimeout, waiting.since) &&
+		(c.deferral == nil || hasPassed(slotTimeout, c.deferral.at))
+}
+
+// getTakeoverRankLimit admits more candidates after each timeout without a new slot.
+func (c *cooperator) getTakeoverRankLimit(current view) int {
+	if c.deferral != nil && c.deferral.slot == current.state.Slot {
+		return c.deferral.rankLimit * rankGrowth
+	}
+	return rankGrowth
 }
 
 // follow reads the next slots once.
@@ -81,37 +97,44 @@ func (c *cooperator) follow(ctx context.Context) error {
 	return err
 }
 
-// contend lists the undecided uploads and combines them if one of this Log's
-// is among the first. The rank only thins the candidates: any number of
-// combiners is safe, and each timeout admits more.
-func (c *cooperator) contend(ctx context.Context) error {
-	previousSlot, round := c.log.GetCachedState().Slot, c.log.joinNextRound()
-	combiner := newCombiner(c.log)
-	listed, err := combiner.listUploads(ctx)
-	if <-round.done; err != nil || round.err != nil {
-		return errors.Join(err, round.err)
+func (c *cooperator) writeDirectly(ctx context.Context, waiting backlog) error {
+	won, err := c.log.proposeSlot(ctx, waiting.proposals, false)
+	if c.lostRaceCount++; won {
+		c.lostRaceCount = 0
 	}
-	state, waiting := c.log.GetCachedState(), c.log.getBacklog()
-	listed = combiner.selectCandidates(listed, state)
-	rankLimit := 1
-	for range min(c.timeoutCount, 5) {
-		rankLimit *= rankGrowth
-	}
-	isOwn := func(candidate listedUpload) bool {
-		return slices.ContainsFunc(waiting.proposals, func(own repostate.Proposal) bool { return own.Ticket == candidate.ticket })
-	}
-	// An own upload that the listing lacks was collected, and only this Log can propose it.
-	rank := slices.IndexFunc(listed, isOwn)
-	hasNewCombiner := state.Slot > previousSlot && state.Combining && c.log.client.getAge(c.getWrittenAt()) < contendedAge
-	if len(waiting.proposals) == 0 || hasNewCombiner || rank >= rankLimit {
-		c.deferredAt = time.Now()
-		return nil
-	}
-	c.hasLostRace, c.deferredAt = false, time.Time{}
-	return combiner.run(ctx, listed)
+	return err
 }
 
-func (c *cooperator) getWrittenAt() time.Time {
+// contend lists the undecided uploads and writes the next slot if one of this
+// Log's ranks below rankLimit. The rank only thins the candidates: any number
+// of combiners is safe.
+func (c *cooperator) contend(ctx context.Context, rankLimit int) error {
+	previousSlot, round := c.log.GetCachedState().Slot, c.log.joinNextRound()
+	combiner := newCombiner(c.log)
+	listed, listErr := combiner.listUploads(ctx)
+	if _, syncErr := c.log.awaitRound(ctx, round); listErr != nil || syncErr != nil {
+		return errors.Join(listErr, syncErr)
+	}
 	current, _ := c.log.watch()
-	return current.writtenAt
+	waiting := c.log.getBacklog()
+	listed = combiner.selectCandidates(listed, current.state)
+	// The rank is -1 if collection deleted the upload. Only this Log can propose it then.
+	rank := slices.IndexFunc(listed, func(candidate listedUpload) bool {
+		return slices.ContainsFunc(waiting.proposals, func(own repostate.Proposal) bool { return own.Ticket == candidate.ticket })
+	})
+	hasNewCombiner := current.state.Slot > previousSlot && current.hasForeignCombiner(c.log.writerID) &&
+		c.log.client.getAge(current.writtenAt) < contendedAge
+	c.deferral = nil
+	switch {
+	case len(waiting.proposals) == 0:
+		return nil
+	case hasNewCombiner || rank >= rankLimit:
+		c.deferral = &deferral{at: time.Now(), slot: current.state.Slot, rank: rank, rankLimit: rankLimit}
+		return nil
+	case len(listed) <= len(waiting.proposals) && rankLimit == 1 && c.lostRaceCount < maxDirectAttempts:
+		return c.writeDirectly(ctx, waiting)
+	default:
+		c.lostRaceCount = 0
+		return combiner.run(ctx, listed)
+	}
 }

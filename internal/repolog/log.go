@@ -57,6 +57,11 @@ func (v *view) raiseHead(slot uint64) {
 	}
 }
 
+// hasForeignCombiner reports whether a combiner other than writerID wrote the last applied slot.
+func (v *view) hasForeignCombiner(writerID uint64) bool {
+	return v.state.Combining && v.state.WriterID != writerID
+}
+
 // Open returns a cold Log for the repository. It sends no request.
 func (c *Client) Open(name reponame.Name) *Log {
 	return &Log{
