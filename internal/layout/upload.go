@@ -1,9 +1,12 @@
 package layout
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/reponame"
@@ -12,6 +15,12 @@ import (
 const (
 	packExtension     = "pack"
 	manifestExtension = "manifest"
+	// inlineExtension precedes a manifest in base64, which is split into
+	// components that fit a file name. S3 limits a key to 1,024 bytes.
+	inlineExtension    = "inline/"
+	maxComponentLength = 250
+	// MaxInlineManifestSize is the limit on Upload.InlineManifest.
+	MaxInlineManifestSize = 375
 )
 
 // Upload names an announcement, which may be decided in slots Base+1 through Expiry.
@@ -22,6 +31,9 @@ type Upload struct {
 	// HasPack is false if the object holds only a manifest. Such an object is
 	// never live, and deleting it is always safe.
 	HasPack bool
+	// InlineManifest, if set, makes this the key of an empty object that repeats
+	// the manifest of the upload with the same hash, and sorts right before it.
+	InlineManifest string
 }
 
 // GetUploadsStartKey returns a key that sorts right before the uploads whose Expiry is at least expiry.
@@ -34,6 +46,9 @@ func (u Upload) GetKey(repository reponame.Name) string {
 	extension := manifestExtension
 	if u.HasPack {
 		extension = packExtension
+	} else if u.InlineManifest != "" {
+		encoded := base64.RawURLEncoding.AppendEncode(nil, []byte(u.InlineManifest))
+		extension = inlineExtension + string(bytes.Join(slices.Collect(slices.Chunk(encoded, maxComponentLength)), []byte("/")))
 	}
 	return fmt.Sprintf("%s-%x-%x.%s", GetUploadsStartKey(repository, u.Expiry), u.Base, u.Hash, extension)
 }
@@ -67,6 +82,11 @@ func parseContentName(name string) (upload Upload, ok bool) {
 	hash, err := hex.DecodeString(hashDigits)
 	upload.Base, ok = parseNumber(baseDigits)
 	upload.HasPack = extension == packExtension
+	if encoded, isInline := strings.CutPrefix(extension, inlineExtension); isInline {
+		// A decoding error leaves a truncated manifest, which fails its checksum.
+		manifest, _ := base64.RawURLEncoding.DecodeString(strings.ReplaceAll(encoded, "/", ""))
+		upload.InlineManifest = string(manifest)
+	}
 	return upload, ok && err == nil && copy(upload.Hash[:], hash) == len(hash) && len(hash) == sha256.Size &&
-		(upload.HasPack || extension == manifestExtension)
+		(upload.HasPack || extension == manifestExtension || upload.InlineManifest != "")
 }

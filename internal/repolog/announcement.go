@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/layout"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repostate"
 )
 
@@ -31,7 +32,8 @@ type announcement struct {
 // announce stores an upload, after which any instance may decide it. A crash
 // before the PUT leaves nothing; after it, an upload that is decided or collected.
 func (l *Log) announce(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader, window uint64) (*announcement, error) {
-	body := l.client.newUploadBody(&operation, storedPack)
+	manifest := l.client.encodeManifest(&operation)
+	body := newUploadBody(storedPack, manifest)
 	hash, err := hashContent(body)
 	if err != nil {
 		return nil, err
@@ -41,6 +43,7 @@ func (l *Log) announce(ctx context.Context, operation repostate.Operation, store
 	}
 	announced := l.register(layout.Upload{Hash: hash, HasPack: storedPack != nil}, &operation, window)
 	l.joinAnyRound() // The first slot attempt then starts from a newer state.
+	l.startInlineManifest(announced, manifest)
 	err = l.client.store.Put(ctx, announced.key, body)
 
 	l.mutex.Lock()
@@ -56,6 +59,17 @@ func (l *Log) announce(ctx context.Context, operation repostate.Operation, store
 	l.notifyLocked()
 	l.startCommitterLocked()
 	return announced, nil
+}
+
+// startInlineManifest implements Options.ManifestInKey. If the write fails, the combiner reads the upload.
+func (l *Log) startInlineManifest(announced *announcement, manifest []byte) {
+	current, _ := l.watch()
+	isContended := current.head > current.state.Slot || (current.state.WriterID != l.writerID && l.client.getAge(current.writtenAt) < contendedAge)
+	if l.client.options.ManifestInKey && isContended && len(manifest) <= layout.MaxInlineManifestSize {
+		upload, _ := layout.ParseUploadKey(announced.key)
+		upload.HasPack, upload.InlineManifest = false, string(manifest)
+		l.client.startTask(func(ctx context.Context) { _ = l.client.store.Put(ctx, upload.GetKey(l.name), objstore.NewBody(nil)) })
+	}
 }
 
 // register opens the window of upload at the head. From here on the Log reads

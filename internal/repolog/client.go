@@ -21,7 +21,10 @@ import (
 // Options configures a Client. The zero value is the default. Hooks must not block.
 type Options struct {
 	Strategy Strategy
-	Logger   *slog.Logger
+	// ManifestInKey repeats a small manifest in the key of an empty object beside a contended
+	// upload, which saves the combiner one read. See journal/manifest-in-key.md.
+	ManifestInKey bool
+	Logger        *slog.Logger
 	// RandomSeed makes nonces and jitter repeatable in simulations. No two
 	// clients of one bucket may share a seed. Nil selects a random one.
 	RandomSeed *[32]byte

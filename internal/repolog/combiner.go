@@ -35,6 +35,8 @@ type listedUpload struct {
 	upload   layout.Upload
 	ticket   repostate.Ticket
 	storedAt time.Time
+	// inlineManifest is empty unless the listing held it.
+	inlineManifest string
 }
 
 // combiner writes slots that hold the uploads of all instances. Listings,
@@ -144,13 +146,20 @@ func (c *combiner) listUploads(ctx context.Context) (listed []listedUpload, err 
 		Prefix:     layout.GetPrefix(layout.UploadsRoot, name),
 		StartAfter: layout.GetUploadsStartKey(name, c.log.GetCachedState().Slot+1),
 	}
+	var previous layout.Upload
 	for info, err := range objstore.ListAll(ctx, c.log.client.store, query) {
 		if err != nil {
 			return listed, fmt.Errorf("list uploads of %s: %w", name, err)
 		}
-		if upload, ok := layout.ParseUploadKey(info.Key); ok {
-			listed = append(listed, listedUpload{key: info.Key, upload: upload, ticket: getTicket(upload), storedAt: info.ModifiedAt})
+		upload, ok := layout.ParseUploadKey(info.Key)
+		if ok && upload.InlineManifest == "" {
+			candidate := listedUpload{key: info.Key, upload: upload, ticket: getTicket(upload), storedAt: info.ModifiedAt}
+			if previous.Hash == upload.Hash {
+				candidate.inlineManifest = previous.InlineManifest
+			}
+			listed = append(listed, candidate)
 		}
+		previous = upload
 	}
 	return listed, nil
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repostate"
 )
@@ -28,6 +30,7 @@ const meanLatency = 55 * time.Millisecond
 type scenario struct {
 	name          string
 	strategy      Strategy
+	manifestInKey bool
 	instanceCount int
 	pushCount     int
 	spread        time.Duration
@@ -41,8 +44,9 @@ type scenarioResult struct {
 	latencies []time.Duration
 	counts    map[objstore.Kind]*atomic.Int64
 	// listedKeyCount is the total length of all listings.
-	listedKeyCount atomic.Int64
-	slotCount      uint64
+	listedKeyCount  atomic.Int64
+	uploadReadCount atomic.Int64
+	slotCount       uint64
 }
 
 func (r *scenarioResult) getPercentile(percent int) float64 {
@@ -52,6 +56,9 @@ func (r *scenarioResult) getPercentile(percent int) float64 {
 func (s scenario) newStore(memory objstore.Store, result *scenarioResult) objstore.Store {
 	return objstore.Intercept(memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
 		result.counts[request.Kind].Add(1)
+		if request.Kind == objstore.KindGet && strings.HasPrefix(request.Key, layout.UploadsRoot) {
+			result.uploadReadCount.Add(1)
+		}
 		latency := 30*time.Millisecond + rand.N(50*time.Millisecond)
 		if rand.Float64() < s.slowFraction {
 			latency = 300*time.Millisecond + rand.N(700*time.Millisecond)
@@ -75,7 +82,7 @@ func (s scenario) run(t *testing.T) *scenarioResult {
 		createBranches(t, openLog(t, memory, Options{}), -20, -1)
 		logs := make([]*Log, s.instanceCount)
 		for index := range logs {
-			logs[index] = openLog(t, objstore.WithHedging(s.newStore(memory, result)), Options{Strategy: s.strategy})
+			logs[index] = openLog(t, objstore.WithHedging(s.newStore(memory, result)), Options{Strategy: s.strategy, ManifestInKey: s.manifestInKey})
 		}
 		s.warmUp(t, logs, result)
 		if s.crashAt > 0 {
@@ -156,6 +163,13 @@ func TestCooperativeSlotsCarryOtherInstancesPushes(t *testing.T) {
 	assert.Less(t, result.slotCount, uint64(20))
 }
 
+func TestManifestInKeyReplacesReadsWithWrites(t *testing.T) {
+	result := scenario{instanceCount: 20, pushCount: 200, spread: time.Second, manifestInKey: true}.run(t)
+	assert.Len(t, result.latencies, 200)
+	assert.Greater(t, result.counts[objstore.KindPut].Load(), int64(300))
+	assert.Less(t, result.uploadReadCount.Load(), int64(180))
+}
+
 func TestAnotherInstanceTakesOverFromACrashedCombiner(t *testing.T) {
 	result := scenario{instanceCount: 100, pushCount: 200, spread: 2 * time.Second, crashAt: time.Second}.run(t)
 	assert.Greater(t, len(result.latencies), 180)
@@ -172,11 +186,13 @@ func TestPrintCommitLatencies(t *testing.T) {
 	for _, load := range []scenario{
 		{name: "at once", pushCount: 300},
 		{name: "300 in 2 s", pushCount: 300, spread: 2 * time.Second},
+		{name: "the same, in key", pushCount: 300, spread: 2 * time.Second, manifestInKey: true},
 		{name: "combiner crashes", pushCount: 300, spread: 2 * time.Second, crashAt: time.Second},
 		{name: "1% slow", pushCount: 300, spread: 2 * time.Second, slowFraction: 0.01},
 		{name: "0.2/s", pushCount: 300, spread: 1500 * time.Second},
 		{name: "2/s", pushCount: 300, spread: 150 * time.Second},
 		{name: "10/s", pushCount: 300, spread: 30 * time.Second},
+		{name: "10/s, in key", pushCount: 300, spread: 30 * time.Second, manifestInKey: true},
 		{name: "40/s", pushCount: 400, spread: 10 * time.Second},
 		{name: "1,200/s", pushCount: 2400, spread: 2 * time.Second},
 	} {

@@ -20,12 +20,15 @@ const (
 	suffixReadSize = 64 << 10
 )
 
-// newUploadBody returns the bytes of an upload of operation and storedPack, which may be nil.
-func (c *Client) newUploadBody(operation *repostate.Operation, storedPack *io.SectionReader) *io.SectionReader {
+func (c *Client) encodeManifest(operation *repostate.Operation) []byte {
 	manifest := repostate.Manifest{Operation: operation}
 	c.readRandom(manifest.Nonce[:])
-	trailer := manifest.Encode()
-	trailer = binary.BigEndian.AppendUint32(trailer, uint32(len(trailer)))
+	return manifest.Encode()
+}
+
+// newUploadBody returns the bytes of an upload of storedPack, which may be nil.
+func newUploadBody(storedPack *io.SectionReader, manifest []byte) *io.SectionReader {
+	trailer := binary.BigEndian.AppendUint32(manifest, uint32(len(manifest)))
 	if storedPack == nil {
 		return objstore.NewBody(trailer)
 	}
@@ -63,6 +66,9 @@ func getTicket(upload layout.Upload) repostate.Ticket {
 
 // readProposal reads the manifest of another instance's upload.
 func (c *Client) readProposal(ctx context.Context, listed listedUpload) (repostate.Proposal, error) {
+	if manifest, err := repostate.DecodeManifest([]byte(listed.inlineManifest)); err == nil && manifest.Operation.Pack != nil {
+		return newProposal(listed.key, listed.upload, manifest.Operation), nil
+	}
 	suffix, err := c.store.Get(ctx, listed.key, objstore.Range{Offset: -suffixReadSize})
 	if length := getTrailerLength(suffix); err == nil && length > len(suffix) {
 		suffix, err = c.store.Get(ctx, listed.key, objstore.Range{Offset: -int64(length)})
