@@ -162,3 +162,9 @@ func (l *Log) isAnnounced(id repostate.UploadID) bool {
 	defer l.mutex.Unlock()
 	return l.announcements[id] != nil
 }
+
+func (l *Log) countAnnouncements() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.announcements)
+}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/veltrane/packlog/internal/repostate"
 )
 
@@ -45,7 +47,7 @@ type deferral struct {
 func (c *cooperator) runStep(ctx context.Context) error {
 	waiting := c.log.getBacklog()
 	current, _ := c.log.watch()
-	isForeign := current.state.WriterID != c.log.writerID
+	isRecent := c.log.client.getAge(current.writtenAt) < contendedAge
 	switch {
 	case current.head > current.state.Slot && c.lostRaceCount == 0:
 		_, err := c.log.awaitRound(ctx, c.log.joinAnyRound())
@@ -54,8 +56,10 @@ func (c *cooperator) runStep(ctx context.Context) error {
 		return c.follow(ctx)
 	case c.expectsCombiner(current, waiting):
 		return c.contend(ctx, c.getTakeoverRankLimit(current))
-	case c.lostRaceCount > 0 || (isForeign && c.log.client.getAge(current.writtenAt) < contendedAge):
+	case c.lostRaceCount > 0 || (isRecent && current.state.WriterID != c.log.writerID):
 		return c.contend(ctx, 1)
+	case isRecent || c.log.countAnnouncements() > 1:
+		return c.writeAndList(ctx, waiting)
 	default:
 		return c.writeDirectly(ctx, waiting)
 	}
@@ -103,6 +107,26 @@ func (c *cooperator) writeDirectly(ctx context.Context, waiting backlog) error {
 		c.lostRaceCount = 0
 	}
 	return err
+}
+
+// writeAndList writes directly and looks for other uploads meanwhile. Without
+// that, a Log with a steady backlog would win every slot and starve the others.
+func (c *cooperator) writeAndList(ctx context.Context, waiting backlog) error {
+	combiner := newCombiner(c.log)
+	var listed []listedUpload
+	var listing errgroup.Group
+	listing.Go(func() (err error) {
+		listed, err = combiner.listUploads(ctx)
+		return err
+	})
+	if err := errors.Join(c.writeDirectly(ctx, waiting), listing.Wait()); err != nil || c.lostRaceCount > 0 {
+		return err
+	}
+	listed = combiner.selectCandidates(listed, c.log.GetCachedState())
+	if slices.ContainsFunc(listed, func(candidate listedUpload) bool { return !c.log.isAnnounced(candidate.ticket.ID) }) {
+		return combiner.run(ctx, listed)
+	}
+	return nil
 }
 
 // contend lists the undecided uploads and writes the next slot if one of this

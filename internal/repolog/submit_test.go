@@ -42,6 +42,7 @@ func TestQuietPushTakesThreeRoundTripsWithItsAdvertisement(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log, recorder := openRecordedLog(t, objstore.NewMemory())
 		createBranches(t, log, 1, 2)
+		time.Sleep(6 * testLatency)
 		recorder.Reset()
 		syncLog(t, log)
 		createBranches(t, log, 3, 3)
