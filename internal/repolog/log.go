@@ -57,6 +57,10 @@ func (v *view) raiseHead(slot uint64) {
 	}
 }
 
+func (v *view) isSyncedWithin(maxAge time.Duration) bool {
+	return v.head == v.state.Slot && time.Since(v.freshAt) < maxAge
+}
+
 // hasForeignCombiner reports whether a combiner other than writerID wrote the last applied slot.
 func (v *view) hasForeignCombiner(writerID uint64) bool {
 	return v.state.Combining && v.state.WriterID != writerID

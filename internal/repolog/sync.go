@@ -47,12 +47,15 @@ func (l *Log) awaitRound(ctx context.Context, round *syncRound) (*repostate.Stat
 // ago. The result suits validation, which the log checks again, but not a ref
 // advertisement or a rejection.
 func (l *Log) GetRecentState(ctx context.Context) (*repostate.State, error) {
-	return l.GetStateWithin(ctx, l.client.toDuration(recentAge))
+	if current, _ := l.watch(); current.isSyncedWithin(l.client.toDuration(recentAge)) {
+		return current.state, nil
+	}
+	return l.awaitRound(ctx, l.joinAnyRound())
 }
 
 // GetStateWithin is Sync, but sends no request if the log was synced within maxAge.
 func (l *Log) GetStateWithin(ctx context.Context, maxAge time.Duration) (*repostate.State, error) {
-	if current, _ := l.watch(); current.head == current.state.Slot && time.Since(current.freshAt) < maxAge {
+	if current, _ := l.watch(); current.isSyncedWithin(maxAge) {
 		return current.state, nil
 	}
 	return l.Sync(ctx)
