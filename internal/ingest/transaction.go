@@ -122,9 +122,6 @@ func (t *transaction) buildOperation() repostate.Operation {
 }
 
 func (t *transaction) submit(ctx context.Context) (repolog.Result, error) {
-	if err := t.view.waitForRecentState(); err != nil {
-		return repolog.Result{}, err
-	}
 	operation := t.buildOperation()
 	// The log retains the operation, and another validation modifies the updates.
 	operation.Push.Updates = slices.Clone(operation.Push.Updates)

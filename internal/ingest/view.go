@@ -55,13 +55,6 @@ func (v *view) setState(state *repostate.State, level freshness) {
 	}
 }
 
-// waitForRecentState blocks until the background load ends. Submit needs a
-// recent state too, and would start another sync while this one is in flight.
-func (v *view) waitForRecentState() error {
-	<-v.recentLoaded
-	return v.recentErr
-}
-
 // runCheck calls check, and calls it again on each fresher state while it returns a *rejectionError.
 func (v *view) runCheck(ctx context.Context, check func() error) error {
 	if v.state.Slot == 0 && v.freshness == cached {
@@ -85,11 +78,10 @@ func (v *view) runCheck(ctx context.Context, check func() error) error {
 // advance moves the view to the next level of freshness.
 func (v *view) advance(ctx context.Context) error {
 	if v.freshness == cached {
-		err := v.waitForRecentState()
-		if err == nil {
+		if <-v.recentLoaded; v.recentErr == nil {
 			v.setState(v.recentState, recent)
 		}
-		return err
+		return v.recentErr
 	}
 	state, err := v.repo.Log.Sync(ctx)
 	if err == nil {
