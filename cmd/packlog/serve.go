@@ -26,6 +26,7 @@ import (
 type serveCommand struct {
 	storeFlags
 	CommitStrategy repolog.Strategy `default:"cooperative" enum:"cooperative,group,backoff" help:"How contending pushes share slots: cooperative, or for comparison group or backoff."`
+	ManifestInKey  bool             `help:"Repeat a contended push's manifest in a key, which trades one more PUT for about one round trip."`
 
 	httpFlags        `group:"HTTP"`
 	accessFlags      `group:"Access"`

@@ -45,7 +45,10 @@ func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger) (*i
 	running.bucket, err = c.openBucketWith(ctx, bucketOptions{
 		observeStore: running.metrics.ObserveStoreRequest,
 		objects:      odb.CacheOptions{MemoryBytes: int64(c.MemoryCacheSize), DiskBytes: int64(c.DiskCacheSize), Directory: c.CacheDirectory},
-		logs:         repolog.Options{Strategy: c.CommitStrategy, Logger: logger, OnSlotWon: running.observeWonSlot, OnRaceLost: running.metrics.ObserveRaceLost},
+		logs: repolog.Options{
+			Strategy: c.CommitStrategy, ManifestInKey: c.ManifestInKey, Logger: logger,
+			OnSlotWon: running.observeWonSlot, OnRaceLost: running.metrics.ObserveRaceLost,
+		},
 		repositories: repository.Options{MemoryLimit: int64(c.StateCacheSize)},
 	})
 	if err != nil {

@@ -1,0 +1,63 @@
+# The policy of cooperative batching
+
+The protocol is safe under any timing, so who writes when is free to tune. This entry records that tuning.
+
+## Method
+
+`PACKLOG_TEST_LATENCY_TABLE=1 go test -run PrintCommit -v ./internal/repolog` runs the real log code on 200 instances in
+virtual time, with 30-80 ms per request. A push is a sync on one random instance and a submit on another. CPU is free and
+validation reads nothing, so the figures are the protocol's alone. Each cell is the median of 9 or 11 runs, in R = 55 ms.
+Runs differ by about 0.5 R at p99, and by 1 R for "at once".
+
+## Roofline
+
+| Stage of a push in a burst | Mean R |
+|---|---:|
+| Advertisement on a stale instance: listing, then the slowest of about 5 reads | 2.3 |
+| The pushing instance learns the head | 1 |
+| The upload takes effect | 0.5 |
+| The combiner's next listing, and its reply | 0.7 |
+| It reads the manifest | 1 |
+| It waits for its slot in flight, then writes | 1 |
+| The pusher's next probe, and its reply | 1 |
+| **Sum** | **7.5** |
+
+The measured median is 7.1 R, as some instances are not stale. Eight stages of 30-80 ms put p99 about 2.7 R above it. A
+trace of the slowest pushes showed them spread over the whole burst: the tail is the sum of stages, not the election.
+
+## Changes, each against the row above
+
+| Change | At once p99 | 300 in 2 s p50 / p99 | Combiner crash p99 | 10/s p99 | $ per million at 0.2 / 2 / 10 per s / burst |
+|---|---:|---:|---:|---:|---|
+| First version | 9.4 | 8.1 / 10.7 | 15.8 | 10.6 | 34 / 64 / 49 / 24 |
+| Upload once the listing names the head | 8.4 | 7.2 / 10.3 | 16.1 | 9.2 | 31 / 69 / 46 / 21 |
+| List every 1/3 to 1 R by arrival rate, not every 1/2 R | 9.4 | 7.1 / 10.2 | 15.6 | 9.6 | 28 / 48 / 38 / 21 |
+| Do not combine if nobody else waits | 8.6 | 7.1 / 10.2 | 15.4 | 9.6 | 25 / 36 / 38 / 21 |
+| Time out by probes; list again after a direct slot | 9.5 | 7.2 / 10.1 | 14.8 | 9.9 | 25 / 35 / 37 / 22 |
+| A busy instance lists beside its direct write | 7.8 (80 runs; 9.1 before) | | | | |
+
+## The steady middle rate
+
+At 10 pushes a second, a state is 2-5 R old by the time of the direct write, so that write nearly always loses. On paper
+a retry costs 2.3 R and still loses 45% of the time: 6 attempts at p99. Instead the combiner *lingers* for 10 R and marks
+its slots, and pushers that see the mark just follow. A gap that long has a chance of 0.4% at this rate, so one combiner serves the whole
+period, at one listing per round trip. The price is at 2 pushes a second, where it often lingers in vain: $35 per million.
+
+## What failed
+
+- **Overlapping follower probes**, a new one every 1/2 R without waiting for the last: p99 10.3 to 9.8 R, for 33 GETs
+  per push instead of 21. On one machine each store request costs 0.8 ms of CPU in all, and on S3 it counts against the
+  prefix's read quota. Not kept.
+- **"Do not combine if alone" at first made the worst run 15.9 R** at 10 pushes a second. The others deferred to the
+  first in the listing, which then wrote directly and left. Now the next three ranks list again when a direct slot appears.
+- **An instance with a steady backlog starved the rest.** At 1,200 pushes a second, one run in ten began with the same
+  instance winning up to 6 direct slots in a row, with one push each, while 600 pushes deferred to it: worst p99 24.5 R. It now lists
+  beside the write. Over 80 runs of the ramp-up, the worst p99 fell from 14.5 to 10.6 R.
+- **Timeouts on the local clock** were a wrong guess: a follower that is itself short of CPU would suspect a healthy
+  combiner and add listings to the overload. A follower now needs a probe that was *sent* after the timeout.
+
+## Considered and not built
+
+**Uploading before the head is known** would save 1 R on a warm but stale instance. Its window must then be hundreds of
+slots, because the instance does not know how far behind it is. If that is too short, proving that the upload was never
+decided takes a read of every slot in it. Cold instances, which are the main job, gain nothing: they need the state to validate.
