@@ -67,8 +67,9 @@ func partitionPacks(packs []*repostate.Pack, maxObjectCount int) []mergeGroup {
 			partition.pending[class] = append(partition.pending[class], pack)
 		}
 		if index+1 == len(packs) || packs[index+1].Slot != pack.Slot {
-			partition.completeRepack(pack.Slot)
+			// Merges go first, or a slot's hundreds of small packs would stay live for a whole repack.
 			partition.completeMerges()
+			partition.completeRepack(pack.Slot)
 		}
 	}
 	return partition.groups
