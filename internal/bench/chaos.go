@@ -131,8 +131,10 @@ func (c *Chaos) summarizeOperations(run *report.Run, operations []*history.Opera
 		if operation.Outcome != history.OutcomeUnknown {
 			name = string(operation.Kind) + " answered"
 		}
-		name = fmt.Sprintf("%s from %7.1f s", name, operation.Call.Truncate(window).Seconds())
-		byWindow[name] = append(byWindow[name], latency)
+		if operation.Kind != history.KindProtect && operation.Kind != history.KindDelete {
+			name = fmt.Sprintf("%s from %7.1f s", name, operation.Call.Truncate(window).Seconds())
+			byWindow[name] = append(byWindow[name], latency)
+		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(byOutcome)) {
 		run.Operations = append(run.Operations, report.Summarize(name, byOutcome[name], c.Duration))

@@ -24,6 +24,7 @@ type client struct {
 	repositoryRank, groupRank *rand.Zipf
 	// ownGroup holds a branch that no other client updates.
 	ownGroup group
+	fork     *fork
 }
 
 // group is the refs that one push may update together.
@@ -54,6 +55,7 @@ func (t *Traffic) newClient(index int) *client {
 func (c *client) isDrawn(percent int) bool { return c.random.IntN(100) < percent }
 
 func (c *client) sendTraffic(ctx context.Context, stop <-chan struct{}) {
+	defer c.verifyAndDeleteFork(ctx)
 	for ctx.Err() == nil {
 		select {
 		case <-stop:
@@ -66,6 +68,8 @@ func (c *client) sendTraffic(ctx context.Context, stop <-chan struct{}) {
 			c.updateOwnBranch(ctx, repository)
 		case choice < 90:
 			c.updateSharedGroup(ctx, repository)
+		case choice < 91:
+			c.replaceFork(ctx, repository)
 		default:
 			tips, _ := c.listRefs(ctx, repository, group{})
 			c.fetchTips(ctx, repository, tips, c.isDrawn(20))
@@ -90,8 +94,15 @@ func (c *client) updateOwnBranch(ctx context.Context, repository Repository) {
 	}
 	var request pushRequest
 	ref := c.ownGroup.refs[0]
-	request.addUpdate(ref, tips[ref], c.createSuccessor(&request, tips[ref], nil))
-	if c.sendPush(ctx, repository, &request) == history.OutcomeOK && c.isDrawn(30) {
+	created := c.createSuccessor(&request, tips[ref], nil)
+	request.addUpdate(ref, tips[ref], created)
+	var outcome history.Outcome
+	if created.getFirstParent() != nil && c.isDrawn(15) {
+		outcome = c.sendFileChanges(ctx, repository, &request, created)
+	} else {
+		outcome = c.sendPush(ctx, repository, &request)
+	}
+	if outcome == history.OutcomeOK && c.isDrawn(30) {
 		pushed, _ := c.listRefs(ctx, repository, c.ownGroup) // The push must be visible at once, on any instance.
 		c.fetchTips(ctx, repository, pushed, false)
 	}
@@ -114,7 +125,14 @@ func (c *client) updateSharedGroup(ctx context.Context, repository Repository) {
 		ref, sibling := shared.refs[index], shared.refs[order[(position+1)%len(order)]]
 		c.addSharedUpdate(&request, ref, tips[ref], tips[sibling])
 	}
-	c.sendPush(ctx, repository, &request)
+	switch {
+	case len(tips) > 0 && c.isDrawn(4):
+		c.changeProtection(ctx, repository, shared, c.isDrawn(30))
+	case len(request.pack.headers) == 0 && c.isDrawn(50):
+		c.sendRefUpdates(ctx, repository, &request)
+	default:
+		c.sendPush(ctx, repository, &request)
+	}
 	c.fetchTips(ctx, repository, tips, false)
 }
 
@@ -148,13 +166,16 @@ func (c *client) createSuccessor(request *pushRequest, tip, merged *commit) *com
 	}
 }
 
-// fetchTips fetches the listed commits that no client has fetched yet, or all
-// of them, and retries until it has an answer.
+// fetchTips fetches the listed commits that no client has fetched yet, or all of them.
 func (c *client) fetchTips(ctx context.Context, repository Repository, tips map[string]*commit, fetchAll bool) {
 	wants := maps.Clone(tips)
 	maps.DeleteFunc(wants, func(_ string, tip *commit) bool { return tip.isFetched.Swap(true) && !fetchAll })
+	c.fetchUntilAnswered(ctx, repository, slices.Collect(maps.Values(wants)))
+}
+
+func (c *client) fetchUntilAnswered(ctx context.Context, repository Repository, wants []*commit) {
 	for len(wants) > 0 && ctx.Err() == nil {
-		if c.sendFetch(ctx, repository, slices.Collect(maps.Values(wants))) != history.OutcomeUnknown {
+		if c.sendFetch(ctx, repository, wants) != history.OutcomeUnknown {
 			return
 		}
 	}

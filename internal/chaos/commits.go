@@ -19,12 +19,15 @@ import (
 // blobPadding makes a blob worth storing as a delta of its predecessor.
 const blobPadding = "This line is the same in every version of the file, so that a delta can copy it.\n"
 
+const authorName, authorEmail = "Chaos", "chaos@example.com"
+
 // commit is a commit that some client has created. The nil commit stands for an absent ref.
 type commit struct {
 	value      history.Value
 	id, treeID object.ID
 	blobID     object.ID
 	blob       []byte
+	createdAt  time.Time
 	parents    []*commit
 	// historySize is an upper bound of the commits that this one reaches.
 	historySize int
@@ -45,6 +48,8 @@ func (c *commit) getID() object.ID {
 	}
 	return c.id
 }
+
+func (c *commit) formatMessage() string { return fmt.Sprintf("Value %d\n", c.value) }
 
 // getFirstParent returns the value that the commit's ref had before it, or nil.
 func (c *commit) getFirstParent() *commit {
@@ -72,11 +77,11 @@ func (t *commitTable) findCommit(id object.ID) (*commit, bool) {
 // createCommit adds a unique commit to thinPack. Its tree also holds the blobs
 // of its parents, and its own blob is a delta of the first parent's.
 func (t *commitTable) createCommit(thinPack *packBuilder, parents ...*commit) *commit {
-	created := &commit{value: history.Value(t.lastValue.Add(1)), blob: []byte(blobPadding + rand.Text()), parents: parents, historySize: 1}
+	created := &commit{value: history.Value(t.lastValue.Add(1)), blob: []byte(blobPadding + rand.Text()), parents: parents, historySize: 1, createdAt: time.Now()}
 	created.blobID = thinPack.addBlob(created.blob, created.getFirstParent())
 	entries := []object.TreeEntry{{Name: []byte("file"), Mode: object.ModeFile, ID: created.blobID}}
-	signature := fmt.Appendf(nil, "Chaos <chaos@example.com> %d +0000", time.Now().Unix())
-	content := object.Commit{Author: signature, Committer: signature, Message: fmt.Appendf(nil, "Value %d\n", created.value)}
+	signature := fmt.Appendf(nil, "%s <%s> %d +0000", authorName, authorEmail, created.createdAt.Unix())
+	content := object.Commit{Author: signature, Committer: signature, Message: []byte(created.formatMessage())}
 	for index, parent := range parents {
 		entries = append(entries, object.TreeEntry{Name: fmt.Append(nil, "parent-", index), Mode: object.ModeFile, ID: parent.blobID})
 		content.Parents = append(content.Parents, parent.id)

@@ -22,13 +22,21 @@ var errUnknownCommit = errors.New("the listing has a ref or commit that no clien
 
 // listRefs lists a group, or all refs for the zero group.
 func (c *client) listRefs(ctx context.Context, repository Repository, refs group) (tips map[string]*commit, listed bool) {
-	operation := &history.Operation{Kind: history.KindList, Repository: repository.Name, Prefix: refs.prefix}
+	return c.recordListing(ctx, repository, refs.prefix, func(ctx context.Context, url string) (map[string]object.ID, error) {
+		return c.requestListing(ctx, url, repository, refs)
+	})
+}
+
+type listingSender func(ctx context.Context, url string) (map[string]object.ID, error)
+
+func (c *client) recordListing(ctx context.Context, repository Repository, prefix string, send listingSender) (tips map[string]*commit, listed bool) {
+	operation := &history.Operation{Kind: history.KindList, Repository: repository.Name, Prefix: prefix}
 	c.recordOperation(ctx, operation, func(ctx context.Context, url string) {
-		ids, err := c.requestListing(ctx, url, repository, refs)
-		if err == nil {
+		ids, err := send(ctx, url)
+		if err == nil || hasStatus(err, http.StatusNotFound) { // A repository has no refs before its first push.
 			tips, err = c.resolveTips(ids)
 		}
-		setReadOutcome(operation, err)
+		setOutcome(operation, err)
 		operation.Refs = make(map[string]history.Value, len(tips))
 		for ref, tip := range tips {
 			operation.Refs[unique.Make(ref).Value()] = tip.value
@@ -37,16 +45,17 @@ func (c *client) listRefs(ctx context.Context, repository Repository, refs group
 	return tips, operation.Outcome == history.OutcomeOK
 }
 
-// requestListing reads the push advertisement or ls-refs, at random.
+// requestListing reads the push advertisement, the API or ls-refs, at random.
 func (c *client) requestListing(ctx context.Context, url string, repository Repository, refs group) (map[string]object.ID, error) {
 	git := c.git.WithURL(url)
-	if refs.prefix != "" && c.isDrawn(70) {
+	switch {
+	case refs.prefix == "":
+	case c.isDrawn(60):
 		return git.GetAdvertisedRefs(ctx, repository.Name, refs.refs...)
+	case c.isDrawn(30):
+		return c.requestAPIListing(ctx, url, repository, refs.prefix)
 	}
 	listed, err := git.ListRefs(ctx, repository.Name, cmp.Or(refs.prefix, "refs/"))
-	if status, found := errors.AsType[*gitclient.StatusError](err); found && status.StatusCode == http.StatusNotFound {
-		return nil, nil // A repository has no refs before its first push.
-	}
 	ids := make(map[string]object.ID, len(listed))
 	for _, ref := range listed {
 		ids[ref.Name] = ref.ID
@@ -73,12 +82,18 @@ type pushRequest struct {
 	needsPack bool
 	// hasMerge is set if the push builds on a ref whose old value it does not assert.
 	hasMerge bool
+	isForced bool
 }
 
 func (r *pushRequest) addUpdate(ref string, oldTip, newTip *commit) {
 	r.commands = append(r.commands, gitclient.RefUpdate{Name: ref, Old: oldTip.getID(), New: newTip.getID()})
 	r.updates = append(r.updates, history.Update{Ref: ref, Old: oldTip.getValue(), New: newTip.getValue()})
+	r.isForced = r.isForced || oldTip != nil && newTip.getFirstParent() != oldTip
 	r.needsPack = r.needsPack || newTip != nil
+}
+
+func (r *pushRequest) newOperation(repository Repository) *history.Operation {
+	return &history.Operation{Kind: history.KindPush, Repository: repository.Name, Updates: r.updates, Forced: r.isForced}
 }
 
 func (c *client) sendPush(ctx context.Context, repository Repository, request *pushRequest) history.Outcome {
@@ -86,7 +101,7 @@ func (c *client) sendPush(ctx context.Context, repository Repository, request *p
 	if request.needsPack {
 		body.Pack = request.pack.encodePack()
 	}
-	operation := &history.Operation{Kind: history.KindPush, Repository: repository.Name, Updates: request.updates}
+	operation := request.newOperation(repository)
 	c.recordOperation(ctx, operation, func(ctx context.Context, url string) {
 		result := c.git.WithURL(url).SendPush(ctx, repository.Name, body)
 		operation.Outcome = pushOutcomes[result.Outcome]
@@ -117,9 +132,9 @@ func (c *client) sendFetch(ctx context.Context, repository Repository, wants []*
 	c.recordOperation(ctx, operation, func(ctx context.Context, url string) {
 		_, err := c.git.WithURL(url).Fetch(ctx, repository.Name, request)
 		if err != nil {
-			setReadOutcome(operation, err)
+			setOutcome(operation, err)
 		} else {
-			setReadOutcome(operation, verifyPack(data.Bytes(), wants))
+			setOutcome(operation, verifyPack(data.Bytes(), wants))
 		}
 		if _, isCleanError := errors.AsType[*protocol.RemoteError](err); isCleanError && repository.IsPurged {
 			operation.Outcome = c.judgePurgedFetch(ctx, repository, request.Wants, operation.Outcome)
@@ -141,16 +156,16 @@ func (c *client) judgePurgedFetch(ctx context.Context, repository Repository, wa
 	return outcome
 }
 
-// setReadOutcome accepts only a broken connection and unavailability as reasons for a read to fail.
-func setReadOutcome(operation *history.Operation, err error) {
+// setOutcome accepts only a broken connection and unavailability as reasons for a request to fail.
+func setOutcome(operation *history.Operation, err error) {
 	if operation.Outcome = history.OutcomeOK; err == nil {
 		return
 	}
 	operation.Outcome, operation.Error = history.OutcomeUnknown, err.Error()
-	status, hasStatus := errors.AsType[*gitclient.StatusError](err)
+	status, isStatus := errors.AsType[*gitclient.StatusError](err)
 	remote, isRemote := errors.AsType[*protocol.RemoteError](err)
 	if errors.Is(err, errUnknownCommit) || errors.Is(err, errIncompletePack) || errors.Is(err, gitclient.ErrCorruptPack) ||
-		hasStatus && status.StatusCode < http.StatusBadGateway ||
+		isStatus && status.StatusCode < http.StatusBadGateway ||
 		isRemote && !strings.Contains(remote.Message, "unavailable") {
 		operation.Outcome = history.OutcomeInvalid
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,7 +28,8 @@ const (
 
 // TrafficOptions configures Traffic.
 type TrafficOptions struct {
-	URLs  []string
+	URLs []string
+	// Token needs admin scope.
 	Token string
 	// Namespace must hold no repository yet.
 	Namespace   string
@@ -48,6 +50,7 @@ type Repository struct {
 type Traffic struct {
 	options   TrafficOptions
 	git       *gitclient.Client
+	transport *http.Transport
 	commits   commitTable
 	startedAt time.Time
 	// inFlight counts the requests at each of options.URLs.
@@ -62,6 +65,7 @@ func NewTraffic(options TrafficOptions) *Traffic {
 	return &Traffic{
 		options:   options,
 		git:       gitclient.New(gitclient.Options{URLs: options.URLs, Token: options.Token}),
+		transport: &http.Transport{MaxIdleConnsPerHost: options.ClientCount},
 		startedAt: time.Now(),
 		inFlight:  make([]atomic.Int64, len(options.URLs)),
 	}
@@ -72,6 +76,7 @@ func NewTraffic(options TrafficOptions) *Traffic {
 // bounds the retries of those requests.
 func (t *Traffic) Run(ctx context.Context, stop <-chan struct{}) []*history.Operation {
 	defer t.git.Close()
+	defer t.transport.CloseIdleConnections()
 	var clients sync.WaitGroup
 	for index := range t.options.ClientCount {
 		clients.Go(func() { t.newClient(index).sendTraffic(ctx, stop) })

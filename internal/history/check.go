@@ -53,6 +53,7 @@ type record struct {
 	// operations, listings and the slices of pushesByGroup are sorted by Call.
 	operations, listings []*Operation
 	pushesByGroup        map[string][]*Operation
+	protectionsByGroup   map[string][]*Operation
 	versions             map[version]*versionHistory
 
 	mutex      sync.Mutex
@@ -129,11 +130,11 @@ func (r *record) checkVersions() {
 	}
 }
 
-// checkRefusals covers the plain case with a plain message: a push is rejected
-// although no other push ever competed for its old values.
+// checkRefusals covers the plain case with a plain message: a fast-forward is
+// rejected although no other push ever competed for its old values.
 func (r *record) checkRefusals() {
 	for _, push := range r.operations {
-		if push.Kind == KindPush && push.Outcome == OutcomeRejected && !slices.ContainsFunc(push.Updates, func(update Update) bool {
+		if push.Kind == KindPush && push.Outcome == OutcomeRejected && !push.Forced && !slices.ContainsFunc(push.Updates, func(update Update) bool {
 			return !r.isCurrentSince(version{update.Ref, update.Old}, push)
 		}) {
 			r.report(RuleNoRefusal, "%s", push)

@@ -18,6 +18,14 @@ func newListing(call, reply time.Duration, values refs) *Operation {
 	return &Operation{Kind: KindList, Call: call, Return: reply, Outcome: OutcomeOK, Refs: values}
 }
 
+func newForcedPush(call, reply time.Duration, outcome Outcome, update Update) *Operation {
+	return &Operation{Kind: KindPush, Call: call, Return: reply, Outcome: outcome, Updates: []Update{update}, Forced: true}
+}
+
+func newProtection(call, reply time.Duration, outcome Outcome, protected bool) *Operation {
+	return &Operation{Kind: KindProtect, Call: call, Return: reply, Outcome: outcome, Prefix: "g/", Protected: protected}
+}
+
 func getBrokenRules(operations []*Operation) []Rule {
 	var rules []Rule
 	for _, violation := range Check(operations) {
@@ -68,6 +76,18 @@ func TestCheck(t *testing.T) {
 			newPush(2, 3, OutcomeOK, Update{a, 0, 1}), newPush(4, 5, OutcomeOK, Update{other, 0, 2}),
 			newListing(1, 6, refs{other: 2}), newListing(7, 8, refs{a: 1, other: 2}),
 		}, []Rule{RuleSingleOrder}},
+		"protection with a lost reply refuses a forced push": {[]*Operation{
+			newPush(1, 2, OutcomeOK, Update{a, 0, 1}), newProtection(3, 4, OutcomeUnknown, true), newProtection(5, 6, OutcomeOK, false),
+			newForcedPush(7, 8, OutcomeRejected, Update{a, 1, 0}), newPush(9, 10, OutcomeOK, Update{a, 1, 2}), newListing(11, 12, refs{a: 2}),
+		}, nil},
+		"forced push passes a protection": {[]*Operation{
+			newPush(1, 2, OutcomeOK, Update{a, 0, 1}), newProtection(3, 4, OutcomeOK, true),
+			newForcedPush(5, 6, OutcomeOK, Update{a, 1, 2}), newListing(7, 8, refs{a: 2}),
+		}, []Rule{RuleLinearizable}},
+		"removed protection still refuses": {[]*Operation{
+			newPush(1, 2, OutcomeOK, Update{a, 0, 1}), newProtection(3, 4, OutcomeOK, true), newProtection(5, 6, OutcomeOK, false),
+			newForcedPush(7, 8, OutcomeRejected, Update{a, 1, 2}), newListing(9, 10, refs{a: 1}),
+		}, []Rule{RuleLinearizable}},
 		"commit never fetched": {[]*Operation{
 			newPush(1, 2, OutcomeOK, Update{a, 0, 3}), newListing(3, 4, refs{a: 3}), {Kind: KindFetch, Outcome: OutcomeUnknown, Wants: []Value{3}},
 		}, []Rule{RuleFetchable}},

@@ -26,6 +26,10 @@ const (
 	KindList  Kind = "list"
 	KindPush  Kind = "push"
 	KindFetch Kind = "fetch"
+	// KindProtect sets whether the group Prefix is protected against forced pushes.
+	KindProtect Kind = "protect"
+	// KindDelete deletes a repository that gets no further operation.
+	KindDelete Kind = "delete"
 )
 
 // Outcome is what the client learned.
@@ -65,6 +69,10 @@ type Operation struct {
 
 	// Updates are the commands of a push.
 	Updates []Update `json:"updates,omitempty"`
+	// Forced is set if any of them deletes a ref or is not a fast-forward.
+	Forced bool `json:"forced,omitempty"`
+	// Protected is the setting of a KindProtect.
+	Protected bool `json:"protected,omitempty"`
 	// Refs is a listing's answer. Every other ref under Prefix was absent.
 	Prefix string           `json:"prefix,omitempty"`
 	Refs   map[string]Value `json:"refs,omitempty"`
@@ -77,6 +85,8 @@ func (o *Operation) String() string {
 	switch o.Kind {
 	case KindList:
 		subject = o.Refs
+	case KindProtect:
+		subject = o.Protected
 	case KindFetch:
 		subject = o.Wants
 	}

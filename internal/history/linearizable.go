@@ -19,7 +19,8 @@ const (
 
 // groupState is the state of the sequential model: the refs of one group.
 type groupState struct {
-	values [MaxGroupSize]Value
+	values    [MaxGroupSize]Value
+	protected bool
 	// ended is set after the last operation of the record.
 	ended bool
 }
@@ -32,6 +33,8 @@ const (
 	stepReject
 	// stepMayApply is a push with an unknown outcome. It applies, or waits past the end.
 	stepMayApply
+	stepProtect
+	stepMayProtect
 	stepEnd
 )
 
@@ -56,19 +59,23 @@ func (s *step) applyTo(state groupState) (bool, groupState) {
 			next.values[index] = s.assigned[index]
 		}
 	}
-	switch s.kind {
-	case stepList:
-		return matches, state
-	case stepReject:
-		return !matches, state
-	case stepEnd:
+	switch {
+	case s.kind == stepEnd:
 		return true, groupState{ended: true}
-	default:
-		if state.ended {
-			return s.kind == stepMayApply, state
-		}
-		return matches, next
+	case state.ended:
+		return true, state // Only steps with an unknown outcome last this long.
+	case s.kind == stepList:
+		return matches, state
+	case s.kind == stepProtect, s.kind == stepMayProtect:
+		// A setting that changes nothing may as well wait past the end.
+		next.protected = s.operation.Protected
+		return s.kind == stepProtect || next != state, next
 	}
+	isAccepted := matches && (!state.protected || !s.operation.Forced)
+	if s.kind == stepReject {
+		return !isAccepted, state
+	}
+	return isAccepted, next
 }
 
 var groupModel = porcupine.Model{

@@ -29,6 +29,13 @@ func (r *record) buildSteps(group string, refs []string) []*step {
 		end = max(end, operation.Return+1)
 	}
 	steps := append(r.buildListingSteps(group, refs), &step{kind: stepEnd, call: end, reply: end})
+	for _, change := range r.protectionsByGroup[group] {
+		if change.Outcome == OutcomeOK {
+			steps = append(steps, &step{operation: change, kind: stepProtect, call: change.Call, reply: change.Return})
+		} else {
+			steps = append(steps, &step{operation: change, kind: stepMayProtect, call: change.Call, reply: end + 1})
+		}
+	}
 	for _, push := range r.pushesByGroup[group] {
 		if push.Outcome == OutcomeExcused {
 			continue

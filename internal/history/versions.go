@@ -27,12 +27,16 @@ func newRecord(repository string, operations []*Operation) *record {
 	r := &record{
 		repository: repository, operations: operations,
 		pushesByGroup: make(map[string][]*Operation), versions: make(map[version]*versionHistory),
+		protectionsByGroup: make(map[string][]*Operation),
 	}
 	for _, operation := range operations {
-		if operation.isListing() {
+		switch {
+		case operation.isListing():
 			r.indexListing(operation)
-		} else if operation.Kind == KindPush {
+		case operation.Kind == KindPush:
 			r.indexPush(operation)
+		case operation.Kind == KindProtect:
+			r.protectionsByGroup[operation.Prefix] = append(r.protectionsByGroup[operation.Prefix], operation)
 		}
 	}
 	return r

@@ -8,6 +8,7 @@ import (
 	"github.com/veltrane/packlog/internal/advertise"
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
 )
 
@@ -96,6 +97,8 @@ func (s *session) reportError(err error) error {
 	var refusal *admissionError
 	if errors.Is(err, ErrInvalidRequest) || errors.Is(err, ErrRepositoryNotFound) || errors.As(err, &refusal) {
 		message = err.Error()
+	} else if errors.Is(err, objstore.ErrUnavailable) {
+		message = "upload-pack: the object store is unavailable; retry later"
 	}
 	_ = s.writeError(message) // The client may be gone.
 	return err
