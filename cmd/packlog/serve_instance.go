@@ -26,7 +26,7 @@ type instance struct {
 	logger     *slog.Logger
 	metrics    *metrics.Metrics
 	maintainer *maintenance.Maintainer
-	// isCompacting makes the instance run the merges of the slots that it wins.
+	// isCompacting makes the instance run the merges that it owns.
 	isCompacting bool
 	ingester     *ingest.Service
 	receivePack  *receivepack.Service

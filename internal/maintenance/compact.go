@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 
+	"github.com/veltrane/packlog/internal/repolog"
 	"github.com/veltrane/packlog/internal/reponame"
 	"github.com/veltrane/packlog/internal/repostate"
 )
@@ -11,10 +12,24 @@ import (
 // of a later slot, or to a sweep.
 const maxScheduledMerges = 1024
 
-// ObserveWonSlot starts, in the background, the merges that fall to this
-// instance because it won the last slot of state. It does no I/O.
+// ObserveResult takes the result of an operation that this instance submitted.
+// If it added the last pack of its slot, this instance owns the groups that the
+// slot completed, and merges them in the background. That spreads merges over
+// the instances that push, away from the combiner. It does no I/O.
+func (m *Maintainer) ObserveResult(name reponame.Name, result repolog.Result) {
+	packs := result.State.Packs
+	if result.Pack == nil || !result.Verdict.IsAccepted() || len(packs) == 0 || packs[len(packs)-1].Key != result.Pack.Key {
+		return
+	}
+	for _, group := range planNewMerges(result.State, m.getMaxObjectCount()) {
+		m.scheduleMerge(name, group)
+	}
+}
+
+// ObserveWonSlot takes the state after a slot that this instance wrote, and
+// takes over the groups whose owner has had its time. It does no I/O.
 func (m *Maintainer) ObserveWonSlot(name reponame.Name, state *repostate.State) {
-	for _, group := range planOwnedMerges(state, m.getMaxObjectCount()) {
+	for _, group := range planOverdueMerges(state, m.getMaxObjectCount()) {
 		m.scheduleMerge(name, group)
 	}
 }
@@ -40,7 +55,7 @@ func (m *Maintainer) scheduleMerge(name reponame.Name, group mergeGroup) {
 	})
 }
 
-// Compact runs the merges that the winners of the repository's slots have not completed.
+// Compact runs the merges of every complete group in the repository, whoever owns it.
 func (m *Maintainer) Compact(ctx context.Context, name reponame.Name) error {
 	repository := m.options.OpenRepository(name)
 	state, err := repository.Log.Sync(ctx)

@@ -77,7 +77,7 @@ func TestInstancesDoNotRepeatMerges(t *testing.T) {
 	}
 }
 
-func TestImportIsOptimizedByTheWinnerOfItsSlot(t *testing.T) {
+func TestImportIsOptimizedByTheInstanceThatPushedIt(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.startCompactingInstances(1)[0].Push(project, "import", noCommit, newLargeCommit(300<<10, baseCommit))
 		time.Sleep(time.Second)

@@ -39,12 +39,19 @@ type mergeGroup struct {
 	isTemporary bool
 }
 
-// planOwnedMerges returns the merges that fall to the instance that won the
-// last slot of state. Groups are disjoint and each has one owner at a time, so
-// instances neither repeat nor invalidate each other's merges.
-func planOwnedMerges(state *repostate.State, maxObjectCount int) []mergeGroup {
+// planNewMerges returns the groups that the last slot of state completed. Groups
+// are disjoint, so merges never invalidate each other.
+func planNewMerges(state *repostate.State, maxObjectCount int) []mergeGroup {
 	return slices.DeleteFunc(partitionPacks(listMergeablePacks(state), maxObjectCount), func(group mergeGroup) bool {
-		return (state.Slot-group.getLastSlot())%group.getTakeoverSlots() != 0
+		return group.getLastSlot() != state.Slot
+	})
+}
+
+// planOverdueMerges returns the groups that pass to the winner of the last slot of state.
+func planOverdueMerges(state *repostate.State, maxObjectCount int) []mergeGroup {
+	return slices.DeleteFunc(partitionPacks(listMergeablePacks(state), maxObjectCount), func(group mergeGroup) bool {
+		age := state.Slot - group.getLastSlot()
+		return age == 0 || age%group.getTakeoverSlots() != 0
 	})
 }
 

@@ -57,7 +57,8 @@ func TestPlannedMergesNeverConflict(t *testing.T) {
 				addPack(output)
 				return true
 			})
-			running = append(running, planOwnedMerges(state, unlimitedObjects)...)
+			require.Empty(t, planOverdueMerges(state, unlimitedObjects))
+			running = append(running, planNewMerges(state, unlimitedObjects)...)
 			require.ElementsMatch(t, running, partitionPacks(state.Packs, unlimitedObjects))
 		}
 	})

@@ -30,6 +30,8 @@ type Options struct {
 	RandomSeed *[32]byte
 	// OnSlotWon is called for each slot that this client wrote, with the state after it.
 	OnSlotWon func(name reponame.Name, record *repostate.Record, state *repostate.State)
+	// OnResult is called with the result of each operation that this client submitted, whoever wrote its slot.
+	OnResult func(name reponame.Name, result Result)
 	// OnRaceLost is called when another writer took a slot that this client tried to create.
 	OnRaceLost func()
 	// OnPackRead offers a stored pack that a combiner read together with its manifest.

@@ -28,7 +28,7 @@ const StoreLatency = 50 * time.Millisecond
 type Instance struct {
 	*maintenance.Maintainer
 	Recorder *storetest.Recorder
-	// CompactsInBackground makes the instance start the merges of the slots that it wins.
+	// CompactsInBackground makes the instance run the merges that it owns.
 	CompactsInBackground bool
 
 	t            testing.TB
@@ -45,7 +45,9 @@ func StartInstance(t testing.TB, store objstore.Store) *Instance {
 	var err error
 	i.objects, err = odb.NewCache(i.Recorder, odb.CacheOptions{})
 	require.NoError(t, err)
-	i.logs = repolog.NewClient(i.Recorder, repolog.Options{Logger: slog.New(slog.DiscardHandler), OnPackRead: i.objects.Seed, OnSlotWon: i.observeWonSlot})
+	i.logs = repolog.NewClient(i.Recorder, repolog.Options{
+		Logger: slog.New(slog.DiscardHandler), OnPackRead: i.objects.Seed, OnSlotWon: i.observeWonSlot, OnResult: i.observeResult,
+	})
 	i.repositories = repository.NewManager(i.logs, i.objects, repository.Options{})
 	i.Maintainer = maintenance.New(maintenance.Options{
 		Store: i.Recorder, OpenRepository: i.Open, ThreadCount: 1, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
@@ -57,6 +59,12 @@ func StartInstance(t testing.TB, store objstore.Store) *Instance {
 func (i *Instance) observeWonSlot(name reponame.Name, _ *repostate.Record, state *repostate.State) {
 	if i.CompactsInBackground {
 		i.ObserveWonSlot(name, state)
+	}
+}
+
+func (i *Instance) observeResult(name reponame.Name, result repolog.Result) {
+	if i.CompactsInBackground {
+		i.ObserveResult(name, result)
 	}
 }
 
