@@ -86,11 +86,13 @@ func (r *benchmarkRepository) createPush() repogen.Push {
 // and its store requests on a cold one.
 func (r *benchmarkRepository) measureOperations(b *testing.B) {
 	push := r.createPush()
-	writeSet := func(set *odb.ObjectSet) {
+	var fullPlan *odb.PackPlan
+	planSet := func(set *odb.ObjectSet) *odb.PackPlan {
 		plan, err := set.PlanPack(r.ctx, odb.PackOptions{OffsetDeltas: true})
 		require.NoError(b, err)
-		require.NoError(b, plan.Write(r.ctx, io.Discard))
+		return plan
 	}
+	writeSet := func(set *odb.ObjectSet) { require.NoError(b, planSet(set).Write(r.ctx, io.Discard)) }
 	for _, operation := range []struct {
 		name string
 		run  func(*odb.Snapshot)
@@ -99,6 +101,12 @@ func (r *benchmarkRepository) measureOperations(b *testing.B) {
 		{"select", func(snapshot *odb.Snapshot) { r.selectHistory(snapshot, r.tips, nil) }},
 		{"depth-1", func(snapshot *odb.Snapshot) { writeSet(r.selectShallow(snapshot, r.tips[0])) }},
 		{"full", func(snapshot *odb.Snapshot) { writeSet(r.selectHistory(snapshot, r.tips, nil)) }},
+		{"full-repeated", func(snapshot *odb.Snapshot) {
+			if fullPlan == nil {
+				fullPlan = planSet(r.selectHistory(snapshot, r.tips, nil))
+			}
+			require.NoError(b, fullPlan.Write(r.ctx, io.Discard))
+		}},
 		{"blobless", func(snapshot *odb.Snapshot) {
 			set := r.selectHistory(snapshot, r.tips, nil)
 			require.NoError(b, set.Filter(r.ctx, func(info odb.Info) bool { return info.Type != object.TypeBlob }))

@@ -165,8 +165,10 @@ func (f *fixture) selectShallow(snapshot *odb.Snapshot, tip object.ID) *odb.Obje
 func (f *fixture) writePack(set *odb.ObjectSet, options odb.PackOptions) []byte {
 	plan, err := set.PlanPack(f.ctx, options)
 	require.NoError(f.t, err)
-	var output bytes.Buffer
+	var output, repeated bytes.Buffer
 	require.NoError(f.t, plan.Write(f.ctx, &output))
+	require.NoError(f.t, plan.Write(f.ctx, &repeated))
+	require.True(f.t, bytes.Equal(output.Bytes(), repeated.Bytes()))
 	return output.Bytes()
 }
 

@@ -157,7 +157,7 @@ func computeGeneration(parents []storedpack.Reference, generations map[storedpac
 
 func (b *graphBuilder) addChanges(ctx context.Context, commits []location) error {
 	var mutex sync.Mutex
-	remainingCount := maxChangesPerObject*len(b.entries) + rowsPerBatch
+	remainingCount := maxChangesPerObject * max(len(b.entries), 4096)
 	return b.view.computeChanges(ctx, commits, func(index int, changes changeList) error {
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -80,6 +80,9 @@ func (l *packList) computeStarts() {
 	}
 }
 
+// getMemorySize assumes that the filter tables have been built, for packs of a dozen objects.
+func (l *packList) getMemorySize() int { return 200 * len(l.ordered) }
+
 // prependPack returns a list in which first precedes the packs of l.
 func (l *packList) prependPack(first *repostate.Pack) *packList {
 	list := &packList{format: l.format, ordered: append([]*repostate.Pack{first}, l.ordered...), groups: l.groups}

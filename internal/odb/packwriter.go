@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
-	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/odb/blockcache"
 )
@@ -22,72 +20,20 @@ const (
 	maxBufferedEntryBytes = 8 << 20
 )
 
-// Write writes the pack to output, which should be buffered. If a stored pack
-// is deleted meanwhile, the remaining objects come from its replacement.
-func (p *PackPlan) Write(ctx context.Context, output io.Writer) error {
-	stream, err := pack.NewWriter(output, p.packs.format, uint32(p.ObjectCount()))
-	if err != nil {
-		return err
-	}
-	snapshot := p.cache.newSnapshot(p.cache.newView(p.packs), p.refresh)
-	var writtenIDs []byte
-	for remaining := p; ; {
-		writer := packWriter{plan: remaining, view: snapshot.current.Load(), stream: stream}
-		err := writer.writeSteps(ctx)
-		if !errors.Is(err, ErrPackMissing) {
-			if err == nil {
-				_, err = stream.WriteTrailer()
-			}
-			return err
-		}
-		if err := snapshot.replaceView(ctx, writer.view, err); err != nil {
-			return err
-		}
-		split := writer.objectCount * p.packs.format.Size()
-		writtenIDs = append(writtenIDs, remaining.rawIDs[:split]...)
-		if remaining, err = remaining.planRemainder(ctx, snapshot, writtenIDs, remaining.rawIDs[split:]); err != nil {
-			return fmt.Errorf("continue after a pack was deleted: %w", err)
-		}
-		snapshot = p.cache.newSnapshot(p.cache.newView(remaining.packs), p.refresh)
-	}
-}
-
-// planRemainder plans unwrittenIDs on the current packs of snapshot. The objects
-// written before can serve as delta bases, by ID.
-func (p *PackPlan) planRemainder(ctx context.Context, snapshot *Snapshot, writtenIDs, unwrittenIDs []byte) (*PackPlan, error) {
-	splitIDs := func(rawIDs []byte) (ids []object.ID) {
-		for raw := range slices.Chunk(rawIDs, p.packs.format.Size()) {
-			ids = append(ids, object.NewID(raw))
-		}
-		return ids
-	}
-	return retryWithResult(ctx, snapshot, func(v *view) (*PackPlan, error) {
-		written, unwritten := snapshot.NewSet(), snapshot.NewSet()
-		locations, err := v.locateAll(ctx, splitIDs(writtenIDs))
-		if err != nil {
-			return nil, err
-		}
-		written.members.AddMany(locations)
-		if err := unwritten.Add(ctx, splitIDs(unwrittenIDs)...); err != nil {
-			return nil, err
-		}
-		return unwritten.PlanPack(ctx, PackOptions{OffsetDeltas: p.offsetDeltas, ClientObjects: written})
-	})
-}
-
 // packWriter executes one plan. It reads all of a step before it writes any of
 // it, so that a read error always leaves the output between two entries.
 type packWriter struct {
 	plan   *PackPlan
 	view   *view
-	stream *pack.Writer
+	stream *packStream
 	// offsets has the output offset of each step that was written.
 	offsets     []int64
 	objectCount int
 	// nextLoadedStep is the first step whose load has not been started.
 	nextLoadedStep int
 	// parts backs the stepData.parts of one window.
-	parts [][]byte
+	parts        [][]byte
+	headerBuffer []byte
 }
 
 // stepData is a step's bytes: header, and then parts. The header is absent for stepCopy.
@@ -96,7 +42,12 @@ type stepData struct {
 	parts  [][]byte
 }
 
-func (w *packWriter) writeSteps(ctx context.Context) error {
+func (p *PackPlan) newWriter(stream *packStream) *packWriter {
+	return &packWriter{plan: p, view: p.cache.newView(p.packs), stream: stream}
+}
+
+// writeSteps calls onWindowEnd after each window. The windows depend only on the plan.
+func (w *packWriter) writeSteps(ctx context.Context, onWindowEnd func()) error {
 	steps := w.plan.steps
 	w.offsets = make([]int64, 0, len(steps))
 	for first := 0; first < len(steps); first = len(w.offsets) {
@@ -110,6 +61,7 @@ func (w *packWriter) writeSteps(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		onWindowEnd()
 	}
 	return nil
 }
@@ -167,7 +119,7 @@ func (w *packWriter) writeWindow(ctx context.Context, steps []packStep) error {
 
 func (w *packWriter) readStep(access *blockcache.Access, step *packStep) (data stepData, err error) {
 	if step.kind == stepEncode {
-		entry, err := w.view.encodeEntry(access, step.first, step.baseID)
+		entry, err := w.view.encodeEntry(access, step.first, w.plan.baseIDs[step.base])
 		return stepData{entry.header, [][]byte{entry.compressed}}, err
 	}
 	var body blockcache.Span
@@ -199,19 +151,21 @@ func (w *packWriter) splitStep(access *blockcache.Access, step *packStep) (heade
 
 // beginStep writes what precedes the copied bytes of step.
 func (w *packWriter) beginStep(step *packStep, header pack.EntryHeader) error {
-	offset := w.stream.GetOffset()
+	offset := w.stream.offset
 	w.offsets = append(w.offsets, offset)
 	w.objectCount += int(step.count)
 	switch step.kind {
 	case stepCopy:
-		return w.stream.WriteEncodedEntries(nil, int(step.count))
+		return nil
 	case stepOffsetDelta:
-		header.Type, header.BaseDistance = pack.TypeOffsetDelta, offset-w.offsets[step.baseStep]-step.baseOffset
+		header.Type, header.BaseDistance = pack.TypeOffsetDelta, offset-w.offsets[step.base]-step.baseOffset
 	case stepRefDelta:
-		header.Type, header.BaseID = pack.TypeRefDelta, step.baseID
+		header.Type, header.BaseID = pack.TypeRefDelta, w.plan.baseIDs[step.base]
 	case stepEncode:
 	}
-	return w.stream.WriteEntry(header, nil)
+	w.headerBuffer = pack.AppendEntryHeader(w.headerBuffer[:0], header)
+	_, err := w.stream.Write(w.headerBuffer)
+	return err
 }
 
 // writeHugeEntry reads an entry into a temporary file first, because the

@@ -1,20 +1,12 @@
 package odb
 
 import (
-	"cmp"
-	"context"
-	"slices"
+	"hash"
+	"sync/atomic"
 	"unsafe"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/odb/blockcache"
-	"github.com/veltrane/packlog/internal/odb/storedpack"
 )
-
-// maxRunBytes limits the adjacent entries that one step copies.
-const maxRunBytes = 1 << 20
 
 // PackOptions describes the client that a pack is for.
 type PackOptions struct {
@@ -27,17 +19,21 @@ type PackOptions struct {
 	DeltaBases map[object.ID]object.ID
 }
 
-// PackPlan says how to write a set of objects from their stored entries. It is
-// immutable and pins no cached data, so it may be kept and shared.
+// PackPlan says how to write a set of objects from their stored entries. It may be
+// kept and written any number of times, also concurrently.
 type PackPlan struct {
 	cache        *Cache
 	refresh      RefreshFunc
 	packs        *packList
 	offsetDeltas bool
 	steps        []packStep
-	// rawIDs has the IDs in output order, to find the objects again if a pack is deleted.
-	rawIDs    []byte
+	// baseIDs is indexed by packStep.base. Its first element is the zero ID.
+	baseIDs []object.ID
+	// rows has the objects in output order, to find them again if a pack is deleted.
+	rows      rowList
 	byteCount int64
+	// hashStates is set by the first complete Write.
+	hashStates atomic.Pointer[[]hash.Hash]
 }
 
 type stepKind uint8
@@ -47,10 +43,10 @@ const (
 	stepCopy stepKind = iota
 	// stepOffsetDelta copies one delta with a new distance to its base.
 	stepOffsetDelta
-	// stepRefDelta copies one delta with a header that names baseID.
+	// stepRefDelta copies one delta with a header that names its base by ID.
 	stepRefDelta
-	// stepEncode compresses one object again: as a delta against baseID if that
-	// is set and saves bytes, and otherwise whole.
+	// stepEncode compresses one object again: as a delta against its base if it
+	// has one and that saves bytes, and otherwise whole.
 	stepEncode
 )
 
@@ -60,147 +56,20 @@ type packStep struct {
 	count uint32
 	// offset and length locate the stored entries. For stepEncode, length is the object's size.
 	offset, length int64
-	// baseStep and baseOffset locate the base of a stepOffsetDelta in the output of an earlier step.
+	// baseOffset is the offset of a stepOffsetDelta's base in the output of its step.
 	baseOffset int64
-	baseStep   int32
-	kind       stepKind
-	baseID     object.ID
+	// base indexes the steps for a stepOffsetDelta, and otherwise PackPlan.baseIDs.
+	base int32
+	kind stepKind
 }
 
 // ObjectCount returns the number of objects in the pack.
-func (p *PackPlan) ObjectCount() int { return len(p.rawIDs) / p.packs.format.Size() }
+func (p *PackPlan) ObjectCount() int { return p.rows.rowCount }
 
 // EstimateSize returns the approximate length of the pack in bytes.
 func (p *PackPlan) EstimateSize() int64 { return p.byteCount }
 
-// GetMemorySize returns the bytes that the plan occupies.
+// GetMemorySize returns an upper bound of the bytes that the plan keeps in memory.
 func (p *PackPlan) GetMemorySize() int64 {
-	return int64(cap(p.rawIDs) + cap(p.steps)*int(unsafe.Sizeof(packStep{})) + 12*len(p.packs.ordered))
-}
-
-// PlanPack plans a pack of the set's members. They are written in location
-// order, and a stored delta is reused only if its base was written earlier or
-// is not sent and is at the client. So there is never a delta cycle, even if
-// two packs hold deltas in opposite directions.
-func (s *ObjectSet) PlanPack(ctx context.Context, options PackOptions) (*PackPlan, error) {
-	planner := packPlanner{
-		view: s.view, access: s.view.reader.NewAccess(ctx), deltaBases: options.DeltaBases,
-		members: s.members, clientObjects: s.getMembersOf(options.ClientObjects),
-		PackPlan: PackPlan{
-			cache: s.snapshot.cache, refresh: s.snapshot.refresh, packs: s.view.packs, offsetDeltas: options.OffsetDeltas,
-			rawIDs: make([]byte, 0, s.Len()*s.view.packs.format.Size()),
-		},
-	}
-	if err := s.visitRows(ctx, planner.addObject); err != nil {
-		return nil, err
-	}
-	plan := planner.PackPlan
-	return &plan, nil
-}
-
-type packPlanner struct {
-	PackPlan
-	view          *view
-	access        *blockcache.Access
-	members       *roaring.Bitmap
-	clientObjects *roaring.Bitmap
-	deltaBases    map[object.ID]object.ID
-	// verbatimCount is the number of last entries that are adjacent and unchanged.
-	verbatimCount uint32
-}
-
-func (p *packPlanner) addObject(at location, row *storedpack.Row) error {
-	p.rawIDs = append(p.rawIDs, row.RawID...)
-	p.byteCount += row.Length
-	step := packStep{first: at, count: 1, offset: row.Offset, length: row.Length}
-	if p.extendRun(&step, row) {
-		return nil
-	}
-	isReusable := row.Base == storedpack.NoBase
-	if !isReusable {
-		var err error
-		if isReusable, err = p.planDelta(&step, row); err != nil {
-			return err
-		}
-	}
-	if step.kind == stepCopy {
-		if err := p.planWholeObject(&step, row, isReusable); err != nil {
-			return err
-		}
-	}
-	p.steps, p.verbatimCount = append(p.steps, step), 1
-	return nil
-}
-
-// extendRun adds step if its entry follows a verbatim one and needs no change
-// either. An offset delta needs none if everything from its base on is verbatim.
-func (p *packPlanner) extendRun(step *packStep, row *storedpack.Row) bool {
-	if len(p.steps) == 0 {
-		return false
-	}
-	run := &p.steps[len(p.steps)-1]
-	if run.kind != stepCopy || run.first+run.count != step.first || run.offset+run.length != step.offset {
-		return false
-	}
-	if row.Base == storedpack.NoBase {
-		if len(p.deltaBases) > 0 && !p.deltaBases[row.GetID()].IsZero() {
-			return false
-		}
-	} else if _, position := p.packs.splitLocation(step.first); row.IsRefDelta || !p.offsetDeltas || position-row.Base > p.verbatimCount {
-		return false
-	}
-	p.verbatimCount++
-	if run.length+step.length > maxRunBytes {
-		p.steps = append(p.steps, *step)
-	} else {
-		run.count, run.length = run.count+1, run.length+step.length
-	}
-	return true
-}
-
-// planDelta sets the kind and base of step if the stored delta can be sent.
-func (p *packPlanner) planDelta(step *packStep, row *storedpack.Row) (isReusable bool, err error) {
-	ordinal, _ := p.packs.splitLocation(step.first)
-	base := p.packs.starts[ordinal] + row.Base
-	var baseRow storedpack.Row
-	if err := p.view.readRow(p.access, base, &baseRow); err != nil {
-		return false, err
-	}
-	baseID, isSent := baseRow.GetID(), p.members.Contains(base)
-	if !isSent && ordinal > 0 {
-		if base, err = p.view.requireLocation(p.access, baseID, &baseRow); err != nil {
-			return false, err
-		}
-		isSent = p.members.Contains(base)
-	}
-	switch {
-	case isSent && base >= step.first, !isSent && !p.clientObjects.Contains(base):
-		return false, nil
-	case isSent && p.offsetDeltas:
-		index, _ := slices.BinarySearchFunc(p.steps, base+1, func(step packStep, at location) int { return cmp.Compare(step.first, at) })
-		step.kind, step.baseStep, step.baseOffset = stepOffsetDelta, int32(index-1), baseRow.Offset-p.steps[index-1].offset
-	default:
-		step.kind, step.baseID = stepRefDelta, baseID
-	}
-	return true, nil
-}
-
-// planWholeObject turns step into a stepEncode if its entry is not reusable, or
-// if the client has a base for it.
-func (p *packPlanner) planWholeObject(step *packStep, row *storedpack.Row, isReusable bool) error {
-	if baseID := p.deltaBases[row.GetID()]; !baseID.IsZero() && row.Size <= maxDeltaObjectBytes {
-		var baseRow storedpack.Row
-		base, err := p.view.locate(p.access, &baseID, &baseRow)
-		if err != nil {
-			return err
-		}
-		if base != noLocation && !p.members.Contains(base) && baseRow.Type == row.Type && baseRow.Size <= maxDeltaObjectBytes {
-			step.baseID, isReusable = baseID, false
-		}
-	}
-	if !isReusable {
-		step.kind, step.length = stepEncode, row.Size
-		p.byteCount += row.Size / 4
-	}
-	return nil
+	return p.rows.retainedBytes + int64(cap(p.steps)*int(unsafe.Sizeof(packStep{}))+cap(p.baseIDs)*idBytes+p.packs.getMemorySize())
 }

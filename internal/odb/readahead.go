@@ -64,11 +64,13 @@ func listIndexSpans(stored *storedpack.Pack) []blockcache.Span {
 	return spans
 }
 
+// getPrefixSpan returns the prefix or, if that is large, its end, where the trees are.
 func getPrefixSpan(stored *storedpack.Pack) blockcache.Span {
 	if stored.Graph == nil {
 		return stored.GetPackSpan().Slice(0, 0)
 	}
-	return stored.GetPackSpan().Slice(0, min(stored.Graph.PrefixSize, maxSectionBytes))
+	prefix := stored.GetPackSpan().Slice(0, stored.Graph.PrefixSize)
+	return prefix.Slice(max(prefix.Length-maxSectionBytes, 0), maxSectionBytes)
 }
 
 // planReadAhead is the view's blockcache.ReadAheadFunc.

@@ -53,8 +53,12 @@ func TestCloneSurvivesReplacementsInTheMiddle(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		tip := f.addEdit(f.addEdit(f.addRootCommit(400, 100_000), 50), 50)
 		f.addCompactedPack(tip)
+		snapshot := f.openSnapshot(f.newCache(odb.CacheOptions{MemoryBytes: 1}))
+		plan, err := f.selectHistory(snapshot, f.commits, nil).PlanPack(f.ctx, odb.PackOptions{OffsetDeltas: true})
+		require.NoError(t, err)
+		require.NoError(t, plan.Write(f.ctx, io.Discard))
 		output := &replacingWriter{fixture: f, ids: f.listReachable(f.commits), interval: 21 << 20}
-		require.NoError(t, cloneAll(f, f.openSnapshot(f.newCache(odb.CacheOptions{MemoryBytes: 1})), output))
+		require.NoError(t, plan.Write(f.ctx, output))
 		f.requirePack(output.ids, output.Bytes())
 		keys := map[string]bool{}
 		for _, request := range f.recorder.GetStats().Requests {

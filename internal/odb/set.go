@@ -8,12 +8,8 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/odb/blockcache"
 	"github.com/veltrane/packlog/internal/odb/storedpack"
 )
-
-// rowsPerBatch is the number of members whose rows are read together.
-const rowsPerBatch = 1 << 16
 
 // ObjectSet is a set of objects of one Snapshot. It is bound to the packs that
 // were live when it was created, so its methods can fail with ErrPackMissing:
@@ -75,15 +71,25 @@ func (s *ObjectSet) getMembersOf(other *ObjectSet) *roaring.Bitmap {
 
 // Filter removes the members for which keep returns false.
 func (s *ObjectSet) Filter(ctx context.Context, keep func(Info) bool) error {
-	kept := make([]location, 0, s.Len())
+	var kept denseBitmap
 	err := s.visitRows(ctx, func(at location, row *storedpack.Row) error {
 		if keep(s.view.newInfo(at, row)) {
-			kept = append(kept, at)
+			kept.add(at)
 		}
 		return nil
 	})
-	s.members = roaring.BitmapOf(kept...)
+	s.members = roaring.FromDense(kept, true)
 	return err
+}
+
+// denseBitmap collects many locations faster than a roaring.Bitmap.
+type denseBitmap []uint64
+
+func (b *denseBitmap) add(at location) {
+	if missingCount := int(at/64) + 1 - len(*b); missingCount > 0 {
+		*b = append(*b, make([]uint64, missingCount)...)
+	}
+	(*b)[at/64] |= 1 << (at % 64)
 }
 
 // ListIDs returns the members in stored order.
@@ -101,39 +107,6 @@ func (s *ObjectSet) visitRows(ctx context.Context, visit func(at location, row *
 	if s.err != nil {
 		return s.err
 	}
-	var row storedpack.Row
-	access, iterator := s.view.reader.NewAccess(ctx), s.members.ManyIterator()
-	buffer := make([]location, min(s.Len(), rowsPerBatch))
-	for count := iterator.NextMany(buffer); count > 0; count = iterator.NextMany(buffer) {
-		if err := s.view.loadRows(ctx, buffer[:count]); err != nil {
-			return err
-		}
-		for _, at := range buffer[:count] {
-			if err := s.view.readRow(access, at, &row); err != nil {
-				return err
-			}
-			if err := visit(at, &row); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// loadRows loads the rows of locations, which are in ascending order, in parallel.
-func (v *view) loadRows(ctx context.Context, locations []location) error {
-	const rowsPerSpan = 512
-	var spans []blockcache.Span
-	for len(locations) > 0 {
-		stored, position, err := v.openLocation(locations[0])
-		if err != nil {
-			return err
-		}
-		count, _ := slices.BinarySearch(locations, locations[0]+min(rowsPerSpan, stored.ObjectCount-position))
-		spans = append(spans, stored.GetRowsSpan(position, locations[count-1]-locations[0]+1))
-		locations = locations[count:]
-	}
-	return v.reader.RunBatch(ctx, len(spans), func(access *blockcache.Access, index int) error {
-		return access.Require(spans[index])
-	})
+	access := s.view.reader.NewAccess(ctx)
+	return s.view.visitRanges(ctx, s.members, func(rows rowRange) error { return rows.visitRows(access, visit) })
 }

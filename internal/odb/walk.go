@@ -3,7 +3,6 @@ package odb
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -12,6 +11,9 @@ import (
 	"github.com/veltrane/packlog/internal/odb/blockcache"
 	"github.com/veltrane/packlog/internal/odb/storedpack"
 )
+
+// maxPendingLeaves bounds the objects that a walk has found but not yet added.
+const maxPendingLeaves = 8192
 
 // objectList holds objects by location where that is known, and otherwise by ID.
 type objectList struct {
@@ -88,7 +90,7 @@ func (w *walk) walkLevels(ctx context.Context, start objectList, visited *roarin
 		if err := w.view.reader.RunBatch(ctx, len(level), visitIndex); err != nil {
 			return err
 		}
-		if len(w.leaves.ids)+len(w.leaves.locations) > rowsPerBatch {
+		if len(w.leaves.ids)+len(w.leaves.locations) > maxPendingLeaves {
 			if err := w.addLeaves(ctx); err != nil {
 				return err
 			}
@@ -100,7 +102,7 @@ func (w *walk) walkLevels(ctx context.Context, start objectList, visited *roarin
 func (w *walk) addLeaves(ctx context.Context) error {
 	locations, err := w.leaves.resolveLocations(ctx, w.view)
 	w.set.members.Or(roaring.AndNot(newBitmap(locations), w.exclude))
-	w.leaves = objectList{locations: locations[:0]}
+	w.leaves = objectList{locations: locations[:0], ids: w.leaves.ids[:0]}
 	return err
 }
 
@@ -109,11 +111,11 @@ func newBitmap(locations []location) *roaring.Bitmap {
 	if len(locations) < 1024 {
 		return roaring.BitmapOf(locations...)
 	}
-	words := make([]uint64, slices.Max(locations)/64+1)
+	var dense denseBitmap
 	for _, at := range locations {
-		words[at/64] |= 1 << (at % 64)
+		dense.add(at)
 	}
-	return roaring.FromDense(words, true)
+	return roaring.FromDense(dense, true)
 }
 
 // finish adds the leaves and the outstanding change lists, unless the walk failed with walkErr.

@@ -23,7 +23,7 @@ type Pack struct {
 
 // Open returns the pack in file, which summary describes. It does no I/O.
 func Open(summary *Summary, file *blockcache.File) *Pack {
-	p := &Pack{Summary: summary, File: file, sections: summary.getLayout(), rowSize: getRowSize(summary.Format)}
+	p := &Pack{Summary: summary, File: file, sections: summary.getLayout(), rowSize: GetRowSize(summary.Format)}
 	p.lookup = table{p.GetLookupSpan(), int64(summary.ObjectCount)}
 	if graph := summary.Graph; graph != nil {
 		p.commits = recordSet{table{p.getSpan(p.sections.commitTable), graph.CommitCount}, p.getSpan(p.sections.commits)}
@@ -57,6 +57,30 @@ func (p *Pack) ReadRow(access *blockcache.Access, position uint32, row *Row) err
 	if err != nil {
 		return err
 	}
+	return p.decodeRow(encoded, position, row)
+}
+
+// VisitRows calls visit for count rows from position first on.
+func (p *Pack) VisitRows(access *blockcache.Access, first, count uint32, visit func(position uint32, row *Row) error) error {
+	var row Row
+	for position, end := first, first+count; position < end; {
+		// Read the rows that lie in one block, or one row that spans two.
+		blockRemainder := blockcache.BlockSize - p.GetRowsSpan(position, 0).Offset%blockcache.BlockSize
+		rowCount := min(uint32(max((blockRemainder-offsetSize)/p.rowSize, 1)), end-position)
+		encoded, err := access.Read(p.GetRowsSpan(position, rowCount))
+		for ; err == nil && len(encoded) > offsetSize; encoded, position = encoded[p.rowSize:], position+1 {
+			if err = p.decodeRow(encoded[:p.rowSize+offsetSize], position, &row); err == nil {
+				err = visit(position, &row)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Pack) decodeRow(encoded []byte, position uint32, row *Row) error {
 	row.decode(encoded)
 	if row.Offset < pack.HeaderSize || row.Length <= 0 || row.Offset+row.Length > p.PackSize ||
 		row.Type < object.TypeCommit || row.Type > object.TypeTag || row.Base != NoBase && row.Base >= p.ObjectCount {

@@ -39,7 +39,8 @@ type Row struct {
 // GetID returns the object's ID.
 func (r *Row) GetID() object.ID { return object.NewID(r.RawID) }
 
-func getRowSize(format object.Format) int64 { return rowHeaderSize + int64(format.Size()) }
+// GetRowSize returns the length of a stored row, which ends with the ID.
+func GetRowSize(format object.Format) int64 { return rowHeaderSize + int64(format.Size()) }
 
 func appendRow(buffer []byte, row *Row) []byte {
 	attributes := row.Size<<sizeShift | int64(row.Type)

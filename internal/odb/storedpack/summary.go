@@ -143,7 +143,7 @@ func (s *Summary) getLayout() (sections layout) {
 		offset += length
 		return section{offset - length, length}
 	}
-	sections.rows = appendSection(int64(s.ObjectCount)*getRowSize(s.Format) + offsetSize)
+	sections.rows = appendSection(int64(s.ObjectCount)*GetRowSize(s.Format) + offsetSize)
 	if graph := s.Graph; graph != nil {
 		sections.commitTable = appendSection((graph.CommitCount + 1) * pairSize)
 		sections.commits = appendSection(graph.CommitBytes)
