@@ -47,7 +47,7 @@ func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger) (*i
 		objects:      odb.CacheOptions{MemoryBytes: int64(c.MemoryCacheSize), DiskBytes: int64(c.DiskCacheSize), Directory: c.CacheDirectory},
 		logs: repolog.Options{
 			Strategy: c.CommitStrategy, ManifestInKey: c.ManifestInKey, Logger: logger,
-			OnSlotWon: running.observeWonSlot, OnRaceLost: running.metrics.ObserveRaceLost,
+			OnSlotWon: running.observeWonSlot, OnResult: running.observeResult, OnRaceLost: running.metrics.ObserveRaceLost,
 		},
 		repositories: repository.Options{MemoryLimit: int64(c.StateCacheSize)},
 	})
@@ -88,6 +88,12 @@ func (i *instance) observeWonSlot(name reponame.Name, record *repostate.Record, 
 	i.metrics.ObserveSlotWon(record)
 	if i.isCompacting {
 		i.maintainer.ObserveWonSlot(name, state)
+	}
+}
+
+func (i *instance) observeResult(name reponame.Name, result repolog.Result) {
+	if i.isCompacting {
+		i.maintainer.ObserveResult(name, result)
 	}
 }
 

@@ -109,7 +109,18 @@ func TestGCPurgesSecretFromBucket(t *testing.T) {
 	r.requireIntact()
 }
 
-func TestServerCompactsAndSettles(t *testing.T) {
+func TestServerMergesSmallPacks(t *testing.T) {
+	t.Parallel()
+	r := createMaintainedRepository(t, GetSharedCluster(t))
+	for _, branch := range r.CreateBranches("agent-", 7) {
+		r.RunGit("push", r.remote, branch)
+	}
+	waitUntil(t, "eight packs are merged", func() bool {
+		return strings.Contains(r.operator.TryPacklog("verify", r.name).Stdout, " 1 packs")
+	})
+}
+
+func TestSweepsSettleQuietRepository(t *testing.T) {
 	t.Parallel()
 	cluster := StartCluster(t, devcluster.Options{InstanceCount: 2, Env: []string{"PACKLOG_GRACE=1s", "PACKLOG_SWEEP_INTERVAL=200ms"}})
 	r := createMaintainedRepository(t, cluster)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,8 +13,10 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/odb"
 	"github.com/veltrane/packlog/internal/repostate"
 )
@@ -72,6 +75,87 @@ func TestCollectorPausedWhileSameContentIsPushedAgain(t *testing.T) {
 		check: func(t *testing.T, c *cluster) {
 			checkPurgeSettles(t, c)
 			assert.True(t, c.HasObject(project, topicCommit.BlobID))
+		},
+	}.runAtEveryPause(t)
+}
+
+func TestUploadIsCommittedWhileCollectorIsPaused(t *testing.T) {
+	var push *stoppedPush
+	interleaving{
+		prepare:   func(c *cluster) { push = stopPushAfterUpload(c, topicCommit) },
+		runPaused: newCollector(purgePolicy),
+		runMeanwhile: func(c *cluster) {
+			push.pause.Resume()
+			<-push.done
+			assert.NotNil(c.t, push.result.Pack)
+		},
+		check: checkPurgeSettles,
+	}.runAtEveryPause(t)
+}
+
+// Compaction is deterministic, so only the base in the key tells the two outputs apart.
+func TestCollectorPausedWhileSameContentIsCompactedAgain(t *testing.T) {
+	interleaving{
+		prepare: func(c *cluster) {
+			crashed := c.startInstance()
+			pause := crashed.PauseBefore(isAnnouncement)
+			running := startTask(c.t, func(ctx context.Context) { newCollector(zeroGrace)(ctx, c, crashed) })
+			<-pause.Reached
+			running.cancel()
+			<-running.done
+			time.Sleep(2 * maintenance.DefaultGrace)
+			c.Submit(project, repostate.Operation{Configure: &repostate.Configure{}})
+		},
+		runPaused:    newCollector(defaultPolicy),
+		runMeanwhile: purgeProject,
+		check:        checkPurgeSettles,
+	}.runAtEveryPause(t)
+}
+
+func isAnnouncement(request objstore.Request) bool {
+	return request.Kind == objstore.KindPut && strings.HasPrefix(request.Key, layout.UploadsRoot)
+}
+
+// The merge holds an unreachable commit but not its parent, which the Retire removes.
+func TestMergeOfCondemnedPackIsSuperseded(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		parent := newLargeCommit(150<<10, baseCommit)
+		child := maintenancetest.NewCommit("child", parent)
+		c.Push(project, "topic", noCommit, parent)
+		c.Push(project, "topic", parent, child)
+		c.Push(project, "topic", child, noCommit)
+		pushBranches(c, 6)
+
+		compactor, pruner, announcementCount := c.startInstance(), c.startInstance(), 0
+		beforeReplace := compactor.PauseBefore(isAnnouncement)
+		compaction := startTask(t, func(ctx context.Context) { assert.NoError(t, compactor.Compact(ctx, project)) })
+		<-beforeReplace.Reached
+		beforeRetire := pruner.PauseBefore(func(request objstore.Request) bool {
+			if isAnnouncement(request) {
+				announcementCount++
+			}
+			return announcementCount == 2
+		})
+		pruning := startTask(t, func(ctx context.Context) { newCollector(purgePolicy)(ctx, c, pruner) })
+		<-beforeRetire.Reached
+		beforeReplace.Resume()
+		<-compaction.done
+		beforeRetire.Resume()
+		<-pruning.done
+		assert.EqualValues(t, 1, compactor.GetStats().SupersededMergeCount)
+		checkPurgeSettles(t, c)
+	})
+}
+
+func TestSweepsFindOutputOfCrashedCommand(t *testing.T) {
+	interleaving{
+		prepare:      func(c *cluster) { discardTopic(c); c.RequireCollect(project, zeroGrace) },
+		runPaused:    newCollector(maintenance.Policy{Grace: maintenance.DefaultGrace, Exhaustive: true}),
+		crashes:      true,
+		runMeanwhile: func(c *cluster) { c.runSweeps(6 * time.Hour) },
+		check: func(t *testing.T, c *cluster) {
+			c.requireIntact(project)
+			assert.Len(t, c.listKeys(layout.PacksRoot), 1)
 		},
 	}.runAtEveryPause(t)
 }

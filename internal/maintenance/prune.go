@@ -3,7 +3,6 @@ package maintenance
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -20,7 +19,7 @@ const pruneDelayDivisor = 4
 // that another instance left between the two.
 func (c *collection) pruneObjects(ctx context.Context) error {
 	for range maxStepAttempts {
-		err := c.retireCondemnedPacks(ctx, closedPacks{})
+		err := c.retireCondemnedPacks(ctx, c.getState(), nil)
 		if err == nil {
 			err = c.pruneIfDue(ctx, c.getState())
 		}
@@ -80,37 +79,30 @@ func (c *collection) executePrune(ctx context.Context, state *repostate.State, p
 	if err != nil {
 		return err
 	}
-	_, closed := splitPacks(state.Packs, newPackMatcher(plan.inputs))
-	if result.Pack != nil {
-		closed = append(closed, result.Pack)
-	}
-	if err := c.retireCondemnedPacks(ctx, closedPacks{keys: newKeySet(closed), condemnSlot: result.Slot}); err != nil {
-		return err
+	// If this Condemn condemned nothing, result.State may show another one of the same slot.
+	condemned, _ := splitPacks(result.GetStateAfterOperation().Packs, isCondemned)
+	if len(condemned) > 0 {
+		_, closed := splitPacks(state.Packs, newPackMatcher(plan.inputs))
+		if result.Pack != nil {
+			closed = append(closed, result.Pack)
+		}
+		err = c.retireCondemnedPacks(ctx, result.State, closed)
 	}
 	// An input that compaction replaced before the Condemn has passed its unreachable objects on.
-	if condemned, _ := splitPacks(result.State.Packs, isCondemned); len(condemned) < len(plan.inputs) {
+	if err == nil && len(condemned) < len(plan.inputs) {
 		return errSuperseded
 	}
-	return nil
+	return err
 }
 
-// closedPacks names packs whose objects refer to nothing that the Condemn in
-// condemnSlot drops. It only saves the rescue from reading them.
-type closedPacks struct {
-	keys        map[string]bool
-	condemnSlot uint64
-}
-
-// retireCondemnedPacks copies what is still needed out of the condemned packs, and retires them.
-func (c *collection) retireCondemnedPacks(ctx context.Context, closed closedPacks) error {
-	state := c.getState()
+// retireCondemnedPacks copies what is still needed out of the condemned packs of
+// state, and retires them. The packs in closed are known to need nothing from them.
+func (c *collection) retireCondemnedPacks(ctx context.Context, state *repostate.State, closed []*repostate.Pack) error {
 	condemned, others := splitPacks(state.Packs, isCondemned)
 	if len(condemned) == 0 || c.policy.DryRun {
 		return nil
 	}
-	if state.ValidationFloor == closed.condemnSlot {
-		others = slices.DeleteFunc(others, func(pack *repostate.Pack) bool { return closed.keys[pack.Key] })
-	}
+	_, others = splitPacks(others, newPackMatcher(closed))
 	c.reportProgress("retiring %d condemned packs", len(condemned))
 	rescued, err := c.listRescuedObjects(ctx, state, others)
 	if err != nil {

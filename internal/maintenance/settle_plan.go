@@ -25,7 +25,7 @@ func planSettlement(packs []*repostate.Pack, mergeAll bool, maxObjectCount int) 
 	slices.SortStableFunc(settled, func(left, right *repostate.Pack) int { return cmp.Compare(left.Size, right.Size) })
 	for _, pack := range settled {
 		isLargeEnough := pack.Size >= max(minSettledSize, settledSizeRatio*sumSizes(inputs))
-		if !mergeAll && (isLargeEnough || len(inputs) == 0) || sumObjectCounts(inputs)+int(pack.ObjectCount) > maxObjectCount {
+		if isLargeEnough && !mergeAll || sumObjectCounts(inputs)+int(pack.ObjectCount) > maxObjectCount {
 			break
 		}
 		inputs = append(inputs, pack)
