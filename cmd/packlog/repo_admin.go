@@ -34,7 +34,7 @@ func (f *adminFlags) runWithAdmin(ctx context.Context, run func(*repoadmin.Servi
 		return err
 	}
 	defer opened.close()
-	err = run(repoadmin.NewService(opened.store, opened.repositories, ingest.NewService(ingest.Options{})))
+	err = run(repoadmin.NewService(opened.store, opened.repositories.Open, ingest.NewService(ingest.Options{})))
 	if rejection, found := errors.AsType[*repoadmin.RejectionError](err); found {
 		return withExitCode(cmp.Or(exitCodeByVerdict[rejection.Verdict.Code], exitConflict), err)
 	}

@@ -146,7 +146,7 @@ func (c *serveCommand) newHTTPServer(running *instance, loaded credentials, stop
 		API: api.NewHandler(api.Options{
 			Authenticator:  loaded.authenticator,
 			Repositories:   running.repositories,
-			Admin:          repoadmin.NewService(running.store, running.repositories, running.ingester),
+			Admin:          repoadmin.NewService(running.store, running.repositories.Open, running.ingester),
 			Ingester:       running.ingester,
 			MaxRequestSize: int64(c.MaxAPIRequestSize),
 			Admit:          c.newQueue(running, "api", c.MaxConcurrentAPI).Acquire,

@@ -174,7 +174,7 @@ func openEventStream(t *testing.T, serverURL, token, name, lastEventID string) f
 	require.NoError(t, err)
 	request.SetBasicAuth("user", token)
 	request.Header.Set("Last-Event-ID", lastEventID)
-	response, err := (&http.Client{Timeout: commandTimeout}).Do(request) //nolint:bodyclose // The cleanup closes it.
+	response, err := (&http.Client{Timeout: commandTimeout}).Do(request)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = response.Body.Close() })
 	require.Equal(t, "text/event-stream", response.Header.Get("Content-Type"))

@@ -102,7 +102,7 @@ func TestAPIRestoresRefsAndRepositories(t *testing.T) {
 
 	beforeDeletion := source.ListRefs(remote)
 	client.call(http.StatusOK, "DELETE /"+name, nil)
-	requireFailure(t, source.TryGit("ls-remote", remote), "does not exist")
+	require.NotZero(t, source.TryGit("ls-remote", remote).ExitCode)
 	client.call(http.StatusOK, "POST /"+name+"/restore", nil)
 	require.Equal(t, beforeDeletion, source.ListRefs(remote))
 

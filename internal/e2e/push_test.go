@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"os"
 	"strings"
 	"testing"
 
@@ -98,24 +97,31 @@ func TestChunkedPushAndItsEarlyRefusal(t *testing.T) {
 	CloneRepository(t, cluster.GetRemote(name))
 }
 
-func TestMirrorOfManyRefs(t *testing.T) {
-	t.Parallel()
-	refCount := 3000 // Enough for a compressed advertisement.
-	if os.Getenv("TEST_LONG") != "" {
-		refCount = 50_000
-	}
-	remote, source := GetSharedCluster(t).GetRemote(NewRepositoryName()), InitRepository(t)
+// requireMirror pushes refCount branches, and then the deletion of a hundredth of them.
+func requireMirror(t *testing.T, source *Workspace, remote string, refCount int) {
 	commit := source.CommitFile("file", "content")
-	writeRefs := func(count int) {
+	for _, count := range []int{refCount, refCount - refCount/100} {
 		var packedRefs strings.Builder
 		for index := range count {
 			fmt.Fprintf(&packedRefs, "%s refs/heads/agent/%05d\n", commit, index)
 		}
 		source.WriteFile(".git/packed-refs", packedRefs.String())
-	}
-	for _, count := range []int{refCount, refCount - 500} {
-		writeRefs(count)
 		source.RunGit("push", "--quiet", "--mirror", remote)
 		require.Equal(t, source.ListRefs("."), source.ListRefs(remote))
 	}
+}
+
+func TestMirrorWithCompressedAdvertisement(t *testing.T) {
+	t.Parallel()
+	requireMirror(t, InitRepository(t), GetSharedCluster(t).GetRemote(NewRepositoryName()), 2100)
+}
+
+// Over HTTP, git's own CPU time is quadratic in the number of updated refs.
+func TestMirrorOf50000RefsOverSSH(t *testing.T) {
+	t.Parallel()
+	SkipUnlessLong(t)
+	fixture := newSSHFixture(t)
+	fixture.files.WriteFile("authorized_keys", fixture.generateKey("alice"))
+	remote := formatSSHRemote(fixture.startServer(t, GetSharedCluster(t)), NewRepositoryName())
+	requireMirror(t, fixture.useKey(InitRepository(t), "alice"), remote, 50_000)
 }

@@ -95,7 +95,7 @@ func (t *transaction) prepareUpload(ctx context.Context, condemned []object.ID) 
 // extendPack returns a pack of the received entries and of the stored objects ids.
 func (t *transaction) extendPack(ctx context.Context, ids []object.ID) (*spooledPack, error) {
 	copied := pack.NewSpool(t.options.SpoolDirectory)
-	defer copied.Close() //nolint:errcheck // The file is only read back.
+	defer copied.Close()
 	if err := writeStoredObjects(ctx, t.view.objects, ids, copied); err != nil {
 		return nil, err
 	}
@@ -108,7 +108,7 @@ func (t *transaction) extendPack(ctx context.Context, ids []object.ID) (*spooled
 	}
 	// Offset deltas stay valid when the entries of two packs are concatenated.
 	merged := pack.NewSpool(t.options.SpoolDirectory)
-	defer merged.Close() //nolint:errcheck // The file is only read back.
+	defer merged.Close()
 	if err := writePack(merged, t.request.Format, len(t.received.getEntries())+len(ids), body); err != nil {
 		return nil, err
 	}

@@ -30,7 +30,7 @@ type Description struct {
 
 // Describe returns the repository name.
 func (s *Service) Describe(ctx context.Context, name reponame.Name) (*Description, error) {
-	state, err := LoadExisting(ctx, s.repositories.Open(name))
+	state, err := LoadExisting(ctx, s.openRepository(name))
 	return describeResult(name, state, err)
 }
 

@@ -22,7 +22,7 @@ func (s *Service) openPair(actor string, source, target reponame.Name) (*reposit
 	if source == target {
 		return nil, newRejection(target, repostate.Invalid, "the new name must differ from the current name")
 	}
-	return &repositoryPair{actor: actor, source: s.repositories.Open(source), target: s.repositories.Open(target)}, nil
+	return &repositoryPair{actor: actor, source: s.openRepository(source), target: s.openRepository(target)}, nil
 }
 
 func (p *repositoryPair) syncStates(ctx context.Context) error {

@@ -26,7 +26,7 @@ func (s *Service) Create(ctx context.Context, actor string, name reponame.Name, 
 		return nil, err
 	}
 	settings := repostate.Settings{Format: options.Format, Head: head, HeadIsExplicit: head != ""}
-	state, err := commitOperation(ctx, s.repositories.Open(name), repostate.Operation{Actor: actor, Create: &repostate.Create{Settings: settings}})
+	state, err := commitOperation(ctx, s.openRepository(name), repostate.Operation{Actor: actor, Create: &repostate.Create{Settings: settings}})
 	return describeResult(name, state, err)
 }
 
@@ -44,7 +44,7 @@ func (s *Service) Configure(ctx context.Context, actor string, name reponame.Nam
 	if err := s.checkNameLengths(name, slices.Concat([]string{configure.Head}, configure.Protect, configure.Unprotect)...); err != nil {
 		return nil, err
 	}
-	repo := s.repositories.Open(name)
+	repo := s.openRepository(name)
 	state, err := LoadExisting(ctx, repo)
 	if err != nil || configure.Head == "" && len(configure.Protect)+len(configure.Unprotect) == 0 {
 		return describeResult(name, state, err)
@@ -68,7 +68,7 @@ type Deletion struct {
 // Delete deletes a repository, which stays restorable for the retention period.
 // On the old name of a renamed repository it removes only the redirect.
 func (s *Service) Delete(ctx context.Context, actor string, name reponame.Name) (*Deletion, error) {
-	state, err := commitOperation(ctx, s.repositories.Open(name), repostate.Operation{Actor: actor, Delete: &repostate.Delete{}})
+	state, err := commitOperation(ctx, s.openRepository(name), repostate.Operation{Actor: actor, Delete: &repostate.Delete{}})
 	if err != nil {
 		return nil, err
 	}

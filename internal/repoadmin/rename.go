@@ -20,6 +20,9 @@ func (s *Service) Rename(ctx context.Context, actor string, source, target repon
 		if err := pair.syncSourceThenTarget(ctx); err != nil {
 			return nil, err
 		}
+		if pair.targetState.RenamedFrom == source && pair.targetState.OriginSlot > pair.sourceState.Slot {
+			continue // A concurrent call created the target between the two reads.
+		}
 		if pair.sourceState.Status == repostate.Redirected && pair.isTargetCreated() {
 			return describeResult(target, pair.targetState, nil)
 		}

@@ -14,7 +14,7 @@ import (
 // Restore brings a deleted repository back as it was after slot, or just before
 // its latest deletion if slot is 0.
 func (s *Service) Restore(ctx context.Context, actor string, name reponame.Name, slot uint64) (*Description, error) {
-	repo := s.repositories.Open(name)
+	repo := s.openRepository(name)
 	state, err := repo.Log.Sync(ctx)
 	if err != nil {
 		return nil, err

@@ -27,7 +27,7 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 	if err := refname.Validate(refName); err != nil {
 		return nil, newRejection(name, repostate.Invalid, "%v", err)
 	}
-	repo := s.repositories.Open(name)
+	repo := s.openRepository(name)
 	state, err := LoadExisting(ctx, repo)
 	if err != nil {
 		return nil, err

@@ -17,14 +17,14 @@ import (
 
 // Service administers repositories. It checks no permission, and is safe for concurrent use.
 type Service struct {
-	store        objstore.Store
-	repositories *repository.Manager
-	ingester     *ingest.Service
+	store          objstore.Store
+	openRepository func(reponame.Name) *repository.Repository
+	ingester       *ingest.Service
 }
 
 // NewService returns a Service for the repositories in store.
-func NewService(store objstore.Store, repositories *repository.Manager, ingester *ingest.Service) *Service {
-	return &Service{store: store, repositories: repositories, ingester: ingester}
+func NewService(store objstore.Store, openRepository func(reponame.Name) *repository.Repository, ingester *ingest.Service) *Service {
+	return &Service{store: store, openRepository: openRepository, ingester: ingester}
 }
 
 // RejectionError is a final refusal, after which nothing has changed.
