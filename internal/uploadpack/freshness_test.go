@@ -1,0 +1,109 @@
+package uploadpack_test
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/objstore/storetest"
+	"github.com/veltrane/packlog/internal/repository/repotest"
+	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/uploadpack"
+)
+
+const storeLatency = 55 * time.Millisecond
+
+func TestStaleInstanceSyncsWhenItMust(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		request           uploadpack.Request
+		body, expectedEnd string
+	}{
+		"listing":         {requestV2, "command=ls-refs|0001|ref-prefix refs/heads/new|0000", "<5> refs/heads/new|0000"},
+		"unknown want":    {requestV2, "command=fetch|0001|want <5>|done|0000", "packfile"},
+		"push.negotiate":  {requestV2, "command=fetch|0001|wait-for-done|have <5>|0000", "ACK <5>|0000"},
+		"deepen-not":      {requestV2, "command=fetch|0001|want <3>|deepen-not old|done|0000", "shallow <2>|0001|packfile"},
+		"v0 earlier ACKs": {uploadpack.Request{}, "want <3> multi_ack_detailed|0000|have <5>|done", "ACK <5> common|ACK <5>"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			history := storeLinearHistory(t, 3)
+			repotest.CreateRefs(t, repotest.OpenRepository(t, history.store), history.git,
+				map[string]object.ID{"refs/heads/new": history.commits[4], "refs/heads/old": history.commits[0]})
+
+			actual, err := sendRequest(t, newService(uploadpack.Options{}), history.repo, test.request, encodePackets(history.expandText(test.body)))
+
+			require.NoError(t, err)
+			assert.Regexp(t, history.expandText(test.expectedEnd)+"$", strings.Join(actual.lines, "\n"))
+		})
+	}
+}
+
+func TestWarmInstanceSendsNoStoreRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := newService(uploadpack.Options{})
+		history := storeLinearHistory(t, 5)
+		store := storetest.NewRecorder(history.store, storeLatency)
+		repo := repotest.OpenRepository(t, store)
+		_, err := sendRequest(t, service, repo, requestV2, history.encodeFetch("want <5>"))
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		store.Reset()
+
+		require.NoError(t, service.Advertise(t.Context(), repo, requestV2, io.Discard))
+		_, err = sendRequest(t, service, repo, requestV2, history.encodeFetch("want <4>|have <2>"))
+
+		require.NoError(t, err)
+		assert.Empty(t, store.GetStats().Requests)
+	})
+}
+
+func TestCachedStateOfDeletedRepositoryExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := newService(uploadpack.Options{})
+		history := storeLinearHistory(t, 5)
+		result, err := repotest.OpenRepository(t, history.store).Log.Submit(t.Context(), repostate.Operation{Delete: &repostate.Delete{}}, nil)
+		require.NoError(t, err)
+		require.True(t, result.Verdict.IsAccepted())
+		time.Sleep(11 * time.Second)
+
+		_, err = sendRequest(t, service, history.repo, requestV2, history.encodeFetch("want <5>"))
+
+		assert.ErrorIs(t, err, uploadpack.ErrRepositoryNotFound)
+	})
+}
+
+// The 60 commits of the uncompacted half are in 15 uploads. A walk that read
+// them one after another would need more round trips than these.
+func TestColdFetchOverlapsStoreReads(t *testing.T) {
+	history := repotest.GenerateHistory(t, repotest.HistoryOptions{Seed: 1, CommitCount: 120})
+	wantTip := fmt.Sprintf("want %s\n", history.Commits[119])
+	for name, test := range map[string]struct {
+		arguments     string
+		maxRoundTrips int
+	}{
+		"full":        {repotest.FormatLines("want ", history.Commits), 3},
+		"one branch":  {wantTip, 6},
+		"depth 1":     {wantTip + "deepen 1\n", 4},
+		"depth 50":    {wantTip + "deepen 50\n", 6},
+		"incremental": {wantTip + fmt.Sprintf("thin-pack\nhave %s\n", history.Commits[70]), 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				service := newService(uploadpack.Options{})
+				store := storetest.NewRecorder(repotest.StoreHistory(t, history, 60), storeLatency)
+
+				_, err := sendRequest(t, service, repotest.OpenRepository(t, store), requestV2, encodeFetch(object.SHA1, test.arguments+"done\n"))
+
+				require.NoError(t, err)
+				assert.LessOrEqual(t, store.GetStats().RoundTrips, test.maxRoundTrips)
+			})
+		})
+	}
+}
