@@ -58,7 +58,7 @@ func TestFetchNegotiatesPastLocalCommits(t *testing.T) {
 func TestShallowCloneDeepens(t *testing.T) {
 	runForEachProtocol(t, func(t *testing.T, _, client *Workspace, remote string) {
 		for _, step := range []struct{ command, expectedCount string }{
-			{"clone --depth=1 " + remote + " .", "1"},
+			{"clone --no-tags --depth=1 " + remote + " .", "1"},
 			{"fetch --shallow-exclude=v1", "2"},
 			{"fetch --deepen=1", "3"},
 			{"fetch --depth=4", "4"},

@@ -62,11 +62,7 @@ func (h *GitHandler) serveFetch(response http.ResponseWriter, request gitRequest
 	if err != nil {
 		return err
 	}
-	err = h.UploadPack.ServeStateless(request.Context(), request.repository, describeFetch(response, request.Request), body, response)
-	if errors.Is(err, uploadpack.ErrRepositoryNotFound) {
-		return reportMissingRepository(response, request)
-	}
-	return err
+	return h.UploadPack.ServeStateless(request.Context(), request.repository, describeFetch(response, request.Request), body, response)
 }
 
 func (h *GitHandler) servePush(response http.ResponseWriter, request gitRequest) error {

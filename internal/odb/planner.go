@@ -52,6 +52,8 @@ type packPlanner struct {
 	members       *roaring.Bitmap
 	clientObjects *roaring.Bitmap
 	deltaBases    map[object.ID]object.ID
+	// descendants maps an unsent delta base to the first planned object that depends on it.
+	descendants map[location]object.ID
 	// verbatimCount is the number of last entries that are adjacent and unchanged.
 	verbatimCount uint32
 }
@@ -139,13 +141,22 @@ func (p *packPlanner) addBaseID(id object.ID) int32 {
 // planWholeObject turns step into a stepEncode if its entry is not reusable, or
 // if the client has a base for it.
 func (p *packPlanner) planWholeObject(step *packStep, row *storedpack.Row, isReusable bool) error {
-	if baseID := p.deltaBases[row.GetID()]; !baseID.IsZero() && row.Size <= maxDeltaObjectBytes {
+	baseID := p.deltaBases[row.GetID()]
+	if !isReusable {
+		related, err := p.findRelatedBase(step.first, row)
+		if err != nil {
+			return err
+		}
+		baseID = cmp.Or(baseID, related)
+	}
+	if !baseID.IsZero() && row.Size <= maxDeltaObjectBytes {
 		var baseRow storedpack.Row
 		base, err := p.view.locate(p.access, &baseID, &baseRow)
 		if err != nil {
 			return err
 		}
-		if base != noLocation && !p.members.Contains(base) && baseRow.Type == row.Type && baseRow.Size <= maxDeltaObjectBytes {
+		isAvailable := base != noLocation && (base < step.first || !p.members.Contains(base))
+		if isAvailable && baseRow.Type == row.Type && baseRow.Size <= maxDeltaObjectBytes {
 			step.base, isReusable = p.addBaseID(baseID), false
 		}
 	}

@@ -3,34 +3,23 @@ package uploadpack
 import (
 	"context"
 	"crypto/sha256"
-	"math"
 	"sync"
 	"time"
 
+	"github.com/veltrane/packlog/internal/odb"
 	"github.com/veltrane/packlog/internal/odb/memcache"
 )
 
-// resultIdleTimeout is the longest time that an unused result stays cached.
+// resultIdleTimeout is the longest time that an unused plan stays cached.
 const resultIdleTimeout = time.Minute
 
 type resultKey [sha256.Size]byte
 
-// result is what the cache knows about one request. Without data it records
-// only that the request has been seen.
-type result struct {
-	// data is the pack in sideband packets, ready to be written.
-	data        []byte
-	objectCount int
-	// isOversized means that the pack is too large to cache.
-	isOversized bool
-}
-
-// resultCache lets identical requests share one pack, whether they arrive
-// together or one after another.
+// resultCache lets identical requests share one pack plan, whether they arrive
+// together or one after another. It holds plans and not packs, because a pack
+// would be a second copy of cached blocks: see journal/clone-results.md.
 type resultCache struct {
-	results *memcache.Cache[resultKey, result]
-	// maxResultSize limits the data of one result.
-	maxResultSize int64
+	plans *memcache.Cache[resultKey, *odb.PackPlan]
 
 	mutex  sync.Mutex
 	claims map[resultKey]*claim
@@ -38,73 +27,60 @@ type resultCache struct {
 
 func newResultCache(maxSize int64) *resultCache {
 	return &resultCache{
-		results:       memcache.New(memcache.Options[resultKey, result]{MaxBytes: maxSize, IdleTimeout: resultIdleTimeout}),
-		maxResultSize: min(maxSize/2, math.MaxInt32),
-		claims:        map[resultKey]*claim{},
+		plans:  memcache.New(memcache.Options[resultKey, *odb.PackPlan]{MaxBytes: maxSize, IdleTimeout: resultIdleTimeout}),
+		claims: map[resultKey]*claim{},
 	}
 }
 
-// claim is the duty to generate one result, for which identical requests wait.
+// claim marks a plan that one request is making, for which identical requests wait.
 type claim struct {
-	cache *resultCache
-	key   resultKey
-	// isRepeated, guarded by cache.mutex, means that another request has had the same key.
-	isRepeated bool
-	// result may be read once finished is closed.
-	result   result
-	finished chan struct{}
+	// plan may be read once released is closed. It is nil if the request failed.
+	plan     *odb.PackPlan
+	released chan struct{}
 }
 
-// getResult returns a result with data, waiting for one that is being
-// generated. Otherwise it returns a claim, which the caller must finish.
-func (c *resultCache) getResult(ctx context.Context, key resultKey) (result, *claim, error) {
+// getPlan returns the plan of key, and waits for it if another request is
+// making it. If there is none, the caller must make it and call releaseClaim.
+func (c *resultCache) getPlan(ctx context.Context, key resultKey) (*odb.PackPlan, error) {
 	for {
-		cached, current, isOwner := c.findOrClaim(key)
-		if current == nil || isOwner {
-			return cached, current, nil
+		plan, other := c.findOrClaim(key)
+		if other == nil {
+			return plan, nil
 		}
 		select {
-		case <-current.finished:
+		case <-other.released:
 		case <-ctx.Done():
-			return result{}, nil, context.Cause(ctx)
+			return nil, context.Cause(ctx)
 		}
-		if current.result.data != nil {
-			return current.result, nil, nil
+		if other.plan != nil {
+			return other.plan, nil
 		}
 	}
 }
 
-func (c *resultCache) findOrClaim(key resultKey) (cached result, current *claim, isOwner bool) {
+// findOrClaim returns the cached plan or another request's claim. If both are nil, it has claimed key.
+func (c *resultCache) findOrClaim(key resultKey) (*odb.PackPlan, *claim) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	cached, isKnown := c.results.Get(key)
-	if cached.data != nil {
-		return cached, nil, false
+	if plan, found := c.plans.Get(key); found {
+		return plan, nil
 	}
-	if current = c.claims[key]; current != nil {
-		current.isRepeated = true
-		return result{}, current, false
+	other := c.claims[key]
+	if other == nil {
+		c.claims[key] = &claim{released: make(chan struct{})}
 	}
-	current = &claim{cache: c, key: key, isRepeated: isKnown, result: cached, finished: make(chan struct{})}
-	if !cached.isOversized { // Nobody gains by waiting for a pack that will not be shared.
-		c.claims[key] = current
-	}
-	return result{}, current, true
+	return nil, other
 }
 
-func (c *claim) checkRepeated() bool {
-	c.cache.mutex.Lock()
-	defer c.cache.mutex.Unlock()
-	return c.isRepeated
-}
-
-// finishClaim publishes c.result and wakes the waiting requests. Further calls have no effect.
-func (c *claim) finishClaim() {
-	c.cache.mutex.Lock()
-	defer c.cache.mutex.Unlock()
-	if c.cache.claims[c.key] == c {
-		c.cache.results.Set(c.key, c.result, int64(cap(c.result.data)))
-		delete(c.cache.claims, c.key)
-		close(c.finished)
+// releaseClaim caches plan, unless it is nil, and wakes the requests that wait for key.
+func (c *resultCache) releaseClaim(key resultKey, plan *odb.PackPlan) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if plan != nil {
+		c.plans.Set(key, plan, plan.GetMemorySize())
 	}
+	held := c.claims[key]
+	delete(c.claims, key)
+	held.plan = plan
+	close(held.released)
 }

@@ -2,91 +2,110 @@ package uploadpack
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/odb"
 )
 
+const (
+	// packetBufferSize joins small pack entries into one sideband packet.
+	packetBufferSize = 16 << 10
+	// outputBufferSize joins sideband packets into one system call.
+	outputBufferSize = 256 << 10
+)
+
+var (
+	packetBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, packetBufferSize) }}
+	outputBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, outputBufferSize) }}
+)
+
+// bufferedOutput holds a pooled buffer only between its first write and its
+// next flush, so that a queued request holds none.
+type bufferedOutput struct {
+	pool        *sync.Pool
+	destination io.Writer
+	buffer      *bufio.Writer
+}
+
+func (b *bufferedOutput) Write(data []byte) (int, error) {
+	if b.buffer == nil {
+		b.buffer = b.pool.Get().(*bufio.Writer)
+		b.buffer.Reset(b.destination)
+	}
+	return b.buffer.Write(data)
+}
+
+// Flush flushes the destination too.
+func (b *bufferedOutput) Flush() error {
+	if err := b.releaseBuffer(); err != nil {
+		return err
+	}
+	return protocol.FlushOutput(b.destination)
+}
+
+// releaseBuffer writes what is buffered.
+func (b *bufferedOutput) releaseBuffer() error {
+	if b.buffer == nil {
+		return nil
+	}
+	err := b.buffer.Flush()
+	b.buffer.Reset(nil)
+	b.pool.Put(b.buffer)
+	b.buffer = nil
+	return err
+}
+
 // packChannel sends a pack with progress and keepalives, or bare to a client without a sideband.
 type packChannel struct {
-	output io.Writer
+	output bufferedOutput
 	// sideband is nil for a bare pack.
 	sideband      *protocol.SidebandWriter
 	isQuiet       bool
 	stopKeepalive func()
 }
 
-func newPackChannel(output io.Writer, options packOptions) *packChannel {
-	channel := &packChannel{output: output, isQuiet: options.isQuiet, stopKeepalive: func() {}}
-	if options.sidebandSize > 0 {
-		channel.sideband = protocol.NewSidebandWriter(output, options.sidebandSize)
-	}
-	return channel
-}
-
 func openPackChannel(output io.Writer, options packOptions, keepaliveInterval time.Duration) *packChannel {
-	channel := newPackChannel(output, options)
-	if channel.sideband != nil {
+	channel := &packChannel{output: bufferedOutput{pool: &outputBuffers, destination: output}, isQuiet: options.isQuiet}
+	if options.sidebandSize > 0 {
+		channel.sideband = protocol.NewSidebandWriter(&channel.output, options.sidebandSize)
 		channel.stopKeepalive = protocol.StartKeepalive(keepaliveInterval, channel.sideband.WriteKeepalive)
 	}
 	return channel
 }
 
-func (c *packChannel) writeResult(cached result) error {
-	c.stopKeepalive()
-	if err := c.writeObjectCount(cached.objectCount); err != nil {
-		return err
+func (c *packChannel) writePack(ctx context.Context, plan *odb.PackPlan) error {
+	if c.sideband == nil {
+		return plan.Write(ctx, &c.output)
 	}
-	if _, err := c.output.Write(cached.data); err != nil {
-		return err
+	if !c.isQuiet {
+		if err := c.sideband.WriteProgress(fmt.Sprintf("Enumerating objects: %d, done.\n", plan.ObjectCount())); err != nil {
+			return err
+		}
 	}
-	return c.writeEnd()
-}
-
-func (c *packChannel) streamPack(ctx context.Context, plan *odb.PackPlan) error {
-	if err := c.writeObjectCount(plan.ObjectCount()); err != nil {
-		return err
-	}
-	if err := c.writeData(ctx, plan); err != nil {
+	packets := bufferedOutput{pool: &packetBuffers, destination: c.sideband}
+	if err := cmp.Or(plan.Write(ctx, &packets), packets.releaseBuffer()); err != nil {
 		return err
 	}
 	c.stopKeepalive()
-	return c.writeEnd()
-}
-
-func (c *packChannel) writeData(ctx context.Context, plan *odb.PackPlan) error {
-	if c.sideband == nil {
-		return plan.Write(ctx, c.output)
-	}
-	packets := bufio.NewWriterSize(c.sideband, c.sideband.MaxDataSize())
-	if err := plan.Write(ctx, packets); err != nil {
-		return err
-	}
-	return packets.Flush()
-}
-
-func (c *packChannel) writeObjectCount(count int) error {
-	if c.sideband == nil || c.isQuiet {
-		return nil
-	}
-	return c.sideband.WriteProgress(fmt.Sprintf("Enumerating objects: %d, done.\n", count))
-}
-
-func (c *packChannel) writeEnd() error {
-	if c.sideband == nil {
-		return nil
-	}
 	return c.sideband.Close()
 }
 
 // writeError sends a fatal error. A bare pack cannot carry one: the client finds it truncated.
-func (c *packChannel) writeError(message string) error {
-	if c.sideband == nil {
-		return nil
+func (c *packChannel) writeError(message string) {
+	if c.sideband != nil {
+		_ = c.sideband.WriteError(message) // The client may be gone.
 	}
-	return c.sideband.WriteError(message)
+}
+
+func (c *packChannel) closeChannel() error {
+	if c.sideband != nil {
+		c.stopKeepalive()
+	}
+	return c.output.releaseBuffer()
 }

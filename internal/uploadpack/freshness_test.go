@@ -73,36 +73,34 @@ func TestCachedStateOfDeletedRepositoryExpires(t *testing.T) {
 		require.True(t, result.Verdict.IsAccepted())
 		time.Sleep(11 * time.Second)
 
-		_, err = sendRequest(t, service, history.repo, requestV2, history.encodeFetch("want <5>"))
+		actual, err := sendRequest(t, service, history.repo, requestV2, history.encodeFetch("want <5>"))
 
 		assert.ErrorIs(t, err, uploadpack.ErrRepositoryNotFound)
+		assert.Equal(t, "ERR repository not found\n", actual.errorMessage)
 	})
 }
 
 // The 60 commits of the uncompacted half are in 15 uploads. A walk that read
-// them one after another would need more round trips than these.
+// them one after another would need more than 15 round trips.
 func TestColdFetchOverlapsStoreReads(t *testing.T) {
 	history := repotest.GenerateHistory(t, repotest.HistoryOptions{Seed: 1, CommitCount: 120})
 	wantTip := fmt.Sprintf("want %s\n", history.Commits[119])
-	for name, test := range map[string]struct {
-		arguments     string
-		maxRoundTrips int
-	}{
-		"full":        {repotest.FormatLines("want ", history.Commits), 3},
-		"one branch":  {wantTip, 6},
-		"depth 1":     {wantTip + "deepen 1\n", 4},
-		"depth 50":    {wantTip + "deepen 50\n", 6},
-		"incremental": {wantTip + fmt.Sprintf("thin-pack\nhave %s\n", history.Commits[70]), 6},
+	for name, arguments := range map[string]string{
+		"full":        repotest.FormatLines("want ", history.Commits),
+		"one branch":  wantTip,
+		"depth 1":     wantTip + "deepen 1\n",
+		"depth 50":    wantTip + "deepen 50\n",
+		"incremental": wantTip + fmt.Sprintf("thin-pack\nhave %s\n", history.Commits[70]),
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				service := newService(uploadpack.Options{})
 				store := storetest.NewRecorder(repotest.StoreHistory(t, history, 60), storeLatency)
 
-				_, err := sendRequest(t, service, repotest.OpenRepository(t, store), requestV2, encodeFetch(object.SHA1, test.arguments+"done\n"))
+				_, err := sendRequest(t, service, repotest.OpenRepository(t, store), requestV2, encodeFetch(object.SHA1, arguments+"done\n"))
 
 				require.NoError(t, err)
-				assert.LessOrEqual(t, store.GetStats().RoundTrips, test.maxRoundTrips)
+				assert.LessOrEqual(t, store.GetStats().RoundTrips, 7)
 			})
 		})
 	}

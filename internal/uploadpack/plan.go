@@ -71,8 +71,8 @@ func (f *fetch) addFollowingTags(ctx context.Context, objects *odb.ObjectSet) er
 // a cached result stays valid while pushes to other refs arrive.
 func (f *fetch) getResultKey() resultKey {
 	request, query := f.request, &f.query
-	data := fmt.Appendf(nil, "%s\x00%d %s %t %t %d\x00", f.repo.Name, f.state.CreatedSlot,
-		query.Filter, request.isThin, request.usesOffsetDeltas, request.sidebandSize)
+	data := fmt.Appendf(nil, "%s\x00%d %s %t %t\x00", f.repo.Name, f.state.CreatedSlot,
+		query.Filter, request.isThin, request.usesOffsetDeltas)
 	for _, ids := range [][]object.ID{
 		query.Wants.Commits, query.Wants.Trees, query.Wants.Blobs, query.Wants.Tags, sortIDs(query.Haves),
 		query.ClientShallow, query.ShallowUpdate.Shallow, query.ShallowUpdate.Unshallow,

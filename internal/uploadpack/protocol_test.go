@@ -167,7 +167,6 @@ func TestAbsentRepositoryWritesNothing(t *testing.T) {
 	for _, err := range []error{
 		service.Advertise(t.Context(), repo, uploadpack.Request{}, &output),
 		service.Advertise(t.Context(), repo, requestV2, &output),
-		service.ServeStateless(t.Context(), repo, requestV2, strings.NewReader(encodePackets("command=ls-refs\n0000")), &output),
 		service.ServeStateful(t.Context(), repo, requestV2, strings.NewReader(""), &output),
 	} {
 		assert.ErrorIs(t, err, uploadpack.ErrRepositoryNotFound)

@@ -1,26 +1,21 @@
 package uploadpack
 
 import (
-	"bytes"
+	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	"github.com/veltrane/packlog/internal/odb"
 )
 
 const (
-	// maxEagerResultSize is the size up to which a clone is cached on its first
-	// request. Other packs must be requested twice: most never are.
-	maxEagerResultSize = 8 << 20
-	// maxStreamingAdmission bounds how long a slow client keeps others queued.
-	maxStreamingAdmission = time.Second
+	// maxUnqueuedPackSize is the size up to which a cached plan is sent without
+	// admission, so that shallow clones do not queue behind full ones.
+	maxUnqueuedPackSize = 16 << 20
+	// maxWriteHoldTime bounds how long a slow client keeps other requests waiting.
+	maxWriteHoldTime = time.Second
 )
-
-// admissionError reports that Options.Admit refused a request.
-type admissionError struct{ cause error }
-
-func (e *admissionError) Error() string { return "upload-pack: " + e.cause.Error() }
-func (e *admissionError) Unwrap() error { return e.cause }
 
 // sendPack ends a response with the pack of fetch.
 func (s *session) sendPack(ctx context.Context, fetch *fetch) error {
@@ -28,61 +23,63 @@ func (s *session) sendPack(ctx context.Context, fetch *fetch) error {
 		return err
 	}
 	channel := openPackChannel(s.output, fetch.request.packOptions, s.service.options.KeepaliveInterval)
-	defer channel.stopKeepalive()
-	s.writeError = channel.writeError
-	if err := s.service.writePack(ctx, fetch, channel); err != nil {
-		return err
+	err := s.service.writePack(ctx, fetch, channel)
+	if err != nil {
+		s.isErrorReported = true
+		channel.writeError(describeError(err))
 	}
-	s.writeError = s.writeErrorPacket
+	if closeErr := channel.closeChannel(); err != nil || closeErr != nil {
+		return cmp.Or(err, closeErr)
+	}
 	return s.endResponse()
 }
 
 func (s *Service) writePack(ctx context.Context, fetch *fetch, channel *packChannel) error {
-	cached, claim, err := s.results.getResult(ctx, fetch.getResultKey())
+	key := fetch.getResultKey()
+	plan, err := s.results.getPlan(ctx, key)
 	if err != nil {
 		return err
 	}
-	s.options.OnResultCacheLookup(claim == nil)
-	if claim == nil {
-		return channel.writeResult(cached)
+	s.options.OnResultCacheLookup(plan != nil)
+	if plan == nil {
+		return s.writeNewPack(ctx, fetch, key, channel)
 	}
-	defer claim.finishClaim()
-	release, err := s.options.Admit(ctx, string(fetch.repo.Name))
-	if err != nil {
-		return &admissionError{cause: err}
+	if plan.EstimateSize() > maxUnqueuedPackSize {
+		release, err := s.admitFetch(ctx, fetch)
+		if err != nil {
+			return err
+		}
+		defer release()
+		defer time.AfterFunc(maxWriteHoldTime, release).Stop()
 	}
-	defer release()
-	plan, err := fetch.planPack(ctx)
-	if err != nil {
-		return err
-	}
-	if err := claim.cacheIfUseful(ctx, fetch, plan); err != nil {
-		return err
-	}
-	claim.finishClaim()
-	if claim.result.data != nil {
-		release()
-		return channel.writeResult(claim.result)
-	}
-	defer time.AfterFunc(maxStreamingAdmission, release).Stop()
-	return channel.streamPack(ctx, plan)
+	return channel.writePack(ctx, plan)
 }
 
-// cacheIfUseful generates the pack into c.result if another request is likely to use it.
-func (c *claim) cacheIfUseful(ctx context.Context, fetch *fetch, plan *odb.PackPlan) error {
-	size := plan.EstimateSize()
-	if c.result.isOversized || size > c.cache.maxResultSize {
-		c.result.isOversized = true
-		return nil
-	}
-	isSmallClone := size <= maxEagerResultSize && len(fetch.query.Haves) == 0 && len(fetch.query.Wants.Commits) > 0
-	if !isSmallClone && !c.checkRepeated() {
-		return nil
-	}
-	buffer := bytes.NewBuffer(make([]byte, 0, size+size/64+bytes.MinRead))
-	if err := newPackChannel(buffer, fetch.request.packOptions).writeData(ctx, plan); err != nil {
+// writeNewPack plans and writes the pack of the claimed key. Identical requests
+// wait for the first write too, because that computes and caches the checksum
+// and the new deltas.
+func (s *Service) writeNewPack(ctx context.Context, fetch *fetch, key resultKey, channel *packChannel) error {
+	var plan *odb.PackPlan
+	releaseClaim := sync.OnceFunc(func() { s.results.releaseClaim(key, plan) })
+	defer releaseClaim()
+	release, err := s.admitFetch(ctx, fetch)
+	if err != nil {
 		return err
 	}
-	c.result = result{data: buffer.Bytes(), objectCount: plan.ObjectCount()}
-	return nil
+	defer release()
+	if plan, err = fetch.planPack(ctx); err != nil {
+		return err
+	}
+	defer time.AfterFunc(maxWriteHoldTime, func() {
+		release()
+		releaseClaim()
+	}).Stop()
+	return channel.writePack(ctx, plan)
+}
+
+func (s *Service) admitFetch(ctx context.Context, fetch *fetch) (release func(), err error) {
+	if release, err = s.options.Admit(ctx, string(fetch.repo.Name)); err != nil {
+		return nil, &admissionError{cause: err}
+	}
+	return sync.OnceFunc(release), nil
 }

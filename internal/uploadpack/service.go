@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"time"
 
@@ -25,28 +24,15 @@ const (
 	DefaultMaxNegotiationBytes = 64 << 20
 )
 
-var (
-	// ErrRepositoryNotFound reports a repository that is absent, deleted or renamed.
-	ErrRepositoryNotFound = errors.New("repository not found")
-	// ErrInvalidRequest reports a request that is malformed, exceeds a limit,
-	// or names an object or ref that the repository lacks.
-	ErrInvalidRequest = errors.New("upload-pack")
-)
-
-func newRequestError(format string, arguments ...any) error {
-	return fmt.Errorf("%w: %w", ErrInvalidRequest, fmt.Errorf(format, arguments...))
-}
-
 // Options configures a Service. Only Refs is required.
 type Options struct {
 	Refs *advertise.Cache
-	// ResultCacheBytes limits the memory for packs that identical requests share.
+	// ResultCacheBytes limits the memory for the pack plans that identical requests share.
 	ResultCacheBytes int64
 	// MaxNegotiationBytes limits what a client may send for one fetch or ls-refs.
 	MaxNegotiationBytes int64
 	KeepaliveInterval   time.Duration
-	// Admit blocks until a pack of the named repository may be generated. Its
-	// result may be called more than once, and concurrently.
+	// Admit blocks until a pack of the named repository may be generated.
 	Admit func(ctx context.Context, repositoryName string) (release func(), err error)
 	// OnResultCacheLookup is called once for each pack that is sent.
 	OnResultCacheLookup func(isHit bool)
@@ -89,15 +75,11 @@ func (s *Service) Advertise(ctx context.Context, repo *repository.Repository, re
 }
 
 // ServeStateless answers one request of smart HTTP. It reports an error to the
-// client too, except ErrRepositoryNotFound, for which it writes nothing.
+// client too.
 func (s *Service) ServeStateless(ctx context.Context, repo *repository.Repository, request Request, input io.Reader, output io.Writer) error {
 	session := s.newSession(repo, request, input, output)
 	session.isStateless = true
-	err := session.serveRequests(ctx)
-	if errors.Is(err, ErrRepositoryNotFound) {
-		return err
-	}
-	return session.reportError(err)
+	return session.reportError(session.serveRequests(ctx))
 }
 
 // ServeStateful writes the advertisement and answers requests until the client

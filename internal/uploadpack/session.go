@@ -2,13 +2,11 @@ package uploadpack
 
 import (
 	"context"
-	"errors"
 	"io"
 
 	"github.com/veltrane/packlog/internal/advertise"
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/git/protocol"
-	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
 )
 
@@ -23,8 +21,8 @@ type session struct {
 	// pending holds the packets that are not yet written. An HTTP/1 server
 	// cannot read a request once it has started the response.
 	pending []byte
-	// writeError sends a fatal error in the way that the client expects at this point.
-	writeError func(message string) error
+	// isErrorReported means that the pack channel has already sent the error.
+	isErrorReported bool
 }
 
 func (s *Service) newSession(repo *repository.Repository, request Request, input io.Reader, output io.Writer) *session {
@@ -32,7 +30,6 @@ func (s *Service) newSession(repo *repository.Repository, request Request, input
 	if input != nil {
 		session.input = newLineReader(input, s.options.MaxNegotiationBytes)
 	}
-	session.writeError = session.writeErrorPacket
 	return session
 }
 
@@ -83,23 +80,10 @@ func (s *session) writeListing(listing *advertise.Response) error {
 	return s.endResponse()
 }
 
-func (s *session) writeErrorPacket(message string) error {
-	return errors.Join(protocol.WriteError(s.output, message), protocol.FlushOutput(s.output))
-}
-
-// reportError sends err to the client and returns it. The text of an internal
-// error may name store keys, so it stays in the server's log.
+// reportError sends err, if there is one, to the client and returns it.
 func (s *session) reportError(err error) error {
-	if err == nil {
-		return nil
+	if err != nil && !s.isErrorReported && protocol.WriteError(s.output, describeError(err)) == nil {
+		_ = protocol.FlushOutput(s.output) // The client may be gone.
 	}
-	message := "upload-pack: the server could not read the repository; try again"
-	var refusal *admissionError
-	if errors.Is(err, ErrInvalidRequest) || errors.Is(err, ErrRepositoryNotFound) || errors.As(err, &refusal) {
-		message = err.Error()
-	} else if errors.Is(err, objstore.ErrUnavailable) {
-		message = "upload-pack: the object store is unavailable; retry later"
-	}
-	_ = s.writeError(message) // The client may be gone.
 	return err
 }

@@ -42,29 +42,44 @@ func (h *linearHistory) encodeFetch(arguments string) string {
 }
 
 func TestQueuedIdenticalRequestsShareOnePack(t *testing.T) {
-	for name, test := range map[string]struct {
-		cacheSize     int64
-		expectedCount int32
-	}{"cached": {1 << 20, 1}, "larger than the cache": {600, 10}} {
-		t.Run(name, func(t *testing.T) {
-			queue := &slowAdmission{delay: 12 * time.Second}
-			synctest.Test(t, func(t *testing.T) {
-				service := newService(uploadpack.Options{Admit: queue.admitRequest, ResultCacheBytes: test.cacheSize})
-				history := storeLinearHistory(t, 5)
-				var clients sync.WaitGroup
-				for range 10 {
-					clients.Go(func() {
-						actual, err := sendRequest(t, service, history.repo, requestV2, history.encodeFetch("want <5>|have <1>"))
-						assert.NoError(t, err)
-						assert.Equal(t, 12, actual.countObjects(t))
-						assert.GreaterOrEqual(t, actual.keepaliveCount, 2)
-					})
-				}
-				clients.Wait()
+	synctest.Test(t, func(t *testing.T) {
+		queue := &slowAdmission{delay: 12 * time.Second}
+		history, service := storeLinearHistory(t, 5), newService(uploadpack.Options{Admit: queue.admitRequest})
+		var clients sync.WaitGroup
+		for range 10 {
+			clients.Go(func() {
+				actual, err := sendRequest(t, service, history.repo, requestV2, history.encodeFetch("want <5>|have <1>"))
+				assert.NoError(t, err)
+				assert.Equal(t, 12, actual.countObjects(t))
+				assert.Equal(t, 2, actual.keepaliveCount)
 			})
-			assert.Equal(t, test.expectedCount, queue.count.Load())
-		})
-	}
+		}
+		clients.Wait()
+		assert.EqualValues(t, 1, queue.count.Load())
+	})
+}
+
+func TestStalledClientDelaysOthersBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := admission.NewQueue(admission.Limits{MaxRunning: 1, MaxWaiting: 10})
+		history, service := storeLinearHistory(t, 5), newService(uploadpack.Options{Admit: queue.Acquire, KeepaliveInterval: time.Hour})
+		reader, stalled := io.Pipe()
+		defer reader.Close()
+		go func() {
+			assert.Error(t, service.ServeStateless(t.Context(), history.repo, requestV2, strings.NewReader(history.encodeFetch("want <5>")), stalled))
+		}()
+		_, err := io.ReadFull(reader, make([]byte, len("000dpackfile\n")))
+		require.NoError(t, err)
+		synctest.Wait()
+		start := time.Now()
+
+		for _, arguments := range []string{"want <5>", "want <4>"} {
+			_, err := sendRequest(t, service, history.repo, requestV2, history.encodeFetch(arguments))
+			require.NoError(t, err)
+		}
+
+		assert.Equal(t, time.Second, time.Since(start))
+	})
 }
 
 func TestWaitingRequestSurvivesCanceledGenerator(t *testing.T) {

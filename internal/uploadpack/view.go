@@ -2,6 +2,7 @@ package uploadpack
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -19,10 +20,13 @@ const maxStateAge = 10 * time.Second
 
 // requireRepository passes on the results of a sync, and fails if the repository does not exist.
 func requireRepository(state *repostate.State, err error) (*repostate.State, error) {
-	if err == nil && !state.Exists() {
-		return nil, ErrRepositoryNotFound
+	switch {
+	case err != nil || state.Exists():
+		return state, err
+	case state.Status == repostate.Redirected:
+		return nil, fmt.Errorf("%w: it was renamed to %s; update the remote's URL", ErrRepositoryNotFound, state.RenameTarget)
 	}
-	return state, err
+	return nil, ErrRepositoryNotFound
 }
 
 // loadState returns a recent state if that shows the repository, and fresh state otherwise.

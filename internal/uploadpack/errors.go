@@ -1,0 +1,39 @@
+package uploadpack
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/veltrane/packlog/internal/objstore"
+)
+
+var (
+	// ErrRepositoryNotFound reports a repository that is absent, deleted or renamed.
+	ErrRepositoryNotFound = errors.New("repository not found")
+	// ErrInvalidRequest reports a request that is malformed, exceeds a limit,
+	// or names an object or ref that the repository lacks.
+	ErrInvalidRequest = errors.New("upload-pack")
+)
+
+func newRequestError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %w", ErrInvalidRequest, fmt.Errorf(format, arguments...))
+}
+
+// admissionError reports that Options.Admit refused a request.
+type admissionError struct{ cause error }
+
+func (e *admissionError) Error() string { return "upload-pack: " + e.cause.Error() }
+func (e *admissionError) Unwrap() error { return e.cause }
+
+// describeError returns the message for the client. The text of an internal
+// error may name store keys, so it stays in the server's log.
+func describeError(err error) string {
+	var refusal *admissionError
+	switch {
+	case errors.Is(err, ErrInvalidRequest), errors.Is(err, ErrRepositoryNotFound), errors.As(err, &refusal):
+		return err.Error()
+	case errors.Is(err, objstore.ErrUnavailable):
+		return "upload-pack: the object store is unavailable; retry later"
+	}
+	return "upload-pack: the server could not read the repository; try again"
+}
