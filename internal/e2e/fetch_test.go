@@ -89,9 +89,9 @@ func TestFetchByIDAfterForcePush(t *testing.T) {
 		client.RunGit("init")
 
 		client.RunGit("fetch", remote, discarded)
-		result := client.TryGit("fetch", remote, strings.Repeat("1", 40))
-
 		assert.Equal(t, discarded, client.RunGit("rev-parse", "FETCH_HEAD"))
+
+		result := client.TryGit("fetch", remote, strings.Repeat("1", 40))
 		assert.NotZero(t, result.ExitCode)
 		assert.Contains(t, result.Stderr, "not our ref "+strings.Repeat("1", 40))
 	})
