@@ -1,7 +1,6 @@
 package repack_test
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -61,14 +60,15 @@ func TestOptimizedLayoutServesPartialClonesFromOneRange(t *testing.T) {
 		expected, actual = append(expected, line[:40]), append(actual, entries[len(actual)].ID.String())
 	}
 	require.ElementsMatch(t, expected, actual)
-	tip, rest := entries[:len(expected)], entries[len(expected):]
-	require.LessOrEqual(t, slices.Max(measureDepths(t, tip)), 10)
-	compareTypes := func(a, b pack.Entry) int { return cmp.Compare(a.Type, b.Type) }
-	require.True(t, slices.IsSortedFunc(tip, compareTypes))
-	require.True(t, slices.IsSortedFunc(rest, compareTypes))
+	require.LessOrEqual(t, slices.Max(measureDepths(t, entries[:len(expected)])), 10)
+	var types []string
+	for _, entry := range entries {
+		types = append(types, entry.Type.String())
+	}
+	require.Equal(t, []string{"blob", "commit", "tree", "commit", "tree", "blob"}, slices.Compact(types))
 }
 
-func TestRefTargetsPrecedeTheSnapshot(t *testing.T) {
+func TestRefTargetsPrecedeTheTrees(t *testing.T) {
 	f, git := pushHistory(t, object.SHA1, "--thin")
 	branch, err := object.SHA1.ParseID(strings.TrimSpace(string(git.RunGit(nil, "rev-parse", "main~50"))))
 	require.NoError(t, err)
@@ -78,7 +78,8 @@ func TestRefTargetsPrecedeTheSnapshot(t *testing.T) {
 	f.pushPack(builder.BuildPack())
 	f.options.Tips = append(f.options.Tips, branch)
 	entries := f.replacePacks(repack.OptimizePacks, 0)
-	require.ElementsMatch(t, append(f.options.Tips, object.SHA1.HashObject(object.TypeTag, tag)), listIDs(entries[:3]))
+	firstTree := slices.IndexFunc(entries, func(entry pack.Entry) bool { return entry.Type == object.TypeTree })
+	require.Subset(t, listIDs(entries[:firstTree]), append(f.options.Tips, object.SHA1.HashObject(object.TypeTag, tag)))
 }
 
 func TestOutputIsIndependentOfConcurrency(t *testing.T) {

@@ -21,9 +21,10 @@ var noLimits = pack.Limits{
 }
 
 // The sections of the output, in order. The tip objects are one range for a
-// depth-1 clone, and everything before the other blobs is one for a blobless clone.
+// depth-1 clone, and everything between the two sections of blobs is one for a
+// blobless clone, in which every delta keeps its distance to its base.
 var (
-	tipSections   = [...]int{object.TypeCommit: 0, object.TypeTag: 0, object.TypeTree: 1, object.TypeBlob: 2}
+	tipSections   = [...]int{object.TypeBlob: 0, object.TypeCommit: 1, object.TypeTag: 1, object.TypeTree: 2}
 	otherSections = [...]int{object.TypeCommit: 3, object.TypeTag: 4, object.TypeTree: 5, object.TypeBlob: 6}
 )
 

@@ -6,7 +6,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 )
 
-// refTargetBudget limits the stored bytes of tags, and of commits, that precede the snapshot.
+// refTargetBudget limits the stored bytes of tags, and of commits, that join the snapshot.
 const refTargetBudget = 256 << 10
 
 // markTips chooses the objects at the start of the pack, which a cold instance

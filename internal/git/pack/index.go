@@ -54,7 +54,7 @@ type ObjectVisitor func(ParsedObject) error
 type IndexOptions struct {
 	Format object.Format
 	Limits Limits
-	// SkipCollisionDetection halves the cost of SHA-1, and is only for objects
+	// SkipCollisionDetection saves about a third of the hashing, and is only for objects
 	// that passed the detection when they were pushed; see journal/pack-indexing.md.
 	SkipCollisionDetection bool
 	// SpoolDirectory holds the temporary file of a large pack.
