@@ -27,7 +27,9 @@ const (
 	receivePackService = "git-receive-pack"
 	maxIdleConnections = 4096
 	maxErrorBodySize   = 512
-	readBufferSize     = 16 << 10
+	bodyBufferSize     = 256 << 10
+	// inflatedBufferSize is small, so that a parser that stops early saves the rest of the inflation.
+	inflatedBufferSize = 4 << 10
 )
 
 // Options configures a Client.
@@ -152,8 +154,8 @@ type responseDecoder struct {
 
 var responseDecoders = sync.Pool{New: func() any {
 	return &responseDecoder{
-		body:     bufio.NewReaderSize(nil, readBufferSize),
-		inflated: bufio.NewReaderSize(nil, readBufferSize),
+		body:     bufio.NewReaderSize(nil, bodyBufferSize),
+		inflated: bufio.NewReaderSize(nil, inflatedBufferSize),
 	}
 }}
 
@@ -178,6 +180,6 @@ func readResponse(response *http.Response, parse func(*pktline.Reader) error) er
 		return err
 	}
 	// The answer is complete: an error in the remaining bytes only costs the connection.
-	_, _ = source.WriteTo(io.Discard)
+	_, _ = decoder.body.WriteTo(io.Discard)
 	return nil
 }

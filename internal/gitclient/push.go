@@ -83,7 +83,8 @@ func (c *Client) Push(ctx context.Context, repository string, request PushReques
 }
 
 // GetAdvertisedRefs requests the receive-pack advertisement and returns the
-// values of those refs in names that exist.
+// values of those refs in names that exist. It receives all of the advertisement,
+// but parses it only until it has found every name.
 func (c *Client) GetAdvertisedRefs(ctx context.Context, repository string, names ...string) (map[string]object.ID, error) {
 	requested := make(map[string]bool, len(names))
 	for _, name := range names {
@@ -95,6 +96,9 @@ func (c *Client) GetAdvertisedRefs(ctx context.Context, repository string, names
 			line, _, _ = bytes.Cut(line, []byte{0})
 			if id, name, _ := bytes.Cut(line, []byte{' '}); requested[string(name)] {
 				values[string(name)], err = object.SHA1.ParseID(string(id))
+			}
+			if err == nil && len(values) == len(requested) {
+				return errStopReading
 			}
 			return err
 		})

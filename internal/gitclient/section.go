@@ -23,6 +23,9 @@ func readLine(packets *pktline.Reader) (pktline.Kind, []byte, error) {
 	return kind, line, err
 }
 
+// errStopReading makes readAdvertisement succeed without visiting the remaining lines.
+var errStopReading = errors.New("stop reading")
+
 // readSection calls visit for each line, and returns the kind of the control packet that follows them.
 func readSection(packets *pktline.Reader, visit func(line []byte) error) (pktline.Kind, error) {
 	for {
@@ -47,6 +50,9 @@ func readAdvertisement(packets *pktline.Reader, visit func(line []byte) error) e
 	})
 	if err == nil && isServiceSection {
 		_, err = readSection(packets, visit)
+	}
+	if errors.Is(err, errStopReading) {
+		return nil
 	}
 	return err
 }
