@@ -166,3 +166,18 @@ func TestLogsAndMetricsDescribeAPush(t *testing.T) {
 	assert.NotContains(t, metrics, name)
 	assert.Equal(t, http.StatusNotFound, sendHTTPRequest(t, "GET", server.URL+"/debug/pprof/", "", "").status)
 }
+
+func TestGitFollowsARename(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	oldName, workspace := pushNewRepository(t, cluster)
+	newName := NewRepositoryName()
+	cluster.NewWorkspace(t).RunPacklog("repo", "rename", oldName, newName)
+	workspace.CommitFile("file", "content")
+	workspace.RunGit("push", cluster.GetRemote(oldName), "main")
+	for _, version := range []string{"0", "2"} {
+		clone := CloneRepository(t, cluster.GetRemote(oldName), "-c", "protocol.version="+version)
+		assert.Equal(t, workspace.RunGit("rev-parse", "HEAD"), clone.RunGit("rev-parse", "HEAD"))
+	}
+	assert.Equal(t, workspace.ListRefs("."), workspace.ListRefs(cluster.GetRemote(newName)))
+}

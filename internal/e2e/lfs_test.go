@@ -107,3 +107,20 @@ func TestLFSVerifiesContentAndIsolatesRepositories(t *testing.T) {
 	assert.Equal(t, http.StatusPartialContent, resumed.status)
 	assert.Equal(t, content[1000:], resumed.body)
 }
+
+func TestLFSObjectsOfAForkSurviveTheSource(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	source, fork, renamed := NewRepositoryName(), NewRepositoryName(), NewRepositoryName()
+	content := generateRandomBytes(100_000)
+	workspace := initLFSRepository(t, content)
+	workspace.RunGit("remote", "add", "origin", cluster.GetRemote(source))
+	workspace.RunGit("push", "origin", "main")
+	operator := cluster.NewWorkspace(t)
+	operator.RunPacklog("repo", "fork", source, fork)
+	operator.RunPacklog("repo", "rename", fork, renamed)
+	operator.RunPacklog("repo", "delete", source, "--yes")
+	operator.RunPacklog("gc", source, "--grace", "0s", "--retention", "0s")
+	operator.RunPacklog("gc", fork, "--grace", "0s", "--retention", "0s")
+	requireLFSClone(t, workspace, FormatRemote(cluster.URL, cluster.CreateToken(t, "--repository", renamed), renamed), content)
+}

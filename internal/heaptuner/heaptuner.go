@@ -21,7 +21,7 @@ const (
 	idleCheckInterval = 5 * time.Second
 	// idleAllocation is the most that health checks and scrapes allocate in one interval.
 	idleAllocation = 1 << 20
-	// releaseThreshold is the allocation after which an idle process returns its free memory.
+	// releaseThreshold is the possible gain from which an idle process returns memory.
 	releaseThreshold = 2 << 20
 )
 
@@ -40,7 +40,9 @@ func Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			if detector.shouldRelease(readMetric("/gc/heap/allocs:bytes")) {
+			if detector.shouldRelease(readMetric("/gc/heap/allocs:bytes"), readMetric("/memory/classes/heap/free:bytes")) {
+				// A sync.Pool keeps its buffers through one collection.
+				runtime.GC()
 				debug.FreeOSMemory()
 			}
 		}
@@ -63,16 +65,18 @@ func computePercent(liveBytes uint64) int {
 	return max(defaultPercent, int(100*minHeadroom/max(liveBytes, runtimeMinHeap)))
 }
 
-// idleDetector finds the first idle interval after a period of work.
+// idleDetector finds the idle intervals in which memory can be returned. The
+// runtime alone would keep free memory up to the heap goal.
 type idleDetector struct {
 	allocatedAtCheck, allocatedAtRelease uint64
 }
 
-// shouldRelease takes the total allocation so far, once per interval.
-func (d *idleDetector) shouldRelease(allocated uint64) bool {
+// shouldRelease takes the total allocation so far and the free resident heap,
+// once per interval. The latter grows without any allocation when caches expire.
+func (d *idleDetector) shouldRelease(allocated, free uint64) bool {
 	isIdle := allocated-d.allocatedAtCheck < idleAllocation
 	d.allocatedAtCheck = allocated
-	if !isIdle || allocated-d.allocatedAtRelease < releaseThreshold {
+	if !isIdle || allocated-d.allocatedAtRelease+free < releaseThreshold {
 		return false
 	}
 	d.allocatedAtRelease = allocated

@@ -30,7 +30,8 @@ func TestMemoryIsReleasedOncePerIdlePeriod(t *testing.T) {
 	var actual []bool
 	for _, allocation := range []uint64{100 << 20, 50 << 20, 1000, 1000, 10 << 20, 1000} {
 		allocated += allocation
-		actual = append(actual, detector.shouldRelease(allocated))
+		actual = append(actual, detector.shouldRelease(allocated, 0))
 	}
 	assert.Equal(t, []bool{false, false, true, false, false, true}, actual)
+	assert.True(t, detector.shouldRelease(allocated, 50<<20), "a cache has expired")
 }
