@@ -108,7 +108,8 @@ func TestChainOfUploadsIsReadAhead(t *testing.T) {
 		}
 		set := f.selectHistory(f.openColdSnapshot(), []object.ID{tip}, nil)
 		f.requirePack(f.listReachable(f.commits), f.writePack(set, odb.PackOptions{}))
-		require.Equal(t, cost{4, 151}, f.getCost())
+		require.Equal(t, 151, f.getCost().requestCount)
+		require.LessOrEqual(t, f.getCost().roundTrips, 8, "3 to detect the chain, and 5 to read it 32 packs at a time")
 	})
 }
 

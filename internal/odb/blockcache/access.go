@@ -106,7 +106,11 @@ func (a *Access) loadMisses() error {
 	var inFlight, absent []Span
 	for _, miss := range a.misses {
 		index := miss.Offset / BlockSize
-		if miss.File.getChunk(index/blocksPerChunk).getLoad(int(index%blocksPerChunk)) != nil || miss.IsLoaded() {
+		pending := miss.File.getChunk(index / blocksPerChunk).getLoad(int(index % blocksPerChunk))
+		if pending != nil && len(inFlight) < maxUrgentLoads {
+			pending.markUrgent()
+		}
+		if pending != nil || miss.IsLoaded() {
 			inFlight = append(inFlight, miss)
 		} else {
 			absent = append(absent, miss)
@@ -120,7 +124,7 @@ func (a *Access) loadMisses() error {
 	if len(absent) > 0 && a.reader != nil && a.reader.readAhead != nil {
 		roundCount := a.reader.roundCount.Load()
 		defer a.reader.roundCount.CompareAndSwap(roundCount, roundCount+1)
-		spans = append(a.reader.readAhead(absent, int(roundCount)), absent...)
+		spans = append(absent, a.reader.readAhead(absent, int(roundCount))...)
 	}
 	StartLoads(a.ctx, spans...)
 	for _, miss := range awaited {

@@ -182,3 +182,21 @@ func TestUnusableDiskDirectory(t *testing.T) {
 		require.Equal(t, 1, f.requireRead(0, 100))
 	})
 }
+
+func TestBulkLoadsQueueAndSmallReadsDoNot(t *testing.T) {
+	runWithFile(t, 20*ChunkSize, Options{MemoryBytes: 1 << 30}, func(t *testing.T, f *fixture) {
+		file := f.cache.NewReader(nil).OpenFile("key", f.checksums)
+		var spans []Span
+		for offset := int64(0); offset < 20*ChunkSize; offset += 8 * BlockSize {
+			spans = append(spans, file.GetSpan(offset, 1))
+		}
+		StartLoads(t.Context(), spans...)
+		synctest.Wait()
+		require.LessOrEqual(t, len(f.recorder.GetStats().Requests), maxUrgentLoads+maxQueuedLoadsInFlight)
+
+		start := time.Now()
+		f.requireRead(spans[len(spans)-1].Offset, 1)
+		require.Equal(t, latency, time.Since(start))
+		time.Sleep(10 * latency)
+	})
+}

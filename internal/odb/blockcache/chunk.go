@@ -34,8 +34,17 @@ type chunk struct {
 // load is one read of the blocks [first, end) of a chunk.
 type load struct {
 	first, end int
-	done       chan struct{}
-	err        error
+	// urgent receives a value to let the load bypass the queue.
+	urgent chan struct{}
+	done   chan struct{}
+	err    error
+}
+
+func (l *load) markUrgent() {
+	select {
+	case l.urgent <- struct{}{}:
+	default:
+	}
 }
 
 // blockMask has one bit for each block of a chunk.
@@ -101,7 +110,7 @@ func (c *chunk) claimBlocks(requested blockMask) []*load {
 	}
 	var claimed []*load
 	for first, end := range fillGaps(requested&absent, absent).iterateRuns() {
-		created := &load{first: first, end: end, done: make(chan struct{})}
+		created := &load{first: first, end: end, urgent: make(chan struct{}, 1), done: make(chan struct{})}
 		for index := first; index < end; index++ {
 			c.loads[index] = created
 		}

@@ -10,8 +10,16 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 )
 
-// loadTimeout ends a load that hangs, because every reader of its blocks joins it.
-const loadTimeout = 2 * time.Minute
+const (
+	// loadTimeout ends a load that hangs, because every reader of its blocks joins it.
+	loadTimeout = 2 * time.Minute
+	// maxUrgentLoads is the number of loads of one round that start at once. That
+	// covers a push, so a push never queues behind the bulk reads of clones.
+	maxUrgentLoads = 12
+	// maxQueuedLoadsInFlight limits the other loads of the process, and so its
+	// connections to the store: see journal/cold-reads.md.
+	maxQueuedLoadsInFlight = 32
+)
 
 // chunkRequest is the blocks to load in one chunk of file.
 type chunkRequest struct {
@@ -23,8 +31,13 @@ type chunkRequest struct {
 // StartLoads begins to load the blocks of spans that are not in memory, and
 // returns at once. The loads continue after ctx ends, for other readers.
 func StartLoads(ctx context.Context, spans ...Span) {
+	startedCount := 0
 	for _, request := range mergeSpans(spans) {
-		request.file.startChunkLoads(ctx, request.file.getChunk(request.index), request.mask)
+		for _, started := range request.file.startChunkLoads(ctx, request.file.getChunk(request.index), request.mask) {
+			if startedCount++; startedCount <= maxUrgentLoads {
+				started.markUrgent()
+			}
+		}
 	}
 }
 
@@ -65,14 +78,22 @@ func (s Span) IsLoaded() bool {
 func (f *File) startChunkLoads(ctx context.Context, target *chunk, mask blockMask) []*load {
 	started := target.claimBlocks(mask)
 	for _, claimed := range started {
-		go func() {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), loadTimeout)
-			defer cancel()
-			defer context.AfterFunc(f.reader.cache.closed, cancel)()
-			target.finishLoad(claimed, f.loadBlocks(ctx, target, claimed.first, claimed.end))
-		}()
+		go func() { target.finishLoad(claimed, f.runLoad(context.WithoutCancel(ctx), target, claimed)) }()
 	}
 	return started
+}
+
+func (f *File) runLoad(ctx context.Context, target *chunk, claimed *load) error {
+	cache := f.reader.cache
+	select {
+	case cache.queueSlots <- struct{}{}:
+		defer func() { <-cache.queueSlots }()
+	case <-claimed.urgent:
+	}
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+	defer context.AfterFunc(cache.closed, cancel)()
+	return f.loadBlocks(ctx, target, claimed.first, claimed.end)
 }
 
 // loadBlocks reads the blocks [first, end) of target from the disk cache or, if
@@ -147,6 +168,7 @@ func (f *File) waitForBlock(ctx context.Context, fileIndex int64) ([]byte, error
 		} else if pending == nil {
 			continue
 		}
+		pending.markUrgent()
 		select {
 		case <-pending.done:
 		case <-ctx.Done():
