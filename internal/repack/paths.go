@@ -15,12 +15,10 @@ type pathTable struct {
 	// links holds the index + 1 of a tree that lists the object, above the hash
 	// of its name there. It is 0 for a root tree.
 	links []atomic.Uint64
-	// pathHashes memoizes getPathHash.
-	pathHashes []uint32
 }
 
 func (c *catalog) findPaths(ctx context.Context, families []family) (*pathTable, error) {
-	paths := &pathTable{links: make([]atomic.Uint64, len(c.nodes)), pathHashes: make([]uint32, len(c.nodes))}
+	paths := &pathTable{links: make([]atomic.Uint64, len(c.nodes))}
 	treeFamilies := slices.DeleteFunc(slices.Clone(families), func(members family) bool {
 		return c.nodes[members[0]].Type != object.TypeTree
 	})
@@ -61,15 +59,14 @@ func storeMinimum(target *atomic.Uint64, value uint64) {
 // getSortKey orders objects by the ends of their names, so that similar kinds
 // of file are close, and equal names by their directories.
 func (p *pathTable) getSortKey(index int32) uint64 {
-	return p.links[index].Load()<<32 | uint64(p.getPathHash(index))
-}
-
-func (p *pathTable) getPathHash(index int32) uint32 {
-	const multiplier = 0x9e3779b1
-	if link := p.links[index].Load(); link != 0 && p.pathHashes[index] == 0 {
-		p.pathHashes[index] = max((p.getPathHash(int32(link>>32)-1)+uint32(link))*multiplier, 1)
+	const multiplier, maxComponentCount = 0x9e3779b1, 32
+	var pathHash uint32
+	link := p.links[index].Load()
+	for count := 0; link != 0 && count < maxComponentCount; count++ {
+		pathHash = (pathHash + uint32(link)) * multiplier
+		link = p.links[link>>32-1].Load()
 	}
-	return p.pathHashes[index]
+	return p.links[index].Load()<<32 | uint64(pathHash)
 }
 
 // hashName is git's pack_name_hash, in which the last bytes weigh the most.
