@@ -44,7 +44,7 @@ func (f *accessFlags) loadVerificationKeys() ([]ed25519.PublicKey, error) {
 
 type cacheFlags struct {
 	MemoryCacheSize        byteSize `default:"512MiB" positive:"" help:"Memory for pack data and indexes."`
-	ResultCacheSize        byteSize `default:"128MiB" positive:"" help:"Memory for the packs that identical fetches share."`
+	ResultCacheSize        byteSize `default:"128MiB" positive:"" help:"Memory for the pack plans that identical fetches share."`
 	StateCacheSize         byteSize `default:"128MiB" positive:"" help:"Memory for the refs of recently used repositories."`
 	AdvertisementCacheSize byteSize `default:"32MiB" positive:"" help:"Memory for encoded ref listings."`
 	DiskCacheSize          byteSize `default:"10GiB" help:"Disk space for pack data that memory evicts. 0 turns the disk cache off."`

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 
 	"github.com/veltrane/packlog/internal/auth"
+	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/httperror"
 	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/repostate"
@@ -29,20 +29,12 @@ func (h *Handler) serveUpload(request Request, oid string) error {
 		return err
 	}
 	defer release()
-	spool, err := os.CreateTemp(h.options.SpoolDirectory, "lfs-")
-	if err != nil {
-		return fmt.Errorf("create spool file: %w", err)
-	}
-	defer func() { _ = spool.Close() }()
-	// An unlinked file cannot outlive a crash.
-	if err := os.Remove(spool.Name()); err != nil {
-		return fmt.Errorf("unlink spool file: %w", err)
-	}
-	size, err := h.copyVerified(spool, request.Body, oid)
-	if err != nil {
+	spool := pack.NewSpool(h.options.SpoolDirectory)
+	defer spool.Close()
+	if err := h.copyVerified(spool, request.Body, oid); err != nil {
 		return err
 	}
-	return h.addObject(request, oid, io.NewSectionReader(spool, 0, size))
+	return h.addObject(request, oid, spool.NewReader())
 }
 
 func (h *Handler) checkSize(size int64) error {
@@ -53,21 +45,21 @@ func (h *Handler) checkSize(size int64) error {
 }
 
 // copyVerified copies body to spool, and fails unless its SHA-256 is oid.
-func (h *Handler) copyVerified(spool io.Writer, body io.Reader, oid string) (int64, error) {
+func (h *Handler) copyVerified(spool io.Writer, body io.Reader, oid string) error {
 	hash := sha256.New()
 	size, err := io.Copy(io.MultiWriter(spool, hash), io.LimitReader(body, h.options.MaxObjectSize+1))
 	if errors.Is(err, io.ErrUnexpectedEOF) {
-		return 0, httperror.Errorf(http.StatusBadRequest, "the request body is truncated after %d bytes", size)
+		return httperror.Errorf(http.StatusBadRequest, "the request body is truncated after %d bytes", size)
 	} else if err != nil {
-		return 0, fmt.Errorf("spool the object: %w", err)
+		return fmt.Errorf("spool the object: %w", err)
 	}
 	if err := h.checkSize(size); err != nil {
-		return 0, err
+		return err
 	}
 	if actual := hex.EncodeToString(hash.Sum(nil)); actual != oid {
-		return 0, httperror.Errorf(http.StatusUnprocessableEntity, "the content has SHA-256 %s, expected %s", actual, oid)
+		return httperror.Errorf(http.StatusUnprocessableEntity, "the content has SHA-256 %s, expected %s", actual, oid)
 	}
-	return size, nil
+	return nil
 }
 
 // addObject submits operations until the log registers the object. Each round

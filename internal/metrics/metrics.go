@@ -72,7 +72,7 @@ func (m *Metrics) addTotal(name, help string, labels prometheus.Labels, getValue
 
 // NewHandler returns the handler of /metrics.
 func (m *Metrics) NewHandler() http.Handler {
-	// The response is about 30 KB, and a gzip encoder would hold 1 MB.
+	// The response is about 20 KB, and a gzip encoder would hold 1 MB.
 	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{DisableCompression: true})
 }
 
