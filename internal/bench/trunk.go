@@ -71,15 +71,9 @@ func (r *trunkRace) attempt(ctx context.Context, generator *repogen.Agent) (stri
 	f, branch := r.fixture, r.fixture.repository.GetHead().Name
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
-	advertised, err := f.client.GetAdvertisedRefs(ctx, f.name, branch)
+	parent, err := r.readTip(ctx, branch)
 	if err != nil {
 		return pushOperation, err
-	}
-	r.mutex.Lock()
-	parent, isKnown := r.sent[advertised[branch]]
-	r.mutex.Unlock()
-	if !isKnown {
-		return pushOperation, fmt.Errorf("%s is at %q, which was never pushed or was rejected", branch, advertised[branch])
 	}
 	push, err := generator.CreateCommit(parent)
 	if err != nil {
@@ -89,6 +83,27 @@ func (r *trunkRace) attempt(ctx context.Context, generator *repogen.Agent) (stri
 	r.sent[push.ID] = push.Version
 	r.mutex.Unlock()
 	return r.recordResult(push, f.client.SendPush(ctx, f.name, push.GetRequest(branch, parent.ID)))
+}
+
+// readTip returns the advertised commit. It fails if that misses a winner that was acknowledged before the request.
+func (r *trunkRace) readTip(ctx context.Context, branch string) (repogen.Version, error) {
+	r.mutex.Lock()
+	winnerCount := len(r.winners)
+	r.mutex.Unlock()
+	advertised, err := r.fixture.client.GetAdvertisedRefs(ctx, r.fixture.name, branch)
+	if err != nil {
+		return repogen.Version{}, err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	tip, isKnown := r.sent[advertised[branch]]
+	if !isKnown {
+		return tip, fmt.Errorf("%s is at %q, which was never pushed or was rejected", branch, advertised[branch])
+	}
+	if tip.Generation < winnerCount {
+		return tip, fmt.Errorf("%s holds %d pushes, although %d were acknowledged before the read", branch, tip.Generation, winnerCount)
+	}
+	return tip, nil
 }
 
 func (r *trunkRace) recordResult(push repogen.Push, result gitclient.PushResult) (string, error) {

@@ -24,6 +24,8 @@ type Commit struct {
 	ID object.ID
 	// Parent is nil for the tip of the repository's default branch.
 	Parent *Commit
+	// Generation counts this commit and its generated ancestors.
+	Generation int
 	// Counts holds the objects of this commit and its generated ancestors.
 	Counts ObjectCounts
 }
@@ -94,7 +96,10 @@ func (p Push) GetRequest(name string, old object.ID) gitclient.PushRequest {
 
 // CreateCommit returns a new child of parent. All of its new objects are unique.
 func (a *Agent) CreateCommit(parent Version) (Push, error) {
-	commit := &Commit{Parent: parent.Commit, Counts: ObjectCounts{parent.Counts.Full + 1, parent.Counts.Blobless + 1}}
+	commit := &Commit{
+		Parent: parent.Commit, Generation: parent.Generation + 1,
+		Counts: ObjectCounts{Full: parent.Counts.Full + 1, Blobless: parent.Counts.Blobless + 1},
+	}
 	var replacements [][2]*node
 	root := applyChanges(parent.root, a.editFiles(parent.root), func(previous, current *node) {
 		replacements = append(replacements, [2]*node{previous, current})

@@ -66,7 +66,7 @@ func (c *Cluster) RunWithFaults(ctx context.Context, change func(*faultproxy.Fau
 	if err := c.proxy.SetFaults(ctx, changed); err != nil {
 		return err
 	}
-	return errors.Join(work(), c.proxy.SetFaults(ctx, original))
+	return errors.Join(work(), c.proxy.SetFaults(context.WithoutCancel(ctx), original))
 }
 
 // TraceStore returns the store requests that completed while work ran.
