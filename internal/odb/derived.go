@@ -1,7 +1,5 @@
 package odb
 
-import "github.com/veltrane/packlog/internal/git/object"
-
 type derivedKind uint8
 
 const (
@@ -18,8 +16,8 @@ type derivedKey struct {
 	packKey  string
 	position uint32
 	kind     derivedKind
-	// base is the delta base that was offered for a derivedEntry.
-	base object.ID
+	// bases is the delta bases that were offered for a derivedEntry.
+	bases candidateBases
 }
 
 func (v *view) newDerivedKey(at location, kind derivedKind) derivedKey {

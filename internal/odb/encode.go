@@ -19,11 +19,14 @@ type encodedEntry struct {
 	compressed []byte
 }
 
-// encodeEntry compresses an object: as a delta against baseID if that is not
-// zero and the delta is small, and otherwise whole.
-func (v *view) encodeEntry(access *blockcache.Access, at location, baseID object.ID) (encodedEntry, error) {
+// candidateBases holds the bases to try for a new delta. A zero ID is none.
+type candidateBases [2]object.ID
+
+// encodeEntry compresses an object: as the smallest delta against one of
+// baseIDs if that is small, and otherwise whole.
+func (v *view) encodeEntry(access *blockcache.Access, at location, baseIDs candidateBases) (encodedEntry, error) {
 	key := v.newDerivedKey(at, derivedEntry)
-	key.base = baseID
+	key.bases = baseIDs
 	if entry, isFound := getDerived[encodedEntry](v, key); isFound {
 		return entry, nil
 	}
@@ -31,38 +34,48 @@ func (v *view) encodeEntry(access *blockcache.Access, at location, baseID object
 	if err := v.readRow(access, at, &row); err != nil {
 		return encodedEntry{}, err
 	}
-	payload, base, err := v.readTargetAndBase(access, at, baseID)
+	target, bases, err := v.readTargetAndBases(access, at, baseIDs)
 	if err != nil {
 		return encodedEntry{}, err
 	}
-	entry := encodedEntry{header: pack.EntryHeader{Type: row.Type}}
-	if maxSize := len(payload)/2 - v.packs.format.Size(); base != nil && maxSize > 0 {
-		if delta := pack.CreateDelta(nil, base, payload, maxSize); delta != nil {
-			payload, entry.header = delta, pack.EntryHeader{Type: pack.TypeRefDelta, BaseID: baseID}
+	entry, payload := encodedEntry{header: pack.EntryHeader{Type: row.Type}}, target
+	maxSize := len(target)/2 - v.packs.format.Size()
+	for index, base := range bases {
+		if base == nil || maxSize <= 0 {
+			continue
+		}
+		if delta := pack.CreateDelta(nil, base, target, maxSize); delta != nil {
+			payload, maxSize, entry.header = delta, len(delta)-1, pack.EntryHeader{Type: pack.TypeRefDelta, BaseID: baseIDs[index]}
 		}
 	}
 	entry.header.Size, entry.compressed = int64(len(payload)), bytes.Clone(pack.Deflate(nil, payload))
-	v.setDerived(key, entry, len(entry.compressed)+4*idBytes)
+	v.setDerived(key, entry, len(entry.compressed)+5*idBytes)
 	return entry, nil
 }
 
-// readTargetAndBase returns a nil base if baseID is zero or absent.
-func (v *view) readTargetAndBase(access *blockcache.Access, at location, baseID object.ID) (target, base []byte, err error) {
-	if !baseID.IsZero() {
-		var row storedpack.Row
-		baseLocation, err := v.locate(access, &baseID, &row)
-		if baseLocation != noLocation {
-			// Both chains are requested before either is inflated, to share one round.
-			_, targetErr := v.loadChain(access, at)
-			if _, err = v.loadChain(access, baseLocation); err == nil && targetErr == nil {
-				base, err = v.readContent(access, baseLocation)
-			}
-			err = cmp.Or(err, targetErr)
+// readTargetAndBases returns nil for a base that is zero or absent. It requests
+// every chain before it inflates any, so that they share one round.
+func (v *view) readTargetAndBases(access *blockcache.Access, at location, baseIDs candidateBases) (target []byte, bases [2][]byte, err error) {
+	_, err = v.loadChain(access, at)
+	locations := [2]location{noLocation, noLocation}
+	for index := range baseIDs {
+		if baseIDs[index].IsZero() {
+			continue
 		}
-		if err != nil {
-			return nil, nil, err
+		var row storedpack.Row
+		var baseErr error
+		if locations[index], baseErr = v.locate(access, &baseIDs[index], &row); locations[index] != noLocation {
+			_, baseErr = v.loadChain(access, locations[index])
+		}
+		err = cmp.Or(err, baseErr)
+	}
+	for index, base := range locations {
+		if err == nil && base != noLocation {
+			bases[index], err = v.readContent(access, base)
 		}
 	}
-	target, err = v.readContent(access, at)
-	return target, base, err
+	if err == nil {
+		target, err = v.readContent(access, at)
+	}
+	return target, bases, err
 }

@@ -119,7 +119,7 @@ func (w *packWriter) writeWindow(ctx context.Context, steps []packStep) error {
 
 func (w *packWriter) readStep(access *blockcache.Access, step *packStep) (data stepData, err error) {
 	if step.kind == stepEncode {
-		entry, err := w.view.encodeEntry(access, step.first, w.plan.baseIDs[step.base])
+		entry, err := w.view.encodeEntry(access, step.first, candidateBases(w.plan.baseIDs[step.base:]))
 		return stepData{entry.header, [][]byte{entry.compressed}}, err
 	}
 	var body blockcache.Span

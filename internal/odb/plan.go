@@ -15,7 +15,7 @@ type PackOptions struct {
 	// ClientObjects may be delta bases without being sent. Nil makes the pack self-contained.
 	ClientObjects *ObjectSet
 	// DeltaBases maps an object to a similar one that the client has. If the
-	// object would be sent whole, a new delta against that base is tried.
+	// object would be sent whole or as a large delta, a new delta against that base is tried.
 	DeltaBases map[object.ID]object.ID
 }
 
@@ -27,7 +27,7 @@ type PackPlan struct {
 	packs        *packList
 	offsetDeltas bool
 	steps        []packStep
-	// baseIDs is indexed by packStep.base. Its first element is the zero ID.
+	// baseIDs is indexed by packStep.base. A stepEncode has two consecutive elements.
 	baseIDs []object.ID
 	// rows has the objects in output order, to find them again if a pack is deleted.
 	rows      rowList
@@ -45,8 +45,8 @@ const (
 	stepOffsetDelta
 	// stepRefDelta copies one delta with a header that names its base by ID.
 	stepRefDelta
-	// stepEncode compresses one object again: as a delta against its base if it
-	// has one and that saves bytes, and otherwise whole.
+	// stepEncode compresses one object again: as a delta against the better of
+	// its two candidate bases if that saves bytes, and otherwise whole.
 	stepEncode
 )
 

@@ -21,11 +21,10 @@ const maxRunBytes = 1 << 20
 // two packs hold deltas in opposite directions.
 func (s *ObjectSet) PlanPack(ctx context.Context, options PackOptions) (*PackPlan, error) {
 	planner := packPlanner{
-		view: s.view, access: s.view.reader.NewAccess(ctx), deltaBases: options.DeltaBases,
+		view: s.view, access: s.view.reader.NewAccess(ctx), deltaBases: options.DeltaBases, descendants: map[location]object.ID{},
 		members: s.members, clientObjects: s.getMembersOf(options.ClientObjects),
 		PackPlan: &PackPlan{
 			cache: s.snapshot.cache, refresh: s.snapshot.refresh, packs: s.view.packs, offsetDeltas: options.OffsetDeltas,
-			baseIDs: make([]object.ID, 1),
 		},
 	}
 	if s.err != nil {
@@ -90,12 +89,13 @@ func (p *packPlanner) extendRun(step *packStep, row *storedpack.Row) bool {
 	if run.kind != stepCopy || run.first+run.count != step.first || run.offset+run.length != step.offset {
 		return false
 	}
-	if row.Base == storedpack.NoBase {
-		if len(p.deltaBases) > 0 && !p.deltaBases[row.GetID()].IsZero() {
+	if len(p.deltaBases) > 0 && !p.getOfferedBase(row).IsZero() {
+		return false
+	}
+	if row.Base != storedpack.NoBase {
+		if _, position := p.packs.splitLocation(step.first); row.IsRefDelta || !p.offsetDeltas || position-row.Base > p.verbatimCount {
 			return false
 		}
-	} else if _, position := p.packs.splitLocation(step.first); row.IsRefDelta || !p.offsetDeltas || position-row.Base > p.verbatimCount {
-		return false
 	}
 	p.verbatimCount++
 	if run.length+step.length > maxRunBytes {
@@ -106,7 +106,8 @@ func (p *packPlanner) extendRun(step *packStep, row *storedpack.Row) bool {
 	return true
 }
 
-// planDelta sets the kind and base of step if the stored delta can be sent.
+// planDelta sets the kind and base of step if the stored delta can be sent,
+// unless it is large and the caller has offered another base.
 func (p *packPlanner) planDelta(step *packStep, row *storedpack.Row) (isReusable bool, err error) {
 	ordinal, _ := p.packs.splitLocation(step.first)
 	base := p.packs.starts[ordinal] + row.Base
@@ -121,8 +122,8 @@ func (p *packPlanner) planDelta(step *packStep, row *storedpack.Row) (isReusable
 		}
 		isSent = p.members.Contains(base)
 	}
-	switch {
-	case isSent && base >= step.first, !isSent && !p.clientObjects.Contains(base):
+	switch offered := p.getOfferedBase(row); {
+	case isSent && base >= step.first, !isSent && !p.clientObjects.Contains(base), !offered.IsZero() && offered != baseID:
 		return false, nil
 	case isSent && p.offsetDeltas:
 		index, _ := slices.BinarySearchFunc(p.steps, base+1, func(step packStep, at location) int { return cmp.Compare(step.first, at) })
@@ -141,28 +142,12 @@ func (p *packPlanner) addBaseID(id object.ID) int32 {
 // planWholeObject turns step into a stepEncode if its entry is not reusable, or
 // if the client has a base for it.
 func (p *packPlanner) planWholeObject(step *packStep, row *storedpack.Row, isReusable bool) error {
-	baseID := p.deltaBases[row.GetID()]
-	if !isReusable {
-		related, err := p.findRelatedBase(step.first, row)
-		if err != nil {
-			return err
-		}
-		baseID = cmp.Or(baseID, related)
+	bases, err := p.findCandidateBases(step.first, row)
+	if err != nil || isReusable && bases == (candidateBases{}) {
+		return err
 	}
-	if !baseID.IsZero() && row.Size <= maxDeltaObjectBytes {
-		var baseRow storedpack.Row
-		base, err := p.view.locate(p.access, &baseID, &baseRow)
-		if err != nil {
-			return err
-		}
-		isAvailable := base != noLocation && (base < step.first || !p.members.Contains(base))
-		if isAvailable && baseRow.Type == row.Type && baseRow.Size <= maxDeltaObjectBytes {
-			step.base, isReusable = p.addBaseID(baseID), false
-		}
-	}
-	if !isReusable {
-		step.kind, step.length = stepEncode, row.Size
-		p.byteCount += row.Size / 4
-	}
+	step.kind, step.length, step.base = stepEncode, row.Size, int32(len(p.baseIDs))
+	p.baseIDs = append(p.baseIDs, bases[:]...)
+	p.byteCount += row.Size / 4
 	return nil
 }

@@ -5,20 +5,63 @@ import (
 	"github.com/veltrane/packlog/internal/odb/storedpack"
 )
 
-// maxRebaseDistance limits the stored deltas that the search for one base follows.
-const maxRebaseDistance = 64
+// The values come from the measurements in journal/fetch-deltas.md.
+const (
+	// maxRebaseDistance limits the stored deltas that the search for one base follows.
+	maxRebaseDistance = 64
+	// A stored delta is large if it has minLargeDeltaBytes and 1/largeDeltaRatio of its object's size.
+	minLargeDeltaBytes = 512
+	largeDeltaRatio    = 64
+)
 
-// findRelatedBase returns a new base for a delta whose stored base the client
-// will not have, or the zero ID. Objects that are near each other in the stored
+// getOfferedBase returns the caller's base for an object that is stored whole
+// or as a large delta, and otherwise the zero ID.
+func (p *packPlanner) getOfferedBase(row *storedpack.Row) object.ID {
+	isSmallDelta := row.Base != storedpack.NoBase && row.Length < max(minLargeDeltaBytes, row.Size/largeDeltaRatio)
+	if isSmallDelta || row.Size > maxDeltaObjectBytes {
+		return object.ID{}
+	}
+	return p.deltaBases[row.GetID()]
+}
+
+// findCandidateBases returns the bases to try for an object: the caller's, and
+// a relative in the stored delta tree. Each is at the client or is sent earlier.
+func (p *packPlanner) findCandidateBases(at location, row *storedpack.Row) (bases candidateBases, err error) {
+	if row.Size > maxDeltaObjectBytes {
+		return bases, nil
+	}
+	bases[0] = p.deltaBases[row.GetID()]
+	if bases[1], err = p.findRelatedBase(at, row); err != nil {
+		return bases, err
+	}
+	if bases[1] == bases[0] {
+		bases[1] = object.ID{}
+	}
+	for index := range bases {
+		if bases[index].IsZero() {
+			continue
+		}
+		var baseRow storedpack.Row
+		base, err := p.view.locate(p.access, &bases[index], &baseRow)
+		if err != nil {
+			return bases, err
+		}
+		isAvailable := base != noLocation && (base < at || !p.members.Contains(base))
+		if !isAvailable || baseRow.Type != row.Type || baseRow.Size > maxDeltaObjectBytes {
+			bases[index] = object.ID{}
+		}
+	}
+	return bases, nil
+}
+
+// findRelatedBase returns a new base for an object that is stored as a
+// delta, or the zero ID. Objects that are near each other in the stored
 // delta tree are similar, so it takes the nearest ancestor that the client has
 // by then, or an object sent earlier that descends from the same ancestor.
 //
 // The search leaves a pack only at its first step, for the original of a base
 // that completed a thin pack: every further pack could cost a round trip.
 func (p *packPlanner) findRelatedBase(at location, row *storedpack.Row) (object.ID, error) {
-	if p.descendants == nil {
-		p.descendants = map[location]object.ID{}
-	}
 	id, ancestor, ancestorRow := row.GetID(), at, *row
 	for distance := 0; distance < maxRebaseDistance && ancestorRow.Base != storedpack.NoBase; distance++ {
 		ordinal, _ := p.packs.splitLocation(ancestor)

@@ -37,7 +37,7 @@ type Selection struct {
 // the filter does not apply to query.Wants themselves. Call it inside
 // odb.Snapshot.Retry.
 func (w *Walker) SelectObjects(ctx context.Context, query Query) (Selection, error) {
-	if len(query.Haves) > 0 || query.isShallow() || query.Filter.limitsTreeWalk() {
+	if len(query.Haves) > 0 || query.isShallow() || w.needsLimitedWalk(query.Filter) {
 		return w.selectRange(ctx, &query)
 	}
 	objects := w.objects.NewSet()
@@ -48,6 +48,15 @@ func (w *Walker) SelectObjects(ctx context.Context, query Query) (Selection, err
 		return Selection{}, err
 	}
 	return Selection{Objects: objects}, applyFilter(ctx, objects, &query, query.Wants.Commits)
+}
+
+// needsLimitedWalk reports whether filtering all of the history would be wrong
+// (a set has no depths) or would read trees only to omit them.
+func (w *Walker) needsLimitedWalk(filter Filter) bool {
+	if filter.omitsTreesAndBlobs() {
+		return !w.objects.HasGraph()
+	}
+	return filter.limitsTreeWalk()
 }
 
 // applyFilter removes the objects that the filter omits, then adds the wants.
