@@ -8,9 +8,10 @@ import (
 	"github.com/veltrane/packlog/internal/odb"
 )
 
-// maxDeltaBaseCommits limits the commits whose trees findDeltaBases compares.
-// Compaction stores the newest versions whole, so the newest commits gain most.
-const maxDeltaBaseCommits = 2048
+// maxDeltaBaseCommits limits the commits, besides the tips, whose trees
+// findDeltaBases compares. Compaction stores the newest versions whole, so the
+// newest commits gain most: see journal/fetch-deltas.md.
+const maxDeltaBaseCommits = 256
 
 // findDeltaBases pairs the selected trees and blobs with the client's version
 // of the same path.
@@ -29,8 +30,11 @@ func (w *Walker) findDeltaBases(ctx context.Context, history *missingHistory, se
 		return isSelected, err
 	}
 	var roots []Change
-	baseTrees := history.findBaseTrees()
-	for _, commit := range history.commits[:min(len(history.commits), maxDeltaBaseCommits)] {
+	baseTrees, isTip := history.findBaseTrees(), newIDSet(history.tips)
+	for index, commit := range history.commits {
+		if index >= maxDeltaBaseCommits && !isTip[commit.ID] {
+			continue
+		}
 		root := Change{OldMode: object.ModeTree, NewMode: object.ModeTree, OldID: baseTrees[commit.ID], NewID: commit.Tree}
 		isNew, err := addBase(root)
 		if err != nil {

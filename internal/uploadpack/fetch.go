@@ -1,7 +1,9 @@
 package uploadpack
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -16,6 +18,9 @@ type fetch struct {
 	query   revwalk.Query
 	// isCommon holds the haves that the repository has too, of any type.
 	isCommon map[object.ID]bool
+	// wasReady is the last result of isReady, for the first testedHaveCount haves.
+	wasReady        bool
+	testedHaveCount int
 }
 
 // openFetch resolves the wants and shallow commits of request. Any object of
@@ -97,8 +102,34 @@ func (f *fetch) addHaves(ctx context.Context, haves []object.ID, needsFreshState
 
 // isReady reports whether more haves are unlikely to make the pack smaller.
 func (f *fetch) isReady(ctx context.Context) (bool, error) {
-	if len(f.query.Haves) == 0 {
-		return false, nil
+	if f.wasReady || len(f.query.Haves) == f.testedHaveCount {
+		return f.wasReady, nil
 	}
-	return f.walker.CanAllReach(ctx, f.query.Wants.Commits, f.query.Haves)
+	err := f.retryAfterPruning(ctx, func() (err error) {
+		f.wasReady, err = f.walker.CanAllReach(ctx, f.query.Wants.Commits, f.query.Haves)
+		return err
+	})
+	f.testedHaveCount = len(f.query.Haves)
+	return f.wasReady, err
+}
+
+// retryAfterPruning calls walk, and calls it again on newer state if it fails
+// on an absent object. Collection may remove the client's unreachable commits
+// during a fetch, which must then send more instead of failing.
+func (f *fetch) retryAfterPruning(ctx context.Context, walk func() error) error {
+	for {
+		walkErr := walk()
+		if !errors.Is(walkErr, odb.ErrNotFound) {
+			return walkErr
+		}
+		oldSlot := f.state.Slot
+		f.isFresh = false
+		if err := f.refreshState(ctx); err != nil || f.state.Slot == oldSlot {
+			return cmp.Or(err, walkErr)
+		}
+		var err error
+		if f.query.Haves, err = f.keepPresentObjects(ctx, f.query.Haves); err != nil {
+			return err
+		}
+	}
 }

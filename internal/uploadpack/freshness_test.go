@@ -80,6 +80,52 @@ func TestCachedStateOfDeletedRepositoryExpires(t *testing.T) {
 	})
 }
 
+func TestFetchSurvivesPruningOfAcknowledgedHave(t *testing.T) {
+	t.Parallel()
+	for _, ending := range []string{"", "done|"} {
+		history := storeLinearHistory(t, 2)
+		for index := 2; index < 5; index++ {
+			repotest.CreateRefs(t, history.repo, history.git, map[string]object.ID{fmt.Sprint("refs/heads/", index): history.commits[index]})
+		}
+		// The stale instance has read the pack of <5>, but not that of its parent.
+		stale := repotest.OpenRepository(t, history.store)
+		state, err := stale.Log.Sync(t.Context())
+		require.NoError(t, err)
+		_, err = stale.OpenObjects(state).ReadCommits(t.Context(), []object.ID{history.commits[1], history.commits[4]})
+		require.NoError(t, err)
+		pruneToFirstPack(t, history, state)
+
+		body := encodeFetch(object.SHA1, history.expandText("want <2>|have <5>|have <1>|"+ending))
+		actual, err := sendRequest(t, newService(uploadpack.Options{}), stale, requestV2, body)
+
+		require.NoError(t, err)
+		assert.Equal(t, 3, actual.countObjects(t))
+	}
+}
+
+// pruneToFirstPack deletes every ref but main, and every pack of state but the first.
+func pruneToFirstPack(t *testing.T, history *linearHistory, state *repostate.State) {
+	t.Helper()
+	push, keys := &repostate.Push{}, []string{}
+	for ref := range state.Refs.All() {
+		if ref.Name != state.Head {
+			push.Updates = append(push.Updates, repostate.RefUpdate{Name: ref.Name, Old: ref.ID})
+		}
+	}
+	for _, pack := range state.Packs[1:] {
+		keys = append(keys, pack.Key)
+	}
+	for _, operation := range []repostate.Operation{
+		{Push: push}, {Condemn: &repostate.Condemn{Inputs: keys}}, {Retire: &repostate.Retire{Inputs: keys}},
+	} {
+		operation.ValidatedAt = history.repo.Log.GetCachedState().Slot
+		result, err := history.repo.Log.Submit(t.Context(), operation, nil)
+		require.NoError(t, err)
+		require.True(t, result.Verdict.IsAccepted(), result.Verdict)
+	}
+	require.NoError(t, history.store.Delete(t.Context(), keys...))
+}
+
 // The 60 commits of the uncompacted half are in 15 uploads. A walk that read
 // them one after another would need more than 15 round trips.
 func TestColdFetchOverlapsStoreReads(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 
 // planPack selects the objects of the response and decides how to encode each.
 func (f *fetch) planPack(ctx context.Context) (plan *odb.PackPlan, err error) {
-	err = f.objects.Retry(ctx, func() error {
+	makePlan := func() error {
 		selection, err := f.walker.SelectObjects(ctx, f.query)
 		if err != nil {
 			return err
@@ -28,7 +28,8 @@ func (f *fetch) planPack(ctx context.Context) (plan *odb.PackPlan, err error) {
 			DeltaBases:    selection.DeltaBases,
 		})
 		return err
-	})
+	}
+	err = f.retryAfterPruning(ctx, func() error { return f.objects.Retry(ctx, makePlan) })
 	return plan, err
 }
 

@@ -45,7 +45,7 @@ func newFormatError(server, client object.Format) error {
 }
 
 // view is the state from which one fetch is served. It starts from cached
-// state and moves to fresh state at most once.
+// state and moves to fresh state when that is not enough.
 type view struct {
 	repo    *repository.Repository
 	state   *repostate.State
@@ -105,6 +105,16 @@ func (v *view) lookUpFresh(ctx context.Context, ids []object.ID) ([]odb.Info, er
 		return nil, err
 	}
 	return v.objects.Lookup(ctx, ids)
+}
+
+func (v *view) keepPresentObjects(ctx context.Context, ids []object.ID) (present []object.ID, err error) {
+	infos, err := v.objects.Lookup(ctx, ids)
+	for i, info := range infos {
+		if !isAbsent(info) {
+			present = append(present, ids[i])
+		}
+	}
+	return present, err
 }
 
 func isAbsent(info odb.Info) bool { return info.Type == 0 }
