@@ -52,7 +52,7 @@ func closeSharedCluster() error {
 }
 
 // StartCluster starts a cluster that ends with the test. It sets options.Binary.
-// The test fails if a process of the cluster crashes.
+// The test fails if a process of the cluster crashes or logs a panic.
 func StartCluster(t testing.TB, options devcluster.Options) *Cluster {
 	t.Helper()
 	options.Binary = GetBinary(t)
@@ -91,7 +91,7 @@ func startCluster(ctx context.Context, options devcluster.Options) (*Cluster, er
 func (c *Cluster) checkAndClose() error {
 	var errs []error
 	for _, process := range c.ListProcesses() {
-		errs = append(errs, process.CheckCrash())
+		errs = append(errs, process.CheckCrash(), process.CheckLog())
 	}
 	return errors.Join(append(errs, c.Close())...)
 }
