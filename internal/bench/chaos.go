@@ -80,7 +80,7 @@ func (c *Chaos) Run(ctx context.Context, h *Harness) error {
 	return nil
 }
 
-func (c *Chaos) recordTraffic(ctx context.Context, h *Harness, run *report.Run, traffic *chaos.Traffic) (operations []*history.Operation) {
+func (c *Chaos) recordTraffic(ctx context.Context, h *Harness, run *report.Run, traffic *chaos.Traffic) []*history.Operation {
 	trafficContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	start, stop := time.Now(), make(chan struct{})
@@ -91,10 +91,18 @@ func (c *Chaos) recordTraffic(ctx context.Context, h *Harness, run *report.Run, 
 	}()
 	h.runWithProgress(
 		func() string { return fmt.Sprint("operations ", len(traffic.GetOperations())) },
-		func() { operations = traffic.Run(trafficContext, stop) })
+		func() { traffic.SendTraffic(trafficContext, stop) })
 	<-stop
 	run.Seconds = time.Since(start).Seconds()
-	return operations
+	if cluster := h.cluster.Processes; cluster != nil {
+		// A cache could hide a pack that the bucket has lost.
+		run.AddFailure(cluster.RestartInstances(ctx))
+		run.AddFailure(chaos.VerifyBucket(ctx, cluster, traffic.ListAllRepositories()))
+	}
+	finishContext, cancelFinish := context.WithTimeout(ctx, h.options.Timeout)
+	defer cancelFinish()
+	traffic.Finish(finishContext)
+	return traffic.GetOperations()
 }
 
 // injectFaults returns after c.Duration, or after an error. It only waits if the cluster is not the harness's own.

@@ -24,7 +24,10 @@ type client struct {
 	repositoryRank, groupRank *rand.Zipf
 	// ownGroup holds a branch that no other client updates.
 	ownGroup group
-	fork     *fork
+	// formerTips holds, for each repository, commits that the client has seen
+	// advertised. Most have since become unreachable.
+	formerTips map[string][]*commit
+	fork       *fork
 }
 
 // group is the refs that one push may update together.
@@ -48,6 +51,7 @@ func (t *Traffic) newClient(index int) *client {
 		random:         random,
 		repositoryRank: rand.NewZipf(random, zipfExponent, 1, activeRepositoryCount-1),
 		groupRank:      rand.NewZipf(random, zipfExponent, 1, sharedGroupCount-1),
+		formerTips:     make(map[string][]*commit),
 		ownGroup:       newGroup(fmt.Sprint("own-", index), 1),
 	}
 }
@@ -123,7 +127,7 @@ func (c *client) updateSharedGroup(ctx context.Context, repository Repository) {
 	order := c.random.Perm(len(shared.refs))
 	for position, index := range order[:refCount] {
 		ref, sibling := shared.refs[index], shared.refs[order[(position+1)%len(order)]]
-		c.addSharedUpdate(&request, ref, tips[ref], tips[sibling])
+		c.addSharedUpdate(&request, ref, tips[ref], c.pickMergeParent(repository, tips[ref], tips[sibling]))
 	}
 	switch {
 	case len(tips) > 0 && c.isDrawn(4):
@@ -136,9 +140,27 @@ func (c *client) updateSharedGroup(ctx context.Context, repository Repository) {
 	c.fetchTips(ctx, repository, tips, false)
 }
 
+// pickMergeParent returns current or a former tip, which makes a push depend on
+// objects that the collector may be pruning. It returns nil in place of tip.
+func (c *client) pickMergeParent(repository Repository, tip, current *commit) *commit {
+	const maxFormerTipCount = 16
+	candidates := c.formerTips[repository.Name]
+	if current != nil {
+		candidates = append(candidates[max(len(candidates)-maxFormerTipCount, 0):], current)
+		c.formerTips[repository.Name] = candidates
+	}
+	if len(candidates) > 0 && c.isDrawn(70) {
+		current = candidates[c.random.IntN(len(candidates))]
+	}
+	if current == tip {
+		return nil
+	}
+	return current
+}
+
 // addSharedUpdate mixes in the updates that bring an earlier value back, after
 // which a push that is applied a second time would succeed.
-func (c *client) addSharedUpdate(request *pushRequest, ref string, tip, sibling *commit) {
+func (c *client) addSharedUpdate(request *pushRequest, ref string, tip, merged *commit) {
 	switch choice := c.random.IntN(100); {
 	case choice < 8 && tip != nil:
 		request.addUpdate(ref, tip, nil)
@@ -147,7 +169,7 @@ func (c *client) addSharedUpdate(request *pushRequest, ref string, tip, sibling 
 	case choice < 20 && tip != nil: // A stale or zero old value.
 		request.addUpdate(ref, tip.getFirstParent(), c.createSuccessor(request, nil, nil))
 	case choice < 45:
-		request.addUpdate(ref, tip, c.createSuccessor(request, tip, sibling))
+		request.addUpdate(ref, tip, c.createSuccessor(request, tip, merged))
 	default:
 		request.addUpdate(ref, tip, c.createSuccessor(request, tip, nil))
 	}

@@ -19,8 +19,6 @@ const (
 	maxDowntime        = 3 * time.Second
 	maxCutOff          = 30 * time.Second
 	maxRestartAttempts = 5
-	// exitNotFound is the exit code of packlog gc before the first push of a repository.
-	exitNotFound = 3
 )
 
 func (l *lane) disturbInstance(ctx context.Context, instance *devcluster.Instance) error {
@@ -28,7 +26,7 @@ func (l *lane) disturbInstance(ctx context.Context, instance *devcluster.Instanc
 	if err := instance.CheckCrash(); err != nil {
 		return err
 	}
-	switch l.faultIndex++; l.faultIndex % 5 {
+	switch l.faultIndex++; l.faultIndex % 6 {
 	case 1:
 		l.countFault("instance killed")
 		instance.Kill()
@@ -47,12 +45,27 @@ func (l *lane) disturbInstance(ctx context.Context, instance *devcluster.Instanc
 		if err := instance.WipeCache(); err != nil {
 			return err
 		}
+	case 5:
+		l.pauseRepeatedly(ctx, instance)
+		return nil
 	default:
 		l.countFault("instance terminated")
 		instance.Terminate()
 	}
 	l.sleepUpTo(ctx, maxDowntime)
 	return l.restartInstance(ctx, instance)
+}
+
+// pauseRepeatedly has many chances to stop a writer between an upload and its
+// announcement, for long enough that a collector fences the upload.
+func (l *lane) pauseRepeatedly(ctx context.Context, instance *devcluster.Instance) {
+	for range 8 {
+		l.countFault("instance paused briefly")
+		instance.Pause()
+		l.sleep(ctx, min(2*time.Second, l.Duration/30))
+		instance.Resume()
+		l.sleepUpTo(ctx, time.Second)
+	}
 }
 
 // restartInstance tries again as a supervisor would: the start-up probe fails during a store outage.
@@ -105,28 +118,41 @@ func (l *lane) disturbStore(ctx context.Context) error {
 	}
 }
 
-// runCollector runs packlog gc with zero grace on a busy repository, and sometimes pauses or kills it.
-func (l *lane) runCollector(ctx context.Context) error {
-	repositories := l.Traffic.ListActiveRepositories()
-	repository := repositories[l.random.IntN(len(repositories))]
+// startCollector starts packlog gc with zero grace on the repository of a popularity rank.
+func (l *lane) startCollector(ctx context.Context, rank int) (*exec.Cmd, *bytes.Buffer, error) {
+	repository := l.Traffic.ListActiveRepositories()[rank]
 	arguments := []string{"gc", repository.Name, "--grace=0s"}
 	if repository.IsPurged {
 		arguments = append(arguments, "--retention=0s")
 	}
 	var output bytes.Buffer
 	command, err := l.Cluster.StartCommand(ctx, &output, arguments...)
+	return command, &output, err
+}
+
+func (l *lane) runCollector(ctx context.Context, rank int) error {
+	command, output, err := l.startCollector(ctx, rank)
+	if err != nil {
+		return err
+	}
+	l.sleep(ctx, minFaultDuration)
+	return l.judgeCollector(command.Wait(), output.String())
+}
+
+// disturbCollector pauses or kills a collector that competes with those of runCollector.
+func (l *lane) disturbCollector(ctx context.Context) error {
+	command, output, err := l.startCollector(ctx, l.random.IntN(activeRepositoryCount))
 	if err != nil {
 		return err
 	}
 	// A signal fails only if the collector has already exited.
 	l.sleepUpTo(ctx, maxDowntime)
-	switch l.faultIndex++; l.faultIndex % 4 {
-	case 2:
+	if l.faultIndex++; l.faultIndex%2 == 1 {
 		l.countFault("collector paused")
 		_ = command.Process.Signal(syscall.SIGSTOP)
 		l.sleepUpTo(ctx, maxCutOff)
 		_ = command.Process.Signal(syscall.SIGCONT)
-	case 0:
+	} else {
 		_ = command.Process.Kill()
 	}
 	return l.judgeCollector(command.Wait(), output.String())

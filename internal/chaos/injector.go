@@ -72,7 +72,10 @@ func (i *Injector) Run(ctx context.Context) (map[string]int, error) {
 
 // listLanes returns the sequences of faults that run in parallel. No two touch the same process.
 func (i *Injector) listLanes() []func(*lane, context.Context) error {
-	lanes := []func(*lane, context.Context) error{(*lane).disturbStore, (*lane).runCollector, (*lane).runCollector}
+	lanes := []func(*lane, context.Context) error{(*lane).disturbStore, (*lane).disturbCollector}
+	for rank := range activeRepositoryCount {
+		lanes = append(lanes, func(l *lane, ctx context.Context) error { return l.runCollector(ctx, rank) })
+	}
 	for instances := range slices.Chunk(i.Cluster.Instances, instancesPerFault) {
 		lanes = append(lanes, func(l *lane, ctx context.Context) error {
 			return l.disturbInstance(ctx, instances[l.random.IntN(len(instances))])

@@ -71,24 +71,34 @@ func NewTraffic(options TrafficOptions) *Traffic {
 	}
 }
 
-// Run starts operations until stop is closed, and waits for them. It then lists
-// and fetches every repository, for which the faults must have ended. ctx
-// bounds the retries of those requests.
-func (t *Traffic) Run(ctx context.Context, stop <-chan struct{}) []*history.Operation {
-	defer t.git.Close()
-	defer t.transport.CloseIdleConnections()
+// SendTraffic starts operations until stop is closed, and waits for them. A
+// client repeats a fetch until it has an answer or ctx is canceled.
+func (t *Traffic) SendTraffic(ctx context.Context, stop <-chan struct{}) {
 	var clients sync.WaitGroup
 	for index := range t.options.ClientCount {
 		clients.Go(func() { t.newClient(index).sendTraffic(ctx, stop) })
 	}
 	clients.Wait()
-	for generation := range t.getGeneration() + 1 {
-		for _, repository := range t.listRepositories(generation) {
-			clients.Go(func() { t.newClient(0).verifyRepository(ctx, repository) })
-		}
+}
+
+// Finish ends the record with a listing and a fetch of every repository, which
+// it repeats until they have an answer or ctx is canceled.
+func (t *Traffic) Finish(ctx context.Context) {
+	defer t.git.Close()
+	defer t.transport.CloseIdleConnections()
+	var clients sync.WaitGroup
+	for _, repository := range t.ListAllRepositories() {
+		clients.Go(func() { t.newClient(0).verifyRepository(ctx, repository) })
 	}
 	clients.Wait()
-	return t.GetOperations()
+}
+
+// ListAllRepositories returns every repository that may have had traffic, except forks.
+func (t *Traffic) ListAllRepositories() (repositories []Repository) {
+	for generation := range t.getGeneration() + 1 {
+		repositories = append(repositories, t.listRepositories(generation)...)
+	}
+	return repositories
 }
 
 // GetOperations returns the operations that have completed so far.
