@@ -108,7 +108,9 @@ func (c *client) sendPush(ctx context.Context, repository Repository, request *p
 		if result.Err != nil {
 			operation.Error = result.Err.Error()
 		}
-		if operation.Outcome == history.OutcomeRejected && repository.IsPurged && request.hasMerge && strings.Contains(operation.Error, "missing") {
+		lacksPurgedParent := repository.IsPurged && request.hasMerge && strings.Contains(operation.Error, "missing")
+		if operation.Outcome == history.OutcomeRejected && lacksPurgedParent ||
+			operation.Outcome == history.OutcomeUnknown && strings.Contains(operation.Error, "nothing was changed") {
 			operation.Outcome = history.OutcomeExcused
 		}
 	})

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -27,16 +28,12 @@ func TestStoreOutageGivesHonestErrorsAndEndsWithoutARestart(t *testing.T) {
 	remote := cluster.GetRemote(NewRepositoryName())
 	source := pushInitialCommit(t, remote)
 	branches := source.CreateBranches("agent-", clientCount)
-	// The outage begins once this push has its advertisement, so that it meets the upload.
+	// The outage begins once this push has its advertisement.
 	source.WriteFile("hooks/pre-push", "#!/bin/sh\ntouch advertised\nuntil [ -e outage ]; do sleep 0.1; done\n")
 	source.Run("", "chmod", "+x", "hooks/pre-push")
 	var clients sync.WaitGroup
-	clients.Go(func() {
-		result := source.TryGit("-c", "core.hooksPath=hooks", "push", remote, branches[0])
-		assert.Positive(t, result.ExitCode)
-		assert.Contains(t, result.Stderr, "the outcome of this push is unknown")
-		assert.NotContains(t, result.Stderr, "remote rejected", "a push whose outcome is unknown must not get ng")
-	})
+	var interrupted Result
+	clients.Go(func() { interrupted = source.TryGit("-c", "core.hooksPath=hooks", "push", remote, branches[0]) })
 	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.FileExists(t, source.Directory+"/advertised") }, time.Minute, 10*time.Millisecond)
 
 	cluster.SetFaults(t, faultproxy.Faults{Outage: true})
@@ -56,6 +53,14 @@ func TestStoreOutageGivesHonestErrorsAndEndsWithoutARestart(t *testing.T) {
 	assert.LessOrEqual(t, countRequests(cluster.GetStoreStats(t).Subtract(before)), maxRequestCount)
 
 	cluster.SetFaults(t, faultproxy.Faults{})
+	assert.Positive(t, interrupted.ExitCode)
+	assert.NotContains(t, interrupted.Stderr, "remote rejected", "an outage is no reason for ng")
+	// Whether the push failed before or in its upload depends on the age of the instance's state.
+	if strings.Contains(interrupted.Stderr, "nothing was changed") {
+		assert.NotContains(t, source.ListRefs(remote), "refs/heads/"+branches[0])
+	} else {
+		assert.Contains(t, interrupted.Stderr, "the outcome of this push is unknown")
+	}
 	source.RunGit("push", "--all", remote)
 	assert.Equal(t, source.ListRefs("."), CloneRepository(t, remote, "--mirror").ListRefs("."))
 }

@@ -40,8 +40,8 @@ const (
 	OutcomeOK Outcome = "ok"
 	// OutcomeRejected is "ng" for every ref of a push.
 	OutcomeRejected Outcome = "rejected"
-	// OutcomeExcused is a refusal that the guarantees allow for another reason
-	// than an old value, such as a purged object. It must have had no effect.
+	// OutcomeExcused is a failure that the guarantees allow, such as a purged
+	// object or an error that says that nothing was changed. It must have no effect.
 	OutcomeExcused Outcome = "excused"
 	// OutcomeUnknown is a lost reply or a server error. A push may take effect at any later time.
 	OutcomeUnknown Outcome = "unknown"
