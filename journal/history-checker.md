@@ -1,0 +1,55 @@
+# Checking the clients' history
+
+## Problem
+
+The guarantees are about what clients see, so the evidence should be what clients saw. A run has a million operations from more
+than a hundred clients. A search for a linearization is exponential in the number of overlapping operations, porcupine's memory
+is quadratic in the length of a history, and every lost reply overlaps everything after it.
+
+## Design
+
+- **Groups.** A push stays inside a group of four refs, and porcupine searches each group alone. That misses a listing that mixes
+  two instants of *different* groups, so two direct checks cover it: all full listings must be comparable, and a listing that has
+  a push must have every push that was acknowledged before that one began. They use the refs that never repeat a value.
+- **Unique values narrow intervals.** Nearly every push writes a new commit. If a listing has it, the push applied, whatever its
+  reply; if none has it, the push never applied. A push also follows every listing of the value that it replaced.
+- **Not all values are unique, on purpose.** A push that is applied twice fails its own comparison unless the old value has come
+  back, so clients delete refs and rewind them.
+- **A lost reply that does not match waits.** In the obvious model it is a no-op anywhere, and each one doubles the search.
+- **A listing that encloses another with the same answer is dropped.** After an outage, dozens of them overlap.
+- **Repositories are replaced every 100,000 operations**, which bounds the quadratic memory.
+
+A property test compares the verdict with a plain porcupine search that has none of this, on small histories with one operation
+changed. They agreed on 100,000 cases. The plain search was not timed on a real run.
+
+The clients route to the instance with the fewest requests in flight, so that they do not all end up waiting for a paused one.
+
+## Can it fail?
+
+Each row is a server built with one rule removed, outside the source tree. These are single runs.
+
+| Removed rule | First workload | Caught by |
+|---|---|---|
+| A sync may not join a probe in flight | caught in a 30 s run | a replaced value is listed again |
+| An upload is decided at most once | caught in a 30 s run | a rejected push appears |
+| Put-if-absent, on 1% of slot writes | caught in a 30 s run | porcupine |
+| A 412 is not a win, on every 50th slot | missed in 30 s, caught in 90 s | `packlog verify`, among 28 failures |
+| The floor fences old packs | **missed in 30 s and in 90 s** | after the changes below, within 12 s: a fetch fails |
+| A push validates again after a pack is condemned | **missed in 30 s and in 90 s** | after the changes below, within 61 s: a fetch fails |
+
+We had assumed that zero grace alone exercises collection. It hardly did, for three likely reasons, which we addressed together
+and did not measure apart:
+
+1. A combiner commits the waiting uploads together with the fence, so only a writer that stalls *between* its upload and its
+   announcement is fenced. Instances now also pause eight times in a row.
+2. Collectors were usually paused or killed, so few of them finished: about 15 a minute. Each repository now has an undisturbed
+   one as well, for about 40 a minute.
+3. Clients built only on current tips, which are never pruned. They now also merge tips that they saw earlier.
+
+The final listing and fetch also moved to restarted instances, because a cache can serve a pack that the bucket has lost.
+
+## What it found in the product
+
+No broken guarantee. During a store outage a fetch said only that the server "could not read the repository", which a client
+cannot tell from damage; it now says that the store is unavailable. The full-disk test showed a panic in `net/http` after a chunked
+push whose body was not read to its end, so the harness now fails on any panic in a log.
