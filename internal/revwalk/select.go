@@ -96,23 +96,6 @@ func (w *Walker) selectRange(ctx context.Context, query *Query) (Selection, erro
 	return selection, err
 }
 
-// findClientObjects returns the part of the client's objects that is cheap to
-// find and likely to matter: the trees of the commits next to the missing
-// history, and all of their history where stored bitmaps cover it.
-func (w *Walker) findClientObjects(ctx context.Context, query *Query, history *missingHistory) (*odb.ObjectSet, error) {
-	objects := w.objects.NewSet()
-	if query.Filter.omitsTreesAndBlobs() {
-		return objects, nil
-	}
-	if len(query.ClientShallow) == 0 {
-		indexed := slices.DeleteFunc(slices.Clone(history.clientCommits), func(commit *Commit) bool { return !commit.hasGeneration() })
-		if err := objects.AddHistory(ctx, getCommitIDs(indexed), nil); err != nil {
-			return nil, err
-		}
-	}
-	return objects, objects.AddTrees(ctx, getTreeIDs(history.clientCommits), nil)
-}
-
 // findContent returns the missing commits, and the trees and blobs of those
 // and of the wanted trees. It may include members of clientObjects.
 func (w *Walker) findContent(ctx context.Context, query *Query, history *missingHistory, clientObjects *odb.ObjectSet) (*odb.ObjectSet, error) {

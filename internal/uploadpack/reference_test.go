@@ -188,3 +188,21 @@ func (c *comparison) isFollowingTag(id object.ID, clientObjects map[object.ID]bo
 	}
 	return false
 }
+
+func TestAmendedCommitIsSentWithoutItsContent(t *testing.T) {
+	t.Parallel()
+	for _, isCompacted := range []bool{false, true} {
+		history := storeLinearHistory(t, 5)
+		if isCompacted {
+			repotest.CompactPacks(t, history.repo, history.commits[4])
+		}
+		amended := history.git.ListIDs(t, "Amended", "-c", "user.name=T", "-c", "user.email=t@example.com", "commit-tree", "-p", "main~2", "main^{tree}")[0]
+		repotest.CreateRefs(t, history.repo, history.git, map[string]object.ID{"refs/heads/amended": amended})
+
+		actual, err := sendRequest(t, newService(uploadpack.Options{}), history.repo, requestV2,
+			history.encodeFetch("want "+amended.String()+"|have <5>|have <4>|have <3>"))
+
+		require.NoError(t, err)
+		assert.Equal(t, 1, actual.countObjects(t))
+	}
+}
