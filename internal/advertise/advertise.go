@@ -34,7 +34,7 @@ type Client struct {
 func (c *Cache) AdvertisePush(state *repostate.State, client Client, capabilities protocol.Capabilities) *Response {
 	capabilities = append(slices.Clip(capabilities), "object-format="+state.Format.String())
 	builder := startAdvertisement("git-receive-pack", client, styleUnpeeled)
-	if !state.Exists() {
+	if state.AcceptsAnyFormat() {
 		capabilities = append(capabilities, "object-format="+object.SHA256.String())
 		if misreadsPlaceholder.MatchString(client.UserAgent) {
 			builder.placeholder = ".have"

@@ -11,9 +11,9 @@ import (
 )
 
 // initLFSRepository commits content as the Git LFS file model.bin.
-func initLFSRepository(t *testing.T, content string) *Workspace {
+func initLFSRepository(t *testing.T, content string, initFlags ...string) *Workspace {
 	SkipUnlessInstalled(t, "git-lfs")
-	workspace := InitRepository(t)
+	workspace := InitRepository(t, initFlags...)
 	workspace.RunGit("lfs", "install")
 	workspace.CommitFile(".gitattributes", "*.bin filter=lfs -text\n")
 	workspace.CommitFile("model.bin", content)
@@ -27,6 +27,15 @@ func requireLFSClone(t *testing.T, workspace *Workspace, remote, expected string
 	clone.Directory = t.TempDir()
 	clone.RunGit("clone", remote, ".")
 	require.Equal(t, sha256.Sum256([]byte(expected)), sha256.Sum256([]byte(clone.ReadFile("model.bin"))))
+}
+
+func TestFirstPushWithLFSFilesChoosesTheObjectFormat(t *testing.T) {
+	t.Parallel()
+	remote, content := GetSharedCluster(t).GetRemote(NewRepositoryName()), generateRandomBytes(1000)
+	workspace := initLFSRepository(t, content, "--object-format=sha256")
+	workspace.RunGit("remote", "add", "origin", remote)
+	workspace.RunGit("push", "origin", "main")
+	requireLFSClone(t, workspace, remote, content)
 }
 
 func TestLFSPushAndCloneAcrossInstances(t *testing.T) {

@@ -99,7 +99,7 @@ func (h *Handler) addObject(request Request, oid string, content *io.SectionRead
 func (h *Handler) prepareOperation(request Request, state *repostate.State, oid string, content *io.SectionReader) (repostate.Operation, error) {
 	operation := repostate.Operation{Actor: request.Grant.Subject, ValidatedAt: state.Slot}
 	if state.Status == repostate.Absent || state.Status == repostate.Deleted {
-		operation.Create = &repostate.Create{}
+		operation.Create = &repostate.Create{Settings: repostate.Settings{FormatIsUndecided: true}}
 		return operation, nil
 	}
 	added := repostate.LargeObject{OID: oid, Size: content.Size(), Volume: layout.GetVolumePrefix(request.Repository.Name, state.CreatedSlot)}

@@ -140,7 +140,8 @@ func checkListing(ctx context.Context, store Store, query ListQuery, expected []
 		}
 		listed = append(listed, object.Key)
 	}
-	if !slices.Equal(listed, expected) {
+	// A file-backed store may list a key twice while a hedged PUT replaces it.
+	if !slices.Equal(slices.Compact(listed), expected) {
 		return fmt.Errorf("%w: LIST must be ordered and consistent and honor start-after: listed %q, expected %q", ErrUnsuitable, listed, expected)
 	}
 	return nil

@@ -60,7 +60,7 @@ func (p *Push) judge(state *State, operation *Operation) Verdict {
 		if verdict := state.checkActive(); !verdict.IsAccepted() {
 			return verdict
 		}
-		if p.Format != state.Format {
+		if p.Format != state.Format && !state.AcceptsAnyFormat() {
 			return reject(Invalid, "push uses object format %s, but the repository uses %s", p.Format, state.Format)
 		}
 	}
@@ -143,8 +143,9 @@ func (s *State) checkProtection(update *RefUpdate) Verdict {
 
 func (p *Push) apply(state *State) {
 	if !state.Exists() {
-		state.activate(Settings{Format: p.Format})
+		state.activate(Settings{})
 	}
+	state.Format, state.FormatIsUndecided = p.Format, false
 	for index := range p.Updates {
 		update := &p.Updates[index]
 		if update.MayDiscardObjects() {

@@ -101,6 +101,8 @@ type Settings struct {
 	ForkedFrom  reponame.Name `cbor:"5,keyasint,omitempty"`
 	RenamedFrom reponame.Name `cbor:"6,keyasint,omitempty"`
 	OriginSlot  uint64        `cbor:"7,keyasint,omitempty"`
+	// FormatIsUndecided leaves Format to the first push. Git LFS sets it, as its uploads precede that push.
+	FormatIsUndecided bool `cbor:"8,keyasint,omitempty"`
 }
 
 // Ref is one named object ID.
@@ -132,3 +134,6 @@ func (o LargeObject) getSlot() uint64 { return o.Slot }
 
 // Exists reports whether the name holds a readable repository.
 func (s *State) Exists() bool { return s.Status == Active || s.Status == Frozen }
+
+// AcceptsAnyFormat reports whether the next push chooses the object format.
+func (s *State) AcceptsAnyFormat() bool { return !s.Exists() || s.FormatIsUndecided }
