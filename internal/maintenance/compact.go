@@ -12,24 +12,22 @@ import (
 // of a later slot, or to a sweep.
 const maxScheduledMerges = 1024
 
-// ObserveResult takes the result of an operation that this instance submitted.
-// If it added the last pack of its slot, this instance owns the groups that the
-// slot completed, and merges them in the background. That spreads merges over
-// the instances that push, away from the combiner. It does no I/O.
+// ObserveResult takes the result of an operation that this instance submitted,
+// and starts the merges that fall to it in the background. It does no I/O.
 func (m *Maintainer) ObserveResult(name reponame.Name, result repolog.Result) {
 	packs := result.State.Packs
-	if result.Pack == nil || !result.Verdict.IsAccepted() || len(packs) == 0 || packs[len(packs)-1].Key != result.Pack.Key {
-		return
-	}
-	for _, group := range planNewMerges(result.State, m.getMaxObjectCount()) {
-		m.scheduleMerge(name, group)
+	if result.Pack != nil && result.Verdict.IsAccepted() && len(packs) > 0 && packs[len(packs)-1].Key == result.Pack.Key {
+		m.scheduleOwnedMerges(name, result.State, lastSubmitter)
 	}
 }
 
-// ObserveWonSlot takes the state after a slot that this instance wrote, and
-// takes over the groups whose owner has had its time. It does no I/O.
+// ObserveWonSlot is ObserveResult for the state after a slot that this instance wrote.
 func (m *Maintainer) ObserveWonSlot(name reponame.Name, state *repostate.State) {
-	for _, group := range planOverdueMerges(state, m.getMaxObjectCount()) {
+	m.scheduleOwnedMerges(name, state, slotWinner)
+}
+
+func (m *Maintainer) scheduleOwnedMerges(name reponame.Name, state *repostate.State, role owner) {
+	for _, group := range planOwnedMerges(state, role, m.getMaxObjectCount()) {
 		m.scheduleMerge(name, group)
 	}
 }

@@ -17,6 +17,8 @@ const (
 	sizeClassCount = 8
 	// smallestClassSize is the exclusive upper bound of size class 0.
 	smallestClassSize = 128 << 10
+	// maxWinnerMergeSize is about 45 ms of CPU time, less than a slot takes.
+	maxWinnerMergeSize = 2 << 20
 	// minRepackSize is the smallest unoptimized size that starts a full repack.
 	minRepackSize = 256 << 10
 	// repackSizeDivisor starts a full repack when the unoptimized size reaches
@@ -39,20 +41,37 @@ type mergeGroup struct {
 	isTemporary bool
 }
 
-// planNewMerges returns the groups that the last slot of state completed. Groups
-// are disjoint, so merges never invalidate each other.
-func planNewMerges(state *repostate.State, maxObjectCount int) []mergeGroup {
+// owner is a role that exactly one instance has in each slot.
+type owner int
+
+const (
+	nobody owner = iota
+	// slotWinner wrote the slot. In a burst it is the combiner, on which all pushes wait.
+	slotWinner
+	// lastSubmitter submitted the operation that added the slot's last pack.
+	lastSubmitter
+)
+
+// planOwnedMerges returns the merges that fall to role in the last slot of
+// state. Groups are disjoint, so merges never invalidate each other.
+func planOwnedMerges(state *repostate.State, role owner, maxObjectCount int) []mergeGroup {
 	return slices.DeleteFunc(partitionPacks(listMergeablePacks(state), maxObjectCount), func(group mergeGroup) bool {
-		return group.getLastSlot() != state.Slot
+		return group.getOwner(state.Slot) != role
 	})
 }
 
-// planOverdueMerges returns the groups that pass to the winner of the last slot of state.
-func planOverdueMerges(state *repostate.State, maxObjectCount int) []mergeGroup {
-	return slices.DeleteFunc(partitionPacks(listMergeablePacks(state), maxObjectCount), func(group mergeGroup) bool {
-		age := state.Slot - group.getLastSlot()
-		return age == 0 || age%group.getTakeoverSlots() != 0
-	})
+// getOwner returns who starts the merge in slot. The winner has just read the
+// small uploads, so it merges them soonest, but it has no CPU time for more.
+func (g mergeGroup) getOwner(slot uint64) owner {
+	age := slot - g.getLastSlot()
+	switch {
+	case age%g.getTakeoverSlots() != 0:
+		return nobody
+	case age > 0, !g.optimize && getSizeClass(g.packs[0].Size) == 0 && sumSizes(g.packs) <= maxWinnerMergeSize:
+		return slotWinner
+	default:
+		return lastSubmitter
+	}
 }
 
 // listMergeablePacks omits condemned packs, and inherited ones: a fork must not store its source again.

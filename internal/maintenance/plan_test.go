@@ -57,11 +57,20 @@ func TestPlannedMergesNeverConflict(t *testing.T) {
 				addPack(output)
 				return true
 			})
-			require.Empty(t, planOverdueMerges(state, unlimitedObjects))
-			running = append(running, planNewMerges(state, unlimitedObjects)...)
+			running = slices.Concat(running, planOwnedMerges(state, slotWinner, unlimitedObjects), planOwnedMerges(state, lastSubmitter, unlimitedObjects))
 			require.ElementsMatch(t, running, partitionPacks(state.Packs, unlimitedObjects))
 		}
 	})
+}
+
+func TestWinnerOwnsOnlySmallAndOverdueMerges(t *testing.T) {
+	newGroup := func(packCount int, size int64) mergeGroup {
+		return mergeGroup{packs: slices.Repeat([]*repostate.Pack{{Size: size, Slot: 10}}, packCount)}
+	}
+	assert.Equal(t, slotWinner, newGroup(100, 20<<10).getOwner(10))
+	assert.Equal(t, lastSubmitter, newGroup(200, 20<<10).getOwner(10))
+	large := newGroup(8, 128<<10)
+	assert.Equal(t, []owner{lastSubmitter, nobody, slotWinner}, []owner{large.getOwner(10), large.getOwner(77), large.getOwner(78)})
 }
 
 func TestMergesStayWithinObjectLimit(t *testing.T) {
