@@ -19,7 +19,7 @@ type cursor struct {
 	// From and To hold the commits that the first page resolved, so that later
 	// pages are consistent with it although refs move.
 	From, To string
-	// Key is the position in a list that is ordered by name, and Offset in any other.
+	// Offset is the position in a history, and Key in any other list.
 	Key    []byte
 	Offset uint32
 }
@@ -56,12 +56,11 @@ func (c *call) parsePageRequest() (page pageRequest, err error) {
 	return page, nil
 }
 
-// selectPage returns the part of items that page asks for, and the link to the rest.
-func selectPage[T any](items []T, page pageRequest) ([]T, pageLink) {
-	items = items[min(int(page.Offset), len(items)):]
+// trimPage takes up to page.limit+1 items, of which the extra one shows that another page follows.
+func trimPage[T any](items []T, page pageRequest, getKey func(T) string) ([]T, pageLink) {
 	if len(items) <= page.limit {
 		return items, pageLink{}
 	}
-	page.Offset += uint32(page.limit)
+	page.Key = []byte(getKey(items[page.limit-1]))
 	return items[:page.limit], page.toLink()
 }

@@ -69,12 +69,12 @@ func listTree(c *call) error {
 	if isRecursive {
 		listEntries = reader.ListFiles
 	}
-	entries, err := listEntries(c.ctx, directory)
+	entries, err := listEntries(c.ctx, directory, string(page.Key), page.limit+1)
 	if err != nil {
 		return err
 	}
 	page.To = commit.ID.String()
-	entries, link := selectPage(entries, page)
+	entries, link := trimPage(entries, page, func(entry browse.Entry) string { return entry.Path })
 	sizes, err := reader.GetBlobSizes(c.ctx, entries)
 	if err != nil {
 		return err
@@ -132,8 +132,8 @@ func listChanges(c *call) error {
 			return err
 		}
 	}
-	changes, err := reader.CompareTrees(c.ctx, oldCommit.Tree, newCommit.Tree)
+	changes, err := reader.ListChanges(c.ctx, oldCommit.Tree, newCommit.Tree, string(page.Key), page.limit+1)
 	page.From, page.To = oldCommit.ID.String(), newCommit.ID.String()
-	changes, link := selectPage(changes, page)
+	changes, link := trimPage(changes, page, func(change revwalk.Change) string { return change.Path })
 	return c.writeResult(http.StatusOK, changeList{From: page.From, To: page.To, Changes: mapItems(changes, newChangeBody), pageLink: link}, err)
 }

@@ -12,9 +12,12 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/revwalk"
 )
 
 const (
+	// maxPathCount limits the files and directories of one archive.
+	maxPathCount = 1_000_000
 	// maxPrefetchSize bounds the inflated bytes of the files that are loaded in parallel.
 	maxPrefetchSize = 16 << 20
 	// maxLinkTargetSize is PATH_MAX.
@@ -34,10 +37,11 @@ type Archive struct {
 // PrepareArchive lists the files below directory in commit, which the archive
 // stores under prefix. It applies no .gitattributes rule.
 func (r *Reader) PrepareArchive(ctx context.Context, commit *Commit, directory Entry, prefix string) (*Archive, error) {
-	entries, err := r.ListFiles(ctx, directory)
+	changes, err := revwalk.NewWalker(r.objects).DiffTrees(ctx, object.ID{}, directory.ID, maxPathCount)
 	if err != nil {
 		return nil, err
 	}
+	entries := listNewEntries(directory, changes)
 	sizes, err := r.GetBlobSizes(ctx, entries)
 	if err != nil {
 		return nil, err

@@ -12,9 +12,6 @@ import (
 	"github.com/veltrane/packlog/internal/revwalk"
 )
 
-// maxPathCount limits the paths of one comparison, recursive listing or archive.
-const maxPathCount = 1_000_000
-
 // Entry is a file, symbolic link, directory or submodule.
 type Entry struct {
 	// Path is relative to the root of the repository.
@@ -90,33 +87,42 @@ func (r *Reader) findChild(ctx context.Context, tree object.ID, name string) (En
 	return Entry{}, scanner.Err()
 }
 
-// ListDirectory returns the children of directory, in git's order.
-func (r *Reader) ListDirectory(ctx context.Context, directory Entry) ([]Entry, error) {
+// ListDirectory returns up to count children of directory in git's order, after the one whose path is after.
+func (r *Reader) ListDirectory(ctx context.Context, directory Entry, after string, count int) ([]Entry, error) {
 	_, content, err := r.objects.ReadObject(ctx, directory.ID)
 	if err != nil {
 		return nil, err
 	}
 	var entries []Entry
+	isSkipping, afterName := after != "", path.Base(after)
 	scanner := object.NewTreeScanner(r.state.Format, content)
-	for scanner.Scan() {
-		entries = append(entries, Entry{Path: path.Join(directory.Path, string(scanner.Entry.Name)), Mode: scanner.Entry.Mode, ID: scanner.Entry.ID})
+	for len(entries) < count && scanner.Scan() {
+		if entry := &scanner.Entry; isSkipping {
+			isSkipping = string(entry.Name) != afterName
+		} else {
+			entries = append(entries, Entry{Path: path.Join(directory.Path, string(entry.Name)), Mode: entry.Mode, ID: entry.ID})
+		}
 	}
 	return entries, scanner.Err()
 }
 
-// ListFiles returns everything below directory except directories, sorted by path.
-func (r *Reader) ListFiles(ctx context.Context, directory Entry) ([]Entry, error) {
-	changes, err := r.CompareTrees(ctx, object.ID{}, directory.ID)
+// ListFiles is ListDirectory for everything below directory except directories, sorted by path.
+func (r *Reader) ListFiles(ctx context.Context, directory Entry, after string, count int) ([]Entry, error) {
+	changes, err := r.ListChanges(ctx, object.ID{}, directory.ID, strings.TrimPrefix(after, directory.Path+"/"), count)
+	return listNewEntries(directory, changes), err
+}
+
+func listNewEntries(directory Entry, changes []revwalk.Change) []Entry {
 	entries := make([]Entry, len(changes))
 	for index, change := range changes {
 		entries[index] = Entry{Path: path.Join(directory.Path, change.Path), Mode: change.NewMode, ID: change.NewID}
 	}
-	return entries, err
+	return entries
 }
 
-// CompareTrees returns the changed paths, sorted. The zero ID stands for the empty tree.
-func (r *Reader) CompareTrees(ctx context.Context, oldTree, newTree object.ID) ([]revwalk.Change, error) {
-	return revwalk.NewWalker(r.objects).DiffTrees(ctx, oldTree, newTree, maxPathCount)
+// ListChanges returns up to count changed paths greater than after, sorted. The zero ID stands for the empty tree.
+func (r *Reader) ListChanges(ctx context.Context, oldTree, newTree object.ID, after string, count int) ([]revwalk.Change, error) {
+	return revwalk.NewWalker(r.objects).DiffTreesAfter(ctx, oldTree, newTree, after, count)
 }
 
 // GetBlobSizes returns the size of each of entries, and 0 for one that is not a blob.

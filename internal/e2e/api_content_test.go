@@ -42,10 +42,11 @@ func TestAPIReadsAgreeWithGit(t *testing.T) {
 		{"/tree?", "entries", "path", "ls-tree --name-only main"},
 		{"/tree?path=/a/&revision=agent/1", "entries", "mode", "ls-tree --format=%(objectmode) main a/"},
 		{"/tree?recursive=true", "entries", "path", "ls-tree -r --name-only main"},
+		{"/tree?recursive&path=a", "entries", "path", "ls-tree -r --name-only main a/"},
 		{"/changes?", "changes", "path", "diff --no-renames --name-only main~1 main"},
 		{"/changes?from=v1&to=main", "changes", "path", "diff --no-renames --name-only v1 main"},
 	} {
-		actual := listField(client.listPages("/"+name+test.path+"&limit=2", test.list), test.field)
+		actual := listField(client.listPages("/"+name+test.path+"&limit=1", test.list), test.field)
 		require.Equal(t, source.RunGit(strings.Fields(test.gitArguments)...), strings.Join(actual, "\n"), test.path)
 	}
 	require.Equal(t, []string{"deleted", "modified", "added"}, listField(client.get("/"+name+"/changes").getItems("changes"), "status"))

@@ -59,6 +59,21 @@ func TestThinPushOnColdInstance(t *testing.T) {
 	})
 }
 
+func TestValidationOnCachedStateOverlapsTheSync(t *testing.T) {
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		first, server := newSnapshot("first"), startInstance(t, store, ingest.Options{})
+		startInstance(t, store, ingest.Options{}).updateRef(mainBranch, zeroID, first[0].id, first...)
+		_, err := server.repo.Log.Sync(t.Context())
+		require.NoError(t, err)
+		time.Sleep(10 * time.Second)
+
+		server.recorder.Reset()
+		second := newSnapshot("second", first[0])
+		server.updateRef(mainBranch, first[0].id, second[0].id, second...)
+		require.Equal(t, 3, server.recorder.GetStats().RoundTrips, "sync and index read, upload, slot")
+	})
+}
+
 func TestOutdatedInstanceSyncsBeforeItRejects(t *testing.T) {
 	for name, test := range map[string]func(t *testing.T, outdated *instance, first, second []testObject){
 		"old value": func(_ *testing.T, outdated *instance, first, second []testObject) {

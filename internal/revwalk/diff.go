@@ -59,11 +59,7 @@ func (w *Walker) DiffTrees(ctx context.Context, oldTree, newTree object.ID, maxC
 // each entry that differs. It descends into a directory if visit returns true.
 func (w *Walker) walkChanges(ctx context.Context, level []Change, visit func(Change) (bool, error)) error {
 	for len(level) > 0 {
-		trees := make([]object.ID, 0, 2*len(level))
-		for _, directory := range level {
-			trees = append(trees, directory.OldID, directory.NewID)
-		}
-		if err := w.objects.Prefetch(ctx, slices.DeleteFunc(trees, object.ID.IsZero)); err != nil {
+		if err := w.prefetchDirectories(ctx, level); err != nil {
 			return err
 		}
 		var nextLevel []Change
@@ -85,6 +81,14 @@ func (w *Walker) walkChanges(ctx context.Context, level []Change, visit func(Cha
 		level = nextLevel
 	}
 	return nil
+}
+
+func (w *Walker) prefetchDirectories(ctx context.Context, directories []Change) error {
+	trees := make([]object.ID, 0, 2*len(directories))
+	for _, directory := range directories {
+		trees = append(trees, directory.OldID, directory.NewID)
+	}
+	return w.objects.Prefetch(ctx, slices.DeleteFunc(trees, object.ID.IsZero))
 }
 
 // compareTrees returns the direct children of directory that differ.
