@@ -2,12 +2,14 @@ package e2e
 
 import (
 	"crypto/rand"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/devcluster"
+	"github.com/veltrane/packlog/internal/faultproxy"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/s3store"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
@@ -25,13 +27,29 @@ func getEmptyStoreOptions(cluster *Cluster) s3store.Options {
 	}
 }
 
+func runStoreConformance(t *testing.T, cluster *Cluster) {
+	storetest.RunConformance(t, func(t *testing.T) objstore.Store {
+		store, err := s3store.Open(t.Context(), getEmptyStoreOptions(cluster))
+		require.NoError(t, err)
+		return store
+	})
+}
+
 func TestStoreConformance(t *testing.T) {
 	t.Parallel()
-	RunOnEachStore(t, devcluster.Options{}, func(t *testing.T, cluster *Cluster) {
-		storetest.RunConformance(t, func(t *testing.T) objstore.Store {
-			store, err := s3store.Open(t.Context(), getEmptyStoreOptions(cluster))
-			require.NoError(t, err)
-			return store
-		})
-	})
+	RunOnEachStore(t, devcluster.Options{}, runStoreConformance)
+}
+
+func TestStoreConformanceUnderFaults(t *testing.T) {
+	t.Parallel()
+	faults := faultproxy.Faults{UnavailableRate: 0.03, ConflictRate: 0.1, ResetRate: 0.03, LostReplyRate: 0.03}
+	runStoreConformance(t, StartCluster(t, devcluster.Options{Faults: faults}))
+}
+
+func TestClustersShareAnExternalStore(t *testing.T) {
+	t.Parallel()
+	first, repository := GetSharedCluster(t), NewRepositoryName()
+	second := StartCluster(t, devcluster.Options{InstanceCount: 1, ExternalStore: strings.TrimPrefix(first.DirectStoreURL, "http://")})
+	source := pushInitialCommit(t, first.GetRemote(repository))
+	require.Equal(t, source.ListRefs("."), source.ListRefs(second.GetRemote(repository)))
 }

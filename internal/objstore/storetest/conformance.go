@@ -97,7 +97,8 @@ func testRanges(t *testing.T, store objstore.Store) {
 
 func testBodySizes(t *testing.T, store objstore.Store) {
 	const multipartSize = 17<<20 + 1
-	for _, size := range []int{0, 1, 1 << 20, multipartSize} {
+	sizes := []int{0, 1, 1 << 20, multipartSize}
+	for _, size := range sizes {
 		key, data := fmt.Sprint("size/", size), make([]byte, size)
 		rand.Read(data)
 		body := objstore.NewBody(data)
@@ -112,9 +113,13 @@ func testBodySizes(t *testing.T, store objstore.Store) {
 		assert.EqualValues(t, size, page.Objects[0].Size)
 		assert.WithinDuration(t, time.Now(), page.Objects[0].ModifiedAt, time.Hour)
 	}
-	abortedCount, err := store.AbortMultipartUploads(t.Context(), "size/", time.Now().Add(time.Hour))
+	// A lost reply to the start of a multipart upload leaves one to abort.
+	_, err := store.AbortMultipartUploads(t.Context(), "size/", time.Now().Add(time.Hour))
 	require.NoError(t, err)
-	assert.Zero(t, abortedCount)
+	remainingCount, err := store.AbortMultipartUploads(t.Context(), "size/", time.Now().Add(time.Hour))
+	require.NoError(t, err)
+	assert.Zero(t, remainingCount)
+	assert.Len(t, listKeys(t, store, objstore.ListQuery{Prefix: "size/"}), len(sizes))
 }
 
 func testKeyCharacters(t *testing.T, store objstore.Store) {
