@@ -3,43 +3,44 @@ package odb
 import "sync"
 
 const (
-	contentSlotCount = 2048
-	maxContentBytes  = 16 << 20
+	// maxGenerationBytes limits each of the two generations of a contentCache.
+	maxGenerationBytes = 16 << 20
+	contentOverhead    = 64
 )
 
 // contentCache holds the inflated objects that one view used last, mostly as
-// delta bases. A walk reuses an object a few times in a row and then never
-// again, so the cache is direct-mapped rather than frequency-based.
+// delta bases. A walk reuses an object for a while and then never again, so
+// eviction goes by recency alone: a full generation replaces the previous one.
 type contentCache struct {
-	mutex     sync.Mutex
-	slots     map[uint32]cachedContent
-	byteCount int
-}
-
-type cachedContent struct {
-	at      location
-	content []byte
+	mutex             sync.Mutex
+	current, previous map[location][]byte
+	currentBytes      int
 }
 
 // get returns nil if the object is not cached.
 func (c *contentCache) get(at location) []byte {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if slot := c.slots[at%contentSlotCount]; slot.at == at {
-		return slot.content
+	content := c.current[at]
+	if content == nil {
+		if content = c.previous[at]; content != nil {
+			c.addToCurrent(at, content)
+		}
 	}
-	return nil
+	return content
 }
 
 func (c *contentCache) set(at location, content []byte) {
-	if len(content) > maxContentBytes/2 {
-		return
+	if len(content) <= maxGenerationBytes/2 {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.addToCurrent(at, content)
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.slots == nil || c.byteCount+len(content) > maxContentBytes {
-		c.slots, c.byteCount = map[uint32]cachedContent{}, 0
+}
+
+func (c *contentCache) addToCurrent(at location, content []byte) {
+	if c.currentBytes += len(content) + contentOverhead; c.current == nil || c.currentBytes > maxGenerationBytes {
+		c.current, c.previous, c.currentBytes = map[location][]byte{}, c.current, len(content)+contentOverhead
 	}
-	c.byteCount += len(content) - len(c.slots[at%contentSlotCount].content)
-	c.slots[at%contentSlotCount] = cachedContent{at, content}
+	c.current[at] = content
 }

@@ -84,6 +84,12 @@ func checkFetch(f *fixture, snapshot *odb.Snapshot) {
 	set, expected := f.selectHistory(snapshot, wants, clientObjects), f.listReachable(wants, haves...)
 	f.requireMembers(expected, set)
 
+	for _, id := range f.commits {
+		isMember, err := set.Contains(f.ctx, id)
+		require.NoError(f.t, err)
+		require.Equal(f.t, slices.Contains(expected, id), isMember)
+	}
+
 	options := odb.PackOptions{OffsetDeltas: f.random.IntN(2) == 0}
 	f.requirePack(expected, f.writePack(set, options))
 	options.ClientObjects, options.DeltaBases = clientObjects, map[object.ID]object.ID{}

@@ -44,11 +44,24 @@ func (s *ObjectSet) Add(ctx context.Context, ids ...object.ID) error {
 	return cmp.Or(s.err, err)
 }
 
-// Contains reports whether id is a member.
-func (s *ObjectSet) Contains(ctx context.Context, id object.ID) (bool, error) {
+// Contains reports whether id is a member. It reads only the members' rows, and
+// only the lookup tables of their packs.
+func (s *ObjectSet) Contains(ctx context.Context, id object.ID) (isMember bool, err error) {
 	var row storedpack.Row
-	at, err := s.view.locate(s.view.reader.NewAccess(ctx), &id, &row)
-	return s.members.Contains(at), cmp.Or(s.err, err)
+	access, starts := s.view.reader.NewAccess(ctx), s.view.packs.starts
+	s.view.packs.visitCandidates(storedpack.GetKey(&id), func(ordinal int, _ bool) bool {
+		if !s.members.IntersectsWithInterval(uint64(starts[ordinal]), uint64(starts[ordinal+1])) {
+			return true
+		}
+		var stored *storedpack.Pack
+		if stored, err = s.view.openPack(ordinal); err == nil {
+			_, isMember, err = stored.FindObjectAmong(access, &id, &row, func(position uint32) bool {
+				return s.members.Contains(starts[ordinal] + position)
+			})
+		}
+		return !isMember && err == nil
+	})
+	return isMember, cmp.Or(s.err, err)
 }
 
 // Union adds the members of other, which may be nil.

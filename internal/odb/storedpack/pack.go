@@ -34,12 +34,20 @@ func Open(summary *Summary, file *blockcache.File) *Pack {
 
 // FindObject returns the position of id and sets row to its row.
 func (p *Pack) FindObject(access *blockcache.Access, id *object.ID, row *Row) (position uint32, isFound bool, err error) {
+	return p.FindObjectAmong(access, id, row, func(uint32) bool { return true })
+}
+
+// FindObjectAmong is FindObject among some positions. It reads no other row.
+func (p *Pack) FindObjectAmong(access *blockcache.Access, id *object.ID, row *Row, isIncluded func(position uint32) bool) (position uint32, isFound bool, err error) {
 	key := GetKey(id)
 	index, err := p.lookup.findLowerBound(access, key, true)
 	for ; err == nil && index < p.lookup.count; index++ {
 		var foundKey uint32
 		if foundKey, position, err = p.lookup.readPair(access, index); err != nil || foundKey != key {
 			break
+		}
+		if !isIncluded(position) {
+			continue
 		}
 		if err = p.ReadRow(access, position, row); err == nil && bytes.Equal(row.RawID, id.Bytes()) {
 			return position, true, nil
