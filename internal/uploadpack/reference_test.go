@@ -21,11 +21,12 @@ import (
 
 // comparison sends the same random requests to packlog and to git upload-pack.
 type comparison struct {
-	history *repotest.History
-	repo    *repository.Repository
-	service *uploadpack.Service
-	random  *rand.Rand
-	clock   repotest.Clock
+	history         *repotest.History
+	repo            *repository.Repository
+	service         *uploadpack.Service
+	random          *rand.Rand
+	clock           repotest.Clock
+	gitMinorVersion int
 	// actualBytes and expectedBytes total the packs of incremental and shallow fetches.
 	actualBytes, expectedBytes int
 }
@@ -51,6 +52,8 @@ func TestRandomFetchesMatchGit(t *testing.T) {
 				repo:    repotest.OpenRepository(t, repotest.StoreHistory(t, history, compactedCount)),
 				service: newService(uploadpack.Options{}),
 			}
+			_, err := fmt.Sscanf(history.Run(t, "", "version"), "git version %d.%d", new(int), &c.gitMinorVersion)
+			require.NoError(t, err)
 			for range requestCount {
 				c.compareFetch(t)
 			}
@@ -78,7 +81,7 @@ func (c *comparison) pickLine(lines ...string) string {
 func (c *comparison) pickWants(t *testing.T) string {
 	wants := c.pickCommits(3)
 	if c.random.IntN(4) == 0 {
-		wants = append(wants, c.history.ResolveRevision(t, strings.TrimSpace(c.pickLine("v1", "nested"))))
+		wants = append(wants, c.history.ResolveRevision(t, strings.TrimSpace(c.pickLine("v1", "nested", "tree", "blob", "main^{tree}"))))
 	}
 	return repotest.FormatLines("want ", wants)
 }
@@ -86,6 +89,9 @@ func (c *comparison) pickWants(t *testing.T) string {
 func (c *comparison) pickHistoryLimit() string {
 	depth, index := 1+c.random.IntN(8), c.random.IntN(len(c.history.Commits)/2)
 	lines := []string{"", "", "", "deepen 1", fmt.Sprint("deepen ", depth), "deepen 2147483647"}
+	if c.gitMinorVersion >= 56 { // Older versions count from every shallow commit.
+		lines = append(lines, fmt.Sprint("deepen-relative\ndeepen ", depth))
+	}
 	if c.clock == repotest.Monotonic { // Otherwise git's own answer is not exact.
 		lines = append(lines, fmt.Sprint("deepen-since ", repotest.StartTime+10*index), fmt.Sprint("deepen-not commits/", index))
 	}
