@@ -20,8 +20,9 @@ import (
 
 const (
 	// BasePath precedes the path of every route.
-	BasePath       = "/api/v1"
-	repositoryPath = "/repositories/{namespace}/{name}"
+	BasePath        = "/api/v1"
+	repositoryPath  = "/repositories/{namespace}/{name}"
+	fallbackPattern = "/"
 )
 
 //go:embed openapi.yaml
@@ -73,6 +74,11 @@ var routes = []route{
 	{http.MethodGet, repositoryPath + "/events/stream", auth.ScopeRead, streamEvents},
 }
 
+// accessRecorder is an http.ResponseWriter that keeps an access log.
+type accessRecorder interface {
+	RecordAccess(repository, actor string)
+}
+
 // Handler serves the paths under BasePath.
 type Handler struct {
 	options     Options
@@ -98,8 +104,6 @@ func NewHandler(options Options) *Handler {
 	h.mux.HandleFunc(fallbackPattern, h.refuseUnknownRoute)
 	return h
 }
-
-const fallbackPattern = "/"
 
 func (h *Handler) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	header := response.Header()
@@ -129,6 +133,9 @@ func (h *Handler) authorizeAndServe(c *call, route route) (err error) {
 			return err
 		}
 		c.repo = c.Repositories.Open(name)
+		if recorder, isRecorder := c.response.(accessRecorder); isRecorder {
+			recorder.RecordAccess(string(name), c.grant.Subject)
+		}
 	}
 	if c.query, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {
 		return newBadRequest("invalid query: %w", err)

@@ -55,6 +55,14 @@ func TestForceWithLeaseAndPushOptions(t *testing.T) {
 	require.Contains(t, cluster.NewWorkspace(t).RunPacklog("log", name), "option task=17")
 }
 
+func TestRefNamesAndOptionsNeedNotBeUTF8(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	name, source := pushNewRepository(t, cluster)
+	source.RunGit("push", "-o", "caf\xe9", cluster.GetRemote(name), "main:refs/heads/caf\xe9")
+	require.Contains(t, source.ListRefs(FormatRemote(cluster.StartServer(t).URL, cluster.Token, name)), "refs/heads/caf\xe9")
+}
+
 func TestPushFromShallowClone(t *testing.T) {
 	t.Parallel()
 	cluster := GetSharedCluster(t)

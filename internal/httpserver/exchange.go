@@ -46,6 +46,9 @@ func (e *exchange) EnableFullDuplex() error {
 // RecordError supports httperror.Record.
 func (e *exchange) RecordError(err error) { e.err = err }
 
+// RecordAccess lets the API name the repository and the actor in the access log.
+func (e *exchange) RecordAccess(repository, actor string) { e.repository, e.actor = repository, actor }
+
 // hasResponded reports whether the status can no longer change.
 func (e *exchange) hasResponded() bool { return e.status != 0 }
 

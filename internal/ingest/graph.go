@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"fmt"
-	"maps"
 	"sync"
 	"sync/atomic"
 
@@ -102,19 +101,6 @@ func (g *objectGraph) addReference(id object.ID, expectedType object.Type) error
 	}
 	shard.types[id] = expectedType
 	return nil
-}
-
-// listExternalParents returns the parents that are not among the commits received so far.
-func (g *objectGraph) listExternalParents() []object.ID {
-	var external []object.ID
-	for parents := range maps.Values(g.parents) {
-		for _, parent := range parents {
-			if _, isReceived := g.parents[parent]; !isReceived {
-				external = append(external, parent)
-			}
-		}
-	}
-	return external
 }
 
 // takeExternalReferences checks the references that entries satisfy, and

@@ -68,19 +68,17 @@ func (t *transaction) readBases(ctx context.Context, ids []object.ID, yield base
 	return nil
 }
 
-// lookUpBases returns an Info for each of ids. The same batch loads the index
-// blocks of the pushed commits' parents, which saves the closure check a round trip.
+// lookUpBases returns an Info for each of ids. It first rejects a stale push, which then reads no base.
 func (t *transaction) lookUpBases(ctx context.Context, ids []object.ID) (infos []odb.Info, err error) {
-	batch := slices.Concat(ids, t.graph.listExternalParents())
 	err = t.view.runCheck(ctx, func() error {
 		if err := t.judge(); err != nil {
 			return err
 		}
-		if infos, err = t.view.objects.Lookup(ctx, batch); err != nil {
+		if infos, err = t.view.objects.Lookup(ctx, ids); err != nil {
 			return err
 		}
 		// On fresh state an absent base is left to the indexer, because the pack itself may hold it.
-		if infos = infos[:len(ids)]; slices.ContainsFunc(infos, isAbsent) {
+		if slices.ContainsFunc(infos, isAbsent) {
 			return errAbsentBase
 		}
 		return nil

@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
@@ -168,6 +169,14 @@ func TestUnknownOutcomeHasNoRefStatus(t *testing.T) {
 	require.ErrorContains(t, err, "the outcome of this push is unknown")
 	require.Empty(t, status)
 	require.NotContains(t, response, "uploads/")
+}
+
+func TestInterruptedPackNamesTheCause(t *testing.T) {
+	server, request := startServer(t, objstore.NewMemory(), ingest.Options{}), encodeRequest(t, createPrefix+"refs/tags/a\x00report-status", "")
+	input := io.MultiReader(bytes.NewReader(request[:len(request)-5]), iotest.ErrReader(errors.New("idle timeout")))
+	var response strings.Builder
+	require.Error(t, server.service.Receive(t.Context(), server.repo, server.pusher, input, &response))
+	require.Contains(t, response.String(), "ERR receive pack: idle timeout")
 }
 
 func TestQueuedPushGetsKeepalives(t *testing.T) {

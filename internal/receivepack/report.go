@@ -53,6 +53,9 @@ func (r *reporter) writeOutcome(verdict repostate.Verdict, err error) error {
 	if packErr, found := errors.AsType[*ingest.PackError](err); found {
 		return r.writeRejection(packErr.Error(), repostate.Verdict{Code: repostate.Invalid, Message: packErr.Error()})
 	}
+	if inputErr, found := errors.AsType[inputError](err); found {
+		return r.writeFatalError("receive pack: " + inputErr.Error() + "; nothing was changed")
+	}
 	switch {
 	case errors.Is(err, repolog.ErrOutcomeUnknown):
 		return r.writeFatalError(unknownOutcomeMessage)

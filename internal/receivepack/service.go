@@ -45,6 +45,15 @@ type Pusher struct {
 	AuthorizeRef func(name string) error
 }
 
+func (p Pusher) authorizeUpdates(updates []repostate.RefUpdate) repostate.Verdict {
+	for index := 0; p.AuthorizeRef != nil && index < len(updates); index++ {
+		if err := p.AuthorizeRef(updates[index].Name); err != nil {
+			return repostate.Verdict{Code: repostate.Invalid, Ref: updates[index].Name, Message: err.Error()}
+		}
+	}
+	return repostate.Verdict{}
+}
+
 // Advertise returns the advertisement of fresh state. Git has no push in
 // protocol v2, so a client that asks for it gets v0.
 func (s *Service) Advertise(ctx context.Context, repo *repository.Repository, client advertise.Client) (*advertise.Response, error) {
@@ -86,23 +95,34 @@ func (s *Service) Receive(ctx context.Context, repo *repository.Repository, push
 }
 
 func (s *Service) execute(ctx context.Context, repo *repository.Repository, pusher Pusher, request *request, input io.Reader) (repostate.Verdict, error) {
-	for _, update := range request.updates {
-		if pusher.AuthorizeRef == nil {
-			break
-		}
-		if err := pusher.AuthorizeRef(update.Name); err != nil {
-			return repostate.Verdict{Code: repostate.Invalid, Ref: update.Name, Message: err.Error()}, nil
-		}
+	if verdict := pusher.authorizeUpdates(request.updates); !verdict.IsAccepted() {
+		return verdict, nil
 	}
 	push := ingest.Request{Actor: pusher.Actor, Format: request.format, Updates: request.updates, Options: request.options}
 	if request.hasPack() {
-		push.Pack = input
+		push.Pack = markingReader{input}
 	}
 	result, err := s.ingester.Push(ctx, repo, push)
 	if err != nil {
 		return repostate.Verdict{}, fmt.Errorf("push to %s: %w", repo.Name, err)
 	}
 	return result.Verdict, nil
+}
+
+// inputError is a failure to read from the client, such as an idle timeout. The client may see its text.
+type inputError struct{ error }
+
+func (e inputError) Unwrap() error { return e.error }
+
+// markingReader wraps the errors of source, except io.EOF, in inputError.
+type markingReader struct{ source io.Reader }
+
+func (r markingReader) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = inputError{err}
+	}
+	return count, err
 }
 
 // discardInput sends the refusal, and then reads what the client is still
