@@ -30,10 +30,10 @@ type maintainedRepository struct {
 	operator *Workspace
 }
 
-func createMaintainedRepository(t *testing.T, cluster *Cluster) *maintainedRepository {
+func createMaintainedRepository(t *testing.T, cluster *Cluster, initArguments ...string) *maintainedRepository {
 	name := NewRepositoryName()
 	r := &maintainedRepository{
-		Workspace: InitRepository(t), t: t, cluster: cluster, name: name, remote: cluster.GetRemote(name), operator: cluster.NewWorkspace(t),
+		Workspace: InitRepository(t, initArguments...), t: t, cluster: cluster, name: name, remote: cluster.GetRemote(name), operator: cluster.NewWorkspace(t),
 	}
 	r.CommitFile("README", "base")
 	r.RunGit("push", r.remote, "HEAD:refs/heads/main")
@@ -107,6 +107,37 @@ func TestGCPurgesSecretFromBucket(t *testing.T) {
 	recovered.RunGit("cat-file", "-e", r.RunGit("rev-parse", "HEAD~:README"))
 	assert.NotZero(t, recovered.TryGit("cat-file", "-e", secretID).ExitCode)
 	r.requireIntact()
+}
+
+func TestPruningKeepsWhatOnlyTagsReach(t *testing.T) {
+	t.Parallel()
+	r := createMaintainedRepository(t, GetSharedCluster(t), "--object-format=sha256")
+	r.CommitFile("file", "tagged")
+	r.RunGit("tag", "--message=inner", "inner")
+	r.RunGit("tag", "--message=outer", "outer", "inner")
+	r.CommitFile("other", "only its blob is tagged")
+	r.RunGit("tag", "--message=blob", "blob", "HEAD:other")
+	r.RunGit("push", r.remote, "HEAD:refs/heads/topic", "outer", "blob")
+	r.RunGit("push", r.remote, ":topic")
+	assert.Equal(t, 2, r.purge().PrunedObjectCount)
+	assert.Equal(t, "tagged", r.requireIntact().RunGit("show", "outer:file"))
+}
+
+func TestForkSurvivesPurgeOfDeletedSource(t *testing.T) {
+	t.Parallel()
+	source := createMaintainedRepository(t, GetSharedCluster(t))
+	fork := *source
+	fork.name = NewRepositoryName()
+	fork.remote = fork.cluster.GetRemote(fork.name)
+	source.operator.RunPacklog("repo", "fork", source.name, fork.name)
+	source.purge()
+	source.operator.RunPacklog("repo", "delete", source.name, "--yes")
+	assert.Equal(t, 1, source.purge().Pinned.KeyCount)
+	assert.Equal(t, "base", fork.requireIntact().RunGit("show", "main:README"))
+
+	fork.operator.RunPacklog("repo", "delete", fork.name, "--yes")
+	fork.purge()
+	assert.Empty(t, append(source.listFiles(layout.UploadsRoot), source.listFiles(layout.PacksRoot)...))
 }
 
 func TestServerMergesSmallPacks(t *testing.T) {

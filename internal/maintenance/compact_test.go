@@ -1,6 +1,7 @@
 package maintenance_test
 
 import (
+	"context"
 	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
@@ -24,7 +25,7 @@ func (c *cluster) startCompactingInstances(count int) []*maintenancetest.Instanc
 	instances := make([]*maintenancetest.Instance, count)
 	for index := range instances {
 		instances[index] = c.startInstance()
-		instances[index].CompactsInBackground = true
+		instances[index].CompactsInBackground.Store(true)
 	}
 	return instances
 }
@@ -86,6 +87,22 @@ func TestImportIsOptimizedByTheInstanceThatPushedIt(t *testing.T) {
 		assert.True(t, odb.HasGraph(packs[0]))
 		assert.True(t, strings.HasPrefix(packs[0].Key, layout.PacksRoot))
 		c.requireIntact(project)
+	})
+}
+
+func TestSupersededRepackStoresNothing(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.Push(project, "import", noCommit, newLargeCommit(300<<10, baseCommit))
+		compactor := c.startInstance()
+		state := compactor.Sync(project)
+		pause := compactor.PauseBefore(func(request objstore.Request) bool { return request.Key == state.Packs[0].Key })
+		compaction := startTask(t, func(ctx context.Context) { assert.NoError(t, compactor.Compact(ctx, project)) })
+		<-pause.Reached
+		c.RequireCollect(project, maintenance.Policy{Grace: time.Hour, Exhaustive: true})
+		time.Sleep(time.Minute)
+		pause.Resume()
+		<-compaction.done
+		assert.Zero(t, compactor.Recorder.GetStats().BytesWritten)
 	})
 }
 

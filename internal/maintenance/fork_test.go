@@ -113,7 +113,7 @@ func TestPurgeAfterRenamesRemovesPacksUnderOldNames(t *testing.T) {
 }
 
 func TestForkOfForkKeepsTheWholeChain(t *testing.T) {
-	runOnCluster(t, func(t *testing.T, c *cluster) {
+	runOnCluster(t, func(_ *testing.T, c *cluster) {
 		const grandchild reponame.Name = "team/grandchild"
 		c.Fork(project, fork)
 		c.Push(fork, "topic", noCommit, topicCommit)

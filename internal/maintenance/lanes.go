@@ -9,19 +9,21 @@ import (
 )
 
 const (
-	smallMergeConcurrency = 4
-	maxSmallMergeSize     = 16 << 20
+	smallJobConcurrency = 4
+	maxSmallMergeSize   = 16 << 20
+	maxSmallRepackSize  = 4 << 20
 )
 
-// lanes divides the memory limit among three queues, so that a small merge
-// never waits for a large one, and no merge waits for a delta search.
+// lanes divides the memory limit among four queues, so that a small job never
+// waits for a large one, and no merge waits for a delta search.
 //
 //	lane          jobs  per-object memory  content memory
-//	smallMerges   4     1/128 each         1/64 each
-//	largeMerges   1     3/8                1/64
-//	repacks       1     3/8                1/8
+//	smallMerges   4     1/128 each         1/128 each
+//	smallRepacks  4     1/256 each         1/128 each
+//	largeMerges   1     3/8                1/128
+//	largeRepacks  1     3/8                1/8
 type lanes struct {
-	smallMerges, largeMerges, repacks *lane
+	smallMerges, smallRepacks, largeMerges, largeRepacks *lane
 }
 
 type lane struct {
@@ -39,21 +41,22 @@ func newLanes(memoryLimit int64) lanes {
 		}
 	}
 	return lanes{
-		smallMerges: newLane(smallMergeConcurrency, memoryLimit/128, memoryLimit/64),
-		largeMerges: newLane(1, memoryLimit/8*3, memoryLimit/64),
-		repacks:     newLane(1, memoryLimit/8*3, memoryLimit/8),
+		smallMerges:  newLane(smallJobConcurrency, memoryLimit/128, memoryLimit/128),
+		smallRepacks: newLane(smallJobConcurrency, memoryLimit/256, memoryLimit/128),
+		largeMerges:  newLane(1, memoryLimit/8*3, memoryLimit/128),
+		largeRepacks: newLane(1, memoryLimit/8*3, memoryLimit/8),
 	}
 }
 
 func (l lanes) chooseLane(group mergeGroup) *lane {
-	switch {
-	case group.optimize:
-		return l.repacks
-	case sumSizes(group.packs) <= maxSmallMergeSize && sumObjectCounts(group.packs) <= l.smallMerges.maxObjectCount:
-		return l.smallMerges
-	default:
-		return l.largeMerges
+	small, large, maxSmallSize := l.smallMerges, l.largeMerges, int64(maxSmallMergeSize)
+	if group.optimize {
+		small, large, maxSmallSize = l.smallRepacks, l.largeRepacks, maxSmallRepackSize
 	}
+	if sumSizes(group.packs) <= maxSmallSize && sumObjectCounts(group.packs) <= small.maxObjectCount {
+		return small
+	}
+	return large
 }
 
 // buildPack runs build when the lane has room. The upload and the commit of
@@ -67,4 +70,4 @@ func (l *lane) buildPack(ctx context.Context, build func() (*repack.Result, erro
 }
 
 // getMaxObjectCount returns the most objects that one merge can hold within the memory limit.
-func (m *Maintainer) getMaxObjectCount() int { return m.lanes.repacks.maxObjectCount }
+func (m *Maintainer) getMaxObjectCount() int { return m.lanes.largeRepacks.maxObjectCount }

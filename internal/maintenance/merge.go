@@ -17,13 +17,8 @@ func (m *Maintainer) mergePacks(ctx context.Context, repository *repository.Repo
 	lane := m.lanes.chooseLane(group)
 	output, err := lane.buildPack(ctx, func() (*repack.Result, error) { return m.buildMergedPack(ctx, repository, group, lane) })
 	if err == nil {
-		defer output.Close() //nolint:errcheck // The file is only read back.
-		operation := repostate.Operation{Replace: &repostate.Replace{Inputs: listKeys(group.packs)}}
-		if group.isTemporary {
-			_, err = submitUpload(ctx, repository, operation, output)
-		} else {
-			_, err = m.submitDurable(ctx, repository, operation, output, slices.ContainsFunc(group.packs, isUpload))
-		}
+		defer output.Close()
+		err = m.submitMergedPack(ctx, repository, group, output)
 	}
 	switch {
 	case err == nil:
@@ -31,6 +26,24 @@ func (m *Maintainer) mergePacks(ctx context.Context, repository *repository.Repo
 	case errors.Is(err, errSuperseded):
 		m.stats.supersededMergeCount.Add(1)
 	}
+	return err
+}
+
+func (m *Maintainer) submitMergedPack(ctx context.Context, repository *repository.Repository, group mergeGroup, output *repack.Result) error {
+	operation := repostate.Operation{Replace: &repostate.Replace{Inputs: listKeys(group.packs)}}
+	if group.isTemporary {
+		_, err := submitUpload(ctx, repository, operation, output)
+		return err
+	}
+	// A repack takes long. If a purge ended meanwhile, storing the output would bring the purged objects back.
+	state, err := repository.Log.GetRecentState(ctx)
+	if err != nil {
+		return err
+	}
+	if !areLive(group.packs, listMergeablePacks(state)) {
+		return errSuperseded
+	}
+	_, err = m.submitDurable(ctx, repository, operation, output, slices.ContainsFunc(group.packs, isUpload))
 	return err
 }
 

@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -28,7 +29,7 @@ func (c *collection) pruneObjects(ctx context.Context) error {
 		}
 	}
 	if c.policy.Exhaustive {
-		return errSuperseded
+		return fmt.Errorf("pruning was %w in each of %d attempts, so unreachable objects may remain; run it again", errSuperseded, maxStepAttempts)
 	}
 	return nil
 }

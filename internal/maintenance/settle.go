@@ -8,7 +8,7 @@ import (
 )
 
 // maxStepAttempts bounds how often a collection repeats a superseded step.
-const maxStepAttempts = 3
+const maxStepAttempts = 8
 
 // settlePacks moves the repository's packs out of uploads/ and optimizes them.
 // Background merges may replace small inputs meanwhile, so a repeated attempt

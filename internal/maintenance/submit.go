@@ -86,7 +86,7 @@ func (c *collection) submitObjects(ctx context.Context, state *repostate.State, 
 	if operation.ValidatedAt = state.Slot; len(ids) == 0 {
 		return submitUpload(ctx, c.repository, operation, nil)
 	}
-	lane := c.lanes.repacks
+	lane := c.lanes.largeRepacks
 	if len(ids) > lane.maxObjectCount {
 		return repolog.Result{}, fmt.Errorf("%d objects must be rewritten, and the memory limit of %d bytes allows %d",
 			len(ids), c.options.MemoryLimit, lane.maxObjectCount)
@@ -99,6 +99,6 @@ func (c *collection) submitObjects(ctx context.Context, state *repostate.State, 
 	if err != nil {
 		return repolog.Result{}, classifyReadError(ctx, c.repository, state, state.Packs, err)
 	}
-	defer output.Close() //nolint:errcheck // The file is only read back.
+	defer output.Close()
 	return c.submitDurable(ctx, c.repository, operation, output, false)
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // sweepConcurrency is the number of repositories that one process collects at once.
-const sweepConcurrency = 8
+const sweepConcurrency = 16
 
 // RunSweeps joins the shared sweep about once per interval, at random times, until ctx is canceled.
 func (m *Maintainer) RunSweeps(ctx context.Context, policy Policy, interval time.Duration) {

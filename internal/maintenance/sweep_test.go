@@ -96,7 +96,7 @@ func TestRunSweepsSettlesAndDeletesOldClaims(t *testing.T) {
 
 func TestBusyRepositoryKeepsBoundedGarbage(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, c *cluster) {
-		c.CompactsInBackground = true
+		c.CompactsInBackground.Store(true)
 		const pushesPerHour = 4
 		for index := range 24 * pushesPerHour {
 			branch := fmt.Sprint("branch-", index)

@@ -48,7 +48,7 @@ func (c *checker) checkLivePack(ctx context.Context, stored *repostate.Pack, sto
 	case errors.Is(err, pack.ErrSpool) || ctx.Err() != nil:
 		return errors.Join(err, ctx.Err())
 	case err == nil:
-		defer indexed.Spool.Close() //nolint:errcheck // The file is never read back.
+		defer indexed.Spool.Close()
 		if !slices.Equal(indexed.Entries, storedEntries) {
 			c.addProblem("pack", stored.Key, "the index does not match the objects")
 		}

@@ -5,6 +5,7 @@ package maintenancetest
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,7 +30,7 @@ type Instance struct {
 	*maintenance.Maintainer
 	Recorder *storetest.Recorder
 	// CompactsInBackground makes the instance run the merges that it owns.
-	CompactsInBackground bool
+	CompactsInBackground atomic.Bool
 
 	t            testing.TB
 	pauser       *pauser
@@ -57,13 +58,13 @@ func StartInstance(t testing.TB, store objstore.Store) *Instance {
 }
 
 func (i *Instance) observeWonSlot(name reponame.Name, _ *repostate.Record, state *repostate.State) {
-	if i.CompactsInBackground {
+	if i.CompactsInBackground.Load() {
 		i.ObserveWonSlot(name, state)
 	}
 }
 
 func (i *Instance) observeResult(name reponame.Name, result repolog.Result) {
-	if i.CompactsInBackground {
+	if i.CompactsInBackground.Load() {
 		i.ObserveResult(name, result)
 	}
 }

@@ -1,0 +1,63 @@
+package maintenance_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/veltrane/packlog/internal/layout"
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
+)
+
+// billedRequests counts requests by price. DELETE is free.
+type billedRequests struct{ putAndListCount, getCount int }
+
+// countProjectRequests runs sweeps for duration, each on a cold instance, and counts those that name project.
+func countProjectRequests(c *cluster, duration time.Duration) (billed billedRequests) {
+	for range duration / maintenance.DefaultSweepInterval {
+		for _, request := range c.runSweeps(maintenance.DefaultSweepInterval).Recorder.GetStats().Requests {
+			switch {
+			case !strings.Contains(request.Key, string(project)) || request.Kind == objstore.KindDelete:
+			case request.Kind == objstore.KindGet:
+				billed.getCount++
+			default:
+				billed.putAndListCount++
+			}
+		}
+	}
+	return billed
+}
+
+// docs/cost.md computes the bill from these counts.
+func TestRequestsOfMaintenance(t *testing.T) {
+	for name, test := range map[string]struct {
+		change func(c *cluster)
+		limit  billedRequests
+	}{
+		"idle":   {change: func(*cluster) {}},
+		"settle": {change: func(c *cluster) { pushBranches(c, 5) }, limit: billedRequests{13, 31}},
+		"prune": {
+			change: func(c *cluster) {
+				discardTopic(c)
+				c.RequireCollect(project, zeroGrace)
+				time.Sleep(2 * maintenance.DefaultRetention)
+			},
+			limit: billedRequests{18, 38},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, c *cluster) {
+				c.RequireCollect(project, zeroGrace)
+				test.change(c)
+				billed := countProjectRequests(c, 6*time.Hour)
+				assert.LessOrEqual(t, billed.putAndListCount, test.limit.putAndListCount)
+				assert.LessOrEqual(t, billed.getCount, test.limit.getCount)
+				assert.Empty(t, maintenancetest.ListKeys(t, c.store, layout.UploadsRoot))
+			})
+		})
+	}
+}
