@@ -3,8 +3,11 @@ package odb_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
+	"hash/adler32"
 	"io"
+	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -67,12 +70,23 @@ func (f *fixture) encodePack(ids []object.ID) (*bytes.Buffer, []pack.Entry) {
 				}
 			}
 		}
-		require.NoError(f.t, writer.CompressEntry(header, payload))
+		header.Size = int64(len(payload))
+		require.NoError(f.t, writer.WriteEntry(header, encodeStored(payload)))
 		bases[stored.path], entries = entry, append(entries, entry)
 	}
 	_, err = writer.WriteTrailer()
 	require.NoError(f.t, err)
 	return &output, entries
+}
+
+// encodeStored returns a zlib stream without compression, which is fast under the race detector.
+func encodeStored(payload []byte) []byte {
+	encoded := []byte{0x78, 0x01}
+	for block := range slices.Chunk(payload, math.MaxUint16) {
+		encoded = binary.LittleEndian.AppendUint16(append(encoded, 0), uint16(len(block)))
+		encoded = append(binary.LittleEndian.AppendUint16(encoded, ^uint16(len(block))), block...)
+	}
+	return binary.BigEndian.AppendUint32(append(encoded, 1, 0, 0, 0xff, 0xff), adler32.Checksum(payload))
 }
 
 // addPack stores ids as a new live pack.

@@ -21,6 +21,7 @@ type modelObject struct {
 // history is an in-memory repository that gives the expected answers.
 type history struct {
 	format  object.Format
+	source  *rand.ChaCha8
 	random  *rand.Rand
 	objects map[object.ID]*modelObject
 	// commits is oldest first.
@@ -29,8 +30,9 @@ type history struct {
 }
 
 func newHistory(format object.Format, seed uint64) *history {
+	source := rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)})
 	return &history{
-		format: format, random: rand.New(rand.NewPCG(seed, 0)),
+		format: format, source: source, random: rand.New(source),
 		objects: map[object.ID]*modelObject{}, files: map[object.ID]map[string]object.ID{},
 	}
 }
@@ -45,9 +47,7 @@ func (h *history) addObject(objectType object.Type, path string, content []byte,
 
 func (h *history) generateBytes(length int) []byte {
 	data := make([]byte, length)
-	for index := range data {
-		data[index] = byte(h.random.Uint32())
-	}
+	_, _ = h.source.Read(data)
 	return data
 }
 

@@ -56,16 +56,16 @@ func TestColdCostsOfALargeRepository(t *testing.T) {
 		cloneShallow(f, f.openColdSnapshot(), tip)
 		assert.Equal(t, cost{1, 3}, f.getCost(), "depth-1 clone")
 		require.NoError(t, cloneAll(f, f.openColdSnapshot(), io.Discard))
-		assert.Equal(t, cost{2, 8}, f.getCost(), "full clone")
+		assert.Equal(t, cost{2, 9}, f.getCost(), "full clone")
 		validatePush(f, f.openColdSnapshot(), f.commits[2])
-		assert.Equal(t, cost{2, 9}, f.getCost(), "push on another branch")
+		assert.Equal(t, cost{2, 7}, f.getCost(), "push on another branch")
 
 		f.setPacks()
 		f.addPack(f.listReachable([]object.ID{tip}), nil)
 		validatePush(f, f.openColdSnapshot(), tip)
-		assert.Equal(t, cost{2, 5}, f.getCost(), "push before compaction")
+		assert.Equal(t, cost{2, 4}, f.getCost(), "push before compaction")
 		cloneShallow(f, f.openColdSnapshot(), tip)
-		assert.Equal(t, cost{4, 6}, f.getCost(), "depth-1 clone before compaction")
+		assert.Equal(t, cost{4, 5}, f.getCost(), "depth-1 clone before compaction")
 	})
 }
 

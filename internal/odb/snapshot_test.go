@@ -3,6 +3,7 @@ package odb_test
 import (
 	"bytes"
 	"io"
+	"os/exec"
 	"slices"
 	"testing"
 
@@ -88,6 +89,20 @@ func TestCloneOfOnePackCopiesItsEntries(t *testing.T) {
 		sent := f.writePack(f.selectHistory(snapshot, []object.ID{tip}, nil), odb.PackOptions{OffsetDeltas: true})
 		require.LessOrEqual(t, int64(len(sent)), source.Size())
 	})
+}
+
+func TestStockGitRecoversAStoredPack(t *testing.T) {
+	f, directory := newFixture(t, object.SHA1, 1, 0), t.TempDir()
+	tip := f.addEdit(f.addRootCommit(20, 100), 5)
+	runGit := func(input []byte, arguments ...string) {
+		command := exec.CommandContext(t.Context(), "git", append([]string{"-C", directory}, arguments...)...)
+		command.Stdin = bytes.NewReader(input)
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%q", output)
+	}
+	runGit(nil, "init", "--bare", "--object-format=sha1")
+	runGit(f.readStored(f.addCompactedPack(tip)), "index-pack", "--stdin")
+	runGit(nil, "rev-list", "--objects", tip.String())
 }
 
 func TestDeltaBasesShrinkAnIncrementalFetch(t *testing.T) {
