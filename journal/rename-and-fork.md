@@ -11,6 +11,10 @@ A fork commits a pin in the source, and then a create in the target that names t
 sequential round trips on a cold instance and reads no pack. Collection removes a pin whose create never came, after it
 has fenced the target; a fork that was only paused then gets "validate again" and starts over with a new pin.
 
+Forking one small template 1,000 times through two instances, 40 at a time, with 30-80 ms per store request and a load
+average above 200, took 17 s (p50 611 ms, p99 1,164 ms) and stored no pack. An API commit to the template took 317 ms
+before and 280 ms after (medians of 7). Listing those forks took 259 ms for a page of 100, and 1,108 ms for 1,000.
+
 A rename has no record of its own progress. It reads both states and takes the one step that they imply, in a loop:
 
 | Source | Target | Step |

@@ -75,7 +75,12 @@ func TestAPIRenameRedirectsWithoutGrantingAccess(t *testing.T) {
 	source.RunGit("push", cluster.GetRemote(oldName), "main")
 	require.Equal(t, source.RunGit("rev-parse", "HEAD"), client.get("/" + newName + "/refs/heads/main")["id"])
 
-	requireFailure(t, source.TryGit("ls-remote", FormatRemote(cluster.URL, oldToken, oldName)), "403")
+	oldRemote := FormatRemote(cluster.URL, oldToken, oldName)
+	requireFailure(t, source.TryGit("-c", "protocol.version=0", "ls-remote", oldRemote), "403")
+	// In protocol v2, an instance that has not seen the rename reports it in place of the redirect.
+	listing := source.TryGit("ls-remote", oldRemote)
+	require.Regexp(t, "403|was renamed", listing.Stderr)
+	require.Empty(t, listing.Stdout)
 	client.withToken(oldToken).requireError(http.StatusConflict, "renamed", "GET /"+oldName+"/raw?path=name", nil)
 	client.withToken(oldToken).requireError(http.StatusNotFound, "not_found", "POST /"+oldName+"/restore", nil)
 	client.withToken(oldToken).call(http.StatusOK, "DELETE /"+oldName, nil)
