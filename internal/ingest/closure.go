@@ -22,7 +22,7 @@ func (t *transaction) checkClosure(ctx context.Context) ([]object.ID, error) {
 	for _, base := range t.thinBases {
 		ids = append(ids, base.ID)
 	}
-	infos, err := t.view.objects.Lookup(ctx, ids)
+	infos, err := t.view.objects.lookUp(ctx, ids)
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +124,7 @@ func (t *transaction) collectCondemned(ctx context.Context, roots []typedID, bas
 		if err := t.visitStoredReferences(ctx, level, addReference); err != nil {
 			return nil, err
 		}
-		infos, err := t.view.objects.Lookup(ctx, listIDs(references))
+		infos, err := t.view.objects.lookUp(ctx, listIDs(references))
 		if err != nil {
 			return nil, err
 		}
@@ -138,11 +138,11 @@ func (t *transaction) collectCondemned(ctx context.Context, roots []typedID, bas
 // visitStoredReferences calls visit for the references of objects of the repository.
 func (t *transaction) visitStoredReferences(ctx context.Context, objects []typedID, visit object.ReferenceVisitor) error {
 	ids := listIDs(slices.DeleteFunc(slices.Clone(objects), func(o typedID) bool { return o.objectType == object.TypeBlob }))
-	if err := t.view.objects.Prefetch(ctx, ids); err != nil {
+	if err := t.view.objects.prefetch(ctx, ids); err != nil {
 		return err
 	}
 	for _, id := range ids {
-		objectType, content, err := t.view.objects.ReadObject(ctx, id)
+		objectType, content, err := t.view.objects.readObject(ctx, id)
 		if err != nil {
 			return err
 		}

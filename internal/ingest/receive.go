@@ -52,11 +52,11 @@ func (t *transaction) readBases(ctx context.Context, ids []object.ID, yield base
 		return &baseReadError{err}
 	}
 	for _, batch := range splitIntoBatches(ids, infos) {
-		if err := t.view.objects.Prefetch(ctx, batch); err != nil {
+		if err := t.view.objects.prefetch(ctx, batch); err != nil {
 			return &baseReadError{err}
 		}
 		for _, id := range batch {
-			objectType, content, err := t.view.objects.ReadObject(ctx, id)
+			objectType, content, err := t.view.objects.readObject(ctx, id)
 			if err != nil {
 				return &baseReadError{err}
 			}
@@ -74,7 +74,7 @@ func (t *transaction) lookUpBases(ctx context.Context, ids []object.ID) (infos [
 		if err := t.judge(); err != nil {
 			return err
 		}
-		if infos, err = t.view.objects.Lookup(ctx, ids); err != nil {
+		if infos, err = t.view.objects.lookUp(ctx, ids); err != nil {
 			return err
 		}
 		// On fresh state an absent base is left to the indexer, because the pack itself may hold it.

@@ -40,7 +40,7 @@ func newTransaction(ctx context.Context, options *Options, repo *repository.Repo
 	request.Updates = slices.Clone(request.Updates)
 	return &transaction{
 		options: options, repo: repo, request: request,
-		view:       startView(ctx, repo, request.Pack != nil),
+		view:       startView(ctx, repo, request),
 		graph:      newObjectGraph(request.Format, options.Limits.MaxObjectCount),
 		phaseStart: time.Now(),
 	}
@@ -129,7 +129,7 @@ func (t *transaction) submit(ctx context.Context) (repolog.Result, error) {
 	operation.Pack = descriptor
 	result, err := t.repo.Log.Submit(ctx, operation, stored)
 	if err == nil && result.Verdict.IsAccepted() && result.Pack != nil {
-		t.view.objects.Seed(result.Pack, stored)
+		t.view.objects.live.Seed(result.Pack, stored)
 	}
 	return result, err
 }

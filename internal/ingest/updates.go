@@ -14,7 +14,7 @@ func (t *transaction) describeUpdates(ctx context.Context) error {
 	if err := t.prefetchStoredTags(ctx); err != nil {
 		return err
 	}
-	prover := newAncestryProver(t.graph.parents, t.view.objects, len(t.request.Updates))
+	prover := newAncestryProver(t.graph.parents, t.view.objects.live, len(t.request.Updates))
 	for index := range t.request.Updates {
 		update := &t.request.Updates[index]
 		if update.New.IsZero() {
@@ -60,7 +60,7 @@ func (t *transaction) prefetchStoredTags(ctx context.Context) error {
 	if len(ids) == 0 {
 		return nil
 	}
-	return t.view.objects.Prefetch(ctx, ids)
+	return t.view.objects.prefetch(ctx, ids)
 }
 
 // peelTag returns the first object that is not a tag in the chain that starts at id.
@@ -80,7 +80,7 @@ func (t *transaction) readTagTarget(ctx context.Context, id object.ID) (typedID,
 	if target, isReceived := t.graph.tagTargets[id]; isReceived {
 		return target, nil
 	}
-	_, content, err := t.view.objects.ReadObject(ctx, id)
+	_, content, err := t.view.objects.readObject(ctx, id)
 	if err != nil {
 		return typedID{}, err
 	}

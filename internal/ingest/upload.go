@@ -96,7 +96,7 @@ func (t *transaction) prepareUpload(ctx context.Context, condemned []object.ID) 
 func (t *transaction) extendPack(ctx context.Context, ids []object.ID) (*spooledPack, error) {
 	copied := pack.NewSpool(t.options.SpoolDirectory)
 	defer copied.Close()
-	if err := writeStoredObjects(ctx, t.view.objects, ids, copied); err != nil {
+	if err := writeStoredObjects(ctx, t.view.objects.live, ids, copied); err != nil {
 		return nil, err
 	}
 	getBody := func(source io.ReaderAt, size int64) io.Reader {

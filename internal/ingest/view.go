@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/veltrane/packlog/internal/odb"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repostate"
 )
@@ -24,9 +23,11 @@ const (
 // view is the state against which a push is validated. A state of any age can
 // accept a push, because the log judges it again. Only a fresh one can reject it.
 type view struct {
-	repo      *repository.Repository
+	repo *repository.Repository
+	// refName is the first ref that the push updates.
+	refName   string
 	state     *repostate.State
-	objects   *odb.Snapshot
+	objects   *objectReader
 	freshness freshness
 
 	// recentLoaded is closed once recentState and recentErr are set.
@@ -36,13 +37,16 @@ type view struct {
 }
 
 // startView starts with the cached state. It loads a recent one in the
-// background, and then the pack indexes if readsObjects is set.
-func startView(ctx context.Context, repo *repository.Repository, readsObjects bool) *view {
+// background, and then the pack indexes if request has a pack.
+func startView(ctx context.Context, repo *repository.Repository, request Request) *view {
 	v := &view{repo: repo, recentLoaded: make(chan struct{})}
+	if len(request.Updates) > 0 {
+		v.refName = request.Updates[0].Name
+	}
 	v.setState(repo.Log.GetCachedState(), cached)
 	go func() {
 		defer close(v.recentLoaded)
-		if v.recentState, v.recentErr = repo.Log.GetRecentState(ctx); v.recentErr == nil && readsObjects {
+		if v.recentState, v.recentErr = repo.Log.GetRecentState(ctx); v.recentErr == nil && request.Pack != nil {
 			repo.OpenObjects(v.recentState).ReadAhead(ctx)
 		}
 	}()
@@ -51,7 +55,7 @@ func startView(ctx context.Context, repo *repository.Repository, readsObjects bo
 
 func (v *view) setState(state *repostate.State, level freshness) {
 	if v.freshness = level; state != v.state {
-		v.state, v.objects = state, v.repo.OpenObjects(state)
+		v.state, v.objects = state, newObjectReader(v.repo, state, v.refName)
 	}
 }
 

@@ -23,8 +23,8 @@ const noLocation location = math.MaxUint32
 type packList struct {
 	format object.Format
 	// ordered has the trusted packs before the condemned ones. Each of these two
-	// groups has the packs without a filter first, largest first, and then the
-	// packs with a filter in log order. An index into it is an ordinal.
+	// groups has the packs without a filter first, and then the packs with a
+	// filter in log order. An index into it is an ordinal.
 	ordered []*repostate.Pack
 	// starts has the first location of each pack, and then the total count.
 	starts []location
@@ -60,12 +60,23 @@ func (l *packList) appendGroup(live []*repostate.Pack, isCondemned bool) packGro
 	}
 	group.firstFiltered = appendPacks(false)
 	group.end = appendPacks(true)
-	slices.SortStableFunc(l.ordered[group.first:group.firstFiltered], func(a, b *repostate.Pack) int {
-		return cmp.Compare(b.ObjectCount, a.ObjectCount)
-	})
+	slices.SortStableFunc(l.ordered[group.first:group.firstFiltered], compareUnfilteredPacks)
 	filtered := l.ordered[group.firstFiltered:group.end]
 	group.getFilters = sync.OnceValue(func() filterTable { return newFilterTable(filtered) })
 	return group
+}
+
+// compareUnfilteredPacks puts the packs with a commit graph first, and then the largest.
+// Under load a merged pack can outgrow them, but it is replaced within seconds.
+func compareUnfilteredPacks(a, b *repostate.Pack) int {
+	switch {
+	case HasGraph(a) == HasGraph(b):
+		return cmp.Compare(b.ObjectCount, a.ObjectCount)
+	case HasGraph(a):
+		return -1
+	default:
+		return 1
+	}
 }
 
 func isFilteredPack(candidate *repostate.Pack) bool {

@@ -28,7 +28,7 @@ const (
 )
 
 // ReadAhead starts to load what most requests need, and returns at once: the
-// index of the largest pack, and the default branch's tree at its start.
+// index of the first pack, and the default branch's tree at its start.
 func (s *Snapshot) ReadAhead(ctx context.Context) {
 	v := s.current.Load()
 	if len(v.packs.ordered) == 0 {
@@ -39,7 +39,7 @@ func (s *Snapshot) ReadAhead(ctx context.Context) {
 	}
 }
 
-// listFirstSpans returns what to load on the first use of the largest pack.
+// listFirstSpans returns what to load on the first use of the first pack.
 func listFirstSpans(stored *storedpack.Pack) []blockcache.Span {
 	if file := stored.GetFileSpan(); file.Length <= maxWholePackBytes {
 		return []blockcache.Span{file}

@@ -47,7 +47,7 @@ func (s *Snapshot) Seed(seeded *repostate.Pack, source io.ReaderAt) { s.cache.Se
 // GetFormat returns the repository's object format.
 func (s *Snapshot) GetFormat() object.Format { return s.current.Load().packs.format }
 
-// HasGraph reports whether the largest pack has a commit graph.
+// HasGraph reports whether the first pack has a commit graph.
 func (s *Snapshot) HasGraph() bool {
 	ordered := s.current.Load().packs.ordered
 	return len(ordered) > 0 && HasGraph(ordered[0])

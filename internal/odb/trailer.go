@@ -55,3 +55,8 @@ func WriteTrailer(ctx context.Context, output io.Writer, input TrailerInput) (*r
 
 // HasGraph reports whether a pack has a commit graph and bitmaps. It does no I/O.
 func HasGraph(stored *repostate.Pack) bool { return storedpack.HasGraph(stored.Summary) }
+
+// IsSmall reports whether a lookup reads the pack only if its filter matches, and then whole. It does no I/O.
+func IsSmall(stored *repostate.Pack) bool {
+	return isFilteredPack(stored) && stored.Size <= maxSmallPackBytes
+}

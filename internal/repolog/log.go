@@ -30,6 +30,8 @@ type Log struct {
 	// unapplied holds the records that arrived before their predecessors.
 	unapplied     map[uint64]*repostate.Record
 	announcements map[repostate.UploadID]*announcement
+	// recentPushes is ordered oldest first.
+	recentPushes []recentPush
 	// nextRound is the sync round that has not sent a request yet, and runningRound the newest one in flight.
 	nextRound        *syncRound
 	runningRound     *syncRound
@@ -159,6 +161,7 @@ func (l *Log) applyRecordsAndUnlock() {
 		delete(l.unapplied, record.Slot)
 		state := previous.Apply(record)
 		l.setStateLocked(state)
+		l.addRecentPushesLocked(record)
 		l.deliverVerdictsLocked(previous, record, state)
 		if record.WriterID == l.writerID {
 			followUps = append(followUps, func() { l.handleSlotWon(record, state) })

@@ -4,6 +4,7 @@ package repository
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,9 +38,20 @@ func (r *Repository) OpenObjects(state *repostate.State) *odb.Snapshot {
 	return r.objects.OpenSnapshot(state, r.Log.Sync)
 }
 
+// OpenRecentUploads returns the small packs of the last pushes to refName, or
+// nil if none is known. Their objects are in uncondemned live packs of state.
+// Reading one that was deleted fails with odb.ErrPackMissing.
+func (r *Repository) OpenRecentUploads(state *repostate.State, refName string) *odb.Snapshot {
+	packs := slices.DeleteFunc(r.Log.ListRecentPacks(state, refName), func(pack *repostate.Pack) bool { return !odb.IsSmall(pack) })
+	if len(packs) == 0 {
+		return nil
+	}
+	return r.objects.OpenSnapshot(&repostate.State{Metadata: repostate.Metadata{Settings: state.Settings, Packs: packs}}, nil)
+}
+
 func (r *Repository) estimateSize() int64 {
 	state := r.Log.GetCachedState()
-	return int64(bytesPerRepository + (state.Refs.Len()+state.LargeObjects.Len())*bytesPerEntry + len(state.Packs)*bytesPerPack)
+	return int64(bytesPerRepository + (state.Refs.Len()+state.LargeObjects.Len())*bytesPerEntry + (len(state.Packs)+r.Log.CountRecentPushes())*bytesPerPack)
 }
 
 // Options configures a Manager. Zero values select the defaults.

@@ -1,0 +1,67 @@
+package ingest_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/ingest"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repack"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// mergeLivePacks replaces all live packs, and returns the key of the replacement.
+func (i *instance) mergeLivePacks() string {
+	state, err := i.repo.Log.Sync(i.t.Context())
+	require.NoError(i.t, err)
+	merged, err := repack.MergePacks(i.t.Context(), i.repo.OpenObjects(state), state.Packs, repack.Options{})
+	require.NoError(i.t, err)
+	defer merged.Close()
+	operation := repostate.Operation{Pack: merged.Pack, Replace: &repostate.Replace{}}
+	for _, input := range state.Packs {
+		operation.Replace.Inputs = append(operation.Replace.Inputs, input.Key)
+	}
+	result, err := i.repo.Log.Submit(i.t.Context(), operation, merged.NewReader())
+	require.NoError(i.t, err)
+	require.Equal(i.t, repostate.Verdict{}, result.Verdict)
+	return result.Pack.Key
+}
+
+func TestPushReadsBasesFromAReplacedUploadWhileItIsStored(t *testing.T) {
+	parent := newSnapshot("parent")
+	tree := newTree(parent[2], newBlob("added")).withDeltaBase(parent[1])
+	child := []testObject{newCommit(tree, parent[0]), tree, newBlob("added")}
+	for _, isUploadDeleted := range []bool{false, true} {
+		t.Run(fmt.Sprintf("deleted=%t", isUploadDeleted), func(t *testing.T) {
+			runWithStore(t, func(t *testing.T, store objstore.Store) {
+				server, other := startInstance(t, store, ingest.Options{}), startInstance(t, store, ingest.Options{})
+				uploadKey := other.updateRef(topicBranch, zeroID, parent[0].id, parent...).Pack.Key
+				deletedKey := other.mergeLivePacks()
+				if isUploadDeleted {
+					deletedKey = uploadKey
+				}
+				require.NoError(t, store.Delete(t.Context(), deletedKey))
+				server.updateRef(topicBranch, parent[0].id, child[0].id, child...)
+				if isUploadDeleted {
+					requireObjects(t, store, slices.Concat(parent, child)...)
+				}
+			})
+		})
+	}
+}
+
+func TestUploadFromBeforePruningDoesNotProveThatAnObjectExists(t *testing.T) {
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		server, parent := startInstance(t, store, ingest.Options{}), newSnapshot("parent")
+		uploadKey := server.updateRef(topicBranch, zeroID, parent[0].id, parent...).Pack.Key
+		server.updateRef(topicBranch, parent[0].id, zeroID)
+		server.submitOperation(repostate.Operation{Condemn: &repostate.Condemn{Inputs: []string{uploadKey}}})
+		server.submitOperation(repostate.Operation{Retire: &repostate.Retire{}})
+		child := newSnapshot("child", parent[0])
+		result := server.push(newRequest(t, topicBranch, zeroID, child[0].id, child...))
+		require.Contains(t, result.Verdict.Message, "missing necessary objects")
+	})
+}
