@@ -42,7 +42,9 @@ func (l *Log) announce(ctx context.Context, operation repostate.Operation, store
 		return nil, err
 	}
 	announced := l.register(layout.Upload{Hash: hash, HasPack: storedPack != nil}, &operation, window)
-	l.joinAnyRound() // The first slot attempt then starts from a newer state.
+	if current, _ := l.watch(); !current.isPaced() {
+		l.joinAnyRound() // The first slot attempt then starts from a newer state.
+	}
 	l.startInlineManifest(announced, manifest)
 	err = l.client.store.Put(ctx, announced.key, body)
 

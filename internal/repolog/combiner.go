@@ -23,6 +23,10 @@ const (
 	uploadsPerListing             = 1
 	minListingInterval roundTrips = 0.33
 	maxListingInterval roundTrips = 1
+	// A pacing combiner lists twice per slot. Only one in fullListingPeriod of its listings
+	// covers the whole window; the others cover the newest shortListingDepth bases.
+	shortListingDepth = 4
+	fullListingPeriod = 8
 	// maxConcurrentListings bounds the requests to a store that has stopped answering.
 	maxConcurrentListings = 4
 	// maxAnnouncementAge keeps the upload of a crashed push from landing much later.
@@ -95,8 +99,12 @@ func (c *combiner) run(ctx context.Context, candidates []listedUpload) error {
 }
 
 func (c *combiner) propose(ctx context.Context, proposals []repostate.Proposal) error {
-	won, err := c.log.proposeSlot(ctx, proposals, true)
-	if !won && err == nil {
+	interval := c.getSlotInterval()
+	nextSlotAt := time.Now().Add(interval)
+	won, err := c.log.proposeSlot(ctx, proposals, true, interval)
+	if won {
+		sleep(ctx, time.Until(nextSlotAt))
+	} else if err == nil {
 		_, err = c.log.Sync(ctx)
 	}
 	return err
@@ -118,33 +126,42 @@ func (c *combiner) getReady(state *repostate.State) []repostate.Proposal {
 func (c *combiner) pollUploads(ctx context.Context) {
 	client := c.log.client
 	permits := make(chan struct{}, maxConcurrentListings)
-	for ; ctx.Err() == nil; sleep(ctx, client.toDuration(c.getListingInterval())) {
+	for listingCount := 0; ctx.Err() == nil; listingCount++ {
 		permits <- struct{}{}
+		depth, isPacing := uint64(cooperativeWindow), c.isPacing()
+		if isPacing && listingCount%fullListingPeriod != 0 {
+			depth = shortListingDepth
+		}
 		client.startTask(func(context.Context) {
 			// After a failed listing the next one, or a takeover, finds the uploads.
-			listed, _ := c.listUploads(ctx)
+			listed, _ := c.listUploads(ctx, depth)
 			<-permits
 			c.loadManifests(ctx, c.selectCandidates(listed, c.log.GetCachedState()))
 		})
+		sleep(ctx, client.toDuration(c.getListingInterval(isPacing)))
 	}
 }
 
 // getListingInterval updates the estimate of the arrival rate and returns the time until the next listing.
-func (c *combiner) getListingInterval() roundTrips {
+func (c *combiner) getListingInterval(isPacing bool) roundTrips {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.arrivalRate += (float64(c.arrivalCount)/float64(c.listingInterval) - c.arrivalRate) / 4
 	c.arrivalCount = 0
 	c.listingInterval = min(max(roundTrips(uploadsPerListing/c.arrivalRate), minListingInterval), maxListingInterval)
+	if isPacing {
+		c.listingInterval = pacedSlotInterval / 2
+	}
 	return c.listingInterval
 }
 
-// listUploads returns the unexpired uploads, oldest window first.
-func (c *combiner) listUploads(ctx context.Context) (listed []listedUpload, err error) {
+// listUploads returns the unexpired uploads, oldest window first. It omits
+// the first announcements whose base is not among the newest depth slots.
+func (c *combiner) listUploads(ctx context.Context, depth uint64) (listed []listedUpload, err error) {
 	name := c.log.name
 	query := objstore.ListQuery{
 		Prefix:     layout.GetPrefix(layout.UploadsRoot, name),
-		StartAfter: layout.GetUploadsStartKey(name, c.log.GetCachedState().Slot+1),
+		StartAfter: layout.GetUploadsStartKey(name, c.log.GetCachedState().Slot+1+cooperativeWindow-depth),
 	}
 	var previous layout.Upload
 	for info, err := range objstore.ListAll(ctx, c.log.client.store, query) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/veltrane/packlog/internal/layout"
@@ -69,11 +70,12 @@ func (l *Log) failAnnouncements(cause error) {
 // may be another writer's, this attempt's, or still empty, so the caller reads
 // the log, and verdicts come only from there. A crash at any point leaves the
 // slot whole or absent.
-func (l *Log) proposeSlot(ctx context.Context, proposals []repostate.Proposal, isCombining bool) (won bool, err error) {
+func (l *Log) proposeSlot(ctx context.Context, proposals []repostate.Proposal, isCombining bool, interval time.Duration) (won bool, err error) {
 	current, _ := l.watch()
 	sentAt := time.Now()
 	stamp := repostate.Stamp{Time: repostate.NewTimestamp(sentAt), WriterID: l.writerID, Combining: isCombining}
 	record := current.state.Decide(proposals, stamp)
+	record.IntervalMilliseconds = uint16(min(interval.Milliseconds(), math.MaxUint16))
 	if len(record.Decisions) == 0 || record.Slot <= current.head {
 		return false, nil
 	}

@@ -176,6 +176,19 @@ func TestAnotherInstanceTakesOverFromACrashedCombiner(t *testing.T) {
 	assert.Less(t, result.slotCount, uint64(60))
 }
 
+func TestCombinerPacesSlotsUnderSustainedLoad(t *testing.T) {
+	load := scenario{instanceCount: 20, pushCount: 2000, spread: 2 * time.Second}
+	result := load.run(t)
+	assert.Len(t, result.latencies, load.pushCount)
+	assert.Less(t, result.slotCount, uint64(32), "back to back, 2 s hold 36 slots")
+	assert.Less(t, result.listedKeyCount.Load(), int64(25*load.pushCount))
+}
+
+func TestAnotherInstanceTakesOverFromACrashedPacingCombiner(t *testing.T) {
+	result := scenario{instanceCount: 20, pushCount: 1500, spread: 1500 * time.Millisecond, crashAt: time.Second}.run(t)
+	assert.Greater(t, len(result.latencies), 1200)
+}
+
 // TestPrintCommitLatencies prints the table on which the timing constants were chosen.
 func TestPrintCommitLatencies(t *testing.T) {
 	if os.Getenv("PACKLOG_TEST_LATENCY_TABLE") == "" {
@@ -194,7 +207,8 @@ func TestPrintCommitLatencies(t *testing.T) {
 		{name: "10/s", pushCount: 300, spread: 30 * time.Second},
 		{name: "10/s, in key", pushCount: 300, spread: 30 * time.Second, manifestInKey: true},
 		{name: "40/s", pushCount: 400, spread: 10 * time.Second},
-		{name: "1,200/s", pushCount: 2400, spread: 2 * time.Second},
+		{name: "1,200/s, crash", pushCount: 6000, spread: 5 * time.Second, crashAt: 3 * time.Second},
+		{name: "1,200/s", pushCount: 6000, spread: 5 * time.Second},
 	} {
 		load.instanceCount = 200
 		results := make([]*scenarioResult, runCount)

@@ -46,13 +46,16 @@ type deferral struct {
 // runStep chooses by the newest slot: follow a combiner, contend for that role, or write directly.
 func (c *cooperator) runStep(ctx context.Context) error {
 	waiting := c.log.getBacklog()
-	current, _ := c.log.watch()
+	current, changed := c.log.watch()
 	isRecent := c.log.client.getAge(current.writtenAt) < contendedAge
 	switch {
 	case current.head > current.state.Slot && c.lostRaceCount == 0:
 		_, err := c.log.awaitRound(ctx, c.log.joinAnyRound())
 		return err
 	case c.expectsCombiner(current, waiting) && !c.hasTimedOut(current, waiting):
+		if current.isPaced() {
+			return c.followPaced(ctx, current, changed)
+		}
 		return c.follow(ctx)
 	case c.expectsCombiner(current, waiting):
 		return c.contend(ctx, c.getTakeoverRankLimit(current))
@@ -79,7 +82,7 @@ func (c *cooperator) expectsCombiner(current view, waiting backlog) bool {
 // paused or overloaded follower does not suspect a healthy combiner.
 func (c *cooperator) hasTimedOut(current view, waiting backlog) bool {
 	hasPassed := func(timeout roundTrips, start time.Time) bool {
-		return c.log.client.toRoundTrips(current.freshAt.Sub(start)) > timeout
+		return c.log.client.toRoundTrips(current.freshAt.Sub(start)-2*current.slotInterval) > timeout
 	}
 	return hasPassed(slotTimeout, current.writtenAt) && hasPassed(pickupTimeout, waiting.since) &&
 		(c.deferral == nil || hasPassed(slotTimeout, c.deferral.at))
@@ -102,7 +105,7 @@ func (c *cooperator) follow(ctx context.Context) error {
 }
 
 func (c *cooperator) writeDirectly(ctx context.Context, waiting backlog) error {
-	won, err := c.log.proposeSlot(ctx, waiting.proposals, false)
+	won, err := c.log.proposeSlot(ctx, waiting.proposals, false, 0)
 	if c.lostRaceCount++; won {
 		c.lostRaceCount = 0
 	}
@@ -116,7 +119,7 @@ func (c *cooperator) writeAndList(ctx context.Context, waiting backlog) error {
 	var listed []listedUpload
 	var listing errgroup.Group
 	listing.Go(func() (err error) {
-		listed, err = combiner.listUploads(ctx)
+		listed, err = combiner.listUploads(ctx, cooperativeWindow)
 		return err
 	})
 	if err := errors.Join(c.writeDirectly(ctx, waiting), listing.Wait()); err != nil || c.lostRaceCount > 0 {
@@ -135,7 +138,7 @@ func (c *cooperator) writeAndList(ctx context.Context, waiting backlog) error {
 func (c *cooperator) contend(ctx context.Context, rankLimit int) error {
 	previousSlot, round := c.log.GetCachedState().Slot, c.log.joinNextRound()
 	combiner := newCombiner(c.log)
-	listed, listErr := combiner.listUploads(ctx)
+	listed, listErr := combiner.listUploads(ctx, cooperativeWindow)
 	if _, syncErr := c.log.awaitRound(ctx, round); listErr != nil || syncErr != nil {
 		return errors.Join(listErr, syncErr)
 	}

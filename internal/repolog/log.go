@@ -51,6 +51,8 @@ type view struct {
 	headAbsentAt time.Time
 	// writtenAt estimates, on the local clock, when state.Slot was written.
 	writtenAt time.Time
+	// slotInterval is the interval that the record of state.Slot states, if that was read.
+	slotInterval time.Duration
 }
 
 func (v *view) raiseHead(slot uint64) {
@@ -59,8 +61,9 @@ func (v *view) raiseHead(slot uint64) {
 	}
 }
 
-func (v *view) isSyncedWithin(maxAge time.Duration) bool {
-	return v.head == v.state.Slot && time.Since(v.freshAt) < maxAge
+// hasRecentHead reports whether head was the newest slot within maxAge. A paced slot was that when it was written.
+func (v *view) hasRecentHead(maxAge time.Duration) bool {
+	return time.Since(v.freshAt) < maxAge || v.isPaced() && time.Since(v.writtenAt) < maxAge
 }
 
 // hasForeignCombiner reports whether a combiner other than writerID wrote the last applied slot.
@@ -141,7 +144,7 @@ func (l *Log) publishCheckpoint(checkpoints ...*repostate.Checkpoint) (lastRequi
 	}
 	for _, checkpoint := range checkpoints {
 		if lastRequiredSlot == 0 && checkpoint.Metadata.Slot > l.view.state.Slot {
-			l.setStateLocked(l.view.state.ApplyCheckpoint(checkpoint))
+			l.setStateLocked(l.view.state.ApplyCheckpoint(checkpoint), 0)
 		}
 	}
 	maps.DeleteFunc(l.unapplied, func(slot uint64, _ *repostate.Record) bool { return slot <= l.view.state.Slot })
@@ -160,7 +163,7 @@ func (l *Log) applyRecordsAndUnlock() {
 		}
 		delete(l.unapplied, record.Slot)
 		state := previous.Apply(record)
-		l.setStateLocked(state)
+		l.setStateLocked(state, time.Duration(record.IntervalMilliseconds)*time.Millisecond)
 		l.addRecentPushesLocked(record)
 		l.deliverVerdictsLocked(previous, record, state)
 		if record.WriterID == l.writerID {
@@ -175,10 +178,10 @@ func (l *Log) applyRecordsAndUnlock() {
 
 // setStateLocked advances the state. The slot's own timestamp is trusted only
 // inside the bounds that the local clock gives, so that clock skew costs little.
-func (l *Log) setStateLocked(state *repostate.State) {
+func (l *Log) setStateLocked(state *repostate.State, slotInterval time.Duration) {
 	l.view.raiseHead(state.Slot)
 	age := max(0, min(time.Since(state.Time.ToTime()), time.Since(l.view.headAbsentAt)))
-	l.view.state, l.view.writtenAt = state, time.Now().Add(-age)
+	l.view.state, l.view.writtenAt, l.view.slotInterval = state, time.Now().Add(-age), slotInterval
 	l.notifyLocked()
 }
 

@@ -51,7 +51,7 @@ func (s Strategy) newStep(log *Log) step {
 }
 
 func (l *Log) runGroupStep(ctx context.Context) error {
-	won, err := l.proposeSlot(ctx, l.getBacklog().proposals, false)
+	won, err := l.proposeSlot(ctx, l.getBacklog().proposals, false, 0)
 	if !won && err == nil {
 		_, err = l.Sync(ctx)
 	}
@@ -62,7 +62,7 @@ func (l *Log) newBackoffStep() step {
 	backoff := initialBackoff
 	return func(ctx context.Context) error {
 		proposals := l.getBacklog().proposals
-		won, err := l.proposeSlot(ctx, proposals[:min(len(proposals), 1)], false)
+		won, err := l.proposeSlot(ctx, proposals[:min(len(proposals), 1)], false, 0)
 		if won || err != nil {
 			backoff = initialBackoff
 			return err

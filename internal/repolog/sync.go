@@ -3,6 +3,7 @@ package repolog
 import (
 	"context"
 	"errors"
+	"strconv"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -47,7 +48,7 @@ func (l *Log) awaitRound(ctx context.Context, round *syncRound) (*repostate.Stat
 // ago. The result suits validation, which the log checks again, but not a ref
 // advertisement or a rejection.
 func (l *Log) GetRecentState(ctx context.Context) (*repostate.State, error) {
-	if current, _ := l.watch(); current.isSyncedWithin(l.client.toDuration(recentAge)) {
+	if current, _ := l.watch(); current.head == current.state.Slot && current.hasRecentHead(l.client.toDuration(recentAge)) {
 		return current.state, nil
 	}
 	return l.awaitRound(ctx, l.joinAnyRound())
@@ -55,7 +56,7 @@ func (l *Log) GetRecentState(ctx context.Context) (*repostate.State, error) {
 
 // GetStateWithin is Sync, but sends no request if the log was synced within maxAge.
 func (l *Log) GetStateWithin(ctx context.Context, maxAge time.Duration) (*repostate.State, error) {
-	if current, _ := l.watch(); current.isSyncedWithin(maxAge) {
+	if current, _ := l.watch(); current.head == current.state.Slot && time.Since(current.freshAt) < maxAge {
 		return current.state, nil
 	}
 	return l.Sync(ctx)
@@ -67,7 +68,7 @@ func (l *Log) getRecentHead(ctx context.Context) (uint64, error) {
 	var round *syncRound
 	for {
 		current, changed := l.watch()
-		if l.client.getAge(current.freshAt) < recentAge {
+		if current.hasRecentHead(l.client.toDuration(recentAge)) {
 			return current.head, nil
 		}
 		if round == nil {
@@ -129,31 +130,50 @@ func (l *Log) runRound(ctx context.Context, round *syncRound, delay time.Duratio
 // recent rate predicts, and lists the log if the view is old or far behind.
 func (l *Log) catchUp(ctx context.Context) error {
 	current, _ := l.watch()
-	age := l.client.getAge(current.freshAt)
-	if age > maxProbeAge || current.head > current.state.Slot+checkpointInterval {
-		return l.catchUpByListing(ctx)
-	}
-	predictedCount := 1 + int(current.head-current.state.Slot)
-	if current.state.WriterID != l.writerID && l.client.toRoundTrips(current.freshAt.Sub(current.writtenAt)) < busyAge {
-		predictedCount += int(age)
-	}
-	for _, probeCount := range []int{predictedCount, widenedProbeCount} {
-		if reachedHead, err := l.probeSlots(ctx, probeCount); reachedHead || err != nil {
+	for _, probeCount := range l.planProbes(current) {
+		sharedCount := 0
+		if current.isPaced() {
+			sharedCount = probeCount - 1
+		}
+		if reachedHead, err := l.probeSlots(ctx, probeCount, sharedCount); reachedHead || err != nil {
 			return err
 		}
 	}
 	return l.catchUpByListing(ctx)
 }
 
+// planProbes returns the number of slots to probe in each attempt before a listing.
+func (l *Log) planProbes(current view) []int {
+	age, knownCount := l.client.getAge(current.freshAt), int(current.head-current.state.Slot)
+	isBusy := current.state.WriterID != l.writerID && l.client.toRoundTrips(current.freshAt.Sub(current.writtenAt)) < busyAge
+	switch {
+	case knownCount > checkpointInterval:
+		return nil
+	case current.isPaced() && isBusy && current.countDueSlots() <= checkpointInterval:
+		return []int{1 + max(knownCount, current.countDueSlots()), 2, widenedProbeCount}
+	case age > maxProbeAge:
+		return nil
+	case isBusy:
+		return []int{1 + knownCount + int(age), widenedProbeCount}
+	default:
+		return []int{1 + knownCount, widenedProbeCount}
+	}
+}
+
 // probeSlots reads the next count slots at once and applies those that exist.
-// It returns as soon as the first absent one is known.
-func (l *Log) probeSlots(ctx context.Context, count int) (reachedHead bool, err error) {
+// It returns as soon as the first absent one is known. The first sharedCount
+// slots are expected to exist, so their reads join those in flight.
+func (l *Log) probeSlots(ctx context.Context, count, sharedCount int) (reachedHead bool, err error) {
 	known, _ := l.watch()
 	firstSlot, sentAt := known.state.Slot+1, time.Now()
 	results := make([]chan error, count)
 	for index := range results {
 		results[index] = make(chan error, 1)
-		l.client.startTask(func(ctx context.Context) { results[index] <- l.fetchSlot(ctx, firstSlot+uint64(index)) })
+		fetch := l.fetchSlot
+		if index < sharedCount {
+			fetch = l.fetchExpectedSlot
+		}
+		l.client.startTask(func(ctx context.Context) { results[index] <- fetch(ctx, firstSlot+uint64(index)) })
 	}
 	for index, result := range results {
 		select {
@@ -169,6 +189,20 @@ func (l *Log) probeSlots(ctx context.Context, count int) (reachedHead bool, err 
 		}
 	}
 	return false, nil
+}
+
+// fetchExpectedSlot is fetchSlot, but joins a read in flight. Only a read that
+// it sent itself proves absence, because an earlier one may predate the slot.
+func (l *Log) fetchExpectedSlot(ctx context.Context, slot uint64) error {
+	isOwnRead := false
+	_, err, _ := l.reads.Do("expected "+strconv.FormatUint(slot, 10), func() (any, error) {
+		isOwnRead = true
+		return nil, l.fetchSlot(ctx, slot)
+	})
+	if err != nil && !isOwnRead {
+		return l.fetchSlot(ctx, slot)
+	}
+	return err
 }
 
 // fetchSlot publishes the record of slot, or returns objstore.ErrNotFound.
