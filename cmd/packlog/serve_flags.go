@@ -60,24 +60,24 @@ type timeoutFlags struct {
 }
 
 type limitFlags struct {
-	MaxPushSize          byteSize `default:"2GiB" positive:"" help:"Size of a pushed pack."`
-	MaxObjectSize        byteSize `default:"1GiB" positive:"" help:"Inflated size of one object."`
-	MaxParsedObjectSize  byteSize `default:"64MiB" positive:"" help:"Inflated size of one commit, tree or tag."`
-	MaxInflatedSize      byteSize `default:"128GiB" positive:"" help:"Inflated size of all objects of a push."`
-	MaxObjectCount       int64    `default:"10000000" positive:"" help:"Objects in a push."`
-	MaxDeltaDepth        int64    `default:"10000" positive:"" help:"Length of a pushed delta chain."`
-	MaxCommandCount      int      `default:"500000" positive:"" help:"Ref updates in a push."`
-	MaxCommandListSize   byteSize `default:"128MiB" positive:"" help:"Size of the ref updates of a push."`
-	MaxRefNameLength     int      `default:"1024" positive:"" help:"Bytes in a ref name."`
-	MaxPushOptionsSize   byteSize `default:"64KiB" positive:"" help:"Size of the options of a push."`
-	MaxNegotiationSize   byteSize `default:"64MiB" positive:"" help:"Size of a fetch request, after decompression."`
-	MaxLFSObjectSize     byteSize `name:"max-lfs-object-size" default:"5GiB" positive:"" help:"Size of a Git LFS object."`
-	MaxAPIRequestSize    byteSize `name:"max-api-request-size" default:"64MiB" positive:"" help:"Size of the body of an API request."`
-	MaxConcurrentPushes  int      `default:"64" positive:"" help:"Pushes being received and validated. Others queue."`
-	MaxConcurrentFetches int      `default:"32" positive:"" help:"Fetches whose pack is being generated. Others queue."`
-	MaxConcurrentLFS     int      `name:"max-concurrent-lfs-transfers" default:"32" positive:"" help:"Git LFS transfers. Others queue."`
-	MaxConcurrentAPI     int      `name:"max-concurrent-api-requests" default:"32" positive:"" help:"API requests that read or write objects. Others queue."`
-	MaxQueuedRequests    int      `default:"10000" positive:"" help:"Requests of one repository in one of those queues."`
+	MaxPushSize         byteSize `default:"2GiB" positive:"" help:"Size of a pushed pack."`
+	MaxObjectSize       byteSize `default:"1GiB" positive:"" help:"Inflated size of one object."`
+	MaxParsedObjectSize byteSize `default:"64MiB" positive:"" help:"Inflated size of one commit, tree or tag."`
+	MaxInflatedSize     byteSize `default:"128GiB" positive:"" help:"Inflated size of all objects of a push."`
+	MaxObjectCount      int64    `default:"10000000" positive:"" help:"Objects in a push."`
+	MaxDeltaDepth       int64    `default:"10000" positive:"" help:"Length of a pushed delta chain."`
+	MaxCommandCount     int      `default:"500000" positive:"" help:"Ref updates in a push."`
+	MaxCommandListSize  byteSize `default:"128MiB" positive:"" help:"Size of the ref updates of a push."`
+	MaxRefNameLength    int      `default:"1024" positive:"" help:"Bytes in a ref name."`
+	MaxPushOptionsSize  byteSize `default:"64KiB" positive:"" help:"Size of the options of a push."`
+	MaxNegotiationSize  byteSize `default:"64MiB" positive:"" help:"Size of a fetch request, after decompression."`
+	MaxLFSObjectSize    byteSize `name:"max-lfs-object-size" default:"5GiB" positive:"" help:"Size of a Git LFS object."`
+	MaxAPIRequestSize   byteSize `name:"max-api-request-size" default:"64MiB" positive:"" help:"Size of the body of an API request."`
+	MaxConcurrentPushes int      `default:"64" positive:"" help:"Pushes being received and validated. Others queue."`
+	MaxFetchesPerCore   int      `default:"4" positive:"" help:"Fetches whose pack is being generated, per CPU core. Others queue, which leaves CPU for pushes."`
+	MaxConcurrentLFS    int      `name:"max-concurrent-lfs-transfers" default:"32" positive:"" help:"Git LFS transfers. Others queue."`
+	MaxConcurrentAPI    int      `name:"max-concurrent-api-requests" default:"32" positive:"" help:"API requests that read or write objects. Others queue."`
+	MaxQueuedRequests   int      `default:"10000" positive:"" help:"Requests of one repository in one of those queues."`
 }
 
 func (f *limitFlags) getPushLimits() ingest.Limits {

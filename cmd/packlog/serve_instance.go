@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 
 	"github.com/veltrane/packlog/internal/admission"
 	"github.com/veltrane/packlog/internal/advertise"
@@ -72,7 +73,7 @@ func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger) (*i
 		Refs:                advertisements,
 		ResultCacheBytes:    int64(c.ResultCacheSize),
 		MaxNegotiationBytes: int64(c.MaxNegotiationSize),
-		Admit:               c.newQueue(running, "fetch", c.MaxConcurrentFetches).Acquire,
+		Admit:               c.newQueue(running, "fetch", c.MaxFetchesPerCore*runtime.GOMAXPROCS(0)).Acquire,
 		OnResultCacheLookup: running.metrics.ObserveResultCacheLookup,
 	})
 	return running, nil

@@ -1,65 +1,15 @@
 package uploadpack
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"sync"
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/odb"
 )
-
-const (
-	// packetBufferSize joins small pack entries into one sideband packet.
-	packetBufferSize = 16 << 10
-	// outputBufferSize joins sideband packets into one system call.
-	outputBufferSize = 256 << 10
-)
-
-var (
-	packetBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, packetBufferSize) }}
-	outputBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, outputBufferSize) }}
-)
-
-// bufferedOutput holds a pooled buffer only between its first write and its
-// next flush, so that a queued request holds none.
-type bufferedOutput struct {
-	pool        *sync.Pool
-	destination io.Writer
-	buffer      *bufio.Writer
-}
-
-func (b *bufferedOutput) Write(data []byte) (int, error) {
-	if b.buffer == nil {
-		b.buffer = b.pool.Get().(*bufio.Writer)
-		b.buffer.Reset(b.destination)
-	}
-	return b.buffer.Write(data)
-}
-
-// Flush flushes the destination too.
-func (b *bufferedOutput) Flush() error {
-	if err := b.releaseBuffer(); err != nil {
-		return err
-	}
-	return protocol.FlushOutput(b.destination)
-}
-
-// releaseBuffer writes what is buffered.
-func (b *bufferedOutput) releaseBuffer() error {
-	if b.buffer == nil {
-		return nil
-	}
-	err := b.buffer.Flush()
-	b.buffer.Reset(nil)
-	b.pool.Put(b.buffer)
-	b.buffer = nil
-	return err
-}
 
 // packChannel sends a pack with progress and keepalives, or bare to a client without a sideband.
 type packChannel struct {
@@ -71,7 +21,7 @@ type packChannel struct {
 }
 
 func openPackChannel(output io.Writer, options packOptions, keepaliveInterval time.Duration) *packChannel {
-	channel := &packChannel{output: bufferedOutput{pool: &outputBuffers, destination: output}, isQuiet: options.isQuiet}
+	channel := &packChannel{output: bufferedOutput{pool: &outputBuffers, destination: yieldingWriter{output}}, isQuiet: options.isQuiet}
 	if options.sidebandSize > 0 {
 		channel.sideband = protocol.NewSidebandWriter(&channel.output, options.sidebandSize)
 		channel.stopKeepalive = protocol.StartKeepalive(keepaliveInterval, channel.sideband.WriteKeepalive)

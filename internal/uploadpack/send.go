@@ -14,6 +14,7 @@ const (
 	// admission, so that shallow clones do not queue behind full ones.
 	maxUnqueuedPackSize = 16 << 20
 	// maxWriteHoldTime bounds how long a slow client keeps other requests waiting.
+	// A shorter time defeats admission on a saturated instance, where every write is slow.
 	maxWriteHoldTime = time.Second
 )
 

@@ -1,0 +1,82 @@
+# Bytes of incremental and shallow fetches
+
+## Problem
+
+A fetch may cost at most 1.2 times the bytes of C git. Git runs a delta search for each request; packlog copies
+stored entries. A stored delta is useless when its base is neither sent nor at the client, and compaction stores
+the newest version of a file whole, which is the version that a fetch needs.
+
+A randomized comparison with `git upload-pack` (`TestRandomFetchesMatchGit`) showed 1.69 times git's bytes on an
+uncompacted history. Real repositories showed up to 5.2.
+
+The floor is git's own size. The CPU floor is no delta search at all, so the aim was one or two candidate bases
+per object that are known without a search.
+
+## Method
+
+git.git at v2.20.0 (252,000 objects) and Prometheus at v3.0.0 with 27 release tags (111,000 objects, without the
+blobs over 4 MiB), on the memory store. "Import" is the pack as pushed; "compacted" is after a full repack. Each
+figure is bytes over those of git 2.39 for the same v2 request, after `git repack -adf`, with bitmaps off. With
+bitmaps git makes no thin deltas and sends more (up to about 30 times our bytes), so off is the stricter peer.
+
+## Steps
+
+| Step | What |
+|---|---|
+| A | A whole entry is tried as a delta against the client's version of the same path (first design) |
+| B | A delta whose base is not sent gets a relative in the stored delta tree: its nearest ancestor that is sent or at the client, or an earlier object under the same ancestor |
+| C | Stored deltas of at least 512 bytes and 1/64 of the object are tried against the client's version too |
+| D | Both candidates are tried and the smaller delta is kept; before, A's base won |
+
+| Request | A | +B | +C | +D |
+|---|---:|---:|---:|---:|
+| git.git import, depth 10 | 1.63 | 1.02 | | |
+| git.git import, depth 50 | 5.22 | **1.21** | | |
+| git.git compacted, depth 50 | | 1.14 | | |
+| Prometheus compacted, depth 1 of all 28 refs | (note) | 1.18 | | |
+| git.git compacted, depth-1 update over 20 commits | | 1.53 | 1.04 | 1.04 |
+| git.git compacted, 10 commits behind | | 1.39 | 0.97 | 0.97 |
+| git.git compacted, 100 commits behind | | 1.05 | 0.79 | 0.80 |
+| Prometheus compacted, 30 old commits | | 2.64 | 0.84 | 0.78 |
+| git.git compacted, deepen from 10 to 20 | | 1.68 | 1.63 | 1.10 |
+| git.git import, deepen from 10 to 20 | 1.83 | | | 1.13 |
+
+C and D change only requests with haves. An empty cell was not measured. Note: 27.6 MB against 8.7 MB after B,
+but on a less tightly packed import, so not all of the difference is B's.
+
+B also saves CPU, because a small delta deflates faster than a whole file: the first depth-50 clone of the git.git
+import went from 15.5 s to 7.0 s (git: 8.5 s). Those times come from a loaded machine.
+
+Still over the limit: depth 50 of the uncompacted git.git import, at 1.21. Over 36 random histories and 3,600
+random requests the total is 0.95, and the worst history 1.08.
+
+### How many commits to compare
+
+Finding the client's version of each path means comparing trees, which was 43% of the CPU of large fetches.
+
+| Commits compared, besides the tips | 0 | 32 | **256** | 2,048 |
+|---|---:|---:|---:|---:|
+| git.git, deepen: bytes | 1.56 | 1.56 | 1.10 | 1.10 |
+| git.git, 30 old commits: bytes | 2.20 | 1.79 | 0.64 | 0.64 |
+| git.git, 1,000 behind: bytes | 0.94 | 0.94 | 0.93 | 0.91 |
+| git.git, 1,000 behind: warm CPU, ms | 300 | 225 | 329 | 676 |
+| Prometheus, 1,000 behind: warm CPU, ms | 54 | 57 | 55 | 145 |
+
+Git with bitmaps needs 159 and 70 ms for the last two rows, and sends 1.6 and 1.15 times our bytes. So a fetch of
+thousands of commits can cost more CPU than git's; a fetch of a few costs 2-4 ms against 20-27 ms.
+
+## Which objects the client has
+
+The exact answer is everything that its haves reach, which on uncompacted history means reading every upload.
+packlog walks commits first, and then subtracts the trees of the boundary commits, the bitmaps of haves that have
+one, and the changes of the first 64 other haves. The last part was added for a rebased branch, whose files the
+client has under commits that are not ancestors: the test's amended commit went from 4 objects to 1.
+
+## What failed
+
+- Pairing the commits of a deepening fetch with their nearest descendant at the client, instead of the commit that
+  is nearest in time, looked obviously better. It gave 2.32 instead of 1.63.
+- Preferring B's base to A's helped deepening (1.30) and hurt incremental fetches (1.02 instead of 0.84). Hence D.
+- A lower threshold for C (128 bytes) gained under 1%; a ratio of 1/16 lost up to 6%.
+- Wrong guess: that stored deltas are always good enough to reuse. Compaction makes the files of the default branch
+  deltas of each other, which is far larger than a delta against the file's previous version.
