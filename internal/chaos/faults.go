@@ -127,6 +127,9 @@ func (l *lane) startCollector(ctx context.Context, rank int) (*exec.Cmd, *bytes.
 	}
 	var output bytes.Buffer
 	command, err := l.Cluster.StartCommand(ctx, &output, arguments...)
+	if err == nil { // On a busy repository a collector can take minutes, which must not prolong the run.
+		time.AfterFunc(time.Until(l.deadline), func() { _ = command.Process.Kill() })
+	}
 	return command, &output, err
 }
 

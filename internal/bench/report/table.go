@@ -43,7 +43,9 @@ func (r *Run) appendTable(text *bytes.Buffer) {
 	if r.Store != nil {
 		r.Store.appendSummary(text)
 	}
-	fmt.Fprintf(text, "  CPU seconds: %s; machine %.0f%% busy\n", formatMap(r.CPUSeconds, "%s %.2f"), 100*r.MachineLoad)
+	if len(r.CPUSeconds) > 0 {
+		fmt.Fprintf(text, "  CPU seconds: %s; machine %.0f%% busy\n", formatMap(r.CPUSeconds, "%s %.2f"), 100*r.MachineLoad)
+	}
 	if memory := r.Memory; memory != nil {
 		fmt.Fprintf(text, "  resident MiB per instance: mean %.1f, max %.1f, peak %.1f\n",
 			memory.MeanMiB, memory.MaxMiB, memory.PeakMiB)
