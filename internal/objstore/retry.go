@@ -26,6 +26,9 @@ const (
 // second, and the first answer from the store ends the outage. The zero value
 // is ready to use.
 type Retrier struct {
+	// DrawJitter makes the backoff repeatable in simulations. Nil draws uniformly from 0 to limit.
+	DrawJitter func(limit time.Duration) time.Duration
+
 	mutex               sync.Mutex
 	consecutiveFailures int
 	nextOutageRetry     time.Time
@@ -53,7 +56,7 @@ func (r *Retrier) Run(ctx context.Context, attempt func(context.Context) error) 
 	retryContext := context.WithValue(ctx, retriedKey{}, true)
 	for backoff := initialBackoff; time.Now().Before(deadline); backoff = min(2*backoff, maxBackoff) {
 		select {
-		case <-time.After(backoff/2 + rand.N(backoff/2)):
+		case <-time.After(backoff/2 + r.drawJitter(backoff/2)):
 		case <-ctx.Done():
 			return fmt.Errorf("%w; last attempt: %s", ctx.Err(), err.Error())
 		}
@@ -66,6 +69,13 @@ func (r *Retrier) Run(ctx context.Context, attempt func(context.Context) error) 
 	}
 	// The cause is not wrapped, so that an enclosing Run does not retry it.
 	return fmt.Errorf("%w after %s of retries: %s", ErrUnavailable, retryPeriod, err.Error())
+}
+
+func (r *Retrier) drawJitter(limit time.Duration) time.Duration {
+	if r.DrawJitter != nil {
+		return r.DrawJitter(limit)
+	}
+	return rand.N(limit)
 }
 
 // recordResult updates the outage detector and reports whether err is transient.

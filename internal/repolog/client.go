@@ -28,6 +28,8 @@ type Options struct {
 	// RandomSeed makes nonces and jitter repeatable in simulations. No two
 	// clients of one bucket may share a seed. Nil selects a random one.
 	RandomSeed *[32]byte
+	// ReadWallClock gives simulations a skewed clock for the timestamps of slots. Nil selects time.Now.
+	ReadWallClock func() time.Time
 	// OnSlotWon is called for each slot that this client wrote, with the state after it.
 	OnSlotWon func(name reponame.Name, record *repostate.Record, state *repostate.State)
 	// OnResult is called with the result of each operation that this client submitted, whoever wrote its slot.
@@ -57,6 +59,9 @@ type Client struct {
 func NewClient(store objstore.Store, options Options) *Client {
 	options.Strategy = cmp.Or(options.Strategy, Cooperative)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if options.ReadWallClock == nil {
+		options.ReadWallClock = time.Now
+	}
 	if options.RandomSeed == nil {
 		options.RandomSeed = new([32]byte)
 		_, _ = cryptorand.Read(options.RandomSeed[:]) // It never returns an error.

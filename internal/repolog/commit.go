@@ -73,7 +73,7 @@ func (l *Log) failAnnouncements(cause error) {
 func (l *Log) proposeSlot(ctx context.Context, proposals []repostate.Proposal, isCombining bool, interval time.Duration) (won bool, err error) {
 	current, _ := l.watch()
 	sentAt := time.Now()
-	stamp := repostate.Stamp{Time: repostate.NewTimestamp(sentAt), WriterID: l.writerID, Combining: isCombining}
+	stamp := repostate.Stamp{Time: repostate.NewTimestamp(l.client.options.ReadWallClock()), WriterID: l.writerID, Combining: isCombining}
 	record := current.state.Decide(proposals, stamp)
 	record.IntervalMilliseconds = uint16(min(interval.Milliseconds(), math.MaxUint16))
 	if len(record.Decisions) == 0 || record.Slot <= current.head {

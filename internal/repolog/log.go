@@ -180,7 +180,7 @@ func (l *Log) applyRecordsAndUnlock() {
 // inside the bounds that the local clock gives, so that clock skew costs little.
 func (l *Log) setStateLocked(state *repostate.State, slotInterval time.Duration) {
 	l.view.raiseHead(state.Slot)
-	age := max(0, min(time.Since(state.Time.ToTime()), time.Since(l.view.headAbsentAt)))
+	age := max(0, min(l.client.options.ReadWallClock().Sub(state.Time.ToTime()), time.Since(l.view.headAbsentAt)))
 	l.view.state, l.view.writtenAt, l.view.slotInterval = state, time.Now().Add(-age), slotInterval
 	l.notifyLocked()
 }

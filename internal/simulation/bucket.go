@@ -1,0 +1,54 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/layout"
+	"github.com/veltrane/packlog/internal/objstore"
+)
+
+// bucket is a memory store that shows every write to the model.
+type bucket struct {
+	*objstore.Memory
+	model *model
+}
+
+func newBucket(model *model) *bucket { return &bucket{Memory: objstore.NewMemory(), model: model} }
+
+func isSlotKey(key string) bool {
+	_, isSlot := layout.ParseSlotKey(key)
+	return isSlot && strings.HasPrefix(key, layout.LogRoot)
+}
+
+func (b *bucket) putObject(key string, data []byte) error {
+	previous, err := b.Get(context.Background(), key, objstore.Range{})
+	switch {
+	case err != nil:
+		b.model.observeNewObject(key, data)
+	case bytes.Equal(previous, data):
+	case isSlotKey(key):
+		b.model.reportViolation(checkSlotsImmutable, "%s was overwritten", key)
+	case strings.HasPrefix(key, layout.LogRoot):
+		b.model.reportViolation(checkCheckpoint, "%s was overwritten with other bytes", key)
+	default:
+		b.model.reportViolation(checkLiveDataStored, "%s was overwritten with other bytes", key)
+	}
+	return b.Put(context.Background(), key, objstore.NewBody(data))
+}
+
+func (b *bucket) createObject(key string, data []byte) error {
+	err := b.Create(context.Background(), key, data)
+	if err == nil {
+		b.model.observeNewObject(key, data)
+	}
+	return err
+}
+
+func (b *bucket) deleteObjects(keys []string) error {
+	for _, key := range keys {
+		b.model.observeDeletion(key)
+	}
+	return b.Delete(context.Background(), keys...)
+}

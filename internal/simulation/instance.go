@@ -1,0 +1,162 @@
+package simulation
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltrane/packlog/internal/advertise"
+	"github.com/veltrane/packlog/internal/ingest"
+	"github.com/veltrane/packlog/internal/lfs"
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/odb"
+	"github.com/veltrane/packlog/internal/repoadmin"
+	"github.com/veltrane/packlog/internal/repolog"
+	"github.com/veltrane/packlog/internal/reponame"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/uploadpack"
+)
+
+// instance is one server process from its start to its crash, wired as "packlog serve" wires it.
+type instance struct {
+	simulation *simulation
+	name       string
+	index      int
+	// ctx is canceled when the instance crashes.
+	ctx    context.Context //nolint:containedctx // It is the lifetime of the process.
+	cancel context.CancelFunc
+	// newSuccessor starts the process that replaces this one, with empty caches.
+	newSuccessor func() *instance
+	// clockOffset is the time.Duration by which the wall clock is ahead.
+	clockOffset atomic.Int64
+	pausedUntil time.Time
+	// requestCounts counts the earlier requests with each description.
+	requestCounts map[string]int
+
+	store        objstore.Store
+	objects      *odb.Cache
+	logs         *repolog.Client
+	repositories *repository.Manager
+	maintainer   *maintenance.Maintainer
+	ingester     *ingest.Service
+	uploadPack   *uploadpack.Service
+	admin        *repoadmin.Service
+	largeFiles   *lfs.Handler
+}
+
+func (s *simulation) newInstance(ctx context.Context, index, generation int) *instance {
+	i := &instance{simulation: s, name: fmt.Sprintf("i%d.%d", index, generation), index: index, requestCounts: map[string]int{}}
+	i.ctx, i.cancel = context.WithCancel(ctx)
+	i.newSuccessor = func() *instance { return s.newInstance(ctx, index, generation+1) }
+	random := s.newRandom(i.name)
+	i.clockOffset.Store(int64(s.scenario.drawClockOffset(random)))
+	i.store = i.newStore(random)
+	// A long timeout leaves old caches, and a short one or a small size empty ones.
+	idleTimeout := drawLogUniform(random, time.Second, 400*day)
+	i.objects, _ = odb.NewCache(i.store, odb.CacheOptions{MemoryBytes: drawElement[int64](random, 0, 0, 16<<10), IdleTimeout: idleTimeout}) // The options are valid.
+	logger := slog.New(&errorHandler{instance: i})
+	i.logs = repolog.NewClient(i.store, i.getLogOptions(random, logger))
+	i.repositories = repository.NewManager(i.logs, i.objects, repository.Options{IdleTimeout: idleTimeout + 1})
+	i.maintainer = maintenance.New(maintenance.Options{Store: i.store, OpenRepository: i.repositories.Open, ThreadCount: 1, Logger: logger})
+	i.ingester = ingest.NewService(ingest.Options{})
+	i.uploadPack = uploadpack.NewService(uploadpack.Options{Refs: advertise.NewCache(1 << 20), KeepaliveInterval: 400 * day})
+	i.admin = repoadmin.NewService(i.store, i.repositories.Open, i.ingester)
+	i.largeFiles = lfs.NewHandler(lfs.Options{
+		Store: i.store, MaxObjectSize: 1 << 20, Admit: func(context.Context, string) (func(), error) { return func() {}, nil },
+	})
+	return i
+}
+
+// newStore omits the retries of some instances, so that each injected error reaches the caller.
+func (i *instance) newStore(random *rand.Rand) objstore.Store {
+	var store objstore.Store = connection{i}
+	if random.IntN(2) == 0 {
+		store = objstore.WithHedging(store)
+	}
+	if random.IntN(3) != 0 {
+		retrier := &objstore.Retrier{DrawJitter: func(limit time.Duration) time.Duration {
+			return time.Duration(i.simulation.newRandom(i.name, time.Now().UnixNano()).Int64N(int64(limit)))
+		}}
+		store = retrier.Wrap(store)
+	}
+	// The runtime orders timers of the same instant at random, so concurrent calls get different instants.
+	return objstore.Intercept(store, func(ctx context.Context, call objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		time.Sleep(time.Duration(i.simulation.newRandom(call.Key, call.Size, time.Now().UnixNano()).IntN(100_000)))
+		return send(ctx)
+	})
+}
+
+func (i *instance) getLogOptions(random *rand.Rand, logger *slog.Logger) repolog.Options {
+	options := repolog.Options{
+		Strategy: i.simulation.scenario.strategy, ManifestInKey: i.simulation.scenario.manifestInKey,
+		Logger: logger, RandomSeed: new([32]byte), OnPackRead: i.objects.Seed,
+		ReadWallClock: func() time.Time { return time.Now().Add(time.Duration(i.clockOffset.Load())) },
+		OnResult:      func(name reponame.Name, result repolog.Result) { i.maintainer.ObserveResult(name, result) },
+		OnSlotWon: func(name reponame.Name, _ *repostate.Record, state *repostate.State) {
+			i.maintainer.ObserveWonSlot(name, state)
+		},
+	}
+	binary.BigEndian.PutUint64(options.RandomSeed[:], random.Uint64())
+	if options.Strategy == "" {
+		options.Strategy = drawElement(random, strategies...)
+	}
+	return options
+}
+
+// waitWhilePaused returns an error if the instance has crashed. The callers
+// that wait for one pause resume in an order that random selects.
+func (i *instance) waitWhilePaused(random *rand.Rand) error {
+	for i.ctx.Err() == nil {
+		var remaining time.Duration
+		if i.simulation.runLocked(func() { remaining = time.Until(i.pausedUntil) }); remaining <= 0 {
+			break
+		}
+		_ = sleep(i.ctx, remaining+drawLogUniform(random, 100*time.Microsecond, time.Millisecond))
+	}
+	return i.ctx.Err()
+}
+
+// crashLocked replaces the instance. Its requests in flight still reach the store.
+func (i *instance) crashLocked() {
+	if i.ctx.Err() == nil {
+		i.cancel()
+		i.simulation.instances[i.index] = i.newSuccessor()
+		i.simulation.tasks.Go(i.stop)
+	}
+}
+
+func (i *instance) stop() {
+	i.cancel()
+	i.maintainer.Close()
+	i.logs.Close()
+	i.objects.Close()
+	i.repositories.Close()
+}
+
+// errorHandler is the log of an instance. It requires each logged error to have an injected cause.
+type errorHandler struct {
+	instance *instance
+}
+
+func (*errorHandler) Enabled(_ context.Context, level slog.Level) bool {
+	return level >= slog.LevelWarn
+}
+func (h *errorHandler) WithAttrs([]slog.Attr) slog.Handler { return h }
+func (h *errorHandler) WithGroup(string) slog.Handler      { return h }
+
+func (h *errorHandler) Handle(ctx context.Context, record slog.Record) error {
+	text := record.Message
+	for attribute := range record.Attrs {
+		text += " " + attribute.String()
+	}
+	if h.instance.ctx.Err() == nil && ctx.Err() == nil && !hasInjectedCause(text) {
+		h.instance.simulation.recorder.reportViolation(checkErrorHasCause, "%s logged: %s", h.instance.name, text)
+	}
+	return nil
+}

@@ -1,0 +1,125 @@
+package simulation
+
+import (
+	"bytes"
+	"crypto/sha1"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/git/pack/packtest"
+)
+
+// packContent is the objects in a pack, and those together with all that they reach.
+type packContent struct {
+	objects, closure objectSet
+}
+
+type packEntry struct {
+	pack.EntryHeader
+	offset  int64
+	payload []byte
+}
+
+// parsePack reads the git pack at the start of data, without the server's indexer
+// or trailer. Its deltas may be based on its own objects and on thinBases.
+func (t *objectTable) parsePack(data []byte, thinBases objectSet) (content packContent, err error) {
+	entries, err := scanEntries(data)
+	if err != nil {
+		return content, err
+	}
+	resolvedByOffset := map[int64]*gitObject{}
+	for len(entries) > 0 {
+		var unresolved []packEntry
+		for _, entry := range entries {
+			base := resolvedByOffset[entry.offset-entry.BaseDistance]
+			if known := t.findObject(entry.BaseID); known != nil && (thinBases.contains(known) || content.objects.contains(known)) {
+				base = known
+			}
+			if entry.IsDelta() && base == nil {
+				unresolved = append(unresolved, entry)
+				continue
+			}
+			resolved, err := t.resolveEntry(entry, base)
+			if err != nil {
+				return content, fmt.Errorf("entry at offset %d: %w", entry.offset, err)
+			}
+			resolvedByOffset[entry.offset] = resolved
+			content = packContent{content.objects.add(resolved), content.closure.unite(resolved.closure)}
+		}
+		if len(unresolved) == len(entries) {
+			return content, fmt.Errorf("%d deltas have no base or form a cycle", len(unresolved))
+		}
+		entries = unresolved
+	}
+	return content, nil
+}
+
+func scanEntries(data []byte) ([]packEntry, error) {
+	objectCount, err := pack.ParseHeader(data)
+	if err != nil {
+		return nil, err
+	}
+	entries, offset := make([]packEntry, objectCount), pack.HeaderSize
+	for index := range entries {
+		header, headerLength, err := pack.ParseEntryHeader(object.SHA1, data[offset:])
+		if err != nil {
+			return nil, err
+		}
+		payload, streamLength, err := pack.Inflate(nil, data[offset+headerLength:], header.Size)
+		if err != nil {
+			return nil, err
+		}
+		entries[index] = packEntry{header, int64(offset), payload}
+		offset += headerLength + streamLength
+	}
+	if checksum := sha1.Sum(data[:offset]); !bytes.HasPrefix(data[offset:], checksum[:]) {
+		return nil, errors.New("pack checksum mismatch")
+	}
+	return entries, nil
+}
+
+func (t *objectTable) resolveEntry(entry packEntry, base *gitObject) (resolved *gitObject, err error) {
+	objectType, content := entry.Type, entry.payload
+	if entry.IsDelta() {
+		objectType = base.objectType
+		if content, err = pack.ApplyDelta(nil, base.content, entry.payload); err != nil {
+			return nil, err
+		}
+	}
+	if resolved = t.findObject(object.SHA1.HashObject(objectType, content)); resolved == nil {
+		return nil, errors.New("no client has built this object")
+	}
+	return resolved, nil
+}
+
+// buildPack encodes objects in a random order, most as deltas against a random
+// earlier entry or thin base. The same two objects so get deltas in both directions.
+func buildPack(random *rand.Rand, objects, thinBases []*gitObject) (data []byte, usedBases objectSet) {
+	objects, bases := shuffleObjects(random, objects), shuffleObjects(random, thinBases)
+	var builder packtest.Builder
+	offsets := map[*gitObject]int64{}
+	for _, added := range objects {
+		baseIndex := slices.IndexFunc(bases, func(base *gitObject) bool { return base.objectType == added.objectType })
+		if baseIndex < 0 || random.IntN(4) == 0 {
+			offsets[added] = builder.AddObject(added.objectType, added.content)
+		} else if base := bases[baseIndex]; offsets[base] > 0 {
+			offsets[added] = builder.AddOffsetDelta(offsets[base], packtest.CreateDelta(base.content, added.content))
+		} else {
+			offsets[added] = builder.AddRefDelta(base.id, packtest.CreateDelta(base.content, added.content))
+			usedBases = usedBases.unite(base.closure)
+		}
+		bases = slices.Insert(bases, 0, added)
+	}
+	return builder.BuildPack(), usedBases
+}
+
+// shuffleObjects sorts first, because the order of an objectTable depends on the scheduler.
+func shuffleObjects(random *rand.Rand, objects []*gitObject) []*gitObject {
+	shuffled := slices.SortedFunc(slices.Values(objects), func(left, right *gitObject) int { return left.id.Compare(right.id) })
+	random.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+	return shuffled
+}
