@@ -58,3 +58,10 @@ func TestCheckpointsAndReplayAgreeWithAModel(t *testing.T) {
 		}
 	})
 }
+
+func TestCheckpointWithoutPacksDoesNotDependOnItsWriter(t *testing.T) {
+	machine := newMachine(t)
+	machine.accept(Operation{Create: &Create{}}, "")
+	replayed := machine.state.NewCheckpoint(0)
+	require.Equal(t, replayed.Encode(), (&State{}).ApplyCheckpoint(replayed).NewCheckpoint(0).Encode())
+}

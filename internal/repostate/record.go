@@ -13,13 +13,13 @@ type Ticket struct {
 }
 
 // Stamp describes the writing of a slot. No rule reads it.
+// It has no "toarray" field, which would also apply to the structs that embed it.
 type Stamp struct {
-	_    struct{} `cbor:",toarray"`
-	Time Timestamp
+	Time Timestamp `cbor:"1,keyasint"`
 	// WriterID is a random number by which a writer recognizes its own slots.
-	WriterID uint64
+	WriterID uint64 `cbor:"2,keyasint"`
 	// Combining means that the writer goes on deciding other instances' uploads.
-	Combining bool
+	Combining bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Record is the content of a slot.
