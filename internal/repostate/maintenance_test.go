@@ -102,3 +102,11 @@ func TestRenameRefusesPushesFromFreezeOn(t *testing.T) {
 	assert.Equal(t, Redirected, machine.state.Status)
 	assert.Equal(t, Renamed, machine.push(newUpdate("b", 0, 1)))
 }
+
+func TestEqualOutputsOfMaintenanceAreLiveOnce(t *testing.T) {
+	machine := newMachine(t)
+	machine.accept(newPush(newUpdate("main", 0, 1)), "pushed")
+	machine.accept(Operation{Condemn: &Condemn{Inputs: []string{"replaced"}}}, "kept")
+	machine.accept(Operation{Condemn: &Condemn{Inputs: []string{"replaced"}}}, "kept")
+	require.Equal(t, []string{"pushed", "kept"}, listPackKeys(t, machine.state.Packs))
+}

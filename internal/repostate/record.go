@@ -72,6 +72,10 @@ func (s *State) applyDecision(decision Decision) {
 	change, _ := decision.Operation.getChange()
 	change.apply(s)
 	if pack := decision.Operation.Pack; pack != nil {
+		if decision.Operation.Push == nil {
+			// Two instances may build the same bytes on the same base, and so under one key.
+			s.Packs = s.removePacks(s.Packs, func(live *Pack) bool { return live.Key == pack.Key })
+		}
 		s.addPack(pack, s.Sequence)
 	}
 }
