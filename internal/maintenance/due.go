@@ -48,7 +48,7 @@ func (c *collection) writeDueMarker(ctx context.Context) error {
 
 func (c *collection) listDueTimes(ctx context.Context, state *repostate.State) ([]time.Time, error) {
 	var dueTimes []time.Time
-	hasUnusedSource := slices.ContainsFunc(state.Sources, func(source repostate.Source) bool { return !state.NeedsSource(source) })
+	hasUnusedSource := slices.ContainsFunc(state.Sources, state.CanReleaseSource)
 	isUnsettled := len(planSettlement(listMergeablePacks(state), false, c.getMaxObjectCount())) > 0
 	if c.report.Deferred.KeyCount > 0 || hasUnusedSource || isUnsettled || state.HasCondemnedPacks() {
 		dueTimes = append(dueTimes, time.Now().Add(c.policy.Grace))

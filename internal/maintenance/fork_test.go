@@ -112,6 +112,24 @@ func TestPurgeAfterRenamesRemovesPacksUnderOldNames(t *testing.T) {
 	})
 }
 
+func TestPurgeAfterRenamesKeepsOnlyLargeObjectsUnderOldNames(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		const finalName reponame.Name = "team/final"
+		discardTopic(c)
+		key := addLargeObject(c, project)
+		renameRepository(c, project, fork)
+		renameRepository(c, fork, finalName)
+		c.RequireCollect(finalName, purgePolicy)
+		assert.Empty(t, c.listKeys(layout.GetPrefix(layout.PacksRoot, project)))
+		assert.Empty(t, c.listKeys(layout.GetPrefix(layout.UploadsRoot, project)))
+		assert.Equal(t, []string{key}, c.listKeys(layout.LFSRoot))
+
+		deleteRepository(c, finalName)
+		c.RequireCollect(finalName, purgePolicy)
+		assert.Empty(t, c.listKeys(layout.LFSRoot))
+	})
+}
+
 func TestForkOfForkKeepsTheWholeChain(t *testing.T) {
 	runOnCluster(t, func(_ *testing.T, c *cluster) {
 		const grandchild reponame.Name = "team/grandchild"

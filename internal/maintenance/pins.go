@@ -84,7 +84,7 @@ func (c *collection) releasePins(ctx context.Context, pinIDs []uint64) error {
 // sources whose packs it stopped using at least a grace period ago.
 func (c *collection) releaseUnusedSources(ctx context.Context) error {
 	state := c.getState()
-	unused := slices.DeleteFunc(slices.Clone(state.Sources), state.NeedsSource)
+	unused := slices.DeleteFunc(slices.Clone(state.Sources), func(source repostate.Source) bool { return !state.CanReleaseSource(source) })
 	if len(unused) == 0 {
 		return nil
 	}
@@ -99,23 +99,25 @@ func (c *collection) releaseUnusedSources(ctx context.Context) error {
 	for _, source := range unused {
 		c.reportProgress("releasing the pin in %s", source.Name)
 		c.report.ReleasedPinCount++
-		if err := c.releaseSource(ctx, source); err != nil {
+		if err := c.releaseSource(ctx, source, state.NeedsSource(source)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *collection) releaseSource(ctx context.Context, source repostate.Source) error {
+func (c *collection) releaseSource(ctx context.Context, source repostate.Source, keepsVolumes bool) error {
 	if c.policy.DryRun {
 		return nil
 	}
 	// The announcement of the Unpin stays, and leads a sweep to the source's garbage.
 	origin := c.options.OpenRepository(source.Name)
-	if _, err := submitUpload(ctx, origin, repostate.Operation{Unpin: &repostate.Unpin{PinIDs: []uint64{source.PinID}}}, nil); err != nil {
+	unpin := &repostate.Unpin{PinIDs: []uint64{source.PinID}, KeepsVolumes: keepsVolumes}
+	if _, err := submitUpload(ctx, origin, repostate.Operation{Unpin: unpin}, nil); err != nil {
 		return err
 	}
-	if err := c.submitFinal(ctx, c.repository, repostate.Operation{ReleaseSource: &repostate.ReleaseSource{Source: source}}); err != nil {
+	release := &repostate.ReleaseSource{Source: source, KeepsVolumes: keepsVolumes}
+	if err := c.submitFinal(ctx, c.repository, repostate.Operation{ReleaseSource: release}); err != nil {
 		return err
 	}
 	if !c.policy.Exhaustive {

@@ -48,11 +48,13 @@ type Pin struct {
 	HolderSlot uint64
 	Slot       uint64
 	Time       Timestamp
+	// IsVolumesOnly means that the holder still uses Git LFS objects, but no pack.
+	IsVolumesOnly bool
 }
 
 // Covers reports whether the pin protects retained.
 func (p Pin) Covers(retained RetainedPack) bool {
-	return retained.Pack.AddedAt <= p.ID && p.ID <= retained.RemovedAt
+	return retained.Pack.AddedAt <= p.ID && p.ID <= retained.RemovedAt && (!p.IsVolumesOnly || retained.Pack.IsVolume())
 }
 
 // Source is a pin that this repository holds in another repository's log.
@@ -62,6 +64,8 @@ type Source struct {
 	PinID uint64
 	// AddedAt is the Pack.AddedAt of the packs and volumes that came from the source.
 	AddedAt uint64
+	// IsVolumesOnly is that of the pin.
+	IsVolumesOnly bool
 }
 
 // HasCondemnedPacks reports whether pruning is between Condemn and Retire.
@@ -91,6 +95,14 @@ func (s *State) GetProtectedPacks() []*Pack {
 // Once it is false it stays false, and the pin in the source can be removed.
 func (s *State) NeedsSource(source Source) bool {
 	return slices.ContainsFunc(s.GetProtectedPacks(), func(pack *Pack) bool { return pack.AddedAt == source.AddedAt })
+}
+
+// CanReleaseSource reports whether the pin of source protects packs or volumes
+// that this repository no longer needs. If NeedsSource is true, those are the packs.
+func (s *State) CanReleaseSource(source Source) bool {
+	return !slices.ContainsFunc(s.GetProtectedPacks(), func(pack *Pack) bool {
+		return pack.AddedAt == source.AddedAt && (source.IsVolumesOnly || !pack.IsVolume())
+	})
 }
 
 // GetPin returns the pin with the given ID.
@@ -145,6 +157,18 @@ func (s *State) removePacks(packs []*Pack, matches func(*Pack) bool) []*Pack {
 
 func (s *State) removePin(id uint64) {
 	s.Pins = copyWithout(s.Pins, func(pin Pin) bool { return pin.ID == id })
+	s.dropUnpinned()
+}
+
+func (s *State) narrowPin(id uint64) {
+	s.Pins = slices.Clone(s.Pins)
+	if index := slices.IndexFunc(s.Pins, func(pin Pin) bool { return pin.ID == id }); index >= 0 {
+		s.Pins[index].IsVolumesOnly = true
+	}
+	s.dropUnpinned()
+}
+
+func (s *State) dropUnpinned() {
 	s.Retained = copyWithout(s.Retained, func(retained RetainedPack) bool { return !s.isPinned(retained) })
 }
 

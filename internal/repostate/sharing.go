@@ -29,13 +29,19 @@ func (s *State) addPin(holder reponame.Name, holderSlot uint64) {
 // Unpin removes pins. It is valid in every Status, and ignores unknown IDs.
 type Unpin struct {
 	PinIDs []uint64 `cbor:"1,keyasint"`
+	// KeepsVolumes releases only the packs, and leaves the pins on the volumes.
+	KeepsVolumes bool `cbor:"2,keyasint,omitempty"`
 }
 
 func (*Unpin) judge(*State, *Operation) Verdict { return Verdict{} }
 
 func (u *Unpin) apply(state *State) {
 	for _, id := range u.PinIDs {
-		state.removePin(id)
+		if u.KeepsVolumes {
+			state.narrowPin(id)
+		} else {
+			state.removePin(id)
+		}
 	}
 }
 
@@ -43,17 +49,25 @@ func (u *Unpin) apply(state *State) {
 // so that a crash between the two leaves the work discoverable.
 type ReleaseSource struct {
 	Source Source `cbor:"1,keyasint"`
+	// KeepsVolumes is that of the Unpin. It keeps the Source, with IsVolumesOnly set.
+	KeepsVolumes bool `cbor:"2,keyasint,omitempty"`
 }
 
 func (r *ReleaseSource) judge(state *State, _ *Operation) Verdict {
-	if state.NeedsSource(r.Source) {
+	if !state.CanReleaseSource(r.Source) || !r.KeepsVolumes && state.NeedsSource(r.Source) {
 		return reject(Invalid, "packs of %s are still live or pinned", r.Source.Name)
 	}
 	return Verdict{}
 }
 
 func (r *ReleaseSource) apply(state *State) {
-	state.Sources = copyWithout(state.Sources, func(source Source) bool { return source == r.Source })
+	isReleased := func(source Source) bool { return source.AddedAt == r.Source.AddedAt }
+	if !r.KeepsVolumes {
+		state.Sources = copyWithout(state.Sources, isReleased)
+	} else if index := slices.IndexFunc(state.Sources, isReleased); index >= 0 {
+		state.Sources = slices.Clone(state.Sources)
+		state.Sources[index].IsVolumesOnly = true
+	}
 }
 
 // AddLargeObjects registers stored Git LFS objects. Their Volume must be the
