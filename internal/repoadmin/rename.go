@@ -29,9 +29,11 @@ func (s *Service) Rename(ctx context.Context, actor string, source, target repon
 		if err := pair.checkRename(); err != nil {
 			return nil, err
 		}
+		// After the last step either name may change again, so the states are not read once more.
+		isLastStep := pair.sourceState.Status == repostate.Frozen && pair.isTargetCreated()
 		// A rejected step means that a log has advanced since the states were read.
-		if err := pair.runRenameStep(ctx); err != nil && !isRejection(err) {
-			return nil, err
+		if err := pair.runRenameStep(ctx); err == nil && isLastStep || err != nil && !isRejection(err) {
+			return describeResult(target, pair.targetState, err)
 		}
 	}
 }

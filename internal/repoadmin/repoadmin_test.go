@@ -182,6 +182,15 @@ func TestRenameToANameTakenMeanwhileUnfreezesTheSource(t *testing.T) {
 	})
 }
 
+func TestRenameSucceedsIfTheOldNameIsReusedAtOnce(t *testing.T) {
+	pauseAtEachRequest(t, renameSource, func(t *testing.T, other instance) {
+		_, _ = other.admin.Create(t.Context(), actor, sourceName, repoadmin.CreateOptions{}) // It fails before the redirect.
+	}, func(t *testing.T, store objstore.Store, _ instance, err error) {
+		require.NoError(t, err)
+		requireFirstCommit(t, store, targetName)
+	})
+}
+
 func TestRestoreIncludesPushesInTheSlotOfTheDeletion(t *testing.T) {
 	runWithSource(t, func(t *testing.T, store objstore.Store, other instance) {
 		state := other.Sync(sourceName)
