@@ -144,6 +144,19 @@ func TestCanceledReaderDoesNotFailTheOthers(t *testing.T) {
 	})
 }
 
+func TestLoadIsRepeatedAfterItsTimeout(t *testing.T) {
+	runWithFile(t, BlockSize, Options{MemoryBytes: 1 << 20}, func(_ *testing.T, f *fixture) {
+		var isResumed atomic.Bool
+		f.cache.store = objstore.Intercept(f.recorder, func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if !isResumed.Swap(true) {
+				time.Sleep(2 * loadTimeout)
+			}
+			return send(ctx)
+		})
+		f.requireRead(0, BlockSize)
+	})
+}
+
 func TestStoreErrorIsNotCached(t *testing.T) {
 	runWithFile(t, 100, Options{MemoryBytes: 1 << 20}, func(t *testing.T, f *fixture) {
 		f.isFailing.Store(true)

@@ -90,10 +90,16 @@ func (f *File) runLoad(ctx context.Context, target *chunk, claimed *load) error 
 		defer func() { <-cache.queueSlots }()
 	case <-claimed.urgent:
 	}
-	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
-	defer cancel()
-	defer context.AfterFunc(cache.closed, cancel)()
-	return f.loadBlocks(ctx, target, claimed.first, claimed.end)
+	attemptLoad := func() error {
+		ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+		defer cancel()
+		defer context.AfterFunc(cache.closed, cancel)()
+		return f.loadBlocks(ctx, target, claimed.first, claimed.end)
+	}
+	if err := attemptLoad(); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return attemptLoad() // The timeout also expires while the process is paused.
 }
 
 // loadBlocks reads the blocks [first, end) of target from the disk cache or, if
