@@ -76,14 +76,12 @@ type request struct {
 
 // planDelivery draws the latency and the fault of a request.
 func (i *instance) planDelivery(description string) (plan delivery, random *rand.Rand) {
-	s := i.simulation
+	s, random := i.simulation, i.newRandom(description)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.requestCount++; s.requestCount > maxRequestCount {
 		s.recorder.reportViolation(checkProgress, "more than %d store requests", maxRequestCount)
 	}
-	i.requestCounts[description]++
-	random = s.newRandom(i.name, description, i.requestCounts[description])
 	plan.requestDelay = drawLogUniform(random, 5*time.Millisecond, 60*time.Millisecond)
 	plan.replyDelay = plan.requestDelay + drawLogUniform(random, 5*time.Millisecond, 60*time.Millisecond)
 	if !s.injectsFaults || random.Float64() >= s.scenario.faultProbability {

@@ -36,8 +36,8 @@ type instance struct {
 	// clockOffset is the time.Duration by which the wall clock is ahead.
 	clockOffset atomic.Int64
 	pausedUntil time.Time
-	// requestCounts counts the earlier requests with each description.
-	requestCounts map[string]int
+	// generatorCounts counts the calls of newRandom by purpose.
+	generatorCounts map[string]int
 
 	store        objstore.Store
 	objects      *odb.Cache
@@ -51,7 +51,7 @@ type instance struct {
 }
 
 func (s *simulation) newInstance(ctx context.Context, index, generation int) *instance {
-	i := &instance{simulation: s, name: fmt.Sprintf("i%d.%d", index, generation), index: index, requestCounts: map[string]int{}}
+	i := &instance{simulation: s, name: fmt.Sprintf("i%d.%d", index, generation), index: index, generatorCounts: map[string]int{}}
 	i.ctx, i.cancel = context.WithCancel(ctx)
 	i.newSuccessor = func() *instance { return s.newInstance(ctx, index, generation+1) }
 	random := s.newRandom(i.name)
@@ -81,13 +81,13 @@ func (i *instance) newStore(random *rand.Rand) objstore.Store {
 	}
 	if random.IntN(3) != 0 {
 		retrier := &objstore.Retrier{DrawJitter: func(limit time.Duration) time.Duration {
-			return time.Duration(i.simulation.newRandom(i.name, time.Now().UnixNano()).Int64N(int64(limit)))
+			return time.Duration(i.newRandom("backoff").Int64N(int64(limit)))
 		}}
 		store = retrier.Wrap(store)
 	}
 	// The runtime orders timers of the same instant at random, so concurrent calls get different instants.
 	return objstore.Intercept(store, func(ctx context.Context, call objstore.Request, send objstore.Sender) (objstore.Response, error) {
-		time.Sleep(time.Duration(i.simulation.newRandom(call.Key, call.Size, time.Now().UnixNano()).IntN(100_000)))
+		time.Sleep(time.Duration(i.newRandom(call.Key).IntN(100_000)))
 		return send(ctx)
 	})
 }
@@ -107,6 +107,14 @@ func (i *instance) getLogOptions(random *rand.Rand, logger *slog.Logger) repolog
 		options.Strategy = drawElement(random, strategies...)
 	}
 	return options
+}
+
+// newRandom returns the instance's next generator for purpose.
+func (i *instance) newRandom(purpose string) *rand.Rand {
+	i.simulation.mutex.Lock()
+	defer i.simulation.mutex.Unlock()
+	i.generatorCounts[purpose]++
+	return i.simulation.newRandom(i.name, purpose, i.generatorCounts[purpose])
 }
 
 // waitWhilePaused returns an error if the instance has crashed. The callers
