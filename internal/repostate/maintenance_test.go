@@ -110,3 +110,16 @@ func TestEqualOutputsOfMaintenanceAreLiveOnce(t *testing.T) {
 	machine.accept(Operation{Condemn: &Condemn{Inputs: []string{"replaced"}}}, "kept")
 	require.Equal(t, []string{"pushed", "kept"}, listPackKeys(t, machine.state.Packs))
 }
+
+func TestPinDoesNotCoverPacksThatWereRestoredLater(t *testing.T) {
+	machine := newMachine(t)
+	machine.accept(newPush(newUpdate("main", 0, 1)), "restored")
+	machine.accept(Operation{Delete: &Delete{}}, "")
+	deletionPinID := machine.state.Sequence
+	machine.accept(newPush(newUpdate("main", 0, 2)), "forked")
+	machine.accept(Operation{AddPin: &AddPin{Holder: "team/fork"}}, "")
+	machine.accept(Operation{Delete: &Delete{}}, "")
+	machine.accept(Operation{Create: &Create{RestoredPinID: deletionPinID}}, "")
+	machine.accept(Operation{Replace: &Replace{Inputs: []string{"restored"}}}, "merged")
+	require.Equal(t, []string{"merged", "forked"}, listPackKeys(t, machine.state.GetProtectedPacks()))
+}

@@ -24,6 +24,8 @@ type Pack struct {
 	AddedAt uint64 `cbor:"7,keyasint,omitempty"`
 	// Slot is the slot in which the pack became live.
 	Slot uint64 `cbor:"8,keyasint,omitempty"`
+	// RestoredAt is the State.Sequence of the Create that made the pack live again after a Delete, or 0.
+	RestoredAt uint64 `cbor:"9,keyasint,omitempty"`
 }
 
 // IsVolume reports whether Key is a prefix of Git LFS objects.
@@ -54,7 +56,8 @@ type Pin struct {
 
 // Covers reports whether the pin protects retained.
 func (p Pin) Covers(retained RetainedPack) bool {
-	return retained.Pack.AddedAt <= p.ID && p.ID <= retained.RemovedAt && (!p.IsVolumesOnly || retained.Pack.IsVolume())
+	liveSince := max(retained.Pack.AddedAt, retained.Pack.RestoredAt)
+	return liveSince <= p.ID && p.ID <= retained.RemovedAt && (!p.IsVolumesOnly || retained.Pack.IsVolume())
 }
 
 // Source is a pin that this repository holds in another repository's log.
@@ -134,7 +137,10 @@ func (s *State) isPinned(retained RetainedPack) bool {
 // addPack makes a copy of pack live, as a pack or as a volume.
 func (s *State) addPack(pack *Pack, addedAt uint64) {
 	added := *pack
-	added.Condemned, added.AddedAt, added.Slot = false, addedAt, s.Slot
+	added.Condemned, added.AddedAt, added.Slot, added.RestoredAt = false, addedAt, s.Slot, 0
+	if addedAt < s.Sequence {
+		added.RestoredAt = s.Sequence
+	}
 	if added.IsVolume() {
 		s.Volumes = append(s.Volumes, &added)
 	} else {
