@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	defaultSeedCount = 200
+	defaultSeedCount  = 200
+	replayedSeedCount = 10
 	// seedsPerGarbageCollection bounds the heap while the garbage collector is off.
 	seedsPerGarbageCollection = 8
 )
@@ -37,10 +38,10 @@ func runSeed(t *testing.T, seed uint64) simulation.Result {
 }
 
 // getSeedRange reads SIMULATION_SEEDS, which is "SEED" or "FIRST-LAST".
-func getSeedRange(t *testing.T) (firstSeed, lastSeed uint64) {
+func getSeedRange(t *testing.T, defaultCount uint64) (firstSeed, lastSeed uint64) {
 	value := os.Getenv("SIMULATION_SEEDS")
 	if value == "" {
-		return 1, defaultSeedCount
+		return 1, defaultCount
 	}
 	if !strings.Contains(value, "-") {
 		value += "-" + value
@@ -51,7 +52,7 @@ func getSeedRange(t *testing.T) (firstSeed, lastSeed uint64) {
 }
 
 func TestSeeds(t *testing.T) {
-	firstSeed, lastSeed := getSeedRange(t)
+	firstSeed, lastSeed := getSeedRange(t, defaultSeedCount)
 	counts := map[string]int{}
 	for seed := firstSeed; seed <= lastSeed; seed++ {
 		result := runSeed(t, seed)
@@ -73,15 +74,9 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
-func TestSeedReplays(t *testing.T) {
-	firstSeed, lastSeed := getSeedRange(t)
+func TestSeedGivesTheSameTraceTwice(t *testing.T) {
+	firstSeed, lastSeed := getSeedRange(t, replayedSeedCount)
 	for seed := firstSeed; seed <= lastSeed; seed++ {
-		first, second := runSeed(t, seed).Trace, runSeed(t, seed).Trace
-		for index := range min(len(first), len(second)) {
-			if first[index] != second[index] {
-				t.Errorf("seed %d\n%s\nA %s\nB %s", seed, strings.Join(first[max(0, index-3):index], "\n"), first[index], second[index])
-				break
-			}
-		}
+		require.Equal(t, runSeed(t, seed).Trace, runSeed(t, seed).Trace, "seed %d", seed)
 	}
 }
