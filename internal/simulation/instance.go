@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -87,7 +88,7 @@ func (i *instance) newStore(random *rand.Rand) objstore.Store {
 	}
 	// The runtime orders timers of the same instant at random, so concurrent calls get different instants.
 	return objstore.Intercept(store, func(ctx context.Context, call objstore.Request, send objstore.Sender) (objstore.Response, error) {
-		time.Sleep(time.Duration(i.newRandom(call.Key).IntN(100_000)))
+		_ = sleep(i.ctx, time.Duration(i.newRandom(call.Key).IntN(100_000))) // After a crash, send fails.
 		return send(ctx)
 	})
 }
@@ -159,10 +160,7 @@ func (h *errorHandler) WithAttrs([]slog.Attr) slog.Handler { return h }
 func (h *errorHandler) WithGroup(string) slog.Handler      { return h }
 
 func (h *errorHandler) Handle(ctx context.Context, record slog.Record) error {
-	text := record.Message
-	for attribute := range record.Attrs {
-		text += " " + attribute.String()
-	}
+	text := fmt.Sprint(record.Message, slices.Collect(record.Attrs))
 	if h.instance.ctx.Err() == nil && ctx.Err() == nil && !hasInjectedCause(text) {
 		h.instance.simulation.recorder.reportViolation(checkErrorHasCause, "%s logged: %s", h.instance.name, text)
 	}

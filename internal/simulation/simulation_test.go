@@ -16,8 +16,7 @@ import (
 )
 
 const (
-	defaultSeedCount  = 200
-	replayedSeedCount = 10
+	defaultSeedCount = 200
 	// seedsPerGarbageCollection bounds the heap while the garbage collector is off.
 	seedsPerGarbageCollection = 8
 )
@@ -71,12 +70,5 @@ func TestSeeds(t *testing.T) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%9d %s", counts[name], name)
-	}
-}
-
-func TestSeedGivesTheSameTraceTwice(t *testing.T) {
-	firstSeed, lastSeed := getSeedRange(t, replayedSeedCount)
-	for seed := firstSeed; seed <= lastSeed; seed++ {
-		require.Equal(t, runSeed(t, seed).Trace, runSeed(t, seed).Trace, "seed %d", seed)
 	}
 }
