@@ -99,7 +99,7 @@ func classifyReadError(ctx context.Context, repository *repository.Repository, s
 		state.HasCondemnedPacks() && !current.HasCondemnedPacks()) {
 		return errSuperseded
 	}
-	return readErr
+	return errors.Join(readErr, err)
 }
 
 func areLive(packs, livePacks []*repostate.Pack) bool {
