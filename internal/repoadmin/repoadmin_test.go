@@ -210,6 +210,35 @@ func TestRestoreIncludesPushesInTheSlotOfTheDeletion(t *testing.T) {
 	})
 }
 
+func TestRestoreCostDoesNotGrowWithTheLog(t *testing.T) {
+	for _, slotCount := range []int{100, 1000} {
+		runWithSource(t, func(t *testing.T, store objstore.Store, other instance) {
+			for index := range slotCount {
+				update := repostate.RefUpdate{Name: fmt.Sprint("refs/heads/", index), New: firstCommit.ID}
+				other.Submit(sourceName, repostate.Operation{Push: &repostate.Push{Updates: []repostate.RefUpdate{update}}})
+			}
+			_, err := other.admin.Delete(t.Context(), actor, sourceName)
+			require.NoError(t, err)
+			time.Sleep(time.Minute)
+			other.RequireCollect(sourceName, maintenance.Policy{Exhaustive: true, Retention: time.Hour})
+
+			cold, startedAt := startInstance(t, store), time.Now()
+			restored, err := cold.admin.Restore(t.Context(), actor, sourceName, 0)
+			require.NoError(t, err)
+			stats := cold.Recorder.GetStats()
+			t.Logf("%d slots: %d requests, %d round trips, %v", slotCount, len(stats.Requests), stats.RoundTrips, time.Since(startedAt))
+			require.Equal(t, slotCount+1, restored.RefCount)
+			assert.LessOrEqual(t, len(stats.Requests), 40)
+
+			_, err = other.admin.Delete(t.Context(), actor, sourceName)
+			require.NoError(t, err)
+			time.Sleep(time.Minute)
+			other.RequireCollect(sourceName, purgePolicy)
+			assert.Len(t, maintenancetest.ListKeys(t, store, layout.GetCheckpointsPrefix(sourceName)), 1, "checkpoints after the retention period")
+		})
+	}
+}
+
 func TestRestorePastRetentionIsRefused(t *testing.T) {
 	runWithSource(t, func(t *testing.T, _ objstore.Store, other instance) {
 		other.Push(sourceName, "main", firstCommit, maintenancetest.NewCommit("unrelated"))

@@ -94,8 +94,8 @@ func (l *Log) startCheckpoint(state *repostate.State) {
 }
 
 // writeCheckpoint stores state, then deletes the older checkpoints except the
-// newest keptCount and the bases. A crash leaves extra checkpoints, and a race
-// at worst a delta without its base, which readers skip.
+// newest keptCount, those for a restore, and the bases. A crash leaves extra
+// checkpoints, and a race at worst a delta without its base, which readers skip.
 func (l *Log) writeCheckpoint(ctx context.Context, state *repostate.State, keptCount int) error {
 	listing, err := l.listLog(ctx)
 	if err != nil {
@@ -110,7 +110,7 @@ func (l *Log) writeCheckpoint(ctx context.Context, state *repostate.State, keptC
 		}
 		names = append([]layout.Checkpoint{name}, names...)
 	}
-	if obsoleteKeys := l.listObsoleteCheckpoints(names, state.Slot, keptCount); len(obsoleteKeys) > 0 {
+	if obsoleteKeys := l.listObsoleteCheckpoints(names, state.Slot, keptCount, listing.chooseRestoreCheckpoints(state)); len(obsoleteKeys) > 0 {
 		if err := l.client.store.Delete(ctx, obsoleteKeys...); err != nil {
 			return fmt.Errorf("delete old checkpoints of %s: %w", l.name, err)
 		}
@@ -131,14 +131,26 @@ func newCheckpoint(state *repostate.State, names []layout.Checkpoint) *repostate
 	return state.NewCheckpoint(0)
 }
 
-// listObsoleteCheckpoints returns the keys to delete. In names, a delta precedes its base.
-func (l *Log) listObsoleteCheckpoints(names []layout.Checkpoint, slot uint64, keptCount int) (keys []string) {
+// chooseRestoreCheckpoints returns the checkpoints that precede the latest
+// deletion that state can still undo. Without them, a restore replays the whole
+// log. Those of earlier deletions are not kept, so that the log's listing fits one page.
+func (g logListing) chooseRestoreCheckpoints(state *repostate.State) []layout.Checkpoint {
+	for _, pin := range slices.Backward(state.Pins) {
+		if pin.Holder == "" {
+			return g.chooseCheckpoints(0, pin.Slot-1)
+		}
+	}
+	return nil
+}
+
+// listObsoleteCheckpoints returns the keys to delete, which exclude retained. In names, a delta precedes its base.
+func (l *Log) listObsoleteCheckpoints(names []layout.Checkpoint, slot uint64, keptCount int, retained []layout.Checkpoint) (keys []string) {
 	isBase := map[layout.Checkpoint]bool{}
 	for _, name := range names {
 		if name.Slot < slot {
 			keptCount--
 		}
-		if name.Slot >= slot || keptCount >= 0 || isBase[name] {
+		if name.Slot >= slot || keptCount >= 0 || isBase[name] || slices.Contains(retained, name) {
 			isBase[layout.Checkpoint{Slot: name.BaseSlot}] = true
 		} else {
 			keys = append(keys, name.GetKey(l.name))
