@@ -43,4 +43,29 @@ the freeze, so a slot past the source's state now means "read again".
 
 Restoring a ref needs only the old value of its first update after the requested slot. That is a forward scan from the
 slot, with no checkpoint. Restoring a deleted repository needs the whole state before the deletion, including pushes
-that share the deletion's slot, and replays the log if no earlier checkpoint remains. That was not timed on a long log.
+that share the deletion's slot. The first version kept no checkpoint for that: collection checkpoints the deleted, empty
+state and removes the older ones, so a restore replayed the log from slot 1. Now the checkpoint writer keeps the last
+checkpoint before the latest deletion for as long as that deletion's pin exists. Writing a checkpoint in `Delete` was not
+tried: it adds a PUT and a crash window, and would need the same rule to survive.
+
+Measured in `TestRestoreCostDoesNotGrowWithTheLog`, on a cold instance, in virtual time with 50 ms per store request:
+
+| Slots | Before: requests, round trips, time | After |
+|---|---|---|
+| 100 | 110, 12, 0.6 s | 15, 10, 0.5 s |
+| 1,000 | 1,010, 41, 2.05 s | 12, 10, 0.5 s |
+| 10,000 | 10,010, 322, 16.1 s | 12, 10, 0.5 s |
+
+It costs at most two more keys per deleted repository. Keeping them for every deletion of a name would push the newest
+slot out of the first page of the log's listing, and slow each cold open. A restore to an earlier slot still costs what
+the "before" column shows.
+
+## Fetching through an instance that has not seen the rename
+
+The protocol v2 advertisement comes from cached state, which saves every fetch a round trip. So it can miss a rename, and
+git follows a redirect only for that first request. On three instances, two answered `git ls-remote` of the old name with an
+error. Syncing in the advertisement would charge every fetch for a rare event. Instead `ls-refs` and `fetch` continue on
+the rename target, if the token may read it.
+
+Git LFS had a similar fault: git-lfs uses the remote's URL even after git was redirected, so a clone of the old name
+failed in its checkout. The batch request is now redirected too.

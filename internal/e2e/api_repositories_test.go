@@ -87,6 +87,28 @@ func TestAPIRenameRedirectsWithoutGrantingAccess(t *testing.T) {
 	CloneRepository(t, cluster.GetRemote(newName))
 }
 
+func TestFetchFollowsRenamesThatTheInstanceHasNotSeen(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	oldName, source := pushNewRepository(t, cluster)
+	oldToken := cluster.CreateToken(t, "--repository", oldName)
+	authorizedRemote, unauthorizedRemote := cluster.GetInstanceRemote(0, oldName), FormatRemote(cluster.InstanceURLs[1], oldToken, oldName)
+	clone := CloneRepository(t, authorizedRemote)
+	source.RunGit("ls-remote", unauthorizedRemote)
+
+	middleName, newName := NewRepositoryName(), NewRepositoryName()
+	cluster.NewWorkspace(t).RunPacklog("repo", "rename", oldName, middleName)
+	cluster.NewWorkspace(t).RunPacklog("repo", "rename", middleName, newName)
+	tip := source.CommitFile("file", "after the renames")
+	source.RunGit("push", cluster.GetRemote(newName), "main")
+
+	clone.RunGit("-c", "protocol.version=2", "pull")
+	require.Equal(t, tip, clone.RunGit("rev-parse", "HEAD"))
+	listing := source.TryGit("-c", "protocol.version=2", "ls-remote", unauthorizedRemote)
+	require.NotZero(t, listing.ExitCode)
+	require.Empty(t, listing.Stdout)
+}
+
 func TestAPIRestoresRefsAndRepositories(t *testing.T) {
 	t.Parallel()
 	cluster := GetSharedCluster(t)

@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -115,6 +117,23 @@ func TestLFSVerifiesContentAndIsolatesRepositories(t *testing.T) {
 	resumed := sendHTTPRequest(t, "GET", objects+oid, reader, "", "Range", "bytes=1000-")
 	assert.Equal(t, http.StatusPartialContent, resumed.status)
 	assert.Equal(t, content[1000:], resumed.body)
+}
+
+func TestLFSFollowsARename(t *testing.T) {
+	t.Parallel()
+	cluster, oldName, newName := GetSharedCluster(t), NewRepositoryName(), NewRepositoryName()
+	content := generateRandomBytes(100_000)
+	workspace := initLFSRepository(t, content)
+	operator := cluster.NewWorkspace(t)
+	operator.RunPacklog("repo", "create", oldName)
+	operator.RunPacklog("repo", "rename", oldName, newName)
+	workspace.RunGit("remote", "add", "origin", cluster.GetRemote(oldName))
+	workspace.RunGit("push", "origin", "main")
+	requireLFSClone(t, workspace, cluster.GetRemote(oldName), content)
+
+	workspace.RunGit("remote", "add", "limited", FormatRemote(cluster.URL, cluster.CreateToken(t, "--repository", oldName), oldName))
+	require.NoError(t, os.RemoveAll(filepath.Join(workspace.Directory, ".git", "lfs", "objects")))
+	requireFailure(t, workspace.TryGit("lfs", "fetch", "limited", "main"), "limited to the repositories")
 }
 
 func TestLFSObjectsOfAForkSurviveTheSource(t *testing.T) {

@@ -10,11 +10,13 @@ import (
 	"github.com/veltrane/packlog/internal/receivepack"
 	"github.com/veltrane/packlog/internal/reponame"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repostate"
 	"github.com/veltrane/packlog/internal/uploadpack"
 )
 
 const (
 	advertisementPath  = "info/refs"
+	lfsBatchPath       = lfs.PathPrefix + "/objects/batch"
 	uploadPackService  = "git-upload-pack"
 	receivePackService = "git-receive-pack"
 )
@@ -125,8 +127,17 @@ func (h *GitHandler) authorizeAndServe(current *exchange, request *http.Request,
 	return selected.serve(h, current, gitRequest{Request: request, repository: h.Repositories.Open(name), grant: grant, endpoint: endpoint})
 }
 
+// serveLFS redirects the batch request of a renamed repository, because git-lfs
+// uses the remote's URL even after git has followed a redirect.
 func (h *GitHandler) serveLFS(response http.ResponseWriter, request gitRequest) error {
-	return h.LFS.Serve(response, lfs.Request{Request: request.Request, Repository: request.repository, Grant: request.grant, Endpoint: request.endpoint})
+	err := h.LFS.Serve(response, lfs.Request{Request: request.Request, Repository: request.repository, Grant: request.grant, Endpoint: request.endpoint})
+	if state := request.repository.Log.GetCachedState(); err != nil && state.Status == repostate.Redirected && request.endpoint == lfsBatchPath {
+		if status, _ := httperror.Describe(err); status == http.StatusNotFound {
+			redirectToRenameTarget(response, request, state.RenameTarget)
+			return nil
+		}
+	}
+	return err
 }
 
 func (*GitHandler) refuseDumbProtocol(http.ResponseWriter, gitRequest) error {

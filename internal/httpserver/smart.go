@@ -4,15 +4,19 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 
 	"github.com/klauspost/compress/gzip"
 
 	"github.com/veltrane/packlog/internal/advertise"
+	"github.com/veltrane/packlog/internal/auth"
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/httperror"
 	"github.com/veltrane/packlog/internal/receivepack"
+	"github.com/veltrane/packlog/internal/reponame"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repostate"
 	"github.com/veltrane/packlog/internal/uploadpack"
 )
@@ -51,10 +55,19 @@ func reportMissingRepository(response http.ResponseWriter, request gitRequest) e
 	if state.Status != repostate.Redirected || request.endpoint != advertisementPath {
 		return httperror.NewMissingRepository(request.repository.Name, state)
 	}
-	// A relative URL keeps a proxy's path prefix. It is temporary, since the name can be used again.
-	response.Header().Set("Location", "../../../"+string(state.RenameTarget)+".git/"+advertisementPath+"?"+request.URL.RawQuery)
-	response.WriteHeader(http.StatusTemporaryRedirect)
+	redirectToRenameTarget(response, request, state.RenameTarget)
 	return nil
+}
+
+// redirectToRenameTarget sends a relative URL, which keeps a proxy's path prefix.
+// The redirect is temporary, since the old name can be used again.
+func redirectToRenameTarget(response http.ResponseWriter, request gitRequest, target reponame.Name) {
+	location := url.URL{
+		Path:     strings.Repeat("../", 2+strings.Count(request.endpoint, "/")) + string(target) + ".git/" + request.endpoint,
+		RawQuery: request.URL.RawQuery,
+	}
+	response.Header().Set("Location", location.String())
+	response.WriteHeader(http.StatusTemporaryRedirect)
 }
 
 func (h *GitHandler) serveFetch(response http.ResponseWriter, request gitRequest) error {
@@ -62,7 +75,14 @@ func (h *GitHandler) serveFetch(response http.ResponseWriter, request gitRequest
 	if err != nil {
 		return err
 	}
-	return h.UploadPack.ServeStateless(request.Context(), request.repository, describeFetch(response, request.Request), body, response)
+	fetch := describeFetch(response, request.Request)
+	fetch.OpenRenameTarget = func(target reponame.Name) *repository.Repository {
+		if !request.grant.Allows(target, auth.ScopeRead) {
+			return nil
+		}
+		return h.Repositories.Open(target)
+	}
+	return h.UploadPack.ServeStateless(request.Context(), request.repository, fetch, body, response)
 }
 
 func (h *GitHandler) servePush(response http.ResponseWriter, request gitRequest) error {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/advertise"
 	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/reponame"
 	"github.com/veltrane/packlog/internal/repository"
 )
 
@@ -44,6 +45,9 @@ type Request struct {
 	// EnableGzip is nil unless the client accepts a gzip response. It is called
 	// before the first byte of one.
 	EnableGzip func()
+	// OpenRenameTarget, if set, returns the repository that a renamed one has
+	// become, or nil if the client may not read it.
+	OpenRenameTarget func(reponame.Name) *repository.Repository
 }
 
 // Service implements git-upload-pack. It is safe for concurrent use.

@@ -8,6 +8,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/repostate"
 )
 
 // maxRefPrefixCount is the number of prefixes above which ls-refs lists every
@@ -96,7 +97,11 @@ func (s *session) listRefs(ctx context.Context, command commandV2) error {
 	if len(query.Prefixes) >= maxRefPrefixCount {
 		query.Prefixes = nil
 	}
-	state, err := requireRepository(s.repo.Log.Sync(ctx))
+	var state *repostate.State
+	err := s.followRenames(func() (err error) {
+		state, err = requireRepository(s.repo.Log.Sync(ctx))
+		return err
+	})
 	if err != nil {
 		return err
 	}

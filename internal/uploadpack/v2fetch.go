@@ -40,24 +40,39 @@ func (s *session) fetchV2(ctx context.Context, command commandV2) error {
 	if len(request.wants) == 0 && !request.waitsForDone {
 		return nil
 	}
-	fetch, err := s.openFetch(ctx, &request.fetchRequest)
+	var negotiated *fetch
+	err := s.followRenames(func() (err error) {
+		negotiated, err = s.prepareFetchV2(ctx, &request)
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	if isComplete, err := s.negotiateV2(ctx, fetch, &request); err != nil {
-		return err
-	} else if !isComplete {
+	if negotiated == nil {
 		return s.endResponse()
+	}
+	s.addLine("packfile")
+	return s.sendPack(ctx, negotiated)
+}
+
+// prepareFetchV2 adds the sections that precede the pack. It returns nil if
+// the negotiation needs another round.
+func (s *session) prepareFetchV2(ctx context.Context, request *requestV2) (*fetch, error) {
+	fetch, err := s.openFetch(ctx, &request.fetchRequest)
+	if err != nil {
+		return nil, err
+	}
+	if isComplete, err := s.negotiateV2(ctx, fetch, request); err != nil || !isComplete {
+		return nil, err
 	}
 	if request.limitsHistory() || len(request.shallow) > 0 {
 		s.addLine("shallow-info")
 		if err := s.addShallowUpdate(ctx, fetch); err != nil {
-			return err
+			return nil, err
 		}
 		s.addControlPacket(pktline.DelimiterPacket)
 	}
-	s.addLine("packfile")
-	return s.sendPack(ctx, fetch)
+	return fetch, nil
 }
 
 // negotiateV2 adds the acknowledgments section if the client expects one, and

@@ -2,7 +2,6 @@ package uploadpack
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -24,7 +23,7 @@ func requireRepository(state *repostate.State, err error) (*repostate.State, err
 	case err != nil || state.Exists():
 		return state, err
 	case state.Status == repostate.Redirected:
-		return nil, fmt.Errorf("%w: it was renamed to %s; update the remote's URL", ErrRepositoryNotFound, state.RenameTarget)
+		return nil, &renamedError{target: state.RenameTarget}
 	}
 	return nil, ErrRepositoryNotFound
 }
