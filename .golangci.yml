@@ -145,6 +145,10 @@ linters:
             - "**/internal/maintenance/**"
             - "**/internal/verify/**"
             - "**/internal/repoadmin/**"
+            - "**/internal/browse/**"
+            - "**/internal/commitbuilder/**"
+            - "**/internal/logevent/**"
+            - "**/internal/admission/**"
             - "!$test"
           deny:
             - { pkg: net/http, desc: transport }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/veltrane/packlog/internal/git/refname"
 	"github.com/veltrane/packlog/internal/logevent"
@@ -36,9 +35,7 @@ func (c *logCommand) Run(ctx context.Context, output *console) error {
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	if c.Ref != "" && !strings.HasPrefix(c.Ref, "refs/") {
-		c.Ref = "refs/heads/" + c.Ref
-	}
+	c.Ref = refname.Qualify(c.Ref)
 	if err := refname.ValidatePattern(c.Ref); c.Ref != "" && err != nil {
 		return withExitCode(exitUsage, err)
 	}

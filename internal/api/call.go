@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"reflect"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -74,12 +75,31 @@ func (c *call) decodeBody(target any) error {
 	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(body, []byte("\ufeff"))))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(target); err != nil && !errors.Is(err, io.EOF) {
+		if mismatch, found := errors.AsType[*json.UnmarshalTypeError](err); found && mismatch.Field != "" {
+			return newBadRequest("invalid JSON body: field %q is a JSON %.40s, expected %s", mismatch.Field, mismatch.Value, describeJSONType(mismatch.Type))
+		}
 		return newBadRequest("invalid JSON body: %w", err)
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return newBadRequest("invalid JSON body: data after the top-level value")
 	}
 	return nil
+}
+
+// describeJSONType names the JSON value that decodes into a request field of goType.
+func describeJSONType(goType reflect.Type) string {
+	switch kind := goType.Kind(); {
+	case kind == reflect.String || goType == reflect.TypeFor[[]byte]():
+		return "a string"
+	case kind == reflect.Slice:
+		return "an array"
+	case kind == reflect.Bool:
+		return "true or false"
+	case kind == reflect.Uint64:
+		return "a non-negative integer"
+	default:
+		return "an object"
+	}
 }
 
 func (c *call) getFlag(name string) (bool, error) {

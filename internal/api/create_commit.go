@@ -13,6 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/browse"
 	"github.com/veltrane/packlog/internal/commitbuilder"
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/refname"
 	"github.com/veltrane/packlog/internal/ingest"
 	"github.com/veltrane/packlog/internal/repoadmin"
 	"github.com/veltrane/packlog/internal/repostate"
@@ -54,7 +55,7 @@ func createCommit(c *call) error {
 	if err := c.decodeBody(&body); err != nil {
 		return err
 	}
-	update := repostate.RefUpdate{Name: repoadmin.QualifyRef(body.Ref)}
+	update := repostate.RefUpdate{Name: refname.Qualify(body.Ref)}
 	if err := cmp.Or(body.checkRequiredFields(), c.grant.AuthorizeRef(update.Name)); err != nil {
 		return err
 	}
@@ -84,6 +85,8 @@ func (r *commitRequest) checkRequiredFields() error {
 	switch {
 	case r.Ref == "":
 		return newBadRequest(`missing field "ref": expected a branch or a full ref name`)
+	case r.Ref == headName:
+		return errHeadIsNotWritable
 	case strings.TrimSpace(r.Message) == "":
 		return newBadRequest(`missing field "message"`)
 	case len(r.Parents) > maxParentCount:

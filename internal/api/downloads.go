@@ -40,6 +40,9 @@ func (c *call) sendDownload(contentType, fileName string, writeBody func() error
 }
 
 func getRawFile(c *call) error {
+	if c.query.Get("path") == "" {
+		return newBadRequest(`missing query parameter "path"`)
+	}
 	reader, _, file, err := c.openEntry(object.TypeBlob)
 	if err != nil || c.respondIfUnmodified(strconv.Quote(file.ID.String())) {
 		return err

@@ -2,6 +2,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"net/http"
@@ -48,30 +49,32 @@ type route struct {
 	// scope is required on the repository in path. Without one, serve authorizes the request.
 	scope auth.Scope
 	serve func(*call) error
+	// parameters holds the names of the accepted query parameters, separated by spaces.
+	parameters string
 }
 
 var routes = []route{
-	{http.MethodGet, "/repositories", auth.ScopeNone, listRepositories},
-	{http.MethodPost, "/repositories", auth.ScopeNone, createRepository},
-	{http.MethodGet, repositoryPath, auth.ScopeRead, getRepository},
-	{http.MethodPatch, repositoryPath, auth.ScopeAdmin, configureRepository},
-	{http.MethodDelete, repositoryPath, auth.ScopeAdmin, deleteRepository},
-	{http.MethodPost, repositoryPath + "/fork", auth.ScopeRead, withAdmission(forkRepository)},
-	{http.MethodPost, repositoryPath + "/rename", auth.ScopeAdmin, renameRepository},
-	{http.MethodPost, repositoryPath + "/restore", auth.ScopeAdmin, restoreRepository},
-	{http.MethodPost, repositoryPath + "/restore-ref", auth.ScopeWrite, restoreRef},
-	{http.MethodGet, repositoryPath + "/refs", auth.ScopeRead, listRefs},
-	{http.MethodPost, repositoryPath + "/refs", auth.ScopeWrite, withAdmission(updateRefs)},
-	{http.MethodGet, repositoryPath + "/refs/{ref...}", auth.ScopeRead, getRef},
-	{http.MethodGet, repositoryPath + "/commits", auth.ScopeRead, withAdmission(listCommits)},
-	{http.MethodPost, repositoryPath + "/commits", auth.ScopeWrite, withAdmission(createCommit)},
-	{http.MethodGet, repositoryPath + "/commits/{revision...}", auth.ScopeRead, getCommit},
-	{http.MethodGet, repositoryPath + "/tree", auth.ScopeRead, withAdmission(listTree)},
-	{http.MethodGet, repositoryPath + "/raw", auth.ScopeRead, withAdmission(getRawFile)},
-	{http.MethodGet, repositoryPath + "/changes", auth.ScopeRead, withAdmission(listChanges)},
-	{http.MethodGet, repositoryPath + "/archive", auth.ScopeRead, withAdmission(getArchive)},
-	{http.MethodGet, repositoryPath + "/events", auth.ScopeRead, listEvents},
-	{http.MethodGet, repositoryPath + "/events/stream", auth.ScopeRead, streamEvents},
+	{http.MethodGet, "/repositories", auth.ScopeNone, listRepositories, "prefix limit cursor"},
+	{http.MethodPost, "/repositories", auth.ScopeNone, createRepository, ""},
+	{http.MethodGet, repositoryPath, auth.ScopeRead, getRepository, ""},
+	{http.MethodPatch, repositoryPath, auth.ScopeAdmin, configureRepository, ""},
+	{http.MethodDelete, repositoryPath, auth.ScopeAdmin, deleteRepository, ""},
+	{http.MethodPost, repositoryPath + "/fork", auth.ScopeRead, withAdmission(forkRepository), ""},
+	{http.MethodPost, repositoryPath + "/rename", auth.ScopeAdmin, renameRepository, ""},
+	{http.MethodPost, repositoryPath + "/restore", auth.ScopeAdmin, restoreRepository, ""},
+	{http.MethodPost, repositoryPath + "/restore-ref", auth.ScopeWrite, restoreRef, ""},
+	{http.MethodGet, repositoryPath + "/refs", auth.ScopeRead, listRefs, "prefix limit cursor"},
+	{http.MethodPost, repositoryPath + "/refs", auth.ScopeWrite, withAdmission(updateRefs), ""},
+	{http.MethodGet, repositoryPath + "/refs/{ref...}", auth.ScopeRead, getRef, ""},
+	{http.MethodGet, repositoryPath + "/commits", auth.ScopeRead, withAdmission(listCommits), "revision path limit cursor"},
+	{http.MethodPost, repositoryPath + "/commits", auth.ScopeWrite, withAdmission(createCommit), ""},
+	{http.MethodGet, repositoryPath + "/commits/{revision...}", auth.ScopeRead, getCommit, ""},
+	{http.MethodGet, repositoryPath + "/tree", auth.ScopeRead, withAdmission(listTree), "revision path recursive limit cursor"},
+	{http.MethodGet, repositoryPath + "/raw", auth.ScopeRead, withAdmission(getRawFile), "revision path"},
+	{http.MethodGet, repositoryPath + "/changes", auth.ScopeRead, withAdmission(listChanges), "from to limit cursor"},
+	{http.MethodGet, repositoryPath + "/archive", auth.ScopeRead, withAdmission(getArchive), "revision path prefix"},
+	{http.MethodGet, repositoryPath + "/events", auth.ScopeRead, listEvents, "after limit"},
+	{http.MethodGet, repositoryPath + "/events/stream", auth.ScopeRead, streamEvents, "after"},
 }
 
 // accessRecorder is an http.ResponseWriter that keeps an access log.
@@ -140,7 +143,25 @@ func (h *Handler) authorizeAndServe(c *call, route route) (err error) {
 	if c.query, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {
 		return newBadRequest("invalid query: %w", err)
 	}
+	if err := route.checkParameters(c.query); err != nil {
+		return err
+	}
 	return route.serve(c)
+}
+
+// checkParameters refuses unknown and repeated query parameters. Ignoring one,
+// such as "ref" in place of "revision", would answer for the wrong commit.
+func (r *route) checkParameters(query url.Values) error {
+	accepted := strings.Fields(r.parameters)
+	for name, values := range query {
+		if !slices.Contains(accepted, name) {
+			return newBadRequest("unknown query parameter %.40q: expected %s", name, cmp.Or(strings.Join(accepted, ", "), "none"))
+		}
+		if len(values) > 1 {
+			return newBadRequest("query parameter %q is repeated: expected one value", name)
+		}
+	}
+	return nil
 }
 
 // authorizeName returns the normalized name if the caller has scope on it.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -17,12 +18,22 @@ func TestOpenAPIDescribesExactlyTheRoutes(t *testing.T) {
 
 	var described, served []string
 	for path, item := range description.Paths.Map() {
-		for method := range item.Operations() {
-			described = append(described, method+" "+path)
+		for method, operation := range item.Operations() {
+			var names []string
+			for _, parameter := range operation.Parameters {
+				if parameter.Value.In == openapi3.ParameterInQuery {
+					names = append(names, parameter.Value.Name)
+				}
+			}
+			described = append(described, formatRoute(method, path, names))
 		}
 	}
 	for _, route := range routes {
-		served = append(served, route.method+" "+strings.ReplaceAll(route.path, "...}", "}"))
+		served = append(served, formatRoute(route.method, strings.ReplaceAll(route.path, "...}", "}"), strings.Fields(route.parameters)))
 	}
 	require.ElementsMatch(t, served, described)
+}
+
+func formatRoute(method, path string, parameterNames []string) string {
+	return method + " " + path + "?" + strings.Join(slices.Sorted(slices.Values(parameterNames)), "&")
 }

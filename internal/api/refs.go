@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/refname"
 	"github.com/veltrane/packlog/internal/httperror"
 	"github.com/veltrane/packlog/internal/ingest"
 	"github.com/veltrane/packlog/internal/repoadmin"
@@ -14,6 +15,11 @@ import (
 
 // maxUnadmittedPackSize is the largest pack that waits for its verdict without an admission.
 const maxUnadmittedPackSize = 256 << 10
+
+const headName = "HEAD"
+
+// errHeadIsNotWritable keeps "HEAD" from creating the branch refs/heads/HEAD.
+var errHeadIsNotWritable = newBadRequest(`invalid ref "HEAD": expected a branch or a full ref name, such as the repository's default_branch`)
 
 type refBody struct {
 	Name   string `json:"name"`
@@ -44,7 +50,7 @@ func listRefs(c *call) error {
 	}
 	prefix := c.query.Get("prefix")
 	if prefix != "refs" {
-		prefix = repoadmin.QualifyRef(prefix)
+		prefix = refname.Qualify(prefix)
 	}
 	list := refList{Refs: []refBody{}, Slot: state.Slot}
 	for ref := range state.Refs.From(max(prefix, string(page.Key))) {
@@ -60,19 +66,22 @@ func listRefs(c *call) error {
 	return c.writeResult(http.StatusOK, list, nil)
 }
 
-// getRef serves ".../refs/heads/main", and also ".../refs/" followed by a full name or a branch.
+// getRef serves ".../refs/heads/main", and also ".../refs/" followed by a full name, a branch or HEAD.
 func getRef(c *call) error {
 	state, err := repoadmin.LoadExisting(c.ctx, c.repo)
 	if err != nil {
 		return err
 	}
 	name := "refs/" + c.request.PathValue("ref")
-	for _, candidate := range []string{name, repoadmin.QualifyRef(c.request.PathValue("ref"))} {
+	if c.request.PathValue("ref") == headName {
+		name = state.Head
+	}
+	for _, candidate := range []string{name, refname.Qualify(c.request.PathValue("ref"))} {
 		if ref, found := state.Refs.Get(candidate); found {
 			return c.writeResult(http.StatusOK, newRefBody(ref), nil)
 		}
 	}
-	return httperror.Errorf(http.StatusNotFound, "ref %.200q does not exist", name)
+	return httperror.Errorf(http.StatusNotFound, "ref %.200q does not exist; to list refs, use refs?prefix=", name)
 }
 
 // updateBody is a guarded ref update. "" and all zeros mean that the ref is absent.
@@ -95,7 +104,7 @@ func updateRefs(c *call) error {
 		return err
 	}
 	for _, update := range body.Updates {
-		if err := c.grant.AuthorizeRef(repoadmin.QualifyRef(update.Ref)); err != nil {
+		if err := c.grant.AuthorizeRef(refname.Qualify(update.Ref)); err != nil {
 			return err
 		}
 	}
@@ -106,7 +115,10 @@ func updateRefs(c *call) error {
 	format := state.Format
 	updates := make([]repostate.RefUpdate, len(body.Updates))
 	for index, update := range body.Updates {
-		updates[index].Name = repoadmin.QualifyRef(update.Ref)
+		updates[index].Name = refname.Qualify(update.Ref)
+		if update.Ref == headName {
+			return errHeadIsNotWritable
+		}
 		if updates[index].Old, err = parseRefValue(format, "old", update.Old); err != nil {
 			return err
 		}
@@ -158,7 +170,7 @@ func restoreRef(c *call) error {
 	if err := c.decodeBody(&body); err != nil {
 		return err
 	}
-	if err := c.grant.AuthorizeRef(repoadmin.QualifyRef(body.Ref)); err != nil {
+	if err := c.grant.AuthorizeRef(refname.Qualify(body.Ref)); err != nil {
 		return err
 	}
 	restoration, err := c.Admin.RestoreRef(c.ctx, c.grant.Subject, c.repo.Name, body.Ref, body.Slot)

@@ -52,15 +52,21 @@ func TestRefPatterns(t *testing.T) {
 	}
 }
 
+func TestShortRefPatternsAreQualified(t *testing.T) {
+	grant, err := (&auth.Grant{Subject: "s", Scope: auth.ScopeWrite, Repositories: []string{"*"}, Refs: []string{"agent-7/*", "heads/main", "tags/v*"}}).Normalize()
+	require.NoError(t, err)
+	assert.Equal(t, []string{"refs/heads/agent-7/*", "refs/heads/main", "refs/tags/v*"}, grant.Refs)
+}
+
 func TestInvalidGrantsAreRefused(t *testing.T) {
 	for expectedMessage, modify := range map[string]func(*auth.Grant){
-		"invalid subject":                  func(g *auth.Grant) { g.Subject = "a\nb" },
-		"missing scope":                    func(g *auth.Grant) { g.Scope = auth.ScopeNone },
-		"missing repository pattern":       func(g *auth.Grant) { g.Repositories = nil },
-		`invalid repository pattern "acme`: func(g *auth.Grant) { g.Repositories = []string{"acme*"} },
-		`invalid ref pattern "main"`:       func(g *auth.Grant) { g.Refs = []string{"main"} },
-		`invalid ref pattern "refs/a/"`:    func(g *auth.Grant) { g.Refs = []string{"refs/a/"} },
-		"ref patterns require scope write": func(g *auth.Grant) { g.Scope, g.Refs = auth.ScopeAdmin, []string{"refs/*"} },
+		"invalid subject":                      func(g *auth.Grant) { g.Subject = "a\nb" },
+		"missing scope":                        func(g *auth.Grant) { g.Scope = auth.ScopeNone },
+		"missing repository pattern":           func(g *auth.Grant) { g.Repositories = nil },
+		`invalid repository pattern "acme`:     func(g *auth.Grant) { g.Repositories = []string{"acme*"} },
+		`invalid ref pattern "refs/heads/a b"`: func(g *auth.Grant) { g.Refs = []string{"a b"} },
+		`invalid ref pattern "refs/a/"`:        func(g *auth.Grant) { g.Refs = []string{"refs/a/"} },
+		"ref patterns require scope write":     func(g *auth.Grant) { g.Scope, g.Refs = auth.ScopeAdmin, []string{"refs/*"} },
 	} {
 		grant := auth.Grant{Subject: "s", Scope: auth.ScopeWrite, Repositories: []string{"*"}}
 		modify(&grant)

@@ -24,8 +24,8 @@ func normalizeRepositoryPattern(pattern string) (string, error) {
 }
 
 func normalizeRefPattern(pattern string) (string, error) {
-	trimmed := strings.TrimSpace(pattern)
-	return trimmed, refname.ValidatePattern(trimmed)
+	qualified := refname.Qualify(strings.TrimSpace(pattern))
+	return qualified, refname.ValidatePattern(qualified)
 }
 
 // matchAnyPattern serves repository names too: both kinds of pattern have the same wildcard.

@@ -57,11 +57,11 @@ func verifyCertificate(certificate *ssh.Certificate) (*Grant, error) {
 	if certificate.CertType != ssh.UserCert {
 		return nil, errors.New("not a user certificate")
 	}
-	// The SSH user name has no meaning, so any of the certificate's principals will do.
-	principal := ""
-	if len(certificate.ValidPrincipals) > 0 {
-		principal = certificate.ValidPrincipals[0]
+	if len(certificate.ValidPrincipals) == 0 {
+		return nil, errors.New("missing principal: expected at least one, such as from ssh-keygen -n git")
 	}
+	// The SSH user name has no meaning, so any of the certificate's principals will do.
+	principal := certificate.ValidPrincipals[0]
 	checker := ssh.CertChecker{SupportedCriticalOptions: []string{"source-address"}}
 	if err := checker.CheckCert(principal, certificate); err != nil {
 		return nil, err

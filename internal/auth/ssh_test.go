@@ -46,6 +46,15 @@ func TestAuthorizedKeys(t *testing.T) {
 	require.ErrorIs(t, err, os.ErrNotExist)
 }
 
+func TestCertificateWithoutPrincipalNamesTheCause(t *testing.T) {
+	authorityKey, authorityLine := generateSSHKey(t)
+	authenticator, err := auth.NewSSHAuthenticator(writeFile(t, authorityLine), "")
+	require.NoError(t, err)
+	_, err = authenticator.Authenticate(&ssh.Certificate{CertType: ssh.UserCert, SignatureKey: authorityKey})
+	require.ErrorIs(t, err, auth.ErrUnauthenticated)
+	require.ErrorContains(t, err, "ssh-keygen -n git")
+}
+
 func TestInvalidAuthorizedKeysNameTheLine(t *testing.T) {
 	_, line := generateSSHKey(t)
 	for text, expectedMessage := range map[string]string{

@@ -226,3 +226,30 @@ func TestRepoCommands(t *testing.T) {
 	shell.RunPacklog("repo", "restore", name)
 	require.Equal(t, first, CloneRepository(t, cluster.GetRemote(name)).RunGit("rev-parse", "HEAD"))
 }
+
+func TestAPIResolvesShortNamesAndRefusesAmbiguousInput(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	name, source := pushNewRepository(t, cluster)
+	client, tip := newAPIClient(t, cluster), source.RunGit("rev-parse", "HEAD")
+	newUpdate := func(ref string) jsonObject {
+		return jsonObject{"updates": []jsonObject{{"ref": ref, "old": "", "new": tip}}}
+	}
+	client.call(http.StatusOK, "POST /"+name+"/refs", newUpdate("tags/v1"))
+	require.Equal(t, []string{"refs/tags/v1"}, listField(client.get("/"+name+"/refs?prefix=tags/").getItems("refs"), "name"))
+	require.Equal(t, []any{"refs/tags/*"}, client.call(http.StatusOK, "PATCH /"+name, jsonObject{"protect": []string{"tags/*"}})["protected_refs"])
+	require.Equal(t, "refs/heads/main", client.get("/" + name + "/refs/HEAD")["name"])
+
+	client.requireError(http.StatusBadRequest, "invalid", "POST /"+name+"/refs", newUpdate("HEAD"))
+	client.requireError(http.StatusBadRequest, "invalid", "POST /"+name+"/commits", jsonObject{"ref": "HEAD", "old": "", "message": "m"})
+	for path, expectedMessage := range map[string]string{
+		"/commits?ref=topic":  `unknown query parameter "ref": expected revision`,
+		"/tree?path=a&path=b": `"path" is repeated`,
+		"/raw":                `missing query parameter "path"`,
+	} {
+		require.Contains(t, client.call(http.StatusBadRequest, "GET /"+name+path, nil)["message"], expectedMessage)
+	}
+	mismatch := client.call(http.StatusBadRequest, "POST /"+name+"/restore-ref", jsonObject{"ref": "main", "slot": "1"})
+	require.Contains(t, mismatch["message"], `field "slot" is a JSON string, expected a non-negative integer`)
+	require.Equal(t, http.StatusOK, sendHTTPRequest(t, "GET", cluster.InstanceURLs[0]+"/readyz/", "", "").status)
+}

@@ -64,6 +64,10 @@ func (s *Server) routeRequest(current *exchange, request *http.Request) {
 		current.operation = "api"
 		s.options.API.ServeHTTP(current, request)
 	} else {
+		if path := strings.TrimRight(request.URL.Path, "/"); strings.Count(path, "/") == 1 && path != request.URL.Path { // Such as "/readyz/".
+			request = request.Clone(request.Context())
+			request.URL.Path, request.URL.RawPath = path, ""
+		}
 		s.endpoints.ServeHTTP(current, request)
 	}
 }

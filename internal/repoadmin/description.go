@@ -57,12 +57,3 @@ func describeResult(name reponame.Name, state *repostate.State, err error) (*Des
 	}
 	return description, nil
 }
-
-// QualifyRef returns the full name of a ref or ref pattern. One that does not
-// start with "refs/" names a branch. It returns "" for "".
-func QualifyRef(name string) string {
-	if name == "" || strings.HasPrefix(name, "refs/") {
-		return name
-	}
-	return branchPrefix + name
-}

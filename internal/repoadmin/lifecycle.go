@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/refname"
 	"github.com/veltrane/packlog/internal/reponame"
 	"github.com/veltrane/packlog/internal/repostate"
 )
@@ -12,7 +13,7 @@ import (
 // maxProtectedCount limits the protected patterns, against which every forced update is matched.
 const maxProtectedCount = 1000
 
-// CreateOptions holds the settings of a new repository. Names follow QualifyRef.
+// CreateOptions holds the settings of a new repository. Names follow refname.Qualify.
 type CreateOptions struct {
 	// DefaultBranch, if empty, is chosen by the first push.
 	DefaultBranch string
@@ -21,7 +22,7 @@ type CreateOptions struct {
 
 // Create makes an empty repository.
 func (s *Service) Create(ctx context.Context, actor string, name reponame.Name, options CreateOptions) (*Description, error) {
-	head := QualifyRef(options.DefaultBranch)
+	head := refname.Qualify(options.DefaultBranch)
 	if err := s.checkNameLengths(name, head); err != nil {
 		return nil, err
 	}
@@ -30,7 +31,7 @@ func (s *Service) Create(ctx context.Context, actor string, name reponame.Name, 
 	return describeResult(name, state, err)
 }
 
-// Changes holds the settings to change. Names and patterns follow QualifyRef.
+// Changes holds the settings to change. Names and patterns follow refname.Qualify.
 type Changes struct {
 	DefaultBranch      string
 	Protect, Unprotect []string
@@ -39,7 +40,7 @@ type Changes struct {
 // Configure applies changes atomically.
 func (s *Service) Configure(ctx context.Context, actor string, name reponame.Name, changes Changes) (*Description, error) {
 	configure := &repostate.Configure{
-		Head: QualifyRef(changes.DefaultBranch), Protect: qualifyRefs(changes.Protect), Unprotect: qualifyRefs(changes.Unprotect),
+		Head: refname.Qualify(changes.DefaultBranch), Protect: qualifyRefs(changes.Protect), Unprotect: qualifyRefs(changes.Unprotect),
 	}
 	if err := s.checkNameLengths(name, slices.Concat([]string{configure.Head}, configure.Protect, configure.Unprotect)...); err != nil {
 		return nil, err
@@ -86,7 +87,7 @@ func (s *Service) checkNameLengths(name reponame.Name, refNames ...string) error
 func qualifyRefs(names []string) []string {
 	var qualified []string
 	for _, name := range names {
-		qualified = append(qualified, QualifyRef(name))
+		qualified = append(qualified, refname.Qualify(name))
 	}
 	return qualified
 }

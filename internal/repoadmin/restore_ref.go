@@ -23,7 +23,7 @@ type RefRestoration struct {
 // RestoreRef sets a ref to the value that it had after slot. This is an ordinary
 // push: it needs the objects, obeys protection, and can be undone in turn.
 func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Name, refName string, slot uint64) (*RefRestoration, error) {
-	refName = QualifyRef(refName)
+	refName = refname.Qualify(refName)
 	if err := refname.Validate(refName); err != nil {
 		return nil, newRejection(name, repostate.Invalid, "%v", err)
 	}

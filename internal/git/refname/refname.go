@@ -15,6 +15,19 @@ func Validate(name string) error {
 	return nil
 }
 
+// Qualify returns the full name of a ref or ref pattern. As in git, "heads/x" and
+// "tags/x" omit only "refs/". Any other short name is a branch. It returns "" for "".
+func Qualify(name string) string {
+	switch {
+	case name == "" || strings.HasPrefix(name, "refs/"):
+		return name
+	case strings.HasPrefix(name, "heads/") || strings.HasPrefix(name, "tags/"):
+		return "refs/" + name
+	default:
+		return "refs/heads/" + name
+	}
+}
+
 // ValidatePattern checks that pattern, as Match reads it, can match a valid ref name.
 func ValidatePattern(pattern string) error {
 	if problem := findProblem(strings.ReplaceAll(pattern, "*", "x/x")); problem != "" {
