@@ -14,6 +14,8 @@ import (
 
 const (
 	injectedErrorText = "injected fault"
+	// requestTimeout stands for the timeouts of the S3 client. It ends the wait, but not the request.
+	requestTimeout = time.Minute
 	// maxRequestCount is about 100 times what a seed needs. It ends a livelock.
 	maxRequestCount = 200_000
 )
@@ -88,7 +90,9 @@ func (i *instance) planDelivery(description string) (plan delivery, random *rand
 		return plan, random
 	}
 	fault := faults[drawIndex(random, s.scenario.faultWeights)]
-	fault.inject(&plan, random)
+	if fault.inject(&plan, random); plan.replyDelay > requestTimeout {
+		plan.replyDelay, plan.isFailed = requestTimeout, true
+	}
 	s.recorder.incrementCount("fault: " + fault.name)
 	s.recorder.addEvent("%s fault %q at %s", i.name, fault.name, description)
 	s.extendFaultsLocked(max(plan.requestDelay, plan.replyDelay, plan.duplicateDelay))
