@@ -45,8 +45,11 @@ type client struct {
 }
 
 func (s *simulation) startOperation(ctx context.Context, repository reponame.Name, run func(*client, context.Context)) {
-	s.operationCount++
-	actor := fmt.Sprintf("client%d", s.operationCount)
+	var actor string
+	s.runLocked(func() {
+		s.operationCount++
+		actor = fmt.Sprintf("client%d", s.operationCount)
+	})
 	c := &client{simulation: s, actor: actor, random: s.newRandom(actor), repository: repository}
 	s.tasks.Go(func() {
 		if sleep(ctx, drawLogUniform(c.random, time.Microsecond, time.Millisecond)) == nil {

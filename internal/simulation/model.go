@@ -102,7 +102,9 @@ func (m *model) observeDeletion(key string) {
 }
 
 func (m *model) checkCheckpoint(log *logModel, name layout.Checkpoint, data []byte) {
-	m.incrementCount(map[bool]string{true: "checkpoint: full", false: "checkpoint: delta"}[name.BaseSlot == 0])
+	if m.incrementCount("checkpoint"); name.BaseSlot > 0 {
+		m.incrementCount("checkpoint: delta")
+	}
 	if name.Slot >= uint64(len(log.states)) || !bytes.Equal(data, log.states[name.Slot].NewCheckpoint(name.BaseSlot).Encode()) {
 		m.reportViolation(checkCheckpoint, "checkpoint %+v of %s differs from the replay of its log", name, log.name)
 	}
@@ -114,7 +116,9 @@ func (m *model) observeSlot(log *logModel, slot uint64, data []byte) {
 		m.reportViolation(checkSlotsImmutable, "slot %d of %s follows slot %d; decoding error: %v", slot, log.name, len(log.states)-1, err)
 		return
 	}
-	m.incrementCount("slot")
+	if m.incrementCount("slot"); record.IntervalMilliseconds > 0 {
+		m.incrementCount("slot: paced")
+	}
 	for _, decision := range record.Decisions {
 		operation := decision.Operation
 		m.addEvent("%s slot %d: %s of %s: %s %s", log.name, slot, operation.GetKind(), operation.Actor, decision.Verdict.Code, decision.Verdict.Message)

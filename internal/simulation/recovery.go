@@ -48,7 +48,7 @@ func (s *simulation) collectAll(ctx context.Context) {
 	s.recorder.reportViolation(checkGarbage, "%s is unused, but is stored after %d rounds of collection", garbageKey, maxCollectionRounds)
 }
 
-// findGarbage returns the least key of a pack or Git LFS object that nothing needs, or "".
+// findGarbage returns the least key of a pack that nothing needs, or "".
 func (m *model) findGarbage() (garbageKey string) {
 	for key := range m.isStored {
 		if strings.HasSuffix(key, ".pack") && !m.isNeeded(key) && (garbageKey == "" || key < garbageKey) {

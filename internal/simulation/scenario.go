@@ -10,7 +10,12 @@ import (
 	"github.com/veltrane/packlog/internal/reponame"
 )
 
-const day = 24 * time.Hour
+const (
+	day           = 24 * time.Hour
+	burstDuration = 800 * time.Millisecond
+	// pacedBurstPushCount is enough uploads in open windows for a combiner to pace its slots.
+	pacedBurstPushCount = 640
+)
 
 var (
 	repositoryNames = []reponame.Name{"team/first", "team/second", "team/third"}
@@ -21,6 +26,8 @@ var (
 // faults and favors others, which reaches rare states sooner than one fixed mix.
 type scenario struct {
 	instanceCount, operationCount int
+	// burstPushCount is the number of pushes to own branches that arrive within burstDuration.
+	burstPushCount int
 	// strategy is empty if each instance draws its own.
 	strategy      repolog.Strategy
 	manifestInKey bool
@@ -51,6 +58,11 @@ func newScenario(random *rand.Rand) scenario {
 		branchCount:       2 + random.IntN(len(branchNames)-1),
 		hasManyRefs:       random.IntN(12) == 0,
 		hasLargeBlobs:     random.IntN(30) == 0,
+	}
+	if draw := random.IntN(300); draw == 0 && s.strategy == repolog.Cooperative {
+		s.burstPushCount = pacedBurstPushCount
+	} else if draw < 30 {
+		s.burstPushCount = 30
 	}
 	for _, entry := range workload {
 		s.operationWeights = append(s.operationWeights, entry.weight*drawElement(random, entry.minFactor, 1, 3))

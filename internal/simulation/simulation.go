@@ -88,11 +88,22 @@ func (s *simulation) runWorkload(ctx context.Context) {
 	s.runLocked(func() { s.injectsFaults = true })
 	defer s.runLocked(func() { s.injectsFaults = false })
 	random := s.newRandom("schedule")
-	for range s.scenario.operationCount {
+	for index := range s.scenario.operationCount {
+		if index == s.scenario.operationCount/2 {
+			s.tasks.Go(func() { s.sendBurst(ctx) })
+		}
 		if sleep(ctx, s.scenario.drawArrivalGap(random)) != nil {
 			return
 		}
 		s.startOperation(ctx, s.scenario.drawRepository(random), workload[drawIndex(random, s.scenario.operationWeights)].run)
+	}
+}
+
+func (s *simulation) sendBurst(ctx context.Context) {
+	for range s.scenario.burstPushCount {
+		if sleep(ctx, burstDuration/time.Duration(s.scenario.burstPushCount)) == nil {
+			s.startOperation(ctx, repositoryNames[0], (*client).pushToOwnBranch)
+		}
 	}
 }
 
@@ -103,14 +114,23 @@ func (s *simulation) waitForTasks(ctx context.Context) {
 		s.tasks.Wait()
 		close(finished)
 	}()
-	var timeout time.Duration
-	s.runLocked(func() { timeout = max(time.Until(s.lastFaultEndAt), 0) + completionTimeout })
-	select {
-	case <-finished:
-	case <-ctx.Done():
-	case <-time.After(timeout):
-		s.recorder.reportViolation(checkProgress, "operations are unfinished %s after the last fault", completionTimeout)
+	for isFaultOver := false; !isFaultOver; {
+		select {
+		case <-finished:
+			return
+		case <-ctx.Done():
+			return
+		case <-time.After(max(s.getTimeUntilFaultsEnd(), 0) + completionTimeout):
+			// A write that a pause had held back may have started its own delay since.
+			isFaultOver = s.getTimeUntilFaultsEnd() <= -completionTimeout
+		}
 	}
+	s.recorder.reportViolation(checkProgress, "operations are unfinished %s after the last fault", completionTimeout)
+}
+
+func (s *simulation) getTimeUntilFaultsEnd() (remaining time.Duration) {
+	s.runLocked(func() { remaining = time.Until(s.lastFaultEndAt) })
+	return remaining
 }
 
 func (s *simulation) stopInstances() {
