@@ -5,6 +5,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -48,6 +50,8 @@ func TestErrorClasses(t *testing.T) {
 		{409, "ConditionalRequestConflict", objstore.ErrTransient, objstore.ErrTransient},
 		{429, "", objstore.ErrTransient, objstore.ErrTransient},
 		{400, "ExpiredToken", objstore.ErrTransient, objstore.ErrTransient},
+		{400, "TokenRefreshRequired", objstore.ErrTransient, objstore.ErrTransient},
+		{400, "KMS.ThrottlingException", objstore.ErrTransient, objstore.ErrTransient},
 		{503, "SlowDown", objstore.ErrTransient, objstore.ErrTransient},
 		{501, "NotImplemented", nil, nil},
 	} {
@@ -102,7 +106,7 @@ func TestMultipartUploadRetriesOnlyWhatFailed(t *testing.T) {
 		case name == "PUT partNumber=2&uploadId=id" && isFirst:
 			writeError(response, http.StatusServiceUnavailable, "SlowDown")
 		case name == "POST uploadId=id" && isFirst:
-			writeError(response, http.StatusOK, "InternalError")
+			writeError(response, http.StatusOK, "ServiceUnavailable")
 		default:
 			fmt.Fprint(response, "<R><ETag>tag</ETag></R>")
 		}
@@ -148,4 +152,43 @@ func TestAbortMultipartUploadsFollowsPagesAndSparesRecentUploads(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 2, count)
 	assert.Equal(t, []string{"/bucket/git/a", "/bucket/git/c"}, []string{<-aborted, <-aborted})
+}
+
+func TestIncompleteMultipartResponsesAreErrors(t *testing.T) {
+	store := newTestClient(t, func(response http.ResponseWriter, request *http.Request) {
+		assert.NotEqual(t, http.MethodPut, request.Method)
+		fmt.Fprint(response, "<R><IsTruncated>true</IsTruncated></R>")
+	})
+	require.ErrorIs(t, store.Put(t.Context(), "key", objstore.NewBody(make([]byte, multipartThreshold+1))), objstore.ErrTransient)
+	_, err := store.AbortMultipartUploads(t.Context(), "", time.Now())
+	require.ErrorContains(t, err, "no NextKeyMarker")
+}
+
+func TestRedirectNamesTheRegion(t *testing.T) {
+	store := newTestClient(t, func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("X-Amz-Bucket-Region", "eu-west-1")
+		writeError(response, http.StatusMovedPermanently, "PermanentRedirect")
+	})
+	_, err := store.Get(t.Context(), "key", objstore.Range{})
+	require.ErrorContains(t, err, "the bucket is in region eu-west-1 (check AWS_REGION)")
+}
+
+// The test sends no request.
+func TestEndpointPrecedence(t *testing.T) {
+	configPath := filepath.Join(t.TempDir(), "config")
+	const profile = "[default]\nendpoint_url = http://127.0.0.1:1\nservices = local\n[services local]\ns3 =\n  endpoint_url = http://127.0.0.1:2\n"
+	require.NoError(t, os.WriteFile(configPath, []byte(profile), 0o600))
+	for _, variable := range []string{"AWS_PROFILE", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"} {
+		t.Setenv(variable, "")
+	}
+	for _, step := range []struct{ variable, value, expectedHost string }{
+		{"AWS_CONFIG_FILE", configPath, "127.0.0.1:2"},
+		{"AWS_ENDPOINT_URL", "http://127.0.0.1:3", "127.0.0.1:3"},
+		{"AWS_ENDPOINT_URL_S3", "http://127.0.0.1:4", "127.0.0.1:4"},
+	} {
+		t.Setenv(step.variable, step.value)
+		store, err := newClient(t.Context(), Options{URL: "s3://bucket", Credentials: credentials.NewStaticCredentialsProvider("access", "secret", "")})
+		require.NoError(t, err)
+		assert.Equal(t, step.expectedHost, store.bucketURL.Host)
+	}
 }

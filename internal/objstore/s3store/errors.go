@@ -27,6 +27,7 @@ var hintsByCode = map[string]string{
 	"InvalidAccessKeyId":           "check AWS_ACCESS_KEY_ID",
 	"NoSuchBucket":                 "create the bucket or check the store URL",
 	"PermanentRedirect":            "check AWS_REGION",
+	"TemporaryRedirect":            "use the endpoint of the bucket's region",
 	"RequestTimeTooSkewed":         "check this machine's clock",
 	"SignatureDoesNotMatch":        "check AWS_SECRET_ACCESS_KEY",
 }
@@ -48,6 +49,9 @@ func hasErrorCode(err error, code string) bool {
 
 func (c *client) classifyResponse(method string, result response) error {
 	err := &responseError{status: result.status, code: findText(result.body, "Code"), message: findText(result.body, "Message")}
+	if region := result.header.Get("X-Amz-Bucket-Region"); region != "" && region != c.region {
+		err.message += "; the bucket is in region " + region
+	}
 	switch {
 	case err.status == http.StatusNotFound && err.code == "NoSuchKey" && method == http.MethodGet:
 		// Only this exact answer means "absent". A 403, a missing bucket or an
@@ -55,7 +59,7 @@ func (c *client) classifyResponse(method string, result response) error {
 		err.class = objstore.ErrNotFound
 	case err.status == http.StatusPreconditionFailed:
 		err.class = objstore.ErrExists
-	case err.code == "ExpiredToken":
+	case err.code == "ExpiredToken" || err.code == "TokenRefreshRequired":
 		if cache, found := c.credentials.(*aws.CredentialsCache); found {
 			cache.Invalidate()
 		}
@@ -74,7 +78,9 @@ func isTransient(method string, err *responseError) bool {
 		return false
 	}
 	switch err.code {
-	case "InternalError", "SlowDown", "RequestTimeout", "IncompleteBody", "XAmzContentSHA256Mismatch":
+	case "InternalError", "ServiceUnavailable", "OperationAborted", "SlowDown": // These also arrive inside a 200 response.
+		return true
+	case "RequestTimeout", "IncompleteBody", "XAmzContentSHA256Mismatch", "ThrottlingException", "KMS.ThrottlingException":
 		return true
 	case "AccessDenied", "NoSuchKey":
 		// File-backed stores fail a PUT this way while its siblings are deleted.

@@ -42,6 +42,9 @@ func (c *client) putMultipart(ctx context.Context, key string, body *io.SectionR
 		return err
 	}
 	uploadID := findText(result.body, "UploadId")
+	if uploadID == "" { // A store could take a part without an ID for the whole object.
+		return fmt.Errorf("start multipart upload of %s: %w: the response has no UploadId", key, objstore.ErrTransient)
+	}
 	parts, err := c.uploadParts(ctx, key, uploadID, body)
 	if err == nil {
 		err = c.completeUpload(ctx, key, uploadID, parts, body.Size())
@@ -147,7 +150,11 @@ func (c *client) AbortMultipartUploads(ctx context.Context, prefix string, start
 		if findText(result.body, "IsTruncated") != "true" {
 			return abortedCount, nil
 		}
-		query.Set("key-marker", findText(result.body, "NextKeyMarker"))
+		keyMarker := findText(result.body, "NextKeyMarker")
+		if keyMarker == "" {
+			return abortedCount, fmt.Errorf("list multipart uploads under %s: the listing is truncated but has no NextKeyMarker", prefix)
+		}
+		query.Set("key-marker", keyMarker)
 		query.Set("upload-id-marker", findText(result.body, "NextUploadIdMarker"))
 	}
 }

@@ -74,7 +74,7 @@ func newClient(ctx context.Context, options Options) (*client, error) {
 		return nil, fmt.Errorf("load the AWS configuration: %w", err)
 	}
 	region := cmp.Or(awsConfig.Region, defaultRegion)
-	bucketURL, err := resolveBucketURL(cmp.Or(options.Endpoint, aws.ToString(awsConfig.BaseEndpoint)), region, bucket)
+	bucketURL, err := resolveBucketURL(cmp.Or(options.Endpoint, getConfiguredEndpoint(ctx, awsConfig)), region, bucket)
 	if err != nil {
 		return nil, err
 	}
@@ -92,6 +92,26 @@ func newClient(ctx context.Context, options Options) (*client, error) {
 		transport:   newTransport(awsConfig),
 		baseTimeout: defaultBaseTimeout,
 	}, nil
+}
+
+// getConfiguredEndpoint follows the SDK's precedence: AWS_ENDPOINT_URL_S3,
+// AWS_ENDPOINT_URL, the profile's services section, and its endpoint_url.
+func getConfiguredEndpoint(ctx context.Context, awsConfig aws.Config) string {
+	if isIgnored, _, _ := config.GetIgnoreConfiguredEndpoints(ctx, awsConfig.ConfigSources); isIgnored {
+		return ""
+	}
+	var endpoints []string
+	for _, source := range awsConfig.ConfigSources {
+		switch source := source.(type) {
+		case config.EnvConfig:
+			endpoint, _, _ := source.GetServiceBaseEndpoint(ctx, "S3")
+			endpoints = append(endpoints, endpoint, source.BaseEndpoint)
+		case config.SharedConfig:
+			endpoint, _, _ := source.GetServiceBaseEndpoint(ctx, "S3")
+			endpoints = append(endpoints, endpoint, source.BaseEndpoint)
+		}
+	}
+	return cmp.Or(endpoints...)
 }
 
 // ParseURL splits s3://BUCKET/PREFIX. The key prefix is empty or ends in "/".
