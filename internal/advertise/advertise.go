@@ -18,13 +18,17 @@ import (
 // them ignore a ".have" line for an unknown object.
 var misreadsPlaceholder = regexp.MustCompile(`^git/2\.(29|[34][0-9])\.`)
 
+// rejectsSecondFormat matches go-git, over HTTP and SSH. It fails if the
+// object-format capability appears twice, although the protocol allows that.
+var rejectsSecondFormat = regexp.MustCompile(`^(go-git/|git/1\.0$|SSH-2\.0-Go$)`)
+
 // Client describes the receiver of an advertisement.
 type Client struct {
 	Version protocol.Version
 	// HTTP adds the "# service=" header of the smart HTTP transport.
 	HTTP        bool
 	AcceptsGzip bool
-	// UserAgent is empty if the transport has none.
+	// UserAgent is the HTTP header, or the SSH identification string.
 	UserAgent string
 }
 
@@ -34,7 +38,7 @@ type Client struct {
 func (c *Cache) AdvertisePush(state *repostate.State, client Client, capabilities protocol.Capabilities) *Response {
 	capabilities = append(slices.Clip(capabilities), "object-format="+state.Format.String())
 	builder := startAdvertisement("git-receive-pack", client, styleUnpeeled)
-	if state.AcceptsAnyFormat() {
+	if state.AcceptsAnyFormat() && !rejectsSecondFormat.MatchString(client.UserAgent) {
 		capabilities = append(capabilities, "object-format="+object.SHA256.String())
 		if misreadsPlaceholder.MatchString(client.UserAgent) {
 			builder.placeholder = ".have"

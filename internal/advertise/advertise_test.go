@@ -70,6 +70,13 @@ func decodeLines(t require.TestingT, response *advertise.Response) []string {
 	}
 }
 
+func TestGoGitIsOfferedOneFormat(t *testing.T) {
+	for _, userAgent := range []string{"go-git/5.x", "git/1.0", "SSH-2.0-Go"} {
+		response := advertise.NewCache(cacheSize).AdvertisePush(&repostate.State{}, advertise.Client{UserAgent: userAgent}, nil)
+		require.Equal(t, 1, strings.Count(decodeLines(t, response)[0], "object-format="), userAgent)
+	}
+}
+
 func TestAbsentRepositoryOffersBothFormatsForPush(t *testing.T) {
 	client := advertise.Client{HTTP: true, Version: protocol.Version1}
 	response := advertise.NewCache(cacheSize).AdvertisePush(&repostate.State{}, client, protocol.Capabilities{"atomic"})

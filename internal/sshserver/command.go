@@ -94,7 +94,8 @@ func (s *session) serveFetch(ctx context.Context, name reponame.Name) error {
 
 func (s *session) servePush(ctx context.Context, name reponame.Name, grant *auth.Grant) error {
 	target := s.options.Repositories.Open(name)
-	advertisement, err := s.options.ReceivePack.Advertise(ctx, target, advertise.Client{Version: protocol.ParseVersion(s.gitProtocol)})
+	client := advertise.Client{Version: protocol.ParseVersion(s.gitProtocol), UserAgent: s.clientVersion}
+	advertisement, err := s.options.ReceivePack.Advertise(ctx, target, client)
 	if state := target.Log.GetCachedState(); state.Status == repostate.Redirected {
 		err = httperror.NewMissingRepository(name, state)
 	}

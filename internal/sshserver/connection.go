@@ -22,6 +22,7 @@ type connection struct {
 	*Server
 	clientKey     ssh.PublicKey
 	remoteAddress string
+	clientVersion string
 	// disconnect closes the socket and cancels the connection's commands.
 	disconnect context.CancelFunc
 }
@@ -48,6 +49,7 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn, draining 
 		Server:        s,
 		clientKey:     transport.Permissions.ExtraData[clientKeyEntry{}].(ssh.PublicKey),
 		remoteAddress: socket.RemoteAddr().String(),
+		clientVersion: string(transport.ClientVersion()),
 		disconnect:    disconnect,
 	}
 	current.serveChannels(ctx, channels, draining)
