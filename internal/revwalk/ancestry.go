@@ -65,6 +65,20 @@ func (w *Walker) CanAllReach(ctx context.Context, tips, targets []object.ID) (bo
 	return !slices.ContainsFunc(tips, func(id object.ID) bool { return !reaching[id] }), err
 }
 
+// RemoveKnownParents deletes from ids the parents of its other members, as far
+// as the walker has already read those.
+func (w *Walker) RemoveKnownParents(ids []object.ID) []object.ID {
+	isParent := idSet{}
+	for _, id := range ids {
+		if commit := w.commits[id]; commit != nil {
+			for _, parent := range commit.Parents {
+				isParent[parent] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(ids, func(id object.ID) bool { return isParent[id] })
+}
+
 // markDescendants adds id and its descendants to marked, and consumes their
 // entries of children.
 func markDescendants(id object.ID, children map[object.ID][]object.ID, marked idSet) {

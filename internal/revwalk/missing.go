@@ -49,6 +49,9 @@ func (w *Walker) findMissingHistory(ctx context.Context, query *Query) (*missing
 	if query.isShallow() && len(history.commits) > 0 {
 		// Shallow history may be adjacent to none of the client's commits.
 		clientIDs = append(clientIDs, bounds.excluded...)
+	} else if len(query.Wants.Trees) > 0 {
+		// So is a tagged tree, although the client usually has most of it.
+		clientIDs = append(clientIDs, query.Haves[:min(len(query.Haves), maxExaminedHaves)]...)
 	}
 	history.clientCommits, err = w.readCommits(ctx, removeSeenIDs(clientIDs, isMissing))
 	return history, err

@@ -45,6 +45,19 @@ func TestStaleInstanceSyncsWhenItMust(t *testing.T) {
 	}
 }
 
+func TestSingleBranchCloneIncludesNewTag(t *testing.T) {
+	t.Parallel()
+	history := storeLinearHistory(t, 5)
+	history.git.Run(t, "", "-c", "user.name=T", "-c", "user.email=t@example.com", "tag", "--message=tag", "new", history.commits[0].String())
+	repotest.CreateRefs(t, repotest.OpenRepository(t, history.store), history.git,
+		map[string]object.ID{"refs/tags/new": history.git.ResolveRevision(t, "new")})
+
+	actual, err := sendRequest(t, newService(uploadpack.Options{}), history.repo, requestV2, history.encodeFetch("want <1>|include-tag"))
+
+	require.NoError(t, err)
+	assert.Equal(t, 4, actual.countObjects(t), "a commit, its tree, its blob and the tag")
+}
+
 func TestWarmInstanceSendsNoStoreRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service := newService(uploadpack.Options{})

@@ -61,6 +61,7 @@ func TestConversations(t *testing.T) {
 		"v0 bare pack":         {false, "want <5>|want <5>|0000|done", "NAK", 15},
 		"v0 small sideband":    {false, "want <5> side-band|0000|done", "NAK", 15},
 		"v0 shallow list only": {false, "want <5>|deepen 2|0000", "shallow <4>|0000", noPack},
+		"v0 depth 0":           {false, "want <5>|deepen 0|0000|done", "NAK", 15},
 		"v0 depth past root":   {false, "want <2>|deepen 9|0000|done", "0000|NAK", 6},
 		"v0 deepen relative": {
 			false, "want <5> deepen-relative multi_ack|shallow <4>|deepen 2|0000|have <5>|done",
@@ -87,6 +88,7 @@ func TestConversations(t *testing.T) {
 		"v2 nothing in common": {false, fetch + "want <5>|have <?>|0000", "acknowledgments|NAK|0000", noPack},
 		"v2 zero have":         {false, fetch + "want <5>|have " + strings.Repeat("0", 40) + "|0000", "acknowledgments|NAK|0000", noPack},
 		"v2 ready":             {false, fetch + "want <5>|have <3>|0000", "acknowledgments|ACK <3>|ready|0001|packfile", 6},
+		"v2 implied ACK":       {false, fetch + "want <5>|have <3>|have <2>|0000", "acknowledgments|ACK <3>|ready|0001|packfile", 6},
 		"v2 up to date":        {false, fetch + "want <3>|have <5>|done|0000", "packfile", 0},
 		"v2 wait-for-done":     {false, fetch + "wait-for-done|have <3>|have <?>|0000", "acknowledgments|ACK <3>|0000", noPack},
 		"v2 unknown shallow":   {false, fetch + "want <1>|shallow <?>|done|0000", "shallow-info|0001|packfile", 3},
@@ -123,6 +125,16 @@ func TestConversations(t *testing.T) {
 	}
 }
 
+func TestShallowLinesHaveNoLineFeed(t *testing.T) {
+	history := storeLinearHistory(t, 5)
+	request := encodePackets(history.expandText("want <5>|shallow <5>|deepen 2|0000"))
+	var output bytes.Buffer
+
+	require.NoError(t, newService(uploadpack.Options{}).ServeStateless(t.Context(), history.repo, uploadpack.Request{}, strings.NewReader(request), &output))
+
+	assert.Equal(t, history.expandText("0034shallow <4>0036unshallow <5>0000"), output.String())
+}
+
 var invalidRequests = map[string]string{
 	"command=push|0000":                                         `unknown command "push"`,
 	"command=fetch|command=fetch|0000":                          "more than one command",
@@ -133,7 +145,7 @@ var invalidRequests = map[string]string{
 	"command=fetch|0001|want <5>|0001":                          "expected a flush packet",
 	"command=fetch|0001|want main|0000":                         "invalid sha1 object ID",
 	"command=fetch|0001|want <?>|0000":                          "not our ref <?>",
-	"command=fetch|0001|want <5>|deepen 0|0000":                 "invalid deepen",
+	"command=fetch|0001|want <5>|deepen -1|0000":                "invalid deepen",
 	"command=fetch|0001|want <5>|deepen 1|deepen-not main|0000": "cannot be combined",
 	"command=fetch|0001|want <5>|deepen-not absent|0000":        "deepen-not is not a ref",
 	"command=fetch|0001|want <5>|deepen-not HEAD|0000":          "no commits selected",

@@ -66,10 +66,11 @@ func (r *fetchRequest) parseArgument(line string) (err error) {
 		r.shallow, err = r.appendID(r.shallow, value)
 	case "deepen":
 		var depth int64
-		depth, err = parsePositiveNumber(name, value)
+		depth, err = parseNumber(name, value) // 0 means "no limit".
 		r.limit.Depth = int(min(depth, revwalk.InfiniteDepth))
 	case "deepen-since":
-		r.limit.Since, err = parseTime(value)
+		r.limit.Since, err = parseNumber(name, value)
+		r.limit.Since = max(r.limit.Since, 1) // 0 would mean "no limit".
 	case "deepen-not":
 		r.excludedRefs = append(r.excludedRefs, value)
 	case "filter":
@@ -102,18 +103,10 @@ func (r *fetchRequest) parseFilter(specification string) (err error) {
 	return nil
 }
 
-func parsePositiveNumber(name, text string) (int64, error) {
+func parseNumber(name, text string) (int64, error) {
 	value, err := strconv.ParseInt(text, 10, 64)
-	if err != nil || value <= 0 {
-		return 0, newRequestError("invalid %s %.40q: expected a positive integer", name, text)
+	if err != nil || value < 0 {
+		return 0, newRequestError("invalid %s %.40q: expected a non-negative integer", name, text)
 	}
 	return value, nil
-}
-
-// parseTime parses the value of deepen-since. It reads 0 as 1, because 0 means "no limit".
-func parseTime(text string) (int64, error) {
-	if text == "0" {
-		return 1, nil
-	}
-	return parsePositiveNumber("deepen-since", text)
 }

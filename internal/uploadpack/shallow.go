@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/repostate"
 	"github.com/veltrane/packlog/internal/revwalk"
 )
@@ -23,11 +24,12 @@ func (s *session) addShallowUpdate(ctx context.Context, fetch *fetch) (err error
 	} else if err != nil {
 		return err
 	}
+	// As in git, these lines have no line feed. libgit2 fails on one.
 	for _, id := range update.Shallow {
-		s.addLine("shallow ", id.String())
+		s.pending = pktline.AppendPacket(s.pending, "shallow "+id.String())
 	}
 	for _, id := range update.Unshallow {
-		s.addLine("unshallow ", id.String())
+		s.pending = pktline.AppendPacket(s.pending, "unshallow "+id.String())
 	}
 	fetch.query.ShallowUpdate = update
 	return nil

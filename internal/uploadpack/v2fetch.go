@@ -83,18 +83,19 @@ func (s *session) negotiateV2(ctx context.Context, fetch *fetch, request *reques
 	if err != nil || request.isDone || len(request.haves) == 0 {
 		return err == nil, err
 	}
-	s.addLine("acknowledgments")
-	for _, id := range common {
-		s.addLine("ACK ", id.String())
-	}
-	if len(common) == 0 {
-		s.addLine("NAK")
-	}
 	isReady := false
 	if !request.waitsForDone {
 		if isReady, err = fetch.isReady(ctx); err != nil {
 			return false, err
 		}
+	}
+	s.addLine("acknowledgments")
+	// As in git, the ACK of a commit stands for its parents too.
+	for _, id := range fetch.walker.RemoveKnownParents(common) {
+		s.addLine("ACK ", id.String())
+	}
+	if len(common) == 0 {
+		s.addLine("NAK")
 	}
 	if isReady {
 		s.addLine("ready")
