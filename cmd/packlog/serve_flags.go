@@ -63,6 +63,7 @@ type limitFlags struct {
 	MaxPushSize         byteSize `default:"2GiB" positive:"" help:"Size of a pushed pack."`
 	MaxObjectSize       byteSize `default:"1GiB" positive:"" help:"Inflated size of one object."`
 	MaxParsedObjectSize byteSize `default:"64MiB" positive:"" help:"Inflated size of one commit, tree or tag."`
+	MaxDeltaBaseSize    byteSize `default:"512MiB" positive:"" help:"Inflated size of a pushed delta and of its base, which are held in memory."`
 	MaxInflatedSize     byteSize `default:"128GiB" positive:"" help:"Inflated size of all objects of a push."`
 	MaxObjectCount      int64    `default:"10000000" positive:"" help:"Objects in a push."`
 	MaxDeltaDepth       int64    `default:"10000" positive:"" help:"Length of a pushed delta chain."`
@@ -90,6 +91,7 @@ func (f *limitFlags) getPushLimits() ingest.Limits {
 			MaxObjectCount:      f.MaxObjectCount,
 			MaxDeltaDepth:       f.MaxDeltaDepth,
 		},
+		MaxDeltaBaseSize:   int64(f.MaxDeltaBaseSize),
 		MaxCommandCount:    f.MaxCommandCount,
 		MaxCommandListSize: int64(f.MaxCommandListSize),
 		MaxRefNameLength:   f.MaxRefNameLength,

@@ -28,15 +28,26 @@ func capResources(t *testing.T, server *Server) {
 
 // buildDeltaPack returns a pack of under 1 MB whose deltas each expand to resultSize bytes.
 func buildDeltaPack(deltaCount int, resultSize uint64) []byte {
+	builder, _ := addExpandingDeltas(deltaCount, resultSize)
+	return builder.BuildPack()
+}
+
+// buildDeltaChainPack returns a small pack whose last delta has a base of baseSize bytes.
+func buildDeltaChainPack(baseSize uint64) []byte {
+	builder, base := addExpandingDeltas(1, baseSize)
+	builder.AddOffsetDelta(base, append(binary.AppendUvarint(nil, baseSize), 1, 1, 'x'))
+	return builder.BuildPack()
+}
+
+func addExpandingDeltas(deltaCount int, resultSize uint64) (builder packtest.Builder, lastOffset int64) {
 	const baseSize, copyWholeBase = 64 << 10, 0x80
-	var builder packtest.Builder
 	base := builder.AddObject(object.TypeBlob, make([]byte, baseSize))
 	delta := binary.AppendUvarint(binary.AppendUvarint(nil, baseSize), resultSize)
 	delta = append(delta, bytes.Repeat([]byte{copyWholeBase}, int(resultSize/baseSize))...)
 	for range deltaCount {
-		builder.AddOffsetDelta(base, delta)
+		lastOffset = builder.AddOffsetDelta(base, delta)
 	}
-	return builder.BuildPack()
+	return builder, lastOffset
 }
 
 func TestDefaultLimitsRefuseExpandingPacksWithinResourceCaps(t *testing.T) {
@@ -58,6 +69,7 @@ func TestDefaultLimitsRefuseExpandingPacksWithinResourceCaps(t *testing.T) {
 		{formatEntry(object.TypeTree, 900<<20), "commit, tree or tag size exceeds the limit"},
 		{buildDeltaPack(1, 64<<30), "object size exceeds the limit"},
 		{buildDeltaPack(1000, 1<<30), "total inflated size exceeds the limit"},
+		{buildDeltaChainPack(600 << 20), "delta base size exceeds the limit"},
 		// These declare sizes within the limits, which the data does not reach.
 		{pack.AppendHeader(nil, 9_000_000), "corrupt pack"},
 		{formatEntry(object.TypeBlob, 900<<20), "corrupt pack"},

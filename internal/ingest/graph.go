@@ -28,6 +28,8 @@ type objectGraph struct {
 	// parents and tagTargets describe the received commits and tags.
 	parents    map[object.ID][]object.ID
 	tagTargets map[object.ID]typedID
+	// gitmodules holds the blobs that received trees name .gitmodules.
+	gitmodules map[object.ID]bool
 }
 
 // referenceShard maps referenced objects to the type that they must have.
@@ -47,6 +49,7 @@ func newObjectGraph(format object.Format, maxObjectCount int64) *objectGraph {
 		maxReferenceCount: referencesPerObject * maxObjectCount,
 		parents:           map[object.ID][]object.ID{},
 		tagTargets:        map[object.ID]typedID{},
+		gitmodules:        map[object.ID]bool{},
 	}
 }
 
@@ -62,7 +65,7 @@ func (g *objectGraph) addObject(parsed pack.ParsedObject) error {
 				parents = append(parents, id)
 			}
 			return g.addReference(id, expectedType)
-		})
+		}, g.addGitmodules)
 	if err != nil {
 		return fmt.Errorf("%s %s: %w", parsed.Type, parsed.ID, err)
 	}
@@ -77,6 +80,12 @@ func (g *objectGraph) addObject(parsed pack.ParsedObject) error {
 		g.tagTargets[parsed.ID] = lastReference
 	}
 	return nil
+}
+
+func (g *objectGraph) addGitmodules(id object.ID) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.gitmodules[id] = true
 }
 
 func (g *objectGraph) getShard(id object.ID) *referenceShard {

@@ -275,3 +275,45 @@ func TestStoreFailureIsNeverARejection(t *testing.T) {
 		})
 	}
 }
+
+func TestThinBaseAboveTheLimitIsRefused(t *testing.T) {
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		server := startInstance(t, store, ingest.Options{Limits: ingest.Limits{MaxDeltaBaseSize: 1000}})
+		base := newBlob(strings.Repeat("x", 1001))
+		server.updateRef("refs/tags/base", zeroID, base.id, base)
+		blob := newBlob(string(base.content) + "appended").withDeltaBase(base)
+
+		_, err := server.service.Push(t.Context(), server.repo, newRequest(t, "refs/tags/delta", zeroID, blob.id, blob))
+
+		require.ErrorAs(t, err, new(*ingest.PackError))
+		require.ErrorContains(t, err, "delta base size exceeds the limit of 1000 bytes")
+	})
+}
+
+func TestDangerousGitmodulesIsRejected(t *testing.T) {
+	harmless := newBlob("[submodule \"library\"]\n\tpath = library\n\turl = ../library.git\n")
+	dangerous, stored := newBlob(string(harmless.content)+"\turl = -a\n"), newBlob(string(harmless.content)+"\tpath = -b\n")
+	large := newBlob(strings.Repeat("#", 1<<20+1))
+	for name, test := range map[string]struct {
+		id       object.ID
+		objects  []testObject
+		expected string
+	}{
+		".gitmodules": {dangerous.id, []testObject{dangerous}, `disallowed submodule url "-a"`},
+		"GITMOD~1":    {dangerous.id, []testObject{dangerous.withDeltaBase(harmless), harmless}, `disallowed submodule url "-a"`},
+		".GitModules": {stored.id, nil, `disallowed submodule path "-b"`},
+		"gi7eba~1":    {large.id, []testObject{large}, "exceeds the limit of 1048576 bytes"},
+	} {
+		runWithStore(t, func(t *testing.T, store objstore.Store) {
+			server := startInstance(t, store, ingest.Options{})
+			server.updateRef("refs/tags/stored", zeroID, stored.id, stored)
+			server.recorder.Reset()
+			tree := newObject(object.TypeTree, object.EncodeTree([]object.TreeEntry{{Name: []byte(name), Mode: object.ModeFile, ID: test.id}}))
+
+			result := server.push(newRequest(t, "refs/tags/tree", zeroID, tree.id, append(test.objects, tree)...))
+
+			require.Contains(t, result.Verdict.Message, test.expected, name)
+			server.requireNoWrite()
+		})
+	}
+}

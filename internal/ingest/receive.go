@@ -19,12 +19,14 @@ func (t *transaction) receivePack(ctx context.Context) error {
 	if t.request.Pack == nil {
 		return nil
 	}
+	defer t.buffers.releaseBuffers()
 	var baseIDs []object.ID
 	indexed, err := pack.Index(ctx, t.request.Pack, pack.IndexOptions{
-		Format:         t.request.Format,
-		Limits:         t.options.Limits.Limits,
-		SpoolDirectory: t.options.SpoolDirectory,
-		NewVisitor:     func() pack.ObjectVisitor { return t.graph.addObject },
+		Format:           t.request.Format,
+		Limits:           t.options.Limits.Limits,
+		SpoolDirectory:   t.options.SpoolDirectory,
+		AdmitLargeBuffer: t.buffers.admitBuffer,
+		NewVisitor:       func() pack.ObjectVisitor { return t.graph.addObject },
 		ReadBases: func(ctx context.Context, ids []object.ID, yield baseConsumer) error {
 			return t.readBases(ctx, ids, func(id object.ID, objectType object.Type, content []byte) error {
 				if objectType != object.TypeBlob {
@@ -50,6 +52,11 @@ func (t *transaction) readBases(ctx context.Context, ids []object.ID, yield base
 	infos, err := t.lookUpBases(ctx, ids)
 	if err != nil {
 		return &baseReadError{err}
+	}
+	for _, info := range infos {
+		if err := t.buffers.admitBuffer(ctx, info.Size); err != nil {
+			return err
+		}
 	}
 	for _, batch := range splitIntoBatches(ids, infos) {
 		if err := t.view.objects.prefetch(ctx, batch); err != nil {

@@ -40,6 +40,8 @@ type Options struct {
 // Service commits pushes. It is safe for concurrent use.
 type Service struct {
 	options Options
+	// largeBuffers is the semaphore of every bufferGuard.
+	largeBuffers chan struct{}
 }
 
 // NewService returns a Service.
@@ -51,7 +53,7 @@ func NewService(options Options) *Service {
 	if options.OnPhase == nil {
 		options.OnPhase = func(string, time.Duration) {}
 	}
-	return &Service{options: options}
+	return &Service{options: options, largeBuffers: make(chan struct{}, 1)}
 }
 
 // GetLimits returns the limits in effect, which a transport applies while it parses a request.
@@ -80,7 +82,7 @@ func (s *Service) Push(ctx context.Context, repo *repository.Repository, request
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	result, err := newTransaction(ctx, &s.options, repo, request).run(ctx)
+	result, err := s.newTransaction(ctx, repo, request).run(ctx)
 	if rejection, found := errors.AsType[*rejectionError](err); found {
 		return repolog.Result{Verdict: rejection.verdict}, nil
 	}

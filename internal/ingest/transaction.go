@@ -24,6 +24,7 @@ type transaction struct {
 	request Request
 	view    *view
 	graph   *objectGraph
+	buffers bufferGuard
 	// received is the client's pack, and upload is received or a superset of it. Both may be nil.
 	received, upload *spooledPack
 	// externalReferences holds what the received objects refer to outside their pack.
@@ -36,12 +37,13 @@ type transaction struct {
 	phaseStart time.Time
 }
 
-func newTransaction(ctx context.Context, options *Options, repo *repository.Repository, request Request) *transaction {
+func (s *Service) newTransaction(ctx context.Context, repo *repository.Repository, request Request) *transaction {
 	request.Updates = slices.Clone(request.Updates)
 	return &transaction{
-		options: options, repo: repo, request: request,
+		options: &s.options, repo: repo, request: request,
 		view:       startView(ctx, repo, request),
-		graph:      newObjectGraph(request.Format, options.Limits.MaxObjectCount),
+		graph:      newObjectGraph(request.Format, s.options.Limits.MaxObjectCount),
+		buffers:    bufferGuard{maxSize: s.options.Limits.MaxDeltaBaseSize, semaphore: s.largeBuffers},
 		phaseStart: time.Now(),
 	}
 }
@@ -88,6 +90,9 @@ func (t *transaction) validate(ctx context.Context) error {
 	}
 	condemned, err := t.checkClosure(ctx)
 	if err != nil {
+		return err
+	}
+	if err := t.checkGitmodules(ctx); err != nil {
 		return err
 	}
 	if err := t.describeUpdates(ctx); err != nil {

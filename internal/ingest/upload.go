@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
@@ -62,15 +63,46 @@ func (p *spooledPack) appendTrailer(ctx context.Context) (err error) {
 
 // visitReferences calls visit for the references of entry, which is not a delta.
 func (p *spooledPack) visitReferences(entry *pack.Entry, visit object.ReferenceVisitor) error {
-	header, compressed, err := pack.ReadEntry(p.format, p.Spool, entry, nil)
-	if err != nil {
-		return err
-	}
-	content, _, err := pack.Inflate(nil, compressed, header.Size)
+	content, err := p.inflateEntry(entry)
 	if err != nil {
 		return err
 	}
 	return object.VisitReferences(p.format, entry.Type, content, visit)
+}
+
+func (p *spooledPack) inflateEntry(entry *pack.Entry) ([]byte, error) {
+	header, compressed, err := pack.ReadEntry(p.format, p.Spool, entry, nil)
+	if err != nil {
+		return nil, err
+	}
+	payload, _, err := pack.Inflate(nil, compressed, header.Size)
+	return payload, err
+}
+
+// listDeltaChain returns entry and its delta bases, the whole object last.
+func (p *spooledPack) listDeltaChain(entry pack.Entry) []pack.Entry {
+	chain := []pack.Entry{entry}
+	for entry.BaseOffset != 0 {
+		index, _ := pack.FindEntry(p.Entries, entry.BaseOffset)
+		entry = p.Entries[index]
+		chain = append(chain, entry)
+	}
+	return chain
+}
+
+// readDeltaChain returns the content of chain[0].
+func (p *spooledPack) readDeltaChain(chain []pack.Entry) (content []byte, err error) {
+	for _, entry := range slices.Backward(chain) {
+		payload, err := p.inflateEntry(&entry)
+		if err == nil && entry.BaseOffset != 0 {
+			payload, err = pack.ApplyDelta(nil, content, payload)
+		}
+		if err != nil {
+			return nil, err
+		}
+		content = payload
+	}
+	return content, nil
 }
 
 func (p *spooledPack) close() {

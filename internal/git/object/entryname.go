@@ -25,11 +25,14 @@ func ValidateEntryName(name []byte, mode Mode) error {
 		return newInvalidError("tree entry name %.80q is not a single path component", name)
 	case isHFSAlias(name, ".git") || hasNTFSComponent(name, isNTFSDotGit):
 		return newInvalidError("tree entry %.80q would be checked out as .git", name)
-	case mode&modeTypeMask != modeRegularFile &&
-		(isHFSAlias(name, ".gitmodules") || hasNTFSComponent(name, isNTFSDotGitmodules)):
+	case mode&modeTypeMask != modeRegularFile && isDotGitmodules(name):
 		return newInvalidError("tree entry %.80q would be checked out as .gitmodules but is not a regular file", name)
 	}
 	return nil
+}
+
+func isDotGitmodules(name []byte) bool {
+	return isHFSAlias(name, ".gitmodules") || hasNTFSComponent(name, isNTFSDotGitmodules)
 }
 
 func isPlainName(name []byte) bool {

@@ -16,18 +16,19 @@ func Validate(format Format, objectType Type, content []byte) error {
 // ValidateAndVisit combines Validate and VisitReferences. It may call visit
 // before it finds that content is invalid.
 func ValidateAndVisit(format Format, objectType Type, content []byte, visit ReferenceVisitor) error {
-	return ValidateAndVisitChanges(format, objectType, content, nil, visit)
+	return ValidateAndVisitChanges(format, objectType, content, nil, visit, func(ID) {})
 }
 
 // ValidateAndVisitChanges is ValidateAndVisit, except that it skips the tree
 // entries that base has too. base is empty, or a valid object of the same type
-// whose references are accounted for.
-func ValidateAndVisitChanges(format Format, objectType Type, content, base []byte, visit ReferenceVisitor) error {
+// whose references are accounted for. visitGitmodules receives each blob that
+// would be checked out as .gitmodules, whose content the caller has to check.
+func ValidateAndVisitChanges(format Format, objectType Type, content, base []byte, visit ReferenceVisitor, visitGitmodules func(ID)) error {
 	switch objectType {
 	case TypeBlob:
 		return nil
 	case TypeTree:
-		return validateTree(format, content, base, visit)
+		return validateTree(format, content, base, visit, visitGitmodules)
 	}
 	headers, _ := splitMessage(content)
 	if bytes.IndexByte(headers, 0) >= 0 {
@@ -44,12 +45,15 @@ func ValidateAndVisitChanges(format Format, objectType Type, content, base []byt
 	})
 }
 
-func validateTree(format Format, content, base []byte, visit ReferenceVisitor) error {
+func validateTree(format Format, content, base []byte, visit ReferenceVisitor, visitGitmodules func(ID)) error {
 	hasNewNames := false
 	err := VisitChangedEntries(format, content, base, func(entry TreeEntry, hasNewName bool) error {
 		hasNewNames = hasNewNames || hasNewName
 		if err := validateTreeEntry(&entry); err != nil {
 			return err
+		}
+		if !isPlainName(entry.Name) && isDotGitmodules(entry.Name) {
+			visitGitmodules(entry.ID)
 		}
 		if entryType := entry.Mode.GetType(); entryType != TypeCommit {
 			return visit(entry.ID, entryType)

@@ -84,7 +84,7 @@ func listReferences(content, base []byte) (references []string, err error) {
 	err = object.ValidateAndVisitChanges(object.SHA1, object.TypeTree, content, base, func(id object.ID, expectedType object.Type) error {
 		references = append(references, expectedType.String()+" "+id.String())
 		return nil
-	})
+	}, func(object.ID) {})
 	return references, err
 }
 

@@ -21,7 +21,7 @@ func BenchmarkIndexFile(b *testing.B) {
 		b.Skip("PACKLOG_BENCH_PACK is not set")
 	}
 	validate := func(parsed pack.ParsedObject) error {
-		return object.ValidateAndVisitChanges(object.SHA1, parsed.Type, parsed.Content, parsed.BaseContent, func(object.ID, object.Type) error { return nil })
+		return object.ValidateAndVisitChanges(object.SHA1, parsed.Type, parsed.Content, parsed.BaseContent, func(object.ID, object.Type) error { return nil }, func(object.ID) {})
 	}
 	options := pack.IndexOptions{NewVisitor: func() pack.ObjectVisitor { return validate }}
 	for b.Loop() {

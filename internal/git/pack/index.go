@@ -64,6 +64,9 @@ type IndexOptions struct {
 	// MemoryLimit bounds the memory for inflated content; 0 selects 256 MiB.
 	// One delta and its base may exceed it, and each entry costs 120 bytes more.
 	MemoryLimit int64
+	// AdmitLargeBuffer, if not nil, is called before a delta or its base is held
+	// in a buffer of more than 4 MiB. It may block, and its error stops Index.
+	AdmitLargeBuffer func(ctx context.Context, size int64) error
 	// ReadBases supplies the bases that a thin pack omits. It is called at most
 	// once. If it is nil, the pack must be self-contained.
 	ReadBases BaseReader

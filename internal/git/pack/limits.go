@@ -52,6 +52,8 @@ const (
 	LimitInflatedSize     LimitName = "total inflated size"
 	LimitObjectCount      LimitName = "object count"
 	LimitDeltaDepth       LimitName = "delta depth"
+	// LimitDeltaBaseSize is for IndexOptions.AdmitLargeBuffer.
+	LimitDeltaBaseSize LimitName = "delta base size"
 )
 
 // LimitError reports a pack that exceeds one of its Limits.

@@ -22,6 +22,9 @@ type bufferList struct {
 // workers together exceed their part of the memory limit, all but one wait
 // here until that one has finished its family.
 func (w *worker) allocateBuffer(ctx context.Context, size int64) ([]byte, error) {
+	if err := w.admitBuffer(ctx, size); err != nil {
+		return nil, err
+	}
 	if !w.hasOverdraft && w.heldSize.Load()+size > w.MemoryLimit/4 {
 		select {
 		case w.overdraft <- struct{}{}:
@@ -40,6 +43,13 @@ func (w *worker) allocateBuffer(ctx context.Context, size int64) ([]byte, error)
 	}
 	w.addHeldSize(cap(buffer))
 	return buffer, nil
+}
+
+func (w *worker) admitBuffer(ctx context.Context, size int64) error {
+	if size <= largeObjectSize || w.AdmitLargeBuffer == nil {
+		return nil
+	}
+	return w.AdmitLargeBuffer(ctx, size)
 }
 
 func (w *worker) freeBuffer(buffer []byte) {

@@ -78,6 +78,11 @@ func (w *worker) resolveDelta(ctx context.Context, index int32, isLastChild bool
 	if err := w.checkParsedObjectSize(entry.Type, entry.Size); err != nil {
 		return err
 	}
+	if w.records[index].firstChild != noEntry { // Refuse a large base before hashing it.
+		if err := w.admitBuffer(ctx, entry.Size); err != nil {
+			return err
+		}
+	}
 	w.chain = append(w.chain, chainLink{index: index})
 	if err := w.identifyObject(ctx); err != nil {
 		return err

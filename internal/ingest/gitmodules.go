@@ -1,0 +1,82 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/gitmodules"
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+)
+
+// minInflationCost is the size that rebuilding even a tiny delta counts as.
+const minInflationCost = 64 << 10
+
+// checkGitmodules validates each blob that a received tree names .gitmodules.
+// It requires checkClosure to have passed.
+func (t *transaction) checkGitmodules(ctx context.Context) error {
+	ids := slices.Collect(maps.Keys(t.graph.gitmodules))
+	received := selectEntries(t.received.getEntries(), ids)
+	if err := t.checkReceivedGitmodules(ctx, received); err != nil {
+		return err
+	}
+	isReceived := make(map[object.ID]bool, len(received))
+	for _, entry := range received {
+		isReceived[entry.ID] = true
+	}
+	return t.checkStoredGitmodules(ctx, slices.DeleteFunc(ids, func(id object.ID) bool { return isReceived[id] }))
+}
+
+func (t *transaction) checkReceivedGitmodules(ctx context.Context, entries []pack.Entry) error {
+	budget := t.options.Limits.MaxInflatedSize
+	for _, entry := range entries {
+		chain := t.received.listDeltaChain(entry)
+		for _, link := range chain {
+			if link.Size > gitmodules.MaxSize {
+				return newGitmodulesSizeRejection(entry.ID)
+			}
+			budget -= max(link.Size, minInflationCost)
+		}
+		if budget < 0 {
+			return &PackError{&pack.LimitError{Name: pack.LimitInflatedSize, Limit: t.options.Limits.MaxInflatedSize}}
+		}
+		content, err := t.received.readDeltaChain(chain)
+		if err := cmp.Or(err, ctx.Err(), validateGitmodules(entry.ID, content)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *transaction) checkStoredGitmodules(ctx context.Context, ids []object.ID) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	infos, err := t.view.objects.lookUp(ctx, ids)
+	if err != nil {
+		return err
+	}
+	for index, id := range ids {
+		if infos[index].Size > gitmodules.MaxSize {
+			return newGitmodulesSizeRejection(id)
+		}
+		_, content, err := t.view.objects.readObject(ctx, id)
+		if err := cmp.Or(err, validateGitmodules(id, content)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func validateGitmodules(id object.ID, content []byte) error {
+	if err := gitmodules.Validate(content); err != nil {
+		return newRejection("", ".gitmodules blob %s: %v; remove it from every pushed commit", id, err)
+	}
+	return nil
+}
+
+func newGitmodulesSizeRejection(id object.ID) error {
+	return newRejection("", ".gitmodules blob %s or its delta base exceeds the limit of %d bytes", id, gitmodules.MaxSize)
+}
