@@ -1,0 +1,105 @@
+package differential
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/veltrane/packlog/internal/e2e"
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/repotest"
+)
+
+const (
+	commitCount = 80
+	roundCount  = 5
+)
+
+// scriptGenerator writes a script that publishes a history in rounds, and has
+// each of its clients fetch after each round.
+type scriptGenerator struct {
+	random *rand.Rand
+	script strings.Builder
+	// publishedCount is the number of commits, in creation order, that branches may point to.
+	publishedCount int
+}
+
+func TestRandomHistories(t *testing.T) {
+	t.Parallel()
+	seedCount := 2
+	if os.Getenv(e2e.LongVariable) != "" {
+		seedCount = 24
+	}
+	for seed := range seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			format := object.Format(seed / 2 % 2)
+			history := repotest.GenerateHistory(t, repotest.HistoryOptions{Seed: uint64(seed), CommitCount: commitCount, Format: format})
+			history.Run(t, "", "-c", "pack.threads=1", "repack", "-adf") // A push would reuse the poor deltas of git fast-import.
+			script := generateScript(uint64(seed))
+			runForEachVersion(t, seed%2*2, func(t *testing.T, version int) {
+				startComparison(t, version, "HISTORY="+history.Directory, "GIT_DEFAULT_HASH="+format.String()).runScript(script)
+			})
+		})
+	}
+}
+
+func generateScript(seed uint64) string {
+	g := &scriptGenerator{random: rand.New(rand.NewPCG(seed, 2))}
+	for round := range roundCount {
+		g.publishCommits((round + 1) * commitCount / roundCount)
+		for _, client := range []string{"first", "second"} {
+			if round == 0 {
+				g.addClone(client, "")
+			} else {
+				g.addFetch(client)
+			}
+		}
+	}
+	g.addLine(`git -C "$HISTORY" push "$REMOTE" 'refs/tags/v*' nested blob`)
+	g.addFetch("first")
+	// With haves, git's tree:N depends on its walk order and omits more trees, which the client fetches lazily.
+	g.addClone("last", "--filter=tree:2")
+	return g.script.String()
+}
+
+func (g *scriptGenerator) addLine(words ...string) {
+	g.script.WriteString(strings.Join(words, " ") + "\n")
+}
+
+func (g *scriptGenerator) pickOption(options ...string) string {
+	return options[g.random.IntN(len(options))]
+}
+
+func (g *scriptGenerator) pickCommit() string {
+	return fmt.Sprint("refs/commits/", g.random.IntN(g.publishedCount))
+}
+
+func (g *scriptGenerator) publishCommits(count int) {
+	g.publishedCount = count
+	g.addLine(`git -C "$HISTORY" push --force "$REMOTE"`, g.pickOption("--thin", "--no-thin"),
+		fmt.Sprintf("refs/commits/%d:refs/heads/main refs/commits/0:refs/tags/root", count-1),
+		g.pickCommit()+":refs/heads/"+g.pickOption("a", "b", "c"), fmt.Sprintf("%s:refs/tags/round-%d", g.pickCommit(), count))
+	if g.random.IntN(3) == 0 {
+		g.addLine(`[packlog] "$PACKLOG" gc "$NAME" --grace 0s`)
+		g.addLine(`[git] git -C "$SERVER" repack -adf --keep-unreachable`)
+	}
+}
+
+func (g *scriptGenerator) pickHistoryLimit() string {
+	return g.pickOption("", "", "", "--depth=1", fmt.Sprint("--depth=", 2+g.random.IntN(10)), "--shallow-exclude=root",
+		fmt.Sprint("--shallow-since=@", repotest.StartTime+10*g.random.IntN(g.publishedCount)))
+}
+
+func (g *scriptGenerator) addClone(client, extraFilter string) {
+	filter := g.pickOption("", "", "", "", "--filter=blob:none", "--filter=blob:limit=1k", "--filter=tree:0", extraFilter)
+	g.addLine("git clone", g.pickHistoryLimit(), filter, g.pickOption("", "--no-checkout"), g.pickOption("", "--no-tags"),
+		g.pickOption("--single-branch", "--no-single-branch"), `"$REMOTE"`, client)
+}
+
+func (g *scriptGenerator) addFetch(client string) {
+	g.addLine("? git -C", client, "-c fetch.negotiationAlgorithm="+g.pickOption("consecutive", "consecutive", "skipping"),
+		"fetch", g.pickOption(g.pickHistoryLimit(), g.pickHistoryLimit(), "", "--unshallow"), g.pickOption("", "", "--tags", "--no-tags", "--prune"))
+}
