@@ -24,6 +24,19 @@ changed. They agreed on 100,000 cases. The plain search was not timed on a real 
 
 The clients route to the instance with the fewest requests in flight, so that they do not all end up waiting for a paused one.
 
+## The first long run
+
+30 minutes with 128 clients on 12 instances and versitygw, with the first workload (see below): 765,892 operations, of which 723,357
+had an answer. It **failed**: the search of one group timed out after 60 s, stuck in the first 0.2 s of the record.
+
+The fault was the checker's. All clients began by creating the same refs. An absent ref is not a unique value, so the winner's interval
+was not narrowed; the search applied it too early and then tried every subset of the losers. Now a push also follows each listing
+of its old value during which nothing can have written that value again, and a lost reply is dropped if an acknowledged push replaced its
+old value. The timeout stayed, the property test still agrees with the plain search on 100,000 cases, and the *same* record then
+passed with no violation, in 14 s.
+
+A 5-minute run on MinIO with the final workload had no violation in 44,634 operations.
+
 ## Can it fail?
 
 Each row is a server built with one rule removed, outside the source tree. These are single runs.

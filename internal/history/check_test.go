@@ -100,3 +100,15 @@ func TestCheck(t *testing.T) {
 		})
 	}
 }
+
+// Applying the winner first would make the search try every subset of the losers before it backtracks.
+func TestRaceOfManyCreationsIsDecided(t *testing.T) {
+	operations := []*Operation{
+		newPush(1, 100, OutcomeOK, Update{"g/a", Absent, 1}), newListing(50, 60, nil), newListing(200, 201, refs{"g/a": 1}),
+		{Kind: KindFetch, Outcome: OutcomeOK, Wants: []Value{1}},
+	}
+	for loser := range Value(40) {
+		operations = append(operations, newPush(2, 100, OutcomeRejected, Update{"g/a", Absent, 2 + loser}))
+	}
+	assert.Empty(t, Check(operations))
+}

@@ -99,7 +99,12 @@ func (r *record) checkLinearizable(group string) {
 	steps := r.buildSteps(group, refs)
 	operations := make([]porcupine.Operation, len(steps))
 	for index, step := range steps {
-		operations[index] = porcupine.Operation{Input: step, Call: int64(step.call), Return: int64(step.reply)}
+		// The search tries steps in the order of their calls. Doubling the times
+		// puts a listing before a push that was delayed to the same instant.
+		operations[index] = porcupine.Operation{Input: step, Call: 2*int64(step.call) + 1, Return: 2*int64(step.reply) + 1}
+		if step.kind == stepList {
+			operations[index].Call--
+		}
 	}
 	switch porcupine.CheckOperationsTimeout(groupModel, operations, searchTimeout) {
 	case porcupine.Illegal:

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -44,7 +45,41 @@ func (r *record) buildSteps(group string, refs []string) []*step {
 			steps = append(steps, pushStep)
 		}
 	}
+	for index := range refs {
+		delayPushesPastListings(steps, index)
+	}
 	return steps
+}
+
+// delayPushesPastListings covers the old values that may recur, such as Absent,
+// of the ref at refIndex. A listing of a push's old value precedes the push if
+// nothing can have written that value again before the listing ended.
+func delayPushesPastListings(steps []*step, refIndex int) {
+	listings, writers, replacers := map[Value][]*step{}, map[Value][]*step{}, map[Value][]*step{}
+	for _, current := range steps {
+		switch expected, assigned := current.expected[refIndex], current.assigned[refIndex]; {
+		case !current.uses[refIndex] || current.kind == stepReject:
+		case current.kind == stepList:
+			listings[expected] = append(listings[expected], current)
+		default:
+			writers[assigned], replacers[expected] = append(writers[assigned], current), append(replacers[expected], current)
+		}
+	}
+	for value, pushes := range replacers {
+		for _, push := range pushes {
+			earliestRewrite := time.Duration(math.MaxInt64)
+			for _, writer := range writers[value] {
+				if writer.reply >= push.call {
+					earliestRewrite = min(earliestRewrite, writer.call)
+				}
+			}
+			for _, listing := range listings[value] {
+				if listing.reply < earliestRewrite {
+					push.call = min(push.reply, max(push.call, listing.call))
+				}
+			}
+		}
+	}
 }
 
 // buildListingSteps omits a listing that encloses another with the same
@@ -97,8 +132,13 @@ func (r *record) narrowPush(push *step) bool {
 	for _, update := range push.operation.Updates {
 		// The push applied after the last listing of its old value began.
 		if replaced := r.findUnique(version{update.Ref, update.Old}); replaced != nil && replaced.lastListing != nil {
+			if push.kind == stepMayApply && slices.ContainsFunc(replaced.successors, isAcknowledged) {
+				return false // Another push replaced the value.
+			}
 			push.call = min(push.reply, max(push.call, replaced.lastListing.Call))
 		}
 	}
 	return true
 }
+
+func isAcknowledged(push *Operation) bool { return push.Outcome == OutcomeOK }
