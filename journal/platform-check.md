@@ -16,10 +16,11 @@ follow events, protect, restore, delete, rename, list, collect and verify. Then 
 | `token create --ref 'agent-7/*'` | Refused, although `repo protect` and `log` took short names | One function qualifies every ref name and pattern |
 | `git clone` of a renamed repository with Git LFS files | The checkout failed | The batch request is [redirected](rename-and-fork.md) |
 | `git ls-remote` of the old name right after a rename | An error on two of three instances | [Served from the new name](rename-and-fork.md) |
+| A clone right after a first SHA-256 push with Git LFS files (an intermittent test failure) | "mismatched object format" from an instance that had seen only the upload | The v2 advertisement syncs while the format is undecided |
 | Restoring a deleted repository | Read every slot | [Starts from a checkpoint](rename-and-fork.md#restore) |
 | `"mode": 100755`; `raw` without `path`; `/readyz/` | A message with Go type names; "wrong object type"; 404 | The field and its JSON type; the missing parameter; 200 |
 
-The first row and the Git LFS row had passing end-to-end tests next to them. One test used other flags than the docs, and
+The SSH certificate and the renamed Git LFS repository had passing end-to-end tests next to them. One test used other flags than the docs, and
 the other cloned only the new name.
 
 ## What held

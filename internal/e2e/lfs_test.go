@@ -40,6 +40,16 @@ func TestFirstPushWithLFSFilesChoosesTheObjectFormat(t *testing.T) {
 	requireLFSClone(t, workspace, remote, content)
 }
 
+func TestInstanceThatSawOnlyTheLFSUploadAdvertisesThePushedFormat(t *testing.T) {
+	t.Parallel()
+	cluster, name, content := GetSharedCluster(t), NewRepositoryName(), generateRandomBytes(1000)
+	workspace := initLFSRepository(t, content, "--object-format=sha256")
+	workspace.RunGit("remote", "add", "origin", cluster.GetInstanceRemote(0, name))
+	workspace.RunGit("lfs", "push", "origin", "main")
+	workspace.RunGit("push", "--no-verify", cluster.GetInstanceRemote(1, name), "main")
+	requireLFSClone(t, workspace, cluster.GetInstanceRemote(0, name), content)
+}
+
 func TestLFSPushAndCloneAcrossInstances(t *testing.T) {
 	t.Parallel()
 	cluster := GetSharedCluster(t)

@@ -28,10 +28,11 @@ func requireRepository(state *repostate.State, err error) (*repostate.State, err
 	return nil, ErrRepositoryNotFound
 }
 
-// loadState returns a recent state if that shows the repository, and fresh state otherwise.
+// loadState returns a recent state if that shows the repository with its final
+// object format, and fresh state otherwise.
 func loadState(ctx context.Context, log *repolog.Log) (state *repostate.State, isFresh bool, err error) {
-	if log.GetCachedState().Exists() {
-		if state, err = log.GetStateWithin(ctx, maxStateAge); err != nil || state.Exists() {
+	if !log.GetCachedState().AcceptsAnyFormat() {
+		if state, err = log.GetStateWithin(ctx, maxStateAge); err != nil || !state.AcceptsAnyFormat() {
 			return state, false, err
 		}
 	}
