@@ -44,10 +44,14 @@ func startView(ctx context.Context, repo *repository.Repository, request Request
 		v.refName = request.Updates[0].Name
 	}
 	v.setState(repo.Log.GetCachedState(), cached)
+	cachedState, objects := v.state, v.objects.live
 	go func() {
 		defer close(v.recentLoaded)
 		if v.recentState, v.recentErr = repo.Log.GetRecentState(ctx); v.recentErr == nil && request.Pack != nil {
-			repo.OpenObjects(v.recentState).ReadAhead(ctx)
+			if v.recentState != cachedState {
+				objects = repo.OpenObjects(v.recentState)
+			}
+			objects.ReadAhead(ctx)
 		}
 	}()
 	return v

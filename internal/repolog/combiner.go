@@ -23,10 +23,6 @@ const (
 	uploadsPerListing             = 1
 	minListingInterval roundTrips = 0.33
 	maxListingInterval roundTrips = 1
-	// A pacing combiner lists twice per slot. Only one in fullListingPeriod of its listings
-	// covers the whole window; the others cover the newest shortListingDepth bases.
-	shortListingDepth = 4
-	fullListingPeriod = 8
 	// maxConcurrentListings bounds the requests to a store that has stopped answering.
 	maxConcurrentListings = 4
 	// maxAnnouncementAge keeps the upload of a crashed push from landing much later.
@@ -126,17 +122,23 @@ func (c *combiner) getReady(state *repostate.State) []repostate.Proposal {
 func (c *combiner) pollUploads(ctx context.Context) {
 	client := c.log.client
 	permits := make(chan struct{}, maxConcurrentListings)
-	for listingCount := 0; ctx.Err() == nil; listingCount++ {
+	for round := uint64(0); ctx.Err() == nil; round++ {
 		permits <- struct{}{}
-		depth, isPacing := uint64(cooperativeWindow), c.isPacing()
-		if isPacing && listingCount%fullListingPeriod != 0 {
-			depth = shortListingDepth
+		queries, isPacing := []objstore.ListQuery{c.log.newWindowQuery()}, c.isPacing()
+		if isPacing {
+			queries = c.log.planPacedListings(round)
 		}
 		client.startTask(func(context.Context) {
-			// After a failed listing the next one, or a takeover, finds the uploads.
-			listed, _ := c.listUploads(ctx, depth)
+			var listings sync.WaitGroup
+			for _, query := range queries {
+				listings.Go(func() {
+					// After a failed listing the next one, or a takeover, finds the uploads.
+					listed, _ := c.listUploads(ctx, query)
+					c.loadManifests(ctx, c.selectCandidates(listed, c.log.GetCachedState()))
+				})
+			}
+			listings.Wait()
 			<-permits
-			c.loadManifests(ctx, c.selectCandidates(listed, c.log.GetCachedState()))
 		})
 		sleep(ctx, client.toDuration(c.getListingInterval(isPacing)))
 	}
@@ -155,18 +157,21 @@ func (c *combiner) getListingInterval(isPacing bool) roundTrips {
 	return c.listingInterval
 }
 
-// listUploads returns the unexpired uploads, oldest window first. It omits
-// the first announcements whose base is not among the newest depth slots.
-func (c *combiner) listUploads(ctx context.Context, depth uint64) (listed []listedUpload, err error) {
-	name := c.log.name
-	query := objstore.ListQuery{
-		Prefix:     layout.GetPrefix(layout.UploadsRoot, name),
-		StartAfter: layout.GetUploadsStartKey(name, c.log.GetCachedState().Slot+1+cooperativeWindow-depth),
-	}
+// newWindowQuery selects the unexpired uploads.
+func (l *Log) newWindowQuery() objstore.ListQuery {
+	return l.newUploadsQuery(l.GetCachedState().Slot + 1)
+}
+
+func (l *Log) newUploadsQuery(minExpiry uint64) objstore.ListQuery {
+	return objstore.ListQuery{Prefix: layout.GetPrefix(layout.UploadsRoot, l.name), StartAfter: layout.GetUploadsStartKey(l.name, minExpiry)}
+}
+
+// listUploads returns the uploads that query selects, oldest window first.
+func (c *combiner) listUploads(ctx context.Context, query objstore.ListQuery) (listed []listedUpload, err error) {
 	var previous layout.Upload
 	for info, err := range objstore.ListAll(ctx, c.log.client.store, query) {
 		if err != nil {
-			return listed, fmt.Errorf("list uploads of %s: %w", name, err)
+			return listed, fmt.Errorf("list uploads of %s: %w", c.log.name, err)
 		}
 		upload, ok := layout.ParseUploadKey(info.Key)
 		if ok && upload.InlineManifest == "" {
@@ -209,7 +214,11 @@ func (c *combiner) loadManifests(ctx context.Context, candidates []listedUpload)
 }
 
 func (c *combiner) loadManifest(ctx context.Context, candidate listedUpload) {
-	proposal, err := c.log.client.readProposal(ctx, candidate)
+	readSize := int64(suffixReadSize)
+	if c.isPacing() {
+		readSize = pacedSuffixReadSize
+	}
+	proposal, err := c.log.client.readProposal(ctx, candidate, readSize)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {

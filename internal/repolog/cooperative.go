@@ -119,7 +119,7 @@ func (c *cooperator) writeAndList(ctx context.Context, waiting backlog) error {
 	var listed []listedUpload
 	var listing errgroup.Group
 	listing.Go(func() (err error) {
-		listed, err = combiner.listUploads(ctx, cooperativeWindow)
+		listed, err = combiner.listUploads(ctx, c.log.newWindowQuery())
 		return err
 	})
 	if err := errors.Join(c.writeDirectly(ctx, waiting), listing.Wait()); err != nil || c.lostRaceCount > 0 {
@@ -138,7 +138,7 @@ func (c *cooperator) writeAndList(ctx context.Context, waiting backlog) error {
 func (c *cooperator) contend(ctx context.Context, rankLimit int) error {
 	previousSlot, round := c.log.GetCachedState().Slot, c.log.joinNextRound()
 	combiner := newCombiner(c.log)
-	listed, listErr := combiner.listUploads(ctx, cooperativeWindow)
+	listed, listErr := combiner.listUploads(ctx, c.log.newWindowQuery())
 	if _, syncErr := c.log.awaitRound(ctx, round); listErr != nil || syncErr != nil {
 		return errors.Join(listErr, syncErr)
 	}

@@ -3,6 +3,9 @@ package repolog
 import (
 	"context"
 	"time"
+
+	"github.com/veltrane/packlog/internal/layout"
+	"github.com/veltrane/packlog/internal/objstore"
 )
 
 // Every waiting instance reads every slot, so under sustained load a combiner
@@ -11,7 +14,11 @@ import (
 const (
 	// minPacedUploadCount is the number of uploads with an open window from which a combiner paces its slots.
 	minPacedUploadCount            = 400
-	pacedSlotInterval   roundTrips = 2.5
+	pacedSlotInterval   roundTrips = 2
+	// pacedSuffixReadSize covers a usual manifest. Batches this large are merged by another instance.
+	pacedSuffixReadSize = 2 << 10
+	// maxListingPeriodBits is the logarithm of the most rounds between two listings of one expiry.
+	maxListingPeriodBits = 3
 	// probeMargin is how long after a slot's write is due a follower probes it.
 	probeMargin roundTrips = 0.5
 	// maxUnconfirmedAge bounds how long a follower relies on the interval without finding the head.
@@ -32,6 +39,21 @@ func (c *combiner) isPacing() bool {
 	return len(c.requested) >= minPacedUploadCount
 }
 
+// planPacedListings splits the window into listings of about one page, which
+// run in parallel. Nearly all new uploads have one of the newest three slots as
+// their base, so each older base is listed half as often as the next.
+func (l *Log) planPacedListings(round uint64) []objstore.ListQuery {
+	slot := l.GetCachedState().Slot
+	splitExpiry := slot + cooperativeWindow - 1
+	queries := []objstore.ListQuery{l.newUploadsQuery(splitExpiry)}
+	for expiry := splitExpiry - 1; expiry > slot; expiry-- {
+		if period := uint64(1) << min(splitExpiry-1-expiry, maxListingPeriodBits); (round+expiry)%period == 0 {
+			queries = append(queries, objstore.ListQuery{Prefix: layout.GetUploadsStartKey(l.name, expiry)})
+		}
+	}
+	return queries
+}
+
 // isPaced reports whether the last applied slot states an interval.
 func (v *view) isPaced() bool { return v.slotInterval > 0 }
 
@@ -43,7 +65,7 @@ func (v *view) countDueSlots() int { return int(time.Since(v.writtenAt) / v.slot
 func (c *cooperator) followPaced(ctx context.Context, current view, changed <-chan struct{}) error {
 	dueAt := current.writtenAt.Add(current.slotInterval)
 	if current.freshAt.After(dueAt) {
-		dueAt = current.freshAt.Add(c.log.client.toDuration(1))
+		dueAt = current.freshAt.Add(c.log.client.toDuration(minFollowInterval))
 	}
 	select {
 	case <-time.After(time.Until(dueAt) + c.log.client.toDuration(probeMargin)):

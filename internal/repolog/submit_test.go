@@ -180,7 +180,7 @@ func TestCombinerReadsAManifestLargerThanItsFirstRead(t *testing.T) {
 		result, err := submitPush(t.Context(), log, updates...)
 		require.NoError(t, err)
 		upload, _ := layout.ParseUploadKey(result.UploadKey)
-		proposal, err := log.client.readProposal(t.Context(), listedUpload{key: result.UploadKey, upload: upload})
+		proposal, err := log.client.readProposal(t.Context(), listedUpload{key: result.UploadKey, upload: upload}, suffixReadSize)
 		require.NoError(t, err)
 		assert.Equal(t, updates, proposal.Operation.Push.Updates)
 		assert.Equal(t, result.Pack, proposal.Operation.Pack)

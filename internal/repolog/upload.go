@@ -64,12 +64,12 @@ func getTicket(upload layout.Upload) repostate.Ticket {
 	return repostate.Ticket{ID: repostate.UploadID(upload.Hash[:]), Base: upload.Base, Expiry: upload.Expiry}
 }
 
-// readProposal reads the manifest of another instance's upload.
-func (c *Client) readProposal(ctx context.Context, listed listedUpload) (repostate.Proposal, error) {
+// readProposal reads the manifest of another instance's upload, starting with its last readSize bytes.
+func (c *Client) readProposal(ctx context.Context, listed listedUpload, readSize int64) (repostate.Proposal, error) {
 	if manifest, err := repostate.DecodeManifest([]byte(listed.inlineManifest)); err == nil && manifest.Operation.Pack != nil {
 		return newProposal(listed.key, listed.upload, manifest.Operation), nil
 	}
-	suffix, err := c.store.Get(ctx, listed.key, objstore.Range{Offset: -suffixReadSize})
+	suffix, err := c.store.Get(ctx, listed.key, objstore.Range{Offset: -readSize})
 	if length := getTrailerLength(suffix); err == nil && length > len(suffix) {
 		suffix, err = c.store.Get(ctx, listed.key, objstore.Range{Offset: -int64(length)})
 	}
