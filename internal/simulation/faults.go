@@ -77,8 +77,8 @@ type request struct {
 }
 
 // planDelivery draws the latency and the fault of a request.
-func (i *instance) planDelivery(description string) (plan delivery, random *rand.Rand) {
-	s, random := i.simulation, i.newRandom(description)
+func (i *instance) planDelivery(call request) (plan delivery, random *rand.Rand) {
+	s, random := i.simulation, i.newRandom(call.description)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.requestCount++; s.requestCount > maxRequestCount {
@@ -86,7 +86,7 @@ func (i *instance) planDelivery(description string) (plan delivery, random *rand
 	}
 	plan.requestDelay = drawLogUniform(random, 5*time.Millisecond, 60*time.Millisecond)
 	plan.replyDelay = plan.requestDelay + drawLogUniform(random, 5*time.Millisecond, 60*time.Millisecond)
-	if !s.injectsFaults || random.Float64() >= s.scenario.faultProbability {
+	if !s.injectsFaults || random.Float64() >= s.scenario.getFaultProbability(call.isWrite) {
 		return plan, random
 	}
 	fault := faults[drawIndex(random, s.scenario.faultWeights)]
@@ -94,7 +94,7 @@ func (i *instance) planDelivery(description string) (plan delivery, random *rand
 		plan.replyDelay, plan.isFailed = requestTimeout, true
 	}
 	s.recorder.incrementCount("fault: " + fault.name)
-	s.recorder.addEvent("%s fault %q at %s", i.name, fault.name, description)
+	s.recorder.addEvent("%s fault %q at %s", i.name, fault.name, call.description)
 	s.extendFaultsLocked(max(plan.requestDelay, plan.replyDelay, plan.duplicateDelay))
 	if plan.hasClockJump {
 		i.clockOffset.Store(int64(s.scenario.drawClockOffset(random)))
@@ -113,7 +113,7 @@ func (i *instance) send(ctx context.Context, call request) (objstore.Response, e
 	if err := cmp.Or(ctx.Err(), i.ctx.Err()); err != nil {
 		return objstore.Response{}, err
 	}
-	plan, random := i.planDelivery(call.description)
+	plan, random := i.planDelivery(call)
 	if err := i.interrupt(plan.pauseBefore, plan.crashesBefore, random); err != nil {
 		return objstore.Response{}, err
 	}

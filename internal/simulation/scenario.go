@@ -38,7 +38,9 @@ type scenario struct {
 	// operationWeights is indexed like workload, and faultWeights by fault.
 	operationWeights, repositoryWeights, faultWeights []int
 	faultProbability                                  float64
-	branchCount                                       int
+	// writeFaultFactor multiplies faultProbability for writes, which are few but decide the most.
+	writeFaultFactor float64
+	branchCount      int
 	// hasManyRefs leads to delta checkpoints, and hasLargeBlobs to ranged reads and full repacks.
 	hasManyRefs, hasLargeBlobs bool
 }
@@ -55,6 +57,7 @@ func newScenario(random *rand.Rand) scenario {
 		maxClockSkew:      drawElement(random, 0, time.Second, 10*time.Minute, 3*time.Hour, 40*day),
 		repositoryWeights: []int{8, drawElement(random, 0, 2, 6), drawElement(random, 0, 0, 2)},
 		faultProbability:  drawElement(random, 0.003, 0.01, 0.03, 0.03, 0.1, 0.2),
+		writeFaultFactor:  drawElement(random, 1.0, 3.0, 10.0),
 		branchCount:       2 + random.IntN(len(branchNames)-1),
 		hasManyRefs:       random.IntN(12) == 0,
 		hasLargeBlobs:     random.IntN(30) == 0,
@@ -79,6 +82,13 @@ func (s *scenario) getPolicy() maintenance.Policy {
 
 // getRetentionEnd returns the time until which no clock shows that anything is past its retention.
 func (s *scenario) getRetentionEnd() time.Time { return time.Now().Add(s.retention - s.maxClockSkew) }
+
+func (s *scenario) getFaultProbability(isWrite bool) float64 {
+	if isWrite {
+		return min(s.faultProbability*s.writeFaultFactor, 0.5)
+	}
+	return s.faultProbability
+}
 
 func (s *scenario) drawRepository(random *rand.Rand) reponame.Name {
 	return repositoryNames[drawIndex(random, s.repositoryWeights)]
