@@ -30,12 +30,21 @@ func (c *client) collectWithPolicy(ctx context.Context, policy maintenance.Polic
 }
 
 func (c *client) sweepBucket(ctx context.Context) {
+	if c.random.IntN(3) == 0 {
+		c.collectActive(ctx, c.scenario.getPolicy())
+		return
+	}
 	c.checkError(c.sendRequest(ctx, "sweep", func(ctx context.Context, server *instance) error {
-		if c.random.IntN(3) == 0 {
-			_, err := server.maintainer.CollectActive(ctx, c.scenario.getPolicy(), maintenance.Observer{})
-			return err
-		}
 		return server.maintainer.Sweep(ctx, c.scenario.getPolicy(), time.Second)
+	}), checkErrorHasCause)
+}
+
+func (c *client) collectActive(ctx context.Context, policy maintenance.Policy) {
+	c.checkError(c.sendRequest(ctx, "collect active repositories", func(ctx context.Context, server *instance) error {
+		_, err := server.maintainer.CollectActive(ctx, policy, maintenance.Observer{OnReport: func(report maintenance.Report, err error) {
+			c.checkError(exchange{description: c.actor + ": collection of " + string(report.Repository), err: err, isLost: ctx.Err() != nil || server.ctx.Err() != nil}, checkErrorHasCause)
+		}})
+		return err
 	}), checkErrorHasCause)
 }
 

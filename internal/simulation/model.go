@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"bytes"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -64,6 +66,11 @@ func newModel(recorder *recorder, objects *objectTable, retentionEnd time.Time) 
 }
 
 func (l *logModel) getLatest() *version { return l.versions[len(l.versions)-1] }
+
+// protectsKey reports whether key is live or pinned.
+func (l *logModel) protectsKey(key string) bool {
+	return l.getLatest().usesKey(key) || slices.ContainsFunc(slices.Collect(maps.Values(l.pins)), func(pinned *version) bool { return pinned.usesKey(key) })
+}
 
 // listVersionsSince returns start and all later versions.
 func (l *logModel) listVersionsSince(start *version) []*version { return l.versions[start.sequence:] }

@@ -2,10 +2,14 @@ package simulation
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/reponame"
 	"github.com/veltrane/packlog/internal/repostate"
 	"github.com/veltrane/packlog/internal/verify"
 )
@@ -34,42 +38,50 @@ func (s *simulation) finishRenames(ctx context.Context) {
 	})
 }
 
-// collectAll requires collection to delete every pack that is neither live nor pinned.
-func (s *simulation) collectAll(ctx context.Context) {
-	s.restartInstances()
+// sweepAll requires a sweep, which knows no repository by name, to delete
+// every upload that is neither live nor pinned.
+func (s *simulation) sweepAll(ctx context.Context) {
 	s.runLocked(func() { s.model.retentionEnd = time.Time{} })
-	var garbageKey string
-	for range maxCollectionRounds {
+	s.requireCollection(layout.UploadsRoot, (*logModel).protectsKey, func() {
+		s.startOperation(ctx, repositoryNames[0], func(c *client, ctx context.Context) { c.collectActive(ctx, maintenance.Policy{}) })
+		s.waitForTasks(ctx)
+	})
+}
+
+// collectAll requires the collection of each repository to release the pins
+// that nothing needs, and to delete every pack that is not live.
+func (s *simulation) collectAll(ctx context.Context) {
+	isLive := func(log *logModel, key string) bool { return log.getLatest().usesKey(key) }
+	s.requireCollection("", isLive, func() {
 		s.runOnEachRepository(ctx, func(c *client, ctx context.Context) { c.collectWithPolicy(ctx, maintenance.Policy{Exhaustive: true}) })
-		if s.runLocked(func() { garbageKey = s.model.findGarbage() }); garbageKey == "" {
+	})
+}
+
+// requireCollection repeats collect until some repository needs each pack under prefix.
+func (s *simulation) requireCollection(prefix string, needsKey func(*logModel, string) bool, collect func()) {
+	var garbageKeys []string
+	for range maxCollectionRounds {
+		collect()
+		s.runLocked(func() {
+			garbageKeys = slices.DeleteFunc(slices.Sorted(maps.Keys(s.model.isStored)), func(key string) bool {
+				return !strings.HasPrefix(key, prefix) || !strings.HasSuffix(key, ".pack") ||
+					slices.ContainsFunc(repositoryNames, func(name reponame.Name) bool { return needsKey(s.model.logs[name], key) })
+			})
+		})
+		if len(garbageKeys) == 0 {
 			return
 		}
 	}
-	s.recorder.reportViolation(checkGarbage, "%s is unused, but is stored after %d rounds of collection", garbageKey, maxCollectionRounds)
-}
-
-// findGarbage returns the least key of a pack that nothing needs, or "".
-func (m *model) findGarbage() (garbageKey string) {
-	for key := range m.isStored {
-		if strings.HasSuffix(key, ".pack") && !m.isNeeded(key) && (garbageKey == "" || key < garbageKey) {
-			garbageKey = key
-		}
-	}
-	return garbageKey
-}
-
-func (m *model) isNeeded(key string) bool {
-	for _, log := range m.logs {
-		if log.getLatest().usesKey(key) {
-			return true
-		}
-	}
-	return false
+	s.recorder.reportViolation(checkGarbage, "%v are unused, but are stored after %d rounds of collection", garbageKeys, maxCollectionRounds)
 }
 
 // verifyAll verifies and clones each repository on instances with empty caches.
 func (s *simulation) verifyAll(ctx context.Context) {
-	s.restartInstances()
+	s.runLocked(func() {
+		for _, running := range s.instances {
+			running.crashLocked()
+		}
+	})
 	s.runOnEachRepository(ctx, func(c *client, ctx context.Context) {
 		if c.getLatest().status == repostate.Absent {
 			return
@@ -82,14 +94,6 @@ func (s *simulation) verifyAll(ctx context.Context) {
 			return err
 		}), checkVerify)
 		c.fetchInto(ctx, nil)
-	})
-}
-
-func (s *simulation) restartInstances() {
-	s.runLocked(func() {
-		for _, running := range s.instances {
-			running.crashLocked()
-		}
 	})
 }
 

@@ -75,7 +75,7 @@ func (s *simulation) runPhases(ctx context.Context) {
 		s.instances = append(s.instances, s.newInstance(ctx, index, 0))
 	}
 	defer s.stopInstances()
-	for _, runPhase := range []func(context.Context){s.runWorkload, s.pushToOwnBranches, s.finishRenames, s.collectAll, s.verifyAll} {
+	for _, runPhase := range []func(context.Context){s.runWorkload, s.pushToOwnBranches, s.finishRenames, s.sweepAll, s.collectAll, s.verifyAll} {
 		if ctx.Err() == nil {
 			runPhase(ctx)
 			s.waitForTasks(ctx)
