@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -12,12 +11,6 @@ import (
 	"github.com/veltrane/packlog/internal/odb"
 	"github.com/veltrane/packlog/internal/repostate"
 )
-
-// storedObjectLimits admits objects that the repository already holds.
-var storedObjectLimits = pack.Limits{
-	MaxPackSize: math.MaxInt64 / 2, MaxObjectSize: math.MaxInt64 / 2, MaxParsedObjectSize: math.MaxInt64 / 2,
-	MaxInflatedSize: math.MaxInt64 / 2, MaxObjectCount: math.MaxInt32,
-}
 
 // spooledPack is an indexed, self-contained pack. A nil *spooledPack has no objects.
 type spooledPack struct {
@@ -124,11 +117,15 @@ func (t *transaction) prepareUpload(ctx context.Context, condemned []object.ID) 
 	return t.upload.appendTrailer(ctx)
 }
 
-// extendPack returns a pack of the received entries and of the stored objects ids.
+// extendPack returns a pack of the received entries and of the stored objects ids, which may repeat.
 func (t *transaction) extendPack(ctx context.Context, ids []object.ID) (*spooledPack, error) {
+	plan, err := t.view.objects.live.PlanObjects(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
 	copied := pack.NewSpool(t.options.SpoolDirectory)
 	defer copied.Close()
-	if err := writeStoredObjects(ctx, t.view.objects.live, ids, copied); err != nil {
+	if err := plan.Write(ctx, copied); err != nil {
 		return nil, err
 	}
 	getBody := func(source io.ReaderAt, size int64) io.Reader {
@@ -141,10 +138,10 @@ func (t *transaction) extendPack(ctx context.Context, ids []object.ID) (*spooled
 	// Offset deltas stay valid when the entries of two packs are concatenated.
 	merged := pack.NewSpool(t.options.SpoolDirectory)
 	defer merged.Close()
-	if err := writePack(merged, t.request.Format, len(t.received.getEntries())+len(ids), body); err != nil {
+	if err := writePack(merged, t.request.Format, len(t.received.getEntries())+plan.ObjectCount(), body); err != nil {
 		return nil, err
 	}
-	options := pack.IndexOptions{Format: t.request.Format, Limits: storedObjectLimits, SpoolDirectory: t.options.SpoolDirectory}
+	options := pack.IndexOptions{Format: t.request.Format, Limits: pack.NoLimits, SpoolDirectory: t.options.SpoolDirectory}
 	indexed, err := pack.Index(ctx, merged.NewReader(), options)
 	if err != nil {
 		return nil, err
@@ -152,33 +149,15 @@ func (t *transaction) extendPack(ctx context.Context, ids []object.ID) (*spooled
 	return newSpooledPack(t.request.Format, indexed), nil
 }
 
-// writeStoredObjects writes a self-contained pack of exactly the objects ids.
-func writeStoredObjects(ctx context.Context, objects *odb.Snapshot, ids []object.ID, output io.Writer) error {
-	var plan *odb.PackPlan
-	err := objects.Retry(ctx, func() (err error) {
-		set := objects.NewSet()
-		if err := set.Add(ctx, ids...); err != nil {
-			return err
-		}
-		plan, err = set.PlanPack(ctx, odb.PackOptions{OffsetDeltas: true})
-		return err
-	})
+// writePack writes a pack whose objectCount entries are encoded in body.
+func writePack(output io.Writer, format object.Format, objectCount int, body io.Reader) error {
+	writer, err := pack.NewWriter(output, format, uint32(objectCount))
 	if err != nil {
 		return err
 	}
-	return plan.Write(ctx, output)
-}
-
-// writePack writes a pack whose objectCount entries are encoded in body.
-func writePack(output io.Writer, format object.Format, objectCount int, body io.Reader) error {
-	hash := format.NewHash()
-	hashed := io.MultiWriter(output, hash)
-	if _, err := hashed.Write(pack.AppendHeader(nil, uint32(objectCount))); err != nil {
+	if err := writer.CopyEntries(body, objectCount); err != nil {
 		return err
 	}
-	if _, err := io.Copy(hashed, body); err != nil {
-		return err
-	}
-	_, err := output.Write(hash.Sum(nil))
+	_, err = writer.WriteTrailer()
 	return err
 }

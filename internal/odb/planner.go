@@ -15,6 +15,17 @@ import (
 // maxRunBytes limits the adjacent entries that one step copies.
 const maxRunBytes = 1 << 20
 
+// PlanObjects plans a self-contained pack that holds each of ids once, and no other object.
+func (s *Snapshot) PlanObjects(ctx context.Context, ids []object.ID) (*PackPlan, error) {
+	return retryWithResult(ctx, s, func(*view) (*PackPlan, error) {
+		set := s.NewSet()
+		if err := set.Add(ctx, ids...); err != nil {
+			return nil, err
+		}
+		return set.PlanPack(ctx, PackOptions{OffsetDeltas: true})
+	})
+}
+
 // PlanPack plans a pack of the set's members. They are written in location
 // order, and a stored delta is reused only if its base was written earlier or
 // is not sent and is at the client. So there is never a delta cycle, even if

@@ -12,20 +12,11 @@ import (
 
 // extractObjects copies the objects with the given IDs into a local pack, as a clone would.
 func extractObjects(ctx context.Context, objects *odb.Snapshot, ids []object.ID, options Options) (*pack.IndexedPack, error) {
-	var write func(io.Writer) error
-	err := objects.Retry(ctx, func() error {
-		set := objects.NewSet()
-		if err := set.Add(ctx, ids...); err != nil {
-			return err
-		}
-		plan, err := set.PlanPack(ctx, odb.PackOptions{OffsetDeltas: true})
-		write = func(output io.Writer) error { return plan.Write(ctx, output) }
-		return err
-	})
+	plan, err := objects.PlanObjects(ctx, ids)
 	if err != nil {
 		return nil, err
 	}
-	indexed, err := indexOutput(ctx, options, write)
+	indexed, err := indexOutput(ctx, options, func(output io.Writer) error { return plan.Write(ctx, output) })
 	if err != nil {
 		return nil, err
 	}

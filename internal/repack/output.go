@@ -6,19 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 )
 
 const pipeBufferSize = 64 << 10
-
-// noLimits applies to objects that were accepted under earlier limits.
-var noLimits = pack.Limits{
-	MaxPackSize: math.MaxInt64, MaxObjectSize: math.MaxInt64, MaxParsedObjectSize: math.MaxInt64,
-	MaxInflatedSize: math.MaxInt64, MaxObjectCount: math.MaxInt64, MaxDeltaDepth: math.MaxInt64,
-}
 
 // The sections of the output, in order. The tip objects are one range for a
 // depth-1 clone, and everything between the two sections of blobs is one for a
@@ -107,7 +100,7 @@ func indexOutput(ctx context.Context, options Options, write func(io.Writer) err
 		writer.CloseWithError(err)
 	}()
 	indexed, err := pack.Index(ctx, reader, pack.IndexOptions{
-		Format: options.Format, Limits: noLimits, SkipCollisionDetection: true, SpoolDirectory: options.SpoolDirectory,
+		Format: options.Format, Limits: pack.NoLimits, SkipCollisionDetection: true, SpoolDirectory: options.SpoolDirectory,
 		Concurrency: options.Concurrency, MemoryLimit: options.MemoryLimit,
 	})
 	reader.CloseWithError(err)

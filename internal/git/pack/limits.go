@@ -3,6 +3,7 @@ package pack
 import (
 	"cmp"
 	"fmt"
+	"math"
 )
 
 // Limits bounds the time and memory that an untrusted pack can cost. A zero
@@ -30,6 +31,16 @@ var DefaultLimits = Limits{
 	MaxInflatedSize:     128 << 30,
 	MaxObjectCount:      10_000_000,
 	MaxDeltaDepth:       10_000, // git writes at most 4,095.
+}
+
+// NoLimits is for stored objects, which passed the limits in effect when they were pushed.
+var NoLimits = Limits{
+	MaxPackSize:         math.MaxInt64,
+	MaxObjectSize:       math.MaxInt64,
+	MaxParsedObjectSize: math.MaxInt64,
+	MaxInflatedSize:     math.MaxInt64,
+	MaxObjectCount:      math.MaxInt64,
+	MaxDeltaDepth:       math.MaxInt64,
 }
 
 func (l *Limits) applyDefaults() {

@@ -8,7 +8,6 @@ import (
 	"io"
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/veltrane/packlog/internal/git/object"
 )
@@ -176,12 +175,6 @@ func (s *scanner) finishEntry(entry Entry, payload []byte, header *EntryHeader) 
 	}
 	entry.Length = s.stream.Input.GetOffset() - entry.Offset
 	return s.appendEntry(entry, payload, header.IsDelta())
-}
-
-// FindEntry returns the index of the entry at offset. entries must be in offset order.
-func FindEntry(entries []Entry, offset int64) (index int, found bool) {
-	index = sort.Search(len(entries), func(i int) bool { return entries[i].Offset >= offset })
-	return index, index < len(entries) && entries[index].Offset == offset
 }
 
 // findRecentEntry is FindEntry for a delta base, which is usually among the

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 )
@@ -42,25 +43,59 @@ func (w *Writer) WriteObject(objectType object.Type, content []byte) error {
 func (w *Writer) CompressEntry(header EntryHeader, payload []byte) error {
 	header.Size = int64(len(payload))
 	w.scratch = Deflate(AppendEntryHeader(w.scratch[:0], header), payload)
-	return w.WriteEncodedEntries(w.scratch, 1)
+	return w.startEntry(w.scratch)
 }
 
 // WriteEntry writes an entry whose zlib stream is compressed. The rest of a
 // long stream may follow through Write.
 func (w *Writer) WriteEntry(header EntryHeader, compressed []byte) error {
 	w.scratch = AppendEntryHeader(w.scratch[:0], header)
-	if err := w.WriteEncodedEntries(w.scratch, 1); err != nil {
+	if err := w.startEntry(w.scratch); err != nil {
 		return err
 	}
 	_, err := w.Write(compressed)
 	return err
 }
 
-// WriteEncodedEntries copies bytes of another pack in which entryCount entries
-// start. The base distances in them must be valid at their new offsets.
-func (w *Writer) WriteEncodedEntries(encoded []byte, entryCount int) error {
+// CopyEntries copies source, which holds entryCount consecutive entries of
+// another pack and the bases of the offset deltas among them.
+func (w *Writer) CopyEntries(source io.Reader, entryCount int) error {
 	w.writtenCount += int64(entryCount)
+	_, err := io.Copy(w, source)
+	return err
+}
+
+// startEntry counts an entry and writes its first bytes.
+func (w *Writer) startEntry(encoded []byte) error {
+	w.writtenCount++
 	_, err := w.Write(encoded)
+	return err
+}
+
+// CopyEntry writes entry, which it reads from source, without inflating it. A
+// delta is written against the entry at baseOffset of the new pack.
+func (w *Writer) CopyEntry(source io.ReaderAt, entry *Entry, baseOffset int64) error {
+	const chunkSize = 256 << 10
+	prefix := Entry{Offset: entry.Offset, Length: min(entry.Length, chunkSize)}
+	w.copyBuffer = slices.Grow(w.copyBuffer, int(prefix.Length))
+	header, compressed, err := ReadEntry(w.format, source, &prefix, w.copyBuffer)
+	if err != nil {
+		return err
+	}
+	if header.IsDelta() != (baseOffset != 0) {
+		return newCorruptError("entry at offset %d disagrees with the index about being a delta", entry.Offset)
+	}
+	if header.IsDelta() {
+		header.Type, header.BaseDistance = TypeOffsetDelta, w.offset-baseOffset
+	}
+	if err := w.WriteEntry(header, compressed); err != nil || prefix.Length == entry.Length {
+		return err
+	}
+	rest := io.NewSectionReader(source, entry.Offset+chunkSize, entry.Length-chunkSize)
+	count, err := io.CopyBuffer(w, rest, w.copyBuffer[:chunkSize])
+	if err == nil && count < rest.Size() {
+		return ErrTruncated
+	}
 	return err
 }
 
