@@ -26,13 +26,6 @@ type Response struct {
 	parts [][]byte
 }
 
-// NewResponse returns an uncompressed Response that holds data.
-func NewResponse(data []byte) *Response {
-	response := &Response{}
-	response.appendPart(data)
-	return response
-}
-
 // WriteTo implements io.WriterTo. It coalesces the parts into large writes.
 func (r *Response) WriteTo(output io.Writer) (int64, error) {
 	writer := writerPool.Get().(*bufio.Writer)

@@ -86,7 +86,7 @@ func (v *view) readTagTarget(access *blockcache.Access, at location) (object.ID,
 // addBitmap adds everything that is reachable from an object if it has a bitmap.
 func (w *walk) addBitmap(access *blockcache.Access, at location) (isFound bool, err error) {
 	stored, position, err := w.view.openLocation(at)
-	if err != nil || w.ignoresBitmaps {
+	if err != nil {
 		return false, err
 	}
 	bitmap, err := stored.ReadBitmap(access, position)
@@ -108,6 +108,11 @@ func (w *walk) visitTree(access *blockcache.Access, at location) error {
 	if isFound, err := w.addBitmap(access, at); isFound || err != nil {
 		return err
 	}
+	return w.visitTreeEntries(access, at)
+}
+
+// visitTreeEntries adds a tree's blobs to the walk, and its subtrees to the next level.
+func (w *walk) visitTreeEntries(access *blockcache.Access, at location) error {
 	content, err := w.view.readTypedContent(access, at, object.TypeTree)
 	if err != nil {
 		return err

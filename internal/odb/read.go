@@ -10,9 +10,6 @@ import (
 	"github.com/veltrane/packlog/internal/odb/storedpack"
 )
 
-// maxDeflateRatio is the most that deflate can compress.
-const maxDeflateRatio = 1032
-
 var errIndexMismatch = errors.New("the entry contradicts the index")
 
 // ReadObject returns an object's content, which callers must not modify, or ErrNotFound.
@@ -116,7 +113,7 @@ func decodeEntry(format object.Format, entry []byte, row *storedpack.Row, base [
 	if err != nil {
 		return nil, err
 	}
-	if header.IsDelta() != (row.Base != storedpack.NoBase) || header.Size > int64(len(entry))*maxDeflateRatio {
+	if header.IsDelta() != (row.Base != storedpack.NoBase) {
 		return nil, errIndexMismatch
 	}
 	content, _, err := pack.Inflate([]byte{}, entry[headerLength:], header.Size)

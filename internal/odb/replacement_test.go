@@ -109,7 +109,7 @@ func TestSetsFromBeforeAndAfterARefreshAreNotMixed(t *testing.T) {
 			attemptCount++
 			earlier := snapshot.NewSet()
 			f.requireContent(snapshot, ids[0])
-			earlier.Union(f.selectHistory(snapshot, f.commits, nil))
+			earlier.Subtract(f.selectHistory(snapshot, f.commits, nil))
 			_, err := earlier.ListIDs(f.ctx)
 			return err
 		}))

@@ -64,9 +64,6 @@ func (s *ObjectSet) Contains(ctx context.Context, id object.ID) (isMember bool, 
 	return isMember, cmp.Or(s.err, err)
 }
 
-// Union adds the members of other, which may be nil.
-func (s *ObjectSet) Union(other *ObjectSet) { s.members.Or(s.getMembersOf(other)) }
-
 // Subtract removes the members of other, which may be nil.
 func (s *ObjectSet) Subtract(other *ObjectSet) { s.members.AndNot(s.getMembersOf(other)) }
 

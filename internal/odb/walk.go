@@ -61,8 +61,6 @@ type walk struct {
 	// uncompared is the commits whose change lists must be computed.
 	uncompared []location
 	record     storedpack.Commit
-	// ignoresBitmaps is set to verify them.
-	ignoresBitmaps bool
 }
 
 func (s *ObjectSet) newWalk(exclude *ObjectSet) *walk {

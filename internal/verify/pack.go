@@ -8,7 +8,6 @@ import (
 	"errors"
 	"hash"
 	"io"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -21,12 +20,6 @@ import (
 
 // readSize is the length of each ranged read of a pack.
 const readSize = 16 << 20
-
-// noLimits accepts whatever the servers' limits admitted when the pack was pushed.
-var noLimits = pack.Limits{
-	MaxPackSize: math.MaxInt64 / 2, MaxObjectSize: math.MaxInt64 / 2, MaxParsedObjectSize: math.MaxInt64 / 2,
-	MaxInflatedSize: math.MaxInt64 / 2, MaxObjectCount: math.MaxUint32, MaxDeltaDepth: math.MaxInt32,
-}
 
 // checkLivePack indexes the pack again, compares the result with storedEntries,
 // and adds the references of its objects to graph.
@@ -41,7 +34,7 @@ func (c *checker) checkLivePack(ctx context.Context, stored *repostate.Pack, sto
 		})
 	}
 	indexed, err := pack.Index(ctx, reader, pack.IndexOptions{
-		Format: c.state.Format, Limits: noLimits, SpoolDirectory: c.SpoolDirectory,
+		Format: c.state.Format, Limits: pack.NoLimits, SpoolDirectory: c.SpoolDirectory,
 		NewVisitor: func() pack.ObjectVisitor { return visit },
 	})
 	switch {

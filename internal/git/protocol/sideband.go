@@ -37,9 +37,6 @@ func NewSidebandWriter(output io.Writer, packetSize int) *SidebandWriter {
 	return &SidebandWriter{output: output, maxDataSize: packetSize - bandHeaderSize}
 }
 
-// MaxDataSize returns the size of the largest Write that fits one packet.
-func (w *SidebandWriter) MaxDataSize() int { return w.maxDataSize }
-
 // Write sends data on the data band.
 func (w *SidebandWriter) Write(data []byte) (int, error) {
 	if len(data) == 0 {

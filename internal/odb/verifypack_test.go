@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -20,7 +19,8 @@ import (
 	"github.com/veltrane/packlog/internal/repostate"
 )
 
-// VerifyPack checks a stored pack: its checksums and footer, that every object
+// VerifyPack is the oracle of this package's tests. It checks a stored pack:
+// its checksums and footer, that every object
 // hashes to its ID in the index, and that the commit graph and the bitmaps
 // agree with the objects. It returns ErrPackMissing if the pack has been
 // deleted. Use a new Cache to be sure that the store is what gets checked.
@@ -65,11 +65,7 @@ func (s *Snapshot) verifyFooter(ctx context.Context, listed *repostate.Pack, sto
 
 func (s *Snapshot) verifyEntries(ctx context.Context, stored *storedpack.Pack, entries []pack.Entry) error {
 	indexed, err := pack.Index(ctx, blockcache.NewSectionReader(ctx, stored.GetPackSpan()), pack.IndexOptions{
-		Format: stored.Format, SpoolDirectory: s.cache.options.Directory,
-		Limits: pack.Limits{
-			MaxPackSize: stored.PackSize, MaxObjectCount: math.MaxUint32, MaxDeltaDepth: math.MaxUint32,
-			MaxObjectSize: 1 << 40, MaxParsedObjectSize: 1 << 40, MaxInflatedSize: 1 << 60,
-		},
+		Format: stored.Format, Limits: pack.NoLimits, SpoolDirectory: s.cache.options.Directory,
 	})
 	var missingBase *pack.MissingBaseError
 	if errors.Is(err, pack.ErrCorrupt) || errors.As(err, &missingBase) {
@@ -163,7 +159,7 @@ func verifyChanges(access *blockcache.Access, stored *storedpack.Pack, position 
 	return nil
 }
 
-// verifyBitmap compares an object's bitmap, if it has one, with a walk.
+// verifyBitmap compares an object's bitmap, if it has one, with a walk that uses no bitmap.
 func verifyBitmap(ctx context.Context, v *view, stored *storedpack.Pack, position location, objectType object.Type) error {
 	bitmap, err := stored.ReadBitmap(v.reader.NewAccess(ctx), position)
 	if bitmap == nil {
@@ -171,10 +167,9 @@ func verifyBitmap(ctx context.Context, v *view, stored *storedpack.Pack, positio
 	}
 	set := &ObjectSet{view: v, members: roaring.New()}
 	walk := set.newWalk(nil)
-	walk.ignoresBitmaps = true
-	visit := walk.visitTree
+	visit := walk.visitTreeEntries
 	if objectType == object.TypeCommit {
-		visit = walk.visitHistory
+		visit = func(access *blockcache.Access, at location) error { return walk.visitCommit(access, at, &walk.next) }
 	}
 	err = walk.finish(ctx, walk.walkLevels(ctx, objectList{locations: []location{position}}, roaring.New(), visit))
 	if errors.Is(err, ErrNotFound) || err == nil && !set.members.Equals(bitmap) {
