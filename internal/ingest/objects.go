@@ -15,15 +15,24 @@ import (
 // pushed ref first: they hold most of what a push refers to, and one request
 // reads each, while a merged pack costs its index. See journal/sustained.md.
 type objectReader struct {
+	repo *repository.Repository
 	live *odb.Snapshot
-	// recent is nil if there is no such upload, or once one is found unreadable.
-	recent *odb.Snapshot
+	// recent is nil if there is no such pack, or once one is found unreadable.
+	recent *repository.RecentPacks
 	// isRecent holds the IDs that lookUp found in recent.
 	isRecent map[object.ID]bool
 }
 
 func newObjectReader(repo *repository.Repository, state *repostate.State, refName string) *objectReader {
-	return &objectReader{live: repo.OpenObjects(state), recent: repo.OpenRecentUploads(state, refName), isRecent: map[object.ID]bool{}}
+	return &objectReader{repo: repo, live: repo.OpenObjects(state), recent: repo.OpenRecentPacks(state, refName), isRecent: map[object.ID]bool{}}
+}
+
+// getBaseSnapshot returns the snapshot whose first pack is worth reading ahead.
+func (r *objectReader) getBaseSnapshot() *odb.Snapshot {
+	if r.recent != nil && r.recent.HasBase {
+		return r.recent.Snapshot
+	}
+	return r.live
 }
 
 // lookUp returns one Info for each of ids.
@@ -32,7 +41,7 @@ func (r *objectReader) lookUp(ctx context.Context, ids []object.ID) ([]odb.Info,
 		return r.live.Lookup(ctx, ids)
 	}
 	infos, err := r.recent.Lookup(ctx, ids)
-	if r.discardUnreadableUploads(err) {
+	if r.discardUnreadablePacks(err) {
 		return r.lookUp(ctx, ids)
 	} else if err != nil {
 		return nil, err
@@ -57,25 +66,30 @@ func (r *objectReader) lookUp(ctx context.Context, ids []object.ID) ([]odb.Info,
 	return infos, nil
 }
 
-// prefetch skips the objects of recent uploads, which lookUp has read whole.
 func (r *objectReader) prefetch(ctx context.Context, ids []object.ID) error {
+	if r.recent != nil {
+		if err := r.recent.Prefetch(ctx, ids); err != nil && !r.discardUnreadablePacks(err) {
+			return err
+		}
+	}
 	return r.live.Prefetch(ctx, slices.DeleteFunc(slices.Clone(ids), func(id object.ID) bool { return r.isRecent[id] }))
 }
 
 func (r *objectReader) readObject(ctx context.Context, id object.ID) (object.Type, []byte, error) {
 	if r.isRecent[id] {
-		if objectType, content, err := r.recent.ReadObject(ctx, id); !r.discardUnreadableUploads(err) {
+		if objectType, content, err := r.recent.ReadObject(ctx, id); !r.discardUnreadablePacks(err) {
 			return objectType, content, err
 		}
 	}
 	return r.live.ReadObject(ctx, id)
 }
 
-// discardUnreadableUploads reports whether err means that a recent upload is deleted or damaged, and then stops their use.
-func (r *objectReader) discardUnreadableUploads(err error) bool {
+// discardUnreadablePacks reports whether err means that a recent pack is deleted or damaged, and then stops their use.
+func (r *objectReader) discardUnreadablePacks(err error) bool {
 	if !errors.Is(err, odb.ErrPackMissing) && !errors.Is(err, odb.ErrDamaged) {
 		return false
 	}
 	r.recent, r.isRecent = nil, nil
+	r.repo.DiscardReplacedBase()
 	return true
 }

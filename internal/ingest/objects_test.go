@@ -13,11 +13,11 @@ import (
 	"github.com/veltrane/packlog/internal/repostate"
 )
 
-// mergeLivePacks replaces all live packs, and returns the key of the replacement.
-func (i *instance) mergeLivePacks() string {
+// repackLivePacks replaces all live packs, and returns the key of the replacement.
+func (i *instance) repackLivePacks() string {
 	state, err := i.repo.Log.Sync(i.t.Context())
 	require.NoError(i.t, err)
-	merged, err := repack.MergePacks(i.t.Context(), i.repo.OpenObjects(state), state.Packs, repack.Options{})
+	merged, err := repack.OptimizePacks(i.t.Context(), i.repo.OpenObjects(state), state.Packs, repack.Options{})
 	require.NoError(i.t, err)
 	defer merged.Close()
 	operation := repostate.Operation{Pack: merged.Pack, Replace: &repostate.Replace{}}
@@ -39,7 +39,7 @@ func TestPushReadsBasesFromAReplacedUploadWhileItIsStored(t *testing.T) {
 			runWithStore(t, func(t *testing.T, store objstore.Store) {
 				server, other := startInstance(t, store, ingest.Options{}), startInstance(t, store, ingest.Options{})
 				uploadKey := other.updateRef(topicBranch, zeroID, parent[0].id, parent...).Pack.Key
-				deletedKey := other.mergeLivePacks()
+				deletedKey := other.repackLivePacks()
 				if isUploadDeleted {
 					deletedKey = uploadKey
 				}
@@ -51,6 +51,29 @@ func TestPushReadsBasesFromAReplacedUploadWhileItIsStored(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPushKeepsUsingAReplacedBaseUntilItIsPruned(t *testing.T) {
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		server, other, root := startInstance(t, store, ingest.Options{}), startInstance(t, store, ingest.Options{}), newSnapshot("root")
+		pushChild := func(name string) repostate.Verdict {
+			_, err := server.repo.Log.Sync(t.Context())
+			require.NoError(t, err)
+			child := newSnapshot(name, root[0])
+			return server.push(newRequest(t, "refs/tags/"+name, zeroID, child[0].id, child...)).Verdict
+		}
+		other.updateRef("refs/tags/root", zeroID, root[0].id, root...)
+		other.repackLivePacks()
+		require.Equal(t, repostate.Verdict{}, pushChild("first"))
+
+		replacementKey := other.repackLivePacks()
+		require.NoError(t, store.Delete(t.Context(), replacementKey))
+		require.Equal(t, repostate.Verdict{}, pushChild("second"), "the replacement is not read")
+
+		other.submitOperation(repostate.Operation{Condemn: &repostate.Condemn{Inputs: []string{replacementKey}}})
+		other.submitOperation(repostate.Operation{Retire: &repostate.Retire{}})
+		require.Contains(t, pushChild("third").Message, "missing necessary objects")
+	})
 }
 
 func TestUploadFromBeforePruningDoesNotProveThatAnObjectExists(t *testing.T) {

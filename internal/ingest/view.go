@@ -44,12 +44,12 @@ func startView(ctx context.Context, repo *repository.Repository, request Request
 		v.refName = request.Updates[0].Name
 	}
 	v.setState(repo.Log.GetCachedState(), cached)
-	cachedState, objects := v.state, v.objects.live
+	cachedState, objects := v.state, v.objects.getBaseSnapshot()
 	go func() {
 		defer close(v.recentLoaded)
 		if v.recentState, v.recentErr = repo.Log.GetRecentState(ctx); v.recentErr == nil && request.Pack != nil {
 			if v.recentState != cachedState {
-				objects = repo.OpenObjects(v.recentState)
+				objects = newObjectReader(repo, v.recentState, v.refName).getBaseSnapshot()
 			}
 			objects.ReadAhead(ctx)
 		}

@@ -4,8 +4,8 @@ package repository
 
 import (
 	"cmp"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltrane/packlog/internal/odb"
@@ -31,22 +31,13 @@ type Repository struct {
 	Name    reponame.Name
 	Log     *repolog.Log
 	objects *odb.Cache
+	// knownBase is nil until a push has used an optimized pack.
+	knownBase atomic.Pointer[basePack]
 }
 
 // OpenObjects returns the objects of state, which must come from r.Log. It sends no request.
 func (r *Repository) OpenObjects(state *repostate.State) *odb.Snapshot {
 	return r.objects.OpenSnapshot(state, r.Log.Sync)
-}
-
-// OpenRecentUploads returns the small packs of the last pushes to refName, or
-// nil if none is known. Their objects are in uncondemned live packs of state.
-// Reading one that was deleted fails with odb.ErrPackMissing.
-func (r *Repository) OpenRecentUploads(state *repostate.State, refName string) *odb.Snapshot {
-	packs := slices.DeleteFunc(r.Log.ListRecentPacks(state, refName), func(pack *repostate.Pack) bool { return !odb.IsSmall(pack) })
-	if len(packs) == 0 {
-		return nil
-	}
-	return r.objects.OpenSnapshot(&repostate.State{Metadata: repostate.Metadata{Settings: state.Settings, Packs: packs}}, nil)
 }
 
 func (r *Repository) estimateSize() int64 {

@@ -1,0 +1,64 @@
+package repository
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/odb"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// maxBaseAge is well below the default grace period, so a replaced base is still stored.
+const maxBaseAge = 10 * time.Minute
+
+// basePack is the optimized pack whose index the pushes of this process have loaded.
+type basePack struct {
+	pack *repostate.Pack
+	// slot is a slot after which pack was live and not condemned, and liveAt is when that was seen.
+	slot   uint64
+	liveAt time.Time
+}
+
+// RecentPacks holds the packs in which a push most cheaply finds what it refers
+// to. They may have been replaced, so a read may fail with odb.ErrPackMissing.
+type RecentPacks struct {
+	*odb.Snapshot
+	// HasBase reports that they include an optimized pack that a repack has replaced.
+	HasBase bool
+}
+
+// OpenRecentPacks returns the small packs of the last pushes to refName and the
+// replaced base, or nil if there are none. All their objects are in uncondemned
+// live packs of state. See journal/sustained.md.
+func (r *Repository) OpenRecentPacks(state *repostate.State, refName string) *RecentPacks {
+	packs := slices.DeleteFunc(r.Log.ListRecentPacks(state, refName), func(pack *repostate.Pack) bool { return !odb.IsSmall(pack) })
+	base := r.findReplacedBase(state)
+	if base != nil {
+		packs = append(packs, base)
+	}
+	if len(packs) == 0 {
+		return nil
+	}
+	recentState := &repostate.State{Metadata: repostate.Metadata{Settings: state.Settings, Packs: packs}}
+	return &RecentPacks{Snapshot: r.objects.OpenSnapshot(recentState, nil), HasBase: base != nil}
+}
+
+// DiscardReplacedBase makes later pushes read the live optimized pack.
+func (r *Repository) DiscardReplacedBase() { r.knownBase.Store(nil) }
+
+// findReplacedBase returns the known base if state no longer has it. Otherwise
+// every instance would load the index of each repack's output at the same moment.
+func (r *Repository) findReplacedBase(state *repostate.State) *repostate.Pack {
+	known := r.knownBase.Load()
+	if known != nil && known.slot > state.Slot {
+		return nil
+	}
+	if known != nil && known.slot >= state.ValidationFloor && time.Since(known.liveAt) < maxBaseAge &&
+		!slices.ContainsFunc(state.Packs, func(pack *repostate.Pack) bool { return pack.Slot == known.pack.Slot && pack.Key == known.pack.Key }) {
+		return known.pack
+	}
+	if index := slices.IndexFunc(state.Packs, odb.HasGraph); index >= 0 && !state.Packs[index].Condemned {
+		r.knownBase.Store(&basePack{pack: state.Packs[index], slot: state.Slot, liveAt: time.Now()})
+	}
+	return nil
+}
