@@ -13,6 +13,7 @@ import (
 // bucket is the layers through which a process reads and writes repositories.
 type bucket struct {
 	store        objstore.Store
+	clock        *objstore.Clock
 	objects      *odb.Cache
 	logs         *repolog.Client
 	repositories *repository.Manager
@@ -32,7 +33,8 @@ func (f *storeFlags) openBucket(ctx context.Context) (*bucket, error) {
 }
 
 func (f *storeFlags) openBucketWith(ctx context.Context, options bucketOptions) (*bucket, error) {
-	store, err := f.openStore(ctx, options.observeStore)
+	clock := new(objstore.Clock)
+	store, err := f.openStore(ctx, clock, options.observeStore)
 	if err != nil {
 		return nil, err
 	}
@@ -40,9 +42,10 @@ func (f *storeFlags) openBucketWith(ctx context.Context, options bucketOptions) 
 	if err != nil {
 		return nil, err
 	}
-	options.logs.OnPackRead = objects.Seed
+	options.logs.OnPackRead, options.logs.ReadWallClock = objects.Seed, clock.ReadTime
 	logs := repolog.NewClient(store, options.logs)
-	return &bucket{store: store, objects: objects, logs: logs, repositories: repository.NewManager(logs, objects, options.repositories)}, nil
+	repositories := repository.NewManager(logs, objects, options.repositories)
+	return &bucket{store: store, clock: clock, objects: objects, logs: logs, repositories: repositories}, nil
 }
 
 func (b *bucket) close() {

@@ -23,6 +23,7 @@ type gcCommand struct {
 	progressFlags
 	collectionFlags
 	Name           *string `arg:"" optional:"" placeholder:"NAMESPACE/NAME" help:"Repository. Without it, every recently active one."`
+	Concurrency    int     `default:"64" help:"Repositories that are collected at once."`
 	DryRun         bool    `help:"Print what would be done, and change nothing."`
 	SpoolDirectory string  `placeholder:"DIR" help:"Directory for temporary copies of packs. The default is the system's."`
 }
@@ -40,6 +41,9 @@ Examples:
 }
 
 func (c *gcCommand) Run(ctx context.Context, output *console) (err error) {
+	if c.Concurrency < 1 {
+		return withExitCode(exitUsage, fmt.Errorf("--concurrency must be at least 1, not %d", c.Concurrency))
+	}
 	var name reponame.Name
 	if c.Name != nil {
 		if name, err = reponame.Parse(*c.Name); err != nil {
@@ -52,7 +56,7 @@ func (c *gcCommand) Run(ctx context.Context, output *console) (err error) {
 	}
 	defer bucket.close()
 	maintainer := maintenance.New(maintenance.Options{
-		Store: bucket.store, OpenRepository: bucket.repositories.Open,
+		Store: bucket.store, Clock: bucket.clock, OpenRepository: bucket.repositories.Open, CollectionConcurrency: c.Concurrency,
 		MemoryLimit: int64(c.MaintenanceMemory), ThreadCount: runtime.GOMAXPROCS(0), SpoolDirectory: c.SpoolDirectory,
 	})
 	defer maintainer.Close()

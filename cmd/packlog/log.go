@@ -39,7 +39,7 @@ func (c *logCommand) Run(ctx context.Context, output *console) error {
 	if err := refname.ValidatePattern(c.Ref); c.Ref != "" && err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	store, err := c.openStore(ctx, nil)
+	store, err := c.openStore(ctx, nil, nil)
 	if err != nil {
 		return err
 	}

@@ -61,6 +61,13 @@ type credentials struct {
 	ssh *sshserver.Options
 }
 
+func (c credentials) setClock(clock *objstore.Clock) {
+	c.authenticator.SetClock(clock.ReadTime)
+	if c.ssh != nil && c.ssh.LFS != nil {
+		c.ssh.LFS.Clock = clock
+	}
+}
+
 func (c *serveCommand) Run(ctx context.Context, output *console) error {
 	loaded, err := c.loadCredentials()
 	if err = errors.Join(err, c.checkPeriods()); err != nil {
@@ -71,6 +78,7 @@ func (c *serveCommand) Run(ctx context.Context, output *console) error {
 		return err
 	}
 	defer running.close()
+	loaded.setClock(running.clock)
 	if err := objstore.Probe(ctx, running.store); errors.Is(err, objstore.ErrUnsuitable) {
 		return withExitCode(exitCheckFailed, err)
 	} else if err != nil {

@@ -55,9 +55,10 @@ func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger) (*i
 	if err != nil {
 		return nil, err
 	}
+	running.metrics.AddClock(running.clock)
 	running.metrics.AddCaches(running.objects, running.repositories)
 	running.maintainer = maintenance.New(maintenance.Options{
-		Store: running.store, OpenRepository: running.repositories.Open, Logger: logger,
+		Store: running.store, Clock: running.clock, OpenRepository: running.repositories.Open, Logger: logger,
 		MemoryLimit: int64(c.MaintenanceMemory), SpoolDirectory: c.SpoolDirectory,
 	})
 	running.metrics.AddMaintenance(running.maintainer.GetStats)

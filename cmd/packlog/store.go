@@ -13,8 +13,8 @@ type storeFlags struct {
 	S3Endpoint string `name:"s3-endpoint" placeholder:"URL" help:"Endpoint of an S3-compatible store. The default is AWS."`
 }
 
-// openStore sends no request. observe may be nil.
-func (f *storeFlags) openStore(ctx context.Context, observe func(objstore.Observation)) (objstore.Store, error) {
-	store, err := s3store.Open(ctx, s3store.Options{URL: f.Store, Endpoint: f.S3Endpoint, Observe: observe})
+// openStore sends no request. clock and observe may be nil.
+func (f *storeFlags) openStore(ctx context.Context, clock *objstore.Clock, observe func(objstore.Observation)) (objstore.Store, error) {
+	store, err := s3store.Open(ctx, s3store.Options{URL: f.Store, Endpoint: f.S3Endpoint, Clock: clock, Observe: observe})
 	return store, withExitCode(exitUsage, err)
 }

@@ -68,7 +68,7 @@ func streamEvents(c *call) error {
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	if !c.grant.ExpiresAt.IsZero() {
-		defer time.AfterFunc(time.Until(c.grant.ExpiresAt), cancel).Stop()
+		defer time.AfterFunc(c.Authenticator.GetRemainingTime(c.grant.ExpiresAt), cancel).Stop()
 	}
 	c.response.Header().Set("Content-Type", "text/event-stream")
 	c.response.Header().Set("X-Accel-Buffering", "no")

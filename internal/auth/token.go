@@ -85,6 +85,14 @@ func NewAuthenticator(keys []ed25519.PublicKey, anonymousScope Scope) *Authentic
 	return authenticator
 }
 
+// SetClock replaces the system clock as the judge of expiry times. It must precede every other call.
+func (a *Authenticator) SetClock(getTime func() time.Time) { a.getTime = getTime }
+
+// GetRemainingTime returns the time until expiresAt.
+func (a *Authenticator) GetRemainingTime(expiresAt time.Time) time.Duration {
+	return expiresAt.Sub(a.getTime())
+}
+
 var errMissingToken = fmt.Errorf("%w: send a token as the HTTP Basic password or as a Bearer token", ErrUnauthenticated)
 
 // Authenticate returns the grant of token, or the anonymous grant if token is

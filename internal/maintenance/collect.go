@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/reponame"
@@ -56,7 +55,7 @@ func (m *Maintainer) abortMultipartUploads(ctx context.Context, prefix string, p
 	if policy.DryRun {
 		return 0, nil
 	}
-	return m.options.Store.AbortMultipartUploads(ctx, prefix, time.Now().Add(-policy.Grace))
+	return m.options.Store.AbortMultipartUploads(ctx, prefix, m.readTime().Add(-policy.Grace))
 }
 
 func (m *Maintainer) collectRepository(ctx context.Context, visit visit, policy Policy, observer Observer) (Report, error) {
@@ -81,7 +80,7 @@ func (c *collection) runSteps(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	isQuiet := hasElapsed(c.policy.Grace, state.Time.ToTime())
+	isQuiet := hasElapsed(c.policy.Grace, state.Time.ToTime(), c.readTime())
 	if err := c.releaseExpiredDeletions(ctx, state); err != nil {
 		return err
 	}

@@ -37,7 +37,7 @@ func (c *collection) writeDueMarker(ctx context.Context) error {
 	}
 	// A marker in the past could be one that a concurrent sweep has listed and is about to delete.
 	c.report.DueAt = slices.MinFunc(dueTimes, time.Time.Compare)
-	if earliest := time.Now().Add(time.Minute); c.report.DueAt.Before(earliest) {
+	if earliest := c.readTime().Add(time.Minute); c.report.DueAt.Before(earliest) {
 		c.report.DueAt = earliest
 	}
 	if !c.policy.DryRun {
@@ -51,7 +51,7 @@ func (c *collection) listDueTimes(ctx context.Context, state *repostate.State) (
 	hasUnusedSource := slices.ContainsFunc(state.Sources, state.CanReleaseSource)
 	isUnsettled := len(planSettlement(listMergeablePacks(state), false, c.getMaxObjectCount())) > 0
 	if c.report.Deferred.KeyCount > 0 || hasUnusedSource || isUnsettled || state.HasCondemnedPacks() {
-		dueTimes = append(dueTimes, time.Now().Add(c.policy.Grace))
+		dueTimes = append(dueTimes, c.readTime().Add(c.policy.Grace))
 	}
 	for _, pin := range state.Pins {
 		if pin.Holder == "" {

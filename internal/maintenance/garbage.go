@@ -39,7 +39,7 @@ func (c *collection) listStoredObjects(ctx context.Context) (objects []storedObj
 			}
 			pageStart := len(objects)
 			for _, info := range page.Objects {
-				if stored, ok := parseStoredObject(info, c.policy.Grace); ok {
+				if stored, ok := parseStoredObject(info, c.policy.Grace, c.readTime()); ok {
 					objects = append(objects, stored)
 				}
 			}

@@ -22,8 +22,8 @@ type storedObject struct {
 }
 
 // parseStoredObject returns false for a key that packlog did not write.
-func parseStoredObject(info objstore.ObjectInfo, grace time.Duration) (storedObject, bool) {
-	stored := storedObject{key: info.Key, size: info.Size, isExpired: hasElapsed(grace, info.ModifiedAt)}
+func parseStoredObject(info objstore.ObjectInfo, grace time.Duration, now time.Time) (storedObject, bool) {
+	stored := storedObject{key: info.Key, size: info.Size, isExpired: hasElapsed(grace, info.ModifiedAt, now)}
 	if upload, ok := layout.ParseUploadKey(info.Key); ok {
 		stored.base, stored.isManifest, stored.isUpload = upload.Base, !upload.HasPack, true
 		return stored, true

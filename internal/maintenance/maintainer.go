@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/reponame"
@@ -19,6 +20,8 @@ import (
 
 // DefaultMemoryLimit is the default of Options.MemoryLimit.
 const DefaultMemoryLimit = 2 << 30
+
+const defaultCollectionConcurrency = 16
 
 // Options configures a Maintainer. Store and OpenRepository are required.
 type Options struct {
@@ -31,7 +34,11 @@ type Options struct {
 	ThreadCount int
 	// SpoolDirectory holds the packs being written. The default is the system's temporary directory.
 	SpoolDirectory string
-	Logger         *slog.Logger
+	// CollectionConcurrency is the number of repositories that are collected at once. The default is 16.
+	CollectionConcurrency int
+	// Clock decides which periods have passed. Nil selects the system clock.
+	Clock  *objstore.Clock
+	Logger *slog.Logger
 }
 
 // Maintainer runs the maintenance of one process. It is safe for concurrent use.
@@ -56,6 +63,8 @@ type Maintainer struct {
 func New(options Options) *Maintainer {
 	options.MemoryLimit = cmp.Or(options.MemoryLimit, DefaultMemoryLimit)
 	options.ThreadCount = cmp.Or(options.ThreadCount, min(max(runtime.GOMAXPROCS(0)/4, 1), 4))
+	options.CollectionConcurrency = cmp.Or(options.CollectionConcurrency, defaultCollectionConcurrency)
+	options.Clock = cmp.Or(options.Clock, new(objstore.Clock))
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Maintainer{
@@ -67,6 +76,8 @@ func New(options Options) *Maintainer {
 		scheduledKeys:     make(map[string]bool),
 	}
 }
+
+func (m *Maintainer) readTime() time.Time { return m.options.Clock.ReadTime() }
 
 // Close cancels the background merges and waits until they have returned.
 func (m *Maintainer) Close() {

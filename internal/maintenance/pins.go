@@ -17,7 +17,7 @@ func (p Policy) getDeletionRetention() time.Duration { return max(p.Retention, p
 func (c *collection) releaseExpiredDeletions(ctx context.Context, state *repostate.State) error {
 	var pinIDs []uint64
 	for _, pin := range state.Pins {
-		if pin.Holder == "" && hasElapsed(c.policy.getDeletionRetention(), pin.Time.ToTime()) {
+		if pin.Holder == "" && hasElapsed(c.policy.getDeletionRetention(), pin.Time.ToTime(), c.readTime()) {
 			c.reportProgress("releasing the repository that was deleted in slot %d", pin.Slot)
 			pinIDs = append(pinIDs, pin.ID)
 		}
@@ -38,7 +38,7 @@ func (c *collection) releaseOrphanPins(ctx context.Context, state *repostate.Sta
 	var pinIDs []uint64
 	for _, pin := range state.Pins {
 		// A pin is slightly younger than its announcement, hence half the grace period.
-		if pin.Holder == "" || pin.Slot <= lowestBase && !c.policy.Exhaustive || !hasElapsed(c.policy.Grace/2, pin.Time.ToTime()) {
+		if pin.Holder == "" || pin.Slot <= lowestBase && !c.policy.Exhaustive || !hasElapsed(c.policy.Grace/2, pin.Time.ToTime(), c.readTime()) {
 			continue
 		}
 		isOrphan, err := c.fenceUnlessHeld(ctx, pin)

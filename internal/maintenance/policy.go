@@ -25,8 +25,8 @@ type Policy struct {
 	DryRun bool
 }
 
-// hasElapsed reports whether period has passed since start, which another clock
-// may have measured. A zero period has always passed.
-func hasElapsed(period time.Duration, start time.Time) bool {
-	return period == 0 || time.Since(start) >= period
+// hasElapsed reports whether period has passed between start, which another clock
+// may have measured, and now. A zero period has always passed.
+func hasElapsed(period time.Duration, start, now time.Time) bool {
+	return period == 0 || now.Sub(start) >= period
 }

@@ -48,7 +48,7 @@ func (c *collection) getPruneTime(ctx context.Context, state *repostate.State) (
 
 func (c *collection) pruneIfDue(ctx context.Context, state *repostate.State) error {
 	pruneAt, err := c.getPruneTime(ctx, state)
-	isDue := !pruneAt.IsZero() && (c.policy.Retention == 0 || !time.Now().Before(pruneAt))
+	isDue := !pruneAt.IsZero() && (c.policy.Retention == 0 || !c.readTime().Before(pruneAt))
 	if err != nil || !state.Exists() || !isDue && !c.policy.Exhaustive {
 		return err
 	}

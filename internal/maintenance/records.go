@@ -24,7 +24,7 @@ func (c *collection) visitRecentOperations(
 		if err != nil {
 			return err
 		}
-		if pending = append(pending, record); hasElapsed(period, record.Time.ToTime()) {
+		if pending = append(pending, record); hasElapsed(period, record.Time.ToTime(), c.readTime()) {
 			if len(pending) == oldRecordRunLength {
 				break
 			}

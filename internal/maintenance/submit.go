@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repack"
@@ -46,7 +45,7 @@ func (m *Maintainer) submitDurable(
 	if hasLiveUpload {
 		return checkVerdict(repository.Log.SubmitDurable(ctx, operation, output.NewReader()))
 	}
-	markerKey, err := m.putDueMarker(ctx, repository.Name, time.Now().Add(DefaultGrace))
+	markerKey, err := m.putDueMarker(ctx, repository.Name, m.readTime().Add(DefaultGrace))
 	if err != nil {
 		return repolog.Result{}, err
 	}

@@ -9,9 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// sweepConcurrency is the number of repositories that one process collects at once.
-const sweepConcurrency = 16
-
 // RunSweeps joins the shared sweep about once per interval, at random times, until ctx is canceled.
 func (m *Maintainer) RunSweeps(ctx context.Context, policy Policy, interval time.Duration) {
 	for {
@@ -28,7 +25,7 @@ func (m *Maintainer) RunSweeps(ctx context.Context, policy Policy, interval time
 // claims pages of due/ and uploads/ until none is left, and collects the
 // repositories there that have work due. It logs their errors.
 func (m *Maintainer) Sweep(ctx context.Context, policy Policy, interval time.Duration) error {
-	round := sweepRound{Maintainer: m, start: time.Now().Truncate(interval), interval: interval}
+	round := sweepRound{Maintainer: m, start: m.readTime().Truncate(interval), interval: interval}
 	observer := Observer{OnReport: func(report Report, err error) { m.logFailure(ctx, "collection failed", report.Repository, err) }}
 	for minPageIndex := uint64(0); ; {
 		pageIndex, cursor, err := round.findNextPage(ctx)
@@ -37,7 +34,7 @@ func (m *Maintainer) Sweep(ctx context.Context, policy Policy, interval time.Dur
 			return err
 		}
 		minPageIndex = pageIndex + 1
-		page, err := listSweepPage(ctx, m.options.Store, cursor, time.Now())
+		page, err := listSweepPage(ctx, m.options.Store, cursor, m.readTime())
 		if err != nil {
 			return err
 		}
@@ -61,7 +58,7 @@ func (m *Maintainer) Sweep(ctx context.Context, policy Policy, interval time.Dur
 // The result of each repository goes to observer.
 func (m *Maintainer) CollectActive(ctx context.Context, policy Policy, observer Observer) (abortedUploadCount int, err error) {
 	// Markers were written for the servers' periods, so shorter ones make any of them due.
-	dueBefore := time.Now()
+	dueBefore := m.readTime()
 	if policy.Grace < DefaultGrace || policy.Retention < DefaultRetention {
 		dueBefore = dueBefore.AddDate(1000, 0, 0)
 	}
@@ -79,7 +76,7 @@ func (m *Maintainer) CollectActive(ctx context.Context, policy Policy, observer 
 func (m *Maintainer) collectVisits(ctx context.Context, visits []visit, policy Policy, observer Observer) {
 	m.stats.pendingRepositoryCount.Add(int64(len(visits)))
 	var group errgroup.Group
-	group.SetLimit(sweepConcurrency)
+	group.SetLimit(m.options.CollectionConcurrency)
 	for _, visit := range visits {
 		group.Go(func() error {
 			defer m.stats.pendingRepositoryCount.Add(-1)

@@ -109,13 +109,13 @@ func (v *visit) addUpload(modifiedAt time.Time) {
 const visitBackoffStep = time.Hour
 
 // getPeriod returns the number of sweeps per visit of the repository, or 0 if nothing can be due.
-func (v *visit) getPeriod(grace, interval time.Duration) int64 {
+func (v *visit) getPeriod(grace, interval time.Duration, now time.Time) int64 {
 	switch {
 	case len(v.dueMarkers) > 0:
 		return 1
-	case hasElapsed(grace, v.newestUpload):
-		return 1 + int64(max(time.Since(v.newestUpload)-grace, 0)/visitBackoffStep)
-	case hasElapsed(2*grace, v.oldestUpload):
+	case hasElapsed(grace, v.newestUpload, now):
+		return 1 + int64(max(now.Sub(v.newestUpload)-grace, 0)/visitBackoffStep)
+	case hasElapsed(2*grace, v.oldestUpload, now):
 		// The repository is busy. A visit reads the slots of one grace period, so it gets one per period.
 		return max(int64(grace/interval), 1)
 	default:

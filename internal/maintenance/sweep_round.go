@@ -60,7 +60,7 @@ func (r sweepRound) claimPage(ctx context.Context, pageIndex uint64, nextCursor 
 func (r sweepRound) selectVisits(visits []visit, grace time.Duration) []visit {
 	roundIndex := r.start.UnixNano() / int64(r.interval)
 	return slices.DeleteFunc(visits, func(visit visit) bool {
-		period := visit.getPeriod(grace, r.interval)
+		period := visit.getPeriod(grace, r.interval, r.readTime())
 		return period == 0 || (roundIndex+int64(crc32.ChecksumIEEE([]byte(visit.name))))%period != 0
 	})
 }

@@ -13,8 +13,10 @@ const (
 	initialBackoff = 10 * time.Millisecond
 	maxBackoff     = time.Second
 	// retryPeriod counts from a call's first failure, so that neither a long
-	// transfer nor a paused process uses it up.
-	retryPeriod = 10 * time.Second
+	// transfer nor a paused process uses it up. It restarts with every answer to
+	// another call, up to maxRetryPeriod: a store that answers is only congested.
+	retryPeriod    = 10 * time.Second
+	maxRetryPeriod = time.Minute
 	// outageFailureCount consecutive failures, across all calls, mean an outage.
 	outageFailureCount = 16
 	// outageRetryInterval separates any two retries during an outage.
@@ -32,6 +34,7 @@ type Retrier struct {
 	mutex               sync.Mutex
 	consecutiveFailures int
 	nextOutageRetry     time.Time
+	lastAnswerAt        time.Time
 }
 
 // Wrap returns a Store that retries the requests of store.
@@ -46,15 +49,15 @@ func (r *Retrier) Wrap(store Store) Store {
 }
 
 // Run calls attempt until its error is not ErrTransient. It returns
-// ErrUnavailable once retryPeriod has passed since the first failure.
+// ErrUnavailable once the retry period has ended.
 func (r *Retrier) Run(ctx context.Context, attempt func(context.Context) error) error {
 	err := attempt(ctx)
 	if !r.recordResult(err) {
 		return err
 	}
-	deadline := time.Now().Add(retryPeriod)
+	firstFailureAt := time.Now()
 	retryContext := context.WithValue(ctx, retriedKey{}, true)
-	for backoff := initialBackoff; time.Now().Before(deadline); backoff = min(2*backoff, maxBackoff) {
+	for backoff := initialBackoff; r.isInRetryPeriod(firstFailureAt); backoff = min(2*backoff, maxBackoff) {
 		select {
 		case <-time.After(backoff/2 + r.drawJitter(backoff/2)):
 		case <-ctx.Done():
@@ -68,7 +71,14 @@ func (r *Retrier) Run(ctx context.Context, attempt func(context.Context) error) 
 		}
 	}
 	// The cause is not wrapped, so that an enclosing Run does not retry it.
-	return fmt.Errorf("%w after %s of retries: %s", ErrUnavailable, retryPeriod, err.Error())
+	return fmt.Errorf("%w after %s of retries: %s", ErrUnavailable, time.Since(firstFailureAt).Round(time.Second), err.Error())
+}
+
+func (r *Retrier) isInRetryPeriod(firstFailureAt time.Time) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	elapsed := time.Since(firstFailureAt)
+	return elapsed < retryPeriod || elapsed < maxRetryPeriod && time.Since(r.lastAnswerAt) < retryPeriod
 }
 
 func (r *Retrier) drawJitter(limit time.Duration) time.Duration {
@@ -86,7 +96,7 @@ func (r *Retrier) recordResult(err error) bool {
 	if transient {
 		r.consecutiveFailures++
 	} else if isConclusive(err) {
-		r.consecutiveFailures = 0
+		r.consecutiveFailures, r.lastAnswerAt = 0, time.Now()
 	}
 	return transient
 }

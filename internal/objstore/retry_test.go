@@ -76,6 +76,24 @@ func TestRetrierCompletesWaitingCallsAfterAnOutage(t *testing.T) {
 	})
 }
 
+func TestRetrierContinuesWhileTheStoreAnswersOtherCalls(t *testing.T) {
+	for congestionTime, expectedErr := range map[time.Duration]error{40 * time.Second: nil, time.Hour: objstore.ErrUnavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			var retrier objstore.Retrier
+			start := time.Now()
+			err := retrier.Run(t.Context(), func(ctx context.Context) error {
+				require.NoError(t, retrier.Run(ctx, func(context.Context) error { return nil }))
+				if time.Since(start) < congestionTime {
+					return objstore.ErrTransient
+				}
+				return nil
+			})
+			require.ErrorIs(t, err, expectedErr)
+			assert.LessOrEqual(t, time.Since(start), 61*time.Second)
+		})
+	}
+}
+
 func TestRetrierRepeatsAnAttemptThatSpannedAPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var retrier objstore.Retrier

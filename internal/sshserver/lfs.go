@@ -9,6 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/auth"
 	"github.com/veltrane/packlog/internal/httperror"
 	"github.com/veltrane/packlog/internal/lfs"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/reponame"
 )
 
@@ -21,6 +22,8 @@ type LFSOptions struct {
 	PublicURL string
 	// SigningKey signs tokens, which the HTTP server must accept.
 	SigningKey ed25519.PrivateKey
+	// Clock dates the tokens.
+	Clock *objstore.Clock
 }
 
 // authenticateLFS prints a token that gives scope on the repository name, and nothing that grant does not give.
@@ -29,7 +32,7 @@ func (s *session) authenticateLFS(grant *auth.Grant, name reponame.Name, scope a
 	if options == nil {
 		return httperror.Errorf(http.StatusNotImplemented, "Git LFS over SSH is not enabled on this server; set lfs.url to the repository's HTTP URL followed by /info/lfs")
 	}
-	narrowed := auth.Grant{Subject: grant.Subject, Scope: scope, Repositories: []string{string(name)}, ExpiresAt: time.Now().Add(lfsTokenTTL)}
+	narrowed := auth.Grant{Subject: grant.Subject, Scope: scope, Repositories: []string{string(name)}, ExpiresAt: options.Clock.ReadTime().Add(lfsTokenTTL)}
 	if scope == auth.ScopeWrite {
 		narrowed.Refs = grant.Refs
 	}
@@ -43,6 +46,6 @@ func (s *session) authenticateLFS(grant *auth.Grant, name reponame.Name, scope a
 	return json.NewEncoder(s).Encode(lfs.Action{
 		URL:       lfs.GetEndpointURL(options.PublicURL, name),
 		Header:    map[string]string{"Authorization": "Bearer " + token},
-		ExpiresIn: int(time.Until(narrowed.ExpiresAt).Seconds()),
+		ExpiresIn: int(narrowed.ExpiresAt.Sub(options.Clock.ReadTime()).Seconds()),
 	})
 }

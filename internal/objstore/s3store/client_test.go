@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
@@ -19,13 +20,17 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 )
 
+func getTestOptions(endpoint string) Options {
+	return Options{
+		URL: "s3://bucket/git", Endpoint: endpoint, Region: "test",
+		Credentials: credentials.NewStaticCredentialsProvider("access", "secret", ""),
+	}
+}
+
 func newTestClient(t testing.TB, handler http.HandlerFunc) *client {
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
-	testClient, err := newClient(t.Context(), Options{
-		URL: "s3://bucket/git", Endpoint: server.URL, Region: "test",
-		Credentials: credentials.NewStaticCredentialsProvider("access", "secret", ""),
-	})
+	testClient, err := newClient(t.Context(), getTestOptions(server.URL))
 	require.NoError(t, err)
 	return testClient
 }
@@ -77,10 +82,58 @@ func TestBrokenResponsesAreTransient(t *testing.T) {
 		},
 	} {
 		store := newTestClient(t, handler)
-		store.baseTimeout = 50 * time.Millisecond
+		store.stallTimeout = 50 * time.Millisecond
 		_, err := store.Get(t.Context(), "key", objstore.Range{})
 		assert.ErrorIs(t, err, objstore.ErrTransient, name)
 	}
+}
+
+func TestSlowResponseThatMakesProgressDoesNotTimeOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, err := newClient(t.Context(), getTestOptions("http://store.invalid"))
+		require.NoError(t, err)
+		store.transport = slowTransport{byteCount: 100, interval: defaultStallTimeout / 2}
+		data, err := store.Get(t.Context(), "key", objstore.Range{})
+		require.NoError(t, err)
+		assert.Len(t, data, 100)
+	})
+}
+
+// slowTransport answers with one byte per interval, without a socket.
+type slowTransport struct {
+	byteCount int64
+	interval  time.Duration
+}
+
+func (s slowTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	reader, writer := io.Pipe()
+	go func() {
+		for range s.byteCount {
+			time.Sleep(s.interval)
+			if request.Context().Err() == nil {
+				_, _ = writer.Write([]byte{0})
+			}
+		}
+		writer.CloseWithError(request.Context().Err())
+	}()
+	return &http.Response{StatusCode: http.StatusOK, ContentLength: s.byteCount, Body: reader}, nil
+}
+
+func TestSignaturesFollowTheClockOfTheStore(t *testing.T) {
+	var refusalCount atomic.Int64
+	store := newTestClient(t, func(response http.ResponseWriter, request *http.Request) {
+		storeTime := time.Now().Add(5 * time.Hour).UTC()
+		response.Header().Set("Date", storeTime.Format(http.TimeFormat))
+		signedAt, _ := time.Parse("20060102T150405Z", request.Header.Get("X-Amz-Date"))
+		if storeTime.Sub(signedAt).Abs() > 15*time.Minute {
+			refusalCount.Add(1)
+			writeError(response, http.StatusForbidden, "RequestTimeTooSkewed")
+		}
+	})
+	for range 3 {
+		require.NoError(t, store.retrier.Wrap(store).Create(t.Context(), "key", []byte("data")))
+	}
+	assert.EqualValues(t, 1, refusalCount.Load())
 }
 
 func TestDeleteReportsFailuresInsideStatus200(t *testing.T) {

@@ -64,6 +64,9 @@ func (c *client) classifyResponse(method string, result response) error {
 			cache.Invalidate()
 		}
 		err.class = objstore.ErrTransient
+	case err.code == "RequestTimeTooSkewed" && result.header.Get("Date") != "":
+		// This answer has corrected the clock.
+		err.class = objstore.ErrTransient
 	case isTransient(method, err):
 		err.class = objstore.ErrTransient
 	}

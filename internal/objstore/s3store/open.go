@@ -39,6 +39,8 @@ type Options struct {
 	Region string
 	// Credentials defaults to the AWS SDK's credential chain.
 	Credentials aws.CredentialsProvider
+	// Clock dates the signatures, and gets a sample from every answer. Nil selects a private one.
+	Clock *objstore.Clock
 	// Observe is called after every attempt of every request.
 	Observe func(objstore.Observation)
 	// DisableHedging makes request counts and latencies exact. It is off because
@@ -83,14 +85,15 @@ func newClient(ctx context.Context, options Options) (*client, error) {
 		userAgent += " app/" + awsConfig.AppID
 	}
 	return &client{
-		bucketURL:   *bucketURL,
-		keyPrefix:   keyPrefix,
-		region:      region,
-		userAgent:   []string{userAgent},
-		credentials: awsConfig.Credentials,
-		signer:      v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }),
-		transport:   newTransport(awsConfig),
-		baseTimeout: defaultBaseTimeout,
+		bucketURL:    *bucketURL,
+		keyPrefix:    keyPrefix,
+		region:       region,
+		userAgent:    []string{userAgent},
+		credentials:  awsConfig.Credentials,
+		signer:       v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }),
+		transport:    newTransport(awsConfig),
+		stallTimeout: defaultStallTimeout,
+		clock:        cmp.Or(options.Clock, new(objstore.Clock)),
 	}, nil
 }
 
@@ -155,8 +158,8 @@ func resolveBucketURL(endpoint, region, bucket string) (*url.URL, error) {
 func newTransport(awsConfig aws.Config) *http.Transport {
 	transport := &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         (&net.Dialer{Timeout: defaultBaseTimeout}).DialContext,
-		TLSHandshakeTimeout: defaultBaseTimeout,
+		DialContext:         (&net.Dialer{Timeout: defaultStallTimeout}).DialContext,
+		TLSHandshakeTimeout: defaultStallTimeout,
 		MaxIdleConnsPerHost: maxIdleConnections,
 		IdleConnTimeout:     idleConnectionTimeout,
 		DisableCompression:  true,

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -20,31 +19,24 @@ import (
 )
 
 const (
-	// An attempt may take defaultBaseTimeout plus the time to transfer its
-	// bytes at minBytesPerSecond, in each direction.
-	defaultBaseTimeout = 5 * time.Second
-	minBytesPerSecond  = 128 << 10
-	// unknownResponseSize stands in for a missing Content-Length in the timeout.
-	unknownResponseSize = 1 << 20
 	// maxBufferedBody is the size up to which a body is read once, into memory.
 	maxBufferedBody = 256 << 10
 	emptyBodyHash   = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
 )
 
-var errAttemptTimeout = errors.New("request timed out")
-
 // client implements objstore.Store with one attempt per call. Only the requests
 // of a multipart upload are retried here, so that a failure costs one part.
 type client struct {
-	bucketURL   url.URL
-	keyPrefix   string
-	region      string
-	userAgent   []string
-	credentials aws.CredentialsProvider
-	signer      *v4.Signer
-	transport   http.RoundTripper
-	baseTimeout time.Duration
-	retrier     objstore.Retrier
+	bucketURL    url.URL
+	keyPrefix    string
+	region       string
+	userAgent    []string
+	credentials  aws.CredentialsProvider
+	signer       *v4.Signer
+	transport    http.RoundTripper
+	stallTimeout time.Duration
+	clock        *objstore.Clock
+	retrier      objstore.Retrier
 }
 
 type request struct {
@@ -94,27 +86,30 @@ func (c *client) describeError(r request, err error) error {
 }
 
 func (c *client) exchangeWithTimeout(httpRequest *http.Request, processingTime time.Duration, cancel context.CancelCauseFunc) (response, error) {
-	timer := time.AfterFunc(processingTime+c.getTimeout(httpRequest.ContentLength), func() { cancel(errAttemptTimeout) })
+	timeout := c.stallTimeout + processingTime
+	requestTimeout := timeout + getDrainTime(httpRequest.ContentLength)
+	sentAt, timer := time.Now(), time.AfterFunc(requestTimeout, func() { cancel(errStalled) })
 	defer timer.Stop()
+	if httpRequest.ContentLength > maxBufferedBody {
+		httpRequest.Body = progressReader{httpRequest.Body, timer, requestTimeout}
+	}
 	httpResponse, err := c.transport.RoundTrip(httpRequest)
 	if err != nil {
 		return response{}, err
 	}
 	defer httpResponse.Body.Close()
-	result := response{status: httpResponse.StatusCode, header: httpResponse.Header}
+	if storeTime, err := http.ParseTime(httpResponse.Header.Get("Date")); err == nil {
+		c.clock.AddSample(storeTime, sentAt)
+	}
+	timer.Reset(timeout)
+	result, body := response{status: httpResponse.StatusCode, header: httpResponse.Header}, progressReader{httpResponse.Body, timer, timeout}
 	if httpResponse.ContentLength < 0 {
-		timer.Reset(processingTime + c.getTimeout(unknownResponseSize))
-		result.body, err = io.ReadAll(httpResponse.Body)
+		result.body, err = io.ReadAll(body)
 		return result, err
 	}
-	timer.Reset(c.getTimeout(httpResponse.ContentLength))
 	result.body = make([]byte, httpResponse.ContentLength)
-	_, err = io.ReadFull(httpResponse.Body, result.body)
+	_, err = io.ReadFull(body, result.body)
 	return result, err
-}
-
-func (c *client) getTimeout(byteCount int64) time.Duration {
-	return c.baseTimeout + time.Duration(byteCount/minBytesPerSecond)*time.Second
 }
 
 func (c *client) buildSignedRequest(ctx context.Context, r request) (*http.Request, error) {
@@ -141,7 +136,7 @@ func (c *client) buildSignedRequest(ctx context.Context, r request) (*http.Reque
 	}
 	header["X-Amz-Content-Sha256"] = []string{bodyHash}
 	header["User-Agent"] = c.userAgent
-	return httpRequest, c.signer.SignHTTP(ctx, credentials, httpRequest, bodyHash, "s3", c.region, time.Now())
+	return httpRequest, c.signer.SignHTTP(ctx, credentials, httpRequest, bodyHash, "s3", c.region, c.clock.ReadTime())
 }
 
 // attachBody returns the SHA-256 of body, which the store verifies: a slot that

@@ -1,0 +1,52 @@
+package objstore
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxClockSkew is the largest difference from the store's clock at which the
+	// system clock, which is more precise, is used.
+	maxClockSkew = 30 * time.Second
+	// maxClockSampleAge discards the answers that a slow link or a pause has delayed.
+	maxClockSampleAge = 10 * time.Second
+)
+
+// Clock is a wall clock that follows the store's, so that a machine with a wrong
+// system clock still signs valid requests and agrees with the other instances
+// on expiry times. The zero value reads the system clock until the first sample.
+// See journal/clock-skew.md.
+type Clock struct {
+	sample atomic.Pointer[clockSample]
+}
+
+type clockSample struct {
+	storeTime time.Time
+	// takenAt has a monotonic reading, so a step of the system clock does not move the estimate.
+	takenAt time.Time
+}
+
+// AddSample records the storeTime in an answer to a request that was sent at sentAt.
+func (c *Clock) AddSample(storeTime, sentAt time.Time) {
+	if time.Since(sentAt) <= maxClockSampleAge {
+		c.sample.Store(&clockSample{storeTime: storeTime, takenAt: time.Now()})
+	}
+}
+
+// GetSkew returns how far the system clock is ahead of the store's, or 0 if that is within maxClockSkew.
+func (c *Clock) GetSkew() time.Duration {
+	sample := c.sample.Load()
+	if sample == nil {
+		return 0
+	}
+	now := time.Now()
+	skew := now.Round(0).Sub(sample.storeTime.Add(now.Sub(sample.takenAt)))
+	if skew.Abs() <= maxClockSkew {
+		return 0
+	}
+	return skew
+}
+
+// ReadTime returns the system time, corrected by GetSkew.
+func (c *Clock) ReadTime() time.Time { return time.Now().Round(0).Add(-c.GetSkew()) }
