@@ -3,9 +3,12 @@ package repoadmin
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/refname"
+	"github.com/veltrane/packlog/internal/layout"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/reponame"
 	"github.com/veltrane/packlog/internal/repostate"
 )
@@ -73,6 +76,9 @@ func (s *Service) Delete(ctx context.Context, actor string, name reponame.Name) 
 	if err != nil {
 		return nil, err
 	}
+	// During a pause, collection may have deleted the announcement that leads sweeps to
+	// the repository. A failure here does not undo the deletion, so it is not reported.
+	_ = s.store.Put(ctx, layout.GetDueKey(time.Now().Add(time.Minute), name), objstore.NewBody(nil))
 	return &Deletion{Name: name, Slot: state.Slot}, nil
 }
 

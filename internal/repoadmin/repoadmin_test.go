@@ -191,6 +191,20 @@ func TestRenameSucceedsIfTheOldNameIsReusedAtOnce(t *testing.T) {
 	})
 }
 
+func TestSweepFindsADeletionWhoseAnnouncementWasCollected(t *testing.T) {
+	pauseAtEachRequest(t, func(ctx context.Context, paused instance) error {
+		_, err := paused.admin.Delete(ctx, actor, sourceName)
+		return err
+	}, func(_ *testing.T, other instance) {
+		other.RequireCollect(sourceName, purgePolicy)
+	}, func(t *testing.T, store objstore.Store, other instance, err error) {
+		require.NoError(t, err)
+		_, err = other.CollectActive(t.Context(), maintenance.Policy{}, maintenance.Observer{})
+		require.NoError(t, err)
+		require.Empty(t, maintenancetest.ListKeys(t, store, layout.PacksRoot))
+	})
+}
+
 func TestRestoreIncludesPushesInTheSlotOfTheDeletion(t *testing.T) {
 	runWithSource(t, func(t *testing.T, store objstore.Store, other instance) {
 		state := other.Sync(sourceName)
