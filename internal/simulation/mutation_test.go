@@ -127,9 +127,12 @@ func writeOverlay(t *testing.T, patches []patch) string {
 		require.NoError(t, err)
 		source, err := os.ReadFile(path)
 		require.NoError(t, err)
-		require.True(t, strings.Contains(string(source), change.original), "%s no longer contains %q", change.path, change.original)
+		patched := strings.Replace(string(source), change.original, change.replacement, 1)
+		if patched == string(source) {
+			t.Fatalf("%s no longer contains %q", change.path, change.original)
+		}
 		replacements[path] = filepath.Join(directory, strings.ReplaceAll(change.path, "/", "_"))
-		require.NoError(t, os.WriteFile(replacements[path], []byte(strings.Replace(string(source), change.original, change.replacement, 1)), 0o600))
+		require.NoError(t, os.WriteFile(replacements[path], []byte(patched), 0o600))
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
 	require.NoError(t, err)
