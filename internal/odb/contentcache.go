@@ -1,46 +1,34 @@
 package odb
 
-import "sync"
+import (
+	"sync"
 
-const (
-	// maxGenerationBytes limits each of the two generations of a contentCache.
-	maxGenerationBytes = 16 << 20
-	contentOverhead    = 64
+	"github.com/veltrane/packlog/internal/odb/memcache"
 )
 
-// contentCache holds the inflated objects that one view used last, mostly as
-// delta bases. A walk reuses an object for a while and then never again, so
-// eviction goes by recency alone: a full generation replaces the previous one.
+const (
+	maxContentCacheBytes  = 32 << 20
+	maxCachedContentBytes = maxContentCacheBytes / 4
+)
+
+// contentCache holds the inflated objects of one view. It is safe for concurrent use.
 type contentCache struct {
-	mutex             sync.Mutex
-	current, previous map[location][]byte
-	currentBytes      int
+	mutex   sync.Mutex
+	entries memcache.ContentCache[location]
 }
 
-// get returns nil if the object is not cached.
-func (c *contentCache) get(at location) []byte {
+// getContent returns nil if the object is not cached.
+func (c *contentCache) getContent(at location) []byte {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	content := c.current[at]
-	if content == nil {
-		if content = c.previous[at]; content != nil {
-			c.addToCurrent(at, content)
-		}
-	}
+	content, _ := c.entries.Get(at)
 	return content
 }
 
-func (c *contentCache) set(at location, content []byte) {
-	if len(content) <= maxGenerationBytes/2 {
+func (c *contentCache) setContent(at location, content []byte) {
+	if len(content) <= maxCachedContentBytes {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.addToCurrent(at, content)
+		c.entries.Set(at, content)
 	}
-}
-
-func (c *contentCache) addToCurrent(at location, content []byte) {
-	if c.currentBytes += len(content) + contentOverhead; c.current == nil || c.currentBytes > maxGenerationBytes {
-		c.current, c.previous, c.currentBytes = map[location][]byte{}, c.current, len(content)+contentOverhead
-	}
-	c.current[at] = content
 }

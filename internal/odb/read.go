@@ -67,7 +67,7 @@ func (v *view) loadChain(access *blockcache.Access, at location) (chain deltaCha
 	var spans []blockcache.Span
 	for packStart := at - position; position != storedpack.NoBase; {
 		link := chainLink{at: packStart + position}
-		if chain.base = v.contents.get(link.at); chain.base != nil {
+		if chain.base = v.contents.getContent(link.at); chain.base != nil {
 			break
 		}
 		if err := chain.stored.ReadRow(access, position, &link.row); err != nil {
@@ -101,7 +101,7 @@ func (v *view) readContent(access *blockcache.Access, at location) ([]byte, erro
 			return nil, chain.stored.NewDamageError("object %s: %w", link.row.GetID(), err)
 		}
 		if link.row.Type == object.TypeTree || index > 0 || link.row.Base != storedpack.NoBase {
-			v.contents.set(link.at, content)
+			v.contents.setContent(link.at, content)
 		}
 	}
 	return content, nil

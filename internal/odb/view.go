@@ -26,6 +26,7 @@ type view struct {
 
 func (c *Cache) newView(packs *packList) *view {
 	created := &view{packs: packs, derived: c.derived, opened: make([]atomic.Pointer[storedpack.Pack], len(packs.ordered))}
+	created.contents.entries = memcache.NewContentCache[location](maxContentCacheBytes)
 	created.reader = c.blocks.NewReader(created.planReadAhead)
 	return created
 }

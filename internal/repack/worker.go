@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/odb/memcache"
 )
 
 // worker reads and rewrites objects in one goroutine. Concurrent workers must
@@ -17,7 +18,7 @@ type worker struct {
 	*catalog
 	// memoryLimit is the worker's share of Options.MemoryLimit.
 	memoryLimit int64
-	cache       contentCache
+	cache       memcache.ContentCache[int32]
 	deltaIndex  pack.DeltaIndex
 	// Scratch buffers.
 	encoded, delta []byte
@@ -26,7 +27,7 @@ type worker struct {
 // newWorker returns one of workerCount workers.
 func (c *catalog) newWorker(workerCount int) *worker {
 	memoryLimit := c.options.MemoryLimit / int64(workerCount)
-	return &worker{catalog: c, memoryLimit: memoryLimit, cache: newContentCache(memoryLimit / 2)}
+	return &worker{catalog: c, memoryLimit: memoryLimit, cache: memcache.NewContentCache[int32](memoryLimit / 2)}
 }
 
 // fitsWorker reports whether one of workerCount workers has the memory to compare
@@ -63,7 +64,7 @@ func (w *worker) readContent(index int32) ([]byte, error) {
 	var content []byte
 	var chain []int32
 	for ; index != noNode; index = w.nodes[index].base {
-		if cached, found := w.cache.getContent(index); found {
+		if cached, found := w.cache.Get(index); found {
 			content = cached
 			break
 		}
@@ -74,7 +75,7 @@ func (w *worker) readContent(index int32) ([]byte, error) {
 		if content, err = w.decodeEntry(&w.nodes[index], content); err != nil {
 			return nil, fmt.Errorf("read object %s: %w", w.nodes[index].ID, err)
 		}
-		w.cache.addContent(index, content)
+		w.cache.Set(index, content)
 	}
 	return content, nil
 }

@@ -1,5 +1,5 @@
-// Package memcache is a size-limited in-memory cache that also drops idle
-// entries. It holds a timer only while it has entries, and no goroutine.
+// Package memcache has two size-limited in-memory caches: Cache, which the
+// requests of a process share, and ContentCache, which belongs to one task.
 package memcache
 
 import (
@@ -23,7 +23,8 @@ type Options[K comparable, V any] struct {
 	OnEviction func(key K, value V)
 }
 
-// Cache is safe for concurrent use.
+// Cache also drops idle entries. It holds a timer only while it has entries,
+// and no goroutine. It is safe for concurrent use.
 type Cache[K comparable, V any] struct {
 	options Options[K, V]
 	entries *otter.Cache[K, *entry[V]]
