@@ -32,7 +32,7 @@ func (t *transaction) checkClosure(ctx context.Context) ([]object.ID, error) {
 	}
 	var unprotectedBases []pack.Entry
 	for index, info := range infos[len(references):] {
-		if isAbsent(info) || info.Condemned {
+		if info.IsAbsent() || info.Condemned {
 			unprotectedBases = append(unprotectedBases, t.thinBases[index])
 		}
 	}
@@ -69,7 +69,7 @@ func (t *transaction) checkReferences(references []typedID, infos []odb.Info) (c
 	for index, reference := range references {
 		info := infos[index]
 		switch {
-		case isAbsent(info):
+		case info.IsAbsent():
 			return nil, t.newMissingObjectRejection(reference)
 		case reference.objectType == anyType:
 			t.tipTypes[reference.id] = info.Type

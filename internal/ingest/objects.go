@@ -48,7 +48,7 @@ func (r *objectReader) lookUp(ctx context.Context, ids []object.ID) ([]odb.Info,
 	}
 	var otherIDs []object.ID
 	for index, id := range ids {
-		if isAbsent(infos[index]) {
+		if infos[index].IsAbsent() {
 			otherIDs = append(otherIDs, id)
 		} else {
 			r.isRecent[id] = true
@@ -59,7 +59,7 @@ func (r *objectReader) lookUp(ctx context.Context, ids []object.ID) ([]odb.Info,
 		return nil, err
 	}
 	for index := range infos {
-		if isAbsent(infos[index]) {
+		if infos[index].IsAbsent() {
 			infos[index], otherInfos = otherInfos[0], otherInfos[1:]
 		}
 	}

@@ -85,7 +85,7 @@ func (t *transaction) lookUpBases(ctx context.Context, ids []object.ID) (infos [
 			return err
 		}
 		// On fresh state an absent base is left to the indexer, because the pack itself may hold it.
-		if slices.ContainsFunc(infos, isAbsent) {
+		if slices.ContainsFunc(infos, odb.Info.IsAbsent) {
 			return errAbsentBase
 		}
 		return nil
@@ -98,14 +98,12 @@ func (t *transaction) lookUpBases(ctx context.Context, ids []object.ID) (infos [
 
 var errAbsentBase = newRejection("", "a delta base is absent")
 
-func isAbsent(info odb.Info) bool { return info.Type == 0 }
-
 // splitIntoBatches groups the present objects among ids by maxPrefetchSize.
 func splitIntoBatches(ids []object.ID, infos []odb.Info) [][]object.ID {
 	var batches [][]object.ID
 	var batchSize int64
 	for index, info := range infos {
-		if isAbsent(info) {
+		if info.IsAbsent() {
 			continue
 		}
 		if batchSize += info.Size; batches == nil || batchSize > maxPrefetchSize {

@@ -42,7 +42,7 @@ type garbagePlan struct {
 
 // listUnprotected returns the objects that are neither live nor pinned in state.
 func listUnprotected(objects []storedObject, state *repostate.State) []storedObject {
-	isProtected := newKeySet(state.GetProtectedPacks())
+	isProtected := state.GetProtectedKeys()
 	var unprotected []storedObject
 	for _, stored := range objects {
 		if !isProtected[stored.key] {

@@ -46,16 +46,8 @@ func listKeys(packs []*repostate.Pack) []string {
 
 // newPackMatcher returns a predicate that is true of a pack whose key is that of one of packs.
 func newPackMatcher(packs []*repostate.Pack) func(*repostate.Pack) bool {
-	keys := newKeySet(packs)
+	keys := repostate.NewKeySet(packs)
 	return func(pack *repostate.Pack) bool { return keys[pack.Key] }
-}
-
-func newKeySet(packs []*repostate.Pack) map[string]bool {
-	keys := make(map[string]bool, len(packs))
-	for _, pack := range packs {
-		keys[pack.Key] = true
-	}
-	return keys
 }
 
 func compareAges(left, right *repostate.Pack) int { return cmp.Compare(left.AddedAt, right.AddedAt) }

@@ -147,8 +147,9 @@ func (c *collection) isSoleUser(ctx context.Context, source repostate.Source) (b
 	if !found || state.Exists() && state.CreatedSlot <= pin.Slot {
 		return false, nil
 	}
+	isLive := repostate.NewKeySet(state.Packs)
 	isOtherUse := func(retained repostate.RetainedPack) bool {
-		return pin.Covers(retained) && (newKeySet(state.Packs)[retained.Pack.Key] ||
+		return pin.Covers(retained) && (isLive[retained.Pack.Key] ||
 			slices.ContainsFunc(state.Pins, func(other repostate.Pin) bool { return other.ID != pin.ID && other.Covers(retained) }))
 	}
 	if slices.ContainsFunc(state.Retained, isOtherUse) {

@@ -21,7 +21,7 @@ func (c *collection) listRoots(ctx context.Context, state *repostate.State, obje
 		return nil, 0, err
 	}
 	for index, info := range infos {
-		if info.Type != 0 {
+		if !info.IsAbsent() {
 			roots = append(roots, discarded[index])
 		}
 	}

@@ -37,7 +37,7 @@ func (c *collection) deleteVolumes(ctx context.Context) error {
 func isVolumeGarbage(prefix string, state *repostate.State) bool {
 	createdSlot, ok := layout.ParseVolumeKey(prefix)
 	isDeleted := createdSlot < state.CreatedSlot || createdSlot == state.CreatedSlot && !state.Exists()
-	return ok && isDeleted && !newKeySet(state.GetProtectedPacks())[prefix]
+	return ok && isDeleted && !state.GetProtectedKeys()[prefix]
 }
 
 func (c *collection) deletePrefix(ctx context.Context, prefix string) error {

@@ -20,6 +20,9 @@ type Info struct {
 	Condemned bool
 }
 
+// IsAbsent reports whether no live pack has the object.
+func (i Info) IsAbsent() bool { return i.Type == 0 }
+
 // Lookup returns one Info for each of ids. The whole batch costs the round
 // trips of a single lookup.
 func (s *Snapshot) Lookup(ctx context.Context, ids []object.ID) ([]Info, error) {

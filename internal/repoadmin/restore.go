@@ -96,7 +96,7 @@ func checkRestorable(ctx context.Context, repo *repository.Repository, past *rep
 	if err != nil {
 		return err
 	}
-	if index := slices.IndexFunc(infos, func(info odb.Info) bool { return info.Type == 0 }); index >= 0 {
+	if index := slices.IndexFunc(infos, odb.Info.IsAbsent); index >= 0 {
 		return newRejection(repo.Name, repostate.NotFound, "object %s of slot %d is past its retention period", tips[index], past.Slot)
 	}
 	return nil

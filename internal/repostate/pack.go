@@ -94,6 +94,18 @@ func (s *State) GetProtectedPacks() []*Pack {
 	return packs
 }
 
+// GetProtectedKeys returns the set of the keys of GetProtectedPacks.
+func (s *State) GetProtectedKeys() map[string]bool { return NewKeySet(s.GetProtectedPacks()) }
+
+// NewKeySet returns the set of the keys of packs.
+func NewKeySet(packs []*Pack) map[string]bool {
+	keys := make(map[string]bool, len(packs))
+	for _, pack := range packs {
+		keys[pack.Key] = true
+	}
+	return keys
+}
+
 // NeedsSource reports whether anything that came from source is live or pinned.
 // Once it is false it stays false, and the pin in the source can be removed.
 func (s *State) NeedsSource(source Source) bool {

@@ -44,7 +44,7 @@ func (f *fetch) resolveWants(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if index := slices.IndexFunc(infos, isAbsent); index >= 0 {
+	if index := slices.IndexFunc(infos, odb.Info.IsAbsent); index >= 0 {
 		return newRequestError("not our ref %s", f.request.format.FormatID(wants[index]))
 	}
 	f.query.Wants, err = f.walker.ResolveRoots(ctx, wants)
@@ -62,7 +62,7 @@ func (f *fetch) resolveShallow(ctx context.Context) error {
 	for i, info := range infos {
 		if info.Type == object.TypeCommit {
 			f.query.ClientShallow = append(f.query.ClientShallow, shallow[i])
-		} else if !isAbsent(info) {
+		} else if !info.IsAbsent() {
 			return newRequestError("invalid shallow object %s: it is a %s", shallow[i], info.Type)
 		}
 	}
@@ -87,7 +87,7 @@ func (f *fetch) addHaves(ctx context.Context, haves []object.ID, needsFreshState
 		infos, err = f.objects.Lookup(ctx, haves)
 	}
 	for i, info := range infos {
-		if isAbsent(info) {
+		if info.IsAbsent() {
 			continue
 		}
 		id := haves[i]

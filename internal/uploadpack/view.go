@@ -98,7 +98,7 @@ func (v *view) refreshState(ctx context.Context) error {
 // lookUpFresh is Snapshot.Lookup, except that only fresh state can report an object as absent.
 func (v *view) lookUpFresh(ctx context.Context, ids []object.ID) ([]odb.Info, error) {
 	infos, err := v.objects.Lookup(ctx, ids)
-	if err != nil || v.isFresh || !slices.ContainsFunc(infos, isAbsent) {
+	if err != nil || v.isFresh || !slices.ContainsFunc(infos, odb.Info.IsAbsent) {
 		return infos, err
 	}
 	if err := v.refreshState(ctx); err != nil {
@@ -110,11 +110,9 @@ func (v *view) lookUpFresh(ctx context.Context, ids []object.ID) ([]odb.Info, er
 func (v *view) keepPresentObjects(ctx context.Context, ids []object.ID) (present []object.ID, err error) {
 	infos, err := v.objects.Lookup(ctx, ids)
 	for i, info := range infos {
-		if !isAbsent(info) {
+		if !info.IsAbsent() {
 			present = append(present, ids[i])
 		}
 	}
 	return present, err
 }
-
-func isAbsent(info odb.Info) bool { return info.Type == 0 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/odb"
@@ -115,16 +116,8 @@ func (c *checker) checkContent(ctx context.Context) error {
 
 // hasReleasedPack reports whether a pack or volume of earlier is no longer protected.
 func (c *checker) hasReleasedPack(earlier *repostate.State) bool {
-	isProtected := make(map[string]bool)
-	for _, pack := range c.state.GetProtectedPacks() {
-		isProtected[pack.Key] = true
-	}
-	for _, pack := range earlier.GetProtectedPacks() {
-		if !isProtected[pack.Key] {
-			return true
-		}
-	}
-	return false
+	isProtected := c.state.GetProtectedKeys()
+	return slices.ContainsFunc(earlier.GetProtectedPacks(), func(pack *repostate.Pack) bool { return !isProtected[pack.Key] })
 }
 
 func (c *checker) addProblem(kind, subject, format string, arguments ...any) {

@@ -60,7 +60,7 @@ func (i *Instance) Push(name reponame.Name, branch string, from, to Commit) repo
 func (i *Instance) HasObject(name reponame.Name, id object.ID) bool {
 	infos, err := i.Open(name).OpenObjects(i.Sync(name)).Lookup(i.t.Context(), []object.ID{id})
 	require.NoError(i.t, err)
-	return infos[0].Type != 0
+	return !infos[0].IsAbsent()
 }
 
 // StartFork pins the packs of source, and returns the operation that creates fork from them.
