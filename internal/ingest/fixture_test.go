@@ -14,9 +14,9 @@ import (
 	"github.com/veltrane/packlog/internal/ingest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
-	"github.com/veltrane/packlog/internal/odb"
 	"github.com/veltrane/packlog/internal/repolog"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repotest"
 	"github.com/veltrane/packlog/internal/repostate"
 )
 
@@ -113,16 +113,7 @@ func runWithStore(t *testing.T, test func(t *testing.T, store objstore.Store)) {
 
 func startInstance(t *testing.T, store objstore.Store, options ingest.Options) *instance {
 	recorder := storetest.NewRecorder(store, storeLatency)
-	cache, err := odb.NewCache(recorder, odb.CacheOptions{})
-	require.NoError(t, err)
-	logs := repolog.NewClient(recorder, repolog.Options{})
-	manager := repository.NewManager(logs, cache, repository.Options{})
-	t.Cleanup(func() {
-		manager.Close()
-		logs.Close()
-		cache.Close()
-	})
-	return &instance{t: t, recorder: recorder, repo: manager.Open("team/project"), service: ingest.NewService(options)}
+	return &instance{t: t, recorder: recorder, repo: repotest.OpenRepository(t, recorder), service: ingest.NewService(options)}
 }
 
 func (i *instance) push(request ingest.Request) repolog.Result {

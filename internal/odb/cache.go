@@ -55,7 +55,6 @@ type CacheStats = blockcache.Stats
 // keyed by pack, and only a state that lists a pack can reach them.
 type Cache struct {
 	options CacheOptions
-	store   objstore.Store
 	blocks  *blockcache.Cache
 	derived *memcache.Cache[derivedKey, any]
 }
@@ -71,7 +70,6 @@ func NewCache(store objstore.Store, options CacheOptions) (*Cache, error) {
 	derivedBytes := options.MemoryBytes / derivedShare
 	return &Cache{
 		options: options,
-		store:   store,
 		blocks: blockcache.New(store, blockcache.Options{
 			MemoryBytes: options.MemoryBytes - derivedBytes, IdleTimeout: options.IdleTimeout,
 			DiskBytes: options.DiskBytes, DiskDirectory: options.Directory,

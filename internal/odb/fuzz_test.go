@@ -48,7 +48,7 @@ func FuzzTrailer(fuzz *testing.F) {
 			_ = plan.Write(f.ctx, io.Discard)
 		}
 		cloneErr := cloneAll(f, snapshot, io.Discard)
-		if snapshot.VerifyPack(f.ctx, stored) == nil {
+		if snapshot.VerifyPack(f.ctx, f.bucket, stored) == nil {
 			require.NoError(t, cloneErr)
 			f.requirePack(ids, f.writePack(f.selectHistory(snapshot, f.commits, nil), odb.PackOptions{OffsetDeltas: true}))
 		}

@@ -37,7 +37,7 @@ func TestRandomRepositoriesMatchTheModel(t *testing.T) {
 			f.addRandomPacks()
 			cache := f.newCache(odb.CacheOptions{MemoryBytes: pickRandom(f.random, []int64{1, 1 << 30})})
 			for _, stored := range f.state.Packs {
-				require.NoError(t, f.openSnapshot(cache).VerifyPack(f.ctx, stored))
+				require.NoError(t, f.openSnapshot(cache).VerifyPack(f.ctx, f.bucket, stored))
 			}
 			checkObjects(f, f.openSnapshot(cache))
 			checkCommits(f, f.openSnapshot(cache))

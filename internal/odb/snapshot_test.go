@@ -3,12 +3,12 @@ package odb_test
 import (
 	"bytes"
 	"io"
-	"os/exec"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/git/gittest"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/odb"
 )
@@ -92,17 +92,10 @@ func TestCloneOfOnePackCopiesItsEntries(t *testing.T) {
 }
 
 func TestStockGitRecoversAStoredPack(t *testing.T) {
-	f, directory := newFixture(t, object.SHA1, 1, 0), t.TempDir()
+	f, git := newFixture(t, object.SHA1, 1, 0), gittest.InitGit(t, object.SHA1)
 	tip := f.addEdit(f.addRootCommit(20, 100), 5)
-	runGit := func(input []byte, arguments ...string) {
-		command := exec.CommandContext(t.Context(), "git", append([]string{"-C", directory}, arguments...)...)
-		command.Stdin = bytes.NewReader(input)
-		output, err := command.CombinedOutput()
-		require.NoError(t, err, "%q", output)
-	}
-	runGit(nil, "init", "--bare", "--object-format=sha1")
-	runGit(f.readStored(f.addCompactedPack(tip)), "index-pack", "--stdin")
-	runGit(nil, "rev-list", "--objects", tip.String())
+	git.Run(t, string(f.readStored(f.addCompactedPack(tip))), "index-pack", "--stdin")
+	git.Run(t, "", "rev-list", "--objects", tip.String())
 }
 
 func TestDeltaBasesShrinkAnIncrementalFetch(t *testing.T) {
@@ -131,12 +124,12 @@ func TestDamageIsAnError(t *testing.T) {
 			for _, data := range [][]byte{damaged, intact[:offset+1]} {
 				f.overwriteStored(stored, data)
 				require.ErrorIs(t, cloneAll(f, f.openColdSnapshot(), io.Discard), odb.ErrDamaged, "offset %d", offset)
-				require.Error(t, f.openColdSnapshot().VerifyPack(f.ctx, stored), "offset %d", offset)
+				require.Error(t, f.openColdSnapshot().VerifyPack(f.ctx, f.bucket, stored), "offset %d", offset)
 			}
 		}
 		intact[stored.Size-1] ^= 1
 		f.overwriteStored(stored, intact)
-		require.ErrorContains(t, f.openColdSnapshot().VerifyPack(f.ctx, stored), "footer")
+		require.ErrorContains(t, f.openColdSnapshot().VerifyPack(f.ctx, f.bucket, stored), "footer")
 	})
 }
 

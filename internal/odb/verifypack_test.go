@@ -24,7 +24,7 @@ import (
 // hashes to its ID in the index, and that the commit graph and the bitmaps
 // agree with the objects. It returns ErrPackMissing if the pack has been
 // deleted. Use a new Cache to be sure that the store is what gets checked.
-func (s *Snapshot) VerifyPack(ctx context.Context, listed *repostate.Pack) error {
+func (s *Snapshot) VerifyPack(ctx context.Context, store objstore.Store, listed *repostate.Pack) error {
 	v := s.openSinglePack(listed).current.Load()
 	stored, err := v.openPack(0)
 	if err != nil {
@@ -33,7 +33,7 @@ func (s *Snapshot) VerifyPack(ctx context.Context, listed *repostate.Pack) error
 	if _, err := io.Copy(io.Discard, blockcache.NewSectionReader(ctx, stored.GetTrailerSpan())); err != nil {
 		return err
 	}
-	if err := s.verifyFooter(ctx, listed, stored); err != nil {
+	if err := verifyFooter(ctx, store, listed, stored); err != nil {
 		return err
 	}
 	entries, err := s.ReadEntries(ctx, listed)
@@ -49,9 +49,9 @@ func (s *Snapshot) VerifyPack(ctx context.Context, listed *repostate.Pack) error
 	return verifyGraph(ctx, v, stored, entries)
 }
 
-func (s *Snapshot) verifyFooter(ctx context.Context, listed *repostate.Pack, stored *storedpack.Pack) error {
+func verifyFooter(ctx context.Context, store objstore.Store, listed *repostate.Pack, stored *storedpack.Pack) error {
 	offset := stored.Checksums.GetFileSize()
-	footer, err := s.cache.store.Get(ctx, listed.Key, objstore.Range{Offset: offset, Length: listed.Size - offset})
+	footer, err := store.Get(ctx, listed.Key, objstore.Range{Offset: offset, Length: listed.Size - offset})
 	switch {
 	case errors.Is(err, objstore.ErrNotFound):
 		return &blockcache.MissingError{Key: listed.Key}

@@ -21,10 +21,10 @@ import (
 	"github.com/veltrane/packlog/internal/ingest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
-	"github.com/veltrane/packlog/internal/odb"
 	"github.com/veltrane/packlog/internal/receivepack"
 	"github.com/veltrane/packlog/internal/repolog"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repotest"
 )
 
 var (
@@ -59,16 +59,7 @@ type server struct {
 }
 
 func startServer(t *testing.T, store objstore.Store, options ingest.Options) *server {
-	cache, err := odb.NewCache(store, odb.CacheOptions{})
-	require.NoError(t, err)
-	logs := repolog.NewClient(store, repolog.Options{})
-	manager := repository.NewManager(logs, cache, repository.Options{})
-	t.Cleanup(func() {
-		manager.Close()
-		logs.Close()
-		cache.Close()
-	})
-	return &server{repo: manager.Open("team/project"), service: receivepack.NewService(ingest.NewService(options), advertise.NewCache(1<<20))}
+	return &server{repo: repotest.OpenRepository(t, store), service: receivepack.NewService(ingest.NewService(options), advertise.NewCache(1<<20))}
 }
 
 func (s *server) receiveRequest(t *testing.T, request []byte) (string, error) {

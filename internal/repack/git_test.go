@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/git/gittest"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/git/pack/packtest"
@@ -18,12 +19,12 @@ import (
 const commitCount = 121
 
 // pushHistory pushes a history of git in steps of 4 commits.
-func pushHistory(t *testing.T, format object.Format, packOptions ...string) (*fixture, *packtest.GitRepository) {
-	f, git := newFixture(t, format), packtest.InitGitRepository(t, format)
-	git.ImportHistory(commitCount)
-	f.pushPack(git.PackObjects(fmt.Sprintf("main~%d", commitCount-1), packOptions...))
+func pushHistory(t *testing.T, format object.Format, packOptions ...string) (*fixture, gittest.Git) {
+	f, git := newFixture(t, format), gittest.InitGit(t, format)
+	packtest.ImportHistory(t, git, commitCount)
+	f.pushPack(packtest.PackObjects(t, git, fmt.Sprintf("main~%d", commitCount-1), packOptions...))
 	for age := commitCount - 1; age > 0; age -= 4 {
-		f.pushPack(git.PackObjects(fmt.Sprintf("main~%d..main~%d", age, age-4), packOptions...))
+		f.pushPack(packtest.PackObjects(t, git, fmt.Sprintf("main~%d..main~%d", age, age-4), packOptions...))
 	}
 	return f, git
 }
@@ -36,10 +37,10 @@ func TestGitReadsEveryOutput(t *testing.T) {
 			f.packs = inputs
 			f.replacePacks(mode, 0)
 			require.Equal(t, name == "optimize", odb.HasGraph(f.packs[0]))
-			clone := packtest.InitGitRepository(t, format)
-			clone.RunGit(f.readLastPack(), "index-pack", "--stdin", "--strict")
-			clone.RunGit(nil, "update-ref", "refs/heads/main", f.options.Tips[0].String())
-			require.Empty(t, string(clone.RunGit(nil, "fsck", "--full")))
+			clone := gittest.InitGit(t, format)
+			clone.Run(t, string(f.readLastPack()), "index-pack", "--stdin", "--strict")
+			clone.Run(t, "", "update-ref", "refs/heads/main", f.options.Tips[0].String())
+			require.Empty(t, clone.Run(t, "", "fsck", "--full"))
 		}
 	}
 }
@@ -48,7 +49,7 @@ func TestOptimizedSizeIsCloseToGits(t *testing.T) {
 	for _, packOption := range []string{"--thin", "--window=0"} {
 		f, git := pushHistory(t, object.SHA1, packOption)
 		f.replacePacks(repack.OptimizePacks, 0)
-		require.Less(t, float64(len(f.readLastPack())), 1.2*float64(len(git.PackObjects("main", "--delta-base-offset"))), packOption)
+		require.Less(t, float64(len(f.readLastPack())), 1.2*float64(len(packtest.PackObjects(t, git, "main", "--delta-base-offset"))), packOption)
 	}
 }
 
@@ -56,7 +57,7 @@ func TestOptimizedLayoutServesPartialClonesFromOneRange(t *testing.T) {
 	f, git := pushHistory(t, object.SHA1, "--thin")
 	entries := f.replacePacks(repack.OptimizePacks, 0)
 	var expected, actual []string
-	for line := range strings.Lines(string(git.RunGit(nil, "rev-list", "--objects", "--max-count=1", "main"))) {
+	for line := range strings.Lines(git.Run(t, "", "rev-list", "--objects", "--max-count=1", "main")) {
 		expected, actual = append(expected, line[:40]), append(actual, entries[len(actual)].ID.String())
 	}
 	require.ElementsMatch(t, expected, actual)
@@ -70,7 +71,7 @@ func TestOptimizedLayoutServesPartialClonesFromOneRange(t *testing.T) {
 
 func TestRefTargetsPrecedeTheTrees(t *testing.T) {
 	f, git := pushHistory(t, object.SHA1, "--thin")
-	branch, err := object.SHA1.ParseID(strings.TrimSpace(string(git.RunGit(nil, "rev-parse", "main~50"))))
+	branch, err := object.SHA1.ParseID(strings.TrimSpace(git.Run(t, "", "rev-parse", "main~50")))
 	require.NoError(t, err)
 	tag := object.EncodeTag(object.Tag{Target: branch, TargetType: object.TypeCommit, Name: []byte("v1")})
 	var builder packtest.Builder

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/git/gittest"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/repotest"
@@ -145,7 +146,7 @@ func TestColdFetchOverlapsStoreReads(t *testing.T) {
 	history := repotest.GenerateHistory(t, repotest.HistoryOptions{Seed: 1, CommitCount: 120})
 	wantTip := fmt.Sprintf("want %s\n", history.Commits[119])
 	for name, arguments := range map[string]string{
-		"full":        repotest.FormatLines("want ", history.Commits),
+		"full":        gittest.FormatLines("want ", history.Commits),
 		"one branch":  wantTip,
 		"depth 1":     wantTip + "deepen 1\n",
 		"depth 50":    wantTip + "deepen 50\n",

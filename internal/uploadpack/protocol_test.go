@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/git/gittest"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
@@ -18,7 +19,7 @@ import (
 
 // linearHistory is five commits, <1> to <5>, that each add one file.
 type linearHistory struct {
-	git     repotest.Git
+	git     gittest.Git
 	commits []object.ID
 	store   objstore.Store
 	repo    *repository.Repository
@@ -27,7 +28,7 @@ type linearHistory struct {
 // storeLinearHistory stores <1> to <storedCount> as refs/heads/main.
 func storeLinearHistory(t testing.TB, storedCount int) *linearHistory {
 	t.Helper()
-	history := &linearHistory{git: repotest.InitGit(t, object.SHA1), store: objstore.NewMemory()}
+	history := &linearHistory{git: gittest.InitGit(t, object.SHA1), store: objstore.NewMemory()}
 	var stream strings.Builder
 	for i := range 5 {
 		fmt.Fprintf(&stream, "commit refs/heads/main\ncommitter C <c@example.com> %d +0000\ndata 0\nM 644 inline file%d\ndata 1\n%d\n", 100+i, i, i)

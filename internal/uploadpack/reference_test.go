@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/git/gittest"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/repository"
@@ -83,7 +84,7 @@ func (c *comparison) pickWants(t *testing.T) string {
 	if c.random.IntN(4) == 0 {
 		wants = append(wants, c.history.ResolveRevision(t, strings.TrimSpace(c.pickLine("v1", "nested", "tree", "blob", "main^{tree}"))))
 	}
-	return repotest.FormatLines("want ", wants)
+	return gittest.FormatLines("want ", wants)
 }
 
 func (c *comparison) pickHistoryLimit() string {
@@ -104,9 +105,9 @@ func (c *comparison) createClient(t *testing.T) (lines string, objects map[objec
 		return "", nil
 	}
 	tips := c.pickCommits(2)
-	clone, err := c.askGit(t, repotest.FormatLines("want ", tips)+c.pickLine("", "", "deepen 1", "deepen 4"))
+	clone, err := c.askGit(t, gittest.FormatLines("want ", tips)+c.pickLine("", "", "deepen 1", "deepen 4"))
 	require.NoError(t, err)
-	lines = repotest.FormatLines("have ", tips)
+	lines = gittest.FormatLines("have ", tips)
 	for _, line := range clone.lines {
 		if strings.HasPrefix(line, "shallow ") {
 			lines += line + "\n"

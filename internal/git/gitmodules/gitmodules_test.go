@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/git/gitmodules"
+	"github.com/veltrane/packlog/internal/git/gittest"
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/repository/repotest"
 )
 
 const section = "[submodule \"a\"]\n"
@@ -61,7 +61,7 @@ func TestRandomFilesGetTheVerdictOfGitFsck(t *testing.T) {
 		files[index] = generateFile(random)
 		fmt.Fprintf(&stream, "commit refs/heads/main\ncommitter C <c@example.com> 0 +0000\ndata 0\nM 644 inline .gitmodules\ndata %d\n%s\n", len(files[index]), files[index])
 	}
-	git := repotest.InitGit(t, object.SHA1)
+	git := gittest.InitGit(t, object.SHA1)
 	git.Run(t, stream.String(), "fast-import", "--quiet")
 	_, report, _ := git.TryRun(t, "", "fsck")
 	isRefused := map[string]bool{}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/veltrane/packlog/internal/git/gittest"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack/packtest"
 )
@@ -51,7 +52,7 @@ func TestValidateRefusesInvalidObjects(t *testing.T) {
 
 // TestEntryNamesAgreeWithGit compares the verdict on symbolic links with that of git fsck.
 func TestEntryNamesAgreeWithGit(t *testing.T) {
-	git := packtest.InitGitRepository(t, object.SHA1)
+	git := gittest.InitGit(t, object.SHA1)
 	var builder packtest.Builder
 	builder.AddObject(object.TypeBlob, nil)
 	names := make(map[object.ID]string)
@@ -68,12 +69,12 @@ func TestEntryNamesAgreeWithGit(t *testing.T) {
 			}
 		}
 	}
-	git.RunGit(builder.BuildPack(), "index-pack", "--stdin")
-	_, report := git.TryGit(nil, "fsck", "--strict")
-	require.Error(t, report)
+	git.Run(t, string(builder.BuildPack()), "index-pack", "--stdin")
+	_, report, fsckErr := git.TryRun(t, "", "fsck", "--strict")
+	require.Error(t, fsckErr)
 	for id, name := range names {
 		err := object.ValidateEntryName([]byte(name), object.ModeSymlink)
-		require.Equal(t, strings.Contains(report.Error(), "error in tree "+id.String()), err != nil, "%q", name)
+		require.Equal(t, strings.Contains(report, "error in tree "+id.String()), err != nil, "%q", name)
 	}
 	require.NoError(t, object.ValidateEntryName([]byte(".gitmodules"), object.ModeFile))
 	require.Error(t, object.ValidateEntryName([]byte(".git\\config"), object.ModeFile))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/git/gittest"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/git/pack/packtest"
@@ -18,8 +19,8 @@ import (
 // requireGitAgrees has git index data, and compares its listing with entries.
 func requireGitAgrees(t *testing.T, format object.Format, data []byte, entries []pack.Entry) {
 	t.Helper()
-	git := packtest.InitGitRepository(t, format)
-	git.RunGit(data, "index-pack", "--stdin")
+	git := gittest.InitGit(t, format)
+	git.Run(t, string(data), "index-pack", "--stdin")
 	var actual []string
 	for _, entry := range entries {
 		baseID := format.FormatID(object.ID{})
@@ -29,17 +30,17 @@ func requireGitAgrees(t *testing.T, format object.Format, data []byte, entries [
 		actual = append(actual, fmt.Sprintf("%s %s %d %d %s\n", entry.ID, entry.Type, entry.Size, entry.Length, baseID))
 	}
 	slices.Sort(actual)
-	expected := git.RunGit(nil, "cat-file", "--batch-all-objects",
+	expected := git.Run(t, "", "cat-file", "--batch-all-objects",
 		"--batch-check=%(objectname) %(objecttype) %(objectsize) %(objectsize:disk) %(deltabase)")
-	require.Equal(t, string(expected), strings.Join(actual, ""))
+	require.Equal(t, expected, strings.Join(actual, ""))
 }
 
 func TestIndexAgreesWithGit(t *testing.T) {
 	for _, format := range []object.Format{object.SHA1, object.SHA256} {
-		git := packtest.InitGitRepository(t, format)
-		git.ImportHistory(60)
+		git := gittest.InitGit(t, format)
+		packtest.ImportHistory(t, git, 60)
 		for _, deltaOption := range []string{"--delta-base-offset", "--no-delta-base-offset"} {
-			data := git.PackObjects("main", deltaOption)
+			data := packtest.PackObjects(t, git, "main", deltaOption)
 			var visitCount atomic.Int64
 			validate := func(parsed pack.ParsedObject) error {
 				visitCount.Add(1)
@@ -59,10 +60,10 @@ func TestIndexAgreesWithGit(t *testing.T) {
 
 func TestGitReadsCompletedThinPack(t *testing.T) {
 	for _, format := range []object.Format{object.SHA1, object.SHA256} {
-		git := packtest.InitGitRepository(t, format)
-		git.ImportHistory(60)
-		data := git.PackObjects("main~20..main", "--thin", "--delta-base-offset")
-		completed, entries, err := indexBytes(data, pack.IndexOptions{Format: format, ReadBases: git.ReadBases})
+		git := gittest.InitGit(t, format)
+		packtest.ImportHistory(t, git, 60)
+		data := packtest.PackObjects(t, git, "main~20..main", "--thin", "--delta-base-offset")
+		completed, entries, err := indexBytes(data, pack.IndexOptions{Format: format, ReadBases: packtest.NewBaseReader(t, git)})
 		require.NoError(t, err)
 		require.Greater(t, len(completed), len(data))
 		requireGitAgrees(t, format, completed, entries)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/git/gittest"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/ingest"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -64,7 +65,7 @@ func StoreHistory(t testing.TB, history *History, compactedCount int) objstore.S
 }
 
 // CreateRefs pushes new refs, with the thin pack that git would send from source.
-func CreateRefs(t testing.TB, repo *repository.Repository, source Git, refs map[string]object.ID) {
+func CreateRefs(t testing.TB, repo *repository.Repository, source gittest.Git, refs map[string]object.ID) {
 	t.Helper()
 	state, err := repo.Log.Sync(t.Context())
 	require.NoError(t, err)

@@ -1,3 +1,5 @@
+// Package repotest generates random histories with stock git and stores them
+// in a bucket in memory, so that tests can compare packlog's answers with git's.
 package repotest
 
 import (
@@ -8,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/veltrane/packlog/internal/git/gittest"
 	"github.com/veltrane/packlog/internal/git/object"
 )
 
@@ -38,7 +41,7 @@ type HistoryOptions struct {
 // History is a git repository with branches, merges, reverts, renamed
 // directories, a submodule, and annotated tags of every object type.
 type History struct {
-	Git
+	gittest.Git
 	// Commits is in creation order. Commit i is the value of refs/commits/<i>,
 	// and the last one is refs/heads/main.
 	Commits []object.ID
@@ -52,7 +55,7 @@ func GenerateHistory(t testing.TB, options HistoryOptions) *History {
 		generator.writeCommit(index)
 	}
 	generator.writeRefs()
-	history := &History{Git: InitGit(t, options.Format)}
+	history := &History{Git: gittest.InitGit(t, options.Format)}
 	history.Run(t, generator.stream.String(), "fast-import", "--quiet")
 	history.Commits = history.ListIDs(t, "", "for-each-ref", "--sort=version:refname", "--format=%(objectname)", "refs/commits")
 	for name, target := range map[string]string{"tree": "main^{tree}", "blob": "main:README", "nested": "v0"} {

@@ -1,6 +1,5 @@
-// Package repotest generates random histories with stock git and stores them
-// in a bucket in memory, so that tests can compare packlog's answers with git's.
-package repotest
+// Package gittest runs stock git for the tests that use it as a reference.
+package gittest
 
 import (
 	"bytes"
