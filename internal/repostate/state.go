@@ -119,19 +119,6 @@ type Ref struct {
 func (r Ref) getKey() string  { return r.Name }
 func (r Ref) getSlot() uint64 { return r.Slot }
 
-// LargeObject is one Git LFS object, stored under the key Volume + OID.
-type LargeObject struct {
-	_      struct{} `cbor:",toarray"`
-	OID    string
-	Size   int64
-	Volume string
-	// Slot is the slot that added the object.
-	Slot uint64
-}
-
-func (o LargeObject) getKey() string  { return o.OID }
-func (o LargeObject) getSlot() uint64 { return o.Slot }
-
 // Exists reports whether the name holds a readable repository.
 func (s *State) Exists() bool { return s.Status == Active || s.Status == Frozen }
 
