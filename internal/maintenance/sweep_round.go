@@ -33,7 +33,9 @@ func (r sweepRound) findNextPage(ctx context.Context) (pageIndex uint64, cursor 
 			return 0, "", err
 		}
 		data, err := r.options.Store.Get(ctx, info.Key, objstore.Range{})
-		if err != nil {
+		if errors.Is(err, objstore.ErrNotFound) {
+			return 0, endCursor, nil // A much later sweep has deleted this one's claims.
+		} else if err != nil {
 			return 0, "", err
 		}
 		claim, err := decodeClaim(data)
@@ -53,6 +55,9 @@ func (r sweepRound) claimPage(ctx context.Context, pageIndex uint64, nextCursor 
 		return err == nil, err
 	}
 	stored, err := r.options.Store.Get(ctx, key, objstore.Range{})
+	if errors.Is(err, objstore.ErrNotFound) {
+		return false, nil
+	}
 	return bytes.Equal(stored, data), err
 }
 

@@ -131,3 +131,17 @@ func TestDamagedClaimStopsOnlyItsSweep(t *testing.T) {
 		assert.NoError(t, c.Sweep(t.Context(), defaultPolicy, time.Hour))
 	})
 }
+
+func TestPausedSweepEndsIfItsClaimsWereDeleted(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		require.NoError(t, c.Sweep(t.Context(), defaultPolicy, time.Hour))
+		paused, done := c.startInstance(), make(chan error)
+		pause := paused.PauseBefore(func(request objstore.Request) bool { return request.Kind == objstore.KindGet })
+		go func() { done <- paused.Sweep(t.Context(), defaultPolicy, time.Hour) }()
+		<-pause.Reached
+		time.Sleep(24 * time.Hour)
+		require.NoError(t, c.Sweep(t.Context(), defaultPolicy, time.Hour))
+		pause.Resume()
+		require.NoError(t, <-done)
+	})
+}
