@@ -14,7 +14,7 @@ type PackOptions struct {
 	OffsetDeltas bool
 	// ClientObjects may be delta bases without being sent. Nil makes the pack self-contained.
 	ClientObjects *ObjectSet
-	// DeltaBases maps an object to a similar one that the client has. If the
+	// DeltaBases maps an object to a similar one that the client has or is sent. If the
 	// object would be sent whole or as a large delta, a new delta against that base is tried.
 	DeltaBases map[object.ID]object.ID
 }

@@ -15,10 +15,10 @@ const (
 )
 
 // getOfferedBase returns the caller's base for an object that is stored whole
-// or as a large delta, and otherwise the zero ID.
+// or, in a thin pack, as a large delta, and otherwise the zero ID.
 func (p *packPlanner) getOfferedBase(row *storedpack.Row) object.ID {
-	isSmallDelta := row.Base != storedpack.NoBase && row.Length < max(minLargeDeltaBytes, row.Size/largeDeltaRatio)
-	if isSmallDelta || row.Size > maxDeltaObjectBytes {
+	isSmall := row.Length < max(minLargeDeltaBytes, row.Size/largeDeltaRatio)
+	if row.Base != storedpack.NoBase && (isSmall || p.clientObjects.IsEmpty()) || row.Size > maxDeltaObjectBytes {
 		return object.ID{}
 	}
 	return p.deltaBases[row.GetID()]

@@ -13,9 +13,9 @@ import (
 // newest commits gain most: see journal/fetch-deltas.md.
 const maxDeltaBaseCommits = 256
 
-// findDeltaBases pairs the selected trees and blobs with the client's version
-// of the same path.
-func (w *Walker) findDeltaBases(ctx context.Context, history *missingHistory, selected *odb.ObjectSet) (map[object.ID]object.ID, error) {
+// findDeltaBases pairs the selected trees and blobs with the version of the
+// same path in their commit's member of baseTrees.
+func (w *Walker) findDeltaBases(ctx context.Context, history *missingHistory, baseTrees map[object.ID]object.ID, selected *odb.ObjectSet) (map[object.ID]object.ID, error) {
 	bases := map[object.ID]object.ID{}
 	addBase := func(change Change) (bool, error) {
 		entryType := change.NewMode.GetType()
@@ -30,9 +30,9 @@ func (w *Walker) findDeltaBases(ctx context.Context, history *missingHistory, se
 		return isSelected, err
 	}
 	var roots []Change
-	baseTrees, isTip := history.findBaseTrees(), newIDSet(history.tips)
+	isTip := newIDSet(history.tips)
 	for index, commit := range history.commits {
-		if index >= maxDeltaBaseCommits && !isTip[commit.ID] {
+		if index >= maxDeltaBaseCommits && !isTip[commit.ID] || baseTrees[commit.ID].IsZero() {
 			continue
 		}
 		root := Change{OldMode: object.ModeTree, NewMode: object.ModeTree, OldID: baseTrees[commit.ID], NewID: commit.Tree}
@@ -45,6 +45,29 @@ func (w *Walker) findDeltaBases(ctx context.Context, history *missingHistory, se
 		}
 	}
 	return bases, w.walkChanges(ctx, roots, addBase)
+}
+
+// findSelectedDeltaBases pairs the selected trees and blobs with their selected
+// version in the first parent. Pushes that are not thin each store a whole version.
+func (w *Walker) findSelectedDeltaBases(ctx context.Context, history *missingHistory, selected *odb.ObjectSet) (map[object.ID]object.ID, error) {
+	trees, parentTrees := map[object.ID]object.ID{}, map[object.ID]object.ID{}
+	for _, commit := range slices.Backward(history.commits) {
+		if trees[commit.ID] = commit.Tree; len(commit.Parents) > 0 {
+			parentTrees[commit.ID] = trees[commit.Parents[0]]
+		}
+	}
+	bases, err := w.findDeltaBases(ctx, history, parentTrees, selected)
+	if err != nil {
+		return nil, err
+	}
+	for id, base := range bases {
+		if isSelected, err := selected.Contains(ctx, base); err != nil {
+			return nil, err
+		} else if !isSelected {
+			delete(bases, id)
+		}
+	}
+	return bases, nil
 }
 
 // findBaseTrees maps each missing commit to the tree of its nearest

@@ -28,7 +28,7 @@ type Selection struct {
 	Objects *odb.ObjectSet
 	// ClientObjects holds objects that the client has, which may serve as delta bases.
 	ClientObjects *odb.ObjectSet
-	// DeltaBases maps members of Objects to similar members of ClientObjects.
+	// DeltaBases maps members of Objects to similar members of ClientObjects or, if that is nil, of Objects.
 	DeltaBases map[object.ID]object.ID
 }
 
@@ -91,7 +91,9 @@ func (w *Walker) selectRange(ctx context.Context, query *Query) (Selection, erro
 	selection := Selection{Objects: objects}
 	if query.IsThin && len(history.clientCommits) > 0 {
 		selection.ClientObjects = clientObjects
-		selection.DeltaBases, err = w.findDeltaBases(ctx, history, objects)
+		selection.DeltaBases, err = w.findDeltaBases(ctx, history, history.findBaseTrees(), objects)
+	} else if query.isShallow() && !query.Filter.limitsTreeWalk() {
+		selection.DeltaBases, err = w.findSelectedDeltaBases(ctx, history, objects)
 	}
 	return selection, err
 }
