@@ -53,7 +53,7 @@ The server cannot know the client's hash algorithm before the first push, so it 
 `object-format=sha256` together. Git 2.56 accepts that. Git 2.39 in a SHA-256 repository fails with "unexpected
 capabilities^{}" on the 40-digit zero ID. With `.have` as the name on that line it works, and the SHA-1 tests pass
 too. Other clients might take `.have` for a ref, so only user agents of git 2.29 to 2.49 get it. SSH has no user agent
-at that point, and keeps the standard line.
+at that point; OpenSSH clients get it too since the [compatibility review](compatibility-review.md).
 
 ## A wrong guess: mirroring 50,000 refs
 

@@ -13,10 +13,10 @@ import (
 	"github.com/veltrane/packlog/internal/repostate"
 )
 
-// misreadsPlaceholder matches git 2.29 to 2.49. In a SHA-256 repository, some of
-// them (2.39 does) fail on a "capabilities^{}" line with a SHA-1 zero ID. All of
-// them ignore a ".have" line for an unknown object.
-var misreadsPlaceholder = regexp.MustCompile(`^git/2\.(29|[34][0-9])\.`)
+// misreadsPlaceholder matches git 2.29 to 2.49, and OpenSSH, which hides git's
+// version. In a SHA-256 repository, some versions (2.39 does) fail on a
+// "capabilities^{}" line with a SHA-1 zero ID. All ignore a ".have" line for an unknown object.
+var misreadsPlaceholder = regexp.MustCompile(`^(git/2\.(29|[34][0-9])\.|SSH-2\.0-OpenSSH)`)
 
 // rejectsSecondFormat matches go-git, over HTTP and SSH. It fails if the
 // object-format capability appears twice, although the protocol allows that.

@@ -87,6 +87,19 @@ func TestSSHPushAndFetchAcrossInstances(t *testing.T) {
 	assert.Zero(t, first.Wait())
 }
 
+func TestSSHPushCreatesSHA256Repository(t *testing.T) {
+	t.Parallel()
+	fixture := newSSHFixture(t)
+	fixture.files.WriteFile("authorized_keys", fixture.generateKey("alice"))
+	remote := formatSSHRemote(fixture.startServer(t, GetSharedCluster(t)), NewRepositoryName())
+	source := fixture.useKey(InitRepository(t, "--object-format=sha256"), "alice")
+	source.CommitFile("file", "content")
+
+	source.RunGit("push", remote, "main")
+
+	assert.Equal(t, source.ListRefs("."), source.ListRefs(remote))
+}
+
 func TestSSHAuthorizedKeyOptionsAndRemoval(t *testing.T) {
 	t.Parallel()
 	cluster, fixture := GetSharedCluster(t), newSSHFixture(t)

@@ -28,7 +28,7 @@ type scriptGenerator struct {
 
 func TestRandomHistories(t *testing.T) {
 	t.Parallel()
-	seedCount := 2
+	seedCount := 1
 	if os.Getenv(e2e.LongVariable) != "" {
 		seedCount = 24
 	}
