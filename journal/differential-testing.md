@@ -14,7 +14,7 @@ deterministic: a second push runs between the advertisement and the first one's 
 
 | Input | Size | Run with |
 |---|---|---|
-| Scenarios | 22 scripts, and one pack with a delta before its base | v0, v1, v2; git 2.39 and 2.56 |
+| Scenarios | 23 scripts, and one pack with a delta before its base | v0, v1, v2; git 2.39 and 2.56 |
 | Random histories | 24 seeds: 80 commits in five pushes, random compaction, three clients with random options | the same; SHA-1 and SHA-256 |
 | Libraries | one script | go-git 5.19.4, libgit2 1.9.7, dulwich 1.2.17, isomorphic-git 1.44.11 |
 
@@ -54,8 +54,8 @@ The second row changes the workload too, so it does not show the fix's own gain:
 
 - The source was a `git fast-import` pack, whose poor deltas a push reuses and packlog keeps until a repack. It is now
   repacked first. Pushes straight after an import still cost more: up to 1.36 for a script in the first row.
-- The tag of a tree, and `tree:2` on incremental fetches, left the random scripts. There the object sets differ by
-  trees that git omits and the client fetches lazily. The scenarios still cover both separately.
+- The tag of a tree, and `tree:2` on incremental fetches, left the random scripts. In `tree:N` clones they made the object
+  sets differ by trees and blobs that either client can fetch lazily. Scenarios cover tagged trees, and `tree:2` in a clone.
 
 First-parent bases on a depth-50 clone of Redis change the bytes by under 0.01%, and the cold CPU time from 0.42 to
 0.44-0.47 s (as pushed) and from 0.22-0.24 to 0.24 s (compacted).
