@@ -139,7 +139,7 @@ func (c *Chaos) summarizeOperations(run *report.Run, operations []*history.Opera
 		if operation.Outcome != history.OutcomeUnknown {
 			name = string(operation.Kind) + " answered"
 		}
-		if operation.Kind != history.KindProtect && operation.Kind != history.KindDelete {
+		if slices.Contains([]history.Kind{history.KindList, history.KindPush, history.KindFetch}, operation.Kind) {
 			name = fmt.Sprintf("%s from %7.1f s", name, operation.Call.Truncate(window).Seconds())
 			byWindow[name] = append(byWindow[name], latency)
 		}

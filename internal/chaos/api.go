@@ -24,28 +24,32 @@ type document = map[string]any
 func (c *client) callAPI(ctx context.Context, url, method, path string, body document, result any) error {
 	var encoded []byte
 	if body != nil {
-		encoded, _ = json.Marshal(body) // It holds only strings.
+		encoded, _ = json.Marshal(body) // It holds only strings and integers.
 	}
-	request, err := http.NewRequestWithContext(ctx, method, strings.TrimRight(url, "/")+"/api/v1/repositories/"+path, bytes.NewReader(encoded))
-	if err != nil {
+	data, err := c.sendRequest(ctx, method, strings.TrimRight(url, "/")+"/api/v1/repositories/"+path, encoded)
+	if err != nil || result == nil {
 		return err
+	}
+	return json.Unmarshal(data, result)
+}
+
+// sendRequest returns the response's body, or a *gitclient.StatusError unless the status is 2xx.
+func (c *client) sendRequest(ctx context.Context, method, url string, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
 	}
 	request.Header = http.Header{"Authorization": {"Bearer " + c.options.Token}, "Content-Type": {"application/json"}}
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
 	data, err := io.ReadAll(response.Body)
-	switch {
-	case err != nil:
-		return err
-	case response.StatusCode >= http.StatusMultipleChoices:
-		return fmt.Errorf("%s %s: %w", method, path, &gitclient.StatusError{StatusCode: response.StatusCode, Body: string(bytes.TrimSpace(data))})
-	case result == nil:
-		return nil
+	if err == nil && response.StatusCode >= http.StatusMultipleChoices {
+		err = fmt.Errorf("%s %s: %w", method, request.URL.Path, &gitclient.StatusError{StatusCode: response.StatusCode, Body: string(bytes.TrimSpace(data))})
 	}
-	return json.Unmarshal(data, result)
+	return data, err
 }
 
 func hasStatus(err error, statusCode int) bool {

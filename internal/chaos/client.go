@@ -58,14 +58,18 @@ func (t *Traffic) newClient(index int) *client {
 
 func (c *client) isDrawn(percent int) bool { return c.random.IntN(100) < percent }
 
+func isRunning(ctx context.Context, stop <-chan struct{}) bool {
+	select {
+	case <-stop:
+		return false
+	default:
+		return ctx.Err() == nil
+	}
+}
+
 func (c *client) sendTraffic(ctx context.Context, stop <-chan struct{}) {
 	defer c.verifyAndDeleteFork(ctx)
-	for ctx.Err() == nil {
-		select {
-		case <-stop:
-			return
-		default:
-		}
+	for isRunning(ctx, stop) {
 		repository := c.ListActiveRepositories()[c.repositoryRank.Uint64()]
 		switch choice := c.random.IntN(100); {
 		case choice < 45:

@@ -118,9 +118,8 @@ func (l *lane) disturbStore(ctx context.Context) error {
 	}
 }
 
-// startCollector starts packlog gc with zero grace on the repository of a popularity rank.
-func (l *lane) startCollector(ctx context.Context, rank int) (*exec.Cmd, *bytes.Buffer, error) {
-	repository := l.Traffic.ListActiveRepositories()[rank]
+// startCollector starts packlog gc with zero grace on repository.
+func (l *lane) startCollector(ctx context.Context, repository Repository) (*exec.Cmd, *bytes.Buffer, error) {
 	arguments := []string{"gc", repository.Name, "--grace=0s"}
 	if repository.IsPurged {
 		arguments = append(arguments, "--retention=0s")
@@ -133,8 +132,8 @@ func (l *lane) startCollector(ctx context.Context, rank int) (*exec.Cmd, *bytes.
 	return command, &output, err
 }
 
-func (l *lane) runCollector(ctx context.Context, rank int) error {
-	command, output, err := l.startCollector(ctx, rank)
+func (l *lane) runCollector(ctx context.Context, repository Repository) error {
+	command, output, err := l.startCollector(ctx, repository)
 	if err != nil {
 		return err
 	}
@@ -142,9 +141,18 @@ func (l *lane) runCollector(ctx context.Context, rank int) error {
 	return l.judgeCollector(command.Wait(), output.String())
 }
 
+// collectLifecycleRepository runs a collector concurrently with deletions, restores and renames.
+func (l *lane) collectLifecycleRepository(ctx context.Context) error {
+	if name := l.Traffic.lifecycleRepository.Load(); name != nil {
+		return l.runCollector(ctx, Repository{Name: *name})
+	}
+	l.sleep(ctx, minFaultDuration)
+	return nil
+}
+
 // disturbCollector pauses or kills a collector that competes with those of runCollector.
 func (l *lane) disturbCollector(ctx context.Context) error {
-	command, output, err := l.startCollector(ctx, l.random.IntN(activeRepositoryCount))
+	command, output, err := l.startCollector(ctx, l.Traffic.ListActiveRepositories()[l.random.IntN(activeRepositoryCount)])
 	if err != nil {
 		return err
 	}

@@ -2,11 +2,9 @@ package chaos
 
 import (
 	"context"
-	"crypto/rand"
 	"maps"
 	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/history"
@@ -23,7 +21,7 @@ type fork struct {
 // so its refs are recorded as a listing of the source.
 func (c *client) replaceFork(ctx context.Context, source Repository) {
 	c.verifyAndDeleteFork(ctx)
-	created := Repository{Name: c.options.Namespace + "/fork-" + strings.ToLower(rand.Text())}
+	created := Repository{Name: c.generateName("fork")}
 	tips, listed := c.recordListing(ctx, source, "", func(ctx context.Context, url string) (map[string]object.ID, error) {
 		if err := c.callAPI(ctx, url, http.MethodPost, source.Name+"/fork", document{"name": created.Name}, nil); err != nil {
 			return nil, err

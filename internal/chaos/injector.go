@@ -74,14 +74,16 @@ func (i *Injector) Run(ctx context.Context) (map[string]int, error) {
 func (i *Injector) listLanes() []func(*lane, context.Context) error {
 	lanes := []func(*lane, context.Context) error{(*lane).disturbStore, (*lane).disturbCollector}
 	for rank := range activeRepositoryCount {
-		lanes = append(lanes, func(l *lane, ctx context.Context) error { return l.runCollector(ctx, rank) })
+		lanes = append(lanes, func(l *lane, ctx context.Context) error {
+			return l.runCollector(ctx, l.Traffic.ListActiveRepositories()[rank])
+		})
 	}
 	for instances := range slices.Chunk(i.Cluster.Instances, instancesPerFault) {
 		lanes = append(lanes, func(l *lane, ctx context.Context) error {
 			return l.disturbInstance(ctx, instances[l.random.IntN(len(instances))])
 		})
 	}
-	return lanes
+	return append(lanes, (*lane).collectLifecycleRepository)
 }
 
 // addRequestFaults returns the faults that single requests meet throughout a run.

@@ -166,7 +166,8 @@ func setOutcome(operation *history.Operation, err error) {
 	operation.Outcome, operation.Error = history.OutcomeUnknown, err.Error()
 	status, isStatus := errors.AsType[*gitclient.StatusError](err)
 	remote, isRemote := errors.AsType[*protocol.RemoteError](err)
-	if errors.Is(err, errUnknownCommit) || errors.Is(err, errIncompletePack) || errors.Is(err, gitclient.ErrCorruptPack) ||
+	if errors.Is(err, errUnknownCommit) || errors.Is(err, errModelMismatch) ||
+		errors.Is(err, errIncompletePack) || errors.Is(err, gitclient.ErrCorruptPack) ||
 		isStatus && status.StatusCode < http.StatusBadGateway ||
 		isRemote && !strings.Contains(remote.Message, "unavailable") {
 		operation.Outcome = history.OutcomeInvalid

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/veltrane/packlog/internal/gitclient"
 	"github.com/veltrane/packlog/internal/history"
 )
@@ -24,6 +26,9 @@ const (
 	// purgedRank is the popularity rank of the repository that is collected with zero retention.
 	purgedRank   = 1
 	zipfExponent = 1.2
+	// One lifecycle client is added to each clientsPerLifecycleClient clients.
+	clientsPerLifecycleClient = 12
+	maxParallelVerifications  = 64
 )
 
 // TrafficOptions configures Traffic.
@@ -58,6 +63,10 @@ type Traffic struct {
 
 	mutex      sync.Mutex
 	operations []*history.Operation
+	// finalModels holds the expected state of each repository that a lifecycle client has finished with.
+	finalModels []*repositoryModel
+	// lifecycleRepository is the name of the repository that a lifecycle client has changed last.
+	lifecycleRepository atomic.Pointer[string]
 }
 
 // NewTraffic starts the record's clock.
@@ -78,6 +87,9 @@ func (t *Traffic) SendTraffic(ctx context.Context, stop <-chan struct{}) {
 	for index := range t.options.ClientCount {
 		clients.Go(func() { t.newClient(index).sendTraffic(ctx, stop) })
 	}
+	for index := range 1 + t.options.ClientCount/clientsPerLifecycleClient {
+		clients.Go(func() { t.newClient(t.options.ClientCount+index).runLifecycles(ctx, stop) })
+	}
 	clients.Wait()
 }
 
@@ -86,14 +98,24 @@ func (t *Traffic) SendTraffic(ctx context.Context, stop <-chan struct{}) {
 func (t *Traffic) Finish(ctx context.Context) {
 	defer t.git.Close()
 	defer t.transport.CloseIdleConnections()
-	var clients sync.WaitGroup
+	var clients errgroup.Group
+	clients.SetLimit(maxParallelVerifications)
 	for _, repository := range t.ListAllRepositories() {
-		clients.Go(func() { t.newClient(0).verifyRepository(ctx, repository) })
+		clients.Go(func() error {
+			t.newClient(0).verifyRepository(ctx, repository)
+			return nil
+		})
 	}
-	clients.Wait()
+	for _, model := range t.finalModels {
+		clients.Go(func() error {
+			t.newClient(0).verifyModel(ctx, model)
+			return nil
+		})
+	}
+	_ = clients.Wait()
 }
 
-// ListAllRepositories returns every repository that may have had traffic, except forks.
+// ListAllRepositories returns every repository that may have had traffic, except forks and those of lifecycle clients.
 func (t *Traffic) ListAllRepositories() (repositories []Repository) {
 	for generation := range t.getGeneration() + 1 {
 		repositories = append(repositories, t.listRepositories(generation)...)

@@ -28,8 +28,18 @@ const (
 	KindFetch Kind = "fetch"
 	// KindProtect sets whether the group Prefix is protected against forced pushes.
 	KindProtect Kind = "protect"
-	// KindDelete deletes a repository that gets no further operation.
-	KindDelete Kind = "delete"
+)
+
+// The kinds of operation on a repository that only one client uses. That client
+// compares each answer with its model, and records a mismatch as OutcomeInvalid.
+const (
+	KindSequentialPush Kind = "sequential push"
+	KindUploadLFS      Kind = "LFS upload"
+	KindRename         Kind = "rename"
+	KindDelete         Kind = "delete"
+	KindRestore        Kind = "restore"
+	KindRestoreRef     Kind = "ref restore"
+	KindCompareState   Kind = "state comparison"
 )
 
 // Outcome is what the client learned.
