@@ -30,3 +30,6 @@ type Policy struct {
 func hasElapsed(period time.Duration, start, now time.Time) bool {
 	return period == 0 || now.Sub(start) >= period
 }
+
+// getDeletionRetention returns how long a deleted repository keeps its packs.
+func (p Policy) getDeletionRetention() time.Duration { return max(p.Retention, p.Grace) }

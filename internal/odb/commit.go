@@ -2,7 +2,6 @@ package odb
 
 import (
 	"context"
-	"fmt"
 	"unsafe"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -102,15 +101,4 @@ func (v *view) parseCommit(access *blockcache.Access, at location) (Commit, erro
 	commit := Commit{Tree: parsed.Tree, Parents: parsed.Parents, Time: parsed.GetCommitTime()}
 	v.setDerived(key, commit, (len(commit.Parents)+3)*idBytes)
 	return commit, nil
-}
-
-func (v *view) readTypedContent(access *blockcache.Access, at location, expected object.Type) ([]byte, error) {
-	var row storedpack.Row
-	if err := v.readRow(access, at, &row); err != nil {
-		return nil, err
-	}
-	if row.Type != expected {
-		return nil, fmt.Errorf("object %s is a %s, not a %s", row.GetID(), row.Type, expected)
-	}
-	return v.readContent(access, at)
 }

@@ -123,10 +123,3 @@ func (v *view) requireLocation(access *blockcache.Access, id object.ID, row *sto
 }
 
 func newNotFoundError(id object.ID) error { return fmt.Errorf("%w: %s", ErrNotFound, id) }
-
-// runOne calls visit as a batch of one, so that its independent reads share round trips.
-func (s *Snapshot) runOne(ctx context.Context, visit func(v *view, access *blockcache.Access) error) error {
-	return s.retry(ctx, func(v *view) error {
-		return v.reader.RunBatch(ctx, 1, func(access *blockcache.Access, _ int) error { return visit(v, access) })
-	})
-}

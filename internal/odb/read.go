@@ -3,6 +3,7 @@ package odb
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
@@ -127,4 +128,15 @@ func decodeEntry(format object.Format, entry []byte, row *storedpack.Row, base [
 		return nil, errIndexMismatch
 	}
 	return content, err
+}
+
+func (v *view) readTypedContent(access *blockcache.Access, at location, expected object.Type) ([]byte, error) {
+	var row storedpack.Row
+	if err := v.readRow(access, at, &row); err != nil {
+		return nil, err
+	}
+	if row.Type != expected {
+		return nil, fmt.Errorf("object %s is a %s, not a %s", row.GetID(), row.Type, expected)
+	}
+	return v.readContent(access, at)
 }

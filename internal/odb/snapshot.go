@@ -104,3 +104,10 @@ func retryWithResult[T any](ctx context.Context, s *Snapshot, operation func(*vi
 	})
 	return result, err
 }
+
+// runOne calls visit as a batch of one, so that its independent reads share round trips.
+func (s *Snapshot) runOne(ctx context.Context, visit func(v *view, access *blockcache.Access) error) error {
+	return s.retry(ctx, func(v *view) error {
+		return v.reader.RunBatch(ctx, 1, func(access *blockcache.Access, _ int) error { return visit(v, access) })
+	})
+}

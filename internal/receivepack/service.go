@@ -17,10 +17,6 @@ import (
 	"github.com/veltrane/packlog/internal/repostate"
 )
 
-// maxDiscardSize bounds what is read of a request after its refusal. Stock git
-// prints per-ref results only if it could send its whole pack.
-const maxDiscardSize = 64 << 20
-
 var serverCapabilities = protocol.Capabilities{
 	"report-status", "report-status-v2", "delete-refs", "side-band-64k", "quiet", "atomic", "ofs-delta", "push-options",
 }
@@ -107,28 +103,4 @@ func (s *Service) execute(ctx context.Context, repo *repository.Repository, push
 		return repostate.Verdict{}, fmt.Errorf("push to %s: %w", repo.Name, err)
 	}
 	return result.Verdict, nil
-}
-
-// inputError is a failure to read from the client, such as an idle timeout. The client may see its text.
-type inputError struct{ error }
-
-func (e inputError) Unwrap() error { return e.error }
-
-// markingReader wraps the errors of source, except io.EOF, in inputError.
-type markingReader struct{ source io.Reader }
-
-func (r markingReader) Read(buffer []byte) (int, error) {
-	count, err := r.source.Read(buffer)
-	if err != nil && !errors.Is(err, io.EOF) {
-		err = inputError{err}
-	}
-	return count, err
-}
-
-// discardInput sends the refusal, and then reads what the client is still
-// sending. A client ends its input once it has sent its pack or read the report.
-func discardInput(output io.Writer, input io.Reader) {
-	if protocol.FlushOutput(output) == nil {
-		_, _ = io.CopyN(io.Discard, input, maxDiscardSize)
-	}
 }

@@ -1,5 +1,3 @@
-// Package repository joins a repository's log and objects, and keeps the
-// recently used repositories of a process in memory.
 package repository
 
 import (
@@ -17,16 +15,7 @@ const (
 	defaultMemoryLimit = 128 << 20
 	// sizeCheckInterval is the number of repositories added between two checks of the memory limit.
 	sizeCheckInterval = 16
-	// Estimates of the heap bytes that an open repository needs.
-	bytesPerRepository = 2 << 10
-	bytesPerEntry      = 160
-	bytesPerPack       = 400
 )
-
-func (r *Repository) estimateSize() int64 {
-	state := r.Log.GetCachedState()
-	return int64(bytesPerRepository + (state.Refs.Len()+state.LargeObjects.Len())*bytesPerEntry + (len(state.Packs)+r.Log.CountRecentPushes())*bytesPerPack)
-}
 
 // Options configures a Manager. Zero values select the defaults.
 type Options struct {

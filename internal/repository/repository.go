@@ -1,3 +1,5 @@
+// Package repository joins a repository's log and objects, and keeps the
+// recently used repositories of a process in memory.
 package repository
 
 import (
@@ -7,6 +9,13 @@ import (
 	"github.com/veltrane/packlog/internal/repolog"
 	"github.com/veltrane/packlog/internal/reponame"
 	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// Estimates of the heap bytes that an open repository needs.
+const (
+	bytesPerRepository = 2 << 10
+	bytesPerEntry      = 160
+	bytesPerPack       = 400
 )
 
 // Repository is a name in the bucket, which need not hold a repository yet.
@@ -22,4 +31,9 @@ type Repository struct {
 // OpenObjects returns the objects of state, which must come from r.Log. It sends no request.
 func (r *Repository) OpenObjects(state *repostate.State) *odb.Snapshot {
 	return r.objects.OpenSnapshot(state, r.Log.Sync)
+}
+
+func (r *Repository) estimateSize() int64 {
+	state := r.Log.GetCachedState()
+	return int64(bytesPerRepository + (state.Refs.Len()+state.LargeObjects.Len())*bytesPerEntry + (len(state.Packs)+r.Log.CountRecentPushes())*bytesPerPack)
 }

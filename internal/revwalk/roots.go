@@ -39,18 +39,6 @@ func (w *Walker) ResolveRoots(ctx context.Context, ids []object.ID) (Roots, erro
 	return roots, nil
 }
 
-// removeSeenIDs removes the members of seen from ids in place, and adds the others to seen.
-func removeSeenIDs(ids []object.ID, seen idSet) []object.ID {
-	unseen := ids[:0]
-	for _, id := range ids {
-		if !seen[id] {
-			seen[id] = true
-			unseen = append(unseen, id)
-		}
-	}
-	return unseen
-}
-
 func (r *Roots) addRoot(id object.ID, objectType object.Type) error {
 	switch objectType {
 	case object.TypeCommit:
@@ -84,12 +72,4 @@ func (w *Walker) readTagTargets(ctx context.Context, tags []object.ID) ([]object
 		targets[i] = tag.Target
 	}
 	return targets, nil
-}
-
-func (w *Walker) readContent(ctx context.Context, id object.ID, expectedType object.Type) ([]byte, error) {
-	objectType, content, err := w.objects.ReadObject(ctx, id)
-	if err == nil && objectType != expectedType {
-		return nil, fmt.Errorf("object %s is a %s, expected a %s", id, objectType, expectedType)
-	}
-	return content, err
 }

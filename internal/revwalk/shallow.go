@@ -116,19 +116,3 @@ func (w *Walker) findRangeBoundary(ctx context.Context, bounds commitRange) (his
 	}
 	return boundary, nil
 }
-
-func getCommitIDs(commits []*Commit) []object.ID {
-	ids := make([]object.ID, len(commits))
-	for i, commit := range commits {
-		ids[i] = commit.ID
-	}
-	return ids
-}
-
-func getTreeIDs(commits []*Commit) []object.ID {
-	ids := make([]object.ID, len(commits))
-	for i, commit := range commits {
-		ids[i] = commit.Tree
-	}
-	return ids
-}

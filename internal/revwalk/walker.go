@@ -7,6 +7,7 @@ package revwalk
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -22,19 +23,6 @@ type Commit struct {
 
 // hasGeneration reports whether the commit came from a stored commit graph.
 func (c *Commit) hasGeneration() bool { return c.Generation != 0 }
-
-// idSet is a set of object IDs.
-type idSet = map[object.ID]bool
-
-func newIDSet(lists ...[]object.ID) idSet {
-	set := idSet{}
-	for _, ids := range lists {
-		for _, id := range ids {
-			set[id] = true
-		}
-	}
-	return set
-}
 
 // Walker runs walks over one snapshot. It keeps every commit that it has read,
 // so it should live for one request. It is not safe for concurrent use.
@@ -135,4 +123,28 @@ func (w *Walker) walkBreadthFirst(ctx context.Context, tips []object.ID, visit f
 		level = nextLevel
 	}
 	return nil
+}
+
+func getCommitIDs(commits []*Commit) []object.ID {
+	ids := make([]object.ID, len(commits))
+	for i, commit := range commits {
+		ids[i] = commit.ID
+	}
+	return ids
+}
+
+func getTreeIDs(commits []*Commit) []object.ID {
+	ids := make([]object.ID, len(commits))
+	for i, commit := range commits {
+		ids[i] = commit.Tree
+	}
+	return ids
+}
+
+func (w *Walker) readContent(ctx context.Context, id object.ID, expectedType object.Type) ([]byte, error) {
+	objectType, content, err := w.objects.ReadObject(ctx, id)
+	if err == nil && objectType != expectedType {
+		return nil, fmt.Errorf("object %s is a %s, expected a %s", id, objectType, expectedType)
+	}
+	return content, err
 }

@@ -1,7 +1,10 @@
 package verify
 
 import (
+	"slices"
+
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
 )
 
 // objectGraph is the live objects and their references, built by parsing every
@@ -51,4 +54,21 @@ func (g *objectGraph) countReachable(roots []object.ID) int {
 		}
 	}
 	return count
+}
+
+// addReferences may run concurrently for different objects.
+func (g *objectGraph) addReferences(format object.Format, parsed pack.ParsedObject, onMissing func(object.ID, object.Type)) error {
+	var references []uint32
+	err := object.VisitReferences(format, parsed.Type, parsed.Content, func(id object.ID, expectedType object.Type) error {
+		if index, found := g.indexes[id]; found && g.nodes[index].objectType == expectedType {
+			references = append(references, index)
+		} else {
+			onMissing(id, expectedType)
+		}
+		return nil
+	})
+	if index, found := g.indexes[parsed.ID]; found {
+		g.nodes[index].references = slices.Clone(references)
+	}
+	return err
 }

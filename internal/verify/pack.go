@@ -1,12 +1,9 @@
 package verify
 
 import (
-	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/hex"
 	"errors"
-	"hash"
 	"io"
 	"slices"
 	"strings"
@@ -17,9 +14,6 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repostate"
 )
-
-// readSize is the length of each ranged read of a pack.
-const readSize = 16 << 20
 
 // checkLivePack indexes the pack again, compares the result with storedEntries,
 // and adds the references of its objects to graph.
@@ -51,23 +45,6 @@ func (c *checker) checkLivePack(ctx context.Context, stored *repostate.Pack, sto
 	return c.checkContentHash(reader)
 }
 
-// addReferences may run concurrently for different objects.
-func (g *objectGraph) addReferences(format object.Format, parsed pack.ParsedObject, onMissing func(object.ID, object.Type)) error {
-	var references []uint32
-	err := object.VisitReferences(format, parsed.Type, parsed.Content, func(id object.ID, expectedType object.Type) error {
-		if index, found := g.indexes[id]; found && g.nodes[index].objectType == expectedType {
-			references = append(references, index)
-		} else {
-			onMissing(id, expectedType)
-		}
-		return nil
-	})
-	if index, found := g.indexes[parsed.ID]; found {
-		g.nodes[index].references = slices.Clone(references)
-	}
-	return err
-}
-
 // checkContentHash reads the rest of a stored object, and compares the hash of all its bytes with its key.
 func (c *checker) checkContentHash(reader *keyReader) error {
 	_, err := io.Copy(io.Discard, reader)
@@ -80,35 +57,4 @@ func (c *checker) checkContentHash(reader *keyReader) error {
 		c.addProblem("pack", reader.key, "the SHA-256 of the content differs from the key")
 	}
 	return nil
-}
-
-// keyReader reads a stored object from start to end, past every cache, and hashes it.
-type keyReader struct {
-	key       string
-	readRange func(objstore.Range) ([]byte, error)
-	hasher    hash.Hash
-	offset    int64
-	buffered  []byte
-	isAtEnd   bool
-	storeErr  error
-}
-
-func newKeyReader(ctx context.Context, store objstore.Store, key string) *keyReader {
-	return &keyReader{key: key, hasher: sha256.New(), readRange: func(byteRange objstore.Range) ([]byte, error) {
-		return store.Get(ctx, key, byteRange)
-	}}
-}
-
-func (r *keyReader) Read(target []byte) (int, error) {
-	if len(r.buffered) == 0 && !r.isAtEnd && r.storeErr == nil {
-		r.buffered, r.storeErr = r.readRange(objstore.Range{Offset: r.offset, Length: readSize})
-		r.offset, r.isAtEnd = r.offset+readSize, len(r.buffered) < readSize
-		r.hasher.Write(r.buffered)
-	}
-	if len(r.buffered) == 0 {
-		return 0, cmp.Or(r.storeErr, io.EOF)
-	}
-	count := copy(target, r.buffered)
-	r.buffered = r.buffered[count:]
-	return count, nil
 }

@@ -128,29 +128,3 @@ func ParseSummary(encoded []byte) (*Summary, error) {
 	}
 	return summary, nil
 }
-
-// section is a byte range of a stored pack.
-type section struct{ offset, length int64 }
-
-func (s section) getEnd() int64 { return s.offset + s.length }
-
-// layout lists the sections of a trailer in stored order.
-type layout struct{ rows, commitTable, commits, externals, bitmapTable, bitmaps, lookup section }
-
-func (s *Summary) getLayout() (sections layout) {
-	offset := s.PackSize
-	appendSection := func(length int64) section {
-		offset += length
-		return section{offset - length, length}
-	}
-	sections.rows = appendSection(int64(s.ObjectCount)*GetRowSize(s.Format) + offsetSize)
-	if graph := s.Graph; graph != nil {
-		sections.commitTable = appendSection((graph.CommitCount + 1) * pairSize)
-		sections.commits = appendSection(graph.CommitBytes)
-		sections.externals = appendSection(graph.ExternalCount * int64(s.Format.Size()))
-		sections.bitmapTable = appendSection((graph.BitmapCount + 1) * pairSize)
-		sections.bitmaps = appendSection(graph.BitmapBytes)
-	}
-	sections.lookup = appendSection(int64(s.ObjectCount) * pairSize)
-	return sections
-}

@@ -1,0 +1,96 @@
+package maintenance
+
+import (
+	"context"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/layout"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+// releaseUnusedSources removes this repository's pins in the logs of the
+// sources whose packs it stopped using at least a grace period ago.
+func (c *collection) releaseUnusedSources(ctx context.Context) error {
+	state := c.getState()
+	unused := slices.DeleteFunc(slices.Clone(state.Sources), func(source repostate.Source) bool { return !state.CanReleaseSource(source) })
+	if len(unused) == 0 {
+		return nil
+	}
+	isWithinGrace := false
+	err := c.visitRecentRetirements(ctx, 1, state.Slot, func(key string) {
+		owner, _ := layout.ParseRepository(key)
+		isWithinGrace = isWithinGrace || owner != c.repository.Name
+	})
+	if err != nil || isWithinGrace {
+		return err
+	}
+	for _, source := range unused {
+		c.reportProgress("releasing the pin in %s", source.Name)
+		c.report.ReleasedPinCount++
+		if err := c.releaseSource(ctx, source, state.NeedsSource(source)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *collection) releaseSource(ctx context.Context, source repostate.Source, keepsVolumes bool) error {
+	if c.policy.DryRun {
+		return nil
+	}
+	// The announcement of the Unpin stays, and leads a sweep to the source's garbage.
+	origin := c.options.OpenRepository(source.Name)
+	unpin := &repostate.Unpin{PinIDs: []uint64{source.PinID}, KeepsVolumes: keepsVolumes}
+	if _, err := submitUpload(ctx, origin, repostate.Operation{Unpin: unpin}, nil); err != nil {
+		return err
+	}
+	release := &repostate.ReleaseSource{Source: source, KeepsVolumes: keepsVolumes}
+	if err := c.submitFinal(ctx, c.repository, repostate.Operation{ReleaseSource: release}); err != nil {
+		return err
+	}
+	if !c.policy.Exhaustive {
+		return nil
+	}
+	return c.collectSourceGarbage(ctx, origin)
+}
+
+// collectSourceGarbage deletes the packs that only this repository kept in
+// origin, such as those under its name before a rename. It prunes nothing there.
+func (c *collection) collectSourceGarbage(ctx context.Context, origin *repository.Repository) error {
+	policy := Policy{Grace: c.policy.Grace, Retention: max(c.policy.Retention, DefaultRetention), Exhaustive: true}
+	run := &collection{Maintainer: c.Maintainer, repository: origin, policy: policy, observer: c.observer, report: &Report{}}
+	err := run.collectGarbage(ctx)
+	c.report.Deleted.Add(run.report.Deleted)
+	return err
+}
+
+// isSoleUser reports whether the packs that came from source are stored for
+// this repository alone, as they are after a rename. Copying them then stores nothing twice.
+func (c *collection) isSoleUser(ctx context.Context, source repostate.Source) (bool, error) {
+	state, err := c.options.OpenRepository(source.Name).Log.Sync(ctx)
+	if err != nil {
+		return false, err
+	}
+	pin, found := state.GetPin(source.PinID)
+	if !found || state.Exists() && state.CreatedSlot <= pin.Slot {
+		return false, nil
+	}
+	isLive := repostate.NewKeySet(state.Packs)
+	isOtherUse := func(retained repostate.RetainedPack) bool {
+		return pin.Covers(retained) && (isLive[retained.Pack.Key] ||
+			slices.ContainsFunc(state.Pins, func(other repostate.Pin) bool { return other.ID != pin.ID && other.Covers(retained) }))
+	}
+	if slices.ContainsFunc(state.Retained, isOtherUse) {
+		return false, nil
+	}
+	for _, origin := range state.Sources {
+		isFromOrigin := func(retained repostate.RetainedPack) bool {
+			return pin.Covers(retained) && retained.Pack.AddedAt == origin.AddedAt
+		}
+		if slices.ContainsFunc(state.Retained, isFromOrigin) {
+			return c.isSoleUser(ctx, origin)
+		}
+	}
+	return true, nil
+}

@@ -1,0 +1,143 @@
+package repolog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/veltrane/packlog/internal/layout"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repostate"
+)
+
+const (
+	// The time between two listings, which overlap, is such that each finds about
+	// uploadsPerListing new uploads. That bounds their cost per push.
+	uploadsPerListing             = 1
+	minListingInterval roundTrips = 0.33
+	maxListingInterval roundTrips = 1
+	// maxConcurrentListings bounds the requests to a store that has stopped answering.
+	maxConcurrentListings = 4
+	// maxAnnouncementAge keeps the upload of a crashed push from landing much later.
+	maxAnnouncementAge = 5 * time.Minute
+)
+
+// listedUpload is an announcement as a listing shows it.
+type listedUpload struct {
+	key      string
+	upload   layout.Upload
+	ticket   repostate.Ticket
+	storedAt time.Time
+	// inlineManifest is empty unless the listing held it.
+	inlineManifest string
+}
+
+func (c *combiner) pollUploads(ctx context.Context) {
+	client := c.log.client
+	permits := make(chan struct{}, maxConcurrentListings)
+	for round := uint64(0); ctx.Err() == nil; round++ {
+		permits <- struct{}{}
+		queries, isPacing := []objstore.ListQuery{c.log.newWindowQuery()}, c.isPacing()
+		if isPacing {
+			queries = c.log.planPacedListings(round)
+		}
+		client.startTask(func(context.Context) {
+			var listings sync.WaitGroup
+			for _, query := range queries {
+				listings.Go(func() {
+					// After a failed listing the next one, or a takeover, finds the uploads.
+					listed, _ := c.listUploads(ctx, query)
+					c.loadManifests(ctx, c.selectCandidates(listed, c.log.GetCachedState()))
+				})
+			}
+			listings.Wait()
+			<-permits
+		})
+		sleep(ctx, client.toDuration(c.getListingInterval(isPacing)))
+	}
+}
+
+// getListingInterval updates the estimate of the arrival rate and returns the time until the next listing.
+func (c *combiner) getListingInterval(isPacing bool) roundTrips {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.arrivalRate += (float64(c.arrivalCount)/float64(c.listingInterval) - c.arrivalRate) / 4
+	c.arrivalCount = 0
+	c.listingInterval = min(max(roundTrips(uploadsPerListing/c.arrivalRate), minListingInterval), maxListingInterval)
+	if isPacing {
+		c.listingInterval = pacedSlotInterval / 2
+	}
+	return c.listingInterval
+}
+
+// listUploads returns the uploads that query selects, oldest window first.
+func (c *combiner) listUploads(ctx context.Context, query objstore.ListQuery) (listed []listedUpload, err error) {
+	var previous layout.Upload
+	for info, err := range objstore.ListAll(ctx, c.log.client.store, query) {
+		if err != nil {
+			return listed, fmt.Errorf("list uploads of %s: %w", c.log.name, err)
+		}
+		upload, ok := layout.ParseUploadKey(info.Key)
+		if ok && upload.InlineManifest == "" {
+			candidate := listedUpload{key: info.Key, upload: upload, ticket: getTicket(upload), storedAt: info.ModifiedAt}
+			if previous.Hash == upload.Hash {
+				candidate.inlineManifest = previous.InlineManifest
+			}
+			listed = append(listed, candidate)
+		}
+		previous = upload
+	}
+	return listed, nil
+}
+
+// selectCandidates drops the uploads that are decided, expired or abandoned.
+func (c *combiner) selectCandidates(listed []listedUpload, state *repostate.State) []listedUpload {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, candidate := range listed {
+		if candidate.storedAt.After(c.storeTime) {
+			c.storeTime = candidate.storedAt
+		}
+	}
+	return slices.DeleteFunc(listed, func(candidate listedUpload) bool {
+		return c.storeTime.Sub(candidate.storedAt) > maxAnnouncementAge || !state.NeedsDecision(candidate.ticket)
+	})
+}
+
+// loadManifests starts to read the manifests of the candidates that are new and not this Log's own.
+func (c *combiner) loadManifests(ctx context.Context, candidates []listedUpload) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, candidate := range candidates {
+		if _, isRequested := c.requested[candidate.ticket.ID]; !isRequested && !c.log.isAnnounced(candidate.ticket.ID) {
+			c.requested[candidate.ticket.ID] = candidate.ticket.Expiry
+			c.arrivalCount++
+			c.log.client.startTask(func(context.Context) { c.loadManifest(ctx, candidate) })
+		}
+	}
+}
+
+func (c *combiner) loadManifest(ctx context.Context, candidate listedUpload) {
+	readSize := int64(suffixReadSize)
+	if c.isPacing() {
+		readSize = pacedSuffixReadSize
+	}
+	proposal, err := c.log.client.readProposal(ctx, candidate, readSize)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case err == nil:
+		c.ready = append(c.ready, proposal)
+		select {
+		case c.arrived <- struct{}{}:
+		default:
+		}
+	case errors.Is(err, repostate.ErrDamaged) || errors.Is(err, repostate.ErrUnknownVersion):
+		c.log.client.options.Logger.WarnContext(ctx, "skipping unreadable upload", "error", err)
+	default:
+		delete(c.requested, candidate.ticket.ID)
+	}
+}
