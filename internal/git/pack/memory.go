@@ -25,10 +25,10 @@ func (w *worker) allocateBuffer(ctx context.Context, size int64) ([]byte, error)
 	if err := w.admitBuffer(ctx, size); err != nil {
 		return nil, err
 	}
-	if !w.hasOverdraft && w.heldSize.Load()+size > w.MemoryLimit/4 {
+	if !w.holdsOverLimitPermit && w.heldSize.Load()+size > w.MemoryLimit/4 {
 		select {
-		case w.overdraft <- struct{}{}:
-			w.hasOverdraft = true
+		case w.overLimitPermit <- struct{}{}:
+			w.holdsOverLimitPermit = true
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
@@ -84,9 +84,9 @@ func (w *worker) evictAncestors(depth int) {
 	}
 }
 
-func (w *worker) releaseOverdraft() {
-	if w.hasOverdraft {
-		w.hasOverdraft = false
-		<-w.overdraft
+func (w *worker) releaseOverLimitPermit() {
+	if w.holdsOverLimitPermit {
+		w.holdsOverLimitPermit = false
+		<-w.overLimitPermit
 	}
 }

@@ -14,12 +14,12 @@ type resolver struct {
 	workers []*worker
 	// heldSize is the memory that all workers hold for objects and deltas.
 	heldSize atomic.Int64
-	// overdraft is a semaphore for the one worker that may exceed the memory limit.
-	overdraft chan struct{}
+	// overLimitPermit is a semaphore for the one worker that may exceed the memory limit.
+	overLimitPermit chan struct{}
 }
 
 func newResolver(ix *indexer) *resolver {
-	r := &resolver{indexer: ix, overdraft: make(chan struct{}, 1)}
+	r := &resolver{indexer: ix, overLimitPermit: make(chan struct{}, 1)}
 	workerCount := min(int64(ix.Concurrency), int64(len(ix.entries)), 1+ix.inflatedSize.Load()/bytesPerWorker)
 	for range max(workerCount, 1) {
 		w := &worker{resolver: r, hasher: ix.newHasher()}

@@ -30,12 +30,12 @@ func (r *resolver) completeThinPack(ctx context.Context) ([]byte, error) {
 		return nil, &MissingBaseError{ID: ids[0]}
 	}
 	// Workers read the spool and the tables meanwhile, so neither may move or grow.
-	appendix := NewSpool(r.SpoolDirectory)
-	defer appendix.Close()
+	baseSpool := NewSpool(r.SpoolDirectory)
+	defer baseSpool.Close()
 	receivedCount := len(r.entries)
 	r.entries = append(r.entries, make([]Entry, len(ids))...)
 	r.records = append(r.records, make([]record, len(ids))...)
-	appender := baseAppender{resolver: r, appendix: appendix, nextIndex: int32(receivedCount)}
+	appender := baseAppender{resolver: r, baseSpool: baseSpool, nextIndex: int32(receivedCount)}
 	if err := appender.resolveBases(ctx, ids); err != nil {
 		return nil, err
 	}
@@ -43,7 +43,7 @@ func (r *resolver) completeThinPack(ctx context.Context) ([]byte, error) {
 		return nil, &MissingBaseError{ID: r.refDeltas.listBases()[0]}
 	}
 	r.entries = slices.Clip(r.entries[:appender.nextIndex])
-	if err := appendix.copyTo(r.spool); err != nil {
+	if err := baseSpool.copyTo(r.spool); err != nil {
 		return nil, err
 	}
 	if err := r.spool.overwriteHeader(AppendHeader(nil, uint32(len(r.entries)))); err != nil {
@@ -55,8 +55,8 @@ func (r *resolver) completeThinPack(ctx context.Context) ([]byte, error) {
 // baseAppender encodes the bases of a thin pack and hands them to the workers.
 type baseAppender struct {
 	*resolver
-	// appendix holds the entries that will follow those in the spool.
-	appendix  *Spool
+	// baseSpool holds the entries that will follow those in the spool.
+	baseSpool *Spool
 	nextIndex int32
 	scratch   []byte
 }
@@ -118,21 +118,21 @@ func (a *baseAppender) appendBase(id object.ID, objectType object.Type, content 
 		return 0, err
 	}
 	encode := Deflate
-	if a.appendix.Size()+size <= uncompressedBaseBudget {
+	if a.baseSpool.Size()+size <= uncompressedBaseBudget {
 		encode = appendUncompressed
 	}
 	a.scratch = encode(AppendEntryHeader(a.scratch[:0], EntryHeader{Type: objectType, Size: size}), content)
 	index = a.nextIndex
 	a.nextIndex++
-	offset := a.spool.Size() + a.appendix.Size()
+	offset := a.spool.Size() + a.baseSpool.Size()
 	a.entries[index] = Entry{ID: id, Type: objectType, Size: size, Offset: offset, Length: int64(len(a.scratch))}
 	a.records[index] = record{firstChild: noEntry, nextSibling: noEntry}
-	_, err = a.appendix.Write(a.scratch)
+	_, err = a.baseSpool.Write(a.scratch)
 	return index, err
 }
 
 func (w *worker) resolveThinFamily(ctx context.Context, base thinBase) error {
-	defer w.releaseOverdraft()
+	defer w.releaseOverLimitPermit()
 	w.chain, w.thinBase = append(w.chain[:0], chainLink{index: base.index}), base.content
 	if w.thinBase == nil {
 		w.thinBase = []byte{}

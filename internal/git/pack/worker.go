@@ -15,9 +15,9 @@ type worker struct {
 	// chain leads from the family's root to the current object.
 	chain []chainLink
 	// thinBase is the content of the root, if that comes from the BaseReader.
-	thinBase     []byte
-	buffers      bufferList
-	hasOverdraft bool
+	thinBase             []byte
+	buffers              bufferList
+	holdsOverLimitPermit bool
 }
 
 // chainLink is an object of worker.chain.
@@ -31,7 +31,7 @@ type chainLink struct {
 
 // resolveFamily names the whole object at index and all deltas that derive from it.
 func (w *worker) resolveFamily(ctx context.Context, index int32) error {
-	defer w.releaseOverdraft()
+	defer w.releaseOverLimitPermit()
 	w.chain = append(w.chain[:0], chainLink{index: index})
 	if w.entries[index].ID.IsZero() {
 		if err := w.identifyObject(ctx); err != nil {
@@ -128,7 +128,7 @@ func (w *worker) identifyObject(ctx context.Context) error {
 
 // hashLargeDelta names the last object of the chain without building it in memory.
 func (w *worker) hashLargeDelta(ctx context.Context, entry *Entry) error {
-	err := w.withDelta(ctx, len(w.chain)-1, func(base, delta []byte) error {
+	err := w.visitDelta(ctx, len(w.chain)-1, func(base, delta []byte) error {
 		w.hasher.BeginObject(entry.Type, entry.Size)
 		return visitDeltaFragments(base, delta, func(fragment []byte) { _, _ = w.hasher.Write(fragment) })
 	})
@@ -149,7 +149,7 @@ func (w *worker) loadContent(ctx context.Context, depth int) ([]byte, error) {
 	case depth == 0:
 		link.content, link.isOwned, err = w.loadPayload(ctx, link.index)
 	default:
-		err = w.withDelta(ctx, depth, func(base, delta []byte) error {
+		err = w.visitDelta(ctx, depth, func(base, delta []byte) error {
 			buffer, err := w.allocateBuffer(ctx, w.entries[link.index].Size)
 			if err == nil {
 				link.content, err = ApplyDelta(buffer, base, delta)
@@ -161,8 +161,8 @@ func (w *worker) loadContent(ctx context.Context, depth int) ([]byte, error) {
 	return link.content, err
 }
 
-// withDelta calls use with the delta of chain[depth] and the content of its base.
-func (w *worker) withDelta(ctx context.Context, depth int, use func(base, delta []byte) error) error {
+// visitDelta calls use with the delta of chain[depth] and the content of its base.
+func (w *worker) visitDelta(ctx context.Context, depth int, use func(base, delta []byte) error) error {
 	index := w.chain[depth].index
 	if w.chain[depth-1].content == nil {
 		// Rebuilding an evicted base counts as work, or a crafted family would take quadratic time.
