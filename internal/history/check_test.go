@@ -18,6 +18,10 @@ func newListing(call, reply time.Duration, values refs) *Operation {
 	return &Operation{Kind: KindList, Call: call, Return: reply, Outcome: OutcomeOK, Refs: values}
 }
 
+func newGroupListing(call, reply time.Duration, values refs) *Operation {
+	return &Operation{Kind: KindList, Call: call, Return: reply, Outcome: OutcomeOK, Prefix: "g/", Refs: values}
+}
+
 func newForcedPush(call, reply time.Duration, outcome Outcome, update Update) *Operation {
 	return &Operation{Kind: KindPush, Call: call, Return: reply, Outcome: outcome, Updates: []Update{update}, Forced: true}
 }
@@ -76,6 +80,25 @@ func TestCheck(t *testing.T) {
 			newPush(2, 3, OutcomeOK, Update{a, 0, 1}), newPush(4, 5, OutcomeOK, Update{other, 0, 2}),
 			newListing(1, 6, refs{other: 2}), newListing(7, 8, refs{a: 1, other: 2}),
 		}, []Rule{RuleSingleOrder}},
+		"listing omits a push that an earlier listing had": {[]*Operation{
+			newPush(2, 3, OutcomeUnknown, Update{a, 0, 1}), newGroupListing(4, 5, refs{a: 1}), newPush(6, 7, OutcomeOK, Update{other, 0, 2}),
+			newListing(1, 8, refs{other: 2}), newListing(9, 10, refs{a: 1, other: 2}),
+		}, []Rule{RuleSingleOrder}},
+		"listing omits an acknowledged push after a lost reply": {[]*Operation{
+			newPush(2, 3, OutcomeUnknown, Update{a, 0, 1}), newPush(4, 5, OutcomeOK, Update{a, 1, 2}), newPush(6, 7, OutcomeOK, Update{other, 0, 2}),
+			newListing(1, 8, refs{other: 2}), newListing(9, 10, refs{a: 2, other: 2}),
+		}, []Rule{RuleSingleOrder}},
+		"listing includes a push that a later listing lacked": {[]*Operation{
+			newPush(1, 2, OutcomeOK, Update{a, 0, 1}), newPush(3, 10, OutcomeOK, Update{a, 1, 2}), newPush(4, 5, OutcomeOK, Update{other, 0, 2}),
+			newGroupListing(6, 7, refs{a: 1}), newListing(3, 9, refs{a: 2}), newListing(11, 12, refs{a: 2, other: 2}),
+		}, []Rule{RuleSingleOrder}},
+		"stale listing of a recurring value": {[]*Operation{
+			newPush(1, 2, OutcomeOK, Update{a, 0, 1}), newListing(3, 4, nil), newPush(5, 6, OutcomeOK, Update{a, 1, 0}), newListing(7, 8, nil),
+		}, []Rule{RuleLinearizable}},
+		"lost reply and acknowledged push both replace a value": {[]*Operation{
+			newPush(1, 2, OutcomeOK, Update{a, 0, 1}), newListing(3, 4, refs{a: 1}), newPush(5, 6, OutcomeUnknown, Update{a, 1, 0}),
+			newListing(7, 8, nil), newPush(5, 9, OutcomeOK, Update{a, 1, 2}), newListing(10, 11, refs{a: 2}),
+		}, []Rule{RuleLinearizable}},
 		"protection with a lost reply refuses a forced push": {[]*Operation{
 			newPush(1, 2, OutcomeOK, Update{a, 0, 1}), newProtection(3, 4, OutcomeUnknown, true), newProtection(5, 6, OutcomeOK, false),
 			newForcedPush(7, 8, OutcomeRejected, Update{a, 1, 0}), newPush(9, 10, OutcomeOK, Update{a, 1, 2}), newListing(11, 12, refs{a: 2}),

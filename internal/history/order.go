@@ -2,7 +2,9 @@ package history
 
 import (
 	"cmp"
+	"math"
 	"slices"
+	"time"
 )
 
 // chain is the sequence of pushes that applied to a ref which never had a value twice.
@@ -11,6 +13,15 @@ type chain struct {
 	pushes []*Operation
 	// positions maps each value to the number of pushes that precede it.
 	positions map[Value]int
+	// latestStart[i] is the latest of the lower bounds on when pushes[:i+1] applied,
+	// and earliestEnd[i] the earliest of the upper bounds of pushes[i:].
+	latestStart, earliestEnd []bound
+}
+
+// bound is a limit on the time at which push applied.
+type bound struct {
+	push *Operation
+	time time.Duration
 }
 
 // snapshot is a listing of all refs, as a position in every chain.
@@ -44,20 +55,20 @@ func (r *record) checkSingleOrder() {
 }
 
 // checkRealTimeOrder requires that a listing which includes a push also
-// includes every push that was acknowledged before that one began.
+// includes every push that is known to have applied before that one.
 func (r *record) checkRealTimeOrder(current snapshot, chains []chain) {
-	var lastIncluded, firstExcluded *Operation
+	lastIncluded, firstExcluded := bound{time: math.MinInt64}, bound{time: math.MaxInt64}
 	for index, chain := range chains {
-		included, excluded := chain.pushes[:current.positions[index]], chain.pushes[current.positions[index]:]
-		if count := len(included); count > 0 && (lastIncluded == nil || included[count-1].Call > lastIncluded.Call) {
-			lastIncluded = included[count-1]
+		position := current.positions[index]
+		if position > 0 && chain.latestStart[position-1].time > lastIncluded.time {
+			lastIncluded = chain.latestStart[position-1]
 		}
-		if len(excluded) > 0 && excluded[0].Outcome == OutcomeOK && (firstExcluded == nil || excluded[0].Return < firstExcluded.Return) {
-			firstExcluded = excluded[0]
+		if position < len(chain.pushes) && chain.earliestEnd[position].time < firstExcluded.time {
+			firstExcluded = chain.earliestEnd[position]
 		}
 	}
-	if lastIncluded != nil && firstExcluded != nil && firstExcluded.Return < lastIncluded.Call {
-		r.report(RuleSingleOrder, "%s includes %s but not the earlier %s", current.listing.describe(""), lastIncluded, firstExcluded)
+	if firstExcluded.time < lastIncluded.time {
+		r.report(RuleSingleOrder, "%s includes %s but not the earlier %s", current.listing.describe(""), lastIncluded.push, firstExcluded.push)
 	}
 }
 
@@ -101,5 +112,34 @@ func (r *record) buildChain(ref string) (refChain chain, complete bool) {
 	for index, value := range values {
 		refChain.positions[value] = len(values) - index
 	}
+	slices.Reverse(values)
+	r.computeBounds(&refChain, values)
 	return refChain, true
+}
+
+// computeBounds takes the value that each push of refChain wrote. A push applied after its call and after
+// the last listing of its old value began, and before its acknowledgment and the first listing of its value ended.
+func (r *record) computeBounds(refChain *chain, values []Value) {
+	refChain.latestStart, refChain.earliestEnd = make([]bound, len(values)), make([]bound, len(values))
+	start, oldValue := bound{time: math.MinInt64}, Absent
+	for index, push := range refChain.pushes {
+		notBefore := push.Call
+		if listing := r.versions[version{refChain.ref, oldValue}].lastListing; listing != nil {
+			notBefore = max(notBefore, listing.Call)
+		}
+		if notBefore > start.time {
+			start = bound{push, notBefore}
+		}
+		refChain.latestStart[index], oldValue = start, values[index]
+	}
+	end := bound{time: math.MaxInt64}
+	for index, push := range slices.Backward(refChain.pushes) {
+		if push.Outcome == OutcomeOK && push.Return < end.time {
+			end = bound{push, push.Return}
+		}
+		if listing := r.versions[version{refChain.ref, values[index]}].firstListing; listing != nil && listing.Return < end.time {
+			end = bound{push, listing.Return}
+		}
+		refChain.earliestEnd[index] = end
+	}
 }
