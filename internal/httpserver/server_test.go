@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -202,4 +203,31 @@ func BenchmarkChallenge(b *testing.B) {
 	for b.Loop() {
 		server.ServeHTTP(httptest.NewRecorder(), request)
 	}
+}
+
+// lateListener is a TCP listener as a process without CPU time sees it: Accept returns long after Close.
+type lateListener struct {
+	pipeListener
+	closeCount atomic.Int32
+}
+
+func (l *lateListener) Accept() (net.Conn, error) {
+	defer time.Sleep(10 * acceptedConnectionDelay)
+	return l.pipeListener.Accept()
+}
+
+func (l *lateListener) Close() error {
+	l.closeOnce.Do(func() { close(l.closed) })
+	if l.closeCount.Add(1) > 1 {
+		return net.ErrClosed
+	}
+	return nil
+}
+
+func TestDrainSucceedsIfAcceptReturnsLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		assert.NoError(t, newTestServer(nil).Serve(ctx, &lateListener{pipeListener: pipeListener{closed: make(chan struct{})}}))
+	})
 }
