@@ -43,7 +43,7 @@ func (t *transaction) extendPack(ctx context.Context, ids []object.ID) (*spooled
 	// Offset deltas stay valid when the entries of two packs are concatenated.
 	merged := pack.NewSpool(t.options.SpoolDirectory)
 	defer merged.Close()
-	if err := writePack(merged, t.request.Format, len(t.received.getEntries())+plan.ObjectCount(), body); err != nil {
+	if err := writePack(merged, t.request.Format, len(t.received.getEntries())+plan.GetObjectCount(), body); err != nil {
 		return nil, err
 	}
 	options := pack.IndexOptions{Format: t.request.Format, Limits: pack.NoLimits, SpoolDirectory: t.options.SpoolDirectory}

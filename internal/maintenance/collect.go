@@ -18,9 +18,9 @@ type collection struct {
 	policy     Policy
 	observer   Observer
 	report     *Report
-	// spentManifests holds the keys of announcements that mark no work
-	// but what this run does or records.
-	spentManifests []string
+	// obsoleteManifestKeys holds the announcements of this run's own operations.
+	// The run does or records their follow-up work, so it can delete them.
+	obsoleteManifestKeys []string
 }
 
 // ErrNotFound reports a name under which the bucket holds nothing.

@@ -55,13 +55,13 @@ func (m *Maintainer) scheduleMerge(name reponame.Name, group mergeGroup) {
 
 // Compact runs the merges of every complete group in the repository, whoever owns it.
 func (m *Maintainer) Compact(ctx context.Context, name reponame.Name) error {
-	repository := m.options.OpenRepository(name)
-	state, err := repository.Log.Sync(ctx)
+	repo := m.options.OpenRepository(name)
+	state, err := repo.Log.Sync(ctx)
 	if err != nil {
 		return err
 	}
 	for _, group := range partitionPacks(listMergeablePacks(state), m.getMaxObjectCount()) {
-		if err := ignoreSuperseded(m.mergePacks(ctx, repository, group)); err != nil {
+		if err := ignoreSuperseded(m.mergePacks(ctx, repo, group)); err != nil {
 			return err
 		}
 	}

@@ -76,7 +76,7 @@ func (c *collection) collectListedObjects(ctx context.Context, objects []storedO
 		return err
 	}
 	c.report.Deferred = plan.deferred
-	// A young upload brings a sweep back, so nothing else has to.
+	// An upload within its grace period causes another visit, so it needs no due marker.
 	isLastVisit := !slices.ContainsFunc(objects, isYoungUpload)
 	if isLastVisit {
 		if err := c.writeDueMarker(ctx); err != nil {
@@ -124,8 +124,8 @@ func (c *collection) executeDeletions(ctx context.Context, plan garbagePlan) err
 	if err := c.deleteObjects(ctx, deletions); err != nil {
 		return err
 	}
-	keys := c.spentManifests
-	c.spentManifests = nil
+	keys := c.obsoleteManifestKeys
+	c.obsoleteManifestKeys = nil
 	return c.deleteKeys(ctx, keys)
 }
 

@@ -44,7 +44,7 @@ type Options struct {
 // Maintainer runs the maintenance of one process. It is safe for concurrent use.
 type Maintainer struct {
 	options Options
-	lanes   lanes
+	queues  jobQueues
 	stats   counters
 	// nonce tells this process's sweep claims from those of others.
 	nonce uint64
@@ -69,7 +69,7 @@ func New(options Options) *Maintainer {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Maintainer{
 		options:           options,
-		lanes:             newLanes(options.MemoryLimit),
+		queues:            newJobQueues(options.MemoryLimit),
 		nonce:             rand.Uint64(),
 		backgroundContext: ctx,
 		cancelBackground:  cancel,

@@ -13,12 +13,12 @@ import (
 
 // mergePacks replaces the packs of group with one. It returns errSuperseded if
 // one of them stops being live first.
-func (m *Maintainer) mergePacks(ctx context.Context, repository *repository.Repository, group mergeGroup) error {
-	lane := m.lanes.chooseLane(group)
-	output, err := lane.buildPack(ctx, func() (*repack.Result, error) { return m.buildMergedPack(ctx, repository, group, lane) })
+func (m *Maintainer) mergePacks(ctx context.Context, repo *repository.Repository, group mergeGroup) error {
+	queue := m.queues.chooseQueue(group)
+	output, err := queue.buildPack(ctx, func() (*repack.Result, error) { return m.buildMergedPack(ctx, repo, group, queue) })
 	if err == nil {
 		defer output.Close()
-		err = m.submitMergedPack(ctx, repository, group, output)
+		err = m.submitMergedPack(ctx, repo, group, output)
 	}
 	switch {
 	case err == nil:
@@ -29,51 +29,51 @@ func (m *Maintainer) mergePacks(ctx context.Context, repository *repository.Repo
 	return err
 }
 
-func (m *Maintainer) submitMergedPack(ctx context.Context, repository *repository.Repository, group mergeGroup, output *repack.Result) error {
+func (m *Maintainer) submitMergedPack(ctx context.Context, repo *repository.Repository, group mergeGroup, output *repack.Result) error {
 	operation := repostate.Operation{Replace: &repostate.Replace{Inputs: listKeys(group.packs)}}
 	if group.isTemporary {
-		_, err := submitUpload(ctx, repository, operation, output)
+		_, err := submitUpload(ctx, repo, operation, output)
 		return err
 	}
 	// A repack takes long. If a purge ended meanwhile, storing the output would bring the purged objects back.
-	state, err := repository.Log.GetRecentState(ctx)
+	state, err := repo.Log.GetRecentState(ctx)
 	if err != nil {
 		return err
 	}
 	if !areLive(group.packs, listMergeablePacks(state)) {
 		return errSuperseded
 	}
-	_, err = m.submitDurable(ctx, repository, operation, output, slices.ContainsFunc(group.packs, isUpload))
+	_, err = m.submitDurable(ctx, repo, operation, output, slices.ContainsFunc(group.packs, isUpload))
 	return err
 }
 
-func (m *Maintainer) buildMergedPack(ctx context.Context, repository *repository.Repository, group mergeGroup, lane *lane) (*repack.Result, error) {
-	state := repository.Log.GetCachedState()
+func (m *Maintainer) buildMergedPack(ctx context.Context, repo *repository.Repository, group mergeGroup, queue *jobQueue) (*repack.Result, error) {
+	state := repo.Log.GetCachedState()
 	if state.Slot < group.getLastSlot() {
 		// The repository was evicted from memory while the merge was queued.
 		var err error
-		if state, err = repository.Log.Sync(ctx); err != nil {
+		if state, err = repo.Log.Sync(ctx); err != nil {
 			return nil, err
 		}
 	}
 	if !areLive(group.packs, listMergeablePacks(state)) {
 		return nil, errSuperseded
 	}
-	build, options := repack.MergePacks, m.getRepackOptions(state, lane)
+	build, options := repack.MergePacks, m.getRepackOptions(state, queue)
 	if group.optimize {
 		build, options.Tips = repack.OptimizePacks, listTips(state)
 	}
-	output, err := build(ctx, repository.OpenObjects(state), group.packs, options)
+	output, err := build(ctx, repo.OpenObjects(state), group.packs, options)
 	if err != nil {
-		return nil, classifyReadError(ctx, repository, state, group.packs, err)
+		return nil, classifyReadError(ctx, repo, state, group.packs, err)
 	}
 	return output, nil
 }
 
-func (m *Maintainer) getRepackOptions(state *repostate.State, lane *lane) repack.Options {
+func (m *Maintainer) getRepackOptions(state *repostate.State, queue *jobQueue) repack.Options {
 	return repack.Options{
 		Format: state.Format, Concurrency: m.options.ThreadCount,
-		MemoryLimit: lane.contentMemoryLimit, SpoolDirectory: m.options.SpoolDirectory,
+		MemoryLimit: queue.contentMemoryLimit, SpoolDirectory: m.options.SpoolDirectory,
 	}
 }
 
@@ -93,8 +93,8 @@ func listTips(state *repostate.State) []object.ID {
 
 // classifyReadError returns errSuperseded in place of readErr if packs, which
 // are live in state, have since been replaced or pruned: their absence is then no damage.
-func classifyReadError(ctx context.Context, repository *repository.Repository, state *repostate.State, packs []*repostate.Pack, readErr error) error {
-	current, err := repository.Log.Sync(ctx)
+func classifyReadError(ctx context.Context, repo *repository.Repository, state *repostate.State, packs []*repostate.Pack, readErr error) error {
+	current, err := repo.Log.Sync(ctx)
 	if err == nil && (current.ValidationFloor > state.Slot || !areLive(packs, current.Packs) ||
 		state.HasCondemnedPacks() && !current.HasCondemnedPacks()) {
 		return errSuperseded

@@ -45,7 +45,7 @@ type mergeGroup struct {
 type owner int
 
 const (
-	nobody owner = iota
+	noOwner owner = iota
 	// slotWinner wrote the slot. In a burst it is the combiner, on which all pushes wait.
 	slotWinner
 	// lastSubmitter submitted the operation that added the slot's last pack.
@@ -66,7 +66,7 @@ func (g mergeGroup) getOwner(slot uint64) owner {
 	age := slot - g.getLastSlot()
 	switch {
 	case age%g.getTakeoverSlots() != 0:
-		return nobody
+		return noOwner
 	case age > 0, !g.optimize && getSizeClass(g.packs[0].Size) == 0 && sumSizes(g.packs) <= maxWinnerMergeSize:
 		return slotWinner
 	default:

@@ -70,7 +70,7 @@ func TestWinnerOwnsOnlySmallAndOverdueMerges(t *testing.T) {
 	assert.Equal(t, slotWinner, newGroup(100, 20<<10).getOwner(10))
 	assert.Equal(t, lastSubmitter, newGroup(200, 20<<10).getOwner(10))
 	large := newGroup(8, 128<<10)
-	assert.Equal(t, []owner{lastSubmitter, nobody, slotWinner}, []owner{large.getOwner(10), large.getOwner(77), large.getOwner(78)})
+	assert.Equal(t, []owner{lastSubmitter, noOwner, slotWinner}, []owner{large.getOwner(10), large.getOwner(77), large.getOwner(78)})
 }
 
 func TestMergesStayWithinObjectLimit(t *testing.T) {

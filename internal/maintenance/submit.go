@@ -27,29 +27,29 @@ func ignoreSuperseded(err error) error {
 }
 
 // submitUpload commits operation. Its output, which may be nil, is stored under uploads/.
-func submitUpload(ctx context.Context, repository *repository.Repository, operation repostate.Operation, output *repack.Result) (repolog.Result, error) {
+func submitUpload(ctx context.Context, repo *repository.Repository, operation repostate.Operation, output *repack.Result) (repolog.Result, error) {
 	var storedPack *io.SectionReader
 	if operation.Actor = actor; output != nil {
 		operation.Pack, storedPack = output.Pack, output.NewReader()
 	}
-	return checkVerdict(repository.Log.Submit(ctx, operation, storedPack))
+	return checkVerdict(repo.Log.Submit(ctx, operation, storedPack))
 }
 
 // submitDurable commits operation, and stores its output under packs/. Sweeps do
-// not list that prefix, so a due marker stands for the output until the
-// operation's announcement does, unless the caller knows of a live upload.
+// not list that prefix, so they would miss an output that a crash orphans before
+// its announcement. A due marker covers that time, unless hasLiveUpload does.
 func (m *Maintainer) submitDurable(
-	ctx context.Context, repository *repository.Repository, operation repostate.Operation, output *repack.Result, hasLiveUpload bool,
+	ctx context.Context, repo *repository.Repository, operation repostate.Operation, output *repack.Result, hasLiveUpload bool,
 ) (repolog.Result, error) {
 	operation.Actor, operation.Pack = actor, output.Pack
 	if hasLiveUpload {
-		return checkVerdict(repository.Log.SubmitDurable(ctx, operation, output.NewReader()))
+		return checkVerdict(repo.Log.SubmitDurable(ctx, operation, output.NewReader()))
 	}
-	markerKey, err := m.putDueMarker(ctx, repository.Name, m.readTime().Add(DefaultGrace))
+	markerKey, err := m.putDueMarker(ctx, repo.Name, m.readTime().Add(DefaultGrace))
 	if err != nil {
 		return repolog.Result{}, err
 	}
-	result, err := repository.Log.SubmitDurable(ctx, operation, output.NewReader())
+	result, err := repo.Log.SubmitDurable(ctx, operation, output.NewReader())
 	if err == nil {
 		err = m.options.Store.Delete(ctx, markerKey)
 	}
@@ -69,13 +69,13 @@ func checkVerdict(result repolog.Result, err error) (repolog.Result, error) {
 
 // submitFinal commits an operation whose consequences this collection handles,
 // and notes its announcement for deletion at the end.
-func (c *collection) submitFinal(ctx context.Context, repository *repository.Repository, operation repostate.Operation) error {
+func (c *collection) submitFinal(ctx context.Context, repo *repository.Repository, operation repostate.Operation) error {
 	if c.policy.DryRun {
 		return nil
 	}
-	result, err := submitUpload(ctx, repository, operation, nil)
+	result, err := submitUpload(ctx, repo, operation, nil)
 	if err == nil {
-		c.spentManifests = append(c.spentManifests, result.UploadKey)
+		c.obsoleteManifestKeys = append(c.obsoleteManifestKeys, result.UploadKey)
 	}
 	return err
 }
@@ -85,13 +85,13 @@ func (c *collection) submitObjects(ctx context.Context, state *repostate.State, 
 	if operation.ValidatedAt = state.Slot; len(ids) == 0 {
 		return submitUpload(ctx, c.repository, operation, nil)
 	}
-	lane := c.lanes.largeRepacks
-	if len(ids) > lane.maxObjectCount {
+	queue := c.queues.largeRepacks
+	if len(ids) > queue.maxObjectCount {
 		return repolog.Result{}, fmt.Errorf("%d objects must be rewritten, and the memory limit of %d bytes allows %d",
-			len(ids), c.options.MemoryLimit, lane.maxObjectCount)
+			len(ids), c.options.MemoryLimit, queue.maxObjectCount)
 	}
-	output, err := lane.buildPack(ctx, func() (*repack.Result, error) {
-		options := c.getRepackOptions(state, lane)
+	output, err := queue.buildPack(ctx, func() (*repack.Result, error) {
+		options := c.getRepackOptions(state, queue)
 		options.Tips = listTips(state)
 		return repack.OptimizeObjects(ctx, c.repository.OpenObjects(state), ids, options)
 	})

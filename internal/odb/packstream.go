@@ -16,7 +16,7 @@ import (
 // is deleted meanwhile, the remaining objects come from its replacement.
 func (p *PackPlan) Write(ctx context.Context, output io.Writer) error {
 	stream := &packStream{output: output, hash: p.packs.format.NewHash()}
-	if _, err := stream.Write(pack.AppendHeader(nil, uint32(p.ObjectCount()))); err != nil {
+	if _, err := stream.Write(pack.AppendHeader(nil, uint32(p.GetObjectCount()))); err != nil {
 		return err
 	}
 	writer := p.newWriter(stream)

@@ -63,8 +63,8 @@ type packStep struct {
 	kind stepKind
 }
 
-// ObjectCount returns the number of objects in the pack.
-func (p *PackPlan) ObjectCount() int { return p.rows.rowCount }
+// GetObjectCount returns the number of objects in the pack.
+func (p *PackPlan) GetObjectCount() int { return p.rows.rowCount }
 
 // EstimateSize returns the approximate length of the pack in bytes.
 func (p *PackPlan) EstimateSize() int64 { return p.byteCount }

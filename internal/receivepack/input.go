@@ -16,10 +16,10 @@ type inputError struct{ error }
 
 func (e inputError) Unwrap() error { return e.error }
 
-// markingReader wraps the errors of source, except io.EOF, in inputError.
-type markingReader struct{ source io.Reader }
+// inputReader wraps the errors of source, except io.EOF, in inputError.
+type inputReader struct{ source io.Reader }
 
-func (r markingReader) Read(buffer []byte) (int, error) {
+func (r inputReader) Read(buffer []byte) (int, error) {
 	count, err := r.source.Read(buffer)
 	if err != nil && !errors.Is(err, io.EOF) {
 		err = inputError{err}

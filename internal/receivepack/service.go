@@ -96,7 +96,7 @@ func (s *Service) execute(ctx context.Context, repo *repository.Repository, push
 	}
 	push := ingest.Request{Actor: pusher.Actor, Format: request.format, Updates: request.updates, Options: request.options}
 	if request.hasPack() {
-		push.Pack = markingReader{input}
+		push.Pack = inputReader{input}
 	}
 	result, err := s.ingester.Push(ctx, repo, push)
 	if err != nil {

@@ -73,7 +73,7 @@ func (c *catalog) writeVerifiedPack(ctx context.Context) (*pack.IndexedPack, err
 	return indexed, nil
 }
 
-// checkObjects reports whether entries, which are distinct, are exactly the keys of expected.
+// checkObjects returns an error unless entries, which are distinct, are exactly the keys of expected.
 func checkObjects[Value any](entries []pack.Entry, expected map[object.ID]Value) error {
 	if len(entries) != len(expected) {
 		return fmt.Errorf("verify repacked objects: got %d, expected %d", len(entries), len(expected))

@@ -130,7 +130,7 @@ func (l *Log) publishRecord(record *repostate.Record) {
 	l.applyRecordsAndUnlock()
 }
 
-// publishCheckpoint skips ahead to checkpoint. If the skipped slots could hold
+// publishCheckpoint skips ahead to the last of checkpoints. If the skipped slots could hold
 // a verdict that an announcement waits for, it instead returns the last such
 // slot, which the caller must read before it tries again.
 func (l *Log) publishCheckpoint(checkpoints ...*repostate.Checkpoint) (lastRequiredSlot uint64) {

@@ -34,7 +34,7 @@ func (c *packChannel) writePack(ctx context.Context, plan *odb.PackPlan) error {
 		return plan.Write(ctx, &c.output)
 	}
 	if !c.isQuiet {
-		if err := c.sideband.WriteProgress(fmt.Sprintf("Enumerating objects: %d, done.\n", plan.ObjectCount())); err != nil {
+		if err := c.sideband.WriteProgress(fmt.Sprintf("Enumerating objects: %d, done.\n", plan.GetObjectCount())); err != nil {
 			return err
 		}
 	}

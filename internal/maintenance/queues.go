@@ -1,0 +1,73 @@
+package maintenance
+
+import (
+	"context"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/veltrane/packlog/internal/repack"
+)
+
+const (
+	smallJobConcurrency = 4
+	maxSmallMergeSize   = 16 << 20
+	maxSmallRepackSize  = 4 << 20
+)
+
+// jobQueues divides the memory limit among four queues, so that a small job never
+// waits for a large one, and no merge waits for a delta search.
+//
+//	queue         jobs  per-object memory  content memory
+//	smallMerges   4     1/128 each         1/128 each
+//	smallRepacks  4     1/256 each         1/128 each
+//	largeMerges   1     3/8                1/128
+//	largeRepacks  1     3/8                1/8
+type jobQueues struct {
+	smallMerges, smallRepacks, largeMerges, largeRepacks *jobQueue
+}
+
+type jobQueue struct {
+	permits            *semaphore.Weighted
+	maxObjectCount     int
+	contentMemoryLimit int64
+}
+
+func newJobQueues(memoryLimit int64) jobQueues {
+	newQueue := func(concurrency, objectMemory, contentMemory int64) *jobQueue {
+		return &jobQueue{
+			permits:            semaphore.NewWeighted(concurrency),
+			maxObjectCount:     int(objectMemory / repack.MemoryPerObject),
+			contentMemoryLimit: contentMemory,
+		}
+	}
+	return jobQueues{
+		smallMerges:  newQueue(smallJobConcurrency, memoryLimit/128, memoryLimit/128),
+		smallRepacks: newQueue(smallJobConcurrency, memoryLimit/256, memoryLimit/128),
+		largeMerges:  newQueue(1, memoryLimit/8*3, memoryLimit/128),
+		largeRepacks: newQueue(1, memoryLimit/8*3, memoryLimit/8),
+	}
+}
+
+func (q jobQueues) chooseQueue(group mergeGroup) *jobQueue {
+	small, large, maxSmallSize := q.smallMerges, q.largeMerges, int64(maxSmallMergeSize)
+	if group.optimize {
+		small, large, maxSmallSize = q.smallRepacks, q.largeRepacks, maxSmallRepackSize
+	}
+	if sumSizes(group.packs) <= maxSmallSize && sumObjectCounts(group.packs) <= small.maxObjectCount {
+		return small
+	}
+	return large
+}
+
+// buildPack runs build when the queue has a free permit. The upload and the commit of
+// the result need little memory, and run outside the queue.
+func (q *jobQueue) buildPack(ctx context.Context, build func() (*repack.Result, error)) (*repack.Result, error) {
+	if err := q.permits.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer q.permits.Release(1)
+	return build()
+}
+
+// getMaxObjectCount returns the most objects that one merge can hold within the memory limit.
+func (m *Maintainer) getMaxObjectCount() int { return m.queues.largeRepacks.maxObjectCount }
