@@ -34,6 +34,9 @@ type scenario struct {
 	instanceCount int
 	pushCount     int
 	spread        time.Duration
+	// isCold starts with cold instances, whose first validation reads packs for two
+	// round trips. Clones warm them during the first half of spread.
+	isCold bool
 	// slowFraction of the requests take 0.3-1 s.
 	slowFraction float64
 	// crashAt is when the writer of the newest slot stops for good.
@@ -53,13 +56,15 @@ func (r *scenarioResult) getPercentile(percent int) float64 {
 	return float64(r.latencies[(len(r.latencies)*percent-1)/100]) / float64(meanLatency)
 }
 
+func drawLatency() time.Duration { return 30*time.Millisecond + rand.N(50*time.Millisecond) }
+
 func (s scenario) newStore(memory objstore.Store, result *scenarioResult) objstore.Store {
 	return objstore.Intercept(memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
 		result.counts[request.Kind].Add(1)
 		if request.Kind == objstore.KindGet && strings.HasPrefix(request.Key, layout.UploadsRoot) {
 			result.uploadReadCount.Add(1)
 		}
-		latency := 30*time.Millisecond + rand.N(50*time.Millisecond)
+		latency := drawLatency()
 		if rand.Float64() < s.slowFraction {
 			latency = 300*time.Millisecond + rand.N(700*time.Millisecond)
 		}
@@ -84,7 +89,14 @@ func (s scenario) run(t *testing.T) *scenarioResult {
 		for index := range logs {
 			logs[index] = openLog(t, objstore.WithHedging(s.newStore(memory, result)), Options{Strategy: s.strategy, ManifestInKey: s.manifestInKey})
 		}
-		s.warmUp(t, logs, result)
+		if s.isCold {
+			time.Sleep(time.Minute)
+			for _, log := range logs {
+				time.AfterFunc(rand.N(s.spread/2), func() { log.joinNextRound() })
+			}
+		} else {
+			s.warmUp(t, logs, result)
+		}
 		if s.crashAt > 0 {
 			time.AfterFunc(s.crashAt, func() { crashNewestWriter(t, memory, logs) })
 		}
@@ -126,6 +138,10 @@ func (s scenario) runPushes(t *testing.T, logs []*Log, result *scenarioResult) {
 			time.Sleep(rand.N(s.spread + 1))
 			start, reader, writer := time.Now(), logs[rand.N(len(logs))], logs[rand.N(len(logs))]
 			_, syncErr := reader.Sync(t.Context())
+			if s.isCold && writer.GetCachedState().Slot == 0 {
+				_, _ = writer.GetRecentState(t.Context()) // Submit reports a failure.
+				time.Sleep(drawLatency() + drawLatency())
+			}
 			pushed, err := submitPush(t.Context(), writer, newBranchUpdate(branch, object.ID{}, newID(branch)))
 			if reader.client.ctx.Err() != nil || writer.client.ctx.Err() != nil {
 				return
@@ -200,6 +216,7 @@ func TestPrintCommitLatencies(t *testing.T) {
 		{name: "at once", pushCount: 300},
 		{name: "300 in 2 s", pushCount: 300, spread: 2 * time.Second},
 		{name: "the same, in key", pushCount: 300, spread: 2 * time.Second, manifestInKey: true},
+		{name: "the same, cold", pushCount: 300, spread: 2 * time.Second, isCold: true},
 		{name: "combiner crashes", pushCount: 300, spread: 2 * time.Second, crashAt: time.Second},
 		{name: "1% slow", pushCount: 300, spread: 2 * time.Second, slowFraction: 0.01},
 		{name: "0.2/s", pushCount: 300, spread: 1500 * time.Second},

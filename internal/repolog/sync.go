@@ -14,8 +14,10 @@ const (
 	// maxConcurrentRounds and minRoundInterval bound the requests of one Log, however many callers sync.
 	maxConcurrentRounds            = 8
 	minRoundInterval    roundTrips = 0.125
-	// recentAge is the age up to which a view is good enough to validate and announce with.
+	// recentAge is the age up to which a view is good enough to validate with.
 	recentAge roundTrips = 4
+	// maxBaseAge is the age up to which a head leaves an upload enough of its window. It covers a cold validation.
+	maxBaseAge roundTrips = cooperativeWindow / 2
 	// maxProbeAge is the age past which a listing finds the head sooner than probes do.
 	maxProbeAge roundTrips = 12
 	// busyAge is the age of the newest slot up to which a new slot is expected every round trip.
@@ -68,7 +70,7 @@ func (l *Log) getRecentHead(ctx context.Context) (uint64, error) {
 	var round *syncRound
 	for {
 		current, changed := l.watch()
-		if current.hasRecentHead(l.client.toDuration(recentAge)) {
+		if current.hasRecentHead(l.client.toDuration(maxBaseAge)) {
 			return current.head, nil
 		}
 		if round == nil {
