@@ -56,6 +56,23 @@ period, at one listing per round trip. The price is at 2 pushes a second, where 
 - **Timeouts on the local clock** were a wrong guess: a follower that is itself short of CPU would suspect a healthy
   combiner and add listings to the overload. A follower now needs a probe that was *sent* after the timeout.
 
+## Cold instances
+
+The instances' logs of the main job showed that its slowest pushes all began in the first 400 ms. In one run of three, the
+first batch came 660 ms after the first upload, and p99 was 1,059 ms. The table got a cold row to study that: 60 runs
+each, the fourth slowest of 300 pushes in R.
+
+| Change | Median run | 90th percentile | Worst run | $ per million at 2/s |
+|---|---:|---:|---:|---:|
+| Before | 13.6 | 14.2 | 14.5 | 49 |
+| **Announce on a head up to 8 R old, not 4** | 12.1 | 12.9 | 14.6 | 50 |
+| With that, **the first 3 ranks may combine, not 1** | 12.1 | 12.5 | 12.7 | 50 |
+| With that instead, every direct write also lists | 12.1 | 12.5 | 14.4 | 59 |
+
+The guess was the election, and for the median it was wrong. A cold sync and a cold validation take 4.3 R, so exactly the
+slowest pushes found their head "too old" and synced again. The election explains only the worst runs: with one rank, each
+instance can defer to a later upload whose hash sorts first.
+
 ## Considered and not built
 
 **Uploading before the head is known** would save 1 R on a warm but stale instance. Its window must then be hundreds of

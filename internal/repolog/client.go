@@ -22,7 +22,9 @@ import (
 type Options struct {
 	Strategy Strategy
 	// ManifestInKey repeats a small manifest in the key of an empty object beside a contended
-	// upload, which saves the combiner one read. See journal/manifest-in-key.md.
+	// upload, which saves the combiner one read: about 0.8 round trips at the median. It is off
+	// because it costs a PUT per push and leaves the main job's p99 as it is. Turn it on for
+	// long bursts in which the median matters. See journal/manifest-in-key.md.
 	ManifestInKey bool
 	Logger        *slog.Logger
 	// RandomSeed makes nonces and jitter repeatable in simulations. No two

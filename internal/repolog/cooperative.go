@@ -22,6 +22,8 @@ const (
 	pickupTimeout roundTrips = 4
 	// minFollowInterval bounds the polling rate of a follower.
 	minFollowInterval roundTrips = 0.5
+	// initialRankLimit is above 1 because listings differ: each instance may find another one first.
+	initialRankLimit = 3
 	// rankGrowth multiplies the number of candidates after each timeout.
 	rankGrowth = 4
 )
@@ -60,7 +62,7 @@ func (c *cooperator) runStep(ctx context.Context) error {
 	case c.expectsCombiner(current, waiting):
 		return c.contend(ctx, c.getTakeoverRankLimit(current))
 	case c.lostRaceCount > 0 || (isRecent && current.state.WriterID != c.log.writerID):
-		return c.contend(ctx, 1)
+		return c.contend(ctx, initialRankLimit)
 	case isRecent || c.log.countAnnouncements() > 1:
 		return c.writeAndList(ctx, waiting)
 	default:
@@ -158,7 +160,7 @@ func (c *cooperator) contend(ctx context.Context, rankLimit int) error {
 	case hasNewCombiner || rank >= rankLimit:
 		c.deferral = &deferral{at: time.Now(), slot: current.state.Slot, rank: rank, rankLimit: rankLimit}
 		return nil
-	case len(listed) <= len(waiting.proposals) && rankLimit == 1 && c.lostRaceCount < maxDirectAttempts:
+	case len(listed) <= len(waiting.proposals) && rankLimit == initialRankLimit && c.lostRaceCount < maxDirectAttempts:
 		return c.writeDirectly(ctx, waiting)
 	default:
 		c.lostRaceCount = 0
