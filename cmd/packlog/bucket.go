@@ -5,10 +5,17 @@ import (
 	"log/slog"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/objstore/s3store"
 	"github.com/veltrane/packlog/internal/odb"
 	"github.com/veltrane/packlog/internal/repolog"
 	"github.com/veltrane/packlog/internal/repository"
 )
+
+// storeFlags is embedded by the commands that use the bucket.
+type storeFlags struct {
+	Store      string `required:"" placeholder:"s3://BUCKET/PREFIX" help:"Bucket and key prefix that hold all state."`
+	S3Endpoint string `name:"s3-endpoint" placeholder:"URL" help:"Endpoint of an S3-compatible store. The default is AWS."`
+}
 
 // bucket is the layers through which a process reads and writes repositories.
 type bucket struct {
@@ -34,9 +41,9 @@ func (f *storeFlags) openBucket(ctx context.Context) (*bucket, error) {
 
 func (f *storeFlags) openBucketWith(ctx context.Context, options bucketOptions) (*bucket, error) {
 	clock := new(objstore.Clock)
-	store, err := f.openStore(ctx, clock, options.observeStore)
+	store, err := s3store.Open(ctx, s3store.Options{URL: f.Store, Endpoint: f.S3Endpoint, Clock: clock, Observe: options.observeStore})
 	if err != nil {
-		return nil, err
+		return nil, withExitCode(exitUsage, err)
 	}
 	objects, err := odb.NewCache(store, options.objects)
 	if err != nil {

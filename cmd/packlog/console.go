@@ -29,3 +29,11 @@ func (c *console) printJSON(value any) error {
 type outputFlags struct {
 	JSON bool `name:"json" help:"Print the result as JSON."`
 }
+
+// printResult prints value with --json, and the formatted text otherwise.
+func (f *outputFlags) printResult(output *console, value any, format string, arguments ...any) error {
+	if f.JSON {
+		return output.printJSON(value)
+	}
+	return output.printf(format, arguments...)
+}

@@ -2,11 +2,9 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"net/http"
 	"runtime/debug"
-	"strings"
 	"time"
 
 	"github.com/veltrane/packlog/internal/balancer"
@@ -15,21 +13,9 @@ import (
 	"github.com/veltrane/packlog/internal/faultproxy"
 )
 
-// hostPort is the type of a flag that names a plain HTTP server, as HOST:PORT or as its URL.
-type hostPort string
-
-func (h *hostPort) UnmarshalText(text []byte) error {
-	address := strings.TrimRight(strings.TrimPrefix(strings.TrimSpace(string(text)), "http://"), "/")
-	if _, _, err := net.SplitHostPort(address); err != nil || strings.Contains(address, "/") {
-		return fmt.Errorf("invalid address %q: expected HOST:PORT or http://HOST:PORT", text)
-	}
-	*h = hostPort(address)
-	return nil
-}
-
-// reduceCollectionRate spends memory to save CPU in the parts of the cluster
+// reduceGCFrequency spends memory to save CPU in the parts of the cluster
 // that every request passes. See journal/development-cluster.md.
-func reduceCollectionRate() {
+func reduceGCFrequency() {
 	debug.SetGCPercent(800)
 	debug.SetMemoryLimit(4 << 30)
 }
@@ -40,7 +26,7 @@ type devStoreCommand struct {
 }
 
 func (c *devStoreCommand) Run(ctx context.Context) error {
-	reduceCollectionRate()
+	reduceGCFrequency()
 	return gateway.Serve(ctx, gateway.Options{
 		Directory:  c.Data,
 		Listen:     c.Listen,
@@ -60,7 +46,7 @@ type devProxyCommand struct {
 }
 
 func (c *devProxyCommand) Run(ctx context.Context) error {
-	reduceCollectionRate()
+	reduceGCFrequency()
 	listener, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return err
@@ -83,7 +69,7 @@ type devBalancerCommand struct {
 }
 
 func (c *devBalancerCommand) Run(ctx context.Context) error {
-	reduceCollectionRate()
+	reduceGCFrequency()
 	listener, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return err

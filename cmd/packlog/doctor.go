@@ -32,12 +32,7 @@ func (c *doctorCommand) Run(ctx context.Context, output *console) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if c.JSON {
-		err = output.printJSON(map[string]any{"checks": findings})
-	} else {
-		err = output.printf("%s", formatFindings(findings))
-	}
-	if err != nil {
+	if err := c.printResult(output, map[string]any{"checks": findings}, "%s", formatFindings(findings)); err != nil {
 		return err
 	}
 	return withExitCode(exitCheckFailed, doctor.CheckFindings(findings))

@@ -3,6 +3,9 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+
+	"github.com/veltrane/packlog/internal/reponame"
 )
 
 // The exit codes are an API, listed in docs/configuration.md.
@@ -39,4 +42,8 @@ func getExitCode(err error) int {
 		return exitInterrupted
 	}
 	return exitFailure
+}
+
+func newNotFoundError(name reponame.Name) error {
+	return withExitCode(exitNotFound, fmt.Errorf("repository %s does not exist", name))
 }

@@ -31,8 +31,6 @@ func (c *keyGenerateCommand) Run(output *console) error {
 	} else if err != nil {
 		return err
 	}
-	if c.JSON {
-		return output.printJSON(map[string]string{"signing_key": c.File, "verification_key": verificationKeyPath})
-	}
-	return output.printf("signing key (keep it secret): %s\nverification key:             %s\n", c.File, verificationKeyPath)
+	result := map[string]string{"signing_key": c.File, "verification_key": verificationKeyPath}
+	return c.printResult(output, result, "signing key (keep it secret): %s\nverification key:             %s\n", c.File, verificationKeyPath)
 }

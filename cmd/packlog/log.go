@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/refname"
@@ -14,10 +13,10 @@ import (
 type logCommand struct {
 	storeFlags
 	outputFlags
-	Name     string `arg:"" placeholder:"NAMESPACE/NAME" help:"Repository."`
-	Ref      string `placeholder:"PATTERN" help:"Show only updates of matching refs. A name outside refs/ means a branch."`
-	FromSlot uint64 `placeholder:"SLOT" help:"Start at this slot."`
-	All      bool   `help:"Also show rejected operations and maintenance."`
+	Name     reponame.Name `arg:"" placeholder:"NAMESPACE/NAME" help:"Repository."`
+	Ref      string        `placeholder:"PATTERN" help:"Show only updates of matching refs. A name outside refs/ means a branch."`
+	FromSlot uint64        `placeholder:"SLOT" help:"Start at this slot."`
+	All      bool          `help:"Also show rejected operations and maintenance."`
 }
 
 func (*logCommand) Help() string {
@@ -31,30 +30,25 @@ Examples:
 }
 
 func (c *logCommand) Run(ctx context.Context, output *console) error {
-	name, err := reponame.Parse(c.Name)
-	if err != nil {
-		return withExitCode(exitUsage, err)
-	}
 	c.Ref = refname.Qualify(c.Ref)
 	if err := refname.ValidatePattern(c.Ref); c.Ref != "" && err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	store, err := c.openStore(ctx, nil, nil)
+	bucket, err := c.openBucket(ctx)
 	if err != nil {
 		return err
 	}
-	client := repolog.NewClient(store, repolog.Options{})
-	defer client.Close()
-	return c.printLog(ctx, output, name, client.Open(name))
+	defer bucket.close()
+	return c.printLog(ctx, output, bucket.logs.Open(c.Name))
 }
 
-func (c *logCommand) printLog(ctx context.Context, output *console, name reponame.Name, log *repolog.Log) error {
+func (c *logCommand) printLog(ctx context.Context, output *console, log *repolog.Log) error {
 	state, err := log.Sync(ctx)
 	if err != nil {
 		return err
 	}
 	if state.Slot == 0 {
-		return newNotFoundError(name)
+		return newNotFoundError(c.Name)
 	}
 	for record, err := range log.ReadRecords(ctx, c.FromSlot, state.Slot) {
 		if err != nil {
@@ -81,8 +75,4 @@ func (c *logCommand) printEvent(output *console, event logevent.Event) error {
 	default:
 		return output.printf("%s", event.FormatText())
 	}
-}
-
-func newNotFoundError(name reponame.Name) error {
-	return withExitCode(exitNotFound, fmt.Errorf("repository %s does not exist", name))
 }

@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/veltrane/packlog/internal/reponame"
 )
 
 // commandLine is the grammar of the program. A command's Run method may take a
@@ -53,8 +55,8 @@ func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 		kong.Writers(stdout, stderr),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 120}),
 		kong.PostBuild(assignEnvironmentVariables),
-		withDurationMapper(),
-		withRepositoryNameMapper(),
+		withParser("duration", parseDuration),
+		withParser("repository name", reponame.Parse),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Bind(&console{Stdout: stdout, Stderr: stderr}),
 	)

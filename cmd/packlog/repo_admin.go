@@ -5,16 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"strings"
 	"time"
 
-	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 
 	"github.com/veltrane/packlog/internal/ingest"
 	"github.com/veltrane/packlog/internal/repoadmin"
-	"github.com/veltrane/packlog/internal/reponame"
 	"github.com/veltrane/packlog/internal/repostate"
 )
 
@@ -52,14 +49,6 @@ func (f *adminFlags) runAndDescribe(ctx context.Context, output *console, run fu
 	})
 }
 
-// printResult prints value with --json, and the formatted text otherwise.
-func (f *adminFlags) printResult(output *console, value any, format string, arguments ...any) error {
-	if f.JSON {
-		return output.printJSON(value)
-	}
-	return output.printf(format, arguments...)
-}
-
 func formatDescription(description *repoadmin.Description) string {
 	var text strings.Builder
 	addField := func(label string, value any) {
@@ -80,17 +69,4 @@ func formatDescription(description *repoadmin.Description) string {
 	addField("forked from", description.ForkedFrom)
 	addField("renamed from", description.RenamedFrom)
 	return text.String()
-}
-
-// withRepositoryNameMapper normalizes every reponame.Name argument.
-func withRepositoryNameMapper() kong.Option {
-	return kong.TypeMapper(reflect.TypeFor[reponame.Name](), kong.MapperFunc(func(decoding *kong.DecodeContext, target reflect.Value) error {
-		var text string
-		if err := decoding.Scan.PopValueInto("repository name", &text); err != nil {
-			return err
-		}
-		name, err := reponame.Parse(text)
-		target.SetString(string(name))
-		return err
-	}))
 }

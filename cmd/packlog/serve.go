@@ -2,17 +2,13 @@ package main
 
 import (
 	"context"
-	"crypto/ed25519"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/api"
-	"github.com/veltrane/packlog/internal/auth"
 	"github.com/veltrane/packlog/internal/heaptuner"
 	"github.com/veltrane/packlog/internal/httpserver"
 	"github.com/veltrane/packlog/internal/lfs"
@@ -53,21 +49,6 @@ Examples:
 	packlog serve --config /etc/packlog.toml`
 }
 
-// credentials is what serve reads from files before it uses the network.
-type credentials struct {
-	authenticator *auth.Authenticator
-	tls           *tls.Config
-	// ssh is nil if SSH is off.
-	ssh *sshserver.Options
-}
-
-func (c credentials) setClock(clock *objstore.Clock) {
-	c.authenticator.SetClock(clock.ReadTime)
-	if c.ssh != nil && c.ssh.LFS != nil {
-		c.ssh.LFS.Clock = clock
-	}
-}
-
 func (c *serveCommand) Run(ctx context.Context, output *console) error {
 	loaded, err := c.loadCredentials()
 	if err = errors.Join(err, c.checkPeriods()); err != nil {
@@ -86,26 +67,6 @@ func (c *serveCommand) Run(ctx context.Context, output *console) error {
 	}
 	go heaptuner.Run(ctx)
 	return c.serveClients(ctx, running, loaded)
-}
-
-func (c *serveCommand) loadCredentials() (loaded credentials, err error) {
-	keys, err := c.loadVerificationKeys()
-	if err = errors.Join(err, c.checkPublicURL()); err != nil {
-		return loaded, err
-	}
-	loaded.authenticator = auth.NewAuthenticator(keys, c.AnonymousAccess)
-	if c.TLSCertificate != "" {
-		if loaded.tls, err = httpserver.LoadTLSConfig(c.TLSCertificate, c.TLSKey); err != nil {
-			return loaded, err
-		}
-	}
-	if loaded.ssh, err = c.loadSSHOptions(c.PublicURL); err != nil || loaded.ssh == nil || loaded.ssh.LFS == nil {
-		return loaded, err
-	}
-	if !slices.ContainsFunc(keys, func(key ed25519.PublicKey) bool { return key.Equal(loaded.ssh.LFS.SigningKey.Public()) }) {
-		return loaded, errors.New("the public key of --ssh-lfs-signing-key must be in a --verification-key file")
-	}
-	return loaded, nil
 }
 
 // serveClients returns once ctx is canceled and every transport has drained.

@@ -3,11 +3,8 @@ package main
 import (
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"net/url"
 	"time"
-
-	"github.com/alecthomas/kong"
 
 	"github.com/veltrane/packlog/internal/auth"
 	"github.com/veltrane/packlog/internal/git/pack"
@@ -97,15 +94,4 @@ func (f *limitFlags) getPushLimits() ingest.Limits {
 		MaxRefNameLength:   f.MaxRefNameLength,
 		MaxOptionsSize:     int(f.MaxPushOptionsSize),
 	}
-}
-
-// checkPositiveFlags enforces the tag positive:"" on integer, size and duration
-// flags, whose zero a user could take for "unlimited".
-func checkPositiveFlags(command *kong.Context) error {
-	for _, flag := range command.Flags() {
-		if flag.Tag.Has("positive") && flag.Target.Int() <= 0 {
-			return fmt.Errorf("--%s must be positive", flag.Name)
-		}
-	}
-	return nil
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"strings"
 	"time"
 
@@ -18,7 +17,7 @@ type tokenCreateCommand struct {
 	Scope      auth.Scope    `default:"read" help:"Access level: read, write or admin."`
 	Ref        []string      `sep:"none" placeholder:"PATTERN" help:"With --scope=write, the only writable refs, such as refs/heads/agent-7/*. Repeatable."`
 	Subject    string        `default:"token" help:"Actor that the log records for the token's operations."`
-	TTL        time.Duration `name:"ttl" default:"1h" help:"Time until the token expires."`
+	TTL        time.Duration `name:"ttl" default:"1h" positive:"" help:"Time until the token expires."`
 	outputFlags
 }
 
@@ -30,9 +29,6 @@ func (*tokenCreateCommand) Help() string {
 }
 
 func (c *tokenCreateCommand) Run(output *console) error {
-	if c.TTL == 0 {
-		return withExitCode(exitUsage, errors.New("--ttl must be positive: every token expires"))
-	}
 	key, err := auth.LoadSigningKey(c.SigningKey)
 	if err != nil {
 		return withExitCode(exitUsage, err)
@@ -50,8 +46,5 @@ func (c *tokenCreateCommand) Run(output *console) error {
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	if c.JSON {
-		return output.printJSON(map[string]any{"token": token, "expires_at": expiresAt})
-	}
-	return output.printf("%s\n", token)
+	return c.printResult(output, map[string]any{"token": token, "expires_at": expiresAt}, "%s\n", token)
 }

@@ -13,7 +13,7 @@ type verifyCommand struct {
 	storeFlags
 	outputFlags
 	progressFlags
-	Name string `arg:"" placeholder:"NAMESPACE/NAME" help:"Repository."`
+	Name reponame.Name `arg:"" placeholder:"NAMESPACE/NAME" help:"Repository."`
 }
 
 func (*verifyCommand) Help() string {
@@ -30,28 +30,24 @@ Examples:
 }
 
 func (c *verifyCommand) Run(ctx context.Context, output *console) error {
-	name, err := reponame.Parse(c.Name)
-	if err != nil {
-		return withExitCode(exitUsage, err)
-	}
 	bucket, err := c.openBucket(ctx)
 	if err != nil {
 		return err
 	}
 	defer bucket.close()
-	report, err := verify.Check(ctx, name, verify.Options{
+	report, err := verify.Check(ctx, c.Name, verify.Options{
 		Store: bucket.store, Logs: bucket.logs, Objects: bucket.objects,
-		OnProgress: func(message string) { c.printProgress(output, name, message) },
+		OnProgress: func(message string) { c.printProgress(output, c.Name, message) },
 	})
 	if errors.Is(err, verify.ErrNotFound) {
-		return newNotFoundError(name)
+		return newNotFoundError(c.Name)
 	} else if err != nil {
 		return err
 	}
 	if err := c.printReport(output, report); err != nil || len(report.Problems) == 0 {
 		return err
 	}
-	return withExitCode(exitCheckFailed, fmt.Errorf("repository %s is damaged", name))
+	return withExitCode(exitCheckFailed, fmt.Errorf("repository %s is damaged", c.Name))
 }
 
 func (c *verifyCommand) printReport(output *console, report verify.Report) error {

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math"
+	"net"
 	"reflect"
 	"regexp"
 	"strings"
@@ -41,15 +42,38 @@ func parseDuration(text string) (time.Duration, error) {
 	return duration, nil
 }
 
-// withDurationMapper parses every time.Duration flag with parseDuration.
-func withDurationMapper() kong.Option {
-	return kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(func(decoding *kong.DecodeContext, target reflect.Value) error {
+// withParser decodes every flag and argument of type T with parse. kind names the type in an error.
+func withParser[T any](kind string, parse func(string) (T, error)) kong.Option {
+	return kong.TypeMapper(reflect.TypeFor[T](), kong.MapperFunc(func(decoding *kong.DecodeContext, target reflect.Value) error {
 		var text string
-		if err := decoding.Scan.PopValueInto("duration", &text); err != nil {
+		if err := decoding.Scan.PopValueInto(kind, &text); err != nil {
 			return err
 		}
-		duration, err := parseDuration(text)
-		target.SetInt(int64(duration))
+		value, err := parse(text)
+		target.Set(reflect.ValueOf(value))
 		return err
 	}))
+}
+
+// checkPositiveFlags enforces the tag positive:"" on integer, size and duration
+// flags, whose zero a user could take for "unlimited".
+func checkPositiveFlags(command *kong.Context) error {
+	for _, flag := range command.Flags() {
+		if flag.Tag.Has("positive") && flag.Target.Int() <= 0 {
+			return fmt.Errorf("--%s must be positive", flag.Name)
+		}
+	}
+	return nil
+}
+
+// hostPort is the type of a flag that names a plain HTTP server, as HOST:PORT or as its URL.
+type hostPort string
+
+func (h *hostPort) UnmarshalText(text []byte) error {
+	address := strings.TrimRight(strings.TrimPrefix(strings.TrimSpace(string(text)), "http://"), "/")
+	if _, _, err := net.SplitHostPort(address); err != nil || strings.Contains(address, "/") {
+		return fmt.Errorf("invalid address %q: expected HOST:PORT or http://HOST:PORT", text)
+	}
+	*h = hostPort(address)
+	return nil
 }

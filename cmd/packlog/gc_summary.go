@@ -1,0 +1,69 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/veltrane/packlog/internal/maintenance"
+)
+
+// gcSummary is the JSON result of gc.
+type gcSummary struct {
+	mutex              sync.Mutex
+	DryRun             bool                 `json:"dry_run"`
+	Reports            []maintenance.Report `json:"repositories"`
+	AbortedUploadCount int                  `json:"aborted_multipart_uploads"`
+	Errors             []string             `json:"errors"`
+}
+
+func (s *gcSummary) addReport(report maintenance.Report, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.Reports = append(s.Reports, report)
+	if err != nil {
+		s.Errors = append(s.Errors, fmt.Sprintf("%s: %v", report.Repository, err))
+	}
+}
+
+func (s *gcSummary) formatText() string {
+	var text strings.Builder
+	var deleted maintenance.Usage
+	for _, report := range s.Reports {
+		fmt.Fprintf(&text, "%s: %d git objects pruned, %d packs merged, %d pins released, %s deleted\n",
+			report.Repository, report.PrunedObjectCount, report.MergedPackCount, report.ReleasedPinCount, formatUsage(report.Deleted))
+		text.WriteString(formatRemainder(report))
+		deleted.Add(report.Deleted)
+	}
+	if s.DryRun {
+		fmt.Fprintf(&text, "Dry run of %d repositories: nothing changed. A real run would delete %s.\n", len(s.Reports), formatUsage(deleted))
+	} else {
+		fmt.Fprintf(&text, "Collected %d repositories: deleted %s, aborted %d multipart uploads.\n", len(s.Reports), formatUsage(deleted), s.AbortedUploadCount)
+	}
+	return text.String()
+}
+
+// formatRemainder says what stays in the bucket, which matters when purging a secret.
+func formatRemainder(report maintenance.Report) string {
+	text := fmt.Sprintf("  live: %s\n", formatUsage(report.Live))
+	if report.Deferred.KeyCount > 0 {
+		text += fmt.Sprintf("  within the grace period: %s\n", formatUsage(report.Deferred))
+	}
+	if report.Pinned.KeyCount > 0 {
+		text += fmt.Sprintf("  kept for forks or for restoring the repository: %s\n", formatUsage(report.Pinned))
+	}
+	if report.InheritedObjectCount > 0 {
+		text += fmt.Sprintf("  kept in packs shared with the source: %d unreachable git objects\n", report.InheritedObjectCount)
+	}
+	if !report.DueAt.IsZero() {
+		text += fmt.Sprintf("  next due: %s\n", report.DueAt.UTC().Format(time.RFC3339))
+	}
+	return text
+}
+
+func formatUsage(usage maintenance.Usage) string {
+	return fmt.Sprintf("%d keys (%s)", usage.KeyCount, humanize.IBytes(uint64(usage.Bytes)))
+}

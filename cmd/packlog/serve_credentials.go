@@ -1,0 +1,48 @@
+package main
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/auth"
+	"github.com/veltrane/packlog/internal/httpserver"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/sshserver"
+)
+
+// credentials is what serve reads from files before it uses the network.
+type credentials struct {
+	authenticator *auth.Authenticator
+	tls           *tls.Config
+	// ssh is nil if SSH is off.
+	ssh *sshserver.Options
+}
+
+func (c credentials) setClock(clock *objstore.Clock) {
+	c.authenticator.SetClock(clock.ReadTime)
+	if c.ssh != nil && c.ssh.LFS != nil {
+		c.ssh.LFS.Clock = clock
+	}
+}
+
+func (c *serveCommand) loadCredentials() (loaded credentials, err error) {
+	keys, err := c.loadVerificationKeys()
+	if err = errors.Join(err, c.checkPublicURL()); err != nil {
+		return loaded, err
+	}
+	loaded.authenticator = auth.NewAuthenticator(keys, c.AnonymousAccess)
+	if c.TLSCertificate != "" {
+		if loaded.tls, err = httpserver.LoadTLSConfig(c.TLSCertificate, c.TLSKey); err != nil {
+			return loaded, err
+		}
+	}
+	if loaded.ssh, err = c.loadSSHOptions(c.PublicURL); err != nil || loaded.ssh == nil || loaded.ssh.LFS == nil {
+		return loaded, err
+	}
+	if !slices.ContainsFunc(keys, func(key ed25519.PublicKey) bool { return key.Equal(loaded.ssh.LFS.SigningKey.Public()) }) {
+		return loaded, errors.New("the public key of --ssh-lfs-signing-key must be in a --verification-key file")
+	}
+	return loaded, nil
+}
