@@ -116,7 +116,9 @@ func (c *Cluster) WaitUntilQuiet(ctx context.Context) error {
 			break
 		}
 		hasWrites := current.Store != nil && current.Store.Subtract(*previous.Store).Requests["PUT"] > 0
-		if !hasWrites && current.GetCPUSecondsSince(previous)[ComponentServer] < quietInterval.Seconds()/2 {
+		// Reading the counters of remote instances costs them more CPU time than the threshold.
+		isBusy := c.Processes != nil && current.GetCPUSecondsSince(previous)[ComponentServer] >= quietInterval.Seconds()/2
+		if !hasWrites && !isBusy {
 			break
 		}
 		previous = current
