@@ -36,6 +36,7 @@ type client struct {
 	transport    http.RoundTripper
 	stallTimeout time.Duration
 	clock        *objstore.Clock
+	congestion   congestionEstimator
 	retrier      objstore.Retrier
 }
 
@@ -88,10 +89,10 @@ func (c *client) describeError(r request, err error) error {
 func (c *client) exchangeWithTimeout(httpRequest *http.Request, processingTime time.Duration, cancel context.CancelCauseFunc) (response, error) {
 	timeout := c.stallTimeout + processingTime
 	requestTimeout := timeout + getDrainTime(httpRequest.ContentLength)
-	sentAt, timer := time.Now(), time.AfterFunc(requestTimeout, func() { cancel(errStalled) })
-	defer timer.Stop()
+	watchdog := startWatchdog(&c.congestion, requestTimeout, cancel)
+	defer watchdog.stop()
 	if httpRequest.ContentLength > maxBufferedBody {
-		httpRequest.Body = progressReader{httpRequest.Body, timer, requestTimeout}
+		httpRequest.Body = progressReader{httpRequest.Body, watchdog, requestTimeout}
 	}
 	httpResponse, err := c.transport.RoundTrip(httpRequest)
 	if err != nil {
@@ -99,10 +100,10 @@ func (c *client) exchangeWithTimeout(httpRequest *http.Request, processingTime t
 	}
 	defer httpResponse.Body.Close()
 	if storeTime, err := http.ParseTime(httpResponse.Header.Get("Date")); err == nil {
-		c.clock.AddSample(storeTime, sentAt)
+		c.clock.AddSample(storeTime, watchdog.sentAt)
 	}
-	timer.Reset(timeout)
-	result, body := response{status: httpResponse.StatusCode, header: httpResponse.Header}, progressReader{httpResponse.Body, timer, timeout}
+	watchdog.recordProgress(timeout)
+	result, body := response{status: httpResponse.StatusCode, header: httpResponse.Header}, progressReader{httpResponse.Body, watchdog, timeout}
 	if httpResponse.ContentLength < 0 {
 		result.body, err = io.ReadAll(body)
 		return result, err
