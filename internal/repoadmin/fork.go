@@ -16,6 +16,8 @@ type repositoryPair struct {
 	actor                    string
 	source, target           *repository.Repository
 	sourceState, targetState *repostate.State
+	// isRenameStarted is true once a step of a rename may have been submitted.
+	isRenameStarted bool
 }
 
 func (s *Service) openPair(actor string, source, target reponame.Name) (*repositoryPair, error) {
@@ -51,7 +53,8 @@ func (s *Service) Fork(ctx context.Context, actor string, source, target reponam
 		}
 		state, err := pair.createCopy(ctx, func(pinned *repostate.State) (repostate.Settings, error) {
 			return repostate.Settings{
-				Format: pinned.Format, Head: pinned.Head, HeadIsExplicit: pinned.HeadIsExplicit, ForkedFrom: source, OriginSlot: pinned.Slot,
+				Format: pinned.Format, FormatIsUndecided: pinned.FormatIsUndecided,
+				Head: pinned.Head, HeadIsExplicit: pinned.HeadIsExplicit, ForkedFrom: source, OriginSlot: pinned.Slot,
 			}, nil
 		})
 		if !hasCode(err, repostate.Revalidate) {

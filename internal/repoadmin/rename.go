@@ -3,37 +3,51 @@ package repoadmin
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 
+	"github.com/veltrane/packlog/internal/repolog"
 	"github.com/veltrane/packlog/internal/reponame"
 	"github.com/veltrane/packlog/internal/repostate"
 )
 
 // Rename freezes source, forks it to target, and replaces it with a redirect.
 // Each step follows from the two logs alone, so repeating the call resumes an
-// interrupted rename, and concurrent calls cooperate.
+// interrupted rename, and concurrent calls cooperate. A failure after the first
+// step wraps repolog.ErrOutcomeUnknown, because that step may have been applied.
 func (s *Service) Rename(ctx context.Context, actor string, source, target reponame.Name) (*Description, error) {
 	pair, err := s.openPair(actor, source, target)
 	if err != nil {
 		return nil, err
 	}
+	description, err := pair.runRename(ctx)
+	if err != nil && pair.isRenameStarted && !isRejection(err) && !errors.Is(err, repolog.ErrOutcomeUnknown) {
+		return nil, fmt.Errorf("%w: rename is incomplete: %w", repolog.ErrOutcomeUnknown, err)
+	}
+	return description, err
+}
+
+func (p *repositoryPair) runRename(ctx context.Context) (*Description, error) {
+	source, target := p.source.Name, p.target.Name
 	for {
-		if err := pair.syncSourceThenTarget(ctx); err != nil {
+		if err := p.syncSourceThenTarget(ctx); err != nil {
 			return nil, err
 		}
-		if pair.targetState.RenamedFrom == source && pair.targetState.OriginSlot > pair.sourceState.Slot {
+		if p.targetState.RenamedFrom == source && p.targetState.OriginSlot > p.sourceState.Slot {
 			continue // A concurrent call created the target between the two reads.
 		}
-		if pair.sourceState.Status == repostate.Redirected && pair.isTargetCreated() {
-			return describeResult(target, pair.targetState, nil)
+		if p.sourceState.Status == repostate.Redirected && p.isTargetCreated() {
+			return describeResult(target, p.targetState, nil)
 		}
-		if err := pair.checkRename(); err != nil {
+		if err := p.checkRename(); err != nil {
 			return nil, err
 		}
+		p.isRenameStarted = true
 		// After the last step either name may change again, so the states are not read once more.
-		isLastStep := pair.sourceState.Status == repostate.Frozen && pair.isTargetCreated()
+		isLastStep := p.sourceState.Status == repostate.Frozen && p.isTargetCreated()
 		// A rejected step means that a log has advanced since the states were read.
-		if err := pair.runRenameStep(ctx); err == nil && isLastStep || err != nil && !isRejection(err) {
-			return describeResult(target, pair.targetState, err)
+		if err := p.runRenameStep(ctx); err == nil && isLastStep || err != nil && !isRejection(err) {
+			return describeResult(target, p.targetState, err)
 		}
 	}
 }

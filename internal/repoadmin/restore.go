@@ -42,6 +42,14 @@ func (s *Service) Restore(ctx context.Context, actor string, name reponame.Name,
 		LargeObjects:  slices.Collect(past.LargeObjects.All()),
 		RestoredPinID: pin.ID,
 	}
+	if slot != 0 && past.Refs.Len() == 0 {
+		// The restored packs have the format at the deletion, which a push after slot may have chosen.
+		deleted, err := loadPastState(ctx, repo, pin, 0)
+		if err != nil {
+			return nil, err
+		}
+		create.Settings.Format, create.Settings.FormatIsUndecided = deleted.Format, deleted.FormatIsUndecided
+	}
 	// The log checks again that the pin exists, and the pinned packs never change.
 	state, err = commitOperation(ctx, repo, repostate.Operation{Actor: actor, Create: create})
 	return describeResult(name, state, err)
