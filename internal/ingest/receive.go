@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -20,7 +21,7 @@ func (t *transaction) receivePack(ctx context.Context) error {
 		return nil
 	}
 	defer t.buffers.releaseBuffers()
-	var baseIDs []object.ID
+	var referringBaseIDs []object.ID
 	indexed, err := pack.Index(ctx, t.request.Pack, pack.IndexOptions{
 		Format:           t.request.Format,
 		Limits:           t.options.Limits.Limits,
@@ -29,8 +30,8 @@ func (t *transaction) receivePack(ctx context.Context) error {
 		NewVisitor:       func() pack.ObjectVisitor { return t.graph.addObject },
 		ReadBases: func(ctx context.Context, ids []object.ID, yield baseConsumer) error {
 			return t.readBases(ctx, ids, func(id object.ID, objectType object.Type, content []byte) error {
-				if objectType != object.TypeBlob {
-					baseIDs = append(baseIDs, id)
+				if t.baseIDs = append(t.baseIDs, id); objectType != object.TypeBlob {
+					referringBaseIDs = append(referringBaseIDs, id)
 				}
 				return yield(id, objectType, content)
 			})
@@ -40,7 +41,7 @@ func (t *transaction) receivePack(ctx context.Context) error {
 		return classifyIndexError(err)
 	}
 	t.received = newSpooledPack(t.request.Format, indexed)
-	t.thinBases = selectEntries(indexed.Entries, baseIDs)
+	t.thinBases = selectEntries(indexed.Entries, referringBaseIDs)
 	t.externalReferences, err = t.graph.takeExternalReferences(indexed.Entries)
 	return err
 }
@@ -53,6 +54,7 @@ func (t *transaction) readBases(ctx context.Context, ids []object.ID, yield base
 	if err != nil {
 		return &baseReadError{err}
 	}
+	t.baseSlot = cmp.Or(t.baseSlot, t.view.state.Slot)
 	for _, info := range infos {
 		if err := t.buffers.admitBuffer(ctx, info.Size); err != nil {
 			return err
@@ -94,6 +96,19 @@ func (t *transaction) lookUpBases(ctx context.Context, ids []object.ID) (infos [
 		err = nil
 	}
 	return infos, err
+}
+
+// checkBasesExist rejects a push whose thin bases came from a state before a deletion or a
+// purge that removed them. Its upload would bring their content into the current repository.
+func (t *transaction) checkBasesExist(ctx context.Context) error {
+	if len(t.baseIDs) == 0 || t.baseSlot >= t.view.state.ValidationFloor {
+		return nil
+	}
+	infos, err := t.view.objects.lookUp(ctx, t.baseIDs)
+	if index := slices.IndexFunc(infos, odb.Info.IsAbsent); err == nil && index >= 0 {
+		return newRejection("", "missing necessary objects: delta base %s is no longer in the repository; fetch, then push again", t.baseIDs[index])
+	}
+	return err
 }
 
 var errAbsentBase = newRejection("", "a delta base is absent")

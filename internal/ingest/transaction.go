@@ -32,6 +32,9 @@ type transaction struct {
 	// thinBases holds the commits, trees and tags that completed the pack. Their
 	// references are unchecked, because a live pack that holds them is closed.
 	thinBases []pack.Entry
+	// baseIDs holds the thin bases of every type, and baseSlot the slot of the oldest state that supplied one.
+	baseIDs  []object.ID
+	baseSlot uint64
 	// tipTypes holds the type of each new ref value.
 	tipTypes   map[object.ID]object.Type
 	phaseStart time.Time
@@ -86,6 +89,9 @@ func (t *transaction) run(ctx context.Context) (repolog.Result, error) {
 // validate checks the push against the view, completes t.request.Updates and prepares t.upload.
 func (t *transaction) validate(ctx context.Context) error {
 	if err := t.judge(); err != nil {
+		return err
+	}
+	if err := t.checkBasesExist(ctx); err != nil {
 		return err
 	}
 	condemned, err := t.checkClosure(ctx)
