@@ -47,6 +47,10 @@ func (c *collection) getPruneTime(ctx context.Context, state *repostate.State) (
 }
 
 func (c *collection) pruneIfDue(ctx context.Context, state *repostate.State) error {
+	// A fork or a restore inherits objects of ref values that no push in this log discards, so listRoots lacks them.
+	if !hasElapsed(c.policy.Retention, state.CreatedAt.ToTime(), c.readTime()) {
+		return nil
+	}
 	pruneAt, err := c.getPruneTime(ctx, state)
 	isDue := !pruneAt.IsZero() && (c.policy.Retention == 0 || !c.readTime().Before(pruneAt))
 	if err != nil || !state.Exists() || !isDue && !c.policy.Exhaustive {

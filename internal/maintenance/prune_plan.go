@@ -88,8 +88,7 @@ func (c *collection) choosePruneInputs(ctx context.Context, state *repostate.Sta
 // covers them. They are dropped if none of their objects is reachable, or if
 // some are unreachable and no other repository uses the packs.
 func (c *collection) shouldDropInherited(ctx context.Context, state *repostate.State, survey packSurvey, inherited []*repostate.Pack) (bool, error) {
-	// The ref values that the source lost before the fork are not in this log, and may still be retained.
-	if len(inherited) == 0 || !hasElapsed(c.policy.Retention, state.CreatedAt.ToTime(), c.readTime()) {
+	if len(inherited) == 0 {
 		return false, nil
 	}
 	all, unreachable, err := survey.readObjects(ctx, inherited...)
