@@ -17,15 +17,7 @@ import (
 	"github.com/veltrane/packlog/internal/bench"
 	"github.com/veltrane/packlog/internal/bench/repogen"
 	"github.com/veltrane/packlog/internal/bench/report"
-)
-
-// The exit codes have the same meaning as packlog's.
-const (
-	exitSuccess     = 0
-	exitFailure     = 1
-	exitUsage       = 2
-	exitCheckFailed = 5
-	exitInterrupted = 130
+	"github.com/veltrane/packlog/internal/exitcode"
 )
 
 // commandLine is the grammar of the program. A command's Run method may take a
@@ -81,7 +73,7 @@ func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	}
 	if err != nil {
 		_, _ = fmt.Fprintf(stderr, "packlog-bench: %v\nRun 'packlog-bench [WORKLOAD] --help' for usage.\n", err)
-		return exitUsage
+		return exitcode.Usage
 	}
 	harness := bench.NewHarness(command.Selected().Name, flags.Options, stderr)
 	err = errors.Join(command.Run(harness), harness.Close(), writeReport(stdout, &harness.Report, flags.JSON))
@@ -90,13 +82,13 @@ func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	}
 	switch {
 	case ctx.Err() != nil:
-		return exitInterrupted
+		return exitcode.Interrupted
 	case err != nil:
-		return exitFailure
+		return exitcode.Failure
 	case harness.Report.GetFailureCount() > 0:
-		return exitCheckFailed
+		return exitcode.CheckFailed
 	}
-	return exitSuccess
+	return exitcode.Success
 }
 
 // writeReport prints the finished runs, if there are any.

@@ -14,6 +14,7 @@ import (
 	"github.com/veltrane/packlog/internal/bench/report"
 	"github.com/veltrane/packlog/internal/devcluster"
 	"github.com/veltrane/packlog/internal/e2e"
+	"github.com/veltrane/packlog/internal/exitcode"
 )
 
 func TestMain(m *testing.M) { e2e.Main(m) }
@@ -31,7 +32,7 @@ func runTinyWorkload(t *testing.T, arguments string, extraArguments ...string) s
 	const tinyOptions = " --seed 1 --shape tiny --objects 100 --branches 3 --instances 3 --store-latency 1ms-3ms"
 	extraArguments = append(extraArguments, "--binary", e2e.GetBinary(t))
 	exitCode, stdout, stderr := runCommand(t, append(strings.Fields(arguments+tinyOptions), extraArguments...)...)
-	require.Equal(t, exitSuccess, exitCode, "%s\n%s", stderr, stdout)
+	require.Equal(t, exitcode.Success, exitCode, "%s\n%s", stderr, stdout)
 	return stdout
 }
 
@@ -84,11 +85,11 @@ func TestRunningClusterIsMeasuredAndPlotted(t *testing.T) {
 	output := runTinyWorkload(t, burst, "--urls", urls, "--token", description.Token, "--json")
 	require.NoError(t, os.WriteFile(reportPath, []byte(output), 0o600))
 	exitCode, _, stderr := runCommand(t, "plot", "latency", reportPath, "-o", filepath.Join(directory, "plot.svg"))
-	assert.Equal(t, exitSuccess, exitCode, stderr)
+	assert.Equal(t, exitcode.Success, exitCode, stderr)
 	assert.FileExists(t, filepath.Join(directory, "plot.svg"))
 
 	exitCode, _, stderr = runCommand(t, "single", "--shape", "tiny", "--urls", urls, "--token", "wrong")
-	assert.Equal(t, exitFailure, exitCode)
+	assert.Equal(t, exitcode.Failure, exitCode)
 	assert.Contains(t, stderr, "HTTP status 401")
 }
 
@@ -99,7 +100,7 @@ func TestBadOptionsAreRefused(t *testing.T) {
 		"burst --store-latency fast": "invalid duration range",
 	} {
 		exitCode, _, stderr := runCommand(t, strings.Fields(arguments)...)
-		assert.Equal(t, exitUsage, exitCode)
+		assert.Equal(t, exitcode.Usage, exitCode)
 		assert.Contains(t, stderr, expected)
 	}
 }

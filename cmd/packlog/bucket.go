@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 
+	"github.com/veltrane/packlog/internal/exitcode"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/s3store"
 	"github.com/veltrane/packlog/internal/odb"
@@ -43,7 +44,7 @@ func (f *storeFlags) openBucketWith(ctx context.Context, options bucketOptions) 
 	clock := new(objstore.Clock)
 	store, err := s3store.Open(ctx, s3store.Options{URL: f.Store, Endpoint: f.S3Endpoint, Clock: clock, Observe: options.observeStore})
 	if err != nil {
-		return nil, withExitCode(exitUsage, err)
+		return nil, withExitCode(exitcode.Usage, err)
 	}
 	objects, err := odb.NewCache(store, options.objects)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/veltrane/packlog/internal/doctor"
+	"github.com/veltrane/packlog/internal/exitcode"
 	"github.com/veltrane/packlog/internal/objstore/s3store"
 )
 
@@ -26,7 +27,7 @@ Examples:
 func (c *doctorCommand) Run(ctx context.Context, output *console) error {
 	store, err := s3store.Open(ctx, s3store.Options{URL: c.Store, Endpoint: c.S3Endpoint, DisableHedging: true})
 	if err != nil {
-		return withExitCode(exitUsage, err)
+		return withExitCode(exitcode.Usage, err)
 	}
 	findings := doctor.Examine(ctx, store)
 	if err := ctx.Err(); err != nil {
@@ -35,7 +36,7 @@ func (c *doctorCommand) Run(ctx context.Context, output *console) error {
 	if err := c.printResult(output, map[string]any{"checks": findings}, "%s", formatFindings(findings)); err != nil {
 		return err
 	}
-	return withExitCode(exitCheckFailed, doctor.CheckFindings(findings))
+	return withExitCode(exitcode.CheckFailed, doctor.CheckFindings(findings))
 }
 
 func formatFindings(findings []doctor.Finding) string {

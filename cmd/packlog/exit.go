@@ -5,18 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/veltrane/packlog/internal/exitcode"
 	"github.com/veltrane/packlog/internal/reponame"
-)
-
-// The exit codes are an API, listed in docs/configuration.md.
-const (
-	exitSuccess     = 0
-	exitFailure     = 1
-	exitUsage       = 2
-	exitNotFound    = 3
-	exitConflict    = 4
-	exitCheckFailed = 5
-	exitInterrupted = 130
 )
 
 type exitError struct {
@@ -39,11 +29,11 @@ func getExitCode(err error) int {
 		return coded.code
 	}
 	if errors.Is(err, context.Canceled) {
-		return exitInterrupted
+		return exitcode.Interrupted
 	}
-	return exitFailure
+	return exitcode.Failure
 }
 
 func newNotFoundError(name reponame.Name) error {
-	return withExitCode(exitNotFound, fmt.Errorf("repository %s does not exist", name))
+	return withExitCode(exitcode.NotFound, fmt.Errorf("repository %s does not exist", name))
 }

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 
 	"github.com/veltrane/packlog/internal/auth"
+	"github.com/veltrane/packlog/internal/exitcode"
 )
 
 type keyCommand struct {
@@ -27,7 +28,7 @@ func (*keyGenerateCommand) Help() string {
 func (c *keyGenerateCommand) Run(output *console) error {
 	verificationKeyPath := c.File + ".pub"
 	if _, err := auth.GenerateKeyFiles(c.File, verificationKeyPath); errors.Is(err, fs.ErrExist) {
-		return withExitCode(exitConflict, err)
+		return withExitCode(exitcode.Conflict, err)
 	} else if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/veltrane/packlog/internal/exitcode"
 	"github.com/veltrane/packlog/internal/git/refname"
 	"github.com/veltrane/packlog/internal/logevent"
 	"github.com/veltrane/packlog/internal/repolog"
@@ -32,7 +33,7 @@ Examples:
 func (c *logCommand) Run(ctx context.Context, output *console) error {
 	c.Ref = refname.Qualify(c.Ref)
 	if err := refname.ValidatePattern(c.Ref); c.Ref != "" && err != nil {
-		return withExitCode(exitUsage, err)
+		return withExitCode(exitcode.Usage, err)
 	}
 	bucket, err := c.openBucket(ctx)
 	if err != nil {

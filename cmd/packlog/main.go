@@ -11,6 +11,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/veltrane/packlog/internal/exitcode"
 	"github.com/veltrane/packlog/internal/reponame"
 )
 
@@ -69,11 +70,11 @@ func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	}
 	if err != nil {
 		_, _ = fmt.Fprintf(stderr, "packlog: %v\nRun 'packlog [COMMAND] --help' for usage.\n", err)
-		return exitUsage
+		return exitcode.Usage
 	}
 	if err := command.Run(); err != nil {
 		_, _ = fmt.Fprintf(stderr, "packlog: %v\n", err)
 		return getExitCode(err)
 	}
-	return exitSuccess
+	return exitcode.Success
 }

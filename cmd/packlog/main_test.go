@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/auth"
+	"github.com/veltrane/packlog/internal/exitcode"
 	"github.com/veltrane/packlog/internal/ingest"
 )
 
@@ -27,12 +28,12 @@ func runCommandLine(t *testing.T, line string) (exitCode int, stdout, stderr str
 func enterKeyDirectory(t *testing.T) {
 	t.Chdir(t.TempDir())
 	exitCode, _, stderr := runCommandLine(t, "key generate key")
-	require.Equal(t, exitSuccess, exitCode, stderr)
+	require.Equal(t, exitcode.Success, exitCode, stderr)
 }
 
 func createGrant(t *testing.T, flags string) *auth.Grant {
 	exitCode, stdout, stderr := runCommandLine(t, "token create "+flags)
-	require.Equal(t, exitSuccess, exitCode, stderr)
+	require.Equal(t, exitcode.Success, exitCode, stderr)
 	keys, err := auth.LoadVerificationKeys("key.pub")
 	require.NoError(t, err)
 	grant, err := auth.NewAuthenticator(keys, auth.ScopeNone).Authenticate(strings.TrimSuffix(stdout, "\n"))
@@ -83,7 +84,7 @@ func TestInvalidConfigFilesAreUsageErrors(t *testing.T) {
 		"ttl = 60":                                `invalid duration "60"`,
 	} {
 		exitCode, _, stderr := runCommandLine(t, "token create --signing-key key --config "+writeConfigFile(t, text))
-		assert.Equal(t, exitUsage, exitCode)
+		assert.Equal(t, exitcode.Usage, exitCode)
 		assert.Contains(t, stderr, expectedMessage)
 	}
 }
@@ -96,23 +97,23 @@ func TestExitCodesAndMessages(t *testing.T) {
 		line, message string
 		exitCode      int
 	}{
-		{"frobnicate", "unexpected argument", exitUsage},
-		{"key generate key", "file exists", exitConflict},
-		{"token create", "--signing-key", exitUsage},
-		{"token create --signing-key key.pub", `expected "PRIVATE KEY"`, exitUsage},
-		{"token create --signing-key key --scope owner", "invalid scope", exitUsage},
-		{"token create --signing-key key --ttl 0s", "--ttl must be positive", exitUsage},
-		{"token create --signing-key key --repository acme", "NAMESPACE/*", exitUsage},
-		{"token create --signing-key key --scope write --ref=", "invalid ref pattern", exitUsage},
-		{"gc --store s3://bucket --concurrency 0", "--concurrency must be positive", exitUsage},
-		{"gc --store s3://bucket acme", "invalid repository name", exitUsage},
-		{"log --store s3://bucket acme", "invalid repository name", exitUsage},
-		{"verify --store s3://bucket acme", "invalid repository name", exitUsage},
-		{serve, "--anonymous-access", exitUsage},
-		{serve + "--verification-key absent.pub", "no such file", exitUsage},
-		{serve + "--verification-key key.pub --tls-key key", "--tls-certificate", exitUsage},
-		{serve + "--verification-key key.pub --max-concurrent-pushes 0", "--max-concurrent-pushes must be positive", exitUsage},
-		{serve + "--verification-key key.pub --ssh-listen 127.0.0.1:0", "--ssh-host-key", exitUsage},
+		{"frobnicate", "unexpected argument", exitcode.Usage},
+		{"key generate key", "file exists", exitcode.Conflict},
+		{"token create", "--signing-key", exitcode.Usage},
+		{"token create --signing-key key.pub", `expected "PRIVATE KEY"`, exitcode.Usage},
+		{"token create --signing-key key --scope owner", "invalid scope", exitcode.Usage},
+		{"token create --signing-key key --ttl 0s", "--ttl must be positive", exitcode.Usage},
+		{"token create --signing-key key --repository acme", "NAMESPACE/*", exitcode.Usage},
+		{"token create --signing-key key --scope write --ref=", "invalid ref pattern", exitcode.Usage},
+		{"gc --store s3://bucket --concurrency 0", "--concurrency must be positive", exitcode.Usage},
+		{"gc --store s3://bucket acme", "invalid repository name", exitcode.Usage},
+		{"log --store s3://bucket acme", "invalid repository name", exitcode.Usage},
+		{"verify --store s3://bucket acme", "invalid repository name", exitcode.Usage},
+		{serve, "--anonymous-access", exitcode.Usage},
+		{serve + "--verification-key absent.pub", "no such file", exitcode.Usage},
+		{serve + "--verification-key key.pub --tls-key key", "--tls-certificate", exitcode.Usage},
+		{serve + "--verification-key key.pub --max-concurrent-pushes 0", "--max-concurrent-pushes must be positive", exitcode.Usage},
+		{serve + "--verification-key key.pub --ssh-listen 127.0.0.1:0", "--ssh-host-key", exitcode.Usage},
 	} {
 		exitCode, stdout, stderr := runCommandLine(t, test.line)
 		assert.Equal(t, test.exitCode, exitCode, test.line)

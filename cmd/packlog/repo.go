@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/veltrane/packlog/internal/exitcode"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repoadmin"
 	"github.com/veltrane/packlog/internal/reponame"
@@ -57,7 +58,7 @@ type repoCreateCommand struct {
 func (c *repoCreateCommand) Run(ctx context.Context, output *console) error {
 	format, err := object.ParseFormat(c.ObjectFormat)
 	if err != nil {
-		return withExitCode(exitUsage, err)
+		return withExitCode(exitcode.Usage, err)
 	}
 	return c.runAndDescribe(ctx, output, func(admin *repoadmin.Service) (*repoadmin.Description, error) {
 		return admin.Create(ctx, c.Actor, c.Name, repoadmin.CreateOptions{DefaultBranch: c.DefaultBranch, Format: format})
@@ -80,7 +81,7 @@ type repoListCommand struct {
 func (c *repoListCommand) Run(ctx context.Context, output *console) error {
 	prefix, err := repoadmin.ParsePrefix(c.Prefix)
 	if err != nil {
-		return withExitCode(exitUsage, err)
+		return withExitCode(exitcode.Usage, err)
 	}
 	return c.runWithAdmin(ctx, func(admin *repoadmin.Service) error {
 		for query := (repoadmin.ListQuery{Prefixes: []string{prefix}, Limit: listPageSize}); ; {
@@ -145,7 +146,7 @@ type repoDeleteCommand struct {
 
 func (c *repoDeleteCommand) Run(ctx context.Context, output *console) error {
 	if !c.Yes {
-		return withExitCode(exitUsage, errors.New("deleting a repository needs --yes"))
+		return withExitCode(exitcode.Usage, errors.New("deleting a repository needs --yes"))
 	}
 	return c.runWithAdmin(ctx, func(admin *repoadmin.Service) error {
 		deletion, err := admin.Delete(ctx, c.Actor, c.Name)
@@ -169,7 +170,7 @@ func (c *repoRestoreCommand) Run(ctx context.Context, output *console) error {
 		})
 	}
 	if c.Slot == 0 {
-		return withExitCode(exitUsage, errors.New("--ref needs --slot"))
+		return withExitCode(exitcode.Usage, errors.New("--ref needs --slot"))
 	}
 	return c.runWithAdmin(ctx, func(admin *repoadmin.Service) error {
 		restored, err := admin.RestoreRef(ctx, c.Actor, c.Name, c.Ref, c.Slot)

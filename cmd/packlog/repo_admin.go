@@ -10,12 +10,13 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/veltrane/packlog/internal/exitcode"
 	"github.com/veltrane/packlog/internal/ingest"
 	"github.com/veltrane/packlog/internal/repoadmin"
 	"github.com/veltrane/packlog/internal/repostate"
 )
 
-var exitCodeByVerdict = map[repostate.VerdictCode]int{repostate.Invalid: exitUsage, repostate.NotFound: exitNotFound}
+var exitCodeByVerdict = map[repostate.VerdictCode]int{repostate.Invalid: exitcode.Usage, repostate.NotFound: exitcode.NotFound}
 
 // adminFlags is embedded by the repo commands.
 type adminFlags struct {
@@ -33,7 +34,7 @@ func (f *adminFlags) runWithAdmin(ctx context.Context, run func(*repoadmin.Servi
 	defer opened.close()
 	err = run(repoadmin.NewService(opened.store, opened.repositories.Open, ingest.NewService(ingest.Options{})))
 	if rejection, found := errors.AsType[*repoadmin.RejectionError](err); found {
-		return withExitCode(cmp.Or(exitCodeByVerdict[rejection.Verdict.Code], exitConflict), err)
+		return withExitCode(cmp.Or(exitCodeByVerdict[rejection.Verdict.Code], exitcode.Conflict), err)
 	}
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/api"
+	"github.com/veltrane/packlog/internal/exitcode"
 	"github.com/veltrane/packlog/internal/heaptuner"
 	"github.com/veltrane/packlog/internal/httpserver"
 	"github.com/veltrane/packlog/internal/lfs"
@@ -52,7 +53,7 @@ Examples:
 func (c *serveCommand) Run(ctx context.Context, output *console) error {
 	loaded, err := c.loadCredentials()
 	if err = errors.Join(err, c.checkPeriods()); err != nil {
-		return withExitCode(exitUsage, err)
+		return withExitCode(exitcode.Usage, err)
 	}
 	running, err := c.newInstance(ctx, c.newLogger(output.Stderr))
 	if err != nil {
@@ -61,7 +62,7 @@ func (c *serveCommand) Run(ctx context.Context, output *console) error {
 	defer running.close()
 	loaded.setClock(running.clock)
 	if err := objstore.Probe(ctx, running.store); errors.Is(err, objstore.ErrUnsuitable) {
-		return withExitCode(exitCheckFailed, err)
+		return withExitCode(exitcode.CheckFailed, err)
 	} else if err != nil {
 		return fmt.Errorf("%w; 'packlog doctor' diagnoses the store", err)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/admission"
 	"github.com/veltrane/packlog/internal/advertise"
+	"github.com/veltrane/packlog/internal/exitcode"
 	"github.com/veltrane/packlog/internal/ingest"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/metrics"
@@ -38,7 +39,7 @@ type instance struct {
 func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger) (*instance, error) {
 	if c.SpoolDirectory != "" {
 		if err := os.MkdirAll(c.SpoolDirectory, 0o700); err != nil {
-			return nil, withExitCode(exitUsage, fmt.Errorf("--spool-directory: %w", err))
+			return nil, withExitCode(exitcode.Usage, fmt.Errorf("--spool-directory: %w", err))
 		}
 	}
 	running := &instance{logger: logger, metrics: metrics.New(getVersion()), isCompacting: c.Compaction}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/auth"
+	"github.com/veltrane/packlog/internal/exitcode"
 )
 
 type tokenCommand struct {
@@ -31,7 +32,7 @@ func (*tokenCreateCommand) Help() string {
 func (c *tokenCreateCommand) Run(output *console) error {
 	key, err := auth.LoadSigningKey(c.SigningKey)
 	if err != nil {
-		return withExitCode(exitUsage, err)
+		return withExitCode(exitcode.Usage, err)
 	}
 	// kong's own splitting drops an empty value, and --ref "$UNSET" would allow every ref.
 	var refs []string
@@ -44,7 +45,7 @@ func (c *tokenCreateCommand) Run(output *console) error {
 		Subject: c.Subject, Scope: c.Scope, Repositories: c.Repository, Refs: refs, ExpiresAt: expiresAt,
 	})
 	if err != nil {
-		return withExitCode(exitUsage, err)
+		return withExitCode(exitcode.Usage, err)
 	}
 	return c.printResult(output, map[string]any{"token": token, "expires_at": expiresAt}, "%s\n", token)
 }

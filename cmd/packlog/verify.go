@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/veltrane/packlog/internal/exitcode"
 	"github.com/veltrane/packlog/internal/reponame"
 	"github.com/veltrane/packlog/internal/verify"
 )
@@ -47,7 +48,7 @@ func (c *verifyCommand) Run(ctx context.Context, output *console) error {
 	if err := c.printReport(output, report); err != nil || len(report.Problems) == 0 {
 		return err
 	}
-	return withExitCode(exitCheckFailed, fmt.Errorf("repository %s is damaged", c.Name))
+	return withExitCode(exitcode.CheckFailed, fmt.Errorf("repository %s is damaged", c.Name))
 }
 
 func (c *verifyCommand) printReport(output *console, report verify.Report) error {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/devcluster"
+	"github.com/veltrane/packlog/internal/exitcode"
 	"github.com/veltrane/packlog/internal/faultproxy"
 )
 
@@ -179,7 +180,7 @@ func (l *lane) judgeCollector(err error, output string) error {
 	case hasExited && !exit.Exited():
 		l.countFault("collector killed")
 	case strings.Contains(output, "unavailable"), strings.Contains(output, "superseded by a concurrent operation"),
-		hasExited && exit.ExitCode() == exitNotFound:
+		hasExited && exit.ExitCode() == exitcode.NotFound:
 		l.countFault("collection failed cleanly")
 	default:
 		return fmt.Errorf("packlog gc: %w: %s", err, output)

@@ -8,10 +8,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/devcluster"
+	"github.com/veltrane/packlog/internal/exitcode"
 )
-
-// exitNotFound is the exit code of a packlog command before the first push of a repository.
-const exitNotFound = 3
 
 // VerifyBucket runs packlog verify on repositories. It finds the damage that no
 // client has met yet, such as a lost pack of unreachable objects.
@@ -24,7 +22,8 @@ func VerifyBucket(ctx context.Context, cluster *devcluster.Cluster, repositories
 			if err != nil {
 				return err
 			}
-			if err := command.Wait(); err != nil && command.ProcessState.ExitCode() != exitNotFound {
+			// A repository does not exist before its first push.
+			if err := command.Wait(); err != nil && command.ProcessState.ExitCode() != exitcode.NotFound {
 				return fmt.Errorf("packlog verify %s: %w: %s", repository.Name, err, &output)
 			}
 			return nil
