@@ -76,6 +76,7 @@ linters:
             - "**/internal/objstore/**"
             - "!$test"
           allow:
+            - github.com/veltrane/packlog/internal/ctxtime
             - github.com/veltrane/packlog/internal/objstore
           deny:
             - { pkg: github.com/veltrane/packlog/internal/, desc: higher layer }
@@ -99,6 +100,7 @@ linters:
             - "**/internal/repolog/**"
             - "!$test"
           allow:
+            - github.com/veltrane/packlog/internal/ctxtime
             - github.com/veltrane/packlog/internal/git
             - github.com/veltrane/packlog/internal/objstore
             - github.com/veltrane/packlog/internal/repostate

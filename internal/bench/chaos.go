@@ -14,6 +14,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/bench/report"
 	"github.com/veltrane/packlog/internal/chaos"
+	"github.com/veltrane/packlog/internal/ctxtime"
 	"github.com/veltrane/packlog/internal/history"
 )
 
@@ -109,10 +110,7 @@ func (c *Chaos) recordTraffic(ctx context.Context, h *Harness, run *report.Run, 
 func (c *Chaos) injectFaults(ctx context.Context, h *Harness, run *report.Run, traffic *chaos.Traffic) error {
 	cluster := h.cluster.Processes
 	if cluster == nil {
-		select {
-		case <-time.After(c.Duration):
-		case <-ctx.Done():
-		}
+		ctxtime.Sleep(ctx, c.Duration)
 		return nil
 	}
 	injector := chaos.Injector{Cluster: cluster, Traffic: traffic, InstanceEnvironment: chaosEnvironment, Seed: h.options.Seed, Duration: c.Duration}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/bench/repogen"
 	"github.com/veltrane/packlog/internal/bench/target"
+	"github.com/veltrane/packlog/internal/ctxtime"
 )
 
 const costInstanceCount = 3
@@ -44,13 +45,13 @@ func (w *Cost) measureIdleRepositories(ctx context.Context, h *Harness) error {
 	if err := h.cluster.RunWithoutLatency(ctx, func() error { return h.cluster.Settle(ctx, "") }); err != nil {
 		return err
 	}
-	sleepUntil(ctx, idleAt)
+	ctxtime.SleepUntil(ctx, idleAt)
 	return h.measureIdle(ctx, fmt.Sprintf("idle, after serving %d repositories", w.Repositories), w.Idle)
 }
 
 // measureIdle adds a run in which the cluster gets no request.
 func (h *Harness) measureIdle(ctx context.Context, label string, duration time.Duration) error {
-	run, err := h.measure(ctx, h.cluster, label, func(results *recorder) { sleepUntil(ctx, results.startedAt.Add(duration)) })
+	run, err := h.measure(ctx, h.cluster, label, func(results *recorder) { ctxtime.SleepUntil(ctx, results.startedAt.Add(duration)) })
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/bench/report"
 	"github.com/veltrane/packlog/internal/bench/target"
+	"github.com/veltrane/packlog/internal/ctxtime"
 	"github.com/veltrane/packlog/internal/devcluster"
 	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/reponame"
@@ -79,7 +80,7 @@ func (i *faultInjector) failInstances(ctx context.Context, random *rand.Rand, sh
 func (i *faultInjector) failCombiners(ctx context.Context, repositoryName string, window time.Duration) error {
 	start := time.Now()
 	for turn, isKill := range []bool{true, false} {
-		sleepUntil(ctx, start.Add(window*time.Duration(turn+1)/3))
+		ctxtime.SleepUntil(ctx, start.Add(window*time.Duration(turn+1)/3))
 		for time.Since(start) < window {
 			combiner, err := i.findCombiner(ctx, repositoryName)
 			if err != nil {
@@ -97,7 +98,7 @@ func (i *faultInjector) failCombiners(ctx context.Context, repositoryName string
 // findCombiner returns an instance that wins a slot within combinerTraceInterval, or nil.
 func (i *faultInjector) findCombiner(ctx context.Context, repositoryName string) (*devcluster.Instance, error) {
 	trace, err := i.cluster.TraceStore(ctx, func() error {
-		sleepUntil(ctx, time.Now().Add(combinerTraceInterval))
+		ctxtime.Sleep(ctx, combinerTraceInterval)
 		return nil
 	})
 	slotsPrefix := layout.GetSlotsPrefix(reponame.Name(repositoryName))

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/veltrane/packlog/internal/ctxtime"
 )
 
 // drawArrivals returns count sorted offsets within window: a Poisson process with that many arrivals.
@@ -24,15 +26,6 @@ func drawArrivals(random *rand.Rand, count int, window time.Duration) []time.Dur
 // getArrivalCount returns the arrivals in window at rate per second.
 func getArrivalCount(rate float64, window time.Duration) int { return int(rate * window.Seconds()) }
 
-// sleepUntil reports whether deadline has come with ctx still active.
-func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	select {
-	case <-time.After(time.Until(deadline)):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
 // runOpenLoop starts operation at each offset from start, whether or not earlier
 // ones have ended, and waits for all. Latency must be counted from scheduledAt.
 func runOpenLoop(ctx context.Context, start time.Time, offsets []time.Duration, operation func(index int, scheduledAt time.Time)) {
@@ -40,7 +33,7 @@ func runOpenLoop(ctx context.Context, start time.Time, offsets []time.Duration, 
 	defer group.Wait()
 	for index, offset := range offsets {
 		scheduledAt := start.Add(offset)
-		if !sleepUntil(ctx, scheduledAt) {
+		if !ctxtime.SleepUntil(ctx, scheduledAt) {
 			return
 		}
 		group.Go(func() { operation(index, scheduledAt) })

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/bench/report"
+	"github.com/veltrane/packlog/internal/ctxtime"
 )
 
 // Single measures small pushes to a quiet repository, one at a time, each on one connection.
@@ -38,7 +39,7 @@ func (w *Single) runOn(ctx context.Context, h *Harness, f *fixture) error {
 	run, err := h.measure(ctx, f.server, "one push at a time", func(results *recorder) {
 		client := f.getInstanceClient(0)
 		for index, agent := range agents {
-			if !sleepUntil(ctx, time.Now().Add(w.Pause)) {
+			if !ctxtime.Sleep(ctx, w.Pause) {
 				return
 			}
 			if w.Rotate {

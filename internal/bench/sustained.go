@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/bench/report"
+	"github.com/veltrane/packlog/internal/ctxtime"
 )
 
 // closedLoopRampUp is the window over which the agents of a closed loop start.
@@ -101,7 +102,7 @@ func (w *Sustained) planPushes(h *Harness, rate float64) func(start time.Time, n
 func (a *agent) pushRepeatedly(ctx context.Context, results *recorder, getDueTime func(turn int) (time.Time, bool)) {
 	for turn := 0; ; turn++ {
 		dueAt, isDue := getDueTime(turn)
-		if !isDue || !sleepUntil(ctx, dueAt) {
+		if !isDue || !ctxtime.SleepUntil(ctx, dueAt) {
 			return
 		}
 		err := a.push(ctx, a.fixture.client)

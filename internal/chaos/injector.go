@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/veltrane/packlog/internal/ctxtime"
 	"github.com/veltrane/packlog/internal/devcluster"
 	"github.com/veltrane/packlog/internal/faultproxy"
 )
@@ -124,8 +125,5 @@ func (l *lane) sleepUpTo(ctx context.Context, limit time.Duration) {
 }
 
 func (l *lane) sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(min(duration, time.Until(l.deadline))):
-	case <-ctx.Done():
-	}
+	ctxtime.Sleep(ctx, min(duration, time.Until(l.deadline)))
 }

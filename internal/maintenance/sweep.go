@@ -7,17 +7,14 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/veltrane/packlog/internal/ctxtime"
 )
 
 // RunSweeps joins the shared sweep about once per interval, at random times, until ctx is canceled.
 func (m *Maintainer) RunSweeps(ctx context.Context, policy Policy, interval time.Duration) {
-	for {
-		select {
-		case <-time.After(interval/2 + rand.N(interval)):
-			m.logFailure(ctx, "sweep failed", "", m.Sweep(ctx, policy, interval))
-		case <-ctx.Done():
-			return
-		}
+	for ctxtime.Sleep(ctx, interval/2+rand.N(interval)) {
+		m.logFailure(ctx, "sweep failed", "", m.Sweep(ctx, policy, interval))
 	}
 }
 

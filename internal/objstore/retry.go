@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/veltrane/packlog/internal/ctxtime"
 )
 
 const (
@@ -58,9 +60,7 @@ func (r *Retrier) Run(ctx context.Context, attempt func(context.Context) error) 
 	firstFailureAt := time.Now()
 	retryContext := context.WithValue(ctx, retriedKey{}, true)
 	for backoff := initialBackoff; r.isInRetryPeriod(firstFailureAt); backoff = min(2*backoff, maxBackoff) {
-		select {
-		case <-time.After(backoff/2 + r.drawJitter(backoff/2)):
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, backoff/2+r.drawJitter(backoff/2)) {
 			return fmt.Errorf("%w; last attempt: %s", ctx.Err(), err.Error())
 		}
 		if !r.admitRetry() {

@@ -110,14 +110,3 @@ func (c *Client) drawRandom() uint64 {
 func (c *Client) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(c.drawRandom() % uint64(limit+1))
 }
-
-// sleep waits for duration, or until ctx is done.
-func sleep(ctx context.Context, duration time.Duration) {
-	if duration <= 0 {
-		return
-	}
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-}

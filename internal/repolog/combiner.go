@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltrane/packlog/internal/ctxtime"
 	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repostate"
@@ -78,7 +79,7 @@ func (c *combiner) propose(ctx context.Context, proposals []repostate.Proposal) 
 	nextSlotAt := time.Now().Add(interval)
 	won, err := c.log.proposeSlot(ctx, proposals, true, interval)
 	if won {
-		sleep(ctx, time.Until(nextSlotAt))
+		ctxtime.SleepUntil(ctx, nextSlotAt)
 	} else if err == nil {
 		_, err = c.log.Sync(ctx)
 	}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/veltrane/packlog/internal/ctxtime"
 	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repostate"
@@ -43,7 +44,7 @@ func (l *Log) runCommitter(ctx context.Context) {
 			l.failAnnouncements(err)
 			failureCount = 0
 		} else {
-			sleep(ctx, l.client.drawDuration(l.client.toDuration(failureDelay)))
+			ctxtime.Sleep(ctx, l.client.drawDuration(l.client.toDuration(failureDelay)))
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/ctxtime"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -68,10 +69,10 @@ func (s scenario) newStore(memory objstore.Store, result *scenarioResult) objsto
 		if rand.Float64() < s.slowFraction {
 			latency = 300*time.Millisecond + rand.N(700*time.Millisecond)
 		}
-		sleep(ctx, latency/2)
+		ctxtime.Sleep(ctx, latency/2)
 		response, err := send(ctx)
 		result.listedKeyCount.Add(int64(len(response.Page.Objects)))
-		sleep(ctx, latency/2)
+		ctxtime.Sleep(ctx, latency/2)
 		return response, cmp.Or(ctx.Err(), err)
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/veltrane/packlog/internal/ctxtime"
 	"github.com/veltrane/packlog/internal/repostate"
 )
 
@@ -102,7 +103,7 @@ func (c *cooperator) getTakeoverRankLimit(current view) int {
 func (c *cooperator) follow(ctx context.Context) error {
 	nextStepAt := time.Now().Add(c.log.client.toDuration(minFollowInterval))
 	_, err := c.log.awaitRound(ctx, c.log.joinAnyRound())
-	sleep(ctx, time.Until(nextStepAt))
+	ctxtime.SleepUntil(ctx, nextStepAt)
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltrane/packlog/internal/ctxtime"
 	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repostate"
@@ -56,7 +57,7 @@ func (c *combiner) pollUploads(ctx context.Context) {
 			listings.Wait()
 			<-permits
 		})
-		sleep(ctx, client.toDuration(c.getListingInterval(isPacing)))
+		ctxtime.Sleep(ctx, client.toDuration(c.getListingInterval(isPacing)))
 	}
 }
 

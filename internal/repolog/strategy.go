@@ -3,6 +3,8 @@ package repolog
 import (
 	"context"
 	"time"
+
+	"github.com/veltrane/packlog/internal/ctxtime"
 )
 
 // Strategy is how an instance gets its operations into slots under contention.
@@ -67,7 +69,7 @@ func (l *Log) newBackoffStep() step {
 			backoff = initialBackoff
 			return err
 		}
-		sleep(ctx, l.client.drawDuration(backoff))
+		ctxtime.Sleep(ctx, l.client.drawDuration(backoff))
 		backoff = min(2*backoff, maxBackoff)
 		_, err = l.Sync(ctx)
 		return err

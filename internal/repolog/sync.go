@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/veltrane/packlog/internal/ctxtime"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repostate"
 )
@@ -113,7 +114,7 @@ func (l *Log) joinNextRound() *syncRound {
 }
 
 func (l *Log) runRound(ctx context.Context, round *syncRound, delay time.Duration) {
-	sleep(ctx, delay)
+	ctxtime.Sleep(ctx, delay)
 	l.syncPermits <- struct{}{}
 	l.mutex.Lock()
 	l.nextRound, l.runningRound, l.lastRoundStartAt = nil, round, time.Now()

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltrane/packlog/internal/ctxtime"
 	"github.com/veltrane/packlog/internal/repolog"
 	"github.com/veltrane/packlog/internal/reponame"
 	"github.com/veltrane/packlog/internal/repostate"
@@ -52,7 +53,7 @@ func (s *simulation) startOperation(ctx context.Context, repository reponame.Nam
 	})
 	c := &client{simulation: s, actor: actor, random: s.newRandom(actor), repository: repository}
 	s.tasks.Go(func() {
-		if sleep(ctx, drawLogUniform(c.random, time.Microsecond, time.Millisecond)) == nil {
+		if ctxtime.Sleep(ctx, drawLogUniform(c.random, time.Microsecond, time.Millisecond)) {
 			run(c, ctx)
 		}
 	})

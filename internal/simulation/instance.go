@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/advertise"
+	"github.com/veltrane/packlog/internal/ctxtime"
 	"github.com/veltrane/packlog/internal/ingest"
 	"github.com/veltrane/packlog/internal/lfs"
 	"github.com/veltrane/packlog/internal/maintenance"
@@ -88,7 +89,7 @@ func (i *instance) newStore(random *rand.Rand) objstore.Store {
 	}
 	// The runtime orders timers of the same instant at random, so concurrent calls get different instants.
 	return objstore.Intercept(store, func(ctx context.Context, call objstore.Request, send objstore.Sender) (objstore.Response, error) {
-		_ = sleep(i.ctx, time.Duration(i.newRandom(call.Key).IntN(100_000))) // After a crash, send fails.
+		ctxtime.Sleep(i.ctx, time.Duration(i.newRandom(call.Key).IntN(100_000))) // After a crash, send fails.
 		return send(ctx)
 	})
 }
@@ -126,7 +127,7 @@ func (i *instance) waitWhilePaused(random *rand.Rand) error {
 		if i.simulation.runLocked(func() { remaining = time.Until(i.pausedUntil) }); remaining <= 0 {
 			break
 		}
-		_ = sleep(i.ctx, remaining+drawLogUniform(random, 100*time.Microsecond, time.Millisecond))
+		ctxtime.Sleep(i.ctx, remaining+drawLogUniform(random, 100*time.Microsecond, time.Millisecond))
 	}
 	return i.ctx.Err()
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/veltrane/packlog/internal/ctxtime"
 	"github.com/veltrane/packlog/internal/ingest"
 	"github.com/veltrane/packlog/internal/repostate"
 )
@@ -19,7 +20,7 @@ func (c *client) pushRandomUpdates(ctx context.Context) {
 	}
 	plan := c.newPushPlan(refs)
 	plan.addRandomUpdates()
-	if c.random.IntN(10) == 0 && sleep(ctx, drawLogUniform(c.random, c.scenario.meanGap, 20*c.scenario.meanGap)) != nil {
+	if c.random.IntN(10) == 0 && !ctxtime.Sleep(ctx, drawLogUniform(c.random, c.scenario.meanGap, 20*c.scenario.meanGap)) {
 		return
 	}
 	c.sendPush(ctx, plan)

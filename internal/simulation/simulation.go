@@ -15,6 +15,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/veltrane/packlog/internal/ctxtime"
 )
 
 // completionTimeout is the virtual time in which every operation must finish after the last fault.
@@ -92,7 +94,7 @@ func (s *simulation) runWorkload(ctx context.Context) {
 		if index == s.scenario.operationCount/2 {
 			s.tasks.Go(func() { s.sendBurst(ctx) })
 		}
-		if sleep(ctx, s.scenario.drawArrivalGap(random)) != nil {
+		if !ctxtime.Sleep(ctx, s.scenario.drawArrivalGap(random)) {
 			return
 		}
 		s.startOperation(ctx, s.scenario.drawRepository(random), workload[drawIndex(random, s.scenario.operationWeights)].run)
@@ -101,7 +103,7 @@ func (s *simulation) runWorkload(ctx context.Context) {
 
 func (s *simulation) sendBurst(ctx context.Context) {
 	for range s.scenario.burstPushCount {
-		if sleep(ctx, burstDuration/time.Duration(s.scenario.burstPushCount)) == nil {
+		if ctxtime.Sleep(ctx, burstDuration/time.Duration(s.scenario.burstPushCount)) {
 			s.startOperation(ctx, repositoryNames[0], (*client).pushToOwnBranch)
 		}
 	}
@@ -154,12 +156,4 @@ func (s *simulation) newRandom(purpose ...any) *rand.Rand {
 	hash := fnv.New64a()
 	fmt.Fprintln(hash, purpose...)
 	return rand.New(rand.NewPCG(hash.Sum64(), s.seed))
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }

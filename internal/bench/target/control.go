@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/veltrane/packlog/internal/ctxtime"
 	"github.com/veltrane/packlog/internal/faultproxy"
 	"github.com/veltrane/packlog/internal/layout"
 )
@@ -106,9 +107,7 @@ func (c *Cluster) Settle(ctx context.Context, name string) error {
 func (c *Cluster) WaitUntilQuiet(ctx context.Context) error {
 	previous, err := c.ReadCounters(ctx)
 	for deadline := time.Now().Add(maxQuietWait); err == nil && time.Now().Before(deadline); {
-		select {
-		case <-time.After(quietInterval):
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, quietInterval) {
 			return ctx.Err()
 		}
 		var current Counters
