@@ -1,0 +1,63 @@
+# Design review of the data path
+
+A model-labelled review, by a model that had not written the code. It read every non-test file of `git/...`, `odb/...`,
+`repack`, `revwalk`, `uploadpack`, `advertise`, `receivepack`, `maintenance`, `verify`, `logevent`, `repostate`, `layout`,
+`ingest`, `repolog` and `repository`, and only those tests that it changed. Code that was added during the review was read
+in part. No stored format changed. Speed was not measured again; the tests that pin request counts pass unchanged.
+
+A clone detector reported 111 pairs of six or more similar lines in the tree. Nearly all are import blocks and struct
+declarations, and it found only one of the duplicates below, the test wiring. The others share logic but not text.
+
+## Bug
+
+A push failed with `corrupt pack` if an object that only condemned packs held was both a new ref value and a reference
+of a pushed object: for example, two branches at a commit and at its child. `ingest` listed the object twice, the object
+database wrote it once, and a second pack writer took the header's count from the list. Nothing was stored, but a retry
+failed in the same way while the packs stayed condemned. The count now comes from the plan.
+`TestCondemnedCommitThatIsARefValueAndAParentIsCopiedOnce` failed before the change.
+
+## Logic that existed more than once
+
+| Logic | Copies | Now |
+|---|---:|---|
+| A sleep that a context interrupts | 8 | `ctxtime.Sleep` |
+| Limits for indexing stored objects, with different values | 4 | `pack.NoLimits`. The copy in `ingest` had kept the default limit on delta depth. |
+| The test for an absent object | 5 | `odb.Info.IsAbsent` |
+| Running stock git in unit tests | 3 | `gittest` |
+| Wiring a log, a cache and a manager in tests | 3 | `repotest.OpenRepository` |
+| A two-generation cache of inflated objects | 2 | `memcache.ContentCache`. In `odb` it now counts a buffer's capacity, not its length. |
+| Planning a pack of exactly some objects | 2 | `odb.Snapshot.PlanObjects` |
+| A pack's header and checksum around copied entries | 2 | `pack.Writer.CopyEntries` |
+| The set of protected keys | 2 | `State.GetProtectedKeys` |
+| The bound on the compression ratio | 2 | Only in `pack.Inflate` |
+
+## Other changes
+
+| Finding | Change |
+|---|---|
+| `odb.VerifyPack` was in the binary, with a switch in the walk, but only tests called it | It is a test file, and the switch is gone |
+| `advertise.NewResponse`, `SidebandWriter.MaxDataSize` and `ObjectSet.Union` had no caller in the product | Removed |
+| Files with several jobs | Pins, sources and large objects in `repostate`; upload discovery in `repolog`; the spooled pack in `ingest`; sources and sweep claims in `maintenance`; and seven smaller splits |
+| Metaphors as names: lane, overdraft, appendix, spent | `jobQueue`, `overLimitPermit`, `baseSpool`, `obsoleteManifestKeys` |
+| Parameters named `repository` shadowed that package | `repo` |
+| Six comments were wrong or needed the code to be understood | Rewritten |
+| No test covered the abort of abandoned multipart uploads | One covers `gc NAME`, `gc`, a sweep and a dry run, on a fake list of uploads |
+| The manual differed from the code | Corrected: when the default branch can be deleted, the JSON fields of `log`, the threads of `gc`, settled sizes, the bitmap minimum, read-ahead of large trailers, cache lifetimes |
+
+No import points up the layers.
+
+## Left as it is
+
+| Finding | Reason |
+|---|---|
+| `odb.packStream` hashes a pack as `pack.Writer` does | It skips hashing when the states are known, which is most of the cost of a repeated clone |
+| `revwalk.compareTrees` and `object.VisitChangedEntries` both compare trees | The first reports both sides with paths. The second reports one side and skips equal bytes without parsing them. |
+| `verify` walks the graph with its own code | It must share none with the commit graph and bitmaps that it checks |
+| `ingest` has its own breadth-first walk | It runs on pushed commits, which no snapshot holds yet |
+| Worker loops in `pack` and `repack` | Each worker owns different state, and the indexer starts no goroutine for a small pack |
+| Three readers over a head and a tail (`Spool`, the upload body, `blockcache.localSource`) | About ten lines each, in three layers, with different error contracts |
+| `receivepack` and `uploadpack` each read a section of packets | Their limits and errors differ |
+| `git/inflate` and the CRC combination in `advertise` repeat library functions | See [pack indexing](pack-indexing.md) and [ref advertisement](ref-advertisement.md) |
+| `pktline.Writer`, `object.Validate` and `advertise.Cache.GetSize` are used only by tests and the simulation | They are short, and those callers would each need a copy |
+| `packlog verify` compares only the number of objects that the commit graph and bitmaps reach | The exact comparison in `VerifyPack` would index every pack once more |
+| Short verb names in `repolog` and `repostate` (`watch`, `follow`, `contend`, `judge`) | Other changes to those files were in progress |
