@@ -37,7 +37,7 @@ failed in the same way while the packs stayed condemned. The count now comes fro
 |---|---|
 | `odb.VerifyPack` was in the binary, with a switch in the walk, but only tests called it | It is a test file, and the switch is gone |
 | `advertise.NewResponse`, `SidebandWriter.MaxDataSize` and `ObjectSet.Union` had no caller in the product | Removed |
-| Files with several jobs | Pins, sources and large objects in `repostate`; upload discovery in `repolog`; the spooled pack in `ingest`; sources and sweep claims in `maintenance`; and seven smaller splits |
+| Files with several jobs | Pins, sources and large objects in `repostate`; upload discovery in `repolog`; the spooled pack in `ingest`; sources and sweep claims in `maintenance`; and six smaller splits |
 | Metaphors as names: lane, overdraft, appendix, spent | `jobQueue`, `overLimitPermit`, `baseSpool`, `obsoleteManifestKeys` |
 | Parameters named `repository` shadowed that package | `repo` |
 | Six comments were wrong or needed the code to be understood | Rewritten |
