@@ -34,6 +34,10 @@ func Main(m *testing.M) {
 	if scratchDirectory, err = os.MkdirTemp("", "packlog-e2e-"); err != nil {
 		panic(err)
 	}
+	// Scenarios and git hooks use bash and the POSIX utilities.
+	if err := os.Setenv("PATH", os.Getenv("PATH")+":/usr/bin:/bin"); err != nil {
+		panic(err)
+	}
 	exitCode := m.Run()
 	if err := closeSharedCluster(); err != nil {
 		fmt.Fprintln(os.Stderr, err)
