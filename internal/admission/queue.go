@@ -23,8 +23,7 @@ type Limits struct {
 }
 
 // Queue admits requests. When capacity becomes free, repositories with waiting
-// requests take turns; the requests of one repository run in arrival order. A
-// nil *Queue admits every request at once.
+// requests take turns; the requests of one repository run in arrival order.
 type Queue struct {
 	limits           Limits
 	maxRunningPerKey int
@@ -61,9 +60,6 @@ func NewQueue(limits Limits) *Queue {
 // must call release when the request ends; further calls have no effect. The
 // error is ErrOverloaded or the cause of ctx's cancellation.
 func (q *Queue) Acquire(ctx context.Context, key string) (release func(), err error) {
-	if q == nil {
-		return func() {}, nil
-	}
 	admitted := make(chan struct{})
 	group, element, err := q.enqueue(key, admitted)
 	if err != nil {

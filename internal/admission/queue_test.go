@@ -90,13 +90,6 @@ func TestFullQueueRefusesOnlyItsRepository(t *testing.T) {
 	})
 }
 
-func TestNilQueueAdmitsEveryRequest(t *testing.T) {
-	var queue *admission.Queue
-	release, err := queue.Acquire(t.Context(), "a")
-	require.NoError(t, err)
-	release()
-}
-
 // A request waits only if the total or its repository's share is exhausted,
 // and neither limit is ever exceeded.
 func TestLimitsHoldUnderRandomArrivalsAndCancellations(t *testing.T) {

@@ -42,15 +42,6 @@ func newCommitBody(commit *browse.Commit) commitBody {
 	}
 }
 
-// mapItems never returns nil, which JSON would show as null.
-func mapItems[Input, Output any](inputs []Input, convert func(Input) Output) []Output {
-	outputs := make([]Output, len(inputs))
-	for index, input := range inputs {
-		outputs[index] = convert(input)
-	}
-	return outputs
-}
-
 func getCommit(c *call) error {
 	_, commit, err := c.openCommit(c.request.PathValue("revision"))
 	if err != nil {

@@ -97,13 +97,13 @@ func (r *commitRequest) checkRequiredFields() error {
 
 func (c *call) buildCommit(state *repostate.State, body *commitRequest, oldID object.ID) (*commitbuilder.Result, error) {
 	now := time.Now().UTC()
-	request := commitbuilder.Request{Format: state.Format, Message: body.Message, Author: body.Author.complete(c.grant.Subject, now)}
+	request := commitbuilder.Request{Format: state.Format, Message: body.Message, Author: body.Author.applyDefaults(c.grant.Subject, now)}
 	request.Committer = request.Author
 	if body.Committer != nil {
-		request.Committer = body.Committer.complete(c.grant.Subject, now)
+		request.Committer = body.Committer.applyDefaults(c.grant.Subject, now)
 	}
 	for _, change := range body.Changes {
-		parsed, err := change.parse(state.Format)
+		parsed, err := change.parseChange(state.Format)
 		if err != nil {
 			return nil, newBadRequest("change of path %.200q: %w", change.Path, err)
 		}
@@ -135,16 +135,16 @@ func (r *commitRequest) getParents(state *repostate.State, oldID object.ID) []st
 	return nil
 }
 
-func (s signatureBody) complete(defaultName string, now time.Time) object.Signature {
+func (s signatureBody) applyDefaults(defaultName string, now time.Time) object.Signature {
 	if s.Time.IsZero() {
 		s.Time = now
 	}
 	return object.Signature{Name: cmp.Or(strings.TrimSpace(s.Name), defaultName), Email: strings.TrimSpace(s.Email), Time: s.Time}
 }
 
-func (f *fileChange) parse(format object.Format) (change commitbuilder.Change, err error) {
+func (f *fileChange) parseChange(format object.Format) (change commitbuilder.Change, err error) {
 	change = commitbuilder.Change{Path: browse.SplitPath(f.Path), IsDelete: f.Delete}
-	if isSet := []bool{f.Content != nil, f.ContentBase64 != nil, f.ID != "", f.Delete}; len(slices.DeleteFunc(isSet, isFalse)) != 1 {
+	if countTrue(f.Content != nil, f.ContentBase64 != nil, f.ID != "", f.Delete) != 1 {
 		return change, errors.New("expected exactly one of content, content_base64, id and delete")
 	}
 	switch {
@@ -161,7 +161,14 @@ func (f *fileChange) parse(format object.Format) (change commitbuilder.Change, e
 	return change, err
 }
 
-func isFalse(value bool) bool { return !value }
+func countTrue(conditions ...bool) (count int) {
+	for _, condition := range conditions {
+		if condition {
+			count++
+		}
+	}
+	return count
+}
 
 // parseMode returns 0 for "".
 func parseMode(text string) (object.Mode, error) {

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"io"
 	"mime"
@@ -70,8 +69,7 @@ func getArchive(c *call) error {
 		return err
 	}
 	// The ETag is weak because another version may compress the same files differently.
-	hash := sha256.Sum256(fmt.Appendf(nil, "%s %q %q", commit.ID, directory.Path, prefix))
-	if c.respondIfUnmodified(fmt.Sprintf(`W/"%x"`, hash[:16])) {
+	if c.respondIfUnmodified("W/" + computeETag(fmt.Appendf(nil, "%s %q %q", commit.ID, directory.Path, prefix))) {
 		return nil
 	}
 	archive, err := reader.PrepareArchive(c.ctx, commit, directory, prefix)

@@ -141,9 +141,7 @@ func renameRepository(c *call) error {
 }
 
 func restoreRepository(c *call) error {
-	var body struct {
-		Slot uint64 `json:"slot"`
-	}
+	var body slotBody
 	if err := c.decodeBody(&body); err != nil {
 		return err
 	}

@@ -53,7 +53,7 @@ type entryList struct {
 
 func listTree(c *call) error {
 	page, pageErr := c.parsePageRequest()
-	isRecursive, flagErr := c.getFlag("recursive")
+	isRecursive, flagErr := c.parseBoolParameter("recursive")
 	if err := cmp.Or(pageErr, flagErr); err != nil {
 		return err
 	}

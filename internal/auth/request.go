@@ -3,8 +3,6 @@ package auth
 import (
 	"net/http"
 	"strings"
-
-	"github.com/veltrane/packlog/internal/reponame"
 )
 
 // Challenge is the WWW-Authenticate header of a response with status 401.
@@ -13,19 +11,6 @@ const Challenge = `Basic realm="packlog"`
 // AuthenticateRequest returns the grant of the token in request.
 func (a *Authenticator) AuthenticateRequest(request *http.Request) (*Grant, error) {
 	return a.Authenticate(extractToken(request))
-}
-
-// AuthorizeRequest returns the grant of the token in request if it gives at
-// least scope on the repository name. The error is ErrUnauthenticated or ErrForbidden.
-func (a *Authenticator) AuthorizeRequest(request *http.Request, name reponame.Name, scope Scope) (*Grant, error) {
-	grant, err := a.AuthenticateRequest(request)
-	if err != nil {
-		return nil, err
-	}
-	if err := grant.Authorize(name, scope); err != nil {
-		return nil, err
-	}
-	return grant, nil
 }
 
 // extractToken returns the Bearer token or the Basic password of request. With

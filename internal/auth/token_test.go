@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/auth"
+	"github.com/veltrane/packlog/internal/reponame"
 )
 
 func generateKey(t testing.TB) (ed25519.PublicKey, ed25519.PrivateKey) {
@@ -97,16 +98,24 @@ func TestInvalidTokensAreRefused(t *testing.T) {
 	}
 }
 
+func authorizeRequest(authenticator *auth.Authenticator, request *http.Request, name reponame.Name, scope auth.Scope) (*auth.Grant, error) {
+	grant, err := authenticator.AuthenticateRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	return grant, grant.Authorize(name, scope)
+}
+
 func TestAnonymousAccess(t *testing.T) {
 	request := httptest.NewRequest(http.MethodGet, "/", nil)
-	_, err := auth.NewAuthenticator(nil, auth.ScopeNone).AuthorizeRequest(request, "a/b", auth.ScopeRead)
+	_, err := authorizeRequest(auth.NewAuthenticator(nil, auth.ScopeNone), request, "a/b", auth.ScopeRead)
 	require.ErrorIs(t, err, auth.ErrUnauthenticated)
 
 	authenticator := auth.NewAuthenticator(nil, auth.ScopeRead)
-	grant, err := authenticator.AuthorizeRequest(request, "a/b", auth.ScopeRead)
+	grant, err := authorizeRequest(authenticator, request, "a/b", auth.ScopeRead)
 	require.NoError(t, err)
 	assert.Equal(t, "anonymous", grant.Subject)
-	_, err = authenticator.AuthorizeRequest(request, "a/b", auth.ScopeWrite)
+	_, err = authorizeRequest(authenticator, request, "a/b", auth.ScopeWrite)
 	require.ErrorIs(t, err, auth.ErrUnauthenticated, "git sends its credentials only after a 401")
 }
 
@@ -122,9 +131,9 @@ func TestTokenLocationsInRequest(t *testing.T) {
 	} {
 		request := httptest.NewRequest(http.MethodGet, "/", nil)
 		addToken(request)
-		_, err := authenticator.AuthorizeRequest(request, "acme/app", auth.ScopeWrite)
+		_, err := authorizeRequest(authenticator, request, "acme/app", auth.ScopeWrite)
 		require.NoError(t, err, name)
-		_, err = authenticator.AuthorizeRequest(request, "other/app", auth.ScopeRead)
+		_, err = authorizeRequest(authenticator, request, "other/app", auth.ScopeRead)
 		require.ErrorIs(t, err, auth.ErrForbidden, name)
 	}
 }

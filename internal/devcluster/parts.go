@@ -118,7 +118,7 @@ func (c *Cluster) defineKey() error {
 	c.clientEnvironment["PACKLOG_SIGNING_KEY"] = signingKeyPath
 	c.clientEnvironment["PACKLOG_VERIFICATION_KEY"] = verificationKeyPath
 	c.token, err = auth.SignToken(key, &auth.Grant{
-		Subject: "dev", Scope: auth.ScopeAdmin, Repositories: []string{"*"}, ExpiresAt: time.Now().Add(tokenLifetime),
+		Subject: "dev", Scope: auth.ScopeAdmin, Repositories: []string{auth.AllRepositories}, ExpiresAt: time.Now().Add(tokenLifetime),
 	})
 	return err
 }

@@ -1,4 +1,5 @@
 // Package httperror maps errors to HTTP responses, for every HTTP handler.
+// The SSH server uses its messages and ignores the statuses.
 package httperror
 
 import (

@@ -3,8 +3,6 @@
 package metrics
 
 import (
-	"context"
-	"errors"
 	"net/http"
 	"strconv"
 	"sync/atomic"
@@ -14,9 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-
-	"github.com/veltrane/packlog/internal/admission"
-	"github.com/veltrane/packlog/internal/objstore"
 )
 
 // durationBuckets spans a cache hit to a large clone, in seconds.
@@ -98,45 +93,4 @@ func (m *Metrics) observeRequest(transport, operation, status string, duration t
 // ObservePushPhase records the duration of one phase of a push.
 func (m *Metrics) ObservePushPhase(phase string, duration time.Duration) {
 	m.pushPhaseDuration.WithLabelValues(phase).Observe(duration.Seconds())
-}
-
-// ObserveStoreRequest counts one attempt of a store request.
-func (m *Metrics) ObserveStoreRequest(observation objstore.Observation) {
-	kind, attempt := string(observation.Kind), "first"
-	if observation.Hedged {
-		attempt = "hedge"
-	} else if observation.Retried {
-		attempt = "retry"
-	}
-	m.storeRequests.WithLabelValues(kind, attempt, classifyStoreResult(observation.Err)).Inc()
-	m.storeDuration.WithLabelValues(kind).Observe(observation.Duration.Seconds())
-	m.storeBytes.WithLabelValues(kind).Add(float64(observation.Bytes))
-}
-
-func classifyStoreResult(err error) string {
-	switch {
-	case err == nil:
-		return "ok"
-	case errors.Is(err, objstore.ErrNotFound):
-		return "not_found"
-	case errors.Is(err, objstore.ErrExists):
-		return "exists"
-	case errors.Is(err, context.Canceled):
-		return "canceled"
-	default:
-		return "error"
-	}
-}
-
-// AddQueue reports the occupancy of an admission queue under the label name.
-func (m *Metrics) AddQueue(name string, queue *admission.Queue) {
-	labels := prometheus.Labels{"queue": name}
-	m.addGauge("admission_running", "Requests that an admission queue has admitted.", labels, func() int64 {
-		runningCount, _ := queue.GetCounts()
-		return int64(runningCount)
-	})
-	m.addGauge("admission_waiting", "Requests that wait in an admission queue.", labels, func() int64 {
-		_, waitingCount := queue.GetCounts()
-		return int64(waitingCount)
-	})
 }
