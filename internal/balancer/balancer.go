@@ -86,7 +86,7 @@ func (b *balancer) handleRequest(client *httprelay.Connection, request *httprela
 	if request.Target != "/livez" { // A check of the balancer itself is not traffic.
 		b.lastRequestAt.Store(new(time.Now()))
 	}
-	instance, upstream := b.connect()
+	instance, upstream := b.connectToBackend()
 	if instance == nil {
 		_ = client.WriteResponse(http.StatusServiceUnavailable, "no instance accepts connections\n", false)
 		return false
@@ -96,9 +96,9 @@ func (b *balancer) handleRequest(client *httprelay.Connection, request *httprela
 	return keepAlive
 }
 
-// connect prefers a ready instance, but takes any that accepts a connection:
+// connectToBackend prefers a ready instance, but takes any that accepts a connection:
 // readiness is known only as of the last health check.
-func (b *balancer) connect() (*backend, *httprelay.Connection) {
+func (b *balancer) connectToBackend() (*backend, *httprelay.Connection) {
 	order := rand.Perm(len(b.backends))
 	for _, acceptUnready := range []bool{false, true} {
 		for _, index := range order {

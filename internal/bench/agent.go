@@ -43,17 +43,22 @@ func (f *fixture) addAgent(name string) *agent {
 	return added
 }
 
-// addAgents adds count agents, each with its first push prepared.
-func (f *fixture) addAgents(ctx context.Context, count int) ([]*agent, error) {
+func (f *fixture) addUnpreparedAgents(count int) []*agent {
 	agents := make([]*agent, count)
 	for i := range agents {
 		agents[i] = f.addAgent(fmt.Sprintf("agent-%d", len(f.agents)))
 	}
-	return agents, runWorkers(ctx, runtime.GOMAXPROCS(0), count, func(index int) error { return agents[index].prepare() })
+	return agents
 }
 
-// prepare creates the agent's next commit. The previous one must have been acknowledged.
-func (a *agent) prepare() (err error) {
+// addAgents adds count agents, each with its first push prepared.
+func (f *fixture) addAgents(ctx context.Context, count int) ([]*agent, error) {
+	agents := f.addUnpreparedAgents(count)
+	return agents, runWorkers(ctx, runtime.GOMAXPROCS(0), count, func(index int) error { return agents[index].preparePush() })
+}
+
+// preparePush creates the agent's next commit. The previous one must have been acknowledged.
+func (a *agent) preparePush() (err error) {
 	if a.next.Parent != nil {
 		a.previousID = a.next.ID
 	}

@@ -24,8 +24,8 @@ type BurstOptions struct {
 	StockGit bool `help:"Push with git processes, and check that each push is visible at once on another instance."`
 }
 
-// prepare creates the pushes of a burst over spread, and returns the function that sends them from start.
-func (o BurstOptions) prepare(
+// prepareBurst creates the pushes of a burst over spread, and returns the function that sends them from start.
+func (o BurstOptions) prepareBurst(
 	ctx context.Context, h *Harness, f *fixture, spread time.Duration,
 ) (func(results *recorder, start time.Time), error) {
 	agents, err := f.addAgents(ctx, o.Pushes)
@@ -42,10 +42,10 @@ func (o BurstOptions) prepare(
 	return func(results *recorder, start time.Time) {
 		runOpenLoop(ctx, start, arrivals, func(index int, scheduledAt time.Time) {
 			if !o.StockGit {
-				results.record(pushOperation, scheduledAt, agents[index].push(ctx, f.client))
+				results.recordOperation(pushOperation, scheduledAt, agents[index].push(ctx, f.client))
 				return
 			}
-			results.record(pushOperation, scheduledAt, agents[index].pushWithStockGit(ctx, checkouts[index]))
+			results.recordOperation(pushOperation, scheduledAt, agents[index].pushWithStockGit(ctx, checkouts[index]))
 			agents[index].checkVisibilityElsewhere(ctx, results)
 		})
 	}, nil
@@ -127,14 +127,14 @@ func (w *Burst) importCases(ctx context.Context, h *Harness, repository *repogen
 
 func (w *Burst) runCase(ctx context.Context, h *Harness, burst burstCase) (*report.Run, error) {
 	f := burst.fixture
-	sendPushes, err := w.prepare(ctx, h, f, burst.spread)
+	sendPushes, err := w.prepareBurst(ctx, h, f, burst.spread)
 	if err != nil {
 		return nil, err
 	}
 	if err := h.resetInstances(ctx, f, burst.strategy, !w.Cold); err != nil {
 		return nil, err
 	}
-	run, err := h.measure(ctx, f.server, w.formatLabel(burst.spread), func(results *recorder) {
+	run, err := h.measureRun(ctx, f.server, w.formatLabel(burst.spread), func(results *recorder) {
 		sendPushes(results, results.startedAt)
 	})
 	if err != nil {

@@ -47,7 +47,7 @@ type BurstClones struct {
 
 // Run runs the workload.
 func (w *BurstClones) Run(ctx context.Context, h *Harness) error {
-	if err := h.runOnEachTarget(ctx, defaultInstanceCount, w.runOn); err != nil {
+	if err := h.runOnEachTarget(ctx, defaultInstanceCount, w.runOnFixture); err != nil {
 		return err
 	}
 	h.compareWithPeer("push p99", getPushP99)
@@ -55,8 +55,8 @@ func (w *BurstClones) Run(ctx context.Context, h *Harness) error {
 	return nil
 }
 
-func (w *BurstClones) runOn(ctx context.Context, h *Harness, f *fixture) error {
-	sendPushes, err := w.prepare(ctx, h, f, w.Spread)
+func (w *BurstClones) runOnFixture(ctx context.Context, h *Harness, f *fixture) error {
+	sendPushes, err := w.prepareBurst(ctx, h, f, w.Spread)
 	if err != nil {
 		return err
 	}
@@ -66,12 +66,12 @@ func (w *BurstClones) runOn(ctx context.Context, h *Harness, f *fixture) error {
 	random := h.newRandom(cloneStream)
 	clones, arrivals := planClones(random, w.Clones), drawArrivals(random, w.Clones, w.CloneWindow)
 	label := fmt.Sprintf("%s among %d clones in %s", w.formatLabel(w.Spread), w.Clones, w.CloneWindow)
-	run, err := h.measure(ctx, f.server, label, func(results *recorder) {
+	run, err := h.measureRun(ctx, f.server, label, func(results *recorder) {
 		var pushes sync.WaitGroup
 		pushes.Go(func() { sendPushes(results, results.startedAt.Add(w.BurstDelay)) })
 		runOpenLoop(ctx, results.startedAt, arrivals, func(index int, scheduledAt time.Time) {
 			clone := clones[index]
-			results.record(clone.kind.operation, scheduledAt, f.cloneAndSample(ctx, f.client, clone.kind, clone.isSample))
+			results.recordOperation(clone.kind.operation, scheduledAt, f.cloneAndSample(ctx, f.client, clone.kind, clone.isSample))
 		})
 		pushes.Wait()
 	})

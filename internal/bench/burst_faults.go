@@ -32,7 +32,7 @@ type BurstFaults struct {
 // Run runs the workload.
 func (w *BurstFaults) Run(ctx context.Context, h *Harness) error {
 	h.options.Peer = false // The peer has no store and no second instance.
-	return h.runOnEachTarget(ctx, defaultInstanceCount, w.runOn)
+	return h.runOnEachTarget(ctx, defaultInstanceCount, w.runOnFixture)
 }
 
 func (w *BurstFaults) addStoreFaults(faults *faultproxy.Faults) {
@@ -41,7 +41,7 @@ func (w *BurstFaults) addStoreFaults(faults *faultproxy.Faults) {
 	faults.Throttle = true
 }
 
-func (w *BurstFaults) runOn(ctx context.Context, h *Harness, f *fixture) error {
+func (w *BurstFaults) runOnFixture(ctx context.Context, h *Harness, f *fixture) error {
 	if h.cluster.Processes == nil {
 		return target.ErrNotOwned
 	}
@@ -54,7 +54,7 @@ func (w *BurstFaults) runOn(ctx context.Context, h *Harness, f *fixture) error {
 	}
 	err = h.cluster.RunWithFaults(ctx, w.addStoreFaults, func() error {
 		label := fmt.Sprintf("%d pushes in %s under faults", w.Pushes, w.Spread)
-		_, err := h.measure(ctx, f.server, label, func(results *recorder) { w.runBurst(ctx, h, agents, results) })
+		_, err := h.measureRun(ctx, f.server, label, func(results *recorder) { w.runBurst(ctx, h, agents, results) })
 		return err
 	})
 	if err != nil {
@@ -86,14 +86,14 @@ func (w *BurstFaults) runBurst(ctx context.Context, h *Harness, agents []*agent,
 		route := &route{injector: injector}
 		err := agents[index].pushWithRetries(ctx, f.client.WithRouter(route.pickURL), &retryCount)
 		if route.isStalled() {
-			results.record(stalledOperation, scheduledAt, err)
+			results.recordOperation(stalledOperation, scheduledAt, err)
 		} else {
-			results.record(pushOperation, scheduledAt, err)
+			results.recordOperation(pushOperation, scheduledAt, err)
 		}
 	})
 	isDone.Store(true)
 	background.Wait()
-	injector.finish(results.run)
+	injector.finishFaults(results.run)
 	results.run.AddMetric("pushes repeated after a lost connection", float64(retryCount.Load()), "")
 }
 

@@ -28,7 +28,7 @@ func newPeerFixture(t *testing.T) (*fixture, *agent) {
 	repository, err := h.createRepository(t.Context(), "tiny", 1)
 	require.NoError(t, err)
 	f := h.newFixture(server, repository)
-	require.NoError(t, f.upload(t.Context(), f.client))
+	require.NoError(t, f.importRepository(t.Context(), f.client))
 	agents, err := f.addAgents(t.Context(), 1)
 	require.NoError(t, err)
 	require.NoError(t, agents[0].push(t.Context(), f.client))
@@ -64,7 +64,7 @@ func TestLostPushIsDetected(t *testing.T) {
 	f.verify(t.Context(), &run)
 	require.Empty(t, run.Failures)
 
-	require.NoError(t, agent.prepare())
+	require.NoError(t, agent.preparePush())
 	require.NoError(t, agent.pushWith(t.Context(), func(context.Context) error { return nil }))
 	require.ErrorContains(t, agent.checkVisibility(t.Context(), f.client), "was acknowledged")
 	f.verify(t.Context(), &run)

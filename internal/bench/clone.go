@@ -30,7 +30,7 @@ type Clone struct {
 // Run runs the workload.
 func (w *Clone) Run(ctx context.Context, h *Harness) error {
 	h.options.Peer = true
-	if err := h.runOnEachTarget(ctx, 1, w.runOn); err != nil {
+	if err := h.runOnEachTarget(ctx, 1, w.runOnFixture); err != nil {
 		return err
 	}
 	h.compareWithPeer("server CPU per request", getServerCPUPerRequest)
@@ -41,7 +41,7 @@ func getServerCPUPerRequest(run *report.Run) float64 {
 	return 1000 * run.CPUSeconds[target.ComponentServer] / float64(max(run.GetOperation(run.Label).Count, 1))
 }
 
-func (w *Clone) runOn(ctx context.Context, h *Harness, f *fixture) error {
+func (w *Clone) runOnFixture(ctx context.Context, h *Harness, f *fixture) error {
 	err := h.cluster.RunWithoutLatency(ctx, func() error {
 		err := h.pushHistory(ctx, f, commitsPerBranch*incrementalBranchCount, incrementalBranchCount, incrementalBranchCount)
 		if err != nil {
@@ -79,10 +79,10 @@ func (w *Clone) measureKind(ctx context.Context, h *Harness, f *fixture, operati
 			return err
 		}
 	}
-	run, err := h.measure(ctx, f.server, operation, func(results *recorder) {
+	run, err := h.measureRun(ctx, f.server, operation, func(results *recorder) {
 		results.recordFailure(runWorkers(ctx, w.Concurrency, w.Requests, func(index int) error {
 			startedAt := time.Now()
-			results.record(operation, startedAt, request(index))
+			results.recordOperation(operation, startedAt, request(index))
 			return nil
 		}))
 	})

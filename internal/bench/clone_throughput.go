@@ -29,7 +29,7 @@ func (w *CloneThroughput) Run(ctx context.Context, h *Harness) error {
 			if count < 1 || count > len(urls) {
 				return fmt.Errorf("--instance-counts has %d, but the cluster has %d instances", count, len(urls))
 			}
-			if err := w.runOn(ctx, h, f, urls[:count]); err != nil {
+			if err := w.runOnFixture(ctx, h, f, urls[:count]); err != nil {
 				return err
 			}
 		}
@@ -37,16 +37,16 @@ func (w *CloneThroughput) Run(ctx context.Context, h *Harness) error {
 	})
 }
 
-func (w *CloneThroughput) runOn(ctx context.Context, h *Harness, f *fixture, urls []string) error {
+func (w *CloneThroughput) runOnFixture(ctx context.Context, h *Harness, f *fixture, urls []string) error {
 	kinds := map[string][]cloneKind{
 		"mix": cloneMix, "depth-1": {shallowClone}, "blobless": {bloblessClone}, "full": {fullClone},
 	}[w.Kind]
 	client := f.client.WithRouter(func() string { return urls[rand.IntN(len(urls))] })
-	run, err := h.measure(ctx, f.server, fmt.Sprintf("%d concurrent clones, %s", w.Concurrency, w.Kind), func(results *recorder) {
+	run, err := h.measureRun(ctx, f.server, fmt.Sprintf("%d concurrent clones, %s", w.Concurrency, w.Kind), func(results *recorder) {
 		runConcurrently(w.Concurrency, func(worker int) {
 			for turn := 0; ctx.Err() == nil && time.Since(results.startedAt) < w.Duration; turn++ {
 				kind, startedAt := kinds[(worker+turn)%len(kinds)], time.Now()
-				results.record(kind.operation, startedAt, f.cloneAndSample(ctx, client, kind, turn == 0 && worker < len(kinds)))
+				results.recordOperation(kind.operation, startedAt, f.cloneAndSample(ctx, client, kind, turn == 0 && worker < len(kinds)))
 			}
 		})
 	})

@@ -37,7 +37,7 @@ func (w *Cost) Run(ctx context.Context, h *Harness) error {
 }
 
 func (w *Cost) measureIdleRepositories(ctx context.Context, h *Harness) error {
-	if err := (&fleet{Harness: h}).fill(ctx, w.Repositories); err != nil {
+	if err := (&fleet{Harness: h}).fillStore(ctx, w.Repositories); err != nil {
 		return err
 	}
 	h.logf("settling the repositories, and waiting %s", w.Cooldown)
@@ -51,7 +51,7 @@ func (w *Cost) measureIdleRepositories(ctx context.Context, h *Harness) error {
 
 // measureIdle adds a run in which the cluster gets no request.
 func (h *Harness) measureIdle(ctx context.Context, label string, duration time.Duration) error {
-	run, err := h.measure(ctx, h.cluster, label, func(results *recorder) { ctxtime.SleepUntil(ctx, results.startedAt.Add(duration)) })
+	run, err := h.measureRun(ctx, h.cluster, label, func(results *recorder) { ctxtime.SleepUntil(ctx, results.startedAt.Add(duration)) })
 	if err != nil {
 		return err
 	}
@@ -83,7 +83,7 @@ func (w *Cost) measureSettledBytes(ctx context.Context, h *Harness, repository *
 		return err
 	}
 	onCluster, onPeer := fixtures[0], fixtures[1]
-	run, err := h.measure(ctx, h.cluster, fmt.Sprintf("settling after %d pushes", w.Pushes), func(results *recorder) {
+	run, err := h.measureRun(ctx, h.cluster, fmt.Sprintf("settling after %d pushes", w.Pushes), func(results *recorder) {
 		results.recordFailure(h.cluster.Settle(ctx, onCluster.name))
 	})
 	if err != nil {

@@ -49,13 +49,13 @@ func (h *Harness) newNamedFixture(server target.Target, repository *repogen.Repo
 	}
 }
 
-// upload pushes the repository through client.
-func (f *fixture) upload(ctx context.Context, client *gitclient.Client) error {
+// importRepository pushes the repository through client.
+func (f *fixture) importRepository(ctx context.Context, client *gitclient.Client) error {
 	if err := f.server.CreateRepository(ctx, f.name); err != nil {
 		return err
 	}
-	if result := client.Push(ctx, f.name, f.repository.GetImportRequest()); result.Err != nil {
-		return fmt.Errorf("import %s: %s: %w", f.name, result.Outcome, result.Err)
+	if err := getPushError(client.Push(ctx, f.name, f.repository.GetImportRequest())); err != nil {
+		return fmt.Errorf("import %s: %w", f.name, err)
 	}
 	return nil
 }
@@ -73,7 +73,7 @@ func (h *Harness) importFixtures(ctx context.Context, fixtures ...*fixture) erro
 	return h.cluster.RunWithoutLatency(ctx, func() error {
 		return runWorkers(ctx, runtime.GOMAXPROCS(0), len(fixtures), func(index int) error {
 			f := fixtures[index]
-			if err := f.upload(ctx, f.getInstanceClient(0)); err != nil {
+			if err := f.importRepository(ctx, f.getInstanceClient(0)); err != nil {
 				return err
 			}
 			return f.server.Settle(ctx, f.name)

@@ -32,7 +32,7 @@ func (w *Fleet) Run(ctx context.Context, h *Harness) error {
 	repositories := &fleet{Harness: h, size: w.Existing, hasForeignRefs: w.Existing > 0, fixtures: map[int]*fixture{}}
 	var runs []*report.Run
 	for _, size := range w.Repositories {
-		if err := repositories.fill(ctx, size); err != nil {
+		if err := repositories.fillStore(ctx, size); err != nil {
 			return err
 		}
 		if w.Duration == 0 {
@@ -79,7 +79,7 @@ func (w *Fleet) prepareTraffic(ctx context.Context, f *fleet) (traffic fleetTraf
 	if err != nil {
 		return traffic, err
 	}
-	return traffic, runWorkers(ctx, runtime.GOMAXPROCS(0), len(pushed), func(index int) error { return traffic.agents[index].prepare() })
+	return traffic, runWorkers(ctx, runtime.GOMAXPROCS(0), len(pushed), func(index int) error { return traffic.agents[index].preparePush() })
 }
 
 func (w *Fleet) runTraffic(ctx context.Context, f *fleet) (*report.Run, error) {
@@ -92,18 +92,18 @@ func (w *Fleet) runTraffic(ctx context.Context, f *fleet) (*report.Run, error) {
 		return nil, err
 	}
 	client, label := f.cluster.GetEndpoints().Client, fmt.Sprintf("%d repositories", f.size)
-	run, err := f.measure(ctx, f.cluster, label, func(results *recorder) {
+	run, err := f.measureRun(ctx, f.cluster, label, func(results *recorder) {
 		var streams sync.WaitGroup
 		start := func(name string, stream uint64, count int, operation func(index int) error) {
 			arrivals := drawArrivals(f.newRandom(stream), count, w.Duration)
 			streams.Go(func() {
 				runOpenLoop(ctx, results.startedAt, arrivals, func(index int, scheduledAt time.Time) {
-					results.record(name, scheduledAt, operation(index))
+					results.recordOperation(name, scheduledAt, operation(index))
 				})
 			})
 		}
 		start(pushOperation, pushStream, len(traffic.agents), func(i int) error { return traffic.agents[i].push(ctx, client) })
-		start(createOperation, creationStream, len(traffic.created), func(i int) error { return traffic.created[i].upload(ctx, client) })
+		start(createOperation, creationStream, len(traffic.created), func(i int) error { return traffic.created[i].importRepository(ctx, client) })
 		start(shallowClone.operation, cloneStream, len(traffic.cloned), func(i int) error {
 			return traffic.cloned[i].clone(ctx, client, shallowClone)
 		})

@@ -45,8 +45,8 @@ func (f *fleet) generateFixture(prefix string, rank int) (*fixture, error) {
 
 func (f *fleet) getPrefix() string { return fmt.Sprintf("fleet-%d", f.options.Seed) }
 
-// fill creates repositories, each with a real push, until there are size.
-func (f *fleet) fill(ctx context.Context, size int) (err error) {
+// fillStore creates repositories, each with a real push, until there are size.
+func (f *fleet) fillStore(ctx context.Context, size int) (err error) {
 	f.logf("filling the store to %d repositories", size)
 	var createdCount atomic.Int64
 	create := func(index int) error {

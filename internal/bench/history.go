@@ -26,14 +26,14 @@ func (w *History) Run(ctx context.Context, h *Harness) error {
 		return err
 	}
 	for _, branchCount := range w.AgentBranches {
-		if err := w.runOn(ctx, h, h.newFixture(h.cluster, repository), min(branchCount, w.Pushes)); err != nil {
+		if err := w.runOnFixture(ctx, h, h.newFixture(h.cluster, repository), min(branchCount, w.Pushes)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (w *History) runOn(ctx context.Context, h *Harness, f *fixture, branchCount int) error {
+func (w *History) runOnFixture(ctx context.Context, h *Harness, f *fixture, branchCount int) error {
 	if err := h.importFixtures(ctx, f); err != nil {
 		return err
 	}
@@ -54,7 +54,7 @@ func (w *History) runOn(ctx context.Context, h *Harness, f *fixture, branchCount
 		return err
 	}
 	label := fmt.Sprintf("cold, after %d pushes to %d branches", w.Pushes, branchCount)
-	run, err := h.measure(ctx, f.server, label, func(results *recorder) { w.readCold(ctx, h, f, results) })
+	run, err := h.measureRun(ctx, f.server, label, func(results *recorder) { w.readCold(ctx, h, f, results) })
 	if err != nil {
 		return err
 	}
@@ -80,10 +80,7 @@ func (w *History) readCold(ctx context.Context, h *Harness, f *fixture, results 
 // It skips the advertisement, which is megabytes long with tens of thousands of branches.
 func (h *Harness) pushHistory(ctx context.Context, f *fixture, pushCount, branchCount, concurrency int) (err error) {
 	h.logf("pushing %d commits to %d branches", pushCount, branchCount)
-	agents := make([]*agent, branchCount)
-	for i := range agents {
-		agents[i] = f.addAgent(fmt.Sprintf("agent-%d", len(f.agents)))
-	}
+	agents := f.addUnpreparedAgents(branchCount)
 	var pushedCount atomic.Int64
 	h.runWithProgress(func() string { return fmt.Sprintf("pushed %d", pushedCount.Load()) }, func() {
 		err = runWorkers(ctx, concurrency, branchCount, func(index int) error {
@@ -92,7 +89,7 @@ func (h *Harness) pushHistory(ctx context.Context, f *fixture, pushCount, branch
 				return getPushError(f.client.SendPush(ctx, f.name, agent.getRequest()))
 			}
 			for number := index; number < pushCount; number += branchCount {
-				if err := agent.prepare(); err != nil {
+				if err := agent.preparePush(); err != nil {
 					return err
 				}
 				if err := agent.pushWith(ctx, send); err != nil {

@@ -2,8 +2,6 @@ package bench
 
 import (
 	"context"
-	"errors"
-	"os"
 	"time"
 
 	"github.com/veltrane/packlog/internal/bench/stockgit"
@@ -28,8 +26,8 @@ func (w *Import) Run(ctx context.Context, h *Harness) error {
 		return err
 	}
 	for _, f := range h.newFixtures(repository) {
-		run, err := h.measure(ctx, f.server, "first push", func(results *recorder) {
-			results.record(importOperation, results.startedAt, f.upload(ctx, f.getInstanceClient(0)))
+		run, err := h.measureRun(ctx, f.server, "first push", func(results *recorder) {
+			results.recordOperation(importOperation, results.startedAt, f.importRepository(ctx, f.getInstanceClient(0)))
 		})
 		if err != nil {
 			return err
@@ -49,16 +47,11 @@ func (w *Import) Run(ctx context.Context, h *Harness) error {
 
 // measureIndexPack returns the wall and CPU time of git index-pack --stdin with its default threads.
 func measureIndexPack(ctx context.Context, pack []byte) (duration, cpu time.Duration, err error) {
-	directory, err := os.MkdirTemp("", "packlog-index-")
-	if err != nil {
-		return 0, 0, err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	git, err := stockgit.InitBare(ctx, directory)
-	if err != nil {
-		return 0, 0, err
-	}
-	startedAt, cpuBefore := time.Now(), stockgit.GetConsumedCPU()
-	err = git.AddPack(ctx, pack)
-	return time.Since(startedAt), stockgit.GetConsumedCPU() - cpuBefore, err
+	err = stockgit.RunInTemporaryRepository(ctx, func(git stockgit.Directory) error {
+		startedAt, cpuBefore := time.Now(), stockgit.GetConsumedCPU()
+		err := git.AddPack(ctx, pack)
+		duration, cpu = time.Since(startedAt), stockgit.GetConsumedCPU()-cpuBefore
+		return err
+	})
+	return duration, cpu, err
 }

@@ -22,9 +22,9 @@ const combinerTraceInterval = 20 * time.Millisecond
 
 // faultInjector kills and pauses the instances of a cluster. One instance always stays healthy.
 type faultInjector struct {
-	cluster *target.Cluster
-	pause   time.Duration
-	resumes sync.WaitGroup
+	cluster       *target.Cluster
+	pause         time.Duration
+	pendingFaults sync.WaitGroup
 
 	mutex         sync.Mutex
 	pausedAt      map[*devcluster.Instance]time.Time
@@ -39,8 +39,8 @@ func newFaultInjector(cluster *target.Cluster, pause time.Duration) *faultInject
 	}
 }
 
-// fail kills or pauses instance, and reports whether it did.
-func (i *faultInjector) fail(instance *devcluster.Instance, isKill bool) bool {
+// failInstance kills or pauses instance, and reports whether it did.
+func (i *faultInjector) failInstance(instance *devcluster.Instance, isKill bool) bool {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	_, wasPaused := i.pausedAt[instance]
@@ -49,12 +49,12 @@ func (i *faultInjector) fail(instance *devcluster.Instance, isKill bool) bool {
 	}
 	if isKill {
 		i.killed[instance] = true
-		i.resumes.Go(instance.Kill)
+		i.pendingFaults.Go(instance.Kill)
 		return true
 	}
 	i.pausedAt[instance] = time.Now()
 	instance.Pause()
-	i.resumes.Go(func() {
+	i.pendingFaults.Go(func() {
 		time.Sleep(i.pause)
 		instance.Resume()
 	})
@@ -72,7 +72,7 @@ func (i *faultInjector) failInstances(ctx context.Context, random *rand.Rand, sh
 	instances := i.cluster.Processes.Instances
 	order := random.Perm(len(instances))
 	arrivals := drawArrivals(random, int(min(share, 1)*float64(len(instances))), window)
-	runOpenLoop(ctx, time.Now(), arrivals, func(index int, _ time.Time) { i.fail(instances[order[index]], index%2 == 0) })
+	runOpenLoop(ctx, time.Now(), arrivals, func(index int, _ time.Time) { i.failInstance(instances[order[index]], index%2 == 0) })
 }
 
 // failCombiners kills the instance that writes the slots of a repository after a
@@ -86,7 +86,7 @@ func (i *faultInjector) failCombiners(ctx context.Context, repositoryName string
 			if err != nil {
 				return err
 			}
-			if combiner != nil && i.fail(combiner, isKill) {
+			if combiner != nil && i.failInstance(combiner, isKill) {
 				i.combinerCount++
 				break
 			}
@@ -115,9 +115,9 @@ func (i *faultInjector) findCombiner(ctx context.Context, repositoryName string)
 	return nil, err
 }
 
-// finish waits until the paused instances run again, and records what was injected.
-func (i *faultInjector) finish(run *report.Run) {
-	i.resumes.Wait()
+// finishFaults waits until the paused instances run again, and records what was injected.
+func (i *faultInjector) finishFaults(run *report.Run) {
+	i.pendingFaults.Wait()
 	run.AddMetric("instances killed", float64(len(i.killed)), "")
 	run.AddMetric("instances paused", float64(len(i.pausedAt)), "")
 	run.AddMetric("current combiners among them", float64(i.combinerCount), "")

@@ -35,8 +35,8 @@ type recorder struct {
 	run       *report.Run
 }
 
-// record adds an operation that was due at scheduledAt and has just ended with err.
-func (r *recorder) record(operation string, scheduledAt time.Time, err error) {
+// recordOperation adds an operation that was due at scheduledAt and has just ended with err.
+func (r *recorder) recordOperation(operation string, scheduledAt time.Time, err error) {
 	now := time.Now()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -72,8 +72,8 @@ func summarizeSamples(operation string, samples []sample, elapsed time.Duration)
 	return report.Summarize(operation, latencies, elapsed)
 }
 
-// measure runs load against server, and adds a run with its latencies and resource use to the report.
-func (h *Harness) measure(ctx context.Context, server target.Target, label string, load func(*recorder)) (*report.Run, error) {
+// measureRun runs load against server, and adds a run with its latencies and resource use to the report.
+func (h *Harness) measureRun(ctx context.Context, server target.Target, label string, load func(*recorder)) (*report.Run, error) {
 	endpoints := server.GetEndpoints()
 	run := &report.Run{
 		Label: label, Server: endpoints.ServerName, Strategy: endpoints.Strategy, InstanceCount: len(endpoints.InstanceURLs),

@@ -21,14 +21,14 @@ func (w *Single) Run(ctx context.Context, h *Harness) error {
 	if w.Rotate {
 		instanceCount = defaultInstanceCount
 	}
-	if err := h.runOnEachTarget(ctx, instanceCount, w.runOn); err != nil {
+	if err := h.runOnEachTarget(ctx, instanceCount, w.runOnFixture); err != nil {
 		return err
 	}
 	h.compareWithPeer("push p50", func(run *report.Run) float64 { return run.GetOperation(pushOperation).P50 })
 	return nil
 }
 
-func (w *Single) runOn(ctx context.Context, h *Harness, f *fixture) error {
+func (w *Single) runOnFixture(ctx context.Context, h *Harness, f *fixture) error {
 	agents, err := f.addAgents(ctx, w.Pushes)
 	if err != nil {
 		return err
@@ -36,7 +36,7 @@ func (w *Single) runOn(ctx context.Context, h *Harness, f *fixture) error {
 	if err := h.resetInstances(ctx, f, "", true); err != nil {
 		return err
 	}
-	run, err := h.measure(ctx, f.server, "one push at a time", func(results *recorder) {
+	run, err := h.measureRun(ctx, f.server, "one push at a time", func(results *recorder) {
 		client := f.getInstanceClient(0)
 		for index, agent := range agents {
 			if !ctxtime.Sleep(ctx, w.Pause) {
@@ -46,7 +46,7 @@ func (w *Single) runOn(ctx context.Context, h *Harness, f *fixture) error {
 				client = f.getInstanceClient(index)
 			}
 			startedAt := time.Now()
-			results.record(pushOperation, startedAt, agent.push(ctx, client))
+			results.recordOperation(pushOperation, startedAt, agent.push(ctx, client))
 		}
 	})
 	if err != nil {

@@ -40,7 +40,7 @@ func (w *Sustained) Run(ctx context.Context, h *Harness) error {
 	}
 	for _, rate := range w.Rates {
 		for _, f := range h.newFixtures(repository) {
-			if err := w.runOn(ctx, h, f, rate); err != nil {
+			if err := w.runOnFixture(ctx, h, f, rate); err != nil {
 				return err
 			}
 		}
@@ -50,7 +50,7 @@ func (w *Sustained) Run(ctx context.Context, h *Harness) error {
 	return nil
 }
 
-func (w *Sustained) runOn(ctx context.Context, h *Harness, f *fixture, rate float64) error {
+func (w *Sustained) runOnFixture(ctx context.Context, h *Harness, f *fixture, rate float64) error {
 	if err := h.importFixtures(ctx, f); err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func (w *Sustained) runOn(ctx context.Context, h *Harness, f *fixture, rate floa
 		label = fmt.Sprintf("%g pushes/s by %s", rate, label)
 	}
 	getDueTime := w.planPushes(h, rate)
-	run, err := h.measure(ctx, f.server, label, func(results *recorder) {
+	run, err := h.measureRun(ctx, f.server, label, func(results *recorder) {
 		runConcurrently(len(agents), func(index int) {
 			agents[index].pushRepeatedly(ctx, results, func(turn int) (time.Time, bool) {
 				return getDueTime(results.startedAt, turn*len(agents)+index)
@@ -106,11 +106,11 @@ func (a *agent) pushRepeatedly(ctx context.Context, results *recorder, getDueTim
 			return
 		}
 		err := a.push(ctx, a.fixture.client)
-		results.record(pushOperation, dueAt, err)
+		results.recordOperation(pushOperation, dueAt, err)
 		if err != nil {
 			return
 		}
-		if err := a.prepare(); err != nil {
+		if err := a.preparePush(); err != nil {
 			results.recordFailure(err)
 			return
 		}

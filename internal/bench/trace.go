@@ -61,7 +61,7 @@ func (h *Harness) measureCold(
 	for index, f := range fixtures {
 		usage, err := h.traceOperation(ctx, f.name, func() {
 			startedAt := time.Now()
-			results.record(name, startedAt, operation(index))
+			results.recordOperation(name, startedAt, operation(index))
 		})
 		results.recordFailure(err)
 		requests = append(requests, usage.requestCount)

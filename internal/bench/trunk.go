@@ -24,23 +24,23 @@ type Trunk struct {
 
 // Run runs the workload.
 func (w *Trunk) Run(ctx context.Context, h *Harness) error {
-	return h.runOnEachTarget(ctx, defaultInstanceCount, w.runOn)
+	return h.runOnEachTarget(ctx, defaultInstanceCount, w.runOnFixture)
 }
 
-func (w *Trunk) runOn(ctx context.Context, h *Harness, f *fixture) error {
+func (w *Trunk) runOnFixture(ctx context.Context, h *Harness, f *fixture) error {
 	if err := h.resetInstances(ctx, f, "", true); err != nil {
 		return err
 	}
 	head := f.repository.GetHeadVersion()
 	race := &trunkRace{fixture: f, sent: map[object.ID]repogen.Version{head.ID: head}, winners: map[object.ID]object.ID{}}
-	run, err := h.measure(ctx, f.server, fmt.Sprintf("%d agents for %s", w.Agents, w.Duration), func(results *recorder) {
+	run, err := h.measureRun(ctx, f.server, fmt.Sprintf("%d agents for %s", w.Agents, w.Duration), func(results *recorder) {
 		runConcurrently(w.Agents, func(index int) {
 			generator := f.repository.NewAgent(f.seed, fmt.Sprintf("agent-%d", index))
 			for err := error(nil); err == nil && time.Since(results.startedAt) < w.Duration; {
 				startedAt := time.Now()
 				var operation string
-				operation, err = race.attempt(ctx, generator)
-				results.record(operation, startedAt, err)
+				operation, err = race.attemptPush(ctx, generator)
+				results.recordOperation(operation, startedAt, err)
 			}
 		})
 	})
@@ -66,8 +66,8 @@ type trunkRace struct {
 	lostOldValues []object.ID
 }
 
-// attempt reads the branch, builds a commit on it and pushes that. It returns the operation's name.
-func (r *trunkRace) attempt(ctx context.Context, generator *repogen.Agent) (string, error) {
+// attemptPush reads the branch, builds a commit on it and pushes that. It returns the operation's name.
+func (r *trunkRace) attemptPush(ctx context.Context, generator *repogen.Agent) (string, error) {
 	f, branch := r.fixture, r.fixture.repository.GetHead().Name
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()

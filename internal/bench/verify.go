@@ -3,7 +3,6 @@ package bench
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -79,17 +78,12 @@ func (f *fixture) sampleFetch(ctx context.Context, wants []object.ID) error {
 }
 
 // verify has stock git hash every object, and checks that the pack holds exactly the objects that were requested.
-func (s packSample) verify(ctx context.Context) (err error) {
-	directory, err := os.MkdirTemp("", "packlog-verify-")
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	git, err := stockgit.InitBare(ctx, directory)
-	if err != nil {
-		return err
-	}
-	if err := os.WriteFile(filepath.Join(directory, "shallow"), formatIDs(s.result.Shallow), 0o600); err != nil {
+func (s packSample) verify(ctx context.Context) error {
+	return stockgit.RunInTemporaryRepository(ctx, func(git stockgit.Directory) error { return s.verifyInRepository(ctx, git) })
+}
+
+func (s packSample) verifyInRepository(ctx context.Context, git stockgit.Directory) error {
+	if err := os.WriteFile(filepath.Join(string(git), "shallow"), formatIDs(s.result.Shallow), 0o600); err != nil {
 		return err
 	}
 	if err := git.AddPack(ctx, s.pack); err != nil {

@@ -21,7 +21,7 @@ func (w *Wake) Run(ctx context.Context, h *Harness) error {
 	if err := h.resetInstances(ctx, fixtures[0], "", false); err != nil {
 		return err
 	}
-	run, err := h.measure(ctx, h.cluster, "idle repositories on cold instances", func(results *recorder) {
+	run, err := h.measureRun(ctx, h.cluster, "idle repositories on cold instances", func(results *recorder) {
 		// Instance 0 imported the repositories, so on a running cluster it is not cold.
 		for offset, kind := range []cloneKind{shallowClone, fullClone} {
 			h.measureCold(ctx, results, kind.operation, fixtures, func(index int) error {

@@ -90,18 +90,18 @@ type exchange struct {
 	parse      func(*pktline.Reader) error
 }
 
-// discover requests the advertisement that starts every git command.
-func (c *Client) discover(ctx context.Context, repository, service string, parse func(*pktline.Reader) error) error {
+// requestAdvertisement requests the advertisement that starts every git command.
+func (c *Client) requestAdvertisement(ctx context.Context, repository, service string, parse func(*pktline.Reader) error) error {
 	request := exchange{repository: repository, service: service, anonymous: true, parse: parse}
-	err := c.send(ctx, request)
+	err := c.sendRequest(ctx, request)
 	if status, ok := errors.AsType[*StatusError](err); ok && status.StatusCode == http.StatusUnauthorized {
 		request.anonymous = false
-		return c.send(ctx, request)
+		return c.sendRequest(ctx, request)
 	}
 	return err
 }
 
-func (c *Client) send(ctx context.Context, request exchange) error {
+func (c *Client) sendRequest(ctx context.Context, request exchange) error {
 	httpRequest, err := c.buildRequest(ctx, request)
 	if err != nil {
 		return err

@@ -91,7 +91,7 @@ func (c *Client) GetAdvertisedRefs(ctx context.Context, repository string, names
 		requested[name] = true
 	}
 	values := make(map[string]object.ID, len(names))
-	err := c.discover(ctx, repository, receivePackService, func(packets *pktline.Reader) error {
+	err := c.requestAdvertisement(ctx, repository, receivePackService, func(packets *pktline.Reader) error {
 		return readAdvertisement(packets, func(line []byte) (err error) {
 			line, _, _ = bytes.Cut(line, []byte{0})
 			if id, name, _ := bytes.Cut(line, []byte{' '}); requested[string(name)] {
@@ -109,7 +109,7 @@ func (c *Client) GetAdvertisedRefs(ctx context.Context, repository string, names
 // SendPush sends request without requesting the advertisement first.
 func (c *Client) SendPush(ctx context.Context, repository string, request PushRequest) PushResult {
 	var result PushResult
-	err := c.send(ctx, exchange{
+	err := c.sendRequest(ctx, exchange{
 		repository: repository,
 		service:    receivePackService,
 		body:       [][]byte{encodeCommands(request.Updates), request.Pack},

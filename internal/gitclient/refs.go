@@ -26,7 +26,7 @@ type Ref struct {
 // ListRefs makes the requests of git ls-remote in protocol v2. It returns the
 // refs that start with one of prefixes, or all refs if there is none.
 func (c *Client) ListRefs(ctx context.Context, repository string, prefixes ...string) ([]Ref, error) {
-	if err := c.discover(ctx, repository, uploadPackService, checkCapabilities); err != nil {
+	if err := c.requestAdvertisement(ctx, repository, uploadPackService, checkCapabilities); err != nil {
 		return nil, err
 	}
 	arguments := []string{"peel", "symrefs", "unborn"}
@@ -83,7 +83,7 @@ func (c *Client) sendCommand(
 	if compressed {
 		body = compressBody(body)
 	}
-	return c.send(ctx, exchange{
+	return c.sendRequest(ctx, exchange{
 		repository: repository, service: uploadPackService, body: [][]byte{body}, compressed: compressed, parse: parse,
 	})
 }

@@ -4,6 +4,7 @@ package stockgit
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -60,6 +61,19 @@ func (d Directory) RunWithInput(ctx context.Context, input []byte, arguments ...
 func InitBare(ctx context.Context, path string) (Directory, error) {
 	_, err := Directory("").Run(ctx, "init", "--quiet", "--bare", "--template=", "--initial-branch=main", path)
 	return Directory(path), err
+}
+
+// RunInTemporaryRepository calls work with a new bare repository, which it then deletes.
+func RunInTemporaryRepository(ctx context.Context, work func(Directory) error) error {
+	path, err := os.MkdirTemp("", "packlog-git-")
+	if err != nil {
+		return err
+	}
+	git, err := InitBare(ctx, path)
+	if err == nil {
+		err = work(git)
+	}
+	return errors.Join(err, os.RemoveAll(path))
 }
 
 // AddPack indexes a pack, which may be thin, into the repository.

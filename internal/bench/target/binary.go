@@ -10,10 +10,10 @@ import (
 
 const mainPackage = "github.com/veltrane/packlog/cmd/packlog"
 
-// FindBinary returns the path of the packlog executable. Inside the source tree
+// locateBinary returns the path of the packlog executable. Inside the source tree
 // it builds one into buildDirectory, so that it is never stale; elsewhere it
 // looks beside this program and then in PATH.
-func FindBinary(ctx context.Context, buildDirectory string) (string, error) {
+func locateBinary(ctx context.Context, buildDirectory string) (string, error) {
 	locate := exec.CommandContext(ctx, "go", "list", "-find", mainPackage)
 	locate.Env = append(os.Environ(), "GOPROXY=off")
 	if locate.Run() == nil {

@@ -69,7 +69,7 @@ func (c *Cluster) findBinary(ctx context.Context) (err error) {
 	if c.buildDirectory, err = os.MkdirTemp("", "packlog-build-"); err != nil {
 		return err
 	}
-	c.binary, err = FindBinary(ctx, c.buildDirectory)
+	c.binary, err = locateBinary(ctx, c.buildDirectory)
 	return err
 }
 
