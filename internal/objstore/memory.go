@@ -43,20 +43,6 @@ func (m *Memory) Get(ctx context.Context, key string, byteRange Range) ([]byte, 
 	return byteRange.Slice(object.data), nil
 }
 
-// Slice returns the part of a whole object that r selects.
-func (r Range) Slice(data []byte) []byte {
-	size := int64(len(data))
-	start := min(r.Offset, size)
-	if start < 0 {
-		start = max(size+start, 0)
-	}
-	end := size
-	if r.Length > 0 {
-		end = start + min(r.Length, size-start)
-	}
-	return data[start:end:end]
-}
-
 // Put implements Store.
 func (m *Memory) Put(ctx context.Context, key string, body *io.SectionReader) error {
 	if err := ctx.Err(); err != nil {

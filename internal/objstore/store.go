@@ -57,6 +57,20 @@ type Range struct {
 	Length int64
 }
 
+// Slice returns the part of a whole object that r selects.
+func (r Range) Slice(data []byte) []byte {
+	size := int64(len(data))
+	start := min(r.Offset, size)
+	if start < 0 {
+		start = max(size+start, 0)
+	}
+	end := size
+	if r.Length > 0 {
+		end = start + min(r.Length, size-start)
+	}
+	return data[start:end:end]
+}
+
 // ListQuery selects the keys of one ListPage.
 type ListQuery struct {
 	Prefix string

@@ -9,8 +9,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/url"
-	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -69,7 +67,7 @@ func Open(ctx context.Context, options Options) (objstore.Store, error) {
 }
 
 func newClient(ctx context.Context, options Options) (*client, error) {
-	bucket, keyPrefix, err := ParseURL(options.URL)
+	bucket, keyPrefix, err := parseStoreURL(options.URL)
 	if err != nil {
 		return nil, err
 	}
@@ -97,64 +95,6 @@ func newClient(ctx context.Context, options Options) (*client, error) {
 		stallTimeout: defaultStallTimeout,
 		clock:        cmp.Or(options.Clock, new(objstore.Clock)),
 	}, nil
-}
-
-// getConfiguredEndpoint follows the SDK's precedence: AWS_ENDPOINT_URL_S3,
-// AWS_ENDPOINT_URL, the profile's services section, and its endpoint_url.
-func getConfiguredEndpoint(ctx context.Context, awsConfig aws.Config) string {
-	if isIgnored, _, _ := config.GetIgnoreConfiguredEndpoints(ctx, awsConfig.ConfigSources); isIgnored {
-		return ""
-	}
-	var endpoints []string
-	for _, source := range awsConfig.ConfigSources {
-		switch source := source.(type) {
-		case config.EnvConfig:
-			endpoint, _, _ := source.GetServiceBaseEndpoint(ctx, "S3")
-			endpoints = append(endpoints, endpoint, source.BaseEndpoint)
-		case config.SharedConfig:
-			endpoint, _, _ := source.GetServiceBaseEndpoint(ctx, "S3")
-			endpoints = append(endpoints, endpoint, source.BaseEndpoint)
-		}
-	}
-	return cmp.Or(endpoints...)
-}
-
-// ParseURL splits s3://BUCKET/PREFIX. The key prefix is empty or ends in "/".
-func ParseURL(storeURL string) (bucket, keyPrefix string, err error) {
-	scheme, path, _ := strings.Cut(strings.TrimSpace(storeURL), "://")
-	if !strings.EqualFold(scheme, "s3") || path == "" || path[0] == '/' {
-		return "", "", fmt.Errorf("store URL %q does not have the form s3://BUCKET/PREFIX", storeURL)
-	}
-	segments := strings.FieldsFunc(path, func(character rune) bool { return character == '/' })
-	if strings.ContainsAny(segments[0], ":@?# ") {
-		return "", "", fmt.Errorf("store URL %q: %q is not a bucket name; a host belongs in the S3 endpoint", storeURL, segments[0])
-	}
-	for _, segment := range segments[1:] {
-		if segment == "." || segment == ".." {
-			return "", "", fmt.Errorf("store URL %q has the path segment %q", storeURL, segment)
-		}
-		keyPrefix += segment + "/"
-	}
-	return segments[0], keyPrefix, nil
-}
-
-// resolveBucketURL returns the URL of bucket, whose path has no trailing slash.
-func resolveBucketURL(endpoint, region, bucket string) (*url.URL, error) {
-	if endpoint == "" {
-		host := "s3." + region + ".amazonaws.com"
-		if strings.HasPrefix(region, "cn-") {
-			host += ".cn"
-		}
-		if strings.Contains(bucket, ".") { // S3's wildcard certificate covers only one label.
-			return &url.URL{Scheme: "https", Host: host, Path: "/" + bucket}, nil
-		}
-		return &url.URL{Scheme: "https", Host: bucket + "." + host}, nil
-	}
-	parsed, err := url.Parse(strings.TrimSpace(endpoint))
-	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-		return nil, fmt.Errorf("S3 endpoint %q does not have the form http://HOST[:PORT] or https://HOST[:PORT]", endpoint)
-	}
-	return &url.URL{Scheme: parsed.Scheme, Host: parsed.Host, Path: strings.TrimRight(parsed.Path, "/") + "/" + bucket}, nil
 }
 
 func newTransport(awsConfig aws.Config) *http.Transport {

@@ -11,16 +11,16 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 )
 
-func TestParseURL(t *testing.T) {
+func TestParseStoreURL(t *testing.T) {
 	for storeURL, expectedPrefix := range map[string]string{
 		"s3://bucket": "", "s3://bucket/": "", "s3://bucket/a/b": "a/b/", "S3://bucket//a/b/\r\n": "a/b/",
 	} {
-		bucket, keyPrefix, err := ParseURL(storeURL)
+		bucket, keyPrefix, err := parseStoreURL(storeURL)
 		require.NoError(t, err)
 		assert.Equal(t, []string{"bucket", expectedPrefix}, []string{bucket, keyPrefix})
 	}
 	for _, storeURL := range []string{"", "bucket", "s3://", "s3:///a", "https://bucket", "s3://host:9000/bucket", "s3://bucket/../a"} {
-		_, _, err := ParseURL(storeURL)
+		_, _, err := parseStoreURL(storeURL)
 		assert.Error(t, err, storeURL)
 	}
 }
