@@ -59,6 +59,20 @@ linters:
     # The layers, lowest first. A package imports only its own layer and lower ones.
     depguard:
       rules:
+        # These import no other package. So the history checker shares no code with what it checks.
+        leaves:
+          list-mode: lax
+          files:
+            - "**/internal/admission/**"
+            - "**/internal/ctxtime/**"
+            - "**/internal/exitcode/**"
+            - "**/internal/heaptuner/**"
+            - "**/internal/history/**"
+            - "**/internal/httprelay/**"
+            - "**/internal/textfile/**"
+            - "!$test"
+          deny:
+            - { pkg: github.com/veltrane/packlog/internal/, desc: higher layer }
         # Git formats know nothing of storage.
         git:
           list-mode: lax
@@ -123,6 +137,18 @@ linters:
             - github.com/veltrane/packlog/internal/odb
           deny:
             - { pkg: github.com/veltrane/packlog/internal/, desc: higher layer }
+        # Access is decided without reading a repository.
+        auth:
+          list-mode: lax
+          files:
+            - "**/internal/auth/**"
+            - "!$test"
+          allow:
+            - github.com/veltrane/packlog/internal/git/refname
+            - github.com/veltrane/packlog/internal/reponame
+            - github.com/veltrane/packlog/internal/textfile
+          deny:
+            - { pkg: github.com/veltrane/packlog/internal/, desc: higher layer }
         # The state machine has no I/O.
         pure-state:
           list-mode: lax
@@ -150,7 +176,7 @@ linters:
             - "**/internal/browse/**"
             - "**/internal/commitbuilder/**"
             - "**/internal/logevent/**"
-            - "**/internal/admission/**"
+            - "**/internal/doctor/**"
             - "!$test"
           deny:
             - { pkg: net/http, desc: transport }
@@ -158,6 +184,25 @@ linters:
             - { pkg: github.com/veltrane/packlog/internal/sshserver, desc: transport }
             - { pkg: github.com/veltrane/packlog/internal/api, desc: transport }
             - { pkg: github.com/veltrane/packlog/internal/lfs, desc: transport }
+            - { pkg: github.com/veltrane/packlog/internal/httperror, desc: transport }
+            - { pkg: github.com/veltrane/packlog/internal/auth, desc: transports authorize requests }
+            - { pkg: github.com/veltrane/packlog/internal/metrics, desc: services report through hooks }
+        # Only cmd/packlog connects the servers, the API and the metrics.
+        transports:
+          list-mode: lax
+          files:
+            - "**/internal/api/**"
+            - "**/internal/httperror/**"
+            - "**/internal/httpserver/**"
+            - "**/internal/lfs/**"
+            - "**/internal/metrics/**"
+            - "**/internal/sshserver/**"
+            - "!$test"
+          deny:
+            - { pkg: github.com/veltrane/packlog/internal/api, desc: connected by cmd/packlog }
+            - { pkg: github.com/veltrane/packlog/internal/httpserver, desc: connected by cmd/packlog }
+            - { pkg: github.com/veltrane/packlog/internal/metrics, desc: connected by cmd/packlog }
+            - { pkg: github.com/veltrane/packlog/internal/sshserver, desc: connected by cmd/packlog }
         # The server needs no development tool and runs no git process.
         server:
           list-mode: lax
