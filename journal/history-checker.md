@@ -37,6 +37,34 @@ passed with no violation, in 14 s.
 
 A 5-minute run on MinIO with the final workload had no violation in 44,634 operations.
 
+## Independent check of that change
+
+A model-labelled review, by a model that had not written the checker, found it **as strict as before**.
+
+| Part of the change | Why it accepts nothing new |
+|---|---|
+| A push is delayed past listings | Its interval only shrinks, so every order that remains was allowed before. |
+| A lost reply is dropped | Only a push that may not have applied is dropped, and never applying was allowed before. |
+| Times are doubled | A reply at r precedes a call at c if 2r+1 < 2c, which for integers is still r < c. |
+| Timeout | It is unchanged, and still a violation. |
+
+The review also compared the checker before and after the change with a separate brute-force search that does not use porcupine.
+The random histories had 3 to 13 operations on three refs, with up to three operations corrupted. Unlike the property test, they had
+many equal timestamps, protections, excused pushes and listings of one group. The program is not in the source tree.
+
+| Refs | Histories | Not linearizable | Accepted wrongly, before | After | Rejected wrongly | Verdicts that differ |
+|---|---:|---:|---:|---:|---:|---:|
+| In one group | 500,000 | 164,513 | 0 | 0 | 0 | 0 |
+| In two groups | 500,000 | 157,480 | 39 | 39 | 0 | 0 |
+
+So both versions had a gap *between* groups. Three constructed histories passed although a listing mixed two instants: the omitted push had
+a lost reply and had been listed; it had a lost reply and an acknowledged successor; or only another listing showed that the included
+push came later. The order check now bounds each push by listings and by its ref's other pushes, and all three are tests. On another
+1,000,000 histories in two groups, wrong acceptances fell from 101 to 90 of 315,196, with no wrong rejection.
+
+The rest of the gap is open. In the smallest remaining case a ref repeats a value, which excludes it from the checks between groups. In a
+chaos run those checks therefore rest mostly on the clients' own branches. Closing it needs one search over all groups, whose cost is the reason for groups.
+
 ## Can it fail?
 
 Each row is a server built with one rule removed, outside the source tree. These are single runs.
