@@ -94,7 +94,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	s.options.Logger.Info("draining", "delay", s.options.DrainDelay.String())
 	time.Sleep(s.options.DrainDelay)
 	_ = listener.Close()
-	<-served // Until then, Shutdown would close the listener again and return that error.
+	// Until the accept loop ends, Shutdown would close the listener again and return that error.
+	<-served //nolint:errcheck // It reports the closed listener.
 	time.Sleep(acceptedConnectionDelay)
 
 	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.options.DrainTimeout)
