@@ -16,7 +16,7 @@ const (
 	maxBackoff     = time.Second
 	// retryPeriod counts from a call's first failure, so that neither a long
 	// transfer nor a paused process uses it up. It restarts with every answer to
-	// another call, up to maxRetryPeriod: a store that answers is only congested.
+	// another call and with every ErrCongested, up to maxRetryPeriod.
 	retryPeriod    = 10 * time.Second
 	maxRetryPeriod = time.Minute
 	// outageFailureCount consecutive failures, across all calls, mean an outage.
@@ -93,10 +93,10 @@ func (r *Retrier) recordResult(err error) bool {
 	transient := errors.Is(err, ErrTransient)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if transient {
-		r.consecutiveFailures++
-	} else if isConclusive(err) {
+	if isConclusive(err) || errors.Is(err, ErrCongested) {
 		r.consecutiveFailures, r.lastAnswerAt = 0, time.Now()
+	} else if transient {
+		r.consecutiveFailures++
 	}
 	return transient
 }

@@ -94,6 +94,18 @@ func TestRetrierContinuesWhileTheStoreAnswersOtherCalls(t *testing.T) {
 	}
 }
 
+func TestRetrierContinuesOnACongestedLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		congestionEnd := time.Now().Add(40 * time.Second)
+		assert.NoError(t, new(objstore.Retrier).Run(t.Context(), func(context.Context) error {
+			if time.Now().Before(congestionEnd) {
+				return objstore.ErrCongested
+			}
+			return nil
+		}))
+	})
+}
+
 func TestRetrierRepeatsAnAttemptThatSpannedAPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var retrier objstore.Retrier

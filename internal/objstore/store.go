@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 )
@@ -19,6 +20,8 @@ var (
 	ErrExists = errors.New("object already exists")
 	// ErrTransient marks a failed attempt that a Retrier repeats.
 	ErrTransient = errors.New("transient store error")
+	// ErrCongested is an ErrTransient from a store that is slow but reachable.
+	ErrCongested = fmt.Errorf("%w on a congested link", ErrTransient)
 	// ErrUnavailable reports that a Retrier has stopped repeating a request.
 	ErrUnavailable = errors.New("object store unavailable")
 )

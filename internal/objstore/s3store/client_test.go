@@ -96,6 +96,7 @@ func TestSlowResponseThatMakesProgressDoesNotTimeOut(t *testing.T) {
 		data, err := store.Get(t.Context(), "key", objstore.Range{})
 		require.NoError(t, err)
 		assert.Len(t, data, 100)
+		assert.True(t, store.congestion.isCongested())
 	})
 }
 

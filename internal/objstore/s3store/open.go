@@ -24,8 +24,6 @@ const (
 	maxIdleConnections = 256
 	// idleConnectionTimeout is below the 20 s after which S3 closes an idle connection.
 	idleConnectionTimeout = 15 * time.Second
-	// connectTimeout only ends a dial that outlives its request, which has its own timeout.
-	connectTimeout = defaultStallTimeout + maxCongestionDelay
 )
 
 // Options selects a bucket. Only URL is required.
@@ -100,8 +98,8 @@ func newClient(ctx context.Context, options Options) (*client, error) {
 func newTransport(awsConfig aws.Config) *http.Transport {
 	transport := &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
-		TLSHandshakeTimeout: connectTimeout,
+		DialContext:         (&net.Dialer{Timeout: defaultStallTimeout}).DialContext,
+		TLSHandshakeTimeout: defaultStallTimeout,
 		MaxIdleConnsPerHost: maxIdleConnections,
 		IdleConnTimeout:     idleConnectionTimeout,
 		DisableCompression:  true,

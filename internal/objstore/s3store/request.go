@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -36,7 +37,7 @@ type client struct {
 	transport    http.RoundTripper
 	stallTimeout time.Duration
 	clock        *objstore.Clock
-	congestion   congestionEstimator
+	congestion   congestionDetector
 	retrier      objstore.Retrier
 }
 
@@ -69,6 +70,8 @@ func (c *client) send(ctx context.Context, r request) (response, error) {
 	switch {
 	case err != nil && ctx.Err() != nil:
 		err = ctx.Err()
+	case errors.Is(err, errStalled) && c.congestion.isCongested():
+		err = fmt.Errorf("%w: %w", objstore.ErrCongested, err)
 	case err != nil:
 		err = classifyTransportError(err)
 	case result.status/100 != 2:
@@ -89,10 +92,10 @@ func (c *client) describeError(r request, err error) error {
 func (c *client) exchangeWithTimeout(httpRequest *http.Request, processingTime time.Duration, cancel context.CancelCauseFunc) (response, error) {
 	timeout := c.stallTimeout + processingTime
 	requestTimeout := timeout + getDrainTime(httpRequest.ContentLength)
-	watchdog := startWatchdog(&c.congestion, requestTimeout, cancel)
-	defer watchdog.stop()
+	sentAt, timer := time.Now(), time.AfterFunc(requestTimeout, func() { cancel(errStalled) })
+	defer timer.Stop()
 	if httpRequest.ContentLength > maxBufferedBody {
-		httpRequest.Body = progressReader{httpRequest.Body, watchdog, requestTimeout}
+		httpRequest.Body = progressReader{httpRequest.Body, func() { timer.Reset(requestTimeout) }}
 	}
 	httpResponse, err := c.transport.RoundTrip(httpRequest)
 	if err != nil {
@@ -100,10 +103,14 @@ func (c *client) exchangeWithTimeout(httpRequest *http.Request, processingTime t
 	}
 	defer httpResponse.Body.Close()
 	if storeTime, err := http.ParseTime(httpResponse.Header.Get("Date")); err == nil {
-		c.clock.AddSample(storeTime, watchdog.sentAt)
+		c.clock.AddSample(storeTime, sentAt)
 	}
-	watchdog.recordProgress(timeout)
-	result, body := response{status: httpResponse.StatusCode, header: httpResponse.Header}, progressReader{httpResponse.Body, watchdog, timeout}
+	recordProgress := func() {
+		timer.Reset(timeout)
+		c.congestion.recordProgress(sentAt)
+	}
+	recordProgress()
+	result, body := response{status: httpResponse.StatusCode, header: httpResponse.Header}, progressReader{httpResponse.Body, recordProgress}
 	if httpResponse.ContentLength < 0 {
 		result.body, err = io.ReadAll(body)
 		return result, err

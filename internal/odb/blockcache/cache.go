@@ -63,8 +63,7 @@ type Cache struct {
 	memoryBytes int64
 	chunks      *memcache.Cache[chunkKey, *chunk]
 	disk        *diskCache
-	// queueSlots is a semaphore for the loads that are not urgent.
-	queueSlots chan struct{}
+	queue       *loadQueue
 	// closed is done after Close, and cancels the loads in flight.
 	closed context.Context
 	close  context.CancelFunc
@@ -76,7 +75,7 @@ type Cache struct {
 // New returns an empty cache of the objects of store.
 func New(store objstore.Store, options Options) *Cache {
 	cache := &Cache{store: store, memoryBytes: options.MemoryBytes, disk: newDiskCache(options)}
-	cache.queueSlots = make(chan struct{}, maxQueuedLoadsInFlight)
+	cache.queue = newLoadQueue()
 	cache.closed, cache.close = context.WithCancel(context.Background())
 	cache.chunks = memcache.New(memcache.Options[chunkKey, *chunk]{
 		MaxBytes:    options.MemoryBytes,

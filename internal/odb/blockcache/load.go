@@ -16,9 +16,6 @@ const (
 	// maxUrgentLoads is the number of loads of one round that start at once. That
 	// covers a push, so a push never queues behind the bulk reads of clones.
 	maxUrgentLoads = 12
-	// maxQueuedLoadsInFlight limits the other loads of the process, and so its
-	// connections to the store: see journal/cold-reads.md.
-	maxQueuedLoadsInFlight = 32
 )
 
 // chunkRequest is the blocks to load in one chunk of file.
@@ -34,7 +31,7 @@ func StartLoads(ctx context.Context, spans ...Span) {
 	startedCount := 0
 	for _, request := range mergeSpans(spans) {
 		for _, started := range request.file.startChunkLoads(ctx, request.file.getChunk(request.index), request.mask) {
-			if startedCount++; startedCount <= maxUrgentLoads {
+			if startedCount++; startedCount <= maxUrgentLoads && !request.file.reader.cache.queue.isThrottled(started) {
 				started.markUrgent()
 			}
 		}
@@ -78,18 +75,14 @@ func (s Span) IsLoaded() bool {
 func (f *File) startChunkLoads(ctx context.Context, target *chunk, mask blockMask) []*load {
 	started := target.claimBlocks(mask)
 	for _, claimed := range started {
-		go func() { target.finishLoad(claimed, f.runLoad(context.WithoutCancel(ctx), target, claimed)) }()
+		run := func() error { return f.runLoad(context.WithoutCancel(ctx), target, claimed) }
+		go func() { target.finishLoad(claimed, f.reader.cache.queue.runLoad(claimed, run)) }()
 	}
 	return started
 }
 
 func (f *File) runLoad(ctx context.Context, target *chunk, claimed *load) error {
 	cache := f.reader.cache
-	select {
-	case cache.queueSlots <- struct{}{}:
-		defer func() { <-cache.queueSlots }()
-	case <-claimed.urgent:
-	}
 	attemptLoad := func() error {
 		ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 		defer cancel()

@@ -1,0 +1,55 @@
+package blockcache
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxQueuedLoadsInFlight limits the loads that are not urgent, and so the
+	// process's connections to the store: see journal/cold-reads.md.
+	maxQueuedLoadsInFlight = 32
+	// A bulk load that takes slowLoadTime shows a congested link. Until it ends,
+	// bulk loads that no reader waits for run one at a time: see journal/congested-store.md.
+	minBulkLoadBlocks = 8
+	slowLoadTime      = 2 * time.Second
+)
+
+// loadQueue delays the loads that are not urgent.
+type loadQueue struct {
+	slots, congestedSlot chan struct{}
+	slowLoadCount        atomic.Int64
+}
+
+func newLoadQueue() *loadQueue {
+	return &loadQueue{slots: make(chan struct{}, maxQueuedLoadsInFlight), congestedSlot: make(chan struct{}, 1)}
+}
+
+func (l *load) isBulk() bool { return l.end-l.first >= minBulkLoadBlocks }
+
+// isThrottled reports whether claimed must wait for the single slot of a congested link.
+func (q *loadQueue) isThrottled(claimed *load) bool {
+	return claimed.isBulk() && q.slowLoadCount.Load() > 0
+}
+
+// runLoad calls run once claimed has a slot or becomes urgent.
+func (q *loadQueue) runLoad(claimed *load, run func() error) error {
+	slots := q.slots
+	if q.isThrottled(claimed) {
+		slots = q.congestedSlot
+	}
+	select {
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
+	case <-claimed.urgent:
+	}
+	if claimed.isBulk() {
+		timer := time.AfterFunc(slowLoadTime, func() { q.slowLoadCount.Add(1) })
+		defer func() {
+			if !timer.Stop() {
+				q.slowLoadCount.Add(-1)
+			}
+		}()
+	}
+	return run()
+}
