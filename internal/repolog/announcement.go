@@ -119,10 +119,16 @@ func (l *Log) deliverVerdictsLocked(previous *repostate.State, record *repostate
 			}, nil)
 		}
 	}
+	var expired []*announcement
 	for _, announced := range l.announcements {
 		if announced.proposal.Ticket.Expiry <= record.Slot {
-			l.resolveLocked(announced, Result{}, errExpired)
+			expired = append(expired, announced)
 		}
+	}
+	// The order of a map would keep a simulation from replaying.
+	slices.SortFunc(expired, func(left, right *announcement) int { return cmp.Compare(left.key, right.key) })
+	for _, announced := range expired {
+		l.resolveLocked(announced, Result{}, errExpired)
 	}
 }
 

@@ -76,7 +76,8 @@ var mutations = []struct {
 		"OpenObjects(state), group.packs, options)", "OpenObjects(state), group.packs[:max(1, len(group.packs)-1)], options)"}}},
 	{"invariant 9 deletion keeps the floors", []patch{{"repostate/lifecycle.go",
 		"state.Floor, state.ValidationFloor, state.PrunedThroughSlot = state.Slot, state.Slot, state.Slot", "state.PrunedThroughSlot = state.Slot"}}},
-	{"invariant 9 collection ignores pins", []patch{{"maintenance/garbage_plan.go", "newKeySet(state.GetProtectedPacks())", "newKeySet(state.Packs)"}}},
+	{"invariant 9 collection ignores pins", []patch{{"maintenance/garbage_plan.go",
+		"state.GetProtectedKeys()", "(&repostate.State{Metadata: repostate.Metadata{Packs: state.Packs}}).GetProtectedKeys()"}}},
 	{"invariant 9 pin is released without a fence", []patch{{"maintenance/pins.go", "c.policy.DryRun || state.ValidationFloor > pin.HolderSlot", "true"}}},
 	{"invariant 9 frozen repository accepts pushes", []patch{{"repostate/push.go", "state.Status != Deleted", "state.Status != Deleted && state.Status != Frozen"}}},
 	{"base-in-name", []patch{
