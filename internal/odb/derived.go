@@ -9,6 +9,8 @@ const (
 	derivedChanges
 	// derivedEntry is an object's encodedEntry, which differs from its stored entry.
 	derivedEntry
+	// derivedClosure is the last commitClosure that was computed for a pack. Its position is 0.
+	derivedClosure
 )
 
 // derivedKey names a result that was computed from one object of one pack.

@@ -21,6 +21,9 @@ func (s *ObjectSet) AddHistory(ctx context.Context, tips []object.ID, exclude *O
 		err = walk.walkLevels(ctx, commits, s.members, walk.visitHistory)
 	}
 	if err == nil {
+		err = walk.addImportedTrees(ctx)
+	}
+	if err == nil {
 		err = walk.walkLevels(ctx, trees, roaring.New(), walk.visitTree)
 	}
 	return walk.finish(ctx, err)
@@ -119,13 +122,17 @@ func (w *walk) visitTreeEntries(access *blockcache.Access, at location) error {
 	}
 	scanner := object.NewTreeScanner(w.view.packs.format, content)
 	for scanner.Scan() {
-		if entryType := scanner.Entry.Mode.GetType(); entryType == object.TypeTree {
-			w.next.ids = append(w.next.ids, scanner.Entry.ID)
-		} else if entryType == object.TypeBlob {
-			w.leaves.ids = append(w.leaves.ids, scanner.Entry.ID)
-		}
+		w.addEntry(&scanner.Entry)
 	}
 	return scanner.Err()
+}
+
+func (w *walk) addEntry(entry *object.TreeEntry) {
+	if entryType := entry.Mode.GetType(); entryType == object.TypeTree {
+		w.next.ids = append(w.next.ids, entry.ID)
+	} else if entryType == object.TypeBlob {
+		w.leaves.ids = append(w.leaves.ids, entry.ID)
+	}
 }
 
 func (w *walk) visitHistory(access *blockcache.Access, at location) error {

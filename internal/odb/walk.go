@@ -3,6 +3,7 @@ package odb
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -61,6 +62,8 @@ type walk struct {
 	// uncompared is the commits whose change lists must be computed.
 	uncompared []location
 	record     storedpack.Commit
+	// compareVisits, if set, orders the visits of each level.
+	compareVisits func(a, b location) int
 }
 
 func (s *ObjectSet) newWalk(exclude *ObjectSet) *walk {
@@ -82,6 +85,9 @@ func (w *walk) walkLevels(ctx context.Context, start objectList, visited *roarin
 			if !w.exclude.Contains(at) && visited.CheckedAdd(at) {
 				level = append(level, at)
 			}
+		}
+		if w.compareVisits != nil {
+			slices.SortFunc(level, w.compareVisits)
 		}
 		w.next = objectList{locations: candidates[:0]}
 		w.leaves.locations = append(w.leaves.locations, level...)
