@@ -20,7 +20,9 @@ type encodedEntry struct {
 }
 
 // candidateBases holds the bases to try for a new delta. A zero ID is none.
-type candidateBases [2]object.ID
+type candidateBases [candidateCount]object.ID
+
+const candidateCount = 3
 
 // encodeEntry compresses an object: as the smallest delta against one of
 // baseIDs if that is small, and otherwise whole.
@@ -49,17 +51,17 @@ func (v *view) encodeEntry(access *blockcache.Access, at location, baseIDs candi
 		}
 	}
 	entry.header.Size, entry.compressed = int64(len(payload)), bytes.Clone(pack.Deflate(nil, payload))
-	v.setDerived(key, entry, len(entry.compressed)+5*idBytes)
+	v.setDerived(key, entry, len(entry.compressed)+(candidateCount+3)*idBytes)
 	return entry, nil
 }
 
 // readTargetAndBases returns nil for a base that is zero or absent. It requests
 // every chain before it inflates any, so that they share one round.
-func (v *view) readTargetAndBases(access *blockcache.Access, at location, baseIDs candidateBases) (target []byte, bases [2][]byte, err error) {
+func (v *view) readTargetAndBases(access *blockcache.Access, at location, baseIDs candidateBases) (target []byte, bases [candidateCount][]byte, err error) {
 	_, err = v.loadChain(access, at)
-	locations := [2]location{noLocation, noLocation}
+	var locations [candidateCount]location
 	for index := range baseIDs {
-		if baseIDs[index].IsZero() {
+		if locations[index] = noLocation; baseIDs[index].IsZero() {
 			continue
 		}
 		var row storedpack.Row

@@ -92,10 +92,14 @@ func checkFetch(f *fixture, snapshot *odb.Snapshot) {
 
 	options := odb.PackOptions{OffsetDeltas: f.random.IntN(2) == 0}
 	f.requirePack(expected, f.writePack(set, options))
-	options.ClientObjects, options.DeltaBases = clientObjects, map[object.ID]object.ID{}
+	options.ClientObjects = clientObjects
+	options.DeltaHints = odb.DeltaHints{ClientVersions: map[object.ID]object.ID{}, Paths: map[object.ID]string{}}
+	for _, id := range expected {
+		options.DeltaHints.Paths[id] = f.objects[id].path
+	}
 	for _, have := range haves {
 		for path, id := range f.files[wants[0]] {
-			options.DeltaBases[id] = f.files[have][path]
+			options.DeltaHints.ClientVersions[id] = f.files[have][path]
 		}
 	}
 	f.requirePack(expected, f.writePack(set, options), f.listReachable(haves)...)

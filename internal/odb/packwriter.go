@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/odb/blockcache"
@@ -119,7 +120,7 @@ func (w *packWriter) writeWindow(ctx context.Context, steps []packStep) error {
 
 func (w *packWriter) readStep(access *blockcache.Access, step *packStep) (data stepData, err error) {
 	if step.kind == stepEncode {
-		entry, err := w.view.encodeEntry(access, step.first, candidateBases(w.plan.baseIDs[step.base:]))
+		entry, err := w.view.encodeEntry(access, step.first, w.plan.encodings[step.base].bases)
 		return stepData{entry.header, [][]byte{entry.compressed}}, err
 	}
 	var body blockcache.Span
@@ -162,6 +163,11 @@ func (w *packWriter) beginStep(step *packStep, header pack.EntryHeader) error {
 	case stepRefDelta:
 		header.Type, header.BaseID = pack.TypeRefDelta, w.plan.baseIDs[step.base]
 	case stepEncode:
+		encoding := &w.plan.encodings[step.base]
+		if index := slices.Index(encoding.bases[:], header.BaseID); header.IsDelta() && encoding.positions[index].step != noStep {
+			base := encoding.positions[index]
+			header.Type, header.BaseDistance = pack.TypeOffsetDelta, offset-w.offsets[base.step]-base.offset
+		}
 	}
 	w.headerBuffer = pack.AppendEntryHeader(w.headerBuffer[:0], header)
 	_, err := w.stream.Write(w.headerBuffer)

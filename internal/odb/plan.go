@@ -14,9 +14,16 @@ type PackOptions struct {
 	OffsetDeltas bool
 	// ClientObjects may be delta bases without being sent. Nil makes the pack self-contained.
 	ClientObjects *ObjectSet
-	// DeltaBases maps an object to a similar one that the client has or is sent. If the
-	// object would be sent whole or as a large delta, a new delta against that base is tried.
-	DeltaBases map[object.ID]object.ID
+	DeltaHints    DeltaHints
+}
+
+// DeltaHints names similar objects. If an object would be sent whole or as a
+// large delta, new deltas against them are tried.
+type DeltaHints struct {
+	// ClientVersions maps a tree or blob to the client's version of its path.
+	ClientVersions map[object.ID]object.ID
+	// Paths maps trees and blobs to one of their paths.
+	Paths map[object.ID]string
 }
 
 // PackPlan says how to write a set of objects from their stored entries. It may be
@@ -27,8 +34,9 @@ type PackPlan struct {
 	packs        *packList
 	offsetDeltas bool
 	steps        []packStep
-	// baseIDs is indexed by packStep.base. A stepEncode has two consecutive elements.
-	baseIDs []object.ID
+	// baseIDs is indexed by packStep.base for a stepRefDelta, and encodings for a stepEncode.
+	baseIDs   []object.ID
+	encodings []encodingPlan
 	// rows has the objects in output order, to find them again if a pack is deleted.
 	rows      rowList
 	byteCount int64
@@ -45,8 +53,8 @@ const (
 	stepOffsetDelta
 	// stepRefDelta copies one delta with a header that names its base by ID.
 	stepRefDelta
-	// stepEncode compresses one object again: as a delta against the better of
-	// its two candidate bases if that saves bytes, and otherwise whole.
+	// stepEncode compresses one object again: as a delta against the best of
+	// its candidate bases if that saves bytes, and otherwise whole.
 	stepEncode
 )
 
@@ -58,9 +66,24 @@ type packStep struct {
 	offset, length int64
 	// baseOffset is the offset of a stepOffsetDelta's base in the output of its step.
 	baseOffset int64
-	// base indexes the steps for a stepOffsetDelta, and otherwise PackPlan.baseIDs.
+	// base indexes the steps for a stepOffsetDelta, and otherwise PackPlan.baseIDs or PackPlan.encodings.
 	base int32
 	kind stepKind
+}
+
+// encodingPlan holds the bases that a stepEncode tries.
+type encodingPlan struct {
+	bases candidateBases
+	// positions is parallel to bases. Its step is noStep for a base that is named by ID.
+	positions [candidateCount]outputPosition
+}
+
+const noStep = -1
+
+// outputPosition is an offset in the output of one step.
+type outputPosition struct {
+	step   int32
+	offset int64
 }
 
 // GetObjectCount returns the number of objects in the pack.
@@ -71,5 +94,6 @@ func (p *PackPlan) EstimateSize() int64 { return p.byteCount }
 
 // GetMemorySize returns an upper bound of the bytes that the plan keeps in memory.
 func (p *PackPlan) GetMemorySize() int64 {
-	return p.rows.retainedBytes + int64(cap(p.steps)*int(unsafe.Sizeof(packStep{}))+cap(p.baseIDs)*idBytes+p.packs.getMemorySize())
+	stepBytes := cap(p.steps)*int(unsafe.Sizeof(packStep{})) + cap(p.encodings)*int(unsafe.Sizeof(encodingPlan{}))
+	return p.rows.retainedBytes + int64(stepBytes+cap(p.baseIDs)*idBytes+p.packs.getMemorySize())
 }

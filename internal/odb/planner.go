@@ -32,7 +32,8 @@ func (s *Snapshot) PlanObjects(ctx context.Context, ids []object.ID) (*PackPlan,
 // two packs hold deltas in opposite directions.
 func (s *ObjectSet) PlanPack(ctx context.Context, options PackOptions) (*PackPlan, error) {
 	planner := packPlanner{
-		view: s.view, access: s.view.reader.NewAccess(ctx), deltaBases: options.DeltaBases, descendants: map[location]object.ID{},
+		view: s.view, access: s.view.reader.NewAccess(ctx), hints: options.DeltaHints,
+		descendants: map[location]object.ID{}, versions: map[string][]plannedVersion{},
 		members: s.members, clientObjects: s.getMembersOf(options.ClientObjects),
 		PackPlan: &PackPlan{
 			cache: s.snapshot.cache, refresh: s.snapshot.refresh, packs: s.view.packs, offsetDeltas: options.OffsetDeltas,
@@ -61,7 +62,11 @@ type packPlanner struct {
 	access        *blockcache.Access
 	members       *roaring.Bitmap
 	clientObjects *roaring.Bitmap
-	deltaBases    map[object.ID]object.ID
+	hints         DeltaHints
+	// versions maps a path of hints to its last planned objects.
+	versions map[string][]plannedVersion
+	// similarVersion is the member of versions that is most like the current object, or the zero ID.
+	similarVersion object.ID
 	// descendants maps an unsent delta base to the first planned object that depends on it.
 	descendants map[location]object.ID
 	// verbatimCount is the number of last entries that are adjacent and unchanged.
@@ -70,6 +75,9 @@ type packPlanner struct {
 
 func (p *packPlanner) addObject(at location, row *storedpack.Row) error {
 	p.byteCount += row.Length
+	if len(p.hints.Paths) > 0 {
+		p.similarVersion = p.addVersion(row)
+	}
 	step := packStep{first: at, count: 1, offset: row.Offset, length: row.Length}
 	if p.extendRun(&step, row) {
 		return nil
@@ -100,7 +108,7 @@ func (p *packPlanner) extendRun(step *packStep, row *storedpack.Row) bool {
 	if run.kind != stepCopy || run.first+run.count != step.first || run.offset+run.length != step.offset {
 		return false
 	}
-	if len(p.deltaBases) > 0 && !p.getOfferedBase(row).IsZero() {
+	if len(p.hints.Paths) > 0 && !p.getOfferedBase(row).IsZero() {
 		return false
 	}
 	if row.Base != storedpack.NoBase {
@@ -137,12 +145,18 @@ func (p *packPlanner) planDelta(step *packStep, row *storedpack.Row) (isReusable
 	case isSent && base >= step.first, !isSent && !p.clientObjects.Contains(base), !offered.IsZero() && offered != baseID:
 		return false, nil
 	case isSent && p.offsetDeltas:
-		index, _ := slices.BinarySearchFunc(p.steps, base+1, func(step packStep, at location) int { return cmp.Compare(step.first, at) })
-		step.kind, step.base, step.baseOffset = stepOffsetDelta, int32(index-1), baseRow.Offset-p.steps[index-1].offset
+		position := p.findOutputPosition(base, &baseRow)
+		step.kind, step.base, step.baseOffset = stepOffsetDelta, position.step, position.offset
 	default:
 		step.kind, step.base = stepRefDelta, p.addBaseID(baseID)
 	}
 	return true, nil
+}
+
+// findOutputPosition returns the position of an object that has been planned.
+func (p *packPlanner) findOutputPosition(at location, row *storedpack.Row) outputPosition {
+	index, _ := slices.BinarySearchFunc(p.steps, at+1, func(step packStep, at location) int { return cmp.Compare(step.first, at) })
+	return outputPosition{step: int32(index - 1), offset: row.Offset - p.steps[index-1].offset}
 }
 
 func (p *packPlanner) addBaseID(id object.ID) int32 {
@@ -151,14 +165,14 @@ func (p *packPlanner) addBaseID(id object.ID) int32 {
 }
 
 // planWholeObject turns step into a stepEncode if its entry is not reusable, or
-// if the client has a base for it.
+// if it has a candidate base.
 func (p *packPlanner) planWholeObject(step *packStep, row *storedpack.Row, isReusable bool) error {
-	bases, err := p.findCandidateBases(step.first, row)
-	if err != nil || isReusable && bases == (candidateBases{}) {
+	encoding, err := p.planEncoding(step.first, row)
+	if err != nil || isReusable && encoding.bases == (candidateBases{}) {
 		return err
 	}
-	step.kind, step.length, step.base = stepEncode, row.Size, int32(len(p.baseIDs))
-	p.baseIDs = append(p.baseIDs, bases[:]...)
+	step.kind, step.length, step.base = stepEncode, row.Size, int32(len(p.encodings))
+	p.encodings = append(p.encodings, encoding)
 	p.byteCount += row.Size / 4
 	return nil
 }

@@ -1,6 +1,10 @@
 package odb
 
 import (
+	"cmp"
+	"math"
+	"slices"
+
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/odb/storedpack"
 )
@@ -9,49 +13,80 @@ import (
 const (
 	// maxRebaseDistance limits the stored deltas that the search for one base follows.
 	maxRebaseDistance = 64
+	// maxVersionCount limits the versions of one path among which a base is chosen.
+	maxVersionCount = 32
 	// A stored delta is large if it has minLargeDeltaBytes and 1/largeDeltaRatio of its object's size.
 	minLargeDeltaBytes = 512
 	largeDeltaRatio    = 64
 )
 
-// getOfferedBase returns the caller's base for an object that is stored whole
-// or, in a thin pack, as a large delta, and otherwise the zero ID.
-func (p *packPlanner) getOfferedBase(row *storedpack.Row) object.ID {
-	isSmall := row.Length < max(minLargeDeltaBytes, row.Size/largeDeltaRatio)
-	if row.Base != storedpack.NoBase && (isSmall || p.clientObjects.IsEmpty()) || row.Size > maxDeltaObjectBytes {
-		return object.ID{}
-	}
-	return p.deltaBases[row.GetID()]
+// plannedVersion is an object that precedes the current one in the output.
+type plannedVersion struct {
+	id   object.ID
+	size int64
 }
 
-// findCandidateBases returns the bases to try for an object: the caller's, and
-// a relative in the stored delta tree. Each is at the client or is sent earlier.
-func (p *packPlanner) findCandidateBases(at location, row *storedpack.Row) (bases candidateBases, err error) {
+// addVersion records an object under its path. It returns the earlier version
+// of that path that is nearest in size, or the zero ID.
+func (p *packPlanner) addVersion(row *storedpack.Row) (nearest object.ID) {
+	id := row.GetID()
+	path, isFound := p.hints.Paths[id]
+	if !isFound {
+		return nearest
+	}
+	versions, minDifference := p.versions[path], int64(math.MaxInt64)
+	for _, version := range versions {
+		if difference := max(version.size-row.Size, row.Size-version.size); difference <= minDifference {
+			nearest, minDifference = version.id, difference
+		}
+	}
+	p.versions[path] = append(versions[max(0, len(versions)+1-maxVersionCount):], plannedVersion{id, row.Size})
+	return nearest
+}
+
+// getOfferedBase returns a hinted base for an object that is stored whole or,
+// in a thin pack, as a large delta, and otherwise the zero ID.
+func (p *packPlanner) getOfferedBase(row *storedpack.Row) object.ID {
+	switch {
+	case row.Size > maxDeltaObjectBytes:
+	case row.Base == storedpack.NoBase:
+		return cmp.Or(p.hints.ClientVersions[row.GetID()], p.similarVersion)
+	case row.Length >= max(minLargeDeltaBytes, row.Size/largeDeltaRatio):
+		return p.hints.ClientVersions[row.GetID()]
+	}
+	return object.ID{}
+}
+
+// planEncoding returns the bases to try for an object: the client's version of
+// its path, a version that is sent, and a relative in the stored delta tree.
+// Each is at the client or is sent earlier.
+func (p *packPlanner) planEncoding(at location, row *storedpack.Row) (encoding encodingPlan, err error) {
 	if row.Size > maxDeltaObjectBytes {
-		return bases, nil
+		return encoding, nil
 	}
-	bases[0] = p.deltaBases[row.GetID()]
-	if bases[1], err = p.findRelatedBase(at, row); err != nil {
-		return bases, err
+	relative, err := p.findRelatedBase(at, row)
+	if err != nil {
+		return encoding, err
 	}
-	if bases[1] == bases[0] {
-		bases[1] = object.ID{}
-	}
-	for index := range bases {
-		if bases[index].IsZero() {
+	for index, id := range (candidateBases{p.hints.ClientVersions[row.GetID()], p.similarVersion, relative}) {
+		if id.IsZero() || slices.Contains(encoding.bases[:], id) {
 			continue
 		}
 		var baseRow storedpack.Row
-		base, err := p.view.locate(p.access, &bases[index], &baseRow)
+		base, err := p.view.locate(p.access, &id, &baseRow)
 		if err != nil {
-			return bases, err
+			return encoding, err
 		}
-		isAvailable := base != noLocation && (base < at || !p.members.Contains(base))
-		if !isAvailable || baseRow.Type != row.Type || baseRow.Size > maxDeltaObjectBytes {
-			bases[index] = object.ID{}
+		isSent := p.members.Contains(base)
+		if base == noLocation || isSent && base >= at || baseRow.Type != row.Type || baseRow.Size > maxDeltaObjectBytes {
+			continue
+		}
+		encoding.bases[index], encoding.positions[index].step = id, noStep
+		if isSent && p.offsetDeltas {
+			encoding.positions[index] = p.findOutputPosition(base, &baseRow)
 		}
 	}
-	return bases, nil
+	return encoding, nil
 }
 
 // findRelatedBase returns a new base for an object that is stored as a

@@ -98,7 +98,7 @@ func TestStockGitRecoversAStoredPack(t *testing.T) {
 	git.Run(t, "", "rev-list", "--objects", tip.String())
 }
 
-func TestDeltaBasesShrinkAnIncrementalFetch(t *testing.T) {
+func TestClientVersionsShrinkAnIncrementalFetch(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		parent := f.addRootCommit(1, 100_000)
 		tip := f.addEdit(parent, 1)
@@ -109,8 +109,25 @@ func TestDeltaBasesShrinkAnIncrementalFetch(t *testing.T) {
 		require.Greater(t, len(f.writePack(set, options)), 100_000)
 
 		const path = "d0/d0/d0/f0"
-		options.DeltaBases = map[object.ID]object.ID{f.files[tip][path]: f.files[parent][path]}
+		options.DeltaHints.ClientVersions = map[object.ID]object.ID{f.files[tip][path]: f.files[parent][path]}
+		options.DeltaHints.Paths = map[object.ID]string{f.files[tip][path]: path}
 		require.Less(t, len(f.writePack(set, options)), 1000)
+	})
+}
+
+func TestVersionsOfOnePathBecomeDeltas(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		parent := f.addRootCommit(1, 100_000)
+		f.addCompactedPack(parent)
+		tips := []object.ID{f.addPush(parent)}
+		set, options := f.selectHistory(f.openColdSnapshot(), tips, nil), odb.PackOptions{OffsetDeltas: true}
+		require.Greater(t, len(f.writePack(set, options)), 200_000)
+
+		const path = "d0/d0/d0/f0"
+		options.DeltaHints.Paths = map[object.ID]string{f.files[tips[0]][path]: path, f.files[parent][path]: path}
+		data := f.writePack(set, options)
+		require.Less(t, len(data), 102_000)
+		f.requirePack(f.listReachable(tips), data)
 	})
 }
 

@@ -17,7 +17,7 @@ type Query struct {
 	ClientShallow []object.ID
 	ShallowUpdate ShallowUpdate
 	Filter        Filter
-	// IsThin requests Selection.ClientObjects and Selection.DeltaBases.
+	// IsThin requests Selection.ClientObjects and the client's versions in Selection.DeltaHints.
 	IsThin bool
 }
 
@@ -28,8 +28,7 @@ type Selection struct {
 	Objects *odb.ObjectSet
 	// ClientObjects holds objects that the client has, which may serve as delta bases.
 	ClientObjects *odb.ObjectSet
-	// DeltaBases maps members of Objects to similar members of ClientObjects or, if that is nil, of Objects.
-	DeltaBases map[object.ID]object.ID
+	DeltaHints    odb.DeltaHints
 }
 
 // SelectObjects returns the objects that are reachable from query.Wants, less
@@ -91,9 +90,10 @@ func (w *Walker) selectRange(ctx context.Context, query *Query) (Selection, erro
 	selection := Selection{Objects: objects}
 	if query.IsThin && len(history.clientCommits) > 0 {
 		selection.ClientObjects = clientObjects
-		selection.DeltaBases, err = w.findDeltaBases(ctx, history, history.findBaseTrees(), objects)
-	} else if query.isShallow() && !query.Filter.limitsTreeWalk() {
-		selection.DeltaBases, err = w.findSelectedDeltaBases(ctx, history, objects)
+		selection.DeltaHints, err = w.findDeltaHints(ctx, history, history.findBaseTrees(), objects)
+	} else {
+		selection.DeltaHints, err = w.findDeltaHints(ctx, history, history.findParentTrees(), objects)
+		selection.DeltaHints.ClientVersions = nil
 	}
 	return selection, err
 }

@@ -25,7 +25,7 @@ func (f *fetch) planPack(ctx context.Context) (plan *odb.PackPlan, err error) {
 		plan, err = selection.Objects.PlanPack(ctx, odb.PackOptions{
 			OffsetDeltas:  f.request.usesOffsetDeltas,
 			ClientObjects: selection.ClientObjects,
-			DeltaBases:    selection.DeltaBases,
+			DeltaHints:    selection.DeltaHints,
 		})
 		return err
 	}
