@@ -1,0 +1,80 @@
+# Independent check of the promises (model-labelled)
+
+A checker that shares code with the server can share its mistakes. A reviewer that wrote none of the server therefore listed
+the promises, wrote a second recorder and checker from scratch, and read the safety-critical packages.
+
+## Method
+
+The recorder is a Python program outside this repository. Its clients are stock git 2.39 (protocols v0 and v2) and the HTTP API.
+Eight instances run with `--grace 0s` behind the balancer, on the embedded store with 10-30 ms of latency. Two more hold the
+interrupted pushes.
+
+| Part | Content |
+|---|---|
+| Traffic | Thin, forced, deleting and multi-ref pushes; API commits; clones with `fsck`; forks, renames, deletions, restores; protection changes; Git LFS; feed reads |
+| Faults | SIGKILL with and without the cache, SIGTERM, SIGSTOP, cut-off instances, store restarts, outages of up to 14 s, and every request fault of the proxy |
+| Collection | Three loops of `gc --grace 0s`; one namespace also has `--retention 0s` |
+| End | 100 simultaneous API commits to new branches without faults; then cold instances, clones and `packlog verify` |
+
+It searches for no linearization. The final event feed proposes an order, and every reply must fit that order within its
+real-time interval. A push option identifies each push.
+
+## Promises and results
+
+| Promise | Checked as | Result |
+|---|---|---|
+| Durable | Every acknowledged update is in the final order, which a cold clone matches | holds |
+| Visible; reads are fresh | Every listing and clone is a snapshot within its interval | holds |
+| Ordered; decided at most once | Old values match; real-time order; no repeated or unrequested push | holds |
+| Atomic | Applied updates equal the requested ones, with and without `--atomic` | holds |
+| `ng` and "nothing changed" are final | Such a push never appears | holds; finding 1 for renames |
+| Fetchable; packs are closed and self-contained | `fsck`, a fetch of every acknowledged commit in two repositories, `verify` | holds |
+| Never refused for contention | Each rejection has a cause within its interval | holds |
+| Collection is safe | An instance is paused for over 125 s after its upload, which is collected; its push is then accepted. A killed one's upload is collected. | holds |
+| No gaps; checkpoints follow from the log | Only through `packlog verify` | holds |
+| Protected refs | No deletion or unrelated commit while protected | holds |
+| Fork, rename, restore; deletion is a log operation | Initial refs equal the source's; no push while frozen | holds; findings 2, 4 and 5 |
+| Git LFS is durable, inherited and isolated | Downloads after uploads, forks, renames and restores; 404 elsewhere | holds |
+| The feed is gap-free and identical | Every read is a prefix of the final feed | holds |
+| Retention; a token reaches no other repository | Review | findings 2 and 3 |
+
+Not checked: SSH, the event stream, token scopes, limits, rolling restarts without a failed push, and the purge of a secret.
+SHA-256 repositories and tags were not in the traffic.
+
+| Run, after the fixes | Operations | Accepted pushes | Instance faults | Violations |
+|---|---:|---:|---:|---:|
+| 200 s | 11,755 | 3,172 | 71 | 0 |
+| 130 s | 7,466 | 2,069 | 48 | 0 |
+| 125 s, with polling readers | 9,086 | 1,447 | 34 | 0 |
+
+## Findings
+
+Reading found all five, and the recorded runs none. Each has a regression test that failed before its fix.
+
+| # | Fault | Fix |
+|---|---|---|
+| 1 | A store failure after a rename's freeze gave 503, "nothing changed", with the repository frozen | It gives 504, `outcome_unknown` |
+| 2 | **Data loss.** After a restore to an earlier slot, `gc NAME` with default retention pruned the later ref values at once, because no push had discarded them | Nothing is pruned within the retention period of a repository's creation |
+| 3 | **Leak.** An instance with outdated state took a blob of a deleted repository as a thin base. Revalidation skipped blob bases, so the blob entered the name's next repository. | Bases read below the validation floor must still exist |
+| 4 | A restore to a slot before the first push left the object format undecided beside live packs | The format is that at the deletion |
+| 5 | A fork lost an undecided format | It is copied |
+
+A fetch by ID may use state that is 10 s old, and so serve a deleted or renamed repository's objects. None of the five guarantees
+forbids that, since listings are fresh. The page on access claimed more, and now states the limit.
+
+Reviewed without a finding: verdict delivery across checkpoints, shared syncs, fences and pins, the rescue of condemned objects,
+validation against replaced packs, Git LFS volumes, and the keys of the derived-object and fetch caches.
+
+## Can the checker fail?
+
+Every run also checks 12 tampered copies of its record, one per verdict. All 12 were detected in each run above.
+
+Tampering proved less than expected. A server changed to reuse a sync for 60 ms **passed** a 20 s run, because few listings
+followed an acknowledgement that closely on a warm instance. With two readers that poll one instance each, it fails with 11 stale
+listings and one missing Git LFS object.
+
+Two alarms were false:
+
+- A paused push ended with a broken connection. The recorder ran in an orphaned process group, and the stopped instance died of SIGHUP.
+- Three clones showed refs that their name did not have. A v2 fetch follows a rename inside the server, as documented. Such a
+  clone must now match the target's state within its interval.
