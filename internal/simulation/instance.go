@@ -59,9 +59,10 @@ func (s *simulation) newInstance(ctx context.Context, index, generation int) *in
 	random := s.newRandom(i.name)
 	i.clockOffset.Store(int64(s.scenario.drawClockOffset(random)))
 	i.store = i.newStore(random)
-	// A long timeout leaves old caches, and a short one or a small size empty ones.
+	// A long timeout leaves old caches, and a short one empty ones. No cache fills
+	// up, because eviction by size depends on random hash seeds and would not replay.
 	idleTimeout := drawLogUniform(random, time.Second, 400*day)
-	i.objects, _ = odb.NewCache(i.store, odb.CacheOptions{MemoryBytes: drawElement[int64](random, 0, 0, 16<<10), IdleTimeout: idleTimeout}) // The options are valid.
+	i.objects, _ = odb.NewCache(i.store, odb.CacheOptions{IdleTimeout: idleTimeout}) // The options are valid.
 	logger := slog.New(&errorHandler{instance: i})
 	i.logs = repolog.NewClient(i.store, i.getLogOptions(random, logger))
 	i.repositories = repository.NewManager(i.logs, i.objects, repository.Options{IdleTimeout: idleTimeout + 1})
