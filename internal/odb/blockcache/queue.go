@@ -38,10 +38,12 @@ func (q *loadQueue) runLoad(claimed *load, run func() error) error {
 	if q.isThrottled(claimed) {
 		slots = q.congestedSlot
 	}
-	select {
-	case slots <- struct{}{}:
-		defer func() { <-slots }()
-	case <-claimed.urgent:
+	if len(claimed.urgent) == 0 { // Otherwise select would choose at random whether it takes a slot.
+		select {
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
+		case <-claimed.urgent:
+		}
 	}
 	if claimed.isBulk() {
 		timer := time.AfterFunc(slowLoadTime, func() { q.slowLoadCount.Add(1) })
