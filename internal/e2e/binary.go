@@ -28,6 +28,10 @@ const (
 // scratchDirectory holds the executable for the duration of Main.
 var scratchDirectory string
 
+// buildEnvironment is that of "go test", whose compiled packages the build then
+// reuses. A C compiler on the extended PATH would enable cgo and recompile them.
+var buildEnvironment = os.Environ()
+
 // Main runs the tests of a package that uses the harness. Call it from TestMain.
 func Main(m *testing.M) {
 	var err error
@@ -80,7 +84,7 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	}
 	binary := filepath.Join(scratchDirectory, "packlog")
 	build := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", fmt.Sprintf("-race=%t", os.Getenv(RaceVariable) != ""), "-o", binary, "./cmd/packlog")
-	build.Dir = strings.TrimSpace(string(root))
+	build.Dir, build.Env = strings.TrimSpace(string(root)), buildEnvironment
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build packlog: %w\n%s", err, output)
 	}

@@ -40,11 +40,11 @@ type pausedCommand struct {
 }
 
 // pauseGit runs git against instance 0, whose URL replaces "REMOTE" in arguments,
-// and stops that instance when shouldPause holds or the command has ended.
-func (r *maintainedRepository) pauseGit(shouldPause func() bool, arguments ...string) pausedCommand {
+// and stops that instance when shouldPause holds or the command has ended. The store has faults until then.
+func (r *maintainedRepository) pauseGit(faults faultproxy.Faults, shouldPause func() bool, arguments ...string) pausedCommand {
 	paused := pausedCommand{instance: r.cluster.Instances[0], result: make(chan Result, 1)}
 	arguments[slices.Index(arguments, "REMOTE")] = r.cluster.GetInstanceRemote(0, r.name)
-	r.cluster.SetFaults(r.t, slowStore)
+	r.cluster.SetFaults(r.t, faults)
 	go func() { paused.result <- r.TryGit(arguments...) }()
 	waitUntil(r.t, "the command reaches its pause", func() bool { return len(paused.result) > 0 || shouldPause() })
 	paused.instance.Pause()
@@ -63,7 +63,10 @@ func (r *maintainedRepository) pausePushAfterUpload(refspec string) (pausedComma
 	listNewUploads := func() []string {
 		return slices.DeleteFunc(r.listFiles(layout.UploadsRoot), func(path string) bool { return slices.Contains(earlier, path) })
 	}
-	paused := r.pauseGit(func() bool { return len(listNewUploads()) > 0 }, "push", "REMOTE", refspec)
+	// Without the upload's reply the instance cannot commit, however late the pause is.
+	faults := slowStore
+	faults.HeldReplyPrefix = layout.UploadsRoot
+	paused := r.pauseGit(faults, func() bool { return len(listNewUploads()) > 0 }, "push", "REMOTE", refspec)
 	return paused, listNewUploads()[0]
 }
 
@@ -106,7 +109,7 @@ func TestPusherStoppedAtEachStepSucceedsWithZeroGrace(t *testing.T) {
 	r := createPausableRepository(t, cluster)
 	for requestCount := range int64(5) {
 		commitID := r.CommitFile("file", fmt.Sprint(requestCount))
-		paused := r.pauseGit(cluster.newRequestCounter(t, requestCount+1), "push", "REMOTE", "HEAD:main")
+		paused := r.pauseGit(slowStore, cluster.newRequestCounter(t, requestCount+1), "push", "REMOTE", "HEAD:main")
 		r.purge()
 		result := paused.resume()
 		require.Zero(t, result.ExitCode, result.Stderr)
@@ -166,7 +169,7 @@ func TestStoppedCloneWhosePacksAreDeleted(t *testing.T) {
 		r.CommitFile(fmt.Sprint("large-", round), hex.EncodeToString(content))
 		r.RunGit("push", r.remote, "HEAD:main")
 		directory := t.TempDir()
-		paused := r.pauseGit(cluster.newRequestCounter(t, int64(2+2*round)), "clone", "--bare", "REMOTE", directory)
+		paused := r.pauseGit(slowStore, cluster.newRequestCounter(t, int64(2+2*round)), "clone", "--bare", "REMOTE", directory)
 		assert.NotZero(t, r.purge().Deleted.KeyCount)
 		result := paused.resume()
 		require.Zero(t, result.ExitCode, result.Stderr)

@@ -35,6 +35,9 @@ type Faults struct {
 	// CutOffClients get no reply, and their requests have no effect. A client's
 	// name is its AWS_SDK_UA_APP_ID.
 	CutOffClients []string `json:"cut_off_clients"`
+	// HeldReplyPrefix, unless empty, holds back the replies to writes of keys
+	// with that prefix until it is changed. The writes take effect.
+	HeldReplyPrefix string `json:"held_reply_prefix"`
 }
 
 // Fault names what the proxy did to a request.
@@ -90,6 +93,10 @@ func (f *Faults) drawFault(request *storeRequest, limiter *prefixLimiter) Fault 
 	default:
 		return FaultNone
 	}
+}
+
+func (f *Faults) holdsReply(request *storeRequest) bool {
+	return f.HeldReplyPrefix != "" && request.isWrite() && strings.HasPrefix(request.key, f.HeldReplyPrefix)
 }
 
 func isDrawn(rate float64) bool { return rand.Float64() < rate }

@@ -14,7 +14,10 @@ import (
 	"github.com/veltrane/packlog/internal/httprelay"
 )
 
-const maxRequestBodySize = 1 << 30
+const (
+	maxRequestBodySize    = 1 << 30
+	heldReplyPollInterval = 5 * time.Millisecond
+)
 
 // Proxy forwards requests to one store, unchanged, so that their signatures stay valid.
 type Proxy struct {
@@ -76,6 +79,9 @@ func (p *Proxy) forwardRequest(client *httprelay.Connection, request *storeReque
 	time.Sleep(latency / 2)
 	upstream, response, err := p.sendToStore(request)
 	time.Sleep(latency / 2)
+	for p.faults.Load().holdsReply(request) {
+		time.Sleep(heldReplyPollInterval)
+	}
 	entry.End = time.Now()
 	if err != nil {
 		return client.WriteResponse(http.StatusBadGateway, formatError("BadGateway", err.Error()), true) == nil

@@ -93,6 +93,21 @@ func TestCutOffClientGetsNoReply(t *testing.T) {
 	startFixture(t, Faults{CutOffClients: []string{"instance-1"}}).abandonRequest(t, FaultCutOff)
 }
 
+func TestHeldReplyArrivesAfterTheFaultEnds(t *testing.T) {
+	proxy := startFixture(t, Faults{HeldReplyPrefix: "uploads/"})
+	statuses := make(chan int, 1)
+	go func() {
+		status, _ := proxy.sendRequest(t.Context(), http.MethodPut, "/bucket/uploads/key", "data")
+		statuses <- status
+	}()
+	require.Eventually(t, func() bool { return proxy.effectCount.Load() == 1 }, time.Minute, time.Millisecond)
+	status, _ := proxy.sendRequest(t.Context(), http.MethodPut, "/bucket/log/key", "data")
+	assert.Equal(t, http.StatusOK, status)
+	assert.Empty(t, statuses)
+	require.NoError(t, proxy.SetFaults(t.Context(), Faults{}))
+	assert.Equal(t, http.StatusOK, <-statuses)
+}
+
 // abandonRequest sends a write, waits until it has met fault without effect, and cancels it.
 func (f *fixture) abandonRequest(t *testing.T, fault Fault) {
 	ctx, cancel := context.WithCancel(t.Context())
