@@ -154,6 +154,7 @@ func (t *transaction) endPhase(phase string) {
 func (t *transaction) closePacks() {
 	t.setUpload(nil)
 	t.received.close()
+	t.repo.ReleaseRecentPacks(t.view.objects.recent)
 }
 
 func (t *transaction) setUpload(upload *spooledPack) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/odb"
 	"github.com/veltrane/packlog/internal/repack"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repostate"
@@ -23,6 +24,7 @@ func (m *Maintainer) mergePacks(ctx context.Context, repo *repository.Repository
 	switch {
 	case err == nil:
 		m.stats.mergeCount.Add(1)
+		repo.DiscardCachedPacks(slices.DeleteFunc(slices.Clone(group.packs), odb.HasGraph))
 	case errors.Is(err, errSuperseded):
 		m.stats.supersededMergeCount.Add(1)
 	}

@@ -96,6 +96,14 @@ func (c *Cache) Seed(seeded *repostate.Pack, source io.ReaderAt) {
 	stored.File.Seed(context.Background(), source, spans...)
 }
 
+// Discard frees the memory of packs that are unlikely to be read again, without
+// moving them to the disk cache. It keeps what Seed cached.
+func (c *Cache) Discard(packs []*repostate.Pack) {
+	for _, discarded := range packs {
+		c.blocks.Discard(discarded.Key, discarded.Size)
+	}
+}
+
 // GetStats returns the current sizes and counters.
 func (c *Cache) GetStats() CacheStats {
 	stats := c.blocks.GetStats()

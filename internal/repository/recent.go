@@ -8,8 +8,12 @@ import (
 	"github.com/veltrane/packlog/internal/repostate"
 )
 
-// maxBaseAge is well below the default grace period, so a replaced base is still stored.
-const maxBaseAge = 10 * time.Minute
+const (
+	// maxBaseAge is well below the default grace period, so a replaced base is still stored.
+	maxBaseAge = 10 * time.Minute
+	// minBusyPushCount is the number of recent pushes from which uploads do not stay cached after a push.
+	minBusyPushCount = 4096
+)
 
 // basePack is the optimized pack whose index the pushes of this process have loaded.
 type basePack struct {
@@ -25,14 +29,15 @@ type RecentPacks struct {
 	*odb.Snapshot
 	// HasBase reports that they include an optimized pack that a repack has replaced.
 	HasBase bool
+	uploads []*repostate.Pack
 }
 
 // OpenRecentPacks returns the small packs of the last pushes to refName and the
 // replaced base, or nil if there are none. All their objects are in uncondemned
 // live packs of state. See journal/sustained.md.
 func (r *Repository) OpenRecentPacks(state *repostate.State, refName string) *RecentPacks {
-	packs := slices.DeleteFunc(r.Log.ListRecentPacks(state, refName), func(pack *repostate.Pack) bool { return !odb.IsSmall(pack) })
-	base := r.findReplacedBase(state)
+	uploads := slices.DeleteFunc(r.Log.ListRecentPacks(state, refName), func(pack *repostate.Pack) bool { return !odb.IsSmall(pack) })
+	packs, base := uploads, r.findReplacedBase(state)
 	if base != nil {
 		packs = append(packs, base)
 	}
@@ -40,8 +45,19 @@ func (r *Repository) OpenRecentPacks(state *repostate.State, refName string) *Re
 		return nil
 	}
 	recentState := &repostate.State{Metadata: repostate.Metadata{Settings: state.Settings, Packs: packs}}
-	return &RecentPacks{Snapshot: r.objects.OpenSnapshot(recentState, nil), HasBase: base != nil}
+	return &RecentPacks{Snapshot: r.objects.OpenSnapshot(recentState, nil), HasBase: base != nil, uploads: uploads}
 }
+
+// ReleaseRecentPacks ends the use of recent, which may be nil. On a busy
+// repository its uploads would fill the cache long before they become idle.
+func (r *Repository) ReleaseRecentPacks(recent *RecentPacks) {
+	if recent != nil && r.Log.CountRecentPushes() >= minBusyPushCount {
+		r.DiscardCachedPacks(recent.uploads)
+	}
+}
+
+// DiscardCachedPacks frees the memory that reads of packs have used.
+func (r *Repository) DiscardCachedPacks(packs []*repostate.Pack) { r.objects.Discard(packs) }
 
 // DiscardReplacedBase makes later pushes read the live optimized pack.
 func (r *Repository) DiscardReplacedBase() { r.knownBase.Store(nil) }

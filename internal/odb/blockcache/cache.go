@@ -97,6 +97,15 @@ func (c *Cache) GetStats() Stats {
 	}
 }
 
+// Discard drops from memory what was loaded, rather than seeded, of the first size bytes of key.
+func (c *Cache) Discard(key string, size int64) {
+	for index := range divideRoundingUp(size, ChunkSize) {
+		if cached, isFound := c.chunks.Get(chunkKey{key, index}); isFound && !cached.isSeeded.Load() {
+			c.chunks.Delete(cached.key)
+		}
+	}
+}
+
 // Close cancels the loads in flight and releases the memory and the disk space.
 func (c *Cache) Close() {
 	c.close()

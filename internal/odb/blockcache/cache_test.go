@@ -213,3 +213,16 @@ func TestBulkLoadsQueueAndSmallReadsDoNot(t *testing.T) {
 		time.Sleep(10 * latency)
 	})
 }
+
+func TestDiscardDropsLoadedBlocksAndKeepsSeededOnes(t *testing.T) {
+	runWithFile(t, BlockSize/2, Options{MemoryBytes: ChunkSize}, func(t *testing.T, f *fixture) {
+		require.Equal(t, 1, f.requireRead(0, 1))
+		f.cache.Discard("key", int64(len(f.data)))
+		require.Equal(t, 1, f.requireRead(0, 1))
+
+		file := f.cache.NewReader(nil).OpenFile("key", f.checksums)
+		file.Seed(t.Context(), bytes.NewReader(f.data), file.GetSpan(0, 1))
+		f.cache.Discard("key", int64(len(f.data)))
+		require.Zero(t, f.requireRead(0, 1))
+	})
+}

@@ -25,6 +25,7 @@ type chunk struct {
 	key       chunkKey
 	blocks    []atomic.Pointer[[]byte]
 	byteCount atomic.Int64
+	isSeeded  atomic.Bool
 
 	mutex sync.Mutex
 	// loads has, for each block, the load in flight that includes it.

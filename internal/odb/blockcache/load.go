@@ -185,6 +185,7 @@ func (f *File) Seed(ctx context.Context, source io.ReaderAt, spans ...Span) {
 	for _, span := range append([]Span{f.getTail()}, spans...) {
 		for index, mask := range span.iterateChunks() {
 			target := f.getChunk(index)
+			target.isSeeded.Store(true)
 			for first, end := range (mask &^ target.getLoadedMask()).iterateRuns() {
 				run := f.getChunkSpan(target, first, end)
 				data := make([]byte, run.Length)

@@ -81,6 +81,9 @@ func (c *Cache[K, V]) SetIfAbsent(key K, value V, byteCount int64) V {
 	return stored.value
 }
 
+// Delete drops key without calling OnEviction.
+func (c *Cache[K, V]) Delete(key K) { c.entries.Invalidate(key) }
+
 // GetByteCount returns the total size of the entries.
 func (c *Cache[K, V]) GetByteCount() int64 {
 	c.entries.CleanUp()
