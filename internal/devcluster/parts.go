@@ -125,7 +125,7 @@ func (c *Cluster) defineKey() error {
 
 func (c *Cluster) defineInstances() error {
 	// The cluster's variables override inherited ones, which may name a production bucket.
-	environment := slices.Concat([]string{fmt.Sprint("GOMAXPROCS=", getInstanceThreadCount(c.options.InstanceCount))},
+	environment := slices.Concat(getResourceLimits(c.options.InstanceCount),
 		getEnvironmentWithout("AWS_"), formatEnvironment(c.clientEnvironment), c.options.Env)
 	for index := range c.options.InstanceCount {
 		address, err := c.ports.reserveAddress(anyLoopbackPort)
@@ -143,13 +143,25 @@ func (c *Cluster) defineInstances() error {
 	return nil
 }
 
-// getInstanceThreadCount limits each of many instances as a container's CPU
-// limit would. A Go process that assumes that it owns every core spends most of
-// its time waking idle threads. An inherited GOMAXPROCS overrides this.
-func getInstanceThreadCount(instanceCount int) int {
-	const oversubscription, minThreadCount = 4, 2
+// getResourceLimits returns the variables that give each of many instances a
+// share of one machine, as a container's limits would. A Go process that assumes
+// that it owns every core spends most of its time waking idle threads, and 200
+// default caches add up to 100 GiB of memory. Inherited variables override them.
+func getResourceLimits(instanceCount int) []string {
+	const (
+		oversubscription, minThreadCount = 4, 2
+		// Up to maxUnlimitedCount instances keep the default cache sizes.
+		maxUnlimitedCount            = 32
+		totalMemoryMiB, totalDiskMiB = 16 << 10, 16 << 10
+	)
 	coreCount := runtime.GOMAXPROCS(0)
-	return min(coreCount, max(minThreadCount, oversubscription*coreCount/max(instanceCount, 1)))
+	limits := []string{fmt.Sprint("GOMAXPROCS=", min(coreCount, max(minThreadCount, oversubscription*coreCount/max(instanceCount, 1))))}
+	if instanceCount > maxUnlimitedCount {
+		limits = append(limits,
+			fmt.Sprintf("PACKLOG_MEMORY_CACHE_SIZE=%dMiB", totalMemoryMiB/instanceCount),
+			fmt.Sprintf("PACKLOG_DISK_CACHE_SIZE=%dMiB", totalDiskMiB/instanceCount))
+	}
+	return limits
 }
 
 func (c *Cluster) defineBalancer() error {
