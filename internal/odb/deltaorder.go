@@ -35,7 +35,13 @@ func (w *walk) addImportedTrees(ctx context.Context) error {
 	}
 	closure, isCached := getDerived[commitClosure](w.view, key)
 	if !isCached || !closure.isUsableFor(commits) {
-		objects, err := w.findClosure(ctx, commits.ToArray())
+		var roots []object.ID
+		for index, at := range w.uncompared {
+			if at < packEnd {
+				roots = append(roots, w.uncomparedTrees[index])
+			}
+		}
+		objects, err := w.findClosure(ctx, roots)
 		if err != nil {
 			return err
 		}
@@ -45,7 +51,7 @@ func (w *walk) addImportedTrees(ctx context.Context) error {
 		}
 	}
 	w.set.members.Or(closure.objects)
-	w.uncompared = slices.DeleteFunc(w.uncompared, closure.commits.Contains)
+	w.uncompared, w.uncomparedTrees = slices.DeleteFunc(w.uncompared, closure.commits.Contains), nil
 	return nil
 }
 
@@ -55,20 +61,11 @@ func (c commitClosure) isUsableFor(commits *roaring.Bitmap) bool {
 	return sharedCount == c.commits.GetCardinality() && commits.GetCardinality()-sharedCount < minDeltaOrderCommits
 }
 
-// findClosure returns the trees and blobs of commits. It visits each directory
-// level in delta order, so that a tree's base is still in the content cache.
-func (w *walk) findClosure(ctx context.Context, commits []location) (*roaring.Bitmap, error) {
+// findClosure returns the trees roots and everything below them. It visits each
+// directory level in delta order, so that a tree's base is still in the content cache.
+func (w *walk) findClosure(ctx context.Context, roots []object.ID) (*roaring.Bitmap, error) {
 	set := &ObjectSet{snapshot: w.set.snapshot, view: w.view, members: roaring.New()}
 	ranks, err := w.view.rankInDeltaOrder(ctx)
-	if err != nil {
-		return nil, err
-	}
-	roots := make([]object.ID, len(commits))
-	err = w.view.reader.RunBatch(ctx, len(commits), func(access *blockcache.Access, index int) error {
-		commit, err := w.view.readCommit(access, commits[index])
-		roots[index] = commit.Tree
-		return err
-	})
 	if err != nil {
 		return nil, err
 	}

@@ -19,16 +19,22 @@ type encodedEntry struct {
 	compressed []byte
 }
 
-// candidateBases holds the bases to try for a new delta. A zero ID is none.
-type candidateBases [candidateCount]object.ID
+// candidateBase is a base to try for a new delta. A zero id is none.
+type candidateBase struct {
+	id object.ID
+	// isNamedByOffset means that the entry's header will not hold id.
+	isNamedByOffset bool
+}
+
+type candidateBases [candidateCount]candidateBase
 
 const candidateCount = 3
 
 // encodeEntry compresses an object: as the smallest delta against one of
-// baseIDs if that is small, and otherwise whole.
-func (v *view) encodeEntry(access *blockcache.Access, at location, baseIDs candidateBases) (encodedEntry, error) {
+// candidates if that is small, and otherwise whole.
+func (v *view) encodeEntry(access *blockcache.Access, at location, candidates candidateBases) (encodedEntry, error) {
 	key := v.newDerivedKey(at, derivedEntry)
-	key.bases = baseIDs
+	key.bases = candidates
 	if entry, isFound := getDerived[encodedEntry](v, key); isFound {
 		return entry, nil
 	}
@@ -36,18 +42,23 @@ func (v *view) encodeEntry(access *blockcache.Access, at location, baseIDs candi
 	if err := v.readRow(access, at, &row); err != nil {
 		return encodedEntry{}, err
 	}
-	target, bases, err := v.readTargetAndBases(access, at, baseIDs)
+	target, bases, err := v.readTargetAndBases(access, at, candidates)
 	if err != nil {
 		return encodedEntry{}, err
 	}
 	entry, payload := encodedEntry{header: pack.EntryHeader{Type: row.Type}}, target
-	maxSize := len(target)/2 - v.packs.format.Size()
+	maxSize := len(target) / 2 // It includes the base's ID.
 	for index, base := range bases {
-		if base == nil || maxSize <= 0 {
+		idSize := v.packs.format.Size()
+		if candidates[index].isNamedByOffset {
+			idSize = 0
+		}
+		if base == nil || maxSize <= idSize {
 			continue
 		}
-		if delta := pack.CreateDelta(nil, base, target, maxSize); delta != nil {
-			payload, maxSize, entry.header = delta, len(delta)-1, pack.EntryHeader{Type: pack.TypeRefDelta, BaseID: baseIDs[index]}
+		if delta := pack.CreateDelta(nil, base, target, maxSize-idSize); delta != nil {
+			payload, maxSize = delta, len(delta)+idSize-1
+			entry.header = pack.EntryHeader{Type: pack.TypeRefDelta, BaseID: candidates[index].id}
 		}
 	}
 	entry.header.Size, entry.compressed = int64(len(payload)), bytes.Clone(pack.Deflate(nil, payload))
@@ -57,16 +68,16 @@ func (v *view) encodeEntry(access *blockcache.Access, at location, baseIDs candi
 
 // readTargetAndBases returns nil for a base that is zero or absent. It requests
 // every chain before it inflates any, so that they share one round.
-func (v *view) readTargetAndBases(access *blockcache.Access, at location, baseIDs candidateBases) (target []byte, bases [candidateCount][]byte, err error) {
+func (v *view) readTargetAndBases(access *blockcache.Access, at location, candidates candidateBases) (target []byte, bases [candidateCount][]byte, err error) {
 	_, err = v.loadChain(access, at)
 	var locations [candidateCount]location
-	for index := range baseIDs {
-		if locations[index] = noLocation; baseIDs[index].IsZero() {
+	for index := range candidates {
+		if locations[index] = noLocation; candidates[index].id.IsZero() {
 			continue
 		}
 		var row storedpack.Row
 		var baseErr error
-		if locations[index], baseErr = v.locate(access, &baseIDs[index], &row); locations[index] != noLocation {
+		if locations[index], baseErr = v.locate(access, &candidates[index].id, &row); locations[index] != noLocation {
 			_, baseErr = v.loadChain(access, locations[index])
 		}
 		err = cmp.Or(err, baseErr)

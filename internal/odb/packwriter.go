@@ -164,7 +164,7 @@ func (w *packWriter) beginStep(step *packStep, header pack.EntryHeader) error {
 		header.Type, header.BaseID = pack.TypeRefDelta, w.plan.baseIDs[step.base]
 	case stepEncode:
 		encoding := &w.plan.encodings[step.base]
-		if index := slices.Index(encoding.bases[:], header.BaseID); header.IsDelta() && encoding.positions[index].step != noStep {
+		if index := slices.Index(encoding.bases[:], candidateBase{id: header.BaseID, isNamedByOffset: true}); index >= 0 {
 			base := encoding.positions[index]
 			header.Type, header.BaseDistance = pack.TypeOffsetDelta, offset-w.offsets[base.step]-base.offset
 		}

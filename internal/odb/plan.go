@@ -20,7 +20,7 @@ type PackOptions struct {
 // DeltaHints names similar objects. If an object would be sent whole or as a
 // large delta, new deltas against them are tried.
 type DeltaHints struct {
-	// ClientVersions maps a tree or blob to the client's version of its path.
+	// ClientVersions maps a tree or blob to the client's version of its path. A zero ID is none.
 	ClientVersions map[object.ID]object.ID
 	// Paths maps trees and blobs to one of their paths.
 	Paths map[object.ID]string
@@ -74,11 +74,9 @@ type packStep struct {
 // encodingPlan holds the bases that a stepEncode tries.
 type encodingPlan struct {
 	bases candidateBases
-	// positions is parallel to bases. Its step is noStep for a base that is named by ID.
+	// positions is parallel to bases. It is set for the bases that are named by offset.
 	positions [candidateCount]outputPosition
 }
-
-const noStep = -1
 
 // outputPosition is an offset in the output of one step.
 type outputPosition struct {

@@ -163,7 +163,7 @@ func (w *walk) visitCommit(access *blockcache.Access, at location, parents *obje
 	if changes, isCached := getDerived[[]object.ID](w.view, w.view.newDerivedKey(at, derivedChanges)); isCached {
 		w.leaves.ids = append(w.leaves.ids, changes...)
 	} else {
-		w.uncompared = append(w.uncompared, at)
+		w.uncompared, w.uncomparedTrees = append(w.uncompared, at), append(w.uncomparedTrees, commit.Tree)
 	}
 	return nil
 }

@@ -68,8 +68,9 @@ func (p *packPlanner) planEncoding(at location, row *storedpack.Row) (encoding e
 	if err != nil {
 		return encoding, err
 	}
-	for index, id := range (candidateBases{p.hints.ClientVersions[row.GetID()], p.similarVersion, relative}) {
-		if id.IsZero() || slices.Contains(encoding.bases[:], id) {
+	ids := [candidateCount]object.ID{p.hints.ClientVersions[row.GetID()], p.similarVersion, relative}
+	for index, id := range ids {
+		if id.IsZero() || slices.Contains(ids[:index], id) {
 			continue
 		}
 		var baseRow storedpack.Row
@@ -81,8 +82,8 @@ func (p *packPlanner) planEncoding(at location, row *storedpack.Row) (encoding e
 		if base == noLocation || isSent && base >= at || baseRow.Type != row.Type || baseRow.Size > maxDeltaObjectBytes {
 			continue
 		}
-		encoding.bases[index], encoding.positions[index].step = id, noStep
-		if isSent && p.offsetDeltas {
+		encoding.bases[index] = candidateBase{id: id, isNamedByOffset: isSent && p.offsetDeltas}
+		if encoding.bases[index].isNamedByOffset {
 			encoding.positions[index] = p.findOutputPosition(base, &baseRow)
 		}
 	}

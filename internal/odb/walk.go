@@ -61,7 +61,9 @@ type walk struct {
 	leaves objectList
 	// uncompared is the commits whose change lists must be computed.
 	uncompared []location
-	record     storedpack.Commit
+	// uncomparedTrees has the tree of each commit of uncompared, until addImportedTrees has run.
+	uncomparedTrees []object.ID
+	record          storedpack.Commit
 	// compareVisits, if set, orders the visits of each level.
 	compareVisits func(a, b location) int
 }

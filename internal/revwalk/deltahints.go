@@ -1,8 +1,8 @@
 package revwalk
 
 import (
-	"cmp"
 	"context"
+	"path"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -14,20 +14,64 @@ import (
 // newest commits gain most: see journal/fetch-deltas.md.
 const maxDeltaBaseCommits = 256
 
+// maxFallbackCommits limits the client's commits in which findThinDeltaHints looks up a path, as git's pack.window.
+const maxFallbackCommits = 10
+
+// findThinDeltaHints takes the client's version of a path from the base tree of
+// its commit or, failing that, from another commit of the client: a merge may
+// have brought the path from there.
+func (w *Walker) findThinDeltaHints(ctx context.Context, history *missingHistory, selected *odb.ObjectSet) (odb.DeltaHints, error) {
+	hints, err := w.findDeltaHints(ctx, history, history.findBaseTrees(), selected)
+	if err != nil || len(history.clientCommits) == 1 {
+		return hints, err
+	}
+	return hints, w.addFallbackVersions(ctx, hints, history.clientCommits[:min(len(history.clientCommits), maxFallbackCommits)])
+}
+
+// addFallbackVersions looks up, in clientCommits, the paths of the objects whose client version is the zero ID.
+func (w *Walker) addFallbackVersions(ctx context.Context, hints odb.DeltaHints, clientCommits []*Commit) error {
+	unmatched, isAncestor := map[string][]object.ID{}, map[string]bool{}
+	for id, version := range hints.ClientVersions {
+		if version.IsZero() {
+			unmatched[hints.Paths[id]] = append(unmatched[hints.Paths[id]], id)
+			for directory := path.Dir(hints.Paths[id]); !isAncestor[directory]; directory = path.Dir(directory) {
+				isAncestor[directory] = true
+			}
+		}
+	}
+	if len(unmatched) == 0 {
+		return nil
+	}
+	var roots []Change
+	for _, tree := range removeSeenIDs(getTreeIDs(clientCommits), idSet{}) {
+		roots = append(roots, Change{OldID: tree})
+	}
+	isVisited := idSet{}
+	return w.walkChanges(ctx, roots, func(entry Change) (bool, error) {
+		for _, id := range unmatched[entry.Path] {
+			hints.ClientVersions[id] = entry.OldID
+		}
+		delete(unmatched, entry.Path)
+		descend := isAncestor[entry.Path] && !isVisited[entry.OldID]
+		if descend {
+			isVisited[entry.OldID] = true
+		}
+		return descend, nil
+	})
+}
+
 // hintCollector records the selected objects among the changes between trees.
 type hintCollector struct {
 	odb.DeltaHints
 	selected *odb.ObjectSet
-	// isVisited holds the objects that have been the new side of a change.
-	isVisited idSet
 }
 
 // findDeltaHints compares the tree of each commit with its member of baseTrees,
-// whose versions of the changed paths become the ClientVersions.
+// whose versions of the changed paths become the ClientVersions. An added path has the zero ID.
 func (w *Walker) findDeltaHints(ctx context.Context, history *missingHistory, baseTrees map[object.ID]object.ID, selected *odb.ObjectSet) (odb.DeltaHints, error) {
 	collector := hintCollector{
 		DeltaHints: odb.DeltaHints{ClientVersions: map[object.ID]object.ID{}, Paths: map[object.ID]string{}},
-		selected:   selected, isVisited: idSet{},
+		selected:   selected,
 	}
 	var roots []Change
 	isTip := newIDSet(history.tips)
@@ -47,7 +91,7 @@ func (w *Walker) findDeltaHints(ctx context.Context, history *missingHistory, ba
 	return collector.DeltaHints, w.walkChanges(ctx, roots, func(change Change) (bool, error) { return collector.addChange(ctx, change) })
 }
 
-// addChange reports whether the new side of change is selected and was not visited before.
+// addChange reports whether the new side of change is selected and has got a new hint.
 func (c *hintCollector) addChange(ctx context.Context, change Change) (bool, error) {
 	entryType := change.NewMode.GetType()
 	if change.NewID.IsZero() || entryType == object.TypeCommit || len(change.Path) > maxPathLength {
@@ -57,13 +101,19 @@ func (c *hintCollector) addChange(ctx context.Context, change Change) (bool, err
 	if !isSelected {
 		return false, err
 	}
-	isNew := !c.isVisited[change.NewID]
-	c.isVisited[change.NewID], c.Paths[change.NewID] = true, change.Path
-	if !change.OldID.IsZero() && entryType == change.OldMode.GetType() {
-		c.Paths[change.OldID] = change.Path
-		c.ClientVersions[change.NewID] = cmp.Or(c.ClientVersions[change.NewID], change.OldID)
+	oldID := change.OldID
+	if entryType != change.OldMode.GetType() {
+		oldID = object.ID{}
 	}
-	return isNew, err
+	if !oldID.IsZero() {
+		c.Paths[oldID] = change.Path
+	}
+	// A copy of an object may be visited first, at a path that has no earlier version.
+	if version, isVisited := c.ClientVersions[change.NewID]; isVisited && (oldID.IsZero() || !version.IsZero()) {
+		return false, err
+	}
+	c.Paths[change.NewID], c.ClientVersions[change.NewID] = change.Path, oldID
+	return true, err
 }
 
 // findParentTrees maps each missing commit to the tree of its first parent, if that is missing too.

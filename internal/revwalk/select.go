@@ -87,10 +87,13 @@ func (w *Walker) selectRange(ctx context.Context, query *Query) (Selection, erro
 	if err := applyFilter(ctx, objects, query, history.tips); err != nil {
 		return Selection{}, err
 	}
+	if query.Filter == (Filter{}) { // Only a partial clone can lack a want that its commits reach.
+		objects.Subtract(clientObjects)
+	}
 	selection := Selection{Objects: objects}
 	if query.IsThin && len(history.clientCommits) > 0 {
 		selection.ClientObjects = clientObjects
-		selection.DeltaHints, err = w.findDeltaHints(ctx, history, history.findBaseTrees(), objects)
+		selection.DeltaHints, err = w.findThinDeltaHints(ctx, history, objects)
 	} else {
 		selection.DeltaHints, err = w.findDeltaHints(ctx, history, history.findParentTrees(), objects)
 		selection.DeltaHints.ClientVersions = nil

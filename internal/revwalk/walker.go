@@ -64,6 +64,12 @@ func (w *Walker) readCommits(ctx context.Context, ids []object.ID) ([]*Commit, e
 	return commits, nil
 }
 
+// PreloadCommits reads the commits ids into the Walker's memory.
+func (w *Walker) PreloadCommits(ctx context.Context, ids []object.ID) error {
+	_, err := w.readCommits(ctx, ids)
+	return err
+}
+
 func (w *Walker) loadCommits(ctx context.Context, ids []object.ID) error {
 	if err := ctx.Err(); err != nil || len(ids) == 0 {
 		return err

@@ -84,10 +84,13 @@ func (s *session) negotiateV2(ctx context.Context, fetch *fetch, request *reques
 		return err == nil, err
 	}
 	isReady := false
-	if !request.waitsForDone {
-		if isReady, err = fetch.isReady(ctx); err != nil {
-			return false, err
-		}
+	if request.waitsForDone { // RemoveKnownParents needs the commits, which isReady reads otherwise.
+		err = fetch.retryAfterPruning(ctx, func() error { return fetch.walker.PreloadCommits(ctx, fetch.query.Haves) })
+	} else {
+		isReady, err = fetch.isReady(ctx)
+	}
+	if err != nil {
+		return false, err
 	}
 	s.addLine("acknowledgments")
 	// As in git, the ACK of a commit stands for its parents too.

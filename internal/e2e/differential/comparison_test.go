@@ -13,8 +13,14 @@ import (
 	"github.com/veltrane/packlog/internal/e2e"
 )
 
-// maxSizeRatio limits packlog's responses to a script's incremental and shallow fetches, relative to git's.
-const maxSizeRatio = 1.2
+const (
+	// maxSizeRatio limits packlog's responses to each incremental or shallow fetch, relative to git's.
+	maxSizeRatio = 1.2
+	// If git's response is below tinyResponseBytes, the limit is tinyResponseAllowance bytes higher:
+	// one whole object in place of a delta exceeds the ratio there. See journal/fetch-deltas.md.
+	tinyResponseBytes     = 8192
+	tinyResponseAllowance = 1024
+)
 
 var incrementalOrShallowCommand = regexp.MustCompile(` (fetch|pull)\b| clone .*--(depth|shallow)`)
 
@@ -25,8 +31,6 @@ type comparison struct {
 	t                  *testing.T
 	version            int
 	packlog, reference *side
-	// actualBytes and expectedBytes total the incremental and shallow fetches.
-	actualBytes, expectedBytes int64
 }
 
 // startComparison gives git an empty repository. On packlog the first push creates it.
@@ -52,7 +56,6 @@ func (c *comparison) runScript(script string) {
 		}
 	}
 	c.runLine(`git clone --mirror -c fsck.badTimezone=ignore "$REMOTE" final-mirror`)
-	assert.LessOrEqual(c.t, float64(c.actualBytes), maxSizeRatio*float64(c.expectedBytes), "bytes of the incremental and shallow fetches")
 }
 
 func (c *comparison) runLine(line string) {
@@ -92,8 +95,16 @@ func (c *comparison) compareCommand(command string) (exitCode int, diagnostics s
 	require.Equal(c.t, expected, actual, diagnostics)
 	if actual.ExitCode == 0 && incrementalOrShallowCommand.MatchString(command) {
 		actualBytes, expectedBytes := c.packlog.fetchedBytes.Load(), c.reference.fetchedBytes.Load()
-		c.actualBytes, c.expectedBytes = c.actualBytes+actualBytes, c.expectedBytes+expectedBytes
 		c.t.Logf("%d bytes, git: %d", actualBytes, expectedBytes)
+		assert.LessOrEqual(c.t, actualBytes, getSizeLimit(expectedBytes), "response bytes of %s", command)
 	}
 	return actual.ExitCode, diagnostics
+}
+
+func getSizeLimit(gitBytes int64) int64 {
+	limit := int64(maxSizeRatio * float64(gitBytes))
+	if gitBytes < tinyResponseBytes {
+		limit += tinyResponseAllowance
+	}
+	return limit
 }

@@ -13,7 +13,8 @@
 //
 // After a command that sent a request, the two sides must agree on its exit
 // status, output and warnings, and on the refs, objects, shallow file and fsck
-// result of each repository that it names.
+// result of each repository that it names. A repository's setting
+// differential.ignoredTypes, a regular expression, excludes types of objects.
 //
 // The proxy in front of each server consumes these files of the workspace:
 //

@@ -24,6 +24,8 @@ type scriptGenerator struct {
 	script strings.Builder
 	// publishedCount is the number of commits, in creation order, that branches may point to.
 	publishedCount int
+	// filters maps each client to the filter option of its clone.
+	filters map[string]string
 }
 
 func TestRandomHistories(t *testing.T) {
@@ -37,7 +39,9 @@ func TestRandomHistories(t *testing.T) {
 			t.Parallel()
 			format := object.Format(seed / 2 % 2)
 			history := repotest.GenerateHistory(t, repotest.HistoryOptions{Seed: uint64(seed), CommitCount: commitCount, Format: format})
-			history.Run(t, "", "-c", "pack.threads=1", "repack", "-adf") // A push would reuse the poor deltas of git fast-import.
+			if seed%3 == 0 { // Otherwise the pushes reuse the poor deltas of git fast-import.
+				history.Run(t, "", "-c", "pack.threads=1", "repack", "-adf")
+			}
 			script := generateScript(uint64(seed))
 			runForEachVersion(t, seed%2*2, func(t *testing.T, version int) {
 				startComparison(t, version, "HISTORY="+history.Directory, "GIT_DEFAULT_HASH="+format.String()).runScript(script)
@@ -47,12 +51,13 @@ func TestRandomHistories(t *testing.T) {
 }
 
 func generateScript(seed uint64) string {
-	g := &scriptGenerator{random: rand.New(rand.NewPCG(seed, 2))}
+	g := &scriptGenerator{random: rand.New(rand.NewPCG(seed, 2)), filters: map[string]string{}}
 	for round := range roundCount {
 		g.publishCommits((round + 1) * commitCount / roundCount)
 		for _, client := range []string{"first", "second"} {
 			if round == 0 {
-				g.addClone(client, "")
+				g.addClone(client)
+				g.ignoreLazyObjects(client, "--filter=tree:2") // With haves, git omits more trees.
 			} else {
 				g.addFetch(client)
 			}
@@ -60,8 +65,10 @@ func generateScript(seed uint64) string {
 	}
 	g.addLine(`git -C "$HISTORY" push "$REMOTE" 'refs/tags/v*' nested blob`)
 	g.addFetch("first")
-	// With haves, git's tree:N depends on its walk order and omits more trees, which the client fetches lazily.
-	g.addClone("last", "--filter=tree:2")
+	g.addClone("last")
+	g.addLine(`git -C "$HISTORY" push "$REMOTE" tree`)
+	g.ignoreLazyObjects("first", "--filter=tree:0") // Git omits a tagged tree that is also a commit's.
+	g.addLine("git -C first fetch --tags")
 	return g.script.String()
 }
 
@@ -93,10 +100,19 @@ func (g *scriptGenerator) pickHistoryLimit() string {
 		fmt.Sprint("--shallow-since=@", repotest.StartTime+10*g.random.IntN(g.publishedCount)))
 }
 
-func (g *scriptGenerator) addClone(client, extraFilter string) {
-	filter := g.pickOption("", "", "", "", "--filter=blob:none", "--filter=blob:limit=1k", "--filter=tree:0", extraFilter)
+func (g *scriptGenerator) addClone(client string) {
+	filter := g.pickOption("", "", "", "", "--filter=blob:none", "--filter=blob:limit=1k", "--filter=tree:0", "--filter=tree:2")
+	g.filters[client] = filter
 	g.addLine("git clone", g.pickHistoryLimit(), filter, g.pickOption("", "--no-checkout"), g.pickOption("", "--no-tags"),
 		g.pickOption("--single-branch", "--no-single-branch"), `"$REMOTE"`, client)
+}
+
+// ignoreLazyObjects stops comparing the trees and blobs of client if it has filter.
+// Which of them git leaves to a lazy fetch then depends on the order of its walk.
+func (g *scriptGenerator) ignoreLazyObjects(client, filter string) {
+	if g.filters[client] == filter {
+		g.addLine("git -C", client, "config differential.ignoredTypes 'tree|blob'")
+	}
 }
 
 func (g *scriptGenerator) addFetch(client string) {

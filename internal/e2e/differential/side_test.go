@@ -85,7 +85,7 @@ func (s *side) describeRepositories(command string) string {
 		git symbolic-ref --quiet HEAD || true
 		git for-each-ref --format='%(objectname) %(*objectname) %(refname) %(symref)'
 		cat shallow .git/shallow 2>/dev/null | sed 's/^/shallow /' | sort
-		git cat-file --batch-all-objects --batch-check
+		git cat-file --batch-all-objects --batch-check | sed -E "/ ($(git config --default none differential.ignoredTypes)) /d"
 		git fsck --full --no-dangling`
 	entries, err := os.ReadDir(s.workspace.Directory)
 	require.NoError(s.t, err)
