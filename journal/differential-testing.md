@@ -60,6 +60,11 @@ The second row changes the workload too, so it does not show the fix's own gain:
 First-parent bases on a depth-50 clone of Redis change the bytes by under 0.01%, and the cold CPU time from 0.42 to
 0.44-0.47 s (as pushed) and from 0.22-0.24 to 0.24 s (compacted).
 
-The suite first asserted 1.2 for each command. That does not hold: about 3% exceed it, the worst pack by 1.69 (an
-`--unshallow` of 27 KB). Only a delta search for each request would close that, so the assertion is on each script's
-total. `--negotiate-only` sends 1,656 bytes against 137, since it reads no commits and so acknowledges every have.
+At that point about 3% of the commands exceeded 1.2, the worst pack by 1.69, and the assertion was on each script's total.
+The guess that only a delta search for each request would close the gap was wrong: see "The limit for each command" in
+[fetch-deltas.md](fetch-deltas.md). The assertion is on each command again, two of three sources are no longer repacked,
+and the random scripts have tagged trees and incremental `tree:2` again.
+
+A `tree:2` client's trees and blobs are compared only after its clone, and a `tree:0` client's only until it fetches the
+tag of a tree. Git then omits trees that packlog sends, and the client fetches them lazily; without that exception 5 of
+24 seeds differed. Refs, commits, tags, `git fsck` and bytes are still compared.

@@ -59,7 +59,7 @@ The last row subtracts the 6 s of the compaction that ran in the same profile.
 - A direct-mapped cache looked sufficient for delta bases. It is after compaction, where chains follow history.
   An imported pack's chains do not, and a larger recency cache recovers only a quarter of the loss.
 
-## Open
+## Uncompacted imports
 
-The first full clone of a large import, before its compaction ends, compares every commit's trees on each
-instance that serves it. On git.git that is about 15 CPU seconds and 24 round trips.
+Comparing every commit's trees cost the first full clone of git.git about 15 CPU seconds and 24 round trips on each
+instance. A large import is now read in delta order: see [ten-times-inputs.md](ten-times-inputs.md).
