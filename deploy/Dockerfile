@@ -6,7 +6,7 @@ COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
 ARG VERSION
-RUN CGO_ENABLED=0 go build -trimpath -ldflags "-X main.version=${VERSION}" -o /packlog ./cmd/packlog
+RUN CGO_ENABLED=0 go build -tags nogateway -trimpath -ldflags "-X main.version=${VERSION}" -o /packlog ./cmd/packlog
 
 FROM gcr.io/distroless/static-debian12:nonroot
 COPY --from=build /packlog /usr/local/bin/packlog

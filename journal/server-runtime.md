@@ -50,3 +50,18 @@ collection. Resident MiB of one instance after importing 100,000 objects and ser
 Of the final 39.9 MiB, 27.6 are pages of the 62 MB executable, which all instances on a machine share, and 12.3 are the
 process's own. The margin to the target is thin. Dropping those pages with `madvise` would lower the figure and free no
 memory, so it was not done.
+
+## After many repositories
+
+Ten clones leave little behind, but hundreds of concurrent requests do. One instance served `packlog-bench fleet
+--repositories 400 --duration 3s` and then idled for 165 s. Resident MiB, with the private part in parentheses, one run each:
+
+| Executable | `GOMAXPROCS` | At start | Idle after the traffic |
+|---|---:|---:|---:|
+| Default, 63 MB | 2 | 34.2 (8.6) | 50.5 (23.0) |
+| `-tags nogateway`, 35 MB | 2 | 24.8 (6.7) | 41.5 (21.6) |
+| `-tags nogateway` | 32 | 27.0 (8.9) | 52.9 (32.7) |
+
+The guess was that the embedded store's dependencies cause the miss. They account for 9 MiB, so the container image leaves them
+out. The rest is the runtime: 4.2 MiB of live heap kept 16 MiB of spans in use, because Go's collector does not move objects,
+beside about 5 MiB of its own metadata. So the target of 40 MiB holds after the start and is missed after heavy traffic.

@@ -1,5 +1,5 @@
-// Package gateway embeds versitygw, an S3 store over a local directory. Its
-// objects survive a crash of the process but not a power loss.
+//go:build !nogateway
+
 package gateway
 
 import (
@@ -18,19 +18,6 @@ const (
 	// ioBufferSize replaces a default of 1 MiB that is allocated per request.
 	ioBufferSize = 64 << 10
 )
-
-// Options configures Serve.
-type Options struct {
-	// Directory holds one sub-directory per bucket.
-	Directory string
-	// Bucket is created if it is absent.
-	Bucket               string
-	Listen               string
-	Region               string
-	AccessKey, SecretKey string
-	// HealthPath answers 200 without authentication.
-	HealthPath string
-}
 
 // Serve runs the store until ctx is canceled. It changes the working directory,
 // and a process may call it only once.
