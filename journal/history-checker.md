@@ -89,6 +89,16 @@ and did not measure apart:
 
 The final listing and fetch also moved to restarted instances, because a cache can serve a pack that the bucket has lost.
 
+## Rename, deletion, restore and Git LFS
+
+These change a whole repository, so they do not fit a search that is split by group of refs. Each such repository has one
+sequential client with an exact model instead. The difficulty is a lost reply: a deletion that applies late would undo the
+restore after it. Tracking the set of possible states would accept more histories. Instead the client repeats the change until it
+is answered and makes no further change to that repository, so a late attempt has no effect and the model stays exact.
+
+The cost is that no two clients race on these operations here; the collectors do race with them. A 40 s run with 96 clients made
+42 renames, 34 restores, 53 ref restores and 53 uploads. A server whose restore dropped the Git LFS objects failed a 15 s run.
+
 ## What it found in the product
 
 No broken guarantee. During a store outage a fetch said only that the server "could not read the repository", which a client
