@@ -104,3 +104,11 @@ The cost is that no two clients race on these operations here; the collectors do
 No broken guarantee. During a store outage a fetch said only that the server "could not read the repository", which a client
 cannot tell from damage; it now says that the store is unavailable. The full-disk test showed a panic in `net/http` after a chunked
 push whose body was not read to its end, so the harness now fails on any panic in a log.
+
+## Many rejections at once
+
+A run on separate machines with 400 clients **failed**: the searches of four hot groups timed out. Dozens of rejected pushes overlapped,
+each legal at many instants, and the search tried their subsets. A rejection that encloses a listing with other values than its old ones
+is now dropped: it changes no state, and it is legal at the instant of that listing in every order. The timeout stayed, the property test
+agrees with the plain search on 20,000 cases, and the *same* record of 273,963 operations passed in 8 s, where the check had taken 221 s.
+This change has not had an independent check.

@@ -29,7 +29,8 @@ func (r *record) buildSteps(group string, refs []string) []*step {
 	for _, operation := range r.operations {
 		end = max(end, operation.Return+1)
 	}
-	steps := append(r.buildListingSteps(group, refs), &step{kind: stepEnd, call: end, reply: end})
+	listings := r.buildListingSteps(group, refs)
+	steps := append(slices.Clone(listings), &step{kind: stepEnd, call: end, reply: end})
 	for _, change := range r.protectionsByGroup[group] {
 		if change.Outcome == OutcomeOK {
 			steps = append(steps, &step{operation: change, kind: stepProtect, call: change.Call, reply: change.Return})
@@ -41,7 +42,8 @@ func (r *record) buildSteps(group string, refs []string) []*step {
 		if push.Outcome == OutcomeExcused {
 			continue
 		}
-		if pushStep := newPushStep(push, refs, end); pushStep.kind == stepReject || r.narrowPush(pushStep) {
+		pushStep := newPushStep(push, refs, end)
+		if pushStep.kind == stepReject && !isRejectionJustified(pushStep, listings) || pushStep.kind != stepReject && r.narrowPush(pushStep) {
 			steps = append(steps, pushStep)
 		}
 	}
@@ -49,6 +51,18 @@ func (r *record) buildSteps(group string, refs []string) []*step {
 		delayPushesPastListings(steps, index)
 	}
 	return steps
+}
+
+// isRejectionJustified reports whether rejection encloses a listing that differs
+// from its old values. It is then legal at the instant of that listing, in every order.
+func isRejectionJustified(rejection *step, listings []*step) bool {
+	return slices.ContainsFunc(listings, func(listing *step) bool {
+		if listing.call < rejection.call || listing.reply > rejection.reply {
+			return false
+		}
+		isLegal, _ := rejection.applyTo(groupState{values: listing.expected})
+		return isLegal
+	})
 }
 
 // delayPushesPastListings covers the old values that may recur, such as Absent,
