@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/odb"
@@ -27,18 +29,23 @@ func (c *checker) checkObjects(ctx context.Context) error {
 			return err
 		}
 	}
-	for _, retained := range c.state.Retained {
-		if retained.Pack.IsVolume() {
-			continue
-		}
-		if err := c.checkContentHash(newKeyReader(ctx, c.Store, retained.Pack.Key)); err != nil {
-			return err
-		}
-	}
-	if len(c.report.Problems) > problemCount {
-		return nil
+	if err := c.checkRetainedPacks(ctx); err != nil || len(c.report.Problems) > problemCount {
+		return err
 	}
 	return c.checkRefs(ctx, objects, graph)
+}
+
+// checkRetainedPacks reads in parallel, because the forks of a busy repository pin thousands of small packs.
+func (c *checker) checkRetainedPacks(ctx context.Context) error {
+	const maxConcurrentPacks = 16
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentPacks)
+	for _, retained := range c.state.Retained {
+		if !retained.Pack.IsVolume() {
+			group.Go(func() error { return c.checkContentHash(newKeyReader(ctx, c.Store, retained.Pack.Key)) })
+		}
+	}
+	return group.Wait()
 }
 
 func (c *checker) readIndexes(ctx context.Context, objects *odb.Snapshot, graph *objectGraph) ([][]pack.Entry, error) {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
@@ -19,11 +18,8 @@ import (
 // and adds the references of its objects to graph.
 func (c *checker) checkLivePack(ctx context.Context, stored *repostate.Pack, storedEntries []pack.Entry, graph *objectGraph) error {
 	reader := newKeyReader(ctx, c.Store, stored.Key)
-	var problemsMutex sync.Mutex
 	visit := func(parsed pack.ParsedObject) error {
 		return graph.addReferences(c.state.Format, parsed, func(id object.ID, expectedType object.Type) {
-			problemsMutex.Lock()
-			defer problemsMutex.Unlock()
 			c.addProblem("closure", parsed.ID.String(), "%s in %s refers to %s %s, which is in no live pack", parsed.Type, stored.Key, expectedType, id)
 		})
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/odb"
@@ -68,6 +69,8 @@ type checker struct {
 	log    *repolog.Log
 	state  *repostate.State
 	report Report
+	// problemsMutex guards report.Problems in the parallel steps.
+	problemsMutex sync.Mutex
 }
 
 // Check reads the whole repository. An error means that the check could not
@@ -121,6 +124,8 @@ func (c *checker) hasReleasedPack(earlier *repostate.State) bool {
 }
 
 func (c *checker) addProblem(kind, subject, format string, arguments ...any) {
+	c.problemsMutex.Lock()
+	defer c.problemsMutex.Unlock()
 	if len(c.report.Problems) < maxProblemCount {
 		c.report.Problems = append(c.report.Problems, Problem{Kind: kind, Subject: subject, Message: fmt.Sprintf(format, arguments...)})
 	}
