@@ -199,3 +199,22 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+func TestStoreOutageIsNamedBeforeAndAfterTheUpload(t *testing.T) {
+	for failingKind, expected := range map[objstore.Kind]string{
+		objstore.KindList: "the object store is unavailable; nothing was changed",
+		objstore.KindPut:  "the outcome of this push is unknown, because the object store is unavailable",
+	} {
+		store := objstore.Intercept(objstore.NewMemory(), func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if request.Kind == failingKind {
+				return objstore.Response{}, objstore.ErrUnavailable
+			}
+			return send(ctx)
+		})
+		request := encodeRequest(t, createPrefix+"refs/tags/a\x00report-status side-band-64k", "")
+		response, err := startServer(t, store, ingest.Options{}).receiveRequest(t, request)
+		require.ErrorIs(t, err, objstore.ErrUnavailable)
+		_, _, err = demultiplex(response)
+		require.ErrorContains(t, err, expected)
+	}
+}

@@ -3,6 +3,7 @@ package receivepack
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"strconv"
 	"strings"
@@ -12,17 +13,26 @@ import (
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/ingest"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repolog"
 	"github.com/veltrane/packlog/internal/repostate"
 )
 
 // The messages for failures whose details, such as store keys, belong in the server's log only.
 const (
-	unknownOutcomeMessage = "the outcome of this push is unknown, because the object store did not confirm it; " +
+	unknownOutcomeFormat = "the outcome of this push is unknown, because %s; " +
 		"it may still be applied; run the same push again, or compare the refs with 'git ls-remote'"
 	spoolFailureMessage = "the server has no temporary space for the pack; nothing was changed; retry the push"
-	failureMessage      = "the server could not complete the push; nothing was changed; retry the push"
+	failureFormat       = "%s; nothing was changed; retry the push"
 )
+
+// describeFailure names a store outage, which a client can wait out, and no other cause.
+func describeFailure(err error) string {
+	if errors.Is(err, objstore.ErrUnavailable) {
+		return "the object store is unavailable"
+	}
+	return "the server could not complete the push"
+}
 
 // reporter writes the response to one push, in the forms that the client asked for.
 type reporter struct {
@@ -58,13 +68,13 @@ func (r *reporter) writeOutcome(verdict repostate.Verdict, err error) error {
 	}
 	switch {
 	case errors.Is(err, repolog.ErrOutcomeUnknown):
-		return r.writeFatalError(unknownOutcomeMessage)
+		return r.writeFatalError(fmt.Sprintf(unknownOutcomeFormat, describeFailure(err)))
 	case errors.Is(err, admission.ErrOverloaded):
 		return r.writeFatalError(err.Error())
 	case errors.Is(err, pack.ErrSpool):
 		return r.writeFatalError(spoolFailureMessage)
 	case err != nil:
-		return r.writeFatalError(failureMessage)
+		return r.writeFatalError(fmt.Sprintf(failureFormat, describeFailure(err)))
 	case !verdict.IsAccepted():
 		return r.writeRejection("ok", verdict)
 	default:
