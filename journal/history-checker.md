@@ -112,3 +112,13 @@ each legal at many instants, and the search tried their subsets. A rejection tha
 is now dropped: it changes no state, and it is legal at the instant of that listing in every order. The timeout stayed, the property test
 agrees with the plain search on 20,000 cases, and the *same* record of 273,963 operations passed in 8 s, where the check had taken 221 s.
 This change has not had an independent check.
+
+## The 30-minute run with life cycle changes
+
+Commit 1d07a6b, 128 clients, now with renames, deletions, restores and Git LFS: 832,872 operations, and exit code 5 with three
+findings from one push. Its instance was cut off from the store, and answered "the server could not complete the push; nothing was
+changed". That was true: the ref had not moved. But the sequential clients accept only unavailability as a reason to fail, so they
+counted the answer as invalid, and their model then differed twice. No other check failed.
+
+The test stayed as it was, and the server changed: a fetch already named a store outage, and a push now does too. The run also
+showed that `packlog verify` read pinned packs one at a time, which took four minutes for 4,000.

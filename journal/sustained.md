@@ -67,3 +67,14 @@ validation floor. A pack that was live and uncondemned at or after the floor the
 at 10 pushes a second an instance is hundreds of slots behind and skips them by a checkpoint, so it knows no recent uploads. The
 slowest pushes wait for four rounds before their upload: the listing, the checkpoint, the merged packs' indexes, and the entries.
 Reading merged packs of up to 2 MiB whole would save the last round for several MB per push; it was not tried.
+
+## The five-minute run
+
+Commit 4d4fb56, at raised priority on a machine that was 82% busy, with 82 MiB each of memory and disk cache per instance: 440,673
+pushes and none failed, 1,461 a second, p50 661 ms and p99 1,094 ms at R = 76 ms. The p99 of the ten windows lay between 933 and
+1,339 ms, and the last was 1.10 times the second. Instances held 175 MiB on average, and the one that repacked 1,305 MiB.
+
+The check after the run did not finish. Its ref listing was right, but its fetch of about a dozen branches with 440 commits each was
+stopped after 3 minutes, in the comparison of trees. Most of the 5 million objects were in merged packs without a commit graph. The
+likely cause, not confirmed, is that their indexes exceed that cache, so that each batch evicts its own blocks and falls back to one
+read at a time. This is open.
