@@ -109,6 +109,7 @@ On a shared 32-core machine, in 10 processes.
 |---|---|---|---|
 | 2d2a212 | About two thirds of 1 to 100,000, then stopped | 9 min | 5: the paused sweep four times, the condemned commit once |
 | 6370157 | 1 to 100,000 | 17 min 21 s; 104 min of CPU | 0 |
+| 5785eb4 | 200,000 to 217,999, in 6 processes | under 4 min | 0 |
 
 The second run had 3,873,100 faults, 4,695,947 slots (50 paced), 2,224,791 accepted pushes, and 17,537 `fenced` and
 219,345 `revalidate` verdicts on pushes. It still had the 16 KiB caches, and preceded the two ordering changes for replay.
