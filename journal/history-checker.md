@@ -111,7 +111,7 @@ A run on separate machines with 400 clients **failed**: the searches of four hot
 each legal at many instants, and the search tried their subsets. A rejection that encloses a listing with other values than its old ones
 is now dropped: it changes no state, and it is legal at the instant of that listing in every order. The timeout stayed, the property test
 agrees with the plain search on 20,000 cases, and the *same* record of 273,963 operations passed in 8 s, where the check had taken 221 s.
-This change has not had an independent check.
+"Independent check of the last two changes" below covers this change.
 
 ## The 30-minute run with life cycle changes
 
@@ -122,3 +122,25 @@ counted the answer as invalid, and their model then differed twice. No other che
 
 The test stayed as it was, and the server changed: a fetch already named a store outage, and a push now does too. The run also
 showed that `packlog verify` read pinned packs one at a time, which took four minutes for 4,000.
+
+## Independent check of the last two changes (model-labelled)
+
+A model that had written none of the checker reviewed 4d4fb56 (dropped rejections) and ff7d257 (order between groups). **Both are sound.**
+
+- A dropped rejection changes no state, and no other reduction reads it. It fits directly after the listing that it encloses, where the
+  old values differ whatever the protection. So the history has a linearization with it exactly if it has one without it.
+- The bounds of the order check hold in every linearization, because a chain's values have one writer each and its ref is never deleted.
+  The comparison is strict, so equal timestamps raise no alarm.
+
+A new brute-force search without porcupine, not in the source tree, judged 500,000 random histories per column. They had 3 to 13
+operations on three refs, up to three corruptions, equal timestamps, protections, lost replies, excused pushes and listings of one group.
+In 57,973 of the 1,000,000, a rejection enclosed a listing that justified it. No variant rejected a linearizable history.
+
+| Accepted wrongly by | One group, of 192,931 not linearizable | Two groups, of 187,983 |
+|---|---:|---:|
+| The checker at 5785eb4 | 0 | 62 |
+| Without 4d4fb56 (the same checksum over all verdicts) | 0 | 62 |
+| Without the change of ff7d257 to `order.go` | 0 | 70 |
+| A control that also drops a rejection which only *overlaps* the listing | 92 | 150 |
+
+The gap between groups, described above, is therefore still open, and neither change widened it.

@@ -78,3 +78,11 @@ Two alarms were false:
 - A paused push ended with a broken connection. The recorder ran in an orphaned process group, and the stopped instance died of SIGHUP.
 - Three clones showed refs that their name did not have. A v2 fetch follows a rename inside the server, as documented. Such a
   clone must now match the target's state within its interval.
+
+## Repeat on the final code (model-labelled)
+
+Another model, which had written neither the server nor this checker, ran it once on commit 5785eb4, for 125 s. **All 12 verdicts
+held**, and all 12 tampered copies were detected. The record had 9,689 operations, with 1,603 accepted pushes, 432 rejected ones
+and 41 with an unknown outcome. The faults included 26 SIGKILLs, 9 SIGTERMs, 9 pauses, 2 store restarts and 2 long outages.
+Of 256 `gc` runs, five failed on connections that the faults reset, and one reported that its repository did not exist.
+The items under "Not checked" remain unchecked.
