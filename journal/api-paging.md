@@ -24,6 +24,16 @@ trip (55 ms) for a warm read, which must be fresh, and three for a write.
 | update a ref | 377 | 156 | 397 | 185 | 6 |
 | fork | 419 | 304 | 389 | 318 | 17 |
 
+The remaining writes, one request each through a balancer of 3 instances, on a repository of two commits and on redis (94,856 objects):
+
+| Endpoint | Small ms | Large ms |
+|---|---:|---:|
+| create | 164 | 175 |
+| configure | 246 | 243 |
+| restore a ref | 318 | 354 |
+| rename, which is four operations in sequence | 913 | 1,125 |
+| delete | 312 | 248 |
+
 The archive is the slowest single request. `git archive --format=tar.gz -1` of the same commit uses 830 ms of CPU, so I
 left it. A fork costs the same at both sizes.
 

@@ -76,5 +76,6 @@ pushes and none failed, 1,461 a second, p50 661 ms and p99 1,094 ms at R = 76 ms
 
 The check after the run did not finish. Its ref listing was right, but its fetch of about a dozen branches with 440 commits each was
 stopped after 3 minutes, in the comparison of trees. Most of the 5 million objects were in merged packs without a commit graph. The
-likely cause, not confirmed, is that their indexes exceed that cache, so that each batch evicts its own blocks and falls back to one
-read at a time. This is open.
+cache size decides it: after 22,000 pushes (`sustained --instances 8 --agents 300 --duration 40s`, no disk cache), the same fetch took
+2.4 s with 512 MiB of memory cache, and was stopped after 83 s with 16 MiB. Presumably each batch evicts its own index blocks and falls
+back to one read at a time. This is open; a fix has to bound a walk's working set, for instance by looking objects up one pack at a time.
