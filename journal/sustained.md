@@ -78,4 +78,9 @@ The check after the run did not finish. Its ref listing was right, but its fetch
 stopped after 3 minutes, in the comparison of trees. Most of the 5 million objects were in merged packs without a commit graph. The
 cache size decides it: after 22,000 pushes (`sustained --instances 8 --agents 300 --duration 40s`, no disk cache), the same fetch took
 2.4 s with 512 MiB of memory cache, and was stopped after 83 s with 16 MiB. Presumably each batch evicts its own index blocks and falls
-back to one read at a time. This is open; a fix has to bound a walk's working set, for instance by looking objects up one pack at a time.
+back to one read at a time.
+
+Part of that is read-ahead, which goes on evicting needed blocks. A request now stops reading ahead once it has loaded more that way
+than the cache holds. With 16 MiB and `--rates 400 --seed 5`, one run each side by side, the fetch fell from 27.3 to 10.9 s, and full
+clones of the `large` shape were unchanged (0.86 and 0.88 s). The five-minute run was not repeated. The rest is open: it needs a bound
+on a walk's working set, for instance by looking objects up one pack at a time.

@@ -124,7 +124,7 @@ func (a *Access) loadMisses() error {
 	if len(absent) > 0 && a.reader != nil && a.reader.readAhead != nil {
 		roundCount := a.reader.roundCount.Load()
 		defer a.reader.roundCount.CompareAndSwap(roundCount, roundCount+1)
-		spans = append(spans, a.reader.readAhead(absent, int(roundCount))...)
+		spans = append(spans, a.reader.planReadAhead(absent, int(roundCount))...)
 	}
 	StartLoads(a.ctx, spans...)
 	for _, miss := range awaited {

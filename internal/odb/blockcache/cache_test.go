@@ -226,3 +226,20 @@ func TestDiscardDropsLoadedBlocksAndKeepsSeededOnes(t *testing.T) {
 		require.Zero(t, f.requireRead(0, 1))
 	})
 }
+
+func TestReadAheadStopsOnceItExceedsTheCache(t *testing.T) {
+	const size, window = 2 * maxPinnedBytes, 4 * ChunkSize
+	runWithFile(t, size, Options{MemoryBytes: ChunkSize}, func(t *testing.T, f *fixture) {
+		reader := f.cache.NewReader(func(misses []Span, _ int) []Span {
+			return []Span{misses[0].File.GetSpan(misses[0].Offset, window)}
+		})
+		file := reader.OpenFile("key", f.checksums)
+		for offset := int64(0); offset < size; offset += window {
+			data, err := reader.NewAccess(t.Context()).Read(file.GetSpan(offset, 1))
+			require.NoError(t, err)
+			require.Equal(t, f.data[offset], data[0])
+		}
+		time.Sleep(time.Second)
+		require.Less(t, f.recorder.GetStats().BytesRead, int64(maxPinnedBytes+2*window))
+	})
+}

@@ -23,6 +23,8 @@ type Reader struct {
 	cache      *Cache
 	readAhead  ReadAheadFunc
 	roundCount atomic.Int64
+	// readAheadBytes is the total length of the spans that readAhead has added.
+	readAheadBytes atomic.Int64
 
 	mutex sync.Mutex
 	pins  []*atomic.Pointer[chunk] // oldest first
@@ -33,6 +35,21 @@ type Reader struct {
 // NewReader returns a Reader. readAhead may be nil.
 func (c *Cache) NewReader(readAhead ReadAheadFunc) *Reader {
 	return &Reader{cache: c, readAhead: readAhead}
+}
+
+// planReadAhead stops once the Reader has read ahead more than the cache and its
+// pins hold: from then on each added block would evict one that is still needed.
+func (r *Reader) planReadAhead(misses []Span, roundCount int) []Span {
+	if r.readAheadBytes.Load() > r.cache.memoryBytes+maxPinnedBytes {
+		return nil
+	}
+	spans := r.readAhead(misses, roundCount)
+	for _, span := range spans {
+		if !span.IsLoaded() {
+			r.readAheadBytes.Add(span.Length)
+		}
+	}
+	return spans
 }
 
 func (r *Reader) addPin(slot *atomic.Pointer[chunk], pinned *chunk) {
