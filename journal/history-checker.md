@@ -144,3 +144,5 @@ In 57,973 of the 1,000,000, a rejection enclosed a listing that justified it. No
 | A control that also drops a rejection which only *overlaps* the listing | 92 | 150 |
 
 The gap between groups, described above, is therefore still open, and neither change widened it.
+
+After that fix, on eeac2c3, a 20-minute run with 128 clients checked 689,027 operations and found no violation.

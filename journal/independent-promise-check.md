@@ -86,3 +86,6 @@ held**, and all 12 tampered copies were detected. The record had 9,689 operation
 and 41 with an unknown outcome. The faults included 26 SIGKILLs, 9 SIGTERMs, 9 pauses, 2 store restarts and 2 long outages.
 Of 256 `gc` runs, five failed on connections that the faults reset, and one reported that its repository did not exist.
 The items under "Not checked" remain unchecked.
+
+After one more change to the server, the same recorder and checker ran once on ede8424: 15,032 operations, all 12 verdicts
+passed, and all 12 tampered records were detected.
