@@ -5,8 +5,11 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -91,6 +94,39 @@ func TestRunningClusterIsMeasuredAndPlotted(t *testing.T) {
 	exitCode, _, stderr = runCommand(t, "single", "--shape", "tiny", "--urls", urls, "--token", "wrong")
 	assert.Equal(t, exitcode.Failure, exitCode)
 	assert.Contains(t, stderr, "HTTP status 401")
+}
+
+func TestGeneratorsShareOneWorkload(t *testing.T) {
+	e2e.SkipUnlessLong(t)
+	t.Parallel()
+	readyPath := filepath.Join(t.TempDir(), "ready.json")
+	require.NoError(t, e2e.StartCluster(t, devcluster.Options{InstanceCount: 3}).WriteFile(readyPath))
+	startAt := time.Now().Add(20 * time.Second).Format(time.RFC3339)
+	var generators sync.WaitGroup
+	for index, expected := range []struct{ pushCount, cloneCount int }{{4, 0}, {0, 10}, {0, 10}} {
+		generators.Go(func() {
+			t.Run(strconv.Itoa(index), func(t *testing.T) {
+				output := runTinyWorkload(t, "burst-clones --pushes 4 --spread 20ms --clones 20 --clone-window 200ms --clone-generators 2 --json",
+					"--generator", strconv.Itoa(index), "--start-at", startAt, "--ready-file", readyPath)
+				var results report.Report
+				require.NoError(t, json.Unmarshal([]byte(output), &results))
+				operationCount := 0
+				for _, operation := range results.Runs[0].Operations {
+					operationCount += operation.Count
+				}
+				assert.Equal(t, expected.pushCount, results.Runs[0].GetOperation("push").Count)
+				assert.Equal(t, expected.pushCount+expected.cloneCount, operationCount)
+			})
+		})
+	}
+	generators.Wait()
+}
+
+func TestLateGeneratorFails(t *testing.T) {
+	t.Parallel()
+	exitCode, _, stderr := runCommand(t, "single", "--shape", "tiny", "--start-at", "2020-01-01T00:00:00Z", "--binary", e2e.GetBinary(t))
+	assert.Equal(t, exitcode.Failure, exitCode)
+	assert.Contains(t, stderr, "after --start-at")
 }
 
 func TestBadOptionsAreRefused(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/balancer"
 	"github.com/veltrane/packlog/internal/devcluster"
+	"github.com/veltrane/packlog/internal/devcluster/frontend"
 	"github.com/veltrane/packlog/internal/devcluster/gateway"
 	"github.com/veltrane/packlog/internal/faultproxy"
 )
@@ -36,6 +37,21 @@ func (c *devStoreCommand) Run(ctx context.Context) error {
 		SecretKey:  devcluster.SecretKey,
 		HealthPath: devcluster.StoreHealthPath,
 	})
+}
+
+type devFrontendCommand struct {
+	Listen string     `required:"" placeholder:"ADDR" help:"Address of the S3 API."`
+	Shards []hostPort `arg:"" help:"Addresses of the stores, in the same order for every front end."`
+}
+
+func (c *devFrontendCommand) Run(ctx context.Context) error {
+	reduceGCFrequency()
+	server := &http.Server{Addr: c.Listen, Handler: frontend.New(formatAddresses(c.Shards)), ReadHeaderTimeout: time.Minute}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	if err := server.ListenAndServe(); ctx.Err() == nil {
+		return err
+	}
+	return nil
 }
 
 type devProxyCommand struct {
@@ -74,10 +90,14 @@ func (c *devBalancerCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	addresses := make([]string, len(c.Backends))
-	for index, backend := range c.Backends {
-		addresses[index] = string(backend)
-	}
-	balancer.Serve(ctx, listener, addresses)
+	balancer.Serve(ctx, listener, formatAddresses(c.Backends))
 	return nil
+}
+
+func formatAddresses(hostPorts []hostPort) []string {
+	addresses := make([]string, len(hostPorts))
+	for index, address := range hostPorts {
+		addresses[index] = string(address)
+	}
+	return addresses
 }

@@ -24,14 +24,20 @@ type agent struct {
 	previousID object.ID
 
 	mutex   sync.Mutex
-	history []pushRecord
+	history []*pushRecord
 }
 
 // pushRecord is one commit that an agent has started to push.
 type pushRecord struct {
 	commit *repogen.Commit
-	// acknowledgedAt is zero until the server has answered "ok".
+	// acknowledgedAt is zero until the server has answered "ok", or has listed the commit.
 	acknowledgedAt time.Time
+}
+
+func (r *pushRecord) acknowledge() {
+	if r.acknowledgedAt.IsZero() {
+		r.acknowledgedAt = time.Now()
+	}
 }
 
 // addAgent adds an agent that has no prepared push yet.
@@ -77,16 +83,21 @@ func (a *agent) push(ctx context.Context, client *gitclient.Client) error {
 func (a *agent) pushWith(ctx context.Context, send func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, a.fixture.timeout)
 	defer cancel()
-	a.mutex.Lock()
-	a.history = append(a.history, pushRecord{commit: a.next.Commit})
-	a.mutex.Unlock()
+	a.recordPushStart()
 	if err := send(ctx); err != nil {
 		return fmt.Errorf("%s: %w", a.branch, err)
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.history[len(a.history)-1].acknowledgedAt = time.Now()
+	a.history[len(a.history)-1].acknowledge()
 	return nil
+}
+
+// recordPushStart makes the prepared push a value that reads may see, whichever process sends it.
+func (a *agent) recordPushStart() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.history = append(a.history, &pushRecord{commit: a.next.Commit})
 }
 
 func (a *agent) getRequest() gitclient.PushRequest { return a.next.GetRequest(a.branch, a.previousID) }
@@ -105,6 +116,7 @@ func (a *agent) checkValue(id object.ID, startedAt time.Time) (*repogen.Commit, 
 	defer a.mutex.Unlock()
 	for _, record := range slices.Backward(a.history) {
 		if record.commit.ID == id {
+			record.acknowledge()
 			return record.commit, nil
 		}
 		if !record.acknowledgedAt.IsZero() && record.acknowledgedAt.Before(startedAt) {

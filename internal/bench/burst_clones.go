@@ -38,6 +38,7 @@ func planClones(random *rand.Rand, count int) []plannedClone {
 // BurstClones is the main job: a burst on cold instances, among thousands of clones.
 type BurstClones struct {
 	BurstOptions
+	GeneratorOptions
 	Spread      time.Duration `help:"Window over which the pushes arrive." default:"2s"`
 	BurstDelay  time.Duration `help:"Time from the start of the clones to the start of the pushes." default:"0s"`
 	Clones      int           `help:"Number of clones: 70% depth 1, 20% blobless and 10% full." default:"2000"`
@@ -47,6 +48,12 @@ type BurstClones struct {
 
 // Run runs the workload.
 func (w *BurstClones) Run(ctx context.Context, h *Harness) error {
+	if err := w.validate(h.options); err != nil {
+		return err
+	}
+	if w.Generator > 0 {
+		return w.runCloneGenerator(ctx, h)
+	}
 	if err := h.runOnEachTarget(ctx, defaultInstanceCount, w.runOnFixture); err != nil {
 		return err
 	}
@@ -63,6 +70,26 @@ func (w *BurstClones) runOnFixture(ctx context.Context, h *Harness, f *fixture) 
 	if err := h.resetInstances(ctx, f, "", w.Warm); err != nil {
 		return err
 	}
+	return w.measureLoad(ctx, h, f, sendPushes)
+}
+
+// runCloneGenerator makes a share of the clones while generator 0 pushes.
+func (w *BurstClones) runCloneGenerator(ctx context.Context, h *Harness) error {
+	f, err := h.openFixture(ctx)
+	if err != nil {
+		return err
+	}
+	agents, err := f.addAgents(ctx, w.Pushes)
+	if err != nil {
+		return err
+	}
+	for _, agent := range agents {
+		agent.recordPushStart()
+	}
+	return w.measureLoad(ctx, h, f, func(*recorder, time.Time) {})
+}
+
+func (w *BurstClones) measureLoad(ctx context.Context, h *Harness, f *fixture, sendPushes func(*recorder, time.Time)) error {
 	random := h.newRandom(cloneStream)
 	clones, arrivals := planClones(random, w.Clones), drawArrivals(random, w.Clones, w.CloneWindow)
 	label := fmt.Sprintf("%s among %d clones in %s", w.formatLabel(w.Spread), w.Clones, w.CloneWindow)
@@ -70,8 +97,9 @@ func (w *BurstClones) runOnFixture(ctx context.Context, h *Harness, f *fixture) 
 		var pushes sync.WaitGroup
 		pushes.Go(func() { sendPushes(results, results.startedAt.Add(w.BurstDelay)) })
 		runOpenLoop(ctx, results.startedAt, arrivals, func(index int, scheduledAt time.Time) {
-			clone := clones[index]
-			results.recordOperation(clone.kind.operation, scheduledAt, f.cloneAndSample(ctx, f.client, clone.kind, clone.isSample))
+			if clone := clones[index]; w.ownsClone(index) {
+				results.recordOperation(clone.kind.operation, scheduledAt, f.cloneAndSample(ctx, f.client, clone.kind, clone.isSample))
+			}
 		})
 		pushes.Wait()
 	})

@@ -71,6 +71,19 @@ func TestLostPushIsDetected(t *testing.T) {
 	assert.Equal(t, 1, run.FailureCount)
 }
 
+func TestListedPushMustStayVisible(t *testing.T) {
+	_, agent := newPeerFixture(t)
+	previousID := agent.next.ID
+	require.NoError(t, agent.preparePush())
+	agent.recordPushStart()
+	for _, id := range []object.ID{previousID, agent.next.ID} {
+		_, err := agent.checkValue(id, time.Now())
+		require.NoError(t, err)
+	}
+	_, err := agent.checkValue(previousID, time.Now().Add(time.Second))
+	require.ErrorContains(t, err, "was acknowledged")
+}
+
 func TestIncompletePackIsDetected(t *testing.T) {
 	f, _ := newPeerFixture(t)
 	require.NoError(t, f.cloneAndSample(t.Context(), f.client, bloblessClone, true))

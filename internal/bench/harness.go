@@ -32,6 +32,7 @@ type Options struct {
 	Peer        bool          `help:"Also run the workload on git http-backend."`
 	Maintenance bool          `help:"Also report the cost of the maintenance that follows the pushes."`
 	Timeout     time.Duration `help:"Timeout of each measured push or clone." default:"2m" positive:""`
+	StartAt     time.Time     `help:"Start the measured run at this RFC 3339 time, together with other processes." placeholder:"TIME"`
 
 	Cluster target.ClusterOptions `embed:"" group:"Cluster:"`
 }
@@ -54,10 +55,15 @@ type Harness struct {
 
 // NewHarness returns a harness that logs to progress. It starts nothing until a workload runs.
 func NewHarness(workload string, options Options, progress io.Writer) *Harness {
+	runID := rand.Uint32()
+	if !options.StartAt.IsZero() { // Processes with the same options share their data and repositories.
+		runID = uint32(options.StartAt.Unix()) + uint32(options.Seed)<<16
+		options.Seed = cmp.Or(options.Seed, uint64(runID))
+	}
 	options.Seed = cmp.Or(options.Seed, 1+rand.Uint64N(1e9))
 	return &Harness{
 		Report:  report.Report{Workload: workload, Seed: options.Seed, CoreCount: runtime.NumCPU()},
-		options: options, progress: progress, startedAt: time.Now(), runID: fmt.Sprintf("%08x", rand.Uint32()),
+		options: options, progress: progress, startedAt: time.Now(), runID: fmt.Sprintf("%08x", runID),
 	}
 }
 

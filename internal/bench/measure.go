@@ -80,7 +80,7 @@ func (h *Harness) measureRun(ctx context.Context, server target.Target, label st
 	}
 	h.logf("measuring %s", run.GetTitle())
 	runtime.GC() // The garbage of set-up must not be collected during the run.
-	before, err := server.ReadCounters(ctx)
+	before, err := h.prepareStart(ctx, server)
 	if err != nil {
 		return nil, err
 	}
@@ -105,6 +105,18 @@ func (h *Harness) measureRun(ctx context.Context, server target.Target, label st
 	}
 	h.Report.Runs = append(h.Report.Runs, run)
 	return run, nil
+}
+
+// prepareStart returns the initial counters of server, at the time when the run must start.
+func (h *Harness) prepareStart(ctx context.Context, server target.Target) (target.Counters, error) {
+	if err := h.waitForStart(ctx, counterLeadTime); err != nil {
+		return target.Counters{}, err
+	}
+	counters, err := server.ReadCounters(ctx)
+	if err != nil {
+		return counters, err
+	}
+	return counters, h.waitForStart(ctx, 0)
 }
 
 // runWithProgress runs work, and logs the result of formatProgress at intervals until it ends.

@@ -29,24 +29,30 @@ func (s Stats) GetMeanRoundTrip() time.Duration {
 	return s.RoundTripTotal / time.Duration(max(s.RoundTripCount, 1))
 }
 
+// Add returns the sum of the counts of two proxies.
+func (s Stats) Add(other Stats) Stats { return s.addMultiple(other, 1) }
+
 // Subtract returns the counts since earlier.
-func (s Stats) Subtract(earlier Stats) Stats {
+func (s Stats) Subtract(earlier Stats) Stats { return s.addMultiple(earlier, -1) }
+
+func (s Stats) addMultiple(other Stats, factor int64) Stats {
 	return Stats{
-		Requests:       subtractCounts(s.Requests, earlier.Requests),
-		Faults:         subtractCounts(s.Faults, earlier.Faults),
-		BytesRead:      s.BytesRead - earlier.BytesRead,
-		BytesWritten:   s.BytesWritten - earlier.BytesWritten,
-		RoundTripCount: s.RoundTripCount - earlier.RoundTripCount,
-		RoundTripTotal: s.RoundTripTotal - earlier.RoundTripTotal,
+		Requests:       addCounts(s.Requests, other.Requests, factor),
+		Faults:         addCounts(s.Faults, other.Faults, factor),
+		BytesRead:      s.BytesRead + factor*other.BytesRead,
+		BytesWritten:   s.BytesWritten + factor*other.BytesWritten,
+		RoundTripCount: s.RoundTripCount + factor*other.RoundTripCount,
+		RoundTripTotal: s.RoundTripTotal + time.Duration(factor*int64(other.RoundTripTotal)),
 	}
 }
 
-func subtractCounts[K comparable](later, earlier map[K]int64) map[K]int64 {
-	difference := make(map[K]int64, len(later))
-	for key, count := range later {
-		difference[key] = count - earlier[key]
+func addCounts[K comparable](counts, others map[K]int64, factor int64) map[K]int64 {
+	sums := make(map[K]int64, len(counts))
+	maps.Copy(sums, counts)
+	for key, count := range others {
+		sums[key] += factor * count
 	}
-	return difference
+	return sums
 }
 
 // TraceEntry describes one request.

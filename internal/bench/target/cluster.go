@@ -26,8 +26,11 @@ type ClusterOptions struct {
 	ReadyFile string   `help:"Use the running cluster that this ready file of 'packlog dev' describes." type:"existingfile" placeholder:"FILE"`
 	URLs      []string `help:"Use these running instances. Overrides the ready file's." name:"urls" placeholder:"URL"`
 	Token     string   `help:"Token with write scope for running instances." env:"PACKLOG_TOKEN"`
-	StatsURL  string   `help:"Statistics URL of the fault proxy of running instances." placeholder:"URL"`
+	StatsURLs []string `help:"Statistics URL of each fault proxy of running instances." name:"stats-url" placeholder:"URL"`
 }
+
+// IsRunning reports whether o selects a running cluster.
+func (o ClusterOptions) IsRunning() bool { return o.ReadyFile != "" || len(o.URLs) > 0 }
 
 // Cluster is a set of packlog instances on one store.
 type Cluster struct {
@@ -36,8 +39,8 @@ type Cluster struct {
 
 	options  ClusterOptions
 	external devcluster.Description
-	// proxy is nil if the store's fault proxy is unknown.
-	proxy          *faultproxy.Client
+	// proxies is empty if the store's fault proxies are unknown.
+	proxies        []*faultproxy.Client
 	endpoints      Endpoints
 	binary         string
 	buildDirectory string
@@ -48,7 +51,7 @@ type Cluster struct {
 func OpenCluster(ctx context.Context, options ClusterOptions, defaultInstanceCount int) (*Cluster, error) {
 	cluster := &Cluster{options: options, binary: options.Binary}
 	var err error
-	if options.ReadyFile != "" || len(options.URLs) > 0 {
+	if options.IsRunning() {
 		err = cluster.connect(ctx)
 	} else {
 		err = cluster.start(ctx, cmp.Or(options.Instances, defaultInstanceCount))
@@ -83,9 +86,9 @@ func (c *Cluster) start(ctx context.Context, instanceCount int) (err error) {
 	if err != nil {
 		return err
 	}
-	c.proxy = c.Processes.Proxy
+	c.proxies = []*faultproxy.Client{c.Processes.Proxy}
 	c.endpoints.Strategy = os.Getenv(strategyVariable)
-	return c.proxy.SetFaults(ctx, faultproxy.Faults{Latency: c.options.StoreLatency, Throttle: c.options.Throttle})
+	return c.Processes.Proxy.SetFaults(ctx, faultproxy.Faults{Latency: c.options.StoreLatency, Throttle: c.options.Throttle})
 }
 
 func (c *Cluster) connect(ctx context.Context) (err error) {
@@ -106,13 +109,23 @@ func (c *Cluster) connect(ctx context.Context) (err error) {
 		c.external.InstanceURLs = c.external.InstanceURLs[:count]
 	}
 	c.external.Token = cmp.Or(strings.TrimSpace(c.options.Token), c.external.Token)
-	if c.external.StoreStatsURL = cmp.Or(c.options.StatsURL, c.external.StoreStatsURL); c.external.StoreStatsURL != "" {
-		c.proxy = faultproxy.NewClient(c.external.StoreStatsURL)
-	}
+	c.connectProxies()
 	if len(c.external.Env) == 0 {
 		return nil
 	}
 	return c.findBinary(ctx)
+}
+
+func (c *Cluster) connectProxies() {
+	urls := c.options.StatsURLs
+	if len(urls) > 0 {
+		c.external.StoreStatsURL = urls[0]
+	} else if c.external.StoreStatsURL != "" {
+		urls = []string{c.external.StoreStatsURL}
+	}
+	for _, url := range urls {
+		c.proxies = append(c.proxies, faultproxy.NewClient(strings.TrimSpace(url)))
+	}
 }
 
 func (c *Cluster) setEndpoints() error {

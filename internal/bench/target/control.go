@@ -58,28 +58,28 @@ func (c *Cluster) RunWithFaults(ctx context.Context, change func(*faultproxy.Fau
 	if c.Processes == nil {
 		return ErrNotOwned
 	}
-	original, err := c.proxy.GetFaults(ctx)
+	original, err := c.Processes.Proxy.GetFaults(ctx)
 	if err != nil {
 		return err
 	}
 	changed := original
 	change(&changed)
-	if err := c.proxy.SetFaults(ctx, changed); err != nil {
+	if err := c.Processes.Proxy.SetFaults(ctx, changed); err != nil {
 		return err
 	}
-	return errors.Join(work(), c.proxy.SetFaults(context.WithoutCancel(ctx), original))
+	return errors.Join(work(), c.Processes.Proxy.SetFaults(context.WithoutCancel(ctx), original))
 }
 
 // TraceStore returns the store requests that completed while work ran.
 func (c *Cluster) TraceStore(ctx context.Context, work func() error) ([]faultproxy.TraceEntry, error) {
-	if c.proxy == nil {
-		return nil, errors.New("this workload traces the fault proxy; set --stats-url")
+	if len(c.proxies) != 1 {
+		return nil, errors.New("this workload traces the fault proxy; set --stats-url to one URL")
 	}
-	if err := c.proxy.StartTrace(ctx); err != nil {
+	if err := c.proxies[0].StartTrace(ctx); err != nil {
 		return nil, err
 	}
 	workErr := work()
-	trace, err := c.proxy.StopTrace(ctx)
+	trace, err := c.proxies[0].StopTrace(ctx)
 	return trace, errors.Join(workErr, err)
 }
 

@@ -19,12 +19,12 @@ func (c *Cluster) ReadCounters(ctx context.Context) (Counters, error) {
 	counters := Counters{MachineCPUSeconds: getMachineCPUSeconds(), CPUSeconds: map[string]map[string]float64{
 		ComponentServer: {}, ComponentGenerator: getGeneratorCPUSeconds(),
 	}}
-	if c.proxy != nil {
-		stats, err := c.proxy.GetStats(ctx)
+	if len(c.proxies) > 0 {
+		stats, err := c.sumProxyStats(ctx)
 		if err != nil {
 			return Counters{}, err
 		}
-		faults, err := c.proxy.GetFaults(ctx)
+		faults, err := c.proxies[0].GetFaults(ctx)
 		if err != nil {
 			return Counters{}, err
 		}
@@ -43,6 +43,18 @@ func (c *Cluster) ReadCounters(ctx context.Context) (Counters, error) {
 		}
 	}
 	return counters, nil
+}
+
+func (c *Cluster) sumProxyStats(ctx context.Context) (faultproxy.Stats, error) {
+	var total faultproxy.Stats
+	for _, proxy := range c.proxies {
+		stats, err := proxy.GetStats(ctx)
+		if err != nil {
+			return total, err
+		}
+		total = total.Add(stats)
+	}
+	return total, nil
 }
 
 func getMeanLatency(faults faultproxy.Faults) time.Duration {
