@@ -5,7 +5,7 @@ import "slices"
 // Replace swaps Inputs for Operation.Pack, which holds all their objects.
 type Replace struct {
 	// Inputs holds the keys of packs that must be live and not condemned.
-	Inputs []string `cbor:"1,keyasint"`
+	Inputs KeyList `cbor:"1,keyasint"`
 }
 
 func (r *Replace) judge(state *State, operation *Operation) Verdict {
@@ -47,7 +47,7 @@ func (f *Fence) apply(state *State) {
 // Inputs that are still live become condemned. Without Inputs, it records only
 // that pruning found nothing to drop.
 type Condemn struct {
-	Inputs []string `cbor:"1,keyasint,omitempty"`
+	Inputs KeyList `cbor:"1,keyasint,omitempty"`
 	// PrunedThroughSlot is the last slot whose discarded ref values are not kept.
 	PrunedThroughSlot uint64 `cbor:"2,keyasint,omitempty"`
 }
@@ -88,7 +88,7 @@ func (s *State) recordDiscard() {
 // what refs and uncondemned packs needed from them at Operation.ValidatedAt.
 type Retire struct {
 	// Inputs holds the keys of the condemned packs, so that the log shows when each was retired.
-	Inputs []string `cbor:"1,keyasint,omitempty"`
+	Inputs KeyList `cbor:"1,keyasint,omitempty"`
 }
 
 func (*Retire) judge(state *State, operation *Operation) Verdict {

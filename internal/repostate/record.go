@@ -26,7 +26,7 @@ type Stamp struct {
 type Record struct {
 	Slot      uint64 `cbor:"1,keyasint"`
 	Stamp     `cbor:"2,keyasint"`
-	Decisions []Decision `cbor:"3,keyasint"`
+	Decisions DecisionList `cbor:"3,keyasint"`
 	// IntervalMilliseconds, unless 0, is how long the writer waits before it writes the next slot. No rule reads it.
 	IntervalMilliseconds uint16 `cbor:"4,keyasint,omitempty"`
 }
