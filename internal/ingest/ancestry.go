@@ -17,12 +17,12 @@ const visitsPerInput = 4
 type ancestryProver struct {
 	// parents describes the pushed commits.
 	parents         map[object.ID][]object.ID
-	objects         *odb.Snapshot
+	getObjects      func() *odb.Snapshot
 	remainingVisits int
 }
 
-func newAncestryProver(parents map[object.ID][]object.ID, objects *odb.Snapshot, updateCount int) *ancestryProver {
-	return &ancestryProver{parents: parents, objects: objects, remainingVisits: visitsPerInput * (len(parents) + updateCount)}
+func newAncestryProver(parents map[object.ID][]object.ID, getObjects func() *odb.Snapshot, updateCount int) *ancestryProver {
+	return &ancestryProver{parents: parents, getObjects: getObjects, remainingVisits: visitsPerInput * (len(parents) + updateCount)}
 }
 
 // searchPush looks for a path from newID to oldID through the pushed commits
@@ -40,11 +40,11 @@ func (p *ancestryProver) searchHistory(ctx context.Context, oldID, newID object.
 	if isFound {
 		return repostate.FastForward, nil
 	}
-	infos, err := p.objects.Lookup(ctx, []object.ID{oldID})
+	infos, err := p.getObjects().Lookup(ctx, []object.ID{oldID})
 	if err != nil || infos[0].Type != object.TypeCommit {
 		return repostate.Forced, err
 	}
-	if isFound, err = revwalk.NewWalker(p.objects).IsAncestor(ctx, oldID, boundary...); isFound {
+	if isFound, err = revwalk.NewWalker(p.getObjects()).IsAncestor(ctx, oldID, boundary...); isFound {
 		return repostate.FastForward, nil
 	}
 	return repostate.Forced, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/odb"
@@ -16,7 +17,8 @@ import (
 // reads each, while a merged pack costs its index. See journal/sustained.md.
 type objectReader struct {
 	repo *repository.Repository
-	live *odb.Snapshot
+	// getLive opens the live packs on its first call, which costs time per pack.
+	getLive func() *odb.Snapshot
 	// recent is nil if there is no such pack, or once one is found unreadable.
 	recent *repository.RecentPacks
 	// isRecent holds the IDs that lookUp found in recent.
@@ -24,7 +26,8 @@ type objectReader struct {
 }
 
 func newObjectReader(repo *repository.Repository, state *repostate.State, refName string) *objectReader {
-	return &objectReader{repo: repo, live: repo.OpenObjects(state), recent: repo.OpenRecentPacks(state, refName), isRecent: map[object.ID]bool{}}
+	getLive := sync.OnceValue(func() *odb.Snapshot { return repo.OpenObjects(state) })
+	return &objectReader{repo: repo, getLive: getLive, recent: repo.OpenRecentPacks(state, refName), isRecent: map[object.ID]bool{}}
 }
 
 // getBaseSnapshot returns the snapshot whose first pack is worth reading ahead.
@@ -32,13 +35,13 @@ func (r *objectReader) getBaseSnapshot() *odb.Snapshot {
 	if r.recent != nil && r.recent.HasBase {
 		return r.recent.Snapshot
 	}
-	return r.live
+	return r.getLive()
 }
 
 // lookUp returns one Info for each of ids.
 func (r *objectReader) lookUp(ctx context.Context, ids []object.ID) ([]odb.Info, error) {
 	if r.recent == nil {
-		return r.live.Lookup(ctx, ids)
+		return r.getLive().Lookup(ctx, ids)
 	}
 	infos, err := r.recent.Lookup(ctx, ids)
 	if r.discardUnreadablePacks(err) {
@@ -54,7 +57,10 @@ func (r *objectReader) lookUp(ctx context.Context, ids []object.ID) ([]odb.Info,
 			r.isRecent[id] = true
 		}
 	}
-	otherInfos, err := r.live.Lookup(ctx, otherIDs)
+	if len(otherIDs) == 0 {
+		return infos, nil
+	}
+	otherInfos, err := r.getLive().Lookup(ctx, otherIDs)
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +78,11 @@ func (r *objectReader) prefetch(ctx context.Context, ids []object.ID) error {
 			return err
 		}
 	}
-	return r.live.Prefetch(ctx, slices.DeleteFunc(slices.Clone(ids), func(id object.ID) bool { return r.isRecent[id] }))
+	otherIDs := slices.DeleteFunc(slices.Clone(ids), func(id object.ID) bool { return r.isRecent[id] })
+	if len(otherIDs) == 0 {
+		return nil
+	}
+	return r.getLive().Prefetch(ctx, otherIDs)
 }
 
 func (r *objectReader) readObject(ctx context.Context, id object.ID) (object.Type, []byte, error) {
@@ -81,7 +91,7 @@ func (r *objectReader) readObject(ctx context.Context, id object.ID) (object.Typ
 			return objectType, content, err
 		}
 	}
-	return r.live.ReadObject(ctx, id)
+	return r.getLive().ReadObject(ctx, id)
 }
 
 // discardUnreadablePacks reports whether err means that a recent pack is deleted or damaged, and then stops their use.

@@ -140,7 +140,7 @@ func (t *transaction) submit(ctx context.Context) (repolog.Result, error) {
 	operation.Pack = descriptor
 	result, err := t.repo.Log.Submit(ctx, operation, stored)
 	if err == nil && result.Verdict.IsAccepted() && result.Pack != nil {
-		t.view.objects.live.Seed(result.Pack, stored)
+		t.repo.SeedCache(result.Pack, stored)
 	}
 	return result, err
 }

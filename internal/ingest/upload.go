@@ -24,7 +24,7 @@ func (t *transaction) prepareUpload(ctx context.Context, condemned []object.ID) 
 
 // extendPack returns a pack of the received entries and of the stored objects ids, which may repeat.
 func (t *transaction) extendPack(ctx context.Context, ids []object.ID) (*spooledPack, error) {
-	plan, err := t.view.objects.live.PlanObjects(ctx, ids)
+	plan, err := t.view.objects.getLive().PlanObjects(ctx, ids)
 	if err != nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"sync/atomic"
 
@@ -40,9 +39,6 @@ func (c *Cache) newSnapshot(initial *view, refresh RefreshFunc) *Snapshot {
 	snapshot.current.Store(initial)
 	return snapshot
 }
-
-// Seed calls Seed on the snapshot's Cache.
-func (s *Snapshot) Seed(seeded *repostate.Pack, source io.ReaderAt) { s.cache.Seed(seeded, source) }
 
 // GetFormat returns the repository's object format.
 func (s *Snapshot) GetFormat() object.Format { return s.current.Load().packs.format }

@@ -30,8 +30,7 @@ type Log struct {
 	// unapplied holds the records that arrived before their predecessors.
 	unapplied     map[uint64]*repostate.Record
 	announcements map[repostate.UploadID]*announcement
-	// recentPushes is ordered oldest first.
-	recentPushes []recentPush
+	recentPushes  recentPushes
 	// nextRound is the sync round that has not sent a request yet, and runningRound the newest one in flight.
 	nextRound        *syncRound
 	runningRound     *syncRound
@@ -164,7 +163,7 @@ func (l *Log) applyRecordsAndUnlock() {
 		delete(l.unapplied, record.Slot)
 		state := previous.Apply(record)
 		l.setStateLocked(state, time.Duration(record.IntervalMilliseconds)*time.Millisecond)
-		l.addRecentPushesLocked(record)
+		l.recentPushes.addRecord(record)
 		l.deliverVerdictsLocked(previous, record, state)
 		if record.WriterID == l.writerID {
 			followUps = append(followUps, func() { l.handleSlotWon(record, state) })

@@ -13,58 +13,78 @@ const (
 	maxRecentPushCount = 16 << 10
 	// maxRecentPushAge is well below the default grace period, so the packs are still stored.
 	maxRecentPushAge = 10 * time.Minute
-	// maxRecentPackCount bounds the result of ListRecentPacks.
+	// maxRecentPackCount is the number of packs at which ListRecentPacks stops searching.
 	maxRecentPackCount = 32
 )
 
 var refNameSeed = maphash.MakeSeed()
 
-// recentPush is an accepted push that carried a pack.
-type recentPush struct {
-	// refHash is the hash of the name of the first updated ref.
-	refHash uint64
-	slot    uint64
-	time    repostate.Timestamp
-	pack    *repostate.Pack
+// recentSlot holds the accepted pushes of one slot that carried a pack. It is immutable.
+type recentSlot struct {
+	slot uint64
+	time repostate.Timestamp
+	// refHashes holds, for each of packs, the hash of the name of the first updated ref.
+	refHashes []uint32
+	packs     []*repostate.Pack
 }
 
-// addRecentPushesLocked only appends and reslices, so readers may scan an earlier slice without the mutex.
-func (l *Log) addRecentPushesLocked(record *repostate.Record) {
+// recentPushes is only appended to and resliced, so readers may scan an earlier copy without the mutex.
+type recentPushes struct {
+	// slots is ordered oldest first.
+	slots     []recentSlot
+	pushCount int
+}
+
+func hashRefName(name string) uint32 { return uint32(maphash.String(refNameSeed, name)) }
+
+func newRecentSlot(record *repostate.Record) recentSlot {
+	recent := recentSlot{
+		slot: record.Slot, time: record.Time,
+		refHashes: make([]uint32, 0, len(record.Decisions)), packs: make([]*repostate.Pack, 0, len(record.Decisions)),
+	}
 	for _, decision := range record.Decisions {
 		operation := decision.Operation
 		if decision.Verdict.IsAccepted() && operation.Pack != nil && operation.Push != nil && len(operation.Push.Updates) > 0 {
-			refHash := maphash.String(refNameSeed, operation.Push.Updates[0].Name)
-			l.recentPushes = append(l.recentPushes, recentPush{refHash, record.Slot, record.Time, operation.Pack})
+			recent.refHashes = append(recent.refHashes, hashRefName(operation.Push.Updates[0].Name))
+			recent.packs = append(recent.packs, operation.Pack)
 		}
 	}
-	for len(l.recentPushes) > maxRecentPushCount ||
-		len(l.recentPushes) > 0 && record.Time.ToTime().Sub(l.recentPushes[0].time.ToTime()) > maxRecentPushAge {
-		l.recentPushes = l.recentPushes[1:]
+	return recent
+}
+
+func (r *recentPushes) addRecord(record *repostate.Record) {
+	if added := newRecentSlot(record); len(added.packs) > 0 {
+		r.slots, r.pushCount = append(r.slots, added), r.pushCount+len(added.packs)
+	}
+	for r.pushCount > maxRecentPushCount || len(r.slots) > 0 && record.Time.ToTime().Sub(r.slots[0].time.ToTime()) > maxRecentPushAge {
+		r.slots, r.pushCount = r.slots[1:], r.pushCount-len(r.slots[0].packs)
 	}
 }
 
 // ListRecentPacks returns, newest first, the packs of the last pushes to
-// refName that this Log has applied. They may have been replaced or deleted,
-// but all their objects are in uncondemned live packs of state: a replacement
+// refName that this Log has applied, and rarely another ref's. They may have been replaced or
+// deleted, but all their objects are in uncondemned live packs of state: a replacement
 // keeps every object, and whatever drops objects raises the validation floor.
 func (l *Log) ListRecentPacks(state *repostate.State, refName string) []*repostate.Pack {
-	refHash := maphash.String(refNameSeed, refName)
+	refHash := hashRefName(refName)
 	var packs []*repostate.Pack
-	for _, push := range slices.Backward(l.getRecentPushes()) {
-		if push.slot <= state.ValidationFloor || len(packs) == maxRecentPackCount {
+	for _, recent := range slices.Backward(l.getRecentPushes().slots) {
+		if recent.slot <= state.ValidationFloor || len(packs) >= maxRecentPackCount {
 			break
 		}
-		if push.refHash == refHash && push.slot <= state.Slot {
-			packs = append(packs, push.pack)
+		for index, hash := range slices.Backward(recent.refHashes) {
+			if hash == refHash && recent.slot <= state.Slot {
+				packs = append(packs, recent.packs[index])
+			}
 		}
 	}
 	return packs
 }
 
 // CountRecentPushes returns the number of pushes that ListRecentPacks searches.
-func (l *Log) CountRecentPushes() int { return len(l.getRecentPushes()) }
+func (l *Log) CountRecentPushes() int { return l.getRecentPushes().pushCount }
 
-func (l *Log) getRecentPushes() []recentPush {
+func (l *Log) getRecentPushes() recentPushes {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.recentPushes

@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"io"
 	"slices"
 	"time"
 
@@ -27,22 +28,23 @@ type basePack struct {
 // to. They may have been replaced, so a read may fail with odb.ErrPackMissing.
 type RecentPacks struct {
 	*odb.Snapshot
-	// HasBase reports that they include an optimized pack that a repack has replaced.
+	// HasBase reports that they include an optimized pack.
 	HasBase bool
 	uploads []*repostate.Pack
 }
 
 // OpenRecentPacks returns the small packs of the last pushes to refName and the
-// replaced base, or nil if there are none. All their objects are in uncondemned
-// live packs of state. See journal/sustained.md.
+// base, or nil if that leaves only a live base. All their objects are in
+// uncondemned live packs of state. See journal/sustained.md.
 func (r *Repository) OpenRecentPacks(state *repostate.State, refName string) *RecentPacks {
 	uploads := slices.DeleteFunc(r.Log.ListRecentPacks(state, refName), func(pack *repostate.Pack) bool { return !odb.IsSmall(pack) })
-	packs, base := uploads, r.findReplacedBase(state)
+	base, isReplaced := r.findBase(state)
+	if len(uploads) == 0 && !isReplaced {
+		return nil
+	}
+	packs := uploads
 	if base != nil {
 		packs = append(packs, base)
-	}
-	if len(packs) == 0 {
-		return nil
 	}
 	recentState := &repostate.State{Metadata: repostate.Metadata{Settings: state.Settings, Packs: packs}}
 	return &RecentPacks{Snapshot: r.objects.OpenSnapshot(recentState, nil), HasBase: base != nil, uploads: uploads}
@@ -56,25 +58,31 @@ func (r *Repository) ReleaseRecentPacks(recent *RecentPacks) {
 	}
 }
 
+// SeedCache caches a pack that this process has just stored from source.
+func (r *Repository) SeedCache(pack *repostate.Pack, source io.ReaderAt) {
+	r.objects.Seed(pack, source)
+}
+
 // DiscardCachedPacks frees the memory that reads of packs have used.
 func (r *Repository) DiscardCachedPacks(packs []*repostate.Pack) { r.objects.Discard(packs) }
 
 // DiscardReplacedBase makes later pushes read the live optimized pack.
 func (r *Repository) DiscardReplacedBase() { r.knownBase.Store(nil) }
 
-// findReplacedBase returns the known base if state no longer has it. Otherwise
+// findBase returns the known base even if state no longer has it. Otherwise
 // every instance would load the index of each repack's output at the same moment.
-func (r *Repository) findReplacedBase(state *repostate.State) *repostate.Pack {
+func (r *Repository) findBase(state *repostate.State) (base *repostate.Pack, isReplaced bool) {
 	known := r.knownBase.Load()
 	if known != nil && known.slot > state.Slot {
-		return nil
+		return nil, false
 	}
 	if known != nil && known.slot >= state.ValidationFloor && time.Since(known.liveAt) < maxBaseAge &&
 		!slices.ContainsFunc(state.Packs, func(pack *repostate.Pack) bool { return pack.Slot == known.pack.Slot && pack.Key == known.pack.Key }) {
-		return known.pack
+		return known.pack, true
 	}
 	if index := slices.IndexFunc(state.Packs, odb.HasGraph); index >= 0 && !state.Packs[index].Condemned {
-		r.knownBase.Store(&basePack{pack: state.Packs[index], slot: state.Slot, liveAt: time.Now()})
+		base = state.Packs[index]
+		r.knownBase.Store(&basePack{pack: base, slot: state.Slot, liveAt: time.Now()})
 	}
-	return nil
+	return base, false
 }

@@ -165,7 +165,10 @@ func (p *Push) apply(state *State) {
 
 // chooseHead returns Head if it exists, or else the best existing branch.
 func (s *State) chooseHead() string {
-	for _, name := range append([]string{s.Head}, conventionalHeads...) {
+	if _, exists := s.Refs.Get(s.Head); exists {
+		return s.Head
+	}
+	for _, name := range conventionalHeads {
 		if _, exists := s.Refs.Get(name); exists {
 			return name
 		}
