@@ -8,13 +8,17 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/versity/versitygw/auth"
+	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/backend/meta"
 	"github.com/versity/versitygw/backend/posix"
-	"github.com/versity/versitygw/embedgw"
+	"github.com/versity/versitygw/s3api"
+	"github.com/versity/versitygw/s3api/middlewares"
 )
 
 const (
 	maxConnections = 100_000
+	maxPartCount   = 10_000
 	// ioBufferSize replaces a default of 1 MiB that is allocated per request.
 	ioBufferSize = 64 << 10
 )
@@ -32,24 +36,35 @@ func Serve(ctx context.Context, options Options) error {
 	if err := (meta.XattrMeta{}).Test(directory); err != nil {
 		return fmt.Errorf("store directory %s needs a file system with extended attributes: %w", directory, err)
 	}
-	backend, err := posix.New(directory, meta.XattrMeta{}, posix.PosixOpts{IOBufferSize: ioBufferSize})
+	files, err := posix.New(directory, meta.XattrMeta{}, posix.PosixOpts{IOBufferSize: ioBufferSize})
 	if err != nil {
 		return fmt.Errorf("open store directory %s: %w", directory, err)
 	}
-	err = embedgw.RunVersityGW(ctx, statListingBackend{backend}, &embedgw.Config{
-		RootUserAccess:    options.AccessKey,
-		RootUserSecret:    options.SecretKey,
-		Region:            options.Region,
-		Ports:             []string{options.Listen},
-		MaxConnections:    maxConnections,
-		MaxRequests:       maxConnections,
-		MultipartMaxParts: 10_000,
-		HealthPath:        options.HealthPath,
-		KeepAlive:         true,
-		Quiet:             true,
-	})
-	if ctx.Err() != nil {
+	server, err := newServer(statListingBackend{files}, options)
+	if err != nil {
+		return err
+	}
+	stopped := make(chan error, 1)
+	go func() { stopped <- server.ServeMultiPort([]string{options.Listen}) }()
+	select {
+	case err := <-stopped:
+		return err
+	case <-ctx.Done():
+		_ = server.ShutDown() // Its only error is a timeout of the requests in flight.
 		return nil
 	}
-	return err
+}
+
+// newServer does not use versitygw's package embedgw, which would link the IAM,
+// LDAP and Vault clients into every instance. See journal/server-runtime.md.
+func newServer(store backend.Backend, options Options) (*s3api.S3ApiServer, error) {
+	root := middlewares.RootUserConfig{Access: options.AccessKey, Secret: options.SecretKey}
+	accounts := auth.NewIAMServiceSingle(auth.Account{Access: root.Access, Secret: root.Secret, Role: auth.RoleAdmin})
+	return s3api.New(store, root, options.Region, accounts, nil, nil, nil, nil,
+		s3api.WithConcurrencyLimiter(maxConnections, maxConnections),
+		s3api.WithMpMaxParts(maxPartCount),
+		s3api.WithHealth(options.HealthPath),
+		s3api.WithKeepAlive(),
+		s3api.WithQuiet(),
+	)
 }
