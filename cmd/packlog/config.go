@@ -35,9 +35,9 @@ func assignEnvironmentVariables(parser *kong.Kong) error {
 	return nil
 }
 
-// BeforeResolve is a kong hook that supplies flag values from the file that
+// addConfigResolver supplies flag values from the file that
 // --config names, below the command line and the environment in precedence.
-func (c *commandLine) BeforeResolve(command *kong.Context) error {
+func addConfigResolver(command *kong.Context) error {
 	index := slices.IndexFunc(command.Flags(), func(flag *kong.Flag) bool { return flag.Name == "config" })
 	path, _ := command.FlagValue(command.Flags()[index]).(string)
 	if path == "" {

@@ -26,7 +26,7 @@ type devStoreCommand struct {
 	Data   string `required:"" placeholder:"DIR" help:"Directory that holds the bucket."`
 }
 
-func (c *devStoreCommand) Run(ctx context.Context) error {
+func (c *devStoreCommand) Run(ctx context.Context, _ *console) error {
 	reduceGCFrequency()
 	return gateway.Serve(ctx, gateway.Options{
 		Directory:  c.Data,
@@ -44,7 +44,7 @@ type devFrontendCommand struct {
 	Shards []hostPort `arg:"" help:"Addresses of the stores, in the same order for every front end."`
 }
 
-func (c *devFrontendCommand) Run(ctx context.Context) error {
+func (c *devFrontendCommand) Run(ctx context.Context, _ *console) error {
 	reduceGCFrequency()
 	server := &http.Server{Addr: c.Listen, Handler: frontend.New(formatAddresses(c.Shards)), ReadHeaderTimeout: time.Minute}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
@@ -61,7 +61,7 @@ type devProxyCommand struct {
 	StoreLatency  faultproxy.DurationRange `default:"0" help:"Initial latency of each request."`
 }
 
-func (c *devProxyCommand) Run(ctx context.Context) error {
+func (c *devProxyCommand) Run(ctx context.Context, _ *console) error {
 	reduceGCFrequency()
 	listener, err := net.Listen("tcp", c.Listen)
 	if err != nil {
@@ -84,7 +84,7 @@ type devBalancerCommand struct {
 	Backends []hostPort `arg:"" help:"Addresses of the instances."`
 }
 
-func (c *devBalancerCommand) Run(ctx context.Context) error {
+func (c *devBalancerCommand) Run(ctx context.Context, _ *console) error {
 	reduceGCFrequency()
 	listener, err := net.Listen("tcp", c.Listen)
 	if err != nil {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 
@@ -25,7 +26,7 @@ func (*keyGenerateCommand) Help() string {
 	packlog token create --signing-key token.key --scope write`
 }
 
-func (c *keyGenerateCommand) Run(output *console) error {
+func (c *keyGenerateCommand) Run(_ context.Context, output *console) error {
 	verificationKeyPath := c.File + ".pub"
 	if _, err := auth.GenerateKeyFiles(c.File, verificationKeyPath); errors.Is(err, fs.ErrExist) {
 		return withExitCode(exitcode.Conflict, err)

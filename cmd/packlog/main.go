@@ -9,17 +9,13 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/alecthomas/kong"
-
 	"github.com/veltrane/packlog/internal/exitcode"
-	"github.com/veltrane/packlog/internal/reponame"
 )
 
-// commandLine is the grammar of the program. A command's Run method may take a
-// context.Context, which SIGINT and SIGTERM cancel, and a *console.
+// commandLine is the grammar of the program.
 type commandLine struct {
-	Config  string           `type:"path" help:"TOML file with flag names as keys. Flags override variables, which override the file." placeholder:"FILE"`
-	Version kong.VersionFlag `help:"Print the version and exit."`
+	Config  string `type:"path" help:"TOML file with flag names as keys. Flags override variables, which override the file." placeholder:"FILE"`
+	Version bool   `help:"Print the version and exit."`
 
 	Serve  serveCommand  `cmd:"" help:"Run one server instance."`
 	Repo   repoCommand   `cmd:"" help:"Create, fork, rename, protect, delete and restore repositories."`
@@ -50,30 +46,13 @@ func main() {
 
 // run executes one command and returns the exit code.
 func run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
-	parser := kong.Must(&commandLine{},
-		kong.Name("packlog"),
-		kong.Description(description),
-		kong.Vars{"version": "packlog " + getVersion()},
-		kong.Writers(stdout, stderr),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 120}),
-		kong.PostBuild(assignEnvironmentVariables),
-		withParser("duration", parseDuration),
-		withParser("repository name", reponame.Parse),
-		kong.BindTo(ctx, (*context.Context)(nil)),
-		kong.Bind(&console{Stdout: stdout, Stderr: stderr}),
-	)
-	if len(arguments) == 0 {
-		arguments = []string{"--help"}
-	}
-	command, err := parser.Parse(arguments)
-	if err == nil {
-		err = checkPositiveFlags(command)
-	}
+	output := &console{Stdout: stdout, Stderr: stderr}
+	selected, err := parseCommand(newParser(output), arguments)
 	if err != nil {
 		_, _ = fmt.Fprintf(stderr, "packlog: %v\nRun 'packlog [COMMAND] --help' for usage.\n", err)
 		return exitcode.Usage
 	}
-	if err := command.Run(); err != nil {
+	if err := selected.Run(ctx, output); err != nil {
 		_, _ = fmt.Fprintf(stderr, "packlog: %v\n", err)
 		return getExitCode(err)
 	}

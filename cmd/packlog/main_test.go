@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -165,5 +166,31 @@ func TestEveryFlagOfServeIsDocumented(t *testing.T) {
 		if !strings.Contains(string(page), row) {
 			t.Errorf("docs/configuration.md has no row %s", row)
 		}
+	}
+}
+
+func TestHelpAndVersionNeedNoRequiredFlag(t *testing.T) {
+	for line, expected := range map[string]string{
+		"": "Usage: packlog <command>", "serve --help": "--memory-cache-size", "repo -h": "repo fork", "--version": "packlog ",
+	} {
+		exitCode, stdout, _ := runCommandLine(t, line)
+		assert.Equal(t, exitcode.Success, exitCode, line)
+		assert.Contains(t, stdout, expected, line)
+	}
+}
+
+func TestEveryLeafIsACommand(t *testing.T) {
+	for _, leaf := range newParser(&console{}).Model.Leaves(false) {
+		assert.Implements(t, (*command)(nil), leaf.Target.Addr().Interface(), leaf.Path())
+	}
+}
+
+// One reachable call of reflect's Method or MethodByName disables the pruning of methods.
+func TestLinkerPrunesUnusedMethods(t *testing.T) {
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", os.DevNull, "-ldflags=-dumpdep", ".").CombinedOutput()
+	require.NoError(t, err)
+	require.Contains(t, string(output), "main.parseCommand")
+	for dependency := range strings.Lines(string(output)) {
+		require.NotContains(t, dependency, "<ReflectMethod>")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
@@ -51,6 +52,9 @@ Examples:
 }
 
 func (c *serveCommand) Run(ctx context.Context, output *console) error {
+	if !c.Pprof {
+		runtime.MemProfileRate = 0 // The profile's table takes 2 MiB, and is never freed.
+	}
 	loaded, err := c.loadCredentials()
 	if err = errors.Join(err, c.checkPeriods()); err != nil {
 		return withExitCode(exitcode.Usage, err)

@@ -78,6 +78,9 @@ func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger) (*i
 		Admit:               c.newQueue(running, "fetch", c.MaxFetchesPerCore*runtime.GOMAXPROCS(0)).Acquire,
 		OnResultCacheLookup: running.metrics.ObserveResultCacheLookup,
 	})
+	running.metrics.AddMetadataCache("state", running.repositories.GetByteCount)
+	running.metrics.AddMetadataCache("advertisement", advertisements.GetSize)
+	running.metrics.AddMetadataCache("fetch_result", running.uploadPack.GetResultCacheSize)
 	return running, nil
 }
 

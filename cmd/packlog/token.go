@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"strings"
 	"time"
 
@@ -29,7 +30,7 @@ func (*tokenCreateCommand) Help() string {
 	packlog token create --repository acme/app --scope write --subject agent-7 --ref 'refs/heads/agent-7/*'`
 }
 
-func (c *tokenCreateCommand) Run(output *console) error {
+func (c *tokenCreateCommand) Run(_ context.Context, output *console) error {
 	key, err := auth.LoadSigningKey(c.SigningKey)
 	if err != nil {
 		return withExitCode(exitcode.Usage, err)

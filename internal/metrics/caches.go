@@ -25,6 +25,11 @@ func (m *Metrics) AddCaches(objects *odb.Cache, repositories *repository.Manager
 	m.addGauge("open_repositories", "Repositories whose state is in memory.", nil, func() int64 { return int64(repositories.Len()) })
 }
 
+// AddMetadataCache reports the size of a cache other than that of pack data.
+func (m *Metrics) AddMetadataCache(name string, getByteCount func() int64) {
+	m.addGauge("metadata_cache_bytes", "Size of the caches other than that of pack data.", prometheus.Labels{"cache": name}, getByteCount)
+}
+
 // ObserveResultCacheLookup counts one lookup of a pack that identical fetches share.
 func (m *Metrics) ObserveResultCacheLookup(isHit bool) {
 	if isHit {

@@ -2,6 +2,8 @@ package repository
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,99 +13,132 @@ import (
 )
 
 const (
-	defaultIdleTimeout = 4 * time.Minute
 	defaultMemoryLimit = 128 << 20
-	// sizeCheckInterval is the number of repositories added between two checks of the memory limit.
-	sizeCheckInterval = 16
+	// maxRepositoryCount bounds the cost of a trim, and the memory of many small repositories.
+	maxRepositoryCount = 4096
+	// trimsPerIdleTimeout gives one trim a second by default.
+	trimsPerIdleTimeout = 120
 )
 
 // Options configures a Manager. Zero values select the defaults.
 type Options struct {
-	// IdleTimeout is the longest time that an unused repository stays in memory.
+	// IdleTimeout is the time that an unused repository stays in memory.
 	IdleTimeout time.Duration
 	// MemoryLimit bounds the estimated bytes of the cached states.
 	MemoryLimit int64
 }
 
 // Manager gives concurrent requests for a repository the same Log, so that
-// they share state, syncs and slots. It evicts by generations: a repository
-// that nobody opens between two rotations is dropped.
+// they share state, syncs and slots. A state is loaded and grows after Open has
+// returned, so a periodic trim enforces the limits.
 type Manager struct {
 	logs    *repolog.Client
 	objects *odb.Cache
 	options Options
 
-	mutex             sync.Mutex
-	current, previous map[reponame.Name]*Repository
-	// rotationTimer is nil while the Manager is empty.
-	rotationTimer *time.Timer
+	mutex   sync.Mutex
+	entries map[reponame.Name]*entry
+	// trimTimer and entries are nil while the Manager is empty.
+	trimTimer *time.Timer
+}
+
+type entry struct {
+	repository *Repository
+	// idleTrimCount is the number of trims since the last Open.
+	idleTrimCount int
 }
 
 // NewManager returns an empty Manager. The caller closes logs and objects after it.
 func NewManager(logs *repolog.Client, objects *odb.Cache, options Options) *Manager {
-	options.IdleTimeout = cmp.Or(options.IdleTimeout, defaultIdleTimeout)
+	options.IdleTimeout = cmp.Or(options.IdleTimeout, odb.DefaultIdleTimeout)
 	options.MemoryLimit = cmp.Or(options.MemoryLimit, defaultMemoryLimit)
-	return &Manager{logs: logs, objects: objects, options: options, current: map[reponame.Name]*Repository{}}
+	return &Manager{logs: logs, objects: objects, options: options}
 }
 
 // Open returns the repository under name. It sends no request.
 func (m *Manager) Open(name reponame.Name) *Repository {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if repository := m.current[name]; repository != nil {
-		return repository
+	if m.entries == nil {
+		m.entries = map[reponame.Name]*entry{}
+		m.scheduleTrimLocked()
 	}
-	repository := m.previous[name]
-	if repository == nil {
-		repository = &Repository{Name: name, Log: m.logs.Open(name), objects: m.objects}
+	opened := m.entries[name]
+	if opened == nil {
+		opened = &entry{repository: &Repository{Name: name, Log: m.logs.Open(name), objects: m.objects}}
+		m.entries[name] = opened
 	}
-	if len(m.current)%sizeCheckInterval == 0 && m.isGenerationFull() {
-		m.rotateLocked()
-	}
-	delete(m.previous, name)
-	m.current[name] = repository
-	if m.rotationTimer == nil {
-		m.rotationTimer = time.AfterFunc(m.options.IdleTimeout/2, m.rotateOnTimer)
-	}
-	return repository
+	opened.idleTrimCount = 0
+	return opened.repository
 }
 
 // Len returns the number of repositories in memory.
 func (m *Manager) Len() int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return len(m.current) + len(m.previous)
+	return len(m.entries)
+}
+
+// GetByteCount returns the estimated size of the repositories in memory.
+func (m *Manager) GetByteCount() int64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.getByteCountLocked()
 }
 
 // Close evicts every repository.
 func (m *Manager) Close() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.rotationTimer != nil {
-		m.rotationTimer.Stop()
+	if m.trimTimer != nil {
+		m.trimTimer.Stop()
 	}
-	m.current, m.previous, m.rotationTimer = map[reponame.Name]*Repository{}, nil, nil
+	m.entries, m.trimTimer = nil, nil
 }
 
-func (m *Manager) isGenerationFull() bool {
-	const maxGenerationLength = 2048 // It bounds the cost of this check.
-	size := int64(0)
-	for _, repository := range m.current {
-		size += repository.estimateSize()
+func (m *Manager) getByteCountLocked() (byteCount int64) {
+	for _, cached := range m.entries {
+		byteCount += cached.repository.estimateSize()
 	}
-	return size > m.options.MemoryLimit/2 || len(m.current) >= maxGenerationLength
+	return byteCount
 }
 
-func (m *Manager) rotateLocked() {
-	m.current, m.previous = map[reponame.Name]*Repository{}, m.current
+func (m *Manager) scheduleTrimLocked() {
+	m.trimTimer = time.AfterFunc(m.options.IdleTimeout/trimsPerIdleTimeout, m.trim)
 }
 
-func (m *Manager) rotateOnTimer() {
+func (m *Manager) trim() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.rotateLocked()
-	m.rotationTimer = nil
-	if len(m.previous) > 0 {
-		m.rotationTimer = time.AfterFunc(m.options.IdleTimeout/2, m.rotateOnTimer)
+	m.evictDownToLimitsLocked()
+	for name, cached := range m.entries {
+		if cached.idleTrimCount++; cached.idleTrimCount >= trimsPerIdleTimeout {
+			delete(m.entries, name)
+		}
+	}
+	if len(m.entries) == 0 {
+		m.entries, m.trimTimer = nil, nil // A map does not shrink.
+	} else {
+		m.scheduleTrimLocked()
+	}
+}
+
+// evictDownToLimitsLocked evicts the least recently opened repositories. It keeps
+// those that were opened since the last trim, because their requests hold them anyway.
+func (m *Manager) evictDownToLimitsLocked() {
+	byteCount := m.getByteCountLocked()
+	isWithinLimits := func() bool { return byteCount <= m.options.MemoryLimit && len(m.entries) <= maxRepositoryCount }
+	if isWithinLimits() {
+		return
+	}
+	compareByAge := func(a, b *entry) int {
+		return cmp.Or(b.idleTrimCount-a.idleTrimCount, cmp.Compare(a.repository.Name, b.repository.Name))
+	}
+	for _, oldest := range slices.SortedFunc(maps.Values(m.entries), compareByAge) {
+		if oldest.idleTrimCount == 0 || isWithinLimits() {
+			return
+		}
+		byteCount -= oldest.repository.estimateSize()
+		delete(m.entries, oldest.repository.Name)
 	}
 }

@@ -31,16 +31,36 @@ func TestIdleRepositoryHoldsNoMemoryOrTimer(t *testing.T) {
 		assert.NotSame(t, idle, manager.Open("acme/idle"))
 		time.Sleep(time.Minute + time.Second)
 		assert.Zero(t, manager.Len())
-		assert.Nil(t, manager.rotationTimer)
+		assert.Nil(t, manager.trimTimer)
 	})
 }
 
-func TestMemoryLimitEvictsAllButTheRecentlyUsed(t *testing.T) {
-	manager := newTestManager(t, Options{MemoryLimit: 100 * bytesPerRepository})
-	busy := manager.Open("acme/busy")
-	for index := range 1000 {
-		manager.Open(reponame.Name(fmt.Sprint("acme/", index)))
-		assert.Same(t, busy, manager.Open("acme/busy"))
+func TestLimitsEvictTheLeastRecentlyOpened(t *testing.T) {
+	for memoryLimit, expectedCount := range map[int64]int{600 * bytesPerRepository: 600, defaultMemoryLimit: maxRepositoryCount} {
+		synctest.Test(t, func(t *testing.T) {
+			manager := newTestManager(t, Options{MemoryLimit: memoryLimit})
+			busy, idle := manager.Open("acme/busy"), manager.Open("acme/idle")
+			for index := range 2 * maxRepositoryCount {
+				manager.Open(reponame.Name(fmt.Sprint("acme/", index)))
+				assert.Same(t, busy, manager.Open("acme/busy"))
+				time.Sleep(3 * time.Millisecond)
+			}
+			time.Sleep(time.Second)
+			assert.Equal(t, expectedCount, manager.Len())
+			assert.NotSame(t, idle, manager.Open("acme/idle"))
+		})
 	}
-	assert.LessOrEqual(t, manager.Len(), 100+2*sizeCheckInterval)
+}
+
+func TestRepositoryAboveTheLimitStaysOnlyWhileItIsUsed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		manager := newTestManager(t, Options{MemoryLimit: bytesPerRepository - 1})
+		large := manager.Open("acme/large")
+		for range 10 {
+			time.Sleep(700 * time.Millisecond)
+			assert.Same(t, large, manager.Open("acme/large"))
+		}
+		time.Sleep(3 * time.Second)
+		assert.Zero(t, manager.GetByteCount())
+	})
 }

@@ -32,6 +32,9 @@ func newResultCache(maxSize int64) *resultCache {
 	}
 }
 
+// GetResultCacheSize returns the bytes of the cached pack plans.
+func (s *Service) GetResultCacheSize() int64 { return s.results.plans.GetByteCount() }
+
 // claim marks a plan that one request is making, for which identical requests wait.
 type claim struct {
 	// plan may be read once released is closed. It is nil if the request failed.

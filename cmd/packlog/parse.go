@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/veltrane/packlog/internal/reponame"
+)
+
+// command is a leaf of commandLine. SIGINT and SIGTERM cancel ctx.
+type command interface {
+	Run(ctx context.Context, output *console) error
+}
+
+// commandFunc is a command without flags.
+type commandFunc func(output *console) error
+
+func (f commandFunc) Run(_ context.Context, output *console) error { return f(output) }
+
+func newParser(output *console) *kong.Kong {
+	return kong.Must(&commandLine{},
+		kong.Name("packlog"),
+		kong.Description(description),
+		kong.Writers(output.Stdout, output.Stderr),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 120}),
+		kong.PostBuild(assignEnvironmentVariables),
+		withParser("duration", parseDuration),
+		withParser("repository name", reponame.Parse),
+	)
+}
+
+// parseCommand runs the steps of Kong.Parse without its hooks. Those, like
+// Context.Run and Context.Validate from kong 1.16 on, look methods up by name,
+// which makes the linker keep every exported method of every dependency. See
+// journal/server-runtime.md.
+func parseCommand(parser *kong.Kong, arguments []string) (command, error) {
+	parsed, err := kong.Trace(parser, arguments)
+	switch {
+	case err != nil:
+		return nil, err
+	case parsed.Error != nil:
+		return nil, parsed.Error
+	case len(arguments) == 0 || hasFlag(parsed, "help"):
+		return commandFunc(func(*console) error { return parsed.PrintUsage(false) }), nil
+	case hasFlag(parsed, "version"):
+		return commandFunc(func(output *console) error { return output.printf("packlog %s\n", getVersion()) }), nil
+	}
+	for _, step := range []func(*kong.Context) error{
+		(*kong.Context).Reset, addConfigResolver, (*kong.Context).Resolve, applyValues, (*kong.Context).Validate, checkPositiveFlags,
+	} {
+		if err := step(parsed); err != nil {
+			return nil, err
+		}
+	}
+	selected, isCommand := parsed.Selected().Target.Addr().Interface().(command)
+	if !isCommand {
+		return nil, fmt.Errorf("%q is not a command", parsed.Command())
+	}
+	return selected, nil
+}
+
+func hasFlag(parsed *kong.Context, name string) bool {
+	return slices.ContainsFunc(parsed.Path, func(element *kong.Path) bool { return element.Flag != nil && element.Flag.Name == name })
+}
+
+func applyValues(parsed *kong.Context) error {
+	_, err := parsed.Apply()
+	return err
+}
