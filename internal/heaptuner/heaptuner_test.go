@@ -9,29 +9,44 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestPercentFollowsTheLiveHeap(t *testing.T) {
-	waitForPercent := func(matches func(percent uint64) bool) {
-		require.Eventually(t, func() bool {
+func TestHeadroomFollowsThePartOfTheHeapWithPointers(t *testing.T) {
+	const liveBytes = 4 * minHeadroom
+	waitForGoal := func(expected float64) {
+		require.EventuallyWithT(t, func(attempt *assert.CollectT) {
 			runtime.GC()
-			return matches(readMetric("/gc/gogc:percent"))
+			assert.InDelta(attempt, expected, readMetric("/gc/heap/goal:bytes"), minHeadroom/4)
 		}, time.Minute, time.Millisecond)
 	}
 	adjustAfterEachCollection(t.Context())
-	live := make([]byte, 2*minHeadroom)
-	waitForPercent(func(percent uint64) bool { return percent == defaultPercent })
-	runtime.KeepAlive(live)
-	waitForPercent(func(percent uint64) bool { return percent > defaultPercent })
-	assert.InEpsilon(t, minHeadroom, readMetric("/gc/heap/goal:bytes"), 0.25)
+	pointers := make([]*byte, liveBytes/8)
+	waitForGoal(2 * liveBytes)
+	runtime.KeepAlive(pointers)
+	data := make([]byte, liveBytes)
+	waitForGoal(liveBytes + minHeadroom)
+	runtime.KeepAlive(data)
+	waitForGoal(minHeadroom)
 }
 
-func TestMemoryIsReleasedOncePerIdlePeriod(t *testing.T) {
+func TestMemoryIsReleasedWhenIdleUntilTheCachesHaveExpired(t *testing.T) {
+	const allocated = 100 << 20
 	var detector idleDetector
-	var allocated uint64
-	var actual []bool
-	for _, allocation := range []uint64{100 << 20, 50 << 20, 1000, 1000, 10 << 20, 1000} {
-		allocated += allocation
-		actual = append(actual, detector.shouldRelease(allocated, 0))
+	assert.False(t, detector.shouldRelease(allocated, 0), "the process is busy")
+	var releaseTimes []time.Duration
+	for idleTime := idleCheckInterval; idleTime < time.Hour; idleTime += idleCheckInterval {
+		if detector.shouldRelease(allocated, 0) {
+			releaseTimes = append(releaseTimes, idleTime)
+		}
 	}
-	assert.Equal(t, []bool{false, false, true, false, false, true}, actual)
-	assert.True(t, detector.shouldRelease(allocated, 50<<20), "a cache has expired")
+	require.Len(t, releaseTimes, int(1+maxExpiryTime/expiryCheckInterval))
+	assert.Equal(t, idleCheckInterval, releaseTimes[0])
+	assert.Equal(t, maxExpiryTime, releaseTimes[len(releaseTimes)-1])
+	assert.True(t, detector.shouldRelease(allocated, 50<<20), "the runtime's periodic collection has freed memory")
+}
+
+func TestReleaseKeepsTheProcessorCount(t *testing.T) {
+	expected := runtime.GOMAXPROCS(0)
+	t.Setenv("GOMAXPROCS", "3")
+	runtime.GOMAXPROCS(3)
+	releaseMemory()
+	assert.Equal(t, 3, runtime.GOMAXPROCS(expected))
 }
