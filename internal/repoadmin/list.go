@@ -168,12 +168,13 @@ func mapConcurrently[Input, Output any](ctx context.Context, inputs []Input, app
 	return outputs, group.Wait()
 }
 
-var prefixSyntax = regexp.MustCompile(`^([A-Za-z0-9._-]{1,100}(/[A-Za-z0-9._-]{0,100})?)?$`)
+var prefixSyntax = regexp.MustCompile(`^([A-Za-z0-9._-]+(/[A-Za-z0-9._-]*)?)?$`)
 
 // ParsePrefix normalizes the start of a repository name, which may be empty.
 func ParsePrefix(text string) (string, error) {
 	trimmed := strings.TrimLeft(text, "/")
-	if !prefixSyntax.MatchString(trimmed) || strings.HasPrefix(trimmed, ".") {
+	namespace, name, _ := strings.Cut(trimmed, "/")
+	if !prefixSyntax.MatchString(trimmed) || max(len(namespace), len(name)) > reponame.MaxSegmentLength || strings.HasPrefix(trimmed, ".") {
 		return "", fmt.Errorf("invalid prefix %.220q: expected the start of NAMESPACE/NAME", text)
 	}
 	return strings.ToLower(trimmed), nil

@@ -11,19 +11,21 @@ import (
 type Name string
 
 // The pattern runs before case folding, which would map some non-ASCII letters to ASCII.
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9._-]{0,99}/[A-Za-z0-9._][A-Za-z0-9._-]{0,103}$`)
+// It has no counted repetition, whose compiled form would take 200 KB.
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9._-]*/[A-Za-z0-9._][A-Za-z0-9._-]*$`)
 
-const maxSegmentLength = 100
+// MaxSegmentLength limits the namespace and the name.
+const MaxSegmentLength = 100
 
 // Parse normalizes text: it ignores letter case, surrounding slashes and one ".git" suffix.
 func Parse(text string) (Name, error) {
 	trimmed := strings.Trim(text, "/")
 	normalized := strings.TrimSuffix(strings.ToLower(trimmed), ".git")
-	_, name, _ := strings.Cut(normalized, "/")
-	if !namePattern.MatchString(trimmed) || len(name) > maxSegmentLength ||
+	namespace, name, _ := strings.Cut(normalized, "/")
+	if !namePattern.MatchString(trimmed) || max(len(namespace), len(name)) > MaxSegmentLength ||
 		strings.Trim(name, ".") == "" || strings.HasSuffix(name, ".git") {
 		return "", fmt.Errorf("invalid repository name %.220q: expected NAMESPACE/NAME, "+
-			"each of 1 to %d letters, digits, '.', '_' or '-'", text, maxSegmentLength)
+			"each of 1 to %d letters, digits, '.', '_' or '-'", text, MaxSegmentLength)
 	}
 	return Name(normalized), nil
 }

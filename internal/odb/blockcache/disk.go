@@ -1,8 +1,8 @@
 package blockcache
 
 import (
-	"container/list"
 	"errors"
+	"hash/maphash"
 	"log/slog"
 	"os"
 	"sync"
@@ -12,8 +12,8 @@ import (
 const (
 	// diskLifetime is how long a chunk stays on disk, and its index entry in memory.
 	diskLifetime = 30 * time.Minute
-	// maxDiskEntries bounds the memory of the index to about 20 MB.
-	maxDiskEntries = 64 << 10
+	// maxDiskEntries bounds the memory of the index to about 2 MiB, which an idle instance keeps.
+	maxDiskEntries = 16 << 10
 	// maxPendingWrites bounds the evicted chunks that wait in memory for a slow disk.
 	maxPendingWrites = 8
 )
@@ -25,21 +25,23 @@ type diskCache struct {
 	directory     string
 	capacity      int64
 	pendingWrites chan struct{}
+	hashSeed      maphash.Seed
 
 	// mutex is held for reading during a file read, so that its bytes are not overwritten.
 	mutex sync.RWMutex
 	file  *os.File
 	// head is the count of bytes ever written. It is at offset head % capacity of file.
 	head        int64
-	entries     map[chunkKey]*diskEntry
-	queue       list.List // of *diskEntry, oldest first
+	entries     map[uint64]diskEntry
+	queue       []diskEntry // oldest first
 	expiryTimer *time.Timer
 	hasFailed   bool
 }
 
-// diskEntry is a chunk's blocks in mask, stored consecutively.
+// diskEntry is a chunk's blocks in mask, stored consecutively. It refers to no
+// heap object, because one that outlives its request keeps a whole span resident.
 type diskEntry struct {
-	key       chunkKey
+	keyHash   uint64
 	mask      blockMask
 	start     int64
 	writtenAt time.Time
@@ -50,15 +52,19 @@ func newDiskCache(options Options) *diskCache {
 		directory:     options.DiskDirectory,
 		capacity:      options.DiskBytes,
 		pendingWrites: make(chan struct{}, maxPendingWrites),
+		hashSeed:      maphash.MakeSeed(),
 	}
 }
+
+// hashKey may collide, which the block checksums turn into a miss.
+func (d *diskCache) hashKey(key chunkKey) uint64 { return maphash.Comparable(d.hashSeed, key) }
 
 // readBlocks returns the length bytes of the blocks [first, end) of a chunk, or nil.
 func (d *diskCache) readBlocks(key chunkKey, first, end int, length int64) []byte {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	entry, requested := d.entries[key], newBlockMask(first, end)
-	if entry == nil || entry.mask&requested != requested {
+	entry, requested := d.entries[d.hashKey(key)], newBlockMask(first, end)
+	if entry.mask&requested != requested {
 		return nil
 	}
 	data := make([]byte, length)
@@ -72,7 +78,7 @@ func (d *diskCache) readBlocks(key chunkKey, first, end int, length int64) []byt
 func (d *diskCache) removeChunk(key chunkKey) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	delete(d.entries, key)
+	delete(d.entries, d.hashKey(key))
 }
 
 func (d *diskCache) writeChunk(key chunkKey, evicted *chunk) {
@@ -85,7 +91,7 @@ func (d *diskCache) writeChunk(key chunkKey, evicted *chunk) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	mask := evicted.getLoadedMask()
-	if existing := d.entries[key]; mask == 0 || existing != nil && existing.mask&mask == mask {
+	if d.entries[d.hashKey(key)].mask&mask == mask {
 		return
 	}
 	err := d.appendBlocks(evicted, mask)
@@ -110,7 +116,7 @@ func (d *diskCache) appendBlocks(source *chunk, mask blockMask) error {
 	if err := d.openFile(); err != nil {
 		return err
 	}
-	entry := &diskEntry{key: source.key, mask: mask, start: d.allocate(length), writtenAt: time.Now()}
+	entry := diskEntry{keyHash: d.hashKey(source.key), mask: mask, start: d.allocate(length), writtenAt: time.Now()}
 	offset := entry.start % d.capacity
 	for _, block := range blocks {
 		if _, err := d.file.WriteAt(block, offset); err != nil {
@@ -120,8 +126,8 @@ func (d *diskCache) appendBlocks(source *chunk, mask blockMask) error {
 		}
 		offset += int64(len(block))
 	}
-	d.entries[entry.key] = entry
-	d.queue.PushBack(entry)
+	d.entries[entry.keyHash] = entry
+	d.queue = append(d.queue, entry)
 	return nil
 }
 
@@ -131,21 +137,16 @@ func (d *diskCache) allocate(length int64) int64 {
 		d.head += remaining
 	}
 	d.head += length
-	d.dropOldestWhile(func(entry *diskEntry) bool {
-		return entry.start < d.head-d.capacity || d.queue.Len() >= maxDiskEntries
+	d.dropOldestWhile(func(entry diskEntry) bool {
+		return entry.start < d.head-d.capacity || len(d.queue) >= maxDiskEntries
 	})
 	return d.head - length
 }
 
-func (d *diskCache) dropOldestWhile(isObsolete func(*diskEntry) bool) {
-	for element := d.queue.Front(); element != nil; element = d.queue.Front() {
-		entry, _ := element.Value.(*diskEntry)
-		if !isObsolete(entry) {
-			return
-		}
-		d.queue.Remove(element)
-		if d.entries[entry.key] == entry {
-			delete(d.entries, entry.key)
+func (d *diskCache) dropOldestWhile(isObsolete func(diskEntry) bool) {
+	for ; len(d.queue) > 0 && isObsolete(d.queue[0]); d.queue = d.queue[1:] {
+		if oldest := d.queue[0]; d.entries[oldest.keyHash].start == oldest.start {
+			delete(d.entries, oldest.keyHash)
 		}
 	}
 }
@@ -166,7 +167,7 @@ func (d *diskCache) openFile() error {
 	if err := os.Remove(file.Name()); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	d.file, d.head, d.entries = file, 0, map[chunkKey]*diskEntry{}
+	d.file, d.head, d.entries = file, 0, map[uint64]diskEntry{}
 	d.expiryTimer = time.AfterFunc(diskLifetime/2, d.dropExpiredEntries)
 	return nil
 }
@@ -174,8 +175,8 @@ func (d *diskCache) openFile() error {
 func (d *diskCache) dropExpiredEntries() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.dropOldestWhile(func(entry *diskEntry) bool { return time.Since(entry.writtenAt) >= diskLifetime/2 })
-	if d.queue.Len() == 0 {
+	d.dropOldestWhile(func(entry diskEntry) bool { return time.Since(entry.writtenAt) >= diskLifetime/2 })
+	if len(d.queue) == 0 {
 		d.closeFile()
 	} else {
 		d.expiryTimer.Reset(diskLifetime / 2)
@@ -200,6 +201,5 @@ func (d *diskCache) closeFile() {
 		d.expiryTimer.Stop()
 		_ = d.file.Close() // The content is discarded.
 	}
-	d.file, d.head, d.entries = nil, 0, nil
-	d.queue.Init()
+	d.file, d.head, d.entries, d.queue = nil, 0, nil, nil
 }
