@@ -40,6 +40,7 @@ type commandLine struct {
 	Import          bench.Import          `cmd:"" help:"The first push of 400,000 objects, against git index-pack."`
 	Fleet           bench.Fleet           `cmd:"" help:"Zipf traffic over 100,000 repositories, with creations."`
 	Cost            bench.Cost            `cmd:"" help:"Idle instances, idle repositories, and settled bytes against git gc."`
+	Caches          bench.Caches          `cmd:"" help:"Cache sizes and resident memory under a working set several times the cache limits."`
 	Plot            plotCommand           `cmd:"" help:"Draw JSON reports as an SVG file."`
 	Chaos           bench.Chaos           `cmd:"" help:"Conflicting traffic under every fault, checked against the guarantees."`
 }

@@ -60,6 +60,7 @@ func TestEachWorkloadRuns(t *testing.T) {
 		{"clone-throughput --duration 100ms --concurrency 2 --kind full --instance-counts 1,3", 2, "clone, full", 1},
 		{"import", 1, "import", 1},
 		{"fleet --repositories 2,20 --duration 100ms --push-rate 50 --clone-rate 50 --creation-rate 50", 2, "push, new repository", 5},
+		{"caches --repositories 2 --duration 200ms --concurrency 2", 1, "push", 1},
 		{"cost --repositories 3 --idle 10ms --cooldown 0s --pushes 4", 3, "", 0},
 	} {
 		t.Run(strings.Fields(test.arguments)[0], func(t *testing.T) {

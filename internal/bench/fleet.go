@@ -32,7 +32,7 @@ func (w *Fleet) Run(ctx context.Context, h *Harness) error {
 	repositories := &fleet{Harness: h, size: w.Existing, hasForeignRefs: w.Existing > 0, fixtures: map[int]*fixture{}}
 	var runs []*report.Run
 	for _, size := range w.Repositories {
-		if err := repositories.fillStore(ctx, size); err != nil {
+		if err := w.fillStore(ctx, repositories, size); err != nil {
 			return err
 		}
 		if w.Duration == 0 {
@@ -50,6 +50,20 @@ func (w *Fleet) Run(ctx context.Context, h *Harness) error {
 		h.Report.AddRatio("push p99, last run / first", getPushP99(last), getPushP99(first))
 	}
 	return nil
+}
+
+// fillStore leaves instances that have created the same number of repositories at every
+// size: that of the first run. Otherwise a tenfold fleet would also mean tenfold recent traffic.
+func (w *Fleet) fillStore(ctx context.Context, f *fleet, size int) error {
+	if earlierSize := size - w.Repositories[0]; earlierSize > 0 && earlierSize >= f.size {
+		if err := f.fillStore(ctx, earlierSize); err != nil {
+			return err
+		}
+		if err := f.cluster.Restart(ctx, ""); err != nil {
+			return err
+		}
+	}
+	return f.fillStore(ctx, size)
 }
 
 // fleetTraffic is the prepared operations of one run.
@@ -87,7 +101,6 @@ func (w *Fleet) runTraffic(ctx context.Context, f *fleet) (*report.Run, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The instances keep running after the fill, so that memory which grows with the repositories shows.
 	if err := f.cluster.WaitUntilQuiet(ctx); err != nil {
 		return nil, err
 	}
