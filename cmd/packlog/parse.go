@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/alecthomas/kong"
@@ -55,7 +56,7 @@ func parseCommand(parser *kong.Kong, arguments []string) (command, error) {
 			return nil, err
 		}
 	}
-	selected, isCommand := parsed.Selected().Target.Addr().Interface().(command)
+	selected, isCommand := reflect.TypeAssert[command](parsed.Selected().Target.Addr())
 	if !isCommand {
 		return nil, fmt.Errorf("%q is not a command", parsed.Command())
 	}
