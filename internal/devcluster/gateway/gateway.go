@@ -23,6 +23,13 @@ const (
 	ioBufferSize = 64 << 10
 )
 
+// leanBackend omits from reads and listings the metadata that packlog does not
+// use, such as the ETag. Writes are versitygw's own. See journal/development-cluster.md.
+type leanBackend struct {
+	*posix.Posix
+	bucket string
+}
+
 // Serve runs the store until ctx is canceled. It changes the working directory,
 // and a process may call it only once.
 func Serve(ctx context.Context, options Options) error {
@@ -40,7 +47,7 @@ func Serve(ctx context.Context, options Options) error {
 	if err != nil {
 		return fmt.Errorf("open store directory %s: %w", directory, err)
 	}
-	server, err := newServer(statListingBackend{files}, options)
+	server, err := newServer(leanBackend{files, options.Bucket}, options)
 	if err != nil {
 		return err
 	}

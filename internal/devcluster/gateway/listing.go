@@ -9,15 +9,11 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/versity/versitygw/backend"
-	"github.com/versity/versitygw/backend/posix"
 	"github.com/versity/versitygw/s3response"
 )
 
-// statListingBackend lists a key with one system call in place of four, by
-// omitting the ETag and checksum, which packlog does not read.
-type statListingBackend struct{ *posix.Posix }
-
-func (b statListingBackend) ListObjectsV2(ctx context.Context, input *s3.ListObjectsV2Input) (s3response.ListObjectsV2Result, error) {
+// ListObjectsV2 lists a key with one system call in place of four.
+func (b leanBackend) ListObjectsV2(ctx context.Context, input *s3.ListObjectsV2Input) (s3response.ListObjectsV2Result, error) {
 	return b.ListObjectsV2Parametrized(ctx, input, func(string, bool) backend.GetObjFunc { return describeFile })
 }
 
