@@ -72,8 +72,11 @@ func (l *Log) ListRecentPacks(state *repostate.State, refName string) []*reposta
 		if recent.slot <= state.ValidationFloor || len(packs) >= maxRecentPackCount {
 			break
 		}
+		if recent.slot > state.Slot || !slices.Contains(recent.refHashes, refHash) {
+			continue
+		}
 		for index, hash := range slices.Backward(recent.refHashes) {
-			if hash == refHash && recent.slot <= state.Slot {
+			if hash == refHash {
 				packs = append(packs, recent.packs[index])
 			}
 		}

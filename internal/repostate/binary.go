@@ -80,12 +80,13 @@ func (w *fieldWriter) writeKey(key string) {
 
 func (r *fieldReader) readKey() string {
 	sharedLength := r.readInteger(uint64(min(len(r.stem), maxSharedLength)))
-	key := append(r.stem[:sharedLength], r.readBytes()...)
-	stemLength := len(key)
-	if hash := r.readBytes(); len(hash) > 0 {
-		key = append(hex.AppendEncode(key, hash), keySuffix...)
+	r.stem = append(r.stem[:sharedLength], r.readBytes()...)
+	hash := r.readBytes()
+	if len(hash) == 0 {
+		return string(r.stem)
 	}
-	r.stem = key[:stemLength]
+	key := append(hex.AppendEncode(r.stem, hash), keySuffix...)
+	r.stem = key[:len(r.stem)] // The next key reuses the buffer.
 	return string(key)
 }
 

@@ -25,7 +25,15 @@ func (r *Replace) judge(state *State, operation *Operation) Verdict {
 }
 
 func (r *Replace) apply(state *State) {
-	state.Packs = state.removePacks(state.Packs, newKeyMatcher(r.Inputs))
+	// Each input is live once, and is usually among the oldest of many packs.
+	isInput, remainingCount := newKeyMatcher(r.Inputs), len(r.Inputs)
+	state.Packs = state.removePacks(state.Packs, func(pack *Pack) bool {
+		if remainingCount == 0 || !isInput(pack) {
+			return false
+		}
+		remainingCount--
+		return true
+	})
 }
 
 // Fence raises the floors, to at most its own slot. It is valid in every Status.
