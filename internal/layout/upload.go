@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// expiryLength is the length of an expiry in a key. One separator follows it.
+	expiryLength      = len("0000000/00/0")
 	packExtension     = "pack"
 	manifestExtension = "manifest"
 	// inlineExtension precedes a manifest in base64, which is split into
@@ -50,15 +52,17 @@ func (u Upload) GetKey(repository reponame.Name) string {
 		encoded := base64.RawURLEncoding.AppendEncode(nil, []byte(u.InlineManifest))
 		extension = inlineExtension + string(bytes.Join(slices.Collect(slices.Chunk(encoded, maxComponentLength)), []byte("/")))
 	}
-	return fmt.Sprintf("%s-%x-%x.%s", GetUploadsStartKey(repository, u.Expiry), u.Base, u.Hash, extension)
+	return fmt.Sprintf("%s/%x-%x.%s", GetUploadsStartKey(repository, u.Expiry), u.Base, u.Hash, extension)
 }
 
 // ParseUploadKey is the inverse of Upload.GetKey.
 func ParseUploadKey(key string) (Upload, bool) {
 	_, rest, _ := splitKey(key)
-	expiryDigits, name, _ := strings.Cut(rest, "-")
-	expiry, expiryOK := parseNumber(expiryDigits)
-	upload, nameOK := parseContentName(name)
+	if len(rest) <= expiryLength {
+		return Upload{}, false
+	}
+	expiry, expiryOK := parseNumber(rest[:expiryLength])
+	upload, nameOK := parseContentName(rest[expiryLength+1:])
 	upload.Expiry = expiry
 	return upload, strings.HasPrefix(key, UploadsRoot) && expiryOK && nameOK
 }
