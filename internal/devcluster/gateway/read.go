@@ -20,7 +20,7 @@ import (
 var bufferPool = sync.Pool{New: func() any { return new([ioBufferSize]byte) }}
 
 // GetBucketAcl runs for every request. The configured bucket exists and has no ACL.
-func (b leanBackend) GetBucketAcl(ctx context.Context, input *s3.GetBucketAclInput) ([]byte, error) { //nolint:revive // The name is the interface's.
+func (b leanBackend) GetBucketAcl(ctx context.Context, input *s3.GetBucketAclInput) ([]byte, error) {
 	if *input.Bucket == b.bucket {
 		return nil, nil
 	}
