@@ -24,7 +24,7 @@ const (
 )
 
 // leanBackend omits from reads and listings the metadata that packlog does not
-// use, such as the ETag. Writes are versitygw's own. See journal/development-cluster.md.
+// use, such as tags and checksums. Writes are versitygw's own. See journal/development-cluster.md.
 type leanBackend struct {
 	*posix.Posix
 	bucket string

@@ -14,6 +14,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/backend/meta"
 	"github.com/versity/versitygw/s3err"
 )
 
@@ -27,10 +28,10 @@ func (b leanBackend) GetBucketAcl(ctx context.Context, input *s3.GetBucketAclInp
 	return b.Posix.GetBucketAcl(ctx, input)
 }
 
-// GetObject resolves the path once and reads no extended attribute. It leaves
-// other buckets and unusual errors to versitygw, which has validated the key.
+// GetObject resolves the path once and reads one extended attribute. It leaves other
+// buckets, conditional reads and unusual errors to versitygw, which has validated the key.
 func (b leanBackend) GetObject(ctx context.Context, input *s3.GetObjectInput) (*s3.GetObjectOutput, error) {
-	if *input.Bucket != b.bucket {
+	if *input.Bucket != b.bucket || input.IfMatch != nil || input.IfNoneMatch != nil {
 		return b.Posix.GetObject(ctx, input)
 	}
 	file, err := os.Open(b.bucket + "/" + *input.Key)
@@ -58,7 +59,11 @@ func openRange(file *os.File, rangeHeader string) (*s3.GetObjectOutput, error) {
 	if err != nil {
 		return nil, err
 	}
-	output := &s3.GetObjectOutput{ContentLength: &length, LastModified: new(info.ModTime()), Body: fileRange{io.NewSectionReader(file, offset, length), file}}
+	etag, _ := meta.XattrMeta{}.RetrieveAttribute(file, "", "", "etag") // A file that was copied into the directory has none.
+	output := &s3.GetObjectOutput{
+		ContentLength: &length, ETag: new(string(etag)), LastModified: new(info.ModTime()),
+		Body: fileRange{io.NewSectionReader(file, offset, length), file},
+	}
 	if isPartial {
 		output.ContentRange = new(fmt.Sprintf("bytes %d-%d/%d", offset, offset+length-1, info.Size()))
 	}
