@@ -154,3 +154,9 @@ func (i *instance) requireNoWrite() {
 	counts := i.recorder.GetStats().Counts
 	require.Zero(i.t, counts[objstore.KindPut]+counts[objstore.KindCreate])
 }
+
+// resetRecorder forgets the requests so far, and those that have been started in the background.
+func (i *instance) resetRecorder() {
+	synctest.Wait()
+	i.recorder.Reset()
+}

@@ -31,15 +31,18 @@ func (i *instance) repackLivePacks() string {
 }
 
 func TestPushReadsBasesFromAReplacedUploadWhileItIsStored(t *testing.T) {
-	parent := newSnapshot("parent")
+	first, parent := newBlob("first"), newSnapshot("parent")
 	tree := newTree(parent[2], newBlob("added")).withDeltaBase(parent[1])
 	child := []testObject{newCommit(tree, parent[0]), tree, newBlob("added")}
 	for _, isUploadDeleted := range []bool{false, true} {
 		t.Run(fmt.Sprintf("deleted=%t", isUploadDeleted), func(t *testing.T) {
 			runWithStore(t, func(t *testing.T, store objstore.Store) {
 				server, other := startInstance(t, store, ingest.Options{}), startInstance(t, store, ingest.Options{})
+				server.updateRef("refs/tags/first", zeroID, first.id, first) // A warm server reads slots, not a checkpoint.
 				uploadKey := other.updateRef(topicBranch, zeroID, parent[0].id, parent...).Pack.Key
 				deletedKey := other.repackLivePacks()
+				_, err := server.repo.Log.Sync(t.Context())
+				require.NoError(t, err)
 				if isUploadDeleted {
 					deletedKey = uploadKey
 				}

@@ -33,7 +33,7 @@ func TestPushAfterAdvertisementTakesTwoRoundTrips(t *testing.T) {
 		_, err := server.repo.Log.Sync(t.Context())
 		require.NoError(t, err)
 
-		server.recorder.Reset()
+		server.resetRecorder()
 		phases = nil
 		second := newSnapshot(strings.Repeat("line\n", 101), first[0])
 		server.updateRef(mainBranch, first[0].id, second[0].id, second[0], second[1], second[2].withDeltaBase(first[2]))
@@ -67,7 +67,7 @@ func TestValidationOnCachedStateOverlapsTheSync(t *testing.T) {
 		require.NoError(t, err)
 		time.Sleep(10 * time.Second)
 
-		server.recorder.Reset()
+		server.resetRecorder()
 		second := newSnapshot("second", first[0])
 		server.updateRef(mainBranch, first[0].id, second[0].id, second...)
 		require.Equal(t, 3, server.recorder.GetStats().RoundTrips, "sync and index read, upload, slot")
@@ -129,7 +129,7 @@ func TestRejectedPushWritesNothing(t *testing.T) {
 			runWithStore(t, func(t *testing.T, store objstore.Store) {
 				server := startInstance(t, store, ingest.Options{})
 				server.updateRef(mainBranch, zeroID, stored[0].id, stored...)
-				server.recorder.Reset()
+				server.resetRecorder()
 				result := server.push(newRequest(t, test.refName, test.oldID, test.newID, test.objects...))
 				require.False(t, result.Verdict.IsAccepted())
 				require.Contains(t, result.Verdict.Message, test.expected)
@@ -307,7 +307,7 @@ func TestDangerousGitmodulesIsRejected(t *testing.T) {
 		runWithStore(t, func(t *testing.T, store objstore.Store) {
 			server := startInstance(t, store, ingest.Options{})
 			server.updateRef("refs/tags/stored", zeroID, stored.id, stored)
-			server.recorder.Reset()
+			server.resetRecorder()
 			tree := newObject(object.TypeTree, object.EncodeTree([]object.TreeEntry{{Name: []byte(name), Mode: object.ModeFile, ID: test.id}}))
 
 			result := server.push(newRequest(t, "refs/tags/tree", zeroID, tree.id, append(test.objects, tree)...))

@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repostate"
@@ -29,6 +30,7 @@ type view struct {
 	state     *repostate.State
 	objects   *objectReader
 	freshness freshness
+	startedAt time.Time
 
 	// recentLoaded is closed once recentState and recentErr are set.
 	recentLoaded chan struct{}
@@ -39,7 +41,7 @@ type view struct {
 // startView starts with the cached state. It loads a recent one in the
 // background, and then the pack indexes if request has a pack.
 func startView(ctx context.Context, repo *repository.Repository, request Request) *view {
-	v := &view{repo: repo, recentLoaded: make(chan struct{})}
+	v := &view{repo: repo, startedAt: time.Now(), recentLoaded: make(chan struct{})}
 	if len(request.Updates) > 0 {
 		v.refName = request.Updates[0].Name
 	}
@@ -66,9 +68,11 @@ func (v *view) setState(state *repostate.State, level freshness) {
 // runCheck calls check, and calls it again on each fresher state while it returns a *rejectionError.
 func (v *view) runCheck(ctx context.Context, check func() error) error {
 	if v.state.Slot == 0 && v.freshness == cached {
-		if err := v.advance(ctx); err != nil {
+		state, err := v.repo.Log.GetAnyState(ctx)
+		if err != nil {
 			return err
 		}
+		v.setState(state, cached)
 	}
 	checkErr := check()
 	for v.freshness != fresh && isRejection(checkErr) {
@@ -91,7 +95,7 @@ func (v *view) advance(ctx context.Context) error {
 		}
 		return v.recentErr
 	}
-	state, err := v.repo.Log.Sync(ctx)
+	state, err := v.repo.Log.GetStateSince(ctx, v.startedAt)
 	if err == nil {
 		v.setState(state, fresh)
 	}

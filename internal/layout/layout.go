@@ -1,6 +1,7 @@
 // Package layout defines the keys in the bucket:
 //
 //	log/<repository>/checkpoints/<inverted slot>-<base slot>
+//	log/<repository>/latest
 //	log/<repository>/slots/<inverted slot>
 //	uploads/<repository>/<expiry>/<base>-<sha256>.pack or .manifest
 //	packs/<repository>/<base>-<sha256>.pack

@@ -10,12 +10,18 @@ import (
 // maxSlot is the largest number of ten hexadecimal digits: 1,700 years at 20 slots a second.
 const maxSlot = 1<<40 - 1
 
-// Checkpoints sort before slots, and both sort newest first, so that one short
-// listing of a repository's log holds its checkpoints and its newest slot.
+// Slots sort last, and they and checkpoints sort newest first, so that one short
+// listing of a repository's log holds all its other keys and its newest slot.
 const (
 	checkpointsDirectory = "checkpoints/"
+	latestName           = "latest"
 	slotsDirectory       = "slots/"
 )
+
+// GetLatestKey returns the key of a recent full checkpoint, which a reader can request before it has listed the log.
+func GetLatestKey(repository reponame.Name) string {
+	return GetPrefix(LogRoot, repository) + latestName
+}
 
 // GetSlotsPrefix returns the prefix of the slots of repository.
 func GetSlotsPrefix(repository reponame.Name) string {

@@ -84,6 +84,7 @@ func TestDryRunWritesNothing(t *testing.T) {
 
 func TestCollectUnknownRepository(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, c *cluster) {
+		time.Sleep(time.Second) // The first push ends with a checkpoint in the background.
 		keys := c.listKeys("")
 		_, err := c.TryCollect(t.Context(), fork, purgePolicy)
 		assert.ErrorIs(t, err, maintenance.ErrNotFound)

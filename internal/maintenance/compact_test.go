@@ -121,16 +121,17 @@ func TestMergeOfCrashedOwnerIsTakenOver(t *testing.T) {
 	})
 }
 
-func TestCheapMergeCostsTwoWrites(t *testing.T) {
+func TestCheapMergeOfTheLargestPackCostsThreeWrites(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		pushBranches(c, 8)
 		compactor := c.startInstance()
 		compactor.Sync(project)
 		compactor.Recorder.Reset()
 		require.NoError(t, compactor.Compact(t.Context(), project))
+		time.Sleep(time.Second)
 		stats := compactor.Recorder.GetStats()
 		writes := slices.DeleteFunc(stats.Requests, func(request objstore.Request) bool { return request.Kind == objstore.KindGet })
-		assert.Len(t, writes, 2)
-		assert.Equal(t, 4, stats.RoundTrips, "sync, inputs, upload, slot")
+		assert.Len(t, writes, 3)
+		assert.Equal(t, 5, stats.RoundTrips, "sync, inputs, upload, slot, latest checkpoint")
 	})
 }

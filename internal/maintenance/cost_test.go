@@ -39,20 +39,21 @@ func TestRequestsOfMaintenance(t *testing.T) {
 		limit  billedRequests
 	}{
 		"idle":   {change: func(*cluster) {}},
-		"settle": {change: func(c *cluster) { pushBranches(c, 5) }, limit: billedRequests{13, 31}},
+		"settle": {change: func(c *cluster) { pushBranches(c, 5) }, limit: billedRequests{15, 31}},
 		"prune": {
 			change: func(c *cluster) {
 				discardTopic(c)
 				c.RequireCollect(project, zeroGrace)
 				time.Sleep(2 * maintenance.DefaultRetention)
 			},
-			limit: billedRequests{18, 38},
+			limit: billedRequests{22, 38},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnCluster(t, func(t *testing.T, c *cluster) {
 				c.RequireCollect(project, zeroGrace)
 				test.change(c)
+				time.Sleep(time.Second)
 				billed := countProjectRequests(c, 6*time.Hour)
 				assert.LessOrEqual(t, billed.putAndListCount, test.limit.putAndListCount)
 				assert.LessOrEqual(t, billed.getCount, test.limit.getCount)

@@ -53,8 +53,7 @@ func (l *Log) readCheckpoint(ctx context.Context, name layout.Checkpoint) (*repo
 	}
 	switch {
 	case errors.Is(err, repostate.ErrDamaged):
-		deleteErr := l.client.store.Delete(ctx, key)
-		l.client.options.Logger.WarnContext(ctx, "discarding damaged checkpoint", "key", key, "error", errors.Join(err, deleteErr))
+		l.discardDamagedCheckpoint(ctx, key, err)
 		return nil, errUnusableCheckpoint
 	case errors.Is(err, objstore.ErrNotFound):
 		return nil, errUnusableCheckpoint
@@ -64,14 +63,19 @@ func (l *Log) readCheckpoint(ctx context.Context, name layout.Checkpoint) (*repo
 	return checkpoint, nil
 }
 
+func (l *Log) discardDamagedCheckpoint(ctx context.Context, key string, cause error) {
+	deleteErr := l.client.store.Delete(ctx, key)
+	l.client.options.Logger.WarnContext(ctx, "discarding damaged checkpoint", "key", key, "error", errors.Join(cause, deleteErr))
+}
+
 // Settle writes a checkpoint at the head and deletes the older ones, so that
-// an idle repository stores one state and opens without reading a slot.
+// an idle repository stores no old state and opens in one round trip.
 func (l *Log) Settle(ctx context.Context) error {
 	state, err := l.Sync(ctx)
 	if err != nil || state.Slot == 0 {
 		return err
 	}
-	return l.writeCheckpoint(ctx, state, 0)
+	return l.writeCheckpoint(ctx, state, 0, true)
 }
 
 // startCheckpoint writes a checkpoint of state in the background, unless this Log is writing one.
@@ -84,36 +88,44 @@ func (l *Log) startCheckpoint(state *repostate.State) {
 	l.isCheckpointing = true
 	l.client.startTask(func(ctx context.Context) {
 		// One older checkpoint stays for the readers that have just listed it.
-		if err := l.writeCheckpoint(ctx, state, 1); err != nil && ctx.Err() == nil {
-			l.client.options.Logger.WarnContext(ctx, "checkpoint failed", "repository", l.name, "slot", state.Slot, "error", err)
-		}
+		l.logCheckpointError(ctx, state, l.writeCheckpoint(ctx, state, 1, false))
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		l.isCheckpointing = false
 	})
 }
 
+func (l *Log) logCheckpointError(ctx context.Context, state *repostate.State, err error) {
+	if err != nil && ctx.Err() == nil {
+		l.client.options.Logger.WarnContext(ctx, "checkpoint failed", "repository", l.name, "slot", state.Slot, "error", err)
+	}
+}
+
 // writeCheckpoint stores state, then deletes the older checkpoints except the
 // newest keptCount, those for a restore, and the bases. A crash leaves extra
 // checkpoints, and a race at worst a delta without its base, which readers skip.
-func (l *Log) writeCheckpoint(ctx context.Context, state *repostate.State, keptCount int) error {
+// A full checkpoint also becomes the latest one, and so does state if isSettled.
+func (l *Log) writeCheckpoint(ctx context.Context, state *repostate.State, keptCount int, isSettled bool) error {
 	listing, err := l.listLog(ctx)
 	if err != nil {
 		return err
 	}
-	names := listing.checkpoints
+	names, isLatest := listing.checkpoints, isSettled
 	if usable := listing.chooseCheckpoints(0, listing.head); len(usable) == 0 || usable[len(usable)-1].Slot < state.Slot {
 		checkpoint := newCheckpoint(state, names)
 		name := layout.Checkpoint{Slot: state.Slot, BaseSlot: checkpoint.BaseSlot}
 		if err := l.client.store.Put(ctx, name.GetKey(l.name), objstore.NewBody(checkpoint.Encode())); err != nil {
 			return fmt.Errorf("write checkpoint %d of %s: %w", state.Slot, l.name, err)
 		}
-		names = append([]layout.Checkpoint{name}, names...)
+		names, isLatest = append([]layout.Checkpoint{name}, names...), isLatest || name.BaseSlot == 0
 	}
 	if obsoleteKeys := l.listObsoleteCheckpoints(names, state.Slot, keptCount, listing.chooseRestoreCheckpoints(state)); len(obsoleteKeys) > 0 {
 		if err := l.client.store.Delete(ctx, obsoleteKeys...); err != nil {
 			return fmt.Errorf("delete old checkpoints of %s: %w", l.name, err)
 		}
+	}
+	if isLatest {
+		return l.writeLatest(ctx, state)
 	}
 	return nil
 }

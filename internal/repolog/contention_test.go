@@ -35,8 +35,8 @@ type scenario struct {
 	instanceCount int
 	pushCount     int
 	spread        time.Duration
-	// isCold starts with cold instances, whose first validation reads packs for two
-	// round trips. Clones warm them during the first half of spread.
+	// isCold starts with cold instances, whose first validation reads three ranges
+	// of a pack. Clones warm them during the first half of spread.
 	isCold bool
 	// slowFraction of the requests take 0.3-1 s.
 	slowFraction float64
@@ -85,7 +85,9 @@ func (s scenario) run(t *testing.T) *scenarioResult {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		memory := objstore.NewMemory()
-		createBranches(t, openLog(t, memory, Options{}), -20, -1)
+		creator := openLog(t, memory, Options{})
+		createBranches(t, creator, -20, -1)
+		require.NoError(t, creator.Settle(t.Context()))
 		logs := make([]*Log, s.instanceCount)
 		for index := range logs {
 			logs[index] = openLog(t, objstore.WithHedging(s.newStore(memory, result)), Options{Strategy: s.strategy, ManifestInKey: s.manifestInKey})
@@ -140,8 +142,8 @@ func (s scenario) runPushes(t *testing.T, logs []*Log, result *scenarioResult) {
 			start, reader, writer := time.Now(), logs[rand.N(len(logs))], logs[rand.N(len(logs))]
 			_, syncErr := reader.Sync(t.Context())
 			if s.isCold && writer.GetCachedState().Slot == 0 {
-				_, _ = writer.GetRecentState(t.Context()) // Submit reports a failure.
-				time.Sleep(drawLatency() + drawLatency())
+				_, _ = writer.GetAnyState(t.Context()) // Submit reports a failure.
+				time.Sleep(max(drawLatency(), drawLatency(), drawLatency()))
 			}
 			pushed, err := submitPush(t.Context(), writer, newBranchUpdate(branch, object.ID{}, newID(branch)))
 			if reader.client.ctx.Err() != nil || writer.client.ctx.Err() != nil {
@@ -211,38 +213,44 @@ func TestPrintCommitLatencies(t *testing.T) {
 	if os.Getenv("PACKLOG_TEST_LATENCY_TABLE") == "" {
 		t.Skip("set PACKLOG_TEST_LATENCY_TABLE=1 to print the table")
 	}
-	const runCount = 11
-	fmt.Fprintf(os.Stdout, "%-22s%8s%8s%10s%8s%8s%8s%8s%8s%8s\n", "", "p50 R", "p99 R", "worst p99", "slots", "PUT", "LIST", "GET", "keys", "$/M")
+	fmt.Fprintf(os.Stdout, "%-26s%8s%8s%10s%8s%8s%8s%8s%8s%8s\n", "", "p50 R", "p99 R", "worst p99", "slots", "PUT", "LIST", "GET", "keys", "$/M")
 	for _, load := range []scenario{
 		{name: "at once", pushCount: 300},
 		{name: "300 in 2 s", pushCount: 300, spread: 2 * time.Second},
-		{name: "the same, in key", pushCount: 300, spread: 2 * time.Second, manifestInKey: true},
-		{name: "the same, cold", pushCount: 300, spread: 2 * time.Second, isCold: true},
+		{name: "300 in 2 s, in key", pushCount: 300, spread: 2 * time.Second, manifestInKey: true},
+		{name: "300 in 2 s, cold", pushCount: 300, spread: 2 * time.Second, isCold: true},
 		{name: "combiner crashes", pushCount: 300, spread: 2 * time.Second, crashAt: time.Second},
 		{name: "1% slow", pushCount: 300, spread: 2 * time.Second, slowFraction: 0.01},
-		{name: "0.2/s", pushCount: 300, spread: 1500 * time.Second},
-		{name: "2/s", pushCount: 300, spread: 150 * time.Second},
-		{name: "10/s", pushCount: 300, spread: 30 * time.Second},
-		{name: "10/s, in key", pushCount: 300, spread: 30 * time.Second, manifestInKey: true},
-		{name: "40/s", pushCount: 400, spread: 10 * time.Second},
-		{name: "1,200/s, crash", pushCount: 6000, spread: 5 * time.Second, crashAt: 3 * time.Second},
-		{name: "1,200/s", pushCount: 6000, spread: 5 * time.Second},
+		{name: "0.2 Hz", pushCount: 300, spread: 1500 * time.Second},
+		{name: "2 Hz", pushCount: 300, spread: 150 * time.Second},
+		{name: "10 Hz", pushCount: 300, spread: 30 * time.Second},
+		{name: "10 Hz, in key", pushCount: 300, spread: 30 * time.Second, manifestInKey: true},
+		{name: "40 Hz", pushCount: 400, spread: 10 * time.Second},
+		{name: "1,200 Hz, crash", pushCount: 6000, spread: 5 * time.Second, crashAt: 3 * time.Second},
+		{name: "1,200 Hz", pushCount: 6000, spread: 5 * time.Second},
 	} {
 		load.instanceCount = 200
-		results := make([]*scenarioResult, runCount)
-		var group sync.WaitGroup
-		for index := range results {
-			group.Go(func() { t.Run(load.name, func(t *testing.T) { results[index] = load.run(t) }) })
-		}
-		group.Wait()
-		slices.SortFunc(results, func(left, right *scenarioResult) int {
-			return cmp.Compare(left.getPercentile(99), right.getPercentile(99))
-		})
-		median := results[runCount/2]
-		getRate := func(kind objstore.Kind) float64 { return float64(median.counts[kind].Load()) / float64(load.pushCount) }
-		puts, lists, gets := getRate(objstore.KindPut)+getRate(objstore.KindCreate), getRate(objstore.KindList), getRate(objstore.KindGet)
-		fmt.Fprintf(os.Stdout, "%-22s%8.1f%8.1f%10.1f%8d%8.2f%8.2f%8.1f%8.1f%8.1f\n", load.name, median.getPercentile(50), median.getPercentile(99),
-			results[runCount-1].getPercentile(99), median.slotCount, puts, lists, gets,
-			float64(median.listedKeyCount.Load())/float64(load.pushCount), 5*(puts+lists)+0.4*gets)
+		t.Run(load.name, func(t *testing.T) { load.printRow(t) })
 	}
+}
+
+// printRow prints the run with the median p99.
+func (s scenario) printRow(t *testing.T) {
+	t.Helper()
+	const runCount = 11
+	results := make([]*scenarioResult, runCount)
+	var group sync.WaitGroup
+	for index := range results {
+		group.Go(func() { t.Run("run", func(t *testing.T) { results[index] = s.run(t) }) })
+	}
+	group.Wait()
+	slices.SortFunc(results, func(left, right *scenarioResult) int {
+		return cmp.Compare(left.getPercentile(99), right.getPercentile(99))
+	})
+	median := results[runCount/2]
+	getRate := func(kind objstore.Kind) float64 { return float64(median.counts[kind].Load()) / float64(s.pushCount) }
+	puts, lists, gets := getRate(objstore.KindPut)+getRate(objstore.KindCreate), getRate(objstore.KindList), getRate(objstore.KindGet)
+	fmt.Fprintf(os.Stdout, "%-26s%8.1f%8.1f%10.1f%8d%8.2f%8.2f%8.1f%8.1f%8.1f\n", s.name, median.getPercentile(50), median.getPercentile(99),
+		results[runCount-1].getPercentile(99), median.slotCount, puts, lists, gets,
+		float64(median.listedKeyCount.Load())/float64(s.pushCount), 5*(puts+lists)+0.4*gets)
 }

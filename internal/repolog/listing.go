@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// logPageSize holds the usual few checkpoints and the newest slot.
-	logPageSize = 8
+	// logPageSize holds the usual few checkpoints, the latest one and the newest slot.
+	logPageSize = 9
 	// maxListingCount bounds the new listings after checkpoints turn out to be collected or damaged.
 	maxListingCount = 4
 	// minSkippedSlotCount is the number of slot reads that a checkpoint must save a warm Log.
@@ -28,7 +28,8 @@ const (
 
 // logListing is the top of a log.
 type logListing struct {
-	head uint64
+	head      uint64
+	hasLatest bool
 	// checkpoints is ordered newest first.
 	checkpoints []layout.Checkpoint
 }
@@ -39,7 +40,9 @@ func (l *Log) listLog(ctx context.Context) (listing logListing, err error) {
 		if err != nil {
 			return listing, fmt.Errorf("list log of %s: %w", l.name, err)
 		}
-		if checkpoint, ok := layout.ParseCheckpointKey(info.Key); ok {
+		if info.Key == layout.GetLatestKey(l.name) {
+			listing.hasLatest = true
+		} else if checkpoint, ok := layout.ParseCheckpointKey(info.Key); ok {
 			listing.checkpoints = append(listing.checkpoints, checkpoint)
 		} else if slot, ok := layout.ParseSlotKey(info.Key); ok {
 			listing.head = slot
@@ -67,8 +70,13 @@ func (g logListing) chooseCheckpoints(fromSlot, lastSlot uint64) []layout.Checkp
 	return nil
 }
 
-// catchUpByListing lists the log, then reads checkpoints and tail at once: two round trips.
+// catchUpByListing lists the log, then reads checkpoints and tail at once: two
+// round trips. A cold Log needs only the first if the latest checkpoint is at the head.
 func (l *Log) catchUpByListing(ctx context.Context) error {
+	var latestRead <-chan *repostate.Checkpoint
+	if l.GetCachedState().Slot == 0 {
+		latestRead = l.startLatestRead()
+	}
 	for listingCount := 1; ; listingCount++ {
 		sentAt := time.Now()
 		listing, err := l.listLog(ctx)
@@ -80,6 +88,11 @@ func (l *Log) catchUpByListing(ctx context.Context) error {
 			listing.checkpoints = nil
 		}
 		l.observeHead(listing.head, sentAt)
+		if latestRead != nil && listing.hasLatest {
+			if latest := <-latestRead; latest != nil && latest.Metadata.Slot <= listing.head {
+				l.publishCheckpoint(latest)
+			}
+		}
 		if err := l.loadListing(ctx, listing); !errors.Is(err, errUnusableCheckpoint) {
 			return err
 		}

@@ -1,6 +1,7 @@
 package repolog
 
 import (
+	"context"
 	"maps"
 	"sync"
 	"time"
@@ -166,7 +167,7 @@ func (l *Log) applyRecordsAndUnlock() {
 		l.recentPushes.addRecord(record)
 		l.deliverVerdictsLocked(previous, record, state)
 		if record.WriterID == l.writerID {
-			followUps = append(followUps, func() { l.handleSlotWon(record, state) })
+			followUps = append(followUps, func() { l.handleSlotWon(previous, record, state) })
 		}
 	}
 	l.mutex.Unlock()
@@ -184,7 +185,10 @@ func (l *Log) setStateLocked(state *repostate.State, slotInterval time.Duration)
 	l.notifyLocked()
 }
 
-func (l *Log) handleSlotWon(record *repostate.Record, state *repostate.State) {
+func (l *Log) handleSlotWon(previous *repostate.State, record *repostate.Record, state *repostate.State) {
+	if outdatesLatest(previous, state) {
+		l.client.startTask(func(ctx context.Context) { l.logCheckpointError(ctx, state, l.writeLatest(ctx, state)) })
+	}
 	if state.Slot%checkpointInterval == 0 {
 		l.startCheckpoint(state)
 	}

@@ -51,15 +51,25 @@ func (l *Log) awaitRound(ctx context.Context, round *syncRound) (*repostate.Stat
 // ago. The result suits validation, which the log checks again, but not a ref
 // advertisement or a rejection.
 func (l *Log) GetRecentState(ctx context.Context) (*repostate.State, error) {
-	if current, _ := l.watch(); current.head == current.state.Slot && current.hasRecentHead(l.client.toDuration(recentAge)) {
-		return current.state, nil
-	}
-	return l.awaitRound(ctx, l.joinAnyRound())
+	current, err := l.waitForView(ctx, l.hasRecentState)
+	return current.state, err
 }
 
-// GetStateWithin is Sync, but sends no request if the log was synced within maxAge.
-func (l *Log) GetStateWithin(ctx context.Context, maxAge time.Duration) (*repostate.State, error) {
-	if current, _ := l.watch(); current.head == current.state.Slot && time.Since(current.freshAt) < maxAge {
+// GetAnyState is GetCachedState, but a cold Log waits for its first state,
+// which may come a round trip before the newest.
+func (l *Log) GetAnyState(ctx context.Context) (*repostate.State, error) {
+	current, err := l.waitForView(ctx, func(current view) bool { return current.state.Slot > 0 || l.hasRecentState(current) })
+	return current.state, err
+}
+
+func (l *Log) hasRecentState(current view) bool {
+	return current.head == current.state.Slot && current.hasRecentHead(l.client.toDuration(recentAge))
+}
+
+// GetStateSince returns a state that holds every slot that was created before
+// instant. It sends no request if a request that was sent after instant found the head.
+func (l *Log) GetStateSince(ctx context.Context, instant time.Time) (*repostate.State, error) {
+	if current, _ := l.watch(); current.head == current.state.Slot && current.freshAt.After(instant) {
 		return current.state, nil
 	}
 	return l.Sync(ctx)
@@ -68,11 +78,17 @@ func (l *Log) GetStateWithin(ctx context.Context, maxAge time.Duration) (*repost
 // getRecentHead returns a slot that exists and was the newest moments ago. On
 // a stale Log it returns with the listing, a round trip before the state is there.
 func (l *Log) getRecentHead(ctx context.Context) (uint64, error) {
+	current, err := l.waitForView(ctx, func(current view) bool { return current.hasRecentHead(l.client.toDuration(maxBaseAge)) })
+	return current.head, err
+}
+
+// waitForView returns the first view that isSufficient accepts, or the view after one sync round.
+func (l *Log) waitForView(ctx context.Context, isSufficient func(view) bool) (view, error) {
 	var round *syncRound
 	for {
 		current, changed := l.watch()
-		if current.hasRecentHead(l.client.toDuration(maxBaseAge)) {
-			return current.head, nil
+		if isSufficient(current) {
+			return current, nil
 		}
 		if round == nil {
 			round = l.joinAnyRound()
@@ -80,9 +96,10 @@ func (l *Log) getRecentHead(ctx context.Context) (uint64, error) {
 		select {
 		case <-changed:
 		case <-round.done:
-			return l.GetCachedState().Slot, round.err
+			current, _ = l.watch()
+			return current, round.err
 		case <-ctx.Done():
-			return 0, context.Cause(ctx)
+			return current, context.Cause(ctx)
 		}
 	}
 }

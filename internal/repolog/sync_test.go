@@ -41,10 +41,62 @@ func TestColdSyncTakesTwoRoundTripsWhateverTheHistory(t *testing.T) {
 			assert.Equal(t, slices.Collect(writer.GetCachedState().Refs.All()), slices.Collect(syncLog(t, log).Refs.All()))
 			stats := recorder.GetStats()
 			assert.Equal(t, 2, stats.RoundTrips)
-			assert.LessOrEqual(t, len(stats.Requests), 1+2+checkpointInterval-1)
+			assert.LessOrEqual(t, len(stats.Requests), 2+2+checkpointInterval-1)
 			assert.LessOrEqual(t, len(listCheckpointKeys(t, memory)), 4)
 		})
 	}
+}
+
+func TestColdSyncOfANewOrSettledLogTakesOneRoundTrip(t *testing.T) {
+	for _, slotCount := range []int{1, 1007} {
+		synctest.Test(t, func(t *testing.T) {
+			memory, writer := newHistory(t, slotCount)
+			if slotCount > 1 {
+				require.NoError(t, writer.Settle(t.Context()))
+			}
+			log, recorder := openRecordedLog(t, memory)
+			assert.Equal(t, slotCount, syncLog(t, log).Refs.Len())
+			assert.Equal(t, 1, recorder.GetStats().RoundTrips)
+			assert.Len(t, recorder.GetStats().Requests, 2)
+		})
+	}
+}
+
+func TestOutdatedLatestCheckpointGivesAnEarlyStateButNoStaleSync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, writer := newHistory(t, 1)
+		outdated := writer.GetCachedState()
+		createBranches(t, writer, 2, 40)
+		require.NoError(t, writer.Settle(t.Context()))
+		require.NoError(t, writer.writeLatest(t.Context(), outdated))
+
+		log, _ := openRecordedLog(t, memory)
+		start := time.Now()
+		state, err := log.GetAnyState(t.Context())
+		require.NoError(t, err)
+		assert.EqualValues(t, 1, state.Slot)
+		assert.Equal(t, testLatency, time.Since(start))
+		assert.Equal(t, 40, syncLog(t, openLog(t, memory, Options{})).Refs.Len())
+	})
+}
+
+func TestGetStateSinceUsesOnlyALaterProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, _ := newHistory(t, 1)
+		log, recorder := openRecordedLog(t, memory)
+		beforeProbe := time.Now()
+		time.Sleep(time.Millisecond)
+		syncLog(t, log)
+		createBranches(t, openLog(t, memory, Options{}), 2, 2)
+		recorder.Reset()
+
+		_, err := log.GetStateSince(t.Context(), beforeProbe)
+		require.NoError(t, err)
+		assert.Empty(t, recorder.GetStats().Requests)
+		state, err := log.GetStateSince(t.Context(), time.Now())
+		require.NoError(t, err)
+		assert.Equal(t, 2, state.Refs.Len())
+	})
 }
 
 func TestWarmSyncOfAQuietLogIsOneRequest(t *testing.T) {
@@ -88,7 +140,7 @@ func TestConcurrentSyncsShareRequests(t *testing.T) {
 			})
 		}
 		group.Wait()
-		assert.LessOrEqual(t, len(recorder.GetStats().Requests), 2+1+4)
+		assert.LessOrEqual(t, len(recorder.GetStats().Requests), 3+1+4)
 	})
 }
 
@@ -111,23 +163,26 @@ func TestCheckpointCostFollowsTheChange(t *testing.T) {
 func TestDamagedCheckpointsAreRebuiltFromTheLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, _ := newHistory(t, 300)
-		for _, key := range listCheckpointKeys(t, memory) {
+		for _, key := range append(listCheckpointKeys(t, memory), layout.GetLatestKey(testRepository)) {
 			require.NoError(t, memory.Put(t.Context(), key, objstore.NewBody([]byte("PLCP damaged bytes"))))
 		}
 		assert.Equal(t, 300, syncLog(t, openLog(t, memory, Options{})).Refs.Len())
 		synctest.Wait()
 		log, recorder := openRecordedLog(t, memory)
 		assert.Equal(t, 300, syncLog(t, log).Refs.Len())
-		assert.Len(t, recorder.GetStats().Requests, 2)
+		assert.Equal(t, 1, recorder.GetStats().RoundTrips)
 	})
 }
 
 func TestCheckpointCollectedAfterTheListingIsListedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, writer := newHistory(t, 12)
+		require.NoError(t, memory.Delete(t.Context(), layout.GetLatestKey(testRepository)))
 		settleOnce := sync.OnceFunc(func() { assert.NoError(t, writer.Settle(t.Context())) })
-		store := objstore.Intercept(memory, func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
-			defer settleOnce()
+		store := objstore.Intercept(memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if request.Kind == objstore.KindList {
+				defer settleOnce()
+			}
 			return send(ctx)
 		})
 		assert.Equal(t, 12, syncLog(t, openLog(t, store, Options{})).Refs.Len())

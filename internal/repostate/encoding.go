@@ -64,11 +64,19 @@ func DecodeRecord(data []byte, slot uint64) (*Record, error) {
 // DecodeCheckpoint parses the stored form of the checkpoint of slot against baseSlot.
 func DecodeCheckpoint(data []byte, slot, baseSlot uint64) (*Checkpoint, error) {
 	return decodeFrame(checkpointMagic, data, func(checkpoint *Checkpoint) bool {
-		metadata := State{Metadata: checkpoint.Metadata}
-		return metadata.Slot == slot && checkpoint.BaseSlot == baseSlot && metadata.Status <= Redirected &&
-			!slices.Contains(metadata.GetProtectedPacks(), nil) &&
-			!slices.Contains(checkpoint.Refs, nil) && !slices.Contains(checkpoint.LargeObjects, nil)
+		return checkpoint.Metadata.Slot == slot && checkpoint.BaseSlot == baseSlot && checkpoint.isWellFormed()
 	})
+}
+
+// DecodeFullCheckpoint parses the stored form of a full checkpoint of any slot.
+func DecodeFullCheckpoint(data []byte) (*Checkpoint, error) {
+	return decodeFrame(checkpointMagic, data, func(checkpoint *Checkpoint) bool { return checkpoint.BaseSlot == 0 && checkpoint.isWellFormed() })
+}
+
+func (c *Checkpoint) isWellFormed() bool {
+	metadata := State{Metadata: c.Metadata}
+	return metadata.Status <= Redirected && !slices.Contains(metadata.GetProtectedPacks(), nil) &&
+		!slices.Contains(c.Refs, nil) && !slices.Contains(c.LargeObjects, nil)
 }
 
 // DecodeManifest parses the stored form of a manifest.

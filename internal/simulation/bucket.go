@@ -22,10 +22,15 @@ func isSlotKey(key string) bool {
 	return isSlot && strings.HasPrefix(key, layout.LogRoot)
 }
 
+func isLatestKey(key string) bool {
+	name, _ := layout.ParseRepository(key)
+	return key == layout.GetLatestKey(name)
+}
+
 func (b *bucket) putObject(key string, data []byte) error {
 	previous, err := b.Get(context.Background(), key, objstore.Range{})
 	switch {
-	case err != nil:
+	case err != nil, isLatestKey(key):
 		b.model.observeNewObject(key, data)
 	case bytes.Equal(previous, data):
 	case isSlotKey(key):

@@ -84,6 +84,9 @@ func (m *model) observeNewObject(key string, data []byte) {
 	if checkpoint, ok := layout.ParseCheckpointKey(key); ok {
 		m.checkCheckpoint(m.logs[name], checkpoint, data)
 	}
+	if isLatestKey(key) {
+		m.checkLatestCheckpoint(m.logs[name], data)
+	}
 	if isSlotKey(key) {
 		slot, _ := layout.ParseSlotKey(key)
 		m.observeSlot(m.logs[name], slot, data)
@@ -114,6 +117,14 @@ func (m *model) checkCheckpoint(log *logModel, name layout.Checkpoint, data []by
 	}
 	if name.Slot >= uint64(len(log.states)) || !bytes.Equal(data, log.states[name.Slot].NewCheckpoint(name.BaseSlot).Encode()) {
 		m.reportViolation(checkCheckpoint, "checkpoint %+v of %s differs from the replay of its log", name, log.name)
+	}
+}
+
+func (m *model) checkLatestCheckpoint(log *logModel, data []byte) {
+	if checkpoint, err := repostate.DecodeFullCheckpoint(data); err != nil {
+		m.reportViolation(checkCheckpoint, "latest checkpoint of %s: %v", log.name, err)
+	} else {
+		m.checkCheckpoint(log, layout.Checkpoint{Slot: checkpoint.Metadata.Slot}, data)
 	}
 }
 

@@ -32,7 +32,7 @@ func requireRepository(state *repostate.State, err error) (*repostate.State, err
 // object format, and fresh state otherwise.
 func loadState(ctx context.Context, log *repolog.Log) (state *repostate.State, isFresh bool, err error) {
 	if !log.GetCachedState().AcceptsAnyFormat() {
-		if state, err = log.GetStateWithin(ctx, maxStateAge); err != nil || !state.AcceptsAnyFormat() {
+		if state, err = log.GetStateSince(ctx, time.Now().Add(-maxStateAge)); err != nil || !state.AcceptsAnyFormat() {
 			return state, false, err
 		}
 	}

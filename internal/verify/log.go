@@ -13,6 +13,7 @@ import (
 
 type storedCheckpoint struct {
 	layout.Checkpoint
+	key  string
 	data []byte
 }
 
@@ -50,12 +51,21 @@ func (c *checker) readCheckpoints(ctx context.Context) ([]storedCheckpoint, erro
 		}
 		data, err := c.Store.Get(ctx, info.Key, objstore.Range{})
 		if err == nil {
-			checkpoints = append(checkpoints, storedCheckpoint{Checkpoint: name, data: data})
+			checkpoints = append(checkpoints, storedCheckpoint{Checkpoint: name, key: info.Key, data: data})
 		} else if !errors.Is(err, objstore.ErrNotFound) {
 			return nil, err
 		}
 	}
 	c.report.CheckpointCount = len(checkpoints)
+	key := layout.GetLatestKey(c.name)
+	switch latest, err := c.log.ReadLatestCheckpoint(ctx); {
+	case err == nil:
+		checkpoints = append(checkpoints, storedCheckpoint{Checkpoint: layout.Checkpoint{Slot: latest.Metadata.Slot}, key: key, data: latest.Encode()})
+	case errors.Is(err, repostate.ErrDamaged):
+		c.addProblem("checkpoint", key, "%v; deleting it is safe", err)
+	case !errors.Is(err, objstore.ErrNotFound):
+		return nil, err
+	}
 	return checkpoints, nil
 }
 
@@ -106,7 +116,7 @@ func (c *checker) checkVerdicts(record *repostate.Record) {
 func (c *checker) compareCheckpoints(checkpoints []storedCheckpoint) {
 	for _, stored := range checkpoints {
 		if stored.Slot == c.state.Slot && !bytes.Equal(stored.data, c.state.NewCheckpoint(stored.BaseSlot).Encode()) {
-			c.addProblem("checkpoint", stored.GetKey(c.name), "differs from the replay of slots 1 through %d; deleting it is safe", stored.Slot)
+			c.addProblem("checkpoint", stored.key, "differs from the replay of slots 1 through %d; deleting it is safe", stored.Slot)
 		}
 	}
 }
