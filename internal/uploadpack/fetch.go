@@ -23,10 +23,22 @@ type fetch struct {
 	testedHaveCount int
 }
 
+// needsFreshTags reports whether cached state may lack a tag that the client
+// expects in the pack. "git clone --single-branch" silently drops a listed tag
+// that the pack lacks, while "git fetch" asks again. Only a session that has
+// itself listed the refs knows that its state has them: see journal/clone-results.md.
+func (s *session) needsFreshTags(request *fetchRequest, haveCount int) bool {
+	return request.includesTags && haveCount == 0 && !s.hasListedRefs
+}
+
 // openFetch resolves the wants and shallow commits of request. Any object of
 // the repository may be wanted, so a ref may move after it was listed.
-func (s *session) openFetch(ctx context.Context, request *fetchRequest) (*fetch, error) {
-	view, err := openView(ctx, s.repo, request.format)
+func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFreshState bool) (*fetch, error) {
+	open := openView
+	if needsFreshState {
+		open = openFreshView
+	}
+	view, err := open(ctx, s.repo, request.format)
 	if err != nil {
 		return nil, err
 	}

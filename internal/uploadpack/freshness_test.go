@@ -59,6 +59,40 @@ func TestSingleBranchCloneIncludesNewTag(t *testing.T) {
 	assert.Equal(t, 4, actual.countObjects(t), "a commit, its tree, its blob and the tag")
 }
 
+func TestSyncForTagsOverlapsPackRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		history := storeLinearHistory(t, 5)
+		store := storetest.NewRecorder(history.store, storeLatency)
+		repo := repotest.OpenRepository(t, store)
+		_, err := repo.Log.Sync(t.Context())
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		store.Reset()
+
+		actual, err := sendRequest(t, newService(uploadpack.Options{}), repo, requestV2, history.encodeFetch("want <5>|deepen 1|include-tag"))
+
+		require.NoError(t, err)
+		assert.Equal(t, 7, actual.countObjects(t))
+		assert.Equal(t, 1, store.GetStats().RoundTrips)
+	})
+}
+
+func TestStatefulCloneSyncsOnlyForItsListing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service, history := newService(uploadpack.Options{}), storeLinearHistory(t, 5)
+		store := storetest.NewRecorder(history.store, storeLatency)
+		repo, fetch := repotest.OpenRepository(t, store), history.encodeFetch("want <5>|deepen 1|include-tag")
+		_, err := sendRequest(t, service, repo, requestV2, fetch)
+		require.NoError(t, err)
+		store.Reset()
+
+		input := strings.NewReader(encodePackets("command=ls-refs\n0000\n") + fetch)
+		require.NoError(t, service.ServeStateful(t.Context(), repo, requestV2, input, io.Discard))
+
+		assert.Equal(t, 1, store.GetStats().RoundTrips)
+	})
+}
+
 func TestWarmInstanceSendsNoStoreRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service := newService(uploadpack.Options{})

@@ -20,9 +20,7 @@ const (
 
 // sendPack ends a response with the pack of fetch.
 func (s *session) sendPack(ctx context.Context, fetch *fetch) error {
-	// "git clone --single-branch" takes its tags from the pack alone, so the pack
-	// must hold those that another instance has listed. "git fetch" asks again.
-	if fetch.request.includesTags && len(fetch.query.Haves) == 0 {
+	if s.needsFreshTags(fetch.request, len(fetch.query.Haves)) {
 		if err := fetch.refreshState(ctx); err != nil {
 			return err
 		}

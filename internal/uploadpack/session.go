@@ -21,6 +21,8 @@ type session struct {
 	// pending holds the packets that are not yet written. An HTTP/1 server
 	// cannot read a request once it has started the response.
 	pending []byte
+	// hasListedRefs means that the client's refs came from this session.
+	hasListedRefs bool
 	// isErrorReported means that the pack channel has already sent the error.
 	isErrorReported bool
 }
@@ -71,6 +73,7 @@ func (s *session) endResponse() error {
 }
 
 func (s *session) writeListing(listing *advertise.Response) error {
+	s.hasListedRefs = true
 	if listing.IsGzip {
 		s.request.EnableGzip()
 	}

@@ -67,7 +67,7 @@ func (s *session) serveV0(ctx context.Context) error {
 	if err := s.input.readUntilFlush(request.parseLine); err != nil || len(request.wants) == 0 {
 		return err
 	}
-	fetch, err := s.openFetch(ctx, &request.fetchRequest)
+	fetch, err := s.openFetch(ctx, &request.fetchRequest, false)
 	if err != nil {
 		return err
 	}

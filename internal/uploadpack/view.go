@@ -48,26 +48,30 @@ func newFormatError(server, client object.Format) error {
 // state and moves to fresh state when that is not enough.
 type view struct {
 	repo    *repository.Repository
+	format  object.Format
 	state   *repostate.State
 	isFresh bool
 	objects *odb.Snapshot
 	walker  *revwalk.Walker
 }
 
+// openFreshView reads the packs of the cached state ahead while it syncs.
+func openFreshView(ctx context.Context, repo *repository.Repository, format object.Format) (*view, error) {
+	view := &view{repo: repo, format: format}
+	view.setState(ctx, repo.Log.GetCachedState())
+	return view, view.refreshState(ctx)
+}
+
 func openView(ctx context.Context, repo *repository.Repository, format object.Format) (*view, error) {
 	state, isFresh, err := loadState(ctx, repo.Log)
-	if err == nil && !isFresh && state.Format != format {
-		isFresh = true
-		state, err = requireRepository(repo.Log.Sync(ctx))
-	}
 	if err != nil {
 		return nil, err
 	}
-	if state.Format != format {
-		return nil, newFormatError(state.Format, format)
-	}
-	view := &view{repo: repo, isFresh: isFresh}
+	view := &view{repo: repo, format: format, isFresh: isFresh}
 	view.setState(ctx, state)
+	if state.Format != format {
+		return view, view.refreshState(ctx)
+	}
 	return view, nil
 }
 
@@ -78,19 +82,19 @@ func (v *view) setState(ctx context.Context, state *repostate.State) {
 	v.walker = revwalk.NewWalker(v.objects)
 }
 
+// refreshState moves to fresh state, and fails unless that has the client's format.
 func (v *view) refreshState(ctx context.Context) error {
-	if v.isFresh {
-		return nil
+	if !v.isFresh {
+		state, err := requireRepository(v.repo.Log.Sync(ctx))
+		if err != nil {
+			return err
+		}
+		if v.isFresh = true; state.Slot != v.state.Slot {
+			v.setState(ctx, state)
+		}
 	}
-	state, err := requireRepository(v.repo.Log.Sync(ctx))
-	if err != nil {
-		return err
-	}
-	if state.Format != v.state.Format {
-		return newFormatError(state.Format, v.state.Format)
-	}
-	if v.isFresh = true; state.Slot != v.state.Slot {
-		v.setState(ctx, state)
+	if v.state.Format != v.format {
+		return newFormatError(v.state.Format, v.format)
 	}
 	return nil
 }
