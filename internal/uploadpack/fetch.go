@@ -50,8 +50,11 @@ func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFre
 	return fetch, fetch.resolveShallow(ctx)
 }
 
-func (f *fetch) resolveWants(ctx context.Context) error {
+func (f *fetch) resolveWants(ctx context.Context) (err error) {
 	wants := sortIDs(f.request.wants)
+	if f.query.Wants, err = f.walker.ResolveRoots(ctx, wants); !errors.Is(err, odb.ErrNotFound) {
+		return err
+	}
 	infos, err := f.lookUpFresh(ctx, wants)
 	if err != nil {
 		return err
