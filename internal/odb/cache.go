@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -57,6 +58,9 @@ type Cache struct {
 	options CacheOptions
 	blocks  *blockcache.Cache
 	derived *memcache.Cache[derivedKey, any]
+	// encodePermits limits the goroutines that compute new pack entries, for all
+	// responses together, so that a push waits behind few of them.
+	encodePermits chan struct{}
 }
 
 // NewCache returns an empty cache. It starts no goroutine and creates no file.
@@ -69,7 +73,7 @@ func NewCache(store objstore.Store, options CacheOptions) (*Cache, error) {
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, DefaultIdleTimeout)
 	derivedBytes := options.MemoryBytes / derivedShare
 	return &Cache{
-		options: options,
+		options: options, encodePermits: make(chan struct{}, runtime.GOMAXPROCS(0)),
 		blocks: blockcache.New(store, blockcache.Options{
 			MemoryBytes: options.MemoryBytes - derivedBytes, IdleTimeout: options.IdleTimeout,
 			DiskBytes: options.DiskBytes, DiskDirectory: options.Directory,

@@ -3,11 +3,11 @@ package odb
 import (
 	"bytes"
 	"cmp"
+	"context"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/odb/blockcache"
-	"github.com/veltrane/packlog/internal/odb/storedpack"
 )
 
 // maxDeltaObjectBytes is the largest object for which a request computes a delta.
@@ -30,65 +30,79 @@ type candidateBases [candidateCount]candidateBase
 
 const candidateCount = 3
 
-// encodeEntry compresses an object: as the smallest delta against one of
-// candidates if that is small, and otherwise whole.
-func (v *view) encodeEntry(access *blockcache.Access, at location, candidates candidateBases) (encodedEntry, error) {
-	key := v.newDerivedKey(at, derivedEntry)
-	key.bases = candidates
-	if entry, isFound := getDerived[encodedEntry](v, key); isFound {
+// entryEncoder encodes objects for one goroutine.
+type entryEncoder struct {
+	view *view
+	// permits is Cache.encodePermits.
+	permits           chan struct{}
+	index             pack.DeltaIndex
+	compressionBuffer []byte
+}
+
+// encodeEntry compresses an object: as the smallest delta against one of its
+// candidate bases if that is small, and otherwise whole.
+func (e *entryEncoder) encodeEntry(ctx context.Context, access *blockcache.Access, encoding *encodingPlan) (encodedEntry, error) {
+	key := e.view.newDerivedKey(encoding.at, derivedEntry)
+	key.bases = encoding.bases
+	if entry, isFound := getDerived[encodedEntry](e.view, key); isFound {
 		return entry, nil
 	}
-	var row storedpack.Row
-	if err := v.readRow(access, at, &row); err != nil {
+	if err := e.loadChains(access, encoding); err != nil {
 		return encodedEntry{}, err
 	}
-	target, bases, err := v.readTargetAndBases(access, at, candidates)
+	select {
+	case e.permits <- struct{}{}:
+		defer func() { <-e.permits }()
+	case <-ctx.Done():
+		return encodedEntry{}, context.Cause(ctx)
+	}
+	header, payload, err := e.choosePayload(access, encoding)
 	if err != nil {
 		return encodedEntry{}, err
 	}
-	entry, payload := encodedEntry{header: pack.EntryHeader{Type: row.Type}}, target
-	maxSize := len(target) / 2 // It includes the base's ID.
-	for index, base := range bases {
-		idSize := v.packs.format.Size()
-		if candidates[index].isNamedByOffset {
-			idSize = 0
-		}
-		if base == nil || maxSize <= idSize {
-			continue
-		}
-		if delta := pack.CreateDelta(nil, base, target, maxSize-idSize); delta != nil {
-			payload, maxSize = delta, len(delta)+idSize-1
-			entry.header = pack.EntryHeader{Type: pack.TypeRefDelta, BaseID: candidates[index].id}
-		}
-	}
-	entry.header.Size, entry.compressed = int64(len(payload)), bytes.Clone(pack.Deflate(nil, payload))
-	v.setDerived(key, entry, len(entry.compressed)+(candidateCount+3)*idBytes)
+	header.Size, e.compressionBuffer = int64(len(payload)), pack.Deflate(e.compressionBuffer[:0], payload)
+	entry := encodedEntry{header, bytes.Clone(e.compressionBuffer)}
+	e.view.setDerived(key, entry, len(entry.compressed)+(candidateCount+3)*idBytes)
 	return entry, nil
 }
 
-// readTargetAndBases returns nil for a base that is zero or absent. It requests
-// every chain before it inflates any, so that they share one round.
-func (v *view) readTargetAndBases(access *blockcache.Access, at location, candidates candidateBases) (target []byte, bases [candidateCount][]byte, err error) {
-	_, err = v.loadChain(access, at)
-	var locations [candidateCount]location
-	for index := range candidates {
-		if locations[index] = noLocation; candidates[index].id.IsZero() {
+// loadChains requests the delta chains of the object and of its bases in one round.
+func (e *entryEncoder) loadChains(access *blockcache.Access, encoding *encodingPlan) error {
+	_, err := e.view.loadChain(access, encoding.at)
+	for index, candidate := range encoding.bases {
+		if !candidate.id.IsZero() {
+			_, baseErr := e.view.loadChain(access, encoding.baseLocations[index])
+			err = cmp.Or(err, baseErr)
+		}
+	}
+	return err
+}
+
+// choosePayload returns the object's content or a delta, and a header without the size.
+func (e *entryEncoder) choosePayload(access *blockcache.Access, encoding *encodingPlan) (pack.EntryHeader, []byte, error) {
+	target, err := e.view.readContent(access, encoding.at)
+	if err != nil {
+		return pack.EntryHeader{}, nil, err
+	}
+	header, payload := pack.EntryHeader{Type: encoding.objectType}, target
+	maxSize := len(target) / 2 // It includes the base's ID.
+	for index, candidate := range encoding.bases {
+		idSize := e.view.packs.format.Size()
+		if candidate.isNamedByOffset {
+			idSize = 0
+		}
+		if candidate.id.IsZero() || maxSize <= idSize {
 			continue
 		}
-		var row storedpack.Row
-		var baseErr error
-		if locations[index], baseErr = v.locate(access, &candidates[index].id, &row); locations[index] != noLocation {
-			_, baseErr = v.loadChain(access, locations[index])
+		base, err := e.view.readContent(access, encoding.baseLocations[index])
+		if err != nil {
+			return header, nil, err
 		}
-		err = cmp.Or(err, baseErr)
-	}
-	for index, base := range locations {
-		if err == nil && base != noLocation {
-			bases[index], err = v.readContent(access, base)
+		e.index.Reset(base)
+		if delta := e.index.CreateDelta(nil, target, maxSize-idSize); delta != nil {
+			payload, maxSize = delta, len(delta)+idSize-1
+			header = pack.EntryHeader{Type: pack.TypeRefDelta, BaseID: candidate.id}
 		}
 	}
-	if err == nil {
-		target, err = v.readContent(access, at)
-	}
-	return target, bases, err
+	return header, payload, nil
 }

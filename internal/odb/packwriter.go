@@ -27,6 +27,7 @@ type packWriter struct {
 	plan   *PackPlan
 	view   *view
 	stream *packStream
+	queue  encodeQueue
 	// offsets has the output offset of each step that was written.
 	offsets     []int64
 	objectCount int
@@ -44,11 +45,19 @@ type stepData struct {
 }
 
 func (p *PackPlan) newWriter(stream *packStream) *packWriter {
-	return &packWriter{plan: p, view: p.cache.newView(p.packs), stream: stream}
+	view := p.cache.newView(p.packs)
+	return &packWriter{
+		plan: p, view: view, stream: stream,
+		queue: encodeQueue{view: view, permits: p.cache.encodePermits, unstarted: p.encodings},
+	}
 }
 
 // writeSteps calls onWindowEnd after each window. The windows depend only on the plan.
 func (w *packWriter) writeSteps(ctx context.Context, onWindowEnd func()) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer w.queue.running.Wait()
+	defer cancel()
+	w.queue.startGroups(ctx)
 	steps := w.plan.steps
 	w.offsets = make([]int64, 0, len(steps))
 	for first := 0; first < len(steps); first = len(w.offsets) {
@@ -108,20 +117,35 @@ func (w *packWriter) writeWindow(ctx context.Context, steps []packStep) error {
 		return err
 	})
 	for index := 0; err == nil && index < len(steps); index++ {
-		err = w.beginStep(&steps[index], data[index].header)
-		for _, part := range data[index].parts {
-			if err == nil {
-				_, err = w.stream.Write(part)
-			}
+		if steps[index].kind == stepEncode {
+			err = w.writeEncodedEntry(ctx, &steps[index])
+		} else {
+			err = w.writeStep(&steps[index], data[index].header, data[index].parts...)
 		}
 	}
 	return err
 }
 
+func (w *packWriter) writeEncodedEntry(ctx context.Context, step *packStep) error {
+	entry, err := w.queue.takeEntry(ctx)
+	if err != nil {
+		return err
+	}
+	return w.writeStep(step, entry.header, entry.compressed)
+}
+
+func (w *packWriter) writeStep(step *packStep, header pack.EntryHeader, parts ...[]byte) error {
+	err := w.beginStep(step, header)
+	for index := 0; err == nil && index < len(parts); index++ {
+		_, err = w.stream.Write(parts[index])
+	}
+	return err
+}
+
+// readStep returns the stored bytes that step copies.
 func (w *packWriter) readStep(access *blockcache.Access, step *packStep) (data stepData, err error) {
 	if step.kind == stepEncode {
-		entry, err := w.view.encodeEntry(access, step.first, w.plan.encodings[step.base].bases)
-		return stepData{entry.header, [][]byte{entry.compressed}}, err
+		return data, nil
 	}
 	var body blockcache.Span
 	if data.header, body, err = w.splitStep(access, step); err != nil {

@@ -71,9 +71,13 @@ type packStep struct {
 	kind stepKind
 }
 
-// encodingPlan holds the bases that a stepEncode tries.
+// encodingPlan holds the object of a stepEncode, and the bases to try.
 type encodingPlan struct {
-	bases candidateBases
+	at            location
+	objectType    object.Type
+	size          int64
+	bases         candidateBases
+	baseLocations [candidateCount]location
 	// positions is parallel to bases. It is set for the bases that are named by offset.
 	positions [candidateCount]outputPosition
 }

@@ -60,7 +60,8 @@ func (p *packPlanner) getOfferedBase(row *storedpack.Row) object.ID {
 // planEncoding returns the bases to try for an object: the client's version of
 // its path, a version that is sent, and a relative in the stored delta tree.
 // Each is at the client or is sent earlier.
-func (p *packPlanner) planEncoding(at location, row *storedpack.Row) (encoding encodingPlan, err error) {
+func (p *packPlanner) planEncoding(at location, row *storedpack.Row) (encodingPlan, error) {
+	encoding := encodingPlan{at: at, objectType: row.Type, size: row.Size}
 	if row.Size > maxDeltaObjectBytes {
 		return encoding, nil
 	}
@@ -83,6 +84,7 @@ func (p *packPlanner) planEncoding(at location, row *storedpack.Row) (encoding e
 			continue
 		}
 		encoding.bases[index] = candidateBase{id: id, isNamedByOffset: isSent && p.offsetDeltas}
+		encoding.baseLocations[index] = base
 		if encoding.bases[index].isNamedByOffset {
 			encoding.positions[index] = p.findOutputPosition(base, &baseRow)
 		}
