@@ -21,7 +21,7 @@ type packChannel struct {
 }
 
 func openPackChannel(output io.Writer, options packOptions, keepaliveInterval time.Duration) *packChannel {
-	channel := &packChannel{output: bufferedOutput{pool: &outputBuffers, destination: yieldingWriter{output}}, isQuiet: options.isQuiet}
+	channel := &packChannel{output: bufferedOutput{pool: &outputBuffers, destination: output}, isQuiet: options.isQuiet}
 	if options.sidebandSize > 0 {
 		channel.sideband = protocol.NewSidebandWriter(&channel.output, options.sidebandSize)
 		channel.stopKeepalive = protocol.StartKeepalive(keepaliveInterval, channel.sideband.WriteKeepalive)

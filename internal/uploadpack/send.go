@@ -28,7 +28,9 @@ func (s *session) sendPack(ctx context.Context, fetch *fetch) error {
 	if err := s.writePending(); err != nil {
 		return err
 	}
-	channel := openPackChannel(s.output, fetch.request.packOptions, s.service.options.KeepaliveInterval)
+	s.service.responseCount.Add(1)
+	defer s.service.responseCount.Add(-1)
+	channel := openPackChannel(yieldingWriter{s.output, &s.service.responseCount}, fetch.request.packOptions, s.service.options.KeepaliveInterval)
 	err := s.service.writePack(ctx, fetch, channel)
 	if err != nil {
 		s.isErrorReported = true

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltrane/packlog/internal/advertise"
@@ -54,6 +55,8 @@ type Request struct {
 type Service struct {
 	options Options
 	results *resultCache
+	// responseCount is the number of sessions that are sending a pack.
+	responseCount atomic.Int64
 }
 
 // NewService returns a Service.
