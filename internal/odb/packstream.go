@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
@@ -20,7 +19,7 @@ func (p *PackPlan) Write(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	writer := p.newWriter(stream)
-	err := writer.writeWithKnownHashes(ctx)
+	err := writer.writeOrReplay(ctx)
 	var ids []object.ID
 	for writtenCount := 0; errors.Is(err, ErrPackMissing); {
 		ids = append(ids[:writtenCount], writer.plan.rows.listIDs(p.packs.format)...)
@@ -36,37 +35,6 @@ func (p *PackPlan) Write(ctx context.Context, output io.Writer) error {
 		_, err = output.Write(stream.hash.Sum(nil))
 	}
 	return err
-}
-
-// writeWithKnownHashes writes the start of a stream. Hashing is most of the
-// cost of a clone, so the first complete Write of a plan records the state of
-// the hash after each window, and later ones only restore the last they reach.
-func (w *packWriter) writeWithKnownHashes(ctx context.Context) error {
-	if known := w.plan.hashStates.Load(); known != nil {
-		windowCount := 0
-		w.stream.hash = nil
-		err := w.writeSteps(ctx, func() { windowCount++ })
-		w.stream.hash = cloneHash((*known)[windowCount])
-		return err
-	}
-	states := []hash.Hash{cloneHash(w.stream.hash)}
-	err := w.writeSteps(ctx, func() { states = append(states, cloneHash(w.stream.hash)) })
-	// A compressor need not give the same bytes twice.
-	isRepeatable := !slices.ContainsFunc(w.plan.steps, func(step packStep) bool { return step.kind == stepEncode })
-	if err == nil && isRepeatable && !slices.Contains(states, nil) {
-		w.plan.hashStates.Store(&states)
-	}
-	return err
-}
-
-// cloneHash returns nil if original cannot be cloned.
-func cloneHash(original hash.Hash) hash.Hash {
-	if cloner, isCloner := original.(hash.Cloner); isCloner {
-		if clone, err := cloner.Clone(); err == nil {
-			return clone
-		}
-	}
-	return nil
 }
 
 // planRemainder plans unwritten on the packs that replaced the one that cause

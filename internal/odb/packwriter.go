@@ -28,6 +28,8 @@ type packWriter struct {
 	view   *view
 	stream *packStream
 	queue  encodeQueue
+	// recording is nil unless this may be the first complete write of plan.
+	recording *recording
 	// offsets has the output offset of each step that was written.
 	offsets     []int64
 	objectCount int
@@ -130,6 +132,9 @@ func (w *packWriter) writeEncodedEntry(ctx context.Context, step *packStep) erro
 	entry, err := w.queue.takeEntry(ctx)
 	if err != nil {
 		return err
+	}
+	if w.recording != nil {
+		w.recording.addEntry(entry, w.plan.getRecordedBytesLimit())
 	}
 	return w.writeStep(step, entry.header, entry.compressed)
 }

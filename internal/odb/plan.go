@@ -1,7 +1,6 @@
 package odb
 
 import (
-	"hash"
 	"sync/atomic"
 	"unsafe"
 
@@ -40,8 +39,8 @@ type PackPlan struct {
 	// rows has the objects in output order, to find them again if a pack is deleted.
 	rows      rowList
 	byteCount int64
-	// hashStates is set by the first complete Write.
-	hashStates atomic.Pointer[[]hash.Hash]
+	// recording is set by the first complete Write.
+	recording atomic.Pointer[recording]
 }
 
 type stepKind uint8
@@ -97,5 +96,5 @@ func (p *PackPlan) EstimateSize() int64 { return p.byteCount }
 // GetMemorySize returns an upper bound of the bytes that the plan keeps in memory.
 func (p *PackPlan) GetMemorySize() int64 {
 	stepBytes := cap(p.steps)*int(unsafe.Sizeof(packStep{})) + cap(p.encodings)*int(unsafe.Sizeof(encodingPlan{}))
-	return p.rows.retainedBytes + int64(stepBytes+cap(p.baseIDs)*idBytes+p.packs.getMemorySize())
+	return p.rows.retainedBytes + p.getRecordedBytesLimit() + int64(stepBytes+cap(p.baseIDs)*idBytes+p.packs.getMemorySize())
 }
