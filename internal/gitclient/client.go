@@ -44,6 +44,7 @@ type Options struct {
 // Client runs git commands against a set of instances. It is safe for concurrent use.
 type Client struct {
 	transport *http.Transport
+	hashes    *hashMemo
 	token     string
 	pickURL   func() string
 }
@@ -52,6 +53,7 @@ type Client struct {
 func New(options Options) *Client {
 	return &Client{
 		transport: &http.Transport{MaxIdleConnsPerHost: maxIdleConnections, DisableCompression: true},
+		hashes:    &hashMemo{},
 		token:     options.Token,
 		pickURL:   func() string { return options.URLs[rand.IntN(len(options.URLs))] },
 	}
@@ -60,7 +62,7 @@ func New(options Options) *Client {
 // WithRouter returns a client that shares c's connections and calls pickURL for
 // the base URL of each HTTP request.
 func (c *Client) WithRouter(pickURL func() string) *Client {
-	return &Client{transport: c.transport, token: c.token, pickURL: pickURL}
+	return &Client{transport: c.transport, hashes: c.hashes, token: c.token, pickURL: pickURL}
 }
 
 // WithURL returns a client that shares c's connections and sends every request to baseURL.

@@ -72,7 +72,7 @@ func (c *Client) Clone(ctx context.Context, repository string, options FetchOpti
 // and sends "done" in a second request if the server is not ready by then.
 func (c *Client) Fetch(ctx context.Context, repository string, request FetchRequest) (FetchResult, error) {
 	var result FetchResult
-	parse := func(packets *pktline.Reader) error { return result.readResponse(packets, request.Output) }
+	parse := func(packets *pktline.Reader) error { return result.readResponse(packets, request.Output, c.hashes) }
 	arguments := request.getArguments()
 	if len(request.Haves) > 0 {
 		if err := c.sendCommand(ctx, repository, "fetch", arguments, parse); !errors.Is(err, errNoPack) {
@@ -102,7 +102,7 @@ func (r FetchRequest) getArguments() []string {
 
 var errNoPack = errors.New("fetch response has no packfile section")
 
-func (r *FetchResult) readResponse(packets *pktline.Reader, output io.Writer) error {
+func (r *FetchResult) readResponse(packets *pktline.Reader, output io.Writer, hashes *hashMemo) error {
 	for {
 		kind, header, err := readLine(packets)
 		switch {
@@ -111,7 +111,7 @@ func (r *FetchResult) readResponse(packets *pktline.Reader, output io.Writer) er
 		case kind != pktline.Data:
 			return errNoPack
 		case string(header) == "packfile":
-			return r.readPack(protocol.NewSidebandReader(packets, io.Discard), output)
+			return r.readPack(protocol.NewSidebandReader(packets, io.Discard), output, hashes)
 		}
 		if kind, err = readSection(packets, r.parseSectionLine); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
@@ -71,6 +72,32 @@ func TestFetchVerifiesTheChecksum(t *testing.T) {
 	require.ErrorIs(t, err, gitclient.ErrCorruptPack)
 	_, err = fetch(valid, "")
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+}
+
+func TestFetchDetectsDamageInARepeatedPack(t *testing.T) {
+	content := "PACK\x00\x00\x00\x02\x00\x00\x00\x07" + strings.Repeat("entry", 80_000)
+	checksum := sha1.Sum([]byte(content)) //nolint:gosec // The pack format specifies SHA-1.
+	valid := content + string(checksum[:])
+	packs := make(chan []byte, 1)
+	client := startServer(t, func(response http.ResponseWriter, _ *http.Request) {
+		body := encodePacket("packfile\n")
+		for part := range slices.Chunk(<-packs, 50_000) {
+			body += encodePacket("\x01" + string(part))
+		}
+		_, _ = io.WriteString(response, body+"0000")
+	})
+	fetch := func(pack []byte) error {
+		packs <- pack
+		_, err := client.Fetch(t.Context(), repositoryName, gitclient.FetchRequest{})
+		return err
+	}
+
+	for _, offset := range []int{12, 128<<10 - 1, 128 << 10, len(content) - 1, len(valid) - 1} {
+		require.NoError(t, fetch([]byte(valid)))
+		damaged := []byte(valid)
+		damaged[offset] ^= 1
+		require.ErrorIs(t, fetch(damaged), gitclient.ErrCorruptPack, "offset %d", offset)
+	}
 }
 
 func TestTokenFollowsTheChallenge(t *testing.T) {
