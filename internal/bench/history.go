@@ -5,17 +5,22 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/bench/repogen"
+	"github.com/veltrane/packlog/internal/ctxtime"
 )
 
 // History measures a cold instance on a repository that has received many pushes.
 type History struct {
-	Pushes        int   `help:"Number of pushes in the repository's history." default:"50000" positive:""`
-	AgentBranches []int `help:"Number of branches that the pushes go to; one run for each." default:"300,50000" positive:""`
-	Concurrency   int   `help:"Concurrent pushes while the history is written." default:"300" positive:""`
-	Samples       int   `help:"Cold instances that list the refs; as many others clone with depth 1." default:"5" positive:""`
-	Settle        bool  `help:"Run packlog gc before the measurement. By default only the instances' own maintenance has run."`
+	Pushes        int           `help:"Number of pushes in the repository's history." default:"50000" positive:""`
+	AgentBranches []int         `help:"Number of branches that the pushes go to; one run for each." default:"300,50000" positive:""`
+	Concurrency   int           `help:"Concurrent pushes while the history is written." default:"300" positive:""`
+	Samples       int           `help:"Cold instances that list the refs; as many others clone with depth 1." default:"5" positive:""`
+	Settle        bool          `help:"Run packlog gc before the measurement. By default only the instances' own maintenance has run."`
+	Grace         time.Duration `help:"While the history is written, delete the packs that were replaced this long ago. 0s keeps them: about 100 KB per push." placeholder:"DURATION"`
 }
 
 // Run runs the workload.
@@ -38,7 +43,10 @@ func (w *History) runOnFixture(ctx context.Context, h *Harness, f *fixture, bran
 		return err
 	}
 	err := h.cluster.RunWithoutLatency(ctx, func() error {
-		if err := h.pushHistory(ctx, f, w.Pushes, branchCount, w.Concurrency); err != nil {
+		err := w.runWithCollection(ctx, h, func(ctx context.Context) error {
+			return h.pushHistory(ctx, f, w.Pushes, branchCount, w.Concurrency)
+		})
+		if err != nil {
 			return err
 		}
 		h.logf("waiting for maintenance")
@@ -59,6 +67,26 @@ func (w *History) runOnFixture(ctx context.Context, h *Harness, f *fixture, bran
 		return err
 	}
 	return h.finishRun(ctx, f, run)
+}
+
+// runWithCollection collects garbage for as long as push runs. The repository
+// is never quiet in that time, so the collections do not settle it.
+func (w *History) runWithCollection(ctx context.Context, h *Harness, push func(context.Context) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	collectionContext, stopCollection := context.WithCancel(ctx)
+	group.Go(func() error {
+		defer stopCollection()
+		return push(ctx)
+	})
+	group.Go(func() error {
+		for w.Grace > 0 && ctxtime.Sleep(collectionContext, w.Grace/2) {
+			if err := h.cluster.Collect(collectionContext, "", w.Grace); err != nil && collectionContext.Err() == nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
 }
 
 // readCold gives each operation its own instance.

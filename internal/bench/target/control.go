@@ -87,11 +87,19 @@ func (c *Cluster) TraceStore(ctx context.Context, work func() error) ([]faultpro
 // Without a ready file, which has the store's credentials, it only waits for
 // the instances' own maintenance.
 func (c *Cluster) Settle(ctx context.Context, name string) error {
-	environment := c.describe().FormatEnvironment()
-	if len(environment) == 0 {
+	if len(c.describe().Env) == 0 {
 		return c.WaitUntilQuiet(ctx)
 	}
-	command := exec.CommandContext(ctx, c.binary, "gc", "--grace", "0s")
+	return c.Collect(ctx, name, 0)
+}
+
+// Collect runs packlog gc with a grace period, on every active repository if name is empty.
+func (c *Cluster) Collect(ctx context.Context, name string, grace time.Duration) error {
+	environment := c.describe().FormatEnvironment()
+	if len(environment) == 0 {
+		return errors.New("packlog gc needs the store's credentials: pass --ready-file")
+	}
+	command := exec.CommandContext(ctx, c.binary, "gc", "--grace", grace.String())
 	if name != "" {
 		command.Args = append(command.Args, name)
 	}
