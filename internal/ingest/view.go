@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/veltrane/packlog/internal/odb"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repostate"
 )
@@ -53,10 +54,19 @@ func startView(ctx context.Context, repo *repository.Repository, request Request
 			if v.recentState != cachedState {
 				objects = newObjectReader(repo, v.recentState, v.refName).getBaseSnapshot()
 			}
-			objects.ReadAhead(ctx)
+			readAhead(ctx, objects, v.recentState, v.refName)
 		}
 	}()
 	return v
+}
+
+// readAhead assumes that a new branch starts from the default branch, and that another may be much older.
+func readAhead(ctx context.Context, objects *odb.Snapshot, state *repostate.State, refName string) {
+	if _, exists := state.Refs.Get(refName); exists && refName != state.Head {
+		objects.ReadAhead(ctx)
+	} else {
+		objects.ReadAheadTree(ctx, state.GetHeadID())
+	}
 }
 
 func (v *view) setState(state *repostate.State, level freshness) {

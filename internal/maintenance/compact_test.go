@@ -84,7 +84,7 @@ func TestImportIsOptimizedByTheInstanceThatPushedIt(t *testing.T) {
 		time.Sleep(time.Second)
 		packs := c.Sync(project).Packs
 		require.Len(t, packs, 1)
-		assert.True(t, odb.HasGraph(packs[0]))
+		assert.True(t, odb.IsOptimized(packs[0]))
 		assert.True(t, strings.HasPrefix(packs[0].Key, layout.PacksRoot))
 		c.requireIntact(project)
 	})

@@ -299,7 +299,7 @@ func countClonedObjects(ctx context.Context, server *maintenancetest.Instance) (
 	objects := server.Open(project).OpenObjects(state)
 	err = objects.Retry(ctx, func() (err error) {
 		set := objects.NewSet()
-		if err = set.AddHistory(ctx, tips, nil); err == nil {
+		if err = set.AddHistory(ctx, tips); err == nil {
 			plan, err = set.PlanPack(ctx, odb.PackOptions{})
 		}
 		return err

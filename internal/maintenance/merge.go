@@ -24,7 +24,7 @@ func (m *Maintainer) mergePacks(ctx context.Context, repo *repository.Repository
 	switch {
 	case err == nil:
 		m.stats.mergeCount.Add(1)
-		repo.DiscardCachedPacks(slices.DeleteFunc(slices.Clone(group.packs), odb.HasGraph))
+		repo.DiscardCachedPacks(slices.DeleteFunc(slices.Clone(group.packs), odb.IsOptimized))
 	case errors.Is(err, errSuperseded):
 		m.stats.supersededMergeCount.Add(1)
 	}

@@ -85,10 +85,10 @@ func listMergeablePacks(state *repostate.State) []*repostate.Pack {
 // group that became complete. Neither a later slot's packs nor the removal of a
 // whole group changes another group, so all later states agree on it.
 func partitionPacks(packs []*repostate.Pack, maxObjectCount int) []mergeGroup {
-	optimized, _ := splitPacks(packs, odb.HasGraph)
+	optimized, _ := splitPacks(packs, odb.IsOptimized)
 	partition := partition{optimized: optimized, maxObjectCount: maxObjectCount}
 	for index, pack := range packs {
-		if !odb.HasGraph(pack) {
+		if !odb.IsOptimized(pack) {
 			class := getSizeClass(pack.Size)
 			partition.pending[class] = append(partition.pending[class], pack)
 		}

@@ -23,7 +23,7 @@ func newGraphSummary(t *testing.T) []byte {
 	input := odb.TrailerInput{Pack: objstore.NewBody(new(packtest.Builder).BuildPack()), Graph: &odb.GraphInput{}}
 	stored, err := odb.WriteTrailer(t.Context(), new(bytes.Buffer), input)
 	require.NoError(t, err)
-	require.True(t, odb.HasGraph(stored))
+	require.True(t, odb.IsOptimized(stored))
 	return stored.Summary
 }
 

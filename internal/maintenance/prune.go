@@ -135,7 +135,7 @@ func (c *collection) listRescuedObjects(ctx context.Context, state *repostate.St
 	var rescued []object.ID
 	err = objects.Retry(ctx, func() error {
 		reachable := objects.NewSet()
-		err := reachable.AddHistory(ctx, roots, nil)
+		err := reachable.AddHistory(ctx, roots)
 		if err != nil {
 			return err
 		}

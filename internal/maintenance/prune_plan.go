@@ -28,7 +28,7 @@ func (c *collection) planPrune(ctx context.Context, state *repostate.State) (pru
 	plan := prunePlan{prunedThroughSlot: prunedThroughSlot}
 	err = objects.Retry(ctx, func() error {
 		reachable := objects.NewSet()
-		err := reachable.AddHistory(ctx, roots, nil)
+		err := reachable.AddHistory(ctx, roots)
 		if err != nil {
 			return err
 		}

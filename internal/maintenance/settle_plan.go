@@ -33,11 +33,11 @@ func planSettlement(packs []*repostate.Pack, mergeAll bool, maxObjectCount int) 
 	slices.SortFunc(inputs, compareAges)
 	return slices.DeleteFunc(splitByObjectCount(inputs, maxObjectCount), func(group mergeGroup) bool {
 		pack := group.packs[0]
-		return len(group.packs) == 1 && !isUpload(pack) && (odb.HasGraph(pack) || !group.optimize)
+		return len(group.packs) == 1 && !isUpload(pack) && (odb.IsOptimized(pack) || !group.optimize)
 	})
 }
 
-func isUnsettled(pack *repostate.Pack) bool { return isUpload(pack) || !odb.HasGraph(pack) }
+func isUnsettled(pack *repostate.Pack) bool { return isUpload(pack) || !odb.IsOptimized(pack) }
 
 // splitByObjectCount returns consecutive groups of at most maxObjectCount
 // objects. A pack with more objects forms a group that is only copied.

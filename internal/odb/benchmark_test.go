@@ -27,9 +27,9 @@ type benchmarkRepository struct {
 	tips   []object.ID
 }
 
-func newBenchmarkRepository(b *testing.B) *benchmarkRepository {
+func newBenchmarkRepository(b testing.TB, defaultShape string) *benchmarkRepository {
 	r := &benchmarkRepository{fixture: newFixture(b, object.SHA1, 1, 0)}
-	shape, err := repogen.GetShape(cmp.Or(os.Getenv("TEST_SHAPE"), "default"))
+	shape, err := repogen.GetShape(cmp.Or(os.Getenv("TEST_SHAPE"), defaultShape))
 	require.NoError(b, err)
 	if directory := os.Getenv("TEST_REPOSITORY"); directory != "" {
 		r.source, err = repogen.Load(r.ctx, directory)
@@ -145,7 +145,7 @@ func (r *benchmarkRepository) measureGraph(b *testing.B) {
 }
 
 func BenchmarkRepository(b *testing.B) {
-	r := newBenchmarkRepository(b)
+	r := newBenchmarkRepository(b, "default")
 	b.Run("imported", r.measureOperations)
 	r.compact()
 	summary, err := storedpack.ParseSummary(r.state.Packs[0].Summary)

@@ -39,11 +39,14 @@ func (b *graphBuilder) addBitmaps(ctx context.Context, tips []object.ID) error {
 	}
 	trees := treeClosureBuilder{graphBuilder: b, access: b.view.reader.NewAccess(ctx), closures: map[uint32]*roaring.Bitmap{}}
 	for index, position := range selected {
-		if _, err := trees.computeClosure(b.graph.Commits[position].Tree, 0); err != nil {
+		closure, err := trees.computeClosure(b.graph.Commits[position].Tree, 0)
+		if err != nil {
 			return err
 		}
 		if index == 0 {
-			b.graph.PrefixCount = trees.positionLimit
+			if b.graph.PrefixCount = trees.positionLimit; closure != nil && position < trees.positionLimit {
+				b.graph.Head = b.entries[position].ID
+			}
 		}
 	}
 	return nil

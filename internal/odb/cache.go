@@ -95,7 +95,7 @@ func (c *Cache) Seed(seeded *repostate.Pack, source io.ReaderAt) {
 	}
 	spans := []blockcache.Span{stored.GetFileSpan()}
 	if seeded.Size > min(c.options.MemoryBytes/8, maxSeededBytes) {
-		spans = append(listIndexSpans(stored), getPrefixSpan(stored))
+		spans = listFirstSpans(stored, scopeHistory)
 	}
 	stored.File.Seed(context.Background(), source, spans...)
 }

@@ -26,9 +26,12 @@ const (
 // trees and blobs.
 type changeList struct {
 	ids []object.ID
-	// err wraps ErrNotFound if an object that the comparison needs is absent.
-	err error
+	// isIncomplete reports that the comparison needs the object absentID, which no pack has.
+	isIncomplete bool
+	absentID     object.ID
 }
+
+func (l *changeList) markAbsent(id object.ID) { l.isIncomplete, l.absentID = true, id }
 
 // computeChanges calls yield, possibly concurrently, with the index and change list of each of commits.
 func (v *view) computeChanges(ctx context.Context, commits []location, yield func(index int, changes changeList) error) error {
@@ -49,8 +52,8 @@ func (v *view) computeChanges(ctx context.Context, commits []location, yield fun
 // treeComparison is one tree of a commit and the parents' trees at the same path.
 type treeComparison struct {
 	commitIndex int
-	tree        object.ID
-	parentTrees []object.ID
+	// trees starts with the commit's own.
+	trees []object.ID
 }
 
 // commitComparer compares the trees of many commits, one directory level at a time.
@@ -69,52 +72,55 @@ type queuedTree struct {
 
 func (v *view) compareCommits(ctx context.Context, commits []location) ([]changeList, error) {
 	comparer := commitComparer{view: v, lists: make([]changeList, len(commits)), isQueued: map[queuedTree]struct{}{}}
-	err := v.reader.RunBatch(ctx, len(commits), func(access *blockcache.Access, index int) error {
-		return comparer.recordAbsence(index, comparer.compareRoots(access, index, commits[index]))
-	})
+	err := comparer.queueRoots(ctx, commits)
 	for err == nil && len(comparer.next) > 0 {
 		level := comparer.next
 		comparer.next = nil
-		err = v.reader.RunBatch(ctx, len(level), func(access *blockcache.Access, index int) error {
-			return comparer.recordAbsence(level[index].commitIndex, comparer.compareTrees(access, &level[index]))
-		})
+		err = comparer.compareLevel(ctx, level)
 	}
 	return comparer.lists, err
 }
 
-func (c *commitComparer) recordAbsence(commitIndex int, err error) error {
-	if errors.Is(err, ErrNotFound) {
-		c.lists[commitIndex].err = err
-		return nil
-	}
-	return err
-}
-
-func (c *commitComparer) compareRoots(access *blockcache.Access, commitIndex int, at location) error {
-	commit, err := c.view.readCommit(access, at)
+func (c *commitComparer) queueRoots(ctx context.Context, locations []location) error {
+	commits := make([]Commit, len(locations))
+	err := c.view.reader.RunBatch(ctx, len(commits), func(access *blockcache.Access, index int) (err error) {
+		commits[index], err = c.view.readCommit(access, locations[index])
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	parentTrees := make([]object.ID, len(commit.Parents))
-	for index, id := range commit.Parents {
-		parent, err := c.view.readCommitByID(access, id)
-		if err != nil {
-			return err
-		}
-		parentTrees[index] = parent.Tree
+	var parents []object.ID
+	for _, commit := range commits {
+		parents = append(parents, commit.Parents...)
 	}
-	if !slices.Contains(parentTrees, commit.Tree) {
-		c.queueTree(treeComparison{commitIndex, commit.Tree, parentTrees})
+	parentTrees := make([]object.ID, len(parents))
+	err = c.view.visitLocations(ctx, parents, func(access *blockcache.Access, index int, at location, _ *storedpack.Row) error {
+		parent, err := c.view.readCommit(access, at)
+		parentTrees[index] = parent.Tree
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for index, commit := range commits {
+		trees := parentTrees[:len(commit.Parents)]
+		parentTrees = parentTrees[len(trees):]
+		if absent := slices.Index(trees, object.ID{}); absent >= 0 {
+			c.lists[index].markAbsent(commit.Parents[absent])
+		} else if !slices.Contains(trees, commit.Tree) {
+			c.queueTree(index, commit.Tree, trees)
+		}
 	}
 	return nil
 }
 
-func (c *commitComparer) queueTree(comparison treeComparison) {
-	key := queuedTree{comparison.commitIndex, comparison.tree}
+func (c *commitComparer) queueTree(commitIndex int, tree object.ID, parentTrees []object.ID) {
+	key := queuedTree{commitIndex, tree}
 	if _, isFound := c.isQueued[key]; !isFound {
 		c.isQueued[key] = struct{}{}
-		c.next = append(c.next, comparison)
-		c.addChange(comparison.commitIndex, comparison.tree)
+		c.next = append(c.next, treeComparison{commitIndex, append([]object.ID{tree}, parentTrees...)})
+		c.addChange(commitIndex, tree)
 	}
 }
 
@@ -122,32 +128,50 @@ func (c *commitComparer) addChange(commitIndex int, id object.ID) {
 	c.lists[commitIndex].ids = append(c.lists[commitIndex].ids, id)
 }
 
-func (c *commitComparer) compareTrees(access *blockcache.Access, comparison *treeComparison) error {
-	contents, err := c.view.readTrees(access, append([]object.ID{comparison.tree}, comparison.parentTrees...))
+// compareLevel locates all trees of level before it reads any.
+func (c *commitComparer) compareLevel(ctx context.Context, level []treeComparison) error {
+	var ids []object.ID
+	starts := make([]int, len(level))
+	for index, comparison := range level {
+		starts[index], ids = len(ids), append(ids, comparison.trees...)
+	}
+	locations, err := c.view.locateAll(ctx, ids)
+	if err != nil {
+		return err
+	}
+	return c.view.reader.RunBatch(ctx, len(level), func(access *blockcache.Access, index int) error {
+		comparison := &level[index]
+		trees := locations[starts[index]:][:len(comparison.trees)]
+		if absent := slices.Index(trees, noLocation); absent >= 0 {
+			c.lists[comparison.commitIndex].markAbsent(comparison.trees[absent])
+			return nil
+		}
+		return c.compareTrees(access, comparison.commitIndex, trees)
+	})
+}
+
+func (c *commitComparer) compareTrees(access *blockcache.Access, commitIndex int, trees []location) error {
+	contents, err := c.view.readTrees(access, trees)
 	if err != nil {
 		return err
 	}
 	changed, err := listChangedEntries(c.view.packs.format, contents[0], contents[1:])
 	for _, entry := range changed {
 		if entry.Mode.GetType() == object.TypeTree {
-			c.queueTree(treeComparison{comparison.commitIndex, entry.ID, entry.replaced})
+			c.queueTree(commitIndex, entry.ID, entry.replaced)
 		} else {
-			c.addChange(comparison.commitIndex, entry.ID)
+			c.addChange(commitIndex, entry.ID)
 		}
 	}
 	return err
 }
 
 // readTrees tries every tree before it returns ErrDeferred, so that they load in one round.
-func (v *view) readTrees(access *blockcache.Access, ids []object.ID) (contents [][]byte, resultErr error) {
-	var row storedpack.Row
-	contents = make([][]byte, len(ids))
-	for index, id := range ids {
-		at, err := v.requireLocation(access, id, &row)
-		if err == nil {
-			contents[index], err = v.readTypedContent(access, at, object.TypeTree)
-		}
-		if err != nil && !errors.Is(err, blockcache.ErrDeferred) {
+func (v *view) readTrees(access *blockcache.Access, trees []location) (contents [][]byte, resultErr error) {
+	contents = make([][]byte, len(trees))
+	for index, at := range trees {
+		var err error
+		if contents[index], err = v.readTypedContent(access, at, object.TypeTree); err != nil && !errors.Is(err, blockcache.ErrDeferred) {
 			return nil, err
 		}
 		resultErr = cmp.Or(resultErr, err)

@@ -1,6 +1,7 @@
 package odb
 
 import (
+	"cmp"
 	"context"
 	"unsafe"
 
@@ -34,15 +35,47 @@ func (s *Snapshot) ReadCommit(ctx context.Context, id object.ID) (commit Commit,
 	return commit, err
 }
 
-// ReadCommits is ReadCommit for a batch, in the round trips of one commit.
-func (s *Snapshot) ReadCommits(ctx context.Context, ids []object.ID) ([]Commit, error) {
-	return retryWithResult(ctx, s, func(v *view) ([]Commit, error) {
-		commits := make([]Commit, len(ids))
-		return commits, v.reader.RunBatch(ctx, len(ids), func(access *blockcache.Access, index int) (err error) {
-			commits[index], err = v.readCommitByID(access, ids[index])
+// ReadCommits is ReadCommit for a batch, in the round trips of one commit. Each
+// result starts with the commit. Up to ancestorCount of its first-parent ancestors
+// follow, as far as the same commit graph has them: those need no lookup.
+func (s *Snapshot) ReadCommits(ctx context.Context, ids []object.ID, ancestorCount int) ([][]Commit, error) {
+	return retryWithResult(ctx, s, func(v *view) ([][]Commit, error) {
+		locations, err := v.requireAll(ctx, ids)
+		if err != nil {
+			return nil, err
+		}
+		chains, order := make([][]Commit, len(ids)), rankLocations(locations)
+		return chains, v.reader.RunBatch(ctx, len(ids), func(access *blockcache.Access, item int) (err error) {
+			chains[order[item].getIndex()], err = v.readCommitChain(access, order[item].getRank(), ancestorCount)
 			return err
 		})
 	})
+}
+
+// readCommitChain returns a commit and up to ancestorCount first-parent ancestors. It
+// tries all of them before it returns ErrDeferred, so that their rows load in one round.
+func (v *view) readCommitChain(access *blockcache.Access, at location, ancestorCount int) (chain []Commit, resultErr error) {
+	stored, position, err := v.openLocation(at)
+	if err != nil {
+		return nil, err
+	}
+	var record storedpack.Commit
+	for {
+		isFound, err := stored.ReadCommit(access, position, &record)
+		if err == nil && !isFound && chain == nil {
+			commit, err := v.parseCommit(access, at)
+			return []Commit{commit}, err
+		}
+		if !isFound {
+			return chain, cmp.Or(err, resultErr)
+		}
+		commit, err := resolveCommit(access, stored, &record)
+		chain, resultErr = append(chain, commit), cmp.Or(resultErr, err)
+		if len(chain) > ancestorCount || len(record.Parents) == 0 || record.Parents[0] >= stored.ObjectCount {
+			return chain, resultErr
+		}
+		position = record.Parents[0]
+	}
 }
 
 func (v *view) readCommitByID(access *blockcache.Access, id object.ID) (Commit, error) {
@@ -55,34 +88,21 @@ func (v *view) readCommitByID(access *blockcache.Access, id object.ID) (Commit, 
 }
 
 func (v *view) readCommit(access *blockcache.Access, at location) (Commit, error) {
-	stored, position, err := v.openLocation(at)
+	chain, err := v.readCommitChain(access, at, 0)
 	if err != nil {
 		return Commit{}, err
 	}
-	var record storedpack.Commit
-	isFound, err := stored.ReadCommit(access, position, &record)
-	switch {
-	case err != nil:
-		return Commit{}, err
-	case isFound:
-		return resolveCommit(access, stored, &record)
-	}
-	return v.parseCommit(access, at)
+	return chain[0], nil
 }
 
-func resolveCommit(access *blockcache.Access, stored *storedpack.Pack, record *storedpack.Commit) (commit Commit, err error) {
+func resolveCommit(access *blockcache.Access, stored *storedpack.Pack, record *storedpack.Commit) (commit Commit, resultErr error) {
 	commit = Commit{Time: record.Time, Generation: record.Generation}
-	if commit.Tree, err = stored.ReadReference(access, record.Tree); err != nil {
-		return Commit{}, err
-	}
+	commit.Tree, resultErr = stored.ReadReference(access, record.Tree)
 	for _, reference := range record.Parents {
 		parent, err := stored.ReadReference(access, reference)
-		if err != nil {
-			return Commit{}, err
-		}
-		commit.Parents = append(commit.Parents, parent)
+		commit.Parents, resultErr = append(commit.Parents, parent), cmp.Or(resultErr, err)
 	}
-	return commit, nil
+	return commit, resultErr
 }
 
 func (v *view) parseCommit(access *blockcache.Access, at location) (Commit, error) {

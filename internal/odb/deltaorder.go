@@ -24,7 +24,7 @@ type commitClosure struct{ commits, objects *roaring.Bitmap }
 // The delta chains of an imported pack do not follow its history, so comparing
 // each commit with its parents would apply the same deltas many times.
 func (w *walk) addImportedTrees(ctx context.Context) error {
-	if len(w.uncompared) < minDeltaOrderCommits || !w.exclude.IsEmpty() {
+	if len(w.uncompared) < minDeltaOrderCommits {
 		return nil
 	}
 	packEnd, key := w.view.packs.starts[1], w.view.newDerivedKey(0, derivedClosure)
@@ -72,7 +72,7 @@ func (w *walk) findClosure(ctx context.Context, roots []object.ID) (*roaring.Bit
 	trees := set.newWalk(nil)
 	trees.compareVisits = ranks.compareLocations
 	var previous []byte
-	err = trees.walkLevels(ctx, objectList{ids: roots}, roaring.New(), func(access *blockcache.Access, at location) error {
+	err = trees.walkLevels(ctx, objectList{ids: roots}, func(access *blockcache.Access, at location) error {
 		content, err := w.view.readTypedContent(access, at, object.TypeTree)
 		if err != nil {
 			return err
@@ -93,11 +93,11 @@ type deltaRanks []uint32
 
 func (v *view) rankInDeltaOrder(ctx context.Context) (deltaRanks, error) {
 	objectCount := v.packs.starts[1]
-	firstPack := &ObjectSet{view: v, members: roaring.New()}
-	firstPack.members.AddRange(0, uint64(objectCount))
+	firstPack := roaring.New()
+	firstPack.AddRange(0, uint64(objectCount))
 	var stack []location
 	firstChild, nextSibling := slices.Repeat([]location{noLocation}, int(objectCount)), make([]location, objectCount)
-	err := firstPack.visitRows(ctx, func(at location, row *storedpack.Row) error {
+	err := v.visitRows(ctx, firstPack, func(at location, row *storedpack.Row) error {
 		switch {
 		case row.Type != object.TypeTree:
 		case row.Base >= objectCount:

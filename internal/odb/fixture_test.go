@@ -163,7 +163,8 @@ func (f *fixture) openColdSnapshot() *odb.Snapshot {
 
 func (f *fixture) selectHistory(snapshot *odb.Snapshot, tips []object.ID, exclude *odb.ObjectSet) *odb.ObjectSet {
 	set := snapshot.NewSet()
-	require.NoError(f.t, set.AddHistory(f.ctx, tips, exclude))
+	require.NoError(f.t, set.AddHistory(f.ctx, tips))
+	set.Subtract(exclude)
 	return set
 }
 

@@ -45,7 +45,7 @@ func buildGraph(ctx context.Context, builder *storedpack.Builder, input *GraphIn
 		combined.derived = nil
 		graphBuilder := graphBuilder{
 			view: combined, entries: builder.GetEntries(), externals: map[object.ID]storedpack.Reference{},
-			graph: &storedpack.Graph{Commits: map[uint32]*storedpack.Commit{}, Bitmaps: map[uint32]*roaring.Bitmap{}},
+			graph: &storedpack.Graph{IsMerge: input.IsMerge, Commits: map[uint32]*storedpack.Commit{}, Bitmaps: map[uint32]*roaring.Bitmap{}},
 		}
 		return graphBuilder.graph, graphBuilder.addSections(ctx, input.Tips)
 	})
@@ -161,7 +161,7 @@ func (b *graphBuilder) addChanges(ctx context.Context, commits []location) error
 	return b.view.computeChanges(ctx, commits, func(index int, changes changeList) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if changes.err == nil && len(changes.ids) <= remainingCount {
+		if !changes.isIncomplete && len(changes.ids) <= remainingCount {
 			remainingCount -= len(changes.ids)
 			references := b.addReferences(changes.ids)
 			slices.Sort(references)

@@ -24,7 +24,7 @@ func (f *fixture) addRandomPacks() {
 			slices.Reverse(ids)
 		}
 		tips := []object.ID{f.commits[len(f.commits)-1], pickRandom(f.random, f.commits)}
-		f.addPack(ids, pickRandom(f.random, []*odb.GraphInput{nil, {Tips: tips}, {Tips: tips, Objects: f.openColdSnapshot()}}))
+		f.addPack(ids, pickRandom(f.random, []*odb.GraphInput{nil, {IsMerge: true}, {Tips: tips}, {Tips: tips, Objects: f.openColdSnapshot()}}))
 		storedCount = len(f.commits)
 	}
 }
@@ -61,12 +61,17 @@ func checkObjects(f *fixture, snapshot *odb.Snapshot) {
 }
 
 func checkCommits(f *fixture, snapshot *odb.Snapshot) {
-	commits, err := snapshot.ReadCommits(f.ctx, f.commits)
+	chains, err := snapshot.ReadCommits(f.ctx, f.commits, 3)
 	require.NoError(f.t, err)
 	generations := map[object.ID]uint32{}
 	for index, id := range f.commits {
-		commit := commits[index]
-		require.Equal(f.t, f.objects[id].references, append([]object.ID{commit.Tree}, commit.Parents...))
+		commit, ancestorID := chains[index][0], id
+		require.LessOrEqual(f.t, len(chains[index]), 4)
+		for _, ancestor := range chains[index] {
+			references := append([]object.ID{ancestor.Tree}, ancestor.Parents...)
+			require.Equal(f.t, f.objects[ancestorID].references, references)
+			ancestorID = references[min(1, len(references)-1)]
+		}
 		require.EqualValues(f.t, 1_700_000_000+index, commit.Time)
 		generations[id] = 1
 		for _, parent := range commit.Parents {
@@ -84,10 +89,13 @@ func checkFetch(f *fixture, snapshot *odb.Snapshot) {
 	set, expected := f.selectHistory(snapshot, wants, clientObjects), f.listReachable(wants, haves...)
 	f.requireMembers(expected, set)
 
-	for _, id := range f.commits {
+	areMembers, err := set.ContainsEach(f.ctx, f.commits)
+	require.NoError(f.t, err)
+	for index, id := range f.commits {
 		isMember, err := set.Contains(f.ctx, id)
 		require.NoError(f.t, err)
 		require.Equal(f.t, slices.Contains(expected, id), isMember)
+		require.Equal(f.t, isMember, areMembers[index])
 	}
 
 	options := odb.PackOptions{OffsetDeltas: f.random.IntN(2) == 0}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repostate"
@@ -64,13 +66,13 @@ func (l *packList) appendGroup(live []*repostate.Pack, isCondemned bool) packGro
 	return group
 }
 
-// compareUnfilteredPacks puts the packs with a commit graph first, and then the largest.
+// compareUnfilteredPacks puts the optimized packs first, and then the largest.
 // Under load a merged pack can outgrow them, but it is replaced within seconds.
 func compareUnfilteredPacks(a, b *repostate.Pack) int {
 	switch {
-	case HasGraph(a) == HasGraph(b):
+	case IsOptimized(a) == IsOptimized(b):
 		return cmp.Compare(b.ObjectCount, a.ObjectCount)
-	case HasGraph(a):
+	case IsOptimized(a):
 		return -1
 	default:
 		return 1
@@ -109,6 +111,21 @@ func (l *packList) splitLocation(at location) (ordinal int, position uint32) {
 	}
 	next, _ := slices.BinarySearch(l.starts, at+1)
 	return next - 1, at - l.starts[next-1]
+}
+
+// joinLocation returns noLocation unless isFound is set.
+func (l *packList) joinLocation(ordinal int, position uint32, isFound bool) location {
+	if !isFound {
+		return noLocation
+	}
+	return l.starts[ordinal] + position
+}
+
+// removeFirstPack returns the members of locations that are not in the first pack.
+func (l *packList) removeFirstPack(locations *roaring.Bitmap) *roaring.Bitmap {
+	later := locations.Clone()
+	later.RemoveRange(0, uint64(l.starts[min(1, len(l.ordered))]))
+	return later
 }
 
 // visitCandidates calls visit, until it returns false, with the ascending

@@ -33,7 +33,7 @@ func (s *Snapshot) PlanObjects(ctx context.Context, ids []object.ID) (*PackPlan,
 func (s *ObjectSet) PlanPack(ctx context.Context, options PackOptions) (*PackPlan, error) {
 	planner := packPlanner{
 		view: s.view, access: s.view.reader.NewAccess(ctx), hints: options.DeltaHints,
-		descendants: map[location]object.ID{}, versions: map[string][]plannedVersion{},
+		descendants: map[location]object.ID{}, versions: map[string][]plannedVersion{}, knownObjects: map[object.ID]knownObject{},
 		members: s.members, clientObjects: s.getMembersOf(options.ClientObjects),
 		PackPlan: &PackPlan{
 			cache: s.snapshot.cache, refresh: s.snapshot.refresh, packs: s.view.packs, offsetDeltas: options.OffsetDeltas,
@@ -41,6 +41,9 @@ func (s *ObjectSet) PlanPack(ctx context.Context, options PackOptions) (*PackPla
 	}
 	if s.err != nil {
 		return nil, s.err
+	}
+	if err := planner.locateBases(ctx); err != nil {
+		return nil, err
 	}
 	addObject := planner.addObject
 	err := s.view.visitRanges(ctx, s.members, func(rows rowRange) error {
@@ -63,6 +66,8 @@ type packPlanner struct {
 	members       *roaring.Bitmap
 	clientObjects *roaring.Bitmap
 	hints         DeltaHints
+	// knownObjects holds the objects that may become delta bases.
+	knownObjects map[object.ID]knownObject
 	// versions maps a path of hints to its last planned objects.
 	versions map[string][]plannedVersion
 	// similarVersion is the member of versions that is most like the current object, or the zero ID.
@@ -76,7 +81,7 @@ type packPlanner struct {
 func (p *packPlanner) addObject(at location, row *storedpack.Row) error {
 	p.byteCount += row.Length
 	if len(p.hints.Paths) > 0 {
-		p.similarVersion = p.addVersion(row)
+		p.similarVersion = p.addVersion(at, row)
 	}
 	step := packStep{first: at, count: 1, offset: row.Offset, length: row.Length}
 	if p.extendRun(&step, row) {
@@ -136,7 +141,7 @@ func (p *packPlanner) planDelta(step *packStep, row *storedpack.Row) (isReusable
 	}
 	baseID, isSent := baseRow.GetID(), p.members.Contains(base)
 	if !isSent && ordinal > 0 {
-		if base, err = p.view.requireLocation(p.access, baseID, &baseRow); err != nil {
+		if base, err = p.locateOriginal(&baseRow); err != nil {
 			return false, err
 		}
 		isSent = p.members.Contains(base)

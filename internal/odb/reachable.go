@@ -3,28 +3,25 @@ package odb
 import (
 	"cmp"
 	"context"
-
-	"github.com/RoaringBitmap/roaring/v2"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/odb/blockcache"
 	"github.com/veltrane/packlog/internal/odb/storedpack"
 )
 
-// AddHistory adds the objects that are reachable from tips, which may be of any
-// type, and are not in exclude. It does not walk past a commit that is in the
-// set or in exclude, nor past a tree in exclude. exclude may be nil.
-func (s *ObjectSet) AddHistory(ctx context.Context, tips []object.ID, exclude *ObjectSet) error {
-	walk := s.newWalk(exclude)
+// AddHistory adds the objects that are reachable from tips, which may be of any type.
+func (s *ObjectSet) AddHistory(ctx context.Context, tips []object.ID) error {
+	walk := s.newWalk(nil)
 	commits, trees, err := walk.peelTips(ctx, tips)
 	if err == nil {
-		err = walk.walkLevels(ctx, commits, s.members, walk.visitHistory)
+		err = walk.walkLevels(ctx, commits, walk.visitHistory)
 	}
 	if err == nil {
 		err = walk.addImportedTrees(ctx)
 	}
 	if err == nil {
-		err = walk.walkLevels(ctx, trees, roaring.New(), walk.visitTree)
+		err = walk.walkLevels(ctx, trees, walk.visitTree)
 	}
 	return walk.finish(ctx, err)
 }
@@ -33,14 +30,14 @@ func (s *ObjectSet) AddHistory(ctx context.Context, tips []object.ID, exclude *O
 // exclude, which may be nil. It does not walk past a tree in exclude.
 func (s *ObjectSet) AddTrees(ctx context.Context, roots []object.ID, exclude *ObjectSet) error {
 	walk := s.newWalk(exclude)
-	return walk.finish(ctx, walk.walkLevels(ctx, objectList{ids: roots}, roaring.New(), walk.visitTree))
+	return walk.finish(ctx, walk.walkLevels(ctx, objectList{ids: roots}, walk.visitTree))
 }
 
 // AddChanges adds each of commits, and the objects of its tree that no parent
 // has at the same path.
 func (s *ObjectSet) AddChanges(ctx context.Context, commits []object.ID) error {
 	walk := s.newWalk(nil)
-	return walk.finish(ctx, walk.walkLevels(ctx, objectList{ids: commits}, roaring.New(),
+	return walk.finish(ctx, walk.walkLevels(ctx, objectList{ids: commits},
 		func(access *blockcache.Access, at location) error {
 			return walk.visitCommit(access, at, &objectList{})
 		}))
@@ -48,13 +45,17 @@ func (s *ObjectSet) AddChanges(ctx context.Context, commits []object.ID) error {
 
 // peelTips adds the tags and blobs among tips, and returns the commits and trees that remain.
 func (w *walk) peelTips(ctx context.Context, tips []object.ID) (commits, trees objectList, err error) {
-	var row storedpack.Row
-	for len(tips) > 0 && err == nil {
-		level := tips
+	for len(tips) > 0 {
+		level, err := w.view.requireAll(ctx, tips)
+		if err != nil {
+			return commits, trees, err
+		}
+		slices.Sort(level)
 		tips = nil
+		var row storedpack.Row
 		err = w.view.reader.RunBatch(ctx, len(level), func(access *blockcache.Access, index int) error {
-			at, err := w.view.requireLocation(access, level[index], &row)
-			switch {
+			at := level[index]
+			switch err := w.view.readRow(access, at, &row); {
 			case err != nil:
 				return err
 			case row.Type == object.TypeCommit:
@@ -73,8 +74,11 @@ func (w *walk) peelTips(ctx context.Context, tips []object.ID) (commits, trees o
 			}
 			return nil
 		})
+		if err != nil {
+			return commits, trees, err
+		}
 	}
-	return commits, trees, err
+	return commits, trees, nil
 }
 
 func (v *view) readTagTarget(access *blockcache.Access, at location) (object.ID, error) {
@@ -97,13 +101,10 @@ func (w *walk) addBitmap(access *blockcache.Access, at location) (isFound bool, 
 		return false, err
 	}
 	if stored.File.Tag != 0 {
-		return true, w.leaves.addReferences(access, stored, bitmap.ToArray())
+		return true, w.addReferences(access, &w.leaves, stored, bitmap.ToArray())
 	}
-	bitmap.AndNot(w.exclude)
-	w.set.members.Or(bitmap)
-	if w.visited != w.set.members {
-		w.visited.Or(bitmap)
-	}
+	w.visited.Or(bitmap)
+	w.addMembers(bitmap)
 	return true, nil
 }
 
@@ -153,13 +154,17 @@ func (w *walk) visitCommit(access *blockcache.Access, at location, parents *obje
 		return err
 	}
 	if isFound && w.record.HasChanges {
-		return cmp.Or(parents.addReferences(access, stored, w.record.Parents), w.leaves.addReferences(access, stored, w.record.Changes))
+		return cmp.Or(w.addReferences(access, parents, stored, w.record.Parents), w.addReferences(access, &w.leaves, stored, w.record.Changes))
 	}
 	commit, err := w.view.readCommit(access, at)
 	if err != nil {
 		return err
 	}
-	parents.ids = append(parents.ids, commit.Parents...)
+	if !isFound {
+		parents.ids = append(parents.ids, commit.Parents...)
+	} else if err := w.addReferences(access, parents, stored, w.record.Parents); err != nil {
+		return err
+	}
 	if changes, isCached := getDerived[[]object.ID](w.view, w.view.newDerivedKey(at, derivedChanges)); isCached {
 		w.leaves.ids = append(w.leaves.ids, changes...)
 	} else {

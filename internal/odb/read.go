@@ -32,13 +32,10 @@ func (s *Snapshot) ReadObject(ctx context.Context, id object.ID) (objectType obj
 // that reading them next waits for nothing. It skips absent and huge objects.
 func (s *Snapshot) Prefetch(ctx context.Context, ids []object.ID) error {
 	return s.retry(ctx, func(v *view) error {
-		var row storedpack.Row
-		return v.reader.RunBatch(ctx, len(ids), func(access *blockcache.Access, index int) error {
-			at, err := v.locate(access, &ids[index], &row)
-			if at == noLocation || row.Length > maxBufferedEntryBytes {
-				return err
+		return v.visitLocations(ctx, ids, func(access *blockcache.Access, _ int, at location, row *storedpack.Row) (err error) {
+			if row.Length <= maxBufferedEntryBytes {
+				_, err = v.loadChain(access, at)
 			}
-			_, err = v.loadChain(access, at)
 			return err
 		})
 	})

@@ -28,7 +28,7 @@ type plannedVersion struct {
 
 // addVersion records an object under its path. It returns the earlier version
 // of that path that is nearest in size, or the zero ID.
-func (p *packPlanner) addVersion(row *storedpack.Row) (nearest object.ID) {
+func (p *packPlanner) addVersion(at location, row *storedpack.Row) (nearest object.ID) {
 	id := row.GetID()
 	path, isFound := p.hints.Paths[id]
 	if !isFound {
@@ -40,7 +40,7 @@ func (p *packPlanner) addVersion(row *storedpack.Row) (nearest object.ID) {
 			nearest, minDifference = version.id, difference
 		}
 	}
-	p.versions[path] = append(versions[max(0, len(versions)+1-maxVersionCount):], plannedVersion{id, row.Size})
+	p.versions[path] = append(versions[max(0, len(versions)+1-maxVersionCount):], plannedVersion{p.addKnownObject(at, row), row.Size})
 	return nearest
 }
 
@@ -75,7 +75,7 @@ func (p *packPlanner) planEncoding(at location, row *storedpack.Row) (encodingPl
 			continue
 		}
 		var baseRow storedpack.Row
-		base, err := p.view.locate(p.access, &id, &baseRow)
+		base, err := p.locateObject(id, &baseRow)
 		if err != nil {
 			return encoding, err
 		}
@@ -106,18 +106,20 @@ func (p *packPlanner) findRelatedBase(at location, row *storedpack.Row) (object.
 		ancestor = p.packs.starts[ordinal] + ancestorRow.Base
 		err := p.view.readRow(p.access, ancestor, &ancestorRow)
 		if err == nil && distance == 0 && ordinal > 0 {
-			ancestor, err = p.view.requireLocation(p.access, ancestorRow.GetID(), &ancestorRow)
+			ancestor, err = p.locateOriginal(&ancestorRow)
 		}
 		if err != nil {
 			return object.ID{}, err
 		}
 		if isSent := p.members.Contains(ancestor); isSent && ancestor < at || !isSent && p.clientObjects.Contains(ancestor) {
-			return ancestorRow.GetID(), nil
+			return p.addKnownObject(ancestor, &ancestorRow), nil
 		}
 		if relative, isFound := p.descendants[ancestor]; isFound && relative != id {
 			return relative, nil
 		}
-		p.descendants[ancestor] = id
+		if p.descendants[ancestor] = id; distance == 0 {
+			p.addKnownObject(at, row)
+		}
 	}
 	return object.ID{}, nil
 }

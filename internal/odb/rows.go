@@ -14,8 +14,6 @@ import (
 const (
 	// maxRangeRows keeps the rows of one range within a few blocks.
 	maxRangeRows = 4096
-	// rangesPerBatch is the number of ranges whose rows are loaded together.
-	rangesPerBatch = 1024
 	// maxCopiedRowBytes is the most that a rowList copies. A larger one shares the cache's blocks.
 	maxCopiedRowBytes = 256 << 10
 )
@@ -27,10 +25,16 @@ type rowRange struct {
 	position, count uint32
 }
 
+// visitRows calls visit for members in ascending order.
+func (v *view) visitRows(ctx context.Context, members *roaring.Bitmap, visit func(at location, row *storedpack.Row) error) error {
+	access := v.reader.NewAccess(ctx)
+	return v.visitRanges(ctx, members, func(rows rowRange) error { return rows.visitRows(access, visit) })
+}
+
 // visitRanges calls visit for members in ascending order, with their rows loaded.
 func (v *view) visitRanges(ctx context.Context, members *roaring.Bitmap, visit func(rowRange) error) error {
 	var batch []rowRange
-	var rowCount uint32
+	var footprint blockcache.Footprint
 	for first, end := range members.Ranges() {
 		for uint64(first) < end {
 			stored, position, err := v.openLocation(first)
@@ -38,13 +42,13 @@ func (v *view) visitRanges(ctx context.Context, members *roaring.Bitmap, visit f
 				return err
 			}
 			count := min(location(end)-first, stored.ObjectCount-position, maxRangeRows)
-			batch, rowCount = append(batch, rowRange{stored, first, position, count}), rowCount+count
-			first += count
-			if len(batch) == rangesPerBatch || rowCount > 64*maxRangeRows {
+			added := rowRange{stored, first, position, count}
+			batch, first = append(batch, added), first+count
+			if footprint.AddSpan(added.getSpan()) >= v.reader.GetRoundBytes() {
 				if err := v.visitRangeBatch(ctx, batch, visit); err != nil {
 					return err
 				}
-				batch, rowCount = batch[:0], 0
+				batch, footprint = batch[:0], blockcache.Footprint{}
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/odb/blockcache"
 	"github.com/veltrane/packlog/internal/odb/storedpack"
 )
 
@@ -46,22 +47,40 @@ func (s *ObjectSet) Add(ctx context.Context, ids ...object.ID) error {
 
 // Contains reports whether id is a member. It reads only the members' rows, and
 // only the lookup tables of their packs.
-func (s *ObjectSet) Contains(ctx context.Context, id object.ID) (isMember bool, err error) {
+func (s *ObjectSet) Contains(ctx context.Context, id object.ID) (bool, error) {
+	isMember, err := s.findMember(s.view.reader.NewAccess(ctx), id)
+	return isMember, cmp.Or(s.err, err)
+}
+
+// ContainsEach is Contains for a batch, in the round trips of one ID.
+func (s *ObjectSet) ContainsEach(ctx context.Context, ids []object.ID) ([]bool, error) {
+	isMember := make([]bool, len(ids))
+	return isMember, cmp.Or(s.err, s.view.reader.RunBatch(ctx, len(ids), func(access *blockcache.Access, index int) (err error) {
+		isMember[index], err = s.findMember(access, ids[index])
+		return err
+	}))
+}
+
+func (s *ObjectSet) findMember(access *blockcache.Access, id object.ID) (isMember bool, err error) {
 	var row storedpack.Row
-	access, starts := s.view.reader.NewAccess(ctx), s.view.packs.starts
+	starts := s.view.packs.starts
 	s.view.packs.visitCandidates(storedpack.GetKey(&id), func(ordinal int, _ bool) bool {
 		if !s.members.IntersectsWithInterval(uint64(starts[ordinal]), uint64(starts[ordinal+1])) {
 			return true
 		}
 		var stored *storedpack.Pack
 		if stored, err = s.view.openPack(ordinal); err == nil {
-			_, isMember, err = stored.FindObjectAmong(access, &id, &row, func(position uint32) bool {
-				return s.members.Contains(starts[ordinal] + position)
+			end := min(s.members.Maximum()+1, starts[ordinal+1]) - starts[ordinal]
+			_, isMember, err = stored.FindPosition(access, storedpack.GetKey(&id), end, func(position uint32) (bool, error) {
+				if !s.members.Contains(starts[ordinal] + position) {
+					return false, nil
+				}
+				return stored.HasIDAt(access, position, &id, &row)
 			})
 		}
 		return !isMember && err == nil
 	})
-	return isMember, cmp.Or(s.err, err)
+	return isMember, err
 }
 
 // Subtract removes the members of other, which may be nil.
@@ -117,6 +136,5 @@ func (s *ObjectSet) visitRows(ctx context.Context, visit func(at location, row *
 	if s.err != nil {
 		return s.err
 	}
-	access := s.view.reader.NewAccess(ctx)
-	return s.view.visitRanges(ctx, s.members, func(rows rowRange) error { return rows.visitRows(access, visit) })
+	return s.view.visitRows(ctx, s.members, visit)
 }

@@ -43,10 +43,10 @@ func (c *Cache) newSnapshot(initial *view, refresh RefreshFunc) *Snapshot {
 // GetFormat returns the repository's object format.
 func (s *Snapshot) GetFormat() object.Format { return s.current.Load().packs.format }
 
-// HasGraph reports whether the first pack has a commit graph.
-func (s *Snapshot) HasGraph() bool {
+// IsOptimized reports whether the first pack is optimized.
+func (s *Snapshot) IsOptimized() bool {
 	ordered := s.current.Load().packs.ordered
-	return len(ordered) > 0 && HasGraph(ordered[0])
+	return len(ordered) > 0 && IsOptimized(ordered[0])
 }
 
 // Retry calls operation, and calls it again on a fresh state whenever it fails

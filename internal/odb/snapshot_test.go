@@ -19,7 +19,7 @@ func TestEmptyRepositoryHasNoObjects(t *testing.T) {
 		snapshot.ReadAhead(f.ctx)
 		_, _, err := snapshot.ReadObject(f.ctx, f.addRootCommit(1, 1))
 		require.ErrorIs(t, err, odb.ErrNotFound)
-		require.ErrorIs(t, snapshot.NewSet().AddHistory(f.ctx, f.commits, nil), odb.ErrNotFound)
+		require.ErrorIs(t, snapshot.NewSet().AddHistory(f.ctx, f.commits), odb.ErrNotFound)
 		f.requirePack(nil, f.writePack(snapshot.NewSet(), odb.PackOptions{}))
 		require.Empty(t, f.recorder.GetStats().Requests)
 	})
@@ -174,7 +174,7 @@ func cloneAll(f *fixture, snapshot *odb.Snapshot, output io.Writer) error {
 	var plan *odb.PackPlan
 	err := snapshot.Retry(f.ctx, func() (err error) {
 		set := snapshot.NewSet()
-		if err = set.AddHistory(f.ctx, f.commits, nil); err == nil {
+		if err = set.AddHistory(f.ctx, f.commits); err == nil {
 			plan, err = set.PlanPack(f.ctx, odb.PackOptions{OffsetDeltas: true})
 		}
 		return err

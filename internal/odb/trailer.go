@@ -30,6 +30,8 @@ type GraphInput struct {
 	// Objects supplies the parents and trees that the pack lacks. If it is nil,
 	// readers compare the trees of the commits that need them.
 	Objects *Snapshot
+	// IsMerge marks a pack that is not optimized, although it has a graph.
+	IsMerge bool
 }
 
 // WriteTrailer writes what follows the git pack in a stored pack, and returns
@@ -53,8 +55,8 @@ func WriteTrailer(ctx context.Context, output io.Writer, input TrailerInput) (*r
 	return &repostate.Pack{Size: size, ObjectCount: uint32(len(input.Entries)), Summary: summary}, nil
 }
 
-// HasGraph reports whether a pack has a commit graph and bitmaps. It does no I/O.
-func HasGraph(stored *repostate.Pack) bool { return storedpack.HasGraph(stored.Summary) }
+// IsOptimized reports whether a pack is the output of a delta search, with a commit graph and bitmaps. It does no I/O.
+func IsOptimized(stored *repostate.Pack) bool { return storedpack.IsOptimized(stored.Summary) }
 
 // IsSmall reports whether a lookup reads the pack only if its filter matches, and then whole. It does no I/O.
 func IsSmall(stored *repostate.Pack) bool {

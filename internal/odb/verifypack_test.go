@@ -138,7 +138,7 @@ func verifyCommit(access *blockcache.Access, v *view, stored *storedpack.Pack, p
 // verifyChanges checks a stored change list if it can be computed from this pack alone.
 func verifyChanges(access *blockcache.Access, stored *storedpack.Pack, position location, expected changeList) error {
 	var record storedpack.Commit
-	if _, err := stored.ReadCommit(access, position, &record); err != nil || !record.HasChanges || expected.err != nil {
+	if _, err := stored.ReadCommit(access, position, &record); err != nil || !record.HasChanges || expected.isIncomplete {
 		return err
 	}
 	isRecorded := map[object.ID]bool{}
@@ -171,7 +171,7 @@ func verifyBitmap(ctx context.Context, v *view, stored *storedpack.Pack, positio
 	if objectType == object.TypeCommit {
 		visit = func(access *blockcache.Access, at location) error { return walk.visitCommit(access, at, &walk.next) }
 	}
-	err = walk.finish(ctx, walk.walkLevels(ctx, objectList{locations: []location{position}}, roaring.New(), visit))
+	err = walk.finish(ctx, walk.walkLevels(ctx, objectList{locations: []location{position}}, visit))
 	if errors.Is(err, ErrNotFound) || err == nil && !set.members.Equals(bitmap) {
 		return stored.NewDamageError("the bitmap at position %d differs from the reachable objects", position)
 	}

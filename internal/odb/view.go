@@ -20,6 +20,8 @@ type view struct {
 	// derived is nil if computed results must not be shared.
 	derived  *memcache.Cache[derivedKey, any]
 	contents contentCache
+	// scope is the widest one that has been read ahead.
+	scope atomic.Int32
 	// smallPackRoundCount counts the sequential loads of packs that have a filter.
 	smallPackRoundCount atomic.Int32
 }

@@ -13,38 +13,27 @@ import (
 	"github.com/veltrane/packlog/internal/odb/storedpack"
 )
 
-// maxPendingLeaves bounds the objects that a walk has found but not yet added.
-const maxPendingLeaves = 8192
-
-// objectList holds objects by location where that is known, and otherwise by ID.
+// objectList holds objects by the location of one of their copies where that is known, and otherwise by ID.
 type objectList struct {
 	locations []location
 	ids       []object.ID
 }
 
-// addReferences adds objects that the graph of stored names. Only in the first
-// pack is a position known to be the object's lowest location.
-func (l *objectList) addReferences(access *blockcache.Access, stored *storedpack.Pack, references []storedpack.Reference) error {
+// addReferences adds objects that the graph of stored names.
+func (w *walk) addReferences(access *blockcache.Access, list *objectList, stored *storedpack.Pack, references []storedpack.Reference) error {
+	start := w.view.packs.starts[stored.File.Tag]
 	for _, reference := range references {
-		if stored.File.Tag == 0 && reference < stored.ObjectCount {
-			l.locations = append(l.locations, reference)
+		if reference < stored.ObjectCount {
+			list.locations = append(list.locations, start+reference)
 			continue
 		}
 		id, err := stored.ReadReference(access, reference)
 		if err != nil {
 			return err
 		}
-		l.ids = append(l.ids, id)
+		list.ids = append(list.ids, id)
 	}
 	return nil
-}
-
-func (l *objectList) resolveLocations(ctx context.Context, v *view) ([]location, error) {
-	if len(l.ids) == 0 {
-		return l.locations, nil
-	}
-	located, err := v.requireAll(ctx, l.ids)
-	return append(l.locations, located...), err
 }
 
 // walk is one addition to a set. Its visits may be repeated, because adding an
@@ -59,44 +48,36 @@ type walk struct {
 	next objectList
 	// leaves is the objects to add without a visit.
 	leaves objectList
+	// copies is the objects to add by their lowest locations when the walk ends.
+	// Until then a walk follows the graph of a pack without any lookup.
+	copies *roaring.Bitmap
 	// uncompared is the commits whose change lists must be computed.
 	uncompared []location
 	// uncomparedTrees has the tree of each commit of uncompared, until addImportedTrees has run.
 	uncomparedTrees []object.ID
 	record          storedpack.Commit
-	// compareVisits, if set, orders the visits of each level.
+	// compareVisits orders the visits of each level.
 	compareVisits func(a, b location) int
 }
 
 func (s *ObjectSet) newWalk(exclude *ObjectSet) *walk {
-	return &walk{set: s, view: s.view, exclude: s.getMembersOf(exclude)}
+	return &walk{set: s, view: s.view, exclude: s.getMembersOf(exclude), copies: roaring.New(), compareVisits: cmp.Compare[location]}
 }
 
 // walkLevels visits breadth first, so that each level costs the round trips of one object.
-func (w *walk) walkLevels(ctx context.Context, start objectList, visited *roaring.Bitmap, visit func(*blockcache.Access, location) error) error {
-	w.next, w.visited = start, visited
+func (w *walk) walkLevels(ctx context.Context, start objectList, visit func(*blockcache.Access, location) error) error {
+	w.next, w.visited = start, roaring.New()
 	var level []location
 	visitIndex := func(access *blockcache.Access, index int) error { return visit(access, level[index]) }
 	for len(w.next.locations)+len(w.next.ids) > 0 {
-		candidates, err := w.next.resolveLocations(ctx, w.view)
-		if err != nil {
+		var err error
+		if level, err = w.takeNextLevel(ctx, level[:0]); err != nil {
 			return err
 		}
-		level = level[:0]
-		for _, at := range candidates {
-			if !w.exclude.Contains(at) && visited.CheckedAdd(at) {
-				level = append(level, at)
-			}
-		}
-		if w.compareVisits != nil {
-			slices.SortFunc(level, w.compareVisits)
-		}
-		w.next = objectList{locations: candidates[:0]}
-		w.leaves.locations = append(w.leaves.locations, level...)
 		if err := w.view.reader.RunBatch(ctx, len(level), visitIndex); err != nil {
 			return err
 		}
-		if len(w.leaves.ids)+len(w.leaves.locations) > maxPendingLeaves {
+		if len(w.leaves.ids)+len(w.leaves.locations) > maxPendingIDs {
 			if err := w.addLeaves(ctx); err != nil {
 				return err
 			}
@@ -105,11 +86,42 @@ func (w *walk) walkLevels(ctx context.Context, start objectList, visited *roarin
 	return nil
 }
 
+// takeNextLevel appends the unvisited objects of w.next to level, and adds them to the walk. The IDs
+// wait until no location is left, so that all branches pass from pack to pack in the same lookups.
+func (w *walk) takeNextLevel(ctx context.Context, level []location) (_ []location, err error) {
+	candidates, isLowest := w.next.locations, len(w.next.locations) == 0
+	if isLowest {
+		if candidates, err = w.view.requireAll(ctx, w.next.ids); err != nil {
+			return nil, err
+		}
+		w.next.ids = nil
+	}
+	for _, at := range candidates {
+		if !w.exclude.Contains(at) && w.visited.CheckedAdd(at) {
+			level = append(level, at)
+		}
+	}
+	if w.next.locations = candidates[:0]; isLowest {
+		w.set.members.AddMany(level)
+	} else {
+		w.leaves.locations = append(w.leaves.locations, level...)
+	}
+	slices.SortFunc(level, w.compareVisits)
+	return level, nil
+}
+
 func (w *walk) addLeaves(ctx context.Context) error {
-	locations, err := w.leaves.resolveLocations(ctx, w.view)
-	w.set.members.Or(roaring.AndNot(newBitmap(locations), w.exclude))
-	w.leaves = objectList{locations: locations[:0], ids: w.leaves.ids[:0]}
+	located, err := w.view.requireAll(ctx, w.leaves.ids)
+	w.addMembers(newBitmap(located))
+	w.copies.Or(newBitmap(w.leaves.locations))
+	w.leaves = objectList{locations: w.leaves.locations[:0], ids: w.leaves.ids[:0]}
 	return err
+}
+
+// addMembers adds lowest locations, and consumes added.
+func (w *walk) addMembers(added *roaring.Bitmap) {
+	added.AndNot(w.exclude)
+	w.set.members.Or(added)
 }
 
 // newBitmap is roaring.BitmapOf for many unordered locations.
@@ -131,8 +143,8 @@ func (w *walk) finish(ctx context.Context, walkErr error) error {
 	}
 	var mutex sync.Mutex
 	err := w.view.computeChanges(ctx, w.uncompared, func(index int, changes changeList) error {
-		if changes.err != nil {
-			return changes.err
+		if changes.isIncomplete {
+			return newNotFoundError(changes.absentID)
 		}
 		w.view.setDerived(w.view.newDerivedKey(w.uncompared[index], derivedChanges), changes.ids, cap(changes.ids)*idBytes)
 		mutex.Lock()
@@ -143,5 +155,12 @@ func (w *walk) finish(ctx context.Context, walkErr error) error {
 	if err != nil {
 		return err
 	}
-	return w.addLeaves(ctx)
+	if err := w.addLeaves(ctx); err != nil {
+		return err
+	}
+	lowest, err := w.view.findLowestLocations(ctx, w.copies)
+	if err == nil {
+		w.addMembers(lowest)
+	}
+	return err
 }

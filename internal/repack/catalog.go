@@ -20,6 +20,9 @@ type node struct {
 	// depth is the length of the chain down from the family's root, and height
 	// that of the longest chain of deltas against the object.
 	depth, height int32
+	// owner is the commit that precedes the object in its input, or noNode. In a
+	// pushed pack and in a merged one, that commit is of the branch that added the object.
+	owner int32
 	// isTip marks the objects that go to the start of the pack.
 	isTip bool
 	// wasSearched marks an object that an earlier delta search left whole.
@@ -53,30 +56,40 @@ func newCatalog(staging *stagingArea, inputs []stagedPack, options Options) (*ca
 			return nil, err
 		}
 	}
-	return c, nil
+	return c, c.replaceWholeCopies(inputs)
 }
 
-func (c *catalog) addPack(input stagedPack) error {
-	firstNewIndex := len(c.nodes)
+func (c *catalog) addPack(input stagedPack) (err error) {
+	firstNewIndex, owner := len(c.nodes), int32(noNode)
 	for _, entry := range input.entries {
-		if _, isDuplicate := c.indexes[entry.ID]; !isDuplicate {
-			c.indexes[entry.ID] = int32(len(c.nodes))
+		index, isDuplicate := c.indexes[entry.ID]
+		if !isDuplicate {
+			index = int32(len(c.nodes))
+		}
+		if entry.Type == object.TypeCommit {
+			owner = index
+		}
+		if !isDuplicate {
+			c.indexes[entry.ID] = index
 			entry.Offset += input.offset
-			c.nodes = append(c.nodes, node{Entry: entry, base: noNode, wasSearched: input.wasSearched && entry.BaseOffset == 0})
+			c.nodes = append(c.nodes, node{Entry: entry, base: noNode, owner: owner, wasSearched: input.wasSearched && entry.BaseOffset == 0})
 		}
 	}
-	for i := firstNewIndex; i < len(c.nodes); i++ {
-		delta := &c.nodes[i]
-		if delta.BaseOffset == 0 {
-			continue
+	for i := firstNewIndex; i < len(c.nodes) && err == nil; i++ {
+		if delta := &c.nodes[i]; delta.BaseOffset != 0 {
+			delta.base, err = c.findBase(input, &delta.Entry)
 		}
-		baseIndex, found := pack.FindEntry(input.entries, delta.BaseOffset)
-		if !found {
-			return fmt.Errorf("%w: base of delta %s is not in its pack", pack.ErrCorrupt, delta.ID)
-		}
-		delta.base = c.indexes[input.entries[baseIndex].ID]
 	}
-	return nil
+	return err
+}
+
+// findBase returns the node of the base of delta, which is an entry of input.
+func (c *catalog) findBase(input stagedPack, delta *pack.Entry) (int32, error) {
+	baseIndex, found := pack.FindEntry(input.entries, delta.BaseOffset)
+	if !found {
+		return noNode, fmt.Errorf("%w: base of delta %s is not in its pack", pack.ErrCorrupt, delta.ID)
+	}
+	return c.indexes[input.entries[baseIndex].ID], nil
 }
 
 // family lists node indexes depth first: the root, and each base before its deltas.

@@ -36,7 +36,7 @@ func TestGitReadsEveryOutput(t *testing.T) {
 		for name, mode := range modes {
 			f.packs = inputs
 			f.replacePacks(mode, 0)
-			require.Equal(t, name == "optimize", odb.HasGraph(f.packs[0]))
+			require.Equal(t, name == "optimize", odb.IsOptimized(f.packs[0]))
 			clone := gittest.InitGit(t, format)
 			clone.Run(t, string(f.readLastPack()), "index-pack", "--stdin", "--strict")
 			clone.Run(t, "", "update-ref", "refs/heads/main", f.options.Tips[0].String())
@@ -57,7 +57,7 @@ func TestOptimizedLayoutServesPartialClonesFromOneRange(t *testing.T) {
 	f, git := pushHistory(t, object.SHA1, "--thin")
 	entries := f.replacePacks(repack.OptimizePacks, 0)
 	var expected, actual []string
-	for line := range strings.Lines(git.Run(t, "", "rev-list", "--objects", "--max-count=1", "main")) {
+	for line := range strings.Lines(git.Run(t, "", "rev-list", "--objects", "--max-count=1", "main") + git.Run(t, "", "rev-parse", "main^")) {
 		expected, actual = append(expected, line[:40]), append(actual, entries[len(actual)].ID.String())
 	}
 	require.ElementsMatch(t, expected, actual)

@@ -13,47 +13,20 @@ import (
 
 const pipeBufferSize = 64 << 10
 
-// The sections of the output, in order. The tip objects are one range for a
-// depth-1 clone, and everything between the two sections of blobs is one for a
-// blobless clone, in which every delta keeps its distance to its base.
-var (
-	tipSections   = [...]int{object.TypeBlob: 0, object.TypeCommit: 1, object.TypeTag: 1, object.TypeTree: 2}
-	otherSections = [...]int{object.TypeCommit: 3, object.TypeTag: 4, object.TypeTree: 5, object.TypeBlob: 6}
-)
-
-const sectionCount = 7
-
-// listSections keeps the members of a family together within each section. A
-// base precedes its deltas, because the base of a tip object is a tip object.
-func (c *catalog) listSections() (sections [sectionCount][]int32) {
-	for _, members := range c.listFamilies() {
-		for _, index := range members {
-			section := otherSections[c.nodes[index].Type]
-			if c.nodes[index].isTip {
-				section = tipSections[c.nodes[index].Type]
-			}
-			sections[section] = append(sections[section], index)
-		}
-	}
-	return sections
-}
-
-func (c *catalog) writePack(output io.Writer) error {
+func (c *catalog) writePack(output io.Writer, order []int32) error {
 	writer, err := pack.NewWriter(output, c.format, uint32(len(c.nodes)))
 	if err != nil {
 		return err
 	}
 	offsets := make([]int64, len(c.nodes))
-	for _, section := range c.listSections() {
-		for _, index := range section {
-			var baseOffset int64
-			if base := c.nodes[index].base; base != noNode {
-				baseOffset = offsets[base]
-			}
-			offsets[index] = writer.GetOffset()
-			if err := writer.CopyEntry(c.staging, &c.nodes[index].Entry, baseOffset); err != nil {
-				return err
-			}
+	for _, index := range order {
+		var baseOffset int64
+		if base := c.nodes[index].base; base != noNode {
+			baseOffset = offsets[base]
+		}
+		offsets[index] = writer.GetOffset()
+		if err := writer.CopyEntry(c.staging, &c.nodes[index].Entry, baseOffset); err != nil {
+			return err
 		}
 	}
 	_, err = writer.WriteTrailer()
@@ -62,8 +35,8 @@ func (c *catalog) writePack(output io.Writer) error {
 
 // writeVerifiedPack indexes the output as if it had been pushed, so that every
 // object is rebuilt from the new bytes and hashed, and compares the IDs.
-func (c *catalog) writeVerifiedPack(ctx context.Context) (*pack.IndexedPack, error) {
-	indexed, err := indexOutput(ctx, c.options, c.writePack)
+func (c *catalog) writeVerifiedPack(ctx context.Context, order []int32) (*pack.IndexedPack, error) {
+	indexed, err := indexOutput(ctx, c.options, func(output io.Writer) error { return c.writePack(output, order) })
 	if err != nil {
 		return nil, err
 	}

@@ -50,14 +50,15 @@ func (r *Result) NewReader() *io.SectionReader { return r.spool.NewReader() }
 // Close frees the temporary file.
 func (r *Result) Close() error { return r.spool.Close() }
 
-// MergePacks copies the entries of packs, which are oldest first, without a
-// delta search, a commit graph or bitmaps.
+// MergePacks copies the entries of packs, which are oldest first, without a delta
+// search. Its commit graph reads no other pack, so it has no change list for a
+// commit whose parent is elsewhere.
 func MergePacks(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack, options Options) (*Result, error) {
-	return repackStoredPacks(ctx, objects, packs, options, nil)
+	return repackStoredPacks(ctx, objects, packs, options, &odb.GraphInput{IsMerge: true})
 }
 
 // OptimizePacks is MergePacks with a delta search, a layout for ranged reads, a
-// commit graph and bitmaps. packs need not be closed.
+// complete commit graph and bitmaps. packs need not be closed.
 func OptimizePacks(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack, options Options) (*Result, error) {
 	return repackStoredPacks(ctx, objects, packs, options, &odb.GraphInput{Tips: options.Tips, Objects: objects})
 }
@@ -90,9 +91,8 @@ func repackStoredPacks(ctx context.Context, objects *odb.Snapshot, packs []*repo
 	return buildStoredPack(ctx, staging, inputs, options, graph)
 }
 
-// buildStoredPack optimizes unless graph is nil.
 func buildStoredPack(ctx context.Context, staging *stagingArea, inputs []stagedPack, options Options, graph *odb.GraphInput) (*Result, error) {
-	indexed, err := buildPack(ctx, staging, inputs, options, graph != nil)
+	indexed, err := buildPack(ctx, staging, inputs, options, !graph.IsMerge)
 	if err != nil {
 		return nil, err
 	}
@@ -116,6 +116,10 @@ func buildPack(ctx context.Context, staging *stagingArea, inputs []stagedPack, o
 			return nil, err
 		}
 	}
+	ranks, err := c.rankCommits(ctx, options.Tips)
+	if err != nil {
+		return nil, err
+	}
 	if err := c.boundChains(ctx); err != nil {
 		return nil, err
 	}
@@ -124,5 +128,5 @@ func buildPack(ctx context.Context, staging *stagingArea, inputs []stagedPack, o
 			return nil, err
 		}
 	}
-	return c.writeVerifiedPack(ctx)
+	return c.writeVerifiedPack(ctx, c.listOutputOrder(ranks, !shouldOptimize))
 }

@@ -3,6 +3,7 @@ package repack_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -173,4 +174,59 @@ func TestRandomRepacksKeepEveryObject(t *testing.T) {
 			require.Equal(choices, expected, actual)
 		}
 	})
+}
+
+func TestMergeOutOfOrderKeepsOneWholeCopy(t *testing.T) {
+	f, random := newFixture(t, object.SHA1), rand.New(rand.NewPCG(1, 1))
+	file := f.pushFiles(random, 1, 10_000)[0]
+	for range 20 {
+		var builder packtest.Builder
+		file = addEdit(&builder, random, file)
+		f.pushPack(builder.BuildPack())
+	}
+	slices.Reverse(f.packs)
+	depths := measureDepths(t, f.replacePacks(repack.MergePacks, 0))
+	require.Len(t, depths, 21)
+	require.Len(t, slices.DeleteFunc(depths, func(depth int) bool { return depth > 0 }), 1)
+}
+
+// pushCommit pushes a commit of one file, in git's order. parent may be the zero ID.
+func (f *fixture) pushCommit(parent object.ID, content []byte) object.ID {
+	tree := object.EncodeTree([]object.TreeEntry{{Name: []byte("file"), Mode: object.ModeFile, ID: hashBlob(content)}})
+	commit := object.EncodeCommit(object.Commit{
+		Tree: object.SHA1.HashObject(object.TypeTree, tree), Parents: slices.DeleteFunc([]object.ID{parent}, object.ID.IsZero),
+	})
+	var builder packtest.Builder
+	builder.AddObject(object.TypeCommit, commit)
+	builder.AddObject(object.TypeTree, tree)
+	builder.AddObject(object.TypeBlob, content)
+	f.pushPack(builder.BuildPack())
+	return object.SHA1.HashObject(object.TypeCommit, commit)
+}
+
+func TestMergeKeepsEachBranchInOneRange(t *testing.T) {
+	const branchCount, commitCount = 3, 8
+	f := newFixture(t, object.SHA1)
+	var tips [branchCount]object.ID
+	branches := map[object.ID]int{}
+	for number := range branchCount * commitCount {
+		branch, content := number%branchCount, fmt.Append(nil, number)
+		tips[branch] = f.pushCommit(tips[branch], content)
+		branches[tips[branch]], branches[hashBlob(content)] = branch, branch
+		if (number+1)%(2*branchCount) == 0 {
+			f.replacePacks(repack.MergePacks, len(f.packs)-2*branchCount)
+		}
+	}
+	var order []int
+	for _, entry := range f.replacePacks(repack.MergePacks, 0) {
+		if entry.Type != object.TypeTree {
+			order = append(order, branches[entry.ID])
+		}
+	}
+	require.Len(t, slices.Compact(order), branchCount)
+	require.False(t, odb.IsOptimized(f.packs[0]))
+
+	chains, err := f.openSnapshot().ReadCommits(t.Context(), []object.ID{tips[0]}, 2*commitCount)
+	require.NoError(t, err)
+	require.Len(t, chains[0], commitCount)
 }

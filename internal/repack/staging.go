@@ -57,7 +57,7 @@ func (s *stagingArea) stagePacks(ctx context.Context, objects *odb.Snapshot, pac
 	group.SetLimit(downloadConcurrency)
 	for i, stored := range packs {
 		input := &inputs[i]
-		input.wasSearched = odb.HasGraph(stored)
+		input.wasSearched = odb.IsOptimized(stored)
 		group.Go(func() (err error) {
 			if input.entries, err = objects.ReadEntries(groupContext, stored); err == nil && stored.Size <= smallPackSize {
 				input.offset, err = s.stageSmallPack(groupContext, objects, stored)

@@ -38,7 +38,7 @@ func (c *catalog) markTips(ctx context.Context, tips []object.ID) error {
 	return nil
 }
 
-// markSnapshot marks the commit head, its trees and its blobs as tip objects.
+// markSnapshot marks the commit head, its parents, its trees and its blobs as tip objects.
 // It does not descend into trees that the catalog lacks: those are in older
 // packs, and so are their entries.
 func (c *catalog) markSnapshot(ctx context.Context, head object.ID) error {
@@ -62,6 +62,8 @@ func (c *catalog) markSnapshot(ctx context.Context, head object.ID) error {
 		err = object.VisitReferences(c.format, c.nodes[index].Type, content, func(id object.ID, expectedType object.Type) error {
 			if expectedType != object.TypeCommit {
 				mark(id)
+			} else if parent := c.findCommit(id); parent != noNode {
+				c.nodes[parent].isTip = true // A reader of head takes its parents' IDs from their rows.
 			}
 			return nil
 		})

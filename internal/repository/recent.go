@@ -80,7 +80,7 @@ func (r *Repository) findBase(state *repostate.State) (base *repostate.Pack, isR
 		!slices.ContainsFunc(state.Packs, func(pack *repostate.Pack) bool { return pack.Slot == known.pack.Slot && pack.Key == known.pack.Key }) {
 		return known.pack, true
 	}
-	if index := slices.IndexFunc(state.Packs, odb.HasGraph); index >= 0 && !state.Packs[index].Condemned {
+	if index := slices.IndexFunc(state.Packs, odb.IsOptimized); index >= 0 && !state.Packs[index].Condemned {
 		base = state.Packs[index]
 		r.knownBase.Store(&basePack{pack: base, slot: state.Slot, liveAt: time.Now()})
 	}

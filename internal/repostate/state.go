@@ -46,6 +46,12 @@ type State struct {
 	decided      decidedSet
 }
 
+// GetHeadID returns the value of the default branch, or the zero ID if it does not exist.
+func (s *State) GetHeadID() object.ID {
+	head, _ := s.Refs.Get(s.Head)
+	return head.ID
+}
+
 // Metadata is the part of a State that every checkpoint stores whole.
 type Metadata struct {
 	// Slot is the last applied slot. Slots are numbered from 1.

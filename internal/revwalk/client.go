@@ -33,7 +33,7 @@ func (w *Walker) findClientObjects(ctx context.Context, query *Query, history *m
 			unindexed = append(unindexed, commit.ID)
 		}
 	}
-	if err := objects.AddHistory(ctx, indexed, nil); err != nil {
+	if err := objects.AddHistory(ctx, indexed); err != nil {
 		return nil, err
 	}
 	if err := objects.AddTrees(ctx, getTreeIDs(history.clientCommits), objects.Clone()); err != nil {

@@ -40,7 +40,7 @@ func (w *Walker) SelectObjects(ctx context.Context, query Query) (Selection, err
 		return w.selectRange(ctx, &query)
 	}
 	objects := w.objects.NewSet()
-	if err := objects.AddHistory(ctx, query.Wants.Commits, nil); err != nil {
+	if err := objects.AddHistory(ctx, query.Wants.Commits); err != nil {
 		return Selection{}, err
 	}
 	if err := objects.AddTrees(ctx, query.Wants.Trees, nil); err != nil {
@@ -53,7 +53,7 @@ func (w *Walker) SelectObjects(ctx context.Context, query Query) (Selection, err
 // (a set has no depths) or would read trees only to omit them.
 func (w *Walker) needsLimitedWalk(filter Filter) bool {
 	if filter.omitsTreesAndBlobs() {
-		return !w.objects.HasGraph()
+		return !w.objects.IsOptimized()
 	}
 	return filter.limitsTreeWalk()
 }

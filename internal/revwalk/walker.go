@@ -15,13 +15,16 @@ import (
 	"github.com/veltrane/packlog/internal/odb"
 )
 
+// maxAncestorReadAhead limits the ancestors that are read together with a commit.
+const maxAncestorReadAhead = 256
+
 // Commit is a node of the commit graph. A Walker returns one pointer per ID.
 type Commit struct {
 	ID object.ID
 	odb.Commit
 }
 
-// hasGeneration reports whether the commit came from a stored commit graph.
+// hasGeneration reports whether the commit came from a commit graph that knows all its ancestors.
 func (c *Commit) hasGeneration() bool { return c.Generation != 0 }
 
 // Walker runs walks over one snapshot. It keeps every commit that it has read,
@@ -29,9 +32,11 @@ func (c *Commit) hasGeneration() bool { return c.Generation != 0 }
 type Walker struct {
 	objects *odb.Snapshot
 	commits map[object.ID]*Commit
-	// frontier holds the unread parents of commits that are in no commit graph.
+	// frontier holds the unread parents of commits without a generation number.
 	// Each may cost a store read, so the first one that is needed loads them all.
 	frontier idSet
+	// readCount is the number of commits that walks have read one by one.
+	readCount int
 }
 
 // NewWalker returns a Walker of objects.
@@ -40,6 +45,7 @@ func NewWalker(objects *odb.Snapshot) *Walker {
 }
 
 func (w *Walker) readCommit(ctx context.Context, id object.ID) (*Commit, error) {
+	w.readCount++
 	if commit := w.commits[id]; commit != nil {
 		return commit, nil
 	}
@@ -74,21 +80,33 @@ func (w *Walker) loadCommits(ctx context.Context, ids []object.ID) error {
 	if err := ctx.Err(); err != nil || len(ids) == 0 {
 		return err
 	}
-	stored, err := w.objects.ReadCommits(ctx, ids)
+	// Ancestors are read ahead only as far as the walk has used as many commits.
+	ancestorCount := min(max(2*w.readCount-len(w.commits), 0)/len(ids), maxAncestorReadAhead)
+	chains, err := w.objects.ReadCommits(ctx, ids, ancestorCount)
 	if err != nil {
 		return err
 	}
 	for i, id := range ids {
-		commit := &Commit{ID: id, Commit: stored[i]}
+		w.addChain(id, chains[i])
+	}
+	return nil
+}
+
+// addChain records the commit id and its first-parent ancestors, which are the members of chain.
+func (w *Walker) addChain(id object.ID, chain []odb.Commit) {
+	for _, stored := range chain {
+		if w.commits[id] != nil {
+			return
+		}
+		commit := &Commit{ID: id, Commit: stored}
 		w.commits[id] = commit
 		delete(w.frontier, id)
-		for _, parent := range commit.Parents {
-			if !commit.hasGeneration() && w.commits[parent] == nil {
+		for _, parent := range slices.Backward(commit.Parents) {
+			if id = parent; !commit.hasGeneration() && w.commits[parent] == nil {
 				w.frontier[parent] = true
 			}
 		}
 	}
-	return nil
 }
 
 // walkAction is a visitor's decision about one commit.

@@ -60,11 +60,11 @@ var mutations = []struct {
 	{"invariant 7 delta omits ref deletions", []patch{{"repostate/checkpoint.go", "tombstone.Slot > sharedSlot", "false"}}},
 	{"invariant 8 thin pack is not completed", []patch{{"git/pack/thin.go", "AppendHeader(nil, uint32(len(r.entries)))", "AppendHeader(nil, uint32(receivedCount))"}}},
 	{"invariant 8 packs have no fixed order", []patch{
-		{"odb/lookup.go", "at, err = v.locateInPack(access, ordinal, id, row)\n", `earlier := at
-			if at, err = v.locateInPack(access, ordinal, id, row); at == noLocation {
+		{"odb/locate.go", "at, err = search(access, ordinal)\n", `earlier := at
+			if at, err = search(access, ordinal); at == noLocation {
 				at = earlier
 			}
-			if err == nil && id.Bytes()[0]%2 == 0 {
+			if err == nil && key%2 == 0 {
 				return true
 			}
 		`},

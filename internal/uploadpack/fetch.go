@@ -42,6 +42,9 @@ func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFre
 	if err != nil {
 		return nil, err
 	}
+	if !request.isSnapshotOf(view.state.GetHeadID()) {
+		view.objects.ReadAhead(ctx)
+	}
 	fetch := &fetch{view: view, request: request, isCommon: map[object.ID]bool{}}
 	fetch.query.Filter, fetch.query.IsThin = request.filter, request.isThin
 	if err := fetch.resolveWants(ctx); err != nil {

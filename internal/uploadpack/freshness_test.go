@@ -139,7 +139,7 @@ func TestFetchSurvivesPruningOfAcknowledgedHave(t *testing.T) {
 		stale := repotest.OpenRepository(t, history.store)
 		state, err := stale.Log.Sync(t.Context())
 		require.NoError(t, err)
-		_, err = stale.OpenObjects(state).ReadCommits(t.Context(), []object.ID{history.commits[1], history.commits[4]})
+		_, err = stale.OpenObjects(state).ReadCommits(t.Context(), []object.ID{history.commits[1], history.commits[4]}, 0)
 		require.NoError(t, err)
 		pruneToFirstPack(t, history, state)
 

@@ -50,14 +50,17 @@ func (f *fetch) listCandidateTags() iter.Seq[repostate.Ref] {
 // addFollowingTags adds each annotated tag that peels to a member of objects,
 // with the tags that it points through.
 func (f *fetch) addFollowingTags(ctx context.Context, objects *odb.ObjectSet) error {
-	var tags []object.ID
+	var candidates, targets, tags []object.ID
 	for ref := range f.listCandidateTags() {
-		isSelected, err := objects.Contains(ctx, ref.Peeled)
-		if err != nil {
-			return err
-		}
-		if isSelected {
-			tags = append(tags, ref.ID)
+		candidates, targets = append(candidates, ref.ID), append(targets, ref.Peeled)
+	}
+	isSelected, err := objects.ContainsEach(ctx, targets)
+	if err != nil {
+		return err
+	}
+	for index, id := range candidates {
+		if isSelected[index] {
+			tags = append(tags, id)
 		}
 	}
 	roots, err := f.walker.ResolveRoots(ctx, tags)

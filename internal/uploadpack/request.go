@@ -1,6 +1,7 @@
 package uploadpack
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -31,6 +32,11 @@ type packOptions struct {
 
 func (r *fetchRequest) limitsHistory() bool {
 	return r.limit.Depth > 0 || r.limit.Since > 0 || len(r.excludedRefs) > 0
+}
+
+// isSnapshotOf reports whether the request is for commit alone, with depth 1.
+func (r *fetchRequest) isSnapshotOf(commit object.ID) bool {
+	return r.limit.Depth == 1 && !slices.ContainsFunc(r.wants, func(want object.ID) bool { return want != commit })
 }
 
 // setFlag applies a v0 capability or a v2 argument, and reports whether it knows name.

@@ -78,7 +78,7 @@ func openView(ctx context.Context, repo *repository.Repository, format object.Fo
 func (v *view) setState(ctx context.Context, state *repostate.State) {
 	v.state = state
 	v.objects = v.repo.OpenObjects(state)
-	v.objects.ReadAhead(ctx)
+	v.objects.ReadAheadCommit(ctx, state.GetHeadID())
 	v.walker = revwalk.NewWalker(v.objects)
 }
 

@@ -79,7 +79,7 @@ func (c *checker) checkRefs(ctx context.Context, objects *odb.Snapshot, graph *o
 	}
 	c.report.ReachableObjectCount = graph.countReachable(roots)
 	served := objects.NewSet()
-	switch err := served.AddHistory(ctx, roots, nil); {
+	switch err := served.AddHistory(ctx, roots); {
 	case isDamage(err):
 		c.addProblem("pack", string(c.name), "commit graph or bitmaps: %v", err)
 	case err != nil:

@@ -6,9 +6,6 @@ import (
 )
 
 const (
-	// maxBatchMisses limits the blocks that one round of a batch loads, so that
-	// they stay pinned until they are used.
-	maxBatchMisses = 384
 	// maxDeferrals is the number of rounds after which an item of a batch waits
 	// for its blocks by itself. That guarantees progress under any eviction.
 	maxDeferrals = 12
@@ -41,6 +38,7 @@ func (a *Access) Read(span Span) ([]byte, error) {
 	}
 	if start := span.Offset % BlockSize; span.Length > 0 && start+span.Length <= BlockSize {
 		if block := span.File.getBlock(span.Offset / BlockSize); block != nil {
+			span.File.markRead(span.Offset / BlockSize)
 			return block[start : start+span.Length : start+span.Length], nil
 		}
 	}
@@ -121,10 +119,10 @@ func (a *Access) loadMisses() error {
 	if a.isDeferring && len(inFlight) > 0 {
 		awaited = inFlight
 	}
-	if len(absent) > 0 && a.reader != nil && a.reader.readAhead != nil {
-		roundCount := a.reader.roundCount.Load()
-		defer a.reader.roundCount.CompareAndSwap(roundCount, roundCount+1)
-		spans = append(spans, a.reader.planReadAhead(absent, int(roundCount))...)
+	if len(absent) > 0 && a.reader != nil && a.reader.readAhead.plan != nil {
+		roundCount := a.reader.readAhead.roundCount.Load()
+		defer a.reader.readAhead.roundCount.CompareAndSwap(roundCount, roundCount+1)
+		spans = append(spans, a.reader.planReadAhead(a.ctx, absent, int(roundCount))...)
 	}
 	StartLoads(a.ctx, spans...)
 	for _, miss := range awaited {
@@ -141,6 +139,7 @@ func (a *Access) visitBlocks(span Span, visit func(part []byte)) error {
 		if err != nil {
 			return err
 		}
+		span.File.markRead(index)
 		start := index * BlockSize
 		visit(block[max(span.Offset-start, 0):min(span.GetEnd()-start, int64(len(block)))])
 	}
@@ -155,6 +154,7 @@ func (a *Access) visitBlocks(span Span, visit func(part []byte)) error {
 func (r *Reader) RunBatch(ctx context.Context, count int, visit func(access *Access, index int) error) error {
 	type item struct{ index, deferralCount int }
 	access := r.NewAccess(ctx)
+	maxMissCount := int(r.GetRoundBytes() / BlockSize)
 	var deferred, retried []item
 	attempt := func(current item) error {
 		access.isDeferring = current.deferralCount < maxDeferrals
@@ -172,7 +172,7 @@ func (r *Reader) RunBatch(ctx context.Context, count int, visit func(access *Acc
 				return err
 			}
 		}
-		for ; next < count && len(access.misses) < maxBatchMisses; next++ {
+		for ; next < count && len(access.misses) < maxMissCount; next++ {
 			if err := attempt(item{index: next}); err != nil {
 				return err
 			}

@@ -227,19 +227,36 @@ func TestDiscardDropsLoadedBlocksAndKeepsSeededOnes(t *testing.T) {
 	})
 }
 
-func TestReadAheadStopsOnceItExceedsTheCache(t *testing.T) {
+func TestReadAheadFollowsTheBytesRead(t *testing.T) {
 	const size, window = 2 * maxPinnedBytes, 4 * ChunkSize
-	runWithFile(t, size, Options{MemoryBytes: ChunkSize}, func(t *testing.T, f *fixture) {
-		reader := f.cache.NewReader(func(misses []Span, _ int) []Span {
-			return []Span{misses[0].File.GetSpan(misses[0].Offset, window)}
-		})
-		file := reader.OpenFile("key", f.checksums)
-		for offset := int64(0); offset < size; offset += window {
-			data, err := reader.NewAccess(t.Context()).Read(file.GetSpan(offset, 1))
-			require.NoError(t, err)
-			require.Equal(t, f.data[offset], data[0])
+	const maxAllowance = minReadAheadAllowance << maxAllowanceDoublings
+	runWithFile(t, size, Options{MemoryBytes: 1}, func(t *testing.T, f *fixture) {
+		readEvery := func(stride int64) storetest.Stats {
+			f.recorder.Reset()
+			reader := f.cache.NewReader(func(_ context.Context, round Round) []Span {
+				return []Span{round.Misses[0].File.GetSpan(round.Misses[0].Offset, window)}
+			})
+			file := reader.OpenFile("key", f.checksums)
+			for offset := int64(0); offset < size; offset += stride {
+				data, err := reader.NewAccess(t.Context()).Read(file.GetSpan(offset, 1))
+				require.NoError(t, err)
+				require.Equal(t, f.data[offset], data[0])
+			}
+			time.Sleep(time.Second)
+			return f.recorder.GetStats()
 		}
-		time.Sleep(time.Second)
-		require.Less(t, f.recorder.GetStats().BytesRead, int64(maxPinnedBytes+2*window))
+		assert.Less(t, readEvery(window).BytesRead, int64(maxAllowance+ChunkSize), "sparse reads")
+		assert.LessOrEqual(t, readEvery(BlockSize).RoundTrips, size/window+2, "dense reads")
+	})
+}
+
+func TestRecentlyUsedChunkStaysPinned(t *testing.T) {
+	runWithFile(t, 30*ChunkSize, Options{MemoryBytes: 1}, func(t *testing.T, f *fixture) {
+		reader := f.cache.NewReader(nil)
+		file, access := reader.OpenFile("key", f.checksums), reader.NewAccess(t.Context())
+		for offset := int64(0); offset < 30*ChunkSize; offset += ChunkSize {
+			require.NoError(t, access.Require(file.GetSpan(offset, ChunkSize)))
+			require.True(t, file.GetSpan(0, 1).IsLoaded())
+		}
 	})
 }

@@ -98,17 +98,28 @@ func (c *chunk) getLoadedMask() (mask blockMask) {
 	return mask
 }
 
-// claimBlocks returns new loads, which the caller must finish, for the
-// requested blocks that are neither loaded nor in flight.
-func (c *chunk) claimBlocks(requested blockMask) []*load {
+// getAbsentMask returns the blocks that are neither loaded nor in flight.
+func (c *chunk) getAbsentMask() blockMask {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	var absent blockMask
+	return c.getAbsentMaskLocked()
+}
+
+func (c *chunk) getAbsentMaskLocked() (absent blockMask) {
 	for index := range c.blocks {
 		if c.loads[index] == nil && c.getBlock(index) == nil {
 			absent |= 1 << index
 		}
 	}
+	return absent
+}
+
+// claimBlocks returns new loads, which the caller must finish, for the
+// requested blocks that are neither loaded nor in flight.
+func (c *chunk) claimBlocks(requested blockMask) []*load {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	absent := c.getAbsentMaskLocked()
 	var claimed []*load
 	for first, end := range fillGaps(requested&absent, absent).iterateRuns() {
 		created := &load{first: first, end: end, urgent: make(chan struct{}, 1), done: make(chan struct{})}

@@ -3,81 +3,7 @@ package blockcache
 import (
 	"fmt"
 	"iter"
-	"sync"
-	"sync/atomic"
 )
-
-const (
-	minPinnedBytes = 12 * ChunkSize
-	maxPinnedBytes = 32 * ChunkSize
-)
-
-// ReadAheadFunc returns the spans to load together with missed blocks.
-// roundCount is the number of sequential loads that the Reader has waited for.
-type ReadAheadFunc func(misses []Span, roundCount int) []Span
-
-// Reader is one request's view of a Cache, safe for concurrent use. It pins the
-// chunks that it used last. That makes a repeated read an array access, and
-// keeps prefetched blocks until their use even if the cache does not admit them.
-type Reader struct {
-	cache      *Cache
-	readAhead  ReadAheadFunc
-	roundCount atomic.Int64
-	// readAheadBytes is the total length of the spans that readAhead has added.
-	readAheadBytes atomic.Int64
-
-	mutex sync.Mutex
-	pins  []*atomic.Pointer[chunk] // oldest first
-	// pinnedBytes estimates the size of the pinned chunks.
-	pinnedBytes int64
-}
-
-// NewReader returns a Reader. readAhead may be nil.
-func (c *Cache) NewReader(readAhead ReadAheadFunc) *Reader {
-	return &Reader{cache: c, readAhead: readAhead}
-}
-
-// planReadAhead stops once the Reader has read ahead more than the cache and its
-// pins hold: from then on each added block would evict one that is still needed.
-func (r *Reader) planReadAhead(misses []Span, roundCount int) []Span {
-	if r.readAheadBytes.Load() > r.cache.memoryBytes+maxPinnedBytes {
-		return nil
-	}
-	spans := r.readAhead(misses, roundCount)
-	for _, span := range spans {
-		if !span.IsLoaded() {
-			r.readAheadBytes.Add(span.Length)
-		}
-	}
-	return spans
-}
-
-func (r *Reader) addPin(slot *atomic.Pointer[chunk], pinned *chunk) {
-	r.addPinnedBytes(pinned.byteCount.Load())
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if slot.CompareAndSwap(nil, pinned) {
-		r.pins = append(r.pins, slot)
-	}
-}
-
-// addPinnedBytes makes room for byteCount bytes by releasing the oldest pins.
-func (r *Reader) addPinnedBytes(byteCount int64) {
-	limit := min(max(r.cache.memoryBytes/2, minPinnedBytes), maxPinnedBytes)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.pinnedBytes += byteCount; r.pinnedBytes <= limit {
-		return
-	}
-	r.pinnedBytes = byteCount
-	for _, slot := range r.pins {
-		r.pinnedBytes += slot.Load().byteCount.Load()
-	}
-	for len(r.pins) > 0 && r.pinnedBytes > limit*3/4 {
-		r.pinnedBytes -= r.pins[0].Swap(nil).byteCount.Load()
-		r.pins = r.pins[1:]
-	}
-}
 
 // File is a store object, opened by one Reader.
 type File struct {
@@ -88,7 +14,7 @@ type File struct {
 	key       string
 	size      int64
 	checksums Checksums
-	chunks    []atomic.Pointer[chunk]
+	chunks    []chunkSlot
 	// local, if set, supplies the bytes in place of the cache.
 	local *localSource
 }
@@ -96,7 +22,7 @@ type File struct {
 // OpenFile returns the store object at key. It does no I/O.
 func (r *Reader) OpenFile(key string, checksums Checksums) *File {
 	size := checksums.GetFileSize()
-	chunks := make([]atomic.Pointer[chunk], divideRoundingUp(size, ChunkSize))
+	chunks := make([]chunkSlot, divideRoundingUp(size, ChunkSize))
 	return &File{reader: r, key: key, size: size, checksums: checksums, chunks: chunks}
 }
 
@@ -110,7 +36,8 @@ func (f *File) GetSpan(offset, length int64) Span {
 
 func (f *File) getChunk(index int64) *chunk {
 	slot := &f.chunks[index]
-	if pinned := slot.Load(); pinned != nil {
+	if pinned := slot.pinned.Load(); pinned != nil {
+		f.reader.markUsed(slot)
 		return pinned
 	}
 	size := min(f.size-index*ChunkSize, ChunkSize)
@@ -178,4 +105,20 @@ func (s Span) iterateChunks() iter.Seq2[int64, blockMask] {
 			first = chunkStart + blocksPerChunk
 		}
 	}
+}
+
+// Footprint counts the bytes that are loaded for a sequence of spans, which ascend within each file.
+type Footprint struct {
+	lastFile            *File
+	endBlock, byteCount int64
+}
+
+// AddSpan returns the total size of the blocks of the spans so far, with the gaps that their loads include.
+func (f *Footprint) AddSpan(span Span) int64 {
+	first, end := span.getBlockRange()
+	if span.File == f.lastFile && first >= f.endBlock-1 && first <= f.endBlock+maxGapBlocks {
+		first = f.endBlock
+	}
+	f.lastFile, f.endBlock, f.byteCount = span.File, end, f.byteCount+max(end-first, 0)*BlockSize
+	return f.byteCount
 }

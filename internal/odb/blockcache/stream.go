@@ -20,7 +20,17 @@ type spanReader struct {
 }
 
 // ReadAt relies on io.SectionReader to keep buffer inside the span.
-func (r spanReader) ReadAt(buffer []byte, offset int64) (int, error) {
+func (r spanReader) ReadAt(buffer []byte, offset int64) (length int, err error) {
+	for length < len(buffer) && err == nil {
+		var partLength int
+		partLength, err = r.readPart(buffer[length:min(length+ChunkSize, len(buffer))], offset+int64(length))
+		length += partLength
+	}
+	return length, err
+}
+
+// readPart fills a buffer that is small enough for its blocks to stay pinned.
+func (r spanReader) readPart(buffer []byte, offset int64) (int, error) {
 	requested := r.span.Slice(offset, int64(len(buffer)))
 	if err := requested.checkBounds(); err != nil {
 		return 0, err

@@ -184,6 +184,21 @@ func (b *Builder) encodeGraph(graph *Graph) (sections [][]byte, err error) {
 		CommitCount: int64(len(commitRecords)), CommitBytes: int64(len(commits)),
 		ExternalCount: int64(len(graph.Externals)),
 		BitmapCount:   int64(len(bitmapRecords)), BitmapBytes: int64(len(bitmaps)),
+		IsMerge: graph.IsMerge,
 	}
-	return [][]byte{commitTable, commits, externals, bitmapTable, bitmaps}, nil
+	return [][]byte{commitTable, commits, externals, bitmapTable, bitmaps, b.encodePrefixLookup(graph)}, nil
+}
+
+// encodePrefixLookup returns nothing unless the table would spare a reader most of the main one.
+func (b *Builder) encodePrefixLookup(graph *Graph) (encoded []byte) {
+	if graph.Head.IsZero() || len(b.lookup) <= blockcache.BlockSize || graph.PrefixCount > b.summary.ObjectCount/2 {
+		return nil
+	}
+	b.summary.Graph.HasPrefixLookup, b.summary.Graph.HeadKey = true, GetKey(&graph.Head)
+	for pair := range slices.Chunk(b.lookup, pairSize) {
+		if binary.BigEndian.Uint32(pair[KeySize:]) < graph.PrefixCount {
+			encoded = append(encoded, pair...)
+		}
+	}
+	return encoded
 }

@@ -32,8 +32,12 @@ type Commit struct {
 
 // Graph is the content of the sections that only a compacted pack has.
 type Graph struct {
+	// IsMerge marks a pack whose entries were copied, without a delta search or a prefix.
+	IsMerge bool
 	// PrefixCount is GraphSummary.PrefixCount.
 	PrefixCount uint32
+	// Head is the commit that the prefix holds with its whole tree, or the zero ID.
+	Head object.ID
 	// Commits is keyed by position.
 	Commits   map[uint32]*Commit
 	Externals []object.ID

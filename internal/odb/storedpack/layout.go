@@ -6,7 +6,7 @@ type section struct{ offset, length int64 }
 func (s section) getEnd() int64 { return s.offset + s.length }
 
 // layout lists the sections of a trailer in stored order.
-type layout struct{ rows, commitTable, commits, externals, bitmapTable, bitmaps, lookup section }
+type layout struct{ rows, commitTable, commits, externals, bitmapTable, bitmaps, prefixLookup, lookup section }
 
 func (s *Summary) getLayout() (sections layout) {
 	offset := s.PackSize
@@ -21,6 +21,9 @@ func (s *Summary) getLayout() (sections layout) {
 		sections.externals = appendSection(graph.ExternalCount * int64(s.Format.Size()))
 		sections.bitmapTable = appendSection((graph.BitmapCount + 1) * pairSize)
 		sections.bitmaps = appendSection(graph.BitmapBytes)
+		if graph.HasPrefixLookup {
+			sections.prefixLookup = appendSection(graph.PrefixCount * pairSize)
+		}
 	}
 	sections.lookup = appendSection(int64(s.ObjectCount) * pairSize)
 	return sections

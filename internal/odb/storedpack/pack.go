@@ -1,8 +1,8 @@
 package storedpack
 
 import (
-	"bytes"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
@@ -13,12 +13,14 @@ import (
 type Pack struct {
 	*Summary
 	File *blockcache.File
+	// PrefersPrefix makes searches start with the prefix's lookup table. It needs HasPrefixLookup.
+	PrefersPrefix atomic.Bool
 
-	sections layout
-	rowSize  int64
-	lookup   table
-	commits  recordSet
-	bitmaps  recordSet
+	sections             layout
+	rowSize              int64
+	lookup, prefixLookup table
+	commits              recordSet
+	bitmaps              recordSet
 }
 
 // Open returns the pack in file, which summary describes. It does no I/O.
@@ -28,32 +30,9 @@ func Open(summary *Summary, file *blockcache.File) *Pack {
 	if graph := summary.Graph; graph != nil {
 		p.commits = recordSet{table{p.getSpan(p.sections.commitTable), graph.CommitCount}, p.getSpan(p.sections.commits)}
 		p.bitmaps = recordSet{table{p.getSpan(p.sections.bitmapTable), graph.BitmapCount}, p.getSpan(p.sections.bitmaps)}
+		p.prefixLookup = table{p.GetPrefixLookupSpan(), p.sections.prefixLookup.length / pairSize}
 	}
 	return p
-}
-
-// FindObject returns the position of id and sets row to its row.
-func (p *Pack) FindObject(access *blockcache.Access, id *object.ID, row *Row) (position uint32, isFound bool, err error) {
-	return p.FindObjectAmong(access, id, row, func(uint32) bool { return true })
-}
-
-// FindObjectAmong is FindObject among some positions. It reads no other row.
-func (p *Pack) FindObjectAmong(access *blockcache.Access, id *object.ID, row *Row, isIncluded func(position uint32) bool) (position uint32, isFound bool, err error) {
-	key := GetKey(id)
-	index, err := p.lookup.findLowerBound(access, key, true)
-	for ; err == nil && index < p.lookup.count; index++ {
-		var foundKey uint32
-		if foundKey, position, err = p.lookup.readPair(access, index); err != nil || foundKey != key {
-			break
-		}
-		if !isIncluded(position) {
-			continue
-		}
-		if err = p.ReadRow(access, position, row); err == nil && bytes.Equal(row.RawID, id.Bytes()) {
-			return position, true, nil
-		}
-	}
-	return 0, false, err
 }
 
 // ReadRow sets row to the row at position.
@@ -126,7 +105,19 @@ func (p *Pack) GetGraphSpan() blockcache.Span {
 	return p.File.GetSpan(p.sections.rows.getEnd(), p.sections.lookup.offset-p.sections.rows.getEnd())
 }
 
+// ListDefaultCommitSpans returns what a depth-1 clone of the default branch
+// reads of the graph: the first commits' records, and the bitmaps.
+func (p *Pack) ListDefaultCommitSpans() []blockcache.Span {
+	return []blockcache.Span{
+		p.getSpan(p.sections.commitTable).Slice(0, (p.Graph.PrefixCount+1)*pairSize), p.getSpan(p.sections.commits).Slice(0, blockcache.BlockSize),
+		p.getSpan(p.sections.bitmapTable), p.getSpan(p.sections.bitmaps),
+	}
+}
+
 // GetLookupSpan returns the table from ID prefix to position.
 func (p *Pack) GetLookupSpan() blockcache.Span { return p.getSpan(p.sections.lookup) }
+
+// GetPrefixLookupSpan returns the lookup table of the prefix, which may be empty.
+func (p *Pack) GetPrefixLookupSpan() blockcache.Span { return p.getSpan(p.sections.prefixLookup) }
 
 func (p *Pack) getSpan(part section) blockcache.Span { return p.File.GetSpan(part.offset, part.length) }

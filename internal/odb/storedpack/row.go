@@ -1,6 +1,7 @@
 package storedpack
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 
@@ -38,6 +39,9 @@ type Row struct {
 
 // GetID returns the object's ID.
 func (r *Row) GetID() object.ID { return object.NewID(r.RawID) }
+
+// HasID reports whether id is the object's ID.
+func (r *Row) HasID(id *object.ID) bool { return bytes.Equal(r.RawID, id.Bytes()) }
 
 // GetRowSize returns the length of a stored row, which ends with the ID.
 func GetRowSize(format object.Format) int64 { return rowHeaderSize + int64(format.Size()) }

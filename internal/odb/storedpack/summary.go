@@ -16,10 +16,12 @@ import (
 const (
 	version = 1
 
-	flagSHA256 = 1 << 0
-	flagGraph  = 1 << 1
-	flagFilter = 1 << 2
-	knownFlags = flagSHA256 | flagGraph | flagFilter
+	flagSHA256       = 1 << 0
+	flagGraph        = 1 << 1
+	flagFilter       = 1 << 2
+	flagMerge        = 1 << 3
+	flagPrefixLookup = 1 << 4
+	knownFlags       = flagSHA256 | flagGraph | flagFilter | flagMerge | flagPrefixLookup
 
 	// MaxFilteredObjects is the largest object count of a pack whose summary has a filter.
 	MaxFilteredObjects = 256
@@ -50,14 +52,22 @@ type GraphSummary struct {
 	CommitCount, CommitBytes int64
 	ExternalCount            int64
 	BitmapCount, BitmapBytes int64
+	// IsMerge is Graph.IsMerge.
+	IsMerge bool
+	// HasPrefixLookup reports a second lookup table, of the prefix alone. HeadKey
+	// is then the key of the commit whose whole tree the prefix holds.
+	HasPrefixLookup bool
+	HeadKey         uint32
 }
 
 func (g *GraphSummary) listFields() []*int64 {
 	return []*int64{&g.PrefixCount, &g.PrefixSize, &g.CommitCount, &g.CommitBytes, &g.ExternalCount, &g.BitmapCount, &g.BitmapBytes}
 }
 
-// HasGraph reports whether an encoded summary has a commit graph.
-func HasGraph(encoded []byte) bool { return hasFlag(encoded, flagGraph) }
+// IsOptimized reports whether an encoded summary has a commit graph that is not a merge's.
+func IsOptimized(encoded []byte) bool {
+	return hasFlag(encoded, flagGraph) && !hasFlag(encoded, flagMerge)
+}
 
 // GetFilter returns the filter of an encoded summary without parsing the rest.
 func GetFilter(encoded []byte, objectCount uint32) (filter []byte, isFound bool) {
@@ -89,9 +99,15 @@ func (s *Summary) Encode() []byte {
 	encoded = binary.AppendUvarint(encoded, uint64(s.ObjectCount))
 	encoded = binary.AppendUvarint(encoded, uint64(s.PackSize))
 	if s.Graph != nil {
-		encoded[1] |= flagGraph
+		if encoded[1] |= flagGraph; s.Graph.IsMerge {
+			encoded[1] |= flagMerge
+		}
 		for _, field := range s.Graph.listFields() {
 			encoded = binary.AppendUvarint(encoded, uint64(*field))
+		}
+		if s.Graph.HasPrefixLookup {
+			encoded[1] |= flagPrefixLookup
+			encoded = binary.AppendUvarint(encoded, uint64(s.Graph.HeadKey))
 		}
 	}
 	if s.Filter != nil {
@@ -113,9 +129,12 @@ func ParseSummary(encoded []byte) (*Summary, error) {
 	summary.ObjectCount = uint32(input.readInteger(math.MaxUint32))
 	summary.PackSize = input.readInteger(maxFileSize)
 	if hasFlag(encoded, flagGraph) {
-		summary.Graph = &GraphSummary{}
+		summary.Graph = &GraphSummary{IsMerge: hasFlag(encoded, flagMerge)}
 		for _, field := range summary.Graph.listFields() {
 			*field = input.readInteger(maxFileSize)
+		}
+		if summary.Graph.HasPrefixLookup = hasFlag(encoded, flagPrefixLookup); summary.Graph.HasPrefixLookup {
+			summary.Graph.HeadKey = uint32(input.readInteger(math.MaxUint32))
 		}
 	}
 	summary.Checksums.TableOffset = summary.getLayout().lookup.getEnd()

@@ -14,6 +14,8 @@ const (
 	pairSize = 8
 	// maxInterpolationSteps bounds the search among keys that are not uniform.
 	maxInterpolationSteps = 12
+	// maxExtrapolationSteps bounds the search among keys that are not consecutive.
+	maxExtrapolationSteps = 3
 )
 
 // table is a stored array of pairs, sorted by key.
@@ -35,13 +37,13 @@ func (t *table) readPair(access *blockcache.Access, index int64) (key, value uin
 }
 
 // findLowerBound returns the index of the first key that is not less than key.
-// With isUniform it interpolates, so that it reads one block and not a dozen.
-func (t *table) findLowerBound(access *blockcache.Access, key uint32, isUniform bool) (int64, error) {
+// It interpolates, so that it reads one block and not a dozen.
+func (t *table) findLowerBound(access *blockcache.Access, key uint32) (int64, error) {
 	low, high := int64(0), t.count
 	estimate := int64(uint64(key) * uint64(t.count) >> 32)
 	for step := 0; low < high; step++ {
 		index := (low + high) / 2
-		if isUniform && step < maxInterpolationSteps {
+		if step < maxInterpolationSteps {
 			index = min(max(estimate, low), high-1)
 		}
 		found, _, err := t.readPair(access, index)
@@ -56,6 +58,30 @@ func (t *table) findLowerBound(access *blockcache.Access, key uint32, isUniform 
 		estimate = index + (int64(key)-int64(found))*t.count>>32
 	}
 	return low, nil
+}
+
+// findDistinctKey searches a table whose keys are distinct. It first assumes
+// that they are consecutive, as the positions of commits mostly are.
+func (t *table) findDistinctKey(access *blockcache.Access, key uint32) (index int64, isFound bool, err error) {
+	low, high := int64(0), min(t.count, int64(key)+1)
+	index = high - 1
+	for step := 0; low < high; step++ {
+		found, _, err := t.readPair(access, index)
+		if err != nil || found == key {
+			return index, err == nil, err
+		}
+		// The key is no further from index than from found.
+		farthest := index + int64(key) - int64(found)
+		if found < key {
+			low, high = index+1, min(high, farthest+1)
+		} else {
+			low, high = max(low, farthest), index
+		}
+		if index = farthest; step >= maxExtrapolationSteps || index < low || index >= high {
+			index = (low + high) / 2
+		}
+	}
+	return 0, false, nil
 }
 
 // recordSet is variable-length records, keyed by object position. Its table
@@ -75,15 +101,12 @@ func encodeRecordSet(records map[uint32][]byte) (encodedTable, encodedRecords []
 
 // readRecord returns nil if position has no record.
 func (s *recordSet) readRecord(access *blockcache.Access, position uint32) ([]byte, error) {
-	if s.table.count == 0 {
-		return nil, nil
-	}
-	index, err := s.table.findLowerBound(access, position, false)
-	if err != nil || index == s.table.count {
+	index, isFound, err := s.table.findDistinctKey(access, position)
+	if !isFound {
 		return nil, err
 	}
-	key, start, err := s.table.readPair(access, index)
-	if err != nil || key != position {
+	_, start, err := s.table.readPair(access, index)
+	if err != nil {
 		return nil, err
 	}
 	_, end, err := s.table.readPair(access, index+1)
