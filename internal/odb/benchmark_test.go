@@ -97,9 +97,15 @@ func (r *benchmarkRepository) measureOperations(b *testing.B) {
 		name string
 		run  func(*odb.Snapshot)
 	}{
-		{"push", func(snapshot *odb.Snapshot) { require.NoError(b, r.indexPack(snapshot, push.Pack).Spool.Close()) }},
+		{"push", func(snapshot *odb.Snapshot) {
+			snapshot.ReadAheadTree(r.ctx, r.tips[0])
+			require.NoError(b, r.indexPack(snapshot, push.Pack).Spool.Close())
+		}},
 		{"select", func(snapshot *odb.Snapshot) { r.selectHistory(snapshot, r.tips, nil) }},
-		{"depth-1", func(snapshot *odb.Snapshot) { writeSet(r.selectShallow(snapshot, r.tips[0])) }},
+		{"depth-1", func(snapshot *odb.Snapshot) {
+			snapshot.ReadAheadCommit(r.ctx, r.tips[0])
+			writeSet(r.selectShallow(snapshot, r.tips[0]))
+		}},
 		{"full", func(snapshot *odb.Snapshot) { writeSet(r.selectHistory(snapshot, r.tips, nil)) }},
 		{"full-repeated", func(snapshot *odb.Snapshot) {
 			if fullPlan == nil {

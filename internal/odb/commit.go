@@ -46,15 +46,15 @@ func (s *Snapshot) ReadCommits(ctx context.Context, ids []object.ID, ancestorCou
 		}
 		chains, order := make([][]Commit, len(ids)), rankLocations(locations)
 		return chains, v.reader.RunBatch(ctx, len(ids), func(access *blockcache.Access, item int) (err error) {
-			chains[order[item].getIndex()], err = v.readCommitChain(access, order[item].getRank(), ancestorCount)
+			chains[order[item].getIndex()], err = v.readCommitChain(access, nil, order[item].getRank(), ancestorCount)
 			return err
 		})
 	})
 }
 
-// readCommitChain returns a commit and up to ancestorCount first-parent ancestors. It
+// readCommitChain appends a commit and up to ancestorCount first-parent ancestors to the empty chain. It
 // tries all of them before it returns ErrDeferred, so that their rows load in one round.
-func (v *view) readCommitChain(access *blockcache.Access, at location, ancestorCount int) (chain []Commit, resultErr error) {
+func (v *view) readCommitChain(access *blockcache.Access, chain []Commit, at location, ancestorCount int) (_ []Commit, resultErr error) {
 	stored, position, err := v.openLocation(at)
 	if err != nil {
 		return nil, err
@@ -62,9 +62,9 @@ func (v *view) readCommitChain(access *blockcache.Access, at location, ancestorC
 	var record storedpack.Commit
 	for {
 		isFound, err := stored.ReadCommit(access, position, &record)
-		if err == nil && !isFound && chain == nil {
+		if err == nil && !isFound && len(chain) == 0 {
 			commit, err := v.parseCommit(access, at)
-			return []Commit{commit}, err
+			return append(chain, commit), err
 		}
 		if !isFound {
 			return chain, cmp.Or(err, resultErr)
@@ -88,7 +88,7 @@ func (v *view) readCommitByID(access *blockcache.Access, id object.ID) (Commit, 
 }
 
 func (v *view) readCommit(access *blockcache.Access, at location) (Commit, error) {
-	chain, err := v.readCommitChain(access, at, 0)
+	chain, err := v.readCommitChain(access, make([]Commit, 0, 1), at, 0)
 	if err != nil {
 		return Commit{}, err
 	}

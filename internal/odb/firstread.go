@@ -56,10 +56,11 @@ func (v *view) readAhead(ctx context.Context, expected scope, head object.ID) {
 	}
 }
 
-// isAwaitingPrefix reports whether the view expects its objects in a prefix whose lookup table is still loading.
+// isAwaitingPrefix reports whether the view expects its objects in a prefix that is still loading.
 func (v *view) isAwaitingPrefix() bool {
 	stored := v.opened[0].Load()
-	return stored != nil && stored.PrefersPrefix.Load() && !stored.GetPrefixLookupSpan().IsLoaded()
+	return stored != nil && stored.PrefersPrefix.Load() &&
+		slices.ContainsFunc(listFirstSpans(stored, v.scope.Load()), func(span blockcache.Span) bool { return !span.IsLoaded() })
 }
 
 // listFirstSpans returns what to load on the first use of the first pack.

@@ -154,7 +154,9 @@ func (h *history) listReachable(tips []object.ID, excluded ...object.ID) (reacha
 // listInCompactedOrder puts the tree of tips[0] first, as compaction does.
 func (h *history) listInCompactedOrder(tips ...object.ID) []object.ID {
 	tree := h.getTree(tips[0])
-	return slices.Concat(tips[:1], h.listReachable([]object.ID{tree}), h.listReachable(tips, tree)[1:])
+	commits := slices.Concat(tips[:1], h.objects[tips[0]].references[1:]) // The tip and its parents.
+	others := slices.DeleteFunc(h.listReachable(tips, tree), func(id object.ID) bool { return slices.Contains(commits, id) })
+	return slices.Concat(commits, h.listReachable([]object.ID{tree}), others)
 }
 
 func pickRandom[T any](random *rand.Rand, values []T) T { return values[random.IntN(len(values))] }

@@ -14,6 +14,10 @@ import (
 const (
 	// maxSmallPackBytes is the largest pack, besides the first, that is read whole.
 	maxSmallPackBytes = 256 << 10
+	// maxMediumPackBytes replaces that limit while at most maxQuietPackCount packs are live. On a
+	// busy repository every instance would load each merged pack whole, seconds before its replacement.
+	maxMediumPackBytes = 1 << 20
+	maxQuietPackCount  = 64
 	// maxTrailerBytes is the largest trailer that is read whole. It covers 130,000 objects.
 	maxTrailerBytes = 7 << 20
 	// maxWindowBytes limits the aligned range that a miss is extended to.
@@ -40,6 +44,9 @@ func (v *view) planReadAhead(ctx context.Context, round blockcache.Round) (spans
 		}
 		if section := getEnclosingSpan(stored, miss, round.Index); !slices.Contains(sections, section) {
 			sections = append(sections, section)
+			if file := stored.GetFileSpan(); file.Length <= maxMediumPackBytes && len(v.packs.ordered) <= maxQuietPackCount {
+				sections = append(sections, file)
+			}
 		}
 		windows = append(windows, miss.File.GetSpan(miss.Offset/window*window, window))
 		if stored.Filter != nil {

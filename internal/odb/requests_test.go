@@ -69,6 +69,46 @@ func TestColdCostsOfALargeRepository(t *testing.T) {
 	})
 }
 
+func TestWorkOnTheDefaultBranchReadsOnlyThePrefix(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		tip := f.addLargeHistory()
+		f.addCompactedPack(tip)
+		f.addPack(f.listReachable([]object.ID{f.addRootCommit(1000, 1000)}), nil)
+		measure := func(readAhead func(*odb.Snapshot), operation func(*fixture, *odb.Snapshot, object.ID), commit object.ID) (roundTrips int, byteCount int64) {
+			snapshot := f.openColdSnapshot()
+			readAhead(snapshot)
+			operation(f, snapshot, commit)
+			return f.getCost().roundTrips, f.recorder.GetStats().BytesRead
+		}
+		readTree := func(snapshot *odb.Snapshot) { snapshot.ReadAheadTree(f.ctx, tip) }
+		_, indexBytes := measure(func(snapshot *odb.Snapshot) { snapshot.ReadAhead(f.ctx) }, validatePush, tip)
+
+		roundTrips, byteCount := measure(readTree, validatePush, tip)
+		assert.Equal(t, 1, roundTrips, "push")
+		assert.Less(t, byteCount, indexBytes-300_000, "push")
+		roundTrips, byteCount = measure(func(snapshot *odb.Snapshot) { snapshot.ReadAheadCommit(f.ctx, tip) }, cloneShallow, tip)
+		assert.Equal(t, 1, roundTrips, "depth-1 clone")
+		assert.Less(t, byteCount, indexBytes-300_000, "depth-1 clone")
+		roundTrips, _ = measure(readTree, validatePush, f.commits[2])
+		assert.Equal(t, 3, roundTrips, "new branch from an old commit")
+	})
+}
+
+func TestMediumPackIsReadWholeUnlessManyPacksAreLive(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.addCompactedPack(f.addRootCommit(300, 10))
+		ids := f.listReachable([]object.ID{f.addRootCommit(500, 1000)})
+		f.addPack(ids, &odb.GraphInput{IsMerge: true})
+		f.requireContent(f.openColdSnapshot(), ids[len(ids)/2])
+		assert.Equal(t, 1, f.getCost().roundTrips)
+		for range 64 {
+			f.addPack(nil, nil)
+		}
+		f.requireContent(f.openColdSnapshot(), ids[len(ids)/2])
+		assert.Equal(t, 2, f.getCost().roundTrips)
+	})
+}
+
 func TestSmallRepositoryIsOneRequestForAllReaders(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.addCompactedPack(f.addEdit(f.addRootCommit(1000, 1000), 10))
