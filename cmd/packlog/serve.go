@@ -70,7 +70,7 @@ func (c *serveCommand) Run(ctx context.Context, output *console) error {
 	} else if err != nil {
 		return fmt.Errorf("%w; 'packlog doctor' diagnoses the store", err)
 	}
-	go heaptuner.Run(ctx)
+	go heaptuner.Run(ctx, running.getCachedBytes)
 	return c.serveClients(ctx, running, loaded)
 }
 

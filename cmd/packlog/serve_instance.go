@@ -29,10 +29,11 @@ type instance struct {
 	metrics    *metrics.Metrics
 	maintainer *maintenance.Maintainer
 	// isCompacting makes the instance run the merges that it owns.
-	isCompacting bool
-	ingester     *ingest.Service
-	receivePack  *receivepack.Service
-	uploadPack   *uploadpack.Service
+	isCompacting   bool
+	ingester       *ingest.Service
+	receivePack    *receivepack.Service
+	uploadPack     *uploadpack.Service
+	advertisements *advertise.Cache
 }
 
 // newInstance sends no request. The caller closes the result.
@@ -63,23 +64,23 @@ func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger) (*i
 		MemoryLimit: int64(c.MaintenanceMemory), SpoolDirectory: c.SpoolDirectory,
 	})
 	running.metrics.AddMaintenance(running.maintainer.GetStats)
-	advertisements := advertise.NewCache(int64(c.AdvertisementCacheSize))
+	running.advertisements = advertise.NewCache(int64(c.AdvertisementCacheSize))
 	running.ingester = ingest.NewService(ingest.Options{
 		Limits:         c.getPushLimits(),
 		SpoolDirectory: c.SpoolDirectory,
 		Admit:          c.newQueue(running, "push", c.MaxConcurrentPushes).Acquire,
 		OnPhase:        running.metrics.ObservePushPhase,
 	})
-	running.receivePack = receivepack.NewService(running.ingester, advertisements)
+	running.receivePack = receivepack.NewService(running.ingester, running.advertisements)
 	running.uploadPack = uploadpack.NewService(uploadpack.Options{
-		Refs:                advertisements,
+		Refs:                running.advertisements,
 		ResultCacheBytes:    int64(c.ResultCacheSize),
 		MaxNegotiationBytes: int64(c.MaxNegotiationSize),
 		Admit:               c.newQueue(running, "fetch", c.MaxFetchesPerCore*runtime.GOMAXPROCS(0)).Acquire,
 		OnResultCacheLookup: running.metrics.ObserveResultCacheLookup,
 	})
 	running.metrics.AddMetadataCache("state", running.repositories.GetByteCount)
-	running.metrics.AddMetadataCache("advertisement", advertisements.GetSize)
+	running.metrics.AddMetadataCache("advertisement", running.advertisements.GetSize)
 	running.metrics.AddMetadataCache("fetch_result", running.uploadPack.GetResultCacheSize)
 	return running, nil
 }
@@ -101,6 +102,10 @@ func (i *instance) observeResult(name reponame.Name, result repolog.Result) {
 	if i.isCompacting {
 		i.maintainer.ObserveResult(name, result)
 	}
+}
+
+func (i *instance) getCachedBytes() int64 {
+	return i.objects.GetStats().MemoryBytes + i.repositories.GetByteCount() + i.advertisements.GetSize() + i.uploadPack.GetResultCacheSize()
 }
 
 func (i *instance) close() {

@@ -10,13 +10,14 @@ import (
 )
 
 // Run tunes the collector until ctx is canceled. It does nothing if the
-// variable GOGC is set. GOMEMLIMIT applies in either case.
-func Run(ctx context.Context) {
+// variable GOGC is set. GOMEMLIMIT applies in either case. getCachedBytes returns
+// the size of the process's caches.
+func Run(ctx context.Context, getCachedBytes func() int64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
 	adjustAfterEachCollection(ctx)
-	releaseWhenIdle(ctx)
+	releaseWhenIdle(ctx, getCachedBytes)
 }
 
 func readMetric(name string) uint64 {

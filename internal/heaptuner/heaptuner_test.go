@@ -27,20 +27,25 @@ func TestHeadroomFollowsThePartOfTheHeapWithPointers(t *testing.T) {
 	waitForGoal(minHeadroom)
 }
 
-func TestMemoryIsReleasedWhenIdleUntilTheCachesHaveExpired(t *testing.T) {
-	const allocated = 100 << 20
+func TestMemoryIsReleasedWhenIdleAndAfterEachExpiry(t *testing.T) {
 	var detector idleDetector
-	assert.False(t, detector.shouldRelease(allocated, 0), "the process is busy")
-	var releaseTimes []time.Duration
-	for idleTime := idleCheckInterval; idleTime < time.Hour; idleTime += idleCheckInterval {
-		if detector.shouldRelease(allocated, 0) {
-			releaseTimes = append(releaseTimes, idleTime)
-		}
+	for _, interval := range []struct {
+		description string
+		usage       usage
+		expected    bool
+	}{
+		{"busy", usage{allocated: 100 << 20, retained: 8000}, false},
+		{"first idle interval", usage{allocated: 100 << 20, retained: 8000}, true},
+		{"health check", usage{allocated: 100<<20 + 1000, retained: 8000}, false},
+		{"a few entries have expired", usage{allocated: 100<<20 + 1000, retained: 7400}, false},
+		{"more have expired", usage{allocated: 100<<20 + 1000, retained: 6800}, true},
+		{"expiry while busy", usage{allocated: 101<<20 + 1000, retained: 100}, false},
+		{"idle again", usage{allocated: 101<<20 + 1000, retained: 100}, true},
+		{"nothing has changed", usage{allocated: 101<<20 + 1000, retained: 100}, false},
+		{"a periodic collection has freed memory", usage{allocated: 101<<20 + 1000, free: 50 << 20, retained: 100}, true},
+	} {
+		assert.Equal(t, interval.expected, detector.shouldRelease(interval.usage), interval.description)
 	}
-	require.Len(t, releaseTimes, int(1+maxExpiryTime/expiryCheckInterval))
-	assert.Equal(t, idleCheckInterval, releaseTimes[0])
-	assert.Equal(t, maxExpiryTime, releaseTimes[len(releaseTimes)-1])
-	assert.True(t, detector.shouldRelease(allocated, 50<<20), "the runtime's periodic collection has freed memory")
 }
 
 func TestReleaseKeepsTheProcessorCount(t *testing.T) {

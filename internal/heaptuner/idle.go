@@ -14,15 +14,15 @@ const (
 	idleAllocation = 1 << 20
 	// releaseThreshold is the possible gain from which an idle process returns memory.
 	releaseThreshold = 2 << 20
-	// Only a collection finds what an expired cache has dropped. One runs every
-	// expiryCheckInterval during the first maxExpiryTime of an idle period.
-	expiryCheckInterval = 15 * time.Second
-	maxExpiryTime       = 3 * time.Minute
+	// expiredShare is the reciprocal of the share of the retained bytes whose expiry causes a release.
+	expiredShare = 8
+	// bytesPerGoroutine approximates the stack and the buffers of an idle connection.
+	bytesPerGoroutine = 16 << 10
 )
 
 // releaseWhenIdle returns when ctx is canceled. The runtime alone would keep
 // free memory up to the heap goal.
-func releaseWhenIdle(ctx context.Context) {
+func releaseWhenIdle(ctx context.Context, getCachedBytes func() int64) {
 	ticker := time.NewTicker(idleCheckInterval)
 	defer ticker.Stop()
 	var detector idleDetector
@@ -31,7 +31,11 @@ func releaseWhenIdle(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			if detector.shouldRelease(readMetric("/gc/heap/allocs:bytes"), readMetric("/memory/classes/heap/free:bytes")) {
+			if detector.shouldRelease(usage{
+				allocated: readMetric("/gc/heap/allocs:bytes"),
+				free:      readMetric("/memory/classes/heap/free:bytes"),
+				retained:  getCachedBytes() + int64(runtime.NumGoroutine())*bytesPerGoroutine,
+			}) {
 				releaseMemory()
 			}
 		}
@@ -55,25 +59,30 @@ func flushProcessorCaches() {
 	}
 }
 
+// usage is a sample of the process's memory, in bytes.
+type usage struct {
+	// allocated is the total allocation so far, and free the resident heap that holds no object.
+	allocated, free uint64
+	// retained is held by caches and connections. It shrinks without any allocation when they expire.
+	retained int64
+}
+
 // idleDetector finds the idle intervals in which memory can be returned.
 type idleDetector struct {
 	allocatedAtCheck, allocatedAtRelease uint64
-	idleTime                             time.Duration
+	maxRetainedSinceRelease              int64
 }
 
-// shouldRelease takes the total allocation so far and the free resident heap, once per interval.
-func (d *idleDetector) shouldRelease(allocated, free uint64) bool {
-	isIdle := allocated-d.allocatedAtCheck < idleAllocation
-	d.allocatedAtCheck = allocated
-	if !isIdle {
-		d.idleTime = 0
+// shouldRelease is called once per interval.
+func (d *idleDetector) shouldRelease(current usage) bool {
+	isIdle := current.allocated-d.allocatedAtCheck < idleAllocation
+	d.allocatedAtCheck = current.allocated
+	d.maxRetainedSinceRelease = max(d.maxRetainedSinceRelease, current.retained)
+	hasGarbage := current.allocated-d.allocatedAtRelease+current.free >= releaseThreshold
+	hasExpired := d.maxRetainedSinceRelease-current.retained > d.maxRetainedSinceRelease/expiredShare
+	if !isIdle || !hasGarbage && !hasExpired {
 		return false
 	}
-	d.idleTime += idleCheckInterval
-	isExpiryCheckDue := d.idleTime <= maxExpiryTime && d.idleTime%expiryCheckInterval == 0
-	if !isExpiryCheckDue && allocated-d.allocatedAtRelease+free < releaseThreshold {
-		return false
-	}
-	d.allocatedAtRelease = allocated
+	d.allocatedAtRelease, d.maxRetainedSinceRelease = current.allocated, current.retained
 	return true
 }
