@@ -131,14 +131,25 @@ func (m *Manager) evictDownToLimitsLocked() {
 	if isWithinLimits() {
 		return
 	}
-	compareByAge := func(a, b *entry) int {
-		return cmp.Or(b.idleTrimCount-a.idleTrimCount, cmp.Compare(a.repository.Name, b.repository.Name))
+	candidates := slices.SortedFunc(maps.Values(m.entries), compareAges)
+	// One state that alone exceeds the limit stays beside the others: each request would load it again.
+	if index := slices.IndexFunc(candidates, m.isOversized); index >= 0 {
+		byteCount -= candidates[index].repository.estimateSize()
+		candidates = slices.Delete(candidates, index, index+1)
 	}
-	for _, oldest := range slices.SortedFunc(maps.Values(m.entries), compareByAge) {
+	for _, oldest := range slices.Backward(candidates) {
 		if oldest.idleTrimCount == 0 || isWithinLimits() {
 			return
 		}
 		byteCount -= oldest.repository.estimateSize()
 		delete(m.entries, oldest.repository.Name)
 	}
+}
+
+func (m *Manager) isOversized(cached *entry) bool {
+	return cached.repository.estimateSize() > m.options.MemoryLimit
+}
+
+func compareAges(left, right *entry) int {
+	return cmp.Or(left.idleTrimCount-right.idleTrimCount, cmp.Compare(left.repository.Name, right.repository.Name))
 }

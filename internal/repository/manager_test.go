@@ -52,15 +52,16 @@ func TestLimitsEvictTheLeastRecentlyOpened(t *testing.T) {
 	}
 }
 
-func TestRepositoryAboveTheLimitStaysOnlyWhileItIsUsed(t *testing.T) {
+func TestOnlyOneUnusedRepositoryStaysAboveTheLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		manager := newTestManager(t, Options{MemoryLimit: bytesPerRepository - 1})
-		large := manager.Open("acme/large")
+		first, second := manager.Open("acme/first"), manager.Open("acme/second")
 		for range 10 {
 			time.Sleep(700 * time.Millisecond)
-			assert.Same(t, large, manager.Open("acme/large"))
+			assert.Same(t, first, manager.Open("acme/first"))
+			assert.Same(t, second, manager.Open("acme/second"))
 		}
-		time.Sleep(3 * time.Second)
-		assert.Zero(t, manager.GetByteCount())
+		time.Sleep(time.Minute)
+		assert.Equal(t, 1, manager.Len())
 	})
 }
