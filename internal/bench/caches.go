@@ -12,7 +12,10 @@ import (
 
 const (
 	cacheSampleInterval = 100 * time.Millisecond
+	stateEvictionDelay  = 3 * time.Second
 	bytesPerMiB         = 1 << 20
+	// cacheFilesKey is the key of the cache directory's size among the metrics.
+	cacheFilesKey = "cache files"
 )
 
 // Caches measures one instance whose working set is several times the limit of each cache.
@@ -95,11 +98,20 @@ func (w *Caches) measureTraffic(ctx context.Context, h *Harness, fixtures []*fix
 	if err != nil {
 		return nil, err
 	}
+	return run, w.addSizes(ctx, h.cluster, run, peaks)
+}
+
+// addSizes also reports each size after the traffic, because the state cache keeps what requests are using.
+func (w *Caches) addSizes(ctx context.Context, cluster *target.Cluster, run *report.Run, peaks map[string]float64) error {
+	ctxtime.Sleep(ctx, min(w.Duration, stateEvictionDelay))
+	final, err := target.ScrapeMetrics(ctx, cluster.GetEndpoints().InstanceURLs[0])
 	for _, limit := range w.listLimits() {
-		run.AddMetric(fmt.Sprintf("peak of the %s / its %g MiB", limit.name, float64(limit.byteCount)/bytesPerMiB), peaks[limit.metric]/float64(limit.byteCount), "")
+		name := fmt.Sprintf("%s of %g MiB", limit.name, float64(limit.byteCount)/bytesPerMiB)
+		run.AddMetric(name+", peak", peaks[limit.metric]/bytesPerMiB, "MiB")
+		run.AddMetric(name+", after the traffic", final[limit.metric]/bytesPerMiB, "MiB")
 	}
-	run.AddMetric("peak of the files in the cache directory", peaks[cacheFilesKey]/bytesPerMiB, "MiB")
-	return run, nil
+	run.AddMetric("files in the cache directory, peak", peaks[cacheFilesKey]/bytesPerMiB, "MiB")
+	return err
 }
 
 func pushAndClone(ctx context.Context, f *fixture, pusher *agent, results *recorder) {
@@ -114,8 +126,6 @@ func pushAndClone(ctx context.Context, f *fixture, pusher *agent, results *recor
 		results.recordOperation(kind.operation, startedAt, f.clone(ctx, f.client, kind))
 	}
 }
-
-const cacheFilesKey = "cache files"
 
 // samplePeaks records the maximum of each metric of the first instance until stopAt.
 func samplePeaks(ctx context.Context, cluster *target.Cluster, stopAt time.Time, peaks map[string]float64) error {
