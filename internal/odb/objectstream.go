@@ -77,7 +77,7 @@ func (s *objectStream) openContent(access *blockcache.Access, at location, row *
 	if err != nil {
 		return nil, err
 	}
-	entry := bufio.NewReaderSize(blockcache.NewSectionReader(s.ctx, stored.GetEntrySpan(row)), blockcache.BlockSize)
+	entry := bufio.NewReaderSize(blockcache.NewStreamReader(s.ctx, stored.GetEntrySpan(row)), blockcache.BlockSize)
 	start, err := entry.Peek(pack.MaxEntryHeaderSize)
 	if err != nil {
 		return nil, err

@@ -15,8 +15,6 @@ const (
 	// windowBytes and maxWindowSteps limit the steps that are read before any of them is written.
 	windowBytes    = 4 << 20
 	maxWindowSteps = 4096
-	// writeAheadBytes is how much of the following steps loads while a window is written.
-	writeAheadBytes = 16 << 20
 	// maxBufferedEntryBytes is the largest entry that is held in memory to be copied.
 	maxBufferedEntryBytes = 8 << 20
 )
@@ -60,10 +58,13 @@ func (w *packWriter) writeSteps(ctx context.Context, onWindowEnd func()) error {
 	defer w.queue.running.Wait()
 	defer cancel()
 	w.queue.startGroups(ctx)
+	budget := &w.plan.cache.writeAhead
+	defer budget.addWriter(w.plan.byteCount)()
 	steps := w.plan.steps
 	w.offsets = make([]int64, 0, len(steps))
 	for first := 0; first < len(steps); first = len(w.offsets) {
-		w.startLoads(ctx, findWindowEnd(steps, first, writeAheadBytes, 4*maxWindowSteps))
+		w.releaseWrittenBytes(first)
+		w.startLoads(ctx, findWindowEnd(steps, first, budget.getBytesPerWriter(), 4*maxWindowSteps))
 		var err error
 		if isHugeStep(&steps[first]) {
 			err = w.writeHugeEntry(ctx, &steps[first])
@@ -89,6 +90,16 @@ func findWindowEnd(steps []packStep, first int, maxBytes int64, maxSteps int) in
 		byteCount += steps[end].length
 	}
 	return end
+}
+
+// releaseWrittenBytes drops the references to what precedes the step at first in its pack.
+func (w *packWriter) releaseWrittenBytes(first int) {
+	clear(w.parts)
+	if step := &w.plan.steps[first]; first > 0 && step.kind != stepEncode {
+		if span, err := w.getStepSpan(step); err == nil {
+			span.UnpinPrecedingChunks()
+		}
+	}
 }
 
 // startLoads starts to load the stored entries of the steps before end.
@@ -213,8 +224,8 @@ func (w *packWriter) writeHugeEntry(ctx context.Context, step *packStep) error {
 	}
 	spool := pack.NewSpool(w.plan.cache.options.Directory)
 	defer func() { _ = spool.Close() }() // The content is no longer needed.
-	source := blockcache.NewSectionReader(ctx, body)
-	if _, err := io.Copy(spool, blockcache.NewSectionReader(ctx, body)); err == nil {
+	source := blockcache.NewStreamReader(ctx, body)
+	if _, err := io.Copy(spool, blockcache.NewStreamReader(ctx, body)); err == nil {
 		source = spool.NewReader()
 	} else if !errors.Is(err, pack.ErrSpool) {
 		return err

@@ -117,6 +117,7 @@ func (c *Cache) Close() {
 func (c *Cache) getChunk(key chunkKey, blockCount int) *chunk {
 	if cached, isFound := c.chunks.Get(key); isFound {
 		c.memoryHits.Add(1)
+		cached.isReused.Store(true)
 		return cached
 	}
 	c.memoryMisses.Add(1)

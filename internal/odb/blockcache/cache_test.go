@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -132,6 +133,37 @@ func TestSequentialReadPinsBoundedMemory(t *testing.T) {
 		require.Less(t, f.recorder.GetStats().BytesRead, int64(31*ChunkSize))
 		require.LessOrEqual(t, f.recorder.GetStats().RoundTrips, 10)
 	})
+}
+
+func TestStreamPinsOnlyItsReadAhead(t *testing.T) {
+	runWithFile(t, 30*ChunkSize, Options{MemoryBytes: 1}, func(t *testing.T, f *fixture) {
+		reader := f.cache.NewReader(nil)
+		stream := NewStreamReader(t.Context(), reader.OpenFile("key", f.checksums).GetSpan(0, 30*ChunkSize))
+		actual := make([]byte, BlockSize)
+		for expected := range slices.Chunk(f.data, BlockSize) {
+			_, err := io.ReadFull(stream, actual)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(expected, actual))
+			synctest.Wait()
+			require.LessOrEqual(t, len(reader.pins), streamReadAheadBytes/ChunkSize+2)
+		}
+		require.Less(t, f.recorder.GetStats().BytesRead, int64(31*ChunkSize))
+	})
+}
+
+func TestSeededChunkGoesToDiskOnlyIfItWasRead(t *testing.T) {
+	for _, isRead := range []bool{false, true} {
+		options := Options{MemoryBytes: ChunkSize, DiskBytes: ChunkSize, DiskDirectory: t.TempDir()}
+		runWithFile(t, BlockSize/2, options, func(t *testing.T, f *fixture) {
+			file := f.cache.NewReader(nil).OpenFile("key", f.checksums)
+			file.Seed(t.Context(), bytes.NewReader(f.data), file.GetSpan(0, 1))
+			if isRead {
+				require.Zero(t, f.requireRead(0, 1))
+			}
+			time.Sleep(2 * time.Minute)
+			require.Equal(t, isRead, f.cache.GetStats().DiskBytes > 0)
+		})
+	}
 }
 
 func TestCanceledReaderDoesNotFailTheOthers(t *testing.T) {

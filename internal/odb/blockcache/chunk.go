@@ -26,6 +26,8 @@ type chunk struct {
 	blocks    []atomic.Pointer[[]byte]
 	byteCount atomic.Int64
 	isSeeded  atomic.Bool
+	// isReused is set when a second Reader uses the chunk.
+	isReused atomic.Bool
 
 	mutex sync.Mutex
 	// loads has, for each block, the load in flight that includes it.

@@ -12,7 +12,7 @@ import (
 const (
 	// diskLifetime is how long a chunk stays on disk, and its index entry in memory.
 	diskLifetime = 30 * time.Minute
-	// maxDiskEntries bounds the memory of the index to about 2 MiB, which an idle instance keeps.
+	// maxDiskEntries bounds the memory of the index to about 3 MiB, which an idle instance keeps.
 	maxDiskEntries = 16 << 10
 	// maxPendingWrites bounds the evicted chunks that wait in memory for a slow disk.
 	maxPendingWrites = 8
@@ -81,7 +81,11 @@ func (d *diskCache) removeChunk(key chunkKey) {
 	delete(d.entries, d.hashKey(key))
 }
 
+// writeChunk skips a chunk that was stored and never read, so that new repositories displace nothing.
 func (d *diskCache) writeChunk(key chunkKey, evicted *chunk) {
+	if evicted.isSeeded.Load() && !evicted.isReused.Load() {
+		return
+	}
 	select {
 	case d.pendingWrites <- struct{}{}:
 		defer func() { <-d.pendingWrites }()

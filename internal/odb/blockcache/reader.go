@@ -92,3 +92,19 @@ func (r *Reader) addPinnedBytes(byteCount int64) {
 		}
 	}
 }
+
+// UnpinPrecedingChunks releases the chunks of s.File that end before s. They stay readable.
+func (s Span) UnpinPrecedingChunks() {
+	r := s.File.reader
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.pins = slices.DeleteFunc(r.pins, func(slot *chunkSlot) bool {
+		pinned := slot.pinned.Load()
+		if pinned.key.storeKey != s.File.key || pinned.key.index >= s.Offset/ChunkSize {
+			return false
+		}
+		slot.pinned.Store(nil)
+		r.pinnedBytes = max(r.pinnedBytes-pinned.byteCount.Load(), 0)
+		return true
+	})
+}

@@ -11,12 +11,18 @@ const streamReadAheadBytes = 4 * ChunkSize
 // NewSectionReader returns a reader of span for mostly sequential reads: it
 // loads the chunks that follow the bytes read.
 func NewSectionReader(ctx context.Context, span Span) *io.SectionReader {
-	return io.NewSectionReader(spanReader{ctx, span}, 0, span.Length)
+	return io.NewSectionReader(spanReader{ctx: ctx, span: span}, 0, span.Length)
+}
+
+// NewStreamReader is NewSectionReader for one pass: it unpins the chunks that it has read.
+func NewStreamReader(ctx context.Context, span Span) io.Reader {
+	return io.NewSectionReader(spanReader{ctx: ctx, span: span, isSinglePass: true}, 0, span.Length)
 }
 
 type spanReader struct {
-	ctx  context.Context
-	span Span
+	ctx          context.Context
+	span         Span
+	isSinglePass bool
 }
 
 // ReadAt relies on io.SectionReader to keep buffer inside the span.
@@ -36,6 +42,9 @@ func (r spanReader) readPart(buffer []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	if startsChunk := requested.Offset/ChunkSize != requested.GetEnd()/ChunkSize; startsChunk || !requested.IsLoaded() {
+		if r.isSinglePass {
+			requested.UnpinPrecedingChunks()
+		}
 		end := (requested.GetEnd() + streamReadAheadBytes) / ChunkSize * ChunkSize
 		StartLoads(r.ctx, r.span.Slice(offset, end-requested.Offset))
 	}
