@@ -10,7 +10,9 @@ import (
 )
 
 const (
-	maxCacheSize = 1 << 30
+	maxCacheSize = 2 << 30
+	// maxIdleTime keeps the cache below its limit, at which it would refuse large new entries.
+	maxIdleTime = 30 * time.Second
 	// minCachedSize excludes the bodies that cost a shard no more than a status 304.
 	minCachedSize = 8 << 10
 )
@@ -29,8 +31,9 @@ type sendFunc func(*http.Request) (*response, error)
 
 func newObjectCache() *objectCache {
 	return &objectCache{responses: otter.Must(&otter.Options[string, *response]{
-		MaximumWeight: maxCacheSize,
-		Weigher:       func(_ string, cached *response) uint32 { return uint32(min(len(cached.body), maxCacheSize)) },
+		MaximumWeight:    maxCacheSize,
+		ExpiryCalculator: otter.ExpiryAccessing[string, *response](maxIdleTime),
+		Weigher:          func(_ string, cached *response) uint32 { return uint32(min(len(cached.body), maxCacheSize)) },
 	})}
 }
 
