@@ -66,17 +66,19 @@ func (l *packList) appendGroup(live []*repostate.Pack, isCondemned bool) packGro
 	return group
 }
 
-// compareUnfilteredPacks puts the optimized packs first, and then the largest.
-// Under load a merged pack can outgrow them, but it is replaced within seconds.
+// compareUnfilteredPacks puts first the packs that hold a whole tree of the default branch, then the other
+// optimized ones, and within each kind the largest. Under load a merged pack can outgrow them all.
 func compareUnfilteredPacks(a, b *repostate.Pack) int {
-	switch {
-	case IsOptimized(a) == IsOptimized(b):
-		return cmp.Compare(b.ObjectCount, a.ObjectCount)
-	case IsOptimized(a):
-		return -1
-	default:
-		return 1
+	getRank := func(listed *repostate.Pack) int {
+		switch {
+		case storedpack.HasPrefixLookup(listed.Summary):
+			return 0
+		case IsOptimized(listed):
+			return 1
+		}
+		return 2
 	}
+	return cmp.Or(cmp.Compare(getRank(a), getRank(b)), cmp.Compare(b.ObjectCount, a.ObjectCount))
 }
 
 func isFilteredPack(candidate *repostate.Pack) bool {

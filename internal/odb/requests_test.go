@@ -73,7 +73,7 @@ func TestWorkOnTheDefaultBranchReadsOnlyThePrefix(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		tip := f.addLargeHistory()
 		f.addCompactedPack(tip)
-		f.addPack(f.listReachable([]object.ID{f.addRootCommit(1000, 1000)}), nil)
+		f.addPack(f.listReachable([]object.ID{f.addRootCommit(15_000, 10)}), &odb.GraphInput{}) // More objects, but no prefix.
 		measure := func(readAhead func(*odb.Snapshot), operation func(*fixture, *odb.Snapshot, object.ID), commit object.ID) (roundTrips int, byteCount int64) {
 			snapshot := f.openColdSnapshot()
 			readAhead(snapshot)

@@ -69,6 +69,9 @@ func IsOptimized(encoded []byte) bool {
 	return hasFlag(encoded, flagGraph) && !hasFlag(encoded, flagMerge)
 }
 
+// HasPrefixLookup returns GraphSummary.HasPrefixLookup of an encoded summary.
+func HasPrefixLookup(encoded []byte) bool { return hasFlag(encoded, flagPrefixLookup) }
+
 // GetFilter returns the filter of an encoded summary without parsing the rest.
 func GetFilter(encoded []byte, objectCount uint32) (filter []byte, isFound bool) {
 	length := int(objectCount) * KeySize
@@ -133,7 +136,7 @@ func ParseSummary(encoded []byte) (*Summary, error) {
 		for _, field := range summary.Graph.listFields() {
 			*field = input.readInteger(maxFileSize)
 		}
-		if summary.Graph.HasPrefixLookup = hasFlag(encoded, flagPrefixLookup); summary.Graph.HasPrefixLookup {
+		if summary.Graph.HasPrefixLookup = HasPrefixLookup(encoded); summary.Graph.HasPrefixLookup {
 			summary.Graph.HeadKey = uint32(input.readInteger(math.MaxUint32))
 		}
 	}
