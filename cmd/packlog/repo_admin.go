@@ -64,6 +64,7 @@ func formatDescription(description *repoadmin.Description) string {
 	addField("object format", description.ObjectFormat)
 	addField("protected refs", strings.Join(description.ProtectedRefs, " "))
 	addField("refs", description.RefCount)
+	addField("packs", description.PackCount)
 	addField("size", humanize.IBytes(uint64(description.Size)))
 	addField("slot", description.Slot)
 	addField("created", description.CreatedAt.Format(time.RFC3339))

@@ -526,7 +526,7 @@ components:
     Repository:
       type: object
       additionalProperties: false
-      required: [name, status, default_branch, object_format, protected_refs, ref_count, size, slot, created_at]
+      required: [name, status, default_branch, object_format, protected_refs, ref_count, pack_count, size, slot, created_at]
       properties:
         name: { $ref: "#/components/schemas/RepositoryName" }
         status: { type: string, enum: [active, frozen], description: A frozen repository is read-only until its rename ends. }
@@ -534,6 +534,7 @@ components:
         object_format: { type: string, enum: [sha1, sha256] }
         protected_refs: { $ref: "#/components/schemas/RefPatterns" }
         ref_count: { type: integer }
+        pack_count: { type: integer, description: "Live packs. Under a constant load it grows only if compaction falls behind." }
         size: { type: integer, description: "Bytes of the live packs, including those shared with other repositories." }
         slot: { $ref: "#/components/schemas/Slot" }
         created_at: { type: string, format: date-time }

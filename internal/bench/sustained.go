@@ -3,9 +3,11 @@ package bench
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/veltrane/packlog/internal/bench/report"
+	"github.com/veltrane/packlog/internal/bench/target"
 	"github.com/veltrane/packlog/internal/ctxtime"
 )
 
@@ -66,19 +68,39 @@ func (w *Sustained) runOnFixture(ctx context.Context, h *Harness, f *fixture, ra
 		label = fmt.Sprintf("%g pushes/s by %s", rate, label)
 	}
 	getDueTime := w.planPushes(h, rate)
+	var packCounts []int
 	run, err := h.measureRun(ctx, f.server, label, func(results *recorder) {
+		var sampler sync.WaitGroup
+		sampler.Go(func() { packCounts = w.sampleLivePacks(ctx, f, results) })
 		runConcurrently(len(agents), func(index int) {
 			agents[index].pushRepeatedly(ctx, results, func(turn int) (time.Time, bool) {
 				return getDueTime(results.startedAt, turn*len(agents)+index)
 			})
 		})
+		sampler.Wait()
 		w.addWindows(results)
 	})
 	if err != nil {
 		return err
 	}
-	run.OfferedRate = rate
+	if run.OfferedRate = rate; len(packCounts) > 0 {
+		run.AddRange("live packs", packCounts)
+		run.AddMetric("live packs after the last window", float64(packCounts[len(packCounts)-1]), "")
+	}
 	return h.finishRun(ctx, f, run)
+}
+
+// sampleLivePacks returns the number of live packs after each window, which shows whether maintenance keeps up.
+func (w *Sustained) sampleLivePacks(ctx context.Context, f *fixture, results *recorder) (counts []int) {
+	cluster, isPacklog := f.server.(*target.Cluster)
+	for index := 1; isPacklog && index <= w.Windows; index++ {
+		ctxtime.SleepUntil(ctx, results.startedAt.Add(w.Duration/time.Duration(w.Windows)*time.Duration(index)))
+		count, err := cluster.CountLivePacks(ctx, f.name)
+		if results.recordFailure(err); err == nil {
+			counts = append(counts, count)
+		}
+	}
+	return counts
 }
 
 // planPushes returns a function that gives the time at which a push is due, or false

@@ -20,6 +20,7 @@ type Description struct {
 	ObjectFormat  string        `json:"object_format"`
 	ProtectedRefs []string      `json:"protected_refs"`
 	RefCount      int           `json:"ref_count"`
+	PackCount     int           `json:"pack_count"`
 	Size          int64         `json:"size"`
 	Slot          uint64        `json:"slot"`
 	CreatedAt     time.Time     `json:"created_at"`
@@ -46,6 +47,7 @@ func describeResult(name reponame.Name, state *repostate.State, err error) (*Des
 		ObjectFormat:  state.Format.String(),
 		ProtectedRefs: append([]string{}, state.Protected...),
 		RefCount:      state.Refs.Len(),
+		PackCount:     len(state.Packs),
 		Slot:          state.Slot,
 		CreatedAt:     state.CreatedAt.ToTime(),
 		ForkedFrom:    state.ForkedFrom,
