@@ -45,7 +45,7 @@ func (c *Cache) AdvertisePush(state *repostate.State, client Client, capabilitie
 		}
 	}
 	builder.addAdvertisedRefs(state, repostate.Ref{}, capabilities)
-	return builder.build(c, state.Slot, client.AcceptsGzip)
+	return builder.build(c, client.AcceptsGzip)
 }
 
 // AdvertiseFetch returns the v0 or v1 advertisement of git-upload-pack. It adds
@@ -59,7 +59,7 @@ func (c *Cache) AdvertiseFetch(state *repostate.State, client Client, capabiliti
 	}
 	builder := startAdvertisement("git-upload-pack", client, stylePeeledLine)
 	builder.addAdvertisedRefs(state, head, append(capabilities, "object-format="+state.Format.String()))
-	return builder.build(c, state.Slot, client.AcceptsGzip)
+	return builder.build(c, client.AcceptsGzip)
 }
 
 func startAdvertisement(service string, client Client, style lineStyle) *responseBuilder {

@@ -139,24 +139,12 @@ func TestListingsMatchNaiveEncodingAcrossUpdates(t *testing.T) {
 
 func TestUpdateEncodesOneChunk(t *testing.T) {
 	cache, state := advertise.NewCache(cacheSize), makeState(10_000, 0)
-	state = applyUpdates(state, repostate.RefUpdate{Name: "refs/heads/agent-5/task", New: makeID("old")})
 	cache.AdvertisePush(state, advertise.Client{AcceptsGzip: true}, nil)
 	initialSize := cache.GetSize()
 	updated := applyUpdates(state, repostate.RefUpdate{Name: "refs/heads/agent-5/task", New: makeID("new")})
 	cache.AdvertisePush(updated, advertise.Client{AcceptsGzip: true}, nil)
 	require.Less(t, cache.GetSize()-initialSize, initialSize/25)
 	runtime.KeepAlive(state)
-}
-
-func TestOnlyChunksOfTheLastSlotAreUncompressedUpToALimit(t *testing.T) {
-	const maxUncompressedSize = 2048 * 75
-	getSize := func(state *repostate.State) int64 {
-		return advertise.NewCache(cacheSize).AdvertisePush(state, advertise.Client{AcceptsGzip: true}, nil).Size
-	}
-	changed := makeState(20_000, 0)
-	compressedSize := getSize(applyUpdates(changed))
-	require.Greater(t, getSize(changed), compressedSize+maxUncompressedSize/2)
-	require.Less(t, getSize(changed), compressedSize+maxUncompressedSize)
 }
 
 func TestCacheReleasesChunksOfUnreachableStates(t *testing.T) {

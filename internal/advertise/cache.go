@@ -25,7 +25,7 @@ type cacheKey struct {
 	chunk                weak.Pointer[refChunk]
 	firstIndex, endIndex int
 	style                lineStyle
-	form                 encoding
+	isCompressed         bool
 }
 
 type cacheEntry struct {
@@ -49,24 +49,24 @@ func (c *Cache) GetSize() int64 {
 }
 
 // getSegment returns the encoding of refs. Concurrent callers share one computation.
-func (c *Cache) getSegment(refs refRange, style lineStyle, form encoding) segment {
-	key := cacheKey{weak.Make(refs.chunk), refs.firstIndex, refs.endIndex, style, form}
+func (c *Cache) getSegment(refs refRange, style lineStyle, isCompressed bool) segment {
+	key := cacheKey{weak.Make(refs.chunk), refs.firstIndex, refs.endIndex, style, isCompressed}
 	entry := c.getOrAddEntry(key, refs.chunk)
 	entry.once.Do(func() {
-		entry.segment = encodeRefs(refs, style, form)
+		entry.segment = encodeRefs(refs, style, isCompressed)
 		c.accountEntry(key, entry)
 	})
 	return entry.segment
 }
 
-func encodeRefs(refs refRange, style lineStyle, form encoding) segment {
+func encodeRefs(refs refRange, style lineStyle, isCompressed bool) segment {
 	text := textPool.Get().(*[]byte)
 	defer textPool.Put(text)
 	*text = (*text)[:0]
 	for ref := range refs.iterateRefs() {
 		*text = appendRef(*text, &ref, style, "")
 	}
-	return newSegment(*text, form)
+	return newSegment(*text, isCompressed)
 }
 
 func (c *Cache) getOrAddEntry(key cacheKey, chunk *refChunk) *cacheEntry {

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
-	"math"
-	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/flate"
@@ -25,7 +23,7 @@ var compressorPool = sync.Pool{New: func() any {
 	return compressor
 }}
 
-// segment is a part of a response. In a gzip response it is a run of non-final
+// segment is a part of a response. A compressed one is a run of non-final
 // deflate blocks that ends on a byte boundary and refers to no earlier text, so
 // any concatenation of segments is the body of one gzip member. Clients need
 // that: libcurl rejects a response with several members.
@@ -34,45 +32,18 @@ type segment struct {
 	checksum checksum
 }
 
-// encoding is the form of a segment.
-type encoding uint8
-
-const (
-	encodingPlain encoding = iota
-	// encodingStored is deflate blocks without compression.
-	encodingStored
-	encodingDeflated
-)
-
 // newSegment returns the segment of text, which it does not retain.
-func newSegment(text []byte, form encoding) segment {
-	switch form {
-	case encodingPlain:
+func newSegment(text []byte, isCompressed bool) segment {
+	if !isCompressed {
 		return segment{data: bytes.Clone(text)}
-	case encodingStored:
-		return segment{data: encodeStoredBlocks(text), checksum: computeChecksum(text)}
-	default:
-		return segment{data: deflateText(text), checksum: computeChecksum(text)}
 	}
-}
-
-func encodeStoredBlocks(text []byte) []byte {
-	data := make([]byte, 0, len(text)+len(finalDeflateBlock))
-	for block := range slices.Chunk(text, math.MaxUint16) {
-		data = binary.LittleEndian.AppendUint16(append(data, 0), uint16(len(block)))
-		data = append(binary.LittleEndian.AppendUint16(data, ^uint16(len(block))), block...)
-	}
-	return data
-}
-
-func deflateText(text []byte) []byte {
 	compressor := compressorPool.Get().(*flate.Writer)
 	defer compressorPool.Put(compressor)
 	var output bytes.Buffer
 	compressor.Reset(&output)
 	_, _ = compressor.Write(text) // A bytes.Buffer never fails.
 	_ = compressor.Flush()
-	return bytes.Clone(output.Bytes())
+	return segment{data: bytes.Clone(output.Bytes()), checksum: computeChecksum(text)}
 }
 
 func encodeGzipTrailer(total checksum) []byte {

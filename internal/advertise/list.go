@@ -33,7 +33,7 @@ func (c *Cache) ListRefs(state *repostate.State, query ListQuery) *Response {
 	for _, prefix := range prefixes {
 		builder.addRefsWithPrefix(state.Refs, prefix)
 	}
-	return builder.build(c, state.Slot, query.AcceptsGzip)
+	return builder.build(c, query.AcceptsGzip)
 }
 
 // getDisjointPrefixes sorts prefixes and drops those that extend another one.

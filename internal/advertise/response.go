@@ -70,46 +70,26 @@ func (b *responseBuilder) addRefs(chunk *refChunk, firstIndex, endIndex int) {
 	}
 }
 
-// build ends the listing of the refs at slot with a flush packet.
-func (b *responseBuilder) build(cache *Cache, slot uint64, acceptsGzip bool) *Response {
-	if !acceptsGzip || b.refCount < minGzipRefCount {
-		response := &Response{}
-		for _, part := range b.encodeSections(cache, encodingPlain, func(refRange) encoding { return encodingPlain }) {
-			response.appendPart(part.data)
-		}
-		return response
-	}
-	response := &Response{IsGzip: true}
-	response.appendPart([]byte(gzipHeader))
+// build ends the listing with a flush packet.
+func (b *responseBuilder) build(cache *Cache, acceptsGzip bool) *Response {
+	response := &Response{IsGzip: acceptsGzip && b.refCount >= minGzipRefCount}
 	var total checksum
-	for _, part := range b.encodeSections(cache, encodingDeflated, newEncodingChooser(slot)) {
-		response.appendPart(part.data)
-		total = total.concatenate(part.checksum)
+	appendSegment := func(segment segment) {
+		response.appendPart(segment.data)
+		total = total.concatenate(segment.checksum)
 	}
-	response.appendPart(encodeGzipTrailer(total))
-	return response
-}
-
-func (b *responseBuilder) encodeSections(cache *Cache, textEncoding encoding, chooseEncoding func(refRange) encoding) []segment {
-	segments := make([]segment, 0, len(b.sections)+2)
+	if response.IsGzip {
+		response.appendPart([]byte(gzipHeader))
+	}
 	for _, section := range b.sections {
 		if len(section.precedingText) > 0 {
-			segments = append(segments, newSegment(section.precedingText, textEncoding))
+			appendSegment(newSegment(section.precedingText, response.IsGzip))
 		}
-		segments = append(segments, cache.getSegment(section.refs, b.style, chooseEncoding(section.refs)))
+		appendSegment(cache.getSegment(section.refs, b.style, response.IsGzip))
 	}
-	return append(segments, newSegment(append(b.text, pktline.FlushPacket...), textEncoding))
-}
-
-// newEncodingChooser leaves up to minGzipRefCount refs uncompressed, in chunks that
-// changed in slot. On a busy repository, the next slot changes them before a second use.
-func newEncodingChooser(slot uint64) func(refRange) encoding {
-	storedCount := 0
-	return func(refs refRange) encoding {
-		if refs.chunk.GetSlot() != slot || storedCount+refs.chunk.Len() > minGzipRefCount {
-			return encodingDeflated
-		}
-		storedCount += refs.chunk.Len()
-		return encodingStored
+	appendSegment(newSegment(append(b.text, pktline.FlushPacket...), response.IsGzip))
+	if response.IsGzip {
+		response.appendPart(encodeGzipTrailer(total))
 	}
+	return response
 }

@@ -35,9 +35,6 @@ type Chunk[T Entry] struct {
 // Len returns the entry count.
 func (c *Chunk[T]) Len() int { return len(c.entries) }
 
-// GetSlot returns the slot of the record or checkpoint that last changed the chunk.
-func (c *Chunk[T]) GetSlot() uint64 { return c.slot }
-
 // All yields the entries in key order.
 func (c *Chunk[T]) All() iter.Seq[T] {
 	return Map[T]{chunks: []*Chunk[T]{c}}.All()
