@@ -12,9 +12,11 @@ const (
 	// maxGroupBytes and maxGroupEntries limit the objects that one goroutine encodes.
 	maxGroupBytes   = 1 << 20
 	maxGroupEntries = 512
-	// maxQueuedBytes and maxQueuedGroups limit what is encoded ahead of the output.
-	maxQueuedBytes  = 16 << 20
-	maxQueuedGroups = 8
+	// maxQueuedBytes limits the objects that are encoded ahead of the output.
+	maxQueuedBytes = 16 << 20
+	// groupLoadBytes is the usual size of the blocks that a group reads. The
+	// groups of a queue must fit the reader's round, which allows 3 to 8.
+	groupLoadBytes = 2 << 20
 )
 
 // encodeQueue computes the entries of a plan's encodings in parallel, ahead of
@@ -41,7 +43,8 @@ type encodeGroup struct {
 
 // startGroups fills the queue. The caller must cancel ctx and wait for q.running.
 func (q *encodeQueue) startGroups(ctx context.Context) {
-	for len(q.unstarted) > 0 && len(q.groups) < maxQueuedGroups && q.byteCount < maxQueuedBytes {
+	maxGroupCount := int(q.view.reader.GetRoundBytes() / groupLoadBytes)
+	for len(q.unstarted) > 0 && len(q.groups) < maxGroupCount && q.byteCount < maxQueuedBytes {
 		group, count := &encodeGroup{done: make(chan struct{})}, 0
 		for ; count < min(len(q.unstarted), maxGroupEntries) && group.byteCount < maxGroupBytes; count++ {
 			group.byteCount += q.unstarted[count].size

@@ -64,12 +64,12 @@ func (w *packWriter) writeSteps(ctx context.Context, onWindowEnd func()) error {
 	w.offsets = make([]int64, 0, len(steps))
 	for first := 0; first < len(steps); first = len(w.offsets) {
 		w.releaseWrittenBytes(first)
-		w.startLoads(ctx, findWindowEnd(steps, first, budget.getBytesPerWriter(), 4*maxWindowSteps))
+		w.startLoads(ctx, w.findWindowEnd(first, budget.getBytesPerWriter(), 4*maxWindowSteps))
 		var err error
 		if isHugeStep(&steps[first]) {
 			err = w.writeHugeEntry(ctx, &steps[first])
 		} else {
-			err = w.writeWindow(ctx, steps[first:findWindowEnd(steps, first, windowBytes, maxWindowSteps)])
+			err = w.writeWindow(ctx, steps[first:w.findWindowEnd(first, windowBytes, maxWindowSteps)])
 		}
 		if err != nil {
 			return err
@@ -80,16 +80,20 @@ func (w *packWriter) writeSteps(ctx context.Context, onWindowEnd func()) error {
 }
 
 func isHugeStep(step *packStep) bool {
-	return step.kind != stepEncode && step.length > maxBufferedEntryBytes
+	return step.length > maxBufferedEntryBytes
 }
 
-// findWindowEnd returns the end of the steps from first that fit the limits. It includes at least one.
-func findWindowEnd(steps []packStep, first int, maxBytes int64, maxSteps int) int {
-	end, byteCount := first+1, steps[first].length
-	for ; end < len(steps) && end-first < maxSteps && byteCount+steps[end].length <= maxBytes; end++ {
-		byteCount += steps[end].length
+// findWindowEnd returns the end of the steps from first that fit the limits. It
+// includes at least one. maxBytes limits the blocks that hold their entries.
+func (w *packWriter) findWindowEnd(first int, maxBytes int64, maxSteps int) int {
+	var footprint blockcache.Footprint
+	steps := w.plan.steps[first:min(first+maxSteps, len(w.plan.steps))]
+	for index := range steps {
+		if span, err := w.getStepSpan(&steps[index]); err == nil && footprint.AddSpan(span) > maxBytes {
+			return first + max(index, 1)
+		}
 	}
-	return end
+	return first + len(steps)
 }
 
 // releaseWrittenBytes drops the references to what precedes the step at first in its pack.
@@ -107,13 +111,14 @@ func (w *packWriter) startLoads(ctx context.Context, end int) {
 	var spans []blockcache.Span
 	for ; w.nextLoadedStep < end; w.nextLoadedStep++ {
 		step := &w.plan.steps[w.nextLoadedStep]
-		if span, err := w.getStepSpan(step); err == nil && step.kind != stepEncode && !isHugeStep(step) && !span.IsLoaded() {
+		if span, err := w.getStepSpan(step); err == nil && !isHugeStep(step) && !span.IsLoaded() {
 			spans = append(spans, span)
 		}
 	}
 	blockcache.StartLoads(ctx, spans...)
 }
 
+// getStepSpan returns the stored entries that step copies. A stepEncode has none.
 func (w *packWriter) getStepSpan(step *packStep) (blockcache.Span, error) {
 	stored, _, err := w.view.openLocation(step.first)
 	if err != nil {
@@ -160,9 +165,6 @@ func (w *packWriter) writeStep(step *packStep, header pack.EntryHeader, parts ..
 
 // readStep returns the stored bytes that step copies.
 func (w *packWriter) readStep(access *blockcache.Access, step *packStep) (data stepData, err error) {
-	if step.kind == stepEncode {
-		return data, nil
-	}
 	var body blockcache.Span
 	if data.header, body, err = w.splitStep(access, step); err != nil {
 		return data, err
@@ -176,7 +178,7 @@ func (w *packWriter) readStep(access *blockcache.Access, step *packStep) (data s
 
 // splitStep returns the stored header that step replaces, and the bytes that it copies.
 func (w *packWriter) splitStep(access *blockcache.Access, step *packStep) (header pack.EntryHeader, body blockcache.Span, err error) {
-	if body, err = w.getStepSpan(step); err != nil || step.kind == stepCopy {
+	if body, err = w.getStepSpan(step); err != nil || step.kind == stepCopy || step.kind == stepEncode {
 		return header, body, err
 	}
 	start, err := access.Read(body.Slice(0, pack.MaxEntryHeaderSize))

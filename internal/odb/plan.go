@@ -61,7 +61,7 @@ const (
 type packStep struct {
 	first location
 	count uint32
-	// offset and length locate the stored entries. For stepEncode, length is the object's size.
+	// offset and length locate the stored entries. For stepEncode, length is 0.
 	offset, length int64
 	// baseOffset is the offset of a stepOffsetDelta's base in the output of its step.
 	baseOffset int64

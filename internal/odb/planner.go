@@ -176,7 +176,7 @@ func (p *packPlanner) planWholeObject(step *packStep, row *storedpack.Row, isReu
 	if err != nil || isReusable && encoding.bases == (candidateBases{}) {
 		return err
 	}
-	step.kind, step.length, step.base = stepEncode, row.Size, int32(len(p.encodings))
+	step.kind, step.length, step.base = stepEncode, 0, int32(len(p.encodings))
 	p.encodings = append(p.encodings, encoding)
 	p.byteCount += row.Size / 4
 	return nil

@@ -34,16 +34,17 @@ func (s *session) needsFreshTags(request *fetchRequest, haveCount int) bool {
 // openFetch resolves the wants and shallow commits of request. Any object of
 // the repository may be wanted, so a ref may move after it was listed.
 func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFreshState bool) (*fetch, error) {
-	open := openView
-	if needsFreshState {
-		open = openFreshView
-	}
-	view, err := open(ctx, s.repo, request.format)
+	view, err := openView(ctx, s.repo, request.format, needsFreshState)
 	if err != nil {
 		return nil, err
 	}
 	if !request.isSnapshotOf(view.state.GetHeadID()) {
 		view.objects.ReadAhead(ctx)
+	}
+	if needsFreshState {
+		if err := view.refreshState(ctx); err != nil {
+			return nil, err
+		}
 	}
 	fetch := &fetch{view: view, request: request, isCommon: map[object.ID]bool{}}
 	fetch.query.Filter, fetch.query.IsThin = request.filter, request.isThin

@@ -55,19 +55,16 @@ type view struct {
 	walker  *revwalk.Walker
 }
 
-// openFreshView reads the packs of the cached state ahead while it syncs.
-func openFreshView(ctx context.Context, repo *repository.Repository, format object.Format) (*view, error) {
-	view := &view{repo: repo, format: format}
-	view.setState(ctx, repo.Log.GetCachedState())
-	return view, view.refreshState(ctx)
-}
-
-func openView(ctx context.Context, repo *repository.Repository, format object.Format) (*view, error) {
-	state, isFresh, err := loadState(ctx, repo.Log)
-	if err != nil {
-		return nil, err
+// openView starts on recent state. If the caller will refresh the view anyway,
+// it starts on cached state of any age, whose packs then load during the sync.
+func openView(ctx context.Context, repo *repository.Repository, format object.Format, willRefresh bool) (*view, error) {
+	view, state := &view{repo: repo, format: format}, repo.Log.GetCachedState()
+	if !willRefresh || state.AcceptsAnyFormat() {
+		var err error
+		if state, view.isFresh, err = loadState(ctx, repo.Log); err != nil {
+			return nil, err
+		}
 	}
-	view := &view{repo: repo, format: format, isFresh: isFresh}
 	view.setState(ctx, state)
 	if state.Format != format {
 		return view, view.refreshState(ctx)
