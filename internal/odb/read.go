@@ -41,6 +41,24 @@ func (s *Snapshot) Prefetch(ctx context.Context, ids []object.ID) error {
 	})
 }
 
+// PrefetchTrees is Snapshot.Prefetch for the trees among the members. It needs no lookup.
+func (s *ObjectSet) PrefetchTrees(ctx context.Context) error {
+	var trees []location
+	err := s.visitRows(ctx, func(at location, row *storedpack.Row) error {
+		if row.Type == object.TypeTree && row.Length <= maxBufferedEntryBytes {
+			trees = append(trees, at)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.view.reader.RunBatch(ctx, len(trees), func(access *blockcache.Access, index int) error {
+		_, err := s.view.loadChain(access, trees[index])
+		return err
+	})
+}
+
 // deltaChain is the entries that an object is computed from.
 type deltaChain struct {
 	stored *storedpack.Pack

@@ -14,6 +14,9 @@ import (
 // newest commits gain most: see journal/fetch-deltas.md.
 const maxDeltaBaseCommits = 256
 
+// maxPrefetchedObjects is the largest selection whose trees findDeltaHints loads at once.
+const maxPrefetchedObjects = 16 << 10
+
 // maxFallbackCommits limits the client's commits in which findThinDeltaHints looks up a path, as git's pack.window.
 const maxFallbackCommits = 10
 
@@ -73,13 +76,15 @@ func (w *Walker) findDeltaHints(ctx context.Context, history *missingHistory, ba
 		DeltaHints: odb.DeltaHints{ClientVersions: map[object.ID]object.ID{}, Paths: map[object.ID]string{}},
 		selected:   selected,
 	}
-	var roots []Change
-	isTip := newIDSet(history.tips)
-	for index, commit := range history.commits {
-		if index >= maxDeltaBaseCommits && !isTip[commit.ID] || baseTrees[commit.ID].IsZero() {
-			continue
+	pairs := history.listTreePairs(baseTrees)
+	// The comparison would otherwise wait for the store at each directory level.
+	if len(pairs) > 0 && selected.Len() <= maxPrefetchedObjects {
+		if err := selected.PrefetchTrees(ctx); err != nil {
+			return odb.DeltaHints{}, err
 		}
-		root := Change{OldMode: object.ModeTree, NewMode: object.ModeTree, OldID: baseTrees[commit.ID], NewID: commit.Tree}
+	}
+	var roots []Change
+	for _, root := range pairs {
 		isNew, err := collector.addChange(ctx, root)
 		if err != nil {
 			return odb.DeltaHints{}, err
@@ -89,6 +94,17 @@ func (w *Walker) findDeltaHints(ctx context.Context, history *missingHistory, ba
 		}
 	}
 	return collector.DeltaHints, w.walkChanges(ctx, roots, func(change Change) (bool, error) { return collector.addChange(ctx, change) })
+}
+
+// listTreePairs returns the base tree and the tree of the commits that findDeltaHints compares.
+func (h *missingHistory) listTreePairs(baseTrees map[object.ID]object.ID) (pairs []Change) {
+	isTip := newIDSet(h.tips)
+	for index, commit := range h.commits {
+		if base := baseTrees[commit.ID]; !base.IsZero() && (index < maxDeltaBaseCommits || isTip[commit.ID]) {
+			pairs = append(pairs, Change{OldMode: object.ModeTree, NewMode: object.ModeTree, OldID: base, NewID: commit.Tree})
+		}
+	}
+	return pairs
 }
 
 // addChange reports whether the new side of change is selected and has got a new hint.
