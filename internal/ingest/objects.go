@@ -21,25 +21,42 @@ type objectReader struct {
 	getLive func() *odb.Snapshot
 	// recent is nil if there is no such pack, or once one is found unreadable.
 	recent *repository.RecentPacks
+	// head is the default branch's commit if the push is expected to build on it, and otherwise the zero ID.
+	head object.ID
 	// isRecent holds the IDs that lookUp found in recent.
 	isRecent map[object.ID]bool
 }
 
 func newObjectReader(repo *repository.Repository, state *repostate.State, refName string) *objectReader {
 	getLive := sync.OnceValue(func() *odb.Snapshot { return repo.OpenObjects(state) })
-	return &objectReader{repo: repo, getLive: getLive, recent: repo.OpenRecentPacks(state, refName), isRecent: map[object.ID]bool{}}
+	r := &objectReader{repo: repo, getLive: getLive, recent: repo.OpenRecentPacks(state, refName), isRecent: map[object.ID]bool{}}
+	// A new branch usually starts from the default branch, while another may be much older.
+	if _, exists := state.Refs.Get(refName); !exists || refName == state.Head {
+		r.head = state.GetHeadID()
+	}
+	return r
 }
 
-// getBaseSnapshot returns the snapshot whose first pack is worth reading ahead.
-func (r *objectReader) getBaseSnapshot() *odb.Snapshot {
-	if r.recent != nil && r.recent.HasBase {
-		return r.recent.Snapshot
+// prepareReadAhead returns a function that starts to load the first pack. Any goroutine may call it.
+func (r *objectReader) prepareReadAhead() func(context.Context) {
+	getBase := r.getLive
+	if recent := r.recent; recent != nil && recent.HasBase {
+		getBase = func() *odb.Snapshot { return recent.Snapshot }
 	}
-	return r.getLive()
+	return func(ctx context.Context) {
+		if r.head.IsZero() {
+			getBase().ReadAhead(ctx)
+		} else {
+			getBase().ReadAheadTree(ctx, r.head)
+		}
+	}
 }
 
 // lookUp returns one Info for each of ids.
 func (r *objectReader) lookUp(ctx context.Context, ids []object.ID) ([]odb.Info, error) {
+	if !r.head.IsZero() {
+		r.prepareReadAhead()(ctx) // Otherwise the lookup would read the whole index ahead.
+	}
 	if r.recent == nil {
 		return r.getLive().Lookup(ctx, ids)
 	}

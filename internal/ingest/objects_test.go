@@ -1,12 +1,15 @@
 package ingest_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/bench/repogen"
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/ingest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repack"
@@ -17,7 +20,7 @@ import (
 func (i *instance) repackLivePacks() string {
 	state, err := i.repo.Log.Sync(i.t.Context())
 	require.NoError(i.t, err)
-	merged, err := repack.OptimizePacks(i.t.Context(), i.repo.OpenObjects(state), state.Packs, repack.Options{})
+	merged, err := repack.OptimizePacks(i.t.Context(), i.repo.OpenObjects(state), state.Packs, repack.Options{Tips: []object.ID{state.GetHeadID()}})
 	require.NoError(i.t, err)
 	defer merged.Close()
 	operation := repostate.Operation{Pack: merged.Pack, Replace: &repostate.Replace{}}
@@ -89,5 +92,27 @@ func TestUploadFromBeforePruningDoesNotProveThatAnObjectExists(t *testing.T) {
 		child := newSnapshot("child", parent[0])
 		result := server.push(newRequest(t, topicBranch, zeroID, child[0].id, child...))
 		require.Contains(t, result.Verdict.Message, "missing necessary objects")
+	})
+}
+
+func TestColdPushToANewBranchDoesNotReadTheWholeIndex(t *testing.T) {
+	shape, err := repogen.GetShape("small")
+	require.NoError(t, err)
+	shape.ObjectCount = 30_000
+	source, err := repogen.Generate(shape, 1)
+	require.NoError(t, err)
+	push, err := source.NewAgent(1, "agent").CreateCommit(source.GetHeadVersion())
+	require.NoError(t, err)
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		pushPack := func(server *instance, refName string, id object.ID, data []byte) {
+			result := server.push(ingest.Request{Updates: []repostate.RefUpdate{{Name: refName, New: id}}, Pack: bytes.NewReader(data)})
+			require.Equal(t, repostate.Verdict{}, result.Verdict)
+		}
+		importer, server := startInstance(t, store, ingest.Options{}), startInstance(t, store, ingest.Options{})
+		pushPack(importer, "refs/heads/main", source.GetHead().ID, source.Pack)
+		importer.repackLivePacks()
+		pushPack(server, topicBranch, push.ID, push.Pack)
+		const rowSize = 34
+		require.Less(t, server.recorder.GetStats().BytesRead, int64(shape.ObjectCount*rowSize))
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/veltrane/packlog/internal/odb"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repostate"
 )
@@ -47,26 +46,17 @@ func startView(ctx context.Context, repo *repository.Repository, request Request
 		v.refName = request.Updates[0].Name
 	}
 	v.setState(repo.Log.GetCachedState(), cached)
-	cachedState, objects := v.state, v.objects.getBaseSnapshot()
+	cachedState, readAhead := v.state, v.objects.prepareReadAhead()
 	go func() {
 		defer close(v.recentLoaded)
 		if v.recentState, v.recentErr = repo.Log.GetRecentState(ctx); v.recentErr == nil && request.Pack != nil {
 			if v.recentState != cachedState {
-				objects = newObjectReader(repo, v.recentState, v.refName).getBaseSnapshot()
+				readAhead = newObjectReader(repo, v.recentState, v.refName).prepareReadAhead()
 			}
-			readAhead(ctx, objects, v.recentState, v.refName)
+			readAhead(ctx)
 		}
 	}()
 	return v
-}
-
-// readAhead assumes that a new branch starts from the default branch, and that another may be much older.
-func readAhead(ctx context.Context, objects *odb.Snapshot, state *repostate.State, refName string) {
-	if _, exists := state.Refs.Get(refName); exists && refName != state.Head {
-		objects.ReadAhead(ctx)
-	} else {
-		objects.ReadAheadTree(ctx, state.GetHeadID())
-	}
 }
 
 func (v *view) setState(state *repostate.State, level freshness) {

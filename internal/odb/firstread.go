@@ -48,10 +48,10 @@ func (v *view) readAhead(ctx context.Context, expected scope, head object.ID) {
 	if len(v.packs.ordered) == 0 || v.scope.Load() >= expected {
 		return
 	}
-	v.scope.Store(expected)
 	if stored, err := v.openPack(0); err == nil {
 		graph := stored.Graph
 		stored.PrefersPrefix.Store(!head.IsZero() && graph != nil && graph.HasPrefixLookup && graph.HeadKey == storedpack.GetKey(&head))
+		v.scope.Store(expected)
 		blockcache.StartLoads(ctx, listFirstSpans(stored, expected)...)
 	}
 }
