@@ -37,7 +37,14 @@ type bucketOptions struct {
 
 // openBucket returns a bucket for a command that runs once. It sends no request.
 func (f *storeFlags) openBucket(ctx context.Context) (*bucket, error) {
-	return f.openBucketWith(ctx, bucketOptions{logs: repolog.Options{Logger: slog.New(slog.DiscardHandler)}})
+	return f.openBucketWithCache(ctx, odb.DefaultMemoryBytes)
+}
+
+func (f *storeFlags) openBucketWithCache(ctx context.Context, memoryBytes int64) (*bucket, error) {
+	return f.openBucketWith(ctx, bucketOptions{
+		objects: odb.CacheOptions{MemoryBytes: memoryBytes},
+		logs:    repolog.Options{Logger: slog.New(slog.DiscardHandler)},
+	})
 }
 
 func (f *storeFlags) openBucketWith(ctx context.Context, options bucketOptions) (*bucket, error) {

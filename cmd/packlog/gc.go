@@ -8,9 +8,14 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/veltrane/packlog/internal/heaptuner"
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/odb"
 	"github.com/veltrane/packlog/internal/reponame"
 )
+
+// gcCacheShare is the reciprocal of the share of --maintenance-memory that gc adds for its memory cache.
+const gcCacheShare = 4
 
 type gcCommand struct {
 	storeFlags
@@ -36,11 +41,12 @@ Examples:
 }
 
 func (c *gcCommand) Run(ctx context.Context, output *console) error {
-	bucket, err := c.openBucket(ctx)
+	bucket, err := c.openBucketWithCache(ctx, min(odb.DefaultMemoryBytes, int64(c.MaintenanceMemory)/gcCacheShare))
 	if err != nil {
 		return err
 	}
 	defer bucket.close()
+	go heaptuner.Run(ctx, func() int64 { return bucket.objects.GetStats().MemoryBytes })
 	maintainer := maintenance.New(maintenance.Options{
 		Store: bucket.store, Clock: bucket.clock, OpenRepository: bucket.repositories.Open, CollectionConcurrency: c.Concurrency,
 		MemoryLimit: int64(c.MaintenanceMemory), ThreadCount: runtime.GOMAXPROCS(0), SpoolDirectory: c.SpoolDirectory,
