@@ -46,7 +46,7 @@ func TestRequestsOfMaintenance(t *testing.T) {
 				c.RequireCollect(project, zeroGrace)
 				time.Sleep(2 * maintenance.DefaultRetention)
 			},
-			limit: billedRequests{22, 38},
+			limit: billedRequests{22, 40},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -43,7 +43,7 @@ func (l *Log) announce(ctx context.Context, operation repostate.Operation, store
 	}
 	announced := l.register(layout.Upload{Hash: hash, HasPack: storedPack != nil}, &operation, window)
 	if current, _ := l.watch(); !current.isPaced() {
-		l.joinAnyRound() // The first slot attempt then starts from a newer state.
+		l.startLookAhead(current)
 	}
 	l.startInlineManifest(announced, manifest)
 	err = l.client.store.Put(ctx, announced.key, body)
@@ -63,6 +63,14 @@ func (l *Log) announce(ctx context.Context, operation repostate.Operation, store
 	return announced, nil
 }
 
+// startLookAhead reads newer slots during an upload, so that the first slot attempt starts from a newer state.
+func (l *Log) startLookAhead(current view) {
+	if current.head > current.state.Slot { // The round in flight ends at that head.
+		l.client.startTask(func(ctx context.Context) { _ = l.fetchSlot(ctx, current.head+1) })
+	}
+	l.joinAnyRound()
+}
+
 // startInlineManifest implements Options.ManifestInKey. If the write fails, the combiner reads the upload.
 func (l *Log) startInlineManifest(announced *announcement, manifest []byte) {
 	current, _ := l.watch()
@@ -75,15 +83,23 @@ func (l *Log) startInlineManifest(announced *announcement, manifest []byte) {
 }
 
 // register opens the window of upload at the head. From here on the Log reads
-// every slot of the window and skips none by a checkpoint, so it sees the verdict.
+// every slot that may hold the verdict, and skips none of them by a checkpoint.
 func (l *Log) register(upload layout.Upload, operation *repostate.Operation, window uint64) *announcement {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	upload.Base, upload.Expiry = l.view.head, l.view.head+window
+	upload.Base, upload.Expiry = l.view.head, l.view.head+l.estimateUnseenSlots(l.view)+window
 	key := upload.GetKey(l.name)
 	announced := &announcement{key: key, proposal: newProposal(key, upload, operation), done: make(chan struct{})}
 	l.announcements[announced.proposal.Ticket.ID] = announced
 	return announced
+}
+
+// estimateUnseenSlots returns how many slots a combiner may have written after the head of current.
+func (l *Log) estimateUnseenSlots(current view) uint64 {
+	if current.isPaced() {
+		return uint64(min(current.countDueSlots(), int(maxBaseAge)))
+	}
+	return uint64(min(max(0, l.client.getAge(current.freshAt)-recentAge), maxBaseAge))
 }
 
 func (l *Log) awaitVerdict(ctx context.Context, announced *announcement) (Result, error) {
@@ -137,6 +153,21 @@ type backlog struct {
 	proposals []repostate.Proposal
 	// since is when the oldest was stored.
 	since time.Time
+}
+
+func (b backlog) hasPush() bool {
+	return slices.ContainsFunc(b.proposals, func(proposal repostate.Proposal) bool { return proposal.Operation.Push != nil })
+}
+
+// findRank returns the index in listed of the backlog's first upload, or
+// len(listed) if those are on a later page or collection has deleted them.
+func (b backlog) findRank(listed []listedUpload) int {
+	for index, candidate := range listed {
+		if slices.ContainsFunc(b.proposals, func(own repostate.Proposal) bool { return own.Ticket == candidate.ticket }) {
+			return index
+		}
+	}
+	return len(listed)
 }
 
 func (l *Log) getBacklog() backlog {

@@ -17,6 +17,12 @@ const (
 	lingerTime roundTrips = 10
 	// listingMargin is the part of lingerTime on which followers do not count.
 	listingMargin roundTrips = 2
+	// While its listings lag by more than slowListingLag, up to maxListingLag, a combiner writes
+	// a slot every heartbeatInterval, if need be an empty one. Otherwise the followers would
+	// time out and list too, and slow the store further. See journal/commit-policy.md.
+	slowListingLag    roundTrips = 4
+	maxListingLag     roundTrips = 100
+	heartbeatInterval roundTrips = 1.5
 )
 
 // combiner writes slots that hold the uploads of all instances. Listings,
@@ -37,10 +43,15 @@ type combiner struct {
 	arrivalCount    int
 	arrivalRate     float64
 	listingInterval roundTrips
+	// listedAt is when the newest listing that has ended was sent.
+	listedAt time.Time
 }
 
 func newCombiner(log *Log) *combiner {
-	return &combiner{log: log, arrived: make(chan struct{}, 1), requested: map[repostate.UploadID]uint64{}, listingInterval: maxListingInterval}
+	return &combiner{
+		log: log, arrived: make(chan struct{}, 1), requested: map[repostate.UploadID]uint64{},
+		listingInterval: maxListingInterval, listedAt: time.Now(),
+	}
 }
 
 // run combines until another combiner wins a slot or nothing has waited for lingerTime.
@@ -63,15 +74,29 @@ func (c *combiner) run(ctx context.Context, candidates []listedUpload) error {
 			idleSince = time.Now()
 			continue
 		}
-		select {
-		case <-c.arrived:
-		case <-changed:
-		case <-ctx.Done():
-		case <-time.After(c.log.client.toDuration(lingerTime) - time.Since(idleSince)):
+		lag, idleTime := c.getListingLag(), c.log.client.getAge(idleSince)
+		isSlow := lag > slowListingLag && idleTime < min(lingerTime+lag, maxListingLag)
+		switch {
+		case isSlow && c.log.client.getAge(current.writtenAt) >= heartbeatInterval:
+			if err := c.propose(ctx, nil); err != nil {
+				return err
+			}
+		case !isSlow && idleTime >= lingerTime:
 			return nil
+		default:
+			c.waitForWork(ctx, changed)
 		}
 	}
 	return nil
+}
+
+func (c *combiner) waitForWork(ctx context.Context, changed <-chan struct{}) {
+	select {
+	case <-c.arrived:
+	case <-changed:
+	case <-ctx.Done():
+	case <-time.After(c.log.client.toDuration(heartbeatInterval / 4)):
+	}
 }
 
 func (c *combiner) propose(ctx context.Context, proposals []repostate.Proposal) error {

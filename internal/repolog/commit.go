@@ -77,7 +77,8 @@ func (l *Log) proposeSlot(ctx context.Context, proposals []repostate.Proposal, i
 	stamp := repostate.Stamp{Time: repostate.NewTimestamp(l.client.options.ReadWallClock()), WriterID: l.writerID, Combining: isCombining}
 	record := current.state.Decide(proposals, stamp)
 	record.IntervalMilliseconds = uint16(min(interval.Milliseconds(), math.MaxUint16))
-	if len(record.Decisions) == 0 || record.Slot <= current.head {
+	isHeartbeat := isCombining && len(proposals) == 0
+	if len(record.Decisions) == 0 && !isHeartbeat || record.Slot <= current.head {
 		return false, nil
 	}
 	err = l.client.store.Create(ctx, layout.GetSlotKey(l.name, record.Slot), record.Encode())

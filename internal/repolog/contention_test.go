@@ -35,11 +35,13 @@ type scenario struct {
 	instanceCount int
 	pushCount     int
 	spread        time.Duration
-	// isCold starts with cold instances, whose first validation reads three ranges
-	// of a pack. Clones warm them during the first half of spread.
+	// isCold starts with cold instances, among 200 clones a second. Each
+	// instance reads three ranges of a pack before its first push or fetch.
 	isCold bool
 	// slowFraction of the requests take 0.3-1 s.
 	slowFraction float64
+	// listingServiceTime is the time for which a listing of uploads keeps all others waiting, as on MinIO.
+	listingServiceTime time.Duration
 	// crashAt is when the writer of the newest slot stops for good.
 	crashAt time.Duration
 }
@@ -48,9 +50,21 @@ type scenarioResult struct {
 	latencies []time.Duration
 	counts    map[objstore.Kind]*atomic.Int64
 	// listedKeyCount is the total length of all listings.
-	listedKeyCount  atomic.Int64
-	uploadReadCount atomic.Int64
-	slotCount       uint64
+	listedKeyCount     atomic.Int64
+	uploadReadCount    atomic.Int64
+	uploadListingCount atomic.Int64
+	slotCount          uint64
+
+	mutex            sync.Mutex
+	lastListingEndAt time.Time
+}
+
+// reserveListing returns the end of a listing that waits for the earlier ones and then takes serviceTime.
+func (r *scenarioResult) reserveListing(serviceTime time.Duration) time.Time {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.lastListingEndAt = time.Now().Add(max(0, time.Until(r.lastListingEndAt)) + serviceTime)
+	return r.lastListingEndAt
 }
 
 func (r *scenarioResult) getPercentile(percent int) float64 {
@@ -61,6 +75,10 @@ func drawLatency() time.Duration { return 30*time.Millisecond + rand.N(50*time.M
 
 func (s scenario) newStore(memory objstore.Store, result *scenarioResult) objstore.Store {
 	return objstore.Intercept(memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		if request.Kind == objstore.KindList && strings.HasPrefix(request.Key, layout.UploadsRoot) {
+			result.uploadListingCount.Add(1)
+			ctxtime.SleepUntil(ctx, result.reserveListing(s.listingServiceTime))
+		}
 		result.counts[request.Kind].Add(1)
 		if request.Kind == objstore.KindGet && strings.HasPrefix(request.Key, layout.UploadsRoot) {
 			result.uploadReadCount.Add(1)
@@ -94,9 +112,6 @@ func (s scenario) run(t *testing.T) *scenarioResult {
 		}
 		if s.isCold {
 			time.Sleep(time.Minute)
-			for _, log := range logs {
-				time.AfterFunc(rand.N(s.spread/2), func() { log.joinNextRound() })
-			}
 		} else {
 			s.warmUp(t, logs, result)
 		}
@@ -136,15 +151,16 @@ func (s scenario) runPushes(t *testing.T, logs []*Log, result *scenarioResult) {
 	t.Helper()
 	var group sync.WaitGroup
 	var mutex sync.Mutex
+	loadPack := func(*Log) {}
+	if s.isCold {
+		loadPack = s.startClones(t, &group, logs)
+	}
 	for branch := range s.pushCount {
 		group.Go(func() {
 			time.Sleep(rand.N(s.spread + 1))
 			start, reader, writer := time.Now(), logs[rand.N(len(logs))], logs[rand.N(len(logs))]
 			_, syncErr := reader.Sync(t.Context())
-			if s.isCold && writer.GetCachedState().Slot == 0 {
-				_, _ = writer.GetAnyState(t.Context()) // Submit reports a failure.
-				time.Sleep(max(drawLatency(), drawLatency(), drawLatency()))
-			}
+			loadPack(writer)
 			pushed, err := submitPush(t.Context(), writer, newBranchUpdate(branch, object.ID{}, newID(branch)))
 			if reader.client.ctx.Err() != nil || writer.client.ctx.Err() != nil {
 				return
@@ -157,6 +173,31 @@ func (s scenario) runPushes(t *testing.T, logs []*Log, result *scenarioResult) {
 		})
 	}
 	group.Wait()
+}
+
+// startClones returns the function that waits until an instance has loaded the repository's pack.
+func (s scenario) startClones(t *testing.T, group *sync.WaitGroup, logs []*Log) (loadPack func(*Log)) {
+	t.Helper()
+	var loads sync.Map
+	loadPack = func(log *Log) {
+		loaded, isStarted := loads.LoadOrStore(log, make(chan struct{}))
+		if !isStarted {
+			log.joinAnyRound()
+			_, _ = log.GetAnyState(t.Context()) // Submit reports a failure.
+			time.Sleep(max(drawLatency(), drawLatency(), drawLatency()))
+			close(loaded.(chan struct{}))
+		}
+		<-loaded.(chan struct{})
+	}
+	for range 200 * s.spread / time.Second {
+		group.Go(func() {
+			time.Sleep(rand.N(s.spread))
+			_, _ = logs[rand.N(len(logs))].GetStateSince(t.Context(), time.Now().Add(-time.Minute))
+			_, _ = logs[rand.N(len(logs))].Sync(t.Context())
+			loadPack(logs[rand.N(len(logs))])
+		})
+	}
+	return loadPack
 }
 
 func crashNewestWriter(t *testing.T, memory objstore.Store, logs []*Log) {
@@ -195,6 +236,13 @@ func TestAnotherInstanceTakesOverFromACrashedCombiner(t *testing.T) {
 	assert.Less(t, result.slotCount, uint64(60))
 }
 
+func TestFollowersDoNotListWhileTheCombinersListingsAreSlow(t *testing.T) {
+	load := scenario{instanceCount: 100, pushCount: 200, spread: 4 * time.Second, listingServiceTime: 60 * time.Millisecond}
+	result := load.run(t)
+	assert.Len(t, result.latencies, load.pushCount)
+	assert.Less(t, result.uploadListingCount.Load(), int64(load.pushCount))
+}
+
 func TestCombinerPacesSlotsUnderSustainedLoad(t *testing.T) {
 	load := scenario{instanceCount: 20, pushCount: 2000, spread: 2 * time.Second}
 	result := load.run(t)
@@ -213,12 +261,13 @@ func TestPrintCommitLatencies(t *testing.T) {
 	if os.Getenv("PACKLOG_TEST_LATENCY_TABLE") == "" {
 		t.Skip("set PACKLOG_TEST_LATENCY_TABLE=1 to print the table")
 	}
-	fmt.Fprintf(os.Stdout, "%-26s%8s%8s%10s%8s%8s%8s%8s%8s%8s\n", "", "p50 R", "p99 R", "worst p99", "slots", "PUT", "LIST", "GET", "keys", "$/M")
+	fmt.Fprintf(os.Stdout, "%-26s%8s%8s%10s%8s%8s%8s%8s%8s\n", "", "p50 R", "p99 R", "worst p99", "PUT", "LIST", "GET", "keys", "$/M")
 	for _, load := range []scenario{
 		{name: "at once", pushCount: 300},
 		{name: "300 in 2 s", pushCount: 300, spread: 2 * time.Second},
 		{name: "300 in 2 s, in key", pushCount: 300, spread: 2 * time.Second, manifestInKey: true},
 		{name: "300 in 2 s, cold", pushCount: 300, spread: 2 * time.Second, isCold: true},
+		{name: "300 in 2 s, cold, in key", pushCount: 300, spread: 2 * time.Second, isCold: true, manifestInKey: true},
 		{name: "combiner crashes", pushCount: 300, spread: 2 * time.Second, crashAt: time.Second},
 		{name: "1% slow", pushCount: 300, spread: 2 * time.Second, slowFraction: 0.01},
 		{name: "0.2 Hz", pushCount: 300, spread: 1500 * time.Second},
@@ -226,6 +275,8 @@ func TestPrintCommitLatencies(t *testing.T) {
 		{name: "10 Hz", pushCount: 300, spread: 30 * time.Second},
 		{name: "10 Hz, in key", pushCount: 300, spread: 30 * time.Second, manifestInKey: true},
 		{name: "40 Hz", pushCount: 400, spread: 10 * time.Second},
+		{name: "40 Hz, serial listings", pushCount: 800, spread: 20 * time.Second, listingServiceTime: 25 * time.Millisecond},
+		{name: "150 Hz, serial listings", pushCount: 1500, spread: 10 * time.Second, listingServiceTime: 25 * time.Millisecond},
 		{name: "1,200 Hz, crash", pushCount: 6000, spread: 5 * time.Second, crashAt: 3 * time.Second},
 		{name: "1,200 Hz", pushCount: 6000, spread: 5 * time.Second},
 	} {
@@ -234,7 +285,7 @@ func TestPrintCommitLatencies(t *testing.T) {
 	}
 }
 
-// printRow prints the run with the median p99.
+// printRow prints the percentiles of all runs together, the worst run's p99, and the requests per push.
 func (s scenario) printRow(t *testing.T) {
 	t.Helper()
 	const runCount = 11
@@ -244,13 +295,17 @@ func (s scenario) printRow(t *testing.T) {
 		group.Go(func() { t.Run("run", func(t *testing.T) { results[index] = s.run(t) }) })
 	}
 	group.Wait()
-	slices.SortFunc(results, func(left, right *scenarioResult) int {
-		return cmp.Compare(left.getPercentile(99), right.getPercentile(99))
-	})
-	median := results[runCount/2]
-	getRate := func(kind objstore.Kind) float64 { return float64(median.counts[kind].Load()) / float64(s.pushCount) }
-	puts, lists, gets := getRate(objstore.KindPut)+getRate(objstore.KindCreate), getRate(objstore.KindList), getRate(objstore.KindGet)
-	fmt.Fprintf(os.Stdout, "%-26s%8.1f%8.1f%10.1f%8d%8.2f%8.2f%8.1f%8.1f%8.1f\n", s.name, median.getPercentile(50), median.getPercentile(99),
-		results[runCount-1].getPercentile(99), median.slotCount, puts, lists, gets,
-		float64(median.listedKeyCount.Load())/float64(s.pushCount), 5*(puts+lists)+0.4*gets)
+	var pooled scenarioResult
+	var worstP99, puts, lists, gets, listedKeys float64
+	for _, result := range results {
+		getRate := func(count *atomic.Int64) float64 { return float64(count.Load()) / float64(runCount*s.pushCount) }
+		pooled.latencies, worstP99 = append(pooled.latencies, result.latencies...), max(worstP99, result.getPercentile(99))
+		puts += getRate(result.counts[objstore.KindPut]) + getRate(result.counts[objstore.KindCreate])
+		lists += getRate(result.counts[objstore.KindList])
+		gets += getRate(result.counts[objstore.KindGet])
+		listedKeys += getRate(&result.listedKeyCount)
+	}
+	slices.Sort(pooled.latencies)
+	fmt.Fprintf(os.Stdout, "%-26s%8.2f%8.2f%10.1f%8.2f%8.2f%8.1f%8.1f%8.1f\n", s.name, pooled.getPercentile(50), pooled.getPercentile(99),
+		worstP99, puts, lists, gets, listedKeys, 5*(puts+lists)+0.4*gets)
 }

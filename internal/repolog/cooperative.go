@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/ctxtime"
-	"github.com/veltrane/packlog/internal/repostate"
 )
 
 const (
@@ -21,10 +20,16 @@ const (
 	// slotTimeout after the last one and pickupTimeout after its own upload.
 	slotTimeout   roundTrips = 3
 	pickupTimeout roundTrips = 4
-	// minFollowInterval bounds the polling rate of a follower.
-	minFollowInterval roundTrips = 0.5
+	// A follower probes every followInterval, from minPickupTime after its upload: no verdict comes sooner.
+	followInterval       roundTrips = 0.5
+	minPickupTime        roundTrips = 1
+	maxOverlappingProbes            = 4
+	// sharedUseAge is the age up to which a read suggests that other clients push too.
+	sharedUseAge roundTrips = 16
 	// initialRankLimit is above 1 because listings differ: each instance may find another one first.
 	initialRankLimit = 3
+	// firstUploadCount is the length of a listing that only has to show who goes first.
+	firstUploadCount = 32
 	// rankGrowth multiplies the number of candidates after each timeout.
 	rankGrowth = 4
 )
@@ -36,6 +41,8 @@ type cooperator struct {
 	lostRaceCount int
 	// deferral is the last listing, if it showed that another instance should go first.
 	deferral *deferral
+	// probeResults holds the outcomes of the last steps of following, oldest first.
+	probeResults []chan error
 }
 
 type deferral struct {
@@ -52,19 +59,19 @@ func (c *cooperator) runStep(ctx context.Context) error {
 	current, changed := c.log.watch()
 	isRecent := c.log.client.getAge(current.writtenAt) < contendedAge
 	switch {
-	case current.head > current.state.Slot && c.lostRaceCount == 0:
-		_, err := c.log.awaitRound(ctx, c.log.joinAnyRound())
-		return err
+	case current.head > current.state.Slot && c.lostRaceCount == 0,
+		!current.isPaced() && c.log.client.toRoundTrips(waiting.since.Sub(current.freshAt)) > 2*recentAge:
+		return c.log.readNewerSlots(ctx)
 	case c.expectsCombiner(current, waiting) && !c.hasTimedOut(current, waiting):
 		if current.isPaced() {
 			return c.followPaced(ctx, current, changed)
 		}
-		return c.follow(ctx)
+		return c.follow(ctx, waiting)
 	case c.expectsCombiner(current, waiting):
 		return c.contend(ctx, c.getTakeoverRankLimit(current))
 	case c.lostRaceCount > 0 || (isRecent && current.state.WriterID != c.log.writerID):
 		return c.contend(ctx, initialRankLimit)
-	case isRecent || c.log.countAnnouncements() > 1:
+	case isRecent || c.log.countAnnouncements() > 1 || waiting.hasPush() && c.log.client.getAge(current.readAt) < sharedUseAge:
 		return c.writeAndList(ctx, waiting)
 	default:
 		return c.writeDirectly(ctx, waiting)
@@ -99,12 +106,31 @@ func (c *cooperator) getTakeoverRankLimit(current view) int {
 	return rankGrowth
 }
 
-// follow reads the next slots once.
-func (c *cooperator) follow(ctx context.Context) error {
-	nextStepAt := time.Now().Add(c.log.client.toDuration(minFollowInterval))
-	_, err := c.log.awaitRound(ctx, c.log.joinAnyRound())
-	ctxtime.SleepUntil(ctx, nextStepAt)
-	return err
+// follow probes the next slots, and returns when the next probes are due. They
+// overlap, so that a verdict arrives soon after it is written.
+func (c *cooperator) follow(ctx context.Context, waiting backlog) error {
+	client := c.log.client
+	ctxtime.SleepUntil(ctx, waiting.since.Add(client.toDuration(minPickupTime)))
+	if len(c.probeResults) == maxOverlappingProbes {
+		if err := <-c.probeResults[0]; err != nil {
+			c.probeResults = nil
+			return err
+		}
+		c.probeResults = c.probeResults[1:]
+	}
+	current, _ := c.log.watch()
+	probeCounts := c.log.planProbes(current)
+	if len(probeCounts) == 0 {
+		return c.log.readNewerSlots(ctx)
+	}
+	result := make(chan error, 1)
+	c.probeResults = append(c.probeResults, result)
+	client.startTask(func(ctx context.Context) {
+		_, err := c.log.probeSlots(ctx, probeCounts[0], 0)
+		result <- err
+	})
+	ctxtime.Sleep(ctx, client.toDuration(followInterval))
+	return nil
 }
 
 func (c *cooperator) writeDirectly(ctx context.Context, waiting backlog) error {
@@ -116,13 +142,14 @@ func (c *cooperator) writeDirectly(ctx context.Context, waiting backlog) error {
 }
 
 // writeAndList writes directly and looks for other uploads meanwhile. Without
-// that, a Log with a steady backlog would win every slot and starve the others.
+// that, a Log with a steady backlog would win every slot and starve the others,
+// and a burst would get its combiner only after the first lost race.
 func (c *cooperator) writeAndList(ctx context.Context, waiting backlog) error {
 	combiner := newCombiner(c.log)
 	var listed []listedUpload
 	var listing errgroup.Group
 	listing.Go(func() (err error) {
-		listed, err = combiner.listUploads(ctx, c.log.newWindowQuery())
+		listed, err = c.log.listUploads(ctx, c.log.newWindowQuery())
 		return err
 	})
 	if err := errors.Join(c.writeDirectly(ctx, waiting), listing.Wait()); err != nil || c.lostRaceCount > 0 {
@@ -141,17 +168,14 @@ func (c *cooperator) writeAndList(ctx context.Context, waiting backlog) error {
 func (c *cooperator) contend(ctx context.Context, rankLimit int) error {
 	previousSlot, round := c.log.GetCachedState().Slot, c.log.joinNextRound()
 	combiner := newCombiner(c.log)
-	listed, listErr := combiner.listUploads(ctx, c.log.newWindowQuery())
+	listed, listErr := c.log.listFirstUploads(ctx, firstUploadCount+rankLimit)
 	if _, syncErr := c.log.awaitRound(ctx, round); listErr != nil || syncErr != nil {
 		return errors.Join(listErr, syncErr)
 	}
 	current, _ := c.log.watch()
 	waiting := c.log.getBacklog()
 	listed = combiner.selectCandidates(listed, current.state)
-	// The rank is -1 if collection deleted the upload. Only this Log can propose it then.
-	rank := slices.IndexFunc(listed, func(candidate listedUpload) bool {
-		return slices.ContainsFunc(waiting.proposals, func(own repostate.Proposal) bool { return own.Ticket == candidate.ticket })
-	})
+	rank := waiting.findRank(listed)
 	hasNewCombiner := current.state.Slot > previousSlot && current.hasForeignCombiner(c.log.writerID) &&
 		c.log.client.getAge(current.writtenAt) < contendedAge
 	c.deferral = nil
@@ -165,6 +189,9 @@ func (c *cooperator) contend(ctx context.Context, rankLimit int) error {
 		return c.writeDirectly(ctx, waiting)
 	default:
 		c.lostRaceCount = 0
+		if rank == len(listed) { // Without the time of an own upload, abandoned ones cannot be told apart.
+			listed = nil
+		}
 		return combiner.run(ctx, listed)
 	}
 }

@@ -47,18 +47,35 @@ func (c *combiner) pollUploads(ctx context.Context) {
 		}
 		client.startTask(func(context.Context) {
 			var listings sync.WaitGroup
+			sentAt := time.Now()
 			for _, query := range queries {
 				listings.Go(func() {
 					// After a failed listing the next one, or a takeover, finds the uploads.
-					listed, _ := c.listUploads(ctx, query)
+					listed, _ := c.log.listUploads(ctx, query)
 					c.loadManifests(ctx, c.selectCandidates(listed, c.log.GetCachedState()))
 				})
 			}
 			listings.Wait()
+			c.observeListing(sentAt)
 			<-permits
 		})
 		ctxtime.Sleep(ctx, client.toDuration(c.getListingInterval(isPacing)))
 	}
+}
+
+func (c *combiner) observeListing(sentAt time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if sentAt.After(c.listedAt) {
+		c.listedAt = sentAt
+	}
+}
+
+// getListingLag returns the age of the uploads that the combiner is sure to have listed.
+func (c *combiner) getListingLag() roundTrips {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.log.client.getAge(c.listedAt)
 }
 
 // getListingInterval updates the estimate of the arrival rate and returns the time until the next listing.
@@ -74,13 +91,30 @@ func (c *combiner) getListingInterval(isPacing bool) roundTrips {
 	return c.listingInterval
 }
 
-// listUploads returns the uploads that query selects, oldest window first.
-func (c *combiner) listUploads(ctx context.Context, query objstore.ListQuery) (listed []listedUpload, err error) {
-	var previous layout.Upload
-	for info, err := range objstore.ListAll(ctx, c.log.client.store, query) {
+// listUploads returns the uploads that query selects, oldest window first. With query.MaxKeys, it lists one page.
+func (l *Log) listUploads(ctx context.Context, query objstore.ListQuery) (listed []listedUpload, err error) {
+	for page, err := range objstore.ListPages(ctx, l.client.store, query) {
 		if err != nil {
-			return listed, fmt.Errorf("list uploads of %s: %w", c.log.name, err)
+			return listed, fmt.Errorf("list uploads of %s: %w", l.name, err)
 		}
+		if listed = appendListedUploads(listed, page.Objects); query.MaxKeys > 0 {
+			break
+		}
+	}
+	return listed, nil
+}
+
+// listFirstUploads returns one page of uploads, in which about count need a decision.
+// In a burst many instances list at once, and a store's work grows with the keys.
+func (l *Log) listFirstUploads(ctx context.Context, count int) ([]listedUpload, error) {
+	query := l.newWindowQuery()
+	query.MaxKeys = min(l.GetCachedState().CountDecidedUploads()+count, objstore.MaxPageKeys)
+	return l.listUploads(ctx, query)
+}
+
+func appendListedUploads(listed []listedUpload, objects []objstore.ObjectInfo) []listedUpload {
+	var previous layout.Upload
+	for _, info := range objects {
 		upload, ok := layout.ParseUploadKey(info.Key)
 		if ok && upload.InlineManifest == "" {
 			candidate := listedUpload{key: info.Key, upload: upload, ticket: getTicket(upload), storedAt: info.ModifiedAt}
@@ -91,7 +125,7 @@ func (c *combiner) listUploads(ctx context.Context, query objstore.ListQuery) (l
 		}
 		previous = upload
 	}
-	return listed, nil
+	return listed
 }
 
 // selectCandidates drops the uploads that are decided, expired or abandoned.

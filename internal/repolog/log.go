@@ -53,6 +53,8 @@ type view struct {
 	writtenAt time.Time
 	// slotInterval is the interval that the record of state.Slot states, if that was read.
 	slotInterval time.Duration
+	// readAt is when a caller last asked for a fresh state.
+	readAt time.Time
 }
 
 func (v *view) raiseHead(slot uint64) {
@@ -114,6 +116,12 @@ func (l *Log) observeHead(head uint64, freshAt time.Time) {
 	l.notifyLocked()
 }
 
+func (l *Log) observeRead() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.view.readAt = time.Now()
+}
+
 func (l *Log) hasRecord(slot uint64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -134,11 +142,12 @@ func (l *Log) publishRecord(record *repostate.Record) {
 // a verdict that an announcement waits for, it instead returns the last such
 // slot, which the caller must read before it tries again.
 func (l *Log) publishCheckpoint(checkpoints ...*repostate.Checkpoint) (lastRequiredSlot uint64) {
-	targetSlot := checkpoints[len(checkpoints)-1].Metadata.Slot
+	target := checkpoints[len(checkpoints)-1]
+	targetSlot := target.Metadata.Slot
 	l.mutex.Lock()
 	defer l.applyRecordsAndUnlock()
 	for _, announced := range l.announcements {
-		if ticket := announced.proposal.Ticket; max(ticket.Base, l.view.state.Slot) < targetSlot {
+		if ticket := announced.proposal.Ticket; max(ticket.Base, l.view.state.Slot) < targetSlot && !target.NeedsDecision(ticket) {
 			lastRequiredSlot = max(lastRequiredSlot, min(ticket.Expiry, targetSlot))
 		}
 	}

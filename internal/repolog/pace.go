@@ -65,7 +65,7 @@ func (v *view) countDueSlots() int { return int(time.Since(v.writtenAt) / v.slot
 func (c *cooperator) followPaced(ctx context.Context, current view, changed <-chan struct{}) error {
 	dueAt := current.writtenAt.Add(current.slotInterval)
 	if current.freshAt.After(dueAt) {
-		dueAt = current.freshAt.Add(c.log.client.toDuration(minFollowInterval))
+		dueAt = current.freshAt.Add(c.log.client.toDuration(followInterval))
 	}
 	select {
 	case <-time.After(time.Until(dueAt) + c.log.client.toDuration(probeMargin)):
@@ -75,7 +75,7 @@ func (c *cooperator) followPaced(ctx context.Context, current view, changed <-ch
 		return nil
 	}
 	if current.countDueSlots() > 1 && current.freshAt.Before(current.writtenAt) || c.log.client.getAge(current.freshAt) > maxUnconfirmedAge {
-		return c.follow(ctx)
+		return c.log.readNewerSlots(ctx)
 	}
 	_, err := c.log.probeSlots(ctx, 1, 1)
 	return err

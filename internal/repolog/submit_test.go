@@ -48,7 +48,7 @@ func TestQuietPushTakesThreeRoundTripsWithItsAdvertisement(t *testing.T) {
 		createBranches(t, log, 3, 3)
 		stats := recorder.GetStats()
 		assert.Equal(t, 3, stats.RoundTrips)
-		assert.Equal(t, map[objstore.Kind]int{objstore.KindGet: 2, objstore.KindPut: 1, objstore.KindCreate: 1}, stats.Counts)
+		assert.Equal(t, map[objstore.Kind]int{objstore.KindGet: 2, objstore.KindPut: 1, objstore.KindCreate: 1, objstore.KindList: 1}, stats.Counts)
 	})
 }
 
@@ -159,13 +159,18 @@ func TestRacersForOneRefHaveOneWinner(t *testing.T) {
 func TestAbandonedUploadIsNotCommittedMuchLater(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory := objstore.NewMemory()
-		crashing := interceptOnce(memory, objstore.KindPut, func(send func() error) error { return errors.Join(send(), errInjected) })
-		_, err := submitPush(t.Context(), openLog(t, crashing, Options{}), newBranchUpdate("crashed", object.ID{}, newID(0)))
-		require.ErrorIs(t, err, ErrOutcomeUnknown)
-		time.Sleep(2 * maxAnnouncementAge)
-		for branch := range 3 {
-			createBranches(t, openLog(t, memory, Options{}), branch, branch)
+		for index := range 10 * firstUploadCount { // A short listing then holds only these.
+			crashing := interceptOnce(memory, objstore.KindPut, func(send func() error) error { return errors.Join(send(), errInjected) })
+			_, err := submitPush(t.Context(), openLog(t, crashing, Options{}), newBranchUpdate("crashed", object.ID{}, newID(index)))
+			require.ErrorIs(t, err, ErrOutcomeUnknown)
 		}
+		time.Sleep(2 * maxAnnouncementAge)
+		var group sync.WaitGroup
+		for branch := range 5 {
+			log, _ := openRecordedLog(t, memory)
+			group.Go(func() { createBranches(t, log, branch, branch) })
+		}
+		group.Wait()
 		assert.NotContains(t, countDecisions(t, memory), "refs/heads/crashed")
 	})
 }

@@ -17,13 +17,13 @@ const (
 	minRoundInterval    roundTrips = 0.125
 	// recentAge is the age up to which a view is good enough to validate with.
 	recentAge roundTrips = 4
-	// maxBaseAge is the age up to which a head leaves an upload enough of its window. It covers a cold validation.
-	maxBaseAge roundTrips = cooperativeWindow / 2
+	// maxBaseAge is the age up to which a head may be the base of an upload, whose window grows with that age.
+	maxBaseAge roundTrips = 2 * cooperativeWindow
 	// maxProbeAge is the age past which a listing finds the head sooner than probes do.
 	maxProbeAge roundTrips = 12
 	// busyAge is the age of the newest slot up to which a new slot is expected every round trip.
 	busyAge roundTrips = 4
-	// widenedProbeCount is the number of slots to probe after every earlier probe found one.
+	// widenedProbeCount is the least number of slots to probe after every earlier probe found one.
 	widenedProbeCount = 6
 )
 
@@ -35,7 +35,14 @@ type syncRound struct {
 
 // Sync returns a state that holds every slot that was created before the call.
 func (l *Log) Sync(ctx context.Context) (*repostate.State, error) {
+	l.observeRead()
 	return l.awaitRound(ctx, l.joinNextRound())
+}
+
+// readNewerSlots is Sync without the proof that the state is fresh.
+func (l *Log) readNewerSlots(ctx context.Context) error {
+	_, err := l.awaitRound(ctx, l.joinAnyRound())
+	return err
 }
 
 func (l *Log) awaitRound(ctx context.Context, round *syncRound) (*repostate.State, error) {
@@ -69,6 +76,7 @@ func (l *Log) hasRecentState(current view) bool {
 // GetStateSince returns a state that holds every slot that was created before
 // instant. It sends no request if a request that was sent after instant found the head.
 func (l *Log) GetStateSince(ctx context.Context, instant time.Time) (*repostate.State, error) {
+	l.observeRead()
 	if current, _ := l.watch(); current.head == current.state.Slot && current.freshAt.After(instant) {
 		return current.state, nil
 	}
@@ -165,7 +173,8 @@ func (l *Log) catchUp(ctx context.Context) error {
 // planProbes returns the number of slots to probe in each attempt before a listing.
 func (l *Log) planProbes(current view) []int {
 	age, knownCount := l.client.getAge(current.freshAt), int(current.head-current.state.Slot)
-	isBusy := current.state.WriterID != l.writerID && l.client.toRoundTrips(current.freshAt.Sub(current.writtenAt)) < busyAge
+	mayGrow := current.state.WriterID != l.writerID || current.state.Combining || l.countAnnouncements() > 0
+	isBusy := mayGrow && l.client.toRoundTrips(current.freshAt.Sub(current.writtenAt)) < busyAge
 	switch {
 	case knownCount > checkpointInterval:
 		return nil
@@ -176,7 +185,7 @@ func (l *Log) planProbes(current view) []int {
 	case isBusy:
 		return []int{1 + knownCount + int(age), widenedProbeCount}
 	default:
-		return []int{1 + knownCount, widenedProbeCount}
+		return []int{1 + knownCount, max(widenedProbeCount, 2+int(age))}
 	}
 }
 

@@ -99,3 +99,9 @@ func reusePacks(packs, knownPacks []*Pack) []*Pack {
 	}
 	return reused
 }
+
+// NeedsDecision is State.NeedsDecision for the state at the checkpoint's slot.
+func (c *Checkpoint) NeedsDecision(ticket Ticket) bool {
+	state := State{Metadata: c.Metadata, decided: decidedSet{{uploads: c.Decided}}}
+	return state.NeedsDecision(ticket)
+}

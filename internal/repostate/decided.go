@@ -63,3 +63,11 @@ func (d decidedSet) listUnexpired(slot uint64) []DecidedUpload {
 	slices.SortFunc(uploads, compareUploads)
 	return uploads
 }
+
+// CountDecidedUploads returns an upper bound on the decided uploads whose window is open.
+func (s *State) CountDecidedUploads() (count int) {
+	for _, group := range s.decided {
+		count += len(group.uploads)
+	}
+	return count
+}

@@ -48,7 +48,7 @@ var mutations = []struct {
 	{"invariant 4 decided uploads are forgotten", []patch{{"repostate/record.go", " && !s.decided.contains(ticket.ID)", ""}}},
 	{"invariant 4 checkpoint omits decided uploads", []patch{{"repostate/checkpoint.go", "s.decided.listUnexpired(s.Slot)", "nil"}}},
 	{"invariant 4 expiry is ignored", []patch{{"repostate/record.go", "s.Slot < ticket.Expiry &&", ""}}},
-	{"invariant 4 checkpoint skips a verdict", []patch{{"repolog/log.go", "max(ticket.Base, l.view.state.Slot) < targetSlot", "false"}}},
+	{"invariant 4 checkpoint skips a verdict", []patch{{"repolog/log.go", "max(ticket.Base, l.view.state.Slot) < targetSlot &&", "false &&"}}},
 	{"invariant 5 read joins a probe in flight", []patch{{"repolog/sync.go",
 		"return l.awaitRound(ctx, l.joinNextRound())", "return l.awaitRound(ctx, l.joinAnyRound())"}}},
 	{"invariant 5 zero old value matches any", []patch{{"repostate/push.go",
