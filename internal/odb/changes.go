@@ -35,18 +35,62 @@ func (l *changeList) markAbsent(id object.ID) { l.isIncomplete, l.absentID = tru
 
 // computeChanges calls yield, possibly concurrently, with the index and change list of each of commits.
 func (v *view) computeChanges(ctx context.Context, commits []location, yield func(index int, changes changeList) error) error {
+	roots, err := v.readRootTrees(ctx, commits)
+	if err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxDiffGoroutines))
-	for first := 0; first < len(commits); first += commitsPerDiffGroup {
+	if len(commits) > 0 && slices.Max(commits) >= v.packs.starts[1] {
+		group.SetLimit(1) // Groups in different packs would displace each other's indexes.
+	}
+	for indexes := range slices.Chunk(rankLocations(commits), commitsPerDiffGroup) {
 		group.Go(func() error {
-			lists, err := v.compareCommits(ctx, commits[first:min(first+commitsPerDiffGroup, len(commits))])
-			for index := 0; err == nil && index < len(lists); index++ {
-				err = yield(first+index, lists[index])
+			comparer := commitComparer{view: v, lists: make([]changeList, len(indexes)), isQueued: map[queuedTree]struct{}{}}
+			for index, ranked := range indexes {
+				comparer.addCommit(index, ranked.getRank(), &roots[ranked.getIndex()])
+			}
+			err := comparer.compareLevels(ctx)
+			for index := 0; err == nil && index < len(indexes); index++ {
+				err = yield(indexes[index].getIndex(), comparer.lists[index])
 			}
 			return err
 		})
 	}
 	return group.Wait()
+}
+
+// rootTrees is a commit and its parents' trees. That of an absent parent is the zero ID.
+type rootTrees struct {
+	Commit
+	parentTrees []object.ID
+}
+
+// readRootTrees finds the parents of all commits in one pass over the lookup tables.
+func (v *view) readRootTrees(ctx context.Context, commits []location) ([]rootTrees, error) {
+	roots, order := make([]rootTrees, len(commits)), rankLocations(commits)
+	err := v.reader.RunBatch(ctx, len(order), func(access *blockcache.Access, item int) (err error) {
+		roots[order[item].getIndex()].Commit, err = v.readCommit(access, order[item].getRank())
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	var parents []object.ID
+	for index := range roots {
+		parents = append(parents, roots[index].Parents...)
+	}
+	trees := make([]object.ID, len(parents))
+	err = v.visitLocations(ctx, parents, func(access *blockcache.Access, index int, at location, _ *storedpack.Row) error {
+		parent, err := v.readCommit(access, at)
+		trees[index] = parent.Tree
+		return err
+	})
+	for index := range roots {
+		count := len(roots[index].Parents)
+		roots[index].parentTrees, trees = trees[:count], trees[count:]
+	}
+	return roots, err
 }
 
 // treeComparison is one tree of a commit and the parents' trees at the same path.
@@ -60,7 +104,9 @@ type treeComparison struct {
 type commitComparer struct {
 	view  *view
 	lists []changeList
-	next  []treeComparison
+	// ordinals has the pack of each commit.
+	ordinals []int
+	next     []treeComparison
 	// isQueued keeps a tree that occurs at many paths of one commit from being read at each.
 	isQueued map[queuedTree]struct{}
 }
@@ -70,49 +116,25 @@ type queuedTree struct {
 	tree        object.ID
 }
 
-func (v *view) compareCommits(ctx context.Context, commits []location) ([]changeList, error) {
-	comparer := commitComparer{view: v, lists: make([]changeList, len(commits)), isQueued: map[queuedTree]struct{}{}}
-	err := comparer.queueRoots(ctx, commits)
-	for err == nil && len(comparer.next) > 0 {
-		level := comparer.next
-		comparer.next = nil
-		err = comparer.compareLevel(ctx, level)
+func (c *commitComparer) addCommit(index int, at location, roots *rootTrees) {
+	ordinal, _ := c.view.packs.splitLocation(at)
+	c.ordinals = append(c.ordinals, ordinal)
+	if absent := slices.Index(roots.parentTrees, object.ID{}); absent >= 0 {
+		c.lists[index].markAbsent(roots.Parents[absent])
+	} else if !slices.Contains(roots.parentTrees, roots.Tree) {
+		c.queueTree(index, roots.Tree, roots.parentTrees)
 	}
-	return comparer.lists, err
 }
 
-func (c *commitComparer) queueRoots(ctx context.Context, locations []location) error {
-	commits := make([]Commit, len(locations))
-	err := c.view.reader.RunBatch(ctx, len(commits), func(access *blockcache.Access, index int) (err error) {
-		commits[index], err = c.view.readCommit(access, locations[index])
-		return err
-	})
-	if err != nil {
-		return err
+func (c *commitComparer) compareLevels(ctx context.Context) (err error) {
+	for err == nil && len(c.next) > 0 {
+		level := c.next
+		c.next = nil
+		err = c.view.reader.RunBatch(ctx, len(level), func(access *blockcache.Access, index int) error {
+			return c.compareTrees(access, &level[index])
+		})
 	}
-	var parents []object.ID
-	for _, commit := range commits {
-		parents = append(parents, commit.Parents...)
-	}
-	parentTrees := make([]object.ID, len(parents))
-	err = c.view.visitLocations(ctx, parents, func(access *blockcache.Access, index int, at location, _ *storedpack.Row) error {
-		parent, err := c.view.readCommit(access, at)
-		parentTrees[index] = parent.Tree
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	for index, commit := range commits {
-		trees := parentTrees[:len(commit.Parents)]
-		parentTrees = parentTrees[len(trees):]
-		if absent := slices.Index(trees, object.ID{}); absent >= 0 {
-			c.lists[index].markAbsent(commit.Parents[absent])
-		} else if !slices.Contains(trees, commit.Tree) {
-			c.queueTree(index, commit.Tree, trees)
-		}
-	}
-	return nil
+	return err
 }
 
 func (c *commitComparer) queueTree(commitIndex int, tree object.ID, parentTrees []object.ID) {
@@ -128,32 +150,15 @@ func (c *commitComparer) addChange(commitIndex int, id object.ID) {
 	c.lists[commitIndex].ids = append(c.lists[commitIndex].ids, id)
 }
 
-// compareLevel locates all trees of level before it reads any.
-func (c *commitComparer) compareLevel(ctx context.Context, level []treeComparison) error {
-	var ids []object.ID
-	starts := make([]int, len(level))
-	for index, comparison := range level {
-		starts[index], ids = len(ids), append(ids, comparison.trees...)
-	}
-	locations, err := c.view.locateAll(ctx, ids)
+func (c *commitComparer) compareTrees(access *blockcache.Access, comparison *treeComparison) error {
+	commitIndex := comparison.commitIndex
+	contents, err := c.view.readTrees(access, comparison.trees, c.ordinals[commitIndex])
 	if err != nil {
 		return err
 	}
-	return c.view.reader.RunBatch(ctx, len(level), func(access *blockcache.Access, index int) error {
-		comparison := &level[index]
-		trees := locations[starts[index]:][:len(comparison.trees)]
-		if absent := slices.Index(trees, noLocation); absent >= 0 {
-			c.lists[comparison.commitIndex].markAbsent(comparison.trees[absent])
-			return nil
-		}
-		return c.compareTrees(access, comparison.commitIndex, trees)
-	})
-}
-
-func (c *commitComparer) compareTrees(access *blockcache.Access, commitIndex int, trees []location) error {
-	contents, err := c.view.readTrees(access, trees)
-	if err != nil {
-		return err
+	if absent := slices.IndexFunc(contents, func(content []byte) bool { return content == nil }); absent >= 0 {
+		c.lists[commitIndex].markAbsent(comparison.trees[absent])
+		return nil
 	}
 	changed, err := listChangedEntries(c.view.packs.format, contents[0], contents[1:])
 	for _, entry := range changed {
@@ -166,12 +171,20 @@ func (c *commitComparer) compareTrees(access *blockcache.Access, commitIndex int
 	return err
 }
 
-// readTrees tries every tree before it returns ErrDeferred, so that they load in one round.
-func (v *view) readTrees(access *blockcache.Access, trees []location) (contents [][]byte, resultErr error) {
-	contents = make([][]byte, len(trees))
-	for index, at := range trees {
-		var err error
-		if contents[index], err = v.readTypedContent(access, at, object.TypeTree); err != nil && !errors.Is(err, blockcache.ErrDeferred) {
+// readTrees returns nil for an absent tree. It searches the pack at ordinal first: a push holds
+// its trees and, as thin bases, the previous ones. It tries every tree before it returns ErrDeferred.
+func (v *view) readTrees(access *blockcache.Access, ids []object.ID, ordinal int) (contents [][]byte, resultErr error) {
+	var row storedpack.Row
+	contents = make([][]byte, len(ids))
+	for index := range ids {
+		at, err := v.locateInPack(access, ordinal, &ids[index], &row)
+		if err == nil && at == noLocation {
+			at, err = v.locate(access, &ids[index], &row)
+		}
+		if err == nil && at != noLocation {
+			contents[index], err = v.readTypedContent(access, at, object.TypeTree)
+		}
+		if err != nil && !errors.Is(err, blockcache.ErrDeferred) {
 			return nil, err
 		}
 		resultErr = cmp.Or(resultErr, err)

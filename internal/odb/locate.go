@@ -17,13 +17,17 @@ type packSearch func(access *blockcache.Access, ordinal int) (location, error)
 // locate returns the lowest location of id and sets row to its row, or returns noLocation.
 func (v *view) locate(access *blockcache.Access, id *object.ID, row *storedpack.Row) (location, error) {
 	return v.searchPacks(access, storedpack.GetKey(id), func(access *blockcache.Access, ordinal int) (location, error) {
-		stored, err := v.openPack(ordinal)
-		if err != nil {
-			return noLocation, err
-		}
-		position, isFound, err := stored.FindObject(access, id, row)
-		return v.packs.joinLocation(ordinal, position, isFound), err
+		return v.locateInPack(access, ordinal, id, row)
 	})
+}
+
+func (v *view) locateInPack(access *blockcache.Access, ordinal int, id *object.ID, row *storedpack.Row) (location, error) {
+	stored, err := v.openPack(ordinal)
+	if err != nil {
+		return noLocation, err
+	}
+	position, isFound, err := stored.FindObject(access, id, row)
+	return v.packs.joinLocation(ordinal, position, isFound), err
 }
 
 // locateKey returns the lowest location of an ID that starts with key, or noLocation. It reads no row.

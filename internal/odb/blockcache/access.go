@@ -5,12 +5,6 @@ import (
 	"errors"
 )
 
-const (
-	// maxDeferrals is the number of rounds after which an item of a batch waits
-	// for its blocks by itself. That guarantees progress under any eviction.
-	maxDeferrals = 12
-)
-
 // ErrDeferred reports, inside Reader.RunBatch, that a read needs blocks which
 // are not in memory yet.
 var ErrDeferred = errors.New("read deferred until its blocks are loaded")
@@ -144,42 +138,4 @@ func (a *Access) visitBlocks(span Span, visit func(part []byte)) error {
 		visit(block[max(span.Offset-start, 0):min(span.GetEnd()-start, int64(len(block)))])
 	}
 	return nil
-}
-
-// RunBatch calls visit for each index below count, until it succeeds. A visit
-// that needs absent blocks returns ErrDeferred, and is repeated after the
-// blocks that the whole batch missed have been loaded in parallel. So a batch
-// costs as many round trips as its slowest item, and visit must have no effect
-// before its last read.
-func (r *Reader) RunBatch(ctx context.Context, count int, visit func(access *Access, index int) error) error {
-	type item struct{ index, deferralCount int }
-	access := r.NewAccess(ctx)
-	maxMissCount := int(r.GetRoundBytes() / BlockSize)
-	var deferred, retried []item
-	attempt := func(current item) error {
-		access.isDeferring = current.deferralCount < maxDeferrals
-		err := visit(access, current.index)
-		if err != nil && errors.Is(err, ErrDeferred) {
-			deferred = append(deferred, item{current.index, current.deferralCount + 1})
-			return nil
-		}
-		return err
-	}
-	for next := 0; next < count || len(deferred) > 0; {
-		retried, deferred = deferred, retried[:0]
-		for _, current := range retried {
-			if err := attempt(current); err != nil {
-				return err
-			}
-		}
-		for ; next < count && len(access.misses) < maxMissCount; next++ {
-			if err := attempt(item{index: next}); err != nil {
-				return err
-			}
-		}
-		if err := access.loadMisses(); err != nil {
-			return err
-		}
-	}
-	return context.Cause(ctx)
 }
