@@ -29,6 +29,22 @@ the saturated instance spends 4-9% more CPU. The default is four fetches per cor
 fetch keeps its admission while it waits for the store. A cached plan of at most 16 MiB needs no admission, so
 depth-1 clones do not queue behind full ones.
 
+## Two cores
+
+`burst-clones --seed 1 --instances 1 --pushes 100 --spread 8s --burst-delay 1s`, the instance with `GOMAXPROCS=2`, one run each:
+
+| Clones in 10 s | Server CPU, s | Push p50, ms | Push p99 | Depth-1 p99 | Full p99 |
+|---:|---:|---:|---:|---:|---:|
+| 10 | 1.1 | 248 | 336 | 272 | 342 |
+| 2,000 | 12.2 | 258 | 386 | 374 | 425 |
+| 4,000 | 18.2 | 293 | 415 | 477 | 1,182 |
+
+With both cores 90% busy a push loses 79 ms at p99, and the delay goes to the full clones. A push never waits for a connection:
+the store's client has no limit on them, and a read that someone waits for bypasses the queue of bulk loads.
+
+A yield wakes an idle thread, so a response now yields only while as many are in progress as there are cores. Server CPU per depth-1
+clone of 5 MB, one client, 300 requests per run: 6.03, 5.40, 6.39 ms before and 5.12, 5.32, 5.77 after. The table above has this rule.
+
 ## What failed
 
 Admission is released after a bounded time of writing, or a slow client would block the queue. Lowering that time

@@ -37,8 +37,10 @@ I expected more from the last change, because parsing the advertisement was a qu
 profile with 2,050 refs. It saves nothing for a branch's first push, which must read to the end to learn that the branch
 is absent.
 
-Not built: comparing a pack with an earlier verified one instead of hashing it. Only depth-1 packs repeat during a burst,
-so it would save 3 of the machine's 320 CPU seconds.
+SHA-1 was then a third of the generator's time in the main job, and most packs repeat. The client now remembers the SHA-1 state that
+follows each state and segment of 128 KiB, and recognizes a segment by its XXH64. Every byte is still read and every trailer compared;
+damage goes unnoticed only if it keeps the 64-bit digest. Generator CPU in `burst-clones`, seeds 1 to 3, alternating: 18.8, 19.3, 18.9 s
+before and 13.9, 13.5, 12.4 after. An earlier estimate of 3 s had assumed that only depth-1 packs repeat.
 
 ## Checking without distorting the timing
 
