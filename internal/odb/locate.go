@@ -94,6 +94,16 @@ func rankLocations(locations []location) []rankedIndex {
 	return order
 }
 
+// rankKeys returns the indexes of ids in key order.
+func rankKeys(ids []object.ID) []rankedIndex {
+	order := make([]rankedIndex, len(ids))
+	for index := range ids {
+		order[index] = newRankedIndex(storedpack.GetKey(&ids[index]), index)
+	}
+	slices.Sort(order)
+	return order
+}
+
 // visitLocations calls visit, as an item of a batch, with the lowest location and
 // the row of each of ids that is present. It searches the lookup tables in key
 // order and then reads the rows in location order. So it loads each block once,
@@ -116,11 +126,7 @@ func (v *view) visitLocations(ctx context.Context, ids []object.ID, visit func(a
 
 // findCandidates returns the sorted results of locateKey for ids, with their indexes.
 func (v *view) findCandidates(ctx context.Context, ids []object.ID) ([]rankedIndex, error) {
-	items := make([]rankedIndex, len(ids))
-	for index := range ids {
-		items[index] = newRankedIndex(storedpack.GetKey(&ids[index]), index)
-	}
-	slices.Sort(items)
+	items := rankKeys(ids)
 	err := v.reader.RunBatch(ctx, len(items), func(access *blockcache.Access, item int) error {
 		at, err := v.locateKey(access, items[item].getRank())
 		if err == nil {

@@ -92,10 +92,7 @@ func checkFetch(f *fixture, snapshot *odb.Snapshot) {
 	areMembers, err := set.ContainsEach(f.ctx, f.commits)
 	require.NoError(f.t, err)
 	for index, id := range f.commits {
-		isMember, err := set.Contains(f.ctx, id)
-		require.NoError(f.t, err)
-		require.Equal(f.t, slices.Contains(expected, id), isMember)
-		require.Equal(f.t, isMember, areMembers[index])
+		require.Equal(f.t, slices.Contains(expected, id), areMembers[index])
 	}
 
 	options := odb.PackOptions{OffsetDeltas: f.random.IntN(2) == 0}

@@ -17,7 +17,7 @@ var errIndexMismatch = errors.New("the entry contradicts the index")
 func (s *Snapshot) ReadObject(ctx context.Context, id object.ID) (objectType object.Type, content []byte, err error) {
 	err = s.runOne(ctx, func(v *view, access *blockcache.Access) error {
 		var row storedpack.Row
-		at, err := v.requireLocation(access, id, &row)
+		at, err := v.locatePrefetched(access, id, &row)
 		if err != nil {
 			return err
 		}
@@ -32,13 +32,25 @@ func (s *Snapshot) ReadObject(ctx context.Context, id object.ID) (objectType obj
 // that reading them next waits for nothing. It skips absent and huge objects.
 func (s *Snapshot) Prefetch(ctx context.Context, ids []object.ID) error {
 	return s.retry(ctx, func(v *view) error {
-		return v.visitLocations(ctx, ids, func(access *blockcache.Access, _ int, at location, row *storedpack.Row) (err error) {
-			if row.Length <= maxBufferedEntryBytes {
+		locations := make(map[object.ID]location, len(ids))
+		defer v.prefetched.Store(&locations)
+		return v.visitLocations(ctx, ids, func(access *blockcache.Access, index int, at location, row *storedpack.Row) (err error) {
+			if locations[ids[index]] = at; row.Length <= maxBufferedEntryBytes {
 				_, err = v.loadChain(access, at)
 			}
 			return err
 		})
 	})
+}
+
+// locatePrefetched is requireLocation. It searches no lookup table for an ID of the last Prefetch.
+func (v *view) locatePrefetched(access *blockcache.Access, id object.ID, row *storedpack.Row) (location, error) {
+	if locations := v.prefetched.Load(); locations != nil {
+		if at, isFound := (*locations)[id]; isFound {
+			return at, v.readRow(access, at, row)
+		}
+	}
+	return v.requireLocation(access, id, row)
 }
 
 // PrefetchTrees is Snapshot.Prefetch for the trees among the members. It needs no lookup.

@@ -3,6 +3,7 @@ package odb
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -45,31 +46,26 @@ func (s *ObjectSet) Add(ctx context.Context, ids ...object.ID) error {
 	return cmp.Or(s.err, err)
 }
 
-// Contains reports whether id is a member. It reads only the members' rows, and
-// only the lookup tables of their packs.
-func (s *ObjectSet) Contains(ctx context.Context, id object.ID) (bool, error) {
-	isMember, err := s.findMember(s.view.reader.NewAccess(ctx), id)
-	return isMember, cmp.Or(s.err, err)
-}
-
-// ContainsEach is Contains for a batch, in the round trips of one ID.
+// ContainsEach reports which of ids are members, in the round trips of one ID. It
+// reads only the members' rows, and only the lookup tables of their packs.
 func (s *ObjectSet) ContainsEach(ctx context.Context, ids []object.ID) ([]bool, error) {
-	isMember := make([]bool, len(ids))
-	return isMember, cmp.Or(s.err, s.view.reader.RunBatch(ctx, len(ids), func(access *blockcache.Access, index int) (err error) {
+	isMember, order := make([]bool, len(ids)), rankKeys(ids)
+	return isMember, cmp.Or(s.err, s.view.reader.RunBatch(ctx, len(ids), func(access *blockcache.Access, item int) (err error) {
+		index := order[item].getIndex()
 		isMember[index], err = s.findMember(access, ids[index])
 		return err
 	}))
 }
 
-func (s *ObjectSet) findMember(access *blockcache.Access, id object.ID) (isMember bool, err error) {
+func (s *ObjectSet) findMember(access *blockcache.Access, id object.ID) (isMember bool, resultErr error) {
 	var row storedpack.Row
 	starts := s.view.packs.starts
 	s.view.packs.visitCandidates(storedpack.GetKey(&id), func(ordinal int, _ bool) bool {
 		if !s.members.IntersectsWithInterval(uint64(starts[ordinal]), uint64(starts[ordinal+1])) {
 			return true
 		}
-		var stored *storedpack.Pack
-		if stored, err = s.view.openPack(ordinal); err == nil {
+		stored, err := s.view.openPack(ordinal)
+		if err == nil {
 			end := min(s.members.Maximum()+1, starts[ordinal+1]) - starts[ordinal]
 			_, isMember, err = stored.FindPosition(access, storedpack.GetKey(&id), end, func(position uint32) (bool, error) {
 				if !s.members.Contains(starts[ordinal] + position) {
@@ -78,9 +74,14 @@ func (s *ObjectSet) findMember(access *blockcache.Access, id object.ID) (isMembe
 				return stored.HasIDAt(access, position, &id, &row)
 			})
 		}
-		return !isMember && err == nil
+		// The later tables load in the same round.
+		resultErr = cmp.Or(resultErr, err)
+		return !isMember && (err == nil || errors.Is(err, blockcache.ErrDeferred))
 	})
-	return isMember, err
+	if isMember {
+		return true, nil
+	}
+	return false, resultErr
 }
 
 // Subtract removes the members of other, which may be nil.

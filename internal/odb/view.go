@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/odb/blockcache"
 	"github.com/veltrane/packlog/internal/odb/memcache"
 	"github.com/veltrane/packlog/internal/odb/storedpack"
@@ -20,6 +21,8 @@ type view struct {
 	// derived is nil if computed results must not be shared.
 	derived  *memcache.Cache[derivedKey, any]
 	contents contentCache
+	// prefetched has the locations that the last Prefetch found. The map is immutable.
+	prefetched atomic.Pointer[map[object.ID]location]
 	// scope is the widest one that has been read ahead.
 	scope atomic.Int32
 	// smallPackRoundCount counts the sequential loads of packs that have a filter.

@@ -17,6 +17,9 @@ const maxDeltaBaseCommits = 256
 // maxPrefetchedObjects is the largest selection whose trees findDeltaHints loads at once.
 const maxPrefetchedObjects = 16 << 10
 
+// maxPendingChanges bounds the changes that are tested against the selection in one batch.
+const maxPendingChanges = 16 << 10
+
 // maxFallbackCommits limits the client's commits in which findThinDeltaHints looks up a path, as git's pack.window.
 const maxFallbackCommits = 10
 
@@ -67,6 +70,10 @@ func (w *Walker) addFallbackVersions(ctx context.Context, hints odb.DeltaHints, 
 type hintCollector struct {
 	odb.DeltaHints
 	selected *odb.ObjectSet
+	// pending holds the changes that have not been tested against selected.
+	pending []Change
+	// directories holds the changed trees to compare next.
+	directories []Change
 }
 
 // findDeltaHints compares the tree of each commit with its member of baseTrees,
@@ -83,17 +90,17 @@ func (w *Walker) findDeltaHints(ctx context.Context, history *missingHistory, ba
 			return odb.DeltaHints{}, err
 		}
 	}
-	var roots []Change
-	for _, root := range pairs {
-		isNew, err := collector.addChange(ctx, root)
-		if err != nil {
-			return odb.DeltaHints{}, err
-		}
-		if isNew {
-			roots = append(roots, root)
+	collector.pending = pairs
+	err := collector.addPendingChanges(ctx)
+	for err == nil && len(collector.directories) > 0 {
+		level := collector.directories
+		collector.directories = nil
+		err = w.walkChanges(ctx, level, func(change Change) (bool, error) { return false, collector.queueChange(ctx, change) })
+		if err == nil {
+			err = collector.addPendingChanges(ctx)
 		}
 	}
-	return collector.DeltaHints, w.walkChanges(ctx, roots, func(change Change) (bool, error) { return collector.addChange(ctx, change) })
+	return collector.DeltaHints, err
 }
 
 // listTreePairs returns the base tree and the tree of the commits that findDeltaHints compares.
@@ -107,16 +114,37 @@ func (h *missingHistory) listTreePairs(baseTrees map[object.ID]object.ID) (pairs
 	return pairs
 }
 
-// addChange reports whether the new side of change is selected and has got a new hint.
-func (c *hintCollector) addChange(ctx context.Context, change Change) (bool, error) {
+func (c *hintCollector) queueChange(ctx context.Context, change Change) error {
+	if change.NewID.IsZero() || change.NewMode.GetType() == object.TypeCommit || len(change.Path) > maxPathLength {
+		return nil
+	}
+	if c.pending = append(c.pending, change); len(c.pending) < maxPendingChanges {
+		return nil
+	}
+	return c.addPendingChanges(ctx)
+}
+
+func (c *hintCollector) addPendingChanges(ctx context.Context) error {
+	ids := make([]object.ID, len(c.pending))
+	for index, change := range c.pending {
+		ids[index] = change.NewID
+	}
+	isSelected, err := c.selected.ContainsEach(ctx, ids)
+	if err != nil {
+		return err
+	}
+	for index, change := range c.pending {
+		if isSelected[index] && c.addChange(change) && change.isTree() {
+			c.directories = append(c.directories, change)
+		}
+	}
+	c.pending = c.pending[:0]
+	return nil
+}
+
+// addChange reports whether the new side of change, which is selected, has got a new hint.
+func (c *hintCollector) addChange(change Change) bool {
 	entryType := change.NewMode.GetType()
-	if change.NewID.IsZero() || entryType == object.TypeCommit || len(change.Path) > maxPathLength {
-		return false, nil
-	}
-	isSelected, err := c.selected.Contains(ctx, change.NewID)
-	if !isSelected {
-		return false, err
-	}
 	oldID := change.OldID
 	if entryType != change.OldMode.GetType() {
 		oldID = object.ID{}
@@ -126,10 +154,10 @@ func (c *hintCollector) addChange(ctx context.Context, change Change) (bool, err
 	}
 	// A copy of an object may be visited first, at a path that has no earlier version.
 	if version, isVisited := c.ClientVersions[change.NewID]; isVisited && (oldID.IsZero() || !version.IsZero()) {
-		return false, err
+		return false
 	}
 	c.Paths[change.NewID], c.ClientVersions[change.NewID] = change.Path, oldID
-	return true, err
+	return true
 }
 
 // findParentTrees maps each missing commit to the tree of its first parent, if that is missing too.
