@@ -123,10 +123,14 @@ func (c *cooperator) follow(ctx context.Context, waiting backlog) error {
 	if len(probeCounts) == 0 {
 		return c.log.readNewerSlots(ctx)
 	}
+	probeCount := probeCounts[0]
+	if len(c.probeResults) > 0 { // The earlier probes cover the older slots.
+		probeCount = min(probeCount, 2)
+	}
 	result := make(chan error, 1)
 	c.probeResults = append(c.probeResults, result)
 	client.startTask(func(ctx context.Context) {
-		_, err := c.log.probeSlots(ctx, probeCounts[0], 0)
+		_, err := c.log.probeSlots(ctx, probeCount, 0)
 		result <- err
 	})
 	ctxtime.Sleep(ctx, client.toDuration(followInterval))
