@@ -22,6 +22,8 @@ var (
 	ErrTransient = errors.New("transient store error")
 	// ErrCongested is an ErrTransient from a store that is slow but reachable.
 	ErrCongested = fmt.Errorf("%w on a congested link", ErrTransient)
+	// ErrThrottled is an ErrTransient from a store that limits the request rate.
+	ErrThrottled = fmt.Errorf("%w above the request rate limit", ErrTransient)
 	// ErrUnavailable reports that a Retrier has stopped repeating a request.
 	ErrUnavailable = errors.New("object store unavailable")
 )

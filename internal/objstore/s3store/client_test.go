@@ -53,11 +53,11 @@ func TestErrorClasses(t *testing.T) {
 		{403, "SignatureDoesNotMatch", nil, nil},
 		{412, "PreconditionFailed", objstore.ErrExists, objstore.ErrExists},
 		{409, "ConditionalRequestConflict", objstore.ErrTransient, objstore.ErrTransient},
-		{429, "", objstore.ErrTransient, objstore.ErrTransient},
+		{429, "", objstore.ErrThrottled, objstore.ErrThrottled},
 		{400, "ExpiredToken", objstore.ErrTransient, objstore.ErrTransient},
 		{400, "TokenRefreshRequired", objstore.ErrTransient, objstore.ErrTransient},
 		{400, "KMS.ThrottlingException", objstore.ErrTransient, objstore.ErrTransient},
-		{503, "SlowDown", objstore.ErrTransient, objstore.ErrTransient},
+		{503, "SlowDown", objstore.ErrThrottled, objstore.ErrThrottled},
 		{501, "NotImplemented", nil, nil},
 	} {
 		store := newTestClient(t, func(response http.ResponseWriter, _ *http.Request) { writeError(response, test.status, test.code) })

@@ -67,6 +67,8 @@ func (c *client) classifyResponse(method string, result response) error {
 	case err.code == "RequestTimeTooSkewed" && result.header.Get("Date") != "":
 		// This answer has corrected the clock.
 		err.class = objstore.ErrTransient
+	case err.code == "SlowDown" || err.status == http.StatusTooManyRequests:
+		err.class = objstore.ErrThrottled
 	case isTransient(method, err):
 		err.class = objstore.ErrTransient
 	}
@@ -75,13 +77,13 @@ func (c *client) classifyResponse(method string, result response) error {
 
 func isTransient(method string, err *responseError) bool {
 	switch err.status {
-	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests:
+	case http.StatusRequestTimeout, http.StatusConflict:
 		return true
 	case http.StatusNotImplemented:
 		return false
 	}
 	switch err.code {
-	case "InternalError", "ServiceUnavailable", "OperationAborted", "SlowDown": // These also arrive inside a 200 response.
+	case "InternalError", "ServiceUnavailable", "OperationAborted": // These also arrive inside a 200 response.
 		return true
 	case "RequestTimeout", "IncompleteBody", "XAmzContentSHA256Mismatch", "ThrottlingException", "KMS.ThrottlingException":
 		return true

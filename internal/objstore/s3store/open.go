@@ -51,7 +51,7 @@ func Open(ctx context.Context, options Options) (objstore.Store, error) {
 	if !options.DisableHedging {
 		store = objstore.WithHedging(store)
 	}
-	return client.retrier.Wrap(store), nil
+	return client.retrier.Wrap(objstore.WithThrottleDelay(store)), nil
 }
 
 func newClient(ctx context.Context, options Options) (*client, error) {
