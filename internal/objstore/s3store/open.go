@@ -1,5 +1,5 @@
 // Package s3store implements objstore.Store on the S3 API. It uses the AWS SDK
-// for credentials and net/http for requests; see
+// for credentials and signatures and net/http for requests; see
 // journal/s3-client.md.
 package s3store
 
@@ -9,6 +9,7 @@ import (
 	"fmt"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/config"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -78,7 +79,7 @@ func newClient(ctx context.Context, options Options) (*client, error) {
 		region:       region,
 		userAgent:    []string{userAgent},
 		credentials:  awsConfig.Credentials,
-		signer:       signer{region: region},
+		signer:       v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }),
 		transport:    newTransport(awsConfig, bucketURL),
 		stallTimeout: defaultStallTimeout,
 		clock:        cmp.Or(options.Clock, new(objstore.Clock)),

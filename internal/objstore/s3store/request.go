@@ -10,10 +10,10 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/smithy-go/encoding/httpbinding"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -33,7 +33,7 @@ type client struct {
 	region       string
 	userAgent    []string
 	credentials  aws.CredentialsProvider
-	signer       signer
+	signer       *v4.Signer
 	transport    http.RoundTripper
 	stallTimeout time.Duration
 	clock        *objstore.Clock
@@ -128,7 +128,7 @@ func (c *client) buildSignedRequest(ctx context.Context, r request) (*http.Reque
 		target.Path = "/"
 	}
 	target.RawPath = httpbinding.EscapePath(target.Path, false)
-	target.RawQuery = strings.ReplaceAll(r.query.Encode(), "+", "%20")
+	target.RawQuery = r.query.Encode()
 	header := r.header.Clone()
 	if header == nil {
 		header = make(http.Header)
@@ -142,9 +142,9 @@ func (c *client) buildSignedRequest(ctx context.Context, r request) (*http.Reque
 	if err != nil {
 		return nil, fmt.Errorf("get AWS credentials: %w", err)
 	}
-	c.signer.signRequest(httpRequest, bodyHash, credentials, c.clock.ReadTime())
+	header["X-Amz-Content-Sha256"] = []string{bodyHash}
 	header["User-Agent"] = c.userAgent
-	return httpRequest, nil
+	return httpRequest, c.signer.SignHTTP(ctx, credentials, httpRequest, bodyHash, "s3", c.region, c.clock.ReadTime())
 }
 
 // attachBody returns the SHA-256 of body, which the store verifies: a slot that
