@@ -64,7 +64,6 @@ linters:
           list-mode: lax
           files:
             - "**/internal/admission/**"
-            - "**/internal/connpool/**"
             - "**/internal/ctxtime/**"
             - "**/internal/exitcode/**"
             - "**/internal/heaptuner/**"
@@ -72,8 +71,6 @@ linters:
             - "**/internal/httprelay/**"
             - "**/internal/textfile/**"
             - "!$test"
-          allow:
-            - github.com/veltrane/packlog/internal/connpool
           deny:
             - { pkg: github.com/veltrane/packlog/internal/, desc: higher layer }
         # Git formats know nothing of storage.
@@ -93,7 +90,6 @@ linters:
             - "**/internal/objstore/**"
             - "!$test"
           allow:
-            - github.com/veltrane/packlog/internal/connpool
             - github.com/veltrane/packlog/internal/ctxtime
             - github.com/veltrane/packlog/internal/objstore
           deny:
