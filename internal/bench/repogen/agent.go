@@ -131,7 +131,9 @@ func (a *Agent) editFiles(root *node) []fileChange {
 	for i, index := range a.source.Perm(len(a.workingSet))[:len(changes)] {
 		changes[i].path = a.workingSet[index]
 		if file := root.findFile(changes[i].path); file != nil {
-			changes[i].content = a.source.editText(file.content, agentEditSize)
+			// An edit inserts more than it deletes, so a long run would quadruple the files.
+			edited := a.source.editText(file.content, agentEditSize)
+			changes[i].content = edited[:min(len(edited), max(len(file.content), agentFileSize))]
 		} else {
 			changes[i].content = a.source.generateText(agentFileSize)
 		}
