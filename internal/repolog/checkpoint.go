@@ -104,20 +104,20 @@ func (l *Log) logCheckpointError(ctx context.Context, state *repostate.State, er
 // writeCheckpoint stores state, then deletes the older checkpoints except the
 // newest keptCount, those for a restore, and the bases. A crash leaves extra
 // checkpoints, and a race at worst a delta without its base, which readers skip.
-// A full checkpoint also becomes the latest one, and so does state if isSettled.
+// A new checkpoint also becomes the latest one if it is full or isSettled.
 func (l *Log) writeCheckpoint(ctx context.Context, state *repostate.State, keptCount int, isSettled bool) error {
 	listing, err := l.listLog(ctx)
 	if err != nil {
 		return err
 	}
-	names, isLatest := listing.checkpoints, isSettled
+	names, isLatest := listing.checkpoints, isSettled && !listing.hasLatest
 	if usable := listing.chooseCheckpoints(0, listing.head); len(usable) == 0 || usable[len(usable)-1].Slot < state.Slot {
 		checkpoint := newCheckpoint(state, names)
 		name := layout.Checkpoint{Slot: state.Slot, BaseSlot: checkpoint.BaseSlot}
 		if err := l.client.store.Put(ctx, name.GetKey(l.name), objstore.NewBody(checkpoint.Encode())); err != nil {
 			return fmt.Errorf("write checkpoint %d of %s: %w", state.Slot, l.name, err)
 		}
-		names, isLatest = append([]layout.Checkpoint{name}, names...), isLatest || name.BaseSlot == 0
+		names, isLatest = append([]layout.Checkpoint{name}, names...), isSettled || name.BaseSlot == 0
 	}
 	if obsoleteKeys := l.listObsoleteCheckpoints(names, state.Slot, keptCount, listing.chooseRestoreCheckpoints(state)); len(obsoleteKeys) > 0 {
 		if err := l.client.store.Delete(ctx, obsoleteKeys...); err != nil {
