@@ -55,10 +55,9 @@ type CacheStats = blockcache.Stats
 // Cache holds the pack data of all repositories of one process. Its entries are
 // keyed by pack, and only a state that lists a pack can reach them.
 type Cache struct {
-	options    CacheOptions
-	blocks     *blockcache.Cache
-	derived    *memcache.Cache[derivedKey, any]
-	writeAhead writeAheadBudget
+	options CacheOptions
+	blocks  *blockcache.Cache
+	derived *memcache.Cache[derivedKey, any]
 	// encodePermits limits the goroutines that compute new pack entries, for all
 	// responses together, so that a push waits behind few of them.
 	encodePermits chan struct{}
@@ -75,7 +74,6 @@ func NewCache(store objstore.Store, options CacheOptions) (*Cache, error) {
 	derivedBytes := options.MemoryBytes / derivedShare
 	return &Cache{
 		options: options, encodePermits: make(chan struct{}, runtime.GOMAXPROCS(0)),
-		writeAhead: writeAheadBudget{totalBytes: options.MemoryBytes / writeAheadShare},
 		blocks: blockcache.New(store, blockcache.Options{
 			MemoryBytes: options.MemoryBytes - derivedBytes, IdleTimeout: options.IdleTimeout,
 			DiskBytes: options.DiskBytes, DiskDirectory: options.Directory,

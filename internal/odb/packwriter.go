@@ -15,6 +15,8 @@ const (
 	// windowBytes and maxWindowSteps limit the steps that are read before any of them is written.
 	windowBytes    = 4 << 20
 	maxWindowSteps = 4096
+	// writeAheadBytes is how much of the following steps loads while a window is written.
+	writeAheadBytes = 16 << 20
 	// maxBufferedEntryBytes is the largest entry that is held in memory to be copied.
 	maxBufferedEntryBytes = 8 << 20
 )
@@ -58,13 +60,11 @@ func (w *packWriter) writeSteps(ctx context.Context, onWindowEnd func()) error {
 	defer w.queue.running.Wait()
 	defer cancel()
 	w.queue.startGroups(ctx)
-	budget := &w.plan.cache.writeAhead
-	defer budget.addWriter(w.plan.byteCount)()
 	steps := w.plan.steps
 	w.offsets = make([]int64, 0, len(steps))
 	for first := 0; first < len(steps); first = len(w.offsets) {
 		w.releaseWrittenBytes(first)
-		w.startLoads(ctx, w.findWindowEnd(first, budget.getBytesPerWriter(), 4*maxWindowSteps))
+		w.startLoads(ctx, w.findWindowEnd(first, writeAheadBytes, 4*maxWindowSteps))
 		var err error
 		if isHugeStep(&steps[first]) {
 			err = w.writeHugeEntry(ctx, &steps[first])
