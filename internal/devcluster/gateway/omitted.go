@@ -1,4 +1,4 @@
-// The tag nogateway nearly halves the executable, and takes 9 MiB off an idle
+// The tag nogateway takes a quarter off the executable, and 5 MiB off an idle
 // instance. It is off because "packlog dev" needs the gateway. Set it for
 // production images. See journal/server-runtime.md.
 
