@@ -3,7 +3,7 @@
 ## Problem
 
 With a random instance per request, nearly every request meets an instance that is cold or behind. Sync is then on the
-critical path twice per push, and its floor is 2 round trips: find the head, then read.
+critical path twice per push. With numbered keys alone its floor is 2 round trips: find the head, then read.
 
 ## Decisions
 
@@ -17,6 +17,32 @@ critical path twice per push, and its floor is 2 round trips: find the head, the
 
 Pinned by tests: a cold sync after 15 and after 1,007 slots takes 2 round trips and at most 10 requests; 32 pushes to a
 repository of 50,000 refs write less than 64 KiB, checkpoints included.
+
+## A checkpoint under a fixed key
+
+The slowest pushes of the main job all began on cold instances in its first 400 ms. Each paid the two rounds twice, for the
+advertisement and for the push, before it could request a byte of the pack. 95% of repositories are idle, so nearly every
+first request pays them too. The second round exists only because the reader does not know the checkpoint's name.
+
+| Option | Outcome |
+|---|---|
+| Guess keys beside the listing | Works only for slot 1, which can be megabytes. Not built. |
+| Rewrite a fixed key after every slot | $5 more per million quiet pushes, which breaks their budget. Under contention it is always a slot behind. Not built. |
+| Keep only the fixed key when a repository settles | A paused writer could overwrite it with an old state, and the next reader would replay the whole log. Not built. |
+| **A copy under a fixed key, written when it matters** | With each full checkpoint, on settling, and when the largest pack is replaced or first appears. |
+
+The copy is only a starting point: the listing still names the head, and a copy beyond that head is ignored. The reader waits for it
+only if the listing shows that it exists. A push validates against it at once, so the pack reads overlap the tail's.
+
+| Exact counts from the tests | Before | After |
+|---|---:|---:|
+| Round trips of a cold sync: new, just repacked or settled | 2 | 1 |
+| The same with later slots | 2 | 2, and the first state after 1 |
+| PUT and LIST requests to settle a repository, to prune one | 13, 18 | 15, 22 |
+
+[change-gains.md](change-gains.md) has the timed runs. Two first attempts were wrong. "Write it when the oldest live pack changes" assumed
+that a repack's output takes its inputs' position, but it is appended. "When the largest pack changes" fired on every second push to a
+tiny repository. A trace on separate machines then showed that each sweep visit rewrote the copy of an unchanged repository.
 
 ## Faults found
 

@@ -45,9 +45,8 @@ period, at one listing per round trip. The price is at 2 pushes a second, where 
 
 ## What failed
 
-- **Overlapping follower probes**, a new one every 1/2 R without waiting for the last: p99 10.3 to 9.8 R, for 33 GETs
-  per push instead of 21. On one machine each store request costs 0.8 ms of CPU in all, and on S3 it counts against the
-  prefix's read quota. Not kept.
+- **Overlapping follower probes** at first cost 33 GETs per push instead of 21, for 0.5 R, because each was a whole sync round.
+  They came back in a cheaper form: see below.
 - **"Do not combine if alone" at first made the worst run 15.9 R** at 10 pushes a second. The others deferred to the
   first in the listing, which then wrote directly and left. Now the next three ranks list again when a direct slot appears.
 - **An instance with a steady backlog starved the rest.** At 1,200 pushes a second, one run in ten began with the same
@@ -73,8 +72,68 @@ The guess was the election, and for the median it was wrong. A cold sync and a c
 slowest pushes found their head "too old" and synced again. The election explains only the worst runs: with one rank, each
 instance can defer to a later upload whose hash sorts first.
 
+## The last round trip and a half
+
+The table now pools the pushes of 11 to 31 runs, and its p99 repeats within about 0.2 R. Its cold row has 200 clones a second beside
+the pushes, and one round of three pack reads per instance. Each row includes those above it.
+
+| Change | 300 in 2 s, p99 | Cold, p99 | 10/s, p99 | GETs per push at 10/s |
+|---|---:|---:|---:|---:|
+| Before, with the [latest checkpoint](checkpoints.md) | 9.94 | not run | 9.71 | 21.0 |
+| A follower waits 1 R, then probes every R/2 without waiting for replies | 9.47 | 10.04 | 9.45 | 25.5 |
+| Announce on a head up to 32 R old, with a window that is longer by that age | | 9.63 | | |
+| A probe that finds more slots than expected widens by the view's age, not to 6 | | 9.76 | | |
+| A direct write also lists if the instance served a read within 16 R | 8.70 | 9.27 | 9.38 | 25.6 |
+| Probes after the first cover 2 slots | 8.64 | 9.34 | 9.12 | 23.1 |
+
+The fourth row is within the noise. It removes advertisements of 4.1 to 4.5 R, which were 14% of the pushes above 9 R: an instance that
+last saw a quiet log probed 1 slot, then 6, and only then listed. The third row needed a second change to be cheap. A waiting upload used
+to forbid any skip over its window; now a checkpoint whose decided set lacks the upload proves that the skipped slots do not hold it.
+
+Printing the stages of the slowest pushes decided what to try. Three quarters of them started in the first 3 R of the burst and spent
+6.3 R in the commit, against 4.2 R later: they lost a direct write, listed, and only then found a combiner.
+
+| Tried for those first pushes | Cold, p99 | Outcome |
+|---|---:|---|
+| A loser combines from the listing that it sent beside its write | 9.25 to 9.48, against 9.27 | No gain |
+| Every direct write lists | 9.18 | $5 per million quiet pushes for 0.1 R |
+| The combiner holds its second slot until the first listing's manifests are read | 9.25, against 9.38 | "At once" went from 7.42 to 8.19 |
+| The same for its first slot | 9.78 | More instances contend before they see its mark |
+| [Manifest in the key](manifest-in-key.md) | 8.86 | Stays off: its PUT takes a burst to the limit of $30 per million |
+
+## A store whose listings are slow
+
+On MinIO, 200 clients saw a p99 of 38 s, with its CPU idle. It serializes listings. Once the combiner's took longer than 3 R, every
+follower timed out and listed too, which delayed the combiner further. The table reproduces that with a store that serves 40 listings a second.
+
+| p99 in R | 40 pushes/s | 150 pushes/s |
+|---|---:|---:|
+| Before | 153 | 970 |
+| A follower whose listing was slow waits 8 times as long before its next | 126 | 807 |
+| Instead, the combiner writes an empty slot every 1.5 R while its newest listing *ended* long ago | 13.2 | 878 |
+| The same, judged by when that listing was *sent*, and a stale instance syncs before it writes | 9.4 | 27 |
+
+Backing off was the obvious cure and did nearly nothing: each new push brings a new follower with no slow listing behind it. Only the
+combiner knows that it is alive, and the log is its only way to say so. On a healthy store it writes no empty slot.
+
+With 300 pushes at once, about 150 instances list before any combiner is visible. A contender needs only its rank, so it now lists one short page.
+
+| 300 at once | Virtual time, p99 | Listed keys per push | MinIO, p99; one run each on a loaded machine |
+|---|---:|---:|---:|
+| Whole listings | 7.4 R | 300 | 5.7 s |
+| **Contenders list 32 undecided uploads** | 7.5 R | 174 | 3.7 s |
+| So do direct writers | 9.1 R | 80 | 1.7 s |
+
+The last row costs the first combiner a round trip on every store, so MinIO's gain was given up.
+
+## Losers on one branch
+
+In `trunk`, the median loser is told 11% later than the median winner. Both take the same path, and a rejection before the upload no longer
+syncs a second time. The rest is selection: the winner is the fastest of 16 rivals that all start when the previous one ends. A loser whose
+upload is announced cannot answer before the log holds its verdict, because the branch might return to its old value.
+
 ## Considered and not built
 
-**Uploading before the head is known** would save 1 R on a warm but stale instance. Its window must then be hundreds of
+**Uploading on a head of any age** would save 1 R on an instance that is more than 32 R stale. Its window must then be hundreds of
 slots, because the instance does not know how far behind it is. If that is too short, proving that the upload was never
 decided takes a read of every slot in it. Cold instances, which are the main job, gain nothing: they need the state to validate.

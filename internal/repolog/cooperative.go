@@ -7,23 +7,19 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/veltrane/packlog/internal/ctxtime"
 )
 
 const (
 	// contendedAge is the age of another writer's slot up to which a direct attempt is likely to collide.
 	contendedAge roundTrips = 5
+	// maxDirectWriteAge is the age of the head past which a Log syncs before it writes.
+	maxDirectWriteAge roundTrips = 8
 	// maxDirectAttempts is the number of lost races after which a Log combines even if nobody else waits.
 	maxDirectAttempts = 2
 	// A follower suspects that nobody combines once a probe shows no slot
 	// slotTimeout after the last one and pickupTimeout after its own upload.
 	slotTimeout   roundTrips = 3
 	pickupTimeout roundTrips = 4
-	// A follower probes every followInterval, from minPickupTime after its upload: no verdict comes sooner.
-	followInterval       roundTrips = 0.5
-	minPickupTime        roundTrips = 1
-	maxOverlappingProbes            = 4
 	// sharedUseAge is the age up to which a read suggests that other clients push too.
 	sharedUseAge roundTrips = 16
 	// initialRankLimit is above 1 because listings differ: each instance may find another one first.
@@ -59,8 +55,7 @@ func (c *cooperator) runStep(ctx context.Context) error {
 	current, changed := c.log.watch()
 	isRecent := c.log.client.getAge(current.writtenAt) < contendedAge
 	switch {
-	case current.head > current.state.Slot && c.lostRaceCount == 0,
-		!current.isPaced() && c.log.client.toRoundTrips(waiting.since.Sub(current.freshAt)) > 2*recentAge:
+	case c.isBehind(current, waiting):
 		return c.log.readNewerSlots(ctx)
 	case c.expectsCombiner(current, waiting) && !c.hasTimedOut(current, waiting):
 		if current.isPaced() {
@@ -71,11 +66,22 @@ func (c *cooperator) runStep(ctx context.Context) error {
 		return c.contend(ctx, c.getTakeoverRankLimit(current))
 	case c.lostRaceCount > 0 || (isRecent && current.state.WriterID != c.log.writerID):
 		return c.contend(ctx, initialRankLimit)
-	case isRecent || c.log.countAnnouncements() > 1 || waiting.hasPush() && c.log.client.getAge(current.readAt) < sharedUseAge:
+	case isRecent || c.expectsOtherPushes(current, waiting):
 		return c.writeAndList(ctx, waiting)
 	default:
 		return c.writeDirectly(ctx, waiting)
 	}
+}
+
+// isBehind reports whether current is too old to choose by.
+func (c *cooperator) isBehind(current view, waiting backlog) bool {
+	return current.head > current.state.Slot && c.lostRaceCount == 0 ||
+		!current.isPaced() && c.log.client.toRoundTrips(waiting.since.Sub(current.freshAt)) > maxDirectWriteAge
+}
+
+// expectsOtherPushes reports whether this Log's own traffic suggests that other instances have uploads waiting.
+func (c *cooperator) expectsOtherPushes(current view, waiting backlog) bool {
+	return c.log.countAnnouncements() > 1 || waiting.hasPush() && c.log.client.getAge(current.readAt) < sharedUseAge
 }
 
 // expectsCombiner reports whether another instance should pick up the backlog's uploads.
@@ -104,37 +110,6 @@ func (c *cooperator) getTakeoverRankLimit(current view) int {
 		return c.deferral.rankLimit * rankGrowth
 	}
 	return rankGrowth
-}
-
-// follow probes the next slots, and returns when the next probes are due. They
-// overlap, so that a verdict arrives soon after it is written.
-func (c *cooperator) follow(ctx context.Context, waiting backlog) error {
-	client := c.log.client
-	ctxtime.SleepUntil(ctx, waiting.since.Add(client.toDuration(minPickupTime)))
-	if len(c.probeResults) == maxOverlappingProbes {
-		if err := <-c.probeResults[0]; err != nil {
-			c.probeResults = nil
-			return err
-		}
-		c.probeResults = c.probeResults[1:]
-	}
-	current, _ := c.log.watch()
-	probeCounts := c.log.planProbes(current)
-	if len(probeCounts) == 0 {
-		return c.log.readNewerSlots(ctx)
-	}
-	probeCount := probeCounts[0]
-	if len(c.probeResults) > 0 { // The earlier probes cover the older slots.
-		probeCount = min(probeCount, 2)
-	}
-	result := make(chan error, 1)
-	c.probeResults = append(c.probeResults, result)
-	client.startTask(func(ctx context.Context) {
-		_, err := c.log.probeSlots(ctx, probeCount, 0)
-		result <- err
-	})
-	ctxtime.Sleep(ctx, client.toDuration(followInterval))
-	return nil
 }
 
 func (c *cooperator) writeDirectly(ctx context.Context, waiting backlog) error {
