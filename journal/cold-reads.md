@@ -16,6 +16,7 @@ request every needed byte at once. The floor in bytes for a depth-1 clone is the
 - **Batches defer their misses.** An operation runs against memory, records the blocks it lacks, and runs again
   when those of the whole batch have loaded. Lookups, delta chains and walks share that one mechanism.
 - **Read-ahead grows fourfold with each round trip** of a request, which bounds walks over a pack of unknown layout.
+  Its total is limited by the bytes that the request uses: see [long-histories.md](long-histories.md).
 
 ## Measurements
 
@@ -58,16 +59,43 @@ reader that waits for a queued block takes it out of the queue, so a push never 
 
 This is not the limit's own gain: between the two runs, fetches also began to cache plans in place of bytes, the
 merging of small uploads may have changed, and the machine's other load fell. Dialing left the top of the profile.
+Measured alone later, the limit gained nothing in the main job ([change-gains.md](change-gains.md)). It stays as a bound on connections.
 The limit costs a cold walk over 150 unmerged uploads 7 round trips in place of 4.
 
-## Trade-off left as it is
+## Reading only the prefix
 
-The first read takes all rows, 3.4 of its 8.3 MB, although work on the default branch needs only the prefix's.
-Without them a push on any other branch would need three round trips, and in the main job nearly every instance
-serves a blobless or full clone within seconds. The alternative was not measured.
+The first read took all rows and the whole lookup table, although work on the default branch needs only the prefix's. On one machine that
+looked harmless. On separate machines the store's link was the limit: 200 instances read 2.6 GB in the first 3 s. And in a pack of over
+500,000 objects the table was too large to read ahead, so every lookup was a round trip: a depth-1 clone after 50,000 pushes took 7 after the refs.
+
+An optimized pack now has a second lookup table, of the prefix, and its summary names the commit whose tree that is. A push to a new branch or to
+the default one, and a depth-1 clone of it, use that table if the branch has not moved since. They then also do not speculate on other packs.
+
+| Cold, after the refs: round trips, requests, MB | Before | After |
+|---|---|---|
+| push, generated repository (`-bench Repository`) | 1, 5, 8.3 | 1, 5, 3.7 |
+| depth-1 clone of it | 1, 5, 8.3 | 1, 7, 4.0 |
+| depth-1 clone with `include-tag`, 230,000 pushes before and 400,000 after | 12, 68, 49 | 1, 7, 4 |
+| the same on the packs of 230,000 pushes, which lack the table: batched tags, and a search of the commit table by position | 12, 68, 49 | 4, 68, 28 |
+
+The floor is the tree's 3.3 MB: a push needs a few of its blobs, but learning which costs a round trip. In `history` with 50,000 pushes, a
+depth-1 clone now takes one round trip more than the ref listing, where it took eight.
+
+| Option | Result |
+|---|---|
+| Omit the other rows, keep the main table | No format change, and 0.8 MB more. The root tree and the tags still cost a round trip each in a large pack. It is what happens once the branch has moved. |
+| Build the prefix's table in memory from its rows | Not built: work on every instance, and another cache, to save 8 bytes per object of one tree. |
+| **Store the table** | Chosen. |
+
+A new branch from an old commit now takes 3 round trips in place of 2. A push to another existing branch reads the whole index, as before.
+
+A merged pack of up to 1 MiB is read whole on first use, which takes a push that needs it from 2 round trips to 1 (pinned in a test). That applies only while
+at most 64 packs are live: under sustained load each instance would read every such pack.
 
 ## Wrong guesses
 
 - "A filter match nearly proves that the object is there" is true, but completing thin packs puts the same root
   tree into all 300 uploads.
 - Round trips and bytes looked like the only costs of a read. Connections were the largest one.
+- Telling the background read-ahead that a push needs only the prefix was not enough. The push's own snapshot did not know, and its first lookup read the
+  whole index, now also on instances that a depth-1 clone had warmed: a warm burst read 490-700 MB in place of 30-46. A test of a whole push now bounds the bytes.

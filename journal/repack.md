@@ -12,10 +12,12 @@ their inputs, so they must be right.
 |---|---|---|
 | Download each input once, in order, to a local spool | yes | yes |
 | Take each object from the first input that has it, which rules out delta cycles | yes | yes |
+| Prefer a later input's delta to a whole copy, unless that closes a cycle | yes | yes |
 | Mark the default branch's snapshot, tags and branch tips; rewrite those whose base is unmarked | | yes |
 | Bound chains at 50, and at 10 among marked objects | yes | yes |
 | Search deltas for whole objects, with git's order, window and size rules | | yes |
 | Index the output as if it were pushed, and compare its IDs with the inputs' | yes | yes |
+| Write a commit graph | from the output alone | with bitmaps |
 
 Existing deltas are always kept. A pushed delta is against the previous version of the same file, which a window
 search is unlikely to find when a thousand branches interleave, and the search then costs time only for whole objects.
@@ -26,7 +28,7 @@ walk, so the input need not be closed.
 The optimized layout is: snapshot blobs, tags and tip commits, snapshot trees, other commits, other tags, other trees,
 other blobs. A depth-1 clone is the first three sections and a blobless clone the middle five. The first layout had
 the snapshot's blobs after its trees, between those trees and their deltas, so a blobless clone had to rewrite the
-base distances.
+base distances. A merged pack has these sections once for each chain of commits: see [long-histories.md](long-histories.md).
 
 ## Size
 

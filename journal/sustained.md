@@ -82,5 +82,5 @@ back to one read at a time.
 
 Part of that is read-ahead, which goes on evicting needed blocks. A request now stops reading ahead once it has loaded more that way
 than the cache holds. With 16 MiB and `--rates 400 --seed 5`, one run each side by side, the fetch fell from 27.3 to 10.9 s, and full
-clones of the `large` shape were unchanged (0.86 and 0.88 s). The five-minute run was not repeated. The rest is open: it needs a bound
-on a walk's working set, for instance by looking objects up one pack at a time.
+clones of the `large` shape were unchanged (0.86 and 0.88 s). The five-minute run was not repeated. That rule has since been
+replaced, and the causes fixed: see [long-histories.md](long-histories.md).
