@@ -111,6 +111,8 @@ func TestColdPushToANewBranchDoesNotReadTheWholeIndex(t *testing.T) {
 		importer, server := startInstance(t, store, ingest.Options{}), startInstance(t, store, ingest.Options{})
 		pushPack(importer, "refs/heads/main", source.GetHead().ID, source.Pack)
 		importer.repackLivePacks()
+		_, err := server.repo.Log.Sync(t.Context()) // Otherwise it may start from a checkpoint before the repack.
+		require.NoError(t, err)
 		pushPack(server, topicBranch, push.ID, push.Pack)
 		const rowSize = 34
 		require.Less(t, server.recorder.GetStats().BytesRead, int64(shape.ObjectCount*rowSize))
