@@ -128,3 +128,21 @@ per MB, 0.76-0.91 with `MADV_POPULATE_WRITE`, and with huge pages 0.14, 0.22, 4.
 The single lookup of the wants, the overlapped sync, the parallel encoding and the conditional yield were measured together on the
 main job, seeds 1 to 3, alternating: server CPU 57.3, 56.7, 54.5 s before and 55.2, 56.6, 51.2 after; push p99 580, 612, 615 ms and
 606, 605, 591. The ranges overlap.
+
+Merges that also store the change lists of commits whose parents are in other packs were tried on the same seeds: server CPU 51.8, 52.1,
+52.2 s without and 50.2, 48.5, 48.1 with them, and the same push p99. The merging instance must then read those packs, which was not
+measured under sustained pushes.
+
+## A warm depth-1 clone
+
+The stretch target is 1/50 of the peer's CPU, about 5 ms. `packlog-bench clone --seed 1`, one run each on a shared machine:
+
+| `--concurrency` | packlog, ms | Peer, ms | Ratio |
+|---:|---:|---:|---:|
+| **1, the default** | 7.2 | 270 | **1/38** |
+| 8 | 5.7 | 245 | 1/43 |
+| 32 | 3.4 | 216 | 1/63 |
+
+So it is missed as defined. With one client, the process sleeps and wakes for each of four HTTP requests and two store requests.
+Of 4,481 samples, 32% were in Go's scheduler and monitor thread, 19% in socket writes, 7% in copying the pack, 12% in the two syncs, 21% in
+HTTP, the access log and authentication, and 8% in `uploadpack`'s other work. Removing the copy and all of the last item would leave 6.1 ms.
