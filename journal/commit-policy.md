@@ -128,9 +128,10 @@ The last row costs the first combiner a round trip on every store, so MinIO's ga
 
 ## Losers on one branch
 
-In `trunk`, the median loser is told 11% later than the median winner. Both take the same path, and a rejection before the upload no longer
+In `trunk`, the median loser is told 11 to 13% later than the median winner. Both take the same path, and a rejection before the upload no longer
 syncs a second time. The rest is selection: the winner is the fastest of 16 rivals that all start when the previous one ends. A loser whose
-upload is announced cannot answer before the log holds its verdict, because the branch might return to its old value.
+upload is announced cannot answer before the log holds its verdict, because the branch might return to its old value. Comparing
+the winner with the fastest loser of each round gave 0.51, which is no fairer: that loser is usually rejected before its upload.
 
 ## Considered and not built
 

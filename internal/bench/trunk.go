@@ -3,12 +3,10 @@ package bench
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/veltrane/packlog/internal/bench/repogen"
-	"github.com/veltrane/packlog/internal/bench/report"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/gitclient"
 )
@@ -34,10 +32,7 @@ func (w *Trunk) runOnFixture(ctx context.Context, h *Harness, f *fixture) error 
 		return err
 	}
 	head := f.repository.GetHeadVersion()
-	race := &trunkRace{
-		fixture: f, sent: map[object.ID]repogen.Version{head.ID: head},
-		winners: map[object.ID]object.ID{}, loserLatencies: map[object.ID][]time.Duration{},
-	}
+	race := &trunkRace{fixture: f, sent: map[object.ID]repogen.Version{head.ID: head}, winners: map[object.ID]object.ID{}}
 	run, err := h.measureRun(ctx, f.server, fmt.Sprintf("%d agents for %s", w.Agents, w.Duration), func(results *recorder) {
 		runConcurrently(w.Agents, func(index int) {
 			generator := f.repository.NewAgent(f.seed, fmt.Sprintf("agent-%d", index))
@@ -55,8 +50,6 @@ func (w *Trunk) runOnFixture(ctx context.Context, h *Harness, f *fixture) error 
 	if won, lost := run.GetOperation(wonOperation), run.GetOperation(lostOperation); won.Count > 0 && lost.Count > 0 {
 		run.AddMetric("p50 of losers / winners", lost.P50/won.P50, "x")
 		run.AddMetric("p99 of losers / winners", lost.P99/won.P99, "x")
-		// A winner is the fastest of its rivals, so the like among losers is the fastest for each old value.
-		run.AddMetric("p50 of the fastest losers / winners", race.summarizeFastestLosers().P50/won.P50, "x")
 	}
 	run.AddFailure(race.checkWinners(ctx))
 	return h.finishRun(ctx, f, run)
@@ -69,13 +62,13 @@ type trunkRace struct {
 	sent    map[object.ID]repogen.Version
 	// winners maps each old value to the new value that was acknowledged for it.
 	winners map[object.ID]object.ID
-	// loserLatencies holds the latency of every rejected push, by its old value.
-	loserLatencies map[object.ID][]time.Duration
+	// lostOldValues holds the old value of every rejected push.
+	lostOldValues []object.ID
 }
 
 // attemptPush reads the branch, builds a commit on it and pushes that. It returns the operation's name.
 func (r *trunkRace) attemptPush(ctx context.Context, generator *repogen.Agent) (string, error) {
-	f, branch, startedAt := r.fixture, r.fixture.repository.GetHead().Name, time.Now()
+	f, branch := r.fixture, r.fixture.repository.GetHead().Name
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
 	parent, err := r.readTip(ctx, branch)
@@ -89,7 +82,7 @@ func (r *trunkRace) attemptPush(ctx context.Context, generator *repogen.Agent) (
 	r.mutex.Lock()
 	r.sent[push.ID] = push.Version
 	r.mutex.Unlock()
-	return r.recordResult(push, startedAt, f.client.SendPush(ctx, f.name, push.GetRequest(branch, parent.ID)))
+	return r.recordResult(push, f.client.SendPush(ctx, f.name, push.GetRequest(branch, parent.ID)))
 }
 
 // readTip returns the advertised commit. It fails if that misses a winner that was acknowledged before the request.
@@ -113,13 +106,13 @@ func (r *trunkRace) readTip(ctx context.Context, branch string) (repogen.Version
 	return tip, nil
 }
 
-func (r *trunkRace) recordResult(push repogen.Push, startedAt time.Time, result gitclient.PushResult) (string, error) {
+func (r *trunkRace) recordResult(push repogen.Push, result gitclient.PushResult) (string, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	old := push.Parent.ID
 	if result.Outcome == gitclient.OutcomeRejected {
 		delete(r.sent, push.ID)
-		r.loserLatencies[old] = append(r.loserLatencies[old], time.Since(startedAt))
+		r.lostOldValues = append(r.lostOldValues, old)
 		return lostOperation, nil
 	}
 	if err := getPushError(result); err != nil {
@@ -130,14 +123,6 @@ func (r *trunkRace) recordResult(push repogen.Push, startedAt time.Time, result 
 	}
 	r.winners[old] = push.ID
 	return wonOperation, nil
-}
-
-func (r *trunkRace) summarizeFastestLosers() report.Operation {
-	var latencies []time.Duration
-	for _, rivals := range r.loserLatencies {
-		latencies = append(latencies, slices.Min(rivals))
-	}
-	return report.Summarize(lostOperation, latencies, time.Second)
 }
 
 // checkWinners checks that every loser lost to a winner and that the winners form one
@@ -152,7 +137,7 @@ func (r *trunkRace) checkWinners(ctx context.Context) error {
 	if length != len(r.winners) {
 		return fmt.Errorf("%d pushes were accepted, but only %d form a chain", len(r.winners), length)
 	}
-	for old := range r.loserLatencies {
+	for _, old := range r.lostOldValues {
 		if _, found := r.winners[old]; !found {
 			return fmt.Errorf("a push with the old value %s was rejected, although none was accepted", old)
 		}
