@@ -2,8 +2,9 @@
 
 ## Why
 
-On one machine, bandwidth is free, no packet is lost, and all processes share one clock. 200 instances on 25 machines test what that
-hides. [docs/scale.md](../docs/scale.md) has the setup and the current figures.
+On one machine, bandwidth is free, no packet is lost, and all processes share one clock. 200 instances on 25 or 50 machines test what that
+hides. [docs/scale.md](../docs/scale.md) has the setup and the current figures. The machines are virtual, and their traffic passes through
+user-space tunnels. Unless a commit is named, the figures here are of the first release's server.
 
 ## What one machine hid
 
@@ -13,39 +14,118 @@ hides. [docs/scale.md](../docs/scale.md) has the setup and the current figures.
 | A wrong clock would have failed every store request | Fixed: [clock-skew.md](clock-skew.md) |
 | The checker's search timed out with 400 clients | Fixed: [history-checker.md](history-checker.md) |
 | The benchmark waited 30 s for "idle" instances, because scraping 200 of them costs more CPU than its threshold | It waits only for the store's writes to end |
-| `sustained` reads 267 KB and writes 66 KB in the store per push | Open; see below |
+| Each MB that a cold instance reads delays its first push | Reduced: [cold-reads.md](cold-reads.md), and [below](#the-gaps-to-one-machine) |
+| Contending instances list the uploads at the same time | Open: it limits [one store machine](#the-burst-at-once-on-one-store-machine) and [MinIO](#minio) |
 
-## The roofline is the store's link
+## The first attempt measured the test setup
 
-A plain HTTP download ran at 70 MB/s between two machines, at 75 MB/s with four connections, and at about 300 MB/s from one machine to 25.
-The limit is per pair, so the first layout, with the proxy on a machine of its own, put all store traffic through one tunnel. The proxy
-moved to the store's machine:
+It had one store machine and one load generator, with 8 cores each. A plain HTTP download ran at 70 MB/s between two machines, at 75 MB/s with
+four connections, and at about 300 MB/s from one machine to 25. `burst-clones` reads 4.9 GB from the store and sends 11 GB to its clients
+in 10 s, half of the former in the first 3 s. So it needs about 2 GB/s from the store at the peak, and 1.1 GB/s into the generators.
 
-| `burst`, p99 | Proxy on its own machine | Proxy beside the store |
-|---|---:|---:|
-| In 2 s | 1,112 ms (R 93 ms) | 618 ms (R 57 ms) |
-| At once | 895 ms (R 66 ms) | 1,050 ms (R 171 ms) |
+| | One store machine, one generator | 4 shards, 16 front ends, 17 generators |
+|---|---|---|
+| `burst` at once, p99 | 1,050 and 1,159 ms (R 171, 138 ms) | 682 ms (R 70 ms) |
+| `burst-clones`, push p99 | 14.7 s | 1,133, 1,393 and 1,440 ms |
+| `burst-clones`, depth-1 clone p99 | 31.7 s | 970, 1,098 and 1,160 ms |
+| `sustained` | 717 pushes/s, p99 2,399 ms | 1,300 pushes/s, p99 1,394 ms |
 
-That is not the layout's gain alone: the build was newer, and only the second run settled its repository first. The slow answers in the
-last cell came again in a second run (R 138 ms) and were not explained; the store's CPU and link were below their limits on average over each second, and the same burst on a 3.6 MB
-repository had R 60 ms and p99 626 ms.
+Both columns have 25 instance machines with 2 cores. With the proxy on a machine of its own, all traffic had passed through one tunnel, and
+even the burst in 2 s took 1,112 ms (R 93 ms) against 618 ms.
 
-`sustained` reached 717 pushes/s, about half of one machine's figure. The instances' machines were 25% busy and the store's 81%, sending
-199 MB/s. At 267 KB per push, 300 MB/s allows about 1,100 pushes/s, so the target of 1,200 is out of this link's reach. A push itself has a few KB:
-the rest is presumably 200 instances each reading the merged packs and the log, which was not broken down. A cloud store spreads that over many
-machines, but it is the first thing to reduce for a store with one link.
+## A store that is not the limit
+
+It must keep exact put-if-absent, ordered listings and deletion, since the history checker runs on it.
+
+| Option | Verdict |
+|---|---|
+| Caching proxies before one store, with a conditional request for each read | Spreads the bytes, but all 12,000 requests a second of `sustained` still reach a machine that was 81% busy at half that rate. Not measured alone. |
+| Shards by key, with merged listings | Spreads the requests, but the main job reads one pack, and 200 instances read each slot: one link again. Not measured alone. |
+| Shards by top-level prefix, which needs no merging | `uploads/` gets about two thirds of the requests. Not built. |
+| Caches without revalidation | A deleted pack would stay readable, which hides the faults of collection. Not built. |
+| **Shards behind revalidating caches** | Built as `dev-frontend`, in 280 lines. It passes the store conformance suite. |
+
+Every request reaches the shard of its key. Concurrent misses wait for the first one and then revalidate; sharing its response would give
+them a value from before their own start. In `burst-clones` the front ends send 4.9 GB and the shards about 0.2 GB.
+
+- **The front ends load the repository's pack before the run,** as a cloud store would hold it on many servers. Without that, 16 misses for each
+  range share one shard's link (338 MB/s at the peak), and push p99 was 1,129 ms against 833 to 1,007 ms. The instances stay cold.
+- **Listings do not scale,** because each goes to every shard.
+- **An instance has one front end,** so a combiner's 1,700 requests a second all go there. With 4 cores that machine reached 94%.
+- A full cache refused the pack on one front end, whose shard then sent every byte. Copies now expire after 30 idle seconds.
+
+The generators share a start time and nothing else. A channel for acknowledgement times would have allowed the usual freshness check, but
+needs clocks that agree within a millisecond. Instead a value counts as acknowledged once a listing has shown it, which also made the check
+on one machine stricter.
+
+## The gaps to one machine
+
+**The tunnels add to every round trip.** R is 60 to 65 ms instead of 56 to 59, and an instance's own mean was 74 ms in a run with R = 70 ms.
+With 8 ms less injected latency, most of the burst's gap disappears (50 machines):
+
+| `burst`, p99 | One machine | 30-80 ms injected | 22-72 ms injected |
+|---|---:|---:|---:|
+| In 2 s | 539-570 ms | 659, 659 ms | 594 ms |
+| At once | 480-522 ms | 659, 667 ms | 556 ms |
+
+**A cold instance's first second is bound by its machine.** 200 instances read 2.6 GB of the pack in 3 s. A flow moves about 100 MB/s, and
+receiving through the tunnel costs CPU: the busiest half second of a typical machine was 83 to 94% with 8 instances on 2 cores, and 56 to 67%
+with 4. Commit `dfe7edc` reads less before a push or a depth-1 clone; its runs came later, on more shards, and did not alternate with the others.
+
+| `burst-clones`, p99 in ms | Push, 25 machines | Push, 50 machines | Depth-1 clone, 25 | Depth-1 clone, 50 |
+|---|---|---|---|---|
+| First release | 1,133, 1,393, 1,440 | 833, 923, 1,007 | 970, 1,098, 1,160 | 675, 757, 873 |
+| `dfe7edc` | 1,052, 1,549 | 747, 748, 838 | 651, 711 | 563, 578, 582 |
+
+In the run with 1,549 ms, slots came 280 and 360 ms apart instead of 60. A combiner that is slow but still writes is not replaced.
+The same commit made a warm burst read 500 to 720 MB instead of 30 to 50, which `730e0ea` had corrected.
+
+**Hosts are shared.** A virtual machine that wakes often can wait for its host 30 to 50% of the time, while a test that keeps its cores busy
+shows 1%. One such shard took `sustained` from about 1,300 to 384 pushes/s within a run, and a `burst-clones` with five such machines had a push p99 of
+1,814 ms. So every run records the steal time of every machine.
+
+### The burst at once, on one store machine
+
+Its R of 138 to 171 ms had been unexplained, because the store's CPU averaged over a second was below a third. Three new runs gave R = 81, 91 and
+110 ms and a p99 of 787 to 880 ms. The proxy's trace shows about 150 instances that lose the race for a slot within 100 ms, and 350 listings of the
+uploads, of 80 KB each. For the next 300 ms every kind of request takes up to 400 ms between the proxy and the store, over loopback, and the
+machine is 81 to 86% busy over half a second. On shards the same burst has R = 63 to 70 ms.
+
+### Wrong guesses
+
+- **Connection set-up, the listen backlog, or retransmission** for that burst. The kernel counted no backlog overflow and no retransmission timeout.
+- **"The combiner's estimate of R is inflated by its own manifest reads,"** since slots in `sustained` were at times 300 ms apart. Those reads are not
+  sampled. Logging showed an interval of 120 to 140 ms that rose only while the combiner's front end was saturated.
 
 ## Clones scale with the machines
 
-From 5 to 25 machines, throughput grew 3.9 times, from 470 to 1,827 depth-1 clones a second. With 12 generators, 25 machines served hardly more
-than 15 (1,338 against 1,236). The link counters showed each generator receiving 300 to 480 MB/s while the instances' machines had spare
-capacity; 24 generators removed that limit. Without the counters this would have passed for a limit of the product.
+With 12 generators, 25 machines served hardly more depth-1 clones than 15 (1,338 against 1,236 a second). The link counters showed each generator
+receiving 300 to 480 MB/s while the instances' machines had spare capacity; 24 generators gave 1,827. Without the counters this would have passed for a
+limit of the product.
 
 ## Faults
 
-No fault needed a change beyond the clock. A paused, destroyed or cut-off machine holds nothing that the others wait for, and p99 during the
-faults was at most 1.7 s, as in the same run's last, fault-free 30 s. Latency drifted up in that run, from 0.9 s to 1.7 s; the store's machine was
-near its limit.
+No fault needed a change beyond the clock. A paused, destroyed or cut-off machine holds nothing that the others wait for.
 
-MinIO kept every acknowledged write across two power cuts, but one node of it does not carry 200 instances that contend and sweep every 10 s. Its
-listings timed out for long periods in which its CPU was idle. The cause was not found.
+With `--sweep-interval 10s`, latency drifts up in a long chaos run, whatever the faults: on `730e0ea` with 600 clients, p99 rose from 0.65 s to
+9 s in 230 s, and the shards reached 94% CPU. The checker found no violation in its 431,173 operations. A trace afterwards showed about 140 sweep visits
+a second, each with several listings. The run keeps creating, forking and deleting repositories, and presumably those with pinned uploads accumulate: in
+their first hour every sweep visits them. That interval is 90 times shorter than the default.
+
+## MinIO
+
+With 200 chaos clients, one MinIO 2025-01-20 answered GET and PUT in 70 ms while listings of uploads took 3 s on average and up to 32 s, with more than
+half of its CPU idle. A goroutine dump had 1,452 listings in progress and 411 waiting for one mutex in `WalkDir`. MinIO reads a file for each listed key, and
+serializes those reads unless it knows that the drive is not rotational. Clearing the kernel's flag changed nothing; whether MinIO saw it was not checked.
+
+packlog makes it worse. R stays small, so followers time out, contend and list too:
+
+| Clients | Code | Listings of uploads per upload | Mean time of one | Push p99 |
+|---:|---|---:|---:|---:|
+| 60 | First release | 0.8 | 63 ms | 0.6 s |
+| 200 | First release | 1.7 | 3.8 s | 38 s |
+| 200 | `71d3f9a`, with the proxy on MinIO's machine | 2.0 | 5.2 s | 43 s |
+| 200 | The same, without sweeps | 2.4 | 2.1 s | 39 s |
+
+One run each. The last row refutes the guess that the sweeps were the cause. The run of the second row had `--timeout 10s`, which ended six
+comparisons of state early, and the checker reports those as violations; the two later runs had the default timeout and none.
