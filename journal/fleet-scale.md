@@ -34,6 +34,16 @@ request, one process settles about 70 a second whatever the flag, since a repack
 The four instances of the fill each saw 420 new repositories a second, and peaked at 650 to 675 MiB resident. Ten minutes after the
 fill they were at 100 MiB. The caches' limits bound that peak; the count of repositories in the store does not enter.
 
+A heap profile of one instance after 4,000 creations shows what a new repository holds, for up to two minutes: 5.4 KB for the pack that the
+instance has just stored, and about 2.5 KB of state. The caches' own estimates were 5.4 and 3.0 KB. Nothing else grows with the count. A pack
+that nobody has read by then is now dropped, where it used to take an entry of the disk cache for half an hour.
+
+`fleet` on 200 instances once reported 52 MiB at 10,000 repositories and 96 MiB at 100,000. The guess was state held per repository, but
+500 repositories an instance are 4 MB. The rest is presumably garbage of the tenfold fill, within the collector's 64 MiB of headroom.
+The workload now restarts the instances before the last part of each fill, so that at every size they have created as many repositories as
+for the first run. Restarting after the whole fill would have hidden what creations leave behind. One run of `--repositories 4000,40000`
+gave 42.6 and 44.7 MiB.
+
 ## A measurement that misled
 
 A second run at 50,000 repositories read 777 MB where the first had read 246 MB, and push p99 rose to 1,110 ms. The first run had

@@ -69,3 +69,15 @@ the rename target, if the token may read it.
 
 Git LFS had a similar fault: git-lfs uses the remote's URL even after git was redirected, so a clone of the old name
 failed in its checkout. The batch request is now redirected too.
+
+## Open: a fork of packs that are not settled
+
+A fork keeps the packs that were live when it was made. If those are uploads, they stay under `uploads/`, where sweeps keep finding them, and the
+fork never gets the bitmaps of its source's later repack. Two repairs were considered, and neither was built:
+
+| Repair | Drawback |
+|---|---|
+| The fork repacks what it inherited, and narrows its pin | A thousand forks of a fresh import store it a thousand times |
+| The fork takes a new pin on the source's repacked packs | Only if the source has had no push since. Otherwise the fork would gain objects that were pushed to the source later. |
+
+A complete answer needs both, and a new operation whose interleavings with collection the simulation must cover.
