@@ -17,9 +17,9 @@ const (
 	lingerTime roundTrips = 10
 	// listingMargin is the part of lingerTime on which followers do not count.
 	listingMargin roundTrips = 2
-	// While its listings lag by more than slowListingLag, up to maxListingLag, a combiner writes
-	// a slot every heartbeatInterval, if need be an empty one. Otherwise the followers would
-	// time out and list too, and slow the store further. See journal/commit-policy.md.
+	// While its listings lag by more than slowListingLag, a combiner writes a slot every
+	// heartbeatInterval, if need be an empty one. Otherwise the followers would time out and list too,
+	// and slow the store further. From maxListingLag on it lets them take over. See journal/commit-policy.md.
 	slowListingLag    roundTrips = 4
 	maxListingLag     roundTrips = 100
 	heartbeatInterval roundTrips = 1.5
@@ -75,7 +75,7 @@ func (c *combiner) run(ctx context.Context, candidates []listedUpload) error {
 			continue
 		}
 		lag, idleTime := c.getListingLag(), c.log.client.getAge(idleSince)
-		isSlow := lag > slowListingLag && idleTime < min(lingerTime+lag, maxListingLag)
+		isSlow := lag > slowListingLag && lag < maxListingLag && idleTime < lingerTime+lag
 		switch {
 		case isSlow && c.log.client.getAge(current.writtenAt) >= heartbeatInterval:
 			if err := c.propose(ctx, nil); err != nil {
