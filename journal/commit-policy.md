@@ -124,7 +124,8 @@ With 300 pushes at once, about 150 instances list before any combiner is visible
 | **Contenders list 32 undecided uploads** | 7.5 R | 174 | 3.7 s |
 | So do direct writers | 9.1 R | 80 | 1.7 s |
 
-The last row costs the first combiner a round trip on every store, so MinIO's gain was given up.
+The last row costs the first combiner a round trip on every store, so MinIO's gain was given up. With short listings the case of 150
+pushes a second above gave 34 and 52 R. One MinIO node still collapses under 200 chaos clients: see [docs/scale.md](../docs/scale.md).
 
 ## Losers on one branch
 

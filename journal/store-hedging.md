@@ -25,7 +25,8 @@ These were reasoned, not measured against each other.
 
 - **Delay: 1.25 times the 90th percentile of the last 64 requests.** Hedging at the 95th percentile itself would add 5% to the
   bill of a store without a tail. With a margin, a uniform 30-80 ms gives about 94 ms, which no ordinary request reaches.
-  Reads and writes have separate estimates, and the start-up probe supplies the first samples.
+  Reads, listings and writes have separate estimates, and the start-up probe supplies the first samples. Listings at first shared
+  the reads' estimate and budget, so a store that lists slowly got nearly every listing twice.
 - **Until 64 samples exist, the delay is at most 150 ms, and the probe is not hedged.** When 200 instances started on an overloaded
   machine, their probes sent 4,690 PUTs in place of 2,600, and the samples
   (mean 194 ms) would have kept the delay high on every cold instance.

@@ -25,13 +25,15 @@ const (
 // is slower than recent ones, and returns the first answer. A hedged Create may
 // return ErrExists for its own write. See journal/store-hedging.md.
 func WithHedging(store Store) Store {
-	reads, writes := newHedger(), newHedger()
+	reads, listings, writes := newHedger(), newHedger(), newHedger()
 	return Intercept(store, func(ctx context.Context, request Request, send Sender) (Response, error) {
 		switch {
 		case request.Size > maxHedgedSize, request.Kind == KindDelete, request.Kind == KindAbort:
 			return send(ctx)
-		case request.Kind == KindGet, request.Kind == KindList:
+		case request.Kind == KindGet:
 			return reads.sendHedged(ctx, send)
+		case request.Kind == KindList:
+			return listings.sendHedged(ctx, send)
 		default:
 			return writes.sendHedged(ctx, send)
 		}

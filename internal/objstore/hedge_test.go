@@ -114,6 +114,17 @@ func TestLargeRequestsAndDeletesAreNotHedged(t *testing.T) {
 	})
 }
 
+func TestListingsThatAreAlwaysSlowerThanReadsAreNotHedged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fixture := newHedgeFixture(t, slices.Repeat([]attempt{{latency: 3 * usualLatency}}, 100)...)
+		for range 100 {
+			_, err := fixture.List(t.Context(), objstore.ListQuery{})
+			require.NoError(t, err)
+		}
+		assert.Zero(t, fixture.hedgeCount)
+	})
+}
+
 func TestHedgesStayInsideTheirBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const requestCount = 500

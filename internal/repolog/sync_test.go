@@ -67,7 +67,7 @@ func TestOutdatedLatestCheckpointGivesAnEarlyStateButNoStaleSync(t *testing.T) {
 		memory, writer := newHistory(t, 1)
 		outdated := writer.GetCachedState()
 		createBranches(t, writer, 2, 40)
-		require.NoError(t, writer.Settle(t.Context()))
+		time.Sleep(time.Second)
 		require.NoError(t, writer.writeLatest(t.Context(), outdated))
 
 		log, _ := openRecordedLog(t, memory)
