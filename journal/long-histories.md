@@ -63,9 +63,9 @@ The last three changes to the reader, on the packs of the 500,000-push run below
 The limit on retried items gains nothing here; in the full clone with 16 MiB it took 1,140-1,680 round trips to 667-777. Batching the delta hints
 took the same fetch with a `have` from over 5,700 round trips (stopped at 6,000) to 1,762-2,359. With 512 MiB the last row takes 470-498 round trips.
 
-The fetch after `sustained --seed 5 --instances 8 --agents 300 --rates 400 --duration 40s`, with 16 MiB of cache and no disk cache, took 18.8, 5.6 and
-14.3 s before, and 3.5, 13.0 and 8.9 s after, in alternating runs on the shared machine. They say little: its load varied so much that the pushes' p99 ranged
-from 0.5 to 26 s. A replay on the packs of one later run took 28 round trips with 16 MiB, and 19 with 512 MiB.
+The fetch after `sustained --seed 5 --instances 8 --agents 300 --rates 400 --duration 40s`, with 16 MiB of cache and no disk cache, in three runs side
+by side at raised priority: 6.2, 3.3 and 7.4 s before, and 2.5, 3.2 and 2.8 s after. Other changes to the pack writer lie between the two commits.
+Earlier runs at normal or low priority were dominated by the machine's load: 9.2, 6.9, 18.8, 5.6 and 14.3 s before, and 11.4, 3.4, 3.5, 13.0 and 8.9 s after.
 
 **Costs.** Merges take a third more CPU time: 6.0, 6.9 and 6.6 s before, and 8.6, 9.2 and 8.8 s after, for 8,200 pushes through four levels, or
 0.3 ms per push. A full clone from merged packs needs more round trips with a large cache (58 for 43), and the ranges by branch double
@@ -103,3 +103,4 @@ That run lacked the last three changes above; with them, a replay of its full cl
   a branch changed packs every 5 commits, and each change costs lookups and a comparison. With lookup tables (77 MB there) that do not fit
   the cache, such a fetch still takes 1,600-2,400 round trips. A lookup table of commits alone would be a twentieth of the size; it was not built.
 - A full clone loads 16 MiB ahead of its output, so it needs a round trip for each 16 MiB: 13 for a settled repository of 50,000 pushes.
+  With merged packs live, `history` counted 34 (300 branches) and 53 (50,000 branches), which is no better than before.

@@ -66,6 +66,19 @@ func TestHistoryOfTagsTreesAndBlobs(t *testing.T) {
 	})
 }
 
+func TestHistoryThroughTheEmptyTree(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		empty := f.addObject(object.TypeTree, "/", nil)
+		tip := f.addRootCommit(3, 10)
+		for _, tree := range []object.ID{empty, f.getTree(tip)} {
+			tip = f.addObject(object.TypeCommit, "commit", object.EncodeCommit(object.Commit{Tree: tree, Parents: []object.ID{tip}}), tree, tip)
+		}
+		ids := f.listReachable([]object.ID{tip})
+		f.addPack(ids, nil)
+		f.requireMembers(ids, f.selectHistory(f.openColdSnapshot(), []object.ID{tip}, nil))
+	})
+}
+
 func TestRepeatedSubtreesAreWalkedOnce(t *testing.T) {
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		tree := f.getTree(f.addRootCommit(1, 1))
