@@ -75,7 +75,7 @@ func (l *Log) Settle(ctx context.Context) error {
 	if err != nil || state.Slot == 0 {
 		return err
 	}
-	return l.writeCheckpoint(ctx, state, 0, true)
+	return l.writeCheckpoint(ctx, state, true)
 }
 
 // startCheckpoint writes a checkpoint of state in the background, unless this Log is writing one.
@@ -87,8 +87,7 @@ func (l *Log) startCheckpoint(state *repostate.State) {
 	}
 	l.isCheckpointing = true
 	l.client.startTask(func(ctx context.Context) {
-		// One older checkpoint stays for the readers that have just listed it.
-		l.logCheckpointError(ctx, state, l.writeCheckpoint(ctx, state, 1, false))
+		l.logCheckpointError(ctx, state, l.writeCheckpoint(ctx, state, false))
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		l.isCheckpointing = false
@@ -101,16 +100,19 @@ func (l *Log) logCheckpointError(ctx context.Context, state *repostate.State, er
 	}
 }
 
-// writeCheckpoint stores state, then deletes the older checkpoints except the
-// newest keptCount, those for a restore, and the bases. A crash leaves extra
+// writeCheckpoint stores state, then deletes the older checkpoints except the bases, those for a
+// restore and, unless isSettled, one for the readers that have just listed it. A crash leaves extra
 // checkpoints, and a race at worst a delta without its base, which readers skip.
-// A new checkpoint also becomes the latest one if it is full or isSettled.
-func (l *Log) writeCheckpoint(ctx context.Context, state *repostate.State, keptCount int, isSettled bool) error {
+// state also becomes the latest checkpoint if it is stored in full or isSettled.
+func (l *Log) writeCheckpoint(ctx context.Context, state *repostate.State, isSettled bool) error {
 	listing, err := l.listLog(ctx)
 	if err != nil {
 		return err
 	}
-	names, isLatest := listing.checkpoints, isSettled && !listing.hasLatest
+	names, isLatest, keptCount := listing.checkpoints, false, 1
+	if isSettled {
+		isLatest, keptCount = !listing.isLatestCurrent, 0
+	}
 	if usable := listing.chooseCheckpoints(0, listing.head); len(usable) == 0 || usable[len(usable)-1].Slot < state.Slot {
 		checkpoint := newCheckpoint(state, names)
 		name := layout.Checkpoint{Slot: state.Slot, BaseSlot: checkpoint.BaseSlot}

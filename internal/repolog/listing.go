@@ -30,20 +30,25 @@ const (
 type logListing struct {
 	head      uint64
 	hasLatest bool
+	// isLatestCurrent reports that the latest checkpoint was not stored before the first of checkpoints.
+	isLatestCurrent bool
 	// checkpoints is ordered newest first.
 	checkpoints []layout.Checkpoint
 }
 
 func (l *Log) listLog(ctx context.Context) (listing logListing, err error) {
 	query := objstore.ListQuery{Prefix: layout.GetPrefix(layout.LogRoot, l.name), MaxKeys: logPageSize}
+	var newestStoredAt time.Time
 	for info, err := range objstore.ListAll(ctx, l.client.store, query) {
 		if err != nil {
 			return listing, fmt.Errorf("list log of %s: %w", l.name, err)
 		}
 		if info.Key == layout.GetLatestKey(l.name) {
-			listing.hasLatest = true
+			listing.hasLatest, listing.isLatestCurrent = true, !info.ModifiedAt.Before(newestStoredAt)
 		} else if checkpoint, ok := layout.ParseCheckpointKey(info.Key); ok {
-			listing.checkpoints = append(listing.checkpoints, checkpoint)
+			if listing.checkpoints = append(listing.checkpoints, checkpoint); len(listing.checkpoints) == 1 {
+				newestStoredAt = info.ModifiedAt
+			}
 		} else if slot, ok := layout.ParseSlotKey(info.Key); ok {
 			listing.head = slot
 			break

@@ -48,7 +48,7 @@ func TestColdSyncTakesTwoRoundTripsWhateverTheHistory(t *testing.T) {
 }
 
 func TestColdSyncOfANewOrSettledLogTakesOneRoundTrip(t *testing.T) {
-	for _, slotCount := range []int{1, 1007} {
+	for _, slotCount := range []int{1, 1007, 1008} { // The last one has a delta checkpoint at its head.
 		synctest.Test(t, func(t *testing.T) {
 			memory, writer := newHistory(t, slotCount)
 			if slotCount > 1 {
