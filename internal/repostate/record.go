@@ -74,7 +74,7 @@ func (s *State) applyDecision(decision Decision) {
 	if pack := decision.Operation.Pack; pack != nil {
 		if decision.Operation.Push == nil {
 			// Two instances may build the same bytes on the same base, and so under one key.
-			s.Packs = s.removePacks(s.Packs, func(live *Pack) bool { return live.Base == pack.Base && live.Key == pack.Key })
+			s.Packs = s.removePacks(s.Packs, func(live *Pack) bool { return live.Key == pack.Key })
 		}
 		s.addPack(pack, s.Sequence)
 	}
