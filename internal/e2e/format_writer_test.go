@@ -163,7 +163,7 @@ func requireEveryStoredKind(t *testing.T, files fstest.MapFS) {
 	}
 	require.Subset(t, operationKinds, strings.Fields("push replace fence condemn retire create delete configure freeze pin unpin release_source add_large_objects"))
 	for _, pattern := range []string{
-		`/checkpoints/.*-0$`, `/checkpoints/.*-[1-9a-f]`, `^uploads/.*\.pack$`, `\.manifest$`, `\.inline/`, `^packs/`, `^lfs/`, `^due/`, `^sweeps/`,
+		`/latest$`, `/checkpoints/.*-0$`, `/checkpoints/.*-[1-9a-f]`, `^uploads/.*\.pack$`, `\.manifest$`, `\.inline/`, `^packs/`, `^lfs/`, `^due/`, `^sweeps/`,
 	} {
 		require.True(t, slices.ContainsFunc(keys, regexp.MustCompile(pattern).MatchString), "no key matches %s", pattern)
 	}
