@@ -90,6 +90,26 @@ from run to run. Virtual time is the table of [commit-policy.md](commit-policy.m
    wall time from "verifying" to the exit; a run was stopped after 150 s in all.
 9. The six runs started alternately, 15 s apart, and overlapped.
 
+## Later changes to the commit path
+
+200 instances at raised priority, on a machine that was 16 to 89% busy, with a new seed for each run. No run failed an operation.
+
+| Commit | Change | Workload | Figure | Parent | Commit | Verdict |
+|---|---|---|---|---|---|---|
+| `8d602e8` | [The latest checkpoint](checkpoints.md) | `burst-clones` | push p99 ms | 690, 663, 676 | 609, 656, 631 | **gain** |
+| | | | depth-1 p99 ms | 467, 463, 430 | 438, 451, 459 | within the range |
+| | | `wake` | depth-1 p50 ms | 310, 299, 294 | 255, 256, 245 | **gain** |
+| | | | full clone p50 ms | 241, 243, 243 | 192, 193, 216 | **gain** |
+| | | | push p50 ms | 320, 301, 299 | 262, 244, 262 | **gain** |
+| `800960b` | [Followers, windows and early listings](commit-policy.md) | `burst-clones` | push p99 ms | 585, 587, 588 | 519, 544, 544 | **gain** |
+| | | | server CPU s | 54.6, 56.1, 54.2 | 57.7, 56.9, 58.3 | **loss** |
+| | | `burst` in 2 s | p99 ms | 552, 544, 556 | 455, 455, 462 | **gain** |
+| | | | $ per million | 24.0, 23.1, 23.3 | 25.8, 24.3, 24.9 | **loss** |
+
+The parts of `800960b`, and `92cc932`, which takes back some of its requests, are measured one by one in virtual time in that entry. The other
+changes after `439b6ef` have their runs in [sustained.md](sustained.md), [long-histories.md](long-histories.md), [cold-reads.md](cold-reads.md),
+[fetch-encoding.md](fetch-encoding.md), [clone-results.md](clone-results.md), [server-runtime.md](server-runtime.md) and [cache-limits.md](cache-limits.md).
+
 ## Measured elsewhere
 
 | Commit | Change | Evidence | Entry |

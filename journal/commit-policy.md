@@ -127,6 +127,12 @@ With 300 pushes at once, about 150 instances list before any combiner is visible
 The last row costs the first combiner a round trip on every store, so MinIO's gain was given up. With short listings the case of 150
 pushes a second above gave 34 and 52 R. One MinIO node still collapses under 200 chaos clients: see [docs/scale.md](../docs/scale.md).
 
+## Large pushes in a burst
+
+A large push waits for nobody and holds nobody up: the combiner reads only its manifest. With `burst --spread 2s --large-pushes 30`, which adds 10 MiB
+to every tenth push, the small pushes' p99 was 459 ms, as without them, and the large ones' 548 ms. In `burst-clones --large-pushes 10` full clones
+grow sixfold, server CPU rose from about 50 to 141 s, and the p99 was 653 ms for small pushes and 822 ms for depth-1 clones. One run each; nothing was changed for it.
+
 ## Losers on one branch
 
 In `trunk`, the median loser is told 11 to 13% later than the median winner. Both take the same path, and a rejection before the upload no longer

@@ -50,6 +50,7 @@ func TestEachWorkloadRuns(t *testing.T) {
 		{"single --pushes 2 --pause 1ms --rotate --maintenance", 1, "push", 2},
 		{"burst --pushes 6 --spread 20ms --strategies cooperative,group --peer", 3, "push", 6},
 		{"burst-clones --pushes 4 --spread 20ms --clones 10 --clone-window 50ms --stock-git --balancer", 1, "clone, depth 1", 7},
+		{"burst --pushes 3 --large-pushes 1 --spread 0s", 1, "push, large", 1},
 		{"burst-faults --pushes 12 --spread 300ms --instance-share 0.4 --pause 50ms --slow-rate 0", 1, "push", 1},
 		{"steady --rate 40 --duration 200ms --agents 20", 1, "push", 8},
 		{"sustained --agents 4 --duration 200ms --windows 4", 1, "push", 4},

@@ -60,7 +60,11 @@ func (f *fixture) addUnpreparedAgents(count int) []*agent {
 // addAgents adds count agents, each with its first push prepared.
 func (f *fixture) addAgents(ctx context.Context, count int) ([]*agent, error) {
 	agents := f.addUnpreparedAgents(count)
-	return agents, runWorkers(ctx, runtime.GOMAXPROCS(0), count, func(index int) error { return agents[index].preparePush() })
+	return agents, preparePushes(ctx, agents)
+}
+
+func preparePushes(ctx context.Context, agents []*agent) error {
+	return runWorkers(ctx, runtime.GOMAXPROCS(0), len(agents), func(index int) error { return agents[index].preparePush() })
 }
 
 // preparePush creates the agent's next commit. The previous one must have been acknowledged.

@@ -18,17 +18,20 @@ const (
 	creationStream
 )
 
+const largePushSize = 10 << 20
+
 // BurstOptions describes the pushes of a burst, each by one agent to its own branch.
 type BurstOptions struct {
-	Pushes   int  `help:"Number of agents, each of which pushes once." default:"300" positive:""`
-	StockGit bool `help:"Push with git processes, and check that each push is visible at once on another instance."`
+	Pushes      int  `help:"Number of agents, each of which pushes once." default:"300" positive:""`
+	StockGit    bool `help:"Push with git processes, and check that each push is visible at once on another instance."`
+	LargePushes int  `help:"Number of the pushes that also add a 10 MiB binary file. They are reported separately."`
 }
 
 // prepareBurst creates the pushes of a burst over spread, and returns the function that sends them from start.
 func (o BurstOptions) prepareBurst(
 	ctx context.Context, h *Harness, f *fixture, spread time.Duration,
 ) (func(results *recorder, start time.Time), error) {
-	agents, err := f.addAgents(ctx, o.Pushes)
+	agents, err := o.addAgents(ctx, f)
 	if err != nil {
 		return nil, err
 	}
@@ -41,14 +44,27 @@ func (o BurstOptions) prepareBurst(
 	arrivals := drawArrivals(h.newRandom(pushStream), o.Pushes, spread)
 	return func(results *recorder, start time.Time) {
 		runOpenLoop(ctx, start, arrivals, func(index int, scheduledAt time.Time) {
+			operation := pushOperation
+			if agents[index].generator.AssetSize > 0 {
+				operation += ", large"
+			}
 			if !o.StockGit {
-				results.recordOperation(pushOperation, scheduledAt, agents[index].push(ctx, f.client))
+				results.recordOperation(operation, scheduledAt, agents[index].push(ctx, f.client))
 				return
 			}
-			results.recordOperation(pushOperation, scheduledAt, agents[index].pushWithStockGit(ctx, checkouts[index]))
+			results.recordOperation(operation, scheduledAt, agents[index].pushWithStockGit(ctx, checkouts[index]))
 			agents[index].checkVisibilityElsewhere(ctx, results)
 		})
 	}, nil
+}
+
+// addAgents adds the agents of the burst, with the large pushes evenly spaced among them.
+func (o BurstOptions) addAgents(ctx context.Context, f *fixture) ([]*agent, error) {
+	agents := f.addUnpreparedAgents(o.Pushes)
+	for index := range o.LargePushes {
+		agents[index*o.Pushes/o.LargePushes].generator.AssetSize = largePushSize
+	}
+	return agents, preparePushes(ctx, agents)
 }
 
 func (o BurstOptions) formatLabel(spread time.Duration) string {

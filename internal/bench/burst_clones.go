@@ -79,7 +79,7 @@ func (w *BurstClones) runCloneGenerator(ctx context.Context, h *Harness) error {
 	if err != nil {
 		return err
 	}
-	agents, err := f.addAgents(ctx, w.Pushes)
+	agents, err := w.addAgents(ctx, f)
 	if err != nil {
 		return err
 	}

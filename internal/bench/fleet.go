@@ -93,7 +93,7 @@ func (w *Fleet) prepareTraffic(ctx context.Context, f *fleet) (traffic fleetTraf
 	if err != nil {
 		return traffic, err
 	}
-	return traffic, runWorkers(ctx, runtime.GOMAXPROCS(0), len(pushed), func(index int) error { return traffic.agents[index].preparePush() })
+	return traffic, preparePushes(ctx, traffic.agents)
 }
 
 func (w *Fleet) runTraffic(ctx context.Context, f *fleet) (*report.Run, error) {

@@ -48,6 +48,8 @@ type Agent struct {
 	name       string
 	source     contentSource
 	workingSet []string
+	// AssetSize, if positive, adds an incompressible file of that many bytes to each commit.
+	AssetSize int
 }
 
 // NewAgent returns an agent whose commits depend only on r, seed, name and their parents.
@@ -137,6 +139,9 @@ func (a *Agent) editFiles(root *node) []fileChange {
 		} else {
 			changes[i].content = a.source.generateText(agentFileSize)
 		}
+	}
+	if a.AssetSize > 0 {
+		changes = append(changes, fileChange{path: fmt.Sprintf("asset_%08x.bin", a.source.Uint32()), content: a.source.generateBinary(a.AssetSize)})
 	}
 	return changes
 }
