@@ -102,8 +102,12 @@ func (a *Agent) CreateCommit(parent Version) (Push, error) {
 		Parent: parent.Commit, Generation: parent.Generation + 1,
 		Counts: ObjectCounts{Full: parent.Counts.Full + 1, Blobless: parent.Counts.Blobless + 1},
 	}
+	changes := a.editFiles(parent.root)
+	if a.AssetSize > 0 {
+		changes = append(changes, fileChange{path: fmt.Sprintf("asset_%08x.bin", a.source.Uint32()), content: a.source.generateBinary(a.AssetSize)})
+	}
 	var replacements [][2]*node
-	root := applyChanges(parent.root, a.editFiles(parent.root), func(previous, current *node) {
+	root := applyChanges(parent.root, changes, func(previous, current *node) {
 		replacements = append(replacements, [2]*node{previous, current})
 		commit.Counts.Full++
 		if current.mode == object.ModeTree {
@@ -139,9 +143,6 @@ func (a *Agent) editFiles(root *node) []fileChange {
 		} else {
 			changes[i].content = a.source.generateText(agentFileSize)
 		}
-	}
-	if a.AssetSize > 0 {
-		changes = append(changes, fileChange{path: fmt.Sprintf("asset_%08x.bin", a.source.Uint32()), content: a.source.generateBinary(a.AssetSize)})
 	}
 	return changes
 }
