@@ -102,13 +102,13 @@ var mutations = []struct {
 
 var violationPattern = regexp.MustCompile(`seed \d+: check "[a-z-]+" failed`)
 
-// TestMutationsAreDetected builds the simulation with each mutation as an overlay, which changes no file.
 func TestMutationsStillApplyToTheSource(t *testing.T) {
 	for _, mutation := range mutations {
 		t.Run(mutation.name, func(t *testing.T) { require.FileExists(t, writeOverlay(t, mutation.patches)) })
 	}
 }
 
+// TestMutationsAreDetected builds the simulation with each mutation as an overlay, which changes no file.
 func TestMutationsAreDetected(t *testing.T) {
 	if os.Getenv("SIMULATION_MUTATIONS") == "" {
 		t.Skip("set SIMULATION_MUTATIONS=1 to build and run every mutation")
