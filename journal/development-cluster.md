@@ -53,3 +53,13 @@ Linux's parent-death signal follows the *thread* that forked, and exists nowhere
 of a one-line shell that kills the group when its input closes. That covers SIGKILL of the parent, stopped children and MinIO.
 
 Ports come from below the ephemeral range. Otherwise an outgoing connection could take the port of an instance while it restarts.
+
+## Reads under sustained load
+
+versitygw's GET resolves the path several times, reads about ten extended attributes and allocates two buffers. The embedded store now opens the
+file once, reads only its ETag and skips the bucket's ACL. Writes, conditional reads and signatures are still versitygw's. In three alternating
+runs of `sustained`, the store's CPU time per push fell from 3.16, 2.98 and 3.41 ms to 2.31, 2.22 and 2.46 ms. This is a gain of the test
+equipment, not of the product.
+
+Raising the scheduling priority of the store and the proxy brought R from 82 to 60 ms, and left the p99 above 1.1 s (one run). The queues
+move to the instances, so it was not kept.

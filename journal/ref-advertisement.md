@@ -61,3 +61,17 @@ The first end-to-end test of `git push --mirror` with 50,000 refs over HTTP hit 
 suspected the server. The time is the client's: git 2.39 used 1.7 s of CPU for 2,000 refs and 8.1 s for 4,000. The same
 mirror over SSH, with a second push that deletes 500 refs, passes in under 16 s including the test's build. So the
 50,000-ref test uses SSH.
+
+## Rejected: changed chunks without compression
+
+Under sustained load every slot changes every chunk of the active branches, and an instance serves about one advertisement per slot, so
+the cache never hits for them. Encoding and compressing them is 7.5-8% of the instances' CPU time. We sent the chunks of the last slot as stored
+deflate blocks, up to 2,048 refs. `BenchmarkAdvertiseBusyRepository`, three alternating runs:
+
+| | µs per slot and advertisement | Response bytes |
+|---|---|---:|
+| **Compressed** | 944, 550, 542 | 52,087 |
+| Stored | 201, 250, 170 | 100,042 |
+
+On separate machines a client then received 114 KB per push in place of 65. That is 4 ms at 100 Mbit/s and billed traffic, for 0.35 ms of
+CPU time. Loopback had hidden the cost, and the change was reverted.

@@ -45,3 +45,22 @@ independent stores.
   threads and 126 µs with one. See [development-cluster.md](development-cluster.md).
 - We assumed that repeating a PUT is invisible. While versitygw replaces a key, it lists its temporary file
   (`.KEY.sgwtmp.N`) as an object. A conformance test for repeated PUTs found it; the client drops those names.
+
+## Rejected: our own transport and signer
+
+Under sustained load, store requests are about a third of an instance's CPU time. Two replacements were built and tested:
+
+- a transport that writes a small request and reads its response on the calling goroutine, where net/http wakes two more (c49538b);
+- a SigV4 signer that does not parse and copy the request, checked against the SDK's by a property test (bb6c4ca).
+
+Instance CPU in ms per push, from three runs of `sustained` in which the executables served together:
+
+| net/http and the SDK's signer | Our transport | Our transport and signer |
+|---|---|---|
+| 7.98, 7.75, 8.06 | 7.33, 7.55, 7.41 | 7.46, 7.10, 7.42 |
+
+The transport saves 3-8%. The signer is within the range, although the SDK's takes 3.6% in the profile. Both were reverted: the targets are met without
+them, and connection handling and signatures are better left to libraries that are used against S3 every day.
+
+The idle pool holds 1,024 connections, because a combiner reads 200-400 manifests at once. With 256, 5% of the requests on separate machines opened a new
+connection. The effect of the larger pool was not measured.
