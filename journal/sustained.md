@@ -147,3 +147,6 @@ against 55 and 7 s above. In its three windows with almost no such wait, the p99
 
 In the instances' profile after a minute of load, merges take 12%, the advertisement 8%, applying slots 6% and decoding them 4%. The rest is flat.
 Merges write each push about twice more. With S3's prefix rates enforced, the run is [limited by reads](prefix-throttling.md).
+
+`burst-clones` did not suffer. On a shared machine its push p99 was 1,157 (at R = 80 ms), 567, 588 and 607 ms, against 699 and 651 at 439b6ef, and
+593 and 612 without the directory per expiry. These runs include other changes to clones and commits.
