@@ -36,5 +36,5 @@ A clone detector found 14 new pairs of similar lines. The two outside tests are 
 | Two workloads became lighter: an agent's files stay at about 2 KiB, and `fleet` restarts its instances during the fill | Each removes an effect of the generator itself. Figures from before and after are comparable only with one `packlog-bench`. |
 | The number of slow clients has no limit, and each pins up to about 20 MiB | It was so before, and the manual says it. See [cache limits](cache-limits.md). |
 | `cmd/packlog` repeats the steps of kong's `Parse` | It keeps unused methods out of the executable: see [the server's runtime](server-runtime.md). An update of kong must check it. |
-| `repostate` encodes pushes by hand beside CBOR, so a new field of `Push`, `Pack` or `RefUpdate` needs a change in two places | Every instance decodes every push of a busy repository |
+| `repostate` encodes pushes by hand beside CBOR, so a new field of `Push`, `Pack` or `RefUpdate` needs a change in two places | Every instance decodes every push of a busy repository. `TestEveryFieldOfPushDecisionIsStored` detects an omitted field. |
 | A fetch that moves to fresh state reads ahead only for a depth-1 clone, so a full clone that crosses a repack may wait for more round trips | Found by reading, and not measured. It affects no answer. |
