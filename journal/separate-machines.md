@@ -31,7 +31,7 @@ in 10 s, half of the former in the first 3 s. So it needs about 2 GB/s from the 
 | `sustained` | 717 pushes/s, p99 2,399 ms | 1,300 pushes/s, p99 1,394 ms |
 
 Both columns have 25 instance machines with 2 cores. With the proxy on a machine of its own, all traffic had passed through one tunnel, and
-even the burst in 2 s took 1,112 ms (R 93 ms) against 618 ms.
+even the burst in 2 s took 1,112 ms (R 93 ms) against 618 ms, though on an older build and an unsettled repository.
 
 ## A store that is not the limit
 
@@ -81,13 +81,13 @@ In the run with 1,549 ms, slots came 280 and 360 ms apart instead of 60. A combi
 The same commit made a warm burst read 500 to 720 MB instead of 30 to 50, which `730e0ea` had corrected.
 
 **Hosts are shared.** A virtual machine that wakes often can wait for its host 30 to 50% of the time, while a test that keeps its cores busy
-shows 1%. One such shard took `sustained` from about 1,300 to 384 pushes/s within a run, and a `burst-clones` with five such machines had a push p99 of
+shows 1%. One such shard took `sustained` from about 1,300 to 384 pushes/s within a run, and a `burst-clones` with six machines at 27 to 37% had a push p99 of
 1,814 ms. So every run records the steal time of every machine.
 
 ### The burst at once, on one store machine
 
 Its R of 138 to 171 ms had been unexplained, because the store's CPU averaged over a second was below a third. Three new runs gave R = 81, 91 and
-110 ms and a p99 of 787 to 880 ms. The proxy's trace shows about 150 instances that lose the race for a slot within 100 ms, and 350 listings of the
+110 ms and a p99 of 787 to 880 ms. The proxy's trace shows about 150 instances that lose the race for a slot within 200 ms, and 350 listings of the
 uploads, of 80 KB each. For the next 300 ms every kind of request takes up to 400 ms between the proxy and the store, over loopback, and the
 machine is 81 to 86% busy over half a second. On shards the same burst has R = 63 to 70 ms.
 
