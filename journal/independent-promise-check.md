@@ -89,3 +89,69 @@ The items under "Not checked" remain unchecked.
 
 After one more change to the server, the same recorder and checker ran once on ede8424: 15,032 operations, all 12 verdicts
 passed, and all 12 tampered records were detected.
+
+## After the changes to cold starts, commits and merges (model-labelled)
+
+A model that wrote none of the server extended the recorder and checker, and ran them twice on commit 2cc853c, for 200 s each on
+8 cores. **Neither run had a violation.** Both detected all 16 tampered copies of their record, one per verdict.
+
+| Change or gap | Added |
+|---|---|
+| The `latest` checkpoint | Up to four times a second one is replaced by a saved version, deleted, truncated, or has a bit flipped. An instance restarts empty in a loop, and its first request is a listing, a clone or a commit. |
+| A name is used again | A repository is deleted or renamed, and usually created again. An empty instance finds the former `latest`, and is asked to serve or reference the former commit. |
+| Rejections reuse a sync; uploads start from older heads | Chains of dependent pushes go to polled and idle instances, with no listing between them |
+| Empty slots | A relay adds 0.2 to 1.2 s on average to listings, among bursts of 30 commits. At the end, 100 commits with slow listings and no other fault must all be accepted. |
+| Merges | Thin edits, reverts and merge commits with skewed dates, in a repository with over 300 refs that only the instances maintain. `verify` runs before its first `gc`. |
+| Small caches | Half of the balanced instances have 256 KiB of memory cache, 4 KiB of state cache, and at most 1 MiB of disk cache |
+| Tags | An annotated tag is pushed after the instances have cached its commit, and then `git clone --depth 1` runs |
+| The checker ignored git's "repository not found", the ID that an API commit returns, and panics | All three are checked |
+
+| Count | Run 1 | Run 2 |
+|---|---:|---:|
+| Operations | 18,436 | 20,014 |
+| Pushes: accepted, rejected | 4,970, 578 | 5,010, 686 |
+| Pushes: "nothing was changed", unknown outcome | 35, 144 | 24, 171 |
+| SIGKILL, SIGTERM, SIGSTOP behind the balancer | 38, 17, 11 | 43, 15, 12 |
+| Other restarts with empty caches | 96 | 84 |
+| Faults in `latest` | 1,021 | 999 |
+| Store restarts, outages of 14 s, periods of slow listings | 3, 3, 14 | 3, 3, 14 |
+| Slots; those without a decision | 8,492; 2,605 | 9,332; 3,296 |
+| Accepted merges and repacks | 754 | 750 |
+| `gc` runs; those that failed, all on injected resets | 359; 9 | 352; 11 |
+
+| Promise | Evidence in both runs together | Result |
+|---|---|---|
+| Durable | 9,980 acknowledged pushes are in the final order, which cold clones match | holds |
+| Visible | 14,406 listings and 713 mirror clones are snapshots within their intervals | holds |
+| Ordered; decided at most once | Every push in the feeds | holds |
+| Atomic | Every push in the feeds | holds |
+| `ng` and "nothing was changed" are final | None of 1,323 was applied | holds |
+| Fetchable | `fsck` of every clone; 125 runs of `verify`, which replays the binary slots and compares the checkpoints | holds |
+| Never refused for contention | 1,264 rejections, each with a cause | holds |
+| Collection is safe | Two pushes paused for 130 and 135 s were accepted; two crashed ones' uploads were collected | holds |
+| Protected refs | 119 changes of protection among the pushes | holds |
+| Fork, rename, restore | 47, 106 and 20, and 101 deletions | holds |
+| Git LFS | 620 intact downloads; 265 times 404 in another repository | holds |
+| The feed is gap-free and identical | 393 reads | holds |
+| A depth-1 clone has its tags | 341 clones | holds |
+| Fetches during merges | 568 full, shallow, partial and incremental steps pass `fsck`; each completed history equals the writer's objects | holds |
+| An old `latest` exposes no former repository | 50 requests, none served or accepted | holds |
+| No instance panics | The instances' logs | holds |
+
+Three deliberate faults, in builds of 3d042f4 that ran for 40 s, show that the traffic reaches the new code:
+
+| Fault in the server | Detected as |
+|---|---|
+| A cold instance takes `latest` for the head | 9 failed verdicts, with 329 wrong listings or clones and one commit of a former repository |
+| A clone skips its sync for tags | 17 clones without their tag |
+| A rejection may use a sync that is 1 s old | 15 rejections without a cause |
+
+The last one **passed** at first: API commits and stock git rarely reach an instance whose state is recent and yet lacks their
+previous push. A client that posts prepared packs to `git-receive-pack` back to back was added. It is the only git client that is not stock git.
+
+The replacement of whole copies by deltas is exercised lightly. A build of 2cc853c with a counter replaced 19 in 40 s, 12 of them in
+instances, and passed all verdicts.
+
+Not checked: paced slots, which need about 700 pushes a second; large packs; SSH; SHA-256; the event stream; token scopes;
+limits; rolling restarts without a failed push; and the purge of a secret. A missing object is excused where retention is zero, or
+where the repository was deleted meanwhile.
