@@ -81,7 +81,8 @@ func (c *cooperator) isBehind(current view, waiting backlog) bool {
 
 // expectsOtherPushes reports whether this Log's own traffic suggests that other instances have uploads waiting.
 func (c *cooperator) expectsOtherPushes(current view, waiting backlog) bool {
-	return c.log.countAnnouncements() > 1 || waiting.hasPush() && c.log.client.getAge(current.readAt) < sharedUseAge
+	isShared := current.state.WriterID != c.log.writerID && c.log.client.getAge(current.readAt) < sharedUseAge
+	return c.log.countAnnouncements() > 1 || isShared && waiting.hasPush()
 }
 
 // expectsCombiner reports whether another instance should pick up the backlog's uploads.

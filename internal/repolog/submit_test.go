@@ -48,7 +48,7 @@ func TestQuietPushTakesThreeRoundTripsWithItsAdvertisement(t *testing.T) {
 		createBranches(t, log, 3, 3)
 		stats := recorder.GetStats()
 		assert.Equal(t, 3, stats.RoundTrips)
-		assert.Equal(t, map[objstore.Kind]int{objstore.KindGet: 2, objstore.KindPut: 1, objstore.KindCreate: 1, objstore.KindList: 1}, stats.Counts)
+		assert.Equal(t, map[objstore.Kind]int{objstore.KindGet: 2, objstore.KindPut: 1, objstore.KindCreate: 1}, stats.Counts)
 	})
 }
 
