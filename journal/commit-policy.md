@@ -101,6 +101,21 @@ Printing the stages of the slowest pushes decided what to try. Three quarters of
 | The same for its first slot | 9.78 | More instances contend before they see its mark |
 | [Manifest in the key](manifest-in-key.md) | 8.86 | Stays off: its PUT takes a burst to the limit of $30 per million |
 
+### An old base meets collection
+
+The table has no collector, and hid a cost of the 32 R. In `burst-faults`, where `gc --grace 0s` runs in a loop, the p99 became bimodal. An upload with
+the base from before the burst is below the first fence, so it goes round again, and some then wait for both failed combiners.
+
+| Base up to 32 R old | `burst-faults` p99 in ms; runs in sequence, not alternating | Virtual time, 300 in 2 s |
+|---|---|---:|
+| Always | 1,589, 1,554, 1,502, 1,411, 965, 853, 1,530, 1,564 | 8.64 R |
+| Always, and upload again as soon as the floor passes the base | 1,655, 1,580, 1,378, 835 | |
+| Never | 867, 816, 952, 927 | 9.49 R |
+| **If a combiner wrote that head, and no fence was seen for a minute** | 863, 843, 909, 902, 1,067, 1,029 | 8.76 R |
+
+The first guess was throttling, as the slow runs made more reads; the instances' logs showed single pushes left behind instead. The
+gain of an old base lies late in a burst, where instances have already seen the combiner, so the condition keeps nearly all of it.
+
 ## A store whose listings are slow
 
 On MinIO, 200 clients saw a p99 of 38 s, with its CPU idle. It serializes listings. Once the combiner's took longer than 3 R, every

@@ -97,9 +97,9 @@ func (l *Log) register(upload layout.Upload, operation *repostate.Operation, win
 // estimateUnseenSlots returns how many slots a combiner may have written after the head of current.
 func (l *Log) estimateUnseenSlots(current view) uint64 {
 	if current.isPaced() {
-		return uint64(min(current.countDueSlots(), int(maxBaseAge)))
+		return uint64(min(current.countDueSlots(), int(maxBurstBaseAge)))
 	}
-	return uint64(min(max(0, l.client.getAge(current.freshAt)-recentAge), maxBaseAge))
+	return uint64(min(max(0, l.client.getAge(current.freshAt)-recentAge), maxBurstBaseAge))
 }
 
 func (l *Log) awaitVerdict(ctx context.Context, announced *announcement) (Result, error) {

@@ -55,6 +55,8 @@ type view struct {
 	slotInterval time.Duration
 	// readAt is when a caller last asked for a fresh state.
 	readAt time.Time
+	// floorRaisedAt is when a state with a higher floor last replaced another state.
+	floorRaisedAt time.Time
 }
 
 func (v *view) raiseHead(slot uint64) {
@@ -189,6 +191,9 @@ func (l *Log) applyRecordsAndUnlock() {
 // inside the bounds that the local clock gives, so that clock skew costs little.
 func (l *Log) setStateLocked(state *repostate.State, slotInterval time.Duration) {
 	l.view.raiseHead(state.Slot)
+	if l.view.state.Slot > 0 && state.Floor > l.view.state.Floor {
+		l.view.floorRaisedAt = time.Now()
+	}
 	age := max(0, min(l.client.options.ReadWallClock().Sub(state.Time.ToTime()), time.Since(l.view.headAbsentAt)))
 	l.view.state, l.view.writtenAt, l.view.slotInterval = state, time.Now().Add(-age), slotInterval
 	l.notifyLocked()

@@ -17,8 +17,10 @@ const (
 	minRoundInterval    roundTrips = 0.125
 	// recentAge is the age up to which a view is good enough to validate with.
 	recentAge roundTrips = 4
-	// maxBaseAge is the age up to which a head may be the base of an upload, whose window grows with that age.
-	maxBaseAge roundTrips = 2 * cooperativeWindow
+	// maxBaseAge is the age up to which a head may be the base of an upload. It covers a cold validation.
+	maxBaseAge roundTrips = cooperativeWindow / 2
+	// maxBurstBaseAge replaces that for a head that a combiner wrote. The upload's window grows with the age.
+	maxBurstBaseAge roundTrips = 2 * cooperativeWindow
 	// maxProbeAge is the age past which a listing finds the head sooner than probes do.
 	maxProbeAge roundTrips = 12
 	// busyAge is the age of the newest slot up to which a new slot is expected every round trip.
@@ -86,8 +88,17 @@ func (l *Log) GetStateSince(ctx context.Context, instant time.Time) (*repostate.
 // getRecentHead returns a slot that exists and was the newest moments ago. On
 // a stale Log it returns with the listing, a round trip before the state is there.
 func (l *Log) getRecentHead(ctx context.Context) (uint64, error) {
-	current, err := l.waitForView(ctx, func(current view) bool { return current.hasRecentHead(l.client.toDuration(maxBaseAge)) })
+	current, err := l.waitForView(ctx, func(current view) bool { return current.hasRecentHead(l.client.toDuration(current.getMaxBaseAge())) })
 	return current.head, err
+}
+
+// getMaxBaseAge allows an old base only in a burst that no collector has fenced, because
+// a fence is likely to pass such a base. See journal/commit-policy.md.
+func (v *view) getMaxBaseAge() roundTrips {
+	if v.state.Combining && time.Since(v.floorRaisedAt) > time.Minute {
+		return maxBurstBaseAge
+	}
+	return maxBaseAge
 }
 
 // waitForView returns the first view that isSufficient accepts, or the view after one sync round.

@@ -99,6 +99,14 @@ func TestGetStateSinceUsesOnlyALaterProbe(t *testing.T) {
 	})
 }
 
+func TestOldHeadIsABaseOnlyInABurstWithoutFences(t *testing.T) {
+	burst := &repostate.State{Metadata: repostate.Metadata{Stamp: repostate.Stamp{Combining: true}}}
+	assert.InDelta(t, float64(maxBurstBaseAge), float64((&view{state: burst}).getMaxBaseAge()), 0)
+	for _, current := range []view{{state: &repostate.State{}}, {state: burst, floorRaisedAt: time.Now()}} {
+		assert.InDelta(t, float64(maxBaseAge), float64(current.getMaxBaseAge()), 0)
+	}
+}
+
 func TestWarmSyncOfAQuietLogIsOneRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, _ := newHistory(t, 3)
