@@ -142,6 +142,20 @@ With 300 pushes at once, about 150 instances list before any combiner is visible
 The last row costs the first combiner a round trip on every store, so MinIO's gain was given up. With short listings the case of 150
 pushes a second above gave 34 and 52 R. One MinIO node still collapses under 200 chaos clients: see [docs/scale.md](../docs/scale.md).
 
+## The steady rate's budget
+
+The followers' probes took `steady` over its $45 per million: two runs on an idle machine cost $46.65 and $47.12. Two constants changed: the combiner
+lists at least every 1.5 R in place of 1 R, and a merged pack is read whole up to 2 MiB in place of 1 MiB. Runs side by side, each on its own cluster:
+
+| `steady` | p99 in R | $ per million | LISTs |
+|---|---|---|---|
+| Before | 12.5, 13.1, 12.6 | 43.5, 44.8, 42.4 | 1,136, 1,145, 1,098 |
+| 2 MiB alone | 11.5 | 44.5 | 1,156 |
+| Both | 12.5, 12.8, 12.5 | 41.1, 42.8, 43.4 | 995, 986, 1,040 |
+
+The listings fall by 12%; latency and dollars are within the range. The stretch of 10 R is out of this design's reach: a push to a branch with
+history spends 2.3 R on its advertisement, 2.3 R on the sync, 1.3 to 2.6 R on reads, and 4.2 R on the commit, all on average.
+
 ## Large pushes in a burst
 
 A large push waits for nobody and holds nobody up: the combiner reads only its manifest. With `burst --spread 2s --large-pushes 30`, which adds 10 MiB

@@ -16,7 +16,7 @@ const (
 	maxSmallPackBytes = 256 << 10
 	// maxMediumPackBytes replaces that limit while at most maxQuietPackCount packs are live. On a
 	// busy repository every instance would load each merged pack whole, seconds before its replacement.
-	maxMediumPackBytes = 1 << 20
+	maxMediumPackBytes = blockcache.ChunkSize
 	maxQuietPackCount  = 64
 	// maxTrailerBytes is the largest trailer that is read whole. It covers 130,000 objects.
 	maxTrailerBytes = 7 << 20

@@ -19,7 +19,7 @@ const (
 	// uploadsPerListing new uploads. That bounds their cost per push.
 	uploadsPerListing             = 1
 	minListingInterval roundTrips = 0.33
-	maxListingInterval roundTrips = 1
+	maxListingInterval roundTrips = 1.5
 	// maxConcurrentListings bounds the requests to a store that has stopped answering.
 	maxConcurrentListings = 4
 	// maxAnnouncementAge keeps the upload of a crashed push from landing much later.
