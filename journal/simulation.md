@@ -57,7 +57,9 @@ next change, so `garbage` requires sweeps to collect only `uploads/`, and `gc NA
 
 ## Mutations
 
-`TestMutationsAreDetected` runs seeds from 1 until a check fails. All 35 are detected, and no check had to be added for one.
+`TestMutationsAreDetected` runs seeds from 1 until a check fails. All 35 are detected. One check had to be added later: `retention` only covered a
+repository's first retention period, and once pruning began to skip repositories that young, 5,000 seeds no longer caught its mutation. It now also
+follows each replaced value for its own period, in the seeds without clock skew. The other rows' seeds are from the first run.
 
 | Broken | Check | Seeds |
 |---|---|---:|
@@ -92,7 +94,7 @@ next change, so `garbage` requires sweeps to collect only `uploads/`, and `gc NA
 | rescue from packs | `closure` | 20 |
 | rescue from refs | `fetchable` | 96 |
 | no-condemned-input | `closure` | 1,331 |
-| retention | `retention` | 70 |
+| retention | `retention` | 133 |
 | reader does not follow a replaced pack | `error-has-cause` | 1 |
 | fenced push is refused | `not-refused` | 3 |
 | follower never takes over | `progress` | 5 |

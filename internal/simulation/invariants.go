@@ -126,6 +126,11 @@ func (m *model) checkVersion(log *logModel) {
 	if time.Now().Before(m.retentionEnd) {
 		m.requireLive(log, current.retained, checkRetention, "a former ref value")
 	}
+	for _, value := range current.formerValues {
+		if m.retention > 0 && time.Since(value.replacedAt) < m.retention {
+			m.requireLive(log, m.objects.getClosure(value.id), checkRetention, "a recently replaced ref value")
+		}
+	}
 }
 
 func (m *model) requireLive(log *logModel, required objectSet, check, referrer string) {

@@ -20,6 +20,8 @@ type model struct {
 	objects *objectTable
 	// retentionEnd is the time until which no former ref value may lose an object.
 	retentionEnd time.Time
+	// retention is how long each former value keeps its objects after that. It is 0 if clocks are skewed.
+	retention time.Duration
 
 	logs     map[reponame.Name]*logModel
 	isStored map[string]bool
@@ -49,9 +51,9 @@ type logModel struct {
 	pins map[uint64]*version
 }
 
-func newModel(recorder *recorder, objects *objectTable, retentionEnd time.Time) *model {
+func newModel(recorder *recorder, objects *objectTable, parameters *scenario) *model {
 	m := &model{
-		recorder: recorder, objects: objects, retentionEnd: retentionEnd,
+		recorder: recorder, objects: objects, retentionEnd: parameters.getRetentionEnd(), retention: parameters.getExactRetention(),
 		logs: map[reponame.Name]*logModel{}, isStored: map[string]bool{}, packs: map[string]packContent{},
 		uploads: map[repostate.UploadID]layout.Upload{}, isDecided: map[repostate.UploadID]bool{},
 		verdicts: map[operationKey][]repostate.Verdict{}, isRefused: map[operationKey]bool{},
@@ -144,7 +146,7 @@ func (m *model) observeSlot(log *logModel, slot uint64, data []byte) {
 		m.checkDecision(slot, decision)
 		if decision.Verdict.IsAccepted() {
 			m.checkOperation(log, operation)
-			log.versions = append(log.versions, m.applyOperation(log, slot, operation))
+			log.versions = append(log.versions, m.applyOperation(log, record, operation))
 			m.checkVersion(log)
 		}
 	}

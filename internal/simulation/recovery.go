@@ -41,7 +41,7 @@ func (s *simulation) finishRenames(ctx context.Context) {
 // sweepAll requires a sweep, which knows no repository by name, to delete
 // every upload that is neither live nor pinned.
 func (s *simulation) sweepAll(ctx context.Context) {
-	s.runLocked(func() { s.model.retentionEnd = time.Time{} })
+	s.runLocked(func() { s.model.retentionEnd, s.model.retention = time.Time{}, 0 })
 	s.requireCollection(layout.UploadsRoot, (*logModel).protectsKey, func() {
 		s.startOperation(ctx, repositoryNames[0], func(c *client, ctx context.Context) { c.collectActive(ctx, maintenance.Policy{}) })
 		s.waitForTasks(ctx)

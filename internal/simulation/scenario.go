@@ -83,6 +83,14 @@ func (s *scenario) getPolicy() maintenance.Policy {
 // getRetentionEnd returns the time until which no clock shows that anything is past its retention.
 func (s *scenario) getRetentionEnd() time.Time { return time.Now().Add(s.retention - s.maxClockSkew) }
 
+// getExactRetention returns the retention if all clocks agree on when it ends, and otherwise 0.
+func (s *scenario) getExactRetention() time.Duration {
+	if s.maxClockSkew > 0 {
+		return 0
+	}
+	return s.retention
+}
+
 func (s *scenario) getFaultProbability(isWrite bool) float64 {
 	if isWrite {
 		return min(s.faultProbability*s.writeFaultFactor, 0.5)

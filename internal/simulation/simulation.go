@@ -62,7 +62,7 @@ func Run(t *testing.T, seed uint64) (result Result) {
 			defer cancel()
 			s := &simulation{seed: seed, recorder: newRecorder(cancel), objects: newObjectTable()}
 			s.scenario = newScenario(s.newRandom("scenario"))
-			s.model = newModel(s.recorder, s.objects, s.scenario.getRetentionEnd())
+			s.model = newModel(s.recorder, s.objects, &s.scenario)
 			s.bucket = newBucket(s.model)
 			s.runPhases(ctx)
 			result = s.recorder.getResult()

@@ -3,6 +3,7 @@ package simulation
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/reponame"
@@ -27,6 +28,13 @@ type version struct {
 	largeObjectKeys map[string]string
 	// live holds the objects in packs, and retained all that a ref has reached since the creation.
 	live, retained objectSet
+	formerValues   []formerValue
+}
+
+// formerValue is a ref value that a push replaced.
+type formerValue struct {
+	id         object.ID
+	replacedAt time.Time
 }
 
 func (v *version) exists() bool { return v.status == repostate.Active || v.status == repostate.Frozen }
@@ -37,7 +45,7 @@ func (v *version) usesKey(key string) bool {
 }
 
 // applyOperation returns the version after an accepted operation.
-func (m *model) applyOperation(log *logModel, slot uint64, operation *repostate.Operation) *version {
+func (m *model) applyOperation(log *logModel, record *repostate.Record, operation *repostate.Operation) *version {
 	previous := log.getLatest()
 	next := new(*previous)
 	next.sequence++
@@ -46,6 +54,9 @@ func (m *model) applyOperation(log *logModel, slot uint64, operation *repostate.
 	case operation.Push != nil:
 		next.status, next.renameTarget, next.refs = repostate.Active, "", copyMap(previous.refs)
 		for _, update := range operation.Push.Updates {
+			if !update.Old.IsZero() {
+				next.formerValues = append(slices.Clip(next.formerValues), formerValue{update.Old, record.Time.ToTime()})
+			}
 			m.setRef(next, update.Name, update.New)
 		}
 	case operation.Create != nil:
@@ -53,7 +64,7 @@ func (m *model) applyOperation(log *logModel, slot uint64, operation *repostate.
 	case operation.Delete != nil:
 		next = log.applyDelete(operation.Delete)
 	case operation.Freeze != nil:
-		next.status, next.renameTarget, next.frozenSlot = repostate.Frozen, operation.Freeze.Target, slot
+		next.status, next.renameTarget, next.frozenSlot = repostate.Frozen, operation.Freeze.Target, record.Slot
 		if next.renameTarget == "" {
 			next.status = repostate.Active
 		}
