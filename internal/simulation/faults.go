@@ -163,12 +163,12 @@ type reply struct {
 // scheduleEffect applies call after delay, whatever happens to its sender meanwhile.
 func (i *instance) scheduleEffect(call request, plan delivery, delay time.Duration) <-chan reply {
 	s, replies := i.simulation, make(chan reply, 1)
-	s.tasks.Add(1)
+	s.tasks.addCount(1)
 	if delay > time.Second {
 		s.runLocked(func() { s.extendFaultsLocked(delay) })
 	}
 	time.AfterFunc(delay, func() {
-		defer s.tasks.Done()
+		defer s.tasks.addCount(-1)
 		s.runLocked(func() {
 			response, err := call.apply(plan, rand.New(rand.NewPCG(s.seed, uint64(delay))))
 			s.recorder.addEvent("%s %s: %s", i.name, call.description, describeStatus(err))

@@ -41,7 +41,7 @@ type simulation struct {
 	model    *model
 	bucket   *bucket
 	// tasks counts the operations, the requests in flight and the instances that are closing.
-	tasks sync.WaitGroup
+	tasks *taskGroup
 
 	// mutex guards the fields below, the model, and the fault state of the instances.
 	mutex          sync.Mutex
@@ -60,7 +60,7 @@ func Run(t *testing.T, seed uint64) (result Result) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
-			s := &simulation{seed: seed, recorder: newRecorder(cancel), objects: newObjectTable()}
+			s := &simulation{seed: seed, recorder: newRecorder(cancel), objects: newObjectTable(), tasks: newTaskGroup()}
 			s.scenario = newScenario(s.newRandom("scenario"))
 			s.model = newModel(s.recorder, s.objects, &s.scenario)
 			s.bucket = newBucket(s.model)

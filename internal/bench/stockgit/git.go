@@ -40,7 +40,7 @@ func (d Directory) Run(ctx context.Context, arguments ...string) (string, error)
 func (d Directory) RunWithInput(ctx context.Context, input []byte, arguments ...string) ([]byte, error) {
 	command := exec.CommandContext(ctx, "git", arguments...)
 	command.Dir, command.Env = string(d), GetEnvironment()
-	command.WaitDelay = time.Second
+	command.WaitDelay = 30 * time.Second // It also bounds the copying of output on an overloaded machine.
 	if input != nil {
 		command.Stdin = bytes.NewReader(input)
 	}
