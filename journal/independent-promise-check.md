@@ -155,3 +155,17 @@ instances, and passed all verdicts.
 Not checked: paced slots, which need about 700 pushes a second; large packs; SSH; SHA-256; the event stream; token scopes;
 limits; rolling restarts without a failed push; and the purge of a secret. A missing object is excused where retention is zero, or
 where the repository was deleted meanwhile.
+
+## Repeat on 9d03956: one false alarm (model-labelled)
+
+A 200 s run on commit 9d03956 (11,198 operations) **failed the verdict on fetches during merges**, for one operation. A refetch in a
+blobless clone ended during the fault phase with `curl 18 transfer closed` and `bad pack header`, which the checker classified as
+corrupt data. The logs show a SIGKILL by the recorder instead. Three pushes lost their connections within 10 ms of that failure. One
+instance's log ends 0.19 s before it, without a drain or a panic, and resumes with a start-up 0.55 s after it. No instance logged the
+fetch's `POST`, although an instance also logs the responses that it aborts. This is an inference: the record has neither the times
+of kills nor the instance that served a request.
+
+The checker now exempts exactly that three-line message of git, and only during the fault phase. It does not match the message to a
+kill, so it would also exempt a server's own abort at that point in that phase. Five new tampered copies must fail: a bad pack header
+without `curl 18` (two forms), the message with an inflate error, the message with a failed `fsck`, and the message in a phase without
+faults. On the **same record**, with no new run, all 16 verdicts hold and all 21 tampered copies are detected.
