@@ -43,3 +43,22 @@ An earlier comparison by the same method showed a smaller gain in latency, and n
 | `burst-clones`, push | 748, 782, 827 | 790, 680, 723 |
 | Full clone | 1,682, 1,066, 1,284 | 886, 855, 915 |
 | Server CPU in total, s | 156, 103, 117 | 57, 53, 57 |
+
+## After the second round of speed work
+
+The baseline against `3d042f4`, by the same method. No run had a failure.
+
+| Figure | Baseline | `3d042f4` | Ratio of medians |
+|---|---|---|---:|
+| `burst` in 2 s, p99 | 615, 639, 599 | 459, 493, 453 | 0.75 |
+| `burst` at once, p99 | 595, 591, 536 | 444, 494, 458 | 0.77 |
+| **`burst-clones`, push p99** | 931, 803, 748 | 572, 521, 568 | **0.71** |
+| Depth-1 clone p50 | 96, 81, 83 | 136, 133, 134 | 1.61 |
+| Depth-1 clone p99 | 573, 450, 416 | 356, 369, 372 | 0.82 |
+| Blobless clone p99 | 1,888, 1,067, 918 | 630, 647, 641 | 0.60 |
+| Full clone p99 | 2,233, 1,139, 1,168 | 700, 723, 648 | 0.60 |
+| Server CPU, s | 161, 115, 110 | 57, 51, 54 | 0.47 |
+
+`3014c73` then gave back 50 ms of the burst in 2 s (530, 511, 511) to halve the p99 under faults: see [commit-policy.md](commit-policy.md).
+The main job stayed where it was: 819, 551, 544, 528 and 551 ms, the first with R at 65 ms. The depth-1 median is the price of never losing a tag
+([clone-results.md](clone-results.md)).

@@ -114,7 +114,8 @@ the base from before the burst is below the first fence, so it goes round again,
 | **If a combiner wrote that head, and no fence was seen for a minute** | 863, 843, 909, 902, 1,067, 1,029 | 8.76 R |
 
 The first guess was throttling, as the slow runs made more reads; the instances' logs showed single pushes left behind instead. The
-gain of an old base lies late in a burst, where instances have already seen the combiner, so the condition keeps nearly all of it.
+gain of an old base lies late in a burst, where instances have already seen the combiner, so in virtual time the condition keeps nearly all of it. The real
+`burst` lost 50 ms (459, 493, 453 to 530, 511, 511): its instances are warmed just before it starts, so their first heads had been young enough too.
 
 ## A store whose listings are slow
 
@@ -164,7 +165,7 @@ grow sixfold, server CPU rose from about 50 to 141 s, and the p99 was 653 ms for
 
 ## Losers on one branch
 
-In `trunk`, the median loser is told 11 to 13% later than the median winner. Both take the same path, and a rejection before the upload no longer
+In `trunk`, the median loser is told 11 to 24% later than the median winner. Both take the same path, and a rejection before the upload no longer
 syncs a second time. The rest is selection: the winner is the fastest of 16 rivals that all start when the previous one ends. A loser whose
 upload is announced cannot answer before the log holds its verdict, because the branch might return to its old value. Comparing
 the winner with the fastest loser of each round gave 0.51, which is no fairer: that loser is usually rejected before its upload.
