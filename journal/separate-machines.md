@@ -15,6 +15,7 @@ user-space tunnels. Unless a commit is named, the figures here are of the first 
 | The checker's search timed out with 400 clients | Fixed: [history-checker.md](history-checker.md) |
 | The benchmark waited 30 s for "idle" instances, because scraping 200 of them costs more CPU than its threshold | It waits only for the store's writes to end |
 | Each MB that a cold instance reads delays its first push | Reduced: [cold-reads.md](cold-reads.md), and [below](#the-gaps-to-one-machine) |
+| MinIO loses an acknowledged write in a power loss | A setting of the file system prevents it: see [below](#a-power-loss-loses-acknowledged-writes) |
 | Contending instances list the uploads at the same time | Open: it limits [one store machine](#the-burst-at-once-on-one-store-machine) and [MinIO](#minio) |
 
 ## The first attempt measured the test setup
@@ -84,6 +85,10 @@ The same commit made a warm burst read 500 to 720 MB instead of 30 to 50, which 
 shows 1%. One such shard took `sustained` from about 1,300 to 384 pushes/s within a run, and a `burst-clones` with six machines at 27 to 37% had a push p99 of
 1,814 ms. So every run records the steal time of every machine.
 
+**The final figures** in docs/scale.md have instance machines with 4 cores and front ends with 8. There, 25 and 50 machines give the same `burst-clones`
+and `sustained` within their spread, so the instances' links no longer decide. A trial run before them, on the machines that were then replaced, and apparently without the
+pack on the front ends, had a push p99 of 868 ms and a depth-1 clone p99 of 900 ms.
+
 ### The burst at once, on one store machine
 
 Its R of 138 to 171 ms had been unexplained, because the store's CPU averaged over a second was below a third. Three new runs gave R = 81, 91 and
@@ -103,6 +108,10 @@ With 12 generators, 25 machines served hardly more depth-1 clones than 15 (1,338
 receiving 300 to 480 MB/s while the instances' machines had spare capacity; 24 generators gave 1,827. Without the counters this would have passed for a
 limit of the product.
 
+The repetition on 4-core machines was limited in another way. Closed-loop clients that choose at random all end up waiting for the slowest machine: with one
+that waited over 50% of the time for its host, 15 and 25 machines served 449 and 1,124 clones a second, with a p99 of 12 and 7.6 s, while 5 others served 613. That
+machine was replaced for the figures in docs/scale.md. In between, a series was discarded because about half of its generators had not finished importing at the start time.
+
 ## Faults
 
 No fault needed a change beyond the clock. A paused, destroyed or cut-off machine holds nothing that the others wait for.
@@ -110,7 +119,17 @@ No fault needed a change beyond the clock. A paused, destroyed or cut-off machin
 With `--sweep-interval 10s`, latency drifts up in a long chaos run, whatever the faults: on `730e0ea` with 600 clients, p99 rose from 0.65 s to
 9 s in 230 s, and the shards reached 94% CPU. The checker found no violation in its 431,173 operations. A trace afterwards showed about 140 sweep visits
 a second, each with several listings. The run keeps creating, forking and deleting repositories, and presumably those with pinned uploads accumulate: in
-their first hour every sweep visits them. That interval is 90 times shorter than the default.
+their first hour every sweep visits them. That interval is 90 times shorter than the default. With 30 s, on larger shards, there was no such drift in 270 s.
+
+### The checker's search timed out again
+
+On `2cc853c`, the check of 699,429 operations was still running after 200 s, and its output was then deleted by mistake: **that run has no verdict**. The
+repetition on `3014c73`, with the same faults, reported one timeout, for a group with 6,750 listings, 3,858 rejections, 299 other pushes and 196 changes of its protection.
+
+A separate search, not in the source tree and not reviewed, found a linearization of that group in the same record, with at most 138 candidate states at a time. It rejects
+the record when one listing is replaced by the answer of 150 or 600 listings earlier; 30 earlier was accepted. Its first version did not finish either. The blow-up
+came from overlapping changes of the protection, whose subsets it tried. It now takes a listing or rejection as soon as that is legal, treats a setting as done once the
+protection has had its value, and applies only the setting that returns first. The checker is unchanged, and presumably needs the same reduction.
 
 ## MinIO
 
@@ -129,3 +148,19 @@ packlog makes it worse. R stays small, so followers time out, contend and list t
 
 One run each. The last row refutes the guess that the sweeps were the cause. The run of the second row had `--timeout 10s`, which ended six
 comparisons of state early, and the checker reports those as violations; the two later runs had the default timeout and none.
+
+### A power loss loses acknowledged writes
+
+Two earlier cuts had lost nothing, and were taken as proof of durability. On `3014c73`, one repository answered HTTP 500 from the second of two cuts to the end of the run, also
+after the instances had restarted. The servers' logs of that run were lost, and its store was stopped before the final check, so the cause there is inferred from these runs:
+
+| Test | Cuts | Result |
+|---|---:|---|
+| Sequential conditional PUTs with `curl` | 4 | Twice, the last object that got status 200 was absent afterwards |
+| Chaos with 60 clients | 2 and 10 | No violation |
+| Chaos with 4 clients | 8 | 77 violations in 511 operations; "log is damaged, a slot before the newest is missing" |
+| `curl` again, with `chattr +D` on the data directory | 8 | The last three objects before each cut were present |
+
+Presumably MinIO syncs an object's file but not the directory into which it renames it. On ext4 the next sync of any file saves that rename, so a busy store hides the
+fault and a quiet one shows it. An instance that has seen the lost slot writes the next one, and the gap makes the others refuse the repository. The chaos run was not
+repeated with `chattr +D`.
