@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltrane/packlog/internal/ctxtime"
 	"github.com/veltrane/packlog/internal/objstore"
 )
 
@@ -89,11 +90,9 @@ func (r *Recorder) recordStart(request objstore.Request) int {
 	return r.stats.RoundTrips
 }
 
+// waitHalfLatency starts no timer if there is no latency. Many expired timers at once
+// in a synctest bubble can crash the race detector: see golang.org/issue/78156.
 func (r *Recorder) waitHalfLatency(ctx context.Context) error {
-	select {
-	case <-time.After(r.latency / 2):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	ctxtime.Sleep(ctx, r.latency/2)
+	return ctx.Err()
 }
