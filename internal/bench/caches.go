@@ -89,7 +89,8 @@ func (w *Caches) measureTraffic(ctx context.Context, h *Harness, fixtures []*fix
 				results.recordFailure(samplePeaks(ctx, h.cluster, stopAt, peaks))
 				return
 			}
-			for random := h.newRandom(uint64(worker)); ctx.Err() == nil && time.Now().Before(stopAt); {
+			random := h.newRandom(uint64(worker))
+			for isFirst := true; ctx.Err() == nil && (isFirst || time.Now().Before(stopAt)); isFirst = false {
 				index := random.IntN(len(fixtures))
 				pushAndClone(ctx, fixtures[index], agents[index][worker], results)
 			}
