@@ -171,6 +171,7 @@ linters:
             - "**/internal/receivepack/**"
             - "**/internal/uploadpack/**"
             - "**/internal/maintenance/**"
+            - "**/internal/repair/**"
             - "**/internal/verify/**"
             - "**/internal/repoadmin/**"
             - "**/internal/browse/**"

@@ -21,6 +21,7 @@ type commandLine struct {
 	Repo   repoCommand   `cmd:"" help:"Create, fork, rename, protect, delete and restore repositories."`
 	GC     gcCommand     `cmd:"" name:"gc" help:"Compact repositories and delete their garbage."`
 	Verify verifyCommand `cmd:"" help:"Check a repository's log, checkpoints and packs."`
+	Repair repairCommand `cmd:"" help:"Rebuild log slots that the store has lost."`
 	Log    logCommand    `cmd:"" help:"Show who changed which ref, when, and in which slot."`
 	Token  tokenCommand  `cmd:"" help:"Manage access tokens."`
 	Key    keyCommand    `cmd:"" help:"Manage the keys that sign and verify tokens."`

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/logevent"
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/reponame"
 	"github.com/veltrane/packlog/internal/verify"
 )
 
@@ -179,6 +181,25 @@ func TestVerifyReportsDamage(t *testing.T) {
 	assert.Equal(t, "pack", report.Problems[0].Kind)
 }
 
+func TestRepairRebuildsALostSlot(t *testing.T) {
+	t.Parallel()
+	r := createMaintainedRepository(t, GetSharedCluster(t))
+	for _, content := range []string{"lost", "later"} {
+		r.CommitFile("file", content)
+		r.RunGit("push", r.remote, "HEAD:main")
+	}
+	assert.Contains(t, r.operator.RunPacklog("repair", r.name), "no gap")
+	paths := r.listFiles(layout.LogRoot)
+	key := layout.GetSlotKey(reponame.Name(r.name), 2)
+	require.NoError(t, os.Remove(paths[slices.IndexFunc(paths, func(path string) bool { return strings.HasSuffix(path, key) })]))
+
+	assert.Contains(t, r.operator.RunPacklog("repair", r.name, "--dry-run"), "would rebuild slots [2]")
+	assert.Contains(t, r.operator.TryPacklog("log", r.name).Stderr, "packlog repair")
+	assert.Contains(t, r.operator.RunPacklog("repair", r.name, "--json"), r.RunGit("rev-parse", "HEAD~"))
+	r.remote = FormatRemote(r.cluster.StartServer(t).URL, r.cluster.Token, r.name)
+	assert.Equal(t, r.RunGit("rev-parse", "HEAD"), r.requireIntact().RunGit("rev-parse", "main"))
+}
+
 func TestLogShowsRefChanges(t *testing.T) {
 	t.Parallel()
 	r := createMaintainedRepository(t, GetSharedCluster(t))
@@ -199,7 +220,7 @@ func TestLogShowsRefChanges(t *testing.T) {
 func TestMaintenanceCommandsRefuseBadInput(t *testing.T) {
 	t.Parallel()
 	operator := GetSharedCluster(t).NewWorkspace(t)
-	for _, command := range []string{"gc", "verify", "log"} {
+	for _, command := range []string{"gc", "verify", "repair", "log"} {
 		assert.Equal(t, 2, operator.TryPacklog(command, "../escape").ExitCode, command)
 		assert.Equal(t, 3, operator.TryPacklog(command, NewRepositoryName()).ExitCode, command)
 	}

@@ -82,7 +82,7 @@ func (l *Log) Settle(ctx context.Context) error {
 func (l *Log) startCheckpoint(state *repostate.State) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isCheckpointing {
+	if l.isCheckpointing || l.view.rollbackErr != nil {
 		return
 	}
 	l.isCheckpointing = true

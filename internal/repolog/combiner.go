@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/ctxtime"
-	"github.com/veltrane/packlog/internal/layout"
-	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repostate"
 )
 
@@ -122,13 +120,4 @@ func (c *combiner) getReady(state *repostate.State) []repostate.Proposal {
 		}
 	}
 	return slices.Clone(c.ready)
-}
-
-// newWindowQuery selects the unexpired uploads.
-func (l *Log) newWindowQuery() objstore.ListQuery {
-	return l.newUploadsQuery(l.GetCachedState().Slot + 1)
-}
-
-func (l *Log) newUploadsQuery(minExpiry uint64) objstore.ListQuery {
-	return objstore.ListQuery{Prefix: layout.GetPrefix(layout.UploadsRoot, l.name), StartAfter: layout.GetUploadsStartKey(l.name, minExpiry)}
 }

@@ -78,8 +78,8 @@ func (l *Log) proposeSlot(ctx context.Context, proposals []repostate.Proposal, i
 	record := current.state.Decide(proposals, stamp)
 	record.IntervalMilliseconds = uint16(min(interval.Milliseconds(), math.MaxUint16))
 	isHeartbeat := isCombining && len(proposals) == 0
-	if len(record.Decisions) == 0 && !isHeartbeat || record.Slot <= current.head {
-		return false, nil
+	if len(record.Decisions) == 0 && !isHeartbeat || record.Slot <= current.head || current.rollbackErr != nil {
+		return false, current.rollbackErr
 	}
 	err = l.client.store.Create(ctx, layout.GetSlotKey(l.name, record.Slot), record.Encode())
 	switch {

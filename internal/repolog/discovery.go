@@ -3,13 +3,11 @@ package repolog
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/veltrane/packlog/internal/ctxtime"
-	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repostate"
 )
@@ -25,16 +23,6 @@ const (
 	// maxAnnouncementAge keeps the upload of a crashed push from landing much later.
 	maxAnnouncementAge = 5 * time.Minute
 )
-
-// listedUpload is an announcement as a listing shows it.
-type listedUpload struct {
-	key      string
-	upload   layout.Upload
-	ticket   repostate.Ticket
-	storedAt time.Time
-	// inlineManifest is empty unless the listing held it.
-	inlineManifest string
-}
 
 func (c *combiner) pollUploads(ctx context.Context) {
 	client := c.log.client
@@ -89,43 +77,6 @@ func (c *combiner) getListingInterval(isPacing bool) roundTrips {
 		c.listingInterval = pacedSlotInterval / 2
 	}
 	return c.listingInterval
-}
-
-// listUploads returns the uploads that query selects, oldest window first. With query.MaxKeys, it lists one page.
-func (l *Log) listUploads(ctx context.Context, query objstore.ListQuery) (listed []listedUpload, err error) {
-	for page, err := range objstore.ListPages(ctx, l.client.store, query) {
-		if err != nil {
-			return listed, fmt.Errorf("list uploads of %s: %w", l.name, err)
-		}
-		if listed = appendListedUploads(listed, page.Objects); query.MaxKeys > 0 {
-			break
-		}
-	}
-	return listed, nil
-}
-
-// listFirstUploads returns one page of uploads, in which about count need a decision.
-// In a burst many instances list at once, and a store's work grows with the keys.
-func (l *Log) listFirstUploads(ctx context.Context, count int) ([]listedUpload, error) {
-	query := l.newWindowQuery()
-	query.MaxKeys = min(l.GetCachedState().CountDecidedUploads()+count, objstore.MaxPageKeys)
-	return l.listUploads(ctx, query)
-}
-
-func appendListedUploads(listed []listedUpload, objects []objstore.ObjectInfo) []listedUpload {
-	var previous layout.Upload
-	for _, info := range objects {
-		upload, ok := layout.ParseUploadKey(info.Key)
-		if ok && upload.InlineManifest == "" {
-			candidate := listedUpload{key: info.Key, upload: upload, ticket: getTicket(upload), storedAt: info.ModifiedAt}
-			if previous.Hash == upload.Hash {
-				candidate.inlineManifest = previous.InlineManifest
-			}
-			listed = append(listed, candidate)
-		}
-		previous = upload
-	}
-	return listed
 }
 
 // selectCandidates drops the uploads that are decided, expired or abandoned.

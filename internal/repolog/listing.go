@@ -78,8 +78,10 @@ func (g logListing) chooseCheckpoints(fromSlot, lastSlot uint64) []layout.Checkp
 // catchUpByListing lists the log, then reads checkpoints and tail at once: two
 // round trips. A cold Log needs only the first if the latest checkpoint is at the head.
 func (l *Log) catchUpByListing(ctx context.Context) error {
+	known, _ := l.watch()
+	l.startRollbackCheck(known)
 	var latestRead <-chan *repostate.Checkpoint
-	if l.GetCachedState().Slot == 0 {
+	if known.state.Slot == 0 {
 		latestRead = l.startLatestRead()
 	}
 	for listingCount := 1; ; listingCount++ {
@@ -89,6 +91,11 @@ func (l *Log) catchUpByListing(ctx context.Context) error {
 			return err
 		}
 		l.client.roundTrip.observe(sentAt)
+		if listing.head < known.state.Slot {
+			if err := l.checkForRollback(ctx, known.state); err != nil {
+				return err
+			}
+		}
 		if listingCount == maxListingCount {
 			listing.checkpoints = nil
 		}
@@ -157,7 +164,7 @@ func (l *Log) fetchExistingSlots(ctx context.Context, firstSlot, lastSlot uint64
 // reportGap turns the absence of a slot before the head into a report of damage.
 func reportGap(err error) error {
 	if errors.Is(err, objstore.ErrNotFound) {
-		return fmt.Errorf("log is %w, a slot before the newest is missing: %v", repostate.ErrDamaged, err) //nolint:errorlint // It must not read as "absent".
+		return fmt.Errorf("log is %w, a slot before the newest is missing (see 'packlog repair --help'): %v", repostate.ErrDamaged, err) //nolint:errorlint // It must not read as "absent".
 	}
 	return err
 }

@@ -57,6 +57,9 @@ type view struct {
 	readAt time.Time
 	// floorRaisedAt is when a state with a higher floor last replaced another state.
 	floorRaisedAt time.Time
+	// confirmedSlot is the last slot that checkForRollback found unchanged, and rollbackErr is set once it finds one lost.
+	confirmedSlot uint64
+	rollbackErr   error
 }
 
 func (v *view) raiseHead(slot uint64) {

@@ -1,6 +1,7 @@
 package repolog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strconv"
@@ -50,7 +51,8 @@ func (l *Log) readNewerSlots(ctx context.Context) error {
 func (l *Log) awaitRound(ctx context.Context, round *syncRound) (*repostate.State, error) {
 	select {
 	case <-round.done:
-		return l.GetCachedState(), round.err
+		current, _ := l.watch()
+		return current.state, cmp.Or(current.rollbackErr, round.err)
 	case <-ctx.Done():
 		return l.GetCachedState(), context.Cause(ctx)
 	}

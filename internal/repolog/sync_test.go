@@ -107,16 +107,21 @@ func TestOldHeadIsABaseOnlyInABurstWithoutFences(t *testing.T) {
 	}
 }
 
-func TestWarmSyncOfAQuietLogIsOneRequest(t *testing.T) {
+func TestWarmSyncOfAQuietLogIsOneRoundTrip(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, _ := newHistory(t, 3)
 		log, recorder := openRecordedLog(t, memory)
 		syncLog(t, log)
-		for _, idleTime := range []time.Duration{0, time.Hour} {
+		// The first listing has a rollback check beside it.
+		for _, step := range []struct {
+			idleTime     time.Duration
+			requestCount int
+		}{{0, 1}, {time.Hour, 2}, {time.Hour, 1}} {
+			time.Sleep(step.idleTime)
 			recorder.Reset()
-			time.Sleep(idleTime)
 			syncLog(t, log)
-			assert.Len(t, recorder.GetStats().Requests, 1)
+			assert.Len(t, recorder.GetStats().Requests, step.requestCount)
+			assert.Equal(t, 1, recorder.GetStats().RoundTrips)
 		}
 	})
 }

@@ -64,7 +64,7 @@ func (m *Manager) Open(name reponame.Name) *Repository {
 		m.scheduleTrimLocked()
 	}
 	opened := m.entries[name]
-	if opened == nil {
+	if opened == nil || opened.repository.Log.IsRolledBack() {
 		opened = &entry{repository: &Repository{Name: name, Log: m.logs.Open(name), objects: m.objects}}
 		m.entries[name] = opened
 	}

@@ -2,15 +2,19 @@ package repository
 
 import (
 	"fmt"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repolog"
 	"github.com/veltrane/packlog/internal/reponame"
+	"github.com/veltrane/packlog/internal/repostate"
 )
 
 func newTestManager(t *testing.T, options Options) *Manager {
@@ -32,6 +36,24 @@ func TestIdleRepositoryHoldsNoMemoryOrTimer(t *testing.T) {
 		time.Sleep(time.Minute + time.Second)
 		assert.Zero(t, manager.Len())
 		assert.Nil(t, manager.trimTimer)
+	})
+}
+
+func TestOpenReplacesARepositoryWhoseLogWasRolledBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := objstore.NewMemory()
+		manager := NewManager(repolog.NewClient(store, repolog.Options{Logger: slog.New(slog.DiscardHandler)}), nil, Options{})
+		defer manager.Close()
+		_, err := manager.Open("acme/app").Log.Submit(t.Context(), repostate.Operation{Create: &repostate.Create{}}, nil)
+		require.NoError(t, err)
+		require.NoError(t, store.Delete(t.Context(), layout.GetSlotKey("acme/app", 1)))
+		time.Sleep(time.Second)
+
+		_, err = manager.Open("acme/app").Log.Sync(t.Context())
+		require.ErrorIs(t, err, objstore.ErrUnavailable)
+		state, err := manager.Open("acme/app").Log.Sync(t.Context())
+		require.NoError(t, err)
+		assert.Zero(t, state.Slot)
 	})
 }
 

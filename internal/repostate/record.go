@@ -86,6 +86,24 @@ type Proposal struct {
 	Operation *Operation
 }
 
+// CountContradictions decides the operations of record again, which no reader does. It counts
+// those that were decided twice or too late, or whose verdict does not follow from s.
+func (s *State) CountContradictions(record *Record) int {
+	proposals := make([]Proposal, len(record.Decisions))
+	wasAccepted := make(map[UploadID]bool, len(record.Decisions))
+	for index, decision := range record.Decisions {
+		proposals[index] = Proposal{Ticket: Ticket{ID: decision.ID, Expiry: decision.Expiry}, Operation: decision.Operation}
+		wasAccepted[decision.ID] = decision.Verdict.IsAccepted()
+	}
+	count := len(record.Decisions)
+	for _, decision := range s.Decide(proposals, record.Stamp).Decisions {
+		if decision.Verdict.IsAccepted() == wasAccepted[decision.ID] {
+			count--
+		}
+	}
+	return count
+}
+
 // Decide judges proposals in order, each on the state that the earlier ones
 // left, and returns the record for slot s.Slot+1. It omits proposals that the
 // slot may not hold, and repeated ones.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -91,26 +90,13 @@ func (c *checker) replayNewSlots(ctx context.Context, checkpoints []storedCheckp
 		} else if err != nil {
 			return false, err
 		}
-		c.checkVerdicts(record)
+		if c.state.CountContradictions(record) > 0 {
+			c.addProblem("slot", layout.GetSlotKey(c.name, record.Slot), "the verdicts of slot %d do not follow from the earlier slots", record.Slot)
+		}
 		c.state = c.state.Apply(record)
 		c.compareCheckpoints(checkpoints)
 	}
 	return true, nil
-}
-
-// checkVerdicts decides the record's operations again, which no reader does. It
-// finds an upload that was decided twice or too late, and a wrong old value.
-func (c *checker) checkVerdicts(record *repostate.Record) {
-	proposals := make([]repostate.Proposal, len(record.Decisions))
-	for index, decision := range record.Decisions {
-		proposals[index] = repostate.Proposal{Ticket: repostate.Ticket{ID: decision.ID, Expiry: decision.Expiry}, Operation: decision.Operation}
-	}
-	isSameOutcome := func(left, right repostate.Decision) bool {
-		return left.Verdict.IsAccepted() == right.Verdict.IsAccepted()
-	}
-	if !slices.EqualFunc(c.state.Decide(proposals, record.Stamp).Decisions, record.Decisions, isSameOutcome) {
-		c.addProblem("slot", layout.GetSlotKey(c.name, record.Slot), "the verdicts of slot %d do not follow from the earlier slots", record.Slot)
-	}
 }
 
 func (c *checker) compareCheckpoints(checkpoints []storedCheckpoint) {
