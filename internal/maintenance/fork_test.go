@@ -159,6 +159,17 @@ func TestDeletedRepositoryStaysForRetention(t *testing.T) {
 	})
 }
 
+func TestNameThatIsDeletedTwiceIsCollectedAfterEachRetention(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, c *cluster) {
+		deleteRepository(c, project)
+		c.Push(project, "main", noCommit, maintenancetest.NewCommit("reused name"))
+		c.runSweeps(24 * time.Hour)
+		deleteRepository(c, project)
+		c.runSweeps(maintenance.DefaultRetention + 3*time.Hour)
+		assertOnlyLogsRemain(c)
+	})
+}
+
 func TestPinOfCrashedForkIsReleasedAfterFencingTheHolder(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		create := c.StartFork(project, fork)
@@ -201,5 +212,16 @@ func TestCollectionOfTemplateDoesNotReadOldForks(t *testing.T) {
 		for _, request := range c.runSweeps(4 * time.Hour).Recorder.GetStats().Requests {
 			assert.NotContains(t, request.Key, "agents/")
 		}
+	})
+}
+
+func TestPurgeAfterRenameToOriginalNameRemovesPacks(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		discardTopic(c)
+		renameRepository(c, project, fork)
+		renameRepository(c, fork, project)
+		c.RequireCollect(project, purgePolicy)
+		assert.False(t, c.HasObject(project, topicCommit.BlobID))
+		c.assertSettled(project)
 	})
 }

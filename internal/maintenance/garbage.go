@@ -30,6 +30,7 @@ func (c *collection) collectGarbage(ctx context.Context) error {
 }
 
 // listStoredObjects lists packs/, and uploads/ from the oldest until a page has nothing expired.
+// It omits the announcements that this collection deletes regardless of their age.
 func (c *collection) listStoredObjects(ctx context.Context) (objects []storedObject, isTruncated bool, err error) {
 	for _, root := range []string{layout.PacksRoot, layout.UploadsRoot} {
 		query, limit := objstore.ListQuery{Prefix: layout.GetPrefix(root, c.repository.Name)}, len(objects)+maxListedKeys/2
@@ -39,7 +40,7 @@ func (c *collection) listStoredObjects(ctx context.Context) (objects []storedObj
 			}
 			pageStart := len(objects)
 			for _, info := range page.Objects {
-				if stored, ok := parseStoredObject(info, c.policy.Grace, c.readTime()); ok {
+				if stored, ok := parseStoredObject(info, c.policy.Grace, c.readTime()); ok && !slices.Contains(c.obsoleteManifestKeys, info.Key) {
 					objects = append(objects, stored)
 				}
 			}
@@ -77,8 +78,9 @@ func (c *collection) collectListedObjects(ctx context.Context, objects []storedO
 	}
 	c.report.Deferred = plan.deferred
 	// An upload within its grace period causes another visit, so it needs no due marker.
+	// A concurrent collection may have relied on this one's announcements in that way.
 	isLastVisit := !slices.ContainsFunc(objects, isYoungUpload)
-	if isLastVisit {
+	if isLastVisit || len(c.obsoleteManifestKeys) > 0 {
 		if err := c.writeDueMarker(ctx); err != nil {
 			return err
 		}

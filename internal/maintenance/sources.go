@@ -76,7 +76,10 @@ func (c *collection) isSoleUser(ctx context.Context, source repostate.Source) (b
 	if !found || state.Exists() && state.CreatedSlot <= pin.Slot {
 		return false, nil
 	}
-	isLive := repostate.NewKeySet(state.Packs)
+	var isLive map[string]bool
+	if source.Name != c.repository.Name { // After a rename to an earlier name, the live packs are this repository's.
+		isLive = repostate.NewKeySet(state.Packs)
+	}
 	isOtherUse := func(retained repostate.RetainedPack) bool {
 		return pin.Covers(retained) && (isLive[retained.Pack.Key] ||
 			slices.ContainsFunc(state.Pins, func(other repostate.Pin) bool { return other.ID != pin.ID && other.Covers(retained) }))
