@@ -23,6 +23,8 @@ type visit struct {
 	dueMarkers []string
 	// oldestUpload and newestUpload are zero if the page has no upload of the repository.
 	oldestUpload, newestUpload time.Time
+	// isTruncated means that the page ends with an upload of the repository, so it may have newer ones.
+	isTruncated bool
 }
 
 // sweepPage is the unit of work that an instance claims.
@@ -72,11 +74,13 @@ func (p *sweepPage) addMarkers(listing objstore.ListPage, dueBefore time.Time) {
 // addUploads moves the cursor past the last repository, so that a repository
 // with a million uploads costs a sweep one listing.
 func (p *sweepPage) addUploads(listing objstore.ListPage) {
-	for _, info := range listing.Objects {
+	for index, info := range listing.Objects {
 		p.nextCursor = max(p.nextCursor, info.Key)
 		name, _ := layout.ParseRepository(info.Key)
 		if _, ok := layout.ParseUploadKey(info.Key); ok {
-			p.getVisit(name).addUpload(info.ModifiedAt)
+			visit := p.getVisit(name)
+			visit.addUpload(info.ModifiedAt)
+			visit.isTruncated = index == len(listing.Objects)-1 && listing.NextPageToken != ""
 			p.nextCursor = layout.GetPrefix(layout.UploadsRoot, name) + endCursor
 		}
 	}
@@ -110,14 +114,18 @@ const visitBackoffStep = time.Hour
 
 // getPeriod returns the number of sweeps per visit of the repository, or 0 if nothing can be due.
 func (v *visit) getPeriod(grace, interval time.Duration, now time.Time) int64 {
-	switch {
+	// A visit of a busy repository reads the slots of one grace period, so it gets one per period.
+	busyPeriod := max(int64(grace/interval), 1)
+	quietPeriod := 1 + int64(max(now.Sub(v.newestUpload)-grace, 0)/visitBackoffStep)
+	switch isQuiet := hasElapsed(grace, v.newestUpload, now); {
 	case len(v.dueMarkers) > 0:
 		return 1
-	case hasElapsed(grace, v.newestUpload, now):
-		return 1 + int64(max(now.Sub(v.newestUpload)-grace, 0)/visitBackoffStep)
+	case isQuiet && v.isTruncated:
+		return min(quietPeriod, busyPeriod)
+	case isQuiet:
+		return quietPeriod
 	case hasElapsed(2*grace, v.oldestUpload, now):
-		// The repository is busy. A visit reads the slots of one grace period, so it gets one per period.
-		return max(int64(grace/interval), 1)
+		return busyPeriod
 	default:
 		return 0
 	}

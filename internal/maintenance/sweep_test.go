@@ -145,3 +145,18 @@ func TestPausedSweepEndsIfItsClaimsWereDeleted(t *testing.T) {
 		require.NoError(t, <-done)
 	})
 }
+
+func TestBusyRepositoryIsVisitedIfPinnedUploadsFillThePage(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		pushBranches(c, 6)
+		c.Fork(project, fork)
+		c.runSweeps(3 * time.Hour)
+		time.Sleep(30 * 24 * time.Hour)
+		pinnedKeys := c.listKeys(layout.UploadsRoot)
+
+		c.Push(project, "topic", noCommit, topicCommit)
+		c.store = limitPageSize{c.store}
+		c.runSweeps(4 * time.Hour)
+		assert.Equal(t, pinnedKeys, c.listKeys(layout.UploadsRoot))
+	})
+}
