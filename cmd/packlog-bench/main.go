@@ -43,6 +43,7 @@ type commandLine struct {
 	Caches          bench.Caches          `cmd:"" help:"Cache sizes and resident memory under a working set several times the cache limits."`
 	Plot            plotCommand           `cmd:"" help:"Draw JSON reports as an SVG file."`
 	Chaos           bench.Chaos           `cmd:"" help:"Conflicting traffic under every fault, checked against the guarantees."`
+	CheckHistory    bench.CheckHistory    `cmd:"" help:"Check a record that chaos --history wrote."`
 }
 
 const description = `Measures packlog under its target workloads, and checks every answer.

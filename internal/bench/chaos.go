@@ -1,10 +1,8 @@
 package bench
 
 import (
-	"bufio"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -28,7 +26,7 @@ type Chaos struct {
 	Duration time.Duration `help:"Length of the traffic." default:"1m" positive:""`
 	Clients  int           `help:"Concurrent clients." default:"96"`
 	Window   time.Duration `help:"Report latencies for each window of this length. The default is a tenth of the duration."`
-	History  string        `help:"Write every operation to this file, as JSON lines." type:"path" placeholder:"FILE"`
+	History  string        `help:"Write every operation to this file, as JSON lines, for check-history." type:"path" placeholder:"FILE"`
 }
 
 // Help is the command's detailed help.
@@ -48,6 +46,12 @@ func (c *Chaos) Validate() error {
 
 // Run implements the workload.
 func (c *Chaos) Run(ctx context.Context, h *Harness) error {
+	// An unusable path must fail before the run, not after it.
+	historyFile, err := os.Create(cmp.Or(c.History, os.DevNull))
+	if err != nil {
+		return err
+	}
+	defer historyFile.Close()
 	if err := h.openServers(ctx, chaosInstanceCount); err != nil {
 		return err
 	}
@@ -63,22 +67,18 @@ func (c *Chaos) Run(ctx context.Context, h *Harness) error {
 		URLs: endpoints.RequestURLs, Token: endpoints.Token, Namespace: "chaos-" + h.runID,
 		ClientCount: c.Clients, Seed: h.options.Seed, Purge: h.cluster.Processes != nil,
 	}))
-	if err := errors.Join(ctx.Err(), c.writeHistory(operations)); err != nil {
-		return err
+	var writeErr error
+	if c.History != "" {
+		h.logf("writing %d operations to %s", len(operations), c.History)
+		writeErr = errors.Join(history.Write(historyFile, operations), historyFile.Close())
 	}
-	h.logf("checking %d operations", len(operations))
-	checkStart := time.Now()
-	for _, violation := range history.Check(operations) {
-		run.AddFailure(fmt.Errorf("%s: violated %q: %s", violation.Repository, violation.Rule, violation.Detail))
+	if ctx.Err() != nil {
+		return errors.Join(ctx.Err(), writeErr)
 	}
-	run.AddMetric("checked operations", float64(len(operations)), "")
-	run.AddMetric("operations with an answer", float64(len(slices.DeleteFunc(slices.Clone(operations), func(operation *history.Operation) bool {
-		return operation.Outcome == history.OutcomeUnknown
-	}))), "")
-	run.AddMetric("check time", time.Since(checkStart).Seconds(), "s")
+	h.checkOperations(run, operations)
 	c.summarizeOperations(run, operations)
 	h.Report.Runs = append(h.Report.Runs, run)
-	return nil
+	return writeErr
 }
 
 func (c *Chaos) recordTraffic(ctx context.Context, h *Harness, run *report.Run, traffic *chaos.Traffic) []*history.Operation {
@@ -151,19 +151,4 @@ func (c *Chaos) summarizeOperations(run *report.Run, operations []*history.Opera
 	if len(byOutcome["push ok"]) == 0 {
 		run.AddFailure(errors.New("no push succeeded, so the record proves nothing"))
 	}
-}
-
-func (c *Chaos) writeHistory(operations []*history.Operation) error {
-	if c.History == "" {
-		return nil
-	}
-	file, err := os.Create(c.History)
-	if err != nil {
-		return err
-	}
-	writer := bufio.NewWriter(file)
-	for _, operation := range operations {
-		_ = json.NewEncoder(writer).Encode(operation) // Flush reports a failed write.
-	}
-	return errors.Join(writer.Flush(), file.Close())
 }

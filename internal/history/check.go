@@ -50,8 +50,9 @@ func Check(operations []*Operation) []Violation {
 // record is the history of one repository, with its indexes.
 type record struct {
 	repository string
-	// operations, listings and the slices of pushesByGroup are sorted by Call.
+	// operations, listings and the slices in the maps are sorted by Call.
 	operations, listings []*Operation
+	listingsByPrefix     map[string][]*Operation
 	pushesByGroup        map[string][]*Operation
 	protectionsByGroup   map[string][]*Operation
 	versions             map[version]*versionHistory
@@ -77,7 +78,7 @@ func (r *record) check() []Violation {
 	r.checkFetches()
 	r.checkSingleOrder()
 	var groups errgroup.Group
-	groups.SetLimit(min(runtime.GOMAXPROCS(0), maxParallelSearches))
+	groups.SetLimit(runtime.GOMAXPROCS(0))
 	for group := range r.pushesByGroup {
 		groups.Go(func() error {
 			r.checkLinearizable(group)
@@ -101,7 +102,7 @@ func (r *record) hasFinalListing() bool {
 	if len(r.listings) == 0 {
 		return len(r.pushesByGroup) == 0
 	}
-	last := r.listings[len(r.listings)-1]
+	last := r.getFinalListing()
 	return last.Prefix == "" && !slices.ContainsFunc(r.operations, func(operation *Operation) bool {
 		return operation.Kind == KindPush && operation.Return >= last.Call
 	})

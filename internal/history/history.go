@@ -42,6 +42,11 @@ const (
 	KindCompareState   Kind = "state comparison"
 )
 
+var kinds = []Kind{
+	KindList, KindPush, KindFetch, KindProtect,
+	KindSequentialPush, KindUploadLFS, KindRename, KindDelete, KindRestore, KindRestoreRef, KindCompareState,
+}
+
 // Outcome is what the client learned.
 type Outcome string
 
@@ -58,6 +63,8 @@ const (
 	// OutcomeInvalid is an answer that is wrong in itself, such as an incomplete pack.
 	OutcomeInvalid Outcome = "invalid"
 )
+
+var outcomes = []Outcome{OutcomeOK, OutcomeRejected, OutcomeExcused, OutcomeUnknown, OutcomeInvalid}
 
 // Update is one command of a push.
 type Update struct {

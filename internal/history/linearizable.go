@@ -1,94 +1,15 @@
 package history
 
 import (
-	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
-
-	"github.com/anishathalye/porcupine"
 )
 
-const (
-	searchTimeout = time.Minute
-	// maxParallelSearches bounds memory, which is quadratic in a group's steps.
-	maxParallelSearches = 8
-)
-
-// groupState is the state of the sequential model: the refs of one group.
-type groupState struct {
-	values    [MaxGroupSize]Value
-	protected bool
-	// ended is set after the last operation of the record.
-	ended bool
-}
-
-type stepKind int
-
-const (
-	stepList stepKind = iota
-	stepApply
-	stepReject
-	// stepMayApply is a push with an unknown outcome. It applies, or waits past the end.
-	stepMayApply
-	stepProtect
-	stepMayProtect
-	stepEnd
-)
-
-// step is an Operation restricted to one group.
-type step struct {
-	operation   *Operation
-	kind        stepKind
-	call, reply time.Duration
-	// expected holds the listed or the old values of the refs that are set in uses.
-	uses               [MaxGroupSize]bool
-	expected, assigned [MaxGroupSize]Value
-	// isReached is set once the search has found any position for the step.
-	isReached atomic.Bool
-}
-
-// applyTo is the specification of a git server. It reports whether the step is legal in state.
-func (s *step) applyTo(state groupState) (bool, groupState) {
-	matches, next := true, state
-	for index, used := range s.uses {
-		if used {
-			matches = matches && state.values[index] == s.expected[index]
-			next.values[index] = s.assigned[index]
-		}
-	}
-	switch {
-	case s.kind == stepEnd:
-		return true, groupState{ended: true}
-	case state.ended:
-		return true, state // Only steps with an unknown outcome last this long.
-	case s.kind == stepList:
-		return matches, state
-	case s.kind == stepProtect, s.kind == stepMayProtect:
-		// A setting that changes nothing may as well wait past the end.
-		next.protected = s.operation.Protected
-		return s.kind == stepProtect || next != state, next
-	}
-	isAccepted := matches && (!state.protected || !s.operation.Forced)
-	if s.kind == stepReject {
-		return !isAccepted, state
-	}
-	return isAccepted, next
-}
-
-var groupModel = porcupine.Model{
-	Init: func() any { return groupState{} },
-	Step: func(state, input, _ any) (bool, any) {
-		candidate := input.(*step)
-		legal, next := candidate.applyTo(state.(groupState))
-		if legal {
-			candidate.isReached.Store(true)
-		}
-		return legal, next
-	},
-}
+// searchTimeout limits the search of one group. The problem is NP-complete, and a timeout counts as a violation.
+const searchTimeout = time.Minute
 
 func (r *record) checkLinearizable(group string) {
 	refs := r.listGroupRefs(group)
@@ -96,42 +17,74 @@ func (r *record) checkLinearizable(group string) {
 		r.report(RuleCompleteEvidence, "the pushes to %s name more than %d refs", group, MaxGroupSize)
 		return
 	}
-	steps := r.buildSteps(group, refs)
-	operations := make([]porcupine.Operation, len(steps))
-	for index, step := range steps {
-		// The search tries steps in the order of their calls. Doubling the times
-		// puts a listing before a push that was delayed to the same instant.
-		operations[index] = porcupine.Operation{Input: step, Call: 2*int64(step.call) + 1, Return: 2*int64(step.reply) + 1}
-		if step.kind == stepList {
-			operations[index].Call--
-		}
+	if detail, found := r.findUnbalancedVersion(group); found {
+		r.report(RuleLinearizable, "%v have no valid order: %s", refs, detail)
+		return
 	}
-	switch porcupine.CheckOperationsTimeout(groupModel, operations, searchTimeout) {
-	case porcupine.Illegal:
-		r.report(RuleLinearizable, "%v have no valid order:%s", refs, describeFrontier(steps, len(refs)))
-	case porcupine.Unknown:
-		r.report(RuleLinearizable, "%v have no valid order within %s of search:%s", refs, searchTimeout, describeFrontier(steps, len(refs)))
+	ctx, cancel := context.WithTimeout(context.Background(), searchTimeout)
+	defer cancel()
+	groupSearch := newSearch(r.buildSteps(group, refs))
+	required := groupSearch.listRequiredSteps()
+	failed := slices.IndexFunc(required, func(index int) bool { return !groupSearch.advanceTo(ctx, index) })
+	switch {
+	case failed < 0:
+	case ctx.Err() != nil:
+		r.report(RuleLinearizable, "%v have no valid order within %s of search:%s", refs, searchTimeout, groupSearch.describeFailure(required, failed, len(refs)))
+	default:
+		r.report(RuleLinearizable, "%v have no valid order:%s", refs, groupSearch.describeFailure(required, failed, len(refs)))
 	}
 }
 
-// describeFrontier prints the first step that the search never passed, marked, among its neighbors.
-func describeFrontier(steps []*step, refCount int) string {
-	const neighborCount = 12
-	slices.SortStableFunc(steps, func(a, b *step) int { return cmp.Compare(a.reply, b.reply) })
-	frontier := max(slices.IndexFunc(steps, func(step *step) bool { return !step.isReached.Load() }), 0)
-	var text strings.Builder
-	for _, step := range steps[max(frontier-neighborCount, 0):min(frontier+neighborCount/2, len(steps))] {
-		marker := " "
-		if step == steps[frontier] {
-			marker = ">"
-		}
-		switch step.kind {
-		case stepEnd:
-		case stepList:
-			fmt.Fprintf(&text, "\n%s %s", marker, step.operation.describe(step.expected[:refCount]))
-		default:
-			fmt.Fprintf(&text, "\n%s %s", marker, step.operation)
+// findUnbalancedVersion tests a necessary condition: up to the final listing, a ref gets each value as often as it loses
+// it, apart from its first and last value. A server that acknowledges hundreds of conflicting pushes fails here,
+// where the search would try every combination of one winner per ref.
+func (r *record) findUnbalancedVersion(group string) (detail string, found bool) {
+	const maxPrintedCount = 4
+	finalValues := r.getFinalListing().Refs
+	for _, push := range r.pushesByGroup[group] {
+		for _, update := range push.Updates {
+			for _, key := range []version{{update.Ref, update.Old}, {update.Ref, update.New}} {
+				history := r.versions[key]
+				surplus := countTrue(key.value == finalValues[key.ref]) - countTrue(key.value == Absent)
+				if history.acknowledgedSuccessorCount+surplus > len(history.writers) || history.acknowledgedWriterCount-surplus > len(history.successors) {
+					return fmt.Sprintf("%s ends with value %d, but value %d has %d acknowledged of %d possible writers, and %d of %d successors; first writers: %v; first successors: %v",
+						key.ref, finalValues[key.ref], key.value, history.acknowledgedWriterCount, len(history.writers), history.acknowledgedSuccessorCount, len(history.successors),
+						history.writers[:min(len(history.writers), maxPrintedCount)], history.successors[:min(len(history.successors), maxPrintedCount)]), true
+				}
+			}
 		}
 	}
+	return "", false
+}
+
+func countTrue(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+// describeFailure prints the step required[failed], marked, among its neighbors, and the candidates' states before it.
+func (s *search) describeFailure(required []int, failed, refCount int) string {
+	const neighborCount, maxStateCount = 12, 8
+	var text strings.Builder
+	for _, index := range required[max(failed-neighborCount, 0):min(failed+neighborCount/2, len(required))] {
+		neighbor, marker := &s.steps[index], " "
+		if index == required[failed] {
+			marker = ">"
+		}
+		if neighbor.kind == actionList {
+			fmt.Fprintf(&text, "\n%s %s", marker, neighbor.operation.describe(neighbor.expected[:refCount]))
+		} else {
+			fmt.Fprintf(&text, "\n%s %s", marker, neighbor.operation)
+		}
+	}
+	var states []string
+	for _, current := range s.candidates {
+		states = append(states, current.state.describe(refCount))
+	}
+	slices.Sort(states)
+	states = slices.Compact(states)
+	fmt.Fprintf(&text, "\nstates before the marked operation (%d): %s", len(states), strings.Join(states[:min(len(states), maxStateCount)], ", "))
 	return text.String()
 }

@@ -99,7 +99,7 @@ func (r *record) buildChains() []chain {
 func (r *record) buildChain(ref string) (refChain chain, complete bool) {
 	var values []Value
 	refChain = chain{ref: ref, positions: map[Value]int{Absent: 0}}
-	for value := r.listings[len(r.listings)-1].Refs[ref]; value != Absent; {
+	for value := r.getFinalListing().Refs[ref]; value != Absent; {
 		history := r.findUnique(version{ref, value})
 		if history == nil || len(values) > len(r.operations) {
 			return refChain, false

@@ -12,60 +12,38 @@ import (
 	"pgregory.net/rapid"
 )
 
-// drawHistory executes random operations in sequence and then widens their
-// intervals, so that the result is linearizable.
-func drawHistory(t *rapid.T, refNames []string) []*Operation {
-	state, lastValue := refs{}, Value(0)
-	var operations []*Operation
-	count := rapid.IntRange(1, 12).Draw(t, "count")
-	for index := range count {
-		instant := time.Duration(10 * (index + 5))
-		call, reply := instant-time.Duration(rapid.IntRange(0, 35).Draw(t, "early")), instant+time.Duration(rapid.IntRange(0, 35).Draw(t, "late"))
-		if rapid.Bool().Draw(t, "isListing") {
-			operations = append(operations, newListing(call, reply, maps.Clone(state)))
-			continue
-		}
-		push := newPush(call, reply, OutcomeOK)
-		first := rapid.IntRange(0, len(refNames)-1).Draw(t, "ref")
-		for _, ref := range refNames[first:min(first+rapid.IntRange(1, 2).Draw(t, "refCount"), len(refNames))] {
-			if getGroup(ref) != getGroup(refNames[first]) {
-				continue
-			}
-			lastValue++
-			earlier := Value(rapid.IntRange(0, int(lastValue-1)).Draw(t, "earlier"))
-			update := Update{ref, rapid.SampledFrom([]Value{state[ref], state[ref], earlier}).Draw(t, "old"), rapid.SampledFrom([]Value{lastValue, lastValue, earlier, Absent}).Draw(t, "new")}
-			if update.Old == update.New {
-				update.New = lastValue
-			}
-			if push.Updates = append(push.Updates, update); update.Old != state[ref] {
-				push.Outcome = OutcomeRejected
-			}
-		}
-		applies := push.Outcome == OutcomeOK
-		if rapid.IntRange(0, 3).Draw(t, "lostReply") == 0 {
-			push.Outcome, push.Return, applies = OutcomeUnknown, call, applies && rapid.Bool().Draw(t, "applies")
-		}
-		if applies {
-			applyUpdates(state, push.Updates)
-		}
-		operations = append(operations, push)
-	}
-	fetch := &Operation{Kind: KindFetch, Outcome: OutcomeOK}
-	for value := range lastValue {
-		fetch.Wants = append(fetch.Wants, value+1)
-	}
-	return append(operations, newListing(1000, 1001, state), fetch)
+// serverState is a repository of which only the group "g/" can be protected. It shares no code with the checker.
+type serverState struct {
+	refs      refs
+	protected bool
 }
 
-func applyUpdates(state refs, updates []Update) {
+// applyWrite returns the state after a push or a change of protection, and whether the server accepts it.
+func (s serverState) applyWrite(write *Operation) (serverState, bool) {
+	if write.Kind == KindProtect {
+		return serverState{s.refs, write.Protected}, true
+	}
+	if !isAccepted(write, s.refs, s.protected && getGroup(write.Updates[0].Ref) == "g/") {
+		return s, false
+	}
+	s.refs = maps.Clone(s.refs)
+	applyUpdates(s.refs, write.Updates)
+	return s, true
+}
+
+func isAccepted(push *Operation, values refs, protected bool) bool {
+	return (!protected || !push.Forced) && !slices.ContainsFunc(push.Updates, func(update Update) bool { return values[update.Ref] != update.Old })
+}
+
+func applyUpdates(values refs, updates []Update) {
 	for _, update := range updates {
-		if state[update.Ref] = update.New; update.New == Absent {
-			delete(state, update.Ref)
+		if values[update.Ref] = update.New; update.New == Absent {
+			delete(values, update.Ref)
 		}
 	}
 }
 
-// isLinearizable is the plain search over a whole repository, with no reduction.
+// isLinearizable is porcupine's search over a whole repository, with no reduction.
 func isLinearizable(operations []*Operation) bool {
 	var calls []porcupine.Operation
 	for _, operation := range operations {
@@ -73,43 +51,163 @@ func isLinearizable(operations []*Operation) bool {
 		if operation.Outcome == OutcomeUnknown {
 			call.Return = math.MaxInt64
 		}
-		if operation.Kind != KindFetch {
+		if operation.Kind != KindFetch && operation.Outcome != OutcomeExcused {
 			calls = append(calls, call)
 		}
 	}
 	return porcupine.CheckOperations(porcupine.Model{
-		Init:  func() any { return refs{} },
-		Equal: func(a, b any) bool { return maps.Equal(a.(refs), b.(refs)) },
+		Init: func() any { return serverState{refs: refs{}} },
+		Equal: func(a, b any) bool {
+			first, second := a.(serverState), b.(serverState)
+			return first.protected == second.protected && maps.Equal(first.refs, second.refs)
+		},
 		Step: func(current, input, _ any) (bool, any) {
-			state, operation := maps.Clone(current.(refs)), input.(*Operation)
+			state, operation := current.(serverState), input.(*Operation)
 			if operation.Kind == KindList {
-				return maps.Equal(state, operation.Refs), state
+				return maps.Equal(state.refs, operation.Refs), state
 			}
-			if slices.ContainsFunc(operation.Updates, func(update Update) bool { return state[update.Ref] != update.Old }) {
-				return operation.Outcome != OutcomeOK, state
-			}
-			applyUpdates(state, operation.Updates)
-			return operation.Outcome != OutcomeRejected, state
+			next, isApplied := state.applyWrite(operation)
+			return operation.Outcome == OutcomeUnknown || isApplied == (operation.Outcome == OutcomeOK), next
 		},
 	}, calls)
 }
 
+const (
+	maxSmallHistoryLength = 16
+	maxSmallValue         = 2 * maxSmallHistoryLength
+)
+
+// smallHistory executes random operations in sequence, one per time unit, and widens their intervals.
+// The result is linearizable, and has many equal timestamps.
+type smallHistory struct {
+	*rapid.T
+	refNames []string
+	// These vary between histories, so that some consist of one kind of race.
+	maxWidening, valueCount                                   int
+	listPercent, protectPercent, forcePercent, unknownPercent int
+	state                                                     serverState
+	lastValue                                                 Value
+}
+
+// drawInt is uniform, whereas rapid.IntRange prefers small values.
+func drawInt(t *rapid.T, limit int, label string) int {
+	return int(rapid.Uint64().Draw(t, label) * 0x9e3779b97f4a7c15 >> 32 % uint64(limit))
+}
+
+func drawFrom[T any](t *rapid.T, label string, choices ...T) T {
+	return choices[drawInt(t, len(choices), label)]
+}
+
+func (h *smallHistory) isDrawn(percent int, label string) bool {
+	return drawInt(h.T, 100, label) < percent
+}
+
+// drawHistory returns a linearizable history that ends with a listing and a fetch of all values.
+func drawHistory(t *rapid.T, refNames []string) []*Operation {
+	h := &smallHistory{
+		T: t, refNames: refNames, state: serverState{refs: refs{}},
+		maxWidening: drawFrom(t, "maxWidening", 1, 2, 4, 8), valueCount: drawFrom(t, "valueCount", 1, 2, maxSmallValue),
+		listPercent: drawFrom(t, "listPercent", 0, 20, 40), protectPercent: drawFrom(t, "protectPercent", 0, 25, 50),
+		forcePercent: drawFrom(t, "forcePercent", 30, 100), unknownPercent: drawFrom(t, "unknownPercent", 0, 20, 50),
+	}
+	var operations []*Operation
+	for index := range 1 + drawInt(t, maxSmallHistoryLength, "length") {
+		operation := h.executeOperation()
+		operation.Call = time.Duration(10 + index - drawInt(t, h.maxWidening+1, "early"))
+		operation.Return = time.Duration(10 + index + drawInt(t, h.maxWidening+1, "late"))
+		if operation.Outcome == OutcomeUnknown {
+			operation.Return = operation.Call
+		}
+		operations = append(operations, operation)
+	}
+	fetch := &Operation{Kind: KindFetch, Outcome: OutcomeOK}
+	for value := range Value(maxSmallValue) {
+		fetch.Wants = append(fetch.Wants, value+1)
+	}
+	return append(operations, newListing(100, 101, h.state.refs), fetch)
+}
+
+func (h *smallHistory) executeOperation() *Operation {
+	if h.isDrawn(h.listPercent, "isListing") {
+		return newListing(0, 0, h.state.refs)
+	}
+	operation := h.drawWrite()
+	next, isApplied := h.state.applyWrite(operation)
+	if !isApplied {
+		operation.Outcome = OutcomeRejected
+	}
+	if h.isDrawn(h.unknownPercent, "isUnknown") {
+		if operation.Outcome = OutcomeUnknown; h.isDrawn(50, "isLost") {
+			return operation
+		}
+	}
+	h.state = next
+	return operation
+}
+
+func (h *smallHistory) drawWrite() *Operation {
+	if h.isDrawn(h.protectPercent, "isProtection") {
+		return newProtection(0, 0, OutcomeOK, h.isDrawn(50, "protected"))
+	}
+	push := &Operation{Kind: KindPush, Outcome: OutcomeOK, Forced: h.isDrawn(h.forcePercent, "forced")}
+	first := drawInt(h.T, len(h.refNames), "ref")
+	for _, ref := range h.refNames[first:min(first+drawFrom(h.T, "refCount", 1, 1, 2), len(h.refNames))] {
+		if getGroup(ref) == getGroup(h.refNames[first]) {
+			h.lastValue = h.lastValue%Value(h.valueCount) + 1
+			current, earlier := h.state.refs[ref], Value(drawInt(h.T, int(h.lastValue)+1, "earlier"))
+			push.Updates = append(push.Updates, Update{
+				ref, drawFrom(h.T, "old", current, current, current, earlier), drawFrom(h.T, "new", h.lastValue, h.lastValue, earlier, Absent),
+			})
+		}
+	}
+	return push
+}
+
+// corruptOperation changes the interval, the outcome or the content of one operation before the final listing.
+func corruptOperation(t *rapid.T, operations []*Operation) {
+	victim := drawFrom(t, "victim", operations[:len(operations)-2]...)
+	switch choice := drawInt(t, 4, "corruption"); {
+	case choice == 0:
+		victim.Call = time.Duration(8 + drawInt(t, len(operations), "call"))
+		victim.Return = victim.Call + time.Duration(drawInt(t, 3, "duration"))
+	case choice == 1:
+		victim.Call = drawFrom(t, "instant", victim.Call, victim.Return)
+		victim.Return = victim.Call
+	case victim.Kind == KindList:
+		victim.Refs = drawFrom(t, "answer", operations...).Refs
+	case victim.Kind == KindProtect:
+		victim.Protected = !victim.Protected
+	case choice == 2:
+		victim.Outcome = drawFrom(t, "outcome", OutcomeOK, OutcomeRejected, OutcomeExcused, OutcomeUnknown)
+	default:
+		victim.Forced = !victim.Forced
+	}
+}
+
+// checkProperty runs property ten times as often as -rapid.checks says.
+func checkProperty(t *testing.T, property func(*rapid.T)) {
+	for run := 0; run < 10 && !t.Failed(); run++ {
+		rapid.Check(t, property)
+	}
+}
+
 func TestLinearizableHistoriesPass(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	checkProperty(t, func(t *rapid.T) {
 		require.Empty(t, Check(drawHistory(t, []string{"g/a", "g/b", "h/a", "i/a"})))
 	})
 }
 
-func TestVerdictEqualsThePlainSearch(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		operations := drawHistory(t, []string{"g/a", "g/b"})
-		victim := rapid.SampledFrom(operations[:len(operations)-2]).Draw(t, "victim")
-		if rapid.Bool().Draw(t, "changeOutcome") && victim.Kind == KindPush {
-			victim.Outcome = rapid.SampledFrom([]Outcome{OutcomeOK, OutcomeRejected}).Draw(t, "outcome")
-		} else {
-			victim.Call = time.Duration(rapid.IntRange(0, 200).Draw(t, "call"))
-			victim.Return = victim.Call + 5
+func TestVerdictEqualsPorcupine(t *testing.T) {
+	checkProperty(t, func(t *rapid.T) {
+		refNames := []string{"g/a", "g/b", "g/c", "g/d"}[:drawFrom(t, "refCount", 1, 1, 2, MaxGroupSize)]
+		operations := drawHistory(t, refNames)
+		for range 5 { // The first round has no corruption, and each further round has one more.
+			expected := isLinearizable(operations)
+			require.Equal(t, expected, len(Check(operations)) == 0, "Check of %v", operations)
+			// Another rule could hide a violation that the search misses.
+			isLinearized, _ := runSearch(t.Context(), operations, "g/", refNames)
+			require.Equal(t, expected, isLinearized, "search of %v", operations)
+			corruptOperation(t, operations)
 		}
-		require.Equal(t, isLinearizable(operations), len(Check(operations)) == 0, "%v", operations)
 	})
 }

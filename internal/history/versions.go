@@ -17,6 +17,8 @@ type versionHistory struct {
 	// value. Both were acknowledged or have an unknown outcome.
 	writers, successors []*Operation
 	refusedWriters      []*Operation
+	// These count the writers and successors with OutcomeOK.
+	acknowledgedWriterCount, acknowledgedSuccessorCount int
 	// firstListing has the earliest Return and lastListing the latest Call. They
 	// are not tracked for Absent.
 	firstListing, lastListing *Operation
@@ -27,7 +29,7 @@ func newRecord(repository string, operations []*Operation) *record {
 	r := &record{
 		repository: repository, operations: operations,
 		pushesByGroup: make(map[string][]*Operation), versions: make(map[version]*versionHistory),
-		protectionsByGroup: make(map[string][]*Operation),
+		protectionsByGroup: make(map[string][]*Operation), listingsByPrefix: make(map[string][]*Operation),
 	}
 	for _, operation := range operations {
 		switch {
@@ -51,6 +53,7 @@ func (r *record) addVersion(key version) *versionHistory {
 
 func (r *record) indexListing(listing *Operation) {
 	r.listings = append(r.listings, listing)
+	r.listingsByPrefix[listing.Prefix] = append(r.listingsByPrefix[listing.Prefix], listing)
 	for ref, value := range listing.Refs {
 		history := r.addVersion(version{ref, value})
 		if history.firstListing == nil || listing.Return < history.firstListing.Return {
@@ -70,8 +73,15 @@ func (r *record) indexPush(push *Operation) {
 		} else {
 			before.successors, after.writers = append(before.successors, push), append(after.writers, push)
 		}
+		if push.Outcome == OutcomeOK {
+			before.acknowledgedSuccessorCount++
+			after.acknowledgedWriterCount++
+		}
 	}
 }
+
+// getFinalListing returns the listing with the latest Call.
+func (r *record) getFinalListing() *Operation { return r.listings[len(r.listings)-1] }
 
 // findUnique returns the history of a version that only one push can have written, or nil.
 func (r *record) findUnique(key version) *versionHistory {
