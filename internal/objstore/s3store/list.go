@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"path"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -14,9 +16,9 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 )
 
-// temporaryFileMarker is in the name of a file that versitygw lists, as if it
-// were an object, while a repeated PUT replaces a key.
-const temporaryFileMarker = ".sgwtmp."
+// temporaryFileSyntax matches the file that versitygw lists, as if it were an
+// object, while a repeated PUT replaces a key. The number is a Unix time in nanoseconds.
+var temporaryFileSyntax = regexp.MustCompile(`^\..+\.sgwtmp\.[0-9]{19}$`)
 
 // List implements objstore.Store.
 func (c *client) List(ctx context.Context, query objstore.ListQuery) (objstore.ListPage, error) {
@@ -55,7 +57,7 @@ func parseListing(document []byte, keyPrefix string) (objstore.ListPage, error) 
 		if err != nil {
 			return page, err
 		}
-		if !strings.Contains(object.Key, temporaryFileMarker) {
+		if !temporaryFileSyntax.MatchString(path.Base(object.Key)) {
 			page.Objects = append(page.Objects, object)
 		}
 	}

@@ -57,6 +57,18 @@ func TestParseListing(t *testing.T) {
 	}, page)
 }
 
+func TestListingOmitsOnlyTemporaryFilesOfTheStore(t *testing.T) {
+	for key, expectedCount := range map[string]int{
+		"log/acme/app/.latest.sgwtmp.1799238313005000000": 0,
+		"log/acme/a.sgwtmp.1/latest":                      1,
+		"due/2027-01-06/12/27/acme/a.sgwtmp.1":            1,
+	} {
+		page, err := parseListing([]byte(strings.Replace(listing, "a&amp;Key>", key, 1)), "git/")
+		require.NoError(t, err)
+		assert.Len(t, page.Objects, expectedCount, key)
+	}
+}
+
 func TestIncompleteListingIsAnError(t *testing.T) {
 	for length := range len(strings.TrimSpace(listing)) {
 		_, err := parseListing([]byte(listing[:length]), "git/")
