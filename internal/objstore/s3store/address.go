@@ -5,14 +5,29 @@ import (
 	"context"
 	"fmt"
 	"net/url"
+	"regexp"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/config"
 )
 
+// passwordSyntax matches "://USER:PASSWORD@". An AWS secret key may contain "/", which url.Parse refuses.
+var passwordSyntax = regexp.MustCompile(`://[^/]*:.*@`)
+
+// checkHasNoPassword runs before any error quotes address, which would copy the password into a log.
+func checkHasNoPassword(kind, address string) error {
+	if passwordSyntax.MatchString(address) {
+		return fmt.Errorf("the %s contains credentials: pass them in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", kind)
+	}
+	return nil
+}
+
 // parseStoreURL splits s3://BUCKET/PREFIX. The key prefix is empty or ends in "/".
 func parseStoreURL(storeURL string) (bucket, keyPrefix string, err error) {
+	if err := checkHasNoPassword("store URL", storeURL); err != nil {
+		return "", "", err
+	}
 	scheme, path, _ := strings.Cut(strings.TrimSpace(storeURL), "://")
 	if !strings.EqualFold(scheme, "s3") || path == "" || path[0] == '/' {
 		return "", "", fmt.Errorf("store URL %q does not have the form s3://BUCKET/PREFIX", storeURL)
@@ -61,6 +76,9 @@ func resolveBucketURL(endpoint, region, bucket string) (*url.URL, error) {
 			return &url.URL{Scheme: "https", Host: host, Path: "/" + bucket}, nil
 		}
 		return &url.URL{Scheme: "https", Host: bucket + "." + host}, nil
+	}
+	if err := checkHasNoPassword("S3 endpoint", endpoint); err != nil {
+		return nil, err
 	}
 	parsed, err := url.Parse(strings.TrimSpace(endpoint))
 	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {

@@ -39,6 +39,17 @@ func TestResolveBucketURL(t *testing.T) {
 	assert.ErrorContains(t, err, "http://HOST")
 }
 
+func TestCredentialsInAnAddressAreRefusedAndNotQuoted(t *testing.T) {
+	for _, password := range []string{"hunter2", "hunter2/+x"} {
+		_, _, storeErr := parseStoreURL("s3://access:" + password + "@bucket/git")
+		_, endpointErr := resolveBucketURL("https://access:"+password+"@store.test", "", "bucket")
+		for _, err := range []error{storeErr, endpointErr} {
+			require.ErrorContains(t, err, "AWS_SECRET_ACCESS_KEY")
+			assert.NotContains(t, err.Error(), password)
+		}
+	}
+}
+
 const listing = `<?xml version="1.0" encoding="UTF-8"?>
 <ListBucketResult xmlns="http://s3.amazonaws.com/doc/2006-03-01/">
   <Prefix>git/</Prefix><NextContinuationToken>token</NextContinuationToken><KeyCount>2</KeyCount><IsTruncated>true</IsTruncated>
