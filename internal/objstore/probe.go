@@ -33,8 +33,8 @@ func Probe(ctx context.Context, store Store) error {
 	if err := checkAbsentKey(ctx, store, keys[0]); err != nil {
 		return err
 	}
-	err := checkWrites(ctx, store, prefix, keys)
-	if deleteErr := store.Delete(ctx, keys...); err == nil && deleteErr != nil {
+	abandonedKeys, err := checkWrites(ctx, store, prefix, keys)
+	if deleteErr := store.Delete(ctx, append(keys, abandonedKeys...)...); err == nil && deleteErr != nil {
 		return fmt.Errorf("probe DELETE: %w", deleteErr)
 	}
 	return err
@@ -57,7 +57,8 @@ func checkAbsentKey(ctx context.Context, store Store, key string) error {
 	}
 }
 
-func checkWrites(ctx context.Context, store Store, prefix string, keys []string) error {
+// checkWrites also returns a few keys that crashed probes have left.
+func checkWrites(ctx context.Context, store Store, prefix string, keys []string) (abandonedKeys []string, err error) {
 	var group errgroup.Group
 	winners := make([][]byte, len(keys))
 	for index, key := range keys {
@@ -66,18 +67,25 @@ func checkWrites(ctx context.Context, store Store, prefix string, keys []string)
 			return err
 		})
 	}
-	group.Go(func() error { return deleteAbandonedProbes(ctx, store) })
-	if err := group.Wait(); err != nil {
+	var oldestObjects []ObjectInfo
+	group.Go(func() (err error) {
+		oldestObjects, err = listOldestProbeObjects(ctx, store)
 		return err
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
 	}
-	group.Go(func() error {
-		return checkListing(ctx, store, ListQuery{Prefix: prefix, StartAfter: keys[0]}, keys[1:])
+	var storeTime time.Time
+	group.Go(func() (err error) {
+		storeTime, err = checkListing(ctx, store, ListQuery{Prefix: prefix, StartAfter: keys[0]}, keys[1:])
+		return err
 	})
 	group.Go(func() error { return checkExistingKey(ctx, store, keys[0]) })
 	for index, key := range keys {
 		group.Go(func() error { return checkContent(ctx, store, key, winners[index]) })
 	}
-	return group.Wait()
+	err = group.Wait()
+	return selectAbandonedKeys(oldestObjects, storeTime), err
 }
 
 // raceCreates returns the data of the Create that succeeded. That is nil if the
@@ -132,32 +140,37 @@ func checkContent(ctx context.Context, store Store, key string, expected []byte)
 	}
 }
 
-func checkListing(ctx context.Context, store Store, query ListQuery, expected []string) error {
+// checkListing returns the time at which the store wrote the listed keys.
+func checkListing(ctx context.Context, store Store, query ListQuery, expected []string) (storeTime time.Time, err error) {
 	var listed []string
 	for object, err := range ListAll(ctx, store, query) {
 		if err != nil {
-			return fmt.Errorf("probe LIST: %w", err)
+			return time.Time{}, fmt.Errorf("probe LIST: %w", err)
 		}
-		listed = append(listed, object.Key)
+		listed, storeTime = append(listed, object.Key), object.ModifiedAt
 	}
 	// A file-backed store may list a key twice while a hedged PUT replaces it.
 	if !slices.Equal(slices.Compact(listed), expected) {
-		return fmt.Errorf("%w: LIST must be ordered and consistent and honor start-after: listed %q, expected %q", ErrUnsuitable, listed, expected)
+		return time.Time{}, fmt.Errorf("%w: LIST must be ordered and consistent and honor start-after: listed %q, expected %q", ErrUnsuitable, listed, expected)
 	}
-	return nil
+	return storeTime, nil
 }
 
-// deleteAbandonedProbes deletes a few of the oldest probe objects, which sort first.
-func deleteAbandonedProbes(ctx context.Context, store Store) error {
+func listOldestProbeObjects(ctx context.Context, store Store) ([]ObjectInfo, error) {
 	page, err := store.List(ctx, ListQuery{Prefix: probeDirectory, MaxKeys: 16})
 	if err != nil {
-		return fmt.Errorf("probe LIST: %w", err)
+		return nil, fmt.Errorf("probe LIST: %w", err)
 	}
-	var keys []string
-	for _, object := range page.Objects {
-		if time.Since(object.ModifiedAt) > abandonedProbeAge {
+	return page.Objects, nil
+}
+
+// selectAbandonedKeys uses only the store's clock. With a system clock that is a
+// day ahead, the objects of every running probe would count as abandoned.
+func selectAbandonedKeys(objects []ObjectInfo, storeTime time.Time) (keys []string) {
+	for _, object := range objects {
+		if storeTime.Sub(object.ModifiedAt) > abandonedProbeAge {
 			keys = append(keys, object.Key)
 		}
 	}
-	return store.Delete(ctx, keys...)
+	return keys
 }

@@ -95,3 +95,16 @@ func TestProbeDeletesOnlyAbandonedObjects(t *testing.T) {
 		assert.Zero(t, countObjects(t, store))
 	})
 }
+
+func TestProbeWithAClockAheadKeepsTheObjectsOfARunningProbe(t *testing.T) {
+	store := objstore.Intercept(objstore.NewMemory(), func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		response, err := send(ctx)
+		for index, object := range response.Page.Objects {
+			response.Page.Objects[index].ModifiedAt = object.ModifiedAt.Add(-48 * time.Hour)
+		}
+		return response, err
+	})
+	require.NoError(t, store.Create(t.Context(), objstore.NewProbeKeyPrefix()+"a", nil))
+	require.NoError(t, objstore.Probe(t.Context(), store))
+	assert.Equal(t, 1, countObjects(t, store))
+}
