@@ -9,10 +9,13 @@ import (
 	"os"
 	"reflect"
 	"strconv"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	"github.com/veltrane/packlog/internal/httperror"
 )
+
+const unicodeEscapeLength = len(`\u0000`)
 
 // decodeBody parses the body as one JSON object, or as "{}" if it is empty. It
 // refuses unknown fields, since a misspelled guard must not be ignored.
@@ -39,7 +42,39 @@ func (c *call) decodeBody(target any) error {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return newBadRequest("invalid JSON body: data after the top-level value")
 	}
+	if escape := findUnpairedSurrogate(body); escape != nil {
+		return newBadRequest("request body has the unpaired surrogate %s, which has no UTF-8 encoding; send binary files as content_base64", escape)
+	}
 	return nil
+}
+
+// findUnpairedSurrogate returns the first escape in the valid JSON document that
+// the decoder replaces with U+FFFD, or nil. Python writes undecodable bytes that way.
+func findUnpairedSurrogate(document []byte) []byte {
+	for {
+		index := bytes.IndexByte(document, '\\')
+		if index < 0 {
+			return nil
+		}
+		document = document[index:]
+		switch first := parseUnicodeEscape(document); {
+		case !utf16.IsSurrogate(first):
+			document = document[len(`\n`):]
+		case utf16.DecodeRune(first, parseUnicodeEscape(document[unicodeEscapeLength:])) == utf8.RuneError:
+			return document[:unicodeEscapeLength]
+		default:
+			document = document[2*unicodeEscapeLength:]
+		}
+	}
+}
+
+// parseUnicodeEscape returns the code unit at the start of text, or 0 if there is no \u escape.
+func parseUnicodeEscape(text []byte) rune {
+	if !bytes.HasPrefix(text, []byte(`\u`)) {
+		return 0
+	}
+	codeUnit, _ := strconv.ParseUint(string(text[len(`\u`):unicodeEscapeLength]), 16, 16) // The decoder has validated it.
+	return rune(codeUnit)
 }
 
 // describeJSONType names the JSON value that decodes into a request field of goType.
