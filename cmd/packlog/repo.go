@@ -134,6 +134,9 @@ type repoSetDefaultBranchCommand struct {
 }
 
 func (c *repoSetDefaultBranchCommand) Run(ctx context.Context, output *console) error {
+	if c.Branch == "" {
+		return withExitCode(exitcode.Usage, errors.New("the branch is empty"))
+	}
 	return c.runAndDescribe(ctx, output, func(admin *repoadmin.Service) (*repoadmin.Description, error) {
 		return admin.Configure(ctx, c.Actor, c.Name, repoadmin.Changes{DefaultBranch: c.Branch})
 	})

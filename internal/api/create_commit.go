@@ -89,6 +89,8 @@ func (r *commitRequest) checkRequiredFields() error {
 		return errHeadIsNotWritable
 	case strings.TrimSpace(r.Message) == "":
 		return newBadRequest(`missing field "message"`)
+	case slices.Contains(r.Parents, ""): // As a revision it would mean HEAD.
+		return newBadRequest(`field "parents" has an empty revision: expected a branch, a tag or a commit ID`)
 	case len(r.Parents) > maxParentCount:
 		return newBadRequest("parent count exceeds the limit of %d", maxParentCount)
 	}

@@ -180,7 +180,7 @@ paths:
       operationId: listRefs
       summary: List refs
       parameters:
-        - { name: prefix, in: query, description: "Start of a full ref name, or of a branch.", schema: { type: string } }
+        - { name: prefix, in: query, description: "Start of a full ref name or of a branch, or one of heads and tags.", schema: { type: string } }
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
       responses:

@@ -48,10 +48,7 @@ func listRefs(c *call) error {
 	if err != nil {
 		return err
 	}
-	prefix := c.query.Get("prefix")
-	if prefix != "refs" {
-		prefix = refname.Qualify(prefix)
-	}
+	prefix := qualifyPrefix(c.query.Get("prefix"))
 	list := refList{Refs: []refBody{}, Slot: state.Slot}
 	for ref := range state.Refs.From(max(prefix, string(page.Key))) {
 		if !strings.HasPrefix(ref.Name, prefix) {
@@ -64,6 +61,14 @@ func listRefs(c *call) error {
 		list.Refs = append(list.Refs, newRefBody(ref))
 	}
 	return c.writeResult(http.StatusOK, list, nil)
+}
+
+// qualifyPrefix reads a category, such as "tags", as if it had its trailing slash.
+func qualifyPrefix(prefix string) string {
+	if prefix == "refs" || prefix == "heads" || prefix == "tags" {
+		prefix += "/"
+	}
+	return refname.Qualify(prefix)
 }
 
 // getRef serves ".../refs/heads/main", and also ".../refs/" followed by a full name, a branch or HEAD.

@@ -236,12 +236,19 @@ func TestAPIResolvesShortNamesAndRefusesAmbiguousInput(t *testing.T) {
 		return jsonObject{"updates": []jsonObject{{"ref": ref, "old": "", "new": tip}}}
 	}
 	client.call(http.StatusOK, "POST /"+name+"/refs", newUpdate("tags/v1"))
-	require.Equal(t, []string{"refs/tags/v1"}, listField(client.get("/"+name+"/refs?prefix=tags/").getItems("refs"), "name"))
+	for _, prefix := range []string{"tags", "tags/"} {
+		require.Equal(t, []string{"refs/tags/v1"}, listField(client.get("/"+name+"/refs?prefix="+prefix).getItems("refs"), "name"))
+	}
 	require.Equal(t, []any{"refs/tags/*"}, client.call(http.StatusOK, "PATCH /"+name, jsonObject{"protect": []string{"tags/*"}})["protected_refs"])
 	require.Equal(t, "refs/heads/main", client.get("/" + name + "/refs/HEAD")["name"])
 
 	client.requireError(http.StatusBadRequest, "invalid", "POST /"+name+"/refs", newUpdate("HEAD"))
 	client.requireError(http.StatusBadRequest, "invalid", "POST /"+name+"/commits", jsonObject{"ref": "HEAD", "old": "", "message": "m"})
+	client.requireError(http.StatusBadRequest, "invalid", "POST /"+name+"/commits", jsonObject{"ref": "new", "old": "", "message": "m", "parents": []string{""}})
+	client.requireError(http.StatusBadRequest, "invalid", "PATCH /"+name, jsonObject{"protect": []string{"HEAD"}})
+	client.requireError(http.StatusBadRequest, "invalid", "PATCH /"+name, jsonObject{"default_branch": "HEAD"})
+	client.requireError(http.StatusBadRequest, "invalid", "POST ", jsonObject{"name": NewRepositoryName(), "default_branch": "HEAD"})
+	requireFailure(t, cluster.NewWorkspace(t).TryPacklog("repo", "set-default-branch", name, ""), "the branch is empty")
 	for path, expectedMessage := range map[string]string{
 		"/commits?ref=topic":  `unknown query parameter "ref": expected revision`,
 		"/tree?path=a&path=b": `"path" is repeated`,

@@ -1,6 +1,7 @@
 package repoadmin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -26,7 +27,7 @@ type CreateOptions struct {
 // Create makes an empty repository.
 func (s *Service) Create(ctx context.Context, actor string, name reponame.Name, options CreateOptions) (*Description, error) {
 	head := refname.Qualify(options.DefaultBranch)
-	if err := s.checkNameLengths(name, head); err != nil {
+	if err := cmp.Or(checkNamesAreNotHead(name, options.DefaultBranch), s.checkNameLengths(name, head)); err != nil {
 		return nil, err
 	}
 	settings := repostate.Settings{Format: options.Format, Head: head, HeadIsExplicit: head != ""}
@@ -42,6 +43,9 @@ type Changes struct {
 
 // Configure applies changes atomically.
 func (s *Service) Configure(ctx context.Context, actor string, name reponame.Name, changes Changes) (*Description, error) {
+	if err := checkNamesAreNotHead(name, append([]string{changes.DefaultBranch}, changes.Protect...)...); err != nil {
+		return nil, err
+	}
 	configure := &repostate.Configure{
 		Head: refname.Qualify(changes.DefaultBranch), Protect: qualifyRefs(changes.Protect), Unprotect: qualifyRefs(changes.Unprotect),
 	}
@@ -86,6 +90,14 @@ func (s *Service) checkNameLengths(name reponame.Name, refNames ...string) error
 	limit := s.ingester.GetLimits().MaxRefNameLength
 	if slices.ContainsFunc(refNames, func(refName string) bool { return len(refName) > limit }) {
 		return newRejection(name, repostate.Invalid, "ref name length exceeds the limit of %d bytes", limit)
+	}
+	return nil
+}
+
+// checkNamesAreNotHead keeps "HEAD" from selecting the branch refs/heads/HEAD in place of the default branch.
+func checkNamesAreNotHead(name reponame.Name, shortNames ...string) error {
+	if slices.Contains(shortNames, "HEAD") {
+		return newRejection(name, repostate.Invalid, `invalid ref "HEAD": expected the name of a branch`)
 	}
 	return nil
 }
