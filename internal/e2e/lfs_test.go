@@ -124,6 +124,10 @@ func TestLFSVerifiesContentAndIsolatesRepositories(t *testing.T) {
 		assert.Equal(t, step.status, response.status, "step %d", index)
 		assert.Contains(t, response.body, step.expected, "step %d", index)
 	}
+	for header, expectedScheme := range map[string]string{"https": "https", "HTTPS, http": "https", "http": "http"} {
+		batch := sendHTTPRequest(t, "POST", objects+"batch", reader, formatBatch("download", oid, 1024), "X-Forwarded-Proto", header)
+		assert.Contains(t, batch.body, `"href":"`+expectedScheme+"://", header)
+	}
 	resumed := sendHTTPRequest(t, "GET", objects+oid, reader, "", "Range", "bytes=1000-")
 	assert.Equal(t, http.StatusPartialContent, resumed.status)
 	assert.Equal(t, content[1000:], resumed.body)

@@ -1,6 +1,7 @@
 package lfs
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -148,16 +149,19 @@ func (h *Handler) checkObject(state *repostate.State, operation string, requeste
 
 // newTransferAction repeats the batch request's credential, which works on every instance.
 func (h *Handler) newTransferAction(request Request, oid string) Action {
-	baseURL := h.options.PublicURL
-	if baseURL == "" {
-		baseURL = "http://" + request.Host
-		if request.TLS != nil || request.Header.Get("X-Forwarded-Proto") == "https" {
-			baseURL = "https://" + request.Host
-		}
-	}
+	baseURL := cmp.Or(h.options.PublicURL, getClientScheme(request.Request)+"://"+request.Host)
 	action := Action{URL: GetEndpointURL(baseURL, request.Repository.Name) + "/objects/" + oid}
 	if credential := request.Header.Get("Authorization"); credential != "" {
 		action.Header = map[string]string{"Authorization": credential}
 	}
 	return action
+}
+
+// getClientScheme returns the scheme that the client used. In a chain of proxies, the client's comes first.
+func getClientScheme(request *http.Request) string {
+	forwarded, _, _ := strings.Cut(request.Header.Get("X-Forwarded-Proto"), ",")
+	if request.TLS != nil || strings.EqualFold(strings.TrimSpace(forwarded), "https") {
+		return "https"
+	}
+	return "http"
 }
