@@ -8,7 +8,7 @@ would still take an instance out of service, while `/readyz` kept answering 200:
 | Use of the wall clock | With a clock that is hours off |
 |---|---|
 | Request signatures | S3 refuses them beyond 15 minutes, and `RequestTimeTooSkewed` was not retried: every request fails |
-| Token expiry | a clock ahead refuses valid tokens, and a clock behind accepts expired ones |
+| Expiry of tokens and SSH certificates | a clock ahead refuses valid tokens, and a clock behind accepts expired ones |
 | Slot timestamps, grace and retention | garbage goes early or late; a retention of one hour is no longer kept |
 
 The old behavior was not run on skewed machines.

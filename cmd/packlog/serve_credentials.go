@@ -22,7 +22,11 @@ type credentials struct {
 
 func (c credentials) setClock(clock *objstore.Clock) {
 	c.authenticator.SetClock(clock.ReadTime)
-	if c.ssh != nil && c.ssh.LFS != nil {
+	if c.ssh == nil {
+		return
+	}
+	c.ssh.Authenticator.SetClock(clock.ReadTime)
+	if c.ssh.LFS != nil {
 		c.ssh.LFS.Clock = clock
 	}
 }

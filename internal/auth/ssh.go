@@ -18,6 +18,7 @@ const extensionSuffix = "@packlog"
 type SSHAuthenticator struct {
 	authorities    *keyFile
 	authorizedKeys *keyFile
+	getTime        func() time.Time
 }
 
 // NewSSHAuthenticator accepts the user certificates of the authorities in the
@@ -27,11 +28,15 @@ func NewSSHAuthenticator(authoritiesPath, authorizedKeysPath string) (*SSHAuthen
 	authenticator := &SSHAuthenticator{
 		authorities:    &keyFile{path: authoritiesPath, parseEntry: parseAuthorityEntry},
 		authorizedKeys: &keyFile{path: authorizedKeysPath, parseEntry: parseUserEntry},
+		getTime:        time.Now,
 	}
 	_, authoritiesErr := authenticator.authorities.load()
 	_, keysErr := authenticator.authorizedKeys.load()
 	return authenticator, errors.Join(authoritiesErr, keysErr)
 }
+
+// SetClock replaces the system clock as the judge of validity periods. It must precede every other call.
+func (a *SSHAuthenticator) SetClock(getTime func() time.Time) { a.getTime = getTime }
 
 // Authenticate returns the grant of key. It does not prove that the client
 // holds the private key, nor enforce a certificate's source-address option:
@@ -44,7 +49,7 @@ func (a *SSHAuthenticator) Authenticate(key ssh.PublicKey) (*Grant, error) {
 	if _, err := a.authorities.findKey(certificate.SignatureKey); err != nil {
 		return nil, fmt.Errorf("certificate authority: %w", err)
 	}
-	grant, err := verifyCertificate(certificate)
+	grant, err := a.verifyCertificate(certificate)
 	if err != nil {
 		return nil, fmt.Errorf("%w: certificate %.80q: %w", ErrUnauthenticated, certificate.KeyId, err)
 	}
@@ -53,7 +58,7 @@ func (a *SSHAuthenticator) Authenticate(key ssh.PublicKey) (*Grant, error) {
 
 // verifyCertificate requires explicit extensions, so that an authority which
 // also issues login certificates gives their holders no access.
-func verifyCertificate(certificate *ssh.Certificate) (*Grant, error) {
+func (a *SSHAuthenticator) verifyCertificate(certificate *ssh.Certificate) (*Grant, error) {
 	if certificate.CertType != ssh.UserCert {
 		return nil, errors.New("not a user certificate")
 	}
@@ -62,7 +67,7 @@ func verifyCertificate(certificate *ssh.Certificate) (*Grant, error) {
 	}
 	// The SSH user name has no meaning, so any of the certificate's principals will do.
 	principal := certificate.ValidPrincipals[0]
-	checker := ssh.CertChecker{SupportedCriticalOptions: []string{"source-address"}}
+	checker := ssh.CertChecker{SupportedCriticalOptions: []string{"source-address"}, Clock: a.getTime}
 	if err := checker.CheckCert(principal, certificate); err != nil {
 		return nil, err
 	}

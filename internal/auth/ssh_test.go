@@ -1,8 +1,10 @@
 package auth_test
 
 import (
+	"crypto/rand"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -53,6 +55,27 @@ func TestCertificateWithoutPrincipalNamesTheCause(t *testing.T) {
 	_, err = authenticator.Authenticate(&ssh.Certificate{CertType: ssh.UserCert, SignatureKey: authorityKey})
 	require.ErrorIs(t, err, auth.ErrUnauthenticated)
 	require.ErrorContains(t, err, "ssh-keygen -n git")
+}
+
+func TestCertificateExpiresByTheConfiguredClock(t *testing.T) {
+	_, authorityKey := generateKey(t)
+	authority, err := ssh.NewSignerFromKey(authorityKey)
+	require.NoError(t, err)
+	authenticator, err := auth.NewSSHAuthenticator(writeFile(t, string(ssh.MarshalAuthorizedKey(authority.PublicKey()))), "")
+	require.NoError(t, err)
+	key, _ := generateSSHKey(t)
+	certificate := &ssh.Certificate{
+		Key: key, CertType: ssh.UserCert, KeyId: "agent-7", ValidPrincipals: []string{"git"}, ValidBefore: 1000,
+		Permissions: ssh.Permissions{Extensions: map[string]string{"scope@packlog": "read", "repositories@packlog": "*"}},
+	}
+	require.NoError(t, certificate.SignCert(rand.Reader, authority))
+	now := time.Unix(999, 0)
+	authenticator.SetClock(func() time.Time { return now })
+	_, err = authenticator.Authenticate(certificate)
+	require.NoError(t, err)
+	now = now.Add(time.Second)
+	_, err = authenticator.Authenticate(certificate)
+	require.ErrorContains(t, err, "expired")
 }
 
 func TestInvalidAuthorizedKeysNameTheLine(t *testing.T) {
