@@ -3,6 +3,7 @@ package auth_test
 import (
 	"crypto/rand"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,7 +26,7 @@ func generateSSHKey(t *testing.T) (ssh.PublicKey, string) {
 func TestAuthorizedKeys(t *testing.T) {
 	plainKey, plainLine := generateSSHKey(t)
 	agentKey, agentLine := generateSSHKey(t)
-	path := writeFile(t, "\ufeff# comment\r\n\r\n"+plainLine+" alice@laptop\r\n"+
+	path := writeFile(t, "\ufeff# comment\r\n\r\n"+strings.Repeat(plainLine+" alice@laptop\r\n", 2)+
 		`no-X11-forwarding,subject="agent 7",repositories="Acme/*, b/c",refs="refs/heads/agent-7/*" `+agentLine)
 	authenticator, err := auth.NewSSHAuthenticator("", path)
 	require.NoError(t, err)
@@ -82,7 +83,7 @@ func TestInvalidAuthorizedKeysNameTheLine(t *testing.T) {
 	_, line := generateSSHKey(t)
 	for text, expectedMessage := range map[string]string{
 		"\n" + line[:40]:             "line 2: expected [OPTIONS]",
-		line + "\n" + line:           "line 2: the key is listed twice",
+		line + "\n" + line + " bob":  "line 2: the key is listed twice",
 		`from="10.0.0.1" ` + line:    `line 1: unsupported attribute "from"`,
 		`cert-authority ` + line:     `line 1: unsupported attribute "cert-authority"`,
 		`refs="" ` + line:            "line 1: invalid ref pattern",

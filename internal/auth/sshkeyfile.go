@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -74,12 +75,16 @@ func (f *keyFile) parseLine(line []byte, grants map[string]*Grant) error {
 	if err != nil {
 		return errors.New("expected [OPTIONS] KEY-TYPE BASE64-KEY [COMMENT]")
 	}
-	encoded := string(key.Marshal())
-	if _, found := grants[encoded]; found {
-		return errors.New("the key is listed twice")
+	grant, err := f.parseEntry(cmp.Or(comment, ssh.FingerprintSHA256(key)), options)
+	if err != nil {
+		return err
 	}
-	grants[encoded], err = f.parseEntry(cmp.Or(comment, ssh.FingerprintSHA256(key)), options)
-	return err
+	encoded := string(key.Marshal())
+	if earlier, found := grants[encoded]; found && !reflect.DeepEqual(earlier, grant) {
+		return errors.New("the key is listed twice, with different options or comments")
+	}
+	grants[encoded] = grant
+	return nil
 }
 
 // parseUserEntry gives a key without options write access to every repository, as sshd would.
