@@ -55,3 +55,12 @@ func (c *call) authorizeName(text string, scope auth.Scope) (reponame.Name, erro
 	}
 	return name, c.grant.Authorize(name, scope)
 }
+
+// recordAccess names the caller and the repository, which may be "", in the access log.
+func (c *call) recordAccess(name reponame.Name) {
+	if recorder, found := c.response.(interface {
+		RecordAccess(repository, actor string)
+	}); found {
+		recorder.RecordAccess(string(name), c.grant.Subject)
+	}
+}

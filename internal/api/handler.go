@@ -40,11 +40,6 @@ type Options struct {
 	Stopping <-chan struct{}
 }
 
-// accessRecorder is an http.ResponseWriter that keeps an access log.
-type accessRecorder interface {
-	RecordAccess(repository, actor string)
-}
-
 // Handler serves the paths under BasePath.
 type Handler struct {
 	options     Options
@@ -93,15 +88,14 @@ func (h *Handler) authorizeAndServe(c *call, route route) (err error) {
 	if c.grant, err = c.Authenticator.AuthenticateRequest(c.request); err != nil {
 		return err
 	}
+	c.recordAccess("")
 	if route.scope != auth.ScopeNone {
 		name, err := c.authorizeName(c.request.PathValue("namespace")+"/"+c.request.PathValue("name"), route.scope)
 		if err != nil {
 			return err
 		}
 		c.repo = c.Repositories.Open(name)
-		if recorder, isRecorder := c.response.(accessRecorder); isRecorder {
-			recorder.RecordAccess(string(name), c.grant.Subject)
-		}
+		c.recordAccess(name)
 	}
 	if c.query, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {
 		return newBadRequest("invalid query: %w", err)

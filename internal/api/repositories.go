@@ -70,6 +70,7 @@ func createRepository(c *call) error {
 	if err != nil {
 		return err
 	}
+	c.recordAccess(name)
 	format, err := object.ParseFormat(cmp.Or(body.ObjectFormat, object.SHA1.String()))
 	if err != nil {
 		return newBadRequest("%w", err)

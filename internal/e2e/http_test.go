@@ -167,6 +167,14 @@ func TestLogsAndMetricsDescribeAPush(t *testing.T) {
 	assert.Equal(t, http.StatusNotFound, sendHTTPRequest(t, "GET", server.URL+"/debug/pprof/", "", "").status)
 }
 
+func TestLogNamesWhoCreatedARepository(t *testing.T) {
+	t.Parallel()
+	cluster, name := GetSharedCluster(t), NewRepositoryName()
+	server := cluster.StartServer(t)
+	sendHTTPRequest(t, "POST", server.URL+"/api/v1/repositories", cluster.Token, `{"name": "`+name+`"}`)
+	assert.Contains(t, server.WaitForLogLine(`"status":201`), `"repository":"`+name+`","actor":"dev"`)
+}
+
 func TestGitFollowsARename(t *testing.T) {
 	t.Parallel()
 	cluster := GetSharedCluster(t)

@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"strings"
 	"time"
+
+	"github.com/veltrane/packlog/internal/httperror"
 )
 
 const (
@@ -44,12 +46,15 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 		// net/http now flushes the response and discards the rest of the request.
 		current.setWriteDeadline()
 		current.setReadDeadline()
-		current.status = cmp.Or(current.status, http.StatusOK)
+		if !current.hasResponded() { // The handler has panicked.
+			current.status, _ = httperror.Describe(current.err)
+		}
 		duration := time.Since(start)
 		s.options.OnRequest(current.operation, current.status, duration)
 		s.logRequest(current, request, requestID, duration)
 	}()
 	s.routeRequest(current, request)
+	current.status = cmp.Or(current.status, http.StatusOK)
 	if current.isFullDuplex && !body.finish() {
 		// net/http would parse the rest of this body as the connection's next request.
 		panic(http.ErrAbortHandler)

@@ -189,6 +189,13 @@ func TestNoNamespaceIsReserved(t *testing.T) {
 	}
 }
 
+func TestPanicBeforeTheResponseCountsAsAServerError(t *testing.T) {
+	server, countedStatus := newTestServer(func(http.ResponseWriter, *http.Request) { panic("defect") }), 0
+	server.options.OnRequest = func(_ string, status int, _ time.Duration) { countedStatus = status }
+	require.Panics(t, func() { server.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/api/", nil)) })
+	assert.Equal(t, http.StatusInternalServerError, countedStatus)
+}
+
 func TestAcceptsGzip(t *testing.T) {
 	for header, expected := range map[string]bool{
 		"": false, "deflate, gzip, br": true, "GZIP; q=0.5": true, "gzip;q=0": false, "gzip;q=0.0, br": false,
