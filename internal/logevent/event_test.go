@@ -52,6 +52,16 @@ slot 5  1970-01-01T00:00:00Z  maintenance  fence
 `, text.String())
 }
 
+func TestFormatTextShowsChangedSettings(t *testing.T) {
+	configure := &repostate.Configure{Head: "refs/heads/trunk", Protect: []string{"refs/tags/*"}, Unprotect: []string{"refs/heads/main"}}
+	events := logevent.ListEvents(&repostate.Record{Slot: 6, Decisions: []repostate.Decision{{Operation: &repostate.Operation{Actor: "cli", Configure: configure}}}})
+	assert.Equal(t, `slot 6  1970-01-01T00:00:00Z  cli  configure
+    default branch trunk
+    protect refs/tags/*
+    unprotect refs/heads/main
+`, events[0].FormatText())
+}
+
 func TestEncodeJSON(t *testing.T) {
 	encoded, err := json.Marshal(listExampleEvents()[1])
 	require.NoError(t, err)

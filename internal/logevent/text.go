@@ -11,7 +11,7 @@ import (
 const abbreviatedIDLength = 12
 
 // FormatText returns a line for the event, and an indented line for each of its
-// ref updates and push options.
+// settings, ref updates and push options.
 func (e *Event) FormatText() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "slot %d  %s  %s  %s", e.Slot, e.Time.Format(time.RFC3339), quoteIfUnsafe(e.Actor), e.Kind)
@@ -19,6 +19,7 @@ func (e *Event) FormatText() string {
 		fmt.Fprintf(&text, "  %s: %s", e.Verdict, quoteIfUnsafe(e.Reason))
 	}
 	text.WriteByte('\n')
+	e.appendSettings(&text)
 	for _, update := range e.Updates {
 		fmt.Fprintf(&text, "    %s  %s\n", quoteIfUnsafe(update.Ref), update.describeChange())
 	}
@@ -26,6 +27,22 @@ func (e *Event) FormatText() string {
 		fmt.Fprintf(&text, "    option %s\n", quoteIfUnsafe(option))
 	}
 	return text.String()
+}
+
+func (c *SettingsChange) appendSettings(text *strings.Builder) {
+	appendSetting := func(label string, values ...string) {
+		for _, value := range values {
+			if value != "" {
+				fmt.Fprintf(text, "    %s %s\n", label, quoteIfUnsafe(value))
+			}
+		}
+	}
+	appendSetting("forked from", string(c.ForkedFrom))
+	appendSetting("renamed from", string(c.RenamedFrom))
+	appendSetting("rename target", string(c.RenameTarget))
+	appendSetting("default branch", c.DefaultBranch)
+	appendSetting("protect", c.Protect...)
+	appendSetting("unprotect", c.Unprotect...)
 }
 
 func (u RefUpdate) describeChange() string {
