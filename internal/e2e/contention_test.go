@@ -11,14 +11,6 @@ import (
 	"github.com/veltrane/packlog/internal/faultproxy"
 )
 
-// pushInitialCommit returns a local repository whose main branch has been pushed to remote.
-func pushInitialCommit(t *testing.T, remote string) *Workspace {
-	source := InitRepository(t)
-	source.CommitFile("README", "initial")
-	source.RunGit("push", remote, "main")
-	return source
-}
-
 func TestRaceForOneBranchHasOneWinner(t *testing.T) {
 	t.Parallel()
 	cluster := GetSharedCluster(t)

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -50,10 +49,7 @@ func (d *devProcess) stopWithSignal(t *testing.T, signal os.Signal) (exitErr err
 	require.NoError(t, d.command.Process.Signal(signal))
 	exitErr = d.command.Wait()
 	for _, url := range append(d.InstanceURLs, d.URL, d.DirectStoreURL, d.ProxyControlURL) {
-		require.Eventually(t, func() bool {
-			connection, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
-			return err != nil || connection.Close() != nil
-		}, time.Minute, 10*time.Millisecond, "%s outlived packlog dev", url)
+		waitUntilClosed(t, strings.TrimPrefix(url, "http://"))
 	}
 	return exitErr
 }

@@ -72,9 +72,7 @@ func TestFrontendServesOnlyConfirmedCopies(t *testing.T) {
 
 func sumBytesRead(t *testing.T, shards []*Cluster) (byteCount int64) {
 	for _, shard := range shards {
-		stats, err := shard.Proxy.GetStats(t.Context())
-		require.NoError(t, err)
-		byteCount += stats.BytesRead
+		byteCount += shard.GetStoreStats(t).BytesRead
 	}
 	return byteCount
 }

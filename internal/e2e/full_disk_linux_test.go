@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"crypto/rand"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -16,12 +15,6 @@ func limitFileSize(t *testing.T, pid int, size uint64) {
 	require.NoError(t, unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: unix.RLIM_INFINITY}, nil))
 }
 
-func commitLargeFile(source *Workspace, path string) {
-	content := make([]byte, 20<<20)
-	rand.Read(content)
-	source.CommitFile(path, string(content))
-}
-
 func TestFullCacheDiskLosesNothing(t *testing.T) {
 	t.Parallel()
 	cluster := StartCluster(t, devcluster.Options{InstanceCount: 2})
@@ -29,7 +22,7 @@ func TestFullCacheDiskLosesNothing(t *testing.T) {
 	healthy, full := cluster.GetInstanceRemote(0, repository), cluster.GetInstanceRemote(1, repository)
 	source := pushInitialCommit(t, healthy)
 	source.RunGit("config", "core.compression", "0")
-	commitLargeFile(source, "first")
+	source.CommitFile("first", generateRandomBytes(20<<20))
 	source.RunGit("push", healthy, "main")
 	limitFileSize(t, cluster.InstancePIDs[1], 8<<10)
 
@@ -37,7 +30,7 @@ func TestFullCacheDiskLosesNothing(t *testing.T) {
 	source.RunGit("push", full, "main")
 	assert.Equal(t, acknowledged, CloneRepository(t, full, "--bare").RunGit("rev-parse", "main"))
 
-	commitLargeFile(source, "second")
+	source.CommitFile("second", generateRandomBytes(20<<20))
 	result := source.TryGit("push", full, "main")
 	require.Positive(t, result.ExitCode)
 	assert.Contains(t, result.Stderr, "no temporary space")

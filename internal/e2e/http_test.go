@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -20,46 +19,6 @@ import (
 )
 
 const fetchAdvertisementPath = "/info/refs?service=git-upload-pack"
-
-type httpResponse struct {
-	status int
-	header http.Header
-	body   string
-}
-
-// sendHTTPRequest omits the Authorization header if token is empty. headers alternates names and values.
-func sendHTTPRequest(t *testing.T, method, url, token, body string, headers ...string) httpResponse {
-	t.Helper()
-	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
-	require.NoError(t, err)
-	if token != "" {
-		request.Header.Set("Authorization", "Bearer "+token)
-	}
-	for index := 0; index < len(headers); index += 2 {
-		request.Header.Set(headers[index], headers[index+1])
-	}
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(t, err)
-	defer response.Body.Close()
-	data, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-	return httpResponse{status: response.StatusCode, header: response.Header, body: string(data)}
-}
-
-// pushNewRepository creates a repository with one commit on main.
-func pushNewRepository(t *testing.T, cluster *Cluster) (name string, workspace *Workspace) {
-	t.Helper()
-	name, workspace = NewRepositoryName(), InitRepository(t)
-	workspace.CommitFile("name", name)
-	workspace.RunGit("push", cluster.GetRemote(name), "main")
-	return name, workspace
-}
-
-func requireFailure(t *testing.T, result Result, expectedMessage string) {
-	t.Helper()
-	require.NotZero(t, result.ExitCode, result.Stderr)
-	require.Contains(t, result.Stderr, expectedMessage)
-}
 
 func TestSpellingsOfARepositoryURL(t *testing.T) {
 	t.Parallel()

@@ -73,13 +73,7 @@ func (r *maintainedRepository) pausePushAfterUpload(refspec string) (pausedComma
 // newRequestCounter returns a predicate that holds once the store has received count more requests.
 func (c *Cluster) newRequestCounter(t *testing.T, count int64) func() bool {
 	start := c.GetStoreStats(t)
-	return func() bool {
-		var total int64
-		for _, kindCount := range c.GetStoreStats(t).Subtract(start).Requests {
-			total += kindCount
-		}
-		return total >= count
-	}
+	return func() bool { return countRequests(c.GetStoreStats(t).Subtract(start)) >= count }
 }
 
 func TestPusherStoppedForTwoMinutesKeepsItsPack(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -78,11 +77,6 @@ func (r *maintainedRepository) readEvents(arguments ...string) []logevent.Event 
 		events = append(events, event)
 	}
 	return events
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	require.Eventually(t, condition, 2*time.Minute, 2*time.Millisecond, description)
 }
 
 func TestGCPurgesSecretFromBucket(t *testing.T) {

@@ -14,13 +14,6 @@ import (
 	"github.com/veltrane/packlog/internal/faultproxy"
 )
 
-func countRequests(stats faultproxy.Stats) (total int64) {
-	for _, count := range stats.Requests {
-		total += count
-	}
-	return total
-}
-
 func TestStoreOutageGivesHonestErrorsAndEndsWithoutARestart(t *testing.T) {
 	t.Parallel()
 	const clientCount = 20

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bufio"
-	"crypto/rand"
 	"fmt"
 	"io"
 	"net"
@@ -23,12 +22,6 @@ const (
 	pushRequestType = "application/x-git-receive-pack-request"
 	keepalivePacket = "0005\x01"
 )
-
-func generateRandomBytes(size int) string {
-	data := make([]byte, size)
-	_, _ = rand.Read(data)
-	return string(data)
-}
 
 // formatCreateCommand returns the part of a push that precedes the pack.
 func formatCreateCommand(ref, id string) string {
@@ -159,10 +152,7 @@ func TestDrainingFinishesAPushInFlight(t *testing.T) {
 	waitForMetric(t, server, `packlog_admission_running{queue="push"} 1`)
 
 	server.StartDraining()
-	require.Eventually(t, func() bool {
-		connection, err := net.Dial("tcp", server.Address)
-		return err != nil || connection.Close() != nil
-	}, commandTimeout, 10*time.Millisecond, "expected the listener to close")
+	waitUntilClosed(t, server.Address)
 	push.sendLastByte()
 	assert.Contains(t, push.readReport(), "ok refs/heads/in-flight")
 	assert.Zero(t, server.Wait())
