@@ -16,7 +16,7 @@ import (
 func TestRefusedRequestsReachNeitherTheStoreNorTheLog(t *testing.T) {
 	t.Parallel()
 	cluster := StartCluster(t, devcluster.Options{})
-	server := cluster.StartServer(t, "--log-level", "debug")
+	server := cluster.StartServer(t, "--log-level", "debug", "--sweep-interval", "0s")
 	token := cluster.CreateToken(t, "--repository", "acme/app", "--scope", "read")
 	wrongToken := token[:len(token)-10]
 	before := cluster.GetStoreStats(t)

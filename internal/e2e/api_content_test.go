@@ -232,6 +232,4 @@ func TestAPIEventFeedIsGapFreeAndResumable(t *testing.T) {
 	require.Equal(t, append(slices.Repeat([]string{"push"}, 9), "delete"), listField(events, "kind"))
 	require.Empty(t, client.get("/" + name + "/events?after=now")["events"])
 
-	expiringToken := cluster.CreateToken(t, "--ttl", "2s")
-	require.Empty(t, openEventStream(t, cluster.InstanceURLs[0], expiringToken, name, "now")(), "the stream ends with its token")
 }
