@@ -41,13 +41,13 @@ func (f *storeFlags) openBucket(ctx context.Context) (*bucket, error) {
 }
 
 func (f *storeFlags) openBucketWithCache(ctx context.Context, memoryBytes int64) (*bucket, error) {
-	return f.openBucketWith(ctx, bucketOptions{
+	return f.openBucketWithOptions(ctx, bucketOptions{
 		objects: odb.CacheOptions{MemoryBytes: memoryBytes},
 		logs:    repolog.Options{Logger: slog.New(slog.DiscardHandler)},
 	})
 }
 
-func (f *storeFlags) openBucketWith(ctx context.Context, options bucketOptions) (*bucket, error) {
+func (f *storeFlags) openBucketWithOptions(ctx context.Context, options bucketOptions) (*bucket, error) {
 	clock := new(objstore.Clock)
 	store, err := s3store.Open(ctx, s3store.Options{URL: f.Store, Endpoint: f.S3Endpoint, Clock: clock, Observe: options.observeStore})
 	if err != nil {

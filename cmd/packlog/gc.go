@@ -22,10 +22,10 @@ type gcCommand struct {
 	outputFlags
 	progressFlags
 	collectionFlags
-	Name           reponame.Name `arg:"" optional:"" placeholder:"NAMESPACE/NAME" help:"Repository. Without it, every recently active one."`
-	Concurrency    int           `default:"64" positive:"" help:"Repositories that are collected at once."`
-	DryRun         bool          `help:"Print what would be done, and change nothing."`
-	SpoolDirectory string        `placeholder:"DIR" help:"Directory for temporary copies of packs. The default is the system's."`
+	spoolFlags
+	Name        reponame.Name `arg:"" optional:"" placeholder:"NAMESPACE/NAME" help:"Repository. Without it, every recently active one."`
+	Concurrency int           `default:"64" positive:"" help:"Repositories that are collected at once."`
+	DryRun      bool          `help:"Print what would be done, and change nothing."`
 }
 
 func (*gcCommand) Help() string {
@@ -41,6 +41,9 @@ Examples:
 }
 
 func (c *gcCommand) Run(ctx context.Context, output *console) error {
+	if err := c.createSpoolDirectory(); err != nil {
+		return err
+	}
 	bucket, err := c.openBucketWithCache(ctx, min(odb.DefaultMemoryBytes, int64(c.MaintenanceMemory)/gcCacheShare))
 	if err != nil {
 		return err

@@ -108,6 +108,7 @@ func TestExitCodesAndMessages(t *testing.T) {
 		{"token create --signing-key key --scope write --ref=", "invalid ref pattern", exitcode.Usage},
 		{"gc --store s3://bucket --concurrency 0", "--concurrency must be positive", exitcode.Usage},
 		{"gc --store s3://bucket acme", "invalid repository name", exitcode.Usage},
+		{"gc --store s3://bucket --s3-endpoint http://127.0.0.1:1 --spool-directory key/spool", "--spool-directory: mkdir", exitcode.Usage},
 		{"log --store s3://bucket acme", "invalid repository name", exitcode.Usage},
 		{"verify --store s3://bucket acme", "invalid repository name", exitcode.Usage},
 		{serve, "--anonymous-access", exitcode.Usage},

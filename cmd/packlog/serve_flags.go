@@ -46,7 +46,7 @@ type cacheFlags struct {
 	AdvertisementCacheSize byteSize `default:"32MiB" positive:"" help:"Memory for encoded ref listings."`
 	DiskCacheSize          byteSize `default:"10GiB" help:"Disk space for pack data that memory evicts. 0 turns the disk cache off."`
 	CacheDirectory         string   `type:"path" placeholder:"DIR" help:"Directory of the disk cache. The default is the system's temporary directory."`
-	SpoolDirectory         string   `type:"path" placeholder:"DIR" help:"Directory for packs and Git LFS objects in transit. The default is the system's temporary directory."`
+	spoolFlags
 }
 
 type timeoutFlags struct {

@@ -2,14 +2,11 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
-	"os"
 	"runtime"
 
 	"github.com/veltrane/packlog/internal/admission"
 	"github.com/veltrane/packlog/internal/advertise"
-	"github.com/veltrane/packlog/internal/exitcode"
 	"github.com/veltrane/packlog/internal/ingest"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/metrics"
@@ -38,14 +35,12 @@ type instance struct {
 
 // newInstance sends no request. The caller closes the result.
 func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger) (*instance, error) {
-	if c.SpoolDirectory != "" {
-		if err := os.MkdirAll(c.SpoolDirectory, 0o700); err != nil {
-			return nil, withExitCode(exitcode.Usage, fmt.Errorf("--spool-directory: %w", err))
-		}
+	if err := c.createSpoolDirectory(); err != nil {
+		return nil, err
 	}
 	running := &instance{logger: logger, metrics: metrics.New(getVersion()), isCompacting: c.Compaction}
 	var err error
-	running.bucket, err = c.openBucketWith(ctx, bucketOptions{
+	running.bucket, err = c.openBucketWithOptions(ctx, bucketOptions{
 		observeStore: running.metrics.ObserveStoreRequest,
 		objects:      odb.CacheOptions{MemoryBytes: int64(c.MemoryCacheSize), DiskBytes: int64(c.DiskCacheSize), Directory: c.CacheDirectory},
 		logs: repolog.Options{

@@ -1,0 +1,23 @@
+package main
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/veltrane/packlog/internal/exitcode"
+)
+
+// spoolFlags is embedded by serve and gc.
+type spoolFlags struct {
+	SpoolDirectory string `type:"path" placeholder:"DIR" help:"Directory for packs and Git LFS objects in transit. The default is the system's temporary directory."`
+}
+
+func (f *spoolFlags) createSpoolDirectory() error {
+	if f.SpoolDirectory == "" {
+		return nil
+	}
+	if err := os.MkdirAll(f.SpoolDirectory, 0o700); err != nil {
+		return withExitCode(exitcode.Usage, fmt.Errorf("--spool-directory: %w", err))
+	}
+	return nil
+}
