@@ -3,8 +3,6 @@ package target
 import (
 	"bufio"
 	"context"
-	"fmt"
-	"net/http"
 	"strconv"
 	"strings"
 	"syscall"
@@ -52,20 +50,13 @@ func readRemoteUsage(ctx context.Context, instanceURL string) (processUsage, err
 func ScrapeMetrics(ctx context.Context, instanceURL string) (map[string]float64, error) {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, instanceURL+"/metrics", nil)
+	body, err := openURL(ctx, instanceURL+"/metrics", nil)
 	if err != nil {
 		return nil, err
 	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("GET %s: %s", request.URL, response.Status)
-	}
+	defer body.Close()
 	samples := map[string]float64{}
-	lines := bufio.NewScanner(response.Body)
+	lines := bufio.NewScanner(body)
 	for lines.Scan() {
 		line := lines.Text()
 		if separator := strings.LastIndexByte(line, ' '); separator > 0 && line[0] != '#' {
