@@ -18,17 +18,15 @@ import (
 
 // sendCommand sends one request of protocol version 2.
 func (c *client) sendCommand(ctx context.Context, command string, arguments []string) (exchange, *pktline.Reader) {
-	var input, output bytes.Buffer
-	packets := pktline.NewWriter(&input)
-	packets.WriteLine("command=", command)
-	packets.WriteDelimiter()
+	input := append(pktline.AppendLine(nil, "command=", command), pktline.DelimiterPacket...)
 	for _, argument := range arguments {
-		packets.WriteLine(argument)
+		input = pktline.AppendLine(input, argument)
 	}
-	packets.WriteFlush()
+	input = append(input, pktline.FlushPacket...)
+	var output bytes.Buffer
 	request := c.sendRequest(ctx, fmt.Sprint(command, arguments), func(ctx context.Context, server *instance) error {
 		version := uploadpack.Request{Version: protocol.ParseVersion("version=2")}
-		return server.uploadPack.ServeStateless(ctx, server.repositories.Open(c.repository), version, &input, &output)
+		return server.uploadPack.ServeStateless(ctx, server.repositories.Open(c.repository), version, bytes.NewReader(input), &output)
 	})
 	return request, pktline.NewReader(&output)
 }
