@@ -53,11 +53,15 @@ Model-labelled, by another model that had written none of this code.
 - **Read, tests included:** `cmd/packlog`, `api`, `auth`, `httperror`, `httpserver`, `sshserver`, `lfs`, `repoadmin`, `repository`, `reponame`,
   `objstore`, `doctor`, `metrics`, `logevent`, `heaptuner`, `textfile`, `ctxtime`, `exitcode`, `e2e`, `simulation`, `gitclient`, `.ci`, `scripts`, `deploy`.
 - **Read without their tests:** `cmd/packlog-bench`, `bench`, `devcluster`, `faultproxy`, `httprelay`, `balancer`.
-- **Not read:** `openapi.yaml`, the scripts and clients under `e2e/differential/testdata`, the data path, `chaos` and `history`.
+- **Not read:** the schemas of `openapi.yaml` (only its descriptions), the scripts and clients under `e2e/differential/testdata`, the data path, `chaos` and `history`.
 - **Run:** `packlog dev`, the examples of the API, access, SSH and Git LFS pages, about 50 unusual API and command-line inputs, and 38
   re-saved variants of a config file and a key. No variant was misread, and all 25 exported metrics are documented.
   `deadcode -test` found nothing, and the duplicate finder only import blocks and declarations.
-- **Not run:** `deploy/`, `.ci/run`, `scripts/build-release`, the PromQL examples and the profile command. Nothing was timed.
+- **Not run:** `deploy/`, `.ci/run`, `scripts/build-release`, the PromQL examples and the profile command.
+
+No fix is on a measured path. API requests scale linearly from 10,000 to 100,000 items, in one run each on a shared machine with 2 ms per
+store request: a commit of that many files in one directory took 0.10 s and 0.99 s, its archive 0.09 s and 0.93 s, and an update of that
+many refs 0.09 s and 0.98 s.
 
 ### Bugs
 
