@@ -46,7 +46,7 @@ func TestRequestsOfMaintenance(t *testing.T) {
 				c.RequireCollect(project, zeroGrace)
 				time.Sleep(2 * maintenance.DefaultRetention)
 			},
-			limit: billedRequests{22, 40},
+			limit: billedRequests{23, 26},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -273,6 +273,21 @@ func TestSweepsFinishTheWorkOfCrashedCollector(t *testing.T) {
 	}.runAtEveryPause(t)
 }
 
+func TestSweepsPruneTheObjectsOfCrashedPurge(t *testing.T) {
+	interleaving{
+		prepare:      discardTopic,
+		runPaused:    newCollector(purgePolicy),
+		crashes:      true,
+		runMeanwhile: func(*cluster) {},
+		check: func(t *testing.T, c *cluster) {
+			c.runSweeps(3 * time.Hour)
+			time.Sleep(2 * maintenance.DefaultRetention)
+			c.runSweeps(time.Hour)
+			assert.False(t, c.HasObject(project, topicCommit.BlobID))
+		},
+	}.runAtEveryPause(t)
+}
+
 func TestCloneWhosePacksAreDeleted(t *testing.T) {
 	interleaving{
 		prepare: func(c *cluster) { pushBranches(c, 3) },

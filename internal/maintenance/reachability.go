@@ -32,8 +32,10 @@ func (c *collection) listRoots(ctx context.Context, state *repostate.State, obje
 }
 
 func (c *collection) listDiscardedValues(ctx context.Context, state *repostate.State) (values []object.ID, prunedThroughSlot uint64, err error) {
+	// A purge may have given up younger values. If its Retire kept them, no later pruning would be due.
+	firstSlot := state.PrunedThroughSlot + 1
 	prunedThroughSlot = state.Slot
-	err = c.visitRecentOperations(ctx, 1, state.LastDiscardSlot, c.policy.Retention, func(slot uint64, operation *repostate.Operation) {
+	err = c.visitRecentOperations(ctx, firstSlot, state.LastDiscardSlot, c.policy.Retention, func(slot uint64, operation *repostate.Operation) {
 		if operation.Push == nil || operation.Push.Format != state.Format {
 			return
 		}
