@@ -71,8 +71,8 @@ type Metadata struct {
 
 	// Packs holds the live packs, oldest first.
 	Packs []*Pack `cbor:"10,keyasint,omitempty"`
-	// Volumes holds the key prefixes under which LargeObjects are stored. Only
-	// Key and AddedAt are set. Pins protect a volume as they protect a pack.
+	// Volumes holds the key prefixes under which LargeObjects are stored. They
+	// have no Base, Size or Summary. Pins protect a volume as they protect a pack.
 	Volumes []*Pack `cbor:"11,keyasint,omitempty"`
 	// Retained holds the packs and volumes that are no longer live but pinned.
 	Retained []RetainedPack `cbor:"12,keyasint,omitempty"`
