@@ -42,13 +42,15 @@ func TestIsAncestorIgnoresCommitTimes(t *testing.T) {
 
 func TestWalkHistoryHasGitLogOrder(t *testing.T) {
 	t.Parallel()
-	history, objects := storeHistory(t, repotest.Monotonic)
-	var actual []object.ID
-	for commit, err := range revwalk.NewWalker(objects).WalkHistory(t.Context(), history.Commits[commitCount-1]) {
-		require.NoError(t, err)
-		actual = append(actual, commit.ID)
+	for _, clock := range []repotest.Clock{repotest.Monotonic, repotest.Constant, repotest.Skewed} {
+		history, objects := storeHistory(t, clock)
+		var actual []object.ID
+		for commit, err := range revwalk.NewWalker(objects).WalkHistory(t.Context(), history.Commits[commitCount-1]) {
+			require.NoError(t, err)
+			actual = append(actual, commit.ID)
+		}
+		assert.Equal(t, history.ListIDs(t, "", "rev-list", "main"), actual, "clock %d", clock)
 	}
-	assert.Equal(t, history.ListIDs(t, "", "rev-list", "main"), actual)
 }
 
 func TestDiffTreesMatchesGit(t *testing.T) {
