@@ -6,7 +6,6 @@ import (
 	"maps"
 	"runtime"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -40,25 +39,10 @@ func Check(operations []*Operation) []Violation {
 	for _, operation := range operations {
 		byRepository[operation.Repository] = append(byRepository[operation.Repository], operation)
 	}
-	var violations []Violation
-	for _, name := range slices.Sorted(maps.Keys(byRepository)) {
-		violations = append(violations, newRecord(name, byRepository[name]).check()...)
-	}
-	return violations
-}
-
-// record is the history of one repository, with its indexes.
-type record struct {
-	repository string
-	// operations, listings and the slices in the maps are sorted by Call.
-	operations, listings []*Operation
-	listingsByPrefix     map[string][]*Operation
-	pushesByGroup        map[string][]*Operation
-	protectionsByGroup   map[string][]*Operation
-	versions             map[version]*versionHistory
-
-	mutex      sync.Mutex
-	violations []Violation
+	names := slices.Sorted(maps.Keys(byRepository))
+	violations := make([][]Violation, len(names))
+	runInParallel(len(names), func(index int) { violations[index] = newRecord(names[index], byRepository[names[index]]).check() })
+	return slices.Concat(violations...)
 }
 
 func (r *record) report(rule Rule, format string, arguments ...any) {
@@ -77,17 +61,23 @@ func (r *record) check() []Violation {
 	r.checkRefusals()
 	r.checkFetches()
 	r.checkSingleOrder()
-	var groups errgroup.Group
-	groups.SetLimit(runtime.GOMAXPROCS(0))
-	for group := range r.pushesByGroup {
-		groups.Go(func() error {
-			r.checkLinearizable(group)
+	groups := slices.Collect(maps.Keys(r.pushesByGroup))
+	runInParallel(len(groups), func(index int) { r.checkLinearizable(groups[index]) })
+	slices.SortStableFunc(r.violations, func(a, b Violation) int { return cmp.Compare(a.Rule, b.Rule) })
+	return r.violations
+}
+
+// runInParallel calls run with each index below count, on as many goroutines as there are cores.
+func runInParallel(count int, run func(index int)) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range count {
+		group.Go(func() error {
+			run(index)
 			return nil
 		})
 	}
-	_ = groups.Wait()
-	slices.SortStableFunc(r.violations, func(a, b Violation) int { return cmp.Compare(a.Rule, b.Rule) })
-	return r.violations
+	_ = group.Wait()
 }
 
 func (r *record) checkAnswers() {
@@ -99,12 +89,11 @@ func (r *record) checkAnswers() {
 }
 
 func (r *record) hasFinalListing() bool {
-	if len(r.listings) == 0 {
+	if r.finalListing == nil {
 		return len(r.pushesByGroup) == 0
 	}
-	last := r.getFinalListing()
-	return last.Prefix == "" && !slices.ContainsFunc(r.operations, func(operation *Operation) bool {
-		return operation.Kind == KindPush && operation.Return >= last.Call
+	return r.finalListing.Prefix == "" && !slices.ContainsFunc(r.operations, func(operation *Operation) bool {
+		return operation.Kind == KindPush && operation.Return >= r.finalListing.Call
 	})
 }
 

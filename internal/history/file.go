@@ -17,11 +17,13 @@ import (
 
 // Write encodes operations as JSON lines.
 func Write(output io.Writer, operations []*Operation) error {
+	const batchSize = 4096
 	writer := bufio.NewWriter(output)
-	encoder := json.NewEncoder(writer)
-	for _, operation := range operations {
-		if err := encoder.Encode(operation); err != nil {
-			return err
+	for batch := range slices.Chunk(operations, batchSize) {
+		lines := make([][]byte, len(batch))
+		runInParallel(len(batch), func(index int) { lines[index], _ = json.Marshal(batch[index]) }) // Every Operation has an encoding.
+		for _, line := range lines {
+			_, _ = writer.Write(append(line, '\n')) // Flush reports a failed write.
 		}
 	}
 	return writer.Flush()

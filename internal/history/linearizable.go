@@ -40,7 +40,7 @@ func (r *record) checkLinearizable(group string) {
 // where the search would try every combination of one winner per ref.
 func (r *record) findUnbalancedVersion(group string) (detail string, found bool) {
 	const maxPrintedCount = 4
-	finalValues := r.getFinalListing().Refs
+	finalValues := r.finalListing.Refs
 	for _, push := range r.pushesByGroup[group] {
 		for _, update := range push.Updates {
 			for _, key := range []version{{update.Ref, update.Old}, {update.Ref, update.New}} {

@@ -11,6 +11,8 @@ import (
 type chain struct {
 	ref    string
 	pushes []*Operation
+	// listedValues holds the ref's value in each of record.fullListings.
+	listedValues []Value
 	// positions maps each value to the number of pushes that precede it.
 	positions map[Value]int
 	// latestStart[i] is the latest of the lower bounds on when pushes[:i+1] applied,
@@ -36,8 +38,8 @@ type snapshot struct {
 func (r *record) checkSingleOrder() {
 	chains := r.buildChains()
 	var snapshots []snapshot
-	for _, listing := range r.listings {
-		if current, known := takeSnapshot(listing, chains); known && listing.Prefix == "" {
+	for listingIndex := range r.fullListings {
+		if current, known := r.takeSnapshot(listingIndex, chains); known {
 			r.checkRealTimeOrder(current, chains)
 			snapshots = append(snapshots, current)
 		}
@@ -56,7 +58,7 @@ func (r *record) checkSingleOrder() {
 
 // checkRealTimeOrder requires that a listing which includes a push also
 // includes every push that is known to have applied before that one.
-func (r *record) checkRealTimeOrder(current snapshot, chains []chain) {
+func (r *record) checkRealTimeOrder(current snapshot, chains []*chain) {
 	lastIncluded, firstExcluded := bound{time: math.MinInt64}, bound{time: math.MaxInt64}
 	for index, chain := range chains {
 		position := current.positions[index]
@@ -72,10 +74,10 @@ func (r *record) checkRealTimeOrder(current snapshot, chains []chain) {
 	}
 }
 
-func takeSnapshot(listing *Operation, chains []chain) (current snapshot, known bool) {
-	current = snapshot{listing: listing, positions: make([]int, len(chains))}
+func (r *record) takeSnapshot(listingIndex int, chains []*chain) (current snapshot, known bool) {
+	current = snapshot{listing: r.fullListings[listingIndex], positions: make([]int, len(chains))}
 	for index, chain := range chains {
-		if current.positions[index], known = chain.positions[listing.Refs[chain.ref]]; !known {
+		if current.positions[index], known = chain.positions[chain.listedValues[listingIndex]]; !known {
 			return current, false // Another rule reports the value.
 		}
 		current.total += current.positions[index]
@@ -83,8 +85,8 @@ func takeSnapshot(listing *Operation, chains []chain) (current snapshot, known b
 	return current, true
 }
 
-func (r *record) buildChains() []chain {
-	var chains []chain
+func (r *record) buildChains() []*chain {
+	var chains []*chain
 	for key, history := range r.versions {
 		if key.value == Absent && len(history.writers) == 0 {
 			if refChain, complete := r.buildChain(key.ref); complete {
@@ -96,10 +98,10 @@ func (r *record) buildChains() []chain {
 }
 
 // buildChain follows ref back from its final value. It fails at a value with several writers.
-func (r *record) buildChain(ref string) (refChain chain, complete bool) {
+func (r *record) buildChain(ref string) (refChain *chain, complete bool) {
 	var values []Value
-	refChain = chain{ref: ref, positions: map[Value]int{Absent: 0}}
-	for value := r.getFinalListing().Refs[ref]; value != Absent; {
+	refChain = &chain{ref: ref, listedValues: r.getListedValues(ref), positions: map[Value]int{Absent: 0}}
+	for value := r.finalListing.Refs[ref]; value != Absent; {
 		history := r.findUnique(version{ref, value})
 		if history == nil || len(values) > len(r.operations) {
 			return refChain, false
@@ -113,7 +115,7 @@ func (r *record) buildChain(ref string) (refChain chain, complete bool) {
 		refChain.positions[value] = len(values) - index
 	}
 	slices.Reverse(values)
-	r.computeBounds(&refChain, values)
+	r.computeBounds(refChain, values)
 	return refChain, true
 }
 

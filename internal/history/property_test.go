@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,7 +44,7 @@ func applyUpdates(values refs, updates []Update) {
 	}
 }
 
-// isLinearizable is porcupine's search over a whole repository, with no reduction.
+// isLinearizable is porcupine's search with no reduction. All refs must be in the group "g/".
 func isLinearizable(operations []*Operation) bool {
 	var calls []porcupine.Operation
 	for _, operation := range operations {
@@ -107,7 +108,7 @@ func drawHistory(t *rapid.T, refNames []string) []*Operation {
 	h := &smallHistory{
 		T: t, refNames: refNames, state: serverState{refs: refs{}},
 		maxWidening: drawFrom(t, "maxWidening", 1, 2, 4, 8), valueCount: drawFrom(t, "valueCount", 1, 2, maxSmallValue),
-		listPercent: drawFrom(t, "listPercent", 0, 20, 40), protectPercent: drawFrom(t, "protectPercent", 0, 25, 50),
+		listPercent: drawFrom(t, "listPercent", 0, 20, 40, 70), protectPercent: drawFrom(t, "protectPercent", 0, 25, 50),
 		forcePercent: drawFrom(t, "forcePercent", 30, 100), unknownPercent: drawFrom(t, "unknownPercent", 0, 20, 50),
 	}
 	var operations []*Operation
@@ -129,7 +130,7 @@ func drawHistory(t *rapid.T, refNames []string) []*Operation {
 
 func (h *smallHistory) executeOperation() *Operation {
 	if h.isDrawn(h.listPercent, "isListing") {
-		return newListing(0, 0, h.state.refs)
+		return h.drawListing()
 	}
 	operation := h.drawWrite()
 	next, isApplied := h.state.applyWrite(operation)
@@ -143,6 +144,13 @@ func (h *smallHistory) executeOperation() *Operation {
 	}
 	h.state = next
 	return operation
+}
+
+func (h *smallHistory) drawListing() *Operation {
+	listing := newListing(0, 0, maps.Clone(h.state.refs))
+	listing.Prefix = drawFrom(h.T, "prefix", "", "", "", "g", "g/")
+	maps.DeleteFunc(listing.Refs, func(ref string, _ Value) bool { return !strings.HasPrefix(ref, listing.Prefix) })
+	return listing
 }
 
 func (h *smallHistory) drawWrite() *Operation {

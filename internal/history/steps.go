@@ -1,9 +1,9 @@
 package history
 
 import (
+	"cmp"
 	"math"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -34,12 +34,10 @@ func (r *record) listGroupRefs(group string) []string {
 
 // buildSteps returns the steps of group. A ref has the same index in refs and in each step.
 func (r *record) buildSteps(group string, refs []string) []step {
-	var steps []step
-	for prefix, listings := range r.listingsByPrefix {
-		if strings.HasPrefix(group, prefix) {
-			for _, listing := range listings {
-				steps = append(steps, newListingStep(listing, refs))
-			}
+	steps := r.buildFullListingSteps(refs)
+	for length := range len(group) {
+		for _, listing := range r.partialListingsByPrefix[group[:length+1]] {
+			steps = append(steps, newListingStep(listing, refs))
 		}
 	}
 	for _, change := range r.protectionsByGroup[group] {
@@ -53,9 +51,41 @@ func (r *record) buildSteps(group string, refs []string) []step {
 	return steps
 }
 
+// buildFullListingSteps returns steps for the listings of all refs. With thousands of groups, most of them repeat an answer.
+//
+// Reduction: if no value of an answer can recur, the group has that answer during one period. The period begins before
+// the earliest Return of these listings and ends after their latest Call, so it overlaps all of them if it overlaps those two.
+func (r *record) buildFullListingSteps(refs []string) (steps []step) {
+	columns := make([][]Value, len(refs))
+	for index, ref := range refs {
+		columns[index] = r.getListedValues(ref)
+	}
+	for start, end := 0, 0; start < len(r.fullListings); start = end {
+		end = len(r.fullListings)
+		canRecur := false
+		for index, column := range columns {
+			if length := slices.IndexFunc(column[start:end], func(value Value) bool { return value != column[start] }); length >= 0 {
+				end = start + length
+			}
+			canRecur = canRecur || r.canRecur(version{refs[index], column[start]})
+		}
+		listings := r.fullListings[start:end]
+		if !canRecur && len(listings) > 2 {
+			listings = []*Operation{slices.MinFunc(listings, compareReturns), listings[len(listings)-1]}
+		}
+		for _, listing := range listings {
+			steps = append(steps, newListingStep(listing, refs))
+		}
+	}
+	return steps
+}
+
+func compareReturns(a, b *Operation) int { return cmp.Compare(a.Return, b.Return) }
+
 // hasUnobservedValue reports whether push writes a commit that no listing has and no push can have replaced.
-// The ref would keep that commit, so the push can only follow all listings. The final listing follows every
-// answered push, so no step depends on it there, and omitting the push does not change the verdict.
+//
+// Reduction: if the outcome of such a push is unknown, it is omitted. The ref would keep that commit, so the push
+// can only follow the final listing, and with it every listing and every answered push. No step depends on it there.
 func (r *record) hasUnobservedValue(push *Operation) bool {
 	return slices.ContainsFunc(push.Updates, func(update Update) bool {
 		written := r.versions[version{update.Ref, update.New}]

@@ -1,9 +1,6 @@
 package history
 
-import (
-	"cmp"
-	"slices"
-)
+import "slices"
 
 // version is one value of one ref.
 type version struct {
@@ -24,24 +21,14 @@ type versionHistory struct {
 	firstListing, lastListing *Operation
 }
 
-func newRecord(repository string, operations []*Operation) *record {
-	slices.SortStableFunc(operations, func(a, b *Operation) int { return cmp.Compare(a.Call, b.Call) })
-	r := &record{
-		repository: repository, operations: operations,
-		pushesByGroup: make(map[string][]*Operation), versions: make(map[version]*versionHistory),
-		protectionsByGroup: make(map[string][]*Operation), listingsByPrefix: make(map[string][]*Operation),
+// addListing records that listing has the version.
+func (h *versionHistory) addListing(listing *Operation) {
+	if h.firstListing == nil || listing.Return < h.firstListing.Return {
+		h.firstListing = listing
 	}
-	for _, operation := range operations {
-		switch {
-		case operation.isListing():
-			r.indexListing(operation)
-		case operation.Kind == KindPush:
-			r.indexPush(operation)
-		case operation.Kind == KindProtect:
-			r.protectionsByGroup[operation.Prefix] = append(r.protectionsByGroup[operation.Prefix], operation)
-		}
+	if h.lastListing == nil || listing.Call >= h.lastListing.Call {
+		h.lastListing = listing
 	}
-	return r
 }
 
 func (r *record) addVersion(key version) *versionHistory {
@@ -51,44 +38,18 @@ func (r *record) addVersion(key version) *versionHistory {
 	return r.versions[key]
 }
 
-func (r *record) indexListing(listing *Operation) {
-	r.listings = append(r.listings, listing)
-	r.listingsByPrefix[listing.Prefix] = append(r.listingsByPrefix[listing.Prefix], listing)
-	for ref, value := range listing.Refs {
-		history := r.addVersion(version{ref, value})
-		if history.firstListing == nil || listing.Return < history.firstListing.Return {
-			history.firstListing = listing
-		}
-		history.lastListing = listing
-	}
-}
-
-func (r *record) indexPush(push *Operation) {
-	group := getGroup(push.Updates[0].Ref)
-	r.pushesByGroup[group] = append(r.pushesByGroup[group], push)
-	for _, update := range push.Updates {
-		before, after := r.addVersion(version{update.Ref, update.Old}), r.addVersion(version{update.Ref, update.New})
-		if push.Outcome == OutcomeRejected || push.Outcome == OutcomeExcused {
-			after.refusedWriters = append(after.refusedWriters, push)
-		} else {
-			before.successors, after.writers = append(before.successors, push), append(after.writers, push)
-		}
-		if push.Outcome == OutcomeOK {
-			before.acknowledgedSuccessorCount++
-			after.acknowledgedWriterCount++
-		}
-	}
-}
-
-// getFinalListing returns the listing with the latest Call.
-func (r *record) getFinalListing() *Operation { return r.listings[len(r.listings)-1] }
-
 // findUnique returns the history of a version that only one push can have written, or nil.
 func (r *record) findUnique(key version) *versionHistory {
 	if history := r.versions[key]; key.value != Absent && len(history.writers) == 1 {
 		return history
 	}
 	return nil
+}
+
+// canRecur reports whether the ref can have the value of key in two separate periods.
+func (r *record) canRecur(key version) bool {
+	history := r.versions[key]
+	return history != nil && len(history.writers)+countTrue(key.value == Absent) > 1
 }
 
 // isCurrentSince reports whether key was current before operation began, and nothing can have replaced it.
