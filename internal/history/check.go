@@ -63,7 +63,7 @@ func (r *record) check() []Violation {
 	r.checkSingleOrder()
 	groups := slices.Collect(maps.Keys(r.pushesByGroup))
 	runInParallel(len(groups), func(index int) { r.checkLinearizable(groups[index]) })
-	slices.SortStableFunc(r.violations, func(a, b Violation) int { return cmp.Compare(a.Rule, b.Rule) })
+	slices.SortFunc(r.violations, func(a, b Violation) int { return cmp.Or(cmp.Compare(a.Rule, b.Rule), cmp.Compare(a.Detail, b.Detail)) })
 	return r.violations
 }
 

@@ -111,6 +111,21 @@ func TestCheck(t *testing.T) {
 			newPush(1, 2, OutcomeOK, Update{a, 0, 1}), newProtection(3, 4, OutcomeOK, true), newProtection(5, 6, OutcomeOK, false),
 			newForcedPush(7, 8, OutcomeRejected, Update{a, 1, 2}), newListing(9, 10, refs{a: 1}),
 		}, []Rule{RuleLinearizable}},
+		"stale listing between two periods of its value": {[]*Operation{
+			newPush(1, 2, OutcomeOK, Update{a, 0, 1}), newListing(3, 4, refs{a: 1}), newPush(5, 6, OutcomeOK, Update{a, 1, 2}),
+			newListing(7, 8, refs{a: 1}), newPush(9, 10, OutcomeOK, Update{a, 2, 1}), newListing(11, 12, refs{a: 1}),
+		}, []Rule{RuleLinearizable}},
+		"stale listing between the start and a deletion": {[]*Operation{
+			newListing(1, 2, nil), newPush(3, 4, OutcomeOK, Update{a, 0, 1}), newListing(5, 6, nil),
+			newPush(7, 8, OutcomeOK, Update{a, 1, 0}), newListing(9, 10, nil),
+		}, []Rule{RuleLinearizable}},
+		"listing ends before the call of its push": {[]*Operation{
+			newListing(1, 9, refs{a: 1}), newListing(2, 3, refs{a: 1}), newPush(5, 6, OutcomeOK, Update{a, 0, 1}), newListing(10, 11, refs{a: 1}),
+		}, []Rule{RuleLinearizable}},
+		"forced push precedes the same update without force": {[]*Operation{
+			newPush(1, 20, OutcomeOK, Update{a, 0, 1}), newForcedPush(1, 21, OutcomeOK, Update{a, 0, 1}), newPush(2, 3, OutcomeOK, Update{a, 1, 0}),
+			newProtection(4, 5, OutcomeOK, true), newListing(6, 7, nil), newListing(22, 23, refs{a: 1}),
+		}, nil},
 		"commit never fetched": {[]*Operation{
 			newPush(1, 2, OutcomeOK, Update{a, 0, 3}), newListing(3, 4, refs{a: 3}), {Kind: KindFetch, Outcome: OutcomeUnknown, Wants: []Value{3}},
 		}, []Rule{RuleFetchable}},
@@ -124,7 +139,7 @@ func TestCheck(t *testing.T) {
 	}
 }
 
-// Applying the winner first would make the search try every subset of the losers before it backtracks.
+// A backtracking search that applies the winner first tries every subset of the losers.
 func TestRaceOfManyCreationsIsDecided(t *testing.T) {
 	operations := []*Operation{
 		newPush(1, 100, OutcomeOK, Update{"g/a", Absent, 1}), newListing(50, 60, nil), newListing(200, 201, refs{"g/a": 1}),

@@ -17,8 +17,9 @@ func (r *record) checkLinearizable(group string) {
 		r.report(RuleCompleteEvidence, "the pushes to %s name more than %d refs", group, MaxGroupSize)
 		return
 	}
-	if detail, found := r.findUnbalancedVersion(group); found {
-		r.report(RuleLinearizable, "%v have no valid order: %s", refs, detail)
+	if key, found := r.findUnbalancedVersion(group); found {
+		r.report(RuleLinearizable, "%v have no valid order: %s ends with value %d, but value %d has %s",
+			refs, key.ref, r.finalListing.Refs[key.ref], key.value, r.versions[key].describePushes())
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), searchTimeout)
@@ -35,35 +36,6 @@ func (r *record) checkLinearizable(group string) {
 	}
 }
 
-// findUnbalancedVersion tests a necessary condition: up to the final listing, a ref gets each value as often as it loses
-// it, apart from its first and last value. A server that acknowledges hundreds of conflicting pushes fails here,
-// where the search would try every combination of one winner per ref.
-func (r *record) findUnbalancedVersion(group string) (detail string, found bool) {
-	const maxPrintedCount = 4
-	finalValues := r.finalListing.Refs
-	for _, push := range r.pushesByGroup[group] {
-		for _, update := range push.Updates {
-			for _, key := range []version{{update.Ref, update.Old}, {update.Ref, update.New}} {
-				history := r.versions[key]
-				surplus := countTrue(key.value == finalValues[key.ref]) - countTrue(key.value == Absent)
-				if history.acknowledgedSuccessorCount+surplus > len(history.writers) || history.acknowledgedWriterCount-surplus > len(history.successors) {
-					return fmt.Sprintf("%s ends with value %d, but value %d has %d acknowledged of %d possible writers, and %d of %d successors; first writers: %v; first successors: %v",
-						key.ref, finalValues[key.ref], key.value, history.acknowledgedWriterCount, len(history.writers), history.acknowledgedSuccessorCount, len(history.successors),
-						history.writers[:min(len(history.writers), maxPrintedCount)], history.successors[:min(len(history.successors), maxPrintedCount)]), true
-				}
-			}
-		}
-	}
-	return "", false
-}
-
-func countTrue(condition bool) int {
-	if condition {
-		return 1
-	}
-	return 0
-}
-
 // describeFailure prints the step required[failed], marked, among its neighbors, and the candidates' states before it.
 func (s *search) describeFailure(required []int, failed, refCount int) string {
 	const neighborCount, maxStateCount = 12, 8
@@ -73,11 +45,10 @@ func (s *search) describeFailure(required []int, failed, refCount int) string {
 		if index == required[failed] {
 			marker = ">"
 		}
-		if neighbor.kind == actionList {
-			fmt.Fprintf(&text, "\n%s %s", marker, neighbor.operation.describe(neighbor.expected[:refCount]))
-		} else {
-			fmt.Fprintf(&text, "\n%s %s", marker, neighbor.operation)
-		}
+		fmt.Fprintf(&text, "\n%s %s", marker, neighbor.describe(refCount))
+	}
+	if s.blockedStep != nil {
+		fmt.Fprintf(&text, "\na write was excluded because it replaces a value that this operation requires: %s", s.blockedStep.describe(refCount))
 	}
 	var states []string
 	for _, current := range s.candidates {

@@ -173,22 +173,22 @@ func (h *smallHistory) drawWrite() *Operation {
 
 // corruptOperation changes the interval, the outcome or the content of one operation before the final listing.
 func corruptOperation(t *rapid.T, operations []*Operation) {
-	victim := drawFrom(t, "victim", operations[:len(operations)-2]...)
+	corrupted := drawFrom(t, "corrupted", operations[:len(operations)-2]...)
 	switch choice := drawInt(t, 4, "corruption"); {
 	case choice == 0:
-		victim.Call = time.Duration(8 + drawInt(t, len(operations), "call"))
-		victim.Return = victim.Call + time.Duration(drawInt(t, 3, "duration"))
+		corrupted.Call = time.Duration(8 + drawInt(t, len(operations), "call"))
+		corrupted.Return = corrupted.Call + time.Duration(drawInt(t, 3, "duration"))
 	case choice == 1:
-		victim.Call = drawFrom(t, "instant", victim.Call, victim.Return)
-		victim.Return = victim.Call
-	case victim.Kind == KindList:
-		victim.Refs = drawFrom(t, "answer", operations...).Refs
-	case victim.Kind == KindProtect:
-		victim.Protected = !victim.Protected
+		corrupted.Call = drawFrom(t, "instant", corrupted.Call, corrupted.Return)
+		corrupted.Return = corrupted.Call
+	case corrupted.Kind == KindList:
+		corrupted.Refs = drawFrom(t, "answer", operations...).Refs
+	case corrupted.Kind == KindProtect:
+		corrupted.Protected = !corrupted.Protected
 	case choice == 2:
-		victim.Outcome = drawFrom(t, "outcome", OutcomeOK, OutcomeRejected, OutcomeExcused, OutcomeUnknown)
+		corrupted.Outcome = drawFrom(t, "outcome", OutcomeOK, OutcomeRejected, OutcomeExcused, OutcomeUnknown)
 	default:
-		victim.Forced = !victim.Forced
+		corrupted.Forced = !corrupted.Forced
 	}
 }
 

@@ -22,11 +22,8 @@ type search struct {
 	// writerCounts counts, for each value of a ref, the pending and future pushes that assign it.
 	writerCounts map[refValue]int
 	candidates   []*candidate
-}
-
-type refValue struct {
-	refIndex int
-	value    Value
+	// blockedStep is the last result of findUnsatisfiableStep at the current deadline. It only explains a violation.
+	blockedStep *step
 }
 
 func newSearch(steps []step) *search {
@@ -36,14 +33,6 @@ func newSearch(steps []step) *search {
 		s.countWriter(&steps[index], 1)
 	}
 	return s
-}
-
-func (s *search) countWriter(writer *step, increment int) {
-	for refIndex, used := range writer.uses {
-		if used && writer.kind == actionPush {
-			s.writerCounts[refValue{refIndex, writer.assigned[refIndex]}] += increment
-		}
-	}
 }
 
 func (s *search) compareDeadlines(a, b int) int {
@@ -71,6 +60,7 @@ func (s *search) advanceTo(ctx context.Context, due int) bool {
 	if !s.steps[due].isWrite() && !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.unsatisfied.contains(due) }) {
 		return true
 	}
+	s.blockedStep = nil
 	extended := s.extendCandidates(ctx, due)
 	if len(extended) == 0 {
 		return false
@@ -80,6 +70,11 @@ func (s *search) advanceTo(ctx context.Context, due int) bool {
 	return true
 }
 
+// addPendingStep handles the call of the step at index.
+//
+// Reduction: here and in listSuccessors, a pending step is satisfied as soon as it is a no-op. No other step depends on the
+// position of a no-op, so a linearization that has it later stays valid with it here. A write that is satisfied
+// this way is not marked as applied: until its deadline it may still change the state, and is then linearized there instead.
 func (s *search) addPendingStep(index int) {
 	called := &s.steps[index]
 	if called.isWrite() {
@@ -87,19 +82,10 @@ func (s *search) addPendingStep(index int) {
 		s.pendingWrites = slices.Insert(s.pendingWrites, position, index)
 	}
 	for _, current := range s.candidates {
-		if !called.isOptional() && !s.isSatisfiedIn(current.state, index) {
+		if !called.isOptional() && !called.isNoOpIn(current.state) {
 			current.unsatisfied.insert(index)
 		}
 	}
-}
-
-// isSatisfiedIn reports whether the pending step at index can be linearized in state without an effect.
-//
-// Reduction: such a step is satisfied at once. No other step can tell where a no-op is, so a linearization that
-// has it later stays valid with it here. A write that is satisfied this way is not marked as applied: until its
-// deadline it may still change the state, and is then linearized there instead.
-func (s *search) isSatisfiedIn(state groupState, index int) bool {
-	return s.steps[index].isNoOpIn(state)
 }
 
 // extendCandidates applies pending writes in every order, and returns the results that satisfy the step at index due.
@@ -145,37 +131,12 @@ func (s *search) listSuccessors(current *candidate) (successors []*candidate) {
 		next := current.clone()
 		next.state = state
 		next.applied.insert(index)
-		next.unsatisfied = slices.DeleteFunc(next.unsatisfied, func(pending int) bool { return pending == index || s.isSatisfiedIn(state, pending) })
-		successors = append(successors, next)
+		next.unsatisfied = slices.DeleteFunc(next.unsatisfied, func(pending int) bool { return pending == index || s.steps[pending].isNoOpIn(state) })
+		if blocked := s.findUnsatisfiableStep(current.state, next); blocked != nil {
+			s.blockedStep = blocked
+		} else {
+			successors = append(successors, next)
+		}
 	}
 	return successors
-}
-
-// retireWrites removes the step at index due from the pending writes.
-//
-// Reduction: it also removes each optional write that no candidate can apply any more. Candidates that
-// differ only in such writes become equal; otherwise each outage would multiply their number.
-func (s *search) retireWrites(due int) {
-	s.pendingWrites = slices.DeleteFunc(s.pendingWrites, func(index int) bool {
-		canApply := func(c *candidate) bool { return s.canApplyLater(c, index) }
-		if index != due && (!s.steps[index].isOptional() || slices.ContainsFunc(s.candidates, canApply)) {
-			return false
-		}
-		s.countWriter(&s.steps[index], -1)
-		for _, current := range s.candidates {
-			current.applied.remove(index)
-		}
-		return true
-	})
-}
-
-// canApplyLater returns false if current has applied the write at index, or lacks an old value of it that no push can assign again.
-func (s *search) canApplyLater(current *candidate, index int) bool {
-	write := &s.steps[index]
-	for refIndex, expected := range write.expected {
-		if write.uses[refIndex] && current.state.values[refIndex] != expected && s.writerCounts[refValue{refIndex, expected}] == 0 {
-			return false
-		}
-	}
-	return !current.applied.contains(index)
 }

@@ -25,7 +25,7 @@ func runSearch(ctx context.Context, operations []*Operation, group string, refNa
 }
 
 // maxExpectedCandidateCount bounds the search's work without a clock. A missing reduction exceeds it or times out.
-const maxExpectedCandidateCount = 1000
+const maxExpectedCandidateCount = 300
 
 func requireSearchResult(t *testing.T, expected bool, operations []*Operation) {
 	t.Helper()
@@ -55,6 +55,7 @@ func TestHotGroupIsDecided(t *testing.T) {
 	for name, traffic := range map[string]workload{
 		"overlapping changes of protection": {clientCount: 600, duration: time.Minute, stallPercent: 1, hasOwnBranches: true},
 		"unknown outcomes":                  {clientCount: 600, duration: time.Minute, stallPercent: 1, unknownPercent: 30},
+		"most outcomes unknown":             {clientCount: 1000, duration: 45 * time.Second, unknownPercent: 90},
 		"most operations stall":             {clientCount: 2000, duration: 4 * time.Minute, stallPercent: 50, unknownPercent: 10},
 		"repeated outages":                  {clientCount: 2000, duration: 3 * time.Minute, unknownPercent: 10, outagePeriod: maxStall + time.Second},
 	} {
@@ -67,10 +68,7 @@ func TestHotGroupIsDecided(t *testing.T) {
 			index, stale := findStaleListing(t, operations)
 			operations[index] = stale
 			requireSearchResult(t, false, operations)
-			violations := Check(operations)
-			index = slices.IndexFunc(violations, func(violation Violation) bool { return violation.Rule == RuleLinearizable })
-			require.GreaterOrEqual(t, index, 0)
-			assert.Contains(t, violations[index].Detail, "> "+strings.SplitAfter(stale.String(), "]")[0])
+			assert.Contains(t, getSearchViolation(t, operations), "> "+strings.SplitAfter(stale.String(), "]")[0])
 		})
 	}
 }
@@ -82,8 +80,22 @@ func TestManyWinnersOfOneRaceAreNamed(t *testing.T) {
 		ref := listRefNames(hotGroup, MaxGroupSize)[value%MaxGroupSize]
 		operations, final[ref] = append(operations, newPush(1, 100, OutcomeOK, Update{ref, Absent, value + 1})), value+1
 	}
+	assert.Contains(t, getSearchViolation(t, operations), "500 of 500 successors")
+}
+
+func TestPendingListingThatBlocksAPushIsNamed(t *testing.T) {
+	operations := []*Operation{
+		newListing(1, 100, refs{"g/b": 2}), newPush(2, 3, OutcomeOK, Update{"g/a", Absent, 1}),
+		newPush(4, 5, OutcomeOK, Update{"g/b", Absent, 2}), newListing(101, 102, refs{"g/a": 1, "g/b": 2}),
+	}
+	assert.Regexp(t, `this operation requires: .* list \[0 2\]`, getSearchViolation(t, operations))
+}
+
+// getSearchViolation returns the detail of the first violation of RuleLinearizable.
+func getSearchViolation(t *testing.T, operations []*Operation) string {
+	t.Helper()
 	violations := Check(operations)
 	index := slices.IndexFunc(violations, func(violation Violation) bool { return violation.Rule == RuleLinearizable })
-	require.GreaterOrEqual(t, index, 0)
-	assert.Contains(t, violations[index].Detail, "500 of 500 successors")
+	require.GreaterOrEqual(t, index, 0, "violations: %v", violations)
+	return violations[index].Detail
 }

@@ -8,6 +8,12 @@ type groupState struct {
 	protected bool
 }
 
+// refValue is a value of the ref at refIndex in groupState.values.
+type refValue struct {
+	refIndex int
+	value    Value
+}
+
 type actionKind uint8
 
 const (
@@ -28,6 +34,15 @@ type action struct {
 
 // isWrite reports whether the action can change the state.
 func (a *action) isWrite() bool { return a.kind == actionPush || a.kind == actionProtect }
+
+// requires reports whether the action is legal only while a ref has the value of key.
+func (a *action) requires(key refValue) bool {
+	return a.kind != actionReject && a.uses[key.refIndex] && a.expected[key.refIndex] == key.value
+}
+
+func (a *action) assigns(key refValue) bool {
+	return a.kind == actionPush && a.uses[key.refIndex] && a.assigned[key.refIndex] == key.value
+}
 
 // applyTo is the specification of a git server. It reports whether the action is legal in state.
 func (a *action) applyTo(state groupState) (next groupState, isLegal bool) {

@@ -19,6 +19,13 @@ type step struct {
 
 func (s *step) isOptional() bool { return s.deadline == noDeadline }
 
+func (s *step) describe(refCount int) string {
+	if s.kind == actionList {
+		return s.operation.describe(s.expected[:refCount])
+	}
+	return s.operation.String()
+}
+
 func (r *record) listGroupRefs(group string) []string {
 	var refs []string
 	for _, push := range r.pushesByGroup[group] {
@@ -60,9 +67,8 @@ func (r *record) buildFullListingSteps(refs []string) (steps []step) {
 	for index, ref := range refs {
 		columns[index] = r.getListedValues(ref)
 	}
-	for start, end := 0, 0; start < len(r.fullListings); start = end {
-		end = len(r.fullListings)
-		canRecur := false
+	for start := 0; start < len(r.fullListings); {
+		end, canRecur := len(r.fullListings), false
 		for index, column := range columns {
 			if length := slices.IndexFunc(column[start:end], func(value Value) bool { return value != column[start] }); length >= 0 {
 				end = start + length
@@ -76,6 +82,7 @@ func (r *record) buildFullListingSteps(refs []string) (steps []step) {
 		for _, listing := range listings {
 			steps = append(steps, newListingStep(listing, refs))
 		}
+		start = end
 	}
 	return steps
 }

@@ -1,6 +1,9 @@
 package history
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // version is one value of one ref.
 type version struct {
@@ -58,4 +61,37 @@ func (r *record) isCurrentSince(key version, operation *Operation) bool {
 	wasListed := history.firstListing != nil && history.firstListing.Return < operation.Call
 	return (wasListed || key.value == Absent) &&
 		!slices.ContainsFunc(history.successors, func(successor *Operation) bool { return successor.Call <= operation.Return })
+}
+
+// findUnbalancedVersion tests a necessary condition of linearizability: up to the final listing, a ref gets each value as often
+// as it loses it, apart from its first and last value. A server that acknowledges hundreds of conflicting pushes fails
+// here, where the search would try every combination of one winner per ref.
+func (r *record) findUnbalancedVersion(group string) (key version, found bool) {
+	for _, push := range r.pushesByGroup[group] {
+		for _, update := range push.Updates {
+			for _, key := range []version{{update.Ref, update.Old}, {update.Ref, update.New}} {
+				history := r.versions[key]
+				// The number of applied writers minus that of applied successors must be surplus.
+				surplus := countTrue(key.value == r.finalListing.Refs[key.ref]) - countTrue(key.value == Absent)
+				if surplus > len(history.writers)-history.acknowledgedSuccessorCount || surplus < history.acknowledgedWriterCount-len(history.successors) {
+					return key, true
+				}
+			}
+		}
+	}
+	return version{}, false
+}
+
+func (h *versionHistory) describePushes() string {
+	const maxPrintedCount = 4
+	return fmt.Sprintf("%d acknowledged of %d possible writers, and %d of %d successors\nfirst writers: %v\nfirst successors: %v",
+		h.acknowledgedWriterCount, len(h.writers), h.acknowledgedSuccessorCount, len(h.successors),
+		h.writers[:min(len(h.writers), maxPrintedCount)], h.successors[:min(len(h.successors), maxPrintedCount)])
+}
+
+func countTrue(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
 }
