@@ -31,7 +31,7 @@ type commit struct {
 	parents    []*commit
 	// historySize is an upper bound of the commits that this one reaches.
 	historySize int
-	// isFetched is set once a client has taken on fetching the commit.
+	// isFetched is set once a client has started to fetch the commit.
 	isFetched atomic.Bool
 }
 

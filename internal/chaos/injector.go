@@ -42,7 +42,7 @@ type Injector struct {
 	counts map[string]int
 }
 
-// Run injects faults for Duration, and then heals the cluster. It returns the
+// Run injects faults for Duration, and then removes them. It returns the
 // count of each fault, and an error if a process crashed or did not restart.
 func (i *Injector) Run(ctx context.Context) (map[string]int, error) {
 	original, err := i.Cluster.Proxy.GetFaults(ctx)
@@ -53,41 +53,41 @@ func (i *Injector) Run(ctx context.Context) (map[string]int, error) {
 	if err := i.changeFaults(ctx, func(faults *faultproxy.Faults) { *faults = addRequestFaults(original) }); err != nil {
 		return nil, err
 	}
-	lanes, laneContext := errgroup.WithContext(ctx)
+	workers, workerContext := errgroup.WithContext(ctx)
 	deadline := time.Now().Add(i.Duration)
-	for index, injectFault := range i.listLanes() {
-		current := &lane{Injector: i, random: rand.New(rand.NewPCG(i.Seed, uint64(index))), deadline: deadline}
-		lanes.Go(func() (err error) {
-			for err == nil && laneContext.Err() == nil && time.Now().Before(deadline) {
-				err = injectFault(current, laneContext)
+	for index, injectFault := range i.listFaultSequences() {
+		current := &faultWorker{Injector: i, random: rand.New(rand.NewPCG(i.Seed, uint64(index))), deadline: deadline}
+		workers.Go(func() (err error) {
+			for err == nil && workerContext.Err() == nil && time.Now().Before(deadline) {
+				err = injectFault(current, workerContext)
 			}
 			return err
 		})
 	}
-	err = lanes.Wait()
+	err = workers.Wait()
 	for _, process := range i.Cluster.ListProcesses() {
 		err = errors.Join(err, process.CheckLog())
 	}
 	return maps.Clone(i.counts), errors.Join(err, i.Cluster.Proxy.SetFaults(ctx, original))
 }
 
-// listLanes returns the sequences of faults that run in parallel. No two touch the same process.
-func (i *Injector) listLanes() []func(*lane, context.Context) error {
-	lanes := []func(*lane, context.Context) error{(*lane).disturbStore, (*lane).disturbCollector}
+// listFaultSequences returns the sequences of faults that run in parallel. No two touch the same process.
+func (i *Injector) listFaultSequences() []func(*faultWorker, context.Context) error {
+	sequences := []func(*faultWorker, context.Context) error{(*faultWorker).injectStoreFault, (*faultWorker).injectCollectorFault}
 	for rank := range activeRepositoryCount {
-		lanes = append(lanes, func(l *lane, ctx context.Context) error {
-			return l.runCollector(ctx, l.Traffic.ListActiveRepositories()[rank])
+		sequences = append(sequences, func(w *faultWorker, ctx context.Context) error {
+			return w.runCollector(ctx, w.Traffic.ListActiveRepositories()[rank])
 		})
 	}
 	for instances := range slices.Chunk(i.Cluster.Instances, instancesPerFault) {
-		lanes = append(lanes, func(l *lane, ctx context.Context) error {
-			return l.disturbInstance(ctx, instances[l.random.IntN(len(instances))])
+		sequences = append(sequences, func(w *faultWorker, ctx context.Context) error {
+			return w.injectInstanceFault(ctx, instances[w.random.IntN(len(instances))])
 		})
 	}
-	return append(lanes, (*lane).collectLifecycleRepository)
+	return append(sequences, (*faultWorker).collectLifecycleRepository)
 }
 
-// addRequestFaults returns the faults that single requests meet throughout a run.
+// addRequestFaults returns the faults that single requests get throughout a run.
 func addRequestFaults(faults faultproxy.Faults) faultproxy.Faults {
 	faults.SlowRate, faults.SlowLatency = 0.01, faultproxy.DurationRange{Min: 300 * time.Millisecond, Max: time.Second}
 	faults.UnavailableRate, faults.ConflictRate, faults.ResetRate, faults.LostReplyRate = 0.01, 0.02, 0.005, 0.01
@@ -109,21 +109,21 @@ func (i *Injector) countFault(name string) {
 	i.counts[name]++
 }
 
-// lane injects one fault after another.
-type lane struct {
+// faultWorker injects one fault after another.
+type faultWorker struct {
 	*Injector
 	random   *rand.Rand
 	deadline time.Time
-	// faultIndex cycles through the lane's faults, so that a short run has all of them.
+	// faultIndex cycles through the worker's faults, so that a short run has all of them.
 	faultIndex int
 }
 
 // sleepUpTo waits a log-uniform time up to limit or a fifth of the run, and not past its end.
-func (l *lane) sleepUpTo(ctx context.Context, limit time.Duration) {
-	ratio := float64(min(limit, l.Duration/5)) / float64(minFaultDuration)
-	l.sleep(ctx, time.Duration(float64(minFaultDuration)*math.Pow(ratio, l.random.Float64())))
+func (w *faultWorker) sleepUpTo(ctx context.Context, limit time.Duration) {
+	ratio := float64(min(limit, w.Duration/5)) / float64(minFaultDuration)
+	w.sleep(ctx, time.Duration(float64(minFaultDuration)*math.Pow(ratio, w.random.Float64())))
 }
 
-func (l *lane) sleep(ctx context.Context, duration time.Duration) {
-	ctxtime.Sleep(ctx, min(duration, time.Until(l.deadline)))
+func (w *faultWorker) sleep(ctx context.Context, duration time.Duration) {
+	ctxtime.Sleep(ctx, min(duration, time.Until(w.deadline)))
 }

@@ -139,14 +139,14 @@ func (c *client) sendFetch(ctx context.Context, repository Repository, wants []*
 			setOutcome(operation, verifyPack(data.Bytes(), wants))
 		}
 		if _, isCleanError := errors.AsType[*protocol.RemoteError](err); isCleanError && repository.IsPurged {
-			operation.Outcome = c.judgePurgedFetch(ctx, repository, request.Wants, operation.Outcome)
+			operation.Outcome = c.classifyPurgedFetch(ctx, repository, request.Wants, operation.Outcome)
 		}
 	})
 	return operation.Outcome
 }
 
-// judgePurgedFetch excuses a failed fetch unless all of wants are still the tips of refs.
-func (c *client) judgePurgedFetch(ctx context.Context, repository Repository, wants []object.ID, outcome history.Outcome) history.Outcome {
+// classifyPurgedFetch excuses a failed fetch unless all of wants are still the tips of refs.
+func (c *client) classifyPurgedFetch(ctx context.Context, repository Repository, wants []object.ID, outcome history.Outcome) history.Outcome {
 	ids, err := c.requestListing(ctx, c.options.URLs[c.pickInstance()], repository, group{})
 	if err != nil {
 		return history.OutcomeUnknown

@@ -20,7 +20,7 @@ import (
 
 const (
 	// activeRepositoryCount repositories get traffic at a time. They are replaced
-	// every operationsPerGeneration operations, which bounds the checker's memory.
+	// every operationsPerGeneration operations, which bounds the size of each search.
 	activeRepositoryCount   = 3
 	operationsPerGeneration = 100_000
 	// purgedRank is the popularity rank of the repository that is collected with zero retention.

@@ -12,7 +12,7 @@ import (
 )
 
 // VerifyBucket runs packlog verify on repositories. It finds the damage that no
-// client has met yet, such as a lost pack of unreachable objects.
+// client has observed yet, such as a lost pack of unreachable objects.
 func VerifyBucket(ctx context.Context, cluster *devcluster.Cluster, repositories []Repository) error {
 	var group errgroup.Group
 	for _, repository := range repositories {
