@@ -61,3 +61,48 @@ No import points up the layers.
 | `pktline.Writer`, `object.Validate` and `advertise.Cache.GetSize` are used only by tests and the simulation | They are short, and those callers would each need a copy |
 | `packlog verify` compares only the number of objects that the commit graph and bitmaps reach | The exact comparison in `VerifyPack` would index every pack once more |
 | Short verb names in `repolog` and `repostate` (`watch`, `follow`, `contend`, `judge`) | Other changes to those files were in progress |
+
+# Second review, before the release
+
+A model-labelled review, by a model that had not written the code. It read every non-test file of `layout`, `repostate`, `repolog`,
+`receivepack`, `verify`, `maintenance`, `repack`, `revwalk`, `odb/...`, `ingest`, `uploadpack`, `advertise`, `admission`, `browse`,
+`commitbuilder`, `repository` and `git/...` at `6b51667`, and only the tests beside its changes.
+
+## Bugs
+
+Each had a failing test before its fix. None lost data or gave a wrong ref; four kept data in the bucket for too long.
+
+| Bug | Cause | Found by | Test |
+|---|---|---|---|
+| A name that was deleted, used again and deleted again kept the second repository's packs for good | A collection that released the first deletion took the announcement of its own `unpin` for an upload that would cause another visit. It wrote no due marker, and then deleted that announcement. | Random life cycles: 61 of 400 seeds left keys behind, and none after the fixes | `TestNameThatIsDeletedTwiceIsCollectedAfterEachRetention`, `TestRandomLifecyclesLeakNothing` |
+| After a rename from A to B and back, a purge kept the unreachable objects, and reported them as shared with the source | A counted as another user of its own packs | Reading | `TestPurgeAfterRenameToOriginalNameRemovesPacks` |
+| The objects of a purge that crashed between `condemn` and `retire` were never pruned | The sweep that resumed it rescued them for its own retention period, but the log already recorded them as pruned | Random life cycles with crashes: 1 of 300 seeds | `TestSweepsPruneTheObjectsOfCrashedPurge` |
+| A busy repository whose pinned uploads filled a sweep's page was visited as rarely as a quiet one: once a week after a month | The page showed only old uploads | Reading | `TestBusyRepositoryIsVisitedIfPinnedUploadsFillThePage` |
+| The API's history differed from `git log` for commits of equal time | The heap broke ties arbitrarily | Reading | `TestWalkHistoryHasGitLogOrder`, now with three clocks |
+
+Reading had passed over the first bug twice. The tests of each step were right, and the simulation checks the garbage that a state
+no longer protects. No test had checked that sweeps alone release every pin after an arbitrary sequence of steps.
+
+## Checked without a finding
+
+| Check | Extent |
+|---|---|
+| Random pushes, forks, renames, deletions and restores, then a purge of the only remaining repository | 600 seeds. No unreachable object or unprotected pack stayed. |
+| Stock git against 3 instances, on random histories with octopus merges, skewed times, tags and both hash algorithms. Clones and fetches with depth, deepen, since, exclude, unshallow and filters in protocols 0 and 2, beside `gc --grace 0s`. `git fsck` followed each fetch, and most clones were compared with one from a local git. | 215 seeds of up to 50 steps; 14 ended early with the client error below |
+
+Two differences from a local git were no fault. A `tree:2` clone once had four more objects. And `--shallow-since` or
+`--shallow-exclude` can name a shallow commit that the pack lacks, as git's own server does; a later deepening in protocol 0 then
+fails in the client with `error in object: unshallow`, except that a partial clone over `file://` fetches the commit on demand.
+
+## Left as it is
+
+None of these was reproduced by a test, unless it says so.
+
+| Finding | Reason |
+|---|---|
+| A pass of collection lists 100,000 uploads of a repository. If all are pinned, it does not reach the garbage behind them. | Every checkpoint of such a repository would hold those 100,000 keys first |
+| After sweeps have been off, waiting uploads look pinned, and their first visit comes after up to a quarter of the pause (seen in the random test) | They are still collected. Telling the cases apart needs a mark per repository. |
+| A rename does not carry over a pending pruning; the objects stay until the next forced update or `gc NAME` | Recording it changes the state that stored slots produce, and so the bytes of stored checkpoints |
+| After a rename to an earlier name, `gc` reports the live packs as pinned too (seen in the random test) | They are: the old names hold them. Nothing is stored twice. |
+| `verify` goes on to its later stages once its report holds 100 problems, and could then fail on a tag without a target | It needs 100 damaged slots and a missing object |
+| `object.Validate` and `pktline.Writer` are still the only functions here that no command reaches | As in the first review |
