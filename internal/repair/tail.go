@@ -97,12 +97,16 @@ func (t *tail) isNewForkPin(pin repostate.Pin) bool {
 	return pin.Holder != "" && pin.Slot > t.start.Slot
 }
 
-// describeContent returns the facts about state that do not depend on the order of the operations inside a slot.
+// describeContent returns the facts about state that a repair must keep. Of the order of the
+// operations only the pin IDs matter, because forks have stored them.
 func describeContent(state *repostate.State) map[string]bool {
 	facts := state.GetProtectedKeys()
 	facts[fmt.Sprint("sequence ", state.Sequence)] = true
 	for ref := range state.Refs.All() {
 		facts[ref.Name+" "+ref.ID.String()] = true
+	}
+	for _, pin := range state.Pins {
+		facts[fmt.Sprint("pin ", pin.ID, " ", pin.Holder)] = true
 	}
 	return facts
 }
