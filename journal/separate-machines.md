@@ -15,7 +15,7 @@ user-space tunnels. Unless a commit is named, the figures here are of the first 
 | The checker's search timed out with 400 clients | Fixed: [history-checker.md](history-checker.md) |
 | The benchmark waited 30 s for "idle" instances, because scraping 200 of them costs more CPU than its threshold | It waits only for the store's writes to end |
 | Each MB that a cold instance reads delays its first push | Reduced: [cold-reads.md](cold-reads.md), and [below](#the-gaps-to-one-machine) |
-| MinIO loses an acknowledged write in a power loss | A setting of the file system prevents it: see [below](#a-power-loss-loses-acknowledged-writes) |
+| MinIO loses an acknowledged write in a power loss | `MINIO_FS_OSYNC=on` prevents it: see [below](#a-power-loss-loses-acknowledged-writes) |
 | Contending instances list the uploads at the same time | Open: it limits [one store machine](#the-burst-at-once-on-one-store-machine) and [MinIO](#minio) |
 
 ## The first attempt measured the test setup
@@ -149,6 +149,29 @@ packlog makes it worse. R stays small, so followers time out, contend and list t
 One run each. The last row refutes the guess that the sweeps were the cause. The run of the second row had `--timeout 10s`, which ended six
 comparisons of state early, and the checker reports those as violations; the two later runs had the default timeout and none.
 
+### The mutex is not the limit
+
+MinIO takes the mutexes of `WalkDir` unless `/proc/diskstats` names its device and sysfs says that it is not rotational. It skips loop devices in that search, and
+the data disk here is one, which is why the kernel's flag had changed nothing. There is no setting. To remove the mutexes, MinIO ran on the virtual root disk with
+the flag cleared, or with a private `/proc/diskstats` that gave the loop device that disk's name. No goroutine dump confirmed that they were gone.
+
+Chaos on 100 instances for 30 s, commit `6b51667`, one run each:
+
+| MinIO's cores | Disk, as MinIO sees it | Durability | Clients | Pushes answered per second | p99 of accepted pushes | MinIO's idle CPU |
+|---:|---|---|---:|---:|---:|---:|
+| 4 | Root disk, not rotational | Default | 200 | 82 | 7.4 s | 4-6% |
+| 4 | Rotational | `chattr +D` | 200 | 37 | 17.4 s | 24-25% |
+| 4 | Not rotational | `chattr +D` | 200 | 33 | 29.9 s | 23-24% |
+| 4 | Not rotational | `MINIO_FS_OSYNC` | 200 | 73 | 8.8 s | 9-10% |
+| 8 | Rotational | `MINIO_FS_OSYNC` | 200 | 150 | 3.8 s | 24% |
+| 8 | Not rotational | `MINIO_FS_OSYNC` | 200 | 100 | 5.7 s | 22% |
+| 8 | Four directories of one disk, erasure coded | `MINIO_FS_OSYNC` | 200 | 27 | 32.8 s | 16% |
+| 8 | Not rotational | `MINIO_FS_OSYNC` | 100 | 152 | 0.85 s | 33% |
+
+So the guess was wrong: without the mutexes MinIO runs out of CPU at the same load. Several drives are worse, since by default each listing walks all of them.
+The run with four drives reported 332 violations, because the test script erased the store for the next run after 59 s, while requests were still in flight. The 3,639
+operations of its first 56 s violate nothing, but lack the final listing. The other runs had no violation. Later runs use the disk as it is.
+
 ### A power loss loses acknowledged writes
 
 Two earlier cuts had lost nothing, and were taken as proof of durability. On `3014c73`, one repository answered HTTP 500 from the second of two cuts to the end of the run, also
@@ -161,6 +184,19 @@ after the instances had restarted. The servers' logs of that run were lost, and 
 | Chaos with 4 clients | 8 | 77 violations in 511 operations; "log is damaged, a slot before the newest is missing" |
 | `curl` again, with `chattr +D` on the data directory | 8 | The last three objects before each cut were present |
 
-Presumably MinIO syncs an object's file but not the directory into which it renames it. On ext4 the next sync of any file saves that rename, so a busy store hides the
-fault and a quiet one shows it. An instance that has seen the lost slot writes the next one, and the gap makes the others refuse the repository. With `chattr +D`, 4 chaos
-clients on 8 instances (8e618d4) saw no violation in 3,342 operations across 10 cuts, and `packlog verify` passed on all 8 repositories. That was not repeated at peak load.
+MinIO's source confirms the cause: `RenameData` in `cmd/xl-storage.go` writes `xl.meta` with `O_DSYNC`, renames it, and syncs no directory. On ext4 the next sync of any file saves that
+rename, so a busy store hides the fault and a quiet one shows it. An instance that has seen the lost slot writes the next one, and the gap makes the others refuse the repository.
+
+The same function calls `sync(2)` if `MINIO_FS_OSYNC=on`, a variable that the documents in MinIO's repository do not mention. It does so while it holds the object's lock, so a GET
+cannot return an object that is not yet durable. Three machines with 4 cores got the same 19 cuts, while one client sent each a conditional PUT every 30 to 40 ms and then
+read every acknowledged object back. The costs are from three alternating runs of 3 s on one of them, with 2 KiB objects.
+
+| Option | Acknowledged | Lost | Median PUT, 1 writer, ms | PUTs/s, 32 writers |
+|---|---:|---:|---|---|
+| Default | 5,203 | 15, each the last before a cut | 4.4, 2.7, 3.3 | 1,273, 1,669, 1,332 |
+| **`MINIO_FS_OSYNC=on`** | 4,417 | 0 | 5.5, 5.0, 4.9 | 1,236, 1,366, 1,315 |
+| `chattr +D` on the data directory | 4,465 | 0 | 7.7, 7.7, 6.8 | 208, 198, 261 |
+
+`chattr +D` was the first remedy, and passed 10 cuts under 4 chaos clients (3,342 operations on `8e618d4`). It has a sixth of the rate, presumably because each directory change
+commits the journal while it holds the directory's lock, whereas concurrent calls of `sync(2)` share a commit. With `MINIO_FS_OSYNC=on`, 100 clients on 100 instances (`6b51667`) saw no violation in
+30,493 operations across 5 cuts, and `packlog verify` passed on all 31 repositories. `packlog dev --minio` does not set the variable: each PUT would flush the developer's whole machine.
