@@ -6,7 +6,9 @@ The guarantees are about what clients see, so the evidence should be what client
 than a hundred clients. A search for a linearization is exponential in the number of overlapping operations, porcupine's memory
 is quadratic in the length of a history, and every lost reply overlaps everything after it.
 
-## Design
+## First design
+
+The search has since been replaced: see [A search without backtracking](#a-search-without-backtracking). The groups and the workload remain.
 
 - **Groups.** A push stays inside a group of four refs, and porcupine searches each group alone. That misses a listing that mixes
   two instants of *different* groups, so two direct checks cover it: all full listings must be comparable, and a listing that has
@@ -146,3 +148,88 @@ In 57,973 of the 1,000,000, a rejection enclosed a listing that justified it. No
 The gap between groups, described above, is therefore still open, and neither change widened it.
 
 After that fix, on eeac2c3, a 20-minute run with 128 clients checked 689,027 operations and found no violation.
+
+## A search without backtracking
+
+### Problem
+
+With 600 clients on separate machines the search timed out for the third time, on a group with 6,750 listings, 3,858 rejections, 299 other pushes
+and 196 changes of its protection. Each earlier fix had removed one kind of overlapping step from porcupine's input. The cause was common to all three:
+porcupine backtracks, and identifies a node by the *set* of linearized operations. So k overlapping steps that do not affect each other give
+2^k nodes, although the group has only a few states. A history with a violation is the worst case, since every node before the violation is visited.
+
+| Option | Result |
+|---|---|
+| A fourth filter, for changes of protection | Not built. Whether such a change is redundant depends on the order chosen so far, which a filter of the input does not know. |
+| Track only the set of possible states | Not built. It forgets which writes are used up, and so accepts a push that applies twice. |
+| Keep the candidates for a linearization at each deadline, and drop the dominated ones | Chosen. A prototype had decided the record with 138 candidates. |
+
+The cost of the choice is that the verdict now rests on our own search. Porcupine remains as the oracle of a differential test. The model,
+the 60 s timeout and the workload are unchanged, and all narrowing of intervals is deleted.
+
+### Design
+
+A candidate is a state, the pending steps that are still *unsatisfied*, and the pending writes that it has *applied*. At each step's deadline the search
+extends the candidates by pending writes and keeps those that satisfy the step. If none does, that step is reported. A write with an unknown outcome
+has no deadline. A candidate changes only by a legal, pending step, so no reduction can accept a wrong history. Each must keep some linearization:
+
+| Reduction | Why a linearization remains |
+|---|---|
+| A step is satisfied as soon as it is a no-op | No other step depends on a no-op's position. A change of protection that is satisfied this way may still apply until its deadline. |
+| Dominance | With the same state, a subset of the unsatisfied steps and a subset of the applied writes, a candidate has every continuation of the other. |
+| Of equal writes, the earliest deadline applies first | Both have been called, so they can be exchanged. |
+| An unknown push of an unobserved commit is omitted | No push replaces that commit and no listing has it, so the push can only follow the final listing. |
+| An unknown write is retired when no candidate can apply it | It is used up, or an old value is gone and has no writer left. |
+| A candidate is dropped when it loses a required value | An unsatisfied step needs that value, and it has no writer left. |
+| A candidate is extended only as far as the due step needs | The other pending writes can apply at a later deadline. |
+| Consecutive listings of all refs with an answer that cannot recur give two steps | The answer holds for one period. If that overlaps the listing with the earliest return and the one with the latest call, it overlaps all. |
+
+Before the search, a count tests that each ref gets each value as often as it loses it. That is necessary for linearizability. It names a server that
+acknowledges 500 winners on each of four refs, where the search would have 500^4 states.
+
+The table shows the peak number of candidates with one reduction removed; "timeout" is 15 s here. The counts are deterministic, so these are single runs.
+The generated histories come from `workload_test.go`. The first reduction has no row, because the others are built on it.
+
+| Removed | The record | The record, replies up to 40 s later | 600 clients, 30% of writes unknown | 2,000 clients, 90% unknown | 2,000 clients, 58 outages of 40 s, 60% unknown |
+|---|---:|---:|---:|---:|---:|
+| Nothing | 83 | 236 | 25 | 293 | 394 |
+| Dominance | 183 | timeout | 6,635 | timeout | timeout |
+| Equal writes | 128 | timeout | timeout | timeout | timeout |
+| Unobserved commits | 83 | 236 | 1,727 | timeout | timeout |
+| Retirement | 83 | 236 | 25 | timeout | 1,576 |
+| Lost values | 108 | 2,762 | 52 | 1,148 | 1,166 |
+| Extension only as needed | 95 | 329 | 60 | 3,275 | 540 |
+
+With nothing removed, these searches took 0.1 to 2.2 s. The record alone would not have shown that any of the six is needed. Retirement gained nothing
+on the first three histories that we tried, and was nearly deleted.
+
+The problem is NP-complete, so the timeout stays. The slowest input that we found moves every call of the record up to 20 s earlier and every reply up to
+20 s later, so that most of its operations overlap: 9 s, and over 10 s without the rule for lost values. Real clients cannot produce that, because they list a value before they replace it.
+
+### A million operations
+
+We had assumed that the hot groups were the whole cost. With 2,000 clients it was the listings of all refs: each has 2,000 entries, and was a step
+in each of 2,000 searches. A generated record of 1,337,181 operations in ten repositories has 134 million such entries, and took 211 s on 4 cores.
+The floor is one hash lookup per entry. The entries are now copied once into a column per ref, repeated answers give two steps, and repositories run in parallel.
+
+| Check of | Cores | Before | After |
+|---|---:|---|---|
+| The record's repository, 50,563 operations: porcupine (6b51667), then the new search (bb8e62a) | 2 | 63, 65, 62 s, each a timeout | 7.1, 3.1, 2.8 s |
+| One generated repository, 134,872 operations: bb8e62a, then 9ca72d9 with the columns and the rule for lost values | 4 | 16, 17, 34 s | 3.6, 7.6, 3.7 s |
+
+Those runs alternated, on a machine that other work overloaded. The 1,337,181 operations now take 10.4 to 11.7 s on 8 cores (three runs). Writing their 2.7 GB
+took 15 s, and `packlog-bench check-history` took 37 s, of which 24 s were reading.
+
+### Evidence that it is as strict
+
+- `TestVerdictEqualsPorcupine` compares both `Check` and the search alone with porcupine on an unreduced history and a separately written model. A history has
+  up to 16 operations on up to four refs, with equal timestamps, recurring values, protections and unknown outcomes, and is checked with 0 to 4 corruptions.
+  With `-rapid.checks 10000`, twice, all 1,000,000 verdicts agreed.
+- We made 14 wrong variants of the search and its reductions, such as the latest deadline first, or dominance that ignores applied writes. The package's tests fail on each.
+  Four needed 2,000 to 33,000 random histories, more than the default 1,000, so each of them became a fixed case. A 15th variant was equivalent to the original.
+- The record's hot group was corrupted 20 times in each of five ways: a listing 600 operations stale, an acknowledged push marked rejected, a rejected one marked
+  acknowledged, about half of all rejections marked acknowledged, and nearly every removal of the protection turned into a protection. All 100 were reported, in at most 0.11 s.
+- `TestHotGroupIsDecided` generates five large histories, bounds the number of candidates, and requires that one stale listing is named. The previous checker times out on the one with 600 clients and overlapping changes of protection.
+- Local chaos runs with all faults had no violation: 118,904 operations with 600 clients (bb8e62a), and 187,592 with 2,000 clients (9ca72d9), checked in 1.0 s.
+
+The gap between groups is unchanged.
