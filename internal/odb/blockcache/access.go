@@ -15,12 +15,18 @@ type Access struct {
 	// reader is nil for reads that must not read ahead.
 	reader      *Reader
 	isDeferring bool
-	misses      []Span
-	isMissed    map[Span]struct{}
+	// deferralCount is that of the current item of a batch.
+	deferralCount int
+	misses        []Span
+	isMissed      map[Span]struct{}
 }
 
 // NewAccess returns an Access whose reads wait until ctx ends.
 func (r *Reader) NewAccess(ctx context.Context) *Access { return &Access{ctx: ctx, reader: r} }
+
+// NewProbe returns an Access that reads only what is in memory. It returns
+// ErrDeferred for other blocks, and does not cause them to be loaded.
+func (a *Access) NewProbe() *Access { return &Access{ctx: a.ctx, isDeferring: true} }
 
 // Read returns the bytes of span, which callers must not modify.
 func (a *Access) Read(span Span) ([]byte, error) {
@@ -119,10 +125,23 @@ func (a *Access) loadMisses() error {
 		spans = append(spans, a.reader.planReadAhead(a.ctx, absent, int(roundCount))...)
 	}
 	StartLoads(a.ctx, spans...)
-	for _, miss := range awaited {
-		if _, err := miss.File.waitForBlock(a.ctx, miss.Offset/BlockSize); err != nil {
+	return waitForBlocks(a.ctx, awaited)
+}
+
+// waitForBlocks holds the chunks of blocks while it waits. The loads of a round may
+// evict one of them, and a new chunk would load its blocks again, one at a time.
+func waitForBlocks(ctx context.Context, blocks []Span) error {
+	targets := make([]*chunk, len(blocks))
+	for index, block := range blocks {
+		targets[index] = block.File.getChunk(block.Offset / ChunkSize)
+	}
+	for index, block := range blocks {
+		if _, err := block.File.waitInChunk(ctx, targets[index], int(block.Offset%ChunkSize/BlockSize)); err != nil {
 			return err
 		}
+	}
+	for index, block := range blocks {
+		block.File.restorePin(targets[index])
 	}
 	return nil
 }

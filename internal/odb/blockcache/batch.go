@@ -51,9 +51,9 @@ func (b *batch) runRound() error {
 		} else {
 			b.next++
 		}
-		b.access.isDeferring = item.deferralCount < maxDeferrals
+		b.access.isDeferring, b.access.deferralCount = item.deferralCount < maxDeferrals, item.deferralCount
 		if err := b.visit(b.access, item.index); errors.Is(err, ErrDeferred) {
-			b.deferred = append(b.deferred, batchItem{item.index, item.deferralCount + 1})
+			b.deferred = append(b.deferred, batchItem{item.index, b.access.deferralCount + 1})
 		} else if err != nil {
 			return err
 		}
@@ -61,3 +61,7 @@ func (b *batch) runRound() error {
 	b.deferred = append(b.deferred, retried...)
 	return nil
 }
+
+// MarkProgress reports that the current item of a batch has kept a partial result,
+// and will resume from it. The item may then be deferred maxDeferrals more times.
+func (a *Access) MarkProgress() { a.isDeferring, a.deferralCount = true, 0 }

@@ -237,12 +237,39 @@ func TestBulkLoadsQueueAndSmallReadsDoNot(t *testing.T) {
 		}
 		StartLoads(t.Context(), spans...)
 		synctest.Wait()
-		require.LessOrEqual(t, len(f.recorder.GetStats().Requests), maxUrgentLoads+maxQueuedLoadsInFlight)
+		require.LessOrEqual(t, len(f.recorder.GetStats().Requests), maxUrgentLoads+maxSmallLoadsInFlight)
 
 		start := time.Now()
 		f.requireRead(spans[len(spans)-1].Offset, 1)
 		require.Equal(t, latency, time.Since(start))
 		time.Sleep(10 * latency)
+	})
+}
+
+func TestBatchItemThatMakesProgressStaysDeferred(t *testing.T) {
+	const stepCount = 2 * maxDeferrals
+	runWithFile(t, 2*ChunkSize*stepCount/8, Options{MemoryBytes: 1 << 30}, func(t *testing.T, f *fixture) {
+		reader := f.cache.NewReader(nil)
+		file, steps := reader.OpenFile("key", f.checksums), [2]int64{}
+		require.NoError(t, reader.RunBatch(t.Context(), len(steps), func(access *Access, index int) error {
+			for step := &steps[index]; *step < stepCount; *step++ {
+				if _, err := access.Read(file.GetSpan((*step*2+int64(index))*ChunkSize/8, 1)); err != nil {
+					return err
+				}
+				access.MarkProgress()
+			}
+			return nil
+		}))
+		require.Equal(t, stepCount, f.recorder.GetStats().RoundTrips)
+	})
+}
+
+func TestChunksEvictedDuringARoundAreNotLoadedBlockByBlock(t *testing.T) {
+	const size = 2 * minPinnedBytes
+	runWithFile(t, size, Options{MemoryBytes: 1}, func(t *testing.T, f *fixture) {
+		reader := f.cache.NewReader(nil)
+		require.NoError(t, reader.NewAccess(t.Context()).Require(reader.OpenFile("key", f.checksums).GetSpan(0, size)))
+		require.Equal(t, 1, f.recorder.GetStats().RoundTrips)
 	})
 }
 

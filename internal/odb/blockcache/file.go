@@ -46,6 +46,13 @@ func (f *File) getChunk(index int64) *chunk {
 	return cached
 }
 
+// restorePin pins a chunk of f again if it has been released.
+func (f *File) restorePin(target *chunk) {
+	if slot := &f.chunks[target.key.index]; slot.pinned.Load() == nil {
+		f.reader.addPin(slot, target)
+	}
+}
+
 // getBlock returns nil if the block is not in memory.
 func (f *File) getBlock(index int64) []byte {
 	return f.getChunk(index / blocksPerChunk).getBlock(int(index % blocksPerChunk))

@@ -156,7 +156,11 @@ func (f *File) newMismatchError(index int64) error {
 
 // waitForBlock returns a block, and loads it unless it is loaded or in flight.
 func (f *File) waitForBlock(ctx context.Context, fileIndex int64) ([]byte, error) {
-	target, index := f.getChunk(fileIndex/blocksPerChunk), int(fileIndex%blocksPerChunk)
+	return f.waitInChunk(ctx, f.getChunk(fileIndex/blocksPerChunk), int(fileIndex%blocksPerChunk))
+}
+
+// waitInChunk is waitForBlock for the block at index in target.
+func (f *File) waitInChunk(ctx context.Context, target *chunk, index int) ([]byte, error) {
 	for {
 		if block := target.getBlock(index); block != nil {
 			return block, nil

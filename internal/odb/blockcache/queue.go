@@ -6,9 +6,10 @@ import (
 )
 
 const (
-	// maxQueuedLoadsInFlight limits the loads that are not urgent, and so the
-	// process's connections to the store: see journal/cold-reads.md.
-	maxQueuedLoadsInFlight = 32
+	// maxBulkLoadsInFlight and maxSmallLoadsInFlight limit the loads that are not urgent,
+	// and so the process's connections to the store: see journal/cold-reads.md.
+	maxBulkLoadsInFlight  = 32
+	maxSmallLoadsInFlight = 96
 	// A bulk load that takes slowLoadTime shows a congested link. Until it ends,
 	// bulk loads that no reader waits for run one at a time: see journal/congested-store.md.
 	minBulkLoadBlocks = 8
@@ -17,12 +18,15 @@ const (
 
 // loadQueue delays the loads that are not urgent.
 type loadQueue struct {
-	slots, congestedSlot chan struct{}
-	slowLoadCount        atomic.Int64
+	smallSlots, bulkSlots, congestedSlot chan struct{}
+	slowLoadCount                        atomic.Int64
 }
 
 func newLoadQueue() *loadQueue {
-	return &loadQueue{slots: make(chan struct{}, maxQueuedLoadsInFlight), congestedSlot: make(chan struct{}, 1)}
+	return &loadQueue{
+		smallSlots: make(chan struct{}, maxSmallLoadsInFlight), bulkSlots: make(chan struct{}, maxBulkLoadsInFlight),
+		congestedSlot: make(chan struct{}, 1),
+	}
 }
 
 func (l *load) isBulk() bool { return l.end-l.first >= minBulkLoadBlocks }
@@ -34,9 +38,11 @@ func (q *loadQueue) isThrottled(claimed *load) bool {
 
 // runLoad calls run once claimed has a slot or becomes urgent.
 func (q *loadQueue) runLoad(claimed *load, run func() error) error {
-	slots := q.slots
+	slots := q.smallSlots
 	if q.isThrottled(claimed) {
 		slots = q.congestedSlot
+	} else if claimed.isBulk() {
+		slots = q.bulkSlots
 	}
 	if len(claimed.urgent) == 0 { // Otherwise select would choose at random whether it takes a slot.
 		select {

@@ -49,6 +49,11 @@ func (r *Reader) getPinLimit() int64 {
 // They stay pinned until their use, with the gaps between them and the read-ahead.
 func (r *Reader) GetRoundBytes() int64 { return r.getPinLimit() / 4 }
 
+// CanRetain reports whether byteCount bytes are likely to stay in memory beside what else a request reads.
+func (r *Reader) CanRetain(byteCount int64) bool {
+	return byteCount <= max(r.cache.memoryBytes/2, r.getPinLimit())
+}
+
 func (r *Reader) markUsed(slot *chunkSlot) {
 	if now := r.clock.Load(); slot.usedAt.Load() != now {
 		slot.usedAt.Store(now)
