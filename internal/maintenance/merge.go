@@ -12,6 +12,13 @@ import (
 	"github.com/veltrane/packlog/internal/repostate"
 )
 
+// The limits of listParentPacks are measured in journal/long-histories.md.
+const (
+	minParentSearchSize = 64 << 20
+	// parentSearchRatio limits the objects of the searched packs, for each object of the inputs.
+	parentSearchRatio = 16
+)
+
 // mergePacks replaces the packs of group with one. It returns errSuperseded if
 // one of them stops being live first.
 func (m *Maintainer) mergePacks(ctx context.Context, repo *repository.Repository, group mergeGroup) error {
@@ -62,14 +69,35 @@ func (m *Maintainer) buildMergedPack(ctx context.Context, repo *repository.Repos
 		return nil, errSuperseded
 	}
 	build, options := repack.MergePacks, m.getRepackOptions(state, queue)
+	visible := *state
 	if group.optimize {
 		build, options.Tips = repack.OptimizePacks, listTips(state)
+	} else {
+		visible.Packs = listParentPacks(state.Packs, group.packs)
 	}
-	output, err := build(ctx, repo.OpenObjects(state), group.packs, options)
+	output, err := build(ctx, repo.OpenObjects(&visible), group.packs, options)
 	if err != nil {
 		return nil, classifyReadError(ctx, repo, state, group.packs, err)
 	}
 	return output, nil
+}
+
+// listParentPacks returns the live packs in which a merge of inputs searches for the parents of its
+// commits, to store their change lists. The output of a small merge is replaced too soon to repay
+// those reads. A large one searches the newest packs, so that its cost does not grow with the repository.
+func listParentPacks(live, inputs []*repostate.Pack) (searched []*repostate.Pack) {
+	if sumSizes(inputs) < minParentSearchSize {
+		return nil
+	}
+	_, others := splitPacks(live, newPackMatcher(inputs))
+	remainingCount := parentSearchRatio * sumObjectCounts(inputs)
+	for _, pack := range slices.Backward(others) {
+		if count := int(pack.ObjectCount); count <= remainingCount {
+			searched, remainingCount = append(searched, pack), remainingCount-count
+		}
+	}
+	slices.Reverse(searched)
+	return searched
 }
 
 func (m *Maintainer) getRepackOptions(state *repostate.State, queue *jobQueue) repack.Options {

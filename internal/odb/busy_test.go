@@ -19,6 +19,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/odb"
 	"github.com/veltrane/packlog/internal/repack"
+	"github.com/veltrane/packlog/internal/repostate"
 	"github.com/veltrane/packlog/internal/revwalk"
 )
 
@@ -39,16 +40,16 @@ func (r *benchmarkRepository) pushInterleaved(branchCount, commitCount int) (tip
 		tips[number%branchCount] = push.Version
 		r.ingestPack(r.openSnapshot(cache), push.Pack)
 		for count := number + 1; count%mergeFanIn == 0; count /= mergeFanIn {
-			r.mergeLastPacks(r.openSnapshot(cache))
+			r.mergeLastPacks(cache)
 		}
 	}
 	return tips
 }
 
-func (r *benchmarkRepository) mergeLastPacks(snapshot *odb.Snapshot) {
+func (r *benchmarkRepository) mergeLastPacks(cache *odb.Cache) {
 	packs := r.state.Packs
 	kept, inputs := packs[:len(packs)-mergeFanIn], packs[len(packs)-mergeFanIn:]
-	result, err := repack.MergePacks(r.ctx, snapshot, inputs, repack.Options{})
+	result, err := repack.MergePacks(r.ctx, cache.OpenSnapshot(&repostate.State{}, nil), inputs, repack.Options{})
 	require.NoError(r.t, err)
 	defer result.Close()
 	r.setPacks(kept...)

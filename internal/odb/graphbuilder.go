@@ -111,6 +111,9 @@ func (b *graphBuilder) addCommits(ctx context.Context, commits []location) error
 // readExternalGenerations returns the known generations of the commits in other packs.
 func (b *graphBuilder) readExternalGenerations(ctx context.Context) (map[storedpack.Reference]uint32, error) {
 	generations := map[storedpack.Reference]uint32{}
+	if b.graph.IsMerge {
+		return generations, nil // Most parents are in other merged packs, and have none.
+	}
 	var row storedpack.Row
 	return generations, b.view.reader.RunBatch(ctx, len(b.graph.Externals), func(access *blockcache.Access, index int) error {
 		at, err := b.view.locate(access, &b.graph.Externals[index], &row)

@@ -51,10 +51,10 @@ func (r *Result) NewReader() *io.SectionReader { return r.spool.NewReader() }
 func (r *Result) Close() error { return r.spool.Close() }
 
 // MergePacks copies the entries of packs, which are oldest first, without a delta
-// search. Its commit graph reads no other pack, so it has no change list for a
-// commit whose parent is elsewhere.
+// search. A commit gets a change list if its parents are among packs or in
+// objects, which need not include packs and need not be closed.
 func MergePacks(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack, options Options) (*Result, error) {
-	return repackStoredPacks(ctx, objects, packs, options, &odb.GraphInput{IsMerge: true})
+	return repackStoredPacks(ctx, objects, packs, options, &odb.GraphInput{IsMerge: true, Objects: objects})
 }
 
 // OptimizePacks is MergePacks with a delta search, a layout for ranged reads, a
