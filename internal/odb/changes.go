@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// commitsPerDiffGroup is the number of commits whose trees are compared level by level together.
+	// commitsPerDiffGroup is the number of commits of the first pack that one goroutine compares.
 	commitsPerDiffGroup = 512
 	maxDiffGoroutines   = 4
 )
@@ -39,22 +39,26 @@ func (v *view) computeChanges(ctx context.Context, commits []location, yield fun
 	if err != nil {
 		return err
 	}
+	groupSize := commitsPerDiffGroup
+	if len(commits) > 0 && slices.Max(commits) >= v.packs.starts[1] {
+		groupSize = len(commits) // Groups in different packs would evict each other's indexes.
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxDiffGoroutines))
-	if len(commits) > 0 && slices.Max(commits) >= v.packs.starts[1] {
-		group.SetLimit(1) // Groups in different packs would displace each other's indexes.
-	}
-	for indexes := range slices.Chunk(rankLocations(commits), commitsPerDiffGroup) {
+	for order := range slices.Chunk(rankLocations(commits), groupSize) {
 		group.Go(func() error {
-			comparer := commitComparer{view: v, lists: make([]changeList, len(indexes)), isQueued: map[queuedTree]struct{}{}}
-			for index, ranked := range indexes {
-				comparer.addCommit(index, ranked.getRank(), &roots[ranked.getIndex()])
-			}
-			err := comparer.compareLevels(ctx)
-			for index := 0; err == nil && index < len(indexes); index++ {
-				err = yield(indexes[index].getIndex(), comparer.lists[index])
-			}
-			return err
+			started := map[int]*commitComparison{}
+			return v.reader.RunBatch(ctx, len(order), func(access *blockcache.Access, item int) error {
+				index := order[item].getIndex()
+				if started[index] == nil {
+					started[index] = v.newCommitComparison(commits[index], &roots[index])
+				}
+				if err := started[index].comparePending(access); err != nil {
+					return err
+				}
+				defer delete(started, index)
+				return yield(index, started[index].changeList)
+			})
 		})
 	}
 	return group.Wait()
@@ -68,104 +72,95 @@ type rootTrees struct {
 
 // readRootTrees finds the parents of all commits in one pass over the lookup tables.
 func (v *view) readRootTrees(ctx context.Context, commits []location) ([]rootTrees, error) {
-	roots, order := make([]rootTrees, len(commits)), rankLocations(commits)
-	err := v.reader.RunBatch(ctx, len(order), func(access *blockcache.Access, item int) (err error) {
-		roots[order[item].getIndex()].Commit, err = v.readCommit(access, order[item].getRank())
-		return err
-	})
+	children, err := v.readCommits(ctx, commits)
 	if err != nil {
 		return nil, err
 	}
-	var parents []object.ID
-	for index := range roots {
-		parents = append(parents, roots[index].Parents...)
+	var parentIDs []object.ID
+	for _, child := range children {
+		parentIDs = append(parentIDs, child.Parents...)
 	}
-	trees := make([]object.ID, len(parents))
-	err = v.visitLocations(ctx, parents, func(access *blockcache.Access, index int, at location, _ *storedpack.Row) error {
-		parent, err := v.readCommit(access, at)
-		trees[index] = parent.Tree
-		return err
-	})
-	for index := range roots {
-		count := len(roots[index].Parents)
-		roots[index].parentTrees, trees = trees[:count], trees[count:]
+	locations, err := v.locateCommits(ctx, parentIDs)
+	if err != nil {
+		return nil, err
 	}
-	return roots, err
+	parents, err := v.readCommits(ctx, locations)
+	if err != nil {
+		return nil, err
+	}
+	roots := make([]rootTrees, len(commits))
+	for index, child := range children {
+		roots[index].Commit = child
+		for range child.Parents {
+			roots[index].parentTrees, parents = append(roots[index].parentTrees, parents[0].Tree), parents[1:]
+		}
+	}
+	return roots, nil
 }
 
-// treeComparison is one tree of a commit and the parents' trees at the same path.
-type treeComparison struct {
-	commitIndex int
-	// trees starts with the commit's own.
-	trees []object.ID
+// commitComparison computes the change list of one commit. It finishes a commit before
+// the blocks around it are evicted, and resumes after each round at the trees that were deferred.
+type commitComparison struct {
+	changeList
+	view *view
+	// ordinal is the pack of the commit.
+	ordinal int
+	// pending holds, for each path to compare, the commit's tree and then the parents' trees.
+	pending [][]object.ID
+	// isQueued keeps a tree that occurs at many paths from being read at each.
+	isQueued map[object.ID]bool
 }
 
-// commitComparer compares the trees of many commits, one directory level at a time.
-type commitComparer struct {
-	view  *view
-	lists []changeList
-	// ordinals has the pack of each commit.
-	ordinals []int
-	next     []treeComparison
-	// isQueued keeps a tree that occurs at many paths of one commit from being read at each.
-	isQueued map[queuedTree]struct{}
-}
-
-type queuedTree struct {
-	commitIndex int
-	tree        object.ID
-}
-
-func (c *commitComparer) addCommit(index int, at location, roots *rootTrees) {
-	ordinal, _ := c.view.packs.splitLocation(at)
-	c.ordinals = append(c.ordinals, ordinal)
+func (v *view) newCommitComparison(at location, roots *rootTrees) *commitComparison {
+	ordinal, _ := v.packs.splitLocation(at)
+	c := &commitComparison{view: v, ordinal: ordinal, isQueued: map[object.ID]bool{}}
 	if absent := slices.Index(roots.parentTrees, object.ID{}); absent >= 0 {
-		c.lists[index].markAbsent(roots.Parents[absent])
+		c.markAbsent(roots.Parents[absent])
 	} else if !slices.Contains(roots.parentTrees, roots.Tree) {
-		c.queueTree(index, roots.Tree, roots.parentTrees)
+		c.queueTree(roots.Tree, roots.parentTrees)
+	}
+	return c
+}
+
+func (c *commitComparison) queueTree(tree object.ID, parentTrees []object.ID) {
+	if !c.isQueued[tree] {
+		c.isQueued[tree] = true
+		c.pending, c.ids = append(c.pending, append([]object.ID{tree}, parentTrees...)), append(c.ids, tree)
 	}
 }
 
-func (c *commitComparer) compareLevels(ctx context.Context) (err error) {
-	for err == nil && len(c.next) > 0 {
-		level := c.next
-		c.next = nil
-		err = c.view.reader.RunBatch(ctx, len(level), func(access *blockcache.Access, index int) error {
-			return c.compareTrees(access, &level[index])
-		})
+// comparePending returns ErrDeferred unless the change list is finished.
+func (c *commitComparison) comparePending(access *blockcache.Access) error {
+	var deferred [][]object.ID
+	for ; len(c.pending) > 0; c.pending = c.pending[1:] {
+		if err := c.compareTrees(access, c.pending[0]); errors.Is(err, blockcache.ErrDeferred) {
+			deferred = append(deferred, c.pending[0])
+		} else if err != nil {
+			return err
+		}
 	}
-	return err
-}
-
-func (c *commitComparer) queueTree(commitIndex int, tree object.ID, parentTrees []object.ID) {
-	key := queuedTree{commitIndex, tree}
-	if _, isFound := c.isQueued[key]; !isFound {
-		c.isQueued[key] = struct{}{}
-		c.next = append(c.next, treeComparison{commitIndex, append([]object.ID{tree}, parentTrees...)})
-		c.addChange(commitIndex, tree)
+	if c.pending = deferred; len(deferred) > 0 {
+		return blockcache.ErrDeferred
 	}
+	return nil
 }
 
-func (c *commitComparer) addChange(commitIndex int, id object.ID) {
-	c.lists[commitIndex].ids = append(c.lists[commitIndex].ids, id)
-}
-
-func (c *commitComparer) compareTrees(access *blockcache.Access, comparison *treeComparison) error {
-	commitIndex := comparison.commitIndex
-	contents, err := c.view.readTrees(access, comparison.trees, c.ordinals[commitIndex])
+func (c *commitComparison) compareTrees(access *blockcache.Access, trees []object.ID) error {
+	contents, err := c.view.readTrees(access, trees, c.ordinal)
 	if err != nil {
 		return err
 	}
+	access.MarkProgress()
 	if absent := slices.IndexFunc(contents, func(content []byte) bool { return content == nil }); absent >= 0 {
-		c.lists[commitIndex].markAbsent(comparison.trees[absent])
+		c.markAbsent(trees[absent])
 		return nil
 	}
 	changed, err := listChangedEntries(c.view.packs.format, contents[0], contents[1:])
 	for _, entry := range changed {
 		if entry.Mode.GetType() == object.TypeTree {
-			c.queueTree(commitIndex, entry.ID, entry.replaced)
+			c.queueTree(entry.ID, entry.replaced)
 		} else {
-			c.addChange(commitIndex, entry.ID)
+			c.ids = append(c.ids, entry.ID)
 		}
 	}
 	return err

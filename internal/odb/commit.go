@@ -3,7 +3,10 @@ package odb
 import (
 	"cmp"
 	"context"
+	"slices"
 	"unsafe"
+
+	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/odb/blockcache"
@@ -37,45 +40,62 @@ func (s *Snapshot) ReadCommit(ctx context.Context, id object.ID) (commit Commit,
 
 // ReadCommits is ReadCommit for a batch, in the round trips of one commit. Each
 // result starts with the commit. Up to ancestorCount of its first-parent ancestors
-// follow, as far as the same commit graph has them: those need no lookup.
+// follow, as far as commit graphs have them and no other result does.
 func (s *Snapshot) ReadCommits(ctx context.Context, ids []object.ID, ancestorCount int) ([][]Commit, error) {
 	return retryWithResult(ctx, s, func(v *view) ([][]Commit, error) {
-		locations, err := v.requireAll(ctx, ids)
+		starts, err := requireLocations(ctx, ids, v.locateCommits)
 		if err != nil {
 			return nil, err
 		}
-		chains, order := make([][]Commit, len(ids)), rankLocations(locations)
-		return chains, v.reader.RunBatch(ctx, len(ids), func(access *blockcache.Access, item int) (err error) {
-			chains[order[item].getIndex()], err = v.readCommitChain(access, nil, order[item].getRank(), ancestorCount)
-			return err
-		})
+		chains, err := v.listFirstParents(ctx, starts, chainLimits{maxAncestorCount: ancestorCount, excluded: roaring.New()})
+		if err != nil {
+			return nil, err
+		}
+		commits, err := v.readCommits(ctx, slices.Concat(chains...))
+		if err != nil {
+			return nil, err
+		}
+		results := make([][]Commit, len(ids))
+		for index, chain := range chains {
+			results[index], commits = commits[:len(chain)], commits[len(chain):]
+			v.commitLocations.Store(ids[index], chain[0])
+			for childIndex, at := range chain[1:] {
+				v.commitLocations.Store(results[index][childIndex].Parents[0], at)
+			}
+		}
+		return results, nil
 	})
 }
 
-// readCommitChain appends a commit and up to ancestorCount first-parent ancestors to the empty chain. It
-// tries all of them before it returns ErrDeferred, so that their rows load in one round.
-func (v *view) readCommitChain(access *blockcache.Access, chain []Commit, at location, ancestorCount int) (_ []Commit, resultErr error) {
-	stored, position, err := v.openLocation(at)
-	if err != nil {
-		return nil, err
+// locateCommits is locateAll for any copy of each commit. It searches only for those that have not been read.
+func (v *view) locateCommits(ctx context.Context, ids []object.ID) ([]location, error) {
+	locations := make([]location, len(ids))
+	var unknownIDs []object.ID
+	var unknownIndexes []int
+	for index, id := range ids {
+		if at, isKnown := v.commitLocations.Load(id); isKnown {
+			locations[index] = at.(location)
+		} else {
+			unknownIDs, unknownIndexes = append(unknownIDs, id), append(unknownIndexes, index)
+		}
 	}
+	located, err := v.locateAll(ctx, unknownIDs)
+	for index, at := range located {
+		locations[unknownIndexes[index]] = at
+	}
+	return locations, err
+}
+
+// readCommits reads in location order. It returns the zero Commit for noLocation.
+func (v *view) readCommits(ctx context.Context, locations []location) ([]Commit, error) {
+	commits, order := make([]Commit, len(locations)), rankLocations(locations)
 	var record storedpack.Commit
-	for {
-		isFound, err := stored.ReadCommit(access, position, &record)
-		if err == nil && !isFound && len(chain) == 0 {
-			commit, err := v.parseCommit(access, at)
-			return append(chain, commit), err
+	return commits, v.reader.RunBatch(ctx, len(order), func(access *blockcache.Access, item int) (err error) {
+		if at := order[item].getRank(); at != noLocation {
+			commits[order[item].getIndex()], err = v.readCommitWithBuffer(access, at, &record)
 		}
-		if !isFound {
-			return chain, cmp.Or(err, resultErr)
-		}
-		commit, err := resolveCommit(access, stored, &record)
-		chain, resultErr = append(chain, commit), cmp.Or(resultErr, err)
-		if len(chain) > ancestorCount || len(record.Parents) == 0 || record.Parents[0] >= stored.ObjectCount {
-			return chain, resultErr
-		}
-		position = record.Parents[0]
-	}
+		return err
+	})
 }
 
 func (v *view) readCommitByID(access *blockcache.Access, id object.ID) (Commit, error) {
@@ -88,11 +108,21 @@ func (v *view) readCommitByID(access *blockcache.Access, id object.ID) (Commit, 
 }
 
 func (v *view) readCommit(access *blockcache.Access, at location) (Commit, error) {
-	chain, err := v.readCommitChain(access, make([]Commit, 0, 1), at, 0)
+	return v.readCommitWithBuffer(access, at, &storedpack.Commit{})
+}
+
+func (v *view) readCommitWithBuffer(access *blockcache.Access, at location, record *storedpack.Commit) (Commit, error) {
+	stored, position, err := v.openLocation(at)
 	if err != nil {
 		return Commit{}, err
 	}
-	return chain[0], nil
+	switch isFound, err := stored.ReadCommit(access, position, record); {
+	case err != nil:
+		return Commit{}, err
+	case isFound:
+		return resolveCommit(access, stored, record)
+	}
+	return v.parseCommit(access, at)
 }
 
 func resolveCommit(access *blockcache.Access, stored *storedpack.Pack, record *storedpack.Commit) (commit Commit, resultErr error) {

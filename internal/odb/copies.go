@@ -2,17 +2,20 @@ package odb
 
 import (
 	"context"
-	"fmt"
+	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/odb/blockcache"
 	"github.com/veltrane/packlog/internal/odb/storedpack"
 )
 
-// maxPendingIDs bounds the IDs that are collected for one pass over the lookup tables.
-const maxPendingIDs = 1 << 17
+const (
+	// maxPendingIDs bounds the IDs that are collected for one pass over the lookup tables.
+	maxPendingIDs = 1 << 17
+	// maxLookupPasses overrides that bound for a large set, whose plan needs more memory than its IDs.
+	maxLookupPasses = 8
+)
 
 // findLowestLocations returns the lowest location of the object at each of
 // copies. Only in the first pack is a location known to be the lowest.
@@ -22,46 +25,21 @@ func (v *view) findLowestLocations(ctx context.Context, copies *roaring.Bitmap) 
 	}
 	later := v.packs.removeFirstPack(copies)
 	lowest := roaring.AndNot(copies, later)
-	var locations []location
-	var ids []object.ID
-	addPending := func() error {
-		resolved, err := v.resolveCopies(ctx, locations, ids)
-		lowest.AddMany(resolved)
-		locations, ids = locations[:0], ids[:0]
-		return err
-	}
-	err := v.visitRows(ctx, later, func(at location, row *storedpack.Row) error {
-		if locations, ids = append(locations, at), append(ids, row.GetID()); len(ids) < maxPendingIDs {
+	batchSize := max(maxPendingIDs, int(later.GetCardinality())/maxLookupPasses+1)
+	for locations := range slices.Chunk(later.ToArray(), batchSize) {
+		ids, err := v.listIDs(ctx, newBitmap(locations))
+		if err != nil {
+			return nil, err
+		}
+		resolved := slices.Clone(locations)
+		err = v.visitLocationsBelow(ctx, ids, locations, func(_ *blockcache.Access, index int, at location, _ *storedpack.Row) error {
+			resolved[index] = at
 			return nil
+		})
+		if err != nil {
+			return nil, err
 		}
-		return addPending()
-	})
-	if err != nil {
-		return nil, err
+		lowest.Or(newBitmap(resolved))
 	}
-	return lowest, addPending()
-}
-
-// resolveCopies returns, in any order, the lowest locations of ids, which are stored at locations.
-// It reads a row only where an earlier entry has the same key.
-func (v *view) resolveCopies(ctx context.Context, locations []location, ids []object.ID) (lowest []location, err error) {
-	candidates, err := v.findCandidates(ctx, ids)
-	if err != nil {
-		return nil, err
-	}
-	if len(candidates) < len(ids) {
-		return nil, fmt.Errorf("%w: a lookup table lacks an object of its pack", ErrDamaged)
-	}
-	var row storedpack.Row
-	err = v.reader.RunBatch(ctx, len(candidates), func(access *blockcache.Access, item int) (err error) {
-		index, at := candidates[item].getIndex(), candidates[item].getRank()
-		if at != locations[index] {
-			at, err = v.confirmCandidate(access, at, &ids[index], &row)
-		}
-		if err == nil {
-			lowest = append(lowest, at)
-		}
-		return err
-	})
-	return lowest, err
+	return lowest, nil
 }

@@ -33,11 +33,7 @@ func (p *packPlanner) locateBases(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var ids []object.ID
-	err = p.view.visitRows(ctx, bases, func(_ location, row *storedpack.Row) error {
-		ids = append(ids, row.GetID())
-		return nil
-	})
+	ids, err := p.view.listIDs(ctx, bases)
 	if err != nil {
 		return err
 	}

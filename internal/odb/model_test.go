@@ -61,13 +61,13 @@ func checkObjects(f *fixture, snapshot *odb.Snapshot) {
 }
 
 func checkCommits(f *fixture, snapshot *odb.Snapshot) {
-	chains, err := snapshot.ReadCommits(f.ctx, f.commits, 3)
-	require.NoError(f.t, err)
 	generations := map[object.ID]uint32{}
 	for index, id := range f.commits {
-		commit, ancestorID := chains[index][0], id
-		require.LessOrEqual(f.t, len(chains[index]), 4)
-		for _, ancestor := range chains[index] {
+		chains, err := snapshot.ReadCommits(f.ctx, []object.ID{id}, 3)
+		require.NoError(f.t, err)
+		commit, ancestorID := chains[0][0], id
+		require.LessOrEqual(f.t, len(chains[0]), 4)
+		for _, ancestor := range chains[0] {
 			references := append([]object.ID{ancestor.Tree}, ancestor.Parents...)
 			require.Equal(f.t, f.objects[ancestorID].references, references)
 			ancestorID = references[min(1, len(references)-1)]

@@ -123,6 +123,11 @@ func (l *packList) joinLocation(ordinal int, position uint32, isFound bool) loca
 	return l.starts[ordinal] + position
 }
 
+// getLaterTableBytes returns the size of the lookup tables of all packs but the first.
+func (l *packList) getLaterTableBytes() int64 {
+	return int64(l.starts[len(l.ordered)]-l.starts[min(1, len(l.ordered))]) * storedpack.LookupBytesPerObject
+}
+
 // removeFirstPack returns the members of locations that are not in the first pack.
 func (l *packList) removeFirstPack(locations *roaring.Bitmap) *roaring.Bitmap {
 	later := locations.Clone()

@@ -15,7 +15,7 @@ func (s *ObjectSet) AddHistory(ctx context.Context, tips []object.ID) error {
 	walk := s.newWalk(nil)
 	commits, trees, err := walk.peelTips(ctx, tips)
 	if err == nil {
-		err = walk.walkLevels(ctx, commits, walk.visitHistory)
+		err = walk.walkHistory(ctx, commits.locations)
 	}
 	if err == nil {
 		err = walk.addImportedTrees(ctx)
@@ -36,8 +36,12 @@ func (s *ObjectSet) AddTrees(ctx context.Context, roots []object.ID, exclude *Ob
 // AddChanges adds each of commits, and the objects of its tree that no parent
 // has at the same path.
 func (s *ObjectSet) AddChanges(ctx context.Context, commits []object.ID) error {
+	locations, err := requireLocations(ctx, commits, s.view.locateCommits)
+	if err != nil {
+		return err
+	}
 	walk := s.newWalk(nil)
-	return walk.finish(ctx, walk.walkLevels(ctx, objectList{ids: commits},
+	return walk.finish(ctx, walk.walkLevels(ctx, objectList{locations: locations},
 		func(access *blockcache.Access, at location) error {
 			return walk.visitCommit(access, at, &objectList{})
 		}))
@@ -136,11 +140,38 @@ func (w *walk) addEntry(entry *object.TreeEntry) {
 	}
 }
 
-func (w *walk) visitHistory(access *blockcache.Access, at location) error {
-	if isFound, err := w.addBitmap(access, at); isFound || err != nil {
-		return err
+// walkHistory follows all branches until they leave their packs, and then locates their parents together.
+func (w *walk) walkHistory(ctx context.Context, commits []location) error {
+	for len(commits) > 0 {
+		var parents objectList
+		err := w.walkLevels(ctx, objectList{locations: commits}, func(access *blockcache.Access, at location) error {
+			if isFound, err := w.addBitmap(access, at); isFound || err != nil {
+				return err
+			}
+			err := w.visitCommit(access, at, &parents)
+			w.next.locations, parents.locations = append(w.next.locations, parents.locations...), parents.locations[:0]
+			return err
+		})
+		if err == nil {
+			commits, err = w.locateAncestors(ctx, parents.ids)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return w.visitCommit(access, at, &w.next)
+	return nil
+}
+
+// locateAncestors returns the unvisited ones of commits, and first-parent ancestors of theirs.
+func (w *walk) locateAncestors(ctx context.Context, commits []object.ID) ([]location, error) {
+	starts, err := requireLocations(ctx, commits, w.view.locateCommits)
+	if starts = slices.DeleteFunc(starts, w.visited.Contains); err != nil || len(starts) == 0 {
+		return nil, err
+	}
+	chains, err := w.view.listFirstParents(ctx, starts, chainLimits{
+		maxAncestorCount: maxPendingIDs / len(starts), excluded: w.visited.Clone(), endsAtGeneration: true,
+	})
+	return slices.Concat(chains...), err
 }
 
 // visitCommit adds a commit's changes to the walk, and its parents to parents.

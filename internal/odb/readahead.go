@@ -20,6 +20,8 @@ const (
 	maxQuietPackCount  = 64
 	// maxTrailerBytes is the largest trailer that is read whole. It covers 130,000 objects.
 	maxTrailerBytes = 7 << 20
+	// maxMergedTrailerBytes replaces that limit for a merged pack, of whose rows most requests use few.
+	maxMergedTrailerBytes = 1 << 20
 	// maxWindowBytes limits the aligned range that a miss is extended to.
 	maxWindowBytes = blockcache.ChunkSize
 	// maxSmallPackCount limits the small packs that one round reads ahead.
@@ -42,13 +44,15 @@ func (v *view) planReadAhead(ctx context.Context, round blockcache.Round) (spans
 			// The interpolation search may end in an adjacent block.
 			spans = append(spans, miss.File.GetSpan(miss.Offset-blockcache.BlockSize, 3*blockcache.BlockSize))
 		}
-		if section := getEnclosingSpan(stored, miss, round.Index); !slices.Contains(sections, section) {
+		if section := v.getEnclosingSpan(stored, miss, round.Index); !slices.Contains(sections, section) {
 			sections = append(sections, section)
 			if file := stored.GetFileSpan(); file.Length <= maxMediumPackBytes && len(v.packs.ordered) <= maxQuietPackCount {
 				sections = append(sections, file)
 			}
 		}
-		windows = append(windows, miss.File.GetSpan(miss.Offset/window*window, window))
+		if !stored.IsMerged() { // In a merged pack the adjacent ranges belong to other branches.
+			windows = append(windows, miss.File.GetSpan(miss.Offset/window*window, window))
+		}
 		if stored.Filter != nil {
 			newestSmallPack = max(newestSmallPack, ordinal)
 		}
@@ -68,21 +72,30 @@ func getWindowBytes(round blockcache.Round) int64 {
 }
 
 // getEnclosingSpan returns the part of a pack that is worth loading whole for a miss in it. It may be empty.
-func getEnclosingSpan(stored *storedpack.Pack, miss blockcache.Span, roundIndex int) blockcache.Span {
+func (v *view) getEnclosingSpan(stored *storedpack.Pack, miss blockcache.Span, roundIndex int) blockcache.Span {
 	trailer, maxLength := stored.GetTrailerSpan(), int64(maxTrailerBytes)
 	if stored.File.Tag > 0 {
 		// The first lookups are speculative, and miss in every pack.
 		maxLength = min(maxLength, maxSmallPackBytes<<min(2*roundIndex, 6))
 	}
+	if stored.IsMerged() {
+		maxLength = min(maxLength, maxMergedTrailerBytes)
+	}
+	index := stored.GetGraphAndLookupSpan()
 	switch {
 	case stored.GetFileSpan().Length <= maxSmallPackBytes:
 		return stored.GetFileSpan()
 	case !miss.Overlaps(trailer):
 	case trailer.Length <= maxLength:
 		return trailer
-	case roundIndex > 0 && miss.Overlaps(stored.GetLookupSpan()):
+	case roundIndex == 0:
+	case miss.Overlaps(stored.GetLookupSpan()) && !v.reader.CanRetain(v.packs.getLaterTableBytes()):
+		// A lookup misses in all tables, and each would be evicted before its next use.
+	case stored.IsMerged() && miss.Overlaps(index) && index.Length <= maxSectionBytes:
+		return index
+	case miss.Overlaps(stored.GetLookupSpan()):
 		return stored.GetLookupSpan()
-	case roundIndex > 0 && miss.Overlaps(stored.GetGraphSpan()):
+	case miss.Overlaps(stored.GetGraphSpan()):
 		return stored.GetGraphSpan()
 	}
 	return blockcache.Span{}

@@ -31,6 +31,16 @@ func (v *view) visitRows(ctx context.Context, members *roaring.Bitmap, visit fun
 	return v.visitRanges(ctx, members, func(rows rowRange) error { return rows.visitRows(access, visit) })
 }
 
+// listIDs returns the IDs of members in ascending order of location.
+func (v *view) listIDs(ctx context.Context, members *roaring.Bitmap) ([]object.ID, error) {
+	ids := make([]object.ID, 0, members.GetCardinality())
+	err := v.visitRows(ctx, members, func(_ location, row *storedpack.Row) error {
+		ids = append(ids, row.GetID())
+		return nil
+	})
+	return ids, err
+}
+
 // visitRanges calls visit for members in ascending order, with their rows loaded.
 func (v *view) visitRanges(ctx context.Context, members *roaring.Bitmap, visit func(rowRange) error) error {
 	var batch []rowRange

@@ -124,12 +124,10 @@ func (b *denseBitmap) add(at location) {
 
 // ListIDs returns the members in stored order.
 func (s *ObjectSet) ListIDs(ctx context.Context) ([]object.ID, error) {
-	ids := make([]object.ID, 0, s.Len())
-	err := s.visitRows(ctx, func(_ location, row *storedpack.Row) error {
-		ids = append(ids, row.GetID())
-		return nil
-	})
-	return ids, err
+	if s.err != nil {
+		return nil, s.err
+	}
+	return s.view.listIDs(ctx, s.members)
 }
 
 // visitRows calls visit for the members in ascending order.

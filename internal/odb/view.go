@@ -2,6 +2,7 @@ package odb
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -23,6 +24,8 @@ type view struct {
 	contents contentCache
 	// prefetched has the locations that the last Prefetch found. The map is immutable.
 	prefetched atomic.Pointer[map[object.ID]location]
+	// commitLocations maps the IDs of commits that were read to the location of one of their copies.
+	commitLocations sync.Map
 	// scope is the widest one that has been read ahead.
 	scope atomic.Int32
 	// smallPackRoundCount counts the sequential loads of packs that have a filter.

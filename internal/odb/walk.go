@@ -61,12 +61,12 @@ type walk struct {
 }
 
 func (s *ObjectSet) newWalk(exclude *ObjectSet) *walk {
-	return &walk{set: s, view: s.view, exclude: s.getMembersOf(exclude), copies: roaring.New(), compareVisits: cmp.Compare[location]}
+	return &walk{set: s, view: s.view, exclude: s.getMembersOf(exclude), visited: roaring.New(), copies: roaring.New(), compareVisits: cmp.Compare[location]}
 }
 
 // walkLevels visits breadth first, so that each level costs the round trips of one object.
 func (w *walk) walkLevels(ctx context.Context, start objectList, visit func(*blockcache.Access, location) error) error {
-	w.next, w.visited = start, roaring.New()
+	w.next = start
 	var level []location
 	visitIndex := func(access *blockcache.Access, index int) error { return visit(access, level[index]) }
 	for len(w.next.locations)+len(w.next.ids) > 0 {

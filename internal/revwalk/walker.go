@@ -15,8 +15,13 @@ import (
 	"github.com/veltrane/packlog/internal/odb"
 )
 
-// maxAncestorReadAhead limits the ancestors that are read together with a commit.
-const maxAncestorReadAhead = 256
+const (
+	// ancestorReadAheadRatio is the number of ancestors that are read ahead for each commit that a walk has used.
+	ancestorReadAheadRatio = 4
+	// minAncestorBudget and maxAncestorBudget bound the limit on the ancestors of all commits of one batch.
+	minAncestorBudget = 1 << 10
+	maxAncestorBudget = 1 << 16
+)
 
 // Commit is a node of the commit graph. A Walker returns one pointer per ID.
 type Commit struct {
@@ -80,8 +85,8 @@ func (w *Walker) loadCommits(ctx context.Context, ids []object.ID) error {
 	if err := ctx.Err(); err != nil || len(ids) == 0 {
 		return err
 	}
-	// Ancestors are read ahead only as far as the walk has used as many commits.
-	ancestorCount := min(max(2*w.readCount-len(w.commits), 0)/len(ids), maxAncestorReadAhead)
+	budget := min(max(ancestorReadAheadRatio*w.readCount-len(w.commits), minAncestorBudget), maxAncestorBudget)
+	ancestorCount := min(ancestorReadAheadRatio*max(w.readCount-1, 0), budget/len(ids))
 	chains, err := w.objects.ReadCommits(ctx, ids, ancestorCount)
 	if err != nil {
 		return err

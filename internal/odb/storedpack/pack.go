@@ -105,6 +105,11 @@ func (p *Pack) GetGraphSpan() blockcache.Span {
 	return p.File.GetSpan(p.sections.rows.getEnd(), p.sections.lookup.offset-p.sections.rows.getEnd())
 }
 
+// GetGraphAndLookupSpan returns the sections that follow the rows, up to the checksum table.
+func (p *Pack) GetGraphAndLookupSpan() blockcache.Span {
+	return p.File.GetSpan(p.sections.rows.getEnd(), p.sections.lookup.getEnd()-p.sections.rows.getEnd())
+}
+
 // ListDefaultCommitSpans returns what a depth-1 clone of the default branch
 // reads of the graph: the first commits' records, and the bitmaps.
 func (p *Pack) ListDefaultCommitSpans() []blockcache.Span {

@@ -27,6 +27,8 @@ const (
 	MaxFilteredObjects = 256
 	// KeySize is the length of the ID prefixes in a filter and in the lookup table.
 	KeySize = 4
+	// LookupBytesPerObject is the size of a lookup table for each object.
+	LookupBytesPerObject = pairSize
 	// maxFileSize is the limit of a row's offset field.
 	maxFileSize = 1 << 40
 )
@@ -63,6 +65,9 @@ type GraphSummary struct {
 func (g *GraphSummary) listFields() []*int64 {
 	return []*int64{&g.PrefixCount, &g.PrefixSize, &g.CommitCount, &g.CommitBytes, &g.ExternalCount, &g.BitmapCount, &g.BitmapBytes}
 }
+
+// IsMerged reports whether the pack has the commit graph of a merge.
+func (s *Summary) IsMerged() bool { return s.Graph != nil && s.Graph.IsMerge }
 
 // IsOptimized reports whether an encoded summary has a commit graph that is not a merge's.
 func IsOptimized(encoded []byte) bool {
