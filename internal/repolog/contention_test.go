@@ -42,6 +42,8 @@ type scenario struct {
 	slowFraction float64
 	// listingServiceTime is the time for which a listing of uploads keeps all others waiting, as on MinIO.
 	listingServiceTime time.Duration
+	// keyServiceTime adds to that for each listed key. MinIO takes about 45 µs.
+	keyServiceTime time.Duration
 	// crashAt is when the writer of the newest slot stops for good.
 	crashAt time.Duration
 }
@@ -75,7 +77,8 @@ func drawLatency() time.Duration { return 30*time.Millisecond + rand.N(50*time.M
 
 func (s scenario) newStore(memory objstore.Store, result *scenarioResult) objstore.Store {
 	return objstore.Intercept(memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
-		if request.Kind == objstore.KindList && strings.HasPrefix(request.Key, layout.UploadsRoot) {
+		listsUploads := request.Kind == objstore.KindList && strings.HasPrefix(request.Key, layout.UploadsRoot)
+		if listsUploads {
 			result.uploadListingCount.Add(1)
 			ctxtime.SleepUntil(ctx, result.reserveListing(s.listingServiceTime))
 		}
@@ -90,6 +93,9 @@ func (s scenario) newStore(memory objstore.Store, result *scenarioResult) objsto
 		ctxtime.Sleep(ctx, latency/2)
 		response, err := send(ctx)
 		result.listedKeyCount.Add(int64(len(response.Page.Objects)))
+		if listsUploads && s.keyServiceTime > 0 {
+			ctxtime.SleepUntil(ctx, result.reserveListing(time.Duration(len(response.Page.Objects))*s.keyServiceTime))
+		}
 		ctxtime.Sleep(ctx, latency/2)
 		return response, cmp.Or(ctx.Err(), err)
 	})
@@ -264,6 +270,8 @@ func TestPrintCommitLatencies(t *testing.T) {
 	fmt.Fprintf(os.Stdout, "%-26s%8s%8s%10s%8s%8s%8s%8s%8s\n", "", "p50 R", "p99 R", "worst p99", "PUT", "LIST", "GET", "keys", "$/M")
 	for _, load := range []scenario{
 		{name: "at once", pushCount: 300},
+		{name: "at once, serial keys", pushCount: 300, keyServiceTime: 45 * time.Microsecond},
+		{name: "300 in 2 s, serial keys", pushCount: 300, spread: 2 * time.Second, keyServiceTime: 45 * time.Microsecond},
 		{name: "300 in 2 s", pushCount: 300, spread: 2 * time.Second},
 		{name: "300 in 2 s, in key", pushCount: 300, spread: 2 * time.Second, manifestInKey: true},
 		{name: "300 in 2 s, cold", pushCount: 300, spread: 2 * time.Second, isCold: true},
@@ -277,6 +285,7 @@ func TestPrintCommitLatencies(t *testing.T) {
 		{name: "40 Hz", pushCount: 400, spread: 10 * time.Second},
 		{name: "40 Hz, serial listings", pushCount: 800, spread: 20 * time.Second, listingServiceTime: 25 * time.Millisecond},
 		{name: "150 Hz, serial listings", pushCount: 1500, spread: 10 * time.Second, listingServiceTime: 25 * time.Millisecond},
+		{name: "400 Hz, serial keys", pushCount: 2000, spread: 5 * time.Second, keyServiceTime: 45 * time.Microsecond},
 		{name: "1,200 Hz, crash", pushCount: 6000, spread: 5 * time.Second, crashAt: 3 * time.Second},
 		{name: "1,200 Hz", pushCount: 6000, spread: 5 * time.Second},
 	} {

@@ -12,8 +12,6 @@ import (
 const (
 	// contendedAge is the age of another writer's slot up to which a direct attempt is likely to collide.
 	contendedAge roundTrips = 5
-	// maxDirectWriteAge is the age of the head past which a Log syncs before it writes.
-	maxDirectWriteAge roundTrips = 8
 	// maxDirectAttempts is the number of lost races after which a Log combines even if nobody else waits.
 	maxDirectAttempts = 2
 	// A follower suspects that nobody combines once a probe shows no slot
@@ -24,8 +22,9 @@ const (
 	sharedUseAge roundTrips = 16
 	// initialRankLimit is above 1 because listings differ: each instance may find another one first.
 	initialRankLimit = 3
-	// firstUploadCount is the length of a listing that only has to show who goes first.
-	firstUploadCount = 32
+	// spareUploadCount is the number of uploads that a contender lists beyond its rank limit. In
+	// a burst every instance lists, and a store's work grows with the keys. See journal/commit-policy.md.
+	spareUploadCount = 8
 	// rankGrowth multiplies the number of candidates after each timeout.
 	rankGrowth = 4
 )
@@ -63,9 +62,9 @@ func (c *cooperator) runStep(ctx context.Context) error {
 		}
 		return c.follow(ctx, waiting)
 	case c.expectsCombiner(current, waiting):
-		return c.contend(ctx, c.getTakeoverRankLimit(current))
+		return c.contend(ctx, c.startRanking(ctx, c.getTakeoverRankLimit(current)))
 	case c.lostRaceCount > 0 || (isRecent && current.state.WriterID != c.log.writerID):
-		return c.contend(ctx, initialRankLimit)
+		return c.contend(ctx, c.startRanking(ctx, initialRankLimit))
 	case isRecent || c.expectsOtherPushes(current, waiting):
 		return c.writeAndList(ctx, waiting)
 	default:
@@ -76,7 +75,7 @@ func (c *cooperator) runStep(ctx context.Context) error {
 // isBehind reports whether current is too old to choose by.
 func (c *cooperator) isBehind(current view, waiting backlog) bool {
 	return current.head > current.state.Slot && c.lostRaceCount == 0 ||
-		!current.isPaced() && c.log.client.toRoundTrips(waiting.since.Sub(current.freshAt)) > maxDirectWriteAge
+		!current.isPaced() && c.log.client.toRoundTrips(waiting.since.Sub(current.freshAt)) > maxBaseAge
 }
 
 // expectsOtherPushes reports whether this Log's own traffic suggests that other instances have uploads waiting.
@@ -125,36 +124,53 @@ func (c *cooperator) writeDirectly(ctx context.Context, waiting backlog) error {
 // that, a Log with a steady backlog would win every slot and starve the others,
 // and a burst would get its combiner only after the first lost race.
 func (c *cooperator) writeAndList(ctx context.Context, waiting backlog) error {
-	combiner := newCombiner(c.log)
-	var listed []listedUpload
-	var listing errgroup.Group
-	listing.Go(func() (err error) {
-		listed, err = c.log.listUploads(ctx, c.log.newWindowQuery())
-		return err
-	})
-	if err := errors.Join(c.writeDirectly(ctx, waiting), listing.Wait()); err != nil || c.lostRaceCount > 0 {
+	ranking := c.startRanking(ctx, initialRankLimit)
+	if err := c.writeDirectly(ctx, waiting); err != nil {
 		return err
 	}
-	listed = combiner.selectCandidates(listed, c.log.GetCachedState())
+	if c.lostRaceCount > 0 {
+		return c.contend(ctx, ranking)
+	}
+	if err := ranking.listing.Wait(); err != nil {
+		return err
+	}
+	listed := ranking.combiner.selectCandidates(ranking.listed, c.log.GetCachedState())
 	if slices.ContainsFunc(listed, func(candidate listedUpload) bool { return !c.log.isAnnounced(candidate.ticket.ID) }) {
-		return combiner.run(ctx, listed)
+		return ranking.combiner.run(ctx, listed)
 	}
 	return nil
 }
 
-// contend lists the undecided uploads and writes the next slot if one of this
-// Log's ranks below rankLimit. The rank only thins the candidates: any number
-// of combiners is safe.
-func (c *cooperator) contend(ctx context.Context, rankLimit int) error {
-	previousSlot, round := c.log.GetCachedState().Slot, c.log.joinNextRound()
-	combiner := newCombiner(c.log)
-	listed, listErr := c.log.listFirstUploads(ctx, firstUploadCount+rankLimit)
-	if _, syncErr := c.log.awaitRound(ctx, round); listErr != nil || syncErr != nil {
-		return errors.Join(listErr, syncErr)
+// ranking is a listing of the first undecided uploads, which shows whether this Log ranks below rankLimit.
+type ranking struct {
+	rankLimit int
+	// combiner runs if it does.
+	combiner *combiner
+	listing  errgroup.Group
+	// listed is set when listing has ended.
+	listed []listedUpload
+}
+
+func (c *cooperator) startRanking(ctx context.Context, rankLimit int) *ranking {
+	started := &ranking{rankLimit: rankLimit, combiner: newCombiner(c.log)}
+	started.listing.Go(func() (err error) {
+		started.listed, err = c.log.listFirstUploads(ctx, rankLimit+spareUploadCount)
+		return err
+	})
+	return started
+}
+
+// contend syncs, and writes the next slot if one of this Log's uploads ranks below
+// the limit. The rank only thins the candidates: any number of combiners is safe.
+func (c *cooperator) contend(ctx context.Context, ranking *ranking) error {
+	previousSlot := c.log.GetCachedState().Slot
+	_, syncErr := c.log.awaitRound(ctx, c.log.joinNextRound())
+	if err := errors.Join(syncErr, ranking.listing.Wait()); err != nil {
+		return err
 	}
 	current, _ := c.log.watch()
 	waiting := c.log.getBacklog()
-	listed = combiner.selectCandidates(listed, current.state)
+	listed := ranking.combiner.selectCandidates(ranking.listed, current.state)
 	rank := waiting.findRank(listed)
 	hasNewCombiner := current.state.Slot > previousSlot && current.hasForeignCombiner(c.log.writerID) &&
 		c.log.client.getAge(current.writtenAt) < contendedAge
@@ -162,16 +178,16 @@ func (c *cooperator) contend(ctx context.Context, rankLimit int) error {
 	switch {
 	case len(waiting.proposals) == 0:
 		return nil
-	case hasNewCombiner || rank >= rankLimit:
-		c.deferral = &deferral{at: time.Now(), slot: current.state.Slot, rank: rank, rankLimit: rankLimit}
+	case hasNewCombiner || rank >= ranking.rankLimit:
+		c.deferral = &deferral{at: time.Now(), slot: current.state.Slot, rank: rank, rankLimit: ranking.rankLimit}
 		return nil
-	case len(listed) <= len(waiting.proposals) && rankLimit == initialRankLimit && c.lostRaceCount < maxDirectAttempts:
+	case len(listed) <= len(waiting.proposals) && ranking.rankLimit == initialRankLimit && c.lostRaceCount < maxDirectAttempts:
 		return c.writeDirectly(ctx, waiting)
 	default:
 		c.lostRaceCount = 0
 		if rank == len(listed) { // Without the time of an own upload, abandoned ones cannot be told apart.
 			listed = nil
 		}
-		return combiner.run(ctx, listed)
+		return ranking.combiner.run(ctx, listed)
 	}
 }

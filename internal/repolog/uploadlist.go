@@ -44,7 +44,6 @@ func (l *Log) listUploads(ctx context.Context, query objstore.ListQuery) (listed
 }
 
 // listFirstUploads returns one page of uploads, in which about count need a decision.
-// In a burst many instances list at once, and a store's work grows with the keys.
 func (l *Log) listFirstUploads(ctx context.Context, count int) ([]listedUpload, error) {
 	query := l.newWindowQuery()
 	query.MaxKeys = min(l.GetCachedState().CountDecidedUploads()+count, objstore.MaxPageKeys)
