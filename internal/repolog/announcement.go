@@ -29,9 +29,9 @@ type announcement struct {
 	err    error
 }
 
-// announce stores an upload, after which any instance may decide it. A crash
+// announceOperation stores an upload, after which any instance may decide it. A crash
 // before the PUT leaves nothing; after it, an upload that is decided or collected.
-func (l *Log) announce(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader, window uint64) (*announcement, error) {
+func (l *Log) announceOperation(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader, window uint64) (*announcement, error) {
 	manifest := l.client.encodeManifest(&operation)
 	body := newUploadBody(storedPack, manifest)
 	hash, err := hashContent(body)
@@ -41,8 +41,8 @@ func (l *Log) announce(ctx context.Context, operation repostate.Operation, store
 	if _, err := l.getRecentHead(ctx); err != nil {
 		return nil, err
 	}
-	announced := l.register(layout.Upload{Hash: hash, HasPack: storedPack != nil}, &operation, window)
-	if current, _ := l.watch(); !current.isPaced() {
+	announced := l.registerAnnouncement(layout.Upload{Hash: hash, HasPack: storedPack != nil}, &operation, window)
+	if current, _ := l.watchView(); !current.isPaced() {
 		l.startLookAhead(current)
 	}
 	l.startInlineManifest(announced, manifest)
@@ -73,7 +73,7 @@ func (l *Log) startLookAhead(current view) {
 
 // startInlineManifest implements Options.ManifestInKey. If the write fails, the combiner reads the upload.
 func (l *Log) startInlineManifest(announced *announcement, manifest []byte) {
-	current, _ := l.watch()
+	current, _ := l.watchView()
 	isContended := current.head > current.state.Slot || (current.state.WriterID != l.writerID && l.client.getAge(current.writtenAt) < contendedAge)
 	if l.client.options.ManifestInKey && isContended && len(manifest) <= layout.MaxInlineManifestSize {
 		upload, _ := layout.ParseUploadKey(announced.key)
@@ -82,9 +82,9 @@ func (l *Log) startInlineManifest(announced *announcement, manifest []byte) {
 	}
 }
 
-// register opens the window of upload at the head. From here on the Log reads
+// registerAnnouncement opens the window of upload at the head. From here on the Log reads
 // every slot that may hold the verdict, and skips none of them by a checkpoint.
-func (l *Log) register(upload layout.Upload, operation *repostate.Operation, window uint64) *announcement {
+func (l *Log) registerAnnouncement(upload layout.Upload, operation *repostate.Operation, window uint64) *announcement {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	upload.Base, upload.Expiry = l.view.head, l.view.head+l.estimateUnseenSlots(l.view)+window

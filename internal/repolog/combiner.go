@@ -15,10 +15,10 @@ const (
 	lingerTime roundTrips = 10
 	// listingMargin is the part of lingerTime on which followers do not count.
 	listingMargin roundTrips = 2
-	// While its listings lag by more than slowListingLag, a combiner writes a slot every
-	// heartbeatInterval, if need be an empty one. Otherwise the followers would time out and list too,
-	// and slow the store further. From maxListingLag on it lets them take over. See journal/commit-policy.md.
-	slowListingLag    roundTrips = 4
+	// While its listings and manifest reads lag by more than slowListingLag, a combiner writes a slot every
+	// heartbeatInterval, if need be an empty one. Otherwise the followers would time out, and the next
+	// combiner would start over. From maxListingLag on it lets them take over. See journal/commit-policy.md.
+	slowListingLag    roundTrips = 3
 	maxListingLag     roundTrips = 100
 	heartbeatInterval roundTrips = 1.5
 )
@@ -41,14 +41,15 @@ type combiner struct {
 	arrivalCount    int
 	arrivalRate     float64
 	listingInterval roundTrips
-	// listedAt is when the newest listing that has ended was sent.
+	// listedAt is when the newest listing was sent that has ended, with the manifest reads that it started.
 	listedAt time.Time
 }
 
+// newCombiner expects a burst, and so starts with the shortest listing interval.
 func newCombiner(log *Log) *combiner {
 	return &combiner{
 		log: log, arrived: make(chan struct{}, 1), requested: map[repostate.UploadID]uint64{},
-		listingInterval: maxListingInterval, listedAt: time.Now(),
+		listingInterval: minListingInterval, arrivalRate: float64(uploadsPerListing / minListingInterval), listedAt: time.Now(),
 	}
 }
 
@@ -56,28 +57,24 @@ func newCombiner(log *Log) *combiner {
 func (c *combiner) run(ctx context.Context, candidates []listedUpload) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c.loadManifests(ctx, candidates)
+	c.startManifestReads(ctx, new(sync.WaitGroup), candidates)
 	c.log.client.startTask(func(context.Context) { c.pollUploads(ctx) })
 	startSlot, idleSince := c.log.GetCachedState().Slot, time.Now()
 	for ctx.Err() == nil {
-		current, changed := c.log.watch()
+		current, changed := c.log.watchView()
 		if current.state.Slot > startSlot && current.hasForeignCombiner(c.log.writerID) {
 			return nil
 		}
 		proposals := slices.Concat(c.log.getBacklog().proposals, c.getReady(current.state))
-		if len(proposals) > 0 {
-			if err := c.propose(ctx, proposals); err != nil {
-				return err
-			}
-			idleSince = time.Now()
-			continue
-		}
 		lag, idleTime := c.getListingLag(), c.log.client.getAge(idleSince)
 		isSlow := lag > slowListingLag && lag < maxListingLag && idleTime < lingerTime+lag
 		switch {
-		case isSlow && c.log.client.getAge(current.writtenAt) >= heartbeatInterval:
-			if err := c.propose(ctx, nil); err != nil {
+		case len(proposals) > 0 || isSlow && c.log.client.getAge(current.writtenAt) >= heartbeatInterval:
+			if err := c.writeSlot(ctx, proposals); err != nil {
 				return err
+			}
+			if len(proposals) > 0 {
+				idleSince = time.Now()
 			}
 		case !isSlow && idleTime >= lingerTime:
 			return nil
@@ -97,7 +94,8 @@ func (c *combiner) waitForWork(ctx context.Context, changed <-chan struct{}) {
 	}
 }
 
-func (c *combiner) propose(ctx context.Context, proposals []repostate.Proposal) error {
+// writeSlot decides proposals, or writes a heartbeat if there are none.
+func (c *combiner) writeSlot(ctx context.Context, proposals []repostate.Proposal) error {
 	interval := c.getSlotInterval()
 	nextSlotAt := time.Now().Add(interval)
 	won, err := c.log.proposeSlot(ctx, proposals, true, interval)

@@ -72,7 +72,7 @@ func (l *Log) failAnnouncements(cause error) {
 // the log, and verdicts come only from there. A crash at any point leaves the
 // slot whole or absent.
 func (l *Log) proposeSlot(ctx context.Context, proposals []repostate.Proposal, isCombining bool, interval time.Duration) (won bool, err error) {
-	current, _ := l.watch()
+	current, _ := l.watchView()
 	sentAt := time.Now()
 	stamp := repostate.Stamp{Time: repostate.NewTimestamp(l.client.options.ReadWallClock()), WriterID: l.writerID, Combining: isCombining}
 	record := current.state.Decide(proposals, stamp)

@@ -249,6 +249,13 @@ func TestFollowersDoNotListWhileTheCombinersListingsAreSlow(t *testing.T) {
 	assert.Less(t, result.uploadListingCount.Load(), int64(load.pushCount))
 }
 
+func TestBurstListsFewKeys(t *testing.T) {
+	load := scenario{instanceCount: 200, pushCount: 300, keyServiceTime: 45 * time.Microsecond}
+	result := load.run(t)
+	assert.Len(t, result.latencies, load.pushCount)
+	assert.Less(t, result.listedKeyCount.Load(), int64(100*load.pushCount), "whole listings by every contender give 250 per push")
+}
+
 func TestCombinerPacesSlotsUnderSustainedLoad(t *testing.T) {
 	load := scenario{instanceCount: 20, pushCount: 2000, spread: 2 * time.Second}
 	result := load.run(t)
@@ -260,6 +267,7 @@ func TestCombinerPacesSlotsUnderSustainedLoad(t *testing.T) {
 func TestAnotherInstanceTakesOverFromACrashedPacingCombiner(t *testing.T) {
 	result := scenario{instanceCount: 20, pushCount: 1500, spread: 1500 * time.Millisecond, crashAt: time.Second}.run(t)
 	assert.Greater(t, len(result.latencies), 1200)
+	assert.Less(t, result.listedKeyCount.Load(), int64(25*1500), "followers must not list the decided uploads")
 }
 
 // TestPrintCommitLatencies prints the table on which the timing constants were chosen.

@@ -33,22 +33,26 @@ func (c *combiner) pollUploads(ctx context.Context) {
 		if isPacing {
 			queries = c.log.planPacedListings(round)
 		}
-		client.startTask(func(context.Context) {
-			var listings sync.WaitGroup
-			sentAt := time.Now()
-			for _, query := range queries {
-				listings.Go(func() {
-					// After a failed listing the next one, or a takeover, finds the uploads.
-					listed, _ := c.log.listUploads(ctx, query)
-					c.loadManifests(ctx, c.selectCandidates(listed, c.log.GetCachedState()))
-				})
-			}
-			listings.Wait()
-			c.observeListing(sentAt)
-			<-permits
-		})
+		client.startTask(func(context.Context) { c.discoverUploads(ctx, queries, func() { <-permits }) })
 		ctxtime.Sleep(ctx, client.toDuration(c.getListingInterval(isPacing)))
 	}
+}
+
+// discoverUploads runs queries at once, calls onListed, and waits for the manifests of the new uploads.
+func (c *combiner) discoverUploads(ctx context.Context, queries []objstore.ListQuery, onListed func()) {
+	var listings, reads sync.WaitGroup
+	sentAt := time.Now()
+	for _, query := range queries {
+		listings.Go(func() {
+			// After a failed listing the next one, or a takeover, finds the uploads.
+			listed, _ := c.log.listUploads(ctx, query)
+			c.startManifestReads(ctx, &reads, c.selectCandidates(listed, c.log.GetCachedState()))
+		})
+	}
+	listings.Wait()
+	onListed()
+	reads.Wait()
+	c.observeListing(sentAt)
 }
 
 func (c *combiner) observeListing(sentAt time.Time) {
@@ -59,11 +63,11 @@ func (c *combiner) observeListing(sentAt time.Time) {
 	}
 }
 
-// getListingLag returns the age of the uploads that the combiner is sure to have listed.
+// getListingLag returns how long the combiner has waited for the listing after listedAt, and for its manifest reads.
 func (c *combiner) getListingLag() roundTrips {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.log.client.getAge(c.listedAt)
+	return c.log.client.getAge(c.listedAt) - c.listingInterval
 }
 
 // getListingInterval updates the estimate of the arrival rate and returns the time until the next listing.
@@ -93,15 +97,19 @@ func (c *combiner) selectCandidates(listed []listedUpload, state *repostate.Stat
 	})
 }
 
-// loadManifests starts to read the manifests of the candidates that are new and not this Log's own.
-func (c *combiner) loadManifests(ctx context.Context, candidates []listedUpload) {
+// startManifestReads reads the manifests of the candidates that are new and not this Log's own, and counts those tasks in reads.
+func (c *combiner) startManifestReads(ctx context.Context, reads *sync.WaitGroup, candidates []listedUpload) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, candidate := range candidates {
 		if _, isRequested := c.requested[candidate.ticket.ID]; !isRequested && !c.log.isAnnounced(candidate.ticket.ID) {
 			c.requested[candidate.ticket.ID] = candidate.ticket.Expiry
 			c.arrivalCount++
-			c.log.client.startTask(func(context.Context) { c.loadManifest(ctx, candidate) })
+			reads.Add(1)
+			c.log.client.startTask(func(context.Context) {
+				defer reads.Done()
+				c.loadManifest(ctx, candidate)
+			})
 		}
 	}
 }

@@ -15,9 +15,9 @@ const (
 	followProbeCount = 2
 )
 
-// follow probes the next slots, and returns when the next probes are due. They
+// followCombiner probes the next slots, and returns when the next probes are due. They
 // overlap, so that a verdict arrives soon after it is written.
-func (c *cooperator) follow(ctx context.Context, waiting backlog) error {
+func (c *cooperator) followCombiner(ctx context.Context, waiting backlog) error {
 	client := c.log.client
 	ctxtime.SleepUntil(ctx, waiting.since.Add(client.toDuration(minPickupTime)))
 	if len(c.probeResults) == maxOverlappingProbes {
@@ -27,7 +27,7 @@ func (c *cooperator) follow(ctx context.Context, waiting backlog) error {
 		}
 		c.probeResults = c.probeResults[1:]
 	}
-	current, _ := c.log.watch()
+	current, _ := c.log.watchView()
 	probeCounts := c.log.planProbes(current)
 	if len(probeCounts) == 0 {
 		return c.log.readNewerSlots(ctx)

@@ -78,7 +78,7 @@ func (g logListing) chooseCheckpoints(fromSlot, lastSlot uint64) []layout.Checkp
 // catchUpByListing lists the log, then reads checkpoints and tail at once: two
 // round trips. A cold Log needs only the first if the latest checkpoint is at the head.
 func (l *Log) catchUpByListing(ctx context.Context) error {
-	known, _ := l.watch()
+	known, _ := l.watchView()
 	l.startRollbackCheck(known)
 	var latestRead <-chan *repostate.Checkpoint
 	if known.state.Slot == 0 {

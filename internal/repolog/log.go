@@ -94,12 +94,12 @@ func (c *Client) Open(name reponame.Name) *Log {
 
 // GetCachedState returns the last applied state, which may be of any age.
 func (l *Log) GetCachedState() *repostate.State {
-	current, _ := l.watch()
+	current, _ := l.watchView()
 	return current.state
 }
 
-// watch returns the view, and a channel that is closed at the next change.
-func (l *Log) watch() (view, <-chan struct{}) {
+// watchView returns the view, and a channel that is closed at the next change.
+func (l *Log) watchView() (view, <-chan struct{}) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.view, l.changed

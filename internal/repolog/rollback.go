@@ -11,11 +11,12 @@ import (
 
 // A store that loses acknowledged writes, or is restored from a backup, rolls the
 // log back under a warm Log. Such a Log would serve refs that the bucket lacks and write
-// slots after a gap, so it fails for good instead. See journal/lost-slots.md.
+// slots after a gap, so it fails for good instead. It checks beside each listing: the
+// store's outage makes every view too old for probes. See journal/lost-slots.md.
 
 // IsRolledBack reports whether the store has lost a slot that the Log has applied. The caller then opens a new Log.
 func (l *Log) IsRolledBack() bool {
-	current, _ := l.watch()
+	current, _ := l.watchView()
 	return current.rollbackErr != nil
 }
 

@@ -87,7 +87,7 @@ func (l *Log) submitUntilUnfenced(submit func() (Result, error)) (Result, error)
 // expires undecided can never be decided, so the next one cannot duplicate it.
 func (l *Log) submitOnce(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader) (Result, error) {
 	for window := l.client.options.Strategy.getInitialWindow(); ; window = min(2*window, maxWindow) {
-		announced, err := l.announce(ctx, operation, storedPack, window)
+		announced, err := l.announceOperation(ctx, operation, storedPack, window)
 		if err != nil {
 			return Result{}, err
 		}

@@ -159,7 +159,7 @@ func TestRacersForOneRefHaveOneWinner(t *testing.T) {
 func TestAbandonedUploadIsNotCommittedMuchLater(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory := objstore.NewMemory()
-		for index := range 10 * spareUploadCount { // A short listing then holds only these.
+		for index := range 10 * rankedUploadCount { // A short listing then holds only these.
 			crashing := interceptOnce(memory, objstore.KindPut, func(send func() error) error { return errors.Join(send(), errInjected) })
 			_, err := submitPush(t.Context(), openLog(t, crashing, Options{}), newBranchUpdate("crashed", object.ID{}, newID(index)))
 			require.ErrorIs(t, err, ErrOutcomeUnknown)

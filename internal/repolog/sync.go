@@ -51,7 +51,7 @@ func (l *Log) readNewerSlots(ctx context.Context) error {
 func (l *Log) awaitRound(ctx context.Context, round *syncRound) (*repostate.State, error) {
 	select {
 	case <-round.done:
-		current, _ := l.watch()
+		current, _ := l.watchView()
 		return current.state, cmp.Or(current.rollbackErr, round.err)
 	case <-ctx.Done():
 		return l.GetCachedState(), context.Cause(ctx)
@@ -81,7 +81,7 @@ func (l *Log) hasRecentState(current view) bool {
 // instant. It sends no request if a request that was sent after instant found the head.
 func (l *Log) GetStateSince(ctx context.Context, instant time.Time) (*repostate.State, error) {
 	l.observeRead()
-	if current, _ := l.watch(); current.head == current.state.Slot && current.freshAt.After(instant) {
+	if current, _ := l.watchView(); current.head == current.state.Slot && current.freshAt.After(instant) {
 		return current.state, nil
 	}
 	return l.Sync(ctx)
@@ -107,9 +107,9 @@ func (v *view) getMaxBaseAge() roundTrips {
 func (l *Log) waitForView(ctx context.Context, isSufficient func(view) bool) (view, error) {
 	var round *syncRound
 	for {
-		current, changed := l.watch()
-		if isSufficient(current) {
-			return current, nil
+		current, changed := l.watchView()
+		if isSufficient(current) || current.rollbackErr != nil {
+			return current, current.rollbackErr
 		}
 		if round == nil {
 			round = l.joinAnyRound()
@@ -117,7 +117,7 @@ func (l *Log) waitForView(ctx context.Context, isSufficient func(view) bool) (vi
 		select {
 		case <-changed:
 		case <-round.done:
-			current, _ = l.watch()
+			current, _ = l.watchView()
 			return current, round.err
 		case <-ctx.Done():
 			return current, context.Cause(ctx)
@@ -170,7 +170,7 @@ func (l *Log) runRound(ctx context.Context, round *syncRound, delay time.Duratio
 // catchUp applies every slot that exists now. It probes as many slots as the
 // recent rate predicts, and lists the log if the view is old or far behind.
 func (l *Log) catchUp(ctx context.Context) error {
-	current, _ := l.watch()
+	current, _ := l.watchView()
 	for _, probeCount := range l.planProbes(current) {
 		sharedCount := 0
 		if current.isPaced() {
@@ -206,7 +206,7 @@ func (l *Log) planProbes(current view) []int {
 // It returns as soon as the first absent one is known. The first sharedCount
 // slots are expected to exist, so their reads join those in flight.
 func (l *Log) probeSlots(ctx context.Context, count, sharedCount int) (reachedHead bool, err error) {
-	known, _ := l.watch()
+	known, _ := l.watchView()
 	firstSlot, sentAt := known.state.Slot+1, time.Now()
 	results := make([]chan error, count)
 	for index := range results {
