@@ -28,6 +28,8 @@ const (
 
 // logListing is the top of a log.
 type logListing struct {
+	// head is the newest slot that is listed or has a checkpoint. If the store has lost
+	// the latter and it were written again, the checkpoint would hide the new content.
 	head      uint64
 	hasLatest bool
 	// isLatestCurrent reports that the latest checkpoint was not stored before the first of checkpoints.
@@ -47,10 +49,10 @@ func (l *Log) listLog(ctx context.Context) (listing logListing, err error) {
 			listing.hasLatest, listing.isLatestCurrent = true, !info.ModifiedAt.Before(newestStoredAt)
 		} else if checkpoint, ok := layout.ParseCheckpointKey(info.Key); ok {
 			if listing.checkpoints = append(listing.checkpoints, checkpoint); len(listing.checkpoints) == 1 {
-				newestStoredAt = info.ModifiedAt
+				listing.head, newestStoredAt = checkpoint.Slot, info.ModifiedAt
 			}
 		} else if slot, ok := layout.ParseSlotKey(info.Key); ok {
-			listing.head = slot
+			listing.head = max(listing.head, slot)
 			break
 		}
 	}
@@ -101,7 +103,7 @@ func (l *Log) catchUpByListing(ctx context.Context) error {
 		}
 		l.observeHead(listing.head, sentAt)
 		if latestRead != nil && listing.hasLatest {
-			if latest := <-latestRead; latest != nil && latest.Metadata.Slot <= listing.head {
+			if latest := <-latestRead; latest != nil {
 				l.publishCheckpoint(latest)
 			}
 		}

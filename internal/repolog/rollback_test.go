@@ -1,6 +1,7 @@
 package repolog
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -48,4 +49,16 @@ func TestSyncFindsARestoredBackupAfterItsSlotWasConfirmed(t *testing.T) {
 		_, err := warm.Sync(t.Context())
 		require.ErrorContains(t, err, "lost slot 3")
 	})
+}
+
+func TestSlotsThatACheckpointCoversAreNotWrittenAgain(t *testing.T) {
+	for _, lostPrefix := range []string{layout.GetLatestKey(testRepository), layout.GetCheckpointsPrefix(testRepository)} {
+		synctest.Test(t, func(t *testing.T) {
+			memory, _ := newHistory(t, checkpointInterval)
+			lostKeys := slices.Concat(listKeys(t, memory, layout.GetSlotsPrefix(testRepository))[:2], listKeys(t, memory, lostPrefix))
+			require.NoError(t, memory.Delete(t.Context(), lostKeys...))
+			createBranches(t, openLog(t, memory, Options{}), 101, 103)
+			assert.Equal(t, checkpointInterval+3, syncLog(t, openLog(t, memory, Options{})).Refs.Len())
+		})
+	}
 }
