@@ -3,18 +3,24 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/exitcode"
 	"github.com/veltrane/packlog/internal/logevent"
 	"github.com/veltrane/packlog/internal/repair"
 	"github.com/veltrane/packlog/internal/reponame"
+	"github.com/veltrane/packlog/internal/repostate"
 )
 
 type repairCommand struct {
 	storeFlags
 	outputFlags
 	Name   reponame.Name `arg:"" placeholder:"NAMESPACE/NAME" help:"Repository."`
+	Prefer []string      `placeholder:"COMMIT" help:"Among conflicting pushes, accept the one with this new value (7 or more digits). Repeatable."`
+	Force  bool          `help:"Among conflicting operations that no evidence decides, accept the oldest."`
 	DryRun bool          `help:"Print the operations of the rebuilt slots, and change nothing."`
 }
 
@@ -23,13 +29,24 @@ func (*repairCommand) Help() string {
 This command decides the missing slots again from the uploads that remain, and prints their operations.
 Run it before collection deletes those, then restart the instances and run 'packlog verify'.
 
-The exit code is 0 if the log has no gap afterwards, 3 if it does not exist, and 5 if the
-uploads do not explain the later slots. Nothing is changed then.
+The exit code is 0 if the slots can be rebuilt, and 3 if the repository does not exist. It is 5, and nothing is
+changed, if the uploads do not explain the later slots, or nothing shows which of two conflicting operations won.
 
 Examples:
 
 	packlog repair acme/web --dry-run
-	packlog repair acme/web`
+	packlog repair acme/web --prefer 9d03c6e7a2b1`
+}
+
+var idPrefixPattern = regexp.MustCompile(`^[0-9a-f]{7,64}$`)
+
+func (c *repairCommand) Validate() error {
+	for index, prefix := range c.Prefer {
+		if c.Prefer[index] = strings.ToLower(prefix); !idPrefixPattern.MatchString(c.Prefer[index]) {
+			return fmt.Errorf("--prefer is %q, expected 7 to 64 hexadecimal digits of a commit ID", prefix)
+		}
+	}
+	return nil
 }
 
 func (c *repairCommand) Run(ctx context.Context, output *console) error {
@@ -38,19 +55,27 @@ func (c *repairCommand) Run(ctx context.Context, output *console) error {
 		return err
 	}
 	defer bucket.close()
-	plan, err := repair.NewPlan(ctx, bucket.store, bucket.logs, c.Name)
-	if err == nil && !c.DryRun {
-		err = plan.Execute(ctx)
-	}
+	plan, err := repair.NewPlan(ctx, bucket.store, bucket.logs, c.Name, c.Prefer)
 	switch {
 	case errors.Is(err, repair.ErrNotFound):
 		return newNotFoundError(c.Name)
-	case errors.Is(err, repair.ErrUnrepairable):
+	case errors.Is(err, repair.ErrUnrepairable), errors.Is(err, repostate.ErrDamaged):
 		return withExitCode(exitcode.CheckFailed, err)
 	case err != nil:
 		return err
 	}
-	return c.printPlan(output, plan)
+	isAmbiguous := len(plan.Ambiguous) > 0 && !c.Force
+	report := newRepairReport(c.Name, plan, c.DryRun || isAmbiguous)
+	if !report.DryRun {
+		if err := plan.Execute(ctx); err != nil {
+			return err
+		}
+	}
+	if err := c.printResult(output, report, "%s", report.formatText()); err != nil || !isAmbiguous {
+		return err
+	}
+	return withExitCode(exitcode.CheckFailed, errors.New("nothing was changed, because the lost slots may have accepted the ambiguous operations; "+
+		"name each push that was acknowledged with --prefer COMMIT, or accept the printed verdicts with --force"))
 }
 
 // repairReport is the JSON output.
@@ -58,26 +83,46 @@ type repairReport struct {
 	Repository reponame.Name    `json:"repository"`
 	DryRun     bool             `json:"dry_run"`
 	Slots      []uint64         `json:"slots"`
+	EmptySlots []uint64         `json:"empty_slots,omitempty"`
 	Events     []logevent.Event `json:"events"`
+	Ambiguous  []logevent.Event `json:"ambiguous,omitempty"`
 }
 
-func (c *repairCommand) printPlan(output *console, plan *repair.Plan) error {
-	report := repairReport{Repository: c.Name, DryRun: c.DryRun, Slots: []uint64{}, Events: []logevent.Event{}}
+func newRepairReport(name reponame.Name, plan *repair.Plan, isDryRun bool) repairReport {
+	report := repairReport{Repository: name, DryRun: isDryRun, Slots: []uint64{}, Events: []logevent.Event{}}
 	for _, record := range plan.Records {
-		report.Slots, report.Events = append(report.Slots, record.Slot), append(report.Events, logevent.ListEvents(record)...)
+		report.Slots = append(report.Slots, record.Slot)
+		if len(record.Decisions) == 0 {
+			report.EmptySlots = append(report.EmptySlots, record.Slot)
+		}
+		for index, event := range logevent.ListEvents(record) {
+			report.Events = append(report.Events, event)
+			if slices.Contains(plan.Ambiguous, record.Decisions[index].ID) {
+				report.Ambiguous = append(report.Ambiguous, event)
+			}
+		}
+	}
+	return report
+}
+
+func (r repairReport) formatText() string {
+	if len(r.Slots) == 0 {
+		return fmt.Sprintf("%s: the log has no gap\n", r.Repository)
 	}
 	var text strings.Builder
-	for _, event := range report.Events {
+	for _, event := range r.Events {
 		text.WriteString(event.FormatText())
 	}
-	switch {
-	case c.JSON:
-		return output.printJSON(report)
-	case len(report.Slots) == 0:
-		return output.printf("%s: the log has no gap\n", c.Name)
-	case c.DryRun:
-		return output.printf("%s%s: would rebuild slots %v\n", &text, c.Name, report.Slots)
-	default:
-		return output.printf("%s%s: rebuilt slots %v\n", &text, c.Name, report.Slots)
+	for _, event := range r.Ambiguous {
+		text.WriteString("ambiguous: " + event.FormatText())
 	}
+	if len(r.EmptySlots) > 0 {
+		fmt.Fprintf(&text, "slots %v are rebuilt without operations; any that they held is listed above, or its upload is lost\n", r.EmptySlots)
+	}
+	if r.DryRun {
+		fmt.Fprintf(&text, "%s: would rebuild slots %v\n", r.Repository, r.Slots)
+	} else {
+		fmt.Fprintf(&text, "%s: rebuilt slots %v; restart the instances, then run 'packlog verify %[1]s'\n", r.Repository, r.Slots)
+	}
+	return text.String()
 }

@@ -119,5 +119,10 @@ func describeSettingsChange(operation *repostate.Operation) (change SettingsChan
 // IsUserChange reports whether the event is an accepted change of refs, of
 // settings or of the repository's existence, as opposed to a rejection or maintenance.
 func (e *Event) IsUserChange() bool {
-	return e.Verdict == repostate.Accepted.String() && slices.Contains([]string{"push", "create", "delete", "configure", "freeze"}, e.Kind)
+	return e.Verdict == repostate.Accepted.String() && IsUserKind(e.Kind)
+}
+
+// IsUserKind reports whether operations of that kind change refs, settings or the repository's existence.
+func IsUserKind(kind string) bool {
+	return slices.Contains([]string{"push", "create", "delete", "configure", "freeze"}, kind)
 }

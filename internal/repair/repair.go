@@ -1,5 +1,6 @@
 // Package repair rebuilds log slots that the store lost after it had
-// acknowledged them. Their operations are still in the bucket, as uploads.
+// acknowledged them. Their operations are still in the bucket, as uploads,
+// but their order is not. See journal/repair.md.
 package repair
 
 import (
@@ -25,69 +26,55 @@ var (
 type Plan struct {
 	// Records holds the rebuilt slots, oldest first. It is empty if the log has no gap.
 	Records []*repostate.Record
+	// Ambiguous holds the operations that Records rejects, although the lost slots may have accepted them.
+	Ambiguous []repostate.UploadID
 
 	store objstore.Store
 	name  reponame.Name
+	// checkpointKeys holds the keys that Execute deletes.
+	checkpointKeys []string
 }
 
-// NewPlan rebuilds the missing slots of the log in memory. It writes nothing.
-func NewPlan(ctx context.Context, store objstore.Store, logs *repolog.Client, name reponame.Name) (*Plan, error) {
-	plan := &Plan{store: store, name: name}
-	missingSlots, head, err := plan.listMissingSlots(ctx)
-	if err != nil || len(missingSlots) == 0 {
-		return plan, err
-	}
-	tail, err := loadTail(ctx, logs.Open(name), missingSlots, head)
+// NewPlan rebuilds the missing slots of the log in memory. Where the bucket does not show which of several conflicting
+// pushes was accepted, it chooses one whose new value starts with an element of preferredIDs, or else the oldest.
+func NewPlan(ctx context.Context, store objstore.Store, logs *repolog.Client, name reponame.Name, preferredIDs []string) (*Plan, error) {
+	stored, err := readInventory(ctx, store, logs.Open(name), name)
 	if err != nil {
 		return nil, err
 	}
-	plan.Records, err = tail.rebuild()
-	return plan, err
+	plan := &Plan{store: store, name: name, checkpointKeys: stored.checkpointKeys}
+	if len(stored.missingSlots) == 0 {
+		return plan, nil
+	}
+	tail, err := loadTail(ctx, logs, name, stored)
+	if err != nil {
+		return nil, err
+	}
+	search := newSearch(tail, preferredIDs)
+	if err := search.removeContradictions(ctx); err != nil {
+		return nil, err
+	}
+	if search.best.contradictionCount > 0 {
+		return nil, fmt.Errorf("%w %v of %s: the uploads that remain do not explain the later slots, checkpoints and forks; nothing was changed",
+			ErrUnrepairable, stored.missingSlots, name)
+	}
+	plan.Records, plan.Ambiguous = search.best.rebuilt, search.listAmbiguousUploads()
+	return plan, nil
 }
 
-// listMissingSlots returns the absent slots before head, newest first.
-func (p *Plan) listMissingSlots(ctx context.Context) (missingSlots []uint64, head uint64, err error) {
-	var oldest uint64
-	addGapBefore := func(slot uint64) {
-		for missing := oldest; missing > slot+1; missing-- {
-			missingSlots = append(missingSlots, missing-1)
-		}
-		head, oldest = max(head, slot), slot
-	}
-	for info, err := range objstore.ListAll(ctx, p.store, objstore.ListQuery{Prefix: layout.GetSlotsPrefix(p.name)}) {
-		if err != nil {
-			return nil, 0, err
-		}
-		if slot, ok := layout.ParseSlotKey(info.Key); ok {
-			addGapBefore(slot)
-		}
-	}
-	if addGapBefore(0); head == 0 {
-		return nil, 0, ErrNotFound
-	}
-	return missingSlots, head, nil
-}
-
-// Execute deletes the checkpoints, which may hold the lost slots in another order, and
-// then creates the slots. After a crash, a new Plan finds the slots that are still missing.
+// Execute creates the slots, and then deletes the checkpoints, which may hold the lost slots in another order.
+// After a crash the checkpoints still hide the same gaps, and a new Plan finds the slots that are still missing.
 func (p *Plan) Execute(ctx context.Context) error {
 	if len(p.Records) == 0 {
 		return nil
-	}
-	keys := []string{layout.GetLatestKey(p.name)}
-	for info, err := range objstore.ListAll(ctx, p.store, objstore.ListQuery{Prefix: layout.GetCheckpointsPrefix(p.name)}) {
-		if err != nil {
-			return err
-		}
-		keys = append(keys, info.Key)
-	}
-	if err := p.store.Delete(ctx, keys...); err != nil {
-		return fmt.Errorf("delete checkpoints of %s: %w", p.name, err)
 	}
 	for _, record := range p.Records {
 		if err := p.store.Create(ctx, layout.GetSlotKey(p.name, record.Slot), record.Encode()); err != nil {
 			return fmt.Errorf("create slot %d of %s: %w", record.Slot, p.name, err)
 		}
+	}
+	if err := p.store.Delete(ctx, append(p.checkpointKeys, layout.GetLatestKey(p.name))...); err != nil {
+		return fmt.Errorf("delete checkpoints of %s: %w", p.name, err)
 	}
 	return nil
 }
