@@ -233,3 +233,23 @@ took 15 s, and `packlog-bench check-history` took 37 s, of which 24 s were readi
 - Local chaos runs with all faults had no violation: 118,904 operations with 600 clients (bb8e62a), and 187,592 with 2,000 clients (9ca72d9), checked in 1.0 s.
 
 The gap between groups is unchanged.
+
+### Independent check of the new search (model-labelled)
+
+A model that had written none of the checker compared the search at 2bd5a94 with the one at 6b51667, and found it **as strict, with no false alarm**.
+A candidate changes only by the unchanged specification, so the reductions inside the search can only reject. Two reductions omit steps and so could accept more.
+Omitting a push with an unknown outcome was always a legal choice. A repeated listing is omitted only if its answer can hold during just one period, which the two
+listings that remain force to overlap it. The argument beside each of the other reductions also holds.
+
+It wrote its own exhaustive search and generator, which are not in the source tree. A history had up to 20 listings, pushes and changes of protection on up to four refs, with
+multi-ref pushes, retries, recurring values, equal timestamps, unknown outcomes that apply late, rejections for an old value or a protection, excused pushes, partial listings, and up to three corruptions.
+
+| Refs | Histories | Not linearizable | Accepted wrongly | Rejected wrongly | Verdicts that differ from 6b51667 |
+|---|---:|---:|---:|---:|---:|
+| In one group | 3,000,000 | 824,015 | 0 | 0 | 0 of the first 500,000 |
+| In two groups | 500,000 | 137,469 | 193 | 0 | 0 |
+
+The 193 are the known gap between groups. As controls, seven wrong variants of the reductions each got 23 to 6,783 wrong verdicts in 100,000 histories.
+
+One repository of a real chaos run (2,833 operations) was then corrupted 20 times in each of five ways: an acknowledged push lost from all later listings and old values, one stale
+listing, a listing with half of a multi-ref push, an applied push marked rejected, and a value listed before its push. `packlog-bench check-history` exited with 5 on all 100.

@@ -10,7 +10,7 @@ A model-labelled check by a model that had not written it used a `packlog dev` c
 a deletion with a restore. Each trial removed 1 or 3 consecutive slot files, at every position, and compared the repaired log with the original.
 In the *recent* trials, only one slot followed the gap and no checkpoint remained, as after a power cut. In the *hidden* ones, the rest of the log stayed.
 
-| Trials | Repair | Correct | Ambiguous, then correct with `--prefer` | Refused | Exit code 0, **acknowledged change lost** | Exit code 0, only a losing push applied |
+| Trials | Repair | Correct | Ambiguous, then correct with `--prefer` | Refused | Exit code 0, **acknowledged change lost** | Exit code 0, nothing lost, another push applied |
 |---|---|---:|---:|---:|---:|---:|
 | 262 recent | first | 197 | | 28 | **34** | 3 |
 | | second | 205 | 52 | 5 | 0 | 0 |
