@@ -44,7 +44,8 @@ func (b *graphBuilder) addBitmaps(ctx context.Context, tips []object.ID) error {
 			return err
 		}
 		if index == 0 {
-			if b.graph.PrefixCount = trees.positionLimit; closure != nil && position < trees.positionLimit {
+			b.graph.PrefixCount = max(b.graph.PrefixCount, trees.positionLimit)
+			if closure != nil && position < b.graph.PrefixCount {
 				b.graph.Head = b.entries[position].ID
 			}
 		}

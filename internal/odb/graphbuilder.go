@@ -45,7 +45,10 @@ func buildGraph(ctx context.Context, builder *storedpack.Builder, input *GraphIn
 		combined.derived = nil
 		graphBuilder := graphBuilder{
 			view: combined, entries: builder.GetEntries(), externals: map[object.ID]storedpack.Reference{},
-			graph: &storedpack.Graph{IsMerge: input.IsMerge, Commits: map[uint32]*storedpack.Commit{}, Bitmaps: map[uint32]*roaring.Bitmap{}},
+			graph: &storedpack.Graph{
+				IsMerge: input.IsMerge, PrefixCount: input.MinPrefixCount,
+				Commits: map[uint32]*storedpack.Commit{}, Bitmaps: map[uint32]*roaring.Bitmap{},
+			},
 		}
 		return graphBuilder.graph, graphBuilder.addSections(ctx, input.Tips)
 	})

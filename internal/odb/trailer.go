@@ -30,6 +30,8 @@ type GraphInput struct {
 	// Objects supplies the parents and trees that the pack lacks. If it is nil,
 	// readers compare the trees of the commits that need them.
 	Objects *Snapshot
+	// MinPrefixCount extends the prefix past the default branch's tree.
+	MinPrefixCount uint32
 	// IsMerge marks a pack that is not optimized, although it has a graph.
 	IsMerge bool
 }

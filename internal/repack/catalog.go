@@ -23,8 +23,7 @@ type node struct {
 	// owner is the commit that precedes the object in its input, or noNode. In a
 	// pushed pack and in a merged one, that commit is of the branch that added the object.
 	owner int32
-	// isTip marks the objects that go to the start of the pack.
-	isTip bool
+	tier  tier
 	// wasSearched marks an object that an earlier delta search left whole.
 	wasSearched bool
 }

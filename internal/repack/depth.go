@@ -13,14 +13,13 @@ const (
 )
 
 func (n *node) getDepthLimit() int32 {
-	if n.isTip {
+	if n.tier == tierTip {
 		return maxTipDepth
 	}
 	return maxDepth
 }
 
-// boundChains rewrites the deltas that are too deep, and the tip objects whose
-// base is not a tip object.
+// boundChains rewrites the deltas that are too deep, and those whose base is in a lower tier.
 func (c *catalog) boundChains(ctx context.Context) error {
 	families := slices.DeleteFunc(c.listFamilies(), func(members family) bool { return len(members) == 1 })
 	var small, large []family
@@ -45,7 +44,7 @@ func boundFamily(ctx context.Context, w *worker, members family) error {
 		switch {
 		case current.base == noNode:
 			continue
-		case current.isTip && !w.nodes[current.base].isTip:
+		case current.tier > w.nodes[current.base].tier:
 			// Without candidates, it becomes whole.
 		case current.depth > current.getDepthLimit(), current.depth == maxDepth && current.height > 0:
 			// Moving a base at the limit spares rewriting each of its deltas.

@@ -2,6 +2,7 @@ package repack_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/git/pack/packtest"
 	"github.com/veltrane/packlog/internal/odb"
+	"github.com/veltrane/packlog/internal/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repack"
 )
 
@@ -93,4 +95,26 @@ func TestOutputIsIndependentOfConcurrency(t *testing.T) {
 		outputs = append(outputs, string(f.readLastPack()))
 	}
 	require.Len(t, slices.Compact(outputs), 1)
+}
+
+func TestPrefixOfALargePackHoldsTheRecentHistory(t *testing.T) {
+	f, git := pushHistory(t, object.SHA1, "--thin")
+	padding := make([]byte, 5<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(padding)
+	var builder packtest.Builder
+	builder.AddObject(object.TypeBlob, padding)
+	f.pushPack(builder.BuildPack())
+	entries := f.replacePacks(repack.OptimizePacks, 0)
+	summary, err := storedpack.ParseSummary(f.packs[0].Summary)
+	require.NoError(t, err)
+
+	var prefix, types []string
+	for _, entry := range entries[:summary.Graph.PrefixCount] {
+		prefix, types = append(prefix, entry.ID.String()), append(types, entry.Type.String())
+	}
+	require.Subset(t, prefix, strings.Fields(git.Run(t, "", "rev-list", "--objects", "--no-object-names", "--max-count=20", "main")))
+	require.Equal(t, []string{"blob", "commit", "tree"}, slices.Compact(types))
+	require.Less(t, summary.Graph.PrefixSize, int64(len(padding)))
+	require.LessOrEqual(t, slices.Max(measureDepths(t, entries)), 50)
+	require.Less(t, float64(summary.PackSize)-float64(len(padding)), 1.2*float64(len(packtest.PackObjects(t, git, "main", "--delta-base-offset"))))
 }

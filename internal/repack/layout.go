@@ -7,15 +7,27 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 )
 
-// The sections of the output, in order. The tip objects are one range for a
-// depth-1 clone, and everything between the two sections of blobs is one for a
-// blobless clone, in which every delta keeps its distance to its base.
-var (
-	tipSections   = [...]uint32{object.TypeBlob: 0, object.TypeCommit: 1, object.TypeTag: 1, object.TypeTree: 2}
-	otherSections = [...]uint32{object.TypeCommit: 3, object.TypeTag: 4, object.TypeTree: 5, object.TypeBlob: 6}
+// tier ranks objects by how many requests read them. The tiers above tierHistory form
+// the pack's prefix, which a cold instance reads in one range. No delta has its base in a lower tier.
+type tier uint8
+
+const (
+	tierHistory tier = iota
+	// tierRecent holds the last commits of the default branch, with their trees and blobs.
+	tierRecent
+	// tierTip holds the default branch's snapshot, and what refs point to.
+	tierTip
 )
 
-const sectionCount = 7
+// sectionIndexes orders the sections of the output. Everything between the sections
+// of blobs is one range for a blobless clone, in which every delta keeps its distance to its base.
+var sectionIndexes = [...][object.TypeTag + 1]uint32{
+	tierTip:     {object.TypeBlob: 0, object.TypeCommit: 2, object.TypeTag: 2, object.TypeTree: 4},
+	tierRecent:  {object.TypeBlob: 1, object.TypeCommit: 3, object.TypeTree: 5},
+	tierHistory: {object.TypeCommit: 6, object.TypeTag: 7, object.TypeTree: 8, object.TypeBlob: 9},
+}
+
+const sectionCount = 10
 
 // listOutputOrder returns the nodes by section. Within a section the members of
 // a family stay together, and a commit is followed by its first parent.
@@ -38,7 +50,7 @@ func (c *catalog) listOutputOrder(ranks map[int32]commitRank, separateChains boo
 	sections, sortKeys := make([]uint32, len(c.nodes)), make([]uint64, len(unsorted))
 	for position, index := range unsorted {
 		current := &c.nodes[index]
-		if sections[index] = current.getSection(); separateChains {
+		if sections[index] = sectionIndexes[current.tier][current.Type]; separateChains {
 			sections[index] += uint32(ranks[current.owner].chain) * sectionCount
 		}
 		if current.base != noNode { // A base must precede its deltas.
@@ -54,9 +66,12 @@ func (c *catalog) listOutputOrder(ranks map[int32]commitRank, separateChains boo
 	return order
 }
 
-func (n *node) getSection() uint32 {
-	if n.isTip {
-		return tipSections[n.Type]
+// countPrefixObjects requires that no delta has its base in a lower tier.
+func (c *catalog) countPrefixObjects() (count uint32) {
+	for index := range c.nodes {
+		if c.nodes[index].tier > tierHistory {
+			count++
+		}
 	}
-	return otherSections[n.Type]
+	return count
 }

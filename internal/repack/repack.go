@@ -92,10 +92,15 @@ func repackStoredPacks(ctx context.Context, objects *odb.Snapshot, packs []*repo
 }
 
 func buildStoredPack(ctx context.Context, staging *stagingArea, inputs []stagedPack, options Options, graph *odb.GraphInput) (*Result, error) {
-	indexed, err := buildPack(ctx, staging, inputs, options, !graph.IsMerge)
+	c, err := newCatalog(staging, inputs, options)
 	if err != nil {
 		return nil, err
 	}
+	indexed, err := c.buildPack(ctx, graph.IsMerge)
+	if err != nil {
+		return nil, err
+	}
+	graph.MinPrefixCount = c.countPrefixObjects()
 	spool := indexed.Spool
 	stored, err := odb.WriteTrailer(ctx, spool, odb.TrailerInput{
 		Format: options.Format, Pack: spool.NewReader(), Entries: indexed.Entries, Graph: graph,
@@ -106,27 +111,35 @@ func buildStoredPack(ctx context.Context, staging *stagingArea, inputs []stagedP
 	return &Result{Pack: stored, spool: spool}, nil
 }
 
-func buildPack(ctx context.Context, staging *stagingArea, inputs []stagedPack, options Options, shouldOptimize bool) (*pack.IndexedPack, error) {
-	c, err := newCatalog(staging, inputs, options)
+func (c *catalog) buildPack(ctx context.Context, isMerge bool) (*pack.IndexedPack, error) {
+	ranks, err := c.rankCommits(ctx, c.options.Tips)
 	if err != nil {
 		return nil, err
 	}
-	if shouldOptimize {
-		if err := c.markTips(ctx, options.Tips); err != nil {
-			return nil, err
-		}
-	}
-	ranks, err := c.rankCommits(ctx, options.Tips)
-	if err != nil {
+	if err := c.chooseEncodings(ctx, isMerge); err != nil {
 		return nil, err
+	}
+	return c.writeVerifiedPack(ctx, c.listOutputOrder(ranks, isMerge))
+}
+
+// chooseEncodings bounds the delta chains. An optimizing repack also assigns the tiers and searches deltas.
+func (c *catalog) chooseEncodings(ctx context.Context, isMerge bool) error {
+	if isMerge {
+		return c.boundChains(ctx)
+	}
+	if err := c.markTips(ctx); err != nil {
+		return err
+	}
+	recent, err := c.markRecentHistory(ctx)
+	if err != nil {
+		return err
 	}
 	if err := c.boundChains(ctx); err != nil {
-		return nil, err
+		return err
 	}
-	if shouldOptimize {
-		if err := c.searchDeltas(ctx); err != nil {
-			return nil, err
-		}
+	if err := c.searchDeltas(ctx); err != nil {
+		return err
 	}
-	return c.writeVerifiedPack(ctx, c.listOutputOrder(ranks, !shouldOptimize))
+	c.trimRecentHistory(recent)
+	return nil
 }

@@ -52,14 +52,8 @@ func (c *catalog) compareSearchItems(a, b searchItem) int {
 	if order := cmp.Or(cmp.Compare(first.Type, second.Type), cmp.Compare(a.sortKey, b.sortKey)); order != 0 {
 		return order
 	}
-	// A tip object can be the base of any other, but not the reverse.
-	if first.isTip != second.isTip {
-		if first.isTip {
-			return -1
-		}
-		return 1
-	}
-	return cmp.Or(cmp.Compare(second.Size, first.Size), cmp.Compare(a.index, b.index))
+	// Higher tiers come first, because only they can be bases of both.
+	return cmp.Or(cmp.Compare(second.tier, first.tier), cmp.Compare(second.Size, first.Size), cmp.Compare(a.index, b.index))
 }
 
 // splitSegments avoids splitting the versions of one path, unless they are many.

@@ -9,23 +9,24 @@ import (
 // refTargetBudget limits the stored bytes of tags, and of commits, that join the snapshot.
 const refTargetBudget = 256 << 10
 
-// markTips chooses the objects at the start of the pack, which a cold instance
-// reads in one range: the default branch's snapshot, and what refs point to.
-func (c *catalog) markTips(ctx context.Context, tips []object.ID) error {
-	if len(tips) == 0 {
+// markTips chooses the objects of tierTip.
+func (c *catalog) markTips(ctx context.Context) error {
+	if len(c.options.Tips) == 0 {
 		return nil
 	}
-	if err := c.markSnapshot(ctx, tips[0]); err != nil {
-		return err
+	if head := c.findHead(); head != noNode {
+		if _, err := c.newWorker(1).markSnapshot(ctx, head, tierTip); err != nil {
+			return err
+		}
 	}
 	budgets := map[object.Type]int64{object.TypeCommit: refTargetBudget, object.TypeTag: refTargetBudget}
 	mark := func(current *node) {
-		if !current.isTip && current.Length < budgets[current.Type] {
-			current.isTip = true
+		if current.tier < tierTip && current.Length < budgets[current.Type] {
+			current.tier = tierTip
 			budgets[current.Type] -= current.Length
 		}
 	}
-	for _, id := range tips {
+	for _, id := range c.options.Tips {
 		if index, found := c.indexes[id]; found {
 			mark(&c.nodes[index])
 		}
@@ -38,16 +39,22 @@ func (c *catalog) markTips(ctx context.Context, tips []object.ID) error {
 	return nil
 }
 
-// markSnapshot marks the commit head, its parents, its trees and its blobs as tip objects.
-// It does not descend into trees that the catalog lacks: those are in older
-// packs, and so are their entries.
-func (c *catalog) markSnapshot(ctx context.Context, head object.ID) error {
-	w := c.newWorker(1)
-	var pending []int32
-	mark := func(id object.ID) {
-		if index, found := c.indexes[id]; found && !c.nodes[index].isTip {
-			c.nodes[index].isTip = true
-			if c.nodes[index].Type != object.TypeBlob {
+// findHead returns the default branch's commit, or noNode.
+func (c *catalog) findHead() int32 {
+	if len(c.options.Tips) == 0 {
+		return noNode
+	}
+	return c.findCommit(c.options.Tips[0])
+}
+
+// markSnapshot raises to target the commit head, its parents, its trees and its blobs,
+// and returns the raised nodes. It does not descend into trees that the catalog
+// lacks: those are in older packs, and so are their entries.
+func (w *worker) markSnapshot(ctx context.Context, head int32, target tier) (marked []int32, err error) {
+	pending := []int32{head}
+	mark := func(index int32) {
+		if current := &w.nodes[index]; current.tier < target {
+			if current.tier, marked = target, append(marked, index); current.Type == object.TypeTree {
 				pending = append(pending, index)
 			}
 		}
@@ -57,19 +64,18 @@ func (c *catalog) markSnapshot(ctx context.Context, head object.ID) error {
 		pending = pending[:len(pending)-1]
 		content, err := w.readContent(index)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		err = object.VisitReferences(c.format, c.nodes[index].Type, content, func(id object.ID, expectedType object.Type) error {
-			if expectedType != object.TypeCommit {
-				mark(id)
-			} else if parent := c.findCommit(id); parent != noNode {
-				c.nodes[parent].isTip = true // A reader of head takes its parents' IDs from their rows.
+		// A reader of head takes its parents' IDs from their rows.
+		err = object.VisitReferences(w.format, w.nodes[index].Type, content, func(id object.ID, _ object.Type) error {
+			if referenced, found := w.indexes[id]; found {
+				mark(referenced)
 			}
 			return nil
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return ctx.Err()
+	return marked, ctx.Err()
 }

@@ -96,7 +96,7 @@ func (s *searcher) tryBase(base, target *candidate) error {
 }
 
 func isUsableBase(base, target *node) bool {
-	return base.Type == target.Type && (base.isTip || !target.isTip) &&
+	return base.Type == target.Type && base.tier >= target.tier &&
 		base.Size/maxSizeRatio <= target.Size && (!base.wasSearched || !target.wasSearched)
 }
 
