@@ -33,7 +33,7 @@ func (c *call) openReader() (*browse.Reader, error) {
 		return nil, err
 	}
 	objects := c.repo.OpenObjects(state)
-	objects.ReadAhead(c.ctx)
+	objects.ReadAhead(c.ctx, state.GetHeadID())
 	return browse.NewReader(state, objects), nil
 }
 

@@ -112,7 +112,7 @@ func (c *call) buildCommit(state *repostate.State, body *commitRequest, oldID ob
 		request.Changes = append(request.Changes, parsed)
 	}
 	objects := c.repo.OpenObjects(state)
-	objects.ReadAhead(c.ctx)
+	objects.ReadAhead(c.ctx, state.GetHeadID())
 	for _, revision := range body.getParents(state, oldID) {
 		parent, err := browse.NewReader(state, objects).ResolveCommit(c.ctx, revision)
 		if err != nil {

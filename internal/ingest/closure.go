@@ -22,6 +22,10 @@ func (t *transaction) checkClosure(ctx context.Context) ([]object.ID, error) {
 	for _, base := range t.thinBases {
 		ids = append(ids, base.ID)
 	}
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	t.view.objects.readAhead(ctx, listPossibleCommits(references))
 	infos, err := t.view.objects.lookUp(ctx, ids)
 	if err != nil {
 		return nil, err
@@ -151,6 +155,15 @@ func (t *transaction) visitStoredReferences(ctx context.Context, objects []typed
 		}
 	}
 	return nil
+}
+
+func listPossibleCommits(references []typedID) (ids []object.ID) {
+	for _, reference := range references {
+		if reference.objectType == object.TypeCommit || reference.objectType == anyType {
+			ids = append(ids, reference.id)
+		}
+	}
+	return ids
 }
 
 func listIDs(objects []typedID) []object.ID {

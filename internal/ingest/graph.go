@@ -112,6 +112,20 @@ func (g *objectGraph) addReference(id object.ID, expectedType object.Type) error
 	return nil
 }
 
+// listExternalParents returns the parents of the commits so far that are not among them. It may repeat an ID.
+func (g *objectGraph) listExternalParents() (ids []object.ID) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, parents := range g.parents {
+		for _, parent := range parents {
+			if _, isReceived := g.parents[parent]; !isReceived {
+				ids = append(ids, parent)
+			}
+		}
+	}
+	return ids
+}
+
 // takeExternalReferences checks the references that entries satisfy, and
 // returns the others. It empties the set of references.
 func (g *objectGraph) takeExternalReferences(entries []pack.Entry) ([]typedID, error) {

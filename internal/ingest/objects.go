@@ -19,6 +19,8 @@ type objectReader struct {
 	repo *repository.Repository
 	// getLive opens the live packs on its first call, which costs time per pack.
 	getLive func() *odb.Snapshot
+	// getBase opens the snapshot in which lookups reach the first pack.
+	getBase func() *odb.Snapshot
 	// recent is nil if there is no such pack, or once one is found unreadable.
 	recent *repository.RecentPacks
 	// head is the default branch's commit if the push is expected to build on it, and otherwise the zero ID.
@@ -29,7 +31,10 @@ type objectReader struct {
 
 func newObjectReader(repo *repository.Repository, state *repostate.State, refName string) *objectReader {
 	getLive := sync.OnceValue(func() *odb.Snapshot { return repo.OpenObjects(state) })
-	r := &objectReader{repo: repo, getLive: getLive, recent: repo.OpenRecentPacks(state, refName), isRecent: map[object.ID]bool{}}
+	r := &objectReader{repo: repo, getLive: getLive, getBase: getLive, recent: repo.OpenRecentPacks(state, refName), isRecent: map[object.ID]bool{}}
+	if recent := r.recent; recent != nil && recent.HasBase {
+		r.getBase = func() *odb.Snapshot { return recent.Snapshot }
+	}
 	// A new branch usually starts from the default branch, while another may be much older.
 	if _, exists := state.Refs.Get(refName); !exists || refName == state.Head {
 		r.head = state.GetHeadID()
@@ -37,26 +42,17 @@ func newObjectReader(repo *repository.Repository, state *repostate.State, refNam
 	return r
 }
 
-// prepareReadAhead returns a function that starts to load the first pack. Any goroutine may call it.
-func (r *objectReader) prepareReadAhead() func(context.Context) {
-	getBase := r.getLive
-	if recent := r.recent; recent != nil && recent.HasBase {
-		getBase = func() *odb.Snapshot { return recent.Snapshot }
-	}
-	return func(ctx context.Context) {
-		if r.head.IsZero() {
-			getBase().ReadAhead(ctx)
-		} else {
-			getBase().ReadAheadTree(ctx, r.head)
-		}
+// readAhead starts to load the first pack for a push that builds on the stored commits. Any goroutine may call it.
+func (r *objectReader) readAhead(ctx context.Context, commits []object.ID) {
+	if r.head.IsZero() || slices.ContainsFunc(commits, func(id object.ID) bool { return id != r.head }) {
+		r.getBase().ReadAhead(ctx, r.head)
+	} else {
+		r.getBase().ReadAheadTree(ctx, r.head)
 	}
 }
 
 // lookUp returns one Info for each of ids.
 func (r *objectReader) lookUp(ctx context.Context, ids []object.ID) ([]odb.Info, error) {
-	if !r.head.IsZero() {
-		r.prepareReadAhead()(ctx) // Otherwise the lookup would read the whole index ahead.
-	}
 	if r.recent == nil {
 		return r.getLive().Lookup(ctx, ids)
 	}

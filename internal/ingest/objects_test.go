@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -95,26 +96,64 @@ func TestUploadFromBeforePruningDoesNotProveThatAnObjectExists(t *testing.T) {
 	})
 }
 
-func TestColdPushToANewBranchDoesNotReadTheWholeIndex(t *testing.T) {
+// largeObjectCount gives a pack that is not read whole, and that has a prefix lookup table.
+const largeObjectCount = 30_000
+
+func generateLargeRepository(t *testing.T) *repogen.Repository {
 	shape, err := repogen.GetShape("small")
 	require.NoError(t, err)
-	shape.ObjectCount = 30_000
+	shape.ObjectCount = largeObjectCount
 	source, err := repogen.Generate(shape, 1)
 	require.NoError(t, err)
+	return source
+}
+
+// createBranch requires a push of data to be accepted.
+func (i *instance) createBranch(refName string, id object.ID, data []byte) {
+	result := i.push(ingest.Request{Updates: []repostate.RefUpdate{{Name: refName, New: id}}, Pack: bytes.NewReader(data)})
+	require.Equal(i.t, repostate.Verdict{}, result.Verdict)
+}
+
+func importAndRepack(t *testing.T, store objstore.Store, source *repogen.Repository) *instance {
+	importer := startInstance(t, store, ingest.Options{})
+	importer.createBranch(mainBranch, source.GetHead().ID, source.Pack)
+	importer.repackLivePacks()
+	return importer
+}
+
+// startSyncedInstance returns an instance that has the newest state and no pack data.
+func startSyncedInstance(t *testing.T, store objstore.Store) *instance {
+	server := startInstance(t, store, ingest.Options{})
+	_, err := server.repo.Log.Sync(t.Context())
+	require.NoError(t, err)
+	server.resetRecorder()
+	return server
+}
+
+func TestColdPushToANewBranchDoesNotReadTheWholeIndex(t *testing.T) {
+	source := generateLargeRepository(t)
 	push, err := source.NewAgent(1, "agent").CreateCommit(source.GetHeadVersion())
 	require.NoError(t, err)
 	runWithStore(t, func(t *testing.T, store objstore.Store) {
-		pushPack := func(server *instance, refName string, id object.ID, data []byte) {
-			result := server.push(ingest.Request{Updates: []repostate.RefUpdate{{Name: refName, New: id}}, Pack: bytes.NewReader(data)})
-			require.Equal(t, repostate.Verdict{}, result.Verdict)
-		}
-		importer, server := startInstance(t, store, ingest.Options{}), startInstance(t, store, ingest.Options{})
-		pushPack(importer, "refs/heads/main", source.GetHead().ID, source.Pack)
-		importer.repackLivePacks()
-		_, err := server.repo.Log.Sync(t.Context()) // Otherwise it may start from a checkpoint before the repack.
-		require.NoError(t, err)
-		pushPack(server, topicBranch, push.ID, push.Pack)
+		importAndRepack(t, store, source)
+		server := startSyncedInstance(t, store)
+		server.createBranch(topicBranch, push.ID, push.Pack)
 		const rowSize = 34
-		require.Less(t, server.recorder.GetStats().BytesRead, int64(shape.ObjectCount*rowSize))
+		require.Less(t, server.recorder.GetStats().BytesRead, int64(largeObjectCount*rowSize))
+	})
+}
+
+func TestColdPushOnTopOfAnotherBranchReadsOnce(t *testing.T) {
+	source := generateLargeRepository(t)
+	agent := source.NewAgent(1, "agent")
+	parent, err := agent.CreateCommit(source.GetHeadVersion())
+	require.NoError(t, err)
+	child, err := agent.CreateCommit(parent.Version)
+	require.NoError(t, err)
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		importAndRepack(t, store, source).createBranch("refs/heads/parent", parent.ID, parent.Pack)
+		server, start := startSyncedInstance(t, store), time.Now()
+		server.createBranch(topicBranch, child.ID, child.Pack)
+		require.Equal(t, 3*storeLatency, time.Since(start), "read, upload and slot")
 	})
 }

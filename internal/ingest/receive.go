@@ -78,14 +78,18 @@ func (t *transaction) readBases(ctx context.Context, ids []object.ID, yield base
 }
 
 // lookUpBases returns an Info for each of ids. It first rejects a stale push, which then reads no base.
+// The lookup includes the pushed commits' parents, so that the closure check finds their index blocks loaded.
 func (t *transaction) lookUpBases(ctx context.Context, ids []object.ID) (infos []odb.Info, err error) {
+	parents := t.graph.listExternalParents()
 	err = t.view.runCheck(ctx, func() error {
 		if err := t.judge(); err != nil {
 			return err
 		}
-		if infos, err = t.view.objects.lookUp(ctx, ids); err != nil {
+		t.view.objects.readAhead(ctx, parents)
+		if infos, err = t.view.objects.lookUp(ctx, slices.Concat(ids, parents)); err != nil {
 			return err
 		}
+		infos = infos[:len(ids)]
 		// On fresh state an absent base is left to the indexer, because the pack itself may hold it.
 		if slices.ContainsFunc(infos, odb.Info.IsAbsent) {
 			return errAbsentBase

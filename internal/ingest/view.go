@@ -46,14 +46,14 @@ func startView(ctx context.Context, repo *repository.Repository, request Request
 		v.refName = request.Updates[0].Name
 	}
 	v.setState(repo.Log.GetCachedState(), cached)
-	cachedState, readAhead := v.state, v.objects.prepareReadAhead()
+	cachedState, objects := v.state, v.objects
 	go func() {
 		defer close(v.recentLoaded)
 		if v.recentState, v.recentErr = repo.Log.GetRecentState(ctx); v.recentErr == nil && request.Pack != nil {
 			if v.recentState != cachedState {
-				readAhead = newObjectReader(repo, v.recentState, v.refName).prepareReadAhead()
+				objects = newObjectReader(repo, v.recentState, v.refName)
 			}
-			readAhead(ctx)
+			objects.readAhead(ctx, nil)
 		}
 	}()
 	return v

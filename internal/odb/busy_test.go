@@ -62,7 +62,7 @@ func (r *benchmarkRepository) mergeLastPacks(cache *odb.Cache) {
 // measureFetch runs query on an empty cache, and returns the object count of the answer and its cost.
 func (r *benchmarkRepository) measureFetch(query revwalk.Query, cacheBytes int64) (int, storetest.Stats) {
 	snapshot := r.openSnapshot(r.newCache(odb.CacheOptions{MemoryBytes: cacheBytes}))
-	snapshot.ReadAhead(r.ctx)
+	snapshot.ReadAhead(r.ctx, object.ID{})
 	selection, err := revwalk.NewWalker(snapshot).SelectObjects(r.ctx, query)
 	require.NoError(r.t, err)
 	plan, err := selection.Objects.PlanPack(r.ctx, odb.PackOptions{OffsetDeltas: true, ClientObjects: selection.ClientObjects, DeltaHints: selection.DeltaHints})

@@ -15,6 +15,10 @@ const (
 	maxWholePackBytes = 2 * blockcache.ChunkSize
 	// maxSectionBytes limits what is read of one section of a larger one.
 	maxSectionBytes = 4 << 20
+	// maxLookupBytes replaces that for the lookup table, whose absence costs a round trip per batch of lookups.
+	maxLookupBytes = 8 << 20
+	// maxHeadUploadCount limits the packs that listHeadUploads returns. A merge replaces as many.
+	maxHeadUploadCount = 8
 )
 
 // scope is the part of a repository that a request is expected to read. Each includes the ones before it.
@@ -28,13 +32,13 @@ const (
 )
 
 // ReadAhead starts to load what most requests need, and returns at once: the index of the
-// first pack, and the default branch's tree at its start. The first lookup implies it.
-func (s *Snapshot) ReadAhead(ctx context.Context) {
-	s.current.Load().readAhead(ctx, scopeHistory, object.ID{})
+// first pack, and the tree of head, the default branch's commit. The first lookup implies it, with a zero head.
+func (s *Snapshot) ReadAhead(ctx context.Context, head object.ID) {
+	s.current.Load().readAhead(ctx, scopeHistory, head)
 }
 
-// ReadAheadCommit is ReadAhead for a depth-1 clone of head, the default branch's
-// commit. It omits the index of other objects, which then cost one more round trip.
+// ReadAheadCommit is ReadAhead for a depth-1 clone of head.
+// It omits the index of other objects, which then cost one more round trip.
 func (s *Snapshot) ReadAheadCommit(ctx context.Context, head object.ID) {
 	s.current.Load().readAhead(ctx, scopeCommit, head)
 }
@@ -52,14 +56,40 @@ func (v *view) readAhead(ctx context.Context, expected scope, head object.ID) {
 		graph := stored.Graph
 		stored.PrefersPrefix.Store(!head.IsZero() && graph != nil && graph.HasPrefixLookup && graph.HeadKey == storedpack.GetKey(&head))
 		v.scope.Store(expected)
-		blockcache.StartLoads(ctx, listFirstSpans(stored, expected)...)
+		spans := listFirstSpans(stored, expected)
+		if !head.IsZero() && !stored.PrefersPrefix.Load() {
+			spans = append(spans, v.listHeadUploads(head)...)
+		}
+		blockcache.StartLoads(ctx, spans...)
 	}
+}
+
+// listHeadUploads returns the small pack that holds head and those just before it. They hold
+// the newest trees of the default branch, which a request would otherwise discover one level at a time.
+func (v *view) listHeadUploads(head object.ID) (spans []blockcache.Span) {
+	if len(v.packs.ordered) > maxQuietPackCount {
+		return nil
+	}
+	headOrdinal := -1
+	v.packs.visitCandidates(storedpack.GetKey(&head), func(ordinal int, isFilterMatch bool) bool {
+		if isFilterMatch {
+			headOrdinal = ordinal
+		}
+		return !isFilterMatch
+	})
+	remainingBytes := int64(maxSectionBytes)
+	for ordinal := headOrdinal; ordinal >= max(headOrdinal+1-maxHeadUploadCount, v.packs.groups[0].firstFiltered); ordinal-- {
+		if stored, err := v.openPack(ordinal); err == nil && stored.GetFileSpan().Length <= min(remainingBytes, maxMediumPackBytes) {
+			spans, remainingBytes = append(spans, stored.GetFileSpan()), remainingBytes-stored.GetFileSpan().Length
+		}
+	}
+	return spans
 }
 
 // isAwaitingPrefix reports whether the view expects its objects in a prefix that is still loading.
 func (v *view) isAwaitingPrefix() bool {
 	stored := v.opened[0].Load()
-	return stored != nil && stored.PrefersPrefix.Load() &&
+	return stored != nil && stored.PrefersPrefix.Load() && v.scope.Load() < scopeHistory &&
 		slices.ContainsFunc(listFirstSpans(stored, v.scope.Load()), func(span blockcache.Span) bool { return !span.IsLoaded() })
 }
 
@@ -78,15 +108,15 @@ func listFirstSpans(stored *storedpack.Pack, expected scope) []blockcache.Span {
 		stored.GetRowsSpan(0, uint32(stored.Graph.PrefixCount)).Slice(0, maxSectionBytes),
 	}
 	if expected >= scopeCommit {
-		spans = append(spans, removeLargeSpans(stored.ListDefaultCommitSpans()...)...)
+		spans = append(spans, removeLargeSpans(maxSectionBytes, stored.ListDefaultCommitSpans()...)...)
 	}
 	switch {
 	case expected == scopeHistory:
-		return append(spans, listIndexSpans(stored)...)
+		return append(append(spans, stored.GetPrefixLookupSpan()), listIndexSpans(stored)...)
 	case stored.PrefersPrefix.Load():
 		return append(spans, stored.GetPrefixLookupSpan())
 	}
-	return append(spans, removeLargeSpans(stored.GetLookupSpan())...)
+	return append(spans, removeLargeSpans(maxLookupBytes, stored.GetLookupSpan())...)
 }
 
 // listIndexSpans returns the trailer or, if that is large, its most used parts.
@@ -94,9 +124,9 @@ func listIndexSpans(stored *storedpack.Pack) []blockcache.Span {
 	if trailer := stored.GetTrailerSpan(); trailer.Length <= maxTrailerBytes {
 		return []blockcache.Span{trailer}
 	}
-	return removeLargeSpans(stored.GetLookupSpan(), stored.GetGraphSpan())
+	return append(removeLargeSpans(maxLookupBytes, stored.GetLookupSpan()), removeLargeSpans(maxSectionBytes, stored.GetGraphSpan())...)
 }
 
-func removeLargeSpans(spans ...blockcache.Span) []blockcache.Span {
-	return slices.DeleteFunc(spans, func(span blockcache.Span) bool { return span.Length > maxSectionBytes })
+func removeLargeSpans(maxLength int64, spans ...blockcache.Span) []blockcache.Span {
+	return slices.DeleteFunc(spans, func(span blockcache.Span) bool { return span.Length > maxLength })
 }

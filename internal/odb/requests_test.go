@@ -81,7 +81,7 @@ func TestWorkOnTheDefaultBranchReadsOnlyThePrefix(t *testing.T) {
 			return f.getCost().roundTrips, f.recorder.GetStats().BytesRead
 		}
 		readTree := func(snapshot *odb.Snapshot) { snapshot.ReadAheadTree(f.ctx, tip) }
-		_, indexBytes := measure(func(snapshot *odb.Snapshot) { snapshot.ReadAhead(f.ctx) }, validatePush, tip)
+		_, indexBytes := measure(func(snapshot *odb.Snapshot) { snapshot.ReadAhead(f.ctx, object.ID{}) }, validatePush, tip)
 
 		roundTrips, byteCount := measure(readTree, validatePush, tip)
 		assert.Equal(t, 1, roundTrips, "push")
@@ -118,7 +118,7 @@ func TestSmallRepositoryIsOneRequestForAllReaders(t *testing.T) {
 			snapshot := f.openSnapshot(cache)
 			group.Go(func() {
 				time.Sleep(time.Millisecond)
-				snapshot.ReadAhead(f.ctx)
+				snapshot.ReadAhead(f.ctx, object.ID{})
 				assert.NoError(t, cloneAll(f, snapshot, io.Discard))
 			})
 		}
@@ -150,6 +150,21 @@ func TestChainOfUploadsIsReadAhead(t *testing.T) {
 		f.requirePack(f.listReachable(f.commits), f.writePack(set, odb.PackOptions{}))
 		require.Equal(t, 151, f.getCost().requestCount)
 		require.LessOrEqual(t, f.getCost().roundTrips, 8, "3 to detect the chain, and 5 to read it 32 packs at a time")
+	})
+}
+
+func TestFirstReadIncludesTheNewestUploadsOfTheDefaultBranch(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		tip := f.addRootCommit(50, 100)
+		f.addCompactedPack(tip)
+		for range 7 {
+			tip = f.addPush(tip)
+		}
+		f.addPush(tip) // This upload is of another branch.
+		snapshot := f.openColdSnapshot()
+		snapshot.ReadAheadCommit(f.ctx, tip)
+		cloneShallow(f, snapshot, tip)
+		require.Equal(t, cost{1, 1 + 7}, f.getCost())
 	})
 }
 

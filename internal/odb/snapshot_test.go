@@ -16,7 +16,7 @@ import (
 func TestEmptyRepositoryHasNoObjects(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		snapshot := f.openColdSnapshot()
-		snapshot.ReadAhead(f.ctx)
+		snapshot.ReadAhead(f.ctx, object.ID{})
 		_, _, err := snapshot.ReadObject(f.ctx, f.addRootCommit(1, 1))
 		require.ErrorIs(t, err, odb.ErrNotFound)
 		require.ErrorIs(t, snapshot.NewSet().AddHistory(f.ctx, f.commits), odb.ErrNotFound)

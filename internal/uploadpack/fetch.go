@@ -38,8 +38,8 @@ func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFre
 	if err != nil {
 		return nil, err
 	}
-	if !request.isSnapshotOf(view.state.GetHeadID()) {
-		view.objects.ReadAhead(ctx)
+	if head := view.state.GetHeadID(); !request.isSnapshotOf(head) {
+		view.objects.ReadAhead(ctx, head)
 	}
 	if needsFreshState {
 		if err := view.refreshState(ctx); err != nil {
