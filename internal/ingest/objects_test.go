@@ -121,8 +121,9 @@ func importAndRepack(t *testing.T, store objstore.Store, source *repogen.Reposit
 	return importer
 }
 
-// startSyncedInstance returns an instance that has the newest state and no pack data.
+// startSyncedInstance returns an instance that has the newest state of a quiet log, and no pack data.
 func startSyncedInstance(t *testing.T, store objstore.Store) *instance {
+	time.Sleep(time.Minute)
 	server := startInstance(t, store, ingest.Options{})
 	_, err := server.repo.Log.Sync(t.Context())
 	require.NoError(t, err)
