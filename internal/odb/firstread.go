@@ -48,7 +48,11 @@ func (s *Snapshot) ReadAheadTree(ctx context.Context, head object.ID) {
 	s.current.Load().readAhead(ctx, scopeTree, head)
 }
 
+// readAhead returns only once the loads have started, also if another goroutine starts
+// them. A lookup that missed a block before that would be extended to the whole trailer.
 func (v *view) readAhead(ctx context.Context, expected scope, head object.ID) {
+	v.readAheadMutex.Lock()
+	defer v.readAheadMutex.Unlock()
 	if len(v.packs.ordered) == 0 || v.scope.Load() >= expected {
 		return
 	}

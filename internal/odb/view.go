@@ -27,7 +27,8 @@ type view struct {
 	// commitLocations maps the IDs of commits that were read to the location of one of their copies.
 	commitLocations sync.Map
 	// scope is the widest one that has been read ahead.
-	scope atomic.Int32
+	scope          atomic.Int32
+	readAheadMutex sync.Mutex
 	// smallPackRoundCount counts the sequential loads of packs that have a filter.
 	smallPackRoundCount atomic.Int32
 }
