@@ -24,7 +24,7 @@ type Change struct {
 	Path []string
 	// IsDelete removes the file, or the directory with everything in it.
 	IsDelete bool
-	// Mode, if zero, is that of the existing file, or else object.ModeFile.
+	// Mode, if zero, is that of the existing file or, with an ID, submodule, or else object.ModeFile.
 	Mode object.Mode
 	// Content is the new content, unless ID names an existing blob or a submodule's commit.
 	Content []byte

@@ -148,7 +148,8 @@ func (b *builder) writeFile(node *edit, existing object.TreeEntry) (object.TreeE
 	if len(remaining) > 0 {
 		return existing, newChangeError(node.path, "is a directory; delete every file in it in the same commit")
 	}
-	if existing.Mode.GetType() != object.TypeBlob {
+	movesSubmodule := existing.Mode == object.ModeSubmodule && !node.change.ID.IsZero()
+	if existing.Mode.GetType() != object.TypeBlob && !movesSubmodule {
 		existing.Mode = object.ModeFile
 	}
 	entry := object.TreeEntry{Mode: cmp.Or(node.change.Mode, existing.Mode), ID: node.change.ID}

@@ -110,6 +110,20 @@ func TestAPICommitsAndUpdatesRefs(t *testing.T) {
 	require.Equal(t, "100755", client.get("/" + name + "/tree?path=new/deep").getItems("entries")[0]["mode"])
 }
 
+func TestAPICommitKeepsTheModeOfASubmodule(t *testing.T) {
+	t.Parallel()
+	cluster, name, source := GetSharedCluster(t), NewRepositoryName(), InitRepository(t)
+	source.RunGit("update-index", "--add", "--cacheinfo", "160000,"+strings.Repeat("1", 40)+",library")
+	source.RunGit("commit", "-m", "Add a submodule")
+	source.RunGit("push", cluster.GetRemote(name), "main")
+	client, target := newAPIClient(t, cluster), strings.Repeat("2", 40)
+	client.call(http.StatusCreated, "POST /"+name+"/commits", jsonObject{
+		"ref": "main", "old": source.RunGit("rev-parse", "main"), "message": "Update", "changes": []jsonObject{{"path": "library", "id": target}},
+	})
+	entry := client.get("/" + name + "/tree").getItems("entries")[0]
+	require.Equal(t, []any{"160000", target}, []any{entry["mode"], entry["id"]})
+}
+
 func TestAPIRefusesBadInputAndChangesNothing(t *testing.T) {
 	t.Parallel()
 	cluster := GetSharedCluster(t)
