@@ -36,12 +36,11 @@ var (
 // encodeRequest returns lines as packets, "" as a flush packet, and then a pack of the blob.
 func encodeRequest(t testing.TB, lines ...string) []byte {
 	var encoded bytes.Buffer
-	packets := pktline.NewWriter(&encoded)
 	for _, line := range lines {
 		if line == "" {
-			packets.WriteFlush()
+			encoded.WriteString(pktline.FlushPacket)
 		} else {
-			packets.WriteLine(line)
+			encoded.Write(pktline.AppendLine(nil, line))
 		}
 	}
 	writer, err := pack.NewWriter(&encoded, object.SHA1, 1)

@@ -116,7 +116,7 @@ func TestVisitReferencesReportsExpectedTypes(t *testing.T) {
 		{object.TypeTag, "object @\ntype tag\ntag v\n", []object.Type{object.TypeTag}},
 		{object.TypeBlob, "tree @\n", nil},
 	} {
-		for _, visitAll := range []func(object.Format, object.Type, []byte, object.ReferenceVisitor) error{object.VisitReferences, object.ValidateAndVisit} {
+		for _, visitAll := range []func(object.Format, object.Type, []byte, object.ReferenceVisitor) error{object.VisitReferences, validateAndVisit} {
 			var actual []object.Type
 			require.NoError(t, visitAll(object.SHA1, test.objectType, expandIDs(test.content), func(id object.ID, expectedType object.Type) error {
 				require.Equal(t, newID(object.SHA1, 0x11), id)

@@ -5,22 +5,13 @@ import (
 	"slices"
 )
 
-// Validate refuses content that git cannot parse, or that is dangerous to
-// check out, with an error that wraps ErrInvalid. It accepts what is only
-// unusual and occurs in real histories: zero-padded modes, unsorted trees,
+// ValidateAndVisitChanges refuses content that git cannot parse, or that is
+// dangerous to check out, with an error that wraps ErrInvalid. It accepts what is
+// only unusual and occurs in real histories: zero-padded modes, unsorted trees,
 // malformed signatures and tags without a tagger.
-func Validate(format Format, objectType Type, content []byte) error {
-	return ValidateAndVisit(format, objectType, content, func(ID, Type) error { return nil })
-}
-
-// ValidateAndVisit combines Validate and VisitReferences. It may call visit
-// before it finds that content is invalid.
-func ValidateAndVisit(format Format, objectType Type, content []byte, visit ReferenceVisitor) error {
-	return ValidateAndVisitChanges(format, objectType, content, nil, visit, func(ID) {})
-}
-
-// ValidateAndVisitChanges is ValidateAndVisit, except that it skips the tree
-// entries that base has too. base is empty, or a valid object of the same type
+//
+// It calls visit for each reference, possibly before it finds an error, but skips the
+// tree entries that base has too. base is empty, or a valid object of the same type
 // whose references are accounted for. visitGitmodules receives each blob that
 // would be checked out as .gitmodules, whose content the caller has to check.
 func ValidateAndVisitChanges(format Format, objectType Type, content, base []byte, visit ReferenceVisitor, visitGitmodules func(ID)) error {

@@ -37,7 +37,7 @@ var invalidObjects = map[object.Type][]string{
 func TestValidateAcceptsUnusualHistory(t *testing.T) {
 	for objectType, contents := range unusualObjects {
 		for _, content := range contents {
-			require.NoError(t, object.Validate(object.SHA1, objectType, expandIDs(content)), "%q", content)
+			require.NoError(t, validateObject(object.SHA1, objectType, expandIDs(content)), "%q", content)
 		}
 	}
 }
@@ -45,7 +45,7 @@ func TestValidateAcceptsUnusualHistory(t *testing.T) {
 func TestValidateRefusesInvalidObjects(t *testing.T) {
 	for objectType, contents := range invalidObjects {
 		for _, content := range contents {
-			require.ErrorIs(t, object.Validate(object.SHA1, objectType, expandIDs(content)), object.ErrInvalid, "%q", content)
+			require.ErrorIs(t, validateObject(object.SHA1, objectType, expandIDs(content)), object.ErrInvalid, "%q", content)
 		}
 	}
 }
@@ -145,7 +145,7 @@ func FuzzObject(f *testing.F) {
 		object.ParseSignature(content)
 		for objectType := object.TypeCommit; objectType <= object.TypeTag; objectType++ {
 			for _, format := range formats {
-				if object.Validate(format, objectType, content) == nil {
+				if validateObject(format, objectType, content) == nil {
 					require.NoError(t, object.VisitReferences(format, objectType, content, func(id object.ID, _ object.Type) error {
 						require.False(t, id.IsZero())
 						return nil
@@ -154,9 +154,17 @@ func FuzzObject(f *testing.F) {
 			}
 		}
 		requireSameVerdict(t, content, base)
-		if entries, _ := object.ParseTree(object.SHA1, content); object.Validate(object.SHA1, object.TypeTree, content) == nil {
+		if entries, _ := object.ParseTree(object.SHA1, content); validateObject(object.SHA1, object.TypeTree, content) == nil {
 			slices.SortFunc(entries, func(a, b object.TreeEntry) int { return bytes.Compare(a.Name, b.Name) })
 			require.Len(t, slices.CompactFunc(entries, func(a, b object.TreeEntry) bool { return bytes.Equal(a.Name, b.Name) }), len(entries))
 		}
 	})
+}
+
+func validateObject(format object.Format, objectType object.Type, content []byte) error {
+	return validateAndVisit(format, objectType, content, func(object.ID, object.Type) error { return nil })
+}
+
+func validateAndVisit(format object.Format, objectType object.Type, content []byte, visit object.ReferenceVisitor) error {
+	return object.ValidateAndVisitChanges(format, objectType, content, nil, visit, func(object.ID) {})
 }

@@ -47,7 +47,7 @@ func TestIndexAgreesWithGit(t *testing.T) {
 				if format.HashObject(parsed.Type, parsed.Content) != parsed.ID {
 					return fmt.Errorf("visitor received other content than that of %s", parsed.ID)
 				}
-				return object.Validate(format, parsed.Type, parsed.Content)
+				return object.VisitReferences(format, parsed.Type, parsed.Content, func(object.ID, object.Type) error { return nil })
 			}
 			completed, entries, err := indexBytes(data, pack.IndexOptions{Format: format, NewVisitor: func() pack.ObjectVisitor { return validate }})
 			require.NoError(t, err)

@@ -54,14 +54,8 @@ func TestReaderLeavesFollowingBytesUnread(t *testing.T) {
 	require.Equal(t, len("PACK"), source.Len())
 }
 
-func TestWriterEncodesLinesAndControlPackets(t *testing.T) {
-	var output bytes.Buffer
-	writer := pktline.NewWriter(&output)
-	writer.WriteLine("a", "b")
-	writer.WriteDelimiter()
-	writer.WriteFlush()
-	require.NoError(t, writer.Err())
-	require.Equal(t, "0007ab\n00010000", output.String())
+func TestAppendLineConcatenatesItsParts(t *testing.T) {
+	require.Equal(t, "0007ab\n", string(pktline.AppendLine(nil, "a", "b")))
 }
 
 func TestAppendLineTruncatesLongText(t *testing.T) {
