@@ -82,7 +82,7 @@ func (t *transaction) readBases(ctx context.Context, ids []object.ID, yield base
 func (t *transaction) lookUpBases(ctx context.Context, ids []object.ID) (infos []odb.Info, err error) {
 	parents := t.graph.listExternalParents()
 	err = t.view.runCheck(ctx, func() error {
-		if err := t.judge(); err != nil {
+		if err := t.judgeOnView(); err != nil {
 			return err
 		}
 		t.view.objects.readAhead(ctx, parents)

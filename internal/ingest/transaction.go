@@ -69,7 +69,7 @@ func (t *transaction) run(ctx context.Context) (repolog.Result, error) {
 	t.endPhase(PhaseIndex)
 
 	for {
-		if err := t.view.runCheck(ctx, func() error { return t.validate(ctx) }); err != nil {
+		if err := t.view.runCheck(ctx, func() error { return t.validatePush(ctx) }); err != nil {
 			return repolog.Result{}, err
 		}
 		if t.upload == nil || t.upload.size <= maxUnadmittedSize {
@@ -77,7 +77,7 @@ func (t *transaction) run(ctx context.Context) (repolog.Result, error) {
 		}
 		t.endPhase(PhaseValidate)
 
-		result, err := t.submit(ctx)
+		result, err := t.submitPush(ctx)
 		t.endPhase(PhaseCommit)
 		if err != nil || result.Verdict.Code != repostate.Revalidate {
 			return result, err
@@ -86,9 +86,9 @@ func (t *transaction) run(ctx context.Context) (repolog.Result, error) {
 	}
 }
 
-// validate checks the push against the view, completes t.request.Updates and prepares t.upload.
-func (t *transaction) validate(ctx context.Context) error {
-	if err := t.judge(); err != nil {
+// validatePush checks the push against the view, completes t.request.Updates and prepares t.upload.
+func (t *transaction) validatePush(ctx context.Context) error {
+	if err := t.judgeOnView(); err != nil {
 		return err
 	}
 	if err := t.checkBasesExist(ctx); err != nil {
@@ -105,15 +105,15 @@ func (t *transaction) validate(ctx context.Context) error {
 		return err
 	}
 	if len(t.view.state.Protected) > 0 {
-		if err := t.judge(); err != nil { // The ancestry of the updates is known now.
+		if err := t.judgeOnView(); err != nil { // The ancestry of the updates is known now.
 			return err
 		}
 	}
 	return t.prepareUpload(ctx, condemned)
 }
 
-// judge rejects the push if the log would do so as the next operation after the view.
-func (t *transaction) judge() error {
+// judgeOnView rejects the push if the log would do so as the next operation after the view.
+func (t *transaction) judgeOnView() error {
 	state, operation := t.view.state, t.buildOperation()
 	if t.request.RequiresRepository && (state.Status == repostate.Absent || state.Status == repostate.Deleted) {
 		return &rejectionError{repostate.Verdict{Code: repostate.NotFound, Message: "repository does not exist"}}
@@ -132,7 +132,7 @@ func (t *transaction) buildOperation() repostate.Operation {
 	}
 }
 
-func (t *transaction) submit(ctx context.Context) (repolog.Result, error) {
+func (t *transaction) submitPush(ctx context.Context) (repolog.Result, error) {
 	operation := t.buildOperation()
 	// The log retains the operation, and another validation modifies the updates.
 	operation.Push.Updates = slices.Clone(operation.Push.Updates)

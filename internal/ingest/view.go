@@ -77,7 +77,7 @@ func (v *view) runCheck(ctx context.Context, check func() error) error {
 	checkErr := check()
 	for v.freshness != fresh && isRejection(checkErr) {
 		checkedSlot := v.state.Slot
-		if err := v.advance(ctx); err != nil {
+		if err := v.advanceFreshness(ctx); err != nil {
 			return err
 		}
 		if v.state.Slot != checkedSlot {
@@ -87,13 +87,17 @@ func (v *view) runCheck(ctx context.Context, check func() error) error {
 	return checkErr
 }
 
-// advance moves the view to the next level of freshness.
-func (v *view) advance(ctx context.Context) error {
+// advanceFreshness moves the view to the next level of freshness.
+func (v *view) advanceFreshness(ctx context.Context) error {
 	if v.freshness == cached {
-		if <-v.recentLoaded; v.recentErr == nil {
+		if <-v.recentLoaded; v.recentErr != nil {
+			return v.recentErr
+		}
+		// GetAnyState may have returned a newer state, and a view never moves back.
+		if v.freshness = recent; v.recentState.Slot > v.state.Slot {
 			v.setState(v.recentState, recent)
 		}
-		return v.recentErr
+		return nil
 	}
 	state, err := v.repo.Log.GetStateSince(ctx, v.startedAt)
 	if err == nil {
