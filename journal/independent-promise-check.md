@@ -169,3 +169,23 @@ The checker now exempts exactly that three-line message of git, and only during 
 kill, so it would also exempt a server's own abort at that point in that phase. Five new tampered copies must fail: a bad pack header
 without `curl 18` (two forms), the message with an inflate error, the message with a failed `fsck`, and the message in a phase without
 faults. On the **same record**, with no new run, all 16 verdicts hold and all 21 tampered copies are detected.
+
+## Sixteen more verdicts (model-labelled)
+
+A model compared the 16 verdicts with everything that the documentation promises, and added one for each of these. A verdict without an answered request fails.
+
+| When | Added verdicts |
+|---|---|
+| During the faults | File reads through the API are fresh; an overwritten ref value survives `gc` and is restored; the event stream resumes without a gap; SSH; SHA-256; token scopes, patterns, expiry and signatures; two limits; slots never change; instances connect only to the store and start no process; the only conditional request is put-if-absent; instances stay ready; no token is logged |
+| Afterwards | A purged secret leaves the bucket; stock git recovers a repository from the bucket's files; lost slots and `repair`; draining after SIGTERM |
+
+The verdict on lost slots **failed** before 6bff550, on a fault that reading had found. The store lost slots 7 and 8 but kept the checkpoint of slot 8. Instances wrote
+those slots again, and a cold one then loaded the old checkpoint, without an update that was acknowledged *after* the loss.
+
+One run on c121f76, for 200 s with 24 instances behind the balancer, recorded 16,467 operations with 4,733 accepted pushes. 31 verdicts held, and **the one on fetches during
+merges failed** for one operation. Its instance had logged 10 s of failed retries, and answered `the object store is unavailable; retry later`, as documented. Git then adds
+`bad pack header`, which the checker took for corrupt data. It now exempts exactly that message, only in the fault phase, and only if an overlapping listing was refused as
+unavailable too. A new tampered copy has the message outside an outage. On the **same record** all 32 verdicts hold, and every tampered copy is detected.
+The author of that exemption also ran it; it has had no second review.
+
+Still not checked: clock skew, paced slots, large packs, SSH certificates, TLS, the other limits, and the cost of an idle repository.
