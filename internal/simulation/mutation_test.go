@@ -73,7 +73,7 @@ var mutations = []struct {
 		case`},
 	}},
 	{"invariant 8 merge drops an input", []patch{{"maintenance/merge.go",
-		"OpenObjects(&visible), group.packs, options)", "OpenObjects(state), group.packs[:max(1, len(group.packs)-1)], options)"}}},
+		"OpenObjects(&visible), group.packs, options)", "OpenObjects(&visible), group.packs[:max(1, len(group.packs)-1)], options)"}}},
 	{"invariant 9 deletion keeps the floors", []patch{{"repostate/lifecycle.go",
 		"state.Floor, state.ValidationFloor, state.PrunedThroughSlot = state.Slot, state.Slot, state.Slot", "state.PrunedThroughSlot = state.Slot"}}},
 	{"invariant 9 collection ignores pins", []patch{{"maintenance/garbage_plan.go",
