@@ -9,7 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/repostate"
 )
 
-// maxListedKeys bounds the memory of one pass over a repository, at about 60 MB.
+// maxListedKeys bounds the unprotected keys of one pass over a repository, and so its memory at about 60 MB.
 const maxListedKeys = 200_000
 
 // collectGarbage deletes what is neither live nor pinned, and releases the pins that nothing needs.
@@ -32,6 +32,7 @@ func (c *collection) collectGarbage(ctx context.Context) error {
 // listStoredObjects lists packs/, and uploads/ from the oldest until a page has nothing expired.
 // It omits the announcements that this collection deletes regardless of their age.
 func (c *collection) listStoredObjects(ctx context.Context) (objects []storedObject, isTruncated bool, err error) {
+	isProtected := c.getState().GetProtectedKeys()
 	for _, root := range []string{layout.PacksRoot, layout.UploadsRoot} {
 		query, limit := objstore.ListQuery{Prefix: layout.GetPrefix(root, c.repository.Name)}, len(objects)+maxListedKeys/2
 		for page, err := range objstore.ListPages(ctx, c.options.Store, query) {
@@ -42,6 +43,9 @@ func (c *collection) listStoredObjects(ctx context.Context) (objects []storedObj
 			for _, info := range page.Objects {
 				if stored, ok := parseStoredObject(info, c.policy.Grace, c.readTime()); ok && !slices.Contains(c.obsoleteManifestKeys, info.Key) {
 					objects = append(objects, stored)
+				}
+				if isProtected[info.Key] { // Otherwise they could hide the garbage behind them from every pass.
+					limit++
 				}
 			}
 			isTruncated = isTruncated || len(objects) >= limit
