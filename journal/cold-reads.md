@@ -46,7 +46,8 @@ Opening 5,000 small packs and looking up an absent ID takes 1.05 ms, with no req
 
 The first version sent all requests of a round at once. `packlog-bench burst-clones` on 200 instances then made
 up to 300 connections per instance to one address, more than the 28,232 ephemeral ports, and 77% of the servers'
-CPU samples were in dialing. Now 12 loads of a round start at once, and the others share 32 slots per process. A
+CPU samples were in dialing. Now 12 loads of a round start at once, and the others share 32 slots per process (small loads
+have since got 96 of their own: see [long-histories.md](long-histories.md)). A
 reader that waits for a queued block takes it out of the queue, so a push never waits behind a clone.
 
 | One run each, seed 1 | Before | After |

@@ -17,7 +17,7 @@ their inputs, so they must be right.
 | Bound chains at 50, and at 10 among marked objects | yes | yes |
 | Search deltas for whole objects, with git's order, window and size rules | | yes |
 | Index the output as if it were pushed, and compare its IDs with the inputs' | yes | yes |
-| Write a commit graph | from the output alone | with bitmaps |
+| Write a commit graph | from the output alone, unless the inputs have 64 MiB | with bitmaps |
 
 Existing deltas are always kept. A pushed delta is against the previous version of the same file, which a window
 search is unlikely to find when a thousand branches interleave, and the search then costs time only for whole objects.

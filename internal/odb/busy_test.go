@@ -18,6 +18,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/odb"
+	"github.com/veltrane/packlog/internal/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repack"
 	"github.com/veltrane/packlog/internal/repostate"
 	"github.com/veltrane/packlog/internal/revwalk"
@@ -73,6 +74,30 @@ func (r *benchmarkRepository) measureFetch(query revwalk.Query, cacheBytes int64
 	r.t.Logf("%d haves, cache of %d MiB: %d objects of %.1f MB for %d round trips, %d requests and %.1f MB", len(query.Haves), cacheBytes>>20,
 		plan.GetObjectCount(), float64(plan.EstimateSize())/1e6, stats.RoundTrips, len(stats.Requests), float64(stats.BytesRead)/1e6)
 	return plan.GetObjectCount(), stats
+}
+
+func TestMergeStoresTheChangesOfACommitWhoseParentItCanRead(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		root := f.addRootCommit(20, 20)
+		f.addCompactedPack(root)
+		tip := f.addPush(root)
+		base, inputs := f.state.Packs[0], f.state.Packs[1:]
+		var recordBytes []int64
+		for _, visible := range [][]*repostate.Pack{nil, {base}} {
+			f.setPacks(visible...)
+			result, err := repack.MergePacks(f.ctx, f.openColdSnapshot(), inputs, repack.Options{})
+			require.NoError(t, err)
+			f.setPacks(base)
+			f.storePack(result.Pack, result.NewReader())
+			require.NoError(t, result.Close())
+			f.requireMembers(f.listReachable([]object.ID{tip}), f.selectHistory(f.openColdSnapshot(), []object.ID{tip}, nil))
+			summary, err := storedpack.ParseSummary(result.Pack.Summary)
+			require.NoError(t, err)
+			recordBytes = append(recordBytes, summary.Graph.CommitBytes)
+		}
+		changeCount := len(f.listReachable([]object.ID{tip}, root)) - 1
+		require.EqualValues(t, 1+changeCount, recordBytes[1]-recordBytes[0])
+	})
 }
 
 // TestFetchFromMergedPacks fetches 4 of $TEST_BRANCHES branches of 100 commits: see journal/long-histories.md.

@@ -24,7 +24,9 @@ func (f *fixture) addRandomPacks() {
 			slices.Reverse(ids)
 		}
 		tips := []object.ID{f.commits[len(f.commits)-1], pickRandom(f.random, f.commits)}
-		f.addPack(ids, pickRandom(f.random, []*odb.GraphInput{nil, {IsMerge: true}, {Tips: tips}, {Tips: tips, Objects: f.openColdSnapshot()}}))
+		f.addPack(ids, pickRandom(f.random, []*odb.GraphInput{
+			nil, {IsMerge: true}, {IsMerge: true, Objects: f.openColdSnapshot()}, {Tips: tips}, {Tips: tips, Objects: f.openColdSnapshot()},
+		}))
 		storedCount = len(f.commits)
 	}
 }
