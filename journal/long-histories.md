@@ -167,6 +167,9 @@ Each change's own gain: the final code without it, on the thin fetches with 82 M
 The join gains CPU time here, and no round trips. Holding chunks gains nothing on these packs; a test pins the case that it repairs. The change lists matter
 most to a full clone: 285 round trips and 2,720 MB of *short* without them, 181 and 1,593 with them, in one run each.
 
+The command of *long* itself, one run with each executable, with the default cache and on 5 cores that other work shared: its cold full clone took 83 s, 590 round trips and 59 CPU
+seconds before, and 33 s, 314 and 26 after. The second run also has other changes. The five-minute `sustained` run was not repeated for this entry.
+
 Three alternating runs of each, before and after. `sustained --duration 36s` ran on a machine of its own, whose host was busy in the first two pairs.
 
 | | Before | After |
