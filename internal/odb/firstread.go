@@ -9,13 +9,15 @@ import (
 	"github.com/veltrane/packlog/internal/odb/storedpack"
 )
 
-// The limits trade bytes for round trips: see journal/cold-reads.md.
+// The limits trade bytes for round trips: see journal/cold-reads.md and journal/recent-history.md.
 const (
 	// maxWholePackBytes is the largest first pack that is read whole.
 	maxWholePackBytes = 2 * blockcache.ChunkSize
 	// maxSectionBytes limits what is read of one section of a larger one.
 	maxSectionBytes = 4 << 20
-	// maxLookupBytes replaces that for the lookup table, whose absence costs a round trip per batch of lookups.
+	// maxWholePrefixBytes is the largest prefix that is read whole. Any one blob outside a part costs a push a round trip.
+	maxWholePrefixBytes = 16 << 20
+	// maxLookupBytes replaces maxSectionBytes for the lookup table, whose absence costs a round trip per batch of lookups.
 	maxLookupBytes = 8 << 20
 	// maxHeadUploadCount limits the packs that listHeadUploads returns. A merge replaces as many.
 	maxHeadUploadCount = 8
@@ -105,12 +107,11 @@ func listFirstSpans(stored *storedpack.Pack, expected scope) []blockcache.Span {
 	if stored.Graph == nil || stored.Graph.PrefixCount == 0 {
 		return listIndexSpans(stored)
 	}
-	// The trees are at the end of the prefix.
 	prefix := stored.GetPackSpan().Slice(0, stored.Graph.PrefixSize)
-	spans := []blockcache.Span{
-		prefix.Slice(max(prefix.Length-maxSectionBytes, 0), maxSectionBytes),
-		stored.GetRowsSpan(0, uint32(stored.Graph.PrefixCount)).Slice(0, maxSectionBytes),
+	if prefix.Length > maxWholePrefixBytes {
+		prefix = prefix.Slice(prefix.Length-maxSectionBytes, maxSectionBytes) // The trees are at its end.
 	}
+	spans := []blockcache.Span{prefix, stored.GetRowsSpan(0, uint32(stored.Graph.PrefixCount)).Slice(0, maxSectionBytes)}
 	if expected >= scopeCommit {
 		spans = append(spans, removeLargeSpans(maxSectionBytes, stored.ListDefaultCommitSpans()...)...)
 	}

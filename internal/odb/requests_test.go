@@ -94,6 +94,17 @@ func TestWorkOnTheDefaultBranchReadsOnlyThePrefix(t *testing.T) {
 	})
 }
 
+func TestPushReadsAPrefixOfSeveralChunksInOneRoundTrip(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		tip := f.addRootCommit(2000, 5000)
+		f.addCompactedPack(tip)
+		snapshot := f.openColdSnapshot()
+		snapshot.ReadAheadTree(f.ctx, tip)
+		validatePush(f, snapshot, tip)
+		require.Equal(t, 1, f.getCost().roundTrips)
+	})
+}
+
 func TestMediumPackIsReadWholeUnlessManyPacksAreLive(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.addCompactedPack(f.addRootCommit(300, 10))
