@@ -89,6 +89,7 @@ depth-1 clone now takes one round trip more than the ref listing, where it took 
 | **Store the table** | Chosen. |
 
 A new branch from an old commit now takes 3 round trips in place of 2. A push to another existing branch reads the whole index, as before.
+[recent-history.md](recent-history.md) removes that round trip again, and widens the first read for large repositories.
 
 A merged pack of up to 2 MiB is read whole on first use, which takes a push that needs it from 2 round trips to 1 (pinned in a test). That applies only while
 at most 64 packs are live: under sustained load each instance would read every such pack.

@@ -38,7 +38,8 @@ about 100, so only the `validate` column is outside the noise.
 
 **Wrong guess.** I expected the lookup of the parent commit to cost a round trip of its own after the thin bases, and
 batched the two. It gained nothing: the first lookup loads the whole lookup section of the index, so the closure check
-reads nothing either way. I removed the batching. What remains on a cold instance is the `index` phase, about five round
+reads nothing either way. I removed the batching. It returned for parents outside the prefix, whose rows
+do cost a round trip: see [recent-history.md](recent-history.md). What remains on a cold instance is the `index` phase, about five round
 trips for the sync, the index and the bases' content, which depend on each other.
 
 ## The cost of skipping entries that a tree shares with its delta base

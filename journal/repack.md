@@ -28,7 +28,7 @@ walk, so the input need not be closed.
 The optimized layout is: snapshot blobs, tags and tip commits, snapshot trees, other commits, other tags, other trees,
 other blobs. A depth-1 clone is the first three sections and a blobless clone the middle five. The first layout had
 the snapshot's blobs after its trees, between those trees and their deltas, so a blobless clone had to rewrite the
-base distances. A merged pack has these sections once for each chain of commits: see [long-histories.md](long-histories.md).
+base distances. In a pack of over 4 MiB, each of the first three sections is followed by one for the [recent history](recent-history.md). A merged pack has these sections once for each chain of commits: see [long-histories.md](long-histories.md).
 
 ## Size
 
