@@ -29,6 +29,8 @@ type combiner struct {
 	log *Log
 	// arrived has a value when ready has grown.
 	arrived chan struct{}
+	// firstBatchAt is when a combiner that has taken over expects its first manifests.
+	firstBatchAt time.Time
 
 	mutex sync.Mutex
 	// requested holds the expiry of the uploads whose manifest is read or being read.
@@ -41,15 +43,15 @@ type combiner struct {
 	arrivalCount    int
 	arrivalRate     float64
 	listingInterval roundTrips
-	// listedAt is when the newest listing was sent that has ended, with the manifest reads that it started.
-	listedAt time.Time
+	// pendingSince holds the start of each listing that has not ended with its manifest reads, oldest first.
+	pendingSince []time.Time
 }
 
 // newCombiner expects a burst, and so starts with the shortest listing interval.
 func newCombiner(log *Log) *combiner {
 	return &combiner{
 		log: log, arrived: make(chan struct{}, 1), requested: map[repostate.UploadID]uint64{},
-		listingInterval: minListingInterval, arrivalRate: float64(uploadsPerListing / minListingInterval), listedAt: time.Now(),
+		listingInterval: minListingInterval, arrivalRate: float64(uploadsPerListing / minListingInterval),
 	}
 }
 
@@ -98,6 +100,10 @@ func (c *combiner) waitForWork(ctx context.Context, changed <-chan struct{}) {
 func (c *combiner) writeSlot(ctx context.Context, proposals []repostate.Proposal) error {
 	interval := c.getSlotInterval()
 	nextSlotAt := time.Now().Add(interval)
+	// Followers time out by their own round trip, which may be shorter, unless the slot states an interval.
+	if len(proposals) == 0 || time.Now().Before(c.firstBatchAt) {
+		interval = max(interval, c.log.client.toDuration(heartbeatInterval))
+	}
 	won, err := c.log.proposeSlot(ctx, proposals, true, interval)
 	if won {
 		ctxtime.SleepUntil(ctx, nextSlotAt)

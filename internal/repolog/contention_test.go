@@ -44,6 +44,8 @@ type scenario struct {
 	listingServiceTime time.Duration
 	// keyServiceTime adds to that for each listed key. MinIO takes about 45 µs.
 	keyServiceTime time.Duration
+	// manifestReadTime is added to each read of an upload.
+	manifestReadTime time.Duration
 	// crashAt is when the writer of the newest slot stops for good.
 	crashAt time.Duration
 }
@@ -85,6 +87,7 @@ func (s scenario) newStore(memory objstore.Store, result *scenarioResult) objsto
 		result.counts[request.Kind].Add(1)
 		if request.Kind == objstore.KindGet && strings.HasPrefix(request.Key, layout.UploadsRoot) {
 			result.uploadReadCount.Add(1)
+			ctxtime.Sleep(ctx, s.manifestReadTime)
 		}
 		latency := drawLatency()
 		if rand.Float64() < s.slowFraction {
@@ -249,6 +252,13 @@ func TestFollowersDoNotListWhileTheCombinersListingsAreSlow(t *testing.T) {
 	assert.Less(t, result.uploadListingCount.Load(), int64(load.pushCount))
 }
 
+func TestCombinerWithSlowManifestReadsIsNotReplacedForever(t *testing.T) {
+	load := scenario{instanceCount: 100, pushCount: 300, spread: time.Second, manifestReadTime: 500 * time.Millisecond}
+	result := load.run(t)
+	assert.Len(t, result.latencies, load.pushCount)
+	assert.Less(t, result.uploadReadCount.Load(), int64(5*load.pushCount))
+}
+
 func TestBurstListsFewKeys(t *testing.T) {
 	load := scenario{instanceCount: 200, pushCount: 300, keyServiceTime: 45 * time.Microsecond}
 	result := load.run(t)
@@ -285,6 +295,7 @@ func TestPrintCommitLatencies(t *testing.T) {
 		{name: "300 in 2 s, cold", pushCount: 300, spread: 2 * time.Second, isCold: true},
 		{name: "300 in 2 s, cold, in key", pushCount: 300, spread: 2 * time.Second, isCold: true, manifestInKey: true},
 		{name: "combiner crashes", pushCount: 300, spread: 2 * time.Second, crashAt: time.Second},
+		{name: "slow manifests", pushCount: 300, spread: time.Second, manifestReadTime: 500 * time.Millisecond},
 		{name: "1% slow", pushCount: 300, spread: 2 * time.Second, slowFraction: 0.01},
 		{name: "0.2 Hz", pushCount: 300, spread: 1500 * time.Second},
 		{name: "2 Hz", pushCount: 300, spread: 150 * time.Second},

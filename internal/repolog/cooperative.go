@@ -51,14 +51,16 @@ func (c *cooperator) runStep(ctx context.Context) error {
 			return c.followPaced(ctx, current, changed)
 		}
 		return c.followCombiner(ctx, waiting)
-	case c.expectsCombiner(current, waiting) || isRecent && current.state.CountDecidedUploads() > maxRankedDecidedCount:
+	case c.expectsCombiner(current, waiting):
 		return c.takeOver(ctx, waiting)
-	case c.lostRaceCount > 0 || (isRecent && current.state.WriterID != c.log.writerID):
-		return c.contendForSlot(ctx, c.startRanking(ctx))
-	case isRecent || c.expectsOtherPushes(current, waiting):
-		return c.writeAndList(ctx, waiting)
-	default:
+	case c.lostRaceCount == 0 && !isRecent && !c.expectsOtherPushes(current, waiting):
 		return c.writeDirectly(ctx, waiting)
+	case current.state.CountDecidedUploads() > maxRankedDecidedCount:
+		return c.takeOver(ctx, waiting)
+	case c.lostRaceCount > 0 || isRecent && current.state.WriterID != c.log.writerID:
+		return c.contendForSlot(ctx, c.startRanking(ctx))
+	default:
+		return c.writeAndList(ctx, waiting)
 	}
 }
 
@@ -100,7 +102,9 @@ func (c *cooperator) takeOver(ctx context.Context, waiting backlog) error {
 	won, err := c.log.proposeSlot(ctx, waiting.proposals, true, c.log.client.toDuration(firstBatchTime))
 	c.deferral, c.lostRaceCount = nil, 0
 	if won {
-		return newCombiner(c.log).run(ctx, nil)
+		combiner := newCombiner(c.log)
+		combiner.firstBatchAt = time.Now().Add(c.log.client.toDuration(firstBatchTime))
+		return combiner.run(ctx, nil)
 	}
 	// The winner learns of its success as late as the losers, so their timeout starts now.
 	c.deferral = &deferral{at: time.Now()}

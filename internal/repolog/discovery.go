@@ -41,7 +41,7 @@ func (c *combiner) pollUploads(ctx context.Context) {
 // discoverUploads runs queries at once, calls onListed, and waits for the manifests of the new uploads.
 func (c *combiner) discoverUploads(ctx context.Context, queries []objstore.ListQuery, onListed func()) {
 	var listings, reads sync.WaitGroup
-	sentAt := time.Now()
+	defer c.trackListing()()
 	for _, query := range queries {
 		listings.Go(func() {
 			// After a failed listing the next one, or a takeover, finds the uploads.
@@ -52,22 +52,30 @@ func (c *combiner) discoverUploads(ctx context.Context, queries []objstore.ListQ
 	listings.Wait()
 	onListed()
 	reads.Wait()
-	c.observeListing(sentAt)
 }
 
-func (c *combiner) observeListing(sentAt time.Time) {
+// trackListing counts a listing as pending until the caller calls end.
+func (c *combiner) trackListing() (end func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if sentAt.After(c.listedAt) {
-		c.listedAt = sentAt
+	start := time.Now()
+	c.pendingSince = append(c.pendingSince, start)
+	return func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		index := slices.Index(c.pendingSince, start)
+		c.pendingSince = slices.Delete(c.pendingSince, index, index+1)
 	}
 }
 
-// getListingLag returns how long the combiner has waited for the listing after listedAt, and for its manifest reads.
+// getListingLag returns the age of the oldest pending listing, or 0.
 func (c *combiner) getListingLag() roundTrips {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.log.client.getAge(c.listedAt) - c.listingInterval
+	if len(c.pendingSince) == 0 {
+		return 0
+	}
+	return c.log.client.getAge(c.pendingSince[0])
 }
 
 // getListingInterval updates the estimate of the arrival rate and returns the time until the next listing.
