@@ -30,7 +30,7 @@ type Options struct {
 	// RandomSeed makes nonces and jitter repeatable in simulations. No two
 	// clients of one bucket may share a seed. Nil selects a random one.
 	RandomSeed *[32]byte
-	// ReadWallClock gives simulations a skewed clock for the timestamps of slots. Nil selects time.Now.
+	// ReadWallClock gives the timestamps of slots and the age of uploads, so it should follow the store's clock. Nil selects time.Now.
 	ReadWallClock func() time.Time
 	// OnSlotWon is called for each slot that this client wrote, with the state after it.
 	OnSlotWon func(name reponame.Name, record *repostate.Record, state *repostate.State)

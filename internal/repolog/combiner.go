@@ -36,8 +36,6 @@ type combiner struct {
 	// requested holds the expiry of the uploads whose manifest is read or being read.
 	requested map[repostate.UploadID]uint64
 	ready     []repostate.Proposal
-	// storeTime is the latest time seen on the store's clock, which has no skew against storedAt.
-	storeTime time.Time
 	// arrivalCount counts the uploads found in the current listingInterval, and
 	// arrivalRate is their moving average per round trip.
 	arrivalCount    int

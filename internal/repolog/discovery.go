@@ -20,8 +20,6 @@ const (
 	maxListingInterval roundTrips = 1.5
 	// maxConcurrentListings bounds the requests to a store that has stopped answering.
 	maxConcurrentListings = 4
-	// maxAnnouncementAge keeps the upload of a crashed push from landing much later.
-	maxAnnouncementAge = 5 * time.Minute
 )
 
 func (c *combiner) pollUploads(ctx context.Context) {
@@ -46,7 +44,7 @@ func (c *combiner) discoverUploads(ctx context.Context, queries []objstore.ListQ
 		listings.Go(func() {
 			// After a failed listing the next one, or a takeover, finds the uploads.
 			listed, _ := c.log.listUploads(ctx, query)
-			c.startManifestReads(ctx, &reads, c.selectCandidates(listed, c.log.GetCachedState()))
+			c.startManifestReads(ctx, &reads, c.log.selectCandidates(listed))
 		})
 	}
 	listings.Wait()
@@ -89,20 +87,6 @@ func (c *combiner) getListingInterval(isPacing bool) roundTrips {
 		c.listingInterval = pacedSlotInterval / 2
 	}
 	return c.listingInterval
-}
-
-// selectCandidates drops the uploads that are decided, expired or abandoned.
-func (c *combiner) selectCandidates(listed []listedUpload, state *repostate.State) []listedUpload {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, candidate := range listed {
-		if candidate.storedAt.After(c.storeTime) {
-			c.storeTime = candidate.storedAt
-		}
-	}
-	return slices.DeleteFunc(listed, func(candidate listedUpload) bool {
-		return c.storeTime.Sub(candidate.storedAt) > maxAnnouncementAge || !state.NeedsDecision(candidate.ticket)
-	})
 }
 
 // startManifestReads reads the manifests of the candidates that are new and not this Log's own, and counts those tasks in reads.

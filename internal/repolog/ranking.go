@@ -40,7 +40,7 @@ func (c *cooperator) startRanking(ctx context.Context) *ranking {
 // that, a Log with a steady backlog would win every slot and starve the others,
 // and a burst would get its combiner only after the first lost race.
 func (c *cooperator) writeAndList(ctx context.Context, waiting backlog) error {
-	combiner, ranking := newCombiner(c.log), c.startRanking(ctx)
+	ranking := c.startRanking(ctx)
 	if err := c.writeDirectly(ctx, waiting); err != nil {
 		return err
 	}
@@ -50,23 +50,23 @@ func (c *cooperator) writeAndList(ctx context.Context, waiting backlog) error {
 	if err := ranking.listing.Wait(); err != nil {
 		return err
 	}
-	listed := combiner.selectCandidates(ranking.listed, c.log.GetCachedState())
+	listed := c.log.selectCandidates(ranking.listed)
 	if slices.ContainsFunc(listed, func(candidate listedUpload) bool { return !c.log.isAnnounced(candidate.ticket.ID) }) {
-		return combiner.run(ctx, listed)
+		return newCombiner(c.log).run(ctx, listed)
 	}
 	return nil
 }
 
 // contendForSlot syncs, and writes the next slot if one of this Log's uploads has a leading rank.
 func (c *cooperator) contendForSlot(ctx context.Context, ranking *ranking) error {
-	previousSlot, combiner := c.log.GetCachedState().Slot, newCombiner(c.log)
+	previousSlot := c.log.GetCachedState().Slot
 	_, syncErr := c.log.awaitRound(ctx, c.log.joinNextRound())
 	if err := errors.Join(syncErr, ranking.listing.Wait()); err != nil {
 		return err
 	}
 	current, _ := c.log.watchView()
 	waiting := c.log.getBacklog()
-	listed := combiner.selectCandidates(ranking.listed, current.state)
+	listed := c.log.selectCandidates(ranking.listed)
 	rank := waiting.findRank(listed)
 	hasNewCombiner := current.state.Slot > previousSlot && current.hasForeignCombiner(c.log.writerID) &&
 		c.log.client.getAge(current.writtenAt) < contendedAge
@@ -81,9 +81,6 @@ func (c *cooperator) contendForSlot(ctx context.Context, ranking *ranking) error
 		return c.writeDirectly(ctx, waiting)
 	default:
 		c.lostRaceCount = 0
-		if rank == len(listed) { // Without the time of an own upload, abandoned ones cannot be told apart.
-			listed = nil
-		}
-		return combiner.run(ctx, listed)
+		return newCombiner(c.log).run(ctx, listed)
 	}
 }

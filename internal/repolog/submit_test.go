@@ -157,22 +157,34 @@ func TestRacersForOneRefHaveOneWinner(t *testing.T) {
 }
 
 func TestAbandonedUploadIsNotCommittedMuchLater(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		memory := objstore.NewMemory()
-		for index := range 10 * rankedUploadCount { // A short listing then holds only these.
-			crashing := interceptOnce(memory, objstore.KindPut, func(send func() error) error { return errors.Join(send(), errInjected) })
-			_, err := submitPush(t.Context(), openLog(t, crashing, Options{}), newBranchUpdate("crashed", object.ID{}, newID(index)))
-			require.ErrorIs(t, err, ErrOutcomeUnknown)
-		}
-		time.Sleep(2 * maxAnnouncementAge)
-		var group sync.WaitGroup
-		for branch := range 5 {
+	for name, pushLater := range map[string]func(t *testing.T, memory objstore.Store){
+		"contending instances": func(t *testing.T, memory objstore.Store) {
+			var group sync.WaitGroup
+			for branch := range 5 {
+				log, _ := openRecordedLog(t, memory)
+				group.Go(func() { createBranches(t, log, branch, branch) })
+			}
+			group.Wait()
+		},
+		"one instance that wins its slots": func(t *testing.T, memory objstore.Store) {
 			log, _ := openRecordedLog(t, memory)
-			group.Go(func() { createBranches(t, log, branch, branch) })
-		}
-		group.Wait()
-		assert.NotContains(t, countDecisions(t, memory), "refs/heads/crashed")
-	})
+			createBranches(t, log, 0, 4)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				memory := objstore.NewMemory()
+				for index := range 10 * rankedUploadCount { // A short listing then holds only these.
+					crashing := interceptOnce(memory, objstore.KindPut, func(send func() error) error { return errors.Join(send(), errInjected) })
+					_, err := submitPush(t.Context(), openLog(t, crashing, Options{}), newBranchUpdate("crashed", object.ID{}, newID(index)))
+					require.ErrorIs(t, err, ErrOutcomeUnknown)
+				}
+				time.Sleep(2 * maxAnnouncementAge)
+				pushLater(t, memory)
+				assert.NotContains(t, countDecisions(t, memory), "refs/heads/crashed")
+			})
+		})
+	}
 }
 
 func TestCombinerReadsAManifestLargerThanItsFirstRead(t *testing.T) {

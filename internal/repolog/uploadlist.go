@@ -13,6 +13,9 @@ import (
 	"github.com/veltrane/packlog/internal/repostate"
 )
 
+// maxAnnouncementAge keeps the upload of a crashed push from landing much later.
+const maxAnnouncementAge = 5 * time.Minute
+
 // listedUpload is an announcement as a listing shows it.
 type listedUpload struct {
 	key      string
@@ -90,4 +93,12 @@ func (l *Log) ReadProposals(ctx context.Context, state *repostate.State, lastSlo
 		})
 	}
 	return proposals, group.Wait()
+}
+
+// selectCandidates drops the uploads that are decided, expired or abandoned.
+func (l *Log) selectCandidates(listed []listedUpload) []listedUpload {
+	state, now := l.GetCachedState(), l.client.options.ReadWallClock()
+	return slices.DeleteFunc(listed, func(candidate listedUpload) bool {
+		return now.Sub(candidate.storedAt) > maxAnnouncementAge || !state.NeedsDecision(candidate.ticket)
+	})
 }
