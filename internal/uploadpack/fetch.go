@@ -141,14 +141,14 @@ func (f *fetch) retryAfterPruning(ctx context.Context, walk func() error) error 
 		if !errors.Is(walkErr, odb.ErrNotFound) {
 			return walkErr
 		}
-		oldSlot := f.state.Slot
+		oldSlot, oldHaveCount := f.state.Slot, len(f.query.Haves)
 		f.isFresh = false
-		if err := f.refreshState(ctx); err != nil || f.state.Slot == oldSlot {
-			return cmp.Or(err, walkErr)
+		err := f.refreshState(ctx)
+		if err == nil { // The haves may be from an older state than oldSlot.
+			f.query.Haves, err = f.keepPresentObjects(ctx, f.query.Haves)
 		}
-		var err error
-		if f.query.Haves, err = f.keepPresentObjects(ctx, f.query.Haves); err != nil {
-			return err
+		if err != nil || f.state.Slot == oldSlot && len(f.query.Haves) == oldHaveCount {
+			return cmp.Or(err, walkErr)
 		}
 	}
 }

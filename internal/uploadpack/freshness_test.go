@@ -130,7 +130,13 @@ func TestCachedStateOfDeletedRepositoryExpires(t *testing.T) {
 
 func TestFetchSurvivesPruningOfAcknowledgedHave(t *testing.T) {
 	t.Parallel()
-	for _, ending := range []string{"", "done|"} {
+	for _, arguments := range []string{
+		"have <5>|have <1>|",
+		"have <5>|have <1>|done|",
+		// In these the view moves to fresh state after it has found <5>.
+		"deepen-not old|have <5>|have <1>|done|",
+		"deepen 2147483647|shallow <5>|have <?>|have <1>|done|",
+	} {
 		history := storeLinearHistory(t, 2)
 		for index := 2; index < 5; index++ {
 			repotest.CreateRefs(t, history.repo, history.git, map[string]object.ID{fmt.Sprint("refs/heads/", index): history.commits[index]})
@@ -142,12 +148,14 @@ func TestFetchSurvivesPruningOfAcknowledgedHave(t *testing.T) {
 		_, err = stale.OpenObjects(state).ReadCommits(t.Context(), []object.ID{history.commits[1], history.commits[4]}, 0)
 		require.NoError(t, err)
 		pruneToFirstPack(t, history, state)
+		repotest.CreateRefs(t, history.repo, history.git, map[string]object.ID{"refs/tags/old": history.commits[0]})
 
-		body := encodeFetch(object.SHA1, history.expandText("want <2>|have <5>|have <1>|"+ending))
+		body := encodeFetch(object.SHA1, history.expandText("want <2>|"+arguments))
 		actual, err := sendRequest(t, newService(uploadpack.Options{}), stale, requestV2, body)
 
-		require.NoError(t, err)
-		assert.Equal(t, 3, actual.countObjects(t))
+		if assert.NoError(t, err, arguments) {
+			assert.Equal(t, 3, actual.countObjects(t), arguments)
+		}
 	}
 }
 

@@ -18,6 +18,9 @@ func (s *session) addShallowUpdate(ctx context.Context, fetch *fetch) (err error
 	if limit.Excluded, err = fetch.resolveExcludedRefs(ctx); err != nil {
 		return err
 	}
+	if err := fetch.dropPrunedShallowCommits(ctx); err != nil {
+		return err
+	}
 	update, err := fetch.walker.FindShallowUpdate(ctx, fetch.query.Wants.Commits, fetch.query.ClientShallow, limit)
 	if errors.Is(err, revwalk.ErrEmptyHistory) {
 		return newRequestError("%w", err)
@@ -33,6 +36,18 @@ func (s *session) addShallowUpdate(ctx context.Context, fetch *fetch) (err error
 	}
 	fetch.query.ShallowUpdate = update
 	return nil
+}
+
+// dropPrunedShallowCommits handles a view that has moved past a pruning since resolveShallow: a pruned commit
+// cannot be unshallowed. The haves that lead to one are pruned too, and must go with it, or they would hide its ancestors.
+func (f *fetch) dropPrunedShallowCommits(ctx context.Context) error {
+	present, err := f.keepPresentObjects(ctx, f.query.ClientShallow)
+	if err != nil || len(present) == len(f.query.ClientShallow) {
+		return err
+	}
+	f.query.ClientShallow = present
+	f.query.Haves, err = f.keepPresentObjects(ctx, f.query.Haves)
+	return err
 }
 
 // resolveExcludedRefs returns the commits of the deepen-not lines. It reads refs, and so needs fresh state.
