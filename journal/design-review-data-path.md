@@ -83,16 +83,37 @@ Each had a failing test before its fix. None lost data or gave a wrong ref; four
 Reading had passed over the first bug twice. The tests of each step were right, and the simulation checks the garbage that a state
 no longer protects. No test had checked that sweeps alone release every pin after an arbitrary sequence of steps.
 
+The changes that followed `6b51667` were reviewed in the same way, except those to `history`. They gave three more.
+
+| Bug | Cause | Found by | Test |
+|---|---|---|---|
+| `repair` could give a fork's pin another ID, after which the source could delete the fork's packs | The comparison with a checkpoint ignored the pins | Reading | `TestRepairRefusesWhatTheUploadsDoNotExplain` at the time; see [repair](repair.md) |
+| Pushes of crashed instances were committed however old they were, if 11 or more of them waited | A listing had been shortened, and no longer held the instance's own upload, which had served as the clock | Reading | `TestAbandonedUploadIsNotCommittedMuchLater` |
+| A fetch failed with an internal error in the 10 s after a pruning of the client's commits. This bug was older. | It found them on cached state, then moved to fresh state for another reason, and retried only if the state changed once more | Stock git, in 1 of the 105 seeds below | `TestFetchSurvivesPruningOfAcknowledgedHave` |
+
 ## Checked without a finding
 
 | Check | Extent |
 |---|---|
 | Random pushes, forks, renames, deletions and restores, then a purge of the only remaining repository | 600 seeds. No unreachable object or unprotected pack stayed. |
 | Stock git against 3 instances, on random histories with octopus merges, skewed times, tags and both hash algorithms. Clones and fetches with depth, deepen, since, exclude, unshallow and filters in protocols 0 and 2, beside `gc --grace 0s`. `git fsck` followed each fetch, and most clones were compared with one from a local git. | 215 seeds of up to 50 steps; 14 ended early with the client error below |
+| The same after the changes to lookups, graphs and the prefix | 120 seeds |
+| The same with a 2 MiB cache, lookup keys cut to 12 bits, and the thresholds of joins, merges, filters and the recent tier near zero, so that small repositories take the paths of large ones | 105 seeds; only the failure above |
 
 Two differences from a local git were no fault. A `tree:2` clone once had four more objects. And `--shallow-since` or
 `--shallow-exclude` can name a shallow commit that the pack lacks, as git's own server does; a later deepening in protocol 0 then
 fails in the client with `error in object: unshallow`, except that a partial clone over `file://` fetches the commit on demand.
+
+## Other changes
+
+| Finding | Change |
+|---|---|
+| 100,000 pinned uploads could hide the garbage behind them from every pass of collection | Protected keys do not count toward the limit |
+| The view of a push could move to an older state | It never does |
+| An API commit that moved a submodule without naming its mode failed with a type error | It keeps the mode |
+| No command reached `pktline.Writer`, `object.Validate` or `ValidateAndVisit` | Deleted |
+| Names without a noun in `repolog` and `ingest`, such as `watch`, `follow` and `judge`; `odb/rebase.go` had nothing to do with git's rebase | Renamed |
+| `odb/locate.go` held single lookups, batches and their sort keys | Split |
 
 ## Left as it is
 
@@ -100,9 +121,8 @@ None of these was reproduced by a test, unless it says so.
 
 | Finding | Reason |
 |---|---|
-| A pass of collection lists 100,000 uploads of a repository. If all are pinned, it does not reach the garbage behind them. | Every checkpoint of such a repository would hold those 100,000 keys first |
 | After sweeps have been off, waiting uploads look pinned, and their first visit comes after up to a quarter of the pause (seen in the random test) | They are still collected. Telling the cases apart needs a mark per repository. |
 | A rename does not carry over a pending pruning; the objects stay until the next forced update or `gc NAME` | Recording it changes the state that stored slots produce, and so the bytes of stored checkpoints |
 | After a rename to an earlier name, `gc` reports the live packs as pinned too (seen in the random test) | They are: the old names hold them. Nothing is stored twice. |
 | `verify` goes on to its later stages once its report holds 100 problems, and could then fail on a tag without a target | It needs 100 damaged slots and a missing object |
-| `object.Validate` and `pktline.Writer` are still the only functions here that no command reaches | As in the first review |
+| A `repair` that crashes after its last slot leaves the old checkpoints, and a second run finds no gap | `verify`, which the manual prescribes next, names them as safe to delete |
