@@ -20,6 +20,8 @@ import (
 	"github.com/veltrane/packlog/internal/faultproxy"
 	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repolog"
 	"github.com/veltrane/packlog/internal/repostate"
 )
 
@@ -36,6 +38,7 @@ func TestWriteBucketFixture(t *testing.T) {
 	}}
 	writer.writeSourceAndForks()
 	writer.writeRenamedAndDeleted()
+	writer.writeLargeRepository(store)
 	writer.writeSweepClaim(store)
 	require.NoError(t, cluster.RestartInstances(t.Context())) // It waits for background merges and checkpoints.
 
@@ -118,6 +121,47 @@ func (w *fixtureWriter) writeRenamedAndDeleted() {
 	w.expected.Refs[newName], w.expected.DeletedRefs[deletedName] = w.expected.Refs[oldName], w.expected.Refs[deletedName]
 	delete(w.expected.Refs, oldName)
 	delete(w.expected.Refs, deletedName)
+}
+
+// writeLargeRepository leaves an optimized pack with a prefix lookup table, a merged pack, and a heartbeat slot.
+func (w *fixtureWriter) writeLargeRepository(store objstore.Store) {
+	const name = "fixture/large"
+	source := InitRepository(w.t)
+	source.CommitFile("file", "content")
+	var stream strings.Builder
+	stream.WriteString("commit refs/heads/many-files\ncommitter Test <test@example.com> now\ndata 0\n")
+	for index := range 4200 {
+		fmt.Fprintf(&stream, "M 644 inline %d\ndata 4\n%04d\n", index, index)
+	}
+	source.Run(stream.String(), "git", "fast-import", "--quiet", "--date-format=now")
+	w.pushMirror(source, name)
+	w.purge(name)
+	for index := range 9 {
+		source.CommitFile("file", fmt.Sprint(index))
+		w.pushMirror(source, name)
+	}
+
+	logs := repolog.NewClient(store, repolog.Options{})
+	defer logs.Close()
+	var state *repostate.State
+	waitUntil(w.t, "a merge", func() bool {
+		state, _ = logs.Open(name).Sync(w.t.Context())
+		return len(state.Packs) > 0 && len(state.Packs) < 9
+	})
+	heartbeat := state.Decide(nil, repostate.Stamp{Time: state.Time, WriterID: 1, Combining: true})
+	heartbeat.IntervalMilliseconds = 80
+	require.NoError(w.t, store.Create(w.t.Context(), layout.GetSlotKey(name, heartbeat.Slot), heartbeat.Encode()))
+
+	var graphs []storedpack.GraphSummary
+	for _, pack := range state.Packs {
+		summary, err := storedpack.ParseSummary(pack.Summary)
+		require.NoError(w.t, err)
+		if summary.Graph != nil {
+			graphs = append(graphs, *summary.Graph)
+		}
+	}
+	require.True(w.t, slices.ContainsFunc(graphs, func(graph storedpack.GraphSummary) bool { return graph.HasPrefixLookup && graph.BitmapCount > 0 }))
+	require.True(w.t, slices.ContainsFunc(graphs, func(graph storedpack.GraphSummary) bool { return graph.IsMerge }))
 }
 
 func (w *fixtureWriter) writeSweepClaim(store objstore.Store) {
