@@ -96,6 +96,18 @@ func TestForkThatUsesNothingOfSourceReleasesPin(t *testing.T) {
 	})
 }
 
+func TestValueDiscardedBeforeARenameIsPrunedAfterRetention(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		discardTopic(c)
+		renameRepository(c, project, fork)
+		c.runSweeps(maintenance.DefaultRetention - time.Hour)
+		assert.True(t, c.HasObject(fork, topicCommit.BlobID))
+		c.runSweeps(maintenance.DefaultRetention / 2)
+		assert.False(t, c.HasObject(fork, topicCommit.BlobID))
+		c.assertSettled(fork)
+	})
+}
+
 func TestPurgeAfterRenamesRemovesPacksUnderOldNames(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		const finalName reponame.Name = "team/final"

@@ -2,7 +2,6 @@ package repoadmin
 
 import (
 	"context"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -76,12 +75,7 @@ func (p *repositoryPair) createCopy(ctx context.Context, getSettings func(pinned
 		return nil, err
 	}
 	pinned := result.GetStateAfterOperation()
-	create := &repostate.Create{
-		Refs:         slices.Collect(pinned.Refs.All()),
-		LargeObjects: slices.Collect(pinned.LargeObjects.All()),
-		Source:       &repostate.Source{Name: p.source.Name, PinID: pinned.Sequence},
-		Packs:        slices.Concat(pinned.Packs, pinned.Volumes),
-	}
+	create := pinned.NewCopy(p.source.Name)
 	if create.Settings, err = getSettings(pinned); err == nil {
 		result, err = submitOperation(ctx, p.target, p.targetState, repostate.Operation{Actor: p.actor, Create: create})
 	}

@@ -20,6 +20,20 @@ type Create struct {
 	Packs  []*Pack `cbor:"5,keyasint,omitempty"`
 	// RestoredPinID is the pin of a Delete, whose packs and volumes become live again.
 	RestoredPinID uint64 `cbor:"6,keyasint,omitempty"`
+	// HasDiscards means that Packs hold objects that a ref update before a rename made unreachable.
+	HasDiscards bool `cbor:"7,keyasint,omitempty"`
+}
+
+// NewCopy returns the operation, without settings, that creates a fork or a renamed
+// repository from s. s must be the state of sourceName right after an AddPin.
+func (s *State) NewCopy(sourceName reponame.Name) *Create {
+	return &Create{
+		Refs:         slices.Collect(s.Refs.All()),
+		LargeObjects: slices.Collect(s.LargeObjects.All()),
+		Source:       &Source{Name: sourceName, PinID: s.Sequence},
+		Packs:        slices.Concat(s.Packs, s.Volumes),
+		HasDiscards:  s.Status == Frozen && s.LastDiscardSlot > s.PrunedThroughSlot,
+	}
 }
 
 func (c *Create) judge(state *State, operation *Operation) Verdict {
@@ -50,6 +64,8 @@ func (c *Create) apply(state *State) {
 			state.addPack(pack, pack.AddedAt)
 		}
 		state.removePin(c.RestoredPinID)
+	}
+	if c.RestoredPinID != 0 || c.HasDiscards {
 		state.recordDiscard()
 	}
 }

@@ -3,7 +3,6 @@ package maintenancetest
 import (
 	"bytes"
 	"context"
-	"slices"
 
 	"github.com/stretchr/testify/require"
 
@@ -67,10 +66,7 @@ func (i *Instance) HasObject(name reponame.Name, id object.ID) bool {
 func (i *Instance) StartFork(source, fork reponame.Name) repostate.Operation {
 	forkSlot := i.Sync(fork).Slot
 	pinned := i.Submit(source, repostate.Operation{AddPin: &repostate.AddPin{Holder: fork, HolderSlot: forkSlot}}).GetStateAfterOperation()
-	return repostate.Operation{ValidatedAt: forkSlot, Create: &repostate.Create{
-		Refs: slices.Collect(pinned.Refs.All()), LargeObjects: slices.Collect(pinned.LargeObjects.All()),
-		Source: &repostate.Source{Name: source, PinID: pinned.Sequence}, Packs: slices.Concat(pinned.Packs, pinned.Volumes),
-	}}
+	return repostate.Operation{ValidatedAt: forkSlot, Create: pinned.NewCopy(source)}
 }
 
 // Fork creates fork from source.
