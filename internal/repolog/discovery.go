@@ -17,7 +17,7 @@ const (
 	// uploadsPerListing new uploads. That bounds their cost per push.
 	uploadsPerListing             = 1
 	minListingInterval roundTrips = 0.33
-	maxListingInterval roundTrips = 1.5
+	maxListingInterval roundTrips = 1.8
 	// maxConcurrentListings bounds the requests to a store that has stopped answering.
 	maxConcurrentListings = 4
 )
