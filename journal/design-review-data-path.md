@@ -110,6 +110,7 @@ fails in the client with `error in object: unshallow`, except that a partial clo
 |---|---|
 | 100,000 pinned uploads could hide the garbage behind them from every pass of collection | Protected keys do not count toward the limit |
 | The view of a push could move to an older state | It never does |
+| A rename lost a pending pruning | The `create` of the new name records it |
 | An API commit that moved a submodule without naming its mode failed with a type error | It keeps the mode |
 | No command reached `pktline.Writer`, `object.Validate` or `ValidateAndVisit` | Deleted |
 | Names without a noun in `repolog` and `ingest`, such as `watch`, `follow` and `judge`; `odb/rebase.go` had nothing to do with git's rebase | Renamed |
@@ -122,7 +123,6 @@ None of these was reproduced by a test, unless it says so.
 | Finding | Reason |
 |---|---|
 | After sweeps have been off, waiting uploads look pinned, and their first visit comes after up to a quarter of the pause (seen in the random test) | They are still collected. Telling the cases apart needs a mark per repository. |
-| A rename does not carry over a pending pruning; the objects stay until the next forced update or `gc NAME` | Recording it changes the state that stored slots produce, and so the bytes of stored checkpoints |
 | After a rename to an earlier name, `gc` reports the live packs as pinned too (seen in the random test) | They are: the old names hold them. Nothing is stored twice. |
 | `verify` goes on to its later stages once its report holds 100 problems, and could then fail on a tag without a target | It needs 100 damaged slots and a missing object |
 | A `repair` that crashes after its last slot leaves the old checkpoints, and a second run finds no gap | `verify`, which the manual prescribes next, names them as safe to delete |
