@@ -81,6 +81,7 @@ func (l *Log) proposeSlot(ctx context.Context, proposals []repostate.Proposal, i
 	if len(record.Decisions) == 0 && !isHeartbeat || record.Slot <= current.head || current.rollbackErr != nil {
 		return false, current.rollbackErr
 	}
+	l.proposedSlot.Store(record.Slot)
 	err = l.client.store.Create(ctx, layout.GetSlotKey(l.name, record.Slot), record.Encode())
 	switch {
 	case err == nil:
@@ -89,9 +90,6 @@ func (l *Log) proposeSlot(ctx context.Context, proposals []repostate.Proposal, i
 		return true, nil
 	case errors.Is(err, objstore.ErrExists):
 		l.observeHead(record.Slot, time.Time{})
-		if onRaceLost := l.client.options.OnRaceLost; onRaceLost != nil {
-			onRaceLost()
-		}
 		return false, nil
 	default:
 		_, syncErr := l.Sync(ctx)

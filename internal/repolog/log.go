@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -23,6 +24,8 @@ type Log struct {
 	reads singleflight.Group
 	// syncPermits bounds the sync rounds in flight.
 	syncPermits chan struct{}
+	// proposedSlot is the last slot that this Log tried to create. Only its record shows who won.
+	proposedSlot atomic.Uint64
 
 	mutex sync.Mutex
 	view  view
@@ -182,6 +185,8 @@ func (l *Log) applyRecordsAndUnlock() {
 		l.deliverVerdictsLocked(previous, record, state)
 		if record.WriterID == l.writerID {
 			followUps = append(followUps, func() { l.handleSlotWon(previous, record, state) })
+		} else if onRaceLost := l.client.options.OnRaceLost; onRaceLost != nil && record.Slot == l.proposedSlot.Load() {
+			followUps = append(followUps, onRaceLost)
 		}
 	}
 	l.mutex.Unlock()

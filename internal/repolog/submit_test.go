@@ -138,6 +138,25 @@ func TestFencedPackIsStoredAgainUnderANewKey(t *testing.T) {
 	}
 }
 
+func TestOnlyAnotherWritersSlotIsALostRace(t *testing.T) {
+	for _, expectedCount := range []int{0, 1} {
+		synctest.Test(t, func(t *testing.T) {
+			memory, lostCount := objstore.NewMemory(), 0
+			racing := interceptOnce(memory, objstore.KindCreate, func(send func() error) error {
+				if expectedCount == 0 {
+					assert.NoError(t, send()) // A hedged write can meet its own copy.
+				} else {
+					createBranches(t, openLog(t, memory, Options{}), 2, 2)
+				}
+				return send()
+			})
+			createBranches(t, openLog(t, racing, Options{OnRaceLost: func() { lostCount++ }}), 1, 1)
+			synctest.Wait()
+			assert.Equal(t, expectedCount, lostCount)
+		})
+	}
+}
+
 func TestRacersForOneRefHaveOneWinner(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, codes := objstore.NewMemory(), make([]repostate.VerdictCode, 50)
