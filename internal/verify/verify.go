@@ -79,7 +79,8 @@ func Check(ctx context.Context, name reponame.Name, options Options) (Report, er
 	c := &checker{Options: options, name: name, log: options.Logs.Open(name), state: &repostate.State{}}
 	c.report = Report{Repository: name, Problems: []Problem{}}
 	isReplayed, err := c.checkLog(ctx)
-	if err == nil && isReplayed {
+	// The stages of the content check stop at a new problem, which a full report would hide.
+	if err == nil && isReplayed && len(c.report.Problems) < maxProblemCount {
 		err = c.checkCurrentContent(ctx)
 	}
 	c.report.Status, c.report.Slot = c.state.Status.String(), c.state.Slot
