@@ -1,54 +1,152 @@
 # Independent check of the promises (model-labelled)
 
-A checker that shares code with the server can share its mistakes. A reviewer that wrote none of the server therefore listed
-the promises, wrote a second recorder and checker from scratch, and read the safety-critical packages.
+A checker that shares code with the server can share its mistakes. Models that wrote none of the server therefore listed the
+promises, and wrote a second recorder and checker from scratch. Another one, which wrote neither, reviewed them and ran them on the
+release's code. **All 32 verdicts held in each of its three runs.**
 
 ## Method
 
-The recorder is a Python program outside this repository. Its clients are stock git 2.39 (protocols v0 and v2) and the HTTP API.
-Eight instances run with `--grace 0s` behind the balancer, on the embedded store with 10-30 ms of latency. Two more hold the
-interrupted pushes.
+The recorder is a Python program outside this repository. Its clients are stock git 2.39 (protocols v0 and v2, HTTP and SSH), the HTTP API,
+and one that posts prepared packs. 24 instances run with `--grace 0s` behind the balancer, 20 of them with very small caches, on the embedded
+store with 10-30 ms of latency. Five more hold interrupted pushes, start cold, or are never restarted. Everything shares 8 cores.
 
 | Part | Content |
 |---|---|
-| Traffic | Thin, forced, deleting and multi-ref pushes; API commits; clones with `fsck`; forks, renames, deletions, restores; protection changes; Git LFS; feed reads |
-| Faults | SIGKILL with and without the cache, SIGTERM, SIGSTOP, cut-off instances, store restarts, outages of up to 14 s, and every request fault of the proxy |
+| Traffic | Thin, forced, deleting and multi-ref pushes; API commits; clones with `fsck`; forks, renames, deletions, restores; protection changes; Git LFS; the feed and its stream |
+| Faults, for 200 s | SIGKILL with and without the cache, SIGTERM, SIGSTOP, cut-off instances, store restarts, outages of up to 14 s, slow listings, an outdated or damaged `latest`, and every request fault of the proxy |
 | Collection | Three loops of `gc --grace 0s`; one namespace also has `--retention 0s` |
-| End | 100 simultaneous API commits to new branches without faults; then cold instances, clones and `packlog verify` |
+| End | Two bursts of 100 API commits to new branches, one with slow listings; then cold instances, clones and `packlog verify` |
 
 It searches for no linearization. The final event feed proposes an order, and every reply must fit that order within its
 real-time interval. A push option identifies each push.
 
-## Promises and results
+## The release's runs
 
-| Promise | Checked as | Result |
+Three runs were made, one after the other, on a machine that also ran other tests. The recorder and checker did not change between them.
+The commit of runs 2 and 3 differs from that of run 1 by one change to `verify`.
+
+| Count | Run 1, 05063ea | Run 2, fe427e4 | Run 3, fe427e4 |
+|---|---:|---:|---:|
+| Verdicts that held | 32 | 32 | 32 |
+| Operations | 16,526 | 18,891 | 18,515 |
+| Pushes: accepted, rejected | 4,961, 563 | 4,947, 613 | 5,639, 571 |
+| Pushes: "nothing was changed", unknown outcome | 20, 57 | 45, 101 | 37, 56 |
+| SIGKILL, SIGTERM, SIGSTOP behind the balancer | 43, 18, 13 | 38, 15, 14 | 45, 19, 12 |
+| Other restarts with empty caches | 93 | 87 | 97 |
+| Faults in `latest` | 939 | 959 | 947 |
+| Store restarts, outages of 14 s, periods of slow listings | 3, 3, 14 | 4, 3, 14 | 3, 3, 14 |
+| Slots; those without a decision | 8,381; 2,715 | 10,086; 4,094 | 9,791; 3,161 |
+| Accepted merges and repacks | 749 | 751 | 863 |
+| `gc` runs; those that failed, all on connection resets | 332; 12 | 357; 13 | 373; 11 |
+
+The evidence is the sum of the three runs. The first eight verdicts cover the five [guarantees](../docs/guarantees.md) and the finality of a rejection.
+
+| # | Verdict | Evidence |
+|---:|---|---|
+| 1 | Durable | 15,547 acknowledged pushes are in the final order, which cold clones match |
+| 2 | Visible | 20,744 listings and 1,178 mirror clones are snapshots within their intervals |
+| 3 | Ordered | Old values match; real-time order; no repeated or unrequested push |
+| 4 | Atomic | Applied updates equal the requested ones, with and without `--atomic` |
+| 5 | `ng` and "nothing was changed" are final | None of 1,849 was applied |
+| 6 | Fetchable | `fsck` of every clone; 2,106 fetches by ID; 180 runs of `verify` |
+| 7 | Never refused for contention | 1,747 rejections, each with a cause; every commit of the final bursts was accepted |
+| 8 | Collection is safe | Three pushes were paused for 125 to 128 s, lost their uploads to `gc`, and were accepted; three crashed ones' uploads were collected |
+| 9 | Protected refs | No deletion or rewind while protected, over 194 changes of protection |
+| 10 | Fork, rename, restore, deletion | 77, 151, 26 and 159 |
+| 11 | Git LFS | 1,025 intact downloads; 432 times 404 in another repository |
+| 12 | The feed is gap-free and identical | 541 reads |
+| 13 | A depth-1 clone has its tags | 441 clones |
+| 14 | Fetches during merges | 808 full, shallow, partial and incremental steps pass `fsck`; each completed history equals the writer's objects |
+| 15 | An old `latest` exposes no former repository | 81 requests, none served or accepted |
+| 16 | No instance panics | The instances' logs, which also have no status 500 |
+| 17 | File reads through the API are fresh | 208 reads |
+| 18 | An overwritten ref value survives `gc` | 210 restores and reads |
+| 19 | The event stream resumes on any instance | 3 streams equal their final feeds |
+| 20 | SSH | 215 commits were pushed, and fetched whole from a random instance |
+| 21 | SHA-256 | 96 pushes were listed |
+| 22 | Token scopes, patterns, expiry and signatures | 1,897 requests had the expected status |
+| 23 | Limits on ref names and push options | 340 refusals that mention the limit |
+| 24 | Slots are never rewritten or deleted | Hashes taken every 3 s equal the final ones |
+| 25 | Instances connect only to the store, and start no process | 272 samples of sockets and child processes |
+| 26 | The only conditional request is put-if-absent | The headers of every request through the proxy |
+| 27 | An instance stays ready in outages, and recovers without a restart | 584 requests |
+| 28 | No token or store secret is logged | The instances' logs |
+| 29 | A purged secret leaves the bucket | 3 purges |
+| 30 | Stock git and `packlog log` rebuild a repository from the bucket's files | 6 repositories |
+| 31 | `repair` restores lost slots; an update after the loss survives | 9 scenarios |
+| 32 | SIGTERM drains | 9 instances accepted 20 commits each, and exited with 0 |
+
+Verdicts 29 to 32 run after the faults, without other load.
+
+The checker excuses a missing object where retention is zero, or where the repository was deleted meanwhile. That applied twice, and both
+were traced in the record. In run 1 the repository was deleted between a listing and its fetch. In run 3 a forced push discarded the advertised
+commit, and `gc --retention 0s` ran before the clone failed with `not our ref`.
+
+### Not checked
+
+- Clock skew, loss of machines and power cuts, which [scale](../docs/scale.md) and the [simulation](../docs/simulation.md) cover.
+- Paced slots, which need about 700 pushes a second; large packs and multipart uploads; MinIO.
+- SSH certificates, key rotation, TLS, the other limits, stock git-lfs, other git implementations, and the cost of an idle repository.
+- During the faults, a request may fail with a 5xx or a transport error without violating a verdict. Only the final bursts show that contention alone causes no such failure.
+- Gaps, checkpoints and the closure of live packs are checked by `packlog verify`, which is the server's own code.
+- Verdicts 24 and 25 sample, so they would miss a short-lived connection or process, or a slot rewritten before its first hash.
+
+## Can the checker fail?
+
+Every run also checks 38 tampered copies of its record, at least one per verdict. All were detected in the three runs. For verdicts 17 to 32
+that shows only that an unexpected answer is reported; each of them also fails if none of its requests was answered.
+
+Tampering proved less than expected. A server changed to reuse a sync for 60 ms **passed** a 20 s run, because few listings
+followed an acknowledgement that closely on a warm instance. With two readers that poll one instance each, it fails with 11 stale
+listings and one missing Git LFS object.
+
+Three deliberate faults, in builds of 3d042f4 that ran for 40 s, show that the traffic reaches cold starts, tags and rejections:
+
+| Fault in the server | Detected as |
+|---|---|
+| A cold instance takes `latest` for the head | 9 failed verdicts, with 329 wrong listings or clones and one commit of a former repository |
+| A clone skips its sync for tags | 17 clones without their tag |
+| A rejection may use a sync that is 1 s old | 15 rejections without a cause |
+
+The last one **passed** at first: API commits and stock git rarely reach an instance whose state is recent and yet lacks their
+previous push. A client that posts prepared packs to `git-receive-pack` back to back was added. It is the only git client that is not stock git.
+
+The replacement of whole copies by deltas is exercised lightly. A build of 2cc853c with a counter replaced 19 in 40 s, 12 of them in
+instances, and passed all verdicts.
+
+## False alarms, and the two exemptions
+
+| Alarm | Cause | Change |
 |---|---|---|
-| Durable | Every acknowledged update is in the final order, which a cold clone matches | holds |
-| Visible; reads are fresh | Every listing and clone is a snapshot within its interval | holds |
-| Ordered; decided at most once | Old values match; real-time order; no repeated or unrequested push | holds |
-| Atomic | Applied updates equal the requested ones, with and without `--atomic` | holds |
-| `ng` and "nothing changed" are final | Such a push never appears | holds; finding 1 for renames |
-| Fetchable; packs are closed and self-contained | `fsck`, a fetch of every acknowledged commit in two repositories, `verify` | holds |
-| Never refused for contention | Each rejection has a cause within its interval | holds |
-| Collection is safe | An instance is paused for over 125 s after its upload, which is collected; its push is then accepted. A killed one's upload is collected. | holds |
-| No gaps; checkpoints follow from the log | Only through `packlog verify` | holds |
-| Protected refs | No deletion or unrelated commit while protected | holds |
-| Fork, rename, restore; deletion is a log operation | Initial refs equal the source's; no push while frozen | holds; findings 2, 4 and 5 |
-| Git LFS is durable, inherited and isolated | Downloads after uploads, forks, renames and restores; 404 elsewhere | holds |
-| The feed is gap-free and identical | Every read is a prefix of the final feed | holds |
-| Retention; a token reaches no other repository | Review | findings 2 and 3 |
+| A paused push ended with a broken connection | The recorder ran in an orphaned process group, and the stopped instance died of SIGHUP | None to the checker |
+| Three clones showed refs that their name did not have | A v2 fetch follows a rename inside the server, as documented | Such a clone must match the target's state within its interval |
+| Verdicts 1 and 19 in a 25 s trial of the extended recorder on 0d10367 | Inferred from its output: an SSH push was sent after the final feed had been read, and the stream's heartbeats were counted as events | The push precedes the feed; a message without data is no event |
+| Verdict 14 on 9d03956 | A SIGKILL before the pack header | First exemption |
+| Verdict 14 on c121f76 | A store outage before the pack header | Second exemption |
 
-Not checked: SSH, the event stream, token scopes, limits, rolling restarts without a failed push, and the purge of a secret.
-SHA-256 repositories and tags were not in the traffic.
+Git prints `bad pack header` whenever a response ends before the pack, and the checker took that for corrupt data. After each exemption the
+**same record** was judged again, with no new run, and every verdict held. **Neither exemption applied to any operation of the release's runs.**
 
-| Run, after the fixes | Operations | Accepted pushes | Instance faults | Violations |
-|---|---:|---:|---:|---:|
-| 200 s | 11,755 | 3,172 | 71 | 0 |
-| 130 s | 7,466 | 2,069 | 48 | 0 |
-| 125 s, with polling readers | 9,086 | 1,447 | 34 | 0 |
+**A truncated response.** A refetch in a blobless clone ended with `curl 18 transfer closed`. Three pushes lost their connections within 10 ms of it.
+One instance's log ends 0.19 s before it, without a drain or a panic, and resumes with a start-up 0.55 s after it. No instance logged the fetch's `POST`.
+The kill is an inference: the record has neither the times of kills nor the instance that served a request. The checker exempts exactly that three-line
+message, only during the faults. It would also exempt a server's own abort at that point. Five tampered copies must still fail: a bad pack header
+without `curl 18` (two forms), and the message with an inflate error, with a failed `fsck`, and in a phase without faults.
+
+**An outage.** An instance logged 10 s of failed retries, and answered `the object store is unavailable; retry later`, as documented. The checker exempts
+exactly that message followed by `bad pack header`, only during the faults, and only if an overlapping listing was refused as unavailable too.
+A model that did not write this exemption reviewed it, and found it narrow:
+
+- The server sends that text for `objstore.ErrUnavailable` alone. Any other internal error gives `could not read the repository`, which still fails.
+- Refused listings covered 23 s of that record's 203 s of faults. The fetch took 10.8 s and overlapped one such period.
+- Eight changed copies of the operation each failed the verdict: the text for an unreadable repository; the bare `bad pack header`; an added inflate error;
+  an added missing object; a failed `fsck`; each of the two phases without faults; a time outside an outage.
+- The listing may be of any repository on any instance. An instance that finds a lost slot also reports `ErrUnavailable`, so that would be exempt during an
+  outage. No instance logged a lost slot in the release's runs.
 
 ## Findings
 
+These come from the first review of the safety-critical packages.
 Reading found all five, and the recorded runs none. Each has a regression test that failed before its fix.
 
 | # | Fault | Fix |
@@ -65,35 +163,24 @@ forbids that, since listings are fresh. The page on access claimed more, and now
 Reviewed without a finding: verdict delivery across checkpoints, shared syncs, fences and pins, the rescue of condemned objects,
 validation against replaced packs, Git LFS volumes, and the keys of the derived-object and fetch caches.
 
-## Can the checker fail?
+Verdict 31 **failed** before 6bff550, on a sixth fault that reading had found. The store lost slots 7 and 8 but kept the checkpoint of slot 8. Instances wrote
+those slots again, and a cold one then loaded the old checkpoint, without an update that was acknowledged *after* the loss.
 
-Every run also checks 12 tampered copies of its record, one per verdict. All 12 were detected in each run above.
+## Earlier runs
 
-Tampering proved less than expected. A server changed to reuse a sync for 60 ms **passed** a 20 s run, because few listings
-followed an acknowledgement that closely on a warm instance. With two readers that poll one instance each, it fails with 11 stale
-listings and one missing Git LFS object.
+| Commit | Faults | Operations | Accepted pushes | Verdicts |
+|---|---:|---:|---:|---|
+| After findings 1 to 5 | 200 s | 11,755 | 3,172 | 12 of 12 |
+| The same | 130 s | 7,466 | 2,069 | 12 of 12 |
+| The same, with polling readers | 125 s | 9,086 | 1,447 | 12 of 12 |
+| 5785eb4 | 125 s | 9,689 | 1,603 | 12 of 12 |
+| ede8424 | | 15,032 | | 12 of 12 |
+| 2cc853c | 200 s | 18,436 | 4,970 | 16 of 16 |
+| 2cc853c | 200 s | 20,014 | 5,010 | 16 of 16 |
+| 9d03956 | 200 s | 11,198 | | **15 of 16**; 16 with the first exemption |
+| c121f76 | 200 s | 16,467 | 4,733 | **31 of 32**; 32 with the second exemption |
 
-Two alarms were false:
-
-- A paused push ended with a broken connection. The recorder ran in an orphaned process group, and the stopped instance died of SIGHUP.
-- Three clones showed refs that their name did not have. A v2 fetch follows a rename inside the server, as documented. Such a
-  clone must now match the target's state within its interval.
-
-## Repeat on the final code (model-labelled)
-
-Another model, which had written neither the server nor this checker, ran it once on commit 5785eb4, for 125 s. **All 12 verdicts
-held**, and all 12 tampered copies were detected. The record had 9,689 operations, with 1,603 accepted pushes, 432 rejected ones
-and 41 with an unknown outcome. The faults included 26 SIGKILLs, 9 SIGTERMs, 9 pauses, 2 store restarts and 2 long outages.
-Of 256 `gc` runs, five failed on connections that the faults reset, and one reported that its repository did not exist.
-The items under "Not checked" remain unchecked.
-
-After one more change to the server, the same recorder and checker ran once on ede8424: 15,032 operations, all 12 verdicts
-passed, and all 12 tampered records were detected.
-
-## After the changes to cold starts, commits and merges (model-labelled)
-
-A model that wrote none of the server extended the recorder and checker, and ran them twice on commit 2cc853c, for 200 s each on
-8 cores. **Neither run had a violation.** Both detected all 16 tampered copies of their record, one per verdict.
+The runs on 2cc853c followed changes to cold starts, commits and merges, for which the recorder was extended:
 
 | Change or gap | Added |
 |---|---|
@@ -105,87 +192,3 @@ A model that wrote none of the server extended the recorder and checker, and ran
 | Small caches | Half of the balanced instances have 256 KiB of memory cache, 4 KiB of state cache, and at most 1 MiB of disk cache |
 | Tags | An annotated tag is pushed after the instances have cached its commit, and then `git clone --depth 1` runs |
 | The checker ignored git's "repository not found", the ID that an API commit returns, and panics | All three are checked |
-
-| Count | Run 1 | Run 2 |
-|---|---:|---:|
-| Operations | 18,436 | 20,014 |
-| Pushes: accepted, rejected | 4,970, 578 | 5,010, 686 |
-| Pushes: "nothing was changed", unknown outcome | 35, 144 | 24, 171 |
-| SIGKILL, SIGTERM, SIGSTOP behind the balancer | 38, 17, 11 | 43, 15, 12 |
-| Other restarts with empty caches | 96 | 84 |
-| Faults in `latest` | 1,021 | 999 |
-| Store restarts, outages of 14 s, periods of slow listings | 3, 3, 14 | 3, 3, 14 |
-| Slots; those without a decision | 8,492; 2,605 | 9,332; 3,296 |
-| Accepted merges and repacks | 754 | 750 |
-| `gc` runs; those that failed, all on injected resets | 359; 9 | 352; 11 |
-
-| Promise | Evidence in both runs together | Result |
-|---|---|---|
-| Durable | 9,980 acknowledged pushes are in the final order, which cold clones match | holds |
-| Visible | 14,406 listings and 713 mirror clones are snapshots within their intervals | holds |
-| Ordered; decided at most once | Every push in the feeds | holds |
-| Atomic | Every push in the feeds | holds |
-| `ng` and "nothing was changed" are final | None of 1,323 was applied | holds |
-| Fetchable | `fsck` of every clone; 125 runs of `verify`, which replays the binary slots and compares the checkpoints | holds |
-| Never refused for contention | 1,264 rejections, each with a cause | holds |
-| Collection is safe | Two pushes paused for 130 and 135 s were accepted; two crashed ones' uploads were collected | holds |
-| Protected refs | 119 changes of protection among the pushes | holds |
-| Fork, rename, restore | 47, 106 and 20, and 101 deletions | holds |
-| Git LFS | 620 intact downloads; 265 times 404 in another repository | holds |
-| The feed is gap-free and identical | 393 reads | holds |
-| A depth-1 clone has its tags | 341 clones | holds |
-| Fetches during merges | 568 full, shallow, partial and incremental steps pass `fsck`; each completed history equals the writer's objects | holds |
-| An old `latest` exposes no former repository | 50 requests, none served or accepted | holds |
-| No instance panics | The instances' logs | holds |
-
-Three deliberate faults, in builds of 3d042f4 that ran for 40 s, show that the traffic reaches the new code:
-
-| Fault in the server | Detected as |
-|---|---|
-| A cold instance takes `latest` for the head | 9 failed verdicts, with 329 wrong listings or clones and one commit of a former repository |
-| A clone skips its sync for tags | 17 clones without their tag |
-| A rejection may use a sync that is 1 s old | 15 rejections without a cause |
-
-The last one **passed** at first: API commits and stock git rarely reach an instance whose state is recent and yet lacks their
-previous push. A client that posts prepared packs to `git-receive-pack` back to back was added. It is the only git client that is not stock git.
-
-The replacement of whole copies by deltas is exercised lightly. A build of 2cc853c with a counter replaced 19 in 40 s, 12 of them in
-instances, and passed all verdicts.
-
-Not checked: paced slots, which need about 700 pushes a second; large packs; SSH; SHA-256; the event stream; token scopes;
-limits; rolling restarts without a failed push; and the purge of a secret. A missing object is excused where retention is zero, or
-where the repository was deleted meanwhile.
-
-## Repeat on 9d03956: one false alarm (model-labelled)
-
-A 200 s run on commit 9d03956 (11,198 operations) **failed the verdict on fetches during merges**, for one operation. A refetch in a
-blobless clone ended during the fault phase with `curl 18 transfer closed` and `bad pack header`, which the checker classified as
-corrupt data. The logs show a SIGKILL by the recorder instead. Three pushes lost their connections within 10 ms of that failure. One
-instance's log ends 0.19 s before it, without a drain or a panic, and resumes with a start-up 0.55 s after it. No instance logged the
-fetch's `POST`, although an instance also logs the responses that it aborts. This is an inference: the record has neither the times
-of kills nor the instance that served a request.
-
-The checker now exempts exactly that three-line message of git, and only during the fault phase. It does not match the message to a
-kill, so it would also exempt a server's own abort at that point in that phase. Five new tampered copies must fail: a bad pack header
-without `curl 18` (two forms), the message with an inflate error, the message with a failed `fsck`, and the message in a phase without
-faults. On the **same record**, with no new run, all 16 verdicts hold and all 21 tampered copies are detected.
-
-## Sixteen more verdicts (model-labelled)
-
-A model compared the 16 verdicts with everything that the documentation promises, and added one for each of these. A verdict without an answered request fails.
-
-| When | Added verdicts |
-|---|---|
-| During the faults | File reads through the API are fresh; an overwritten ref value survives `gc` and is restored; the event stream resumes without a gap; SSH; SHA-256; token scopes, patterns, expiry and signatures; two limits; slots never change; instances connect only to the store and start no process; the only conditional request is put-if-absent; instances stay ready; no token is logged |
-| Afterwards | A purged secret leaves the bucket; stock git recovers a repository from the bucket's files; lost slots and `repair`; draining after SIGTERM |
-
-The verdict on lost slots **failed** before 6bff550, on a fault that reading had found. The store lost slots 7 and 8 but kept the checkpoint of slot 8. Instances wrote
-those slots again, and a cold one then loaded the old checkpoint, without an update that was acknowledged *after* the loss.
-
-One run on c121f76, for 200 s with 24 instances behind the balancer, recorded 16,467 operations with 4,733 accepted pushes. 31 verdicts held, and **the one on fetches during
-merges failed** for one operation. Its instance had logged 10 s of failed retries, and answered `the object store is unavailable; retry later`, as documented. Git then adds
-`bad pack header`, which the checker took for corrupt data. It now exempts exactly that message, only in the fault phase, and only if an overlapping listing was refused as
-unavailable too. A new tampered copy has the message outside an outage. On the **same record** all 32 verdicts hold, and every tampered copy is detected.
-The author of that exemption also ran it; it has had no second review.
-
-Still not checked: clock skew, paced slots, large packs, SSH certificates, TLS, the other limits, and the cost of an idle repository.
