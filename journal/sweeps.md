@@ -33,3 +33,17 @@ of age, which needs no stored state: a repository that was deleted before it set
 days, where it would get 1,344. A sentinel key holding the hash of the remaining uploads would make that zero; it was not
 built. The price of the backoff is that after all instances were down for a day, the backlog takes six hours to clear.
 `packlog gc` ignores the backoff.
+
+## Losing a claim
+
+A claim holds the next cursor, so an instance lists a page before it claims it. The losers then went on to the next page at the same moment as
+the winner, and lost again. On MinIO with `--sweep-interval 30s` and 200 instances, 193 claims were lost for 11 won in 8 s. Those listings took up to 45 s,
+so still more instances joined, and pushes fell from 160 to about 50 a second.
+
+| Option | Result |
+|---|---|
+| Claim first, and store the cursor afterwards | Not built: a second PUT per page, and the others must wait for it, or for a timeout |
+| A loser leaves the sweep | Not built: on paper, collisions cap a sweep near one page a second |
+| **A loser waits ten times as long as its attempt took** | 20 instances and 20 pages of 1 s, in virtual time: 58 listings in place of 400 |
+
+The wait grows with the store's slowness, so losers use about a tenth of its time however many they are.

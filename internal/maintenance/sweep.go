@@ -11,6 +11,10 @@ import (
 	"github.com/veltrane/packlog/internal/ctxtime"
 )
 
+// lostClaimBackoff is the wait after a lost claim, as a multiple of the wasted time. Without
+// it every loser would list every later page too, and slow the listings further.
+const lostClaimBackoff = 10
+
 // RunSweeps joins the shared sweep about once per interval, at random times, until ctx is canceled.
 func (m *Maintainer) RunSweeps(ctx context.Context, policy Policy, interval time.Duration) {
 	for ctxtime.Sleep(ctx, interval/2+rand.N(interval)) {
@@ -31,6 +35,7 @@ func (m *Maintainer) Sweep(ctx context.Context, policy Policy, interval time.Dur
 			return err
 		}
 		minPageIndex = pageIndex + 1
+		start := time.Now()
 		page, err := listSweepPage(ctx, m.options.Store, cursor, m.readTime())
 		if err != nil {
 			return err
@@ -40,6 +45,7 @@ func (m *Maintainer) Sweep(ctx context.Context, policy Policy, interval time.Dur
 			return err
 		}
 		if !isClaimed {
+			ctxtime.Sleep(ctx, min(lostClaimBackoff*time.Since(start), interval))
 			continue
 		}
 		m.collectVisits(ctx, round.selectVisits(page.visits, policy.Grace), policy, observer)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -56,6 +57,31 @@ func TestIdleRepositoriesCostSweepsNothing(t *testing.T) {
 		require.NoError(t, later.Sweep(t.Context(), defaultPolicy, 24*time.Hour))
 		assert.Equal(t, map[objstore.Kind]int{objstore.KindList: 4, objstore.KindCreate: 1, objstore.KindAbort: 1}, first.Recorder.GetStats().Counts)
 		assert.Equal(t, map[objstore.Kind]int{objstore.KindList: 1, objstore.KindGet: 1}, later.Recorder.GetStats().Counts)
+	})
+}
+
+func TestInstancesThatLoseAClaimListLessOften(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		const instanceCount, pageCount = 20, 20
+		createRepositories(c, 5*pageCount-1)
+		var listingCount atomic.Int64
+		store := objstore.Intercept(limitPageSize{c.store}, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if request.Kind == objstore.KindList && request.Key == layout.UploadsRoot {
+				listingCount.Add(1)
+				time.Sleep(time.Second)
+			}
+			return send(ctx)
+		})
+		var sweeps sync.WaitGroup
+		for range instanceCount {
+			instance := maintenancetest.StartInstance(t, store)
+			sweeps.Go(func() {
+				assert.NoError(t, instance.Sweep(t.Context(), defaultPolicy, maintenance.DefaultSweepInterval))
+			})
+		}
+		sweeps.Wait()
+		assert.GreaterOrEqual(t, listingCount.Load(), int64(pageCount))
+		assert.Less(t, listingCount.Load(), int64(instanceCount*pageCount/3))
 	})
 }
 
