@@ -16,6 +16,7 @@ user-space tunnels. Unless a commit is named, the figures here are of the first 
 | The benchmark waited 30 s for "idle" instances, because scraping 200 of them costs more CPU than its threshold | It waits only for the store's writes to end |
 | Each MB that a cold instance reads delays its first push | Reduced: [cold-reads.md](cold-reads.md), and [below](#the-gaps-to-one-machine) |
 | MinIO loses an acknowledged write in a power loss | `MINIO_FS_OSYNC=on` prevents it: see [below](#a-power-loss-loses-acknowledged-writes) |
+| Every loser of a sweep claim listed every later page, which overloaded MinIO | Fixed: [sweeps.md](sweeps.md), and [below](#sweeps-overloaded-minio) |
 | Contending instances list the uploads at the same time | Open: it limits [one store machine](#the-burst-at-once-on-one-store-machine) and [MinIO](#minio) |
 
 ## The first attempt measured the test setup
@@ -85,7 +86,7 @@ The same commit made a warm burst read 500 to 720 MB instead of 30 to 50, which 
 shows 1%. One such shard took `sustained` from about 1,300 to 384 pushes/s within a run, and a `burst-clones` with six machines at 27 to 37% had a push p99 of
 1,814 ms. So every run records the steal time of every machine.
 
-**The final figures** in docs/scale.md have instance machines with 4 cores and front ends with 8. There, 25 and 50 machines give the same `burst-clones`
+**The runs of `2cc853c`** [below](#earlier-figures) have instance machines with 4 cores and front ends with 8. There, 25 and 50 machines give the same `burst-clones`
 and `sustained` within their spread, so the instances' links no longer decide. A trial run before them, on the machines that were then replaced, and apparently without the
 pack on the front ends, had a push p99 of 868 ms and a depth-1 clone p99 of 900 ms.
 
@@ -110,7 +111,7 @@ limit of the product.
 
 The repetition on 4-core machines was limited in another way. Closed-loop clients that choose at random all end up waiting for the slowest machine: with one
 that waited over 50% of the time for its host, 15 and 25 machines served 449 and 1,124 clones a second, with a p99 of 12 and 7.6 s, while 5 others served 613. That
-machine was replaced for the figures in docs/scale.md. In between, a series was discarded because about half of its generators had not finished importing at the start time.
+machine was replaced for the figures of `3014c73` below. In between, a series was discarded because about half of its generators had not finished importing at the start time.
 
 ## Faults
 
@@ -129,7 +130,7 @@ repetition on `3014c73`, with the same faults, reported one timeout, for a group
 A separate search, not in the source tree and not reviewed, found a linearization of that group in the same record, with at most 138 candidate states at a time. It rejects
 the record when one listing is replaced by the answer of 150 or 600 listings earlier; 30 earlier was accepted. Its first version did not finish either. The blow-up
 came from overlapping changes of the protection, whose subsets it tried. It now takes a listing or rejection as soon as that is legal, treats a setting as done once the
-protection has had its value, and applies only the setting that returns first. The checker is unchanged, and presumably needs the same reduction.
+protection has had its value, and applies only the setting that returns first. The checker now has [such a search](history-checker.md#a-search-without-backtracking), and passes that group. On `1abb498` it checked 908,582 operations in 2.1 s.
 
 ## MinIO
 
@@ -200,3 +201,38 @@ read every acknowledged object back. The costs are from three alternating runs o
 `chattr +D` was the first remedy, and passed 10 cuts under 4 chaos clients (3,342 operations on `8e618d4`). It has a sixth of the rate, presumably because each directory change
 commits the journal while it holds the directory's lock, whereas concurrent calls of `sync(2)` share a commit. With `MINIO_FS_OSYNC=on`, 100 clients on 100 instances (`6b51667`) saw no violation in
 30,493 operations across 5 cuts, and `packlog verify` passed on all 31 repositories. `packlog dev --minio` does not set the variable: each PUT would flush the developer's whole machine.
+
+### Sweeps overloaded MinIO
+
+The first run at peak load on `1abb498` had 100 clients, 200 instances, `--sweep-interval 30s` and 7 power cuts. It had no violation in 32,636 operations, but the rate began to fall before
+the first cut and never recovered. 100 s after the clients had stopped, listings of `uploads/` still timed out, and a trace showed 193 lost sweep claims for 11 won in 8 s.
+The first `packlog repo list` after the run returned nothing, and its error was not kept; with the instances stopped, `packlog verify` passed on all 37 repositories.
+
+| Commit | Sweep interval | Pushes answered per second | p99 of accepted pushes | p99 between the cuts |
+|---|---|---:|---:|---:|
+| `1abb498` | 30 s | 65 | 6.5 s | 5.2 s |
+| `1abb498` | 15 min, so no sweep | 156 | 1.8 s | 650 ms |
+| `f8582c6`, with a backoff after a lost claim | 30 s | 159 | 1.6 s | 709 ms |
+
+One run each, the last on other machines of the same size. Nothing was repeated in alternation.
+
+## Trials and disturbed runs around `1abb498`
+
+- Trials on `6b1c7fe`: `burst-clones` had a push p99 of 748 ms and a depth-1 clone p99 of 759 ms; 20 s of `sustained` gave 1,739 pushes/s at 758 ms; `fleet` on the large store had a push p99 of 622 ms, after one
+  attempt that missed its start time. One instance machine with 38% steal time was then replaced. That `fleet` run left 2,500 more repositories, which were settled.
+- In the first `sustained`, the steal time of one shard rose from 5% in the first window to 41-53% in the others, and the window's p99 from 706 ms to over 2 s. That shard, three front ends and one instance machine were replaced.
+- In the second, another shard had 34%. In its last seconds the provider lost a shard and an instance machine, with their logs; it does not say whether they were reclaimed or out of memory. The pushes in flight
+  got no verdict, and the store could not be checked. Its rate is the acknowledged pushes over 300 s. The six `fleet` and six `clone-throughput` runs scheduled behind it failed in their set-up, and only `fleet` was repeated.
+- The third used the shards of `fleet`, which had shown little steal time. In it and in `fleet`, one of the 25 instance machines had 8 cores. The cause of its rising p99 was not investigated.
+- The first sweeps of the small `fleet` store took 60-63 LISTs and 0.6 s: the one pass of `packlog gc` had left a manifest in 19 repositories, which a second pass deleted.
+
+## Earlier figures
+
+| Commit and setup | Figures |
+|---|---|
+| `2cc853c`, 50 machines | Push p99: `burst` in 2 s 562-587 ms, at once 567-631 ms, `burst-clones` 743-958 ms (depth-1 clones 603-780 ms). `sustained` for 5 minutes: 1,752 pushes/s, p99 783 ms, last window 1.11 times the second. |
+| `2cc853c`, 25 machines | 578-606 ms, 568-783 ms, 791-956 ms (632-771 ms). `sustained` for 1 minute: 1,719 pushes/s, p99 779 ms. |
+| `3014c73`, clones | 588, 1,131 and 1,800 a second on 5, 15 and 25 machines, with 120, 287 and 468 clients |
+| `3014c73`, faults on 50 machines | 718,381 operations, with the search timeout above; push p99 665 ms without a fault and 0.6-2.2 s under the faults |
+| `3014c73`, default MinIO | No violation with 60 clients on 50 instances (2 cuts, 20,091 operations) and on 30 (10 cuts, 8,141); the failures are above |
+| First release, `fleet` on one store machine | Push p99 878 ms (13.9 R) with 50,000 repositories and 926 ms (13.7 R) with 520,000; 53 and 45 MiB per instance |
