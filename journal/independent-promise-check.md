@@ -2,7 +2,7 @@
 
 A checker that shares code with the server can share its mistakes. Models that wrote none of the server therefore listed the
 promises, and wrote a second recorder and checker from scratch. Another one, which wrote neither, reviewed them and ran them on the
-release's code. **All 32 verdicts held in each of its three runs.**
+release's code. **All 32 verdicts held in each of its three runs.** One later run, after a change to sweeps, **failed verdict 31**; see [other runs](#other-runs).
 
 ## Method
 
@@ -166,7 +166,7 @@ validation against replaced packs, Git LFS volumes, and the keys of the derived-
 Verdict 31 **failed** before 6bff550, on a sixth fault that reading had found. The store lost slots 7 and 8 but kept the checkpoint of slot 8. Instances wrote
 those slots again, and a cold one then loaded the old checkpoint, without an update that was acknowledged *after* the loss.
 
-## Earlier runs
+## Other runs
 
 | Commit | Faults | Operations | Accepted pushes | Verdicts |
 |---|---:|---:|---:|---|
@@ -179,6 +179,12 @@ those slots again, and a cold one then loaded the old checkpoint, without an upd
 | 2cc853c | 200 s | 20,014 | 5,010 | 16 of 16 |
 | 9d03956 | 200 s | 11,198 | | **15 of 16**; 16 with the first exemption |
 | c121f76 | 200 s | 16,467 | 4,733 | **31 of 32**; 32 with the second exemption |
+| f8582c6, after the sweep backoff | 200 s | 18,121 | 5,173 | **31 of 32**; not repeated, and no exemption added |
+
+On f8582c6, `repair` and `verify` exited with 5 after slot 4 was deleted; no ref was missing. The inferred cause is a race in the scenario: with `--grace 0s`
+a sweep may collect the upload that `repair` needs, and `repair` is documented to work only within the grace period. That upload was written under 0.2 s into
+a sweep interval. The record has neither the error message nor the bucket. A separate reproduction with `--grace 0s --sweep-interval 1s` gave the same
+exit codes in 3 of 3 trials, on both f8582c6 and fe427e4. With `--grace 1h`, or without a sweep, both commands succeeded in 3 of 3 on f8582c6.
 
 The runs on 2cc853c followed changes to cold starts, commits and merges, for which the recorder was extended:
 
