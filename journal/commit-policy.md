@@ -141,7 +141,8 @@ With 300 pushes at once, about 150 instances list before any combiner is visible
 | So do direct writers | 9.1 R | 80 | 1.7 s |
 
 The last row costs the first combiner a round trip on every store, so MinIO's gain was given up. With short listings the case of 150
-pushes a second above gave 34 and 52 R. One MinIO node still collapses under 200 chaos clients: see [docs/scale.md](../docs/scale.md).
+pushes a second above gave 34 and 52 R.
+That choice was reversed: see [takeover.md](takeover.md).
 
 ## The steady rate's budget
 
@@ -156,6 +157,9 @@ lists at least every 1.5 R in place of 1 R, and a merged pack is read whole up t
 
 The listings fall by 12%; latency and dollars are within the range. The stretch of 10 R is out of this design's reach: a push to a branch with
 history spends 2.3 R on its advertisement, 2.3 R on the sync, 1.3 to 2.6 R on reads, and 4.2 R on the commit, all on average.
+
+The [rollback check](lost-slots.md) then added about $1.50, so the longest listing interval became 1.8 R. In virtual time that saves $0.60 and costs 0.2 R at p99.
+Alternating runs cannot show so little: $42.88 and $43.55 before (the output of a third run was cut off), and $42.27, $43.56 and $44.99 after.
 
 ## Large pushes in a burst
 
@@ -175,3 +179,8 @@ the winner with the fastest loser of each round gave 0.51, which is no fairer: t
 **Uploading on a head of any age** would save 1 R on an instance that is more than 32 R stale. Its window must then be hundreds of
 slots, because the instance does not know how far behind it is. If that is too short, proving that the upload was never
 decided takes a read of every slot in it. Cold instances, which are the main job, gain nothing: they need the state to validate.
+
+**Uploading beside the sync on a quiet repository.** Stock git spends 0.5 to 0.8 s between the advertisement and the POST on a repository of django's size, so the
+head is older than 8 R, and the push takes 4 R. An older base would save one, but it is the "Always" row above, which lost 10 R under collection.
+
+**No upload for a push without objects** would take a new branch from 3 R to 2 R. The upload is also what makes a sweep visit the repository, so deletions would still need it.
