@@ -17,7 +17,7 @@ const (
 	listingMargin roundTrips = 2
 	// While its listings and manifest reads lag by more than slowListingLag, a combiner writes a slot every
 	// heartbeatInterval, if need be an empty one. Otherwise the followers would time out, and the next
-	// combiner would start over. From maxListingLag on it lets them take over. See journal/commit-policy.md.
+	// combiner would start over. From maxListingLag on it lets them take over. See journal/takeover.md.
 	slowListingLag    roundTrips = 3
 	maxListingLag     roundTrips = 100
 	heartbeatInterval roundTrips = 1.5

@@ -13,7 +13,7 @@ const (
 	// maxLeadingRank is above 0 because listings differ: each instance may find another one first.
 	maxLeadingRank = 2
 	// rankedUploadCount is the number of undecided uploads that a contender lists. In a burst
-	// every instance lists, and a store's work grows with the keys. See journal/commit-policy.md.
+	// every instance lists, and a store's work grows with the keys. See journal/takeover.md.
 	rankedUploadCount = 11
 	// maxDirectAttempts is the number of lost races after which a Log combines even if nobody else waits.
 	maxDirectAttempts = 2
