@@ -223,7 +223,9 @@ One run each, the last on other machines of the same size. Nothing was repeated 
 - In the first `sustained`, the steal time of one shard rose from 5% in the first window to 41-53% in the others, and the window's p99 from 706 ms to over 2 s. That shard, three front ends and one instance machine were replaced.
 - In the second, another shard had 34%. In its last seconds the provider lost a shard and an instance machine, with their logs; it does not say whether they were reclaimed or out of memory. The pushes in flight
   got no verdict, and the store could not be checked. Its rate is the acknowledged pushes over 300 s. The six `fleet` and six `clone-throughput` runs scheduled behind it failed in their set-up, and only `fleet` was repeated.
-- The third used the shards of `fleet`, which had shown little steal time. In it and in `fleet`, one of the 25 instance machines had 8 cores. The cause of its rising p99 was not investigated.
+- The third used the shards of `fleet`, which had shown little steal time. In it and in `fleet`, one of the 25 instance machines had 8 cores. Its p99 per 30 s was 693, 728, 776, 881, 784, 775, 802, 893, 805 and 917 ms.
+  In the instances' logs the median POST stayed at 448-461 ms. Of those above 650 ms, 36-55% fell into the five worst seconds of each minute, and at most 15% on one machine. So the tail is
+  short stalls of the whole log, which became more frequent. Large merges, on the combiner's machine or on the shards, are the likely cause, but the logs do not record them.
 - The first sweeps of the small `fleet` store took 60-63 LISTs and 0.6 s: the one pass of `packlog gc` had left a manifest in 19 repositories, which a second pass deleted.
 
 ## Earlier figures
