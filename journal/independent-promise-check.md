@@ -3,6 +3,7 @@
 A checker that shares code with the server can share its mistakes. Models that wrote none of the server therefore listed the
 promises, and wrote a second recorder and checker from scratch. Another one, which wrote neither, reviewed them and ran them on the
 release's code. **All 32 verdicts held in each of its three runs.** One later run, after a change to sweeps, **failed verdict 31**; see [other runs](#other-runs).
+That scenario was wrong and was [replaced](#the-replaced-repair-scenario); one run of the same code then held all 32.
 
 ## Method
 
@@ -179,7 +180,8 @@ those slots again, and a cold one then loaded the old checkpoint, without an upd
 | 2cc853c | 200 s | 20,014 | 5,010 | 16 of 16 |
 | 9d03956 | 200 s | 11,198 | | **15 of 16**; 16 with the first exemption |
 | c121f76 | 200 s | 16,467 | 4,733 | **31 of 32**; 32 with the second exemption |
-| f8582c6, after the sweep backoff | 200 s | 18,121 | 5,173 | **31 of 32**; not repeated, and no exemption added |
+| f8582c6, after the sweep backoff | 200 s | 18,121 | 5,173 | **31 of 32**; no exemption added |
+| db8f270, the same code, with the replaced `repair` scenario | 200 s | 20,234 | 5,568 | 32 of 32 |
 
 On f8582c6, `repair` and `verify` exited with 5 after slot 4 was deleted; no ref was missing. The inferred cause is a race in the scenario: with `--grace 0s`
 a sweep may collect the upload that `repair` needs, and `repair` is documented to work only within the grace period. That upload was written under 0.2 s into
@@ -198,3 +200,24 @@ The runs on 2cc853c followed changes to cold starts, commits and merges, for whi
 | Small caches | Half of the balanced instances have 256 KiB of memory cache, 4 KiB of state cache, and at most 1 MiB of disk cache |
 | Tags | An annotated tag is pushed after the instances have cached its commit, and then `git clone --depth 1` runs |
 | The checker ignored git's "repository not found", the ID that an API commit returns, and panics | All three are checked |
+
+## The replaced `repair` scenario
+
+After the failure on f8582c6, the recorder was changed to restart all instances with `--grace 1h`, the default, for verdict 31, and with `--grace 0s`
+afterwards. It also prints the output of `repair`. The checker, the deleted slots and the expected results did not change. A model that wrote neither
+the server, the check nor this change reviewed it (model-labelled).
+
+| Question | Judgement |
+|---|---|
+| Was the old scenario wrong? | Yes. [Maintenance](../docs/maintenance.md) promises `repair` only within the grace period, which was zero, and documents exit code 5 when the uploads are gone. Its earlier passes depended on no sweep collecting them first. |
+| Did that cause the failure? | Probably, but it remains an inference. The timing and the reproduction fit, and the only code change since the passing runs is the sweep backoff. No instance logged a collection of that repository, and the bucket was not kept. |
+| Is the new scenario as strict? | For `repair`, yes: `repair` and `verify` must exit with 0, and every acknowledged ref must exist, with sweeps still on. Neither version tests the end of the grace period. |
+| Do the restarts hide a panic or a logged token? | No. Logs are opened for appending and read after the last probe. The listing on the never-restarted instance precedes the restarts. |
+| Did it weaken anything else? | **Yes, twice.** The scenario without `repair` (an update after the loss survives) has no grace condition, yet no longer ran beside zero-grace sweeps. And verdict 32 drained instances that had only just started. |
+
+The check ran once with the change as first written, on db8f270, which differs from f8582c6 only in Markdown files. All 32 verdicts held, and each
+detected its tampering. `repair` rebuilt slot 4, and slots 7 and 8. No instance logged a status 500.
+
+The reviewer corrected both weaknesses after that run had started: the scenario without `repair` and verdict 32 now precede a single restart with `--grace 1h`.
+**The corrected order has had no full run.** Its three lost-slot scenarios and three drains ran once on 24 instances of db8f270, without a fault phase, and
+all gave the expected results. In the failed run on f8582c6, the scenario without `repair` and verdict 32 had both held under the original conditions.
