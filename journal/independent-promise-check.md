@@ -3,7 +3,7 @@
 A checker that shares code with the server can share its mistakes. Models that wrote none of the server therefore listed the
 promises, and wrote a second recorder and checker from scratch. Another one, which wrote neither, reviewed them and ran them on the
 release's code. **All 32 verdicts held in each of its three runs.** One later run, after a change to sweeps, **failed verdict 31**; see [other runs](#other-runs).
-That scenario was wrong and was [replaced](#the-replaced-repair-scenario); one run of the same code then held all 32.
+That scenario was wrong and was [replaced](#the-replaced-repair-scenario); two runs of the same code then held all 32.
 
 ## Method
 
@@ -182,6 +182,7 @@ those slots again, and a cold one then loaded the old checkpoint, without an upd
 | c121f76 | 200 s | 16,467 | 4,733 | **31 of 32**; 32 with the second exemption |
 | f8582c6, after the sweep backoff | 200 s | 18,121 | 5,173 | **31 of 32**; no exemption added |
 | db8f270, the same code, with the replaced `repair` scenario | 200 s | 20,234 | 5,568 | 32 of 32 |
+| 71bbdfe, with the corrected order of scenarios | 200 s | 18,768 | 5,581 | 32 of 32 |
 
 On f8582c6, `repair` and `verify` exited with 5 after slot 4 was deleted; no ref was missing. The inferred cause is a race in the scenario: with `--grace 0s`
 a sweep may collect the upload that `repair` needs, and `repair` is documented to work only within the grace period. That upload was written under 0.2 s into
@@ -219,5 +220,4 @@ The check ran once with the change as first written, on db8f270, which differs f
 detected its tampering. `repair` rebuilt slot 4, and slots 7 and 8. No instance logged a status 500.
 
 The reviewer corrected both weaknesses after that run had started: the scenario without `repair` and verdict 32 now precede a single restart with `--grace 1h`.
-**The corrected order has had no full run.** Its three lost-slot scenarios and three drains ran once on 24 instances of db8f270, without a fault phase, and
-all gave the expected results. In the failed run on f8582c6, the scenario without `repair` and verdict 32 had both held under the original conditions.
+A model that wrote part of the server read that correction, and ran the whole check once with it on 71bbdfe, whose code differs from f8582c6 only in comments. All 32 verdicts held.
