@@ -11,6 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/exitcode"
 	"github.com/veltrane/packlog/internal/logevent"
 	"github.com/veltrane/packlog/internal/repair"
+	"github.com/veltrane/packlog/internal/repolog"
 	"github.com/veltrane/packlog/internal/reponame"
 	"github.com/veltrane/packlog/internal/repostate"
 )
@@ -57,7 +58,7 @@ func (c *repairCommand) Run(ctx context.Context, output *console) error {
 	defer bucket.close()
 	plan, err := repair.NewPlan(ctx, bucket.store, bucket.logs, c.Name, c.Prefer)
 	switch {
-	case errors.Is(err, repair.ErrNotFound):
+	case errors.Is(err, repolog.ErrNoLog):
 		return newNotFoundError(c.Name)
 	case errors.Is(err, repair.ErrUnrepairable), errors.Is(err, repostate.ErrDamaged):
 		return withExitCode(exitcode.CheckFailed, err)

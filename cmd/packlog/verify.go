@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/veltrane/packlog/internal/exitcode"
+	"github.com/veltrane/packlog/internal/repolog"
 	"github.com/veltrane/packlog/internal/reponame"
 	"github.com/veltrane/packlog/internal/verify"
 )
@@ -40,7 +41,7 @@ func (c *verifyCommand) Run(ctx context.Context, output *console) error {
 		Store: bucket.store, Logs: bucket.logs, Objects: bucket.objects,
 		OnProgress: func(message string) { c.printProgress(output, c.Name, message) },
 	})
-	if errors.Is(err, verify.ErrNotFound) {
+	if errors.Is(err, repolog.ErrNoLog) {
 		return newNotFoundError(c.Name)
 	} else if err != nil {
 		return err

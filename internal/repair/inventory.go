@@ -38,7 +38,7 @@ func readInventory(ctx context.Context, store objstore.Store, log *repolog.Log, 
 		}
 	}
 	if stored.head == 0 {
-		return nil, ErrNotFound
+		return nil, repolog.ErrNoLog
 	}
 	for slot := uint64(1); slot <= stored.head; slot++ {
 		if !isPresent[slot] {

@@ -15,12 +15,8 @@ import (
 	"github.com/veltrane/packlog/internal/repostate"
 )
 
-var (
-	// ErrNotFound reports a name that has no log.
-	ErrNotFound = errors.New("repository does not exist")
-	// ErrUnrepairable reports that the remaining uploads do not explain the rest of the log.
-	ErrUnrepairable = errors.New("cannot rebuild the missing slots")
-)
+// ErrUnrepairable reports that the remaining uploads do not explain the rest of the log.
+var ErrUnrepairable = errors.New("cannot rebuild the missing slots")
 
 // Plan is the repair of one log.
 type Plan struct {

@@ -215,6 +215,6 @@ func TestRepairRefusesWhatTheUploadsDoNotExplain(t *testing.T) {
 	})
 	runOnFixture(t, "no log", func(t *testing.T, f *fixture) {
 		_, err := f.planRepair()
-		require.ErrorIs(t, err, repair.ErrNotFound)
+		require.ErrorIs(t, err, repolog.ErrNoLog)
 	})
 }

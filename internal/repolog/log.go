@@ -2,6 +2,7 @@ package repolog
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,9 @@ import (
 	"github.com/veltrane/packlog/internal/reponame"
 	"github.com/veltrane/packlog/internal/repostate"
 )
+
+// ErrNoLog is for callers that need an existing log, and find none under a name.
+var ErrNoLog = errors.New("repository does not exist")
 
 // Log is one process's view of the log of one repository. It is safe for
 // concurrent use, and runs no goroutine or timer while nothing waits on it.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repolog"
 	"github.com/veltrane/packlog/internal/repostate"
 )
 
@@ -33,7 +34,7 @@ func (c *checker) checkLog(ctx context.Context) (isReplayed bool, err error) {
 		}
 	}
 	if c.state.Slot == 0 {
-		return false, ErrNotFound
+		return false, repolog.ErrNoLog
 	}
 	return true, nil
 }

@@ -5,7 +5,6 @@ package verify
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -23,9 +22,6 @@ const (
 	// maxContentAttempts bounds the restarts after maintenance removed a pack during the check.
 	maxContentAttempts = 10
 )
-
-// ErrNotFound reports a name that has no log.
-var ErrNotFound = errors.New("repository does not exist")
 
 // Options configures Check. Store, Logs and Objects are required.
 type Options struct {

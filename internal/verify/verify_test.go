@@ -17,6 +17,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repolog"
 	"github.com/veltrane/packlog/internal/reponame"
 	"github.com/veltrane/packlog/internal/repostate"
 	"github.com/veltrane/packlog/internal/verify"
@@ -108,7 +109,7 @@ func TestIntactRepository(t *testing.T) {
 		}, maintenancetest.RequireIntact(t, f.store, project))
 
 		_, err := f.Verify("team/unknown")
-		assert.ErrorIs(t, err, verify.ErrNotFound)
+		assert.ErrorIs(t, err, repolog.ErrNoLog)
 	})
 }
 
