@@ -18,13 +18,20 @@ type inventory struct {
 	// missingSlots holds the absent slots up to head, oldest first.
 	missingSlots   []uint64
 	checkpointKeys []string
-	// checkpoints holds the state of each readable checkpoint, by slot.
-	checkpoints map[uint64]*repostate.State
+	// checkpoints holds the readable checkpoints, by slot.
+	checkpoints map[uint64]*checkpointSummary
+}
+
+// checkpointSummary is what every replay needs of a checkpoint.
+type checkpointSummary struct {
+	time repostate.Timestamp
+	// content is the result of describeContent.
+	content map[string]bool
 }
 
 // readInventory reads the checkpoints before it lists the slots, so that a concurrent writer cannot cause a gap.
 func readInventory(ctx context.Context, store objstore.Store, log *repolog.Log, name reponame.Name) (*inventory, error) {
-	stored := &inventory{checkpoints: map[uint64]*repostate.State{}}
+	stored := &inventory{checkpoints: map[uint64]*checkpointSummary{}}
 	if err := stored.readCheckpoints(ctx, store, log, name); err != nil {
 		return nil, err
 	}
@@ -70,7 +77,8 @@ func (i *inventory) readCheckpoints(ctx context.Context, store objstore.Store, l
 // addCheckpoint takes the result of reading a checkpoint, and ignores an absent or damaged one.
 func (i *inventory) addCheckpoint(state *repostate.State, readErr error) error {
 	if readErr == nil {
-		i.checkpoints[state.Slot], i.head = state, max(i.head, state.Slot)
+		i.checkpoints[state.Slot] = &checkpointSummary{time: state.Time, content: describeContent(state)}
+		i.head = max(i.head, state.Slot)
 	} else if !errors.Is(readErr, repostate.ErrDamaged) && !errors.Is(readErr, objstore.ErrNotFound) {
 		return readErr
 	}

@@ -29,7 +29,7 @@ func (t *tail) replay(proposals []repostate.Proposal) outcome {
 		}
 		state = state.Apply(record)
 		if checkpoint := t.checkpoints[slot]; checkpoint != nil {
-			result.contradictionCount += countDifferences(describeContent(checkpoint), describeContent(state))
+			result.contradictionCount += countDifferences(checkpoint.content, describeContent(state))
 		}
 	}
 	for _, holder := range t.forks {

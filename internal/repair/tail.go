@@ -94,7 +94,7 @@ func (t *tail) getLatestTime(slot uint64) repostate.Timestamp {
 		if record := t.records[slot]; record != nil {
 			return record.Time
 		} else if checkpoint := t.checkpoints[slot]; checkpoint != nil {
-			return checkpoint.Time
+			return checkpoint.time
 		}
 	}
 }
