@@ -56,183 +56,116 @@ linters:
         - name: receiver-naming
         - name: superfluous-else
         - name: unused-parameter
-    # The layers, lowest first. A package imports only its own layer and lower ones.
+    # One rule per directory of internal/, lowest layer first. A package imports only its own layer and lower ones.
     depguard:
       rules:
-        # These import no other package. So the history checker shares no code with what it checks.
-        leaves:
+        process:
           list-mode: lax
-          files:
-            - "**/internal/admission/**"
-            - "**/internal/ctxtime/**"
-            - "**/internal/exitcode/**"
-            - "**/internal/heaptuner/**"
-            - "**/internal/history/**"
-            - "**/internal/httprelay/**"
-            - "**/internal/textfile/**"
-            - "!$test"
+          files: ["**/internal/process/**", "!$test"]
+          allow:
+            - github.com/veltrane/packlog/internal/process
           deny:
             - { pkg: github.com/veltrane/packlog/internal/, desc: higher layer }
         # Git formats know nothing of storage.
         git:
           list-mode: lax
-          files:
-            - "**/internal/git/**"
-            - "!$test"
+          files: ["**/internal/git/**", "!$test"]
           allow:
+            - github.com/veltrane/packlog/internal/process
             - github.com/veltrane/packlog/internal/git
           deny:
             - { pkg: github.com/veltrane/packlog/internal/, desc: higher layer }
         # The store knows nothing of git.
         objstore:
           list-mode: lax
-          files:
-            - "**/internal/objstore/**"
-            - "!$test"
+          files: ["**/internal/objstore/**", "!$test"]
           allow:
-            - github.com/veltrane/packlog/internal/ctxtime
+            - github.com/veltrane/packlog/internal/process
             - github.com/veltrane/packlog/internal/objstore
           deny:
             - { pkg: github.com/veltrane/packlog/internal/, desc: higher layer }
-        repostate:
+        repository:
           list-mode: lax
-          files:
-            - "**/internal/repostate/**"
-            - "**/internal/layout/**"
-            - "**/internal/reponame/**"
-            - "!$test"
+          files: ["**/internal/repository/**", "!**/internal/**/*test/**", "!$test"]
           allow:
-            - github.com/veltrane/packlog/internal/git
-            - github.com/veltrane/packlog/internal/repostate
-            - github.com/veltrane/packlog/internal/layout
-            - github.com/veltrane/packlog/internal/reponame
-          deny:
-            - { pkg: github.com/veltrane/packlog/internal/, desc: higher layer }
-        repolog:
-          list-mode: lax
-          files:
-            - "**/internal/repolog/**"
-            - "!$test"
-          allow:
-            - github.com/veltrane/packlog/internal/ctxtime
+            - github.com/veltrane/packlog/internal/process
             - github.com/veltrane/packlog/internal/git
             - github.com/veltrane/packlog/internal/objstore
-            - github.com/veltrane/packlog/internal/repostate
-            - github.com/veltrane/packlog/internal/layout
-            - github.com/veltrane/packlog/internal/reponame
-            - github.com/veltrane/packlog/internal/repolog
+            - github.com/veltrane/packlog/internal/repository
           deny:
             - { pkg: github.com/veltrane/packlog/internal/, desc: higher layer }
-        odb:
-          list-mode: lax
-          files:
-            - "**/internal/odb/**"
-            - "!$test"
-          allow:
-            - github.com/veltrane/packlog/internal/git
-            - github.com/veltrane/packlog/internal/objstore
-            - github.com/veltrane/packlog/internal/repostate
-            - github.com/veltrane/packlog/internal/layout
-            - github.com/veltrane/packlog/internal/reponame
-            - github.com/veltrane/packlog/internal/odb
-          deny:
-            - { pkg: github.com/veltrane/packlog/internal/, desc: higher layer }
-        # Access is decided without reading a repository.
-        auth:
-          list-mode: lax
-          files:
-            - "**/internal/auth/**"
-            - "!$test"
-          allow:
-            - github.com/veltrane/packlog/internal/git/refname
-            - github.com/veltrane/packlog/internal/reponame
-            - github.com/veltrane/packlog/internal/textfile
-          deny:
-            - { pkg: github.com/veltrane/packlog/internal/, desc: higher layer }
-        # The state machine has no I/O.
-        pure-state:
-          list-mode: lax
-          files:
-            - "**/internal/repostate/**"
-            - "!$test"
-          deny:
-            - { pkg: context, desc: the state machine is pure }
-            - { pkg: net, desc: the state machine is pure }
-            - { pkg: os, desc: the state machine is pure }
-        # Services are independent of transport.
-        services:
-          list-mode: lax
-          files:
-            - "**/internal/repository/**"
-            - "**/internal/revwalk/**"
-            - "**/internal/repack/**"
-            - "**/internal/advertise/**"
-            - "**/internal/ingest/**"
-            - "**/internal/receivepack/**"
-            - "**/internal/uploadpack/**"
-            - "**/internal/maintenance/**"
-            - "**/internal/repair/**"
-            - "**/internal/verify/**"
-            - "**/internal/repoadmin/**"
-            - "**/internal/browse/**"
-            - "**/internal/commitbuilder/**"
-            - "**/internal/logevent/**"
-            - "**/internal/doctor/**"
-            - "!$test"
-          deny:
             - { pkg: net/http, desc: transport }
-            - { pkg: github.com/veltrane/packlog/internal/httpserver, desc: transport }
-            - { pkg: github.com/veltrane/packlog/internal/sshserver, desc: transport }
-            - { pkg: github.com/veltrane/packlog/internal/api, desc: transport }
-            - { pkg: github.com/veltrane/packlog/internal/lfs, desc: transport }
-            - { pkg: github.com/veltrane/packlog/internal/httperror, desc: transport }
-            - { pkg: github.com/veltrane/packlog/internal/auth, desc: transports authorize requests }
-            - { pkg: github.com/veltrane/packlog/internal/metrics, desc: services report through hooks }
-        # Only cmd/packlog connects the servers, the API and the metrics.
-        transports:
+        maintenance:
           list-mode: lax
-          files:
-            - "**/internal/api/**"
-            - "**/internal/httperror/**"
-            - "**/internal/httpserver/**"
-            - "**/internal/lfs/**"
-            - "**/internal/metrics/**"
-            - "**/internal/sshserver/**"
-            - "!$test"
+          files: ["**/internal/maintenance/**", "!**/internal/**/*test/**", "!$test"]
+          allow:
+            - github.com/veltrane/packlog/internal/process
+            - github.com/veltrane/packlog/internal/git
+            - github.com/veltrane/packlog/internal/objstore
+            - github.com/veltrane/packlog/internal/repository
+            - github.com/veltrane/packlog/internal/maintenance
           deny:
-            - { pkg: github.com/veltrane/packlog/internal/api, desc: connected by cmd/packlog }
-            - { pkg: github.com/veltrane/packlog/internal/httpserver, desc: connected by cmd/packlog }
-            - { pkg: github.com/veltrane/packlog/internal/metrics, desc: connected by cmd/packlog }
-            - { pkg: github.com/veltrane/packlog/internal/sshserver, desc: connected by cmd/packlog }
-        # The server needs no development tool and runs no git process.
+            - { pkg: github.com/veltrane/packlog/internal/, desc: higher layer }
+            - { pkg: net/http, desc: transport }
+        service:
+          list-mode: lax
+          files: ["**/internal/service/**", "!**/internal/**/*test/**", "!$test"]
+          allow:
+            - github.com/veltrane/packlog/internal/process
+            - github.com/veltrane/packlog/internal/git
+            - github.com/veltrane/packlog/internal/objstore
+            - github.com/veltrane/packlog/internal/repository
+            - github.com/veltrane/packlog/internal/maintenance
+            - github.com/veltrane/packlog/internal/service
+          deny:
+            - { pkg: github.com/veltrane/packlog/internal/, desc: higher layer }
+            - { pkg: net/http, desc: transport }
+        transport:
+          list-mode: lax
+          files: ["**/internal/transport/**", "!$test"]
+          allow:
+            - github.com/veltrane/packlog/internal/process
+            - github.com/veltrane/packlog/internal/git
+            - github.com/veltrane/packlog/internal/objstore
+            - github.com/veltrane/packlog/internal/repository
+            - github.com/veltrane/packlog/internal/maintenance
+            - github.com/veltrane/packlog/internal/service
+            - github.com/veltrane/packlog/internal/transport
+          deny:
+            - { pkg: github.com/veltrane/packlog/internal/, desc: higher layer }
+        node:
+          list-mode: lax
+          files: ["**/internal/node/**", "!$test"]
+          allow:
+            - github.com/veltrane/packlog/internal/process
+            - github.com/veltrane/packlog/internal/git
+            - github.com/veltrane/packlog/internal/objstore
+            - github.com/veltrane/packlog/internal/repository
+            - github.com/veltrane/packlog/internal/maintenance
+            - github.com/veltrane/packlog/internal/service
+            - github.com/veltrane/packlog/internal/transport
+            - github.com/veltrane/packlog/internal/node
+          deny:
+            - { pkg: github.com/veltrane/packlog/internal/, desc: higher layer }
+        # The history checker shares no code with what it checks.
+        historycheck:
+          list-mode: lax
+          files: ["**/internal/dev/historycheck/**", "!$test"]
+          deny:
+            - { pkg: github.com/veltrane/packlog/internal/, desc: higher layer }
+        # The state machine and the commit policy have no I/O.
+        pure:
+          list-mode: lax
+          files: ["**/internal/repository/repostate/**", "**/internal/repository/commitpolicy/**", "!$test"]
+          deny:
+            - { pkg: context, desc: the package is pure }
+            - { pkg: net, desc: the package is pure }
+            - { pkg: os, desc: the package is pure }
         server:
           list-mode: lax
-          files:
-            - "**/internal/**"
-            - "!**/internal/bench/**"
-            - "!**/internal/balancer/**"
-            - "!**/internal/chaos/**"
-            - "!**/internal/devcluster/**"
-            - "!**/internal/e2e/**"
-            - "!**/internal/faultproxy/**"
-            - "!**/internal/gitclient/**"
-            - "!**/internal/history/**"
-            - "!**/internal/httprelay/**"
-            - "!**/internal/simulation/**"
-            - "!**/internal/**/*test/**"
-            - "!$test"
+          files: ["**/internal/**", "!**/internal/dev/**", "!**/internal/**/*test/**", "!$test"]
           deny:
             - { pkg: os/exec, desc: the server runs no subprocess }
-            - { pkg: github.com/veltrane/packlog/internal/bench, desc: development tool }
-            - { pkg: github.com/veltrane/packlog/internal/balancer, desc: development tool }
-            - { pkg: github.com/veltrane/packlog/internal/chaos, desc: development tool }
-            - { pkg: github.com/veltrane/packlog/internal/devcluster, desc: development tool }
-            - { pkg: github.com/veltrane/packlog/internal/e2e, desc: development tool }
-            - { pkg: github.com/veltrane/packlog/internal/faultproxy, desc: development tool }
-            - { pkg: github.com/veltrane/packlog/internal/gitclient, desc: development tool }
-            - { pkg: github.com/veltrane/packlog/internal/history, desc: development tool }
-            - { pkg: github.com/veltrane/packlog/internal/httprelay, desc: development tool }
-            - { pkg: github.com/veltrane/packlog/internal/simulation, desc: development tool }
   exclusions:
     presets: [std-error-handling]
     rules:

@@ -10,7 +10,7 @@ credentials. A lookup in the bucket would add a round trip (about 55 ms) to a pu
 A token is a JWT signed with Ed25519, so instances hold only public keys and a compromised one cannot issue tokens. The
 401 and every refusal cost no store request; an end-to-end test compares the store's counters around them.
 
-| Path (`go test -bench . ./internal/auth ./internal/httpserver`, shared machine) | Time | Allocations |
+| Path (`go test -bench . ./internal/transport/auth ./internal/transport/httpserver`, shared machine) | Time | Allocations |
 |---|---:|---:|
 | Verify the signature and parse the claims | 75 µs | 52 |
 | Cached grant, keyed by the token's SHA-256 | 0.7 µs | 1 |

@@ -53,7 +53,7 @@ harness, because later harnesses cannot drive older binaries. Runs are listed in
 ## On a loaded machine
 
 Other work kept the load average at 60 to 180 on 32 cores, so these rows use CPU time, memory, counts and virtual time where they can.
-`GOMAXPROCS=2`. The Go benchmark is `go test ./internal/odb -run '^$' -bench Repository -benchtime 5x`; its counts and allocations repeat
+`GOMAXPROCS=2`. The Go benchmark is `go test ./internal/repository/odb -run '^$' -bench Repository -benchtime 5x`; its counts and allocations repeat
 from run to run. Virtual time is the table of [commit-policy.md](commit-policy.md), in which each run is itself a median of 9.
 
 | Commit | Change | Workload | Figure | Parent | Commit | Verdict |

@@ -20,7 +20,7 @@ request every needed byte at once. The floor in bytes for a depth-1 clone is the
 
 ## Measurements
 
-`go test ./internal/odb -run '^$' -bench Repository`: round trips, requests and megabytes on an empty cache, for
+`go test ./internal/repository/odb -run '^$' -bench Repository`: round trips, requests and megabytes on an empty cache, for
 the generated repository (100,018 objects, 19.8 MB, 1,050 refs).
 
 | Operation | As imported | Compacted | Compacted, and 300 uploads |

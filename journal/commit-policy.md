@@ -4,7 +4,7 @@ The protocol is safe under any timing, so who writes when is free to tune. This 
 
 ## Method
 
-`PACKLOG_TEST_LATENCY_TABLE=1 go test -run PrintCommit -v ./internal/repolog` runs the real log code on 200 instances in
+`PACKLOG_TEST_LATENCY_TABLE=1 go test -run PrintCommit -v ./internal/repository/repolog` runs the real log code on 200 instances in
 virtual time, with 30-80 ms per request. A push is a sync on one random instance and a submit on another. CPU is free and
 validation reads nothing, so the figures are the protocol's alone. Each cell is the median of 9 or 11 runs, in R = 55 ms.
 Runs differ by about 0.5 R at p99, and by 1 R for "at once".

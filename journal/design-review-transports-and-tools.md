@@ -44,7 +44,7 @@ Usage errors of `gc`, `log`, `verify` and `token` now have the wording of the ot
 | `gitclient` checks a pack's header and trailer itself | The load generator must not pay for parsing entries. |
 | `objstore` passes three labels in a `context.Context` | They are attributes of one request that cross wrappers, not services. |
 | HTTP and SSH each have a chunked write loop and a drain | Their timeouts work differently: socket deadlines and a timer. |
-| `browse`, `commitbuilder`, `lfs`, `sshserver` and `metrics` have no unit tests | They are tested through the executable, in `internal/e2e`. |
+| `browse`, `commitbuilder`, `lfs`, `sshserver` and `metrics` have no unit tests | They are tested through the executable, in `internal/dev/e2e`. |
 
 ## Second review, before the release
 

@@ -11,7 +11,7 @@ request, with 16 concurrent callers (4 for listings and large objects), on 32 sh
 | Relay | GET 1 KiB | GET 1 KiB, one thread | GET 4 MiB |
 |---|---:|---:|---:|
 | `httputil.ReverseProxy` | 701 µs | 192 µs | 5.2 ms |
-| `internal/httprelay` | 199 µs | 109 µs | 3.2 ms |
+| `internal/dev/httprelay` | 199 µs | 109 µs | 3.2 ms |
 
 The relay handles a request on one goroutine, forwards the head as the bytes that arrived, and splices long bodies from socket
 to socket. The standard proxy hands each request between several goroutines, and a hand-off wakes a thread. Forwarding bytes

@@ -7,7 +7,7 @@ They could not see faults that need several requests, several instances or anoth
 
 ## Design
 
-`internal/e2e/differential` runs each line of a script against packlog and against `git http-backend`. A proxy sends
+`internal/dev/e2e/differential` runs each line of a script against packlog and against `git http-backend`. A proxy sends
 every packlog request to the next of three instances. After each command that sent a request, exit status, output,
 warnings, HEAD, refs, object set and shallow file must be equal, and `git fsck` must pass. Hooks in the proxy make races
 deterministic: a second push runs between the advertisement and the first one's request.

@@ -38,7 +38,7 @@ lookup each time that a branch passes into another pack. The pass over the table
 
 ## Measurements
 
-The packs of `TEST_SHAPE=default TEST_BRANCHES=499 go test ./internal/odb -run FetchFromMergedPacks` (49,900 pushes), replayed cold.
+The packs of `TEST_SHAPE=default TEST_BRANCHES=499 go test ./internal/repository/odb -run FetchFromMergedPacks` (49,900 pushes), replayed cold.
 Round trips and MB read. The cache's admission is random, so a small cache has three runs; with 512 MiB all three were equal.
 
 | Reader | Merges | 4 branches (1.2 MB), 16 MiB | The same, 512 MiB | Full clone (160 MB), 16 MiB | The same, 512 MiB |

@@ -19,7 +19,7 @@ replacement may encode it differently.
 
 ## Measurements
 
-`go test ./internal/odb -run '^$' -bench Repository -cpu 4`: select, plan and write the compacted generated
+`go test ./internal/repository/odb -run '^$' -bench Repository -cpu 4`: select, plan and write the compacted generated
 repository (100,018 objects) on a warm cache. The machine was shared, so allocations are firmer than times.
 
 | Step | Full clone | Allocated | Blobless | Allocated |

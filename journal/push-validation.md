@@ -17,7 +17,7 @@ instance than the advertisement did, and that instance may be cold or outdated. 
 
 ## Measurements
 
-Sequential round trips of the `POST`, in virtual time on the memory store (`internal/ingest` tests):
+Sequential round trips of the `POST`, in virtual time on the memory store (`internal/service/ingest` tests):
 
 | Instance | Round trips |
 |---|---:|

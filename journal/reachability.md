@@ -29,7 +29,7 @@ branch's tree and subtrees let a depth-1 clone run without inflating a tree.
 
 ## Measurements
 
-`go test ./internal/odb -run '^$' -bench Repository -cpu 4`, with `TEST_REPOSITORY` for a real repository. The
+`go test ./internal/repository/odb -run '^$' -bench Repository -cpu 4`, with `TEST_REPOSITORY` for a real repository. The
 32-core machine was shared (load average 50-150), so times vary by about a third.
 
 | Repository | Objects | Commits | Commit records | Bitmaps | Whole trailer |

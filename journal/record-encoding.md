@@ -22,7 +22,7 @@ The CBOR library still decodes an array into the same type, so older slots stay 
 
 ## Measurements
 
-`go test ./internal/repostate -bench Busy -cpu 1`, one slot of 200 pushes and a merge, three alternating runs on a shared machine.
+`go test ./internal/repository/repostate -bench Busy -cpu 1`, one slot of 200 pushes and a merge, three alternating runs on a shared machine.
 
 | | Before | After |
 |---|---|---|

@@ -19,7 +19,7 @@ entry does not keep its text.
 
 ## Measurements
 
-`go test ./internal/advertise -bench .`, single runs on a shared 32-core machine at load average 3. Each iteration
+`go test ./internal/service/advertise -bench .`, single runs on a shared 32-core machine at load average 3. Each iteration
 updates one ref, builds the response and copies it to a discarding writer.
 
 | Refs | Encoding | Bytes | Encode everything | Encode the changed chunk |

@@ -9,7 +9,7 @@ The floor is no collection during a burst, and no free memory held after it.
 ## Options
 
 A large fixed `GOGC` would multiply a full 512 MiB cache too. `GOGC=off` with `GOMEMLIMIT` would grow every instance to
-its limit. `internal/heaptuner` instead sets the percentage after each collection, so that the heap may grow by at least 64 MiB.
+its limit. `internal/process/heaptuner` instead sets the percentage after each collection, so that the heap may grow by at least 64 MiB.
 
 Server CPU seconds, with the main job's requests per instance: `packlog-bench burst-clones --instances 20 --clones 200
 --pushes 30 --clone-window 5s`, seeds 1 to 3, alternating. The 32 cores were shared, with a load average near 100.

@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/devcluster"
-	"github.com/veltrane/packlog/internal/e2e"
-	"github.com/veltrane/packlog/internal/exitcode"
+	"github.com/veltrane/packlog/internal/dev/devcluster"
+	"github.com/veltrane/packlog/internal/dev/e2e"
+	"github.com/veltrane/packlog/internal/process/exitcode"
 )
 
 func TestSavedHistoryIsCheckedAgain(t *testing.T) {

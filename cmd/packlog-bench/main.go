@@ -14,10 +14,10 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/veltrane/packlog/internal/bench"
-	"github.com/veltrane/packlog/internal/bench/repogen"
-	"github.com/veltrane/packlog/internal/bench/report"
-	"github.com/veltrane/packlog/internal/exitcode"
+	"github.com/veltrane/packlog/internal/dev/bench"
+	"github.com/veltrane/packlog/internal/dev/bench/repogen"
+	"github.com/veltrane/packlog/internal/dev/bench/report"
+	"github.com/veltrane/packlog/internal/process/exitcode"
 )
 
 // commandLine is the grammar of the program. A command's Run method may take a

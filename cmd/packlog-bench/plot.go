@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/veltrane/packlog/internal/bench/plot"
-	"github.com/veltrane/packlog/internal/bench/report"
-	"github.com/veltrane/packlog/internal/textfile"
+	"github.com/veltrane/packlog/internal/dev/bench/plot"
+	"github.com/veltrane/packlog/internal/dev/bench/report"
+	"github.com/veltrane/packlog/internal/process/textfile"
 )
 
 type plotCommand struct {

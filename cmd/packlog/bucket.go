@@ -4,12 +4,12 @@ import (
 	"context"
 	"log/slog"
 
-	"github.com/veltrane/packlog/internal/exitcode"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/s3store"
-	"github.com/veltrane/packlog/internal/odb"
-	"github.com/veltrane/packlog/internal/repolog"
+	"github.com/veltrane/packlog/internal/process/exitcode"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 )
 
 // storeFlags is embedded by the commands that use the bucket.

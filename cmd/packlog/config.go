@@ -10,7 +10,7 @@ import (
 	"github.com/BurntSushi/toml"
 	"github.com/alecthomas/kong"
 
-	"github.com/veltrane/packlog/internal/textfile"
+	"github.com/veltrane/packlog/internal/process/textfile"
 )
 
 // getConfigurableFlags returns the flags of every command, except --help and --version.

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/veltrane/packlog/internal/devcluster"
-	"github.com/veltrane/packlog/internal/faultproxy"
+	"github.com/veltrane/packlog/internal/dev/devcluster"
+	"github.com/veltrane/packlog/internal/dev/faultproxy"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/veltrane/packlog/internal/balancer"
-	"github.com/veltrane/packlog/internal/devcluster"
-	"github.com/veltrane/packlog/internal/devcluster/frontend"
-	"github.com/veltrane/packlog/internal/devcluster/gateway"
-	"github.com/veltrane/packlog/internal/faultproxy"
+	"github.com/veltrane/packlog/internal/dev/balancer"
+	"github.com/veltrane/packlog/internal/dev/devcluster"
+	"github.com/veltrane/packlog/internal/dev/devcluster/frontend"
+	"github.com/veltrane/packlog/internal/dev/devcluster/gateway"
+	"github.com/veltrane/packlog/internal/dev/faultproxy"
 )
 
 // reduceGCFrequency spends memory to save CPU in the parts of the cluster

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/veltrane/packlog/internal/doctor"
-	"github.com/veltrane/packlog/internal/exitcode"
+	"github.com/veltrane/packlog/internal/maintenance/doctor"
 	"github.com/veltrane/packlog/internal/objstore/s3store"
+	"github.com/veltrane/packlog/internal/process/exitcode"
 )
 
 type doctorCommand struct {

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/veltrane/packlog/internal/exitcode"
-	"github.com/veltrane/packlog/internal/reponame"
+	"github.com/veltrane/packlog/internal/process/exitcode"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 type exitError struct {

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/veltrane/packlog/internal/heaptuner"
 	"github.com/veltrane/packlog/internal/maintenance"
-	"github.com/veltrane/packlog/internal/odb"
-	"github.com/veltrane/packlog/internal/reponame"
+	"github.com/veltrane/packlog/internal/process/heaptuner"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 // gcCacheShare is the reciprocal of the share of --maintenance-memory that gc adds for its memory cache.

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"io/fs"
 
-	"github.com/veltrane/packlog/internal/auth"
-	"github.com/veltrane/packlog/internal/exitcode"
+	"github.com/veltrane/packlog/internal/process/exitcode"
+	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
 type keyCommand struct {

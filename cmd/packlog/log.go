@@ -4,11 +4,11 @@ import (
 	"context"
 	"slices"
 
-	"github.com/veltrane/packlog/internal/exitcode"
 	"github.com/veltrane/packlog/internal/git/refname"
-	"github.com/veltrane/packlog/internal/logevent"
-	"github.com/veltrane/packlog/internal/repolog"
-	"github.com/veltrane/packlog/internal/reponame"
+	"github.com/veltrane/packlog/internal/process/exitcode"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/service/logevent"
 )
 
 type logCommand struct {

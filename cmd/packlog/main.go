@@ -9,7 +9,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/veltrane/packlog/internal/exitcode"
+	"github.com/veltrane/packlog/internal/process/exitcode"
 )
 
 // commandLine is the grammar of the program.

@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/auth"
-	"github.com/veltrane/packlog/internal/exitcode"
-	"github.com/veltrane/packlog/internal/ingest"
+	"github.com/veltrane/packlog/internal/process/exitcode"
+	"github.com/veltrane/packlog/internal/service/ingest"
+	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
 func runCommandLine(t *testing.T, line string) (exitCode int, stdout, stderr string) {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/maintenance"
-	"github.com/veltrane/packlog/internal/reponame"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 // collectionFlags is embedded by serve and gc.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/veltrane/packlog/internal/reponame"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 // command is a leaf of commandLine. SIGINT and SIGTERM cancel ctx.

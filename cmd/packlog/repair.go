@@ -8,12 +8,12 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/veltrane/packlog/internal/exitcode"
-	"github.com/veltrane/packlog/internal/logevent"
-	"github.com/veltrane/packlog/internal/repair"
-	"github.com/veltrane/packlog/internal/repolog"
-	"github.com/veltrane/packlog/internal/reponame"
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/maintenance/repair"
+	"github.com/veltrane/packlog/internal/process/exitcode"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/logevent"
 )
 
 type repairCommand struct {

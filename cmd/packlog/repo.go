@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 
-	"github.com/veltrane/packlog/internal/exitcode"
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/repoadmin"
-	"github.com/veltrane/packlog/internal/reponame"
+	"github.com/veltrane/packlog/internal/process/exitcode"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
 // listPageSize is the number of repositories that 'repo list' reads at once.

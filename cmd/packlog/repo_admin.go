@@ -10,10 +10,10 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/veltrane/packlog/internal/exitcode"
-	"github.com/veltrane/packlog/internal/ingest"
-	"github.com/veltrane/packlog/internal/repoadmin"
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/process/exitcode"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/ingest"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
 var exitCodeByVerdict = map[repostate.VerdictCode]int{repostate.Invalid: exitcode.Usage, repostate.NotFound: exitcode.NotFound}

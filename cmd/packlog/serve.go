@@ -9,16 +9,16 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/veltrane/packlog/internal/api"
-	"github.com/veltrane/packlog/internal/exitcode"
-	"github.com/veltrane/packlog/internal/heaptuner"
-	"github.com/veltrane/packlog/internal/httpserver"
-	"github.com/veltrane/packlog/internal/lfs"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/repoadmin"
-	"github.com/veltrane/packlog/internal/repolog"
-	"github.com/veltrane/packlog/internal/sshserver"
+	"github.com/veltrane/packlog/internal/process/exitcode"
+	"github.com/veltrane/packlog/internal/process/heaptuner"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
+	"github.com/veltrane/packlog/internal/transport/api"
+	"github.com/veltrane/packlog/internal/transport/httpserver"
+	"github.com/veltrane/packlog/internal/transport/lfs"
+	"github.com/veltrane/packlog/internal/transport/sshserver"
 )
 
 type serveCommand struct {

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/veltrane/packlog/internal/auth"
-	"github.com/veltrane/packlog/internal/httpserver"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/sshserver"
+	"github.com/veltrane/packlog/internal/transport/auth"
+	"github.com/veltrane/packlog/internal/transport/httpserver"
+	"github.com/veltrane/packlog/internal/transport/sshserver"
 )
 
 // credentials is what serve reads from files before it uses the network.

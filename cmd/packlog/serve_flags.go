@@ -6,9 +6,9 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/veltrane/packlog/internal/auth"
 	"github.com/veltrane/packlog/internal/git/pack"
-	"github.com/veltrane/packlog/internal/ingest"
+	"github.com/veltrane/packlog/internal/service/ingest"
+	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
 type httpFlags struct {

@@ -5,18 +5,18 @@ import (
 	"log/slog"
 	"runtime"
 
-	"github.com/veltrane/packlog/internal/admission"
-	"github.com/veltrane/packlog/internal/advertise"
-	"github.com/veltrane/packlog/internal/ingest"
 	"github.com/veltrane/packlog/internal/maintenance"
-	"github.com/veltrane/packlog/internal/metrics"
-	"github.com/veltrane/packlog/internal/odb"
-	"github.com/veltrane/packlog/internal/receivepack"
-	"github.com/veltrane/packlog/internal/repolog"
-	"github.com/veltrane/packlog/internal/reponame"
 	"github.com/veltrane/packlog/internal/repository"
-	"github.com/veltrane/packlog/internal/repostate"
-	"github.com/veltrane/packlog/internal/uploadpack"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/admission"
+	"github.com/veltrane/packlog/internal/service/advertise"
+	"github.com/veltrane/packlog/internal/service/ingest"
+	"github.com/veltrane/packlog/internal/service/receivepack"
+	"github.com/veltrane/packlog/internal/service/uploadpack"
+	"github.com/veltrane/packlog/internal/transport/metrics"
 )
 
 // instance is the services that the transports of one server share.

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/veltrane/packlog/internal/auth"
-	"github.com/veltrane/packlog/internal/sshserver"
+	"github.com/veltrane/packlog/internal/transport/auth"
+	"github.com/veltrane/packlog/internal/transport/sshserver"
 )
 
 type sshFlags struct {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/veltrane/packlog/internal/exitcode"
+	"github.com/veltrane/packlog/internal/process/exitcode"
 )
 
 // spoolFlags is embedded by serve and gc.

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/veltrane/packlog/internal/auth"
-	"github.com/veltrane/packlog/internal/exitcode"
+	"github.com/veltrane/packlog/internal/process/exitcode"
+	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
 type tokenCommand struct {

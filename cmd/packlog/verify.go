@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/veltrane/packlog/internal/exitcode"
-	"github.com/veltrane/packlog/internal/repolog"
-	"github.com/veltrane/packlog/internal/reponame"
-	"github.com/veltrane/packlog/internal/verify"
+	"github.com/veltrane/packlog/internal/maintenance/verify"
+	"github.com/veltrane/packlog/internal/process/exitcode"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 type verifyCommand struct {

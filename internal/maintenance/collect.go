@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/veltrane/packlog/internal/layout"
-	"github.com/veltrane/packlog/internal/reponame"
 	"github.com/veltrane/packlog/internal/repository"
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // collection is one run of the collector on one repository.
@@ -39,8 +39,8 @@ func (m *Maintainer) Collect(ctx context.Context, name reponame.Name, policy Pol
 	if err != nil {
 		return 0, err
 	}
-	for _, root := range []string{layout.UploadsRoot, layout.PacksRoot, layout.LFSRoot} {
-		count, err := m.abortMultipartUploads(ctx, layout.GetPrefix(root, name), policy)
+	for _, root := range []string{keys.UploadsRoot, keys.PacksRoot, keys.LFSRoot} {
+		count, err := m.abortMultipartUploads(ctx, keys.GetPrefix(root, name), policy)
 		if abortedUploadCount += count; err != nil {
 			return abortedUploadCount, err
 		}

@@ -9,12 +9,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/repolog"
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // stoppedPush is a push that has stored its upload and has not committed it.
@@ -61,11 +61,11 @@ func TestPurgeRemovesSecretInOneRun(t *testing.T) {
 		assert.Equal(t, 1, report.Live.KeyCount)
 		assert.False(t, c.HasObject(project, topicCommit.BlobID))
 		c.assertSettled(project)
-		assert.Len(t, c.listKeys(layout.GetCheckpointsPrefix(project)), 1)
+		assert.Len(t, c.listKeys(keys.GetCheckpointsPrefix(project)), 1)
 
-		keys := c.listKeys("")
+		storeKeys := c.listKeys("")
 		c.RequireCollect(project, purgePolicy)
-		assert.Equal(t, keys, c.listKeys(""), "a second run has nothing to do")
+		assert.Equal(t, storeKeys, c.listKeys(""), "a second run has nothing to do")
 	})
 }
 
@@ -74,9 +74,9 @@ func TestDryRunWritesNothing(t *testing.T) {
 		discardTopic(c)
 		crashPush(c, secondCommit)
 		pushBranches(c, 2)
-		keys := c.listKeys("")
+		storeKeys := c.listKeys("")
 		report := c.RequireCollect(project, maintenance.Policy{Exhaustive: true, DryRun: true})
-		assert.Equal(t, keys, c.listKeys(""))
+		assert.Equal(t, storeKeys, c.listKeys(""))
 		assert.Equal(t, []int{3, 3, 2}, []int{report.PrunedObjectCount, report.MergedPackCount, report.Deleted.KeyCount})
 		assert.Zero(t, c.GetStats().PrunedObjectCount)
 	})
@@ -85,10 +85,10 @@ func TestDryRunWritesNothing(t *testing.T) {
 func TestCollectUnknownRepository(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		time.Sleep(time.Second) // The first push ends with a checkpoint in the background.
-		keys := c.listKeys("")
+		storeKeys := c.listKeys("")
 		_, err := c.TryCollect(t.Context(), fork, purgePolicy)
 		assert.ErrorIs(t, err, maintenance.ErrNotFound)
-		assert.Equal(t, keys, c.listKeys(""))
+		assert.Equal(t, storeKeys, c.listKeys(""))
 	})
 }
 
@@ -157,7 +157,7 @@ func TestRetentionCountsFromEachDiscard(t *testing.T) {
 		c.Push(project, "rewritten", rewritten, maintenancetest.Commit{ID: baseCommit.ID})
 		c.runSweeps(3 * day)
 		assert.Zero(t, c.RequireCollect(project, zeroGrace).PrunedObjectCount)
-		assert.Empty(t, c.listKeys(layout.UploadsRoot))
+		assert.Empty(t, c.listKeys(keys.UploadsRoot))
 
 		c.runSweeps(5 * day)
 		assert.Equal(t, []bool{false, true}, []bool{c.HasObject(project, topicCommit.ID), c.HasObject(project, rewritten.ID)})
@@ -202,7 +202,7 @@ func TestForeignKeysAreLeftAlone(t *testing.T) {
 		}
 		_, err := c.CollectActive(t.Context(), maintenance.Policy{}, maintenance.Observer{})
 		require.NoError(t, err)
-		assert.ElementsMatch(t, foreignKeys[:3], slices.Concat(c.listKeys(layout.DueRoot), c.listKeys(layout.UploadsRoot)))
+		assert.ElementsMatch(t, foreignKeys[:3], slices.Concat(c.listKeys(keys.DueRoot), c.listKeys(keys.UploadsRoot)))
 		assert.Contains(t, c.listKeys(""), foreignKeys[3])
 	})
 }

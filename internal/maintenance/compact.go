@@ -3,9 +3,9 @@ package maintenance
 import (
 	"context"
 
-	"github.com/veltrane/packlog/internal/repolog"
-	"github.com/veltrane/packlog/internal/reponame"
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // maxScheduledMerges bounds the backlog. A dropped merge passes to the winner

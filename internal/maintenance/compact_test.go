@@ -14,11 +14,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/odb"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/odb"
 )
 
 func (c *cluster) startCompactingInstances(count int) []*maintenancetest.Instance {
@@ -85,7 +85,7 @@ func TestImportIsOptimizedByTheInstanceThatPushedIt(t *testing.T) {
 		packs := c.Sync(project).Packs
 		require.Len(t, packs, 1)
 		assert.True(t, odb.IsOptimized(packs[0]))
-		assert.True(t, strings.HasPrefix(packs[0].Key, layout.PacksRoot))
+		assert.True(t, strings.HasPrefix(packs[0].Key, keys.PacksRoot))
 		c.requireIntact(project)
 	})
 }

@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
 // billedRequests counts requests by price. DELETE is free.
@@ -57,7 +57,7 @@ func TestRequestsOfMaintenance(t *testing.T) {
 				billed := countProjectRequests(c, 6*time.Hour)
 				assert.LessOrEqual(t, billed.putAndListCount, test.limit.putAndListCount)
 				assert.LessOrEqual(t, billed.getCount, test.limit.getCount)
-				assert.Empty(t, maintenancetest.ListKeys(t, c.store, layout.UploadsRoot))
+				assert.Empty(t, maintenancetest.ListKeys(t, c.store, keys.UploadsRoot))
 			})
 		})
 	}

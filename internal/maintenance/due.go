@@ -5,28 +5,28 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/reponame"
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 func (m *Maintainer) putDueMarker(ctx context.Context, name reponame.Name, dueAt time.Time) (key string, err error) {
-	key = layout.GetDueKey(dueAt, name)
+	key = keys.GetDueKey(dueAt, name)
 	return key, m.options.Store.Put(ctx, key, objstore.NewBody(nil))
 }
 
 func (m *Maintainer) listDueMarkers(ctx context.Context, name reponame.Name) ([]string, error) {
-	var keys []string
-	for info, err := range objstore.ListAll(ctx, m.options.Store, objstore.ListQuery{Prefix: layout.DueRoot}) {
+	var storeKeys []string
+	for info, err := range objstore.ListAll(ctx, m.options.Store, objstore.ListQuery{Prefix: keys.DueRoot}) {
 		if err != nil {
 			return nil, err
 		}
-		if _, repository, ok := layout.ParseDueKey(info.Key); ok && repository == name {
-			keys = append(keys, info.Key)
+		if _, repository, ok := keys.ParseDueKey(info.Key); ok && repository == name {
+			storeKeys = append(storeKeys, info.Key)
 		}
 	}
-	return keys, nil
+	return storeKeys, nil
 }
 
 // writeDueMarker records when the earliest remaining work is due, if any remains.
@@ -66,7 +66,7 @@ func (c *collection) listDueTimes(ctx context.Context, state *repostate.State) (
 }
 
 // deleteDueMarkers deletes markers that were listed before the collection started.
-func (c *collection) deleteDueMarkers(ctx context.Context, keys []string) error {
-	currentKey := layout.GetDueKey(c.report.DueAt, c.repository.Name)
-	return c.deleteKeys(ctx, slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return key == currentKey }))
+func (c *collection) deleteDueMarkers(ctx context.Context, storeKeys []string) error {
+	currentKey := keys.GetDueKey(c.report.DueAt, c.repository.Name)
+	return c.deleteKeys(ctx, slices.DeleteFunc(slices.Clone(storeKeys), func(key string) bool { return key == currentKey }))
 }

@@ -9,11 +9,11 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/reponame"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 const (
@@ -65,8 +65,8 @@ func (c *cluster) requireIntact(name reponame.Name) {
 // assertSettled asserts that nothing marks work, and that packs/ holds only the live packs of names.
 func (c *cluster) assertSettled(names ...reponame.Name) {
 	c.t.Helper()
-	assert.Empty(c.t, c.listKeys(layout.UploadsRoot))
-	assert.Empty(c.t, c.listKeys(layout.DueRoot))
+	assert.Empty(c.t, c.listKeys(keys.UploadsRoot))
+	assert.Empty(c.t, c.listKeys(keys.DueRoot))
 	var liveKeys []string
 	for _, name := range names {
 		c.requireIntact(name)
@@ -74,7 +74,7 @@ func (c *cluster) assertSettled(names ...reponame.Name) {
 			liveKeys = append(liveKeys, pack.Key)
 		}
 	}
-	assert.Subset(c.t, liveKeys, c.listKeys(layout.PacksRoot))
+	assert.Subset(c.t, liveKeys, c.listKeys(keys.PacksRoot))
 }
 
 // runSweeps lets a new instance sweep with default settings for duration.

@@ -9,12 +9,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/reponame"
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 func deleteRepository(c *cluster, name reponame.Name) {
@@ -28,7 +28,7 @@ func renameRepository(c *cluster, from, to reponame.Name) {
 }
 
 func addLargeObject(c *cluster, name reponame.Name) (key string) {
-	largeObject := repostate.LargeObject{OID: strings.Repeat("ab", 32), Size: 4, Volume: layout.GetVolumePrefix(name, c.Sync(name).CreatedSlot)}
+	largeObject := repostate.LargeObject{OID: strings.Repeat("ab", 32), Size: 4, Volume: keys.GetVolumePrefix(name, c.Sync(name).CreatedSlot)}
 	key = largeObject.Volume + largeObject.OID
 	require.NoError(c.t, c.store.Put(c.t.Context(), key, objstore.NewBody([]byte("data"))))
 	c.Submit(name, repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{largeObject}}})
@@ -37,7 +37,7 @@ func addLargeObject(c *cluster, name reponame.Name) (key string) {
 
 func assertOnlyLogsRemain(c *cluster) {
 	c.t.Helper()
-	for _, root := range []string{layout.UploadsRoot, layout.PacksRoot, layout.LFSRoot, layout.DueRoot} {
+	for _, root := range []string{keys.UploadsRoot, keys.PacksRoot, keys.LFSRoot, keys.DueRoot} {
 		assert.Empty(c.t, c.listKeys(root))
 	}
 }
@@ -61,7 +61,7 @@ func TestForkSurvivesCompactionPruningAndDeletionOfSource(t *testing.T) {
 		}
 		deleteRepository(c, fork)
 		c.RequireCollect(fork, purgePolicy)
-		assert.Empty(t, c.listKeys(layout.LFSRoot))
+		assert.Empty(t, c.listKeys(keys.LFSRoot))
 		c.assertSettled(project, fork)
 	})
 }
@@ -119,7 +119,7 @@ func TestPurgeAfterRenamesRemovesPacksUnderOldNames(t *testing.T) {
 
 		c.RequireCollect(finalName, purgePolicy)
 		assert.False(t, c.HasObject(finalName, topicCommit.BlobID))
-		assert.Empty(t, c.listKeys(layout.GetPrefix(layout.PacksRoot, project)))
+		assert.Empty(t, c.listKeys(keys.GetPrefix(keys.PacksRoot, project)))
 		c.assertSettled(finalName)
 	})
 }
@@ -132,13 +132,13 @@ func TestPurgeAfterRenamesKeepsOnlyLargeObjectsUnderOldNames(t *testing.T) {
 		renameRepository(c, project, fork)
 		renameRepository(c, fork, finalName)
 		c.RequireCollect(finalName, purgePolicy)
-		assert.Empty(t, c.listKeys(layout.GetPrefix(layout.PacksRoot, project)))
-		assert.Empty(t, c.listKeys(layout.GetPrefix(layout.UploadsRoot, project)))
-		assert.Equal(t, []string{key}, c.listKeys(layout.LFSRoot))
+		assert.Empty(t, c.listKeys(keys.GetPrefix(keys.PacksRoot, project)))
+		assert.Empty(t, c.listKeys(keys.GetPrefix(keys.UploadsRoot, project)))
+		assert.Equal(t, []string{key}, c.listKeys(keys.LFSRoot))
 
 		deleteRepository(c, finalName)
 		c.RequireCollect(finalName, purgePolicy)
-		assert.Empty(t, c.listKeys(layout.LFSRoot))
+		assert.Empty(t, c.listKeys(keys.LFSRoot))
 	})
 }
 

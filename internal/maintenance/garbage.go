@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // maxListedKeys bounds the unprotected keys of one pass over a repository, and so its memory at about 60 MB.
@@ -33,8 +33,8 @@ func (c *collection) collectGarbage(ctx context.Context) error {
 // It omits the announcements that this collection deletes regardless of their age.
 func (c *collection) listStoredObjects(ctx context.Context) (objects []storedObject, isTruncated bool, err error) {
 	isProtected := c.getState().GetProtectedKeys()
-	for _, root := range []string{layout.PacksRoot, layout.UploadsRoot} {
-		query, limit := objstore.ListQuery{Prefix: layout.GetPrefix(root, c.repository.Name)}, len(objects)+maxListedKeys/2
+	for _, root := range []string{keys.PacksRoot, keys.UploadsRoot} {
+		query, limit := objstore.ListQuery{Prefix: keys.GetPrefix(root, c.repository.Name)}, len(objects)+maxListedKeys/2
 		for page, err := range objstore.ListPages(ctx, c.options.Store, query) {
 			if err != nil {
 				return nil, false, err
@@ -130,9 +130,9 @@ func (c *collection) executeDeletions(ctx context.Context, plan garbagePlan) err
 	if err := c.deleteObjects(ctx, deletions); err != nil {
 		return err
 	}
-	keys := c.obsoleteManifestKeys
+	storeKeys := c.obsoleteManifestKeys
 	c.obsoleteManifestKeys = nil
-	return c.deleteKeys(ctx, keys)
+	return c.deleteKeys(ctx, storeKeys)
 }
 
 func (c *collection) deleteObjects(ctx context.Context, objects []storedObject) error {
@@ -140,25 +140,25 @@ func (c *collection) deleteObjects(ctx context.Context, objects []storedObject) 
 		c.reportProgress("deleting %d stored objects", len(objects))
 	}
 	for batch := range slices.Chunk(objects, objstore.MaxPageKeys) {
-		keys, size := make([]string, len(batch)), int64(0)
+		storeKeys, size := make([]string, len(batch)), int64(0)
 		for index, stored := range batch {
-			keys[index], size = stored.key, size+stored.size
+			storeKeys[index], size = stored.key, size+stored.size
 		}
-		if err := c.deleteKeys(ctx, keys); err != nil {
+		if err := c.deleteKeys(ctx, storeKeys); err != nil {
 			return err
 		}
-		c.report.Deleted.Add(Usage{KeyCount: len(keys), Bytes: size})
-		c.stats.deletedKeyCount.Add(int64(len(keys)))
+		c.report.Deleted.Add(Usage{KeyCount: len(storeKeys), Bytes: size})
+		c.stats.deletedKeyCount.Add(int64(len(storeKeys)))
 		c.stats.deletedBytes.Add(size)
 	}
 	return nil
 }
 
-func (c *collection) deleteKeys(ctx context.Context, keys []string) error {
-	if c.policy.DryRun || len(keys) == 0 {
+func (c *collection) deleteKeys(ctx context.Context, storeKeys []string) error {
+	if c.policy.DryRun || len(storeKeys) == 0 {
 		return nil
 	}
-	return c.options.Store.Delete(ctx, keys...)
+	return c.options.Store.Delete(ctx, storeKeys...)
 }
 
 func (c *collection) recordUsage(state *repostate.State) {

@@ -4,9 +4,9 @@ import (
 	"math"
 	"time"
 
-	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // storedObject is a listed pack or manifest.
@@ -24,11 +24,11 @@ type storedObject struct {
 // parseStoredObject returns false for a key that packlog did not write.
 func parseStoredObject(info objstore.ObjectInfo, grace time.Duration, now time.Time) (storedObject, bool) {
 	stored := storedObject{key: info.Key, size: info.Size, isExpired: hasElapsed(grace, info.ModifiedAt, now)}
-	if upload, ok := layout.ParseUploadKey(info.Key); ok {
+	if upload, ok := keys.ParseUploadKey(info.Key); ok {
 		stored.base, stored.isManifest, stored.isUpload = upload.Base, !upload.HasPack, true
 		return stored, true
 	}
-	base, ok := layout.ParsePackKey(info.Key)
+	base, ok := keys.ParsePackKey(info.Key)
 	stored.base = base
 	return stored, ok
 }

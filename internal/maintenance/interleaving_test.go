@@ -13,12 +13,12 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
-	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/odb"
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 func purgeProject(c *cluster) { c.RequireCollect(project, purgePolicy) }
@@ -113,7 +113,7 @@ func TestCollectorPausedWhileSameContentIsCompactedAgain(t *testing.T) {
 }
 
 func isAnnouncement(request objstore.Request) bool {
-	return request.Kind == objstore.KindPut && strings.HasPrefix(request.Key, layout.UploadsRoot)
+	return request.Kind == objstore.KindPut && strings.HasPrefix(request.Key, keys.UploadsRoot)
 }
 
 // The merge holds an unreachable commit but not its parent, which the Retire removes.
@@ -155,7 +155,7 @@ func TestSweepsFindOutputOfCrashedCommand(t *testing.T) {
 		runMeanwhile: func(c *cluster) { c.runSweeps(6 * time.Hour) },
 		check: func(t *testing.T, c *cluster) {
 			c.requireIntact(project)
-			assert.Len(t, c.listKeys(layout.PacksRoot), 1)
+			assert.Len(t, c.listKeys(keys.PacksRoot), 1)
 		},
 	}.runAtEveryPause(t)
 }

@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
-	"github.com/veltrane/packlog/internal/reponame"
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 var lifecycleNames = []reponame.Name{project, fork, "team/third"}
@@ -37,7 +37,7 @@ func TestRandomLifecyclesLeakNothing(t *testing.T) {
 					}
 				}
 				c.runSweeps(maintenance.DefaultRetention + 24*time.Hour)
-				for _, root := range []string{layout.UploadsRoot, layout.PacksRoot, layout.LFSRoot} {
+				for _, root := range []string{keys.UploadsRoot, keys.PacksRoot, keys.LFSRoot} {
 					assert.Empty(t, c.listKeys(root))
 				}
 			})

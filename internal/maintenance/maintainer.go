@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/reponame"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 // DefaultMemoryLimit is the default of Options.MemoryLimit.

@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/odb"
-	"github.com/veltrane/packlog/internal/repack"
+	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/repository"
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // The limits of listParentPacks are measured in journal/long-histories.md.

@@ -7,10 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/odb"
-	"github.com/veltrane/packlog/internal/repolog"
 	"github.com/veltrane/packlog/internal/repository"
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 func TestOnlyALargeMergeSearchesTheNewestPacksForParents(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"strings"
 
-	"github.com/veltrane/packlog/internal/layout"
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // splitPacks returns the packs that match and those that do not, each in their order.
@@ -37,21 +37,21 @@ func sumObjectCounts(packs []*repostate.Pack) int {
 }
 
 func listKeys(packs []*repostate.Pack) []string {
-	keys := make([]string, len(packs))
+	storeKeys := make([]string, len(packs))
 	for index, pack := range packs {
-		keys[index] = pack.Key
+		storeKeys[index] = pack.Key
 	}
-	return keys
+	return storeKeys
 }
 
 // newPackMatcher returns a predicate that is true of a pack whose key is that of one of packs.
 func newPackMatcher(packs []*repostate.Pack) func(*repostate.Pack) bool {
-	keys := repostate.NewKeySet(packs)
-	return func(pack *repostate.Pack) bool { return keys[pack.Key] }
+	storeKeys := repostate.NewKeySet(packs)
+	return func(pack *repostate.Pack) bool { return storeKeys[pack.Key] }
 }
 
 func compareAges(left, right *repostate.Pack) int { return cmp.Compare(left.AddedAt, right.AddedAt) }
 
-func isUpload(pack *repostate.Pack) bool { return strings.HasPrefix(pack.Key, layout.UploadsRoot) }
+func isUpload(pack *repostate.Pack) bool { return strings.HasPrefix(pack.Key, keys.UploadsRoot) }
 
 func isCondemned(pack *repostate.Pack) bool { return pack.Condemned }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // releaseExpiredDeletions removes the pins that keep deleted repositories restorable.

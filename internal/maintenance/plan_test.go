@@ -12,8 +12,8 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/pack/packtest"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/odb"
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 const unlimitedObjects = 1 << 30

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/odb"
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // prunePlan replaces inputs, the packs that hold unreachable objects, with one pack of keptObjects.

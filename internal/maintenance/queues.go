@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/veltrane/packlog/internal/repack"
+	"github.com/veltrane/packlog/internal/maintenance/repack"
 )
 
 const (

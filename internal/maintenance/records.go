@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // oldRecordRunLength consecutive old records end a backward scan. A shorter

@@ -3,7 +3,7 @@ package maintenance
 import (
 	"time"
 
-	"github.com/veltrane/packlog/internal/reponame"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 // Report is the summary of one collection, or in a dry run its plan.

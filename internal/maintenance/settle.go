@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // maxStepAttempts bounds how often a collection repeats a superseded step.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/repository"
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // releaseUnusedSources removes this repository's pins in the logs of the
@@ -19,7 +19,7 @@ func (c *collection) releaseUnusedSources(ctx context.Context) error {
 	}
 	isWithinGrace := false
 	err := c.visitRecentRetirements(ctx, 1, state.Slot, func(key string) {
-		owner, _ := layout.ParseRepository(key)
+		owner, _ := keys.ParseRepository(key)
 		isWithinGrace = isWithinGrace || owner != c.repository.Name
 	})
 	if err != nil || isWithinGrace {

@@ -7,10 +7,10 @@ import (
 	"io"
 
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/repack"
-	"github.com/veltrane/packlog/internal/repolog"
+	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/repository"
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // actor is the Operation.Actor of every operation that this package submits.

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/veltrane/packlog/internal/ctxtime"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 )
 
 // lostClaimBackoff is the wait after a lost claim, as a multiple of the wasted time. Without

@@ -6,14 +6,14 @@ import (
 	"strings"
 	"time"
 
-	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/reponame"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 // A cursor is the key after which a sweep continues. It passes through due/ and then uploads/.
 const (
-	startCursor = layout.DueRoot
+	startCursor = keys.DueRoot
 	endCursor   = "~"
 )
 
@@ -37,15 +37,15 @@ type sweepPage struct {
 // markers before dueBefore run out, the same page continues in uploads/.
 func listSweepPage(ctx context.Context, store objstore.Store, cursor string, dueBefore time.Time) (sweepPage, error) {
 	page := sweepPage{nextCursor: cursor}
-	if strings.HasPrefix(cursor, layout.DueRoot) {
-		listing, err := store.List(ctx, objstore.ListQuery{Prefix: layout.DueRoot, StartAfter: cursor})
+	if strings.HasPrefix(cursor, keys.DueRoot) {
+		listing, err := store.List(ctx, objstore.ListQuery{Prefix: keys.DueRoot, StartAfter: cursor})
 		if err != nil {
 			return page, err
 		}
 		page.addMarkers(listing, dueBefore)
 	}
-	if strings.HasPrefix(page.nextCursor, layout.UploadsRoot) {
-		listing, err := store.List(ctx, objstore.ListQuery{Prefix: layout.UploadsRoot, StartAfter: page.nextCursor})
+	if strings.HasPrefix(page.nextCursor, keys.UploadsRoot) {
+		listing, err := store.List(ctx, objstore.ListQuery{Prefix: keys.UploadsRoot, StartAfter: page.nextCursor})
 		if err != nil {
 			return page, err
 		}
@@ -56,9 +56,9 @@ func listSweepPage(ctx context.Context, store objstore.Store, cursor string, due
 
 func (p *sweepPage) addMarkers(listing objstore.ListPage, dueBefore time.Time) {
 	for _, info := range listing.Objects {
-		dueAt, name, ok := layout.ParseDueKey(info.Key)
+		dueAt, name, ok := keys.ParseDueKey(info.Key)
 		if ok && dueAt.After(dueBefore) {
-			p.nextCursor = layout.UploadsRoot
+			p.nextCursor = keys.UploadsRoot
 			return
 		}
 		if p.nextCursor = info.Key; ok {
@@ -67,7 +67,7 @@ func (p *sweepPage) addMarkers(listing objstore.ListPage, dueBefore time.Time) {
 		}
 	}
 	if listing.NextPageToken == "" {
-		p.nextCursor = layout.UploadsRoot
+		p.nextCursor = keys.UploadsRoot
 	}
 }
 
@@ -76,12 +76,12 @@ func (p *sweepPage) addMarkers(listing objstore.ListPage, dueBefore time.Time) {
 func (p *sweepPage) addUploads(listing objstore.ListPage) {
 	for index, info := range listing.Objects {
 		p.nextCursor = max(p.nextCursor, info.Key)
-		name, _ := layout.ParseRepository(info.Key)
-		if _, ok := layout.ParseUploadKey(info.Key); ok {
+		name, _ := keys.ParseRepository(info.Key)
+		if _, ok := keys.ParseUploadKey(info.Key); ok {
 			visit := p.getVisit(name)
 			visit.addUpload(info.ModifiedAt)
 			visit.isTruncated = index == len(listing.Objects)-1 && listing.NextPageToken != ""
-			p.nextCursor = layout.GetPrefix(layout.UploadsRoot, name) + endCursor
+			p.nextCursor = keys.GetPrefix(keys.UploadsRoot, name) + endCursor
 		}
 	}
 	if listing.NextPageToken == "" {

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
 // keptSweepCount is the number of intervals for which a sweep's claims stay.
@@ -27,7 +27,7 @@ type sweepRound struct {
 
 // findNextPage returns the first unclaimed page.
 func (r sweepRound) findNextPage(ctx context.Context) (pageIndex uint64, cursor string, err error) {
-	query := objstore.ListQuery{Prefix: layout.GetSweepPrefix(r.start), MaxKeys: 1}
+	query := objstore.ListQuery{Prefix: keys.GetSweepPrefix(r.start), MaxKeys: 1}
 	for info, err := range objstore.ListAll(ctx, r.options.Store, query) {
 		if err != nil {
 			return 0, "", err
@@ -49,7 +49,7 @@ func (r sweepRound) findNextPage(ctx context.Context) (pageIndex uint64, cursor 
 
 // claimPage reports whether this process is the one that collects the page.
 func (r sweepRound) claimPage(ctx context.Context, pageIndex uint64, nextCursor string) (bool, error) {
-	key := layout.GetSweepClaimKey(r.start, pageIndex)
+	key := keys.GetSweepClaimKey(r.start, pageIndex)
 	data := sweepClaim{nonce: r.nonce, pageIndex: pageIndex, nextCursor: nextCursor}.encode()
 	if err := r.options.Store.Create(ctx, key, data); !errors.Is(err, objstore.ErrExists) {
 		return err == nil, err
@@ -71,16 +71,16 @@ func (r sweepRound) selectVisits(visits []visit, grace time.Duration) []visit {
 }
 
 func (r sweepRound) deleteOldClaims(ctx context.Context) error {
-	firstKept := layout.GetSweepPrefix(r.start.Add(-keptSweepCount * r.interval))
-	var keys []string
-	for info, err := range objstore.ListAll(ctx, r.options.Store, objstore.ListQuery{Prefix: layout.SweepsRoot}) {
+	firstKept := keys.GetSweepPrefix(r.start.Add(-keptSweepCount * r.interval))
+	var storeKeys []string
+	for info, err := range objstore.ListAll(ctx, r.options.Store, objstore.ListQuery{Prefix: keys.SweepsRoot}) {
 		if err != nil {
 			return err
 		}
 		if info.Key >= firstKept {
 			break
 		}
-		keys = append(keys, info.Key)
+		storeKeys = append(storeKeys, info.Key)
 	}
-	return r.options.Store.Delete(ctx, keys...)
+	return r.options.Store.Delete(ctx, storeKeys...)
 }

@@ -11,11 +11,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/reponame"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 func createRepositories(c *cluster, count int) []reponame.Name {
@@ -31,7 +31,7 @@ func createRepositories(c *cluster, count int) []reponame.Name {
 type limitPageSize struct{ objstore.Store }
 
 func (s limitPageSize) List(ctx context.Context, query objstore.ListQuery) (objstore.ListPage, error) {
-	if query.Prefix == layout.UploadsRoot || query.Prefix == layout.DueRoot {
+	if query.Prefix == keys.UploadsRoot || query.Prefix == keys.DueRoot {
 		query.MaxKeys = 5
 	}
 	return s.Store.List(ctx, query)
@@ -44,7 +44,7 @@ func TestQuietRepositorySettlesInTwoVisits(t *testing.T) {
 		c.assertSettled(project)
 		assert.Len(t, c.Sync(project).Packs, 1)
 		assert.LessOrEqual(t, sweeper.GetStats().CollectionCount, int64(3))
-		assert.Equal(t, []string{layout.Checkpoint{Slot: c.Sync(project).Slot}.GetKey(project)}, c.listKeys(layout.GetCheckpointsPrefix(project)))
+		assert.Equal(t, []string{keys.Checkpoint{Slot: c.Sync(project).Slot}.GetKey(project)}, c.listKeys(keys.GetCheckpointsPrefix(project)))
 	})
 }
 
@@ -66,7 +66,7 @@ func TestInstancesThatLoseAClaimListLessOften(t *testing.T) {
 		createRepositories(c, 5*pageCount-1)
 		var listingCount atomic.Int64
 		store := objstore.Intercept(limitPageSize{c.store}, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
-			if request.Kind == objstore.KindList && request.Key == layout.UploadsRoot {
+			if request.Kind == objstore.KindList && request.Key == keys.UploadsRoot {
 				listingCount.Add(1)
 				time.Sleep(time.Second)
 			}
@@ -116,7 +116,7 @@ func TestRunSweepsSettlesAndDeletesOldClaims(t *testing.T) {
 		}
 		sweeps.Wait()
 		c.assertSettled(project)
-		assert.LessOrEqual(t, len(c.listKeys(layout.SweepsRoot)), 10)
+		assert.LessOrEqual(t, len(c.listKeys(keys.SweepsRoot)), 10)
 	})
 }
 
@@ -128,7 +128,7 @@ func TestBusyRepositoryKeepsBoundedGarbage(t *testing.T) {
 			branch := fmt.Sprint("branch-", index)
 			c.Push(project, branch, noCommit, maintenancetest.NewCommit(branch, baseCommit))
 			c.runSweeps(maintenance.DefaultSweepInterval)
-			require.Less(t, len(c.listKeys(layout.UploadsRoot)), 8+4*pushesPerHour)
+			require.Less(t, len(c.listKeys(keys.UploadsRoot)), 8+4*pushesPerHour)
 		}
 		c.requireIntact(project)
 	})
@@ -139,7 +139,7 @@ func TestCollectActiveWithShortPeriodsIgnoresDueTimes(t *testing.T) {
 		names := append(createRepositories(c, 12), project)
 		discardTopic(c)
 		c.RequireCollect(project, zeroGrace)
-		require.Len(t, c.listKeys(layout.DueRoot), 1)
+		require.Len(t, c.listKeys(keys.DueRoot), 1)
 		observer := maintenance.Observer{OnReport: func(_ maintenance.Report, err error) { assert.NoError(t, err) }}
 		_, err := maintenancetest.StartInstance(t, limitPageSize{c.store}).CollectActive(t.Context(), maintenance.Policy{}, observer)
 		require.NoError(t, err)
@@ -150,7 +150,7 @@ func TestCollectActiveWithShortPeriodsIgnoresDueTimes(t *testing.T) {
 
 func TestDamagedClaimStopsOnlyItsSweep(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, c *cluster) {
-		key := layout.GetSweepClaimKey(time.Now().Truncate(time.Hour), 0)
+		key := keys.GetSweepClaimKey(time.Now().Truncate(time.Hour), 0)
 		require.NoError(t, c.store.Create(t.Context(), key, []byte(`PLSW 1 0 0 "~" 00000000`)))
 		assert.ErrorContains(t, c.Sweep(t.Context(), defaultPolicy, time.Hour), "damaged")
 		time.Sleep(time.Hour)
@@ -178,11 +178,11 @@ func TestBusyRepositoryIsVisitedIfPinnedUploadsFillThePage(t *testing.T) {
 		c.Fork(project, fork)
 		c.runSweeps(3 * time.Hour)
 		time.Sleep(30 * 24 * time.Hour)
-		pinnedKeys := c.listKeys(layout.UploadsRoot)
+		pinnedKeys := c.listKeys(keys.UploadsRoot)
 
 		c.Push(project, "topic", noCommit, topicCommit)
 		c.store = limitPageSize{c.store}
 		c.runSweeps(4 * time.Hour)
-		assert.Equal(t, pinnedKeys, c.listKeys(layout.UploadsRoot))
+		assert.Equal(t, pinnedKeys, c.listKeys(keys.UploadsRoot))
 	})
 }

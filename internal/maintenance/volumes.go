@@ -3,9 +3,9 @@ package maintenance
 import (
 	"context"
 
-	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // deleteVolumes deletes the Git LFS objects of the repositories that held the
@@ -15,7 +15,7 @@ func (c *collection) deleteVolumes(ctx context.Context) error {
 	if state.Status == repostate.Absent || state.Exists() && state.CreatedSlot == 1 {
 		return nil
 	}
-	query := objstore.ListQuery{Prefix: layout.GetPrefix(layout.LFSRoot, c.repository.Name), GroupByDirectory: true}
+	query := objstore.ListQuery{Prefix: keys.GetPrefix(keys.LFSRoot, c.repository.Name), GroupByDirectory: true}
 	for page, err := range objstore.ListPages(ctx, c.options.Store, query) {
 		if err != nil {
 			return err
@@ -35,7 +35,7 @@ func (c *collection) deleteVolumes(ctx context.Context) error {
 // isVolumeGarbage needs no fence: the Delete that ended the volume's repository
 // raised the validation floor, so nothing can register the volume again.
 func isVolumeGarbage(prefix string, state *repostate.State) bool {
-	createdSlot, ok := layout.ParseVolumeKey(prefix)
+	createdSlot, ok := keys.ParseVolumeKey(prefix)
 	isDeleted := createdSlot < state.CreatedSlot || createdSlot == state.CreatedSlot && !state.Exists()
 	return ok && isDeleted && !state.GetProtectedKeys()[prefix]
 }

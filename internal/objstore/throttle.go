@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/veltrane/packlog/internal/ctxtime"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/veltrane/packlog/internal/odb"
-	"github.com/veltrane/packlog/internal/repolog"
-	"github.com/veltrane/packlog/internal/reponame"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 const (

@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/layout"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/repolog"
-	"github.com/veltrane/packlog/internal/reponame"
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 func newTestManager(t *testing.T, options Options) *Manager {
@@ -46,7 +46,7 @@ func TestOpenReplacesARepositoryWhoseLogWasRolledBack(t *testing.T) {
 		defer manager.Close()
 		_, err := manager.Open("acme/app").Log.Submit(t.Context(), repostate.Operation{Create: &repostate.Create{}}, nil)
 		require.NoError(t, err)
-		require.NoError(t, store.Delete(t.Context(), layout.GetSlotKey("acme/app", 1)))
+		require.NoError(t, store.Delete(t.Context(), keys.GetSlotKey("acme/app", 1)))
 		time.Sleep(time.Second)
 
 		_, err = manager.Open("acme/app").Log.Sync(t.Context())

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltrane/packlog/internal/odb"
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 const (

@@ -5,10 +5,10 @@ package repository
 import (
 	"sync/atomic"
 
-	"github.com/veltrane/packlog/internal/odb"
-	"github.com/veltrane/packlog/internal/repolog"
-	"github.com/veltrane/packlog/internal/reponame"
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // Estimates of the heap bytes that an open repository needs.

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/veltrane/packlog/internal/ctxtime"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 )
 
 // Recorder is a Store that delays and counts the requests to another Store.

@@ -9,13 +9,13 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/gittest"
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/ingest"
+	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/odb"
-	"github.com/veltrane/packlog/internal/repack"
-	"github.com/veltrane/packlog/internal/repolog"
 	"github.com/veltrane/packlog/internal/repository"
-	"github.com/veltrane/packlog/internal/repostate"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
 // commitsPerPush is the number of commits in each push of StoreHistory.

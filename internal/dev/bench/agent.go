@@ -1,0 +1,150 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/veltrane/packlog/internal/dev/bench/repogen"
+	"github.com/veltrane/packlog/internal/dev/gitclient"
+	"github.com/veltrane/packlog/internal/git/object"
+)
+
+// agent pushes a chain of commits to its own branch, which starts at the tip of
+// the default branch. One goroutine at a time may prepare and push.
+type agent struct {
+	fixture   *fixture
+	generator *repogen.Agent
+	branch    string
+	// next is the prepared push, and previousID the branch's value before it.
+	next       repogen.Push
+	previousID object.ID
+
+	mutex   sync.Mutex
+	history []*pushRecord
+}
+
+// pushRecord is one commit that an agent has started to push.
+type pushRecord struct {
+	commit *repogen.Commit
+	// acknowledgedAt is zero until the server has answered "ok", or has listed the commit.
+	acknowledgedAt time.Time
+}
+
+func (r *pushRecord) acknowledge() {
+	if r.acknowledgedAt.IsZero() {
+		r.acknowledgedAt = time.Now()
+	}
+}
+
+// addAgent adds an agent that has no prepared push yet.
+func (f *fixture) addAgent(name string) *agent {
+	generator := f.repository.NewAgent(f.seed, name)
+	added := &agent{fixture: f, generator: generator, branch: generator.GetBranch()}
+	added.next.Version = f.repository.GetHeadVersion()
+	f.agents[added.branch] = added
+	return added
+}
+
+func (f *fixture) addUnpreparedAgents(count int) []*agent {
+	agents := make([]*agent, count)
+	for i := range agents {
+		agents[i] = f.addAgent(fmt.Sprintf("agent-%d", len(f.agents)))
+	}
+	return agents
+}
+
+// addAgents adds count agents, each with its first push prepared.
+func (f *fixture) addAgents(ctx context.Context, count int) ([]*agent, error) {
+	agents := f.addUnpreparedAgents(count)
+	return agents, preparePushes(ctx, agents)
+}
+
+func preparePushes(ctx context.Context, agents []*agent) error {
+	return runWorkers(ctx, runtime.GOMAXPROCS(0), len(agents), func(index int) error { return agents[index].preparePush() })
+}
+
+// preparePush creates the agent's next commit. The previous one must have been acknowledged.
+func (a *agent) preparePush() (err error) {
+	if a.next.Parent != nil {
+		a.previousID = a.next.ID
+	}
+	a.next, err = a.generator.CreateCommit(a.next.Version)
+	return err
+}
+
+// push sends the prepared push through client, after the advertisement.
+func (a *agent) push(ctx context.Context, client *gitclient.Client) error {
+	return a.pushWith(ctx, func(ctx context.Context) error {
+		return getPushError(client.Push(ctx, a.fixture.name, a.getRequest()))
+	})
+}
+
+// pushWith records the prepared push, which send transmits.
+func (a *agent) pushWith(ctx context.Context, send func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, a.fixture.timeout)
+	defer cancel()
+	a.recordPushStart()
+	if err := send(ctx); err != nil {
+		return fmt.Errorf("%s: %w", a.branch, err)
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.history[len(a.history)-1].acknowledge()
+	return nil
+}
+
+// recordPushStart makes the prepared push a value that reads may see, whichever process sends it.
+func (a *agent) recordPushStart() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.history = append(a.history, &pushRecord{commit: a.next.Commit})
+}
+
+func (a *agent) getRequest() gitclient.PushRequest { return a.next.GetRequest(a.branch, a.previousID) }
+
+func getPushError(result gitclient.PushResult) error {
+	if result.Outcome == gitclient.OutcomeOK {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", result.Outcome, result.Err)
+}
+
+// checkValue returns the commit id, which is nil for the zero ID. It fails unless
+// id is a value that a read which started at startedAt may see on the branch.
+func (a *agent) checkValue(id object.ID, startedAt time.Time) (*repogen.Commit, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, record := range slices.Backward(a.history) {
+		if record.commit.ID == id {
+			record.acknowledge()
+			return record.commit, nil
+		}
+		if !record.acknowledgedAt.IsZero() && record.acknowledgedAt.Before(startedAt) {
+			return nil, fmt.Errorf("%s is at %q, although the push of %s was acknowledged %s before the read started",
+				a.branch, id, record.commit.ID, startedAt.Sub(record.acknowledgedAt))
+		}
+	}
+	if !id.IsZero() {
+		return nil, fmt.Errorf("%s is at %s, which was never pushed to it", a.branch, id)
+	}
+	return nil, nil //nolint:nilnil // An absent branch has no commit.
+}
+
+// checkVisibility reads the branch through client, and fails if it misses an acknowledged push.
+func (a *agent) checkVisibility(ctx context.Context, client *gitclient.Client) error {
+	startedAt := time.Now()
+	refs, err := client.ListRefs(ctx, a.fixture.name, a.branch)
+	if err != nil {
+		return err
+	}
+	var id object.ID
+	if len(refs) > 0 {
+		id = refs[0].ID
+	}
+	_, err = a.checkValue(id, startedAt)
+	return err
+}

@@ -1,0 +1,121 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltrane/packlog/internal/dev/bench/target"
+	"github.com/veltrane/packlog/internal/dev/faultproxy"
+	"github.com/veltrane/packlog/internal/dev/gitclient"
+)
+
+const (
+	// stalledOperation is a push that waited for a paused instance, which no server can make faster.
+	stalledOperation = pushOperation + ", sent to a paused instance"
+	maxPushAttempts  = 10
+)
+
+// BurstFaults measures the burst while collection runs, instances fail, and the store is slow, failing and throttled.
+type BurstFaults struct {
+	Pushes        int           `help:"Number of agents, each of which pushes once." default:"300" positive:""`
+	Spread        time.Duration `help:"Window over which the pushes arrive." default:"2s"`
+	InstanceShare float64       `help:"Fraction of the instances that are killed or paused, besides two current combiners." default:"0.1"`
+	Pause         time.Duration `help:"Length of a pause." default:"3s"`
+	SlowRate      float64       `help:"Fraction of the store requests that take 0.3 to 1 s." default:"0.01"`
+	ErrorRate     float64       `help:"Fraction of the store requests that get 503, 409 or no reply." default:"0.01"`
+}
+
+// Run runs the workload.
+func (w *BurstFaults) Run(ctx context.Context, h *Harness) error {
+	h.options.Peer = false // The peer has no store and no second instance.
+	return h.runOnEachTarget(ctx, defaultInstanceCount, w.runOnFixture)
+}
+
+func (w *BurstFaults) addStoreFaults(faults *faultproxy.Faults) {
+	faults.SlowRate, faults.SlowLatency = w.SlowRate, faultproxy.DurationRange{Min: 300 * time.Millisecond, Max: time.Second}
+	faults.UnavailableRate, faults.LostReplyRate, faults.ConflictRate = w.ErrorRate/2, w.ErrorRate/2, w.ErrorRate/2
+	faults.Throttle = true
+}
+
+func (w *BurstFaults) runOnFixture(ctx context.Context, h *Harness, f *fixture) error {
+	if h.cluster.Processes == nil {
+		return target.ErrNotOwned
+	}
+	agents, err := f.addAgents(ctx, w.Pushes)
+	if err != nil {
+		return err
+	}
+	if err := h.resetInstances(ctx, f, "", true); err != nil {
+		return err
+	}
+	err = h.cluster.RunWithFaults(ctx, w.addStoreFaults, func() error {
+		label := fmt.Sprintf("%d pushes in %s under faults", w.Pushes, w.Spread)
+		_, err := h.measureRun(ctx, f.server, label, func(results *recorder) { w.runBurst(ctx, h, agents, results) })
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	// Verification then reads only what is in the store.
+	if err := h.resetInstances(ctx, f, "", false); err != nil {
+		return err
+	}
+	return h.finishRun(ctx, f, h.Report.Runs[len(h.Report.Runs)-1])
+}
+
+func (w *BurstFaults) runBurst(ctx context.Context, h *Harness, agents []*agent, results *recorder) {
+	f := agents[0].fixture
+	injector := newFaultInjector(h.cluster, w.Pause)
+	var isDone atomic.Bool
+	var retryCount atomic.Int64
+	var background sync.WaitGroup
+	background.Go(func() { injector.failInstances(ctx, h.newRandom(faultStream), w.InstanceShare, w.Spread) })
+	background.Go(func() { results.recordFailure(injector.failCombiners(ctx, f.name, w.Spread)) })
+	background.Go(func() {
+		for err := error(nil); err == nil && !isDone.Load(); {
+			err = h.cluster.Settle(ctx, f.name)
+			results.recordFailure(err)
+		}
+	})
+	arrivals := drawArrivals(h.newRandom(pushStream), len(agents), w.Spread)
+	runOpenLoop(ctx, results.startedAt, arrivals, func(index int, scheduledAt time.Time) {
+		route := &route{injector: injector}
+		err := agents[index].pushWithRetries(ctx, f.client.WithRouter(route.pickURL), &retryCount)
+		if route.isStalled() {
+			results.recordOperation(stalledOperation, scheduledAt, err)
+		} else {
+			results.recordOperation(pushOperation, scheduledAt, err)
+		}
+	})
+	isDone.Store(true)
+	background.Wait()
+	injector.finishFaults(results.run)
+	results.run.AddMetric("pushes repeated after a lost connection", float64(retryCount.Load()), "")
+}
+
+// pushWithRetries repeats the push after an error, as a user would. A push whose
+// outcome was unknown has succeeded once the advertisement shows its commit.
+func (a *agent) pushWithRetries(ctx context.Context, client *gitclient.Client, retryCount *atomic.Int64) error {
+	return a.pushWith(ctx, func(ctx context.Context) error {
+		var err error
+		mayBeApplied := false
+		for range maxPushAttempts {
+			result := client.Push(ctx, a.fixture.name, a.getRequest())
+			if err = getPushError(result); err == nil || result.Advertised[a.branch] == a.next.ID {
+				return nil
+			}
+			isRejected := result.Outcome == gitclient.OutcomeRejected
+			if errors.Is(err, gitclient.ErrStale) || isRejected && !mayBeApplied {
+				return err
+			}
+			// A rejection is right only if an earlier attempt was applied, which the next advertisement shows.
+			mayBeApplied = !isRejected && (mayBeApplied || result.Outcome == gitclient.OutcomeUnknown)
+			retryCount.Add(1)
+		}
+		return err
+	})
+}

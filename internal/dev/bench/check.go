@@ -1,0 +1,124 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/dev/bench/repogen"
+	"github.com/veltrane/packlog/internal/dev/gitclient"
+	"github.com/veltrane/packlog/internal/git/object"
+)
+
+// cloneKind is one way to clone.
+type cloneKind struct {
+	operation string
+	depth     int
+	filter    string
+}
+
+var (
+	shallowClone  = cloneKind{operation: "clone, depth 1", depth: 1}
+	bloblessClone = cloneKind{operation: "clone, blobless", filter: "blob:none"}
+	fullClone     = cloneKind{operation: "clone, full"}
+)
+
+// samplesPerKind is the number of clones of each kind that a run keeps for verification by git.
+const samplesPerKind = 2
+
+// clone makes one clone and checks its refs, checksum and object count.
+func (f *fixture) clone(ctx context.Context, client *gitclient.Client, kind cloneKind) error {
+	return f.cloneAndSample(ctx, client, kind, false)
+}
+
+// cloneAndSample is clone that, if isSample is set, also keeps the pack in memory for verify.
+func (f *fixture) cloneAndSample(ctx context.Context, client *gitclient.Client, kind cloneKind, isSample bool) error {
+	ctx, cancel := context.WithTimeout(ctx, f.timeout)
+	defer cancel()
+	options := gitclient.FetchOptions{Depth: kind.depth, Filter: kind.filter}
+	var pack bytes.Buffer
+	if isSample {
+		pack.Grow(len(f.repository.Pack))
+		options.Output = &pack
+	}
+	startedAt := time.Now()
+	result, err := client.Clone(ctx, f.name, options)
+	if err != nil {
+		return err
+	}
+	if err := f.checkClone(result, kind, startedAt); err != nil {
+		return err
+	}
+	if isSample {
+		f.addSample(packSample{kind: kind, wants: result.Wants, result: result.FetchResult, pack: pack.Bytes()})
+	}
+	return nil
+}
+
+func (f *fixture) checkClone(result gitclient.CloneResult, kind cloneKind, startedAt time.Time) error {
+	counts, err := f.checkRefs(result.Refs, startedAt)
+	if err != nil {
+		return err
+	}
+	switch kind {
+	case shallowClone:
+		// A root commit has no parents to omit, but git reports it as shallow too.
+		if head := f.repository.GetHead().ID; !slices.Equal(result.Shallow, []object.ID{head}) {
+			return fmt.Errorf("shallow commits are %s, expected %s", result.Shallow, head)
+		}
+		return checkObjectCount(result.ObjectCount, f.repository.SnapshotCount)
+	case bloblessClone:
+		return checkObjectCount(result.ObjectCount, counts.Blobless)
+	}
+	return checkObjectCount(result.ObjectCount, counts.Full)
+}
+
+func checkObjectCount(actual, expected int) error {
+	if actual != expected {
+		return fmt.Errorf("pack has %d objects, expected %d", actual, expected)
+	}
+	return nil
+}
+
+// listRefs lists all refs through client and checks them.
+func (f *fixture) listRefs(ctx context.Context, client *gitclient.Client) ([]gitclient.Ref, error) {
+	startedAt := time.Now()
+	refs, err := client.ListRefs(ctx, f.name)
+	if err == nil {
+		_, err = f.checkRefs(refs, startedAt)
+	}
+	return refs, err
+}
+
+// checkRefs fails unless refs is a complete and fresh listing for a read that
+// started at startedAt. It returns the number of objects that refs reach.
+func (f *fixture) checkRefs(refs []gitclient.Ref, startedAt time.Time) (repogen.ObjectCounts, error) {
+	counts, importedCount := f.repository.Counts, 0
+	agentValues := make(map[string]object.ID, len(f.agents))
+	for _, ref := range refs {
+		switch expected, isImported := f.importedRefs[ref.Name]; {
+		case isImported && ref.ID == expected:
+			importedCount++
+		case f.agents[ref.Name] != nil:
+			agentValues[ref.Name] = ref.ID
+		case isImported || !f.hasForeignRefs:
+			return counts, fmt.Errorf("%s is at %q, expected %q", ref.Name, ref.ID, expected)
+		}
+	}
+	if importedCount != len(f.importedRefs) {
+		return counts, fmt.Errorf("listing has %d imported refs, expected %d", importedCount, len(f.importedRefs))
+	}
+	for branch, agent := range f.agents {
+		commit, err := agent.checkValue(agentValues[branch], startedAt)
+		if err != nil {
+			return counts, err
+		}
+		if commit != nil {
+			counts.Full += commit.Counts.Full
+			counts.Blobless += commit.Counts.Blobless
+		}
+	}
+	return counts, nil
+}

@@ -1,0 +1,137 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/veltrane/packlog/internal/dev/bench/repogen"
+	"github.com/veltrane/packlog/internal/dev/bench/target"
+	"github.com/veltrane/packlog/internal/dev/gitclient"
+	"github.com/veltrane/packlog/internal/git/object"
+)
+
+// fixture is a repository on a server, with the record of its pushes against which answers are checked.
+type fixture struct {
+	name       string
+	repository *repogen.Repository
+	server     target.Target
+	client     *gitclient.Client
+	seed       uint64
+	timeout    time.Duration
+	// importedRefs maps HEAD and the refs of repository to their values.
+	importedRefs map[string]object.ID
+	// hasForeignRefs is set if an earlier benchmark may have pushed to the repository.
+	hasForeignRefs bool
+	// agents is keyed by branch. It must not change while operations run.
+	agents map[string]*agent
+
+	sampleMutex sync.Mutex
+	samples     []packSample
+}
+
+// newFixture returns the fixture of a repository that is not on server yet.
+func (h *Harness) newFixture(server target.Target, repository *repogen.Repository) *fixture {
+	h.repositoryCount++
+	return h.newNamedFixture(server, repository, fmt.Sprintf("bench-%s/%s-%d", h.runID, h.Report.Workload, h.repositoryCount))
+}
+
+func (h *Harness) newNamedFixture(server target.Target, repository *repogen.Repository, name string) *fixture {
+	importedRefs := map[string]object.ID{"HEAD": repository.GetHead().ID}
+	for _, ref := range repository.Refs {
+		importedRefs[ref.Name] = ref.ID
+	}
+	return &fixture{
+		name: name, repository: repository, server: server, client: server.GetEndpoints().Client,
+		seed: h.options.Seed, timeout: h.options.Timeout, importedRefs: importedRefs, agents: map[string]*agent{},
+	}
+}
+
+// importRepository pushes the repository through client.
+func (f *fixture) importRepository(ctx context.Context, client *gitclient.Client) error {
+	if err := f.server.CreateRepository(ctx, f.name); err != nil {
+		return err
+	}
+	if err := getPushError(client.Push(ctx, f.name, f.repository.GetImportRequest())); err != nil {
+		return fmt.Errorf("import %s: %w", f.name, err)
+	}
+	return nil
+}
+
+// getInstanceClient returns a client that uses only the instance at index, modulo the instance count.
+func (f *fixture) getInstanceClient(index int) *gitclient.Client {
+	urls := f.server.GetEndpoints().InstanceURLs
+	return f.client.WithURL(urls[index%len(urls)])
+}
+
+// importFixtures pushes and settles each repository. It uses only the first
+// instance, so that the others stay cold on a cluster that cannot be restarted.
+func (h *Harness) importFixtures(ctx context.Context, fixtures ...*fixture) error {
+	h.logf("importing and settling repositories: %d", len(fixtures))
+	return h.cluster.RunWithoutLatency(ctx, func() error {
+		return runWorkers(ctx, runtime.GOMAXPROCS(0), len(fixtures), func(index int) error {
+			f := fixtures[index]
+			if err := f.importRepository(ctx, f.getInstanceClient(0)); err != nil {
+				return err
+			}
+			return f.server.Settle(ctx, f.name)
+		})
+	})
+}
+
+// runOnEachTarget sets up the servers, and calls run with a settled copy of the
+// default repository on the cluster and, if it was requested, on the peer.
+func (h *Harness) runOnEachTarget(
+	ctx context.Context, instanceCount int, run func(context.Context, *Harness, *fixture) error,
+) error {
+	repository, err := h.setUp(ctx, instanceCount, "default")
+	if err != nil {
+		return err
+	}
+	fixtures := h.newFixtures(repository)
+	if err := h.importFixtures(ctx, fixtures...); err != nil {
+		return err
+	}
+	for _, f := range fixtures {
+		if err := run(ctx, h, f); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// newFixtures returns a fixture on the cluster and, if it was requested, one on the peer.
+func (h *Harness) newFixtures(repository *repogen.Repository) []*fixture {
+	fixtures := []*fixture{h.newFixture(h.cluster, repository)}
+	if h.peer != nil {
+		fixtures = append(fixtures, h.newFixture(h.peer, repository))
+	}
+	return fixtures
+}
+
+// warmUp makes each instance serve one depth-1 clone, which loads the refs and the tip's objects.
+func (h *Harness) warmUp(ctx context.Context, f *fixture) error {
+	h.logf("warming up %s", f.server.GetEndpoints().ServerName)
+	return h.cluster.RunWithoutLatency(ctx, func() error {
+		return runWorkers(ctx, runtime.GOMAXPROCS(0), len(f.server.GetEndpoints().InstanceURLs), func(index int) error {
+			return f.clone(ctx, f.getInstanceClient(index), shallowClone)
+		})
+	})
+}
+
+// resetInstances restarts the instances of f with empty caches and with strategy,
+// unless that is empty. If isWarm is set, it then warms them up.
+func (h *Harness) resetInstances(ctx context.Context, f *fixture, strategy string, isWarm bool) error {
+	if f.server == target.Target(h.cluster) {
+		h.logf("restarting the instances with empty caches")
+		if err := h.cluster.Restart(ctx, strategy); err != nil {
+			return err
+		}
+	}
+	if !isWarm {
+		return nil
+	}
+	return h.warmUp(ctx, f)
+}

@@ -1,0 +1,162 @@
+package target
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/veltrane/packlog/internal/dev/faultproxy"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository/keys"
+)
+
+const (
+	strategyVariable = "PACKLOG_COMMIT_STRATEGY"
+	quietInterval    = 500 * time.Millisecond
+	maxQuietWait     = 30 * time.Second
+)
+
+// ErrNotOwned reports that an operation needs a cluster that the benchmark started.
+var ErrNotOwned = errors.New("this workload or option cannot use a running cluster; omit --ready-file and --urls")
+
+// Restart restarts every instance with empty caches and with strategy, unless that
+// is empty. It leaves a running cluster as it is: its instances are cold only for
+// the repositories that they have not served.
+func (c *Cluster) Restart(ctx context.Context, strategy string) error {
+	if c.Processes == nil {
+		if strategy != "" {
+			return ErrNotOwned
+		}
+		return nil
+	}
+	var environment []string
+	if strategy != "" {
+		c.endpoints.Strategy = strategy
+		environment = []string{strategyVariable + "=" + strategy}
+	}
+	defer c.endpoints.Client.Close()
+	return c.RunWithoutLatency(ctx, func() error { return c.Processes.RestartInstances(ctx, environment...) })
+}
+
+// RunWithoutLatency runs set-up work with the store's faults and latency switched
+// off. It leaves the proxy of a running cluster as it is, since others may use it.
+func (c *Cluster) RunWithoutLatency(ctx context.Context, work func() error) error {
+	if c.Processes == nil {
+		return work()
+	}
+	return c.RunWithFaults(ctx, func(faults *faultproxy.Faults) { *faults = faultproxy.Faults{} }, work)
+}
+
+// RunWithFaults runs work with the proxy's faults changed by change, and then restores them.
+func (c *Cluster) RunWithFaults(ctx context.Context, change func(*faultproxy.Faults), work func() error) error {
+	if c.Processes == nil {
+		return ErrNotOwned
+	}
+	original, err := c.Processes.Proxy.GetFaults(ctx)
+	if err != nil {
+		return err
+	}
+	changed := original
+	change(&changed)
+	if err := c.Processes.Proxy.SetFaults(ctx, changed); err != nil {
+		return err
+	}
+	return errors.Join(work(), c.Processes.Proxy.SetFaults(context.WithoutCancel(ctx), original))
+}
+
+// TraceStore returns the store requests that completed while work ran.
+func (c *Cluster) TraceStore(ctx context.Context, work func() error) ([]faultproxy.TraceEntry, error) {
+	if len(c.proxies) != 1 {
+		return nil, errors.New("this workload traces the fault proxy; set --stats-url to one URL")
+	}
+	if err := c.proxies[0].StartTrace(ctx); err != nil {
+		return nil, err
+	}
+	workErr := work()
+	trace, err := c.proxies[0].StopTrace(ctx)
+	return trace, errors.Join(workErr, err)
+}
+
+// Settle implements Target with packlog gc, on every repository if name is empty.
+// Without a ready file, which has the store's credentials, it only waits for
+// the instances' own maintenance.
+func (c *Cluster) Settle(ctx context.Context, name string) error {
+	if len(c.describe().Env) == 0 {
+		return c.WaitUntilQuiet(ctx)
+	}
+	return c.Collect(ctx, name, 0)
+}
+
+// Collect runs packlog gc with a grace period, on every active repository if name is empty.
+func (c *Cluster) Collect(ctx context.Context, name string, grace time.Duration) error {
+	environment := c.describe().FormatEnvironment()
+	if len(environment) == 0 {
+		return errors.New("packlog gc needs the store's credentials: pass --ready-file")
+	}
+	command := exec.CommandContext(ctx, c.binary, "gc", "--grace", grace.String())
+	if name != "" {
+		command.Args = append(command.Args, name)
+	}
+	command.Env = append(os.Environ(), environment...)
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("packlog gc %s: %w: %s", name, err, bytes.TrimSpace(output))
+	}
+	return nil
+}
+
+// WaitUntilQuiet waits, for at most maxQuietWait, for an interval in which the
+// store gets no write and the instances use less than half a core.
+func (c *Cluster) WaitUntilQuiet(ctx context.Context) error {
+	previous, err := c.ReadCounters(ctx)
+	for deadline := time.Now().Add(maxQuietWait); err == nil && time.Now().Before(deadline); {
+		if !ctxtime.Sleep(ctx, quietInterval) {
+			return ctx.Err()
+		}
+		var current Counters
+		if current, err = c.ReadCounters(ctx); err != nil {
+			break
+		}
+		hasWrites := current.Store != nil && current.Store.Subtract(*previous.Store).Requests["PUT"] > 0
+		// Reading the counters of remote instances costs them more CPU time than the threshold.
+		isBusy := c.Processes != nil && current.GetCPUSecondsSince(previous)[ComponentServer] >= quietInterval.Seconds()/2
+		if !hasWrites && !isBusy {
+			break
+		}
+		previous = current
+	}
+	return err
+}
+
+// GetStoredBytes returns the size of a repository's objects in the embedded store.
+func (c *Cluster) GetStoredBytes(name string) (int64, error) {
+	storeDirectory := c.describe().StoreDirectory
+	if storeDirectory == "" {
+		return 0, ErrNotOwned
+	}
+	var size int64
+	addSize := func(_ string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		info, err := entry.Info()
+		if err == nil {
+			size += info.Size()
+		}
+		return err
+	}
+	for _, root := range []string{keys.LogRoot, keys.UploadsRoot, keys.PacksRoot} {
+		directories, _ := filepath.Glob(filepath.Join(storeDirectory, "*", root, name))
+		for _, directory := range directories {
+			if err := filepath.WalkDir(directory, addSize); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return size, nil
+}

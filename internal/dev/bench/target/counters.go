@@ -1,0 +1,96 @@
+package target
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/url"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/veltrane/packlog/internal/dev/devcluster"
+	"github.com/veltrane/packlog/internal/dev/faultproxy"
+)
+
+// ReadCounters implements Target. It omits the processes that do not answer.
+func (c *Cluster) ReadCounters(ctx context.Context) (Counters, error) {
+	description := c.describe()
+	counters := Counters{MachineCPUSeconds: getMachineCPUSeconds(), CPUSeconds: map[string]map[string]float64{
+		ComponentServer: {}, ComponentGenerator: getGeneratorCPUSeconds(),
+	}}
+	if len(c.proxies) > 0 {
+		stats, err := c.sumProxyStats(ctx)
+		if err != nil {
+			return Counters{}, err
+		}
+		faults, err := c.proxies[0].GetFaults(ctx)
+		if err != nil {
+			return Counters{}, err
+		}
+		counters.Store, counters.InjectedLatency = &stats, getMeanLatency(faults)
+	}
+	usages := readInstanceUsages(ctx, description)
+	for process, usage := range usages {
+		counters.CPUSeconds[ComponentServer][process] = usage.cpuSeconds
+	}
+	counters.Memory = summarizeMemory(usages)
+	for component, pid := range map[string]int{
+		"store": description.StorePID, "proxy": description.ProxyPID, "balancer": description.BalancerPID,
+	} {
+		if usage, err := readLocalUsage(pid); err == nil && isLoopback(description.StoreStatsURL) {
+			counters.CPUSeconds[component] = map[string]float64{strconv.Itoa(pid): usage.cpuSeconds}
+		}
+	}
+	return counters, nil
+}
+
+func (c *Cluster) sumProxyStats(ctx context.Context) (faultproxy.Stats, error) {
+	var total faultproxy.Stats
+	for _, proxy := range c.proxies {
+		stats, err := proxy.GetStats(ctx)
+		if err != nil {
+			return total, err
+		}
+		total = total.Add(stats)
+	}
+	return total, nil
+}
+
+func getMeanLatency(faults faultproxy.Faults) time.Duration {
+	usual, slow := (faults.Latency.Min+faults.Latency.Max)/2, (faults.SlowLatency.Min+faults.SlowLatency.Max)/2
+	return usual + time.Duration(faults.SlowRate*float64(slow-usual))
+}
+
+// readInstanceUsages reads /proc for the instances on this machine, and /metrics for the others.
+func readInstanceUsages(ctx context.Context, description devcluster.Description) map[string]processUsage {
+	usages := make(map[string]processUsage, len(description.InstanceURLs))
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	for i, instanceURL := range description.InstanceURLs {
+		group.Go(func() {
+			var usage processUsage
+			var pid int
+			var err error
+			if i < len(description.InstancePIDs) && isLoopback(instanceURL) {
+				pid = description.InstancePIDs[i]
+				usage, err = readLocalUsage(pid)
+			}
+			if pid == 0 || err != nil {
+				usage, err = readRemoteUsage(ctx, instanceURL)
+			}
+			if err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				usages[fmt.Sprint(instanceURL, " ", pid)] = usage
+			}
+		})
+	}
+	group.Wait()
+	return usages
+}
+
+func isLoopback(rawURL string) bool {
+	parsed, err := url.Parse(rawURL)
+	return err == nil && (parsed.Hostname() == "localhost" || net.ParseIP(parsed.Hostname()).IsLoopback())
+}

@@ -1,0 +1,153 @@
+package chaos
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/dev/gitclient"
+	"github.com/veltrane/packlog/internal/dev/historycheck"
+)
+
+const maxChangesPerRepository = 24
+
+// change is a request that has no further effect when it is repeated.
+type change struct {
+	kind historycheck.Kind
+	send func(ctx context.Context, url string) error
+	// repeatedStatus is the HTTP status of a repetition after the change has applied, if that is not 2xx.
+	repeatedStatus int
+	updateModel    func()
+}
+
+// runLifecycles takes one repository after another through pushes, Git LFS
+// uploads, renames, deletions and restores, and verifies it after each change.
+func (c *client) runLifecycles(ctx context.Context, stop <-chan struct{}) {
+	for isRunning(ctx, stop) {
+		model := &repositoryModel{name: c.generateName("lifecycle")}
+		for range maxChangesPerRepository {
+			hasLostReply := c.applyChange(ctx, model.name, c.pickChange(model))
+			// An attempt without a reply may still apply, and so undo a later change.
+			if !c.verifyModel(ctx, model) || hasLostReply || !isRunning(ctx, stop) {
+				break
+			}
+		}
+		c.mutex.Lock()
+		c.finalModels = append(c.finalModels, model)
+		c.mutex.Unlock()
+	}
+}
+
+func (c *client) generateName(prefix string) string {
+	return c.options.Namespace + "/" + prefix + "-" + strings.ToLower(rand.Text())
+}
+
+// applyChange repeats next until it has an answer.
+func (c *client) applyChange(ctx context.Context, name string, next change) (hasLostReply bool) {
+	c.lifecycleRepository.Store(&name)
+	attemptCount := 0
+	c.recordUntilAnswered(ctx, next.kind, name, func(ctx context.Context, url string) error {
+		attemptCount++
+		err := next.send(ctx, url)
+		if attemptCount > 1 && (hasStatus(err, next.repeatedStatus) || errors.Is(err, errPushRejected)) {
+			return nil // verifyModel requires that an earlier attempt applied.
+		}
+		return err
+	})
+	next.updateModel()
+	return attemptCount > 1
+}
+
+func (c *client) pickChange(model *repositoryModel) change {
+	switch choice := c.random.IntN(100); {
+	case model.isDeleted:
+		return c.prepareRestore(model)
+	case model.tip == nil || choice < 35:
+		return c.preparePush(model)
+	case choice < 55:
+		return c.prepareLFSUpload(model)
+	case choice < 70:
+		return c.prepareRename(model)
+	case choice < 85:
+		return c.prepareRefRestore(model)
+	default:
+		return change{
+			kind: historycheck.KindDelete, send: c.bindAPICall(http.MethodDelete, model.name, nil), repeatedStatus: http.StatusNotFound,
+			updateModel: func() { model.isDeleted = true },
+		}
+	}
+}
+
+func (c *client) bindAPICall(method, path string, body document) func(ctx context.Context, url string) error {
+	return func(ctx context.Context, url string) error { return c.callAPI(ctx, url, method, path, body, nil) }
+}
+
+var errPushRejected = fmt.Errorf("%w: a push without a conflict was rejected", errModelMismatch)
+
+func (c *client) preparePush(model *repositoryModel) change {
+	var request pushRequest
+	created := c.createSuccessor(&request, model.tip, nil)
+	request.addUpdate(lifecycleRef, model.tip, created)
+	body := gitclient.PushRequest{Updates: request.commands, Pack: request.pack.encodePack()}
+	return change{
+		kind: historycheck.KindSequentialPush,
+		send: func(ctx context.Context, url string) error {
+			result := c.git.WithURL(url).SendPush(ctx, model.name, body)
+			if result.Outcome == gitclient.OutcomeRejected {
+				return errors.Join(errPushRejected, result.Err)
+			}
+			return result.Err
+		},
+		updateModel: func() { model.tip = created },
+	}
+}
+
+func (c *client) prepareLFSUpload(model *repositoryModel) change {
+	content := []byte(rand.Text())
+	return change{
+		kind: historycheck.KindUploadLFS,
+		send: func(ctx context.Context, url string) error {
+			_, err := c.sendRequest(ctx, http.MethodPut, formatLFSURL(url, model.name, content), content)
+			return err
+		},
+		updateModel: func() { model.largeObjects = append(slices.Clip(model.largeObjects), content) },
+	}
+}
+
+func (c *client) prepareRename(model *repositoryModel) change {
+	newName := c.generateName("lifecycle")
+	return change{
+		kind: historycheck.KindRename, send: c.bindAPICall(http.MethodPost, model.name+"/rename", document{"name": newName}),
+		updateModel: func() { model.formerName, model.name, model.snapshots = model.name, newName, nil },
+	}
+}
+
+// prepareRestore restores the state at the deletion or at an earlier slot.
+func (c *client) prepareRestore(model *repositoryModel) change {
+	body, restored := document{}, model.contents
+	if c.isDrawn(50) {
+		past := c.pickSnapshot(model)
+		body["slot"], restored = past.slot, past.contents
+	}
+	return change{
+		kind: historycheck.KindRestore, send: c.bindAPICall(http.MethodPost, model.name+"/restore", body), repeatedStatus: http.StatusConflict,
+		updateModel: func() { model.isDeleted, model.contents, model.snapshots = false, restored, nil },
+	}
+}
+
+func (c *client) prepareRefRestore(model *repositoryModel) change {
+	past := c.pickSnapshot(model)
+	return change{
+		kind: historycheck.KindRestoreRef, repeatedStatus: http.StatusConflict,
+		send:        c.bindAPICall(http.MethodPost, model.name+"/restore-ref", document{"ref": lifecycleRef, "slot": past.slot}),
+		updateModel: func() { model.tip = past.tip },
+	}
+}
+
+func (c *client) pickSnapshot(model *repositoryModel) snapshot {
+	return model.snapshots[c.random.IntN(len(model.snapshots))]
+}

@@ -1,0 +1,176 @@
+// Package chaos sends conflicting git traffic to a cluster, records it for
+// package history, and injects faults meanwhile.
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/veltrane/packlog/internal/dev/gitclient"
+	"github.com/veltrane/packlog/internal/dev/historycheck"
+)
+
+const (
+	// activeRepositoryCount repositories get traffic at a time. They are replaced
+	// every operationsPerGeneration operations, which bounds the size of each search.
+	activeRepositoryCount   = 3
+	operationsPerGeneration = 100_000
+	// purgedRank is the popularity rank of the repository that is collected with zero retention.
+	purgedRank   = 1
+	zipfExponent = 1.2
+	// One lifecycle client is added to each clientsPerLifecycleClient clients.
+	clientsPerLifecycleClient = 12
+	maxParallelVerifications  = 64
+)
+
+// TrafficOptions configures Traffic.
+type TrafficOptions struct {
+	URLs []string
+	// Token needs admin scope.
+	Token string
+	// Namespace must hold no repository yet.
+	Namespace   string
+	ClientCount int
+	Seed        uint64
+	// Purge tells the clients that one repository is collected with zero
+	// retention, where a request for an unreachable commit may fail cleanly.
+	Purge bool
+}
+
+// Repository is a repository that gets traffic.
+type Repository struct {
+	Name     string
+	IsPurged bool
+}
+
+// Traffic is a set of clients and their record.
+type Traffic struct {
+	options   TrafficOptions
+	git       *gitclient.Client
+	transport *http.Transport
+	commits   commitTable
+	startedAt time.Time
+	// inFlight counts the requests at each of options.URLs.
+	inFlight []atomic.Int64
+
+	mutex      sync.Mutex
+	operations []*historycheck.Operation
+	// finalModels holds the expected state of each repository that a lifecycle client has finished with.
+	finalModels []*repositoryModel
+	// lifecycleRepository is the name of the repository that a lifecycle client has changed last.
+	lifecycleRepository atomic.Pointer[string]
+}
+
+// NewTraffic starts the record's clock.
+func NewTraffic(options TrafficOptions) *Traffic {
+	return &Traffic{
+		options:   options,
+		git:       gitclient.New(gitclient.Options{URLs: options.URLs, Token: options.Token}),
+		transport: &http.Transport{MaxIdleConnsPerHost: options.ClientCount},
+		startedAt: time.Now(),
+		inFlight:  make([]atomic.Int64, len(options.URLs)),
+	}
+}
+
+// SendTraffic starts operations until stop is closed, and waits for them. A
+// client repeats a fetch until it has an answer or ctx is canceled.
+func (t *Traffic) SendTraffic(ctx context.Context, stop <-chan struct{}) {
+	var clients sync.WaitGroup
+	for index := range t.options.ClientCount {
+		clients.Go(func() { t.newClient(index).sendTraffic(ctx, stop) })
+	}
+	for index := range 1 + t.options.ClientCount/clientsPerLifecycleClient {
+		clients.Go(func() { t.newClient(t.options.ClientCount+index).runLifecycles(ctx, stop) })
+	}
+	clients.Wait()
+}
+
+// Finish ends the record with a listing and a fetch of every repository, which
+// it repeats until they have an answer or ctx is canceled.
+func (t *Traffic) Finish(ctx context.Context) {
+	defer t.git.Close()
+	defer t.transport.CloseIdleConnections()
+	var clients errgroup.Group
+	clients.SetLimit(maxParallelVerifications)
+	for _, repository := range t.ListAllRepositories() {
+		clients.Go(func() error {
+			t.newClient(0).verifyRepository(ctx, repository)
+			return nil
+		})
+	}
+	for _, model := range t.finalModels {
+		clients.Go(func() error {
+			t.newClient(0).verifyModel(ctx, model)
+			return nil
+		})
+	}
+	_ = clients.Wait()
+}
+
+// ListAllRepositories returns every repository that may have had traffic, except forks and those of lifecycle clients.
+func (t *Traffic) ListAllRepositories() (repositories []Repository) {
+	for generation := range t.getGeneration() + 1 {
+		repositories = append(repositories, t.listRepositories(generation)...)
+	}
+	return repositories
+}
+
+// GetOperations returns the operations that have completed so far.
+func (t *Traffic) GetOperations() []*historycheck.Operation {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Clip(t.operations)
+}
+
+// ListActiveRepositories returns the repositories that get traffic now, the most popular first.
+func (t *Traffic) ListActiveRepositories() []Repository { return t.listRepositories(t.getGeneration()) }
+
+func (t *Traffic) getGeneration() int { return len(t.GetOperations()) / operationsPerGeneration }
+
+func (t *Traffic) listRepositories(generation int) []Repository {
+	repositories := make([]Repository, activeRepositoryCount)
+	for rank := range repositories {
+		repositories[rank] = Repository{
+			Name:     fmt.Sprintf("%s/generation-%d-rank-%d", t.options.Namespace, generation, rank),
+			IsPurged: t.options.Purge && rank == purgedRank,
+		}
+	}
+	return repositories
+}
+
+// recordOperation times send, which must set the outcome of operation.
+func (t *Traffic) recordOperation(ctx context.Context, operation *historycheck.Operation, send func(ctx context.Context, url string)) {
+	const (
+		operationTimeout = 45 * time.Second
+		failureDelay     = 200 * time.Millisecond
+	)
+	instance := t.pickInstance()
+	t.inFlight[instance].Add(1)
+	defer t.inFlight[instance].Add(-1)
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+
+	operation.Instance, operation.Call = t.options.URLs[instance], time.Since(t.startedAt)
+	send(ctx, operation.Instance)
+	operation.Return = time.Since(t.startedAt)
+	t.mutex.Lock()
+	t.operations = append(t.operations, operation)
+	t.mutex.Unlock()
+	if operation.Outcome == historycheck.OutcomeUnknown {
+		time.Sleep(failureDelay) // An instance that fails at once must not look idle.
+	}
+}
+
+// pickInstance returns an instance with the fewest requests in flight. Random
+// routing would soon leave every client waiting for one paused instance.
+func (t *Traffic) pickInstance() int {
+	return slices.MinFunc(rand.Perm(len(t.inFlight)), func(a, b int) int { return int(t.inFlight[a].Load() - t.inFlight[b].Load()) })
+}

@@ -1,0 +1,214 @@
+package e2e
+
+import (
+	"archive/zip"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/faultproxy"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// TestWriteBucketFixture writes the fixture of a new format version, before its release.
+func TestWriteBucketFixture(t *testing.T) {
+	path := os.Getenv("TEST_WRITE_BUCKET_FIXTURE")
+	if path == "" {
+		t.Skip("set TEST_WRITE_BUCKET_FIXTURE to the path of a new fixture")
+	}
+	cluster, store := startFixtureCluster(t, "PACKLOG_MANIFEST_IN_KEY=true")
+	writer := &fixtureWriter{t: t, cluster: cluster, operator: cluster.NewWorkspace(t), expected: bucketExpectation{
+		Refs: map[string]map[string]string{}, DeletedRefs: map[string]map[string]string{},
+		EventCounts: map[string]int{}, LargeObjects: map[string]string{},
+	}}
+	writer.writeSourceAndForks()
+	writer.writeRenamedAndDeleted()
+	writer.writeLargeRepository(store)
+	writer.writeSweepClaim(store)
+	require.NoError(t, cluster.RestartInstances(t.Context())) // It waits for background merges and checkpoints.
+
+	files := writer.readBucket(store)
+	requireEveryStoredKind(t, files)
+	output, err := os.Create(path)
+	require.NoError(t, err)
+	archive := zip.NewWriter(output)
+	require.NoError(t, archive.AddFS(files))
+	require.NoError(t, archive.Close())
+	require.NoError(t, output.Close())
+}
+
+type fixtureWriter struct {
+	t        *testing.T
+	cluster  *Cluster
+	operator *Workspace
+	expected bucketExpectation
+}
+
+func (w *fixtureWriter) pushMirror(source *Workspace, name string) {
+	source.RunGit("push", "--mirror", w.cluster.GetRemote(name))
+	w.expected.Refs[name] = source.ListRefs(".")
+}
+
+func (w *fixtureWriter) purge(name string) {
+	w.operator.RunPacklog("gc", name, "--grace", "0s", "--retention", "0s")
+}
+
+func (w *fixtureWriter) writeSourceAndForks() {
+	const name, fork, purgedFork = "fixture/source", "fixture/fork", "fixture/purged-fork"
+	source := InitRepository(w.t)
+	for lineCount := range 5 {
+		source.CommitFile("directory/file", strings.Repeat("a line that makes a delta\n", 100+lineCount))
+	}
+	source.RunGit("tag", "--message", "annotated", "v1")
+	source.CreateBranches("branch-", 260)
+	w.pushMirror(source, name)
+	source.RunGit("branch", "--delete", "--force", "branch-0")
+	w.pushMirror(source, name)
+	w.purge(name)
+
+	const content = "a Git LFS object"
+	lfsPath := fmt.Sprintf(".git/info/lfs/objects/%x", sha256.Sum256([]byte(content)))
+	require.Equal(w.t, 200, sendHTTPRequest(w.t, "PUT", w.cluster.URL+"/"+name+lfsPath, w.cluster.Token, content).status)
+	w.expected.LargeObjects["/"+name+lfsPath], w.expected.LargeObjects["/"+fork+lfsPath] = content, content
+	w.operator.RunPacklog("repo", "protect", name, "main")
+	w.operator.RunPacklog("repo", "fork", name, purgedFork)
+	w.operator.RunPacklog("repo", "delete", purgedFork, "--yes")
+	w.purge(purgedFork)
+	w.operator.RunPacklog("repo", "fork", name, fork)
+	source.CommitFile("forked", "content")
+	w.pushMirror(source, fork)
+
+	w.pushMirror(source, name)
+	w.operator.RunPacklog("gc", name)
+	w.cluster.SetFaults(w.t, faultproxy.Faults{Latency: faultproxy.DurationRange{Min: 30 * time.Millisecond, Max: 80 * time.Millisecond}})
+	var pushes sync.WaitGroup
+	for _, branch := range source.CreateBranches("contended-", 30) {
+		pushes.Go(func() {
+			assert.Zero(w.t, source.TryGit("push", "--push-option=reason=fixture", w.cluster.GetRemote(name), branch).ExitCode)
+		})
+		time.Sleep(50 * time.Millisecond)
+	}
+	pushes.Wait()
+	w.cluster.SetFaults(w.t, faultproxy.Faults{})
+	w.expected.Refs[name] = source.ListRefs(".")
+}
+
+func (w *fixtureWriter) writeRenamedAndDeleted() {
+	const oldName, newName, deletedName = "fixture/old-name", "fixture/sha256", "fixture/deleted"
+	source := InitRepository(w.t, "--object-format=sha256")
+	source.CommitFile("file", "content")
+	w.pushMirror(source, oldName)
+	w.purge(oldName)
+	w.operator.RunPacklog("repo", "rename", oldName, newName)
+	w.pushMirror(source, deletedName)
+	w.operator.RunPacklog("repo", "delete", deletedName, "--yes")
+	w.operator.RunPacklog("gc", deletedName, "--grace", "0s")
+	w.expected.Refs[newName], w.expected.DeletedRefs[deletedName] = w.expected.Refs[oldName], w.expected.Refs[deletedName]
+	delete(w.expected.Refs, oldName)
+	delete(w.expected.Refs, deletedName)
+}
+
+// writeLargeRepository leaves an optimized pack with a prefix lookup table, a merged pack, and a heartbeat slot.
+func (w *fixtureWriter) writeLargeRepository(store objstore.Store) {
+	const name = "fixture/large"
+	source := InitRepository(w.t)
+	source.CommitFile("file", "content")
+	var stream strings.Builder
+	stream.WriteString("commit refs/heads/many-files\ncommitter Test <test@example.com> now\ndata 0\n")
+	for index := range 4200 {
+		fmt.Fprintf(&stream, "M 644 inline %d\ndata 4\n%04d\n", index, index)
+	}
+	source.Run(stream.String(), "git", "fast-import", "--quiet", "--date-format=now")
+	w.pushMirror(source, name)
+	w.purge(name)
+	for index := range 9 {
+		source.CommitFile("file", fmt.Sprint(index))
+		w.pushMirror(source, name)
+	}
+
+	logs := repolog.NewClient(store, repolog.Options{})
+	defer logs.Close()
+	var state *repostate.State
+	waitUntil(w.t, "a merge", func() bool {
+		state, _ = logs.Open(name).Sync(w.t.Context())
+		return len(state.Packs) > 0 && len(state.Packs) < 9
+	})
+	heartbeat := state.Decide(nil, repostate.Stamp{Time: state.Time, WriterID: 1, Combining: true})
+	heartbeat.IntervalMilliseconds = 80
+	require.NoError(w.t, store.Create(w.t.Context(), keys.GetSlotKey(name, heartbeat.Slot), heartbeat.Encode()))
+
+	var graphs []storedpack.GraphSummary
+	for _, pack := range state.Packs {
+		summary, err := storedpack.ParseSummary(pack.Summary)
+		require.NoError(w.t, err)
+		if summary.Graph != nil {
+			graphs = append(graphs, *summary.Graph)
+		}
+	}
+	require.True(w.t, slices.ContainsFunc(graphs, func(graph storedpack.GraphSummary) bool { return graph.HasPrefixLookup && graph.BitmapCount > 0 }))
+	require.True(w.t, slices.ContainsFunc(graphs, func(graph storedpack.GraphSummary) bool { return graph.IsMerge }))
+}
+
+func (w *fixtureWriter) writeSweepClaim(store objstore.Store) {
+	sweeper := w.cluster.StartServer(w.t, "--sweep-interval=1s")
+	waitUntil(w.t, "a sweep claim", func() bool {
+		page, err := store.List(w.t.Context(), objstore.ListQuery{Prefix: keys.SweepsRoot})
+		return err == nil && len(page.Objects) > 0
+	})
+	sweeper.StartDraining()
+	sweeper.Wait()
+}
+
+func (w *fixtureWriter) readBucket(store objstore.Store) fstest.MapFS {
+	files := fstest.MapFS{}
+	for info, err := range objstore.ListAll(w.t.Context(), store, objstore.ListQuery{}) {
+		require.NoError(w.t, err)
+		content, err := store.Get(w.t.Context(), info.Key, objstore.Range{})
+		require.NoError(w.t, err)
+		files[fixtureBucketDirectory+"/"+info.Key] = &fstest.MapFile{Data: content}
+		if slot, isSlot := keys.ParseSlotKey(info.Key); isSlot && slot == 1 {
+			name, _ := keys.ParseRepository(info.Key)
+			w.expected.EventCounts[string(name)] = countEvents(w.operator, string(name))
+		}
+	}
+	encoded, err := json.MarshalIndent(w.expected, "", " ")
+	require.NoError(w.t, err)
+	files[fixtureExpectationFile] = &fstest.MapFile{Data: encoded}
+	return files
+}
+
+func requireEveryStoredKind(t *testing.T, files fstest.MapFS) {
+	var storeKeys, operationKinds []string
+	for path, file := range files {
+		key := strings.TrimPrefix(path, fixtureBucketDirectory+"/")
+		storeKeys = append(storeKeys, key)
+		if slot, isSlot := keys.ParseSlotKey(key); isSlot {
+			record, err := repostate.DecodeRecord(file.Data, slot)
+			require.NoError(t, err)
+			for _, decision := range record.Decisions {
+				operationKinds = append(operationKinds, decision.Operation.GetKind())
+			}
+		}
+	}
+	require.Subset(t, operationKinds, strings.Fields("push replace fence condemn retire create delete configure freeze pin unpin release_source add_large_objects"))
+	for _, pattern := range []string{
+		`/latest$`, `/checkpoints/.*-0$`, `/checkpoints/.*-[1-9a-f]`, `^uploads/.*\.pack$`, `\.manifest$`, `\.inline/`, `^packs/`, `^lfs/`, `^due/`, `^sweeps/`,
+	} {
+		require.True(t, slices.ContainsFunc(storeKeys, regexp.MustCompile(pattern).MatchString), "no key matches %s", pattern)
+	}
+}

@@ -1,0 +1,55 @@
+package e2e
+
+import (
+	"crypto/rand"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/devcluster"
+	"github.com/veltrane/packlog/internal/dev/faultproxy"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/objstore/s3store"
+	"github.com/veltrane/packlog/internal/objstore/storetest"
+)
+
+// getEmptyStoreOptions selects an unused key prefix of the cluster's bucket.
+func getEmptyStoreOptions(cluster *Cluster) s3store.Options {
+	return s3store.Options{
+		URL:         cluster.Env["PACKLOG_STORE"] + "/test/" + rand.Text(),
+		Endpoint:    cluster.Env["PACKLOG_S3_ENDPOINT"],
+		Region:      devcluster.Region,
+		Credentials: credentials.NewStaticCredentialsProvider(devcluster.AccessKey, devcluster.SecretKey, ""),
+		// A hedge could write a key again after the test has deleted it.
+		DisableHedging: true,
+	}
+}
+
+func runStoreConformance(t *testing.T, cluster *Cluster) {
+	storetest.RunConformance(t, func(t *testing.T) objstore.Store {
+		store, err := s3store.Open(t.Context(), getEmptyStoreOptions(cluster))
+		require.NoError(t, err)
+		return store
+	})
+}
+
+func TestStoreConformance(t *testing.T) {
+	t.Parallel()
+	RunOnEachStore(t, devcluster.Options{}, runStoreConformance)
+}
+
+func TestStoreConformanceUnderFaults(t *testing.T) {
+	t.Parallel()
+	faults := faultproxy.Faults{UnavailableRate: 0.03, ConflictRate: 0.1, ResetRate: 0.03, LostReplyRate: 0.03}
+	runStoreConformance(t, StartCluster(t, devcluster.Options{Faults: faults}))
+}
+
+func TestClustersShareAnExternalStore(t *testing.T) {
+	t.Parallel()
+	first, repository := GetSharedCluster(t), NewRepositoryName()
+	second := StartCluster(t, devcluster.Options{InstanceCount: 1, ExternalStore: strings.TrimPrefix(first.DirectStoreURL, "http://")})
+	source := pushInitialCommit(t, first.GetRemote(repository))
+	require.Equal(t, source.ListRefs("."), source.ListRefs(second.GetRemote(repository)))
+}

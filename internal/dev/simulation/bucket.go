@@ -1,0 +1,59 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+)
+
+// bucket is a memory store that shows every write to the model.
+type bucket struct {
+	*objstore.Memory
+	model *model
+}
+
+func newBucket(model *model) *bucket { return &bucket{Memory: objstore.NewMemory(), model: model} }
+
+func isSlotKey(key string) bool {
+	_, isSlot := keys.ParseSlotKey(key)
+	return isSlot && strings.HasPrefix(key, keys.LogRoot)
+}
+
+func isLatestKey(key string) bool {
+	name, _ := keys.ParseRepository(key)
+	return key == keys.GetLatestKey(name)
+}
+
+func (b *bucket) putObject(key string, data []byte) error {
+	previous, err := b.Get(context.Background(), key, objstore.Range{})
+	switch {
+	case err != nil, isLatestKey(key):
+		b.model.observeNewObject(key, data)
+	case bytes.Equal(previous, data):
+	case isSlotKey(key):
+		b.model.reportViolation(checkSlotsImmutable, "%s was overwritten", key)
+	case strings.HasPrefix(key, keys.LogRoot):
+		b.model.reportViolation(checkCheckpoint, "%s was overwritten with other bytes", key)
+	default:
+		b.model.reportViolation(checkLiveDataStored, "%s was overwritten with other bytes", key)
+	}
+	return b.Put(context.Background(), key, objstore.NewBody(data))
+}
+
+func (b *bucket) createObject(key string, data []byte) error {
+	err := b.Create(context.Background(), key, data)
+	if err == nil {
+		b.model.observeNewObject(key, data)
+	}
+	return err
+}
+
+func (b *bucket) deleteObjects(storeKeys []string) error {
+	for _, key := range storeKeys {
+		b.model.observeDeletion(key)
+	}
+	return b.Delete(context.Background(), storeKeys...)
+}

@@ -1,0 +1,98 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pktline"
+	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/service/uploadpack"
+)
+
+// sendCommand sends one request of protocol version 2.
+func (c *client) sendCommand(ctx context.Context, command string, arguments []string) (exchange, *pktline.Reader) {
+	input := append(pktline.AppendLine(nil, "command=", command), pktline.DelimiterPacket...)
+	for _, argument := range arguments {
+		input = pktline.AppendLine(input, argument)
+	}
+	input = append(input, pktline.FlushPacket...)
+	var output bytes.Buffer
+	request := c.sendRequest(ctx, fmt.Sprint(command, arguments), func(ctx context.Context, server *instance) error {
+		version := uploadpack.Request{Version: protocol.ParseVersion("version=2")}
+		return server.uploadPack.ServeStateless(ctx, server.repositories.Open(c.repository), version, bytes.NewReader(input), &output)
+	})
+	return request, pktline.NewReader(&output)
+}
+
+// listRefs requires the listing to be that of a version that was current during the request.
+func (c *client) listRefs(ctx context.Context) (refs refMap, ok bool) {
+	request, packets := c.sendCommand(ctx, "ls-refs", nil)
+	if request.isLost || errors.Is(request.err, uploadpack.ErrRepositoryNotFound) && request.lacksRepository() {
+		return nil, false
+	}
+	if request.err != nil {
+		c.checkError(request, checkFreshRead)
+		return nil, false
+	}
+	refs = refMap{}
+	for kind, line, err := packets.ReadLine(); err == nil && kind == pktline.Data; kind, line, err = packets.ReadLine() {
+		if hexID, name, _ := strings.Cut(line, " "); name != "HEAD" {
+			refs[name], _ = object.SHA1.ParseID(hexID) // A malformed ID equals no version's.
+		}
+	}
+	c.recorder.incrementCount("reply: listing")
+	if !slices.ContainsFunc(request.versions, func(v *version) bool { return v.exists() && maps.Equal(v.refs, refs) }) {
+		c.recorder.reportViolation(checkFreshRead, "%s returned refs that were not current during the request: %v", request.description, refs)
+		return nil, false
+	}
+	return refs, true
+}
+
+// fetchRefs clones the repository, or fetches it into a clone of an earlier version.
+func (c *client) fetchRefs(ctx context.Context) {
+	var earlier refMap
+	if c.random.IntN(2) == 0 {
+		c.runLocked(func() { earlier = drawElement(c.random, c.getLog().versions...).refs })
+	}
+	c.fetchInto(ctx, earlier)
+}
+
+// fetchInto requires a complete pack, unless a listed value was pruned or the repository was deleted meanwhile.
+func (c *client) fetchInto(ctx context.Context, localRefs refMap) {
+	refs, ok := c.listRefs(ctx)
+	if !ok || len(refs) == 0 {
+		return
+	}
+	expected, local := c.model.getReachable(refs), c.model.getReachable(localRefs)
+	arguments := slices.Concat([]string{"thin-pack", "ofs-delta", "no-progress"}, formatIDs("want ", refs), formatIDs("have ", localRefs), []string{"done"})
+	request, packets := c.sendCommand(ctx, "fetch", arguments)
+	if request.isLost || request.err != nil {
+		if !request.lacksObjects(expected) {
+			c.checkError(request, checkFetchable)
+		}
+		return
+	}
+	c.recorder.incrementCount("reply: pack")
+	_, _, headerErr := packets.ReadLine()
+	data, readErr := io.ReadAll(protocol.NewSidebandReader(packets, io.Discard))
+	content, parseErr := c.objects.parsePack(data, local)
+	if err := errors.Join(headerErr, readErr, parseErr); err != nil {
+		c.recorder.reportViolation(checkSelfContained, "%s returned an invalid pack: %v", request.description, err)
+	} else if missing := c.objects.listObjects(expected.subtract(local).subtract(content.objects)); len(missing) > 0 {
+		c.recorder.reportViolation(checkFetchable, "%s returned a pack without %v", request.description, missing)
+	}
+}
+
+func formatIDs(prefix string, refs refMap) (lines []string) {
+	for _, id := range slices.Compact(slices.SortedFunc(maps.Values(refs), object.ID.Compare)) {
+		lines = append(lines, prefix+id.String())
+	}
+	return lines
+}

@@ -1,0 +1,158 @@
+package simulation
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// model derives what every repository must be from the writes to the bucket.
+// It uses the server's decoders, but none of its rules: it checks outcomes, and
+// knows nothing of floors or of validation.
+type model struct {
+	*recorder
+	objects *objectTable
+	// retentionEnd is the time until which no former ref value may lose an object.
+	retentionEnd time.Time
+	// retention is how long each former value keeps its objects after that. It is 0 if clocks are skewed.
+	retention time.Duration
+
+	logs     map[reponame.Name]*logModel
+	isStored map[string]bool
+	// packs and uploads hold everything that was ever stored.
+	packs   map[string]packContent
+	uploads map[repostate.UploadID]keys.Upload
+	// isDecided holds every upload that has a verdict.
+	isDecided map[repostate.UploadID]bool
+	// verdicts holds the verdicts on each client's operation, and isRefused
+	// the operations whose client was told that nothing has changed.
+	verdicts  map[operationKey][]repostate.Verdict
+	isRefused map[operationKey]bool
+}
+
+// operationKey names one step of a client's request. Each request has its own actor.
+type operationKey struct{ actor, kind string }
+
+// logModel is the history of one repository name.
+type logModel struct {
+	name reponame.Name
+	// versions holds the initial version, and the version after each accepted operation.
+	versions []*version
+	// slotVersions and states hold, by slot, the model's version and the server's state.
+	slotVersions []*version
+	states       []*repostate.State
+	// pins holds the version that each pin covers.
+	pins map[uint64]*version
+}
+
+func newModel(recorder *recorder, objects *objectTable, parameters *scenario) *model {
+	m := &model{
+		recorder: recorder, objects: objects, retentionEnd: parameters.getRetentionEnd(), retention: parameters.getExactRetention(),
+		logs: map[reponame.Name]*logModel{}, isStored: map[string]bool{}, packs: map[string]packContent{},
+		uploads: map[repostate.UploadID]keys.Upload{}, isDecided: map[repostate.UploadID]bool{},
+		verdicts: map[operationKey][]repostate.Verdict{}, isRefused: map[operationKey]bool{},
+	}
+	for _, name := range repositoryNames {
+		initial := &version{}
+		m.logs[name] = &logModel{
+			name: name, versions: []*version{initial}, slotVersions: []*version{initial}, states: []*repostate.State{{}}, pins: map[uint64]*version{},
+		}
+	}
+	return m
+}
+
+func (l *logModel) getLatest() *version { return l.versions[len(l.versions)-1] }
+
+// protectsKey reports whether key is live or pinned.
+func (l *logModel) protectsKey(key string) bool {
+	return l.getLatest().usesKey(key) || slices.ContainsFunc(slices.Collect(maps.Values(l.pins)), func(pinned *version) bool { return pinned.usesKey(key) })
+}
+
+// listVersionsSince returns start and all later versions.
+func (l *logModel) listVersionsSince(start *version) []*version { return l.versions[start.sequence:] }
+
+func (m *model) observeNewObject(key string, data []byte) {
+	m.isStored[key] = true
+	name, _ := keys.ParseRepository(key)
+	if upload, ok := keys.ParseUploadKey(key); ok {
+		m.uploads[repostate.UploadID(upload.Hash[:])] = upload
+	}
+	if checkpoint, ok := keys.ParseCheckpointKey(key); ok {
+		m.checkCheckpoint(m.logs[name], checkpoint, data)
+	}
+	if isLatestKey(key) {
+		m.checkLatestCheckpoint(m.logs[name], data)
+	}
+	if isSlotKey(key) {
+		slot, _ := keys.ParseSlotKey(key)
+		m.observeSlot(m.logs[name], slot, data)
+	}
+	if strings.HasSuffix(key, ".pack") {
+		content, err := m.objects.parsePack(data, objectSet{})
+		if m.packs[key] = content; err != nil {
+			m.reportViolation(checkSelfContained, "%s: %v", key, err)
+		}
+	}
+}
+
+func (m *model) observeDeletion(key string) {
+	if isSlotKey(key) {
+		m.reportViolation(checkSlotsImmutable, "%s was deleted", key)
+	}
+	delete(m.isStored, key)
+	for _, name := range repositoryNames {
+		if m.logs[name].getLatest().usesKey(key) {
+			m.reportViolation(checkLiveDataStored, "%s was deleted while it is live in %s", key, name)
+		}
+	}
+}
+
+func (m *model) checkCheckpoint(log *logModel, name keys.Checkpoint, data []byte) {
+	if m.incrementCount("checkpoint"); name.BaseSlot > 0 {
+		m.incrementCount("checkpoint: delta")
+	}
+	if name.Slot >= uint64(len(log.states)) || !bytes.Equal(data, log.states[name.Slot].NewCheckpoint(name.BaseSlot).Encode()) {
+		m.reportViolation(checkCheckpoint, "checkpoint %+v of %s differs from the replay of its log", name, log.name)
+	}
+}
+
+func (m *model) checkLatestCheckpoint(log *logModel, data []byte) {
+	if checkpoint, err := repostate.DecodeFullCheckpoint(data); err != nil {
+		m.reportViolation(checkCheckpoint, "latest checkpoint of %s: %v", log.name, err)
+	} else {
+		m.checkCheckpoint(log, keys.Checkpoint{Slot: checkpoint.Metadata.Slot}, data)
+	}
+}
+
+func (m *model) observeSlot(log *logModel, slot uint64, data []byte) {
+	record, err := repostate.DecodeRecord(data, slot)
+	if err != nil || slot != uint64(len(log.states)) {
+		m.reportViolation(checkSlotsImmutable, "slot %d of %s follows slot %d; decoding error: %v", slot, log.name, len(log.states)-1, err)
+		return
+	}
+	if m.incrementCount("slot"); record.IntervalMilliseconds > 0 {
+		m.incrementCount("slot: paced")
+	}
+	for _, decision := range record.Decisions {
+		operation := decision.Operation
+		m.addEvent("%s slot %d: %s of %s: %s %s", log.name, slot, operation.GetKind(), operation.Actor, decision.Verdict.Code, decision.Verdict.Message)
+		m.incrementCount("verdict: " + operation.GetKind() + " " + decision.Verdict.Code.String())
+		m.checkDecision(slot, decision)
+		if decision.Verdict.IsAccepted() {
+			m.checkOperation(log, operation)
+			log.versions = append(log.versions, m.applyOperation(log, record, operation))
+			m.checkVersion(log)
+		}
+	}
+	state := log.states[slot-1].Apply(record)
+	log.states, log.slotVersions = append(log.states, state), append(log.slotVersions, log.getLatest())
+	if difference := log.getLatest().findDifference(state); difference != "" {
+		m.reportViolation(checkState, "state of %s after slot %d differs from the model in its %s", log.name, slot, difference)
+	}
+}

@@ -1,0 +1,149 @@
+package simulation_test
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// mutationSeeds is the range in which the simulation must detect each mutation.
+const mutationSeeds = "1-5000"
+
+// patch replaces the first occurrence of original in a file under internal/.
+type patch struct{ path, original, replacement string }
+
+// mutations breaks each invariant of docs/commit-protocol.md and each rule of docs/maintenance.md.
+var mutations = []struct {
+	name    string
+	patches []patch
+}{
+	{"invariant 1 slot is overwritten", []patch{{"repository/repolog/commit.go",
+		"store.Create(ctx, keys.GetSlotKey(l.name, record.Slot), record.Encode())",
+		"store.Put(ctx, keys.GetSlotKey(l.name, record.Slot), objstore.NewBody(record.Encode()))"}}},
+	{"invariant 1 slot is deleted", []patch{{"repository/repolog/checkpoint.go",
+		"storeKeys = append(storeKeys, name.GetKey(l.name))", "storeKeys = append(storeKeys, name.GetKey(l.name), keys.GetSlotKey(l.name, name.Slot))"}}},
+	{"invariant 2 failed write counts as won", []patch{{"repository/repolog/commit.go",
+		"case err == nil:\n", "case !errors.Is(err, objstore.ErrExists):\n"}}},
+	{"invariant 2 own slot counts as lost", []patch{{"repository/repolog/commit.go",
+		"case errors.Is(err, objstore.ErrExists):\n", `case errors.Is(err, objstore.ErrExists):
+			if stored, err := l.ReadRecord(ctx, record.Slot); err == nil && stored.Stamp == stamp {
+				l.mutex.Lock()
+				for _, announced := range l.listStoredLocked() {
+					l.resolveLocked(announced, Result{}, errExpired)
+				}
+				l.mutex.Unlock()
+			}
+		`}}},
+	{"invariant 3 failed upload counts as no change", []patch{{"repository/repolog/announcement.go",
+		`fmt.Errorf("%w: store upload: %w", ErrOutcomeUnknown, err)`, "err"}}},
+	{"invariant 3 failed commit counts as no change", []patch{{"repository/repolog/commit.go",
+		`fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause)`, "cause"}}},
+	{"invariant 3 rejection on old state", []patch{{"service/ingest/view.go", "v.freshness != fresh &&", "v.freshness == cached &&"}}},
+	{"invariant 4 decided uploads are forgotten", []patch{{"repository/repostate/record.go", " && !s.decided.contains(ticket.ID)", ""}}},
+	{"invariant 4 checkpoint omits decided uploads", []patch{{"repository/repostate/checkpoint.go", "s.decided.listUnexpired(s.Slot)", "nil"}}},
+	{"invariant 4 expiry is ignored", []patch{{"repository/repostate/record.go", "s.Slot < ticket.Expiry &&", ""}}},
+	{"invariant 4 checkpoint skips a verdict", []patch{{"repository/repolog/log.go", "max(ticket.Base, l.view.state.Slot) < targetSlot &&", "false &&"}}},
+	{"invariant 5 read joins a probe in flight", []patch{{"repository/repolog/sync.go",
+		"return l.awaitRound(ctx, l.joinNextRound())", "return l.awaitRound(ctx, l.joinAnyRound())"}}},
+	{"invariant 5 zero old value matches any", []patch{{"repository/repostate/push.go",
+		"case current.ID == update.Old:", "case current.ID == update.Old, update.Old.IsZero():"}}},
+	{"invariant 6 references are not checked", []patch{{"service/ingest/closure.go",
+		"t.listExternalTips(), t.externalReferences)", "t.listExternalTips())"}}},
+	{"invariant 7 checkpoint depends on its writer", []patch{{"repository/repolog/checkpoint.go",
+		"name := keys.Checkpoint{Slot: state.Slot,", "checkpoint.Metadata.WriterID = l.writerID\nname := keys.Checkpoint{Slot: state.Slot,"}}},
+	{"invariant 7 delta omits ref deletions", []patch{{"repository/repostate/checkpoint.go", "tombstone.Slot > sharedSlot", "false"}}},
+	{"invariant 8 thin pack is not completed", []patch{{"git/pack/thin.go", "AppendHeader(nil, uint32(len(r.entries)))", "AppendHeader(nil, uint32(receivedCount))"}}},
+	{"invariant 8 packs have no fixed order", []patch{
+		{"repository/odb/locate.go", "at, err = search(access, ordinal)\n", `earlier := at
+			if at, err = search(access, ordinal); at == noLocation {
+				at = earlier
+			}
+			if err == nil && key%2 == 0 {
+				return true
+			}
+		`},
+		{"repository/odb/planner.go", "case isSent && base >= step.first,", `case isSent && base >= step.first:
+			step.kind, step.base = stepRefDelta, p.addBaseID(baseID)
+		case`},
+	}},
+	{"invariant 8 merge drops an input", []patch{{"maintenance/merge.go",
+		"OpenObjects(&visible), group.packs, options)", "OpenObjects(&visible), group.packs[:max(1, len(group.packs)-1)], options)"}}},
+	{"invariant 9 deletion keeps the floors", []patch{{"repository/repostate/lifecycle.go",
+		"state.Floor, state.ValidationFloor, state.PrunedThroughSlot = state.Slot, state.Slot, state.Slot", "state.PrunedThroughSlot = state.Slot"}}},
+	{"invariant 9 collection ignores pins", []patch{{"maintenance/garbage_plan.go",
+		"state.GetProtectedKeys()", "(&repostate.State{Metadata: repostate.Metadata{Packs: state.Packs}}).GetProtectedKeys()"}}},
+	{"invariant 9 pin is released without a fence", []patch{{"maintenance/pins.go", "c.policy.DryRun || state.ValidationFloor > pin.HolderSlot", "true"}}},
+	{"invariant 9 frozen repository accepts pushes", []patch{{"repository/repostate/push.go", "state.Status != Deleted", "state.Status != Deleted && state.Status != Frozen"}}},
+	{"base-in-name", []patch{
+		{"repository/repolog/submit.go", "keys.GetPackKey(l.name, base, hash)", "keys.GetPackKey(l.name, 0, hash)"},
+		{"maintenance/garbage.go", "objects = append(objects, stored)", `if !stored.isUpload {
+				stored.base = c.getState().Slot
+			}
+			objects = append(objects, stored)`},
+	}},
+	{"floor", []patch{{"repository/repostate/operation.go", "pack.Base < s.Floor", "false"}}},
+	{"floor deletion ignores the state after the fence", []patch{{"maintenance/garbage.go", "deletions = listDeletable(deletions, c.getState())", ""}}},
+	{"revalidate", []patch{{"repository/repostate/push.go", "return state.checkValidation(operation)", "return Verdict{}"}}},
+	{"revalidate without copying", []patch{{"service/ingest/upload.go", "len(condemned) > 0", "false"}}},
+	{"rescue from packs", []patch{{"maintenance/prune.go", "range rootPacks {", "range rootPacks[:0] {"}}},
+	{"rescue from refs", []patch{{"maintenance/prune.go", "for _, pack := range rootPacks {", "roots = nil\nfor _, pack := range rootPacks {"}}},
+	{"no-condemned-input", []patch{{"repository/repostate/maintenance.go", "isInput(pack) && !pack.Condemned", "isInput(pack)"}}},
+	{"retention", []patch{{"maintenance/reachability.go", "if update.MayDiscardObjects() {", "if update.New.IsZero() {"}}},
+	{"reader does not follow a replaced pack", []patch{{"repository/odb/snapshot.go", "s.refresh == nil ||", "true ||"}}},
+	{"fenced push is refused", []patch{{"repository/repolog/submit.go", "result.Verdict.Code == repostate.Fenced", "result.Verdict.Code == repostate.Fenced && false"}}},
+	{"follower never takes over", []patch{{"repository/repolog/cooperative.go", "&& !c.hasTimedOut(current, waiting):", "&& current.head > 0:"}}},
+}
+
+var violationPattern = regexp.MustCompile(`seed \d+: check "[a-z-]+" failed`)
+
+func TestMutationsStillApplyToTheSource(t *testing.T) {
+	for _, mutation := range mutations {
+		t.Run(mutation.name, func(t *testing.T) { require.FileExists(t, writeOverlay(t, mutation.patches)) })
+	}
+}
+
+// TestMutationsAreDetected builds the simulation with each mutation as an overlay, which changes no file.
+func TestMutationsAreDetected(t *testing.T) {
+	if os.Getenv("SIMULATION_MUTATIONS") == "" {
+		t.Skip("set SIMULATION_MUTATIONS=1 to build and run every mutation")
+	}
+	for _, mutation := range mutations {
+		t.Run(mutation.name, func(t *testing.T) {
+			t.Parallel()
+			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, mutation.patches), "-run", "TestSeeds", ".")
+			command.Env = append(os.Environ(), "SIMULATION_SEEDS="+mutationSeeds)
+			output, _ := command.CombinedOutput() // The run must fail.
+			violation := violationPattern.Find(output)
+			require.NotNil(t, violation, "no check failed:\n%.2000s", output)
+			t.Logf("%s: %s", mutation.name, violation)
+		})
+	}
+}
+
+// writeOverlay returns the path of a file for "go build -overlay".
+func writeOverlay(t *testing.T, patches []patch) string {
+	directory, replacements := t.TempDir(), map[string]string{}
+	for _, change := range patches {
+		path, err := filepath.Abs(filepath.Join("..", "..", change.path))
+		require.NoError(t, err)
+		source, err := os.ReadFile(path)
+		require.NoError(t, err)
+		patched := strings.Replace(string(source), change.original, change.replacement, 1)
+		if patched == string(source) {
+			t.Fatalf("%s no longer contains %q", change.path, change.original)
+		}
+		replacements[path] = filepath.Join(directory, strings.ReplaceAll(change.path, "/", "_"))
+		require.NoError(t, os.WriteFile(replacements[path], []byte(patched), 0o600))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	require.NoError(t, err)
+	overlayPath := filepath.Join(directory, "overlay.json")
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	return overlayPath
+}

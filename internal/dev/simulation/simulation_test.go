@@ -1,0 +1,74 @@
+package simulation_test
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/simulation"
+)
+
+const (
+	defaultSeedCount = 200
+	// seedsPerGarbageCollection bounds the heap while the garbage collector is off.
+	seedsPerGarbageCollection = 8
+)
+
+// TestMain removes the runtime's sources of reordering: parallelism and garbage collection.
+func TestMain(m *testing.M) {
+	_ = os.Setenv("GODEBUG", "tracebacklabels=1,"+os.Getenv("GODEBUG")) // The name is valid.
+	runtime.GOMAXPROCS(1)
+	debug.SetGCPercent(-1)
+	os.Exit(m.Run())
+}
+
+func runSeed(t *testing.T, seed uint64) simulation.Result {
+	if seed%seedsPerGarbageCollection == 0 {
+		runtime.GC()
+	}
+	return simulation.Run(t, seed)
+}
+
+// getSeedRange reads SIMULATION_SEEDS, which is "SEED" or "FIRST-LAST".
+func getSeedRange(t *testing.T, defaultCount uint64) (firstSeed, lastSeed uint64) {
+	value := os.Getenv("SIMULATION_SEEDS")
+	if value == "" {
+		return 1, defaultCount
+	}
+	if !strings.Contains(value, "-") {
+		value += "-" + value
+	}
+	_, err := fmt.Sscanf(value, "%d-%d", &firstSeed, &lastSeed)
+	require.NoError(t, err, "SIMULATION_SEEDS must be SEED or FIRST-LAST")
+	return firstSeed, lastSeed
+}
+
+func TestSeeds(t *testing.T) {
+	firstSeed, lastSeed := getSeedRange(t, defaultSeedCount)
+	counts := map[string]int{}
+	for seed := firstSeed; seed <= lastSeed; seed++ {
+		result := runSeed(t, seed)
+		if firstSeed == lastSeed {
+			t.Log("\n" + strings.Join(result.Trace, "\n"))
+		}
+		if result.Violation != nil {
+			t.Errorf("seed %d: %s\nreplay: SIMULATION_SEEDS=%d go test ./internal/dev/simulation -run TestSeeds", seed, result.Violation, seed)
+			if os.Getenv("SIMULATION_KEEP_GOING") == "" {
+				return
+			}
+		}
+		for name, count := range result.Counts {
+			counts[name] += count
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		t.Logf("%9d %s", counts[name], name)
+	}
+}

@@ -1,0 +1,190 @@
+package simulation
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+type refMap = map[string]object.ID
+
+// version is the model of a repository after one accepted operation. It is immutable.
+type version struct {
+	sequence     uint64
+	status       repostate.Status
+	renameTarget reponame.Name
+	// renamedFrom is the frozen version of which this repository began as a copy, or nil.
+	renamedFrom *version
+	frozenSlot  uint64
+	refs        refMap
+	protected   []string
+	// packs tells of each live pack whether it is condemned.
+	packs map[string]bool
+	// largeObjectKeys holds the key of each Git LFS object.
+	largeObjectKeys map[string]string
+	// live holds the objects in packs, and retained all that a ref has reached since the creation.
+	live, retained objectSet
+	formerValues   []formerValue
+}
+
+// formerValue is a ref value that a push replaced.
+type formerValue struct {
+	id         object.ID
+	replacedAt time.Time
+}
+
+func (v *version) exists() bool { return v.status == repostate.Active || v.status == repostate.Frozen }
+
+func (v *version) usesKey(key string) bool {
+	_, isLivePack := v.packs[key]
+	return isLivePack || slices.Contains(slices.Collect(maps.Values(v.largeObjectKeys)), key)
+}
+
+// applyOperation returns the version after an accepted operation.
+func (m *model) applyOperation(log *logModel, record *repostate.Record, operation *repostate.Operation) *version {
+	previous := log.getLatest()
+	next := new(*previous)
+	next.sequence++
+	next.packs = copyMap(previous.packs)
+	switch {
+	case operation.Push != nil:
+		next.status, next.renameTarget, next.refs = repostate.Active, "", copyMap(previous.refs)
+		for _, update := range operation.Push.Updates {
+			if !update.Old.IsZero() {
+				next.formerValues = append(slices.Clip(next.formerValues), formerValue{update.Old, record.Time.ToTime()})
+			}
+			m.setRef(next, update.Name, update.New)
+		}
+	case operation.Create != nil:
+		next = m.applyCreate(log, operation.Create)
+	case operation.Delete != nil:
+		next = log.applyDelete(operation.Delete)
+	case operation.Freeze != nil:
+		next.status, next.renameTarget, next.frozenSlot = repostate.Frozen, operation.Freeze.Target, record.Slot
+		if next.renameTarget == "" {
+			next.status = repostate.Active
+		}
+	case operation.Configure != nil:
+		next.protected = slices.DeleteFunc(slices.Concat(previous.protected, operation.Configure.Protect), func(name string) bool {
+			return slices.Contains(operation.Configure.Unprotect, name)
+		})
+	case operation.AddLargeObjects != nil:
+		next.addLargeObjects(operation.AddLargeObjects.Objects)
+	case operation.AddPin != nil:
+		log.pins[next.sequence] = previous
+	case operation.Unpin != nil:
+		maps.DeleteFunc(log.pins, func(id uint64, _ *version) bool { return slices.Contains(operation.Unpin.PinIDs, id) })
+	default:
+		next.applyMaintenance(operation)
+	}
+	if operation.Pack != nil {
+		next.packs[operation.Pack.Key] = false
+	}
+	next.live = objectSet{}
+	for key := range next.packs {
+		next.live = next.live.unite(m.packs[key].objects)
+	}
+	return next
+}
+
+func (m *model) setRef(next *version, name string, id object.ID) {
+	if id.IsZero() {
+		delete(next.refs, name)
+	} else {
+		next.refs[name], next.retained = id, next.retained.unite(m.objects.getClosure(id))
+	}
+}
+
+func (m *model) applyCreate(log *logModel, create *repostate.Create) *version {
+	next := &version{
+		sequence: log.getLatest().sequence + 1, status: repostate.Active,
+		refs: refMap{}, protected: create.Settings.Protected, packs: map[string]bool{},
+	}
+	for _, ref := range create.Refs {
+		m.setRef(next, ref.Name, ref.ID)
+	}
+	next.addLargeObjects(create.LargeObjects)
+	if origin := m.findOrigin(log, create); origin != nil {
+		for key := range origin.packs {
+			next.packs[key] = false
+		}
+		if create.Source != nil && create.Settings.RenamedFrom != "" {
+			next.renamedFrom = origin
+		}
+	}
+	delete(log.pins, create.RestoredPinID)
+	return next
+}
+
+// findOrigin returns the version that a fork or a restored repository copies, or nil.
+func (m *model) findOrigin(log *logModel, create *repostate.Create) *version {
+	if create.Source != nil {
+		return m.logs[create.Source.Name].pins[create.Source.PinID]
+	}
+	return log.pins[create.RestoredPinID]
+}
+
+func (l *logModel) applyDelete(deletion *repostate.Delete) *version {
+	previous := l.getLatest()
+	next := &version{sequence: previous.sequence + 1, status: repostate.Deleted}
+	if deletion.RedirectTo != "" {
+		next.status, next.renameTarget = repostate.Redirected, deletion.RedirectTo
+	} else if previous.exists() {
+		l.pins[next.sequence] = previous
+	}
+	return next
+}
+
+func (v *version) applyMaintenance(operation *repostate.Operation) {
+	for key, isCondemned := range v.packs {
+		switch {
+		case operation.Replace != nil && slices.Contains(operation.Replace.Inputs, key), operation.Retire != nil && isCondemned:
+			delete(v.packs, key)
+		case operation.Condemn != nil && slices.Contains(operation.Condemn.Inputs, key):
+			v.packs[key] = true
+		}
+	}
+}
+
+func (v *version) addLargeObjects(added []repostate.LargeObject) {
+	v.largeObjectKeys = copyMap(v.largeObjectKeys)
+	for _, largeObject := range added {
+		v.largeObjectKeys[largeObject.OID] = largeObject.Volume + largeObject.OID
+	}
+}
+
+// findDifference names the first part in which state differs from v, or returns "".
+func (v *version) findDifference(state *repostate.State) string {
+	packs := map[string]bool{}
+	for _, pack := range state.Packs {
+		packs[pack.Key] = pack.Condemned
+	}
+	for ref := range state.Refs.All() {
+		if v.refs[ref.Name] != ref.ID {
+			return ref.Name
+		}
+	}
+	switch {
+	case state.Status != v.status || state.RenameTarget != v.renameTarget:
+		return "status"
+	case state.Refs.Len() != len(v.refs):
+		return "ref count"
+	case len(state.Packs) != len(v.packs) || !maps.Equal(packs, v.packs):
+		return "packs"
+	case state.LargeObjects.Len() != len(v.largeObjectKeys):
+		return "Git LFS object count"
+	}
+	return ""
+}
+
+// copyMap is maps.Clone, but never returns nil.
+func copyMap[V any](source map[string]V) map[string]V {
+	if source == nil {
+		return map[string]V{}
+	}
+	return maps.Clone(source)
+}

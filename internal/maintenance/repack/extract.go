@@ -1,0 +1,31 @@
+package repack
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository/odb"
+)
+
+// extractObjects copies the objects with the given IDs into a local pack, as a clone would.
+func extractObjects(ctx context.Context, objects *odb.Snapshot, ids []object.ID, options Options) (*pack.IndexedPack, error) {
+	plan, err := objects.PlanObjects(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	indexed, err := indexOutput(ctx, options, func(output io.Writer) error { return plan.Write(ctx, output) })
+	if err != nil {
+		return nil, err
+	}
+	expected := make(map[object.ID]struct{}, len(ids))
+	for _, id := range ids {
+		expected[id] = struct{}{}
+	}
+	if err := checkObjects(indexed.Entries, expected); err != nil {
+		return nil, errors.Join(err, indexed.Spool.Close())
+	}
+	return indexed, nil
+}

@@ -1,0 +1,145 @@
+// Package repack builds one stored pack from several, or from a set of objects.
+// The output is self-contained, holds each object once, has bounded delta
+// chains, and has been verified by rebuilding and hashing every object.
+package repack
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"runtime"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// MemoryPerObject is the memory, in bytes, that each input object costs
+// besides Options.MemoryLimit.
+const MemoryPerObject = 400
+
+const defaultMemoryLimit = 256 << 20
+
+// Options configures a repack.
+type Options struct {
+	Format object.Format
+	// Concurrency limits the goroutines that compute; 0 selects GOMAXPROCS.
+	Concurrency int
+	// MemoryLimit bounds the memory for object content; 0 selects 256 MiB. One
+	// large delta and its base may exceed it.
+	MemoryLimit int64
+	// SpoolDirectory holds temporary copies of the inputs and of the output.
+	SpoolDirectory string
+	// Tips are the values of the refs, the default branch first. An optimizing
+	// repack puts them and that branch's snapshot first, and chooses bitmaps by them.
+	Tips []object.ID
+}
+
+// Result is a stored pack that is ready for upload. The caller must close it.
+type Result struct {
+	// Pack has Size, ObjectCount and Summary.
+	Pack  *repostate.Pack
+	spool *pack.Spool
+}
+
+// NewReader returns the bytes of the stored pack.
+func (r *Result) NewReader() *io.SectionReader { return r.spool.NewReader() }
+
+// Close frees the temporary file.
+func (r *Result) Close() error { return r.spool.Close() }
+
+// MergePacks copies the entries of packs, which are oldest first, without a delta
+// search. A commit gets a change list if its parents are among packs or in
+// objects, which need not include packs and need not be closed.
+func MergePacks(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack, options Options) (*Result, error) {
+	return repackStoredPacks(ctx, objects, packs, options, &odb.GraphInput{IsMerge: true, Objects: objects})
+}
+
+// OptimizePacks is MergePacks with a delta search, a layout for ranged reads, a
+// complete commit graph and bitmaps. packs need not be closed.
+func OptimizePacks(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack, options Options) (*Result, error) {
+	return repackStoredPacks(ctx, objects, packs, options, &odb.GraphInput{Tips: options.Tips, Objects: objects})
+}
+
+// OptimizeObjects is OptimizePacks for exactly the objects with the given IDs.
+func OptimizeObjects(ctx context.Context, objects *odb.Snapshot, ids []object.ID, options Options) (*Result, error) {
+	options.applyDefaults()
+	indexed, err := extractObjects(ctx, objects, ids, options)
+	if err != nil {
+		return nil, err
+	}
+	staging := &stagingArea{spool: indexed.Spool}
+	defer staging.spool.Close()
+	return buildStoredPack(ctx, staging, []stagedPack{{entries: indexed.Entries}}, options, &odb.GraphInput{Tips: options.Tips, Objects: objects})
+}
+
+func (o *Options) applyDefaults() {
+	o.Concurrency = cmp.Or(o.Concurrency, runtime.GOMAXPROCS(0))
+	o.MemoryLimit = cmp.Or(o.MemoryLimit, defaultMemoryLimit)
+}
+
+func repackStoredPacks(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack, options Options, graph *odb.GraphInput) (*Result, error) {
+	options.applyDefaults()
+	staging := &stagingArea{spool: pack.NewSpool(options.SpoolDirectory)}
+	defer staging.spool.Close()
+	inputs, err := staging.stagePacks(ctx, objects, packs)
+	if err != nil {
+		return nil, err
+	}
+	return buildStoredPack(ctx, staging, inputs, options, graph)
+}
+
+func buildStoredPack(ctx context.Context, staging *stagingArea, inputs []stagedPack, options Options, graph *odb.GraphInput) (*Result, error) {
+	c, err := newCatalog(staging, inputs, options)
+	if err != nil {
+		return nil, err
+	}
+	indexed, err := c.buildPack(ctx, graph.IsMerge)
+	if err != nil {
+		return nil, err
+	}
+	graph.MinPrefixCount = c.countPrefixObjects()
+	spool := indexed.Spool
+	stored, err := odb.WriteTrailer(ctx, spool, odb.TrailerInput{
+		Format: options.Format, Pack: spool.NewReader(), Entries: indexed.Entries, Graph: graph,
+	})
+	if err != nil {
+		return nil, errors.Join(err, spool.Close())
+	}
+	return &Result{Pack: stored, spool: spool}, nil
+}
+
+func (c *catalog) buildPack(ctx context.Context, isMerge bool) (*pack.IndexedPack, error) {
+	ranks, err := c.rankCommits(ctx, c.options.Tips)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.chooseEncodings(ctx, isMerge); err != nil {
+		return nil, err
+	}
+	return c.writeVerifiedPack(ctx, c.listOutputOrder(ranks, isMerge))
+}
+
+// chooseEncodings bounds the delta chains. An optimizing repack also assigns the tiers and searches deltas.
+func (c *catalog) chooseEncodings(ctx context.Context, isMerge bool) error {
+	if isMerge {
+		return c.boundChains(ctx)
+	}
+	if err := c.markTips(ctx); err != nil {
+		return err
+	}
+	recent, err := c.markRecentHistory(ctx)
+	if err != nil {
+		return err
+	}
+	if err := c.boundChains(ctx); err != nil {
+		return err
+	}
+	if err := c.searchDeltas(ctx); err != nil {
+		return err
+	}
+	c.trimRecentHistory(recent)
+	return nil
+}

@@ -1,0 +1,106 @@
+package repack
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+const (
+	// Packs of up to smallPackSize bytes cost a round trip each rather than
+	// bandwidth, so downloadConcurrency of them are read at once.
+	smallPackSize       = 256 << 10
+	downloadConcurrency = 128
+)
+
+// stagingArea holds local copies of the inputs, followed by rewritten entries.
+// Each input is downloaded once, in order, however its entries are accessed later.
+type stagingArea struct {
+	mutex sync.RWMutex
+	spool *pack.Spool
+}
+
+// ReadAt implements io.ReaderAt.
+func (s *stagingArea) ReadAt(buffer []byte, offset int64) (int, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.spool.ReadAt(buffer, offset)
+}
+
+func (s *stagingArea) appendBytes(data []byte) (offset int64, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	offset = s.spool.Size()
+	_, err = s.spool.Write(data)
+	return offset, err
+}
+
+// stagedPack is an input that starts at offset in the staging area.
+type stagedPack struct {
+	offset  int64
+	entries []pack.Entry
+	// wasSearched reports that the input is the output of a delta search.
+	wasSearched bool
+}
+
+// stagePacks downloads packs, and returns them in the same order.
+func (s *stagingArea) stagePacks(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack) ([]stagedPack, error) {
+	inputs := make([]stagedPack, len(packs))
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(downloadConcurrency)
+	for i, stored := range packs {
+		input := &inputs[i]
+		input.wasSearched = odb.IsOptimized(stored)
+		group.Go(func() (err error) {
+			if input.entries, err = objects.ReadEntries(groupContext, stored); err == nil && stored.Size <= smallPackSize {
+				input.offset, err = s.stageSmallPack(groupContext, objects, stored)
+			}
+			return wrapReadError(stored, err)
+		})
+	}
+	err := group.Wait()
+	for i, stored := range packs {
+		if err == nil && stored.Size > smallPackSize {
+			inputs[i].offset, err = s.stageLargePack(ctx, objects, stored)
+			err = wrapReadError(stored, err)
+		}
+	}
+	return inputs, err
+}
+
+func (s *stagingArea) stageSmallPack(ctx context.Context, objects *odb.Snapshot, stored *repostate.Pack) (offset int64, err error) {
+	reader, err := objects.OpenPack(ctx, stored)
+	if err != nil {
+		return 0, err
+	}
+	data := make([]byte, reader.Size())
+	if _, err := io.ReadFull(reader, data); err != nil {
+		return 0, err
+	}
+	return s.appendBytes(data)
+}
+
+// stageLargePack must be the only user of the staging area.
+func (s *stagingArea) stageLargePack(ctx context.Context, objects *odb.Snapshot, stored *repostate.Pack) (offset int64, err error) {
+	reader, err := objects.OpenPack(ctx, stored)
+	if err != nil {
+		return 0, err
+	}
+	offset = s.spool.Size()
+	_, err = io.CopyBuffer(s.spool, reader, make([]byte, smallPackSize))
+	return offset, err
+}
+
+func wrapReadError(stored *repostate.Pack, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("read %s: %w", stored.Key, err)
+}

@@ -1,0 +1,72 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// fork is what another repository requires of the repaired log. A pin's ID is the number of
+// operations up to it, and collection releases a pin whose ID its holder does not have.
+type fork struct {
+	name          reponame.Name
+	pinID         uint64
+	inheritedKeys map[string]bool
+}
+
+// readForks returns the forks of source that use a pin which one of operations placed after start.
+func readForks(ctx context.Context, logs *repolog.Client, source reponame.Name, start *repostate.State, operations []*repostate.Operation) (forks []fork, err error) {
+	isRead := map[reponame.Name]bool{}
+	for _, operation := range operations {
+		if operation.AddPin == nil || isRead[operation.AddPin.Holder] {
+			continue
+		}
+		name := operation.AddPin.Holder
+		isRead[name] = true
+		state, err := logs.Open(name).Sync(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("read fork %s: %w", name, err)
+		}
+		for _, held := range state.Sources {
+			if held.Name == source && held.PinID > start.Sequence {
+				inherited := slices.DeleteFunc(state.GetProtectedPacks(), func(pack *repostate.Pack) bool { return pack.AddedAt != held.AddedAt })
+				forks = append(forks, fork{name: name, pinID: held.PinID, inheritedKeys: repostate.NewKeySet(inherited)})
+			}
+		}
+	}
+	return forks, nil
+}
+
+// countContradictions adds, for the best pin of the fork in state, the error of its ID and the inherited keys that it does not cover.
+// A key counts twice, so that moving its push before the pin is an improvement even if the ID gets worse.
+func (f fork) countContradictions(state *repostate.State) int {
+	count := math.MaxInt32
+	for _, pin := range state.Pins {
+		if pin.Holder == f.name {
+			count = min(count, int(max(pin.ID, f.pinID)-min(pin.ID, f.pinID))+2*f.countUncoveredKeys(state, pin))
+		}
+	}
+	if count == math.MaxInt32 && len(f.inheritedKeys) == 0 { // The fork was releasing its pin.
+		return 0
+	}
+	return count
+}
+
+func (f fork) countUncoveredKeys(state *repostate.State, pin repostate.Pin) int {
+	uncovered, packs := maps.Clone(f.inheritedKeys), slices.Clone(state.Retained)
+	for _, live := range slices.Concat(state.Packs, state.Volumes) {
+		packs = append(packs, repostate.RetainedPack{Pack: live, RemovedAt: math.MaxUint64})
+	}
+	for _, retained := range packs {
+		if pin.Covers(retained) {
+			delete(uncovered, retained.Pack.Key)
+		}
+	}
+	return len(uncovered)
+}

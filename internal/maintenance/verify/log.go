@@ -1,0 +1,109 @@
+package verify
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+type storedCheckpoint struct {
+	keys.Checkpoint
+	key  string
+	data []byte
+}
+
+// checkLog replays the log from its first slot, and reports whether it reached the last one.
+func (c *checker) checkLog(ctx context.Context) (isReplayed bool, err error) {
+	// Checkpoints are read first, since newer ones soon replace them.
+	checkpoints, err := c.readCheckpoints(ctx)
+	if err != nil {
+		return false, err
+	}
+	if isReplayed, err = c.replayNewSlots(ctx, checkpoints); err != nil || !isReplayed {
+		return false, err
+	}
+	for _, checkpoint := range checkpoints {
+		if checkpoint.Slot > c.state.Slot {
+			c.addProblem("slot", keys.GetSlotKey(c.name, c.state.Slot+1), "missing, although slot %d has a checkpoint", checkpoint.Slot)
+			return false, nil
+		}
+	}
+	if c.state.Slot == 0 {
+		return false, repolog.ErrNoLog
+	}
+	return true, nil
+}
+
+func (c *checker) readCheckpoints(ctx context.Context) ([]storedCheckpoint, error) {
+	var checkpoints []storedCheckpoint
+	for info, err := range objstore.ListAll(ctx, c.Store, objstore.ListQuery{Prefix: keys.GetCheckpointsPrefix(c.name)}) {
+		if err != nil {
+			return nil, err
+		}
+		name, ok := keys.ParseCheckpointKey(info.Key)
+		if !ok {
+			continue
+		}
+		data, err := c.Store.Get(ctx, info.Key, objstore.Range{})
+		if err == nil {
+			checkpoints = append(checkpoints, storedCheckpoint{Checkpoint: name, key: info.Key, data: data})
+		} else if !errors.Is(err, objstore.ErrNotFound) {
+			return nil, err
+		}
+	}
+	c.report.CheckpointCount = len(checkpoints)
+	key := keys.GetLatestKey(c.name)
+	switch latest, err := c.log.ReadLatestCheckpoint(ctx); {
+	case err == nil:
+		checkpoints = append(checkpoints, storedCheckpoint{Checkpoint: keys.Checkpoint{Slot: latest.Metadata.Slot}, key: key, data: latest.Encode()})
+	case errors.Is(err, repostate.ErrDamaged):
+		c.addProblem("checkpoint", key, "%v; deleting it is safe", err)
+	case !errors.Is(err, objstore.ErrNotFound):
+		return nil, err
+	}
+	return checkpoints, nil
+}
+
+func (c *checker) findLastSlot(ctx context.Context) (uint64, error) {
+	for info, err := range objstore.ListAll(ctx, c.Store, objstore.ListQuery{Prefix: keys.GetSlotsPrefix(c.name), MaxKeys: 1}) {
+		if slot, ok := keys.ParseSlotKey(info.Key); ok || err != nil {
+			return slot, err
+		}
+	}
+	return 0, nil
+}
+
+func (c *checker) replayNewSlots(ctx context.Context, checkpoints []storedCheckpoint) (isReplayed bool, err error) {
+	lastSlot, err := c.findLastSlot(ctx)
+	if err != nil || lastSlot <= c.state.Slot {
+		return err == nil, err
+	}
+	c.reportProgress("replaying slots %d through %d", c.state.Slot+1, lastSlot)
+	for record, err := range c.log.ReadRecords(ctx, c.state.Slot+1, lastSlot) {
+		if errors.Is(err, repostate.ErrDamaged) || errors.Is(err, objstore.ErrNotFound) {
+			c.addProblem("slot", keys.GetSlotKey(c.name, c.state.Slot+1), "%v", err)
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		if c.state.CountContradictions(record) > 0 {
+			c.addProblem("slot", keys.GetSlotKey(c.name, record.Slot), "the verdicts of slot %d do not follow from the earlier slots", record.Slot)
+		}
+		c.state = c.state.Apply(record)
+		c.compareCheckpoints(checkpoints)
+	}
+	return true, nil
+}
+
+func (c *checker) compareCheckpoints(checkpoints []storedCheckpoint) {
+	for _, stored := range checkpoints {
+		if stored.Slot == c.state.Slot && !bytes.Equal(stored.data, c.state.NewCheckpoint(stored.BaseSlot).Encode()) {
+			c.addProblem("checkpoint", stored.key, "differs from the replay of slots 1 through %d; deleting it is safe", stored.Slot)
+		}
+	}
+}

@@ -1,0 +1,135 @@
+// Package verify checks a repository from the bucket alone: its log,
+// checkpoints, packs, Git LFS objects and pins. It may run while the
+// repository is in use, and changes nothing in it.
+package verify
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+const (
+	// maxProblemCount bounds a report: one lost pack can leave a million references dangling.
+	maxProblemCount = 100
+	// maxContentAttempts bounds the restarts after maintenance removed a pack during the check.
+	maxContentAttempts = 10
+)
+
+// Options configures Check. Store, Logs and Objects are required.
+type Options struct {
+	Store objstore.Store
+	Logs  *repolog.Client
+	// Objects must not have cached the repository, or its content would hide damage in the bucket.
+	Objects        *odb.Cache
+	SpoolDirectory string
+	// OnProgress, if set, receives a one-line description of each step before it starts.
+	OnProgress func(message string)
+}
+
+// Report is the result of a check. The repository is intact if Problems is empty.
+type Report struct {
+	Repository reponame.Name `json:"repository"`
+	Status     string        `json:"status"`
+	// Slot is the last slot that was replayed.
+	Slot                 uint64 `json:"slot"`
+	CheckpointCount      int    `json:"checkpoints"`
+	PackCount            int    `json:"packs"`
+	RefCount             int    `json:"refs"`
+	ObjectCount          int    `json:"objects"`
+	ReachableObjectCount int    `json:"reachable_objects"`
+	LargeObjectCount     int    `json:"lfs_objects"`
+	// Problems holds the first 100 problems.
+	Problems []Problem `json:"problems"`
+}
+
+// Problem is one piece of damage.
+type Problem struct {
+	// Kind is slot, checkpoint, pack, closure, ref, lfs or pin.
+	Kind string `json:"kind"`
+	// Subject is the damaged key, object ID or ref.
+	Subject string `json:"subject"`
+	Message string `json:"message"`
+}
+
+type checker struct {
+	Options
+	name   reponame.Name
+	log    *repolog.Log
+	state  *repostate.State
+	report Report
+	// problemsMutex guards report.Problems in the parallel steps.
+	problemsMutex sync.Mutex
+}
+
+// Check reads the whole repository. An error means that the check could not
+// finish, for example because the store failed, and says nothing about damage.
+func Check(ctx context.Context, name reponame.Name, options Options) (Report, error) {
+	c := &checker{Options: options, name: name, log: options.Logs.Open(name), state: &repostate.State{}}
+	c.report = Report{Repository: name, Problems: []Problem{}}
+	isReplayed, err := c.checkLog(ctx)
+	// The stages of the content check stop at a new problem, which a full report would hide.
+	if err == nil && isReplayed && len(c.report.Problems) < maxProblemCount {
+		err = c.checkCurrentContent(ctx)
+	}
+	c.report.Status, c.report.Slot = c.state.Status.String(), c.state.Slot
+	c.report.RefCount, c.report.LargeObjectCount = c.state.Refs.Len(), c.state.LargeObjects.Len()
+	return c.report, err
+}
+
+// checkCurrentContent believes a problem only if the state that it was found in
+// still stands: otherwise collection may have deleted what was missing.
+func (c *checker) checkCurrentContent(ctx context.Context) error {
+	for range maxContentAttempts {
+		checked, logProblemCount := c.state, len(c.report.Problems)
+		err := c.checkContent(ctx)
+		if err == nil && len(c.report.Problems) == logProblemCount {
+			return nil
+		}
+		if isReplayed, replayErr := c.replayNewSlots(ctx, nil); replayErr != nil || !isReplayed {
+			return replayErr
+		}
+		if !c.hasReleasedPack(checked) {
+			return err
+		}
+		c.report.Problems = c.report.Problems[:logProblemCount]
+	}
+	return fmt.Errorf("maintenance deleted packs of %s during each of %d attempts to check them", c.name, maxContentAttempts)
+}
+
+func (c *checker) checkContent(ctx context.Context) error {
+	if err := c.checkSources(ctx); err != nil {
+		return err
+	}
+	if err := c.checkLargeObjects(ctx); err != nil {
+		return err
+	}
+	return c.checkObjects(ctx)
+}
+
+// hasReleasedPack reports whether a pack or volume of earlier is no longer protected.
+func (c *checker) hasReleasedPack(earlier *repostate.State) bool {
+	isProtected := c.state.GetProtectedKeys()
+	return slices.ContainsFunc(earlier.GetProtectedPacks(), func(pack *repostate.Pack) bool { return !isProtected[pack.Key] })
+}
+
+func (c *checker) addProblem(kind, subject, format string, arguments ...any) {
+	c.problemsMutex.Lock()
+	defer c.problemsMutex.Unlock()
+	if len(c.report.Problems) < maxProblemCount {
+		c.report.Problems = append(c.report.Problems, Problem{Kind: kind, Subject: subject, Message: fmt.Sprintf(format, arguments...)})
+	}
+}
+
+func (c *checker) reportProgress(format string, arguments ...any) {
+	if c.OnProgress != nil {
+		c.OnProgress(fmt.Sprintf(format, arguments...))
+	}
+}

@@ -1,0 +1,96 @@
+package keys
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/repository/reponame"
+)
+
+const (
+	// expiryLength is the length of an expiry in a key. One separator follows it.
+	expiryLength      = len("0000000/00/0")
+	packExtension     = "pack"
+	manifestExtension = "manifest"
+	// inlineExtension precedes a manifest in base64, which is split into
+	// components that fit a file name. S3 limits a key to 1,024 bytes.
+	inlineExtension    = "inline/"
+	maxComponentLength = 250
+	// MaxInlineManifestSize is the limit on Upload.InlineManifest.
+	MaxInlineManifestSize = 375
+)
+
+// Upload names an announcement, which may be decided in slots Base+1 through Expiry.
+type Upload struct {
+	Expiry uint64
+	Base   uint64
+	Hash   [sha256.Size]byte
+	// HasPack is false if the object holds only a manifest. Such an object is
+	// never live, and deleting it is always safe.
+	HasPack bool
+	// InlineManifest, if set, makes this the key of an empty object that repeats
+	// the manifest of the upload with the same hash, and sorts right before it.
+	InlineManifest string
+}
+
+// GetUploadsStartKey returns a key that sorts right before the uploads whose Expiry is at least expiry.
+func GetUploadsStartKey(repository reponame.Name, expiry uint64) string {
+	return fmt.Sprintf("%s%07x/%02x/%x", GetPrefix(UploadsRoot, repository), expiry>>12, expiry>>4&0xff, expiry&0xf)
+}
+
+// GetKey returns the key of the upload.
+func (u Upload) GetKey(repository reponame.Name) string {
+	extension := manifestExtension
+	if u.HasPack {
+		extension = packExtension
+	} else if u.InlineManifest != "" {
+		encoded := base64.RawURLEncoding.AppendEncode(nil, []byte(u.InlineManifest))
+		extension = inlineExtension + string(bytes.Join(slices.Collect(slices.Chunk(encoded, maxComponentLength)), []byte("/")))
+	}
+	return fmt.Sprintf("%s/%x-%x.%s", GetUploadsStartKey(repository, u.Expiry), u.Base, u.Hash, extension)
+}
+
+// ParseUploadKey is the inverse of Upload.GetKey.
+func ParseUploadKey(key string) (Upload, bool) {
+	_, rest, _ := splitKey(key)
+	if len(rest) <= expiryLength {
+		return Upload{}, false
+	}
+	expiry, expiryOK := parseNumber(rest[:expiryLength])
+	upload, nameOK := parseContentName(rest[expiryLength+1:])
+	upload.Expiry = expiry
+	return upload, strings.HasPrefix(key, UploadsRoot) && expiryOK && nameOK
+}
+
+// GetPackKey returns the key of an output of maintenance with the given base and content hash.
+func GetPackKey(repository reponame.Name, base uint64, hash [sha256.Size]byte) string {
+	return fmt.Sprintf("%s%x-%x.%s", GetPrefix(PacksRoot, repository), base, hash, packExtension)
+}
+
+// ParsePackKey returns the base of a key that GetPackKey made.
+func ParsePackKey(key string) (base uint64, ok bool) {
+	_, name, _ := splitKey(key)
+	upload, ok := parseContentName(name)
+	return upload.Base, strings.HasPrefix(key, PacksRoot) && ok
+}
+
+// parseContentName parses "<base>-<sha256>.<extension>".
+func parseContentName(name string) (upload Upload, ok bool) {
+	baseDigits, name, _ := strings.Cut(name, "-")
+	hashDigits, extension, _ := strings.Cut(name, ".")
+	hash, err := hex.DecodeString(hashDigits)
+	upload.Base, ok = parseNumber(baseDigits)
+	upload.HasPack = extension == packExtension
+	if encoded, isInline := strings.CutPrefix(extension, inlineExtension); isInline {
+		// A decoding error leaves a truncated manifest, which fails its checksum.
+		manifest, _ := base64.RawURLEncoding.DecodeString(strings.ReplaceAll(encoded, "/", ""))
+		upload.InlineManifest = string(manifest)
+	}
+	return upload, ok && err == nil && copy(upload.Hash[:], hash) == len(hash) && len(hash) == sha256.Size &&
+		(upload.HasPack || extension == manifestExtension || upload.InlineManifest != "")
+}

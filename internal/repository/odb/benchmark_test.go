@@ -1,0 +1,186 @@
+package odb_test
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/bench/repogen"
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/maintenance/repack"
+	"github.com/veltrane/packlog/internal/objstore/storetest"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+)
+
+// benchmarkRepository is the clone at $TEST_REPOSITORY, or a generated repository of shape $TEST_SHAPE.
+type benchmarkRepository struct {
+	*fixture
+	source *repogen.Repository
+	tips   []object.ID
+}
+
+func newBenchmarkRepository(b testing.TB, defaultShape string) *benchmarkRepository {
+	r := &benchmarkRepository{fixture: newFixture(b, object.SHA1, 1, 0)}
+	shape, err := repogen.GetShape(cmp.Or(os.Getenv("TEST_SHAPE"), defaultShape))
+	require.NoError(b, err)
+	if directory := os.Getenv("TEST_REPOSITORY"); directory != "" {
+		r.source, err = repogen.Load(r.ctx, directory)
+	} else {
+		r.source, err = repogen.Generate(shape, 1)
+	}
+	require.NoError(b, err)
+	for _, ref := range r.source.Refs {
+		r.tips = append(r.tips, ref.ID)
+	}
+	r.ingestPack(r.openColdSnapshot(), r.source.Pack)
+	return r
+}
+
+// indexPack reads the thin bases of data from snapshot, as a push does.
+func (r *benchmarkRepository) indexPack(snapshot *odb.Snapshot, data []byte) *pack.IndexedPack {
+	readBases := func(ctx context.Context, ids []object.ID, yield func(object.ID, object.Type, []byte) error) error {
+		err := snapshot.Prefetch(ctx, ids)
+		for _, id := range ids {
+			if objectType, content, readErr := snapshot.ReadObject(ctx, id); err == nil && readErr == nil {
+				err = yield(id, objectType, content)
+			}
+		}
+		return err
+	}
+	indexed, err := pack.Index(r.ctx, bytes.NewReader(data), pack.IndexOptions{ReadBases: readBases})
+	require.NoError(r.t, err)
+	return indexed
+}
+
+func (r *benchmarkRepository) ingestPack(snapshot *odb.Snapshot, data []byte) {
+	indexed := r.indexPack(snapshot, data)
+	defer indexed.Spool.Close()
+	stored, err := odb.WriteTrailer(r.ctx, indexed.Spool, odb.TrailerInput{Pack: indexed.Spool.NewReader(), Entries: indexed.Entries})
+	require.NoError(r.t, err)
+	r.storePack(stored, indexed.Spool.NewReader())
+}
+
+func (r *benchmarkRepository) compact() {
+	result, err := repack.OptimizePacks(r.ctx, r.openColdSnapshot(), r.state.Packs, repack.Options{Tips: r.tips})
+	require.NoError(r.t, err)
+	defer result.Close()
+	r.setPacks()
+	r.storePack(result.Pack, result.NewReader())
+}
+
+func (r *benchmarkRepository) createPush() repogen.Push {
+	push, err := r.source.NewAgent(r.random.Uint64(), "agent").CreateCommit(r.source.GetHeadVersion())
+	require.NoError(r.t, err)
+	return push
+}
+
+// measureOperations reports the time of each kind of request on a warm cache,
+// and its store requests on a cold one.
+func (r *benchmarkRepository) measureOperations(b *testing.B) {
+	push := r.createPush()
+	var fullPlan *odb.PackPlan
+	planSet := func(set *odb.ObjectSet) *odb.PackPlan {
+		plan, err := set.PlanPack(r.ctx, odb.PackOptions{OffsetDeltas: true})
+		require.NoError(b, err)
+		return plan
+	}
+	writeSet := func(set *odb.ObjectSet) { require.NoError(b, planSet(set).Write(r.ctx, io.Discard)) }
+	for _, operation := range []struct {
+		name string
+		run  func(*odb.Snapshot)
+	}{
+		{"push", func(snapshot *odb.Snapshot) {
+			snapshot.ReadAheadTree(r.ctx, r.tips[0])
+			require.NoError(b, r.indexPack(snapshot, push.Pack).Spool.Close())
+		}},
+		{"select", func(snapshot *odb.Snapshot) { r.selectHistory(snapshot, r.tips, nil) }},
+		{"depth-1", func(snapshot *odb.Snapshot) {
+			snapshot.ReadAheadCommit(r.ctx, r.tips[0])
+			writeSet(r.selectShallow(snapshot, r.tips[0]))
+		}},
+		{"full", func(snapshot *odb.Snapshot) { writeSet(r.selectHistory(snapshot, r.tips, nil)) }},
+		{"full-repeated", func(snapshot *odb.Snapshot) {
+			if fullPlan == nil {
+				fullPlan = planSet(r.selectHistory(snapshot, r.tips, nil))
+			}
+			require.NoError(b, fullPlan.Write(r.ctx, io.Discard))
+		}},
+		{"blobless", func(snapshot *odb.Snapshot) {
+			set := r.selectHistory(snapshot, r.tips, nil)
+			require.NoError(b, set.Filter(r.ctx, func(info odb.Info) bool { return info.Type != object.TypeBlob }))
+			writeSet(set)
+		}},
+	} {
+		b.Run(operation.name, func(b *testing.B) {
+			r.recorder = storetest.NewRecorder(r.bucket, 200*time.Millisecond)
+			cache := r.newCache(odb.CacheOptions{})
+			defer cache.Close()
+			operation.run(r.openSnapshot(cache))
+			stats := r.recorder.GetStats()
+			b.ReportAllocs()
+			for b.Loop() {
+				operation.run(r.openSnapshot(cache))
+			}
+			b.ReportMetric(float64(stats.RoundTrips), "cold-round-trips")
+			b.ReportMetric(float64(len(stats.Requests)), "cold-requests")
+			b.ReportMetric(float64(stats.BytesRead)/1e6, "cold-MB")
+		})
+	}
+	r.recorder = storetest.NewRecorder(r.bucket, 0)
+}
+
+// measureGraph reports the time to build the trailer of the only live pack.
+func (r *benchmarkRepository) measureGraph(b *testing.B) {
+	snapshot, stored := r.openColdSnapshot(), r.state.Packs[0]
+	entries, err := snapshot.ReadEntries(r.ctx, stored)
+	require.NoError(b, err)
+	source, err := snapshot.OpenPack(r.ctx, stored)
+	require.NoError(b, err)
+	for b.Loop() {
+		_, err := odb.WriteTrailer(r.ctx, io.Discard, odb.TrailerInput{Pack: source, Entries: entries, Graph: &odb.GraphInput{Tips: r.tips}})
+		require.NoError(b, err)
+	}
+}
+
+func BenchmarkRepository(b *testing.B) {
+	r := newBenchmarkRepository(b, "default")
+	b.Run("imported", r.measureOperations)
+	r.compact()
+	summary, err := storedpack.ParseSummary(r.state.Packs[0].Summary)
+	require.NoError(b, err)
+	b.Logf("%s; pack %d bytes, stored %d bytes, %+v", r.source, summary.PackSize, r.state.Packs[0].Size, *summary.Graph)
+	b.Run("graph", r.measureGraph)
+	b.Run("compacted", r.measureOperations)
+	for snapshot := r.openColdSnapshot(); len(r.state.Packs) <= 300; {
+		push := r.createPush()
+		r.ingestPack(snapshot, push.Pack)
+		r.tips = append(r.tips, push.ID)
+	}
+	b.Run("300-uploads", r.measureOperations)
+}
+
+// BenchmarkOpenSnapshot opens 5,000 small packs and looks up an absent object.
+func BenchmarkOpenSnapshot(b *testing.B) {
+	f := newFixture(b, object.SHA1, 1, 0)
+	for range 5000 {
+		var ids []object.ID
+		for range 12 {
+			ids = append(ids, f.addObject(object.TypeBlob, "", f.generateBytes(10)))
+		}
+		f.addPack(ids, nil)
+	}
+	cache, absent := f.newCache(odb.CacheOptions{}), []object.ID{f.format.HashObject(object.TypeBlob, nil)}
+	b.ReportAllocs()
+	for b.Loop() {
+		_, err := f.openSnapshot(cache).Lookup(f.ctx, absent)
+		require.NoError(b, err)
+	}
+}

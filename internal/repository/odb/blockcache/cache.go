@@ -1,0 +1,126 @@
+// Package blockcache reads immutable store objects in checksummed blocks,
+// through a memory cache and a disk cache. It merges adjacent reads into one
+// request, and shares the requests in flight among all readers.
+package blockcache
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/odb/memcache"
+)
+
+const (
+	// BlockSize is the unit of reads and of checksums. It is part of the stored format.
+	BlockSize = 32 << 10
+	// blocksPerChunk is the width of a blockMask.
+	blocksPerChunk = 64
+	// ChunkSize is the unit of eviction, and the length of the largest request.
+	ChunkSize = blocksPerChunk * BlockSize
+)
+
+// ErrDamaged is wrapped by every error for stored bytes that differ from what was written.
+var ErrDamaged = errors.New("stored pack is damaged")
+
+// ErrMissing is wrapped by every MissingError.
+var ErrMissing = errors.New("pack is not in the store")
+
+// MissingError reports that the store no longer has Key.
+type MissingError struct{ Key string }
+
+func (e *MissingError) Error() string { return ErrMissing.Error() + ": " + e.Key }
+
+// Unwrap returns ErrMissing.
+func (e *MissingError) Unwrap() error { return ErrMissing }
+
+// Options configures a Cache.
+type Options struct {
+	MemoryBytes int64
+	// IdleTimeout is the longest time that an unused chunk stays in memory.
+	IdleTimeout time.Duration
+	// DiskBytes is the size of the disk cache. 0 disables it.
+	DiskBytes int64
+	// DiskDirectory holds the disk cache's file.
+	DiskDirectory string
+}
+
+// Stats counts chunk lookups and loaded bytes since the cache was created.
+type Stats struct {
+	// MemoryBytes and DiskBytes are the current sizes.
+	MemoryBytes, DiskBytes int64
+	// MemoryHits and MemoryMisses count the first use of a chunk by each Reader.
+	MemoryHits, MemoryMisses int64
+	// DiskBytesRead and StoreBytesRead count the bytes loaded into memory.
+	DiskBytesRead, StoreBytesRead int64
+}
+
+// Cache is safe for concurrent use.
+type Cache struct {
+	store       objstore.Store
+	memoryBytes int64
+	chunks      *memcache.Cache[chunkKey, *chunk]
+	disk        *diskCache
+	queue       *loadQueue
+	// closed is done after Close, and cancels the loads in flight.
+	closed context.Context
+	close  context.CancelFunc
+
+	memoryHits, memoryMisses      atomic.Int64
+	diskBytesRead, storeBytesRead atomic.Int64
+}
+
+// New returns an empty cache of the objects of store.
+func New(store objstore.Store, options Options) *Cache {
+	cache := &Cache{store: store, memoryBytes: options.MemoryBytes, disk: newDiskCache(options)}
+	cache.queue = newLoadQueue()
+	cache.closed, cache.close = context.WithCancel(context.Background())
+	cache.chunks = memcache.New(memcache.Options[chunkKey, *chunk]{
+		MaxBytes:    options.MemoryBytes,
+		IdleTimeout: options.IdleTimeout,
+		OnEviction:  cache.disk.writeChunk,
+	})
+	return cache
+}
+
+// GetStats returns the cache's counters.
+func (c *Cache) GetStats() Stats {
+	return Stats{
+		MemoryBytes:    c.chunks.GetByteCount(),
+		DiskBytes:      c.disk.getByteCount(),
+		MemoryHits:     c.memoryHits.Load(),
+		MemoryMisses:   c.memoryMisses.Load(),
+		DiskBytesRead:  c.diskBytesRead.Load(),
+		StoreBytesRead: c.storeBytesRead.Load(),
+	}
+}
+
+// Discard drops from memory what was loaded, rather than seeded, of the first size bytes of key.
+func (c *Cache) Discard(key string, size int64) {
+	for index := range divideRoundingUp(size, ChunkSize) {
+		if cached, isFound := c.chunks.Get(chunkKey{key, index}); isFound && !cached.isSeeded.Load() {
+			c.chunks.Delete(cached.key)
+		}
+	}
+}
+
+// Close cancels the loads in flight and releases the memory and the disk space.
+func (c *Cache) Close() {
+	c.close()
+	c.chunks.Close()
+	c.disk.close()
+}
+
+// getChunk returns the cached chunk, or a new one without blocks.
+func (c *Cache) getChunk(key chunkKey, blockCount int) *chunk {
+	if cached, isFound := c.chunks.Get(key); isFound {
+		c.memoryHits.Add(1)
+		cached.isReused.Store(true)
+		return cached
+	}
+	c.memoryMisses.Add(1)
+	created := newChunk(key, blockCount)
+	return c.chunks.SetIfAbsent(key, created, created.byteCount.Load())
+}

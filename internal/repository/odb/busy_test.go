@@ -1,0 +1,129 @@
+package odb_test
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/bench/repogen"
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance/repack"
+	"github.com/veltrane/packlog/internal/objstore/storetest"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/repository/revwalk"
+)
+
+const mergeFanIn = 8
+
+// pushInterleaved pushes commitCount commits to each of branchCount branches in turn, and returns
+// their tips. It merges the packs as compaction does under load, and never optimizes them.
+func (r *benchmarkRepository) pushInterleaved(branchCount, commitCount int) (tips []repogen.Version) {
+	agents := make([]*repogen.Agent, branchCount)
+	for index := range agents {
+		agents[index], tips = r.source.NewAgent(1, fmt.Sprint("agent-", index)), append(tips, r.source.GetHeadVersion())
+	}
+	cache := r.newCache(odb.CacheOptions{})
+	defer cache.Close()
+	for number := range branchCount * commitCount {
+		push, err := agents[number%branchCount].CreateCommit(tips[number%branchCount])
+		require.NoError(r.t, err)
+		tips[number%branchCount] = push.Version
+		r.ingestPack(r.openSnapshot(cache), push.Pack)
+		for count := number + 1; count%mergeFanIn == 0; count /= mergeFanIn {
+			r.mergeLastPacks(cache)
+		}
+	}
+	return tips
+}
+
+func (r *benchmarkRepository) mergeLastPacks(cache *odb.Cache) {
+	packs := r.state.Packs
+	kept, inputs := packs[:len(packs)-mergeFanIn], packs[len(packs)-mergeFanIn:]
+	result, err := repack.MergePacks(r.ctx, cache.OpenSnapshot(&repostate.State{}, nil), inputs, repack.Options{})
+	require.NoError(r.t, err)
+	defer result.Close()
+	r.setPacks(kept...)
+	r.storePack(result.Pack, result.NewReader())
+	for _, input := range inputs {
+		require.NoError(r.t, r.bucket.Delete(r.ctx, input.Key))
+	}
+}
+
+// measureFetch runs query on an empty cache, and returns the object count of the answer and its cost.
+func (r *benchmarkRepository) measureFetch(query revwalk.Query, cacheBytes int64) (int, storetest.Stats) {
+	snapshot := r.openSnapshot(r.newCache(odb.CacheOptions{MemoryBytes: cacheBytes}))
+	snapshot.ReadAhead(r.ctx, object.ID{})
+	selection, err := revwalk.NewWalker(snapshot).SelectObjects(r.ctx, query)
+	require.NoError(r.t, err)
+	plan, err := selection.Objects.PlanPack(r.ctx, odb.PackOptions{OffsetDeltas: true, ClientObjects: selection.ClientObjects, DeltaHints: selection.DeltaHints})
+	require.NoError(r.t, err)
+	require.NoError(r.t, plan.Write(r.ctx, io.Discard))
+	time.Sleep(time.Second) // Count the loads that nothing has waited for.
+	stats := r.recorder.GetStats()
+	r.t.Logf("%d haves, cache of %d MiB: %d objects of %.1f MB for %d round trips, %d requests and %.1f MB", len(query.Haves), cacheBytes>>20,
+		plan.GetObjectCount(), float64(plan.EstimateSize())/1e6, stats.RoundTrips, len(stats.Requests), float64(stats.BytesRead)/1e6)
+	return plan.GetObjectCount(), stats
+}
+
+func TestMergeStoresTheChangesOfACommitWhoseParentItCanRead(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		root := f.addRootCommit(20, 20)
+		f.addCompactedPack(root)
+		tip := f.addPush(root)
+		base, inputs := f.state.Packs[0], f.state.Packs[1:]
+		var recordBytes []int64
+		for _, visible := range [][]*repostate.Pack{nil, {base}} {
+			f.setPacks(visible...)
+			result, err := repack.MergePacks(f.ctx, f.openColdSnapshot(), inputs, repack.Options{})
+			require.NoError(t, err)
+			f.setPacks(base)
+			f.storePack(result.Pack, result.NewReader())
+			require.NoError(t, result.Close())
+			f.requireMembers(f.listReachable([]object.ID{tip}), f.selectHistory(f.openColdSnapshot(), []object.ID{tip}, nil))
+			summary, err := storedpack.ParseSummary(result.Pack.Summary)
+			require.NoError(t, err)
+			recordBytes = append(recordBytes, summary.Graph.CommitBytes)
+		}
+		changeCount := len(f.listReachable([]object.ID{tip}, root)) - 1
+		require.EqualValues(t, 1+changeCount, recordBytes[1]-recordBytes[0])
+	})
+}
+
+// TestFetchFromMergedPacks fetches 4 of $TEST_BRANCHES branches of 100 commits: see journal/long-histories.md.
+func TestFetchFromMergedPacks(t *testing.T) {
+	const commitCount = 100
+	branchCount, err := strconv.Atoi(cmp.Or(os.Getenv("TEST_BRANCHES"), "15"))
+	require.NoError(t, err)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r := newBenchmarkRepository(t, "small")
+		r.compact()
+		var wants []object.ID
+		expectedCount := 0
+		for group := range slices.Chunk(r.pushInterleaved(branchCount, commitCount), (branchCount+3)/4) {
+			wants, expectedCount = append(wants, group[0].ID), expectedCount+group[0].Counts.Full
+		}
+		r.recorder = storetest.NewRecorder(r.bucket, 50*time.Millisecond)
+		for _, cacheBytes := range []int64{1 << 20, 512 << 20} {
+			query := revwalk.Query{Wants: revwalk.Roots{Commits: wants}}
+			_, stats := r.measureFetch(query, cacheBytes)
+			assert.Less(t, stats.RoundTrips, commitCount)
+
+			query.Haves, query.IsThin = []object.ID{r.source.GetHead().ID}, true
+			objectCount, stats := r.measureFetch(query, cacheBytes)
+			assert.Equal(t, expectedCount, objectCount)
+			assert.Less(t, stats.RoundTrips, commitCount)
+		}
+	})
+}

@@ -1,0 +1,133 @@
+package odb_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb"
+)
+
+// addRandomPacks stores a random history in packs of every kind. They overlap,
+// and hold deltas in opposite directions.
+func (f *fixture) addRandomPacks() {
+	f.addRootCommit(5+f.random.IntN(60), 200)
+	for storedCount, remaining := 0, 1+f.random.IntN(6); remaining > 0; remaining-- {
+		for range 1 + f.random.IntN(pickRandom(f.random, []int{1, 10, 90})) {
+			f.addRandomCommit()
+		}
+		ids := f.listReachable(f.commits, f.commits[:max(storedCount-f.random.IntN(5), 0)]...)
+		if f.random.IntN(2) == 0 {
+			slices.Reverse(ids)
+		}
+		tips := []object.ID{f.commits[len(f.commits)-1], pickRandom(f.random, f.commits)}
+		f.addPack(ids, pickRandom(f.random, []*odb.GraphInput{
+			nil, {IsMerge: true}, {IsMerge: true, Objects: f.openColdSnapshot()}, {Tips: tips}, {Tips: tips, Objects: f.openColdSnapshot()},
+		}))
+		storedCount = len(f.commits)
+	}
+}
+
+func TestRandomRepositoriesMatchTheModel(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, object.Format(seed%2), seed, 0)
+			f.addRandomPacks()
+			cache := f.newCache(odb.CacheOptions{MemoryBytes: pickRandom(f.random, []int64{1, 1 << 30})})
+			for _, stored := range f.state.Packs {
+				require.NoError(t, f.openSnapshot(cache).VerifyPack(f.ctx, f.bucket, stored))
+			}
+			checkObjects(f, f.openSnapshot(cache))
+			checkCommits(f, f.openSnapshot(cache))
+			for range 4 {
+				checkFetch(f, f.openSnapshot(cache))
+				checkShallowFetch(f, f.openSnapshot(cache))
+			}
+		})
+	}
+}
+
+func checkObjects(f *fixture, snapshot *odb.Snapshot) {
+	ids := f.listReachable(f.commits)
+	infos, err := snapshot.Lookup(f.ctx, append(ids, f.format.HashObject(object.TypeBlob, []byte("absent")), object.ID{}))
+	require.NoError(f.t, err)
+	for index, id := range ids {
+		require.Equal(f.t, odb.Info{Type: f.objects[id].objectType, Size: int64(len(f.objects[id].content))}, infos[index])
+	}
+	require.Equal(f.t, []odb.Info{{}, {}}, infos[len(ids):])
+	f.requireContent(snapshot, ids...)
+}
+
+func checkCommits(f *fixture, snapshot *odb.Snapshot) {
+	generations := map[object.ID]uint32{}
+	for index, id := range f.commits {
+		chains, err := snapshot.ReadCommits(f.ctx, []object.ID{id}, 3)
+		require.NoError(f.t, err)
+		commit, ancestorID := chains[0][0], id
+		require.LessOrEqual(f.t, len(chains[0]), 4)
+		for _, ancestor := range chains[0] {
+			references := append([]object.ID{ancestor.Tree}, ancestor.Parents...)
+			require.Equal(f.t, f.objects[ancestorID].references, references)
+			ancestorID = references[min(1, len(references)-1)]
+		}
+		require.EqualValues(f.t, 1_700_000_000+index, commit.Time)
+		generations[id] = 1
+		for _, parent := range commit.Parents {
+			generations[id] = max(generations[id], generations[parent]+1)
+		}
+		require.Contains(f.t, []uint32{0, generations[id]}, commit.Generation)
+	}
+}
+
+func checkFetch(f *fixture, snapshot *odb.Snapshot) {
+	wants := []object.ID{f.commits[len(f.commits)-1], pickRandom(f.random, f.commits)}
+	haves := []object.ID{pickRandom(f.random, f.commits), pickRandom(f.random, f.commits)}[:f.random.IntN(3)]
+	clientObjects := f.selectHistory(snapshot, haves, nil)
+	f.requireMembers(f.listReachable(haves), clientObjects)
+	set, expected := f.selectHistory(snapshot, wants, clientObjects), f.listReachable(wants, haves...)
+	f.requireMembers(expected, set)
+
+	areMembers, err := set.ContainsEach(f.ctx, f.commits)
+	require.NoError(f.t, err)
+	for index, id := range f.commits {
+		require.Equal(f.t, slices.Contains(expected, id), areMembers[index])
+	}
+
+	options := odb.PackOptions{OffsetDeltas: f.random.IntN(2) == 0}
+	f.requirePack(expected, f.writePack(set, options))
+	options.ClientObjects = clientObjects
+	options.DeltaHints = odb.DeltaHints{ClientVersions: map[object.ID]object.ID{}, Paths: map[object.ID]string{}}
+	for _, id := range expected {
+		options.DeltaHints.Paths[id] = f.objects[id].path
+	}
+	for _, have := range haves {
+		for path, id := range f.files[wants[0]] {
+			options.DeltaHints.ClientVersions[id] = f.files[have][path]
+		}
+	}
+	f.requirePack(expected, f.writePack(set, options), f.listReachable(haves)...)
+
+	require.NoError(f.t, set.Filter(f.ctx, func(info odb.Info) bool { return info.Type != object.TypeBlob }))
+	expected = slices.DeleteFunc(expected, func(id object.ID) bool { return f.objects[id].objectType == object.TypeBlob })
+	f.requirePack(expected, f.writePack(set, odb.PackOptions{OffsetDeltas: true}))
+}
+
+// checkShallowFetch selects a commit with its parents as the shallow boundary.
+func checkShallowFetch(f *fixture, snapshot *odb.Snapshot) {
+	tip := pickRandom(f.random, f.commits)
+	parents := f.objects[tip].references[1:]
+	var trees []object.ID
+	for _, parent := range parents {
+		trees = append(trees, f.getTree(parent))
+	}
+	set := snapshot.NewSet()
+	require.NoError(f.t, set.AddChanges(f.ctx, []object.ID{tip}))
+	require.NoError(f.t, set.AddTrees(f.ctx, trees, nil))
+	require.NoError(f.t, set.Add(f.ctx, parents...))
+	expected := slices.Concat(f.listReachable(append(trees, f.getTree(tip))), parents, []object.ID{tip})
+	f.requirePack(expected, f.writePack(set, odb.PackOptions{OffsetDeltas: true}))
+}

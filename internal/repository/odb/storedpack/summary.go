@@ -1,0 +1,157 @@
+// Package storedpack encodes and decodes the trailer that follows a git pack in
+// the store: its index, commit graph, bitmaps and checksums. The format is in
+// docs/pack-format.md.
+package storedpack
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+)
+
+const (
+	version = 1
+
+	flagSHA256       = 1 << 0
+	flagGraph        = 1 << 1
+	flagFilter       = 1 << 2
+	flagMerge        = 1 << 3
+	flagPrefixLookup = 1 << 4
+	knownFlags       = flagSHA256 | flagGraph | flagFilter | flagMerge | flagPrefixLookup
+
+	// MaxFilteredObjects is the largest object count of a pack whose summary has a filter.
+	MaxFilteredObjects = 256
+	// KeySize is the length of the ID prefixes in a filter and in the lookup table.
+	KeySize = 4
+	// LookupBytesPerObject is the size of a lookup table for each object.
+	LookupBytesPerObject = pairSize
+	// maxFileSize is the limit of a row's offset field.
+	maxFileSize = 1 << 40
+)
+
+// Summary is what a reader must know before its first read. The log holds it.
+type Summary struct {
+	Format      object.Format
+	ObjectCount uint32
+	// PackSize is the length of the git pack, and so the offset of the trailer.
+	PackSize int64
+	// Graph is nil if the pack has no commit graph and no bitmaps.
+	Graph     *GraphSummary
+	Checksums blockcache.Checksums
+	// Filter holds the first KeySize bytes of every ID, and is nil if the pack is large.
+	Filter []byte
+}
+
+// GraphSummary has the sizes of the sections that only a compacted pack has.
+type GraphSummary struct {
+	// PrefixCount and PrefixSize delimit the entries at the start of the pack
+	// that include its part of the default branch's tree.
+	PrefixCount, PrefixSize  int64
+	CommitCount, CommitBytes int64
+	ExternalCount            int64
+	BitmapCount, BitmapBytes int64
+	// IsMerge is Graph.IsMerge.
+	IsMerge bool
+	// HasPrefixLookup reports a second lookup table, of the prefix alone. HeadKey
+	// is then the key of the commit whose whole tree the prefix holds.
+	HasPrefixLookup bool
+	HeadKey         uint32
+}
+
+func (g *GraphSummary) listFields() []*int64 {
+	return []*int64{&g.PrefixCount, &g.PrefixSize, &g.CommitCount, &g.CommitBytes, &g.ExternalCount, &g.BitmapCount, &g.BitmapBytes}
+}
+
+// IsMerged reports whether the pack has the commit graph of a merge.
+func (s *Summary) IsMerged() bool { return s.Graph != nil && s.Graph.IsMerge }
+
+// IsOptimized reports whether an encoded summary has a commit graph that is not a merge's.
+func IsOptimized(encoded []byte) bool {
+	return hasFlag(encoded, flagGraph) && !hasFlag(encoded, flagMerge)
+}
+
+// HasPrefixLookup returns GraphSummary.HasPrefixLookup of an encoded summary.
+func HasPrefixLookup(encoded []byte) bool { return hasFlag(encoded, flagPrefixLookup) }
+
+// GetFilter returns the filter of an encoded summary without parsing the rest.
+func GetFilter(encoded []byte, objectCount uint32) (filter []byte, isFound bool) {
+	length := int(objectCount) * KeySize
+	if !hasFlag(encoded, flagFilter) || length > len(encoded) {
+		return nil, false
+	}
+	return encoded[len(encoded)-length:], true
+}
+
+// GetKey returns the prefix of id that filters and lookup tables hold.
+func GetKey(id *object.ID) uint32 {
+	if id.IsZero() {
+		return 0
+	}
+	return binary.BigEndian.Uint32(id.Bytes())
+}
+
+func hasFlag(encoded []byte, flag byte) bool {
+	return len(encoded) >= 2 && encoded[0] == version && encoded[1]&flag != 0
+}
+
+// Encode returns the bytes that ParseSummary accepts.
+func (s *Summary) Encode() []byte {
+	encoded := []byte{version, 0}
+	if s.Format == object.SHA256 {
+		encoded[1] |= flagSHA256
+	}
+	encoded = binary.AppendUvarint(encoded, uint64(s.ObjectCount))
+	encoded = binary.AppendUvarint(encoded, uint64(s.PackSize))
+	if s.Graph != nil {
+		if encoded[1] |= flagGraph; s.Graph.IsMerge {
+			encoded[1] |= flagMerge
+		}
+		for _, field := range s.Graph.listFields() {
+			encoded = binary.AppendUvarint(encoded, uint64(*field))
+		}
+		if s.Graph.HasPrefixLookup {
+			encoded[1] |= flagPrefixLookup
+			encoded = binary.AppendUvarint(encoded, uint64(s.Graph.HeadKey))
+		}
+	}
+	if s.Filter != nil {
+		encoded[1] |= flagFilter
+	}
+	return append(append(encoded, s.Checksums.Tail...), s.Filter...)
+}
+
+// ParseSummary decodes a summary. The result refers to encoded.
+func ParseSummary(encoded []byte) (*Summary, error) {
+	if len(encoded) < 2 || encoded[0] != version || encoded[1]&^knownFlags != 0 {
+		return nil, fmt.Errorf("unsupported stored pack version or flags %x: this release reads version %d",
+			encoded[:min(len(encoded), 2)], version)
+	}
+	summary, input := &Summary{}, decoder{data: encoded[2:]}
+	if hasFlag(encoded, flagSHA256) {
+		summary.Format = object.SHA256
+	}
+	summary.ObjectCount = uint32(input.readInteger(math.MaxUint32))
+	summary.PackSize = input.readInteger(maxFileSize)
+	if hasFlag(encoded, flagGraph) {
+		summary.Graph = &GraphSummary{IsMerge: hasFlag(encoded, flagMerge)}
+		for _, field := range summary.Graph.listFields() {
+			*field = input.readInteger(maxFileSize)
+		}
+		if summary.Graph.HasPrefixLookup = HasPrefixLookup(encoded); summary.Graph.HasPrefixLookup {
+			summary.Graph.HeadKey = uint32(input.readInteger(math.MaxUint32))
+		}
+	}
+	summary.Checksums.TableOffset = summary.getLayout().lookup.getEnd()
+	summary.Checksums.Tail = input.readBytes(summary.Checksums.GetTailSize())
+	if hasFlag(encoded, flagFilter) {
+		summary.Filter = input.readBytes(int64(summary.ObjectCount) * KeySize)
+	}
+	if !input.isComplete() || summary.PackSize < int64(pack.HeaderSize+summary.Format.Size()) {
+		return nil, fmt.Errorf("%w: malformed summary of %d bytes", blockcache.ErrDamaged, len(encoded))
+	}
+	return summary, nil
+}

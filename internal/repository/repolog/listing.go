@@ -1,0 +1,172 @@
+package repolog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+const (
+	// logPageSize holds the usual few checkpoints, the latest one and the newest slot.
+	logPageSize = 9
+	// maxListingCount bounds the new listings after checkpoints turn out to be collected or damaged.
+	maxListingCount = 4
+	// minSkippedSlotCount is the number of slot reads that a checkpoint must save a warm Log.
+	minSkippedSlotCount = 3
+	// longTailLength is the number of slots after the last checkpoint at which a reader writes one.
+	longTailLength = 4 * checkpointInterval
+)
+
+// logListing is the top of a log.
+type logListing struct {
+	// head is the newest slot that is listed or has a checkpoint. If the store has lost
+	// the latter and it were written again, the checkpoint would hide the new content.
+	head      uint64
+	hasLatest bool
+	// isLatestCurrent reports that the latest checkpoint was not stored before the first of checkpoints.
+	isLatestCurrent bool
+	// checkpoints is ordered newest first.
+	checkpoints []keys.Checkpoint
+}
+
+func (l *Log) listLog(ctx context.Context) (listing logListing, err error) {
+	query := objstore.ListQuery{Prefix: keys.GetPrefix(keys.LogRoot, l.name), MaxKeys: logPageSize}
+	var newestStoredAt time.Time
+	for info, err := range objstore.ListAll(ctx, l.client.store, query) {
+		if err != nil {
+			return listing, fmt.Errorf("list log of %s: %w", l.name, err)
+		}
+		if info.Key == keys.GetLatestKey(l.name) {
+			listing.hasLatest, listing.isLatestCurrent = true, !info.ModifiedAt.Before(newestStoredAt)
+		} else if checkpoint, ok := keys.ParseCheckpointKey(info.Key); ok {
+			if listing.checkpoints = append(listing.checkpoints, checkpoint); len(listing.checkpoints) == 1 {
+				listing.head, newestStoredAt = checkpoint.Slot, info.ModifiedAt
+			}
+		} else if slot, ok := keys.ParseSlotKey(info.Key); ok {
+			listing.head = max(listing.head, slot)
+			break
+		}
+	}
+	return listing, nil
+}
+
+// chooseCheckpoints returns the checkpoints, oldest first, that lead from
+// fromSlot to the newest slot up to lastSlot, or none if they save too little.
+func (g logListing) chooseCheckpoints(fromSlot, lastSlot uint64) []keys.Checkpoint {
+	for _, checkpoint := range g.checkpoints {
+		base := keys.Checkpoint{Slot: checkpoint.BaseSlot}
+		switch {
+		case checkpoint.Slot > lastSlot:
+		case fromSlot > 0 && checkpoint.Slot < fromSlot+minSkippedSlotCount:
+			return nil
+		case base.Slot <= fromSlot:
+			return []keys.Checkpoint{checkpoint}
+		case slices.Contains(g.checkpoints, base):
+			return []keys.Checkpoint{base, checkpoint}
+		}
+	}
+	return nil
+}
+
+// catchUpByListing lists the log, then reads checkpoints and tail at once: two
+// round trips. A cold Log needs only the first if the latest checkpoint is at the head.
+func (l *Log) catchUpByListing(ctx context.Context) error {
+	known, _ := l.watchView()
+	l.startRollbackCheck(known)
+	var latestRead <-chan *repostate.Checkpoint
+	if known.state.Slot == 0 {
+		latestRead = l.startLatestRead()
+	}
+	for listingCount := 1; ; listingCount++ {
+		sentAt := time.Now()
+		listing, err := l.listLog(ctx)
+		if err != nil {
+			return err
+		}
+		l.client.roundTrip.observe(sentAt)
+		if listing.head < known.state.Slot {
+			if err := l.checkForRollback(ctx, known.state); err != nil {
+				return err
+			}
+		}
+		if listingCount == maxListingCount {
+			listing.checkpoints = nil
+		}
+		l.observeHead(listing.head, sentAt)
+		if latestRead != nil && listing.hasLatest {
+			if latest := <-latestRead; latest != nil {
+				l.publishCheckpoint(latest)
+			}
+		}
+		if err := l.loadListing(ctx, listing); !errors.Is(err, errUnusableCheckpoint) {
+			return err
+		}
+	}
+}
+
+func (l *Log) loadListing(ctx context.Context, listing logListing) error {
+	tailStart := l.GetCachedState().Slot
+	var group errgroup.Group
+	if names := listing.chooseCheckpoints(tailStart, listing.head); len(names) > 0 {
+		tailStart = names[len(names)-1].Slot
+		group.Go(func() error { return l.fetchCheckpoints(ctx, names) })
+	}
+	group.Go(func() error { return l.fetchExistingSlots(ctx, tailStart+1, listing.head) })
+	err := group.Wait()
+	if err == nil && listing.head >= tailStart+longTailLength {
+		l.startCheckpoint(l.GetCachedState())
+	}
+	return err
+}
+
+func (l *Log) fetchCheckpoints(ctx context.Context, names []keys.Checkpoint) error {
+	checkpoints, err := l.readCheckpoints(ctx, names)
+	if err != nil {
+		return err
+	}
+	for {
+		lastRequiredSlot := l.publishCheckpoint(checkpoints...)
+		if lastRequiredSlot == 0 {
+			return nil
+		}
+		if err := l.fetchExistingSlots(ctx, l.GetCachedState().Slot+1, lastRequiredSlot); err != nil {
+			return err
+		}
+	}
+}
+
+// fetchExistingSlots publishes the slots firstSlot through lastSlot.
+func (l *Log) fetchExistingSlots(ctx context.Context, firstSlot, lastSlot uint64) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentReads)
+	failed, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	for slot := firstSlot; slot <= lastSlot && failed.Err() == nil; slot++ {
+		group.Go(func() error {
+			_, err, _ := l.reads.Do(strconv.FormatUint(slot, 10), func() (any, error) { return nil, l.fetchSlot(ctx, slot) })
+			if err != nil {
+				fail(reportGap(err))
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // Errors arrive through fail, which leaves shared reads running.
+	return context.Cause(failed)
+}
+
+// reportGap turns the absence of a slot before the head into a report of damage.
+func reportGap(err error) error {
+	if errors.Is(err, objstore.ErrNotFound) {
+		return fmt.Errorf("log is %w, a slot before the newest is missing (see 'packlog repair --help'): %v", repostate.ErrDamaged, err) //nolint:errorlint // It must not read as "absent".
+	}
+	return err
+}

@@ -1,0 +1,94 @@
+package repolog
+
+import (
+	"hash/maphash"
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+const (
+	// maxRecentPushCount bounds the pushes that a Log remembers, at about 400 bytes each.
+	maxRecentPushCount = 16 << 10
+	// maxRecentPushAge is well below the default grace period, so the packs are still stored.
+	maxRecentPushAge = 10 * time.Minute
+	// maxRecentPackCount is the number of packs at which ListRecentPacks stops searching.
+	maxRecentPackCount = 32
+)
+
+var refNameSeed = maphash.MakeSeed()
+
+// recentSlot holds the accepted pushes of one slot that carried a pack. It is immutable.
+type recentSlot struct {
+	slot uint64
+	time repostate.Timestamp
+	// refHashes holds, for each of packs, the hash of the name of the first updated ref.
+	refHashes []uint32
+	packs     []*repostate.Pack
+}
+
+// recentPushes is only appended to and resliced, so readers may scan an earlier copy without the mutex.
+type recentPushes struct {
+	// slots is ordered oldest first.
+	slots     []recentSlot
+	pushCount int
+}
+
+func hashRefName(name string) uint32 { return uint32(maphash.String(refNameSeed, name)) }
+
+func newRecentSlot(record *repostate.Record) recentSlot {
+	recent := recentSlot{
+		slot: record.Slot, time: record.Time,
+		refHashes: make([]uint32, 0, len(record.Decisions)), packs: make([]*repostate.Pack, 0, len(record.Decisions)),
+	}
+	for _, decision := range record.Decisions {
+		operation := decision.Operation
+		if decision.Verdict.IsAccepted() && operation.Pack != nil && operation.Push != nil && len(operation.Push.Updates) > 0 {
+			recent.refHashes = append(recent.refHashes, hashRefName(operation.Push.Updates[0].Name))
+			recent.packs = append(recent.packs, operation.Pack)
+		}
+	}
+	return recent
+}
+
+func (r *recentPushes) addRecord(record *repostate.Record) {
+	if added := newRecentSlot(record); len(added.packs) > 0 {
+		r.slots, r.pushCount = append(r.slots, added), r.pushCount+len(added.packs)
+	}
+	for r.pushCount > maxRecentPushCount || len(r.slots) > 0 && record.Time.ToTime().Sub(r.slots[0].time.ToTime()) > maxRecentPushAge {
+		r.slots, r.pushCount = r.slots[1:], r.pushCount-len(r.slots[0].packs)
+	}
+}
+
+// ListRecentPacks returns, newest first, the packs of the last pushes to
+// refName that this Log has applied, and rarely another ref's. They may have been replaced or
+// deleted, but all their objects are in uncondemned live packs of state: a replacement
+// keeps every object, and whatever drops objects raises the validation floor.
+func (l *Log) ListRecentPacks(state *repostate.State, refName string) []*repostate.Pack {
+	refHash := hashRefName(refName)
+	var packs []*repostate.Pack
+	for _, recent := range slices.Backward(l.getRecentPushes().slots) {
+		if recent.slot <= state.ValidationFloor || len(packs) >= maxRecentPackCount {
+			break
+		}
+		if recent.slot > state.Slot || !slices.Contains(recent.refHashes, refHash) {
+			continue
+		}
+		for index, hash := range slices.Backward(recent.refHashes) {
+			if hash == refHash {
+				packs = append(packs, recent.packs[index])
+			}
+		}
+	}
+	return packs
+}
+
+// CountRecentPushes returns the number of pushes that ListRecentPacks searches.
+func (l *Log) CountRecentPushes() int { return l.getRecentPushes().pushCount }
+
+func (l *Log) getRecentPushes() recentPushes {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.recentPushes
+}

@@ -1,0 +1,64 @@
+package repolog
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+)
+
+func TestLogFailsOnceTheStoreHasLostItsSlot(t *testing.T) {
+	// Other instances write none of the slots again, the lost one, or enough for a checkpoint.
+	for _, laterCount := range []int{0, 1, 2, 20} {
+		synctest.Test(t, func(t *testing.T) {
+			memory, warm := newHistory(t, 3)
+			lostKeys := append(listKeys(t, memory, keys.UploadsRoot), keys.GetSlotKey(testRepository, 3))
+			require.NoError(t, memory.Delete(t.Context(), lostKeys...))
+			createBranches(t, openLog(t, memory, Options{}), 101, 100+laterCount)
+			time.Sleep(time.Second)
+
+			_, err := submitPush(t.Context(), warm, newBranchUpdate(3, newID(3), newID("next")))
+			require.ErrorIs(t, err, objstore.ErrUnavailable)
+			_, err = warm.Sync(t.Context())
+			require.ErrorContains(t, err, "lost slot 3")
+			assert.True(t, warm.IsRolledBack())
+
+			reopened := warm.client.Open(testRepository)
+			assert.EqualValues(t, 2+laterCount, syncLog(t, reopened).Slot)
+			result, err := submitPush(t.Context(), reopened, newBranchUpdate(3, object.ID{}, newID(3)))
+			require.NoError(t, err)
+			assert.True(t, result.Verdict.IsAccepted())
+		})
+	}
+}
+
+func TestSyncFindsARestoredBackupAfterItsSlotWasConfirmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, warm := newHistory(t, 3)
+		syncLog(t, warm)
+		time.Sleep(time.Second)
+		assert.False(t, warm.IsRolledBack())
+		require.NoError(t, memory.Delete(t.Context(), keys.GetSlotKey(testRepository, 3), keys.GetSlotKey(testRepository, 2)))
+		_, err := warm.Sync(t.Context())
+		require.ErrorContains(t, err, "lost slot 3")
+	})
+}
+
+func TestSlotsThatACheckpointCoversAreNotWrittenAgain(t *testing.T) {
+	for _, lostPrefix := range []string{keys.GetLatestKey(testRepository), keys.GetCheckpointsPrefix(testRepository)} {
+		synctest.Test(t, func(t *testing.T) {
+			memory, _ := newHistory(t, checkpointInterval)
+			lostKeys := slices.Concat(listKeys(t, memory, keys.GetSlotsPrefix(testRepository))[:2], listKeys(t, memory, lostPrefix))
+			require.NoError(t, memory.Delete(t.Context(), lostKeys...))
+			createBranches(t, openLog(t, memory, Options{}), 101, 103)
+			assert.Equal(t, checkpointInterval+3, syncLog(t, openLog(t, memory, Options{})).Refs.Len())
+		})
+	}
+}

@@ -1,0 +1,174 @@
+package repostate
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/git/refname"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+)
+
+// Create makes a repository under a free name: an empty one, a fork, or a restored one.
+type Create struct {
+	Settings     Settings      `cbor:"1,keyasint"`
+	Refs         []Ref         `cbor:"2,keyasint,omitempty"`
+	LargeObjects []LargeObject `cbor:"3,keyasint,omitempty"`
+	// Source is the pin of a fork, and Packs the packs and volumes that it covers.
+	// After a Revalidate verdict the pin may be gone, so the fork needs a new one.
+	Source *Source `cbor:"4,keyasint,omitempty"`
+	Packs  []*Pack `cbor:"5,keyasint,omitempty"`
+	// RestoredPinID is the pin of a Delete, whose packs and volumes become live again.
+	RestoredPinID uint64 `cbor:"6,keyasint,omitempty"`
+	// HasDiscards means that Packs hold objects that a ref update before a rename made unreachable.
+	HasDiscards bool `cbor:"7,keyasint,omitempty"`
+}
+
+// NewCopy returns the operation, without settings, that creates a fork or a renamed
+// repository from s. s must be the state of sourceName right after an AddPin.
+func (s *State) NewCopy(sourceName reponame.Name) *Create {
+	return &Create{
+		Refs:         slices.Collect(s.Refs.All()),
+		LargeObjects: slices.Collect(s.LargeObjects.All()),
+		Source:       &Source{Name: sourceName, PinID: s.Sequence},
+		Packs:        slices.Concat(s.Packs, s.Volumes),
+		HasDiscards:  s.Status == Frozen && s.LastDiscardSlot > s.PrunedThroughSlot,
+	}
+}
+
+func (c *Create) evaluateOperation(state *State, operation *Operation) Verdict {
+	if state.Exists() {
+		return reject(AlreadyExists, "repository already exists")
+	}
+	if pin, found := state.GetPin(c.RestoredPinID); c.RestoredPinID != 0 && (!found || pin.Holder != "") {
+		return reject(NotFound, "deleted repository is past its retention period")
+	}
+	return getFirstRejection(checkSettings(c.Settings.Head, c.Settings.Protected), state.checkValidation(operation))
+}
+
+func (c *Create) apply(state *State) {
+	state.activate(c.Settings)
+	for _, ref := range c.Refs {
+		ref.Slot = state.Slot
+		state.Refs.set(state.Slot, &ref)
+	}
+	state.addLargeObjects(c.LargeObjects)
+	if c.Source != nil {
+		state.Sources = append(state.Sources, Source{Name: c.Source.Name, PinID: c.Source.PinID, AddedAt: state.Sequence})
+	}
+	for _, pack := range c.Packs {
+		state.addPack(pack, state.Sequence)
+	}
+	if c.RestoredPinID != 0 {
+		for _, pack := range state.GetDeletedPacks(c.RestoredPinID) {
+			state.addPack(pack, pack.AddedAt)
+		}
+		state.removePin(c.RestoredPinID)
+	}
+	if c.RestoredPinID != 0 || c.HasDiscards {
+		state.recordDiscard()
+	}
+}
+
+func (s *State) activate(settings Settings) {
+	settings.Head = cmp.Or(settings.Head, DefaultHead)
+	s.Status, s.Settings, s.CreatedSlot, s.CreatedAt = Active, settings, s.Slot, s.Time
+	s.RenameTarget, s.FrozenSlot = "", 0
+}
+
+// Delete empties the repository and raises both floors. Without RedirectTo it
+// places a pin with no holder, from which Create can restore the repository.
+// On a Redirected name it removes the redirect.
+type Delete struct {
+	// RedirectTo ends a rename. It must be the RenameTarget of a Frozen repository.
+	RedirectTo reponame.Name `cbor:"1,keyasint,omitempty"`
+}
+
+func (d *Delete) evaluateOperation(state *State, operation *Operation) Verdict {
+	switch {
+	case d.RedirectTo == "" && state.Status == Redirected:
+		return Verdict{}
+	case d.RedirectTo == "":
+		return state.checkActive()
+	case state.Status != Frozen || state.RenameTarget != d.RedirectTo:
+		return reject(Superseded, "repository is not being renamed to %s", d.RedirectTo)
+	default:
+		return state.checkSameFreeze(operation)
+	}
+}
+
+func (d *Delete) apply(state *State) {
+	if state.Status == Active {
+		state.addPin("", 0)
+	}
+	matchesAll := func(*Pack) bool { return true }
+	state.Packs = state.removePacks(state.Packs, matchesAll)
+	state.Volumes = state.removePacks(state.Volumes, matchesAll)
+	state.Settings, state.Refs, state.LargeObjects = Settings{}, Map[Ref]{}, Map[LargeObject]{}
+	state.Floor, state.ValidationFloor, state.PrunedThroughSlot = state.Slot, state.Slot, state.Slot
+	state.Tombstones, state.DeltaHorizon = nil, state.Slot
+	state.Status, state.RenameTarget = Redirected, d.RedirectTo
+	if d.RedirectTo == "" {
+		state.Status, state.FrozenSlot = Deleted, 0
+	}
+}
+
+// Freeze starts a rename by refusing writes, or cancels one if Target is empty.
+type Freeze struct {
+	Target reponame.Name `cbor:"1,keyasint,omitempty"`
+}
+
+func (f *Freeze) evaluateOperation(state *State, operation *Operation) Verdict {
+	if state.Status == Frozen && f.Target == "" {
+		return state.checkSameFreeze(operation)
+	}
+	return state.checkActive()
+}
+
+func (f *Freeze) apply(state *State) {
+	state.Status, state.RenameTarget, state.FrozenSlot = Frozen, f.Target, state.Slot
+	if f.Target == "" {
+		state.Status, state.FrozenSlot = Active, 0
+	}
+}
+
+// checkSameFreeze stops a paused renamer from ending or canceling a later rename.
+func (s *State) checkSameFreeze(operation *Operation) Verdict {
+	if operation.ValidatedAt < s.FrozenSlot {
+		return reject(Superseded, "another rename started in slot %d", s.FrozenSlot)
+	}
+	return Verdict{}
+}
+
+// Configure changes settings. Empty fields change nothing.
+type Configure struct {
+	// Head is the full name of the new default branch, which need not exist.
+	Head string `cbor:"1,keyasint,omitempty"`
+	// Protect and Unprotect hold the patterns to add to and remove from Settings.Protected.
+	Protect   []string `cbor:"2,keyasint,omitempty"`
+	Unprotect []string `cbor:"3,keyasint,omitempty"`
+}
+
+func (c *Configure) evaluateOperation(state *State, _ *Operation) Verdict {
+	return getFirstRejection(state.checkActive(), checkSettings(c.Head, c.Protect))
+}
+
+func (c *Configure) apply(state *State) {
+	if c.Head != "" {
+		state.Head, state.HeadIsExplicit = c.Head, true
+	}
+	kept := copyWithout(state.Protected, func(pattern string) bool { return slices.Contains(c.Unprotect, pattern) })
+	state.Protected = slices.Compact(slices.Sorted(slices.Values(append(kept, c.Protect...))))
+}
+
+func checkSettings(head string, protectedPatterns []string) Verdict {
+	if head != "" && (refname.Validate(head) != nil || !strings.HasPrefix(head, branchPrefix)) {
+		return reject(Invalid, "default branch %q is not a valid ref name under %s", head, branchPrefix)
+	}
+	for _, pattern := range protectedPatterns {
+		if err := refname.ValidatePattern(pattern); err != nil {
+			return reject(Invalid, "%v", err)
+		}
+	}
+	return Verdict{}
+}

@@ -1,0 +1,111 @@
+package repostate
+
+import "slices"
+
+// Replace swaps Inputs for Operation.Pack, which holds all their objects.
+type Replace struct {
+	// Inputs holds the keys of packs that must be live and not condemned.
+	Inputs KeyList `cbor:"1,keyasint"`
+}
+
+func (r *Replace) evaluateOperation(state *State, operation *Operation) Verdict {
+	if operation.Pack == nil {
+		return reject(Invalid, "replace has no output pack")
+	}
+	isInput, usableCount := newKeyMatcher(r.Inputs), 0
+	for _, pack := range state.Packs {
+		if isInput(pack) && !pack.Condemned {
+			usableCount++
+		}
+	}
+	if usableCount == 0 || usableCount != len(r.Inputs) {
+		return reject(Superseded, "%d of %d input packs are live and not condemned", usableCount, len(r.Inputs))
+	}
+	return Verdict{}
+}
+
+func (r *Replace) apply(state *State) {
+	// Each input is live once, and is usually among the oldest of many packs.
+	isInput, remainingCount := newKeyMatcher(r.Inputs), len(r.Inputs)
+	state.Packs = state.removePacks(state.Packs, func(pack *Pack) bool {
+		if remainingCount == 0 || !isInput(pack) {
+			return false
+		}
+		remainingCount--
+		return true
+	})
+}
+
+// Fence raises the floors, to at most its own slot. It is valid in every Status.
+type Fence struct {
+	// Floor makes it safe to delete the packs with a lower base that are not protected afterwards.
+	Floor uint64 `cbor:"1,keyasint,omitempty"`
+	// ValidationFloor, set above a Pin.HolderSlot, stops the Create of an unfinished fork.
+	ValidationFloor uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+func (*Fence) evaluateOperation(*State, *Operation) Verdict { return Verdict{} }
+
+func (f *Fence) apply(state *State) {
+	state.Floor = max(state.Floor, min(f.Floor, state.Slot))
+	state.ValidationFloor = max(state.ValidationFloor, min(f.ValidationFloor, state.Slot))
+}
+
+// Condemn starts pruning. Operation.Pack holds the objects to keep, and those
+// Inputs that are still live become condemned. Without Inputs, it records only
+// that pruning found nothing to drop.
+type Condemn struct {
+	Inputs KeyList `cbor:"1,keyasint,omitempty"`
+	// PrunedThroughSlot is the last slot whose discarded ref values are not kept.
+	PrunedThroughSlot uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+func (*Condemn) evaluateOperation(state *State, operation *Operation) Verdict {
+	if state.HasCondemnedPacks() {
+		return reject(Superseded, "pruning is already in progress")
+	}
+	return getFirstRejection(state.checkExists(), state.checkValidation(operation))
+}
+
+func (c *Condemn) apply(state *State) {
+	isInput, liveInputCount := newKeyMatcher(c.Inputs), 0
+	state.Packs = slices.Clone(state.Packs)
+	for index, pack := range state.Packs {
+		if isInput(pack) {
+			condemned := *pack
+			condemned.Condemned = true
+			state.Packs[index], state.ValidationFloor = &condemned, state.Slot
+			liveInputCount++
+		}
+	}
+	// If compaction replaced an input meanwhile, its unreachable objects survive in the replacement.
+	if liveInputCount == len(c.Inputs) {
+		state.PrunedThroughSlot = max(state.PrunedThroughSlot, c.PrunedThroughSlot)
+	}
+}
+
+// recordDiscard notes that the current slot may have made objects unreachable.
+func (s *State) recordDiscard() {
+	if s.LastDiscardSlot <= s.PrunedThroughSlot {
+		s.PrunedThroughSlot = s.Slot - 1
+	}
+	s.LastDiscardSlot = s.Slot
+}
+
+// Retire ends pruning by removing the condemned packs. Operation.Pack holds
+// what refs and uncondemned packs needed from them at Operation.ValidatedAt.
+type Retire struct {
+	// Inputs holds the keys of the condemned packs, so that the log shows when each was retired.
+	Inputs KeyList `cbor:"1,keyasint,omitempty"`
+}
+
+func (*Retire) evaluateOperation(state *State, operation *Operation) Verdict {
+	if !state.HasCondemnedPacks() {
+		return reject(Superseded, "no pack is condemned")
+	}
+	return state.checkValidation(operation)
+}
+
+func (*Retire) apply(state *State) {
+	state.Packs = state.removePacks(state.Packs, isCondemned)
+}

@@ -1,0 +1,120 @@
+package repostate
+
+// Operation is one requested change. Exactly one of the fields from Push on is set.
+type Operation struct {
+	// Actor identifies the requester in the audit trail.
+	Actor string `cbor:"1,keyasint,omitempty"`
+	// ValidatedAt is the Slot of the oldest state on which the requester relied.
+	// Push, Create, AddLargeObjects, Condemn and Retire must set it.
+	ValidatedAt uint64 `cbor:"2,keyasint,omitempty"`
+	// Pack becomes live if the operation is accepted. Push, Replace, Condemn
+	// and Retire may carry one. The log assigns its Key and Base.
+	Pack *Pack `cbor:"3,keyasint,omitempty"`
+
+	Push            *Push            `cbor:"4,keyasint,omitempty"`
+	Replace         *Replace         `cbor:"5,keyasint,omitempty"`
+	Fence           *Fence           `cbor:"6,keyasint,omitempty"`
+	Condemn         *Condemn         `cbor:"7,keyasint,omitempty"`
+	Retire          *Retire          `cbor:"8,keyasint,omitempty"`
+	Create          *Create          `cbor:"9,keyasint,omitempty"`
+	Delete          *Delete          `cbor:"10,keyasint,omitempty"`
+	Configure       *Configure       `cbor:"11,keyasint,omitempty"`
+	Freeze          *Freeze          `cbor:"12,keyasint,omitempty"`
+	AddPin          *AddPin          `cbor:"13,keyasint,omitempty"`
+	Unpin           *Unpin           `cbor:"14,keyasint,omitempty"`
+	ReleaseSource   *ReleaseSource   `cbor:"15,keyasint,omitempty"`
+	AddLargeObjects *AddLargeObjects `cbor:"16,keyasint,omitempty"`
+}
+
+// change is the rule and the effect of one kind of operation.
+type change interface {
+	// evaluateOperation decides the operation. It does not modify state.
+	evaluateOperation(state *State, operation *Operation) Verdict
+	// apply makes the effect of an accepted operation on an unpublished state.
+	apply(state *State)
+}
+
+// getChange returns the field that is set and its name, or a nil change.
+func (o *Operation) getChange() (change, string) {
+	switch {
+	case o.Push != nil:
+		return o.Push, "push"
+	case o.Replace != nil:
+		return o.Replace, "replace"
+	case o.Fence != nil:
+		return o.Fence, "fence"
+	case o.Condemn != nil:
+		return o.Condemn, "condemn"
+	case o.Retire != nil:
+		return o.Retire, "retire"
+	case o.Create != nil:
+		return o.Create, "create"
+	case o.Delete != nil:
+		return o.Delete, "delete"
+	case o.Configure != nil:
+		return o.Configure, "configure"
+	case o.Freeze != nil:
+		return o.Freeze, "freeze"
+	case o.AddPin != nil:
+		return o.AddPin, "pin"
+	case o.Unpin != nil:
+		return o.Unpin, "unpin"
+	case o.ReleaseSource != nil:
+		return o.ReleaseSource, "release_source"
+	case o.AddLargeObjects != nil:
+		return o.AddLargeObjects, "add_large_objects"
+	}
+	return nil, "unknown"
+}
+
+// GetKind returns the name of the operation's kind in snake case, such as "push".
+func (o *Operation) GetKind() string {
+	_, kind := o.getChange()
+	return kind
+}
+
+// EvaluateOperation returns the verdict that operation would get as the next one after s.
+func (s *State) EvaluateOperation(operation *Operation) Verdict {
+	change, _ := operation.getChange()
+	if change == nil {
+		return reject(Invalid, "operation has no known kind")
+	}
+	if verdict := change.evaluateOperation(s, operation); !verdict.IsAccepted() {
+		return verdict
+	}
+	if pack := operation.Pack; pack != nil && pack.Key != "" && pack.Base < s.Floor {
+		return reject(Fenced, "pack base %d is below floor %d", pack.Base, s.Floor)
+	}
+	return Verdict{}
+}
+
+// checkValidation rejects an operation that relied on a state from before a
+// deletion or a Condemn, in which it may have seen objects that are now gone.
+func (s *State) checkValidation(operation *Operation) Verdict {
+	if operation.ValidatedAt < s.ValidationFloor {
+		return reject(Revalidate, "validated at slot %d, below validation floor %d", operation.ValidatedAt, s.ValidationFloor)
+	}
+	return Verdict{}
+}
+
+// checkActive rejects a change unless the repository exists and accepts writes.
+func (s *State) checkActive() Verdict {
+	switch s.Status {
+	case Active:
+		return Verdict{}
+	case Frozen:
+		return reject(Renamed, "repository is being renamed to %s", s.RenameTarget)
+	case Redirected:
+		return reject(Renamed, "repository was renamed to %s", s.RenameTarget)
+	default:
+		return reject(NotFound, "repository does not exist")
+	}
+}
+
+// checkExists rejects a change unless the repository exists.
+func (s *State) checkExists() Verdict {
+	if s.Exists() {
+		return Verdict{}
+	}
+	return s.checkActive()
+}

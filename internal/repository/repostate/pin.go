@@ -1,0 +1,118 @@
+package repostate
+
+import (
+	"slices"
+
+	"github.com/veltrane/packlog/internal/repository/reponame"
+)
+
+// RetainedPack is a pack or volume that stopped being live while a pin covered it.
+type RetainedPack struct {
+	_    struct{} `cbor:",toarray"`
+	Pack *Pack
+	// RemovedAt is the State.Sequence of the operation that removed the pack.
+	RemovedAt uint64
+}
+
+// Pin protects from collection everything that was live when it was accepted.
+type Pin struct {
+	_ struct{} `cbor:",toarray"`
+	// ID is the State.Sequence of the operation that placed the pin.
+	ID uint64
+	// Holder is the fork. It is empty for the pin that keeps a deleted repository restorable.
+	Holder reponame.Name
+	// HolderSlot is the ValidatedAt of the Create operation in the holder's log.
+	HolderSlot uint64
+	Slot       uint64
+	Time       Timestamp
+	// IsVolumesOnly means that the holder still uses Git LFS objects, but no pack.
+	IsVolumesOnly bool
+}
+
+// Covers reports whether the pin protects retained.
+func (p Pin) Covers(retained RetainedPack) bool {
+	liveSince := max(retained.Pack.AddedAt, retained.Pack.RestoredAt)
+	return liveSince <= p.ID && p.ID <= retained.RemovedAt && (!p.IsVolumesOnly || retained.Pack.IsVolume())
+}
+
+// GetPin returns the pin with the given ID.
+func (s *State) GetPin(id uint64) (Pin, bool) {
+	for _, pin := range s.Pins {
+		if pin.ID == id {
+			return pin, true
+		}
+	}
+	return Pin{}, false
+}
+
+// GetDeletedPacks returns the packs and volumes that were live when the Delete
+// that placed pin pinID was accepted.
+func (s *State) GetDeletedPacks(pinID uint64) []*Pack {
+	var packs []*Pack
+	for _, retained := range s.Retained {
+		if retained.RemovedAt == pinID {
+			packs = append(packs, retained.Pack)
+		}
+	}
+	return packs
+}
+
+func (s *State) isPinned(retained RetainedPack) bool {
+	return slices.ContainsFunc(s.Pins, func(pin Pin) bool { return pin.Covers(retained) })
+}
+
+func (s *State) addPin(holder reponame.Name, holderSlot uint64) {
+	s.Pins = append(s.Pins, Pin{ID: s.Sequence, Holder: holder, HolderSlot: holderSlot, Slot: s.Slot, Time: s.Time})
+}
+
+func (s *State) removePin(id uint64) {
+	s.Pins = copyWithout(s.Pins, func(pin Pin) bool { return pin.ID == id })
+	s.dropUnpinned()
+}
+
+func (s *State) narrowPin(id uint64) {
+	s.Pins = slices.Clone(s.Pins)
+	if index := slices.IndexFunc(s.Pins, func(pin Pin) bool { return pin.ID == id }); index >= 0 {
+		s.Pins[index].IsVolumesOnly = true
+	}
+	s.dropUnpinned()
+}
+
+func (s *State) dropUnpinned() {
+	s.Retained = copyWithout(s.Retained, func(retained RetainedPack) bool { return !s.isPinned(retained) })
+}
+
+// AddPin pins the live packs and volumes for a fork. The pin's ID is the
+// Sequence of the state right after the operation.
+type AddPin struct {
+	Holder     reponame.Name `cbor:"1,keyasint"`
+	HolderSlot uint64        `cbor:"2,keyasint,omitempty"`
+}
+
+func (a *AddPin) evaluateOperation(state *State, _ *Operation) Verdict {
+	if a.Holder == "" {
+		return reject(Invalid, "pin has no holder")
+	}
+	return state.checkExists()
+}
+
+func (a *AddPin) apply(state *State) { state.addPin(a.Holder, a.HolderSlot) }
+
+// Unpin removes pins. It is valid in every Status, and ignores unknown IDs.
+type Unpin struct {
+	PinIDs []uint64 `cbor:"1,keyasint"`
+	// KeepsVolumes releases only the packs, and leaves the pins on the volumes.
+	KeepsVolumes bool `cbor:"2,keyasint,omitempty"`
+}
+
+func (*Unpin) evaluateOperation(*State, *Operation) Verdict { return Verdict{} }
+
+func (u *Unpin) apply(state *State) {
+	for _, id := range u.PinIDs {
+		if u.KeepsVolumes {
+			state.narrowPin(id)
+		} else {
+			state.removePin(id)
+		}
+	}
+}

@@ -1,0 +1,180 @@
+package repostate
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/refname"
+)
+
+const branchPrefix = "refs/heads/"
+
+// conventionalHeads are the preferred default branches, best first.
+var conventionalHeads = []string{DefaultHead, "refs/heads/master"}
+
+// Ancestry is what validation established about an update from one object to another.
+type Ancestry uint8
+
+// The values are stored in the bucket.
+const (
+	// AncestryUnknown means that validation did not walk far enough to tell.
+	AncestryUnknown Ancestry = iota
+	// FastForward means that Old is an ancestor of New.
+	FastForward
+	// Forced means that Old is not an ancestor of New.
+	Forced
+)
+
+// Push updates refs, all or none. It creates the repository if the name is free.
+type Push struct {
+	Format  object.Format `cbor:"1,keyasint,omitempty"`
+	Updates []RefUpdate   `cbor:"2,keyasint"`
+	// Options holds the client's push options.
+	Options []string `cbor:"3,keyasint,omitempty"`
+}
+
+// RefUpdate sets Name from Old to New. A zero ID means that the ref is absent.
+type RefUpdate struct {
+	_    struct{} `cbor:",toarray"`
+	Name string
+	Old  object.ID
+	New  object.ID
+	// Peeled is the Ref.Peeled of New.
+	Peeled   object.ID
+	Ancestry Ancestry
+}
+
+// MayDiscardObjects reports whether Old may be unreachable after the update.
+func (u *RefUpdate) MayDiscardObjects() bool {
+	return !u.Old.IsZero() && u.Old != u.New && (u.New.IsZero() || u.Ancestry != FastForward)
+}
+
+// IsProtected reports whether the ref refuses deletes and forced updates.
+func (s *Settings) IsProtected(name string) bool {
+	return slices.ContainsFunc(s.Protected, func(pattern string) bool { return refname.Match(pattern, name) })
+}
+
+func (p *Push) evaluateOperation(state *State, operation *Operation) Verdict {
+	if state.Status != Absent && state.Status != Deleted {
+		if verdict := state.checkActive(); !verdict.IsAccepted() {
+			return verdict
+		}
+		if p.Format != state.Format && !state.AcceptsAnyFormat() {
+			return reject(Invalid, "push uses object format %s, but the repository uses %s", p.Format, state.Format)
+		}
+	}
+	existsAfterPush := make(map[string]bool, len(p.Updates))
+	for _, update := range p.Updates {
+		if _, isDuplicate := existsAfterPush[update.Name]; isDuplicate {
+			return Verdict{Code: Invalid, Ref: update.Name, Message: "push has several updates for this ref"}
+		}
+		existsAfterPush[update.Name] = !update.New.IsZero()
+	}
+	for index := range p.Updates {
+		update := &p.Updates[index]
+		if verdict := state.evaluateUpdate(update, existsAfterPush); !verdict.IsAccepted() {
+			verdict.Ref = update.Name
+			return verdict
+		}
+	}
+	return state.checkValidation(operation)
+}
+
+func (s *State) evaluateUpdate(update *RefUpdate, existsAfterPush map[string]bool) Verdict {
+	if err := refname.Validate(update.Name); err != nil {
+		return reject(Invalid, "%v", err)
+	}
+	current, exists := s.Refs.Get(update.Name)
+	switch {
+	case current.ID == update.Old:
+	case !exists:
+		return reject(Stale, "stale info: ref does not exist, expected %s; fetch first", update.Old)
+	case update.Old.IsZero():
+		return reject(Stale, "stale info: ref already exists at %s; fetch first", current.ID)
+	default:
+		return reject(Stale, "stale info: ref is at %s, expected %s; fetch first", current.ID, update.Old)
+	}
+	if !exists && !update.New.IsZero() {
+		if conflict := s.findNameConflict(update.Name, existsAfterPush); conflict != "" {
+			return reject(NameConflict, "%s exists, and one ref name cannot be a directory of another", conflict)
+		}
+	}
+	return s.checkProtection(update)
+}
+
+// findNameConflict returns a ref that exists after the push and is a directory
+// of name or lies below it. A conflict between two new refs is found from the longer one.
+func (s *State) findNameConflict(name string, existsAfterPush map[string]bool) string {
+	for end := strings.LastIndexByte(name, '/'); end > 0; end = strings.LastIndexByte(name[:end], '/') {
+		exists, isUpdated := existsAfterPush[name[:end]]
+		if !isUpdated {
+			_, exists = s.Refs.Get(name[:end])
+		}
+		if exists {
+			return name[:end]
+		}
+	}
+	for ref := range s.Refs.WithPrefix(name + "/") {
+		if exists, isUpdated := existsAfterPush[ref.Name]; exists || !isUpdated {
+			return ref.Name
+		}
+	}
+	return ""
+}
+
+func (s *State) checkProtection(update *RefUpdate) Verdict {
+	isDelete := update.New.IsZero()
+	switch {
+	case !update.MayDiscardObjects():
+		return Verdict{}
+	case isDelete && update.Name == s.Head && (s.HeadIsExplicit || slices.Contains(conventionalHeads, s.Head)):
+		return reject(Protected, "deletion of the current branch prohibited; change the default branch first")
+	case !s.IsProtected(update.Name):
+		return Verdict{}
+	case isDelete:
+		return reject(Protected, "protected ref cannot be deleted")
+	case update.Ancestry == Forced:
+		return reject(Protected, "protected ref accepts only fast-forward updates; fetch and rebase")
+	default:
+		return reject(Revalidate, "ref is protected, and the ancestry of the update is unknown")
+	}
+}
+
+func (p *Push) apply(state *State) {
+	if !state.Exists() {
+		state.activate(Settings{})
+	}
+	state.Format, state.FormatIsUndecided = p.Format, false
+	for index := range p.Updates {
+		update := &p.Updates[index]
+		if update.MayDiscardObjects() {
+			state.recordDiscard()
+		}
+		if !update.New.IsZero() {
+			state.Refs.set(state.Slot, &Ref{Name: update.Name, ID: update.New, Peeled: update.Peeled, Slot: state.Slot})
+		} else if !update.Old.IsZero() {
+			state.Refs.remove(state.Slot, update.Name)
+			state.addTombstone(update.Name)
+		}
+	}
+	if !state.HeadIsExplicit {
+		state.Head = state.chooseHead()
+	}
+}
+
+// chooseHead returns Head if it exists, or else the best existing branch.
+func (s *State) chooseHead() string {
+	if _, exists := s.Refs.Get(s.Head); exists {
+		return s.Head
+	}
+	for _, name := range conventionalHeads {
+		if _, exists := s.Refs.Get(name); exists {
+			return name
+		}
+	}
+	for branch := range s.Refs.WithPrefix(branchPrefix) {
+		return branch.Name
+	}
+	return DefaultHead
+}

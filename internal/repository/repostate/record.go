@@ -1,0 +1,126 @@
+package repostate
+
+import "slices"
+
+// UploadID identifies an announcement: it is the start of the SHA-256 in its key.
+type UploadID [16]byte
+
+// UploadWindow admits an operation to one of the slots Base+1 through Expiry.
+type UploadWindow struct {
+	ID     UploadID
+	Base   uint64
+	Expiry uint64
+}
+
+// Stamp describes the writing of a slot. No rule reads it.
+// It has no "toarray" field, which would also apply to the structs that embed it.
+type Stamp struct {
+	Time Timestamp `cbor:"1,keyasint"`
+	// WriterID is a random number by which a writer recognizes its own slots.
+	WriterID uint64 `cbor:"2,keyasint"`
+	// Combining means that the writer goes on deciding other instances' uploads.
+	Combining bool `cbor:"3,keyasint,omitempty"`
+}
+
+// Record is the content of a slot.
+type Record struct {
+	Slot      uint64 `cbor:"1,keyasint"`
+	Stamp     `cbor:"2,keyasint"`
+	Decisions DecisionList `cbor:"3,keyasint"`
+	// IntervalMilliseconds, unless 0, is how long the writer waits before it writes the next slot. No rule reads it.
+	IntervalMilliseconds uint16 `cbor:"4,keyasint,omitempty"`
+}
+
+// Decision is an operation with its verdict.
+type Decision struct {
+	_         struct{} `cbor:",toarray"`
+	ID        UploadID
+	Expiry    uint64
+	Operation *Operation
+	Verdict   Verdict
+}
+
+// NeedsDecision reports whether some slot after s may hold a decision on ticket.
+func (s *State) NeedsDecision(ticket UploadWindow) bool {
+	return s.Slot < ticket.Expiry && !s.decided.contains(ticket.ID)
+}
+
+// Apply returns the state after record, which must be that of slot s.Slot+1.
+func (s *State) Apply(record *Record) *State {
+	next := s.beginSlot(record.Slot, record.Stamp)
+	for _, decision := range record.Decisions {
+		next.applyDecision(decision)
+	}
+	next.decided = s.decided.add(record.Slot, record.Decisions)
+	return next
+}
+
+// beginSlot returns an unpublished copy of s whose appends cannot reach s.
+func (s *State) beginSlot(slot uint64, stamp Stamp) *State {
+	next := *s
+	next.Slot, next.Stamp = slot, stamp
+	next.Packs, next.Volumes, next.Retained = slices.Clip(s.Packs), slices.Clip(s.Volumes), slices.Clip(s.Retained)
+	next.Pins, next.Sources, next.Tombstones = slices.Clip(s.Pins), slices.Clip(s.Sources), slices.Clip(s.Tombstones)
+	return &next
+}
+
+func (s *State) applyDecision(decision Decision) {
+	if !decision.Verdict.IsAccepted() {
+		return
+	}
+	s.Sequence++
+	change, _ := decision.Operation.getChange()
+	change.apply(s)
+	if pack := decision.Operation.Pack; pack != nil {
+		if decision.Operation.Push == nil {
+			// Two instances may build the same bytes on the same base, and so under one key.
+			s.Packs = s.removePacks(s.Packs, func(live *Pack) bool { return live.Key == pack.Key })
+		}
+		s.addPack(pack, s.Sequence)
+	}
+}
+
+// Proposal is an operation that waits for a decision.
+type Proposal struct {
+	UploadWindow UploadWindow
+	Operation    *Operation
+}
+
+// CountContradictions decides the operations of record again, which no reader does. It counts
+// those that were decided twice or too late, or whose verdict does not follow from s.
+func (s *State) CountContradictions(record *Record) int {
+	proposals := make([]Proposal, len(record.Decisions))
+	wasAccepted := make(map[UploadID]bool, len(record.Decisions))
+	for index, decision := range record.Decisions {
+		proposals[index] = Proposal{UploadWindow: UploadWindow{ID: decision.ID, Expiry: decision.Expiry}, Operation: decision.Operation}
+		wasAccepted[decision.ID] = decision.Verdict.IsAccepted()
+	}
+	count := len(record.Decisions)
+	for _, decision := range s.Decide(proposals, record.Stamp).Decisions {
+		if decision.Verdict.IsAccepted() == wasAccepted[decision.ID] {
+			count--
+		}
+	}
+	return count
+}
+
+// Decide judges proposals in order, each on the state that the earlier ones
+// left, and returns the record for slot s.Slot+1. It omits proposals that the
+// slot may not hold, and repeated ones.
+func (s *State) Decide(proposals []Proposal, stamp Stamp) *Record {
+	record := &Record{Slot: s.Slot + 1, Stamp: stamp}
+	scratch := s.beginSlot(record.Slot, stamp)
+	isIncluded := make(map[UploadID]bool, len(proposals))
+	for _, proposal := range proposals {
+		ticket := proposal.UploadWindow
+		if s.Slot < ticket.Base || !s.NeedsDecision(ticket) || isIncluded[ticket.ID] {
+			continue
+		}
+		isIncluded[ticket.ID] = true
+		decision := Decision{ID: ticket.ID, Expiry: ticket.Expiry, Operation: proposal.Operation}
+		decision.Verdict = scratch.EvaluateOperation(proposal.Operation)
+		scratch.applyDecision(decision)
+		record.Decisions = append(record.Decisions, decision)
+	}
+	return record
+}

@@ -1,0 +1,132 @@
+// Package repostate is the state machine of one repository: the operations in
+// its log, the rules that decide them, and the state that they produce. It has
+// no I/O, clock or goroutine.
+//
+// The writer of a slot decides operations with State.Decide. Every reader applies
+// the resulting Record with State.Apply and never evaluates a rule again.
+package repostate
+
+import (
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+)
+
+// DefaultHead is the unborn HEAD of a repository that has no branch yet.
+const DefaultHead = "refs/heads/main"
+
+// Status is the life cycle phase of a repository name.
+type Status uint8
+
+// The values are stored in the bucket.
+const (
+	// Absent means that the name has never held a repository.
+	Absent Status = iota
+	// Active means that the repository serves reads and writes.
+	Active
+	// Frozen means that the repository is read-only while it is renamed to RenameTarget.
+	Frozen
+	// Deleted means that the name is free again.
+	Deleted
+	// Redirected means that the repository was renamed to RenameTarget.
+	Redirected
+)
+
+// String returns the status in lower case.
+func (s Status) String() string {
+	return [...]string{"absent", "active", "frozen", "deleted", "redirected"}[s]
+}
+
+// State is an immutable snapshot of a repository after a slot. The zero value
+// is the state before the first slot.
+type State struct {
+	Metadata
+	Refs Map[Ref]
+	// LargeObjects holds the Git LFS objects by their hexadecimal SHA-256.
+	LargeObjects Map[LargeObject]
+	decided      decidedSet
+}
+
+// GetHeadID returns the value of the default branch, or the zero ID if it does not exist.
+func (s *State) GetHeadID() object.ID {
+	head, _ := s.Refs.Get(s.Head)
+	return head.ID
+}
+
+// Metadata is the part of a State that every checkpoint stores whole.
+type Metadata struct {
+	// Slot is the last applied slot. Slots are numbered from 1.
+	Slot uint64 `cbor:"1,keyasint"`
+	// Stamp is that of the record in Slot.
+	Stamp `cbor:"2,keyasint"`
+	// Sequence counts accepted operations, and so orders those inside one slot.
+	Sequence uint64 `cbor:"3,keyasint"`
+	Status   Status `cbor:"4,keyasint"`
+	Settings `cbor:"5,keyasint"`
+	// CreatedSlot and CreatedAt identify the repository among those that have held the name.
+	CreatedSlot uint64    `cbor:"6,keyasint"`
+	CreatedAt   Timestamp `cbor:"7,keyasint"`
+	// RenameTarget and FrozenSlot are set if Status is Frozen or Redirected.
+	RenameTarget reponame.Name `cbor:"8,keyasint,omitempty"`
+	FrozenSlot   uint64        `cbor:"9,keyasint,omitempty"`
+
+	// Packs holds the live packs, oldest first.
+	Packs []*Pack `cbor:"10,keyasint,omitempty"`
+	// Volumes holds the key prefixes under which LargeObjects are stored. They
+	// have no Base, Size or Summary. Pins protect a volume as they protect a pack.
+	Volumes []*Pack `cbor:"11,keyasint,omitempty"`
+	// Retained holds the packs and volumes that are no longer live but pinned.
+	Retained []RetainedPack `cbor:"12,keyasint,omitempty"`
+	Pins     []Pin          `cbor:"13,keyasint,omitempty"`
+	Sources  []Source       `cbor:"14,keyasint,omitempty"`
+
+	// Floor is the lowest Pack.Base with which a pack may still become live.
+	Floor uint64 `cbor:"15,keyasint,omitempty"`
+	// ValidationFloor is the lowest Operation.ValidatedAt that is still accepted.
+	ValidationFloor uint64 `cbor:"16,keyasint,omitempty"`
+	// LastDiscardSlot is the last slot that may have made objects unreachable.
+	// Pruning has work to do while it is greater than PrunedThroughSlot.
+	LastDiscardSlot   uint64 `cbor:"17,keyasint,omitempty"`
+	PrunedThroughSlot uint64 `cbor:"18,keyasint,omitempty"`
+
+	// Tombstones lists every ref deletion after slot DeltaHorizon, for delta checkpoints.
+	Tombstones   []Tombstone `cbor:"19,keyasint,omitempty"`
+	DeltaHorizon uint64      `cbor:"20,keyasint,omitempty"`
+}
+
+// Settings is the configuration of a repository.
+type Settings struct {
+	Format object.Format `cbor:"1,keyasint,omitempty"`
+	// Head is the full name of the default branch. It is empty only if the repository does not exist.
+	Head string `cbor:"2,keyasint,omitempty"`
+	// HeadIsExplicit is false if pushes choose Head while it names no existing branch.
+	HeadIsExplicit bool `cbor:"3,keyasint,omitempty"`
+	// Protected holds the refname patterns that refuse deletes and forced updates.
+	Protected []string `cbor:"4,keyasint,omitempty"`
+	// ForkedFrom and RenamedFrom name the origin, and OriginSlot is a slot in
+	// its log: for a rename, its FrozenSlot.
+	ForkedFrom  reponame.Name `cbor:"5,keyasint,omitempty"`
+	RenamedFrom reponame.Name `cbor:"6,keyasint,omitempty"`
+	OriginSlot  uint64        `cbor:"7,keyasint,omitempty"`
+	// FormatIsUndecided leaves Format to the first push. Git LFS sets it, as its uploads precede that push.
+	FormatIsUndecided bool `cbor:"8,keyasint,omitempty"`
+}
+
+// Ref is one named object ID.
+type Ref struct {
+	_    struct{} `cbor:",toarray"`
+	Name string
+	ID   object.ID
+	// Peeled is the first object that is not a tag if ID is a tag, and zero otherwise.
+	Peeled object.ID
+	// Slot is the slot of the last update.
+	Slot uint64
+}
+
+func (r Ref) getKey() string  { return r.Name }
+func (r Ref) getSlot() uint64 { return r.Slot }
+
+// Exists reports whether the name holds a readable repository.
+func (s *State) Exists() bool { return s.Status == Active || s.Status == Frozen }
+
+// AcceptsAnyFormat reports whether the next push chooses the object format.
+func (s *State) AcceptsAnyFormat() bool { return !s.Exists() || s.FormatIsUndecided }

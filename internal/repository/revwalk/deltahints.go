@@ -1,0 +1,195 @@
+package revwalk
+
+import (
+	"context"
+	"path"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb"
+)
+
+// maxDeltaBaseCommits limits the commits, besides the tips, whose trees
+// findDeltaHints compares. Compaction stores the newest versions whole, so the
+// newest commits gain most: see journal/fetch-deltas.md.
+const maxDeltaBaseCommits = 256
+
+// maxPrefetchedObjects is the largest selection whose trees findDeltaHints loads at once.
+const maxPrefetchedObjects = 16 << 10
+
+// maxPendingChanges bounds the changes that are tested against the selection in one batch.
+const maxPendingChanges = 16 << 10
+
+// maxFallbackCommits limits the client's commits in which findThinDeltaHints looks up a path, as git's pack.window.
+const maxFallbackCommits = 10
+
+// findThinDeltaHints takes the client's version of a path from the base tree of
+// its commit or, failing that, from another commit of the client: a merge may
+// have brought the path from there.
+func (w *Walker) findThinDeltaHints(ctx context.Context, history *missingHistory, selected *odb.ObjectSet) (odb.DeltaHints, error) {
+	hints, err := w.findDeltaHints(ctx, history, history.findBaseTrees(), selected)
+	if err != nil || len(history.clientCommits) == 1 {
+		return hints, err
+	}
+	return hints, w.addFallbackVersions(ctx, hints, history.clientCommits[:min(len(history.clientCommits), maxFallbackCommits)])
+}
+
+// addFallbackVersions looks up, in clientCommits, the paths of the objects whose client version is the zero ID.
+func (w *Walker) addFallbackVersions(ctx context.Context, hints odb.DeltaHints, clientCommits []*Commit) error {
+	unmatched, isAncestor := map[string][]object.ID{}, map[string]bool{}
+	for id, version := range hints.ClientVersions {
+		if version.IsZero() {
+			unmatched[hints.Paths[id]] = append(unmatched[hints.Paths[id]], id)
+			for directory := path.Dir(hints.Paths[id]); !isAncestor[directory]; directory = path.Dir(directory) {
+				isAncestor[directory] = true
+			}
+		}
+	}
+	if len(unmatched) == 0 {
+		return nil
+	}
+	var roots []Change
+	for _, tree := range removeSeenIDs(getTreeIDs(clientCommits), idSet{}) {
+		roots = append(roots, Change{OldID: tree})
+	}
+	isVisited := idSet{}
+	return w.walkChanges(ctx, roots, func(entry Change) (bool, error) {
+		for _, id := range unmatched[entry.Path] {
+			hints.ClientVersions[id] = entry.OldID
+		}
+		delete(unmatched, entry.Path)
+		descend := isAncestor[entry.Path] && !isVisited[entry.OldID]
+		if descend {
+			isVisited[entry.OldID] = true
+		}
+		return descend, nil
+	})
+}
+
+// hintCollector records the selected objects among the changes between trees.
+type hintCollector struct {
+	odb.DeltaHints
+	selected *odb.ObjectSet
+	// pending holds the changes that have not been tested against selected.
+	pending []Change
+	// directories holds the changed trees to compare next.
+	directories []Change
+}
+
+// findDeltaHints compares the tree of each commit with its member of baseTrees,
+// whose versions of the changed paths become the ClientVersions. An added path has the zero ID.
+func (w *Walker) findDeltaHints(ctx context.Context, history *missingHistory, baseTrees map[object.ID]object.ID, selected *odb.ObjectSet) (odb.DeltaHints, error) {
+	collector := hintCollector{
+		DeltaHints: odb.DeltaHints{ClientVersions: map[object.ID]object.ID{}, Paths: map[object.ID]string{}},
+		selected:   selected,
+	}
+	pairs := history.listTreePairs(baseTrees)
+	// The comparison would otherwise wait for the store at each directory level.
+	if len(pairs) > 0 && selected.Len() <= maxPrefetchedObjects {
+		if err := selected.PrefetchTrees(ctx); err != nil {
+			return odb.DeltaHints{}, err
+		}
+	}
+	collector.pending = pairs
+	err := collector.addPendingChanges(ctx)
+	for err == nil && len(collector.directories) > 0 {
+		level := collector.directories
+		collector.directories = nil
+		err = w.walkChanges(ctx, level, func(change Change) (bool, error) { return false, collector.queueChange(ctx, change) })
+		if err == nil {
+			err = collector.addPendingChanges(ctx)
+		}
+	}
+	return collector.DeltaHints, err
+}
+
+// listTreePairs returns the base tree and the tree of the commits that findDeltaHints compares.
+func (h *missingHistory) listTreePairs(baseTrees map[object.ID]object.ID) (pairs []Change) {
+	isTip := newIDSet(h.tips)
+	for index, commit := range h.commits {
+		if base := baseTrees[commit.ID]; !base.IsZero() && (index < maxDeltaBaseCommits || isTip[commit.ID]) {
+			pairs = append(pairs, Change{OldMode: object.ModeTree, NewMode: object.ModeTree, OldID: base, NewID: commit.Tree})
+		}
+	}
+	return pairs
+}
+
+func (c *hintCollector) queueChange(ctx context.Context, change Change) error {
+	if change.NewID.IsZero() || change.NewMode.GetType() == object.TypeCommit || len(change.Path) > maxPathLength {
+		return nil
+	}
+	if c.pending = append(c.pending, change); len(c.pending) < maxPendingChanges {
+		return nil
+	}
+	return c.addPendingChanges(ctx)
+}
+
+func (c *hintCollector) addPendingChanges(ctx context.Context) error {
+	ids := make([]object.ID, len(c.pending))
+	for index, change := range c.pending {
+		ids[index] = change.NewID
+	}
+	isSelected, err := c.selected.ContainsEach(ctx, ids)
+	if err != nil {
+		return err
+	}
+	for index, change := range c.pending {
+		if isSelected[index] && c.addChange(change) && change.isTree() {
+			c.directories = append(c.directories, change)
+		}
+	}
+	c.pending = c.pending[:0]
+	return nil
+}
+
+// addChange reports whether the new side of change, which is selected, has got a new hint.
+func (c *hintCollector) addChange(change Change) bool {
+	entryType := change.NewMode.GetType()
+	oldID := change.OldID
+	if entryType != change.OldMode.GetType() {
+		oldID = object.ID{}
+	}
+	if !oldID.IsZero() {
+		c.Paths[oldID] = change.Path
+	}
+	// A copy of an object may be visited first, at a path that has no earlier version.
+	if version, isVisited := c.ClientVersions[change.NewID]; isVisited && (oldID.IsZero() || !version.IsZero()) {
+		return false
+	}
+	c.Paths[change.NewID], c.ClientVersions[change.NewID] = change.Path, oldID
+	return true
+}
+
+// findParentTrees maps each missing commit to the tree of its first parent, if that is missing too.
+func (h *missingHistory) findParentTrees() map[object.ID]object.ID {
+	trees, parentTrees := map[object.ID]object.ID{}, map[object.ID]object.ID{}
+	for _, commit := range slices.Backward(h.commits) {
+		if trees[commit.ID] = commit.Tree; len(commit.Parents) > 0 {
+			parentTrees[commit.ID] = trees[commit.Parents[0]]
+		}
+	}
+	return parentTrees
+}
+
+// findBaseTrees maps each missing commit to the tree of its nearest
+// first-parent ancestor that the client has, or else to that of the client's
+// commit that is nearest in time.
+func (h *missingHistory) findBaseTrees() map[object.ID]object.ID {
+	baseTrees := make(map[object.ID]object.ID, len(h.commits)+len(h.clientCommits))
+	for _, commit := range h.clientCommits {
+		baseTrees[commit.ID] = commit.Tree
+	}
+	byTime := slices.SortedFunc(slices.Values(h.clientCommits), compareByTime)
+	for _, commit := range slices.Backward(h.commits) {
+		var tree object.ID
+		if len(commit.Parents) > 0 {
+			tree = baseTrees[commit.Parents[0]]
+		}
+		if tree.IsZero() {
+			index, _ := slices.BinarySearchFunc(byTime, commit, compareByTime)
+			tree = byTime[min(index, len(byTime)-1)].Tree
+		}
+		baseTrees[commit.ID] = tree
+	}
+	return baseTrees
+}

@@ -1,0 +1,131 @@
+package revwalk
+
+import (
+	"context"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb"
+)
+
+// Query describes the objects that a client needs.
+type Query struct {
+	Wants Roots
+	// Haves holds commits that the client has, with their history down to ClientShallow.
+	Haves []object.ID
+	// ClientShallow holds the client's shallow commits before ShallowUpdate is applied.
+	ClientShallow []object.ID
+	ShallowUpdate ShallowUpdate
+	Filter        Filter
+	// IsThin requests Selection.ClientObjects and the client's versions in Selection.DeltaHints.
+	IsThin bool
+}
+
+func (q *Query) isShallow() bool { return len(q.ClientShallow)+len(q.ShallowUpdate.Shallow) > 0 }
+
+// Selection is the answer to a Query.
+type Selection struct {
+	Objects *odb.ObjectSet
+	// ClientObjects holds objects that the client has, which may serve as delta bases.
+	ClientObjects *odb.ObjectSet
+	DeltaHints    odb.DeltaHints
+}
+
+// SelectObjects returns the objects that are reachable from query.Wants, less
+// those that the filter omits or that the client is known to have. As in git,
+// the filter does not apply to query.Wants themselves. Call it inside
+// odb.Snapshot.Retry.
+func (w *Walker) SelectObjects(ctx context.Context, query Query) (Selection, error) {
+	if len(query.Haves) > 0 || query.isShallow() || w.needsLimitedWalk(query.Filter) {
+		return w.selectRange(ctx, &query)
+	}
+	objects := w.objects.NewSet()
+	if err := objects.AddHistory(ctx, query.Wants.Commits); err != nil {
+		return Selection{}, err
+	}
+	if err := objects.AddTrees(ctx, query.Wants.Trees, nil); err != nil {
+		return Selection{}, err
+	}
+	return Selection{Objects: objects}, applyFilter(ctx, objects, &query, query.Wants.Commits)
+}
+
+// needsLimitedWalk reports whether filtering all of the history would be wrong
+// (a set has no depths) or would read trees only to omit them.
+func (w *Walker) needsLimitedWalk(filter Filter) bool {
+	if filter.omitsTreesAndBlobs() {
+		return !w.objects.IsOptimized()
+	}
+	return filter.limitsTreeWalk()
+}
+
+// applyFilter removes the objects that the filter omits, then adds the wants.
+func applyFilter(ctx context.Context, objects *odb.ObjectSet, query *Query, wantedCommits []object.ID) error {
+	if query.Filter != (Filter{}) {
+		if err := objects.Filter(ctx, query.Filter.keepsObject); err != nil {
+			return err
+		}
+	}
+	return objects.Add(ctx, slices.Concat(wantedCommits, query.Wants.Trees, query.Wants.Blobs, query.Wants.Tags)...)
+}
+
+// selectRange selects commits first and then their content, so that its cost
+// follows the size of the answer and not that of the history.
+func (w *Walker) selectRange(ctx context.Context, query *Query) (Selection, error) {
+	history, err := w.findMissingHistory(ctx, query)
+	if err != nil {
+		return Selection{}, err
+	}
+	clientObjects, err := w.findClientObjects(ctx, query, history)
+	if err != nil {
+		return Selection{}, err
+	}
+	objects, err := w.findContent(ctx, query, history, clientObjects)
+	if err != nil {
+		return Selection{}, err
+	}
+	objects.Subtract(clientObjects)
+	if err := applyFilter(ctx, objects, query, history.tips); err != nil {
+		return Selection{}, err
+	}
+	if query.Filter == (Filter{}) { // Only a partial clone can lack a want that its commits reach.
+		objects.Subtract(clientObjects)
+	}
+	selection := Selection{Objects: objects}
+	if query.IsThin && len(history.clientCommits) > 0 {
+		selection.ClientObjects = clientObjects
+		selection.DeltaHints, err = w.findThinDeltaHints(ctx, history, objects)
+	} else {
+		selection.DeltaHints, err = w.findDeltaHints(ctx, history, history.findParentTrees(), objects)
+		selection.DeltaHints.ClientVersions = nil
+	}
+	return selection, err
+}
+
+// findContent returns the missing commits, and the trees and blobs of those
+// and of the wanted trees. It may include members of clientObjects.
+func (w *Walker) findContent(ctx context.Context, query *Query, history *missingHistory, clientObjects *odb.ObjectSet) (*odb.ObjectSet, error) {
+	objects := w.objects.NewSet()
+	if query.Filter.limitsTreeWalk() {
+		ids, err := w.listUpperLevels(ctx, getTreeIDs(history.commits), query.Wants.Trees, query.Filter)
+		if err != nil {
+			return nil, err
+		}
+		return objects, objects.Add(ctx, append(ids, getCommitIDs(history.commits)...)...)
+	}
+	// A commit without its parents needs its whole tree; the others need only what they change.
+	var shallow, others []*Commit
+	for _, commit := range history.commits {
+		if history.cuts[commit.ID] {
+			shallow = append(shallow, commit)
+		} else {
+			others = append(others, commit)
+		}
+	}
+	if err := objects.AddTrees(ctx, append(getTreeIDs(shallow), query.Wants.Trees...), clientObjects); err != nil {
+		return nil, err
+	}
+	if err := objects.AddChanges(ctx, getCommitIDs(others)); err != nil {
+		return nil, err
+	}
+	return objects, objects.Add(ctx, getCommitIDs(shallow)...)
+}

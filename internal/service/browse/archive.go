@@ -1,0 +1,114 @@
+package browse
+
+import (
+	"archive/tar"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"path"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/revwalk"
+)
+
+const (
+	// maxPathCount limits the files and directories of one archive.
+	maxPathCount = 1_000_000
+	// maxPrefetchSize bounds the inflated bytes of the files that are loaded in parallel.
+	maxPrefetchSize = 16 << 20
+	// maxLinkTargetSize is PATH_MAX.
+	maxLinkTargetSize = 4096
+)
+
+// Archive is a gzip-compressed tar file whose entries are known.
+type Archive struct {
+	reader     *Reader
+	prefix     string
+	modifiedAt time.Time
+	entries    []Entry
+	sizes      []int64
+	buffer     []byte
+}
+
+// PrepareArchive lists the files below directory in commit, which the archive
+// stores under prefix. It applies no .gitattributes rule.
+func (r *Reader) PrepareArchive(ctx context.Context, commit *Commit, directory Entry, prefix string) (*Archive, error) {
+	changes, err := revwalk.NewWalker(r.objects).DiffTrees(ctx, object.ID{}, directory.ID, maxPathCount)
+	if err != nil {
+		return nil, err
+	}
+	entries := listNewEntries(directory, changes)
+	sizes, err := r.GetBlobSizes(ctx, entries)
+	if err != nil {
+		return nil, err
+	}
+	for index, entry := range entries {
+		if isSymlink(entry.Mode) && sizes[index] > maxLinkTargetSize {
+			return nil, fmt.Errorf("%w: the target of symbolic link %q exceeds %d bytes", ErrWrongType, entry.Path, maxLinkTargetSize)
+		}
+	}
+	return &Archive{reader: r, prefix: prefix, modifiedAt: time.Unix(commit.GetCommitTime(), 0), entries: entries, sizes: sizes}, nil
+}
+
+// Write streams the archive to output.
+func (a *Archive) Write(ctx context.Context, output io.Writer) error {
+	compressor, _ := gzip.NewWriterLevel(output, gzip.BestSpeed) // Only an invalid level fails.
+	archive := tar.NewWriter(compressor)
+	a.buffer = make([]byte, 32<<10)
+	prefetchedCount := 0
+	for index, entry := range a.entries {
+		if index == prefetchedCount {
+			prefetchedCount = a.findBatchEnd(index)
+			// A large file is a batch by itself, and is streamed.
+			if batch := a.entries[index:prefetchedCount]; len(batch) > 1 {
+				if err := a.reader.objects.Prefetch(ctx, listBlobIDs(batch)); err != nil {
+					return err
+				}
+			}
+		}
+		if err := a.writeEntry(ctx, archive, entry); err != nil {
+			return fmt.Errorf("archive %q: %w", entry.Path, err)
+		}
+	}
+	return cmp.Or(archive.Close(), compressor.Close())
+}
+
+func (a *Archive) findBatchEnd(first int) int {
+	end, size := first+1, a.sizes[first]
+	for ; end < len(a.sizes) && size+a.sizes[end] <= maxPrefetchSize; end++ {
+		size += a.sizes[end]
+	}
+	return end
+}
+
+func (a *Archive) writeEntry(ctx context.Context, archive *tar.Writer, entry Entry) error {
+	header := &tar.Header{Name: path.Join(a.prefix, entry.Path), ModTime: a.modifiedAt, Mode: 0o755}
+	if entry.Mode.GetType() != object.TypeBlob { // As in git, a submodule is an empty directory.
+		header.Typeflag, header.Name = tar.TypeDir, header.Name+"/"
+		return archive.WriteHeader(header)
+	}
+	size, content, err := a.reader.OpenBlob(ctx, entry.ID)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	if isSymlink(entry.Mode) {
+		target, err := io.ReadAll(content)
+		header.Typeflag, header.Linkname, header.Mode = tar.TypeSymlink, string(target), 0o777
+		return cmp.Or(err, archive.WriteHeader(header))
+	}
+	if header.Size = size; entry.Mode&0o100 == 0 {
+		header.Mode = 0o644
+	}
+	if err := archive.WriteHeader(header); err != nil {
+		return err
+	}
+	_, err = io.CopyBuffer(archive, content, a.buffer)
+	return err
+}
+
+func isSymlink(mode object.Mode) bool { return mode&^0o7777 == object.ModeSymlink }

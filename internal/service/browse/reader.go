@@ -1,0 +1,110 @@
+// Package browse reads commits, trees and files by revision and path, for
+// clients that have no clone.
+package browse
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// maxTagDepth bounds a chain of tags that point to tags.
+const maxTagDepth = 1000
+
+var (
+	// ErrNotFound reports a revision or path that names nothing.
+	ErrNotFound = errors.New("not found")
+	// ErrWrongType reports a revision or path that names another kind of object than the caller needs.
+	ErrWrongType = errors.New("wrong object type")
+)
+
+// Reader reads one state of a repository.
+type Reader struct {
+	state   *repostate.State
+	objects *odb.Snapshot
+}
+
+// NewReader returns a Reader of state, whose objects are in objects.
+func NewReader(state *repostate.State, objects *odb.Snapshot) *Reader {
+	return &Reader{state: state, objects: objects}
+}
+
+// Commit is a parsed commit with its ID.
+type Commit struct {
+	ID object.ID
+	object.Commit
+}
+
+// ResolveCommit returns the commit that revision names, after it peels tags. A
+// revision is "" or "HEAD", a full object ID, a full ref name, a branch or a
+// tag. Unlike in git, a tag cannot shadow the branch of the same name.
+func (r *Reader) ResolveCommit(ctx context.Context, revision string) (*Commit, error) {
+	id, err := r.resolveRevision(revision)
+	if err != nil {
+		return nil, err
+	}
+	for range maxTagDepth {
+		infos, err := r.objects.Lookup(ctx, []object.ID{id})
+		if err != nil {
+			return nil, err
+		}
+		switch objectType := infos[0].Type; objectType {
+		case object.TypeCommit:
+			return r.readCommit(ctx, id)
+		case object.TypeTag:
+			if id, err = r.readTagTarget(ctx, id); err != nil {
+				return nil, err
+			}
+		case object.TypeTree, object.TypeBlob:
+			return nil, fmt.Errorf("%w: revision %q is a %s, expected a commit", ErrWrongType, revision, objectType)
+		default:
+			return nil, fmt.Errorf("commit %s %w", id, ErrNotFound)
+		}
+	}
+	return nil, fmt.Errorf("%w: revision %q has more than %d nested tags", ErrWrongType, revision, maxTagDepth)
+}
+
+func (r *Reader) resolveRevision(revision string) (object.ID, error) {
+	if id, err := r.state.Format.ParseID(revision); err == nil && !id.IsZero() {
+		return id, nil
+	}
+	if revision == "" || revision == "HEAD" {
+		revision = r.state.Head
+	}
+	for _, prefix := range []string{"", "refs/heads/", "refs/tags/", "refs/"} {
+		if ref, found := r.state.Refs.Get(prefix + revision); found {
+			return cmp.Or(ref.Peeled, ref.ID), nil
+		}
+	}
+	return object.ID{}, fmt.Errorf("revision %.200q %w: expected a branch, a tag, a full ref name or a full commit ID", revision, ErrNotFound)
+}
+
+func (r *Reader) readTagTarget(ctx context.Context, id object.ID) (object.ID, error) {
+	_, content, err := r.objects.ReadObject(ctx, id)
+	if err != nil {
+		return object.ID{}, err
+	}
+	tag, err := object.ParseTag(r.state.Format, content)
+	return tag.Target, err
+}
+
+func (r *Reader) readCommit(ctx context.Context, id object.ID) (*Commit, error) {
+	_, content, err := r.objects.ReadObject(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	commit, err := object.ParseCommit(r.state.Format, content)
+	return &Commit{ID: id, Commit: commit}, err
+}
+
+// OpenBlob returns the size and the content of the blob id.
+func (r *Reader) OpenBlob(ctx context.Context, id object.ID) (int64, io.ReadCloser, error) {
+	info, content, err := r.objects.OpenObject(ctx, id)
+	return info.Size, content, err
+}

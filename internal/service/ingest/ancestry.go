@@ -1,0 +1,73 @@
+package ingest
+
+import (
+	"context"
+	"math"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/repository/revwalk"
+)
+
+// visitsPerInput bounds the optional searches of one push, per commit and per update.
+const visitsPerInput = 4
+
+// ancestryProver decides whether updates are fast-forwards.
+type ancestryProver struct {
+	// parents describes the pushed commits.
+	parents         map[object.ID][]object.ID
+	getObjects      func() *odb.Snapshot
+	remainingVisits int
+}
+
+func newAncestryProver(parents map[object.ID][]object.ID, getObjects func() *odb.Snapshot, updateCount int) *ancestryProver {
+	return &ancestryProver{parents: parents, getObjects: getObjects, remainingVisits: visitsPerInput * (len(parents) + updateCount)}
+}
+
+// searchPush looks for a path from newID to oldID through the pushed commits
+// only. It reads nothing, and proves the usual fast-forward.
+func (p *ancestryProver) searchPush(oldID, newID object.ID) repostate.Ancestry {
+	if isFound, _ := p.walkPushedCommits(oldID, newID, &p.remainingVisits); isFound {
+		return repostate.FastForward
+	}
+	return repostate.AncestryUnknown
+}
+
+// searchHistory continues into the repository, and so never returns AncestryUnknown.
+func (p *ancestryProver) searchHistory(ctx context.Context, oldID, newID object.ID) (repostate.Ancestry, error) {
+	isFound, boundary := p.walkPushedCommits(oldID, newID, new(math.MaxInt))
+	if isFound {
+		return repostate.FastForward, nil
+	}
+	infos, err := p.getObjects().Lookup(ctx, []object.ID{oldID})
+	if err != nil || infos[0].Type != object.TypeCommit {
+		return repostate.Forced, err
+	}
+	if isFound, err = revwalk.NewWalker(p.getObjects()).IsAncestor(ctx, oldID, boundary...); isFound {
+		return repostate.FastForward, nil
+	}
+	return repostate.Forced, err
+}
+
+// walkPushedCommits searches breadth first from newID for oldID, while
+// remainingVisits lasts. boundary holds the commits at which it left the push.
+func (p *ancestryProver) walkPushedCommits(oldID, newID object.ID, remainingVisits *int) (isFound bool, boundary []object.ID) {
+	isSeen := map[object.ID]bool{newID: true}
+	for queue := []object.ID{newID}; len(queue) > 0 && *remainingVisits > 0; queue = queue[1:] {
+		*remainingVisits--
+		parents, isPushed := p.parents[queue[0]]
+		if !isPushed {
+			boundary = append(boundary, queue[0])
+		}
+		for _, parent := range parents {
+			if parent == oldID {
+				return true, nil
+			}
+			if !isSeen[parent] {
+				isSeen[parent], queue = true, append(queue, parent)
+			}
+		}
+	}
+	return false, boundary
+}

@@ -1,0 +1,175 @@
+package ingest
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository/odb"
+)
+
+// anyType is the expected type of a ref's new value.
+const anyType object.Type = 0
+
+// checkClosure proves that every object that the push refers to is in its pack
+// or in a live pack, with the expected type, and fills t.tipTypes. It returns
+// the objects that the upload must copy, because only condemned packs hold them.
+func (t *transaction) checkClosure(ctx context.Context) ([]object.ID, error) {
+	references := slices.Concat(t.listExternalTips(), t.externalReferences)
+	ids := listIDs(references)
+	for _, base := range t.thinBases {
+		ids = append(ids, base.ID)
+	}
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	t.view.objects.readAhead(ctx, listPossibleCommits(references))
+	infos, err := t.view.objects.lookUp(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	condemned, err := t.checkReferences(references, infos)
+	if err != nil {
+		return nil, err
+	}
+	var unprotectedBases []pack.Entry
+	for index, info := range infos[len(references):] {
+		if info.IsAbsent() || info.Condemned {
+			unprotectedBases = append(unprotectedBases, t.thinBases[index])
+		}
+	}
+	if len(condemned) == 0 && len(unprotectedBases) == 0 {
+		return nil, nil
+	}
+	return t.collectCondemned(ctx, condemned, unprotectedBases)
+}
+
+// listExternalTips resets t.tipTypes from the received pack, and returns the new ref values outside it.
+func (t *transaction) listExternalTips() []typedID {
+	t.tipTypes = make(map[object.ID]object.Type, len(t.request.Updates))
+	for _, update := range t.request.Updates {
+		if !update.New.IsZero() {
+			t.tipTypes[update.New] = anyType
+		}
+	}
+	for _, entry := range t.received.getEntries() {
+		if _, isTip := t.tipTypes[entry.ID]; isTip {
+			t.tipTypes[entry.ID] = entry.Type
+		}
+	}
+	var external []typedID
+	for _, id := range slices.SortedFunc(maps.Keys(t.tipTypes), object.ID.Compare) {
+		if t.tipTypes[id] == anyType {
+			external = append(external, typedID{id, anyType})
+		}
+	}
+	return external
+}
+
+// checkReferences compares references with the result of their lookup, and returns the condemned ones.
+func (t *transaction) checkReferences(references []typedID, infos []odb.Info) (condemned []typedID, err error) {
+	for index, reference := range references {
+		info := infos[index]
+		switch {
+		case info.IsAbsent():
+			return nil, t.newMissingObjectRejection(reference)
+		case reference.objectType == anyType:
+			t.tipTypes[reference.id] = info.Type
+		case reference.objectType != info.Type:
+			return nil, newRejection("", "%v", newTypeError(reference, info.Type))
+		}
+		if info.Condemned {
+			condemned = append(condemned, typedID{reference.id, info.Type})
+		}
+	}
+	return condemned, nil
+}
+
+func (t *transaction) newMissingObjectRejection(missing typedID) error {
+	const format = "missing necessary objects: %s %s is neither in the push nor in the repository; %s"
+	for _, update := range t.request.Updates {
+		if update.New == missing.id {
+			return newRejection(update.Name, format, "object", missing.id, "fetch, then push again")
+		}
+	}
+	if missing.objectType == object.TypeCommit {
+		return newRejection("", format, missing.objectType, missing.id, "in a shallow clone, run 'git fetch --unshallow' first")
+	}
+	return newRejection("", format, missing.objectType, missing.id, "fetch, then push again")
+}
+
+// collectCondemned returns roots and what is reachable from them and from bases
+// without passing through an uncondemned pack. It walks one level per lookup.
+func (t *transaction) collectCondemned(ctx context.Context, roots []typedID, bases []pack.Entry) ([]object.ID, error) {
+	isSeen := map[object.ID]bool{}
+	for _, entry := range t.received.getEntries() {
+		isSeen[entry.ID] = true
+	}
+	for _, root := range roots {
+		isSeen[root.id] = true
+	}
+	var references []typedID
+	addReference := func(id object.ID, expectedType object.Type) error {
+		if !isSeen[id] {
+			isSeen[id], references = true, append(references, typedID{id, expectedType})
+		}
+		return nil
+	}
+	for index := range bases {
+		if err := t.received.visitReferences(&bases[index], addReference); err != nil {
+			return nil, err
+		}
+	}
+	var collected []object.ID
+	for level := roots; len(level) > 0 || len(references) > 0; references = nil {
+		collected = append(collected, listIDs(level)...)
+		if err := t.visitStoredReferences(ctx, level, addReference); err != nil {
+			return nil, err
+		}
+		infos, err := t.view.objects.lookUp(ctx, listIDs(references))
+		if err != nil {
+			return nil, err
+		}
+		if level, err = t.checkReferences(references, infos); err != nil {
+			return nil, err
+		}
+	}
+	return collected, nil
+}
+
+// visitStoredReferences calls visit for the references of objects of the repository.
+func (t *transaction) visitStoredReferences(ctx context.Context, objects []typedID, visit object.ReferenceVisitor) error {
+	ids := listIDs(slices.DeleteFunc(slices.Clone(objects), func(o typedID) bool { return o.objectType == object.TypeBlob }))
+	if err := t.view.objects.prefetch(ctx, ids); err != nil {
+		return err
+	}
+	for _, id := range ids {
+		objectType, content, err := t.view.objects.readObject(ctx, id)
+		if err != nil {
+			return err
+		}
+		if err := object.VisitReferences(t.request.Format, objectType, content, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func listPossibleCommits(references []typedID) (ids []object.ID) {
+	for _, reference := range references {
+		if reference.objectType == object.TypeCommit || reference.objectType == anyType {
+			ids = append(ids, reference.id)
+		}
+	}
+	return ids
+}
+
+func listIDs(objects []typedID) []object.ID {
+	ids := make([]object.ID, len(objects))
+	for index := range objects {
+		ids[index] = objects[index].id
+	}
+	return ids
+}

@@ -1,0 +1,149 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository/odb"
+)
+
+// maxPrefetchSize bounds the thin bases that are loaded in parallel, in inflated bytes.
+const maxPrefetchSize = 16 << 20
+
+// receivePack indexes the request's pack, completes it if it is thin, and
+// records what the closure check has to find in the repository.
+func (t *transaction) receivePack(ctx context.Context) error {
+	if t.request.Pack == nil {
+		return nil
+	}
+	defer t.buffers.releaseBuffers()
+	var referringBaseIDs []object.ID
+	indexed, err := pack.Index(ctx, t.request.Pack, pack.IndexOptions{
+		Format:           t.request.Format,
+		Limits:           t.options.Limits.Limits,
+		SpoolDirectory:   t.options.SpoolDirectory,
+		AdmitLargeBuffer: t.buffers.admitBuffer,
+		NewVisitor:       func() pack.ObjectVisitor { return t.graph.addObject },
+		ReadBases: func(ctx context.Context, ids []object.ID, yield baseConsumer) error {
+			return t.readBases(ctx, ids, func(id object.ID, objectType object.Type, content []byte) error {
+				if t.baseIDs = append(t.baseIDs, id); objectType != object.TypeBlob {
+					referringBaseIDs = append(referringBaseIDs, id)
+				}
+				return yield(id, objectType, content)
+			})
+		},
+	})
+	if err != nil {
+		return classifyIndexError(err)
+	}
+	t.received = newSpooledPack(t.request.Format, indexed)
+	t.thinBases = selectEntries(indexed.Entries, referringBaseIDs)
+	t.externalReferences, err = t.graph.takeExternalReferences(indexed.Entries)
+	return err
+}
+
+type baseConsumer = func(id object.ID, objectType object.Type, content []byte) error
+
+// readBases implements pack.BaseReader.
+func (t *transaction) readBases(ctx context.Context, ids []object.ID, yield baseConsumer) error {
+	infos, err := t.lookUpBases(ctx, ids)
+	if err != nil {
+		return &baseReadError{err}
+	}
+	t.baseSlot = cmp.Or(t.baseSlot, t.view.state.Slot)
+	for _, info := range infos {
+		if err := t.buffers.admitBuffer(ctx, info.Size); err != nil {
+			return err
+		}
+	}
+	for _, batch := range splitIntoBatches(ids, infos) {
+		if err := t.view.objects.prefetch(ctx, batch); err != nil {
+			return &baseReadError{err}
+		}
+		for _, id := range batch {
+			objectType, content, err := t.view.objects.readObject(ctx, id)
+			if err != nil {
+				return &baseReadError{err}
+			}
+			if err := yield(id, objectType, content); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// lookUpBases returns an Info for each of ids. It first rejects a stale push, which then reads no base.
+// The lookup includes the pushed commits' parents, so that the closure check finds their index blocks loaded.
+func (t *transaction) lookUpBases(ctx context.Context, ids []object.ID) (infos []odb.Info, err error) {
+	parents := t.graph.listExternalParents()
+	err = t.view.runCheck(ctx, func() error {
+		if err := t.evaluateOnView(); err != nil {
+			return err
+		}
+		t.view.objects.readAhead(ctx, parents)
+		if infos, err = t.view.objects.lookUp(ctx, slices.Concat(ids, parents)); err != nil {
+			return err
+		}
+		infos = infos[:len(ids)]
+		// On fresh state an absent base is left to the indexer, because the pack itself may hold it.
+		if slices.ContainsFunc(infos, odb.Info.IsAbsent) {
+			return errAbsentBase
+		}
+		return nil
+	})
+	if errors.Is(err, errAbsentBase) {
+		err = nil
+	}
+	return infos, err
+}
+
+// checkBasesExist rejects a push whose thin bases came from a state before a deletion or a
+// purge that removed them. Its upload would bring their content into the current repository.
+func (t *transaction) checkBasesExist(ctx context.Context) error {
+	if len(t.baseIDs) == 0 || t.baseSlot >= t.view.state.ValidationFloor {
+		return nil
+	}
+	infos, err := t.view.objects.lookUp(ctx, t.baseIDs)
+	if index := slices.IndexFunc(infos, odb.Info.IsAbsent); err == nil && index >= 0 {
+		return newRejection("", "missing necessary objects: delta base %s is no longer in the repository; fetch, then push again", t.baseIDs[index])
+	}
+	return err
+}
+
+var errAbsentBase = newRejection("", "a delta base is absent")
+
+// splitIntoBatches groups the present objects among ids by maxPrefetchSize.
+func splitIntoBatches(ids []object.ID, infos []odb.Info) [][]object.ID {
+	var batches [][]object.ID
+	var batchSize int64
+	for index, info := range infos {
+		if info.IsAbsent() {
+			continue
+		}
+		if batchSize += info.Size; batches == nil || batchSize > maxPrefetchSize {
+			batches, batchSize = append(batches, nil), info.Size
+		}
+		batches[len(batches)-1] = append(batches[len(batches)-1], ids[index])
+	}
+	return batches
+}
+
+// selectEntries returns the entries whose ID is in ids, which it sorts.
+func selectEntries(entries []pack.Entry, ids []object.ID) []pack.Entry {
+	if len(ids) == 0 {
+		return nil
+	}
+	slices.SortFunc(ids, object.ID.Compare)
+	var selected []pack.Entry
+	for _, entry := range entries {
+		if _, found := slices.BinarySearchFunc(ids, entry.ID, object.ID.Compare); found {
+			selected = append(selected, entry)
+		}
+	}
+	return selected
+}

@@ -1,0 +1,104 @@
+package ingest
+
+import (
+	"context"
+	"io"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// spooledPack is an indexed, self-contained pack. A nil *spooledPack has no objects.
+type spooledPack struct {
+	*pack.IndexedPack
+	format object.Format
+	// size is the length of the git pack. The trailer follows it once descriptor is set.
+	size       int64
+	descriptor *repostate.Pack
+}
+
+// newSpooledPack takes ownership of indexed, and returns nil if it is empty.
+func newSpooledPack(format object.Format, indexed *pack.IndexedPack) *spooledPack {
+	spooled := &spooledPack{IndexedPack: indexed, format: format, size: indexed.Spool.Size()}
+	if len(indexed.Entries) == 0 {
+		spooled.close()
+		return nil
+	}
+	return spooled
+}
+
+func (p *spooledPack) getEntries() []pack.Entry {
+	if p == nil {
+		return nil
+	}
+	return p.Entries
+}
+
+// getStoredPack returns the arguments of Submit. It requires appendTrailer.
+func (p *spooledPack) getStoredPack() (*repostate.Pack, *io.SectionReader) {
+	if p == nil {
+		return nil, nil
+	}
+	return new(*p.descriptor), p.Spool.NewReader()
+}
+
+func (p *spooledPack) appendTrailer(ctx context.Context) (err error) {
+	if p != nil && p.descriptor == nil {
+		input := odb.TrailerInput{Format: p.format, Pack: p.Spool.NewReader(), Entries: p.Entries}
+		p.descriptor, err = odb.WriteTrailer(ctx, p.Spool, input)
+	}
+	return err
+}
+
+// visitReferences calls visit for the references of entry, which is not a delta.
+func (p *spooledPack) visitReferences(entry *pack.Entry, visit object.ReferenceVisitor) error {
+	content, err := p.inflateEntry(entry)
+	if err != nil {
+		return err
+	}
+	return object.VisitReferences(p.format, entry.Type, content, visit)
+}
+
+func (p *spooledPack) inflateEntry(entry *pack.Entry) ([]byte, error) {
+	header, compressed, err := pack.ReadEntry(p.format, p.Spool, entry, nil)
+	if err != nil {
+		return nil, err
+	}
+	payload, _, err := pack.Inflate(nil, compressed, header.Size)
+	return payload, err
+}
+
+// listDeltaChain returns entry and its delta bases, the whole object last.
+func (p *spooledPack) listDeltaChain(entry pack.Entry) []pack.Entry {
+	chain := []pack.Entry{entry}
+	for entry.BaseOffset != 0 {
+		index, _ := pack.FindEntry(p.Entries, entry.BaseOffset)
+		entry = p.Entries[index]
+		chain = append(chain, entry)
+	}
+	return chain
+}
+
+// readDeltaChain returns the content of chain[0].
+func (p *spooledPack) readDeltaChain(chain []pack.Entry) (content []byte, err error) {
+	for _, entry := range slices.Backward(chain) {
+		payload, err := p.inflateEntry(&entry)
+		if err == nil && entry.BaseOffset != 0 {
+			payload, err = pack.ApplyDelta(nil, content, payload)
+		}
+		if err != nil {
+			return nil, err
+		}
+		content = payload
+	}
+	return content, nil
+}
+
+func (p *spooledPack) close() {
+	if p != nil {
+		_ = p.Spool.Close() // The file has no name, and nothing reads it again.
+	}
+}

@@ -1,0 +1,165 @@
+package ingest
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// maxUnadmittedSize is the largest pack that waits for its verdict without an
+// admission. Waiting costs no CPU, and more waiting pushes make larger batches.
+const maxUnadmittedSize = 256 << 10
+
+// transaction is one push in progress. Only one goroutine uses it at a time.
+type transaction struct {
+	options *Options
+	repo    *repository.Repository
+	request Request
+	view    *view
+	graph   *objectGraph
+	buffers bufferGuard
+	// received is the client's pack, and upload is received or a superset of it. Both may be nil.
+	received, upload *spooledPack
+	// externalReferences holds what the received objects refer to outside their pack.
+	externalReferences []typedID
+	// thinBases holds the commits, trees and tags that completed the pack. Their
+	// references are unchecked, because a live pack that holds them is closed.
+	thinBases []pack.Entry
+	// baseIDs holds the thin bases of every type, and baseSlot the slot of the oldest state that supplied one.
+	baseIDs  []object.ID
+	baseSlot uint64
+	// tipTypes holds the type of each new ref value.
+	tipTypes   map[object.ID]object.Type
+	phaseStart time.Time
+}
+
+func (s *Service) newTransaction(ctx context.Context, repo *repository.Repository, request Request) *transaction {
+	request.Updates = slices.Clone(request.Updates)
+	return &transaction{
+		options: &s.options, repo: repo, request: request,
+		view:       startView(ctx, repo, request),
+		graph:      newObjectGraph(request.Format, s.options.Limits.MaxObjectCount),
+		buffers:    bufferGuard{maxSize: s.options.Limits.MaxDeltaBaseSize, semaphore: s.largeBuffers},
+		phaseStart: time.Now(),
+	}
+}
+
+// run leaves nothing in the bucket if it stops before Submit. After that the
+// upload is announced, and any instance may commit it.
+func (t *transaction) run(ctx context.Context) (repolog.Result, error) {
+	release, err := t.options.Admit(ctx, string(t.repo.Name))
+	if err != nil {
+		return repolog.Result{}, err
+	}
+	release = sync.OnceFunc(release)
+	defer release()
+	t.endPhase(PhaseQueue)
+
+	defer t.closePacks()
+	if err := t.receivePack(ctx); err != nil {
+		return repolog.Result{}, err
+	}
+	t.endPhase(PhaseIndex)
+
+	for {
+		if err := t.view.runCheck(ctx, func() error { return t.validatePush(ctx) }); err != nil {
+			return repolog.Result{}, err
+		}
+		if t.upload == nil || t.upload.size <= maxUnadmittedSize {
+			release()
+		}
+		t.endPhase(PhaseValidate)
+
+		result, err := t.submitPush(ctx)
+		t.endPhase(PhaseCommit)
+		if err != nil || result.Verdict.Code != repostate.Revalidate {
+			return result, err
+		}
+		t.view.setState(result.State, fresh)
+	}
+}
+
+// validatePush checks the push against the view, completes t.request.Updates and prepares t.upload.
+func (t *transaction) validatePush(ctx context.Context) error {
+	if err := t.evaluateOnView(); err != nil {
+		return err
+	}
+	if err := t.checkBasesExist(ctx); err != nil {
+		return err
+	}
+	condemned, err := t.checkClosure(ctx)
+	if err != nil {
+		return err
+	}
+	if err := t.checkGitmodules(ctx); err != nil {
+		return err
+	}
+	if err := t.describeUpdates(ctx); err != nil {
+		return err
+	}
+	if len(t.view.state.Protected) > 0 {
+		if err := t.evaluateOnView(); err != nil { // The ancestry of the updates is known now.
+			return err
+		}
+	}
+	return t.prepareUpload(ctx, condemned)
+}
+
+// evaluateOnView rejects the push if the log would do so as the next operation after the view.
+func (t *transaction) evaluateOnView() error {
+	state, operation := t.view.state, t.buildOperation()
+	if t.request.RequiresRepository && (state.Status == repostate.Absent || state.Status == repostate.Deleted) {
+		return &rejectionError{repostate.Verdict{Code: repostate.NotFound, Message: "repository does not exist"}}
+	}
+	if verdict := state.EvaluateOperation(&operation); !verdict.IsAccepted() && verdict.Code != repostate.Revalidate {
+		return &rejectionError{verdict}
+	}
+	return nil
+}
+
+func (t *transaction) buildOperation() repostate.Operation {
+	return repostate.Operation{
+		Actor:       t.request.Actor,
+		ValidatedAt: t.view.state.Slot,
+		Push:        &repostate.Push{Format: t.request.Format, Updates: t.request.Updates, Options: t.request.Options},
+	}
+}
+
+func (t *transaction) submitPush(ctx context.Context) (repolog.Result, error) {
+	operation := t.buildOperation()
+	// The log retains the operation, and another validation modifies the updates.
+	operation.Push.Updates = slices.Clone(operation.Push.Updates)
+	descriptor, stored := t.upload.getStoredPack()
+	operation.Pack = descriptor
+	result, err := t.repo.Log.Submit(ctx, operation, stored)
+	if err == nil && result.Verdict.IsAccepted() && result.Pack != nil {
+		t.repo.SeedCache(result.Pack, stored)
+	}
+	return result, err
+}
+
+func (t *transaction) endPhase(phase string) {
+	now := time.Now()
+	t.options.OnPhase(phase, now.Sub(t.phaseStart))
+	t.phaseStart = now
+}
+
+func (t *transaction) closePacks() {
+	t.setUpload(nil)
+	t.received.close()
+	t.repo.ReleaseRecentPacks(t.view.objects.recent)
+}
+
+func (t *transaction) setUpload(upload *spooledPack) {
+	if t.upload != t.received {
+		t.upload.close()
+	}
+	t.upload = upload
+}

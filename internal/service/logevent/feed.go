@@ -1,0 +1,95 @@
+package logevent
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/repository/repolog"
+)
+
+// maxSlotsPerPage bounds the store requests of a page whose slots hold few events.
+const maxSlotsPerPage = 1000
+
+// endOfSlot is the Position.Index after every decision of a slot.
+const endOfSlot = math.MaxInt32
+
+// Position is a point in a log. Its text is "SLOT.INDEX" for the point after a
+// decision, and "SLOT" for the end of a slot.
+type Position struct {
+	Slot  uint64
+	Index int
+}
+
+// GetEndOfSlot returns the position after every decision of slot.
+func GetEndOfSlot(slot uint64) Position { return Position{Slot: slot, Index: endOfSlot} }
+
+// ParsePosition parses the text of a Position.
+func ParsePosition(text string) (Position, error) {
+	slotText, indexText, hasIndex := strings.Cut(text, ".")
+	slot, err := strconv.ParseUint(slotText, 10, 64)
+	index := uint64(endOfSlot)
+	if hasIndex && err == nil {
+		index, err = strconv.ParseUint(indexText, 10, 31)
+	}
+	if err != nil {
+		return Position{}, fmt.Errorf("invalid position %.40q: expected a slot number or the ID of an event", text)
+	}
+	return Position{Slot: slot, Index: int(index)}, nil
+}
+
+func (p Position) String() string {
+	if p.Index == endOfSlot {
+		return strconv.FormatUint(p.Slot, 10)
+	}
+	return fmt.Sprintf("%d.%d", p.Slot, p.Index)
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (p Position) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
+
+// FeedEvent is an Event with the position from which a feed resumes after it.
+type FeedEvent struct {
+	ID Position `json:"id"`
+	Event
+}
+
+// Page is a run of consecutive user changes. A feed has no storage but the log,
+// so it is ordered, gap-free and the same on every instance.
+type Page struct {
+	Events []FeedEvent `json:"events"`
+	// Next is the position from which to continue, now or later.
+	Next Position `json:"next"`
+	// HasMore reports that the log continues after Next.
+	HasMore bool `json:"has_more"`
+}
+
+// ReadPage returns up to limit user changes between after and the end of
+// headSlot. after must not be past headSlot, which must exist or be 0.
+func ReadPage(ctx context.Context, log *repolog.Log, after Position, headSlot uint64, limit int) (Page, error) {
+	firstSlot := after.Slot
+	if after.Index == endOfSlot {
+		firstSlot++
+	}
+	lastSlot := min(headSlot, after.Slot+maxSlotsPerPage)
+	page := Page{Events: []FeedEvent{}, Next: GetEndOfSlot(lastSlot), HasMore: lastSlot < headSlot}
+	for record, err := range log.ReadRecords(ctx, firstSlot, lastSlot) {
+		if err != nil {
+			return Page{}, err
+		}
+		for _, event := range ListEvents(record) {
+			if !event.IsUserChange() || event.Slot == after.Slot && event.Index <= after.Index {
+				continue
+			}
+			if len(page.Events) == limit {
+				page.Next, page.HasMore = page.Events[limit-1].ID, true
+				return page, nil
+			}
+			event.Pack = "" // Store keys are for operators.
+			page.Events = append(page.Events, FeedEvent{ID: Position{Slot: event.Slot, Index: event.Index}, Event: event})
+		}
+	}
+	return page, nil
+}

@@ -1,0 +1,144 @@
+package receivepack
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/git/pktline"
+	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/admission"
+	"github.com/veltrane/packlog/internal/service/ingest"
+)
+
+// The messages for failures whose details, such as store keys, belong in the server's log only.
+const (
+	unknownOutcomeFormat = "the outcome of this push is unknown, because %s; " +
+		"it may still be applied; run the same push again, or compare the refs with 'git ls-remote'"
+	spoolFailureMessage = "the server has no temporary space for the pack; nothing was changed; retry the push"
+	failureFormat       = "%s; nothing was changed; retry the push"
+)
+
+// describeFailure names a store outage, which a client can wait out, and no other cause.
+func describeFailure(err error) string {
+	if errors.Is(err, objstore.ErrUnavailable) {
+		return "the object store is unavailable"
+	}
+	return "the server could not complete the push"
+}
+
+// reporter writes the response to one push, in the forms that the client asked for.
+type reporter struct {
+	output  io.Writer
+	request *request
+	// sideband is nil unless the client asked for it.
+	sideband *protocol.SidebandWriter
+}
+
+func newReporter(output io.Writer, request *request) *reporter {
+	r := &reporter{output: output, request: request}
+	if request.capabilities.Has("side-band-64k") {
+		r.sideband = protocol.NewSidebandWriter(output, protocol.Sideband64kPacketSize)
+	}
+	return r
+}
+
+func (r *reporter) startKeepalive() (stop func()) {
+	if r.sideband == nil {
+		return func() {}
+	}
+	return protocol.StartKeepalive(protocol.DefaultKeepaliveInterval, r.sideband.WriteKeepalive)
+}
+
+// writeOutcome writes "ng" only for a final rejection. Every other failure is
+// a fatal error with no per-ref status.
+func (r *reporter) writeOutcome(verdict repostate.Verdict, err error) error {
+	if packErr, found := errors.AsType[*ingest.PackError](err); found {
+		return r.writeRejection(packErr.Error(), repostate.Verdict{Code: repostate.Invalid, Message: packErr.Error()})
+	}
+	if inputErr, found := errors.AsType[inputError](err); found {
+		return r.writeFatalError("receive pack: " + inputErr.Error() + "; nothing was changed")
+	}
+	switch {
+	case errors.Is(err, repolog.ErrOutcomeUnknown):
+		return r.writeFatalError(fmt.Sprintf(unknownOutcomeFormat, describeFailure(err)))
+	case errors.Is(err, admission.ErrOverloaded):
+		return r.writeFatalError(err.Error())
+	case errors.Is(err, pack.ErrSpool):
+		return r.writeFatalError(spoolFailureMessage)
+	case err != nil:
+		return r.writeFatalError(fmt.Sprintf(failureFormat, describeFailure(err)))
+	case !verdict.IsAccepted():
+		return r.writeRejection("ok", verdict)
+	default:
+		return r.writeStatus("ok", verdict)
+	}
+}
+
+// writeRejection also sends the reason as a message, which git prints at once:
+// it does not read the status if the server stops reading its pack.
+func (r *reporter) writeRejection(unpackStatus string, verdict repostate.Verdict) error {
+	message := verdict.Message
+	if verdict.Ref != "" {
+		message = strconv.QuoteToGraphic(verdict.Ref) + ": " + message
+	}
+	if !r.expectsStatus() {
+		return r.writeFatalError(message)
+	}
+	if r.sideband != nil {
+		if err := r.sideband.WriteProgress("error: " + message + "\n"); err != nil {
+			return err
+		}
+	}
+	return r.writeStatus(unpackStatus, verdict)
+}
+
+func (r *reporter) expectsStatus() bool {
+	return r.request.capabilities.Has("report-status") || r.request.capabilities.Has("report-status-v2")
+}
+
+// writeStatus serves report-status-v2 too, which differs only for rewritten refs.
+func (r *reporter) writeStatus(unpackStatus string, verdict repostate.Verdict) error {
+	var status []byte
+	if r.expectsStatus() {
+		status = pktline.AppendLine(status, "unpack ", toSingleLine(unpackStatus))
+		status = append(appendRefStatuses(status, r.request.updates, verdict), pktline.FlushPacket...)
+	}
+	if r.sideband == nil {
+		_, err := r.output.Write(status)
+		return err
+	}
+	_, err := r.sideband.Write(status)
+	return cmp.Or(err, r.sideband.Close())
+}
+
+func appendRefStatuses(status []byte, updates []repostate.RefUpdate, verdict repostate.Verdict) []byte {
+	reason := toSingleLine(verdict.Message)
+	for _, update := range updates {
+		switch {
+		case verdict.IsAccepted():
+			status = pktline.AppendLine(status, "ok ", update.Name)
+		case verdict.Ref == "" || verdict.Ref == update.Name:
+			status = pktline.AppendLine(status, "ng ", update.Name, " ", reason)
+		default:
+			status = pktline.AppendLine(status, "ng ", update.Name, " atomic push failed: another ref was rejected")
+		}
+	}
+	return status
+}
+
+func (r *reporter) writeFatalError(message string) error {
+	if r.sideband == nil {
+		return protocol.WriteError(r.output, message)
+	}
+	return cmp.Or(r.sideband.WriteError("error: "+message), r.sideband.Close())
+}
+
+func toSingleLine(text string) string { return strings.ReplaceAll(text, "\n", "; ") }

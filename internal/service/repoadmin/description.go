@@ -1,0 +1,61 @@
+package repoadmin
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+const branchPrefix = "refs/heads/"
+
+// Description is a repository, as the JSON API and the command line show it.
+type Description struct {
+	Name reponame.Name `json:"name"`
+	// Status is "active", or "frozen" while a rename to RenameTarget is unfinished.
+	Status        string        `json:"status"`
+	DefaultBranch string        `json:"default_branch"`
+	ObjectFormat  string        `json:"object_format"`
+	ProtectedRefs []string      `json:"protected_refs"`
+	RefCount      int           `json:"ref_count"`
+	PackCount     int           `json:"pack_count"`
+	Size          int64         `json:"size"`
+	Slot          uint64        `json:"slot"`
+	CreatedAt     time.Time     `json:"created_at"`
+	ForkedFrom    reponame.Name `json:"forked_from,omitempty"`
+	RenamedFrom   reponame.Name `json:"renamed_from,omitempty"`
+	RenameTarget  reponame.Name `json:"rename_target,omitempty"`
+}
+
+// Describe returns the repository name.
+func (s *Service) Describe(ctx context.Context, name reponame.Name) (*Description, error) {
+	state, err := LoadExisting(ctx, s.openRepository(name))
+	return describeResult(name, state, err)
+}
+
+// describeResult passes err on, or describes state.
+func describeResult(name reponame.Name, state *repostate.State, err error) (*Description, error) {
+	if err != nil {
+		return nil, err
+	}
+	description := &Description{
+		Name:          name,
+		Status:        state.Status.String(),
+		DefaultBranch: strings.TrimPrefix(state.Head, branchPrefix),
+		ObjectFormat:  state.Format.String(),
+		ProtectedRefs: append([]string{}, state.Protected...),
+		RefCount:      state.Refs.Len(),
+		PackCount:     len(state.Packs),
+		Slot:          state.Slot,
+		CreatedAt:     state.CreatedAt.ToTime(),
+		ForkedFrom:    state.ForkedFrom,
+		RenamedFrom:   state.RenamedFrom,
+		RenameTarget:  state.RenameTarget,
+	}
+	for _, pack := range state.Packs {
+		description.Size += pack.Size
+	}
+	return description, nil
+}

@@ -1,0 +1,111 @@
+package repoadmin
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/refname"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// maxProtectedCount limits the protected patterns, against which every forced update is matched.
+const maxProtectedCount = 1000
+
+// CreateOptions holds the settings of a new repository. Names follow refname.Qualify.
+type CreateOptions struct {
+	// DefaultBranch, if empty, is chosen by the first push.
+	DefaultBranch string
+	Format        object.Format
+}
+
+// Create makes an empty repository.
+func (s *Service) Create(ctx context.Context, actor string, name reponame.Name, options CreateOptions) (*Description, error) {
+	head := refname.Qualify(options.DefaultBranch)
+	if err := cmp.Or(checkNamesAreNotHead(name, options.DefaultBranch), s.checkNameLengths(name, head)); err != nil {
+		return nil, err
+	}
+	settings := repostate.Settings{Format: options.Format, Head: head, HeadIsExplicit: head != ""}
+	state, err := commitOperation(ctx, s.openRepository(name), repostate.Operation{Actor: actor, Create: &repostate.Create{Settings: settings}})
+	return describeResult(name, state, err)
+}
+
+// Changes holds the settings to change. Names and patterns follow refname.Qualify.
+type Changes struct {
+	DefaultBranch      string
+	Protect, Unprotect []string
+}
+
+// Configure applies changes atomically.
+func (s *Service) Configure(ctx context.Context, actor string, name reponame.Name, changes Changes) (*Description, error) {
+	if err := checkNamesAreNotHead(name, append([]string{changes.DefaultBranch}, changes.Protect...)...); err != nil {
+		return nil, err
+	}
+	configure := &repostate.Configure{
+		Head: refname.Qualify(changes.DefaultBranch), Protect: qualifyRefs(changes.Protect), Unprotect: qualifyRefs(changes.Unprotect),
+	}
+	if err := s.checkNameLengths(name, slices.Concat([]string{configure.Head}, configure.Protect, configure.Unprotect)...); err != nil {
+		return nil, err
+	}
+	repo := s.openRepository(name)
+	state, err := LoadExisting(ctx, repo)
+	if err != nil || configure.Head == "" && len(configure.Protect)+len(configure.Unprotect) == 0 {
+		return describeResult(name, state, err)
+	}
+	if len(configure.Unprotect) > maxProtectedCount || len(configure.Protect) > 0 && len(state.Protected)+len(configure.Protect) > maxProtectedCount {
+		return nil, newRejection(name, repostate.Invalid, "count of protected patterns exceeds the limit of %d", maxProtectedCount)
+	}
+	result, err := submitOperation(ctx, repo, state, repostate.Operation{Actor: actor, Configure: configure})
+	if err != nil {
+		return nil, err
+	}
+	return describeResult(name, result.GetStateAfterOperation(), nil)
+}
+
+// Deletion identifies the deletion of a repository.
+type Deletion struct {
+	Name reponame.Name `json:"name"`
+	Slot uint64        `json:"slot"`
+}
+
+// Delete deletes a repository, which stays restorable for the retention period.
+// On the old name of a renamed repository it removes only the redirect.
+func (s *Service) Delete(ctx context.Context, actor string, name reponame.Name) (*Deletion, error) {
+	state, err := commitOperation(ctx, s.openRepository(name), repostate.Operation{Actor: actor, Delete: &repostate.Delete{}})
+	if err != nil {
+		return nil, err
+	}
+	// During a pause, collection may have deleted the announcement that leads sweeps to
+	// the repository. A failure here does not undo the deletion, so it is not reported.
+	_ = s.store.Put(ctx, keys.GetDueKey(time.Now().Add(time.Minute), name), objstore.NewBody(nil))
+	return &Deletion{Name: name, Slot: state.Slot}, nil
+}
+
+func (s *Service) checkNameLengths(name reponame.Name, refNames ...string) error {
+	limit := s.ingester.GetLimits().MaxRefNameLength
+	if slices.ContainsFunc(refNames, func(refName string) bool { return len(refName) > limit }) {
+		return newRejection(name, repostate.Invalid, "ref name length exceeds the limit of %d bytes", limit)
+	}
+	return nil
+}
+
+// checkNamesAreNotHead keeps "HEAD" from selecting the branch refs/heads/HEAD in place of the default branch.
+func checkNamesAreNotHead(name reponame.Name, shortNames ...string) error {
+	if slices.Contains(shortNames, "HEAD") {
+		return newRejection(name, repostate.Invalid, `invalid ref "HEAD": expected the name of a branch`)
+	}
+	return nil
+}
+
+func qualifyRefs(names []string) []string {
+	var qualified []string
+	for _, name := range names {
+		qualified = append(qualified, refname.Qualify(name))
+	}
+	return qualified
+}

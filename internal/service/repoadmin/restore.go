@@ -1,0 +1,111 @@
+package repoadmin
+
+import (
+	"context"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// Restore brings a deleted repository back as it was after slot, or just before
+// its latest deletion if slot is 0.
+func (s *Service) Restore(ctx context.Context, actor string, name reponame.Name, slot uint64) (*Description, error) {
+	repo := s.openRepository(name)
+	state, err := repo.Log.Sync(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if state.Exists() {
+		return nil, newRejection(name, repostate.AlreadyExists, "repository exists; restore one of its refs, or delete it first")
+	}
+	pin, found := findDeletion(state, slot)
+	if !found {
+		return nil, newRejection(name, repostate.NotFound, "no deleted repository to restore: none existed, or its retention period has ended")
+	}
+	past, err := loadPastState(ctx, repo, pin, slot)
+	if err != nil {
+		return nil, err
+	}
+	if !past.Exists() {
+		return nil, newRejection(name, repostate.NotFound, "repository did not exist after slot %d", slot)
+	}
+	if err := checkRestorable(ctx, repo, past, state.GetDeletedPacks(pin.ID)); err != nil {
+		return nil, err
+	}
+	create := &repostate.Create{
+		Settings:      past.Settings,
+		Refs:          slices.Collect(past.Refs.All()),
+		LargeObjects:  slices.Collect(past.LargeObjects.All()),
+		RestoredPinID: pin.ID,
+	}
+	if slot != 0 && past.Refs.Len() == 0 {
+		// The restored packs have the format at the deletion, which a push after slot may have chosen.
+		deleted, err := loadPastState(ctx, repo, pin, 0)
+		if err != nil {
+			return nil, err
+		}
+		create.Settings.Format, create.Settings.FormatIsUndecided = deleted.Format, deleted.FormatIsUndecided
+	}
+	// The log checks again that the pin exists, and the pinned packs never change.
+	state, err = commitOperation(ctx, repo, repostate.Operation{Actor: actor, Create: create})
+	return describeResult(name, state, err)
+}
+
+// findDeletion returns the pin of the first deletion after slot, or of the latest one if slot is 0.
+func findDeletion(state *repostate.State, slot uint64) (deletion repostate.Pin, found bool) {
+	for _, pin := range state.Pins {
+		if pin.Holder == "" && pin.Slot > slot && (!found || slot == 0) {
+			deletion, found = pin, true
+		}
+	}
+	return deletion, found
+}
+
+// loadPastState returns the state after slot or, if slot is 0, the state that the deletion emptied.
+func loadPastState(ctx context.Context, repo *repository.Repository, deletion repostate.Pin, slot uint64) (*repostate.State, error) {
+	if slot != 0 {
+		return repo.Log.LoadStateAt(ctx, slot)
+	}
+	previous, err := repo.Log.LoadStateAt(ctx, deletion.Slot-1)
+	if err != nil {
+		return nil, err
+	}
+	record, err := repo.Log.ReadRecord(ctx, deletion.Slot)
+	if err != nil {
+		return nil, err
+	}
+	// The pin's ID counts the accepted operations up to and including the deletion.
+	prefix := *record
+	prefix.Decisions = slices.DeleteFunc(slices.Clone(record.Decisions), func(decision repostate.Decision) bool {
+		return !decision.Verdict.IsAccepted()
+	})[:deletion.ID-previous.Sequence-1]
+	return previous.Apply(&prefix), nil
+}
+
+// checkRestorable requires packs to hold the ref values and the Git LFS volumes
+// of past. They were live together, so they also hold whatever those refer to.
+func checkRestorable(ctx context.Context, repo *repository.Repository, past *repostate.State, packs []*repostate.Pack) error {
+	for _, volume := range past.Volumes {
+		if !slices.ContainsFunc(packs, func(pack *repostate.Pack) bool { return pack.Key == volume.Key }) {
+			return newRejection(repo.Name, repostate.NotFound, "the Git LFS objects of slot %d are past their retention period", past.Slot)
+		}
+	}
+	var tips []object.ID
+	for ref := range past.Refs.All() {
+		tips = append(tips, ref.ID)
+	}
+	restored := *past
+	restored.Packs = slices.DeleteFunc(packs, (*repostate.Pack).IsVolume)
+	infos, err := repo.OpenObjects(&restored).Lookup(ctx, tips)
+	if err != nil {
+		return err
+	}
+	if index := slices.IndexFunc(infos, odb.Info.IsAbsent); index >= 0 {
+		return newRejection(repo.Name, repostate.NotFound, "object %s of slot %d is past its retention period", tips[index], past.Slot)
+	}
+	return nil
+}

@@ -1,0 +1,91 @@
+package repoadmin
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/refname"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/ingest"
+)
+
+// RefRestoration is the update that restored a ref. Old is all zeros if the ref was absent.
+type RefRestoration struct {
+	Ref  string `json:"ref"`
+	Old  string `json:"old"`
+	New  string `json:"new"`
+	Slot uint64 `json:"slot"`
+}
+
+// RestoreRef sets a ref to the value that it had after slot. This is an ordinary
+// push: it needs the objects, obeys protection, and can be undone in turn.
+func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Name, refName string, slot uint64) (*RefRestoration, error) {
+	refName = refname.Qualify(refName)
+	if err := refname.Validate(refName); err != nil {
+		return nil, newRejection(name, repostate.Invalid, "%v", err)
+	}
+	repo := s.openRepository(name)
+	state, err := LoadExisting(ctx, repo)
+	if err != nil {
+		return nil, err
+	}
+	if slot < state.CreatedSlot || slot > state.Slot {
+		return nil, newRejection(name, repostate.Invalid, "slot %d is outside the repository's history, slots %d to %d", slot, state.CreatedSlot, state.Slot)
+	}
+	current, _ := state.Refs.Get(refName)
+	pastID, err := findPastValue(ctx, repo, state, refName, slot)
+	if err != nil {
+		return nil, err
+	}
+	if pastID.IsZero() {
+		return nil, newRejection(name, repostate.NotFound, "%s did not exist after slot %d", refName, slot)
+	}
+	restoration := &RefRestoration{Ref: refName, Old: state.Format.FormatID(current.ID), New: pastID.String(), Slot: state.Slot}
+	if pastID == current.ID {
+		return restoration, nil
+	}
+	result, err := s.ingester.Push(ctx, repo, ingest.Request{
+		Actor:              actor,
+		Format:             state.Format,
+		Updates:            []repostate.RefUpdate{{Name: refName, Old: current.ID, New: pastID}},
+		Options:            []string{fmt.Sprintf("restore-slot=%d", slot)},
+		RequiresRepository: true,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if result.Verdict.Code == repostate.Invalid { // The name was valid, and so were the objects.
+		return nil, newRejection(name, repostate.NotFound, "the value of %s after slot %d is past its retention period: %s", refName, slot, result.Verdict.Message)
+	}
+	restoration.Slot = result.Slot
+	return restoration, CheckVerdict(name, result.Verdict)
+}
+
+// findPastValue returns the old value of the ref's first update after slot. It
+// needs no checkpoint, and reads only the slots up to that update.
+func findPastValue(ctx context.Context, repo *repository.Repository, state *repostate.State, refName string, slot uint64) (object.ID, error) {
+	current, exists := state.Refs.Get(refName)
+	lastSlot := state.Slot
+	if exists {
+		lastSlot = current.Slot
+	}
+	for record, err := range repo.Log.ReadRecords(ctx, slot+1, lastSlot) {
+		if err != nil {
+			return object.ID{}, err
+		}
+		for _, decision := range record.Decisions {
+			if decision.Operation.Push == nil || !decision.Verdict.IsAccepted() {
+				continue
+			}
+			for _, update := range decision.Operation.Push.Updates {
+				if update.Name == refName {
+					return update.Old, nil
+				}
+			}
+		}
+	}
+	return current.ID, nil
+}

@@ -1,0 +1,109 @@
+// Package repoadmin creates, forks, renames, configures, deletes, restores and
+// lists repositories. Every change is an operation in a repository's log.
+package repoadmin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/ingest"
+)
+
+// Service administers repositories. It checks no permission, and is safe for concurrent use.
+type Service struct {
+	store          objstore.Store
+	openRepository func(reponame.Name) *repository.Repository
+	ingester       *ingest.Service
+}
+
+// NewService returns a Service for the repositories in store.
+func NewService(store objstore.Store, openRepository func(reponame.Name) *repository.Repository, ingester *ingest.Service) *Service {
+	return &Service{store: store, openRepository: openRepository, ingester: ingester}
+}
+
+// RejectionError is a final refusal, after which nothing has changed.
+type RejectionError struct {
+	Repository reponame.Name
+	Verdict    repostate.Verdict
+}
+
+func (e *RejectionError) Error() string {
+	if e.Verdict.Ref != "" {
+		return fmt.Sprintf("%s: %s: %s", e.Repository, e.Verdict.Ref, e.Verdict.Message)
+	}
+	return fmt.Sprintf("%s: %s", e.Repository, e.Verdict.Message)
+}
+
+func newRejection(name reponame.Name, code repostate.VerdictCode, format string, arguments ...any) error {
+	return &RejectionError{Repository: name, Verdict: repostate.Verdict{Code: code, Message: fmt.Sprintf(format, arguments...)}}
+}
+
+// CheckVerdict returns a *RejectionError unless verdict accepts an operation on the repository name.
+func CheckVerdict(name reponame.Name, verdict repostate.Verdict) error {
+	if verdict.IsAccepted() {
+		return nil
+	}
+	return &RejectionError{Repository: name, Verdict: verdict}
+}
+
+// LoadExisting returns the fresh state of repo, or a *RejectionError with the
+// code NotFound or Renamed if the name holds no repository.
+func LoadExisting(ctx context.Context, repo *repository.Repository) (*repostate.State, error) {
+	state, err := repo.Log.Sync(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case state.Status == repostate.Redirected:
+		return nil, newRejection(repo.Name, repostate.Renamed, "repository was renamed to %s", state.RenameTarget)
+	case !state.Exists():
+		return nil, newRejection(repo.Name, repostate.NotFound, "repository does not exist")
+	}
+	return state, nil
+}
+
+// submitOperation commits operation, which was built on state. It writes nothing if
+// state rejects it, so state must be fresh. Every rejection is a *RejectionError.
+func submitOperation(ctx context.Context, repo *repository.Repository, state *repostate.State, operation repostate.Operation) (repolog.Result, error) {
+	operation.ValidatedAt = state.Slot
+	if err := CheckVerdict(repo.Name, state.EvaluateOperation(&operation)); err != nil {
+		return repolog.Result{}, err
+	}
+	result, err := repo.Log.Submit(ctx, operation, nil)
+	if err != nil {
+		return result, err
+	}
+	return result, CheckVerdict(repo.Name, result.Verdict)
+}
+
+// commitOperation submits operation on fresh state, and returns the state after it.
+func commitOperation(ctx context.Context, repo *repository.Repository, operation repostate.Operation) (*repostate.State, error) {
+	for {
+		state, err := repo.Log.Sync(ctx)
+		if err != nil {
+			return nil, err
+		}
+		result, err := submitOperation(ctx, repo, state, operation)
+		if err == nil {
+			return result.GetStateAfterOperation(), nil
+		}
+		if !hasCode(err, repostate.Revalidate) {
+			return nil, err
+		}
+	}
+}
+
+func isRejection(err error) bool {
+	_, found := errors.AsType[*RejectionError](err)
+	return found
+}
+
+func hasCode(err error, code repostate.VerdictCode) bool {
+	rejection, found := errors.AsType[*RejectionError](err)
+	return found && rejection.Verdict.Code == code
+}

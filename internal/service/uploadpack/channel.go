@@ -1,0 +1,61 @@
+package uploadpack
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/repository/odb"
+)
+
+// packChannel sends a pack with progress and keepalives, or bare to a client without a sideband.
+type packChannel struct {
+	output bufferedOutput
+	// sideband is nil for a bare pack.
+	sideband      *protocol.SidebandWriter
+	isQuiet       bool
+	stopKeepalive func()
+}
+
+func openPackChannel(output io.Writer, options packOptions, keepaliveInterval time.Duration) *packChannel {
+	channel := &packChannel{output: bufferedOutput{pool: &outputBuffers, destination: output}, isQuiet: options.isQuiet}
+	if options.sidebandSize > 0 {
+		channel.sideband = protocol.NewSidebandWriter(&channel.output, options.sidebandSize)
+		channel.stopKeepalive = protocol.StartKeepalive(keepaliveInterval, channel.sideband.WriteKeepalive)
+	}
+	return channel
+}
+
+func (c *packChannel) writePack(ctx context.Context, plan *odb.PackPlan) error {
+	if c.sideband == nil {
+		return plan.Write(ctx, &c.output)
+	}
+	if !c.isQuiet {
+		if err := c.sideband.WriteProgress(fmt.Sprintf("Enumerating objects: %d, done.\n", plan.GetObjectCount())); err != nil {
+			return err
+		}
+	}
+	packets := bufferedOutput{pool: &packetBuffers, destination: c.sideband}
+	if err := cmp.Or(plan.Write(ctx, &packets), packets.releaseBuffer()); err != nil {
+		return err
+	}
+	c.stopKeepalive()
+	return c.sideband.Close()
+}
+
+// writeError sends a fatal error. A bare pack cannot carry one: the client finds it truncated.
+func (c *packChannel) writeError(message string) {
+	if c.sideband != nil {
+		_ = c.sideband.WriteError(message) // The client may be gone.
+	}
+}
+
+func (c *packChannel) closeChannel() error {
+	if c.sideband != nil {
+		c.stopKeepalive()
+	}
+	return c.output.releaseBuffer()
+}

@@ -1,0 +1,154 @@
+package uploadpack
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/revwalk"
+)
+
+// fetch is a request whose objects have been looked up, and its negotiation so far.
+type fetch struct {
+	*view
+	request *fetchRequest
+	query   revwalk.Query
+	// isCommon holds the haves that the repository has too, of any type.
+	isCommon map[object.ID]bool
+	// wasReady is the last result of isReady, for the first testedHaveCount haves.
+	wasReady        bool
+	testedHaveCount int
+}
+
+// needsFreshTags reports whether cached state may lack a tag that the client
+// expects in the pack. "git clone --single-branch" silently drops a listed tag
+// that the pack lacks, while "git fetch" asks again. Only a session that has
+// itself listed the refs knows that its state has them: see journal/clone-results.md.
+func (s *session) needsFreshTags(request *fetchRequest, haveCount int) bool {
+	return request.includesTags && haveCount == 0 && !s.hasListedRefs
+}
+
+// openFetch resolves the wants and shallow commits of request. Any object of
+// the repository may be wanted, so a ref may move after it was listed.
+func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFreshState bool) (*fetch, error) {
+	view, err := openView(ctx, s.repo, request.format, needsFreshState)
+	if err != nil {
+		return nil, err
+	}
+	if head := view.state.GetHeadID(); !request.isSnapshotOf(head) {
+		view.objects.ReadAhead(ctx, head)
+	}
+	if needsFreshState {
+		if err := view.refreshState(ctx); err != nil {
+			return nil, err
+		}
+	}
+	fetch := &fetch{view: view, request: request, isCommon: map[object.ID]bool{}}
+	fetch.query.Filter, fetch.query.IsThin = request.filter, request.isThin
+	if err := fetch.resolveWants(ctx); err != nil {
+		return nil, err
+	}
+	return fetch, fetch.resolveShallow(ctx)
+}
+
+func (f *fetch) resolveWants(ctx context.Context) (err error) {
+	wants := sortIDs(f.request.wants)
+	if f.query.Wants, err = f.walker.ResolveRoots(ctx, wants); !errors.Is(err, odb.ErrNotFound) {
+		return err
+	}
+	infos, err := f.lookUpFresh(ctx, wants)
+	if err != nil {
+		return err
+	}
+	if index := slices.IndexFunc(infos, odb.Info.IsAbsent); index >= 0 {
+		return newRequestError("not our ref %s", f.request.format.FormatID(wants[index]))
+	}
+	f.query.Wants, err = f.walker.ResolveRoots(ctx, wants)
+	return err
+}
+
+// resolveShallow keeps the shallow commits that the repository has. It looks
+// on fresh state: a have that is found later may lead to one of them.
+func (f *fetch) resolveShallow(ctx context.Context) error {
+	shallow := sortIDs(f.request.shallow)
+	infos, err := f.lookUpFresh(ctx, shallow)
+	if err != nil {
+		return err
+	}
+	for i, info := range infos {
+		if info.Type == object.TypeCommit {
+			f.query.ClientShallow = append(f.query.ClientShallow, shallow[i])
+		} else if !info.IsAbsent() {
+			return newRequestError("invalid shallow object %s: it is a %s", shallow[i], info.Type)
+		}
+	}
+	return nil
+}
+
+// sortIDs returns a sorted copy of ids without duplicates.
+func sortIDs(ids []object.ID) []object.ID {
+	ids = slices.Clone(ids)
+	slices.SortFunc(ids, object.ID.Compare)
+	return slices.Compact(ids)
+}
+
+// addHaves returns the haves that the repository has too, and records them.
+// The last round needs fresh state: it repeats the haves that another
+// instance, which may be ahead of this one, has acknowledged.
+func (f *fetch) addHaves(ctx context.Context, haves []object.ID, needsFreshState bool) (common []object.ID, err error) {
+	var infos []odb.Info
+	if needsFreshState {
+		infos, err = f.lookUpFresh(ctx, haves)
+	} else {
+		infos, err = f.objects.Lookup(ctx, haves)
+	}
+	for i, info := range infos {
+		if info.IsAbsent() {
+			continue
+		}
+		id := haves[i]
+		if info.Type == object.TypeCommit && !f.isCommon[id] {
+			f.query.Haves = append(f.query.Haves, id)
+		}
+		f.isCommon[id] = true
+		common = append(common, id)
+	}
+	return common, err
+}
+
+// isReady reports whether more haves are unlikely to make the pack smaller.
+func (f *fetch) isReady(ctx context.Context) (bool, error) {
+	if f.wasReady || len(f.query.Haves) == f.testedHaveCount {
+		return f.wasReady, nil
+	}
+	err := f.retryAfterPruning(ctx, func() (err error) {
+		f.wasReady, err = f.walker.CanAllReach(ctx, f.query.Wants.Commits, f.query.Haves)
+		return err
+	})
+	f.testedHaveCount = len(f.query.Haves)
+	return f.wasReady, err
+}
+
+// retryAfterPruning calls walk, and calls it again on newer state if it fails
+// on an absent object. Collection may remove the client's unreachable commits
+// during a fetch, which must then send more instead of failing.
+func (f *fetch) retryAfterPruning(ctx context.Context, walk func() error) error {
+	for {
+		walkErr := walk()
+		if !errors.Is(walkErr, odb.ErrNotFound) {
+			return walkErr
+		}
+		oldSlot, oldHaveCount := f.state.Slot, len(f.query.Haves)
+		f.isFresh = false
+		err := f.refreshState(ctx)
+		if err == nil { // The haves may be from an older state than oldSlot.
+			f.query.Haves, err = f.keepPresentObjects(ctx, f.query.Haves)
+		}
+		if err != nil || f.state.Slot == oldSlot && len(f.query.Haves) == oldHaveCount {
+			return cmp.Or(err, walkErr)
+		}
+	}
+}

@@ -1,0 +1,105 @@
+// Package uploadpack serves git's fetch protocol, versions 0, 1 and 2, over
+// any transport.
+//
+// It keeps nothing between the requests of a stateless client, so each may
+// reach a different instance. Ref listings come from fresh state. Objects are
+// immutable, so a fetch uses cached state unless that lacks what it names.
+package uploadpack
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/service/advertise"
+)
+
+// The defaults of Options.
+const (
+	DefaultResultCacheBytes    = 128 << 20
+	DefaultMaxNegotiationBytes = 64 << 20
+)
+
+// Options configures a Service. Only Refs is required.
+type Options struct {
+	Refs *advertise.Cache
+	// ResultCacheBytes limits the memory for the pack plans that identical requests share.
+	ResultCacheBytes int64
+	// MaxNegotiationBytes limits what a client may send for one fetch or ls-refs.
+	MaxNegotiationBytes int64
+	KeepaliveInterval   time.Duration
+	// Admit blocks until a pack of the named repository may be generated.
+	Admit func(ctx context.Context, repositoryName string) (release func(), err error)
+	// OnResultCacheLookup is called once for each pack that is sent.
+	OnResultCacheLookup func(isHit bool)
+}
+
+// Request holds what the transport knows about a client.
+type Request struct {
+	Version protocol.Version
+	// EnableGzip is nil unless the client accepts a gzip response. It is called
+	// before the first byte of one.
+	EnableGzip func()
+	// OpenRenameTarget, if set, returns the repository that a renamed one has
+	// become, or nil if the client may not read it.
+	OpenRenameTarget func(reponame.Name) *repository.Repository
+}
+
+// Service implements git-upload-pack. It is safe for concurrent use.
+type Service struct {
+	options Options
+	results *resultCache
+	// responseCount is the number of sessions that are sending a pack.
+	responseCount atomic.Int64
+}
+
+// NewService returns a Service.
+func NewService(options Options) *Service {
+	options.ResultCacheBytes = cmp.Or(options.ResultCacheBytes, DefaultResultCacheBytes)
+	options.MaxNegotiationBytes = cmp.Or(options.MaxNegotiationBytes, DefaultMaxNegotiationBytes)
+	options.KeepaliveInterval = cmp.Or(options.KeepaliveInterval, protocol.DefaultKeepaliveInterval)
+	if options.Admit == nil {
+		options.Admit = func(context.Context, string) (func(), error) { return func() {}, nil }
+	}
+	if options.OnResultCacheLookup == nil {
+		options.OnResultCacheLookup = func(bool) {}
+	}
+	return &Service{options: options, results: newResultCache(options.ResultCacheBytes)}
+}
+
+// Advertise writes the response to smart HTTP's GET info/refs. It writes
+// nothing if it cannot read the repository.
+func (s *Service) Advertise(ctx context.Context, repo *repository.Repository, request Request, output io.Writer) error {
+	session := s.newSession(repo, request, nil, output)
+	session.isStateless = true
+	return session.writeAdvertisement(ctx)
+}
+
+// ServeStateless answers one request of smart HTTP. It reports an error to the
+// client too.
+func (s *Service) ServeStateless(ctx context.Context, repo *repository.Repository, request Request, input io.Reader, output io.Writer) error {
+	session := s.newSession(repo, request, input, output)
+	session.isStateless = true
+	return session.reportError(session.serveRequests(ctx))
+}
+
+// ServeStateful writes the advertisement and answers requests until the client
+// ends the conversation. It reports an error to the client too, except that it
+// writes nothing for a repository that does not exist at the start.
+func (s *Service) ServeStateful(ctx context.Context, repo *repository.Repository, request Request, input io.Reader, output io.Writer) error {
+	session := s.newSession(repo, Request{Version: request.Version}, input, output)
+	err := session.writeAdvertisement(ctx)
+	if errors.Is(err, ErrRepositoryNotFound) {
+		return err
+	}
+	if err == nil {
+		err = session.serveRequests(ctx)
+	}
+	return session.reportError(err)
+}

@@ -1,0 +1,92 @@
+package uploadpack
+
+import (
+	"context"
+	"io"
+
+	"github.com/veltrane/packlog/internal/git/pktline"
+	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/service/advertise"
+)
+
+// session is the connection to one client.
+type session struct {
+	service     *Service
+	repo        *repository.Repository
+	request     Request
+	isStateless bool
+	input       *lineReader
+	output      io.Writer
+	// pending holds the packets that are not yet written. An HTTP/1 server
+	// cannot read a request once it has started the response.
+	pending []byte
+	// hasListedRefs means that the client's refs came from this session.
+	hasListedRefs bool
+	// isErrorReported means that the pack channel has already sent the error.
+	isErrorReported bool
+}
+
+func (s *Service) newSession(repo *repository.Repository, request Request, input io.Reader, output io.Writer) *session {
+	session := &session{service: s, repo: repo, request: request, output: output}
+	if input != nil {
+		session.input = newLineReader(input, s.options.MaxNegotiationBytes)
+	}
+	return session
+}
+
+func (s *session) writeAdvertisement(ctx context.Context) error {
+	if s.request.Version == protocol.Version2 {
+		return s.advertiseV2(ctx)
+	}
+	return s.advertiseV0(ctx)
+}
+
+func (s *session) serveRequests(ctx context.Context) error {
+	if s.request.Version == protocol.Version2 {
+		return s.serveV2(ctx)
+	}
+	return s.serveV0(ctx)
+}
+
+func (s *session) addLine(parts ...string) { s.pending = pktline.AppendLine(s.pending, parts...) }
+
+func (s *session) addControlPacket(packet string) { s.pending = append(s.pending, packet...) }
+
+// writePending writes the pending packets.
+func (s *session) writePending() error {
+	pending := s.pending
+	if s.pending = nil; len(pending) == 0 {
+		return nil
+	}
+	_, err := s.output.Write(pending)
+	return err
+}
+
+// endResponse sends everything before the session waits for the client. The
+// transport of a stateless session flushes by itself, in fewer system calls.
+func (s *session) endResponse() error {
+	if err := s.writePending(); err != nil || s.isStateless {
+		return err
+	}
+	return protocol.FlushOutput(s.output)
+}
+
+func (s *session) writeListing(listing *advertise.Response) error {
+	s.hasListedRefs = true
+	if listing.IsGzip {
+		s.request.EnableGzip()
+	}
+	if _, err := listing.WriteTo(s.output); err != nil {
+		return err
+	}
+	return s.endResponse()
+}
+
+// reportError sends err, if there is one, to the client and returns it.
+func (s *session) reportError(err error) error {
+	if err != nil && !s.isErrorReported && protocol.WriteError(s.output, describeError(err)) == nil {
+		_ = protocol.FlushOutput(s.output) // The client may be gone.
+	}
+	return err
+}

@@ -1,0 +1,66 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/service/browse"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
+	"github.com/veltrane/packlog/internal/transport/auth"
+)
+
+// call is one authenticated request.
+type call struct {
+	*Options
+	ctx      context.Context // A call lives as long as its request.
+	response http.ResponseWriter
+	request  *http.Request
+	query    url.Values
+	grant    *auth.Grant
+	// repo is the repository in the path, if the route has one.
+	repo *repository.Repository
+	// releaseAdmission is set by withAdmission, and may be called early.
+	releaseAdmission func()
+}
+
+// openReader returns a reader of the repository's fresh state.
+func (c *call) openReader() (*browse.Reader, error) {
+	state, err := repoadmin.LoadExisting(c.ctx, c.repo)
+	if err != nil {
+		return nil, err
+	}
+	objects := c.repo.OpenObjects(state)
+	objects.ReadAhead(c.ctx, state.GetHeadID())
+	return browse.NewReader(state, objects), nil
+}
+
+// openCommit returns a reader of fresh state and the commit that revision names in it.
+func (c *call) openCommit(revision string) (*browse.Reader, *browse.Commit, error) {
+	reader, err := c.openReader()
+	if err != nil {
+		return nil, nil, err
+	}
+	commit, err := reader.ResolveCommit(c.ctx, revision)
+	return reader, commit, err
+}
+
+// authorizeName returns the normalized name if the caller has scope on it.
+func (c *call) authorizeName(text string, scope auth.Scope) (reponame.Name, error) {
+	name, err := reponame.Parse(text)
+	if err != nil {
+		return "", newBadRequest("%w", err)
+	}
+	return name, c.grant.Authorize(name, scope)
+}
+
+// recordAccess names the caller and the repository, which may be "", in the access log.
+func (c *call) recordAccess(name reponame.Name) {
+	if recorder, found := c.response.(interface {
+		RecordAccess(repository, actor string)
+	}); found {
+		recorder.RecordAccess(string(name), c.grant.Subject)
+	}
+}

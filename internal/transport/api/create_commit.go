@@ -1,0 +1,183 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/refname"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/browse"
+	"github.com/veltrane/packlog/internal/service/commitbuilder"
+	"github.com/veltrane/packlog/internal/service/ingest"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
+)
+
+// maxParentCount is above the widest merge in the Linux history, which has 66 parents.
+const maxParentCount = 100
+
+type commitRequest struct {
+	Ref string  `json:"ref"`
+	Old *string `json:"old"`
+	// Parents is nil for the default, and empty for a root commit.
+	Parents     []string       `json:"parents"`
+	Message     string         `json:"message"`
+	Author      signatureBody  `json:"author"`
+	Committer   *signatureBody `json:"committer"`
+	Changes     []fileChange   `json:"changes"`
+	PushOptions []string       `json:"push_options"`
+}
+
+type fileChange struct {
+	Path string `json:"path"`
+	Mode string `json:"mode"`
+	// Exactly one of the following fields is set.
+	Content       *string `json:"content"`
+	ContentBase64 *[]byte `json:"content_base64"`
+	ID            string  `json:"id"`
+	Delete        bool    `json:"delete"`
+}
+
+type commitResult struct {
+	Commit commitBody `json:"commit"`
+	Ref    string     `json:"ref"`
+	Slot   uint64     `json:"slot"`
+}
+
+func createCommit(c *call) error {
+	var body commitRequest
+	if err := c.decodeBody(&body); err != nil {
+		return err
+	}
+	update := repostate.RefUpdate{Name: refname.Qualify(body.Ref)}
+	if err := cmp.Or(body.checkRequiredFields(), c.grant.AuthorizeRef(update.Name)); err != nil {
+		return err
+	}
+	state, err := repoadmin.LoadExisting(c.ctx, c.repo)
+	if err != nil {
+		return err
+	}
+	if update.Old, err = parseRefValue(state.Format, "old", body.Old); err != nil {
+		return err
+	}
+	// An update to the same value tests only the guard, before any object is read.
+	guard := &repostate.Push{Format: state.Format, Updates: []repostate.RefUpdate{{Name: update.Name, Old: update.Old, New: update.Old}}}
+	if err := repoadmin.CheckVerdict(c.repo.Name, state.EvaluateOperation(&repostate.Operation{ValidatedAt: state.Slot, Push: guard})); err != nil {
+		return err
+	}
+	built, err := c.buildCommit(state, &body, update.Old)
+	if err != nil {
+		return err
+	}
+	update.New = built.ID
+	slot, err := c.pushUpdates(ingest.Request{Format: state.Format, Updates: []repostate.RefUpdate{update}, Options: body.PushOptions}, built.Pack)
+	commit := newCommitBody(&browse.Commit{ID: built.ID, Commit: built.Commit})
+	return c.writeResult(http.StatusCreated, commitResult{Commit: commit, Ref: update.Name, Slot: slot}, err)
+}
+
+func (r *commitRequest) checkRequiredFields() error {
+	switch {
+	case r.Ref == "":
+		return newBadRequest(`missing field "ref": expected a branch or a full ref name`)
+	case r.Ref == headName:
+		return errHeadIsNotWritable
+	case strings.TrimSpace(r.Message) == "":
+		return newBadRequest(`missing field "message"`)
+	case slices.Contains(r.Parents, ""): // As a revision it would mean HEAD.
+		return newBadRequest(`field "parents" has an empty revision: expected a branch, a tag or a commit ID`)
+	case len(r.Parents) > maxParentCount:
+		return newBadRequest("parent count exceeds the limit of %d", maxParentCount)
+	}
+	return nil
+}
+
+func (c *call) buildCommit(state *repostate.State, body *commitRequest, oldID object.ID) (*commitbuilder.Result, error) {
+	now := time.Now().UTC()
+	request := commitbuilder.Request{Format: state.Format, Message: body.Message, Author: body.Author.applyDefaults(c.grant.Subject, now)}
+	request.Committer = request.Author
+	if body.Committer != nil {
+		request.Committer = body.Committer.applyDefaults(c.grant.Subject, now)
+	}
+	for _, change := range body.Changes {
+		parsed, err := change.parseChange(state.Format)
+		if err != nil {
+			return nil, newBadRequest("change of path %.200q: %w", change.Path, err)
+		}
+		request.Changes = append(request.Changes, parsed)
+	}
+	objects := c.repo.OpenObjects(state)
+	objects.ReadAhead(c.ctx, state.GetHeadID())
+	for _, revision := range body.getParents(state, oldID) {
+		parent, err := browse.NewReader(state, objects).ResolveCommit(c.ctx, revision)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.Contains(request.Parents, parent.ID) {
+			request.Parents, request.BaseTree = append(request.Parents, parent.ID), cmp.Or(request.BaseTree, parent.Tree)
+		}
+	}
+	return commitbuilder.Build(c.ctx, objects, request)
+}
+
+// getParents defaults to the ref's old value or, for a new ref, to the default branch if that exists.
+func (r *commitRequest) getParents(state *repostate.State, oldID object.ID) []string {
+	if r.Parents != nil {
+		return r.Parents
+	}
+	head, _ := state.Refs.Get(state.Head)
+	if parent := cmp.Or(oldID, head.ID); !parent.IsZero() {
+		return []string{parent.String()}
+	}
+	return nil
+}
+
+func (s signatureBody) applyDefaults(defaultName string, now time.Time) object.Signature {
+	if s.Time.IsZero() {
+		s.Time = now
+	}
+	return object.Signature{Name: cmp.Or(strings.TrimSpace(s.Name), defaultName), Email: strings.TrimSpace(s.Email), Time: s.Time}
+}
+
+func (f *fileChange) parseChange(format object.Format) (change commitbuilder.Change, err error) {
+	change = commitbuilder.Change{Path: browse.SplitPath(f.Path), IsDelete: f.Delete}
+	if countTrue(f.Content != nil, f.ContentBase64 != nil, f.ID != "", f.Delete) != 1 {
+		return change, errors.New("expected exactly one of content, content_base64, id and delete")
+	}
+	switch {
+	case f.Content != nil:
+		change.Content = []byte(*f.Content)
+	case f.ContentBase64 != nil:
+		change.Content = *f.ContentBase64
+	case f.ID != "":
+		if change.ID, err = format.ParseID(f.ID); change.ID.IsZero() {
+			return change, cmp.Or(err, errors.New("id must not be all zeros"))
+		}
+	}
+	change.Mode, err = parseMode(f.Mode)
+	return change, err
+}
+
+func countTrue(conditions ...bool) (count int) {
+	for _, condition := range conditions {
+		if condition {
+			count++
+		}
+	}
+	return count
+}
+
+// parseMode returns 0 for "".
+func parseMode(text string) (object.Mode, error) {
+	value, _ := strconv.ParseUint(text, 8, 16) // A failure gives a value that is no mode.
+	mode := object.Mode(value)
+	if text != "" && !slices.Contains([]object.Mode{object.ModeFile, object.ModeExecutable, object.ModeSymlink, object.ModeSubmodule}, mode) {
+		return 0, fmt.Errorf("invalid mode %.20q: expected 100644, 100755, 120000 or 160000", text)
+	}
+	return mode, nil
+}

@@ -1,0 +1,96 @@
+package api
+
+import (
+	"fmt"
+	"io"
+	"mime"
+	"net/http"
+	"path"
+	"strconv"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/service/browse"
+)
+
+const (
+	commitHeader    = "Packlog-Commit"
+	maxPrefixLength = 1024
+)
+
+// openEntry resolves the parameters "revision" and "path".
+func (c *call) openEntry(expectedType object.Type) (*browse.Reader, *browse.Commit, browse.Entry, error) {
+	reader, commit, err := c.openCommit(c.query.Get("revision"))
+	if err != nil {
+		return nil, nil, browse.Entry{}, err
+	}
+	c.response.Header().Set(commitHeader, commit.ID.String())
+	entry, err := reader.FindEntry(c.ctx, commit, c.query.Get("path"), expectedType)
+	return reader, commit, entry, err
+}
+
+// sendDownload streams an attachment, whose type never depends on its name or content.
+func (c *call) sendDownload(contentType, fileName string, writeBody func() error) {
+	c.response.Header().Set("Content-Type", contentType)
+	c.response.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": fileName}))
+	if c.request.Method != http.MethodHead {
+		c.abortOnError(writeBody())
+	}
+}
+
+func getRawFile(c *call) error {
+	if c.query.Get("path") == "" {
+		return newBadRequest(`missing query parameter "path"`)
+	}
+	reader, _, file, err := c.openEntry(object.TypeBlob)
+	if err != nil || c.respondIfUnmodified(strconv.Quote(file.ID.String())) {
+		return err
+	}
+	size, content, err := reader.OpenBlob(c.ctx, file.ID)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	c.response.Header().Set("Content-Length", strconv.FormatInt(size, 10))
+	c.sendDownload("application/octet-stream", path.Base(file.Path), func() error {
+		_, err := io.Copy(c.response, content)
+		return err
+	})
+	return nil
+}
+
+func getArchive(c *call) error {
+	prefix, err := parseArchivePrefix(c.query.Get("prefix"))
+	if err != nil {
+		return err
+	}
+	reader, commit, directory, err := c.openEntry(object.TypeTree)
+	if err != nil {
+		return err
+	}
+	// The ETag is weak because another version may compress the same files differently.
+	if c.respondIfUnmodified("W/" + computeETag(fmt.Appendf(nil, "%s %q %q", commit.ID, directory.Path, prefix))) {
+		return nil
+	}
+	archive, err := reader.PrepareArchive(c.ctx, commit, directory, prefix)
+	if err != nil {
+		return err
+	}
+	fileName := fmt.Sprintf("%s-%.12s.tar.gz", path.Base(string(c.repo.Name)), commit.ID)
+	c.sendDownload("application/gzip", fileName, func() error { return archive.Write(c.ctx, c.response) })
+	return nil
+}
+
+// parseArchivePrefix refuses a directory that would let an extraction write elsewhere.
+func parseArchivePrefix(text string) (string, error) {
+	if len(text) > maxPrefixLength {
+		return "", newBadRequest("prefix length exceeds the limit of %d bytes", maxPrefixLength)
+	}
+	names := browse.SplitPath(text)
+	for _, name := range names {
+		if err := object.ValidateEntryName([]byte(name), object.ModeTree); err != nil {
+			return "", newBadRequest("invalid prefix: %w", err)
+		}
+	}
+	return strings.Join(names, "/"), nil
+}

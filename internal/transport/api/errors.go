@@ -1,0 +1,81 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/repository/revwalk"
+	"github.com/veltrane/packlog/internal/service/browse"
+	"github.com/veltrane/packlog/internal/service/commitbuilder"
+	"github.com/veltrane/packlog/internal/service/ingest"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
+	"github.com/veltrane/packlog/internal/transport/httperror"
+)
+
+// errorBody is the response to every failed request.
+type errorBody struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	Ref     string `json:"ref,omitempty"`
+}
+
+var statusByVerdict = map[repostate.VerdictCode]int{
+	repostate.Invalid:  http.StatusBadRequest,
+	repostate.NotFound: http.StatusNotFound,
+}
+
+var codeByStatus = map[int]string{
+	http.StatusBadRequest:            "invalid",
+	http.StatusUnauthorized:          "unauthenticated",
+	http.StatusForbidden:             "forbidden",
+	http.StatusNotFound:              "not_found",
+	http.StatusMethodNotAllowed:      "method_not_allowed",
+	http.StatusRequestTimeout:        "timeout",
+	http.StatusRequestEntityTooLarge: "limit_exceeded",
+	http.StatusServiceUnavailable:    "unavailable",
+}
+
+func newBadRequest(format string, arguments ...any) error {
+	return httperror.Errorf(http.StatusBadRequest, format, arguments...)
+}
+
+func writeError(response http.ResponseWriter, err error) {
+	httperror.Record(response, err)
+	status, body := describeError(err)
+	response.Header().Del("ETag")
+	httperror.SetHeaders(response.Header(), status)
+	writeJSON(response, status, encodeJSON(body))
+}
+
+func describeError(err error) (int, errorBody) {
+	if rejection, found := errors.AsType[*repoadmin.RejectionError](err); found {
+		verdict := rejection.Verdict
+		return cmp.Or(statusByVerdict[verdict.Code], http.StatusConflict), errorBody{verdict.Code.String(), err.Error(), verdict.Ref}
+	}
+	if errors.Is(err, repolog.ErrOutcomeUnknown) {
+		const message = "the object store did not confirm the change, which may still be applied; read the current state before you retry"
+		return http.StatusGatewayTimeout, errorBody{Code: "outcome_unknown", Message: message}
+	}
+	status, message := httperror.Describe(assignStatus(err))
+	return status, errorBody{Code: cmp.Or(codeByStatus[status], "internal"), Message: message}
+}
+
+// assignStatus marks the errors that the client caused.
+func assignStatus(err error) error {
+	_, exceedsLimit := errors.AsType[*pack.LimitError](err)
+	_, isInvalidPack := errors.AsType[*ingest.PackError](err)
+	switch {
+	case errors.Is(err, browse.ErrNotFound):
+		return httperror.Errorf(http.StatusNotFound, "%w", err)
+	case exceedsLimit || errors.Is(err, revwalk.ErrTooManyChanges):
+		return httperror.Errorf(http.StatusRequestEntityTooLarge, "%w", err)
+	case isInvalidPack || errors.Is(err, browse.ErrWrongType) || errors.Is(err, commitbuilder.ErrInvalidChange):
+		return newBadRequest("%w", err)
+	default:
+		return err
+	}
+}

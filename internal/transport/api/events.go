@@ -1,0 +1,143 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/logevent"
+	"github.com/veltrane/packlog/internal/transport/httperror"
+)
+
+const (
+	// pollInterval is the period at which a stream syncs. Every stream polls at
+	// multiples of it, so that those of one repository share one store request.
+	pollInterval      = 500 * time.Millisecond
+	heartbeatInterval = 15 * time.Second
+)
+
+// openFeed returns the fresh head slot, and the position that text names: "now",
+// an event ID, a slot, or "" for the creation of the current repository. A
+// deleted or renamed repository keeps its feed, whose last event says so.
+func (c *call) openFeed(text string) (after logevent.Position, headSlot uint64, err error) {
+	if text != "" && text != "now" {
+		if after, err = logevent.ParsePosition(text); err != nil {
+			return after, 0, newBadRequest("%w", err)
+		}
+	}
+	state, err := c.repo.Log.Sync(c.ctx)
+	switch {
+	case err != nil:
+		return after, 0, err
+	case state.Status == repostate.Absent:
+		return after, 0, httperror.NewMissingRepository(c.repo.Name, state)
+	case text == "":
+		after = logevent.GetEndOfSlot(state.CreatedSlot - 1)
+	case text == "now":
+		after = logevent.GetEndOfSlot(state.Slot)
+	case after.Slot > state.Slot:
+		err = newBadRequest("position %s is past the newest slot, %d", after, state.Slot)
+	}
+	return after, state.Slot, err
+}
+
+func listEvents(c *call) error {
+	request, err := c.parsePageRequest()
+	if err != nil {
+		return err
+	}
+	after, headSlot, err := c.openFeed(c.query.Get("after"))
+	if err != nil {
+		return err
+	}
+	page, err := logevent.ReadPage(c.ctx, c.repo.Log, after, headSlot, request.limit)
+	return c.writeResult(http.StatusOK, page, err)
+}
+
+// streamEvents sends server-sent events until the client disconnects, its
+// credential expires, the server stops or the store fails. The client then
+// resumes with Last-Event-ID, on any instance.
+func streamEvents(c *call) error {
+	after, headSlot, err := c.openFeed(cmp.Or(c.request.Header.Get("Last-Event-ID"), c.query.Get("after")))
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	if !c.grant.ExpiresAt.IsZero() {
+		defer time.AfterFunc(c.Authenticator.GetRemainingTime(c.grant.ExpiresAt), cancel).Stop()
+	}
+	c.response.Header().Set("Content-Type", "text/event-stream")
+	c.response.Header().Set("X-Accel-Buffering", "no")
+	if c.request.Method == http.MethodHead {
+		return nil
+	}
+	stream := &eventStream{call: c, position: after}
+	if err := stream.run(ctx, headSlot); ctx.Err() == nil {
+		c.abortOnError(err)
+	}
+	return nil
+}
+
+type eventStream struct {
+	*call
+	position logevent.Position
+	sentAt   time.Time
+}
+
+func (s *eventStream) run(ctx context.Context, headSlot uint64) error {
+	if err := s.sendPage(logevent.Page{Next: s.position}); err != nil {
+		return err
+	}
+	for {
+		page, err := logevent.ReadPage(ctx, s.repo.Log, s.position, headSlot, maxPageSize)
+		if err == nil {
+			err = s.sendPage(page)
+		}
+		if err != nil {
+			return err
+		}
+		delay := time.Until(time.Now().Truncate(pollInterval).Add(pollInterval))
+		if page.HasMore {
+			delay = 0
+		}
+		select {
+		case <-s.Stopping:
+			return nil
+		case <-ctx.Done():
+			return nil
+		case <-time.After(delay):
+		}
+		// Opening it again keeps the repository in memory, shared with other requests.
+		s.repo = s.Repositories.Open(s.repo.Name)
+		state, err := s.repo.Log.Sync(ctx)
+		if err != nil {
+			return err
+		}
+		headSlot = state.Slot
+	}
+}
+
+// sendPage sends the events of page, or a heartbeat if one is due. A heartbeat
+// has an ID and no data, so it only updates the client's Last-Event-ID.
+func (s *eventStream) sendPage(page logevent.Page) error {
+	s.position = page.Next
+	var message []byte
+	for _, event := range page.Events {
+		message = fmt.Appendf(message, "id: %s\nevent: %s\ndata: %s\n", event.ID, event.Kind, encodeJSON(event))
+	}
+	if message == nil {
+		if time.Since(s.sentAt) < heartbeatInterval {
+			return nil
+		}
+		message = fmt.Appendf(nil, "id: %s\n\n", s.position)
+	}
+	s.sentAt = time.Now()
+	if _, err := s.response.Write(message); err != nil {
+		return err
+	}
+	return http.NewResponseController(s.response).Flush()
+}

@@ -1,0 +1,120 @@
+// Package api serves the JSON API that openapi.yaml describes.
+package api
+
+import (
+	"context"
+	_ "embed"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/service/ingest"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
+	"github.com/veltrane/packlog/internal/transport/auth"
+	"github.com/veltrane/packlog/internal/transport/httperror"
+)
+
+const (
+	// BasePath precedes the path of every route.
+	BasePath        = "/api/v1"
+	repositoryPath  = "/repositories/{namespace}/{name}"
+	fallbackPattern = "/"
+)
+
+//go:embed openapi.yaml
+var openAPIDescription []byte
+
+// Options holds the dependencies and limits of a Handler. Every field is required.
+type Options struct {
+	Authenticator *auth.Authenticator
+	Repositories  *repository.Manager
+	Admin         *repoadmin.Service
+	Ingester      *ingest.Service
+	// MaxRequestSize limits the bytes of a request body.
+	MaxRequestSize int64
+	// Admit blocks until a request for repositoryName may use CPU and memory.
+	Admit func(ctx context.Context, repositoryName string) (release func(), err error)
+	// Stopping is closed when the server drains, which ends the event streams.
+	Stopping <-chan struct{}
+}
+
+// Handler serves the paths under BasePath.
+type Handler struct {
+	options     Options
+	mux         *http.ServeMux
+	crossOrigin http.CrossOriginProtection
+}
+
+// NewHandler returns a Handler.
+func NewHandler(options Options) *Handler {
+	h := &Handler{options: options, mux: http.NewServeMux()}
+	for _, route := range routes {
+		h.mux.HandleFunc(route.method+" "+BasePath+route.path, func(response http.ResponseWriter, request *http.Request) {
+			current := &call{Options: &h.options, response: response, request: request, ctx: request.Context()}
+			if err := h.authorizeAndServe(current, route); err != nil {
+				writeError(response, err)
+			}
+		})
+	}
+	h.mux.HandleFunc("GET "+BasePath+"/openapi.yaml", func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Content-Type", "application/yaml")
+		_, _ = response.Write(openAPIDescription) // Only a disconnected client fails.
+	})
+	h.mux.HandleFunc(fallbackPattern, h.refuseUnknownRoute)
+	return h
+}
+
+func (h *Handler) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	header := response.Header()
+	header.Set("Cache-Control", "private, no-cache")
+	// Responses hold users' bytes, which no browser may render or run.
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Content-Security-Policy", "default-src 'none'; sandbox")
+	if strings.HasSuffix(request.URL.Path, "/") {
+		request = request.Clone(request.Context())
+		request.URL.Path, request.URL.RawPath = strings.TrimRight(request.URL.Path, "/"), ""
+	}
+	h.mux.ServeHTTP(response, request)
+}
+
+// authorizeAndServe sends no store request for a client that it refuses.
+func (h *Handler) authorizeAndServe(c *call, route route) (err error) {
+	// A browser would attach its cached Basic credentials to another site's form.
+	if err := h.crossOrigin.Check(c.request); err != nil {
+		return httperror.Errorf(http.StatusForbidden, "%w", err)
+	}
+	if c.grant, err = c.Authenticator.AuthenticateRequest(c.request); err != nil {
+		return err
+	}
+	c.recordAccess("")
+	if route.scope != auth.ScopeNone {
+		name, err := c.authorizeName(c.request.PathValue("namespace")+"/"+c.request.PathValue("name"), route.scope)
+		if err != nil {
+			return err
+		}
+		c.repo = c.Repositories.Open(name)
+		c.recordAccess(name)
+	}
+	if c.query, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {
+		return newBadRequest("invalid query: %w", err)
+	}
+	if err := route.checkParameters(c.query); err != nil {
+		return err
+	}
+	return route.serve(c)
+}
+
+func (h *Handler) refuseUnknownRoute(response http.ResponseWriter, request *http.Request) {
+	methods := slices.DeleteFunc([]string{http.MethodGet, http.MethodPost, http.MethodPatch, http.MethodDelete}, func(method string) bool {
+		_, pattern := h.mux.Handler(&http.Request{Method: method, URL: request.URL})
+		return pattern == fallbackPattern
+	})
+	if len(methods) == 0 {
+		writeError(response, httperror.Errorf(http.StatusNotFound, "unknown path; see %s/openapi.yaml", BasePath))
+		return
+	}
+	response.Header().Set("Allow", strings.Join(methods, ", "))
+	writeError(response, httperror.Errorf(http.StatusMethodNotAllowed, "expected method %s", strings.Join(methods, " or ")))
+}

@@ -1,0 +1,183 @@
+package api
+
+import (
+	"bytes"
+	"net/http"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/refname"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/ingest"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
+	"github.com/veltrane/packlog/internal/transport/httperror"
+)
+
+// maxUnadmittedPackSize is the largest pack that waits for its verdict without an admission.
+const maxUnadmittedPackSize = 256 << 10
+
+const headName = "HEAD"
+
+// errHeadIsNotWritable keeps "HEAD" from creating the branch refs/heads/HEAD.
+var errHeadIsNotWritable = newBadRequest(`invalid ref "HEAD": expected a branch or a full ref name, such as the repository's default_branch`)
+
+type refBody struct {
+	Name   string `json:"name"`
+	ID     string `json:"id"`
+	Peeled string `json:"peeled,omitempty"`
+	Slot   uint64 `json:"slot"`
+}
+
+func newRefBody(ref repostate.Ref) refBody {
+	return refBody{Name: ref.Name, ID: ref.ID.String(), Peeled: ref.Peeled.String(), Slot: ref.Slot}
+}
+
+type refList struct {
+	Refs []refBody `json:"refs"`
+	// Slot is the state that the page shows, from which the event feed continues.
+	Slot uint64 `json:"slot"`
+	pageLink
+}
+
+func listRefs(c *call) error {
+	page, err := c.parsePageRequest()
+	if err != nil {
+		return err
+	}
+	state, err := repoadmin.LoadExisting(c.ctx, c.repo)
+	if err != nil {
+		return err
+	}
+	prefix := qualifyPrefix(c.query.Get("prefix"))
+	list := refList{Refs: []refBody{}, Slot: state.Slot}
+	for ref := range state.Refs.From(max(prefix, string(page.Key))) {
+		if !strings.HasPrefix(ref.Name, prefix) {
+			break
+		}
+		if len(list.Refs) == page.limit {
+			list.pageLink = cursor{Key: []byte(ref.Name)}.toLink()
+			break
+		}
+		list.Refs = append(list.Refs, newRefBody(ref))
+	}
+	return c.writeResult(http.StatusOK, list, nil)
+}
+
+// qualifyPrefix reads a category, such as "tags", as if it had its trailing slash.
+func qualifyPrefix(prefix string) string {
+	if prefix == "refs" || prefix == "heads" || prefix == "tags" {
+		prefix += "/"
+	}
+	return refname.Qualify(prefix)
+}
+
+// getRef serves ".../refs/heads/main", and also ".../refs/" followed by a full name, a branch or HEAD.
+func getRef(c *call) error {
+	state, err := repoadmin.LoadExisting(c.ctx, c.repo)
+	if err != nil {
+		return err
+	}
+	name := "refs/" + c.request.PathValue("ref")
+	if c.request.PathValue("ref") == headName {
+		name = state.Head
+	}
+	for _, candidate := range []string{name, refname.Qualify(c.request.PathValue("ref"))} {
+		if ref, found := state.Refs.Get(candidate); found {
+			return c.writeResult(http.StatusOK, newRefBody(ref), nil)
+		}
+	}
+	return httperror.Errorf(http.StatusNotFound, "ref %.200q does not exist; to list refs, use refs?prefix=", name)
+}
+
+// updateBody is a guarded ref update. "" and all zeros mean that the ref is absent.
+type updateBody struct {
+	Ref string  `json:"ref"`
+	Old *string `json:"old"`
+	New *string `json:"new"`
+}
+
+type slotBody struct {
+	Slot uint64 `json:"slot"`
+}
+
+func updateRefs(c *call) error {
+	var body struct {
+		Updates     []updateBody `json:"updates"`
+		PushOptions []string     `json:"push_options"`
+	}
+	if err := c.decodeBody(&body); err != nil {
+		return err
+	}
+	for _, update := range body.Updates {
+		if err := c.grant.AuthorizeRef(refname.Qualify(update.Ref)); err != nil {
+			return err
+		}
+	}
+	state, err := repoadmin.LoadExisting(c.ctx, c.repo)
+	if err != nil {
+		return err
+	}
+	format := state.Format
+	updates := make([]repostate.RefUpdate, len(body.Updates))
+	for index, update := range body.Updates {
+		updates[index].Name = refname.Qualify(update.Ref)
+		if update.Ref == headName {
+			return errHeadIsNotWritable
+		}
+		if updates[index].Old, err = parseRefValue(format, "old", update.Old); err != nil {
+			return err
+		}
+		if updates[index].New, err = parseRefValue(format, "new", update.New); err != nil {
+			return err
+		}
+	}
+	slot, err := c.pushUpdates(ingest.Request{Format: format, Updates: updates, Options: body.PushOptions}, nil)
+	return c.writeResult(http.StatusOK, slotBody{slot}, err)
+}
+
+// parseRefValue requires the field, so that omitting it neither skips a guard nor deletes a ref.
+func parseRefValue(format object.Format, field string, text *string) (object.ID, error) {
+	if text == nil {
+		return object.ID{}, newBadRequest(`missing field %q: expected an object ID, or "" for an absent ref`, field)
+	}
+	if *text == "" {
+		return object.ID{}, nil
+	}
+	id, err := format.ParseID(*text)
+	if err != nil {
+		return id, newBadRequest("field %q: %w", field, err)
+	}
+	return id, nil
+}
+
+// pushUpdates commits request, with encodedPack unless that is nil, and returns its slot.
+func (c *call) pushUpdates(request ingest.Request, encodedPack []byte) (uint64, error) {
+	request.Actor, request.RequiresRepository = c.grant.Subject, true
+	if encodedPack != nil {
+		request.Pack = bytes.NewReader(encodedPack)
+	}
+	// Waiting for a verdict costs no CPU, and a small request holds little memory.
+	if len(encodedPack) <= maxUnadmittedPackSize && len(request.Updates) <= maxPageSize {
+		c.releaseAdmission()
+	}
+	result, err := c.Ingester.Push(c.ctx, c.repo, request)
+	if err != nil {
+		return 0, err
+	}
+	return result.Slot, repoadmin.CheckVerdict(c.repo.Name, result.Verdict)
+}
+
+func restoreRef(c *call) error {
+	var body struct {
+		Ref  string `json:"ref"`
+		Slot uint64 `json:"slot"`
+	}
+	if err := c.decodeBody(&body); err != nil {
+		return err
+	}
+	if err := c.grant.AuthorizeRef(refname.Qualify(body.Ref)); err != nil {
+		return err
+	}
+	restoration, err := c.Admin.RestoreRef(c.ctx, c.grant.Subject, c.repo.Name, body.Ref, body.Slot)
+	return c.writeResult(http.StatusOK, restoration, err)
+}

@@ -1,0 +1,151 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
+	"github.com/veltrane/packlog/internal/transport/auth"
+)
+
+type repositoryList struct {
+	Repositories []*repoadmin.Description `json:"repositories"`
+	pageLink
+}
+
+func listRepositories(c *call) error {
+	if c.grant.Scope < auth.ScopeRead {
+		return fmt.Errorf("%w: read access requires a token", auth.ErrUnauthenticated)
+	}
+	request, err := c.parsePageRequest()
+	if err != nil {
+		return err
+	}
+	prefix, err := repoadmin.ParsePrefix(c.query.Get("prefix"))
+	if err != nil {
+		return newBadRequest("%w", err)
+	}
+	page, err := c.Admin.List(c.ctx, repoadmin.ListQuery{
+		Prefixes: narrowPrefix(prefix, c.grant.Repositories),
+		Includes: func(name reponame.Name) bool { return c.grant.Allows(name, auth.ScopeRead) },
+		After:    reponame.Name(request.Key),
+		Limit:    request.limit,
+	})
+	list := repositoryList{Repositories: page.Repositories}
+	if page.Next != "" {
+		list.pageLink = cursor{Key: []byte(page.Next)}.toLink()
+	}
+	return c.writeResult(http.StatusOK, list, err)
+}
+
+// narrowPrefix returns the prefixes of the names that start with prefix and may match one of patterns.
+func narrowPrefix(prefix string, patterns []string) []string {
+	var prefixes []string
+	for _, pattern := range patterns {
+		literal, _, _ := strings.Cut(pattern, "*")
+		if strings.HasPrefix(literal, prefix) || strings.HasPrefix(prefix, literal) {
+			prefixes = append(prefixes, max(literal, prefix)) // The longer one.
+		}
+	}
+	return prefixes
+}
+
+func createRepository(c *call) error {
+	if c.grant.Scope < auth.ScopeWrite { // Refuse before the body is read.
+		return c.grant.Authorize("", auth.ScopeWrite)
+	}
+	var body struct {
+		Name          string `json:"name"`
+		DefaultBranch string `json:"default_branch"`
+		ObjectFormat  string `json:"object_format"`
+	}
+	if err := c.decodeBody(&body); err != nil {
+		return err
+	}
+	name, err := c.authorizeCreation(body.Name)
+	if err != nil {
+		return err
+	}
+	c.recordAccess(name)
+	format, err := object.ParseFormat(cmp.Or(body.ObjectFormat, object.SHA1.String()))
+	if err != nil {
+		return newBadRequest("%w", err)
+	}
+	description, err := c.Admin.Create(c.ctx, c.grant.Subject, name, repoadmin.CreateOptions{DefaultBranch: body.DefaultBranch, Format: format})
+	return c.writeResult(http.StatusCreated, description, err)
+}
+
+// authorizeCreation requires what a push of arbitrary refs to the name would need.
+func (c *call) authorizeCreation(text string) (reponame.Name, error) {
+	name, err := c.authorizeName(text, auth.ScopeWrite)
+	if err == nil && len(c.grant.Refs) > 0 {
+		err = fmt.Errorf("%w: creating a repository requires a credential without ref patterns", auth.ErrForbidden)
+	}
+	return name, err
+}
+
+func getRepository(c *call) error {
+	description, err := c.Admin.Describe(c.ctx, c.repo.Name)
+	return c.writeResult(http.StatusOK, description, err)
+}
+
+func configureRepository(c *call) error {
+	var body struct {
+		DefaultBranch string   `json:"default_branch"`
+		Protect       []string `json:"protect"`
+		Unprotect     []string `json:"unprotect"`
+	}
+	if err := c.decodeBody(&body); err != nil {
+		return err
+	}
+	description, err := c.Admin.Configure(c.ctx, c.grant.Subject, c.repo.Name, repoadmin.Changes(body))
+	return c.writeResult(http.StatusOK, description, err)
+}
+
+func deleteRepository(c *call) error {
+	deletion, err := c.Admin.Delete(c.ctx, c.grant.Subject, c.repo.Name)
+	return c.writeResult(http.StatusOK, deletion, err)
+}
+
+type targetBody struct {
+	Name string `json:"name"`
+}
+
+func forkRepository(c *call) error {
+	var body targetBody
+	if err := c.decodeBody(&body); err != nil {
+		return err
+	}
+	target, err := c.authorizeCreation(body.Name)
+	if err != nil {
+		return err
+	}
+	description, err := c.Admin.Fork(c.ctx, c.grant.Subject, c.repo.Name, target)
+	return c.writeResult(http.StatusCreated, description, err)
+}
+
+func renameRepository(c *call) error {
+	var body targetBody
+	if err := c.decodeBody(&body); err != nil {
+		return err
+	}
+	target, err := c.authorizeName(body.Name, auth.ScopeAdmin)
+	if err != nil {
+		return err
+	}
+	description, err := c.Admin.Rename(c.ctx, c.grant.Subject, c.repo.Name, target)
+	return c.writeResult(http.StatusOK, description, err)
+}
+
+func restoreRepository(c *call) error {
+	var body slotBody
+	if err := c.decodeBody(&body); err != nil {
+		return err
+	}
+	description, err := c.Admin.Restore(c.ctx, c.grant.Subject, c.repo.Name, body.Slot)
+	return c.writeResult(http.StatusOK, description, err)
+}

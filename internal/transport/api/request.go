@@ -1,0 +1,106 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"reflect"
+	"strconv"
+	"unicode/utf16"
+	"unicode/utf8"
+
+	"github.com/veltrane/packlog/internal/transport/httperror"
+)
+
+const unicodeEscapeLength = len(`\u0000`)
+
+// decodeBody parses the body as one JSON object, or as "{}" if it is empty. It
+// refuses unknown fields, since a misspelled guard must not be ignored.
+func (c *call) decodeBody(target any) error {
+	body, err := io.ReadAll(io.LimitReader(c.request.Body, c.MaxRequestSize+1))
+	switch {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return err
+	case err != nil:
+		return newBadRequest("read request body: %w", err)
+	case int64(len(body)) > c.MaxRequestSize:
+		return httperror.Errorf(http.StatusRequestEntityTooLarge, "request size exceeds the limit of %d bytes", c.MaxRequestSize)
+	case !utf8.Valid(body): // The decoder would silently replace the invalid bytes.
+		return newBadRequest("request body is not valid UTF-8; send binary files as content_base64")
+	}
+	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(body, []byte("\ufeff"))))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(target); err != nil && !errors.Is(err, io.EOF) {
+		if mismatch, found := errors.AsType[*json.UnmarshalTypeError](err); found && mismatch.Field != "" {
+			return newBadRequest("invalid JSON body: field %q is a JSON %.40s, expected %s", mismatch.Field, mismatch.Value, describeJSONType(mismatch.Type))
+		}
+		return newBadRequest("invalid JSON body: %w", err)
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return newBadRequest("invalid JSON body: data after the top-level value")
+	}
+	if escape := findUnpairedSurrogate(body); escape != nil {
+		return newBadRequest("request body has the unpaired surrogate %s, which has no UTF-8 encoding; send binary files as content_base64", escape)
+	}
+	return nil
+}
+
+// findUnpairedSurrogate returns the first escape in the valid JSON document that
+// the decoder replaces with U+FFFD, or nil. Python writes undecodable bytes that way.
+func findUnpairedSurrogate(document []byte) []byte {
+	for {
+		index := bytes.IndexByte(document, '\\')
+		if index < 0 {
+			return nil
+		}
+		document = document[index:]
+		switch first := parseUnicodeEscape(document); {
+		case !utf16.IsSurrogate(first):
+			document = document[len(`\n`):]
+		case utf16.DecodeRune(first, parseUnicodeEscape(document[unicodeEscapeLength:])) == utf8.RuneError:
+			return document[:unicodeEscapeLength]
+		default:
+			document = document[2*unicodeEscapeLength:]
+		}
+	}
+}
+
+// parseUnicodeEscape returns the code unit at the start of text, or 0 if there is no \u escape.
+func parseUnicodeEscape(text []byte) rune {
+	if !bytes.HasPrefix(text, []byte(`\u`)) {
+		return 0
+	}
+	codeUnit, _ := strconv.ParseUint(string(text[len(`\u`):unicodeEscapeLength]), 16, 16) // The decoder has validated it.
+	return rune(codeUnit)
+}
+
+// describeJSONType names the JSON value that decodes into a request field of goType.
+func describeJSONType(goType reflect.Type) string {
+	switch kind := goType.Kind(); {
+	case kind == reflect.String || goType == reflect.TypeFor[[]byte]():
+		return "a string"
+	case kind == reflect.Slice:
+		return "an array"
+	case kind == reflect.Bool:
+		return "true or false"
+	case kind == reflect.Uint64:
+		return "a non-negative integer"
+	default:
+		return "an object"
+	}
+}
+
+func (c *call) parseBoolParameter(name string) (bool, error) {
+	text := c.query.Get(name)
+	if text == "" {
+		return c.query.Has(name), nil
+	}
+	value, err := strconv.ParseBool(text)
+	if err != nil {
+		return false, newBadRequest("invalid %s %.40q: expected true or false", name, text)
+	}
+	return value, nil
+}

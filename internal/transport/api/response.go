@@ -1,0 +1,81 @@
+package api
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/transport/httperror"
+)
+
+// writeResult returns err if it is not nil, and otherwise responds with value.
+// The response to a GET has the hash of its body as its ETag.
+func (c *call) writeResult(status int, value any, err error) error {
+	if err != nil {
+		return err
+	}
+	body := encodeJSON(value)
+	isRead := c.request.Method == http.MethodGet || c.request.Method == http.MethodHead
+	if isRead && c.respondIfUnmodified(computeETag(body)) {
+		return nil
+	}
+	writeJSON(c.response, status, body)
+	return nil
+}
+
+func computeETag(content []byte) string {
+	hash := sha256.Sum256(content)
+	return fmt.Sprintf(`"%x"`, hash[:16])
+}
+
+// respondIfUnmodified sets the ETag, and sends status 304 if If-None-Match holds it.
+func (c *call) respondIfUnmodified(etag string) bool {
+	c.response.Header().Set("ETag", etag)
+	for candidate := range strings.SplitSeq(strings.Join(c.request.Header.Values("If-None-Match"), ","), ",") {
+		if candidate = strings.TrimSpace(candidate); candidate == "*" || strings.TrimPrefix(candidate, "W/") == strings.TrimPrefix(etag, "W/") {
+			c.response.WriteHeader(http.StatusNotModified)
+			return true
+		}
+	}
+	return false
+}
+
+// abortOnError breaks the connection if err interrupted a response that has
+// begun, so that the client cannot take the truncated body for a complete one.
+func (c *call) abortOnError(err error) {
+	if err != nil {
+		httperror.Record(c.response, err)
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// encodeJSON returns value as one line.
+func encodeJSON(value any) []byte {
+	var encoded bytes.Buffer
+	encoder := json.NewEncoder(&encoded)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(value); err != nil {
+		panic(fmt.Sprintf("api: encode %T: %v", value, err))
+	}
+	return encoded.Bytes()
+}
+
+func writeJSON(response http.ResponseWriter, status int, body []byte) {
+	response.Header().Set("Content-Type", "application/json")
+	response.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	response.WriteHeader(status)
+	_, _ = response.Write(body) // Only a disconnected client fails.
+}
+
+// mapItems never returns nil, which JSON would show as null.
+func mapItems[Input, Output any](inputs []Input, convert func(Input) Output) []Output {
+	outputs := make([]Output, len(inputs))
+	for index, input := range inputs {
+		outputs[index] = convert(input)
+	}
+	return outputs
+}

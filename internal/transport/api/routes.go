@@ -1,0 +1,74 @@
+package api
+
+import (
+	"cmp"
+	_ "embed"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/veltrane/packlog/internal/transport/auth"
+)
+
+// route is one operation of the API.
+type route struct {
+	method, path string
+	// scope is required on the repository in path. Without one, serve authorizes the request.
+	scope auth.Scope
+	serve func(*call) error
+	// parameters holds the names of the accepted query parameters, separated by spaces.
+	parameters string
+}
+
+var routes = []route{
+	{http.MethodGet, "/repositories", auth.ScopeNone, listRepositories, "prefix limit cursor"},
+	{http.MethodPost, "/repositories", auth.ScopeNone, createRepository, ""},
+	{http.MethodGet, repositoryPath, auth.ScopeRead, getRepository, ""},
+	{http.MethodPatch, repositoryPath, auth.ScopeAdmin, configureRepository, ""},
+	{http.MethodDelete, repositoryPath, auth.ScopeAdmin, deleteRepository, ""},
+	{http.MethodPost, repositoryPath + "/fork", auth.ScopeRead, withAdmission(forkRepository), ""},
+	{http.MethodPost, repositoryPath + "/rename", auth.ScopeAdmin, renameRepository, ""},
+	{http.MethodPost, repositoryPath + "/restore", auth.ScopeAdmin, restoreRepository, ""},
+	{http.MethodPost, repositoryPath + "/restore-ref", auth.ScopeWrite, restoreRef, ""},
+	{http.MethodGet, repositoryPath + "/refs", auth.ScopeRead, listRefs, "prefix limit cursor"},
+	{http.MethodPost, repositoryPath + "/refs", auth.ScopeWrite, withAdmission(updateRefs), ""},
+	{http.MethodGet, repositoryPath + "/refs/{ref...}", auth.ScopeRead, getRef, ""},
+	{http.MethodGet, repositoryPath + "/commits", auth.ScopeRead, withAdmission(listCommits), "revision path limit cursor"},
+	{http.MethodPost, repositoryPath + "/commits", auth.ScopeWrite, withAdmission(createCommit), ""},
+	{http.MethodGet, repositoryPath + "/commits/{revision...}", auth.ScopeRead, getCommit, ""},
+	{http.MethodGet, repositoryPath + "/tree", auth.ScopeRead, withAdmission(listTree), "revision path recursive limit cursor"},
+	{http.MethodGet, repositoryPath + "/raw", auth.ScopeRead, withAdmission(getRawFile), "revision path"},
+	{http.MethodGet, repositoryPath + "/changes", auth.ScopeRead, withAdmission(listChanges), "from to limit cursor"},
+	{http.MethodGet, repositoryPath + "/archive", auth.ScopeRead, withAdmission(getArchive), "revision path prefix"},
+	{http.MethodGet, repositoryPath + "/events", auth.ScopeRead, listEvents, "after limit"},
+	{http.MethodGet, repositoryPath + "/events/stream", auth.ScopeRead, streamEvents, "after"},
+}
+
+// checkParameters refuses unknown and repeated query parameters. Ignoring one,
+// such as "ref" in place of "revision", would answer for the wrong commit.
+func (r *route) checkParameters(query url.Values) error {
+	accepted := strings.Fields(r.parameters)
+	for name, values := range query {
+		if !slices.Contains(accepted, name) {
+			return newBadRequest("unknown query parameter %.40q: expected %s", name, cmp.Or(strings.Join(accepted, ", "), "none"))
+		}
+		if len(values) > 1 {
+			return newBadRequest("query parameter %q is repeated: expected one value", name)
+		}
+	}
+	return nil
+}
+
+// withAdmission queues a route whose cost depends on the size of the repository or of the request.
+func withAdmission(serve func(*call) error) func(*call) error {
+	return func(c *call) (err error) {
+		if c.releaseAdmission, err = c.Admit(c.ctx, string(c.repo.Name)); err != nil {
+			return err
+		}
+		c.releaseAdmission = sync.OnceFunc(c.releaseAdmission)
+		defer c.releaseAdmission()
+		return serve(c)
+	}
+}

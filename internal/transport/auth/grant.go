@@ -1,0 +1,103 @@
+// Package auth issues and verifies stateless access tokens, and decides what
+// the holder of a credential may do. Its errors never contain a credential.
+package auth
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/veltrane/packlog/internal/repository/reponame"
+)
+
+var (
+	// ErrUnauthenticated reports a missing, invalid or expired credential.
+	ErrUnauthenticated = errors.New("authentication failed")
+	// ErrForbidden reports a valid credential that does not allow the request.
+	ErrForbidden = errors.New("permission denied")
+)
+
+const maxSubjectLength = 256
+
+// Grant is the access that a credential gives. A Grant that this package
+// returns is shared between requests and must not be modified.
+type Grant struct {
+	// Subject is recorded as the actor of every operation.
+	Subject string
+	Scope   Scope
+	// Repositories holds the patterns of the accessible repositories.
+	Repositories []string
+	// Refs holds the patterns of the writable refs. Empty allows every ref.
+	Refs []string
+	// ExpiresAt is zero for a credential that does not expire.
+	ExpiresAt time.Time
+
+	isAnonymous bool
+}
+
+// Normalize validates g and returns a copy with its patterns in canonical form.
+func (g *Grant) Normalize() (*Grant, error) {
+	switch {
+	case g.Subject == "" || len(g.Subject) > maxSubjectLength || strings.ContainsFunc(g.Subject, unicode.IsControl):
+		return nil, fmt.Errorf("invalid subject %.40q: expected 1 to %d bytes without control characters", g.Subject, maxSubjectLength)
+	case g.Scope == ScopeNone:
+		return nil, errors.New("missing scope: expected read, write or admin")
+	case len(g.Repositories) == 0:
+		return nil, errors.New("missing repository pattern")
+	case len(g.Refs) > 0 && g.Scope != ScopeWrite:
+		// Ref patterns do not restrict reads, and an administrator can delete the whole repository.
+		return nil, fmt.Errorf("ref patterns require scope write, got scope %s", g.Scope)
+	}
+	normalized := *g
+	var repositoryErr, refErr error
+	normalized.Repositories, repositoryErr = normalizePatterns(g.Repositories, normalizeRepositoryPattern)
+	normalized.Refs, refErr = normalizePatterns(g.Refs, normalizeRefPattern)
+	if err := errors.Join(repositoryErr, refErr); err != nil {
+		return nil, err
+	}
+	return &normalized, nil
+}
+
+func normalizePatterns(patterns []string, normalize func(string) (string, error)) ([]string, error) {
+	var result []string
+	for _, pattern := range patterns {
+		normalized, err := normalize(pattern)
+		if err != nil {
+			return nil, err
+		}
+		result = append(result, normalized)
+	}
+	return result, nil
+}
+
+// Allows reports whether g gives at least scope on the repository name.
+func (g *Grant) Allows(name reponame.Name, scope Scope) bool {
+	return g.Scope >= scope && matchAnyPattern(g.Repositories, string(name))
+}
+
+// Authorize returns nil if g gives at least scope on the repository name. The
+// result does not depend on whether the repository exists. The error is
+// ErrUnauthenticated for an anonymous client and ErrForbidden otherwise.
+func (g *Grant) Authorize(name reponame.Name, scope Scope) error {
+	switch {
+	case g.Allows(name, scope):
+		return nil
+	case g.isAnonymous:
+		return fmt.Errorf("%w: %s access requires a token", ErrUnauthenticated, scope)
+	case g.Scope < scope:
+		return fmt.Errorf("%w: the request requires scope %s, and the credential has scope %s", ErrForbidden, scope, g.Scope)
+	default:
+		return fmt.Errorf("%w: the credential is limited to the repositories %s, which do not include %s",
+			ErrForbidden, strings.Join(g.Repositories, ", "), name)
+	}
+}
+
+// AuthorizeRef returns ErrForbidden if g's ref patterns exclude refName.
+func (g *Grant) AuthorizeRef(refName string) error {
+	if len(g.Refs) == 0 || matchAnyPattern(g.Refs, refName) {
+		return nil
+	}
+	return fmt.Errorf("%w: the credential may update only %s", ErrForbidden, strings.Join(g.Refs, ", "))
+}

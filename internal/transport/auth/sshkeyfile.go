@@ -1,0 +1,111 @@
+package auth
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/crypto/ssh"
+
+	"github.com/veltrane/packlog/internal/process/textfile"
+)
+
+// redundantOptions forbid features that the SSH server does not have.
+var redundantOptions = []string{"restrict", "no-pty", "no-port-forwarding", "no-agent-forwarding", "no-x11-forwarding", "no-user-rc"}
+
+// keyFile is a file in the authorized_keys format, parsed again when it changes.
+type keyFile struct {
+	path       string
+	parseEntry func(subject string, options []string) (*Grant, error)
+
+	mutex sync.Mutex
+	info  fs.FileInfo
+	// grants is keyed by a key's wire format.
+	grants map[string]*Grant
+}
+
+func (f *keyFile) findKey(key ssh.PublicKey) (*Grant, error) {
+	grants, err := f.load()
+	if err != nil {
+		return nil, err
+	}
+	grant, found := grants[string(key.Marshal())]
+	if !found {
+		return nil, fmt.Errorf("%w: key %s is not authorized", ErrUnauthenticated, ssh.FingerprintSHA256(key))
+	}
+	return grant, nil
+}
+
+func (f *keyFile) load() (map[string]*Grant, error) {
+	if f.path == "" {
+		return nil, nil
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	info, err := os.Stat(f.path)
+	if err == nil && f.info != nil && os.SameFile(info, f.info) && info.ModTime().Equal(f.info.ModTime()) && info.Size() == f.info.Size() {
+		return f.grants, nil
+	}
+	text, err := textfile.Read(f.path)
+	if err != nil {
+		return nil, err
+	}
+	grants := map[string]*Grant{}
+	for index, line := range bytes.Split(text, []byte("\n")) {
+		if err := f.parseLine(bytes.TrimSpace(line), grants); err != nil {
+			return nil, fmt.Errorf("%s, line %d: %w", f.path, index+1, err)
+		}
+	}
+	f.info, f.grants = info, grants
+	return grants, nil
+}
+
+func (f *keyFile) parseLine(line []byte, grants map[string]*Grant) error {
+	if len(line) == 0 || line[0] == '#' {
+		return nil
+	}
+	key, comment, options, _, err := ssh.ParseAuthorizedKey(line)
+	if err != nil {
+		return errors.New("expected [OPTIONS] KEY-TYPE BASE64-KEY [COMMENT]")
+	}
+	grant, err := f.parseEntry(cmp.Or(comment, ssh.FingerprintSHA256(key)), options)
+	if err != nil {
+		return err
+	}
+	encoded := string(key.Marshal())
+	if earlier, found := grants[encoded]; found && !reflect.DeepEqual(earlier, grant) {
+		return errors.New("the key is listed twice, with different options or comments")
+	}
+	grants[encoded] = grant
+	return nil
+}
+
+// parseUserEntry gives a key without options write access to every repository, as sshd would.
+func parseUserEntry(subject string, options []string) (*Grant, error) {
+	grant := Grant{Subject: subject, Scope: ScopeWrite, Repositories: []string{AllRepositories}}
+	for _, option := range options {
+		name, value, _ := strings.Cut(option, "=")
+		if name = strings.ToLower(name); slices.Contains(redundantOptions, name) {
+			continue
+		}
+		if err := grant.setAttribute(name, strings.Trim(value, `"`)); err != nil {
+			return nil, err
+		}
+	}
+	return grant.Normalize()
+}
+
+// parseAuthorityEntry returns no grant: each certificate carries its own.
+func parseAuthorityEntry(_ string, options []string) (*Grant, error) {
+	if len(options) > 0 && !slices.Equal(options, []string{"cert-authority"}) {
+		return nil, fmt.Errorf("unsupported options %q on a certificate authority", options)
+	}
+	return nil, nil
+}

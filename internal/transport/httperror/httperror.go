@@ -1,0 +1,80 @@
+// Package httperror maps errors to HTTP responses, for every HTTP handler.
+// The SSH server uses its messages and ignores the statuses.
+package httperror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/admission"
+	"github.com/veltrane/packlog/internal/transport/auth"
+)
+
+// statusClientClosedRequest is nginx's status for a client that disconnected. Only logs show it.
+const statusClientClosedRequest = 499
+
+type statusError struct {
+	error
+	status int
+}
+
+func (e statusError) Unwrap() error { return e.error }
+
+// Errorf returns an error that clients receive verbatim, with status.
+func Errorf(status int, format string, arguments ...any) error {
+	return statusError{error: fmt.Errorf(format, arguments...), status: status}
+}
+
+// NewMissingRepository returns the error for a name whose state holds no repository.
+func NewMissingRepository(name reponame.Name, state *repostate.State) error {
+	if state.Status == repostate.Redirected {
+		return Errorf(http.StatusNotFound, "repository %s was renamed to %s; update the remote's URL", name, state.RenameTarget)
+	}
+	return Errorf(http.StatusNotFound, "repository %s does not exist", name)
+}
+
+// Describe returns the status of err and a message that is safe to send.
+func Describe(err error) (status int, message string) {
+	if explicit, found := errors.AsType[statusError](err); found {
+		return explicit.status, err.Error()
+	}
+	switch {
+	case errors.Is(err, auth.ErrUnauthenticated):
+		return http.StatusUnauthorized, err.Error()
+	case errors.Is(err, auth.ErrForbidden):
+		return http.StatusForbidden, err.Error()
+	case errors.Is(err, admission.ErrOverloaded):
+		return http.StatusServiceUnavailable, err.Error()
+	case errors.Is(err, objstore.ErrUnavailable), errors.Is(err, context.DeadlineExceeded):
+		return http.StatusServiceUnavailable, "the object store is unavailable; retry later"
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return http.StatusRequestTimeout, "the request exceeded the idle timeout"
+	case errors.Is(err, context.Canceled):
+		return statusClientClosedRequest, "the request was canceled"
+	default:
+		return http.StatusInternalServerError, "internal error; the server's log has the cause"
+	}
+}
+
+// SetHeaders adds the headers that a response with the error status requires.
+func SetHeaders(header http.Header, status int) {
+	switch status {
+	case http.StatusUnauthorized:
+		header.Set("WWW-Authenticate", auth.Challenge)
+	case http.StatusServiceUnavailable:
+		header.Set("Retry-After", "1")
+	}
+}
+
+// Record attaches err to the access log record of response's request.
+func Record(response http.ResponseWriter, err error) {
+	if recorder, found := response.(interface{ RecordError(err error) }); found {
+		recorder.RecordError(err)
+	}
+}

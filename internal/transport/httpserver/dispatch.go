@@ -1,0 +1,127 @@
+package httpserver
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/veltrane/packlog/internal/transport/httperror"
+)
+
+const (
+	requestIDHeader = "X-Request-Id"
+	// operationOther labels health checks, metrics and unknown paths.
+	operationOther      = "other"
+	maxLoggedPathLength = 512
+)
+
+var requestIDSyntax = regexp.MustCompile(`^[A-Za-z0-9_=-]{1,64}$`)
+
+// ServeHTTP routes one request, and then logs and counts it.
+func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	start := time.Now()
+	requestID := getRequestID(request)
+	response.Header().Set(requestIDHeader, requestID)
+	if s.isDraining.Load() {
+		response.Header().Set("Connection", "close")
+	}
+	current := &exchange{
+		ResponseWriter: response,
+		controller:     http.NewResponseController(response),
+		idleTimeout:    s.options.IdleTimeout,
+		operation:      operationOther,
+	}
+	// net/http inspects the type of the original request's Body, so replace it in a copy.
+	request = request.WithContext(request.Context())
+	body := &requestBody{ReadCloser: request.Body, exchange: current}
+	request.Body = body
+
+	// A handler that aborts a broken response does so with a panic.
+	defer func() {
+		// net/http now flushes the response and discards the rest of the request.
+		current.setWriteDeadline()
+		current.setReadDeadline()
+		if !current.hasResponded() { // The handler has panicked.
+			current.status, _ = httperror.Describe(current.err)
+		}
+		duration := time.Since(start)
+		s.options.OnRequest(current.operation, current.status, duration)
+		s.logRequest(current, request, requestID, duration)
+	}()
+	s.routeRequest(current, request)
+	current.status = cmp.Or(current.status, http.StatusOK)
+	if current.isFullDuplex && !body.finish() {
+		// net/http would parse the rest of this body as the connection's next request.
+		panic(http.ErrAbortHandler)
+	}
+}
+
+func (s *Server) routeRequest(current *exchange, request *http.Request) {
+	// Repository paths come first, so that no namespace is reserved.
+	if repositoryPath, endpoint, found := splitRepositoryPath(request.URL.Path); found {
+		s.options.Git.serve(current, request, repositoryPath, endpoint)
+	} else if s.options.API != nil && strings.HasPrefix(request.URL.Path, "/api/") {
+		current.operation = "api"
+		s.options.API.ServeHTTP(current, request)
+	} else {
+		if path := strings.TrimRight(request.URL.Path, "/"); strings.Count(path, "/") == 1 && path != request.URL.Path { // Such as "/readyz/".
+			request = request.Clone(request.Context())
+			request.URL.Path, request.URL.RawPath = path, ""
+		}
+		s.endpoints.ServeHTTP(current, request)
+	}
+}
+
+// getRequestID returns the ID that a proxy or client assigned, or a new one.
+func getRequestID(request *http.Request) string {
+	if id := request.Header.Get(requestIDHeader); id != "" && requestIDSyntax.MatchString(id) {
+		return id
+	}
+	return fmt.Sprintf("%016x", rand.Uint64())
+}
+
+// logRequest writes the access log record. It omits the query and the headers,
+// which can hold credentials.
+func (s *Server) logRequest(current *exchange, request *http.Request, requestID string, duration time.Duration) {
+	level := current.getLogLevel()
+	if !s.options.Logger.Enabled(request.Context(), level) {
+		return
+	}
+	attributes := append(make([]slog.Attr, 0, 12),
+		slog.String("request_id", requestID),
+		slog.String("operation", current.operation),
+		slog.String("method", request.Method),
+		slog.String("path", request.URL.Path[:min(len(request.URL.Path), maxLoggedPathLength)]),
+		slog.Int("status", current.status),
+		slog.Float64("duration_ms", float64(duration.Microseconds())/1000),
+		slog.Int64("bytes_read", current.bytesRead.Load()),
+		slog.Int64("bytes_written", current.bytesWritten),
+		slog.String("remote_address", request.RemoteAddr),
+	)
+	if current.actor != "" {
+		attributes = append(attributes, slog.String("repository", current.repository), slog.String("actor", current.actor))
+	}
+	if current.err != nil {
+		attributes = append(attributes, slog.String("error", current.err.Error()))
+	}
+	s.options.Logger.LogAttrs(request.Context(), level, "request", attributes...)
+}
+
+func (e *exchange) getLogLevel() slog.Level {
+	switch {
+	case e.operation == operationOther:
+		return slog.LevelDebug
+	case e.status >= http.StatusInternalServerError:
+		return slog.LevelError
+	case e.err != nil && e.status == http.StatusOK:
+		// The git protocol reported the failure inside the response.
+		return slog.LevelWarn
+	default:
+		return slog.LevelInfo
+	}
+}

@@ -1,0 +1,145 @@
+package httpserver
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/receivepack"
+	"github.com/veltrane/packlog/internal/service/uploadpack"
+	"github.com/veltrane/packlog/internal/transport/auth"
+	"github.com/veltrane/packlog/internal/transport/httperror"
+	"github.com/veltrane/packlog/internal/transport/lfs"
+)
+
+const (
+	advertisementPath  = "info/refs"
+	lfsBatchPath       = lfs.PathPrefix + "/objects/batch"
+	uploadPackService  = "git-upload-pack"
+	receivePackService = "git-receive-pack"
+)
+
+// GitHandler serves the endpoints under /NAMESPACE/NAME.git/.
+type GitHandler struct {
+	Authenticator *auth.Authenticator
+	Repositories  *repository.Manager
+	UploadPack    *uploadpack.Service
+	ReceivePack   *receivepack.Service
+	LFS           *lfs.Handler
+}
+
+// gitRequest is an authorized request for a repository.
+type gitRequest struct {
+	*http.Request
+	repository *repository.Repository
+	grant      *auth.Grant
+	endpoint   string
+}
+
+// route is one endpoint of a repository.
+type route struct {
+	operation string
+	// method is empty if serve checks it.
+	method string
+	scope  auth.Scope
+	serve  func(*GitHandler, http.ResponseWriter, gitRequest) error
+}
+
+var (
+	advertiseFetchRoute = route{"advertise_fetch", http.MethodGet, auth.ScopeRead, (*GitHandler).advertiseFetch}
+	advertisePushRoute  = route{"advertise_push", http.MethodGet, auth.ScopeWrite, (*GitHandler).advertisePush}
+	fetchRoute          = route{"fetch", http.MethodPost, auth.ScopeRead, (*GitHandler).serveFetch}
+	pushRoute           = route{"push", http.MethodPost, auth.ScopeWrite, (*GitHandler).servePush}
+	lfsRoute            = route{"lfs", "", auth.ScopeRead, (*GitHandler).serveLFS}
+	dumbProtocolRoute   = route{"advertise_fetch", http.MethodGet, auth.ScopeRead, (*GitHandler).refuseDumbProtocol}
+)
+
+// splitRepositoryPath splits a decoded URL path after its second segment, if
+// the rest names an endpoint of a repository.
+func splitRepositoryPath(path string) (repositoryPath, endpoint string, found bool) {
+	path = strings.Trim(path, "/")
+	_, afterNamespace, _ := strings.Cut(path, "/")
+	_, endpoint, _ = strings.Cut(afterNamespace, "/")
+	repositoryPath = path[:len(path)-len(endpoint)]
+	endpoint = strings.TrimLeft(endpoint, "/")
+	found = endpoint == advertisementPath || endpoint == uploadPackService || endpoint == receivePackService ||
+		strings.HasPrefix(endpoint, lfs.PathPrefix+"/")
+	return repositoryPath, endpoint, found
+}
+
+func selectRoute(request *http.Request, endpoint string) *route {
+	switch endpoint {
+	case uploadPackService:
+		return &fetchRoute
+	case receivePackService:
+		return &pushRoute
+	case advertisementPath:
+		switch request.URL.Query().Get("service") {
+		case uploadPackService:
+			return &advertiseFetchRoute
+		case receivePackService:
+			return &advertisePushRoute
+		}
+		return &dumbProtocolRoute
+	}
+	return &lfsRoute
+}
+
+func (h *GitHandler) serve(current *exchange, request *http.Request, repositoryPath, endpoint string) {
+	selected := selectRoute(request, endpoint)
+	current.operation = selected.operation
+	current.Header().Set("Cache-Control", "no-store")
+	current.err = h.authorizeAndServe(current, request, selected, repositoryPath, endpoint)
+	if current.err == nil || current.hasResponded() {
+		return
+	}
+	status, message := httperror.Describe(current.err)
+	httperror.SetHeaders(current.Header(), status)
+	if selected == &lfsRoute {
+		lfs.WriteError(current, message, status)
+	} else {
+		// Git shows a text/plain body to its user.
+		http.Error(current, message, status)
+	}
+}
+
+// authorizeAndServe sends no store request for a client that it refuses. The
+// name that it authorizes is the normalized one that selects the repository.
+func (h *GitHandler) authorizeAndServe(current *exchange, request *http.Request, selected *route, repositoryPath, endpoint string) error {
+	name, err := reponame.Parse(repositoryPath)
+	if err != nil {
+		return httperror.Errorf(http.StatusNotFound, "%w", err)
+	}
+	if selected.method != "" && request.Method != selected.method {
+		current.Header().Set("Allow", selected.method)
+		return httperror.Errorf(http.StatusMethodNotAllowed, "expected method %s", selected.method)
+	}
+	grant, err := h.Authenticator.AuthenticateRequest(request)
+	if err != nil {
+		return err
+	}
+	current.repository, current.actor = string(name), grant.Subject
+	if err := grant.Authorize(name, selected.scope); err != nil {
+		return err
+	}
+	return selected.serve(h, current, gitRequest{Request: request, repository: h.Repositories.Open(name), grant: grant, endpoint: endpoint})
+}
+
+// serveLFS redirects the batch request of a renamed repository, because git-lfs
+// uses the remote's URL even after git has followed a redirect.
+func (h *GitHandler) serveLFS(response http.ResponseWriter, request gitRequest) error {
+	err := h.LFS.Serve(response, lfs.Request{Request: request.Request, Repository: request.repository, Grant: request.grant, Endpoint: request.endpoint})
+	if state := request.repository.Log.GetCachedState(); err != nil && state.Status == repostate.Redirected && request.endpoint == lfsBatchPath {
+		if status, _ := httperror.Describe(err); status == http.StatusNotFound {
+			redirectToRenameTarget(response, request, state.RenameTarget)
+			return nil
+		}
+	}
+	return err
+}
+
+func (*GitHandler) refuseDumbProtocol(http.ResponseWriter, gitRequest) error {
+	return httperror.Errorf(http.StatusForbidden, "only the smart protocol is supported: expected ?service=%s or ?service=%s", uploadPackService, receivePackService)
+}

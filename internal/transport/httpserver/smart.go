@@ -1,0 +1,146 @@
+package httpserver
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/klauspost/compress/gzip"
+
+	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/advertise"
+	"github.com/veltrane/packlog/internal/service/receivepack"
+	"github.com/veltrane/packlog/internal/service/uploadpack"
+	"github.com/veltrane/packlog/internal/transport/auth"
+	"github.com/veltrane/packlog/internal/transport/httperror"
+)
+
+func (h *GitHandler) advertiseFetch(response http.ResponseWriter, request gitRequest) error {
+	response.Header().Set("Content-Type", "application/x-git-upload-pack-advertisement")
+	err := h.UploadPack.Advertise(request.Context(), request.repository, describeFetch(response, request.Request), response)
+	if errors.Is(err, uploadpack.ErrRepositoryNotFound) {
+		return reportMissingRepository(response, request)
+	}
+	return err
+}
+
+func (h *GitHandler) advertisePush(response http.ResponseWriter, request gitRequest) error {
+	client := advertise.Client{Version: getVersion(request.Request), HTTP: true, AcceptsGzip: acceptsGzip(request.Request), UserAgent: request.UserAgent()}
+	advertisement, err := h.ReceivePack.Advertise(request.Context(), request.repository, client)
+	if request.repository.Log.GetCachedState().Status == repostate.Redirected {
+		return reportMissingRepository(response, request)
+	} else if err != nil {
+		return err
+	}
+	header := response.Header()
+	header.Set("Content-Type", "application/x-git-receive-pack-advertisement")
+	header.Set("Content-Length", strconv.FormatInt(advertisement.Size, 10))
+	if advertisement.IsGzip {
+		header.Set("Content-Encoding", "gzip")
+	}
+	_, err = advertisement.WriteTo(response)
+	return err
+}
+
+// reportMissingRepository redirects the advertisement of a renamed repository.
+// Git then sends the rest of its requests to the new URL.
+func reportMissingRepository(response http.ResponseWriter, request gitRequest) error {
+	state := request.repository.Log.GetCachedState()
+	if state.Status != repostate.Redirected || request.endpoint != advertisementPath {
+		return httperror.NewMissingRepository(request.repository.Name, state)
+	}
+	redirectToRenameTarget(response, request, state.RenameTarget)
+	return nil
+}
+
+// redirectToRenameTarget sends a relative URL, which keeps a proxy's path prefix.
+// The redirect is temporary, since the old name can be used again.
+func redirectToRenameTarget(response http.ResponseWriter, request gitRequest, target reponame.Name) {
+	location := url.URL{
+		Path:     strings.Repeat("../", 2+strings.Count(request.endpoint, "/")) + string(target) + ".git/" + request.endpoint,
+		RawQuery: request.URL.RawQuery,
+	}
+	response.Header().Set("Location", location.String())
+	response.WriteHeader(http.StatusTemporaryRedirect)
+}
+
+func (h *GitHandler) serveFetch(response http.ResponseWriter, request gitRequest) error {
+	body, err := startServiceRequest(response, request.Request, uploadPackService)
+	if err != nil {
+		return err
+	}
+	fetch := describeFetch(response, request.Request)
+	fetch.OpenRenameTarget = func(target reponame.Name) *repository.Repository {
+		if !request.grant.Allows(target, auth.ScopeRead) {
+			return nil
+		}
+		return h.Repositories.Open(target)
+	}
+	return h.UploadPack.ServeStateless(request.Context(), request.repository, fetch, body, response)
+}
+
+func (h *GitHandler) servePush(response http.ResponseWriter, request gitRequest) error {
+	body, err := startServiceRequest(response, request.Request, receivePackService)
+	if err != nil {
+		return err
+	}
+	// Otherwise the first keepalive of a queued push would discard its pack.
+	if err := http.NewResponseController(response).EnableFullDuplex(); err != nil {
+		return err
+	}
+	pusher := receivepack.Pusher{Actor: request.grant.Subject, AuthorizeRef: request.grant.AuthorizeRef}
+	return h.ReceivePack.Receive(request.Context(), request.repository, pusher, body, response)
+}
+
+func getVersion(request *http.Request) protocol.Version {
+	return protocol.ParseVersion(request.Header.Get("Git-Protocol"))
+}
+
+func describeFetch(response http.ResponseWriter, request *http.Request) uploadpack.Request {
+	fetch := uploadpack.Request{Version: getVersion(request)}
+	if acceptsGzip(request) {
+		fetch.EnableGzip = func() { response.Header().Set("Content-Encoding", "gzip") }
+	}
+	return fetch
+}
+
+func acceptsGzip(request *http.Request) bool {
+	for coding := range strings.SplitSeq(request.Header.Get("Accept-Encoding"), ",") {
+		name, weight, hasWeight := strings.Cut(strings.ToLower(strings.ReplaceAll(coding, " ", "")), ";q=")
+		if name == "gzip" {
+			return !hasWeight || strings.Trim(weight, "0.") != ""
+		}
+	}
+	return false
+}
+
+// startServiceRequest returns the decoded body of a POST. The services apply
+// their limits to the decoded bytes, which bounds a compressed body too.
+func startServiceRequest(response http.ResponseWriter, request *http.Request, service string) (io.Reader, error) {
+	// A browser cannot send this type across origins, with its cached credentials, without permission.
+	expectedType := "application/x-" + service + "-request"
+	if mediaType, _, _ := strings.Cut(request.Header.Get("Content-Type"), ";"); !strings.EqualFold(strings.TrimSpace(mediaType), expectedType) {
+		return nil, httperror.Errorf(http.StatusUnsupportedMediaType, "expected Content-Type %s", expectedType)
+	}
+	response.Header().Set("Content-Type", "application/x-"+service+"-result")
+	// nginx would otherwise buffer keepalives.
+	response.Header().Set("X-Accel-Buffering", "no")
+	switch encoding := strings.ToLower(request.Header.Get("Content-Encoding")); encoding {
+	case "", "identity":
+		return request.Body, nil
+	case "gzip", "x-gzip":
+		body, err := gzip.NewReader(request.Body)
+		if err != nil {
+			return nil, httperror.Errorf(http.StatusBadRequest, "invalid gzip request body: %w", err)
+		}
+		return body, nil
+	default:
+		return nil, httperror.Errorf(http.StatusUnsupportedMediaType, "unsupported Content-Encoding %.40q: expected gzip or none", encoding)
+	}
+}

@@ -1,0 +1,167 @@
+package lfs
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/transport/auth"
+	"github.com/veltrane/packlog/internal/transport/httperror"
+)
+
+const (
+	// git-lfs sends 100 objects in a batch by default.
+	maxBatchObjects = 1000
+	maxBatchBytes   = 1 << 20
+	basicTransfer   = "basic"
+	hashAlgorithm   = "sha256"
+)
+
+// The operations of a batch request and of git-lfs-authenticate.
+const (
+	OperationDownload = "download"
+	OperationUpload   = "upload"
+)
+
+type pointer struct {
+	OID  string `json:"oid"`
+	Size int64  `json:"size"`
+}
+
+type batchRequest struct {
+	Operation     string    `json:"operation"`
+	Transfers     []string  `json:"transfers"`
+	Objects       []pointer `json:"objects"`
+	HashAlgorithm string    `json:"hash_algo"`
+}
+
+type batchResponse struct {
+	Transfer      string        `json:"transfer"`
+	Objects       []batchObject `json:"objects"`
+	HashAlgorithm string        `json:"hash_algo"`
+}
+
+type batchObject struct {
+	pointer
+	Authenticated bool              `json:"authenticated,omitempty"`
+	Actions       map[string]Action `json:"actions,omitempty"`
+	Error         *objectError      `json:"error,omitempty"`
+}
+
+// Action tells a client where to send a request, and with which headers.
+type Action struct {
+	URL       string            `json:"href"`
+	Header    map[string]string `json:"header,omitempty"`
+	ExpiresIn int               `json:"expires_in,omitempty"`
+}
+
+type objectError struct {
+	Code    int    `json:"code"`
+	Message string `json:"message"`
+}
+
+// GetEndpointURL returns the root of the API of the repository name on the server at baseURL.
+func GetEndpointURL(baseURL string, name reponame.Name) string {
+	return strings.TrimRight(baseURL, "/") + "/" + string(name) + ".git/" + PathPrefix
+}
+
+func (h *Handler) serveBatch(response http.ResponseWriter, request Request) error {
+	batch, err := readBatchRequest(response, request.Request)
+	if err != nil {
+		return err
+	}
+	if batch.Operation == OperationUpload {
+		if err := request.Grant.Authorize(request.Repository.Name, auth.ScopeWrite); err != nil {
+			return err
+		}
+	}
+	state, err := syncState(request, batch.Operation)
+	if err != nil {
+		return err
+	}
+	result := batchResponse{Transfer: basicTransfer, HashAlgorithm: hashAlgorithm, Objects: make([]batchObject, len(batch.Objects))}
+	for index, requested := range batch.Objects {
+		answer := &result.Objects[index]
+		answer.pointer = requested
+		if needsTransfer, err := h.checkObject(state, batch.Operation, requested); err != nil {
+			answer.Error = &objectError{}
+			answer.Error.Code, answer.Error.Message = httperror.Describe(err)
+		} else if needsTransfer {
+			action := h.newTransferAction(request, requested.OID)
+			answer.Actions, answer.Authenticated = map[string]Action{batch.Operation: action}, action.Header != nil
+		}
+	}
+	return writeJSON(response, http.StatusOK, result)
+}
+
+func readBatchRequest(response http.ResponseWriter, request *http.Request) (*batchRequest, error) {
+	var batch batchRequest
+	err := json.NewDecoder(http.MaxBytesReader(response, request.Body, maxBatchBytes)).Decode(&batch)
+	_, isTooLarge := errors.AsType[*http.MaxBytesError](err)
+	switch {
+	case isTooLarge || len(batch.Objects) > maxBatchObjects:
+		return nil, httperror.Errorf(http.StatusRequestEntityTooLarge, "the batch exceeds the limit of %d objects or %d bytes", maxBatchObjects, maxBatchBytes)
+	case err != nil:
+		return nil, httperror.Errorf(http.StatusUnprocessableEntity, "invalid batch request: %w", err)
+	case batch.Operation != OperationDownload && batch.Operation != OperationUpload:
+		return nil, httperror.Errorf(http.StatusUnprocessableEntity, "invalid operation %.40q: expected download or upload", batch.Operation)
+	case len(batch.Transfers) > 0 && !slices.Contains(batch.Transfers, basicTransfer):
+		return nil, httperror.Errorf(http.StatusUnprocessableEntity, "only the transfer adapter %q is supported", basicTransfer)
+	case batch.HashAlgorithm != "" && batch.HashAlgorithm != hashAlgorithm:
+		return nil, httperror.Errorf(http.StatusConflict, "only the hash algorithm %q is supported", hashAlgorithm)
+	}
+	return &batch, nil
+}
+
+// syncState returns the fresh state of the request's repository. An upload may
+// precede the push that creates the repository.
+func syncState(request Request, operation string) (*repostate.State, error) {
+	state, err := request.Repository.Log.Sync(request.Context())
+	switch {
+	case err != nil:
+		return nil, err
+	case state.Status == repostate.Redirected, !state.Exists() && operation == OperationDownload:
+		return nil, httperror.NewMissingRepository(request.Repository.Name, state)
+	}
+	return state, nil
+}
+
+func (h *Handler) checkObject(state *repostate.State, operation string, requested pointer) (needsTransfer bool, err error) {
+	stored, exists := state.LargeObjects.Get(requested.OID)
+	switch {
+	case !oidSyntax.MatchString(requested.OID) || requested.Size < 0:
+		return false, httperror.Errorf(http.StatusUnprocessableEntity, "expected an oid of 64 lower-case hexadecimal digits and a size of at least 0")
+	case exists && stored.Size != requested.Size:
+		return false, httperror.Errorf(http.StatusUnprocessableEntity, "the object has size %d, not %d", stored.Size, requested.Size)
+	case exists:
+		return operation == OperationDownload, nil
+	case operation == OperationDownload:
+		return false, errObjectNotFound
+	default:
+		return true, h.checkSize(requested.Size)
+	}
+}
+
+// newTransferAction repeats the batch request's credential, which works on every instance.
+func (h *Handler) newTransferAction(request Request, oid string) Action {
+	baseURL := cmp.Or(h.options.PublicURL, getClientScheme(request.Request)+"://"+request.Host)
+	action := Action{URL: GetEndpointURL(baseURL, request.Repository.Name) + "/objects/" + oid}
+	if credential := request.Header.Get("Authorization"); credential != "" {
+		action.Header = map[string]string{"Authorization": credential}
+	}
+	return action
+}
+
+// getClientScheme returns the scheme that the client used. In a chain of proxies, the client's comes first.
+func getClientScheme(request *http.Request) string {
+	forwarded, _, _ := strings.Cut(request.Header.Get("X-Forwarded-Proto"), ",")
+	if request.TLS != nil || strings.EqualFold(strings.TrimSpace(forwarded), "https") {
+		return "https"
+	}
+	return "http"
+}

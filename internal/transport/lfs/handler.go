@@ -1,0 +1,88 @@
+// Package lfs implements the Git LFS batch API and its basic transfer adapter.
+// An object is visible in a repository only once that repository's log
+// registers it, so its ID alone gives no access.
+package lfs
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"regexp"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/transport/auth"
+	"github.com/veltrane/packlog/internal/transport/httperror"
+)
+
+// PathPrefix is the root of the API, relative to a repository's URL.
+const PathPrefix = "info/lfs"
+
+const (
+	mediaType   = "application/vnd.git-lfs+json"
+	objectsPath = PathPrefix + "/objects/"
+)
+
+var oidSyntax = regexp.MustCompile(`^[0-9a-f]{64}$`)
+
+// Options configures a Handler.
+type Options struct {
+	Store objstore.Store
+	// PublicURL is the base of transfer URLs. If empty, each request supplies it.
+	PublicURL string
+	// SpoolDirectory holds uploads until they are verified. If empty, it is os.TempDir().
+	SpoolDirectory string
+	MaxObjectSize  int64
+	// Admit blocks until a transfer for the repository may run.
+	Admit func(ctx context.Context, repositoryName string) (release func(), err error)
+}
+
+// Handler serves the Git LFS endpoints of every repository.
+type Handler struct {
+	options Options
+}
+
+// NewHandler returns a Handler.
+func NewHandler(options Options) *Handler { return &Handler{options: options} }
+
+// Request is an HTTP request whose Grant allows reading Repository.
+type Request struct {
+	*http.Request
+	Repository *repository.Repository
+	Grant      *auth.Grant
+	// Endpoint is the path relative to the repository's URL. It starts with PathPrefix.
+	Endpoint string
+}
+
+// Serve answers request. If it returns an error before writing anything, the
+// caller sends that error with WriteError.
+func (h *Handler) Serve(response http.ResponseWriter, request Request) error {
+	oid, isObjectPath := strings.CutPrefix(request.Endpoint, objectsPath)
+	switch {
+	case !isObjectPath:
+		return httperror.Errorf(http.StatusNotFound, "only the batch API is supported, without file locking")
+	case oid == "batch" && request.Method == http.MethodPost:
+		return h.serveBatch(response, request)
+	case !oidSyntax.MatchString(oid):
+		return httperror.Errorf(http.StatusNotFound, "expected POST objects/batch, or GET or PUT objects/<SHA-256>")
+	case request.Method == http.MethodGet || request.Method == http.MethodHead:
+		return h.serveDownload(response, request, oid)
+	case request.Method == http.MethodPut:
+		return h.serveUpload(request, oid)
+	default:
+		response.Header().Set("Allow", "GET, HEAD, PUT")
+		return httperror.Errorf(http.StatusMethodNotAllowed, "expected method GET or PUT")
+	}
+}
+
+// WriteError sends an error response in the form that git-lfs displays.
+func WriteError(response http.ResponseWriter, message string, status int) {
+	_ = writeJSON(response, status, map[string]string{"message": message})
+}
+
+func writeJSON(response http.ResponseWriter, status int, value any) error {
+	response.Header().Set("Content-Type", mediaType)
+	response.WriteHeader(status)
+	return json.NewEncoder(response).Encode(value)
+}

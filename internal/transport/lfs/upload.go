@@ -1,0 +1,111 @@
+package lfs
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/transport/auth"
+	"github.com/veltrane/packlog/internal/transport/httperror"
+)
+
+// serveUpload verifies the content before it stores anything, so that a key
+// only ever holds the bytes that its name promises.
+func (h *Handler) serveUpload(request Request, oid string) error {
+	if err := request.Grant.Authorize(request.Repository.Name, auth.ScopeWrite); err != nil {
+		return err
+	}
+	if err := h.checkSize(request.ContentLength); err != nil {
+		return err
+	}
+	release, err := h.options.Admit(request.Context(), string(request.Repository.Name))
+	if err != nil {
+		return err
+	}
+	defer release()
+	spool := pack.NewSpool(h.options.SpoolDirectory)
+	defer spool.Close()
+	if err := h.copyVerified(spool, request.Body, oid); err != nil {
+		return err
+	}
+	return h.addObject(request, oid, spool.NewReader())
+}
+
+func (h *Handler) checkSize(size int64) error {
+	if size > h.options.MaxObjectSize {
+		return httperror.Errorf(http.StatusRequestEntityTooLarge, "the object exceeds the limit of %d bytes (max-lfs-object-size)", h.options.MaxObjectSize)
+	}
+	return nil
+}
+
+// copyVerified copies body to spool, and fails unless its SHA-256 is oid.
+func (h *Handler) copyVerified(spool io.Writer, body io.Reader, oid string) error {
+	hash := sha256.New()
+	size, err := io.Copy(io.MultiWriter(spool, hash), io.LimitReader(body, h.options.MaxObjectSize+1))
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return httperror.Errorf(http.StatusBadRequest, "the request body is truncated after %d bytes", size)
+	} else if err != nil {
+		return fmt.Errorf("spool the object: %w", err)
+	}
+	if err := h.checkSize(size); err != nil {
+		return err
+	}
+	if actual := hex.EncodeToString(hash.Sum(nil)); actual != oid {
+		return httperror.Errorf(http.StatusUnprocessableEntity, "the content has SHA-256 %s, expected %s", actual, oid)
+	}
+	return nil
+}
+
+// addObject submits operations until the log registers the object. Each round
+// that repeats follows a committed change: the repository's creation, its
+// deletion, or a step of pruning.
+func (h *Handler) addObject(request Request, oid string, content *io.SectionReader) error {
+	state, err := syncState(request, OperationUpload)
+	if err != nil {
+		return err
+	}
+	for {
+		if _, exists := state.LargeObjects.Get(oid); exists {
+			return nil
+		}
+		operation, err := h.prepareOperation(request, state, oid, content)
+		if err != nil {
+			return err
+		}
+		result, err := request.Repository.Log.Submit(request.Context(), operation, nil)
+		if err != nil {
+			return err
+		}
+		state = result.State
+		switch code := result.Verdict.Code; {
+		case code == repostate.Accepted && operation.AddLargeObjects != nil:
+			return nil
+		case code == repostate.Accepted, code == repostate.AlreadyExists, code == repostate.Revalidate:
+		default:
+			return httperror.Errorf(http.StatusConflict, "%s", result.Verdict.Message)
+		}
+	}
+}
+
+// prepareOperation returns the next step: the creation of the repository, or
+// the registration of the object, which it stores first. A crash after that
+// leaves an unregistered object, which no request can read.
+func (h *Handler) prepareOperation(request Request, state *repostate.State, oid string, content *io.SectionReader) (repostate.Operation, error) {
+	operation := repostate.Operation{Actor: request.Grant.Subject, ValidatedAt: state.Slot}
+	if state.Status == repostate.Absent || state.Status == repostate.Deleted {
+		operation.Create = &repostate.Create{Settings: repostate.Settings{FormatIsUndecided: true}}
+		return operation, nil
+	}
+	added := repostate.LargeObject{OID: oid, Size: content.Size(), Volume: keys.GetVolumePrefix(request.Repository.Name, state.CreatedSlot)}
+	operation.AddLargeObjects = &repostate.AddLargeObjects{Objects: []repostate.LargeObject{added}}
+	if verdict := state.EvaluateOperation(&operation); !verdict.IsAccepted() {
+		return operation, httperror.Errorf(http.StatusConflict, "%s", verdict.Message)
+	}
+	return operation, h.options.Store.Put(request.Context(), added.Volume+oid, content)
+}

@@ -1,0 +1,119 @@
+package sshserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"regexp"
+
+	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/advertise"
+	"github.com/veltrane/packlog/internal/service/receivepack"
+	"github.com/veltrane/packlog/internal/service/uploadpack"
+	"github.com/veltrane/packlog/internal/transport/auth"
+	"github.com/veltrane/packlog/internal/transport/httperror"
+	"github.com/veltrane/packlog/internal/transport/lfs"
+)
+
+const (
+	operationFetch = "fetch"
+	operationPush  = "push"
+	operationLFS   = "lfs"
+)
+
+// A valid repository name needs no escaping, so quotes can only surround it.
+var commandSyntax = regexp.MustCompile(`^git[- ](upload-pack|receive-pack|lfs-authenticate) +['"]?([^'" ]*)['"]?(?: +(download|upload))? *$`)
+
+// command is a parsed command line.
+type command struct {
+	operation  string
+	repository reponame.Name
+	scope      auth.Scope
+}
+
+func parseCommand(line string) (command, error) {
+	match := commandSyntax.FindStringSubmatch(line)
+	if match == nil {
+		return command{}, httperror.Errorf(http.StatusBadRequest,
+			"unsupported command: this server has no shell, and runs only git-upload-pack, git-receive-pack and git-lfs-authenticate")
+	}
+	name, err := reponame.Parse(match[2])
+	if err != nil {
+		return command{}, httperror.Errorf(http.StatusNotFound, "%w", err)
+	}
+	switch {
+	case match[1] == "upload-pack":
+		return command{operationFetch, name, auth.ScopeRead}, nil
+	case match[1] == "receive-pack":
+		return command{operationPush, name, auth.ScopeWrite}, nil
+	case match[3] == lfs.OperationUpload:
+		return command{operationLFS, name, auth.ScopeWrite}, nil
+	default:
+		return command{operationLFS, name, auth.ScopeRead}, nil
+	}
+}
+
+// runCommand reports every error to the client, and returns it for the log.
+func (s *session) runCommand(ctx context.Context, line string) error {
+	parsed, err := parseCommand(line)
+	if err != nil {
+		return s.reportError(err)
+	}
+	s.operation, s.repository = parsed.operation, string(parsed.repository)
+	// A shared connection can outlive a certificate or an authorized key.
+	grant, err := s.options.Authenticator.Authenticate(s.clientKey)
+	if err != nil {
+		return s.reportError(err)
+	}
+	s.actor = grant.Subject
+	if err := grant.Authorize(parsed.repository, parsed.scope); err != nil {
+		return s.reportError(err)
+	}
+	switch parsed.operation {
+	case operationFetch:
+		return s.serveFetch(ctx, parsed.repository)
+	case operationPush:
+		return s.servePush(ctx, parsed.repository, grant)
+	default:
+		return s.reportError(s.authenticateLFS(grant, parsed.repository, parsed.scope))
+	}
+}
+
+func (s *session) serveFetch(ctx context.Context, name reponame.Name) error {
+	request := uploadpack.Request{Version: protocol.ParseVersion(s.gitProtocol)}
+	source := s.options.Repositories.Open(name)
+	err := s.options.UploadPack.ServeStateful(ctx, source, request, s, s)
+	if errors.Is(err, uploadpack.ErrRepositoryNotFound) {
+		return s.reportError(httperror.NewMissingRepository(name, source.Log.GetCachedState()))
+	}
+	return err
+}
+
+func (s *session) servePush(ctx context.Context, name reponame.Name, grant *auth.Grant) error {
+	target := s.options.Repositories.Open(name)
+	client := advertise.Client{Version: protocol.ParseVersion(s.gitProtocol), UserAgent: s.clientVersion}
+	advertisement, err := s.options.ReceivePack.Advertise(ctx, target, client)
+	if state := target.Log.GetCachedState(); state.Status == repostate.Redirected {
+		err = httperror.NewMissingRepository(name, state)
+	}
+	if err != nil {
+		return s.reportError(err)
+	}
+	if _, err := advertisement.WriteTo(s); err != nil {
+		return err
+	}
+	return s.options.ReceivePack.Receive(ctx, target, receivepack.Pusher{Actor: grant.Subject, AuthorizeRef: grant.AuthorizeRef}, s, s)
+}
+
+// reportError writes err, unless it is nil, to the client's standard error, and returns it.
+func (s *session) reportError(err error) error {
+	if err != nil {
+		_, message := httperror.Describe(err)
+		defer s.startIdleTimer().Stop()
+		_, _ = fmt.Fprintf(s.channel.Stderr(), "packlog: %s\n", message)
+	}
+	return err
+}
