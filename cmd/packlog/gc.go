@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/process/heaptuner"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -44,17 +45,18 @@ func (c *gcCommand) Run(ctx context.Context, output *console) error {
 	if err := c.createSpoolDirectory(); err != nil {
 		return err
 	}
-	bucket, err := c.openBucketWithCache(ctx, min(odb.DefaultMemoryBytes, int64(c.MaintenanceMemory)/gcCacheShare))
+	bucket, err := c.openNode(ctx, node.Options{
+		Objects: odb.CacheOptions{MemoryBytes: min(odb.DefaultMemoryBytes, int64(c.MaintenanceMemory)/gcCacheShare)},
+		Maintenance: maintenance.Options{
+			CollectionConcurrency: c.Concurrency, MemoryLimit: int64(c.MaintenanceMemory),
+			ThreadCount: runtime.GOMAXPROCS(0), SpoolDirectory: c.SpoolDirectory,
+		},
+	}, nil)
 	if err != nil {
 		return err
 	}
-	defer bucket.close()
-	go heaptuner.Run(ctx, func() int64 { return bucket.objects.GetStats().MemoryBytes })
-	maintainer := maintenance.New(maintenance.Options{
-		Store: bucket.store, Clock: bucket.clock, OpenRepository: bucket.repositories.Open, CollectionConcurrency: c.Concurrency,
-		MemoryLimit: int64(c.MaintenanceMemory), ThreadCount: runtime.GOMAXPROCS(0), SpoolDirectory: c.SpoolDirectory,
-	})
-	defer maintainer.Close()
+	defer bucket.Close()
+	go heaptuner.Run(ctx, func() int64 { return bucket.Objects.GetStats().MemoryBytes })
 	policy := maintenance.Policy{Grace: c.Grace, Retention: c.Retention, Exhaustive: c.Name != "", DryRun: c.DryRun}
 	summary := &gcSummary{DryRun: c.DryRun, Reports: []maintenance.Report{}, Errors: []string{}}
 	observer := maintenance.Observer{
@@ -62,9 +64,9 @@ func (c *gcCommand) Run(ctx context.Context, output *console) error {
 		OnReport:   summary.addReport,
 	}
 	if c.Name == "" {
-		summary.AbortedUploadCount, err = maintainer.CollectActive(ctx, policy, observer)
+		summary.AbortedUploadCount, err = bucket.Maintainer.CollectActive(ctx, policy, observer)
 	} else {
-		summary.AbortedUploadCount, err = maintainer.Collect(ctx, c.Name, policy, observer)
+		summary.AbortedUploadCount, err = bucket.Maintainer.Collect(ctx, c.Name, policy, observer)
 	}
 	switch {
 	case errors.Is(err, maintenance.ErrNotFound):

@@ -5,10 +5,11 @@ import (
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/refname"
+	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/process/exitcode"
+	"github.com/veltrane/packlog/internal/repository/logevent"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
-	"github.com/veltrane/packlog/internal/service/logevent"
 )
 
 type logCommand struct {
@@ -35,12 +36,12 @@ func (c *logCommand) Run(ctx context.Context, output *console) error {
 	if err := refname.ValidatePattern(c.Ref); c.Ref != "" && err != nil {
 		return withExitCode(exitcode.Usage, err)
 	}
-	bucket, err := c.openBucket(ctx)
+	bucket, err := c.openNode(ctx, node.Options{}, nil)
 	if err != nil {
 		return err
 	}
-	defer bucket.close()
-	return c.printLog(ctx, output, bucket.logs.Open(c.Name))
+	defer bucket.Close()
+	return c.printLog(ctx, output, bucket.Logs.Open(c.Name))
 }
 
 func (c *logCommand) printLog(ctx context.Context, output *console, log *repolog.Log) error {

@@ -9,11 +9,12 @@ import (
 	"strings"
 
 	"github.com/veltrane/packlog/internal/maintenance/repair"
+	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/process/exitcode"
+	"github.com/veltrane/packlog/internal/repository/logevent"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
-	"github.com/veltrane/packlog/internal/service/logevent"
 )
 
 type repairCommand struct {
@@ -51,12 +52,12 @@ func (c *repairCommand) Validate() error {
 }
 
 func (c *repairCommand) Run(ctx context.Context, output *console) error {
-	bucket, err := c.openBucket(ctx)
+	bucket, err := c.openNode(ctx, node.Options{}, nil)
 	if err != nil {
 		return err
 	}
-	defer bucket.close()
-	plan, err := repair.NewPlan(ctx, bucket.store, bucket.logs, c.Name, c.Prefer)
+	defer bucket.Close()
+	plan, err := repair.NewPlan(ctx, bucket.Store, bucket.Logs, c.Name, c.Prefer)
 	switch {
 	case errors.Is(err, repolog.ErrNoLog):
 		return newNotFoundError(c.Name)

@@ -10,9 +10,9 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/process/exitcode"
 	"github.com/veltrane/packlog/internal/repository/repostate"
-	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
@@ -27,12 +27,12 @@ type adminFlags struct {
 
 // runWithAdmin opens the bucket for run, and gives a rejection its exit code.
 func (f *adminFlags) runWithAdmin(ctx context.Context, run func(*repoadmin.Service) error) error {
-	opened, err := f.openBucket(ctx)
+	opened, err := f.openNode(ctx, node.Options{}, nil)
 	if err != nil {
 		return err
 	}
-	defer opened.close()
-	err = run(repoadmin.NewService(opened.store, opened.repositories.Open, ingest.NewService(ingest.Options{})))
+	defer opened.Close()
+	err = run(opened.Admin)
 	if rejection, found := errors.AsType[*repoadmin.RejectionError](err); found {
 		return withExitCode(cmp.Or(exitCodeByVerdict[rejection.Verdict.Code], exitcode.Conflict), err)
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/veltrane/packlog/internal/process/exitcode"
 	"github.com/veltrane/packlog/internal/process/heaptuner"
 	"github.com/veltrane/packlog/internal/repository/repolog"
-	"github.com/veltrane/packlog/internal/service/repoadmin"
 	"github.com/veltrane/packlog/internal/transport/api"
 	"github.com/veltrane/packlog/internal/transport/httpserver"
 	"github.com/veltrane/packlog/internal/transport/lfs"
@@ -63,14 +62,14 @@ func (c *serveCommand) Run(ctx context.Context, output *console) error {
 	if err != nil {
 		return err
 	}
-	defer running.close()
-	loaded.setClock(running.clock)
-	if err := objstore.Probe(ctx, running.store); errors.Is(err, objstore.ErrUnsuitable) {
+	defer running.Close()
+	loaded.setClock(running.Clock)
+	if err := objstore.Probe(ctx, running.Store); errors.Is(err, objstore.ErrUnsuitable) {
 		return withExitCode(exitcode.CheckFailed, err)
 	} else if err != nil {
 		return fmt.Errorf("%w; 'packlog doctor' diagnoses the store", err)
 	}
-	go heaptuner.Run(ctx, running.getCachedBytes)
+	go heaptuner.Run(ctx, running.GetCachedBytes)
 	return c.serveClients(ctx, running, loaded)
 }
 
@@ -93,7 +92,7 @@ func (c *serveCommand) serveClients(ctx context.Context, running *instance, load
 	group.Go(func() error { return c.newHTTPServer(running, loaded, ctx.Done()).Serve(ctx, httpListener) })
 	if c.SweepInterval > 0 {
 		group.Go(func() error {
-			running.maintainer.RunSweeps(ctx, maintenance.Policy{Grace: c.Grace, Retention: c.Retention}, c.SweepInterval)
+			running.Maintainer.RunSweeps(ctx, maintenance.Policy{Grace: c.Grace, Retention: c.Retention}, c.SweepInterval)
 			return nil
 		})
 	}
@@ -106,11 +105,11 @@ func (c *serveCommand) newHTTPServer(running *instance, loaded credentials, stop
 	return httpserver.New(httpserver.Options{
 		Git: &httpserver.GitHandler{
 			Authenticator: loaded.authenticator,
-			Repositories:  running.repositories,
-			UploadPack:    running.uploadPack,
-			ReceivePack:   running.receivePack,
+			Repositories:  running.Repositories,
+			UploadPack:    running.UploadPack,
+			ReceivePack:   running.ReceivePack,
 			LFS: lfs.NewHandler(lfs.Options{
-				Store:          running.store,
+				Store:          running.Store,
 				PublicURL:      c.PublicURL,
 				SpoolDirectory: c.SpoolDirectory,
 				MaxObjectSize:  int64(c.MaxLFSObjectSize),
@@ -119,9 +118,9 @@ func (c *serveCommand) newHTTPServer(running *instance, loaded credentials, stop
 		},
 		API: api.NewHandler(api.Options{
 			Authenticator:  loaded.authenticator,
-			Repositories:   running.repositories,
-			Admin:          repoadmin.NewService(running.store, running.repositories.Open, running.ingester),
-			Ingester:       running.ingester,
+			Repositories:   running.Repositories,
+			Admin:          running.Admin,
+			Ingester:       running.Ingester,
 			MaxRequestSize: int64(c.MaxAPIRequestSize),
 			Admit:          c.newQueue(running, "api", c.MaxConcurrentAPI).Acquire,
 			Stopping:       stopping,
@@ -139,7 +138,7 @@ func (c *serveCommand) newHTTPServer(running *instance, loaded credentials, stop
 }
 
 func (c *serveCommand) newSSHServer(running *instance, options sshserver.Options) *sshserver.Server {
-	options.Repositories, options.UploadPack, options.ReceivePack = running.repositories, running.uploadPack, running.receivePack
+	options.Repositories, options.UploadPack, options.ReceivePack = running.Repositories, running.UploadPack, running.ReceivePack
 	options.HandshakeTimeout, options.DrainDelay, options.DrainTimeout = c.HeaderTimeout, c.DrainDelay, c.DrainTimeout
 	options.Logger, options.OnCommand = running.logger, running.metrics.ObserveSSHCommand
 	return sshserver.New(options)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/veltrane/packlog/internal/maintenance/verify"
+	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/process/exitcode"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -32,13 +33,13 @@ Examples:
 }
 
 func (c *verifyCommand) Run(ctx context.Context, output *console) error {
-	bucket, err := c.openBucket(ctx)
+	bucket, err := c.openNode(ctx, node.Options{}, nil)
 	if err != nil {
 		return err
 	}
-	defer bucket.close()
+	defer bucket.Close()
 	report, err := verify.Check(ctx, c.Name, verify.Options{
-		Store: bucket.store, Logs: bucket.logs, Objects: bucket.objects,
+		Store: bucket.Store, Logs: bucket.Logs, Objects: bucket.Objects,
 		OnProgress: func(message string) { c.printProgress(output, c.Name, message) },
 	})
 	if errors.Is(err, repolog.ErrNoLog) {

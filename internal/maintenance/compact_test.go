@@ -25,7 +25,7 @@ func (c *cluster) startCompactingInstances(count int) []*maintenancetest.Instanc
 	instances := make([]*maintenancetest.Instance, count)
 	for index := range instances {
 		instances[index] = c.startInstance()
-		instances[index].CompactsInBackground.Store(true)
+		instances[index].Node.CompactsInBackground.Store(true)
 	}
 	return instances
 }

@@ -122,7 +122,7 @@ func TestRunSweepsSettlesAndDeletesOldClaims(t *testing.T) {
 
 func TestBusyRepositoryKeepsBoundedGarbage(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, c *cluster) {
-		c.CompactsInBackground.Store(true)
+		c.Node.CompactsInBackground.Store(true)
 		const pushesPerHour = 4
 		for index := range 24 * pushesPerHour {
 			branch := fmt.Sprint("branch-", index)

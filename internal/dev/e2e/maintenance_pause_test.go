@@ -16,7 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/dev/devcluster"
 	"github.com/veltrane/packlog/internal/dev/faultproxy"
 	"github.com/veltrane/packlog/internal/repository/keys"
-	"github.com/veltrane/packlog/internal/service/logevent"
+	"github.com/veltrane/packlog/internal/repository/logevent"
 )
 
 // slowStore leaves the test time to stop an instance between two of its store requests.

@@ -17,8 +17,8 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/verify"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logevent"
 	"github.com/veltrane/packlog/internal/repository/reponame"
-	"github.com/veltrane/packlog/internal/service/logevent"
 )
 
 // maintainedRepository is a repository with one commit on main, and a clone of it.

@@ -22,7 +22,7 @@ import (
 // sendAdminRequest runs a call whose success means that the log has accepted an operation of the given kind.
 func (c *client) sendAdminRequest(ctx context.Context, description, kind string, call func(context.Context, *repoadmin.Service) (any, error)) {
 	request := c.sendRequest(ctx, description, func(ctx context.Context, server *instance) error {
-		_, err := call(ctx, server.admin)
+		_, err := call(ctx, server.Admin)
 		return err
 	})
 	c.checkWrite(request, kind, getRejection(request.err))
@@ -81,7 +81,7 @@ func (c *client) renameRepository(ctx context.Context) {
 		target = latest.renameTarget
 	}
 	request := c.sendRequest(ctx, "rename to "+string(target), func(ctx context.Context, server *instance) error {
-		_, err := server.admin.Rename(ctx, c.actor, c.repository, target)
+		_, err := server.Admin.Rename(ctx, c.actor, c.repository, target)
 		return err
 	})
 	isRedirected := func(v *version) bool { return v.status == repostate.Redirected && v.renameTarget == target }
@@ -99,7 +99,7 @@ func (c *client) restoreRef(ctx context.Context) {
 	name, slot := drawElement(c.random, branchNames[:c.scenario.branchCount]...), c.drawSlot()
 	var restoration *repoadmin.RefRestoration
 	request := c.sendRequest(ctx, fmt.Sprintf("restore %s to slot %d", name, slot), func(ctx context.Context, server *instance) (err error) {
-		restoration, err = server.admin.RestoreRef(ctx, c.actor, c.repository, name, slot)
+		restoration, err = server.Admin.RestoreRef(ctx, c.actor, c.repository, name, slot)
 		return err
 	})
 	var expected *version
@@ -121,7 +121,7 @@ func (c *client) uploadLargeObject(ctx context.Context) {
 	request := c.sendRequest(ctx, "upload "+content, func(ctx context.Context, server *instance) error {
 		return server.largeFiles.Serve(httptest.NewRecorder(), lfs.Request{
 			Request:    (&http.Request{Method: http.MethodPut, Body: io.NopCloser(strings.NewReader(content))}).WithContext(ctx),
-			Repository: server.repositories.Open(c.repository), Endpoint: lfs.PathPrefix + "/objects/" + oid,
+			Repository: server.Repositories.Open(c.repository), Endpoint: lfs.PathPrefix + "/objects/" + oid,
 			Grant: &auth.Grant{Subject: c.actor, Scope: auth.ScopeWrite, Repositories: []string{string(c.repository)}},
 		})
 	})

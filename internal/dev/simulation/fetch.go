@@ -26,7 +26,7 @@ func (c *client) sendCommand(ctx context.Context, command string, arguments []st
 	var output bytes.Buffer
 	request := c.sendRequest(ctx, fmt.Sprint(command, arguments), func(ctx context.Context, server *instance) error {
 		version := uploadpack.Request{Version: protocol.ParseVersion("version=2")}
-		return server.uploadPack.ServeStateless(ctx, server.repositories.Open(c.repository), version, bytes.NewReader(input), &output)
+		return server.UploadPack.ServeStateless(ctx, server.Repositories.Open(c.repository), version, bytes.NewReader(input), &output)
 	})
 	return request, pktline.NewReader(&output)
 }

@@ -11,22 +11,19 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
-	"github.com/veltrane/packlog/internal/repository/reponame"
-	"github.com/veltrane/packlog/internal/repository/repostate"
-	"github.com/veltrane/packlog/internal/service/advertise"
-	"github.com/veltrane/packlog/internal/service/ingest"
-	"github.com/veltrane/packlog/internal/service/repoadmin"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
 	"github.com/veltrane/packlog/internal/transport/lfs"
 )
 
-// instance is one server process from its start to its crash, wired as "packlog serve" wires it.
+// instance is one server process from its start to its crash.
 type instance struct {
+	*node.Node
 	simulation *simulation
 	name       string
 	index      int
@@ -41,15 +38,7 @@ type instance struct {
 	// generatorCounts counts the calls of newRandom by purpose.
 	generatorCounts map[string]int
 
-	store        objstore.Store
-	objects      *odb.Cache
-	logs         *repolog.Client
-	repositories *repository.Manager
-	maintainer   *maintenance.Maintainer
-	ingester     *ingest.Service
-	uploadPack   *uploadpack.Service
-	admin        *repoadmin.Service
-	largeFiles   *lfs.Handler
+	largeFiles *lfs.Handler
 }
 
 func (s *simulation) newInstance(ctx context.Context, index, generation int) *instance {
@@ -58,20 +47,21 @@ func (s *simulation) newInstance(ctx context.Context, index, generation int) *in
 	i.newSuccessor = func() *instance { return s.newInstance(ctx, index, generation+1) }
 	random := s.newRandom(i.name)
 	i.clockOffset.Store(int64(s.scenario.drawClockOffset(random)))
-	i.store = i.newStore(random)
+	store := i.newStore(random)
 	// A long timeout leaves old caches, and a short one empty ones. No cache fills
 	// up, because eviction by size depends on random hash seeds and would not replay.
 	idleTimeout := drawLogUniform(random, time.Second, 400*day)
-	i.objects, _ = odb.NewCache(i.store, odb.CacheOptions{IdleTimeout: idleTimeout}) // The options are valid.
-	logger := slog.New(&errorHandler{instance: i})
-	i.logs = repolog.NewClient(i.store, i.getLogOptions(random, logger))
-	i.repositories = repository.NewManager(i.logs, i.objects, repository.Options{IdleTimeout: idleTimeout + 1})
-	i.maintainer = maintenance.New(maintenance.Options{Store: i.store, OpenRepository: i.repositories.Open, ThreadCount: 1, Logger: logger})
-	i.ingester = ingest.NewService(ingest.Options{})
-	i.uploadPack = uploadpack.NewService(uploadpack.Options{Refs: advertise.NewCache(1 << 20), KeepaliveInterval: 400 * day})
-	i.admin = repoadmin.NewService(i.store, i.repositories.Open, i.ingester)
+	i.Node, _ = node.New(store, node.Options{ // The options are valid.
+		Logger:       slog.New(&errorHandler{instance: i}),
+		Compaction:   true,
+		Objects:      odb.CacheOptions{IdleTimeout: idleTimeout},
+		Logs:         i.getLogOptions(random),
+		Repositories: repository.Options{IdleTimeout: idleTimeout + 1},
+		Maintenance:  maintenance.Options{ThreadCount: 1},
+		UploadPack:   uploadpack.Options{KeepaliveInterval: 400 * day},
+	})
 	i.largeFiles = lfs.NewHandler(lfs.Options{
-		Store: i.store, MaxObjectSize: 1 << 20, Admit: func(context.Context, string) (func(), error) { return func() {}, nil },
+		Store: i.Store, MaxObjectSize: 1 << 20, Admit: func(context.Context, string) (func(), error) { return func() {}, nil },
 	})
 	return i
 }
@@ -95,15 +85,11 @@ func (i *instance) newStore(random *rand.Rand) objstore.Store {
 	})
 }
 
-func (i *instance) getLogOptions(random *rand.Rand, logger *slog.Logger) repolog.Options {
+func (i *instance) getLogOptions(random *rand.Rand) repolog.Options {
 	options := repolog.Options{
 		Strategy: i.simulation.scenario.strategy, ManifestInKey: i.simulation.scenario.manifestInKey,
-		Logger: logger, RandomSeed: new([32]byte), OnPackRead: i.objects.Seed,
+		RandomSeed:    new([32]byte),
 		ReadWallClock: func() time.Time { return time.Now().Add(time.Duration(i.clockOffset.Load())) },
-		OnResult:      func(name reponame.Name, result repolog.Result) { i.maintainer.ObserveResult(name, result) },
-		OnSlotWon: func(name reponame.Name, _ *repostate.Record, state *repostate.State) {
-			i.maintainer.ObserveWonSlot(name, state)
-		},
 	}
 	binary.BigEndian.PutUint64(options.RandomSeed[:], random.Uint64())
 	if options.Strategy == "" {
@@ -144,10 +130,7 @@ func (i *instance) crashLocked() {
 
 func (i *instance) stop() {
 	i.cancel()
-	i.maintainer.Close()
-	i.logs.Close()
-	i.objects.Close()
-	i.repositories.Close()
+	i.Close()
 }
 
 // errorHandler is the log of an instance. It requires each logged error to have an injected cause.

@@ -19,7 +19,7 @@ func (c *client) collectRepository(ctx context.Context) {
 
 func (c *client) collectWithPolicy(ctx context.Context, policy maintenance.Policy) {
 	request := c.sendRequest(ctx, fmt.Sprintf("collect %+v", policy), func(ctx context.Context, server *instance) error {
-		_, err := server.maintainer.Collect(ctx, c.repository, policy, maintenance.Observer{})
+		_, err := server.Maintainer.Collect(ctx, c.repository, policy, maintenance.Observer{})
 		return err
 	})
 	// An exhaustive collection reports that concurrent operations kept it from finishing.
@@ -35,13 +35,13 @@ func (c *client) sweepBucket(ctx context.Context) {
 		return
 	}
 	c.checkError(c.sendRequest(ctx, "sweep", func(ctx context.Context, server *instance) error {
-		return server.maintainer.Sweep(ctx, c.scenario.getPolicy(), time.Second)
+		return server.Maintainer.Sweep(ctx, c.scenario.getPolicy(), time.Second)
 	}), checkErrorHasCause)
 }
 
 func (c *client) collectActive(ctx context.Context, policy maintenance.Policy) {
 	c.checkError(c.sendRequest(ctx, "collect active repositories", func(ctx context.Context, server *instance) error {
-		_, err := server.maintainer.CollectActive(ctx, policy, maintenance.Observer{OnReport: func(report maintenance.Report, err error) {
+		_, err := server.Maintainer.CollectActive(ctx, policy, maintenance.Observer{OnReport: func(report maintenance.Report, err error) {
 			c.checkError(exchange{description: c.actor + ": collection of " + string(report.Repository), err: err, isLost: ctx.Err() != nil || server.ctx.Err() != nil}, checkErrorHasCause)
 		}})
 		return err
@@ -50,6 +50,6 @@ func (c *client) collectActive(ctx context.Context, policy maintenance.Policy) {
 
 func (c *client) compactRepository(ctx context.Context) {
 	c.checkError(c.sendRequest(ctx, "compact", func(ctx context.Context, server *instance) error {
-		return server.maintainer.Compact(ctx, c.repository)
+		return server.Maintainer.Compact(ctx, c.repository)
 	}), checkErrorHasCause)
 }

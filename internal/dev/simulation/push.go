@@ -41,7 +41,7 @@ func (c *client) sendPush(ctx context.Context, plan *pushPlan) {
 		if data != nil {
 			push.Pack = bytes.NewReader(data)
 		}
-		result, err := server.ingester.Push(ctx, server.repositories.Open(c.repository), push)
+		result, err := server.Ingester.Push(ctx, server.Repositories.Open(c.repository), push)
 		if verdict = result.Verdict; err != nil {
 			verdict = repostate.Verdict{}
 		}

@@ -87,7 +87,7 @@ func (s *simulation) verifyAll(ctx context.Context) {
 			return
 		}
 		c.checkError(c.sendRequest(ctx, "verify", func(ctx context.Context, server *instance) error {
-			report, err := verify.Check(ctx, c.repository, verify.Options{Store: server.store, Logs: server.logs, Objects: server.objects})
+			report, err := verify.Check(ctx, c.repository, verify.Options{Store: server.Store, Logs: server.Logs, Objects: server.Objects})
 			if len(report.Problems) > 0 {
 				s.recorder.reportViolation(checkVerify, "%s: %+v", c.repository, report.Problems)
 			}

@@ -5,7 +5,6 @@ package maintenancetest
 import (
 	"context"
 	"log/slog"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,10 +12,10 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/verify"
+	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository"
-	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -29,14 +28,10 @@ const StoreLatency = 50 * time.Millisecond
 type Instance struct {
 	*maintenance.Maintainer
 	Recorder *storetest.Recorder
-	// CompactsInBackground makes the instance run the merges that it owns.
-	CompactsInBackground atomic.Bool
+	Node     *node.Node
 
-	t            testing.TB
-	pauser       *pauser
-	logs         *repolog.Client
-	objects      *odb.Cache
-	repositories *repository.Manager
+	t      testing.TB
+	pauser *pauser
 }
 
 // StartInstance returns a cold instance that ends with the test.
@@ -44,41 +39,22 @@ func StartInstance(t testing.TB, store objstore.Store) *Instance {
 	i := &Instance{t: t, pauser: &pauser{}}
 	i.Recorder = storetest.NewRecorder(objstore.Intercept(store, i.pauser.interceptRequest), StoreLatency)
 	var err error
-	i.objects, err = odb.NewCache(i.Recorder, odb.CacheOptions{})
+	i.Node, err = node.New(i.Recorder, node.Options{
+		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), Maintenance: maintenance.Options{ThreadCount: 1},
+	})
 	require.NoError(t, err)
-	i.logs = repolog.NewClient(i.Recorder, repolog.Options{
-		Logger: slog.New(slog.DiscardHandler), OnPackRead: i.objects.Seed, OnSlotWon: i.observeWonSlot, OnResult: i.observeResult,
-	})
-	i.repositories = repository.NewManager(i.logs, i.objects, repository.Options{})
-	i.Maintainer = maintenance.New(maintenance.Options{
-		Store: i.Recorder, OpenRepository: i.Open, ThreadCount: 1, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
-	})
+	i.Maintainer = i.Node.Maintainer
 	t.Cleanup(i.Stop)
 	return i
 }
 
-func (i *Instance) observeWonSlot(name reponame.Name, _ *repostate.Record, state *repostate.State) {
-	if i.CompactsInBackground.Load() {
-		i.ObserveWonSlot(name, state)
-	}
-}
-
-func (i *Instance) observeResult(name reponame.Name, result repolog.Result) {
-	if i.CompactsInBackground.Load() {
-		i.ObserveResult(name, result)
-	}
-}
-
 // Stop ends the instance's background work.
-func (i *Instance) Stop() {
-	i.Close()
-	i.repositories.Close()
-	i.logs.Close()
-	i.objects.Close()
-}
+func (i *Instance) Stop() { i.Node.Close() }
 
 // Open returns the instance's view of a repository.
-func (i *Instance) Open(name reponame.Name) *repository.Repository { return i.repositories.Open(name) }
+func (i *Instance) Open(name reponame.Name) *repository.Repository {
+	return i.Node.Repositories.Open(name)
+}
 
 // Sync returns the current state of a repository.
 func (i *Instance) Sync(name reponame.Name) *repostate.State {
@@ -111,7 +87,7 @@ func (i *Instance) RequireCollect(name reponame.Name, policy maintenance.Policy)
 
 // Verify checks a repository. The instance must not have read its packs.
 func (i *Instance) Verify(name reponame.Name) (verify.Report, error) {
-	return verify.Check(i.t.Context(), name, verify.Options{Store: i.Recorder, Logs: i.logs, Objects: i.objects})
+	return verify.Check(i.t.Context(), name, verify.Options{Store: i.Recorder, Logs: i.Node.Logs, Objects: i.Node.Objects})
 }
 
 // RequireIntact requires that a cold instance finds no damage in a repository.

@@ -5,8 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/veltrane/packlog/internal/repository/logevent"
 	"github.com/veltrane/packlog/internal/repository/repostate"
-	"github.com/veltrane/packlog/internal/service/logevent"
 )
 
 // search is a local search for an order of the candidates that nothing in the bucket contradicts.

@@ -10,10 +10,9 @@ import (
 	"github.com/veltrane/packlog/internal/git/gittest"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/repack"
+	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
-	"github.com/veltrane/packlog/internal/repository/odb"
-	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
@@ -24,16 +23,10 @@ const commitsPerPush = 4
 // OpenRepository returns the test repository of store on a new, cold instance.
 func OpenRepository(t testing.TB, store objstore.Store) *repository.Repository {
 	t.Helper()
-	objects, err := odb.NewCache(store, odb.CacheOptions{})
+	instance, err := node.New(store, node.Options{})
 	require.NoError(t, err)
-	logs := repolog.NewClient(store, repolog.Options{})
-	manager := repository.NewManager(logs, objects, repository.Options{})
-	t.Cleanup(func() {
-		manager.Close()
-		logs.Close()
-		objects.Close()
-	})
-	return manager.Open("test/repository")
+	t.Cleanup(instance.Close)
+	return instance.Repositories.Open("test/repository")
 }
 
 // StoreHistory returns a store with history in many small pushes, of which

@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/veltrane/packlog/internal/repository/logevent"
 	"github.com/veltrane/packlog/internal/repository/repostate"
-	"github.com/veltrane/packlog/internal/service/logevent"
 	"github.com/veltrane/packlog/internal/transport/httperror"
 )
 

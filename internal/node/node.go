@@ -1,0 +1,121 @@
+// Package node connects the layers of one packlog process to a store. The server,
+// the commands, the simulation and the tests all use it, so they run the same wiring.
+package node
+
+import (
+	"cmp"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/advertise"
+	"github.com/veltrane/packlog/internal/service/ingest"
+	"github.com/veltrane/packlog/internal/service/receivepack"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
+	"github.com/veltrane/packlog/internal/service/uploadpack"
+)
+
+const defaultAdvertisementCacheSize = 1 << 20
+
+// Options configures each layer of a Node. The zero value is valid. New sets
+// the fields by which one layer refers to another, and keeps Logs.OnSlotWon and Logs.OnRaceLost.
+type Options struct {
+	// Clock follows the store's clock. Nil selects the system clock.
+	Clock *objstore.Clock
+	// Logger receives the errors of background work. Nil discards them.
+	Logger *slog.Logger
+	// Compaction is the initial value of Node.CompactsInBackground.
+	Compaction             bool
+	AdvertisementCacheSize int64
+
+	Objects      odb.CacheOptions
+	Logs         repolog.Options
+	Repositories repository.Options
+	Maintenance  maintenance.Options
+	Ingest       ingest.Options
+	UploadPack   uploadpack.Options
+}
+
+// Node holds the caches and services that the transports of one process share.
+type Node struct {
+	Store          objstore.Store
+	Clock          *objstore.Clock
+	Objects        *odb.Cache
+	Logs           *repolog.Client
+	Repositories   *repository.Manager
+	Maintainer     *maintenance.Maintainer
+	Advertisements *advertise.Cache
+	Ingester       *ingest.Service
+	ReceivePack    *receivepack.Service
+	UploadPack     *uploadpack.Service
+	Admin          *repoadmin.Service
+	// CompactsInBackground makes the node run the merges that it owns.
+	CompactsInBackground atomic.Bool
+}
+
+// New returns a Node with empty caches. It sends no request. The caller closes the result.
+func New(store objstore.Store, options Options) (*Node, error) {
+	objects, err := odb.NewCache(store, options.Objects)
+	if err != nil {
+		return nil, err
+	}
+	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	n := &Node{Store: store, Clock: cmp.Or(options.Clock, new(objstore.Clock)), Objects: objects}
+	n.CompactsInBackground.Store(options.Compaction)
+	n.Logs = n.newLogClient(options.Logs, logger)
+	n.Repositories = repository.NewManager(n.Logs, objects, options.Repositories)
+	n.Maintainer = n.newMaintainer(options.Maintenance, logger)
+	n.Advertisements = advertise.NewCache(cmp.Or(options.AdvertisementCacheSize, defaultAdvertisementCacheSize))
+	n.Ingester = ingest.NewService(options.Ingest)
+	n.ReceivePack = receivepack.NewService(n.Ingester, n.Advertisements)
+	options.UploadPack.Refs = n.Advertisements
+	n.UploadPack = uploadpack.NewService(options.UploadPack)
+	n.Admin = repoadmin.NewService(store, n.Repositories.Open, n.Ingester)
+	return n, nil
+}
+
+func (n *Node) newLogClient(options repolog.Options, logger *slog.Logger) *repolog.Client {
+	options.Logger, options.OnPackRead = logger, n.Objects.Seed
+	if options.ReadWallClock == nil {
+		options.ReadWallClock = n.Clock.ReadTime
+	}
+	onSlotWon := options.OnSlotWon
+	options.OnSlotWon = func(name reponame.Name, record *repostate.Record, state *repostate.State) {
+		if n.CompactsInBackground.Load() {
+			n.Maintainer.ObserveWonSlot(name, state)
+		}
+		if onSlotWon != nil {
+			onSlotWon(name, record, state)
+		}
+	}
+	options.OnResult = func(name reponame.Name, result repolog.Result) {
+		if n.CompactsInBackground.Load() {
+			n.Maintainer.ObserveResult(name, result)
+		}
+	}
+	return repolog.NewClient(n.Store, options)
+}
+
+func (n *Node) newMaintainer(options maintenance.Options, logger *slog.Logger) *maintenance.Maintainer {
+	options.Store, options.Clock, options.OpenRepository, options.Logger = n.Store, n.Clock, n.Repositories.Open, logger
+	return maintenance.New(options)
+}
+
+// GetCachedBytes returns the memory that the caches hold.
+func (n *Node) GetCachedBytes() int64 {
+	return n.Objects.GetStats().MemoryBytes + n.Repositories.GetByteCount() + n.Advertisements.GetSize() + n.UploadPack.GetResultCacheSize()
+}
+
+// Close ends the background work and frees the caches.
+func (n *Node) Close() {
+	n.Maintainer.Close()
+	n.Logs.Close()
+	n.Objects.Close()
+	n.Repositories.Close()
+}
