@@ -55,10 +55,10 @@ func (c *devFrontendCommand) Run(ctx context.Context, _ *console) error {
 }
 
 type devProxyCommand struct {
-	Listen        string                   `required:"" placeholder:"ADDR" help:"Address of the S3 API."`
-	ControlListen string                   `required:"" placeholder:"ADDR" help:"Address of /stats, /faults and /trace."`
-	Upstream      hostPort                 `required:"" placeholder:"ADDR" help:"Address of the store."`
-	StoreLatency  faultproxy.DurationRange `default:"0" help:"Initial latency of each request."`
+	Listen        string             `required:"" placeholder:"ADDR" help:"Address of the S3 API."`
+	ControlListen string             `required:"" placeholder:"ADDR" help:"Address of /stats, /faults and /trace."`
+	Upstream      hostPort           `required:"" placeholder:"ADDR" help:"Address of the store."`
+	StoreLatency  faultproxy.Latency `default:"0" help:"Initial latency of each request."`
 }
 
 func (c *devProxyCommand) Run(ctx context.Context, _ *console) error {

@@ -101,7 +101,7 @@ func (h *Harness) measureRun(ctx context.Context, server target.Target, label st
 	}
 	if after.Store != nil {
 		run.Store = summarizeStore(after.Store.Subtract(*before.Store), countPushes(run))
-		run.Store.InjectedLatency = report.ToMilliseconds(after.InjectedLatency)
+		run.Store.InjectedLatency = report.ToMilliseconds(after.Faults.GetMeanLatency(run.Store.Requests))
 	}
 	h.Report.Runs = append(h.Report.Runs, run)
 	return run, nil

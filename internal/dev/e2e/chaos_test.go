@@ -33,7 +33,7 @@ func TestHistoryUnderFaultsIsValid(t *testing.T) {
 	SkipUnlessLong(t)
 	workload := bench.Chaos{Duration: 40 * time.Second, Clients: 24}
 	cluster := target.ClusterOptions{
-		Binary: GetBinary(t), Instances: 8, StoreLatency: faultproxy.DurationRange{Min: 10 * time.Millisecond, Max: 40 * time.Millisecond},
+		Binary: GetBinary(t), Instances: 8, StoreLatency: faultproxy.NewUniformLatency(10*time.Millisecond, 40*time.Millisecond),
 	}
 	t.Run("versitygw", func(t *testing.T) { runChaos(t, workload, cluster) })
 	t.Run("minio", func(t *testing.T) {

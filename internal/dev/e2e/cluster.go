@@ -18,7 +18,7 @@ import (
 )
 
 // TestLatency keeps tests fast and still lets store requests overtake each other.
-var TestLatency = faultproxy.DurationRange{Min: time.Millisecond, Max: 4 * time.Millisecond}
+var TestLatency = faultproxy.NewUniformLatency(time.Millisecond, 4*time.Millisecond)
 
 // Cluster is a development cluster with helpers for tests.
 type Cluster struct {

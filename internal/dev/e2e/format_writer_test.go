@@ -95,7 +95,7 @@ func (w *fixtureWriter) writeSourceAndForks() {
 
 	w.pushMirror(source, name)
 	w.operator.RunPacklog("gc", name)
-	w.cluster.SetFaults(w.t, faultproxy.Faults{Latency: faultproxy.DurationRange{Min: 30 * time.Millisecond, Max: 80 * time.Millisecond}})
+	w.cluster.SetFaults(w.t, faultproxy.Faults{Latency: faultproxy.NewUniformLatency(30*time.Millisecond, 80*time.Millisecond)})
 	var pushes sync.WaitGroup
 	for _, branch := range source.CreateBranches("contended-", 30) {
 		pushes.Go(func() {

@@ -20,7 +20,7 @@ import (
 )
 
 // slowStore leaves the test time to stop an instance between two of its store requests.
-var slowStore = faultproxy.Faults{Latency: faultproxy.DurationRange{Min: 300 * time.Millisecond, Max: 300 * time.Millisecond}}
+var slowStore = faultproxy.Faults{Latency: faultproxy.NewUniformLatency(300*time.Millisecond, 300*time.Millisecond)}
 
 // startPausableCluster returns a cluster whose instance 0 the test stops. Instance 1 serves everything else.
 func startPausableCluster(t *testing.T, env ...string) *Cluster {

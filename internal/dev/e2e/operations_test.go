@@ -61,7 +61,7 @@ func TestStoreOutageGivesHonestErrorsAndEndsWithoutARestart(t *testing.T) {
 func TestRollingRestartUnderLoadFailsNoPush(t *testing.T) {
 	t.Parallel()
 	const clientCount = 8
-	latency := faultproxy.DurationRange{Min: 30 * time.Millisecond, Max: 80 * time.Millisecond}
+	latency := faultproxy.NewUniformLatency(30*time.Millisecond, 80*time.Millisecond)
 	cluster := StartCluster(t, devcluster.Options{InstanceCount: 3, Faults: faultproxy.Faults{Latency: latency}})
 	remote := cluster.GetRemote(NewRepositoryName())
 	source := pushInitialCommit(t, remote)

@@ -139,7 +139,7 @@ func TestStoreSlowerThanTheIdleTimeoutFailsNoRequest(t *testing.T) {
 	server := cluster.StartServer(t, "--idle-timeout", "1s")
 	workspace := InitRepository(t)
 	workspace.CommitFile("file", "content")
-	cluster.SetFaults(t, faultproxy.Faults{Latency: faultproxy.DurationRange{Min: 1200 * time.Millisecond, Max: 1200 * time.Millisecond}})
+	cluster.SetFaults(t, faultproxy.Faults{Latency: faultproxy.NewUniformLatency(1200*time.Millisecond, 1200*time.Millisecond)})
 	workspace.RunGit("push", FormatRemote(server.URL, cluster.Token, NewRepositoryName()), "main")
 }
 

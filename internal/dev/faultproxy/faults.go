@@ -12,7 +12,7 @@ import (
 // is a probability per request, from 0 to 1.
 type Faults struct {
 	// Latency passes half before and half after a request takes effect.
-	Latency DurationRange `json:"latency"`
+	Latency Latency `json:"latency"`
 	// SlowRate of the requests take SlowLatency instead of Latency.
 	SlowRate    float64       `json:"slow_rate"`
 	SlowLatency DurationRange `json:"slow_latency"`
@@ -30,6 +30,8 @@ type Faults struct {
 	EffectDelay       DurationRange `json:"effect_delay"`
 	// Throttle answers 503 SlowDown above S3's request rates for one prefix.
 	Throttle bool `json:"throttle"`
+	// ThrottleBucket applies those rates to the whole bucket, as S3 does until sustained load has split it.
+	ThrottleBucket bool `json:"throttle_bucket"`
 	// Outage resets every request.
 	Outage bool `json:"outage"`
 	// CutOffClients get no reply, and their requests have no effect. A client's
@@ -65,11 +67,21 @@ func (f *Faults) validate() error {
 	return nil
 }
 
-func (f *Faults) drawLatency() time.Duration {
+// GetMeanLatency returns the expected delay over requestCounts, which holds a count for each kind of request.
+func (f *Faults) GetMeanLatency(requestCounts map[string]int64) time.Duration {
+	var totalLatency, totalCount float64
+	for kind, count := range requestCounts {
+		totalLatency += float64(count) * float64(f.Latency.getMean(kind))
+		totalCount += float64(count)
+	}
+	return time.Duration((1-f.SlowRate)*totalLatency/max(totalCount, 1) + f.SlowRate*float64(f.SlowLatency.getMean()))
+}
+
+func (f *Faults) drawLatency(kind string) time.Duration {
 	if isDrawn(f.SlowRate) {
 		return f.SlowLatency.Draw()
 	}
-	return f.Latency.Draw()
+	return f.Latency.drawDelay(kind)
 }
 
 func (f *Faults) drawFault(request *storeRequest, limiter *prefixLimiter) Fault {
@@ -78,7 +90,7 @@ func (f *Faults) drawFault(request *storeRequest, limiter *prefixLimiter) Fault 
 		return FaultOutage
 	case slices.Contains(f.CutOffClients, request.client):
 		return FaultCutOff
-	case f.Throttle && !limiter.allowRequest(request):
+	case (f.Throttle || f.ThrottleBucket) && !limiter.allowRequest(getQuota(request, f.ThrottleBucket)):
 		return FaultThrottle
 	case isDrawn(f.UnavailableRate):
 		return FaultUnavailable
@@ -100,40 +112,3 @@ func (f *Faults) holdsReply(request *storeRequest) bool {
 }
 
 func isDrawn(rate float64) bool { return rand.Float64() < rate }
-
-// DurationRange is a uniform distribution, written "30ms-80ms" or "50ms".
-type DurationRange struct{ Min, Max time.Duration }
-
-// Draw returns a random duration of the range.
-func (r DurationRange) Draw() time.Duration {
-	return r.Min + rand.N(max(r.Max-r.Min, 0)+1)
-}
-
-func (r DurationRange) String() string {
-	if r.Max <= r.Min {
-		return r.Min.String()
-	}
-	return r.Min.String() + "-" + r.Max.String()
-}
-
-// MarshalText implements encoding.TextMarshaler.
-func (r DurationRange) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler. In "30-80ms" the unit
-// applies to both bounds.
-func (r *DurationRange) UnmarshalText(text []byte) error {
-	const number = "0123456789."
-	minText, maxText, isRange := strings.Cut(strings.ToLower(strings.ReplaceAll(string(text), " ", "")), "-")
-	if !isRange {
-		maxText = minText
-	} else if strings.TrimLeft(minText, number) == "" {
-		minText += strings.TrimLeft(maxText, number)
-	}
-	minimum, minErr := time.ParseDuration(minText)
-	maximum, maxErr := time.ParseDuration(maxText)
-	if minErr != nil || maxErr != nil || maximum < minimum {
-		return fmt.Errorf("invalid duration range %q: expected a value such as 30ms-80ms, 50ms or 0", text)
-	}
-	*r = DurationRange{Min: minimum, Max: maximum}
-	return nil
-}

@@ -1,7 +1,9 @@
 package faultproxy
 
 import (
+	"math"
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,11 +27,27 @@ func TestParseDurationRange(t *testing.T) {
 	}
 }
 
+func TestS3LatencyHasAMedianPerKindOfRequest(t *testing.T) {
+	var latency Latency
+	require.NoError(t, latency.UnmarshalText([]byte("S3")))
+	assert.Equal(t, "s3", latency.String())
+	for kind, expectedMilliseconds := range map[string]float64{http.MethodGet: 20, kindList: 50, http.MethodPut: 70} {
+		samples := make([]float64, 20_000)
+		for index := range samples {
+			samples[index] = latency.drawDelay(kind).Seconds() * 1000
+		}
+		slices.Sort(samples)
+		assert.InEpsilon(t, expectedMilliseconds, samples[len(samples)/2], 0.05, kind)
+		assert.InEpsilon(t, expectedMilliseconds*math.Exp(0.4), samples[len(samples)*84/100], 0.05, kind)
+	}
+}
+
 func TestThrottleHasAQuotaPerPrefixAndDirection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var limiter prefixLimiter
+		isBucketWide := false
 		countAllowed := func(method, key string) (count int) {
-			for limiter.allowRequest(&storeRequest{head: &httprelay.Head{Method: method}, key: key}) {
+			for limiter.allowRequest(getQuota(&storeRequest{head: &httprelay.Head{Method: method}, key: key}, isBucketWide)) {
 				count++
 			}
 			return count
@@ -40,5 +58,8 @@ func TestThrottleHasAQuotaPerPrefixAndDirection(t *testing.T) {
 		assert.Equal(t, maxReadsPerSecond, countAllowed(http.MethodGet, "log/acme/other/0/1"))
 		time.Sleep(100 * time.Millisecond)
 		assert.Equal(t, maxReadsPerSecond/10, countAllowed(http.MethodGet, "log/acme/app/0/1"))
+		isBucketWide = true
+		assert.Equal(t, maxReadsPerSecond, countAllowed(http.MethodGet, "log/acme/app/0/1"))
+		assert.Zero(t, countAllowed(http.MethodGet, "uploads/acme/other/0/1"))
 	})
 }

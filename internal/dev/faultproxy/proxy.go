@@ -53,7 +53,7 @@ func (p *Proxy) handleRequest(client *httprelay.Connection, head *httprelay.Head
 	p.recorder.recordArrival(entry)
 	defer p.recorder.recordCompletion(entry)
 	if entry.Fault == FaultNone {
-		return p.forwardRequest(client, request, faults.drawLatency(), entry)
+		return p.forwardRequest(client, request, faults.drawLatency(request.kind), entry)
 	}
 	keepAlive := p.injectFault(client, request, faults, entry)
 	entry.End = time.Now()
@@ -94,7 +94,7 @@ func (p *Proxy) forwardRequest(client *httprelay.Connection, request *storeReque
 }
 
 func (p *Proxy) injectFault(client *httprelay.Connection, request *storeRequest, faults *Faults, entry *TraceEntry) (keepAlive bool) {
-	latency := faults.drawLatency()
+	latency := faults.drawLatency(request.kind)
 	switch entry.Fault {
 	case FaultUnavailable, FaultThrottle:
 		time.Sleep(latency)

@@ -119,7 +119,7 @@ func (f *fixture) abandonRequest(t *testing.T, fault Fault) {
 
 func TestStatsAndTrace(t *testing.T) {
 	const latency = 20 * time.Millisecond
-	proxy := startFixture(t, Faults{Latency: DurationRange{Min: latency, Max: latency}})
+	proxy := startFixture(t, Faults{Latency: NewUniformLatency(latency, latency)})
 	require.NoError(t, proxy.StartTrace(t.Context()))
 	body := strings.Repeat("0123456789", 100_000)
 	_, echoed := proxy.sendRequest(t.Context(), http.MethodPut, "/bucket/a/b", body)

@@ -30,8 +30,15 @@ type quota struct {
 	isWrite bool
 }
 
-func (l *prefixLimiter) allowRequest(request *storeRequest) bool {
-	key, interval := quota{getPrefix(request.key), request.isWrite()}, time.Second/maxReadsPerSecond
+func getQuota(request *storeRequest, isBucketWide bool) quota {
+	if isBucketWide {
+		return quota{isWrite: request.isWrite()}
+	}
+	return quota{prefix: getPrefix(request.key), isWrite: request.isWrite()}
+}
+
+func (l *prefixLimiter) allowRequest(key quota) bool {
+	interval := time.Second / maxReadsPerSecond
 	if key.isWrite {
 		interval = time.Second / maxWritesPerSecond
 	}

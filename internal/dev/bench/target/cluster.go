@@ -15,13 +15,14 @@ import (
 
 // ClusterOptions selects a cluster: a running one if ReadyFile or URLs is set, and otherwise a new one.
 type ClusterOptions struct {
-	Instances    int                      `help:"Instances to start, or to use of a running cluster. The default depends on the workload: usually 200." placeholder:"N"`
-	StoreLatency faultproxy.DurationRange `help:"Latency of each store request in a new cluster." default:"30ms-80ms" placeholder:"RANGE"`
-	Throttle     bool                     `help:"Enforce S3's request rates per prefix in a new cluster."`
-	Binary       string                   `help:"The packlog executable. By default it is built from the source tree, or found beside this program or in PATH." type:"existingfile" placeholder:"FILE"`
-	Data         string                   `help:"Keep a new cluster's store and logs in this directory." type:"path" placeholder:"DIR"`
-	MinIO        string                   `help:"Run a new cluster on this MinIO executable." name:"minio" type:"existingfile" placeholder:"FILE"`
-	Balancer     bool                     `help:"Send requests through the balancer, instead of picking an instance in the client."`
+	Instances      int                `help:"Instances to start, or to use of a running cluster. The default depends on the workload: usually 200." placeholder:"N"`
+	StoreLatency   faultproxy.Latency `help:"Latency of each store request in a new cluster: a range, or s3." default:"30ms-80ms" placeholder:"RANGE"`
+	Throttle       bool               `help:"Enforce S3's request rates per prefix in a new cluster."`
+	ThrottleBucket bool               `help:"Enforce those rates for the whole bucket, as S3 does before it has split the prefixes."`
+	Binary         string             `help:"The packlog executable. By default it is built from the source tree, or found beside this program or in PATH." type:"existingfile" placeholder:"FILE"`
+	Data           string             `help:"Keep a new cluster's store and logs in this directory." type:"path" placeholder:"DIR"`
+	MinIO          string             `help:"Run a new cluster on this MinIO executable." name:"minio" type:"existingfile" placeholder:"FILE"`
+	Balancer       bool               `help:"Send requests through the balancer, instead of picking an instance in the client."`
 
 	ReadyFile string   `help:"Use the running cluster that this ready file of 'packlog dev' describes." type:"existingfile" placeholder:"FILE"`
 	URLs      []string `help:"Use these running instances. Overrides the ready file's." name:"urls" placeholder:"URL"`
@@ -88,7 +89,7 @@ func (c *Cluster) start(ctx context.Context, instanceCount int) (err error) {
 	}
 	c.proxies = []*faultproxy.Client{c.Processes.Proxy}
 	c.endpoints.Strategy = os.Getenv(strategyVariable)
-	return c.Processes.Proxy.SetFaults(ctx, faultproxy.Faults{Latency: c.options.StoreLatency, Throttle: c.options.Throttle})
+	return c.Processes.Proxy.SetFaults(ctx, faultproxy.Faults{Latency: c.options.StoreLatency, Throttle: c.options.Throttle, ThrottleBucket: c.options.ThrottleBucket})
 }
 
 func (c *Cluster) connect(ctx context.Context) (err error) {

@@ -7,7 +7,6 @@ import (
 	"net/url"
 	"strconv"
 	"sync"
-	"time"
 
 	"github.com/veltrane/packlog/internal/dev/devcluster"
 	"github.com/veltrane/packlog/internal/dev/faultproxy"
@@ -28,7 +27,7 @@ func (c *Cluster) ReadCounters(ctx context.Context) (Counters, error) {
 		if err != nil {
 			return Counters{}, err
 		}
-		counters.Store, counters.InjectedLatency = &stats, getMeanLatency(faults)
+		counters.Store, counters.Faults = &stats, faults
 	}
 	usages := readInstanceUsages(ctx, description)
 	for process, usage := range usages {
@@ -55,11 +54,6 @@ func (c *Cluster) sumProxyStats(ctx context.Context) (faultproxy.Stats, error) {
 		total = total.Add(stats)
 	}
 	return total, nil
-}
-
-func getMeanLatency(faults faultproxy.Faults) time.Duration {
-	usual, slow := (faults.Latency.Min+faults.Latency.Max)/2, (faults.SlowLatency.Min+faults.SlowLatency.Max)/2
-	return usual + time.Duration(faults.SlowRate*float64(slow-usual))
 }
 
 // readInstanceUsages reads /proc for the instances on this machine, and /metrics for the others.

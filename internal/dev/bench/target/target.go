@@ -4,7 +4,6 @@ package target
 
 import (
 	"context"
-	"time"
 
 	"github.com/veltrane/packlog/internal/dev/bench/report"
 	"github.com/veltrane/packlog/internal/dev/faultproxy"
@@ -49,8 +48,8 @@ type Counters struct {
 	CPUSeconds map[string]map[string]float64
 	// MachineCPUSeconds is the busy time of all cores of this machine, or 0 if it is unknown.
 	MachineCPUSeconds float64
-	// InjectedLatency is the mean latency that the fault proxy adds to a store request.
-	InjectedLatency time.Duration
+	// Faults is what the fault proxy injects.
+	Faults faultproxy.Faults
 	// Store and Memory are nil if they are unknown.
 	Store  *faultproxy.Stats
 	Memory *report.Memory
