@@ -39,6 +39,24 @@ independent stores.
 - The parts of a multipart upload are retried one by one. `NoSuchUpload` restarts the whole upload, because a collector
   with zero grace aborts uploads in progress.
 
+## Status 200 is not success
+
+A mock store that answered one slot's PUT with status 200 and an `<Error>` body made an instance acknowledge a push that no slot held.
+The client checked the body only of a multipart completion, where S3 documents this. Reading every other request found six more cases:
+
+| Response | Former result |
+|---|---|
+| A part with an error body | An empty ETag in the completion |
+| A completion with the error `InvalidPart`, which has an `<ETag>` element | Success |
+| A batch delete with an empty, cut or foreign body | Success, so a purge could leave objects |
+| A GET with an intermediary's page, or a body that ends with its connection | The object's content |
+| A GET with another `Content-Range` than requested, or with one under status 200 | The wrong bytes |
+| A listing without `IsTruncated`; any body as a listing of multipart uploads | The last page |
+
+Searching every body for `<Error>` would have missed most of them, and would refuse an LFS object that is such a document. So each request names
+its proof of success instead (`request.confirm`): an `ETag` header for a write, `ETag` or `Last-Modified` for a read, and a complete document with the
+right root for the rest. A response without it is a transient failure. We do not compare the ETag with the body's MD5: it is not one under SSE-KMS.
+
 ## Wrong guesses
 
 - We expected the choice of client to matter most. The Go runtime mattered more: the same code costs 479 µs with 32

@@ -62,17 +62,22 @@ type Range struct {
 	Length int64
 }
 
-// Slice returns the part of a whole object that r selects.
-func (r Range) Slice(data []byte) []byte {
-	size := int64(len(data))
-	start := min(r.Offset, size)
+// GetBounds returns the offsets that r selects in an object of size bytes. end is exclusive.
+func (r Range) GetBounds(size int64) (start, end int64) {
+	start = min(r.Offset, size)
 	if start < 0 {
 		start = max(size+start, 0)
 	}
-	end := size
+	end = size
 	if r.Length > 0 {
 		end = start + min(r.Length, size-start)
 	}
+	return start, end
+}
+
+// Slice returns the part of a whole object that r selects.
+func (r Range) Slice(data []byte) []byte {
+	start, end := r.GetBounds(int64(len(data)))
 	return data[start:end:end]
 }
 

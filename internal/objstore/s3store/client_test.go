@@ -117,7 +117,7 @@ func (s slowTransport) RoundTrip(request *http.Request) (*http.Response, error) 
 		}
 		writer.CloseWithError(request.Context().Err())
 	}()
-	return &http.Response{StatusCode: http.StatusOK, ContentLength: s.byteCount, Body: reader}, nil
+	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Etag": {"tag"}}, ContentLength: s.byteCount, Body: reader}, nil
 }
 
 func TestSignaturesFollowTheClockOfTheStore(t *testing.T) {
@@ -125,6 +125,7 @@ func TestSignaturesFollowTheClockOfTheStore(t *testing.T) {
 	store := newTestClient(t, func(response http.ResponseWriter, request *http.Request) {
 		storeTime := time.Now().Add(5 * time.Hour).UTC()
 		response.Header().Set("Date", storeTime.Format(http.TimeFormat))
+		response.Header().Set("ETag", "tag")
 		signedAt, _ := time.Parse("20060102T150405Z", request.Header.Get("X-Amz-Date"))
 		if storeTime.Sub(signedAt).Abs() > 15*time.Minute {
 			refusalCount.Add(1)
@@ -156,13 +157,15 @@ func TestMultipartUploadRetriesOnlyWhatFailed(t *testing.T) {
 		counts[name]++
 		switch isFirst := counts[name] == 1; {
 		case name == "POST uploads=":
-			fmt.Fprint(response, "<R><UploadId>id</UploadId></R>")
+			fmt.Fprint(response, initiateResult)
 		case name == "PUT partNumber=2&uploadId=id" && isFirst:
 			writeError(response, http.StatusServiceUnavailable, "SlowDown")
 		case name == "POST uploadId=id" && isFirst:
 			writeError(response, http.StatusOK, "ServiceUnavailable")
+		case name == "POST uploadId=id":
+			fmt.Fprint(response, completeResult)
 		default:
-			fmt.Fprint(response, "<R><ETag>tag</ETag></R>")
+			response.Header().Set("ETag", "tag")
 		}
 	})
 	require.NoError(t, store.Put(t.Context(), "key", objstore.NewBody(make([]byte, multipartThreshold+1))))
@@ -178,7 +181,7 @@ func TestAbortedMultipartUploadIsTransient(t *testing.T) {
 		_, _ = io.Copy(io.Discard, request.Body)
 		switch request.Method {
 		case http.MethodPost:
-			fmt.Fprint(response, "<R><UploadId>id</UploadId></R>")
+			fmt.Fprint(response, initiateResult)
 		case http.MethodDelete:
 			abortCount.Add(1)
 		default:
@@ -192,14 +195,15 @@ func TestAbortedMultipartUploadIsTransient(t *testing.T) {
 func TestAbortMultipartUploadsFollowsPagesAndSparesRecentUploads(t *testing.T) {
 	aborted := make(chan string, 3)
 	store := newTestClient(t, func(response http.ResponseWriter, request *http.Request) {
+		const start, end = "<ListMultipartUploadsResult>", "</ListMultipartUploadsResult>"
 		const upload = "<Upload><Key>git/%s</Key><UploadId>id</UploadId><Initiated>%d-01-01T00:00:00Z</Initiated></Upload>"
 		switch {
 		case request.Method == http.MethodDelete:
 			aborted <- request.URL.Path
 		case request.URL.Query().Get("key-marker") == "":
-			fmt.Fprintf(response, "<R><IsTruncated>true</IsTruncated><NextKeyMarker>git/b</NextKeyMarker>"+upload+upload+"</R>", "a", 2001, "b", 2003)
+			fmt.Fprintf(response, start+"<IsTruncated>true</IsTruncated><NextKeyMarker>git/b</NextKeyMarker>"+upload+upload+end, "a", 2001, "b", 2003)
 		default:
-			fmt.Fprintf(response, "<R>"+upload+"</R>", "c", 2001)
+			fmt.Fprintf(response, start+upload+end, "c", 2001)
 		}
 	})
 	count, err := store.AbortMultipartUploads(t.Context(), "", time.Date(2002, 1, 1, 0, 0, 0, 0, time.UTC))
@@ -211,7 +215,11 @@ func TestAbortMultipartUploadsFollowsPagesAndSparesRecentUploads(t *testing.T) {
 func TestIncompleteMultipartResponsesAreErrors(t *testing.T) {
 	store := newTestClient(t, func(response http.ResponseWriter, request *http.Request) {
 		assert.NotEqual(t, http.MethodPut, request.Method)
-		fmt.Fprint(response, "<R><IsTruncated>true</IsTruncated></R>")
+		if request.Method == http.MethodPost {
+			fmt.Fprint(response, "<InitiateMultipartUploadResult/>")
+			return
+		}
+		fmt.Fprint(response, "<ListMultipartUploadsResult><IsTruncated>true</IsTruncated></ListMultipartUploadsResult>")
 	})
 	require.ErrorIs(t, store.Put(t.Context(), "key", objstore.NewBody(make([]byte, multipartThreshold+1))), objstore.ErrTransient)
 	_, err := store.AbortMultipartUploads(t.Context(), "", time.Now())

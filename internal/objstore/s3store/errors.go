@@ -83,7 +83,8 @@ func isTransient(method string, err *responseError) bool {
 		return false
 	}
 	switch err.code {
-	case "InternalError", "ServiceUnavailable", "OperationAborted": // These also arrive inside a 200 response.
+	case "InternalError", "ServiceUnavailable", "OperationAborted", "ConditionalRequestConflict", "PreconditionFailed":
+		// These also arrive inside a 200 response.
 		return true
 	case "RequestTimeout", "IncompleteBody", "XAmzContentSHA256Mismatch", "ThrottlingException", "KMS.ThrottlingException":
 		return true

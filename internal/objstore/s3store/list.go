@@ -1,7 +1,6 @@
 package s3store
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +34,7 @@ func (c *client) List(ctx context.Context, query objstore.ListQuery) (objstore.L
 	if query.GroupByDirectory {
 		parameters.Set("delimiter", "/")
 	}
-	result, err := c.send(ctx, request{method: http.MethodGet, query: parameters})
+	result, err := c.send(ctx, request{method: http.MethodGet, query: parameters, confirm: expectDocument("ListBucketResult")})
 	if err != nil {
 		return objstore.ListPage{}, fmt.Errorf("list %s: %w", query.Prefix, err)
 	}
@@ -49,9 +48,6 @@ func (c *client) List(ctx context.Context, query objstore.ListQuery) (objstore.L
 // parseListing parses a ListObjectsV2 response and removes keyPrefix from its keys.
 func parseListing(document []byte, keyPrefix string) (objstore.ListPage, error) {
 	var page objstore.ListPage
-	if !bytes.HasSuffix(bytes.TrimSpace(document), []byte("</ListBucketResult>")) {
-		return page, errors.New("the response is not a complete ListBucketResult")
-	}
 	for element := range findElements(document, "Contents") {
 		object, err := parseObjectInfo(element, keyPrefix)
 		if err != nil {
@@ -64,9 +60,9 @@ func parseListing(document []byte, keyPrefix string) (objstore.ListPage, error) 
 	for element := range findElements(document, "CommonPrefixes") {
 		page.Directories = append(page.Directories, strings.TrimPrefix(findText(element, "Prefix"), keyPrefix))
 	}
-	if findText(document, "IsTruncated") == "true" {
+	if findText(document, "IsTruncated") != "false" {
 		if page.NextPageToken = findText(document, "NextContinuationToken"); page.NextPageToken == "" {
-			return page, errors.New("the listing is truncated but has no NextContinuationToken")
+			return page, errors.New("IsTruncated is not false, but the listing has no NextContinuationToken")
 		}
 	}
 	return page, nil

@@ -37,7 +37,12 @@ type uploadedPart struct {
 }
 
 func (c *client) putMultipart(ctx context.Context, key string, body *io.SectionReader) error {
-	result, err := c.sendWithRetries(ctx, request{method: http.MethodPost, key: key, query: url.Values{"uploads": {""}}})
+	result, err := c.sendWithRetries(ctx, request{
+		method:  http.MethodPost,
+		key:     key,
+		query:   url.Values{"uploads": {""}},
+		confirm: expectDocument("InitiateMultipartUploadResult"),
+	})
 	if err != nil {
 		return err
 	}
@@ -81,10 +86,11 @@ func (c *client) uploadParts(ctx context.Context, key, uploadID string, body *io
 			}
 			offset := int64(index) * partSize
 			result, err := c.sendWithRetries(ctx, request{
-				method: http.MethodPut,
-				key:    key,
-				query:  url.Values{"uploadId": {uploadID}, "partNumber": {strconv.Itoa(index + 1)}},
-				body:   io.NewSectionReader(body, offset, min(partSize, body.Size()-offset)),
+				method:  http.MethodPut,
+				key:     key,
+				query:   url.Values{"uploadId": {uploadID}, "partNumber": {strconv.Itoa(index + 1)}},
+				body:    io.NewSectionReader(body, offset, min(partSize, body.Size()-offset)),
+				confirm: confirmWrite,
 			})
 			parts[index] = uploadedPart{PartNumber: index + 1, ETag: result.header.Get("ETag")}
 			return err
@@ -98,28 +104,19 @@ func (c *client) completeUpload(ctx context.Context, key, uploadID string, parts
 	if err != nil {
 		return err
 	}
-	r := request{
+	_, err = c.sendWithRetries(ctx, request{
 		method:         http.MethodPost,
 		key:            key,
 		query:          url.Values{"uploadId": {uploadID}},
 		body:           objstore.NewBody(body),
 		processingTime: time.Duration(size/assemblyBytesPerSecond) * time.Second,
-	}
-	return c.retrier.Run(ctx, func(ctx context.Context) error {
-		result, err := c.send(ctx, r)
-		switch {
-		case err != nil || findText(result.body, "ETag") != "":
-			return err
-		case findText(result.body, "Code") != "": // S3 sends status 200 before it knows the outcome.
-			return c.describeError(r, c.classifyResponse(r.method, result))
-		default:
-			return c.describeError(r, fmt.Errorf("%w: the response has neither an ETag nor an error", objstore.ErrTransient))
-		}
+		confirm:        expectDocument("CompleteMultipartUploadResult"),
 	})
+	return err
 }
 
 func (c *client) abortUpload(ctx context.Context, key, uploadID string) error {
-	_, err := c.send(ctx, request{method: http.MethodDelete, key: key, query: url.Values{"uploadId": {uploadID}}})
+	_, err := c.send(ctx, request{method: http.MethodDelete, key: key, query: url.Values{"uploadId": {uploadID}}, confirm: confirmNoError})
 	if hasErrorCode(err, "NoSuchUpload") {
 		return nil
 	}
@@ -130,7 +127,7 @@ func (c *client) abortUpload(ctx context.Context, key, uploadID string) error {
 func (c *client) AbortMultipartUploads(ctx context.Context, prefix string, startedBefore time.Time) (int, error) {
 	query := url.Values{"uploads": {""}, "prefix": {c.keyPrefix + prefix}}
 	for abortedCount := 0; ; {
-		result, err := c.send(ctx, request{method: http.MethodGet, query: query})
+		result, err := c.send(ctx, request{method: http.MethodGet, query: query, confirm: expectDocument("ListMultipartUploadsResult")})
 		if err != nil {
 			return abortedCount, fmt.Errorf("list multipart uploads under %s: %w", prefix, err)
 		}

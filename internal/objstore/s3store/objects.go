@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -21,33 +20,23 @@ const deleteTimePerKey = 20 * time.Millisecond
 
 // Get implements objstore.Store.
 func (c *client) Get(ctx context.Context, key string, byteRange objstore.Range) ([]byte, error) {
-	r := request{method: http.MethodGet, key: key}
-	if byteRange != (objstore.Range{}) {
+	r := request{method: http.MethodGet, key: key, confirm: confirmRead}
+	isRanged := byteRange != objstore.Range{}
+	if isRanged {
 		r.header = http.Header{"Range": {formatRange(byteRange)}}
 	}
 	result, err := c.send(ctx, r)
-	switch {
-	case result.status == http.StatusRequestedRangeNotSatisfiable:
+	if isRanged && result.status == http.StatusRequestedRangeNotSatisfiable {
 		return nil, nil
-	case err != nil:
+	}
+	if err != nil {
 		return nil, err
-	case result.status == http.StatusPartialContent:
-		return objstore.Range{Length: byteRange.Length}.Slice(result.body), nil
-	default:
-		return byteRange.Slice(result.body), nil
 	}
-}
-
-func formatRange(byteRange objstore.Range) string {
-	text := "bytes=" + strconv.FormatInt(byteRange.Offset, 10)
-	switch {
-	case byteRange.Offset < 0:
-		return text
-	case byteRange.Length == 0:
-		return text + "-"
-	default:
-		return text + "-" + strconv.FormatInt(byteRange.Offset+byteRange.Length-1, 10)
+	data, err := extractRange(result, byteRange)
+	if err != nil {
+		return nil, c.describeError(r, err)
 	}
+	return data, nil
 }
 
 // Put implements objstore.Store.
@@ -55,13 +44,14 @@ func (c *client) Put(ctx context.Context, key string, body *io.SectionReader) er
 	if body.Size() > multipartThreshold {
 		return c.putMultipart(ctx, key, body)
 	}
-	_, err := c.send(ctx, request{method: http.MethodPut, key: key, body: body})
+	_, err := c.send(ctx, request{method: http.MethodPut, key: key, body: body, confirm: confirmWrite})
 	return err
 }
 
 // Create implements objstore.Store.
 func (c *client) Create(ctx context.Context, key string, data []byte) error {
-	_, err := c.send(ctx, request{method: http.MethodPut, key: key, header: http.Header{"If-None-Match": {"*"}}, body: objstore.NewBody(data)})
+	condition := http.Header{"If-None-Match": {"*"}}
+	_, err := c.send(ctx, request{method: http.MethodPut, key: key, header: condition, body: objstore.NewBody(data), confirm: confirmWrite})
 	return err
 }
 
@@ -99,6 +89,7 @@ func (c *client) deleteBatch(ctx context.Context, keys []string) error {
 		header:         http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(checksum[:])}},
 		body:           objstore.NewBody(body),
 		processingTime: time.Duration(len(keys)) * deleteTimePerKey,
+		confirm:        expectDocument("DeleteResult"),
 	})
 	if err != nil {
 		return err

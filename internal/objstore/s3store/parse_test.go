@@ -82,9 +82,9 @@ func TestListingOmitsOnlyTemporaryFilesOfTheStore(t *testing.T) {
 
 func TestIncompleteListingIsAnError(t *testing.T) {
 	for length := range len(strings.TrimSpace(listing)) {
-		_, err := parseListing([]byte(listing[:length]), "git/")
-		require.Error(t, err, "length %d", length)
+		require.False(t, hasRootElement([]byte(listing[:length]), "ListBucketResult"), "length %d", length)
 	}
+	require.True(t, hasRootElement([]byte(listing), "ListBucketResult"))
 	_, err := parseListing([]byte(strings.Replace(listing, ">token<", "><", 1)), "git/")
 	assert.ErrorContains(t, err, "no NextContinuationToken")
 }

@@ -50,15 +50,18 @@ type request struct {
 	body   *io.SectionReader
 	// processingTime extends the timeout of a request that the store is slow to execute.
 	processingTime time.Duration
+	confirm        confirmFunc
 }
 
 type response struct {
 	status int
 	header http.Header
 	body   []byte
+	// mayBeTruncated is set if only the end of the connection delimited body.
+	mayBeTruncated bool
 }
 
-// send makes one attempt of r. A status other than 2xx is an error.
+// send makes one attempt of r. A response is an error unless its status is 2xx and r.confirm accepts it.
 func (c *client) send(ctx context.Context, r request) (response, error) {
 	attemptContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -77,9 +80,12 @@ func (c *client) send(ctx context.Context, r request) (response, error) {
 	case result.status/100 != 2:
 		err = c.classifyResponse(r.method, result)
 	default:
-		return result, nil
+		err = c.confirmResponse(r, result)
 	}
-	return result, c.describeError(r, err)
+	if err != nil {
+		return result, c.describeError(r, err)
+	}
+	return result, nil
 }
 
 func (c *client) describeError(r request, err error) error {
@@ -110,8 +116,13 @@ func (c *client) exchangeWithTimeout(httpRequest *http.Request, processingTime t
 		c.congestion.recordProgress(sentAt)
 	}
 	recordProgress()
-	result, body := response{status: httpResponse.StatusCode, header: httpResponse.Header}, progressReader{httpResponse.Body, recordProgress}
+	return readResponse(httpResponse, progressReader{httpResponse.Body, recordProgress})
+}
+
+func readResponse(httpResponse *http.Response, body io.Reader) (result response, err error) {
+	result = response{status: httpResponse.StatusCode, header: httpResponse.Header}
 	if httpResponse.ContentLength < 0 {
+		result.mayBeTruncated = len(httpResponse.TransferEncoding) == 0
 		result.body, err = io.ReadAll(body)
 		return result, err
 	}

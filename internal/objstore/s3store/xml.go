@@ -44,3 +44,20 @@ func findText(document []byte, name string) string {
 	content, _, _ := cutElement(document, name)
 	return html.UnescapeString(string(content))
 }
+
+// hasRootElement reports whether document is complete and its root is called name.
+func hasRootElement(document []byte, name string) bool {
+	document = bytes.TrimSpace(document)
+	if bytes.HasPrefix(document, []byte("<?xml")) {
+		_, document, _ = bytes.Cut(document, []byte("?>"))
+	}
+	startTag, rest, _ := bytes.Cut(bytes.TrimSpace(document), []byte(">"))
+	startTag, isEmpty := bytes.CutSuffix(startTag, []byte("/"))
+	if fields := bytes.Fields(startTag); len(fields) == 0 || string(fields[0]) != "<"+name {
+		return false
+	}
+	if isEmpty {
+		return len(rest) == 0 && bytes.HasSuffix(document, []byte(">"))
+	}
+	return bytes.HasSuffix(rest, []byte("</"+name+">"))
+}
