@@ -17,6 +17,12 @@ type storedCheckpoint struct {
 	data []byte
 }
 
+// matchesState encodes the checkpoint again, because it may be stored in an older format version.
+func (s storedCheckpoint) matchesState(state *repostate.State) bool {
+	checkpoint, err := repostate.DecodeCheckpoint(s.data, s.Slot, s.BaseSlot)
+	return err == nil && bytes.Equal(checkpoint.Encode(), state.NewCheckpoint(s.BaseSlot).Encode())
+}
+
 // checkLog replays the log from its first slot, and reports whether it reached the last one.
 func (c *checker) checkLog(ctx context.Context) (isReplayed bool, err error) {
 	// Checkpoints are read first, since newer ones soon replace them.
@@ -102,7 +108,7 @@ func (c *checker) replayNewSlots(ctx context.Context, checkpoints []storedCheckp
 
 func (c *checker) compareCheckpoints(checkpoints []storedCheckpoint) {
 	for _, stored := range checkpoints {
-		if stored.Slot == c.state.Slot && !bytes.Equal(stored.data, c.state.NewCheckpoint(stored.BaseSlot).Encode()) {
+		if stored.Slot == c.state.Slot && !stored.matchesState(c.state) {
 			c.addProblem("checkpoint", stored.key, "differs from the replay of slots 1 through %d; deleting it is safe", stored.Slot)
 		}
 	}

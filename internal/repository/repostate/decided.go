@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// DecidedUpload is an upload that has a verdict and whose ticket is still valid.
+// DecidedUpload is an upload that has a verdict and whose window is still open.
 type DecidedUpload struct {
 	_      struct{} `cbor:",toarray"`
 	ID     UploadID

@@ -11,9 +11,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
-// FormatVersion is the version of slots, checkpoints and manifests.
-const FormatVersion = 1
-
 const (
 	recordMagic     = "PLSL"
 	checkpointMagic = "PLCP"
@@ -103,15 +100,15 @@ func encodeFrame(magic string, value any) []byte {
 	return binary.BigEndian.AppendUint32(frame, crc32.Checksum(frame, checksumTable))
 }
 
-func decodeFrame[T any](magic string, data []byte, isValid func(*T) bool) (*T, error) {
+func decodeFrame[T any, P frameContent[T]](magic string, data []byte, isValid func(*T) bool) (*T, error) {
 	bodyEnd := len(data) - crc32.Size
 	switch {
 	case bodyEnd < headerSize || string(data[:len(magic)]) != magic:
 		return nil, fmt.Errorf("%w: magic number %q is missing", ErrDamaged, magic)
 	case binary.BigEndian.Uint32(data[bodyEnd:]) != crc32.Checksum(data[:bodyEnd], checksumTable):
 		return nil, fmt.Errorf("%w: checksum mismatch", ErrDamaged)
-	case data[len(magic)] != FormatVersion:
-		return nil, fmt.Errorf("%w %d: this release reads version %d", ErrUnknownVersion, data[len(magic)], FormatVersion)
+	case data[len(magic)] < oldestFormatVersion || data[len(magic)] > FormatVersion:
+		return nil, fmt.Errorf("%w %d: this release reads versions %d to %d", ErrUnknownVersion, data[len(magic)], oldestFormatVersion, FormatVersion)
 	}
 	value := new(T)
 	if err := decoder.Unmarshal(data[headerSize:bodyEnd], value); err != nil {
@@ -119,6 +116,9 @@ func decodeFrame[T any](magic string, data []byte, isValid func(*T) bool) (*T, e
 	}
 	if !isValid(value) {
 		return nil, fmt.Errorf("%w: content is incomplete or belongs to another key", ErrDamaged)
+	}
+	if data[len(magic)] == oldestFormatVersion {
+		P(value).upgradeFromVersion1()
 	}
 	return value, nil
 }

@@ -14,7 +14,7 @@ import (
 func newSamples(t require.TestingT) (record, checkpoint, manifest []byte) {
 	machine, operation := newMachine(t), newPush(newUpdate("caf\xe9", 0, 1), newUpdate("main", 0, 2))
 	operation.Pack = &Pack{Key: "pack", Size: 100, Summary: []byte{1, 2}}
-	record = machine.commit(Proposal{UploadWindow: newTicket(machine.state, 0), Operation: &operation}).Encode()
+	record = machine.commit(Proposal{UploadWindow: newWindow(machine.state, 0), Operation: &operation}).Encode()
 	return record, machine.state.NewCheckpoint(0).Encode(), (&Manifest{Operation: &operation}).Encode()
 }
 

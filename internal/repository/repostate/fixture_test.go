@@ -20,11 +20,11 @@ func newMachine(t require.TestingT) *machine { return &machine{TestingT: t, stat
 
 func newID(number byte) object.ID { return object.NewID(bytes.Repeat([]byte{number}, 20)) }
 
-func newTicket(state *State, number int) UploadWindow {
-	ticket := UploadWindow{Base: state.Slot, Expiry: state.Slot + 4}
-	binary.BigEndian.PutUint64(ticket.ID[:], state.Slot)
-	binary.BigEndian.PutUint64(ticket.ID[8:], uint64(number))
-	return ticket
+func newWindow(state *State, number int) UploadWindow {
+	window := UploadWindow{Base: state.Slot, Expiry: state.Slot + 4}
+	binary.BigEndian.PutUint64(window.ID[:], state.Slot)
+	binary.BigEndian.PutUint64(window.ID[8:], uint64(number))
+	return window
 }
 
 // newUpdate returns an update of a branch. ID number 0 is the zero ID.
@@ -41,7 +41,7 @@ func (m *machine) commit(proposals ...Proposal) *Record {
 
 // run decides operation as it is.
 func (m *machine) run(operation Operation) VerdictCode {
-	return m.commit(Proposal{UploadWindow: newTicket(m.state, 0), Operation: &operation}).Decisions[0].Verdict.Code
+	return m.commit(Proposal{UploadWindow: newWindow(m.state, 0), Operation: &operation}).Decisions[0].Verdict.Code
 }
 
 // runFresh decides operation as validated on the current state, with a new pack if packKey is set.

@@ -106,7 +106,7 @@ func (d *Delete) apply(state *State) {
 	state.Volumes = state.removePacks(state.Volumes, matchesAll)
 	state.Settings, state.Refs, state.LargeObjects = Settings{}, Map[Ref]{}, Map[LargeObject]{}
 	state.Floor, state.ValidationFloor, state.PrunedThroughSlot = state.Slot, state.Slot, state.Slot
-	state.Tombstones, state.DeltaHorizon = nil, state.Slot
+	state.Tombstones, state.DeltaHorizon, state.DeletedSlot = nil, state.Slot, state.Slot
 	state.Status, state.RenameTarget = Redirected, d.RedirectTo
 	if d.RedirectTo == "" {
 		state.Status, state.FrozenSlot = Deleted, 0
@@ -126,6 +126,7 @@ func (f *Freeze) evaluateOperation(state *State, operation *Operation) Verdict {
 }
 
 func (f *Freeze) apply(state *State) {
+	state.ConfiguredSlot = state.Slot
 	state.Status, state.RenameTarget, state.FrozenSlot = Frozen, f.Target, state.Slot
 	if f.Target == "" {
 		state.Status, state.FrozenSlot = Active, 0
@@ -154,6 +155,7 @@ func (c *Configure) evaluateOperation(state *State, _ *Operation) Verdict {
 }
 
 func (c *Configure) apply(state *State) {
+	state.ConfiguredSlot = state.Slot
 	if c.Head != "" {
 		state.Head, state.HeadIsExplicit = c.Head, true
 	}

@@ -10,6 +10,8 @@ type Operation struct {
 	// Pack becomes live if the operation is accepted. Push, Replace, Condemn
 	// and Retire may carry one. The log assigns its Key and Base.
 	Pack *Pack `cbor:"3,keyasint,omitempty"`
+	// IsVersion1 selects the rules of format version 1, whose release built the operation.
+	IsVersion1 bool `cbor:"17,keyasint,omitempty"`
 
 	Push            *Push            `cbor:"4,keyasint,omitempty"`
 	Replace         *Replace         `cbor:"5,keyasint,omitempty"`

@@ -73,7 +73,7 @@ func TestSlotJudgesEachProposalOnTheResultOfTheEarlierOnes(t *testing.T) {
 	machine := newMachine(t)
 	var proposals []Proposal
 	for index, update := range []RefUpdate{newUpdate("main", 0, 1), newUpdate("main", 0, 1), newUpdate("main", 1, 2)} {
-		proposals = append(proposals, Proposal{UploadWindow: newTicket(machine.state, index), Operation: new(newPush(update))})
+		proposals = append(proposals, Proposal{UploadWindow: newWindow(machine.state, index), Operation: new(newPush(update))})
 	}
 	var codes []VerdictCode
 	for _, decision := range machine.commit(proposals...).Decisions {
@@ -84,7 +84,7 @@ func TestSlotJudgesEachProposalOnTheResultOfTheEarlierOnes(t *testing.T) {
 
 func TestUploadIsDecidedAtMostOnceAndOnlyInItsWindow(t *testing.T) {
 	machine := newMachine(t)
-	decided := Proposal{UploadWindow: newTicket(machine.state, 0), Operation: new(newPush(newUpdate("main", 0, 1)))}
+	decided := Proposal{UploadWindow: newWindow(machine.state, 0), Operation: new(newPush(newUpdate("main", 0, 1)))}
 	future := Proposal{UploadWindow: UploadWindow{ID: UploadID{1}, Base: 20, Expiry: 30}, Operation: decided.Operation}
 	assert.Len(t, machine.commit(decided, decided, future).Decisions, 1)
 	for range 10 {

@@ -29,6 +29,8 @@ type Record struct {
 	Decisions DecisionList `cbor:"3,keyasint"`
 	// IntervalMilliseconds, unless 0, is how long the writer waits before it writes the next slot. No rule reads it.
 	IntervalMilliseconds uint16 `cbor:"4,keyasint,omitempty"`
+	// IsVersion1 means that the slot is stored in format version 1.
+	IsVersion1 bool `cbor:"-"`
 }
 
 // Decision is an operation with its verdict.
@@ -40,9 +42,9 @@ type Decision struct {
 	Verdict   Verdict
 }
 
-// NeedsDecision reports whether some slot after s may hold a decision on ticket.
-func (s *State) NeedsDecision(ticket UploadWindow) bool {
-	return s.Slot < ticket.Expiry && !s.decided.contains(ticket.ID)
+// NeedsDecision reports whether some slot after s may hold a decision on window.
+func (s *State) NeedsDecision(window UploadWindow) bool {
+	return s.Slot < window.Expiry && !s.decided.contains(window.ID)
 }
 
 // Apply returns the state after record, which must be that of slot s.Slot+1.
@@ -52,6 +54,9 @@ func (s *State) Apply(record *Record) *State {
 		next.applyDecision(decision)
 	}
 	next.decided = s.decided.add(record.Slot, record.Decisions)
+	if record.IsVersion1 {
+		next.upgradeFromVersion1()
+	}
 	return next
 }
 
@@ -104,7 +109,7 @@ func (s *State) CountContradictions(record *Record) int {
 	return count
 }
 
-// Decide judges proposals in order, each on the state that the earlier ones
+// Decide evaluates proposals in order, each on the state that the earlier ones
 // left, and returns the record for slot s.Slot+1. It omits proposals that the
 // slot may not hold, and repeated ones.
 func (s *State) Decide(proposals []Proposal, stamp Stamp) *Record {
@@ -112,12 +117,12 @@ func (s *State) Decide(proposals []Proposal, stamp Stamp) *Record {
 	scratch := s.beginSlot(record.Slot, stamp)
 	isIncluded := make(map[UploadID]bool, len(proposals))
 	for _, proposal := range proposals {
-		ticket := proposal.UploadWindow
-		if s.Slot < ticket.Base || !s.NeedsDecision(ticket) || isIncluded[ticket.ID] {
+		window := proposal.UploadWindow
+		if s.Slot < window.Base || !s.NeedsDecision(window) || isIncluded[window.ID] {
 			continue
 		}
-		isIncluded[ticket.ID] = true
-		decision := Decision{ID: ticket.ID, Expiry: ticket.Expiry, Operation: proposal.Operation}
+		isIncluded[window.ID] = true
+		decision := Decision{ID: window.ID, Expiry: window.Expiry, Operation: proposal.Operation}
 		decision.Verdict = scratch.EvaluateOperation(proposal.Operation)
 		scratch.applyDecision(decision)
 		record.Decisions = append(record.Decisions, decision)

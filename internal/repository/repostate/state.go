@@ -91,6 +91,10 @@ type Metadata struct {
 	// Tombstones lists every ref deletion after slot DeltaHorizon, for delta checkpoints.
 	Tombstones   []Tombstone `cbor:"19,keyasint,omitempty"`
 	DeltaHorizon uint64      `cbor:"20,keyasint,omitempty"`
+
+	// DeletedSlot is the slot of the last Delete, and ConfiguredSlot that of the last Configure or Freeze.
+	DeletedSlot    uint64 `cbor:"21,keyasint,omitempty"`
+	ConfiguredSlot uint64 `cbor:"22,keyasint,omitempty"`
 }
 
 // Settings is the configuration of a repository.
