@@ -30,4 +30,13 @@ of the problem was missed at first, and found by the [independent check](indepen
 One GET per listing and slot. `steady` made 9,738, 9,826 and 10,362 GETs before, and 10,371, 11,058 and 11,039 after, in alternating runs that include
 the other changes up to `8709e21`; that is $42.1-43.7 against $43.5-44.7 per million pushes.
 
-Nothing waits for the read unless the listing ends before the slot, so a replaced slot can give one stale answer. A slot write that is retried across the outage can still leave a gap.
+A slot write that is retried across the outage can still leave a gap.
+
+## A check that could be skipped
+
+At first nothing waited for the read. If it failed once, the listing went on to apply the new history's slots on top of the lost one, and
+every later check confirmed one of those. The instance then wrote its diverged state as a checkpoint. Reading the code showed more of that kind: a probe that was
+retried across the outage applied a slot with no check, a check could join the one in flight for an older slot, and of the places that had to test the error, three did not.
+
+Now a slot stays *suspect* until a read has confirmed it, and a slow request makes one suspect as a listing does. A sync and a checkpoint both wait for the
+confirmation. The error is tested in one place, a wrapper around the store, so a new request cannot forget it. The price is that a listing now takes as long as the slower of two requests.

@@ -23,40 +23,40 @@ var mutations = []struct {
 	name    string
 	patches []patch
 }{
-	{"invariant 1 slot is overwritten", []patch{{"repository/repolog/commit.go",
-		"store.Create(ctx, keys.GetSlotKey(l.name, record.Slot), record.Encode())",
-		"store.Put(ctx, keys.GetSlotKey(l.name, record.Slot), objstore.NewBody(record.Encode()))"}}},
-	{"invariant 1 slot is deleted", []patch{{"repository/repolog/checkpoint.go",
-		"storeKeys = append(storeKeys, name.GetKey(l.name))", "storeKeys = append(storeKeys, name.GetKey(l.name), keys.GetSlotKey(l.name, name.Slot))"}}},
-	{"invariant 2 failed write counts as won", []patch{{"repository/repolog/commit.go",
+	{"invariant 1 slot is overwritten", []patch{{"repository/repolog/committer.go",
+		"store.Create(ctx, keys.GetSlotKey(c.reader.name, record.Slot), record.Encode())",
+		"store.Put(ctx, keys.GetSlotKey(c.reader.name, record.Slot), objstore.NewBody(record.Encode()))"}}},
+	{"invariant 1 slot is deleted", []patch{{"repository/repolog/checkpointer.go",
+		"storeKeys = append(storeKeys, name.GetKey(c.reader.name))", "storeKeys = append(storeKeys, name.GetKey(c.reader.name), keys.GetSlotKey(c.reader.name, name.Slot))"}}},
+	{"invariant 2 failed write counts as won", []patch{{"repository/repolog/committer.go",
 		"case err == nil:\n", "case !errors.Is(err, objstore.ErrExists):\n"}}},
-	{"invariant 2 own slot counts as lost", []patch{{"repository/repolog/commit.go",
+	{"invariant 2 own slot counts as lost", []patch{{"repository/repolog/committer.go",
 		"case errors.Is(err, objstore.ErrExists):\n", `case errors.Is(err, objstore.ErrExists):
-			if stored, err := l.ReadRecord(ctx, record.Slot); err == nil && stored.Stamp == stamp {
-				l.mutex.Lock()
-				for _, announced := range l.listStoredLocked() {
-					l.resolveLocked(announced, Result{}, errExpired)
+			if stored, err := c.reader.ReadRecord(ctx, record.Slot); err == nil && stored.Stamp == stamp {
+				c.mutex.Lock()
+				for _, announced := range c.listStoredLocked() {
+					c.resolveLocked(announced, Result{}, errExpired)
 				}
-				l.mutex.Unlock()
+				c.mutex.Unlock()
 			}
 		`}}},
 	{"invariant 3 failed upload counts as no change", []patch{{"repository/repolog/announcement.go",
 		`fmt.Errorf("%w: store upload: %w", ErrOutcomeUnknown, err)`, "err"}}},
-	{"invariant 3 failed commit counts as no change", []patch{{"repository/repolog/commit.go",
+	{"invariant 3 failed commit counts as no change", []patch{{"repository/repolog/committer.go",
 		`fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause)`, "cause"}}},
 	{"invariant 3 rejection on old state", []patch{{"service/ingest/view.go", "v.freshness != fresh &&", "v.freshness == cached &&"}}},
 	{"invariant 4 decided uploads are forgotten", []patch{{"repository/repostate/record.go", " && !s.decided.contains(ticket.ID)", ""}}},
 	{"invariant 4 checkpoint omits decided uploads", []patch{{"repository/repostate/checkpoint.go", "s.decided.listUnexpired(s.Slot)", "nil"}}},
 	{"invariant 4 expiry is ignored", []patch{{"repository/repostate/record.go", "s.Slot < ticket.Expiry &&", ""}}},
-	{"invariant 4 checkpoint skips a verdict", []patch{{"repository/repolog/log.go", "max(ticket.Base, l.view.state.Slot) < targetSlot &&", "false &&"}}},
+	{"invariant 4 checkpoint skips a verdict", []patch{{"repository/repolog/announcement.go", "max(window.Base, state.Slot) < target.Metadata.Slot &&", "false &&"}}},
 	{"invariant 5 read joins a probe in flight", []patch{{"repository/repolog/sync.go",
-		"return l.awaitRound(ctx, l.joinNextRound())", "return l.awaitRound(ctx, l.joinAnyRound())"}}},
+		"return r.awaitRound(ctx, r.joinNextRound())", "return r.awaitRound(ctx, r.joinAnyRound())"}}},
 	{"invariant 5 zero old value matches any", []patch{{"repository/repostate/push.go",
 		"case current.ID == update.Old:", "case current.ID == update.Old, update.Old.IsZero():"}}},
 	{"invariant 6 references are not checked", []patch{{"service/ingest/closure.go",
 		"t.listExternalTips(), t.externalReferences)", "t.listExternalTips())"}}},
-	{"invariant 7 checkpoint depends on its writer", []patch{{"repository/repolog/checkpoint.go",
-		"name := keys.Checkpoint{Slot: state.Slot,", "checkpoint.Metadata.WriterID = l.writerID\nname := keys.Checkpoint{Slot: state.Slot,"}}},
+	{"invariant 7 checkpoint depends on its writer", []patch{{"repository/repolog/checkpointer.go",
+		"name := keys.Checkpoint{Slot: state.Slot,", "checkpoint.Metadata.WriterID = c.reader.client.drawRandom()\nname := keys.Checkpoint{Slot: state.Slot,"}}},
 	{"invariant 7 delta omits ref deletions", []patch{{"repository/repostate/checkpoint.go", "tombstone.Slot > sharedSlot", "false"}}},
 	{"invariant 8 thin pack is not completed", []patch{{"git/pack/thin.go", "AppendHeader(nil, uint32(len(r.entries)))", "AppendHeader(nil, uint32(receivedCount))"}}},
 	{"invariant 8 packs have no fixed order", []patch{

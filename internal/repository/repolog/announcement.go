@@ -31,112 +31,117 @@ type announcement struct {
 
 // announceOperation stores an upload, after which any instance may decide it. A crash
 // before the PUT leaves nothing; after it, an upload that is decided or collected.
-func (l *Log) announceOperation(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader, window uint64) (*announcement, error) {
-	manifest := l.client.encodeManifest(&operation)
+func (c *committer) announceOperation(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader, window uint64) (*announcement, error) {
+	manifest := c.client.encodeManifest(&operation)
 	body := newUploadBody(storedPack, manifest)
 	hash, err := hashContent(body)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := l.getRecentHead(ctx); err != nil {
+	if _, err := c.reader.getRecentHead(ctx); err != nil {
 		return nil, err
 	}
-	announced := l.registerAnnouncement(keys.Upload{Hash: hash, HasPack: storedPack != nil}, &operation, window)
-	if current, _ := l.watchView(); !current.isPaced() {
-		l.startLookAhead(current)
+	announced := c.registerAnnouncement(keys.Upload{Hash: hash, HasPack: storedPack != nil}, &operation, window)
+	if current, _ := c.reader.watchView(); !current.isPaced() {
+		c.startLookAhead(current)
 	}
-	l.startInlineManifest(announced, manifest)
-	err = l.client.store.Put(ctx, announced.key, body)
+	c.startInlineManifest(announced, manifest)
+	err = c.reader.store.Put(ctx, announced.key, body)
 
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if err != nil {
 		// The PUT may have taken effect. If the window has closed, the pack still may be missing.
-		l.resolveLocked(announced, Result{}, err)
+		c.resolveLocked(announced, Result{}, err)
 		if announced.err != nil {
 			return nil, fmt.Errorf("%w: store upload: %w", ErrOutcomeUnknown, err)
 		}
 	}
 	announced.storedAt = time.Now()
-	l.notifyLocked()
-	l.startCommitterLocked()
+	c.startCommitterLocked()
 	return announced, nil
 }
 
 // startLookAhead reads newer slots during an upload, so that the first slot attempt starts from a newer state.
-func (l *Log) startLookAhead(current view) {
+func (c *committer) startLookAhead(current view) {
 	if current.head > current.state.Slot { // The round in flight ends at that head.
-		l.client.startTask(func(ctx context.Context) { _ = l.fetchSlot(ctx, current.head+1) })
+		c.client.startTask(func(ctx context.Context) { _ = c.reader.fetchSlot(ctx, current.head+1) })
 	}
-	l.joinAnyRound()
+	c.reader.joinAnyRound()
 }
 
 // startInlineManifest implements Options.ManifestInKey. If the write fails, the combiner reads the upload.
-func (l *Log) startInlineManifest(announced *announcement, manifest []byte) {
-	current, _ := l.watchView()
-	isContended := current.head > current.state.Slot || (current.state.WriterID != l.writerID && l.client.getAge(current.writtenAt) < contendedAge)
-	if l.client.options.ManifestInKey && isContended && len(manifest) <= keys.MaxInlineManifestSize {
+func (c *committer) startInlineManifest(announced *announcement, manifest []byte) {
+	current, _ := c.reader.watchView()
+	isContended := current.head > current.state.Slot || (current.state.WriterID != c.writerID && c.client.getAge(current.writtenAt) < contendedAge)
+	if c.client.options.ManifestInKey && isContended && len(manifest) <= keys.MaxInlineManifestSize {
 		upload, _ := keys.ParseUploadKey(announced.key)
 		upload.HasPack, upload.InlineManifest = false, string(manifest)
-		l.client.startTask(func(ctx context.Context) { _ = l.client.store.Put(ctx, upload.GetKey(l.name), objstore.NewBody(nil)) })
+		c.client.startTask(func(ctx context.Context) {
+			_ = c.reader.store.Put(ctx, upload.GetKey(c.reader.name), objstore.NewBody(nil))
+		})
 	}
 }
 
 // registerAnnouncement opens the window of upload at the head. From here on the Log reads
 // every slot that may hold the verdict, and skips none of them by a checkpoint.
-func (l *Log) registerAnnouncement(upload keys.Upload, operation *repostate.Operation, window uint64) *announcement {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	upload.Base, upload.Expiry = l.view.head, l.view.head+l.estimateUnseenSlots(l.view)+window
-	key := upload.GetKey(l.name)
-	announced := &announcement{key: key, proposal: newProposal(key, upload, operation), done: make(chan struct{})}
-	l.announcements[announced.proposal.UploadWindow.ID] = announced
+func (c *committer) registerAnnouncement(upload keys.Upload, operation *repostate.Operation, window uint64) (announced *announcement) {
+	c.reader.withView(func(current view) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		upload.Base, upload.Expiry = current.head, current.head+c.estimateUnseenSlots(current)+window
+		key := upload.GetKey(c.reader.name)
+		announced = &announcement{key: key, proposal: newProposal(key, upload, operation), done: make(chan struct{})}
+		c.announcements[announced.proposal.UploadWindow.ID] = announced
+	})
 	return announced
 }
 
 // estimateUnseenSlots returns how many slots a combiner may have written after the head of current.
-func (l *Log) estimateUnseenSlots(current view) uint64 {
+func (c *committer) estimateUnseenSlots(current view) uint64 {
 	if current.isPaced() {
 		return uint64(min(current.countDueSlots(), int(maxBurstBaseAge)))
 	}
-	return uint64(min(max(0, l.client.getAge(current.freshAt)-recentAge), maxBurstBaseAge))
+	return uint64(min(max(0, c.client.getAge(current.freshAt)-recentAge), maxBurstBaseAge))
 }
 
-func (l *Log) awaitVerdict(ctx context.Context, announced *announcement) (Result, error) {
+func (c *committer) awaitVerdict(ctx context.Context, announced *announcement) (Result, error) {
 	select {
 	case <-announced.done:
 	case <-ctx.Done():
-		l.mutex.Lock()
-		l.resolveLocked(announced, Result{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, context.Cause(ctx)))
-		l.mutex.Unlock()
+		c.mutex.Lock()
+		c.resolveLocked(announced, Result{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, context.Cause(ctx)))
+		c.mutex.Unlock()
 	}
 	return announced.result, announced.err
 }
 
 // resolveLocked ends the wait of announced, unless it has ended.
-func (l *Log) resolveLocked(announced *announcement, result Result, err error) {
-	if id := announced.proposal.UploadWindow.ID; l.announcements[id] != nil {
-		delete(l.announcements, id)
+func (c *committer) resolveLocked(announced *announcement, result Result, err error) {
+	if id := announced.proposal.UploadWindow.ID; c.announcements[id] != nil {
+		delete(c.announcements, id)
 		announced.result, announced.err = result, err
 		close(announced.done)
 	}
 }
 
-// deliverVerdictsLocked resolves the announcements that record decides or outlives.
-func (l *Log) deliverVerdictsLocked(previous *repostate.State, record *repostate.Record, state *repostate.State) {
-	if len(l.announcements) == 0 {
+// deliverVerdicts resolves the announcements that record decides or outlives.
+func (c *committer) deliverVerdicts(previous *repostate.State, record *repostate.Record, state *repostate.State) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.announcements) == 0 {
 		return
 	}
 	for index, decision := range record.Decisions {
-		if announced := l.announcements[decision.ID]; announced != nil {
-			l.resolveLocked(announced, Result{
+		if announced := c.announcements[decision.ID]; announced != nil {
+			c.resolveLocked(announced, Result{
 				Verdict: decision.Verdict, Slot: record.Slot, Pack: decision.Operation.Pack, State: state,
 				UploadKey: announced.key, previous: previous, record: record, decisionIndex: index,
 			}, nil)
 		}
 	}
 	var expired []*announcement
-	for _, announced := range l.announcements {
+	for _, announced := range c.announcements {
 		if announced.proposal.UploadWindow.Expiry <= record.Slot {
 			expired = append(expired, announced)
 		}
@@ -144,8 +149,20 @@ func (l *Log) deliverVerdictsLocked(previous *repostate.State, record *repostate
 	// The order of a map would keep a simulation from replaying.
 	slices.SortFunc(expired, func(left, right *announcement) int { return cmp.Compare(left.key, right.key) })
 	for _, announced := range expired {
-		l.resolveLocked(announced, Result{}, errExpired)
+		c.resolveLocked(announced, Result{}, errExpired)
 	}
+}
+
+// findLastRequiredSlot returns the last slot between state and target that may hold the verdict on an announcement, or 0.
+func (c *committer) findLastRequiredSlot(state *repostate.State, target *repostate.Checkpoint) (lastRequiredSlot uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, announced := range c.announcements {
+		if window := announced.proposal.UploadWindow; max(window.Base, state.Slot) < target.Metadata.Slot && !target.NeedsDecision(window) {
+			lastRequiredSlot = max(lastRequiredSlot, min(window.Expiry, target.Metadata.Slot))
+		}
+	}
+	return lastRequiredSlot
 }
 
 // backlog is the stored announcements of a Log that have no verdict, oldest first.
@@ -170,11 +187,11 @@ func (b backlog) findRank(listed []listedUpload) int {
 	return len(listed)
 }
 
-func (l *Log) getBacklog() backlog {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+func (c *committer) getBacklog() backlog {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	var waiting backlog
-	for index, announced := range l.listStoredLocked() {
+	for index, announced := range c.listStoredLocked() {
 		if index == 0 {
 			waiting.since = announced.storedAt
 		}
@@ -183,9 +200,9 @@ func (l *Log) getBacklog() backlog {
 	return waiting
 }
 
-func (l *Log) listStoredLocked() []*announcement {
+func (c *committer) listStoredLocked() []*announcement {
 	var stored []*announcement
-	for _, announced := range l.announcements {
+	for _, announced := range c.announcements {
 		if !announced.storedAt.IsZero() {
 			stored = append(stored, announced)
 		}
@@ -196,14 +213,14 @@ func (l *Log) listStoredLocked() []*announcement {
 	return stored
 }
 
-func (l *Log) isAnnounced(id repostate.UploadID) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.announcements[id] != nil
+func (c *committer) isAnnounced(id repostate.UploadID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.announcements[id] != nil
 }
 
-func (l *Log) countAnnouncements() int {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return len(l.announcements)
+func (c *committer) countAnnouncements() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.announcements)
 }

@@ -26,7 +26,7 @@ const (
 // combiner writes slots that hold the uploads of all instances. Listings,
 // manifest reads and slot writes overlap, so it writes a slot every round trip.
 type combiner struct {
-	log *Log
+	log *committer
 	// arrived has a value when ready has grown.
 	arrived chan struct{}
 	// firstBatchAt is when a combiner that has taken over expects its first manifests.
@@ -46,7 +46,7 @@ type combiner struct {
 }
 
 // newCombiner expects a burst, and so starts with the shortest listing interval.
-func newCombiner(log *Log) *combiner {
+func newCombiner(log *committer) *combiner {
 	return &combiner{
 		log: log, arrived: make(chan struct{}, 1), requested: map[repostate.UploadID]uint64{},
 		listingInterval: minListingInterval, arrivalRate: float64(uploadsPerListing / minListingInterval),
@@ -59,9 +59,9 @@ func (c *combiner) run(ctx context.Context, candidates []listedUpload) error {
 	defer cancel()
 	c.startManifestReads(ctx, new(sync.WaitGroup), candidates)
 	c.log.client.startTask(func(context.Context) { c.pollUploads(ctx) })
-	startSlot, idleSince := c.log.GetCachedState().Slot, time.Now()
+	startSlot, idleSince := c.log.reader.GetCachedState().Slot, time.Now()
 	for ctx.Err() == nil {
-		current, changed := c.log.watchView()
+		current, changed := c.log.reader.watchView()
 		if current.state.Slot > startSlot && current.hasForeignCombiner(c.log.writerID) {
 			return nil
 		}
@@ -106,7 +106,7 @@ func (c *combiner) writeSlot(ctx context.Context, proposals []repostate.Proposal
 	if won {
 		ctxtime.SleepUntil(ctx, nextSlotAt)
 	} else if err == nil {
-		_, err = c.log.Sync(ctx)
+		_, err = c.log.reader.Sync(ctx)
 	}
 	return err
 }

@@ -213,7 +213,7 @@ func crashNewestWriter(t *testing.T, memory objstore.Store, logs []*Log) {
 	t.Helper()
 	writerID := syncLog(t, openLog(t, memory, Options{})).WriterID
 	for _, log := range logs {
-		if log.writerID == writerID {
+		if log.committer.writerID == writerID {
 			log.client.Close()
 		}
 	}

@@ -22,7 +22,7 @@ const (
 
 // cooperator is the state of the Cooperative strategy while a Log has a backlog.
 type cooperator struct {
-	log *Log
+	log *committer
 	// lostRaceCount counts the direct attempts that failed in a row.
 	lostRaceCount int
 	// deferral is the last listing, if it showed that another instance should go first.
@@ -41,11 +41,11 @@ type deferral struct {
 // runStep chooses by the newest slot: follow a combiner, contend for that role, or write directly.
 func (c *cooperator) runStep(ctx context.Context) error {
 	waiting := c.log.getBacklog()
-	current, changed := c.log.watchView()
+	current, changed := c.log.reader.watchView()
 	isRecent := c.log.client.getAge(current.writtenAt) < contendedAge
 	switch {
 	case c.isBehind(current, waiting):
-		return c.log.readNewerSlots(ctx)
+		return c.log.reader.readNewerSlots(ctx)
 	case c.expectsCombiner(current, waiting) && !c.hasTimedOut(current, waiting):
 		if current.isPaced() {
 			return c.followPaced(ctx, current, changed)

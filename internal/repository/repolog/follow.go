@@ -27,10 +27,10 @@ func (c *cooperator) followCombiner(ctx context.Context, waiting backlog) error 
 		}
 		c.probeResults = c.probeResults[1:]
 	}
-	current, _ := c.log.watchView()
-	probeCounts := c.log.planProbes(current)
+	current, _ := c.log.reader.watchView()
+	probeCounts := c.log.reader.planProbes(current)
 	if len(probeCounts) == 0 {
-		return c.log.readNewerSlots(ctx)
+		return c.log.reader.readNewerSlots(ctx)
 	}
 	probeCount := probeCounts[0]
 	if len(c.probeResults) > 0 { // The earlier probes cover the older slots.
@@ -39,7 +39,7 @@ func (c *cooperator) followCombiner(ctx context.Context, waiting backlog) error 
 	result := make(chan error, 1)
 	c.probeResults = append(c.probeResults, result)
 	client.startTask(func(ctx context.Context) {
-		_, err := c.log.probeSlots(ctx, probeCount, 0)
+		_, err := c.log.reader.probeSlots(ctx, probeCount, 0)
 		result <- err
 	})
 	ctxtime.Sleep(ctx, client.toDuration(followInterval))

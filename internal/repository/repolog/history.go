@@ -16,36 +16,36 @@ import (
 const maxConcurrentReads = 32
 
 // ReadRecord returns the record of slot, or objstore.ErrNotFound.
-func (l *Log) ReadRecord(ctx context.Context, slot uint64) (*repostate.Record, error) {
+func (r *Reader) ReadRecord(ctx context.Context, slot uint64) (*repostate.Record, error) {
 	sentAt := time.Now()
-	data, err := l.client.store.Get(ctx, keys.GetSlotKey(l.name, slot), objstore.Range{})
+	data, err := r.store.Get(ctx, keys.GetSlotKey(r.name, slot), objstore.Range{})
 	if err == nil || errors.Is(err, objstore.ErrNotFound) {
-		l.client.roundTrip.observe(sentAt)
+		r.client.roundTrip.observe(sentAt)
 	}
 	var record *repostate.Record
 	if err == nil {
 		record, err = repostate.DecodeRecord(data, slot)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read slot %d of %s: %w", slot, l.name, err)
+		return nil, fmt.Errorf("read slot %d of %s: %w", slot, r.name, err)
 	}
 	return record, nil
 }
 
 // ReadRecords yields the records of firstSlot through lastSlot, which must
 // exist, oldest first. It yields nothing if lastSlot is before firstSlot.
-func (l *Log) ReadRecords(ctx context.Context, firstSlot, lastSlot uint64) iter.Seq2[*repostate.Record, error] {
-	return l.scanRecords(ctx, firstSlot, lastSlot, false)
+func (r *Reader) ReadRecords(ctx context.Context, firstSlot, lastSlot uint64) iter.Seq2[*repostate.Record, error] {
+	return r.scanRecords(ctx, firstSlot, lastSlot, false)
 }
 
 // ReadRecordsBackward is ReadRecords, newest first.
-func (l *Log) ReadRecordsBackward(ctx context.Context, firstSlot, lastSlot uint64) iter.Seq2[*repostate.Record, error] {
-	return l.scanRecords(ctx, firstSlot, lastSlot, true)
+func (r *Reader) ReadRecordsBackward(ctx context.Context, firstSlot, lastSlot uint64) iter.Seq2[*repostate.Record, error] {
+	return r.scanRecords(ctx, firstSlot, lastSlot, true)
 }
 
 // scanRecords doubles its read-ahead from one record to the next, so that a
 // scan that stops early wastes few requests.
-func (l *Log) scanRecords(ctx context.Context, firstSlot, lastSlot uint64, isBackward bool) iter.Seq2[*repostate.Record, error] {
+func (r *Reader) scanRecords(ctx context.Context, firstSlot, lastSlot uint64, isBackward bool) iter.Seq2[*repostate.Record, error] {
 	type result struct {
 		record *repostate.Record
 		err    error
@@ -64,7 +64,7 @@ func (l *Log) scanRecords(ctx context.Context, firstSlot, lastSlot uint64, isBac
 				}
 				reads = append(reads, read)
 				go func() {
-					record, err := l.ReadRecord(ctx, slot)
+					record, err := r.ReadRecord(ctx, slot)
 					read <- result{record, reportGap(err)}
 				}()
 			}
@@ -81,12 +81,12 @@ func (l *Log) scanRecords(ctx context.Context, firstSlot, lastSlot uint64, isBac
 
 // LoadStateAt returns the state after slot, which must exist. It starts from a
 // checkpoint if one before slot remains, and from the first slot otherwise.
-func (l *Log) LoadStateAt(ctx context.Context, slot uint64) (*repostate.State, error) {
-	listing, err := l.listLog(ctx)
+func (r *Reader) LoadStateAt(ctx context.Context, slot uint64) (*repostate.State, error) {
+	listing, err := r.listLog(ctx)
 	if err != nil {
 		return nil, err
 	}
-	checkpoints, err := l.readCheckpoints(ctx, listing.chooseCheckpoints(0, slot))
+	checkpoints, err := r.readCheckpoints(ctx, listing.chooseCheckpoints(0, slot))
 	if err != nil && !errors.Is(err, errUnusableCheckpoint) {
 		return nil, err
 	}
@@ -94,7 +94,7 @@ func (l *Log) LoadStateAt(ctx context.Context, slot uint64) (*repostate.State, e
 	for _, checkpoint := range checkpoints {
 		state = state.ApplyCheckpoint(checkpoint)
 	}
-	for record, err := range l.ReadRecords(ctx, state.Slot+1, slot) {
+	for record, err := range r.ReadRecords(ctx, state.Slot+1, slot) {
 		if err != nil {
 			return nil, err
 		}

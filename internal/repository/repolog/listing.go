@@ -20,7 +20,7 @@ const (
 	logPageSize = 9
 	// maxListingCount bounds the new listings after checkpoints turn out to be collected or damaged.
 	maxListingCount = 4
-	// minSkippedSlotCount is the number of slot reads that a checkpoint must save a warm Log.
+	// minSkippedSlotCount is the number of slot reads that a checkpoint must save a warm Reader.
 	minSkippedSlotCount = 3
 	// longTailLength is the number of slots after the last checkpoint at which a reader writes one.
 	longTailLength = 4 * checkpointInterval
@@ -38,14 +38,14 @@ type logListing struct {
 	checkpoints []keys.Checkpoint
 }
 
-func (l *Log) listLog(ctx context.Context) (listing logListing, err error) {
-	query := objstore.ListQuery{Prefix: keys.GetPrefix(keys.LogRoot, l.name), MaxKeys: logPageSize}
+func (r *Reader) listLog(ctx context.Context) (listing logListing, err error) {
+	query := objstore.ListQuery{Prefix: keys.GetPrefix(keys.LogRoot, r.name), MaxKeys: logPageSize}
 	var newestStoredAt time.Time
-	for info, err := range objstore.ListAll(ctx, l.client.store, query) {
+	for info, err := range objstore.ListAll(ctx, r.store, query) {
 		if err != nil {
-			return listing, fmt.Errorf("list log of %s: %w", l.name, err)
+			return listing, fmt.Errorf("list log of %s: %w", r.name, err)
 		}
-		if info.Key == keys.GetLatestKey(l.name) {
+		if info.Key == keys.GetLatestKey(r.name) {
 			listing.hasLatest, listing.isLatestCurrent = true, !info.ModifiedAt.Before(newestStoredAt)
 		} else if checkpoint, ok := keys.ParseCheckpointKey(info.Key); ok {
 			if listing.checkpoints = append(listing.checkpoints, checkpoint); len(listing.checkpoints) == 1 {
@@ -78,81 +78,84 @@ func (g logListing) chooseCheckpoints(fromSlot, lastSlot uint64) []keys.Checkpoi
 }
 
 // catchUpByListing lists the log, then reads checkpoints and tail at once: two
-// round trips. A cold Log needs only the first if the latest checkpoint is at the head.
-func (l *Log) catchUpByListing(ctx context.Context) error {
-	known, _ := l.watchView()
-	l.startRollbackCheck(known)
+// round trips. A cold Reader needs only the first if the latest checkpoint is at the head.
+func (r *Reader) catchUpByListing(ctx context.Context) error {
+	known, _ := r.watchView()
+	awaitConfirmation := r.startRollbackCheck(known.state)
 	var latestRead <-chan *repostate.Checkpoint
 	if known.state.Slot == 0 {
-		latestRead = l.startLatestRead()
+		latestRead = r.startLatestRead()
 	}
 	for listingCount := 1; ; listingCount++ {
 		sentAt := time.Now()
-		listing, err := l.listLog(ctx)
+		listing, err := r.listLog(ctx)
 		if err != nil {
 			return err
 		}
-		l.client.roundTrip.observe(sentAt)
+		r.client.roundTrip.observe(sentAt)
+		if err := awaitConfirmation(); err != nil {
+			return err
+		}
 		if listing.head < known.state.Slot {
-			if err := l.checkForRollback(ctx, known.state); err != nil {
+			if err := r.confirmSlot(ctx, getAppliedSlot(known.state)); err != nil {
 				return err
 			}
 		}
 		if listingCount == maxListingCount {
 			listing.checkpoints = nil
 		}
-		l.observeHead(listing.head, sentAt)
+		r.observeHead(listing.head, sentAt)
 		if latestRead != nil && listing.hasLatest {
 			if latest := <-latestRead; latest != nil {
-				l.publishCheckpoint(latest)
+				r.publishCheckpoint(latest)
 			}
 		}
-		if err := l.loadListing(ctx, listing); !errors.Is(err, errUnusableCheckpoint) {
+		if err := r.loadListing(ctx, listing); !errors.Is(err, errUnusableCheckpoint) {
 			return err
 		}
 	}
 }
 
-func (l *Log) loadListing(ctx context.Context, listing logListing) error {
-	tailStart := l.GetCachedState().Slot
+func (r *Reader) loadListing(ctx context.Context, listing logListing) error {
+	tailStart := r.GetCachedState().Slot
 	var group errgroup.Group
 	if names := listing.chooseCheckpoints(tailStart, listing.head); len(names) > 0 {
 		tailStart = names[len(names)-1].Slot
-		group.Go(func() error { return l.fetchCheckpoints(ctx, names) })
+		group.Go(func() error { return r.fetchCheckpoints(ctx, names) })
 	}
-	group.Go(func() error { return l.fetchExistingSlots(ctx, tailStart+1, listing.head) })
+	group.Go(func() error { return r.fetchExistingSlots(ctx, tailStart+1, listing.head) })
 	err := group.Wait()
 	if err == nil && listing.head >= tailStart+longTailLength {
-		l.startCheckpoint(l.GetCachedState())
+		r.listener.handleLongTail(r.GetCachedState())
 	}
 	return err
 }
 
-func (l *Log) fetchCheckpoints(ctx context.Context, names []keys.Checkpoint) error {
-	checkpoints, err := l.readCheckpoints(ctx, names)
+func (r *Reader) fetchCheckpoints(ctx context.Context, names []keys.Checkpoint) error {
+	checkpoints, err := r.readCheckpoints(ctx, names)
 	if err != nil {
 		return err
 	}
 	for {
-		lastRequiredSlot := l.publishCheckpoint(checkpoints...)
+		lastRequiredSlot := r.publishCheckpoint(checkpoints...)
 		if lastRequiredSlot == 0 {
 			return nil
 		}
-		if err := l.fetchExistingSlots(ctx, l.GetCachedState().Slot+1, lastRequiredSlot); err != nil {
+		if err := r.fetchExistingSlots(ctx, r.GetCachedState().Slot+1, lastRequiredSlot); err != nil {
 			return err
 		}
 	}
 }
 
 // fetchExistingSlots publishes the slots firstSlot through lastSlot.
-func (l *Log) fetchExistingSlots(ctx context.Context, firstSlot, lastSlot uint64) error {
+func (r *Reader) fetchExistingSlots(ctx context.Context, firstSlot, lastSlot uint64) error {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentReads)
 	failed, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	for slot := firstSlot; slot <= lastSlot && failed.Err() == nil; slot++ {
 		group.Go(func() error {
-			_, err, _ := l.reads.Do(strconv.FormatUint(slot, 10), func() (any, error) { return nil, l.fetchSlot(ctx, slot) })
+			_, err, _ := r.reads.Do(strconv.FormatUint(slot, 10), func() (any, error) { return nil, r.fetchSlot(ctx, slot) })
 			if err != nil {
 				fail(reportGap(err))
 			}

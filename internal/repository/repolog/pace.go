@@ -42,13 +42,13 @@ func (c *combiner) isPacing() bool {
 // planPacedListings splits the window into listings of about one page, which
 // run in parallel. Nearly all new uploads have one of the newest three slots as
 // their base, so each older base is listed half as often as the next.
-func (l *Log) planPacedListings(round uint64) []objstore.ListQuery {
-	slot := l.GetCachedState().Slot
+func (c *committer) planPacedListings(round uint64) []objstore.ListQuery {
+	slot := c.reader.GetCachedState().Slot
 	splitExpiry := slot + cooperativeWindow - 1
-	queries := []objstore.ListQuery{l.newUploadsQuery(splitExpiry)}
+	queries := []objstore.ListQuery{c.newUploadsQuery(splitExpiry)}
 	for expiry := splitExpiry - 1; expiry > slot; expiry-- {
 		if period := uint64(1) << min(splitExpiry-1-expiry, maxListingPeriodBits); (round+expiry)%period == 0 {
-			queries = append(queries, objstore.ListQuery{Prefix: keys.GetUploadsStartKey(l.name, expiry)})
+			queries = append(queries, objstore.ListQuery{Prefix: keys.GetUploadsStartKey(c.reader.name, expiry)})
 		}
 	}
 	return queries
@@ -75,8 +75,8 @@ func (c *cooperator) followPaced(ctx context.Context, current view, changed <-ch
 		return nil
 	}
 	if current.countDueSlots() > 1 && current.freshAt.Before(current.writtenAt) || c.log.client.getAge(current.freshAt) > maxUnconfirmedAge {
-		return c.log.readNewerSlots(ctx)
+		return c.log.reader.readNewerSlots(ctx)
 	}
-	_, err := c.log.probeSlots(ctx, 1, 1)
+	_, err := c.log.reader.probeSlots(ctx, 1, 1)
 	return err
 }

@@ -59,12 +59,12 @@ func (c *cooperator) writeAndList(ctx context.Context, waiting backlog) error {
 
 // contendForSlot syncs, and writes the next slot if one of this Log's uploads has a leading rank.
 func (c *cooperator) contendForSlot(ctx context.Context, ranking *ranking) error {
-	previousSlot := c.log.GetCachedState().Slot
-	_, syncErr := c.log.awaitRound(ctx, c.log.joinNextRound())
+	previousSlot := c.log.reader.GetCachedState().Slot
+	_, syncErr := c.log.reader.awaitRound(ctx, c.log.reader.joinNextRound())
 	if err := errors.Join(syncErr, ranking.listing.Wait()); err != nil {
 		return err
 	}
-	current, _ := c.log.watchView()
+	current, _ := c.log.reader.watchView()
 	waiting := c.log.getBacklog()
 	listed := c.log.selectCandidates(ranking.listed)
 	rank := waiting.findRank(listed)

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxRecentPushCount bounds the pushes that a Log remembers, at about 400 bytes each.
+	// maxRecentPushCount bounds the pushes that a Reader remembers, at about 400 bytes each.
 	maxRecentPushCount = 16 << 10
 	// maxRecentPushAge is well below the default grace period, so the packs are still stored.
 	maxRecentPushAge = 10 * time.Minute
@@ -62,13 +62,13 @@ func (r *recentPushes) addRecord(record *repostate.Record) {
 }
 
 // ListRecentPacks returns, newest first, the packs of the last pushes to
-// refName that this Log has applied, and rarely another ref's. They may have been replaced or
+// refName that this Reader has applied, and rarely another ref's. They may have been replaced or
 // deleted, but all their objects are in uncondemned live packs of state: a replacement
 // keeps every object, and whatever drops objects raises the validation floor.
-func (l *Log) ListRecentPacks(state *repostate.State, refName string) []*repostate.Pack {
+func (r *Reader) ListRecentPacks(state *repostate.State, refName string) []*repostate.Pack {
 	refHash := hashRefName(refName)
 	var packs []*repostate.Pack
-	for _, recent := range slices.Backward(l.getRecentPushes().slots) {
+	for _, recent := range slices.Backward(r.getRecentPushes().slots) {
 		if recent.slot <= state.ValidationFloor || len(packs) >= maxRecentPackCount {
 			break
 		}
@@ -85,10 +85,10 @@ func (l *Log) ListRecentPacks(state *repostate.State, refName string) []*reposta
 }
 
 // CountRecentPushes returns the number of pushes that ListRecentPacks searches.
-func (l *Log) CountRecentPushes() int { return l.getRecentPushes().pushCount }
+func (r *Reader) CountRecentPushes() int { return r.getRecentPushes().pushCount }
 
-func (l *Log) getRecentPushes() recentPushes {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.recentPushes
+func (r *Reader) getRecentPushes() recentPushes {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.recentPushes
 }

@@ -1,7 +1,10 @@
 package repolog
 
 import (
+	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,4 +64,58 @@ func TestSlotsThatACheckpointCoversAreNotWrittenAgain(t *testing.T) {
 			assert.Equal(t, checkpointInterval+3, syncLog(t, openLog(t, memory, Options{})).Refs.Len())
 		})
 	}
+}
+
+// replaceThirdSlot makes store lose slot 3, and lets another instance write the slots 3 and 4.
+func replaceThirdSlot(t *testing.T, store objstore.Store) {
+	t.Helper()
+	lostKeys := append(listKeys(t, store, keys.UploadsRoot), keys.GetSlotKey(testRepository, 3))
+	require.NoError(t, store.Delete(t.Context(), lostKeys...))
+	createBranches(t, openLog(t, store, Options{}), 101, 102)
+}
+
+func TestRollbackIsDetectedAfterAFailedCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := objstore.NewMemory()
+		var isFailing atomic.Bool
+		warm, _ := openRecordedLog(t, objstore.Intercept(memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if isFailing.Load() && request.Key == keys.GetSlotKey(testRepository, 3) {
+				return objstore.Response{}, errInjected
+			}
+			return send(ctx)
+		}))
+		createBranches(t, warm, 1, 3)
+		time.Sleep(time.Second)
+		replaceThirdSlot(t, memory)
+
+		isFailing.Store(true)
+		_, err := warm.Sync(t.Context())
+		require.ErrorIs(t, err, errInjected)
+		require.ErrorIs(t, warm.Settle(t.Context()), errInjected)
+		isFailing.Store(false)
+		_, err = warm.Sync(t.Context())
+		require.ErrorContains(t, err, "lost slot 3")
+		_, err = warm.GetStateSince(t.Context(), time.Now().Add(-time.Hour))
+		require.ErrorContains(t, err, "lost slot 3")
+		assert.Empty(t, listCheckpointKeys(t, memory))
+	})
+}
+
+func TestRollbackIsDetectedByAProbeThatSpansTheOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, _ := newHistory(t, 3)
+		runOutage := sync.OnceFunc(func() {
+			time.Sleep(5 * time.Second)
+			replaceThirdSlot(t, memory)
+		})
+		warm, _ := openRecordedLog(t, objstore.Intercept(memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if request.Key == keys.GetSlotKey(testRepository, 4) {
+				runOutage()
+			}
+			return send(ctx)
+		}))
+		syncLog(t, warm)
+		_, err := warm.Sync(t.Context())
+		require.ErrorContains(t, err, "lost slot 3")
+	})
 }

@@ -41,7 +41,7 @@ func (s Strategy) getInitialWindow() uint64 {
 	return maxWindow
 }
 
-func (s Strategy) newStep(log *Log) step {
+func (s Strategy) newStep(log *committer) step {
 	switch s {
 	case Group:
 		return log.runGroupStep
@@ -52,26 +52,26 @@ func (s Strategy) newStep(log *Log) step {
 	}
 }
 
-func (l *Log) runGroupStep(ctx context.Context) error {
-	won, err := l.proposeSlot(ctx, l.getBacklog().proposals, false, 0)
+func (c *committer) runGroupStep(ctx context.Context) error {
+	won, err := c.proposeSlot(ctx, c.getBacklog().proposals, false, 0)
 	if !won && err == nil {
-		_, err = l.Sync(ctx)
+		_, err = c.reader.Sync(ctx)
 	}
 	return err
 }
 
-func (l *Log) newBackoffStep() step {
+func (c *committer) newBackoffStep() step {
 	backoff := initialBackoff
 	return func(ctx context.Context) error {
-		proposals := l.getBacklog().proposals
-		won, err := l.proposeSlot(ctx, proposals[:min(len(proposals), 1)], false, 0)
+		proposals := c.getBacklog().proposals
+		won, err := c.proposeSlot(ctx, proposals[:min(len(proposals), 1)], false, 0)
 		if won || err != nil {
 			backoff = initialBackoff
 			return err
 		}
-		ctxtime.Sleep(ctx, l.client.drawDuration(backoff))
+		ctxtime.Sleep(ctx, c.client.drawDuration(backoff))
 		backoff = min(2*backoff, maxBackoff)
-		_, err = l.Sync(ctx)
+		_, err = c.reader.Sync(ctx)
 		return err
 	}
 }

@@ -62,7 +62,7 @@ func (l *Log) SubmitDurable(ctx context.Context, operation repostate.Operation, 
 			return Result{}, err
 		}
 		operation := withPackKey(operation, keys.GetPackKey(l.name, base, hash), base)
-		if err := l.client.store.Put(ctx, operation.Pack.Key, storedPack); err != nil {
+		if err := l.store.Put(ctx, operation.Pack.Key, storedPack); err != nil {
 			return Result{}, fmt.Errorf("store pack %s: %w", operation.Pack.Key, err)
 		}
 		return l.submitOnce(ctx, *operation, nil)
@@ -87,11 +87,11 @@ func (l *Log) submitUntilUnfenced(submit func() (Result, error)) (Result, error)
 // expires undecided can never be decided, so the next one cannot duplicate it.
 func (l *Log) submitOnce(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader) (Result, error) {
 	for window := l.client.options.Strategy.getInitialWindow(); ; window = min(2*window, maxWindow) {
-		announced, err := l.announceOperation(ctx, operation, storedPack, window)
+		announced, err := l.committer.announceOperation(ctx, operation, storedPack, window)
 		if err != nil {
 			return Result{}, err
 		}
-		result, err := l.awaitVerdict(ctx, announced)
+		result, err := l.committer.awaitVerdict(ctx, announced)
 		if !errors.Is(err, errExpired) {
 			return result, err
 		}

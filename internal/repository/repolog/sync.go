@@ -1,7 +1,6 @@
 package repolog
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"strconv"
@@ -13,7 +12,7 @@ import (
 )
 
 const (
-	// maxConcurrentRounds and minRoundInterval bound the requests of one Log, however many callers sync.
+	// maxConcurrentRounds and minRoundInterval bound the requests of one Reader, however many callers sync.
 	maxConcurrentRounds            = 8
 	minRoundInterval    roundTrips = 0.125
 	// recentAge is the age up to which a view is good enough to validate with.
@@ -37,60 +36,59 @@ type syncRound struct {
 }
 
 // Sync returns a state that holds every slot that was created before the call.
-func (l *Log) Sync(ctx context.Context) (*repostate.State, error) {
-	l.observeRead()
-	return l.awaitRound(ctx, l.joinNextRound())
+func (r *Reader) Sync(ctx context.Context) (*repostate.State, error) {
+	r.observeRead()
+	return r.awaitRound(ctx, r.joinNextRound())
 }
 
 // readNewerSlots is Sync without the proof that the state is fresh.
-func (l *Log) readNewerSlots(ctx context.Context) error {
-	_, err := l.awaitRound(ctx, l.joinAnyRound())
+func (r *Reader) readNewerSlots(ctx context.Context) error {
+	_, err := r.awaitRound(ctx, r.joinAnyRound())
 	return err
 }
 
-func (l *Log) awaitRound(ctx context.Context, round *syncRound) (*repostate.State, error) {
+func (r *Reader) awaitRound(ctx context.Context, round *syncRound) (*repostate.State, error) {
 	select {
 	case <-round.done:
-		current, _ := l.watchView()
-		return current.state, cmp.Or(current.rollbackErr, round.err)
+		return r.GetCachedState(), round.err
 	case <-ctx.Done():
-		return l.GetCachedState(), context.Cause(ctx)
+		return r.GetCachedState(), context.Cause(ctx)
 	}
 }
 
 // GetRecentState is Sync, but sends no request if the log was synced moments
 // ago. The result suits validation, which the log checks again, but not a ref
 // advertisement or a rejection.
-func (l *Log) GetRecentState(ctx context.Context) (*repostate.State, error) {
-	current, err := l.waitForView(ctx, l.hasRecentState)
+func (r *Reader) GetRecentState(ctx context.Context) (*repostate.State, error) {
+	current, err := r.waitForView(ctx, r.hasRecentState)
 	return current.state, err
 }
 
-// GetAnyState is GetCachedState, but a cold Log waits for its first state,
+// GetAnyState is GetCachedState, but a cold Reader waits for its first state,
 // which may come a round trip before the newest.
-func (l *Log) GetAnyState(ctx context.Context) (*repostate.State, error) {
-	current, err := l.waitForView(ctx, func(current view) bool { return current.state.Slot > 0 || l.hasRecentState(current) })
+func (r *Reader) GetAnyState(ctx context.Context) (*repostate.State, error) {
+	current, err := r.waitForView(ctx, func(current view) bool { return current.state.Slot > 0 || r.hasRecentState(current) })
 	return current.state, err
 }
 
-func (l *Log) hasRecentState(current view) bool {
-	return current.head == current.state.Slot && current.hasRecentHead(l.client.toDuration(recentAge))
+func (r *Reader) hasRecentState(current view) bool {
+	return current.head == current.state.Slot && current.hasRecentHead(r.client.toDuration(recentAge))
 }
 
 // GetStateSince returns a state that holds every slot that was created before
 // instant. It sends no request if a request that was sent after instant found the head.
-func (l *Log) GetStateSince(ctx context.Context, instant time.Time) (*repostate.State, error) {
-	l.observeRead()
-	if current, _ := l.watchView(); current.head == current.state.Slot && current.freshAt.After(instant) {
+func (r *Reader) GetStateSince(ctx context.Context, instant time.Time) (*repostate.State, error) {
+	r.observeRead()
+	if current, _ := r.watchView(); current.head == current.state.Slot && current.freshAt.After(instant) {
 		return current.state, nil
 	}
-	return l.Sync(ctx)
+	return r.Sync(ctx)
 }
 
 // getRecentHead returns a slot that exists and was the newest moments ago. On
-// a stale Log it returns with the listing, a round trip before the state is there.
-func (l *Log) getRecentHead(ctx context.Context) (uint64, error) {
-	current, err := l.waitForView(ctx, func(current view) bool { return current.hasRecentHead(l.client.toDuration(current.getMaxBaseAge())) })
+// a stale Reader it returns with the listing, a round trip before the state is there.
+func (r *Reader) getRecentHead(ctx context.Context) (uint64, error) {
+	current, err := r.waitForView(ctx, func(current view) bool { return current.hasRecentHead(r.client.toDuration(current.getMaxBaseAge())) })
 	return current.head, err
 }
 
@@ -104,20 +102,20 @@ func (v *view) getMaxBaseAge() roundTrips {
 }
 
 // waitForView returns the first view that isSufficient accepts, or the view after one sync round.
-func (l *Log) waitForView(ctx context.Context, isSufficient func(view) bool) (view, error) {
+func (r *Reader) waitForView(ctx context.Context, isSufficient func(view) bool) (view, error) {
 	var round *syncRound
 	for {
-		current, changed := l.watchView()
-		if isSufficient(current) || current.rollbackErr != nil {
-			return current, current.rollbackErr
+		current, changed := r.watchView()
+		if isSufficient(current) {
+			return current, nil
 		}
 		if round == nil {
-			round = l.joinAnyRound()
+			round = r.joinAnyRound()
 		}
 		select {
 		case <-changed:
 		case <-round.done:
-			current, _ = l.watchView()
+			current, _ = r.watchView()
 			return current, round.err
 		case <-ctx.Done():
 			return current, context.Cause(ctx)
@@ -127,67 +125,70 @@ func (l *Log) waitForView(ctx context.Context, isSufficient func(view) bool) (vi
 
 // joinAnyRound returns a round in flight, or else a new one. It suits callers
 // that want newer slots but need no proof that they have the newest.
-func (l *Log) joinAnyRound() *syncRound {
-	l.mutex.Lock()
-	round := l.runningRound
-	l.mutex.Unlock()
+func (r *Reader) joinAnyRound() *syncRound {
+	r.mutex.Lock()
+	round := r.runningRound
+	r.mutex.Unlock()
 	if round != nil {
 		return round
 	}
-	return l.joinNextRound()
+	return r.joinNextRound()
 }
 
 // joinNextRound returns a round that sends its first request after this call.
 // A round in flight would not do: its reply may predate a push that the caller knows of.
-func (l *Log) joinNextRound() *syncRound {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.nextRound == nil {
+func (r *Reader) joinNextRound() *syncRound {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.nextRound == nil {
 		round := &syncRound{done: make(chan struct{})}
-		delay := l.client.toDuration(minRoundInterval) - time.Since(l.lastRoundStartAt)
-		l.nextRound = round
-		l.client.startTask(func(ctx context.Context) { l.runRound(ctx, round, delay) })
+		delay := r.client.toDuration(minRoundInterval) - time.Since(r.lastRoundStartAt)
+		r.nextRound = round
+		r.client.startTask(func(ctx context.Context) { r.runRound(ctx, round, delay) })
 	}
-	return l.nextRound
+	return r.nextRound
 }
 
-func (l *Log) runRound(ctx context.Context, round *syncRound, delay time.Duration) {
+func (r *Reader) runRound(ctx context.Context, round *syncRound, delay time.Duration) {
 	ctxtime.Sleep(ctx, delay)
-	l.syncPermits <- struct{}{}
-	l.mutex.Lock()
-	l.nextRound, l.runningRound, l.lastRoundStartAt = nil, round, time.Now()
-	l.mutex.Unlock()
-	round.err = l.catchUp(ctx)
-	l.mutex.Lock()
-	if l.runningRound == round {
-		l.runningRound = nil
+	r.syncPermits <- struct{}{}
+	r.mutex.Lock()
+	r.nextRound, r.runningRound, r.lastRoundStartAt = nil, round, time.Now()
+	r.mutex.Unlock()
+	round.err = r.catchUp(ctx)
+	if round.err == nil {
+		round.err = r.confirmSuspectSlots(ctx)
 	}
-	l.mutex.Unlock()
-	<-l.syncPermits
+	r.mutex.Lock()
+	if r.runningRound == round {
+		r.runningRound = nil
+	}
+	r.mutex.Unlock()
+	<-r.syncPermits
 	close(round.done)
 }
 
 // catchUp applies every slot that exists now. It probes as many slots as the
 // recent rate predicts, and lists the log if the view is old or far behind.
-func (l *Log) catchUp(ctx context.Context) error {
-	current, _ := l.watchView()
-	for _, probeCount := range l.planProbes(current) {
+func (r *Reader) catchUp(ctx context.Context) error {
+	current, _ := r.watchView()
+	for _, probeCount := range r.planProbes(current) {
 		sharedCount := 0
 		if current.isPaced() {
 			sharedCount = probeCount - 1
 		}
-		if reachedHead, err := l.probeSlots(ctx, probeCount, sharedCount); reachedHead || err != nil {
+		if reachedHead, err := r.probeSlots(ctx, probeCount, sharedCount); reachedHead || err != nil {
 			return err
 		}
 	}
-	return l.catchUpByListing(ctx)
+	return r.catchUpByListing(ctx)
 }
 
 // planProbes returns the number of slots to probe in each attempt before a listing.
-func (l *Log) planProbes(current view) []int {
-	age, knownCount := l.client.getAge(current.freshAt), int(current.head-current.state.Slot)
-	mayGrow := current.state.WriterID != l.writerID || current.state.Combining || l.countAnnouncements() > 0
-	isBusy := mayGrow && l.client.toRoundTrips(current.freshAt.Sub(current.writtenAt)) < busyAge
+func (r *Reader) planProbes(current view) []int {
+	age, knownCount := r.client.getAge(current.freshAt), int(current.head-current.state.Slot)
+	mayGrow := r.listener.expectsSlotAfter(current.state)
+	isBusy := mayGrow && r.client.toRoundTrips(current.freshAt.Sub(current.writtenAt)) < busyAge
 	switch {
 	case knownCount > checkpointInterval:
 		return nil
@@ -205,17 +206,17 @@ func (l *Log) planProbes(current view) []int {
 // probeSlots reads the next count slots at once and applies those that exist.
 // It returns as soon as the first absent one is known. The first sharedCount
 // slots are expected to exist, so their reads join those in flight.
-func (l *Log) probeSlots(ctx context.Context, count, sharedCount int) (reachedHead bool, err error) {
-	known, _ := l.watchView()
+func (r *Reader) probeSlots(ctx context.Context, count, sharedCount int) (reachedHead bool, err error) {
+	known, _ := r.watchView()
 	firstSlot, sentAt := known.state.Slot+1, time.Now()
 	results := make([]chan error, count)
 	for index := range results {
 		results[index] = make(chan error, 1)
-		fetch := l.fetchSlot
+		fetch := r.fetchSlot
 		if index < sharedCount {
-			fetch = l.fetchExpectedSlot
+			fetch = r.fetchExpectedSlot
 		}
-		l.client.startTask(func(ctx context.Context) { results[index] <- fetch(ctx, firstSlot+uint64(index)) })
+		r.client.startTask(func(ctx context.Context) { results[index] <- fetch(ctx, firstSlot+uint64(index)) })
 	}
 	for index, result := range results {
 		select {
@@ -224,7 +225,7 @@ func (l *Log) probeSlots(ctx context.Context, count, sharedCount int) (reachedHe
 			err = context.Cause(ctx)
 		}
 		if slot := firstSlot + uint64(index); errors.Is(err, objstore.ErrNotFound) && slot > known.head {
-			l.observeHead(slot-1, sentAt)
+			r.observeHead(slot-1, sentAt)
 			return true, nil
 		} else if err != nil {
 			return false, reportGap(err)
@@ -235,26 +236,28 @@ func (l *Log) probeSlots(ctx context.Context, count, sharedCount int) (reachedHe
 
 // fetchExpectedSlot is fetchSlot, but joins a read in flight. Only a read that
 // it sent itself proves absence, because an earlier one may predate the slot.
-func (l *Log) fetchExpectedSlot(ctx context.Context, slot uint64) error {
+func (r *Reader) fetchExpectedSlot(ctx context.Context, slot uint64) error {
 	isOwnRead := false
-	_, err, _ := l.reads.Do("expected "+strconv.FormatUint(slot, 10), func() (any, error) {
+	_, err, _ := r.reads.Do("expected "+strconv.FormatUint(slot, 10), func() (any, error) {
 		isOwnRead = true
-		return nil, l.fetchSlot(ctx, slot)
+		return nil, r.fetchSlot(ctx, slot)
 	})
 	if err != nil && !isOwnRead {
-		return l.fetchSlot(ctx, slot)
+		return r.fetchSlot(ctx, slot)
 	}
 	return err
 }
 
 // fetchSlot publishes the record of slot, or returns objstore.ErrNotFound.
-func (l *Log) fetchSlot(ctx context.Context, slot uint64) error {
-	if l.hasRecord(slot) {
+func (r *Reader) fetchSlot(ctx context.Context, slot uint64) error {
+	if r.hasRecord(slot) {
 		return nil
 	}
-	record, err := l.ReadRecord(ctx, slot)
+	known, sentAt := r.GetCachedState(), time.Now()
+	record, err := r.ReadRecord(ctx, slot)
+	r.suspectAfterSlowRequest(known, sentAt)
 	if err == nil {
-		l.publishRecord(record)
+		r.publishRecord(record)
 	}
 	return err
 }

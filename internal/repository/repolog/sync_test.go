@@ -68,7 +68,7 @@ func TestOutdatedLatestCheckpointGivesAnEarlyStateButNoStaleSync(t *testing.T) {
 		outdated := writer.GetCachedState()
 		createBranches(t, writer, 2, 40)
 		time.Sleep(time.Second)
-		require.NoError(t, writer.writeLatest(t.Context(), outdated))
+		require.NoError(t, writer.checkpointer.writeLatest(t.Context(), outdated))
 
 		log, _ := openRecordedLog(t, memory)
 		start := time.Now()

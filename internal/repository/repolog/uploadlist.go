@@ -27,19 +27,19 @@ type listedUpload struct {
 }
 
 // newWindowQuery selects the unexpired uploads.
-func (l *Log) newWindowQuery() objstore.ListQuery {
-	return l.newUploadsQuery(l.GetCachedState().Slot + 1)
+func (c *committer) newWindowQuery() objstore.ListQuery {
+	return c.newUploadsQuery(c.reader.GetCachedState().Slot + 1)
 }
 
-func (l *Log) newUploadsQuery(minExpiry uint64) objstore.ListQuery {
-	return objstore.ListQuery{Prefix: keys.GetPrefix(keys.UploadsRoot, l.name), StartAfter: keys.GetUploadsStartKey(l.name, minExpiry)}
+func (c *committer) newUploadsQuery(minExpiry uint64) objstore.ListQuery {
+	return objstore.ListQuery{Prefix: keys.GetPrefix(keys.UploadsRoot, c.reader.name), StartAfter: keys.GetUploadsStartKey(c.reader.name, minExpiry)}
 }
 
 // listUploads returns the uploads that query selects, oldest window first.
-func (l *Log) listUploads(ctx context.Context, query objstore.ListQuery) (listed []listedUpload, err error) {
-	for page, err := range objstore.ListPages(ctx, l.client.store, query) {
+func (c *committer) listUploads(ctx context.Context, query objstore.ListQuery) (listed []listedUpload, err error) {
+	for page, err := range objstore.ListPages(ctx, c.reader.store, query) {
 		if err != nil {
-			return listed, fmt.Errorf("list uploads of %s: %w", l.name, err)
+			return listed, fmt.Errorf("list uploads of %s: %w", c.reader.name, err)
 		}
 		listed = appendListedUploads(listed, page.Objects)
 	}
@@ -47,12 +47,12 @@ func (l *Log) listUploads(ctx context.Context, query objstore.ListQuery) (listed
 }
 
 // listFirstUploads returns one page of uploads, in which about count need a decision.
-func (l *Log) listFirstUploads(ctx context.Context, count int) ([]listedUpload, error) {
-	query := l.newWindowQuery()
-	query.MaxKeys = min(l.GetCachedState().CountDecidedUploads()+count, objstore.MaxPageKeys)
-	page, err := l.client.store.List(ctx, query)
+func (c *committer) listFirstUploads(ctx context.Context, count int) ([]listedUpload, error) {
+	query := c.newWindowQuery()
+	query.MaxKeys = min(c.reader.GetCachedState().CountDecidedUploads()+count, objstore.MaxPageKeys)
+	page, err := c.reader.store.List(ctx, query)
 	if err != nil {
-		return nil, fmt.Errorf("list first uploads of %s: %w", l.name, err)
+		return nil, fmt.Errorf("list first uploads of %s: %w", c.reader.name, err)
 	}
 	return appendListedUploads(nil, page.Objects), nil
 }
@@ -75,7 +75,8 @@ func appendListedUploads(listed []listedUpload, objects []objstore.ObjectInfo) [
 
 // ReadProposals returns the stored uploads that a slot after state and up to lastSlot may decide, oldest first.
 func (l *Log) ReadProposals(ctx context.Context, state *repostate.State, lastSlot uint64) ([]repostate.Proposal, error) {
-	listed, err := l.listUploads(ctx, l.newUploadsQuery(state.Slot+1))
+	c := l.committer
+	listed, err := c.listUploads(ctx, c.newUploadsQuery(state.Slot+1))
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +89,7 @@ func (l *Log) ReadProposals(ctx context.Context, state *repostate.State, lastSlo
 	group.SetLimit(maxConcurrentReads)
 	for index, candidate := range listed {
 		group.Go(func() (err error) {
-			proposals[index], err = l.client.readProposal(ctx, candidate, suffixReadSize)
+			proposals[index], err = c.client.readProposal(ctx, candidate, suffixReadSize)
 			return err
 		})
 	}
@@ -96,8 +97,8 @@ func (l *Log) ReadProposals(ctx context.Context, state *repostate.State, lastSlo
 }
 
 // selectCandidates drops the uploads that are decided, expired or abandoned.
-func (l *Log) selectCandidates(listed []listedUpload) []listedUpload {
-	state, now := l.GetCachedState(), l.client.options.ReadWallClock()
+func (c *committer) selectCandidates(listed []listedUpload) []listedUpload {
+	state, now := c.reader.GetCachedState(), c.client.options.ReadWallClock()
 	return slices.DeleteFunc(listed, func(candidate listedUpload) bool {
 		return now.Sub(candidate.storedAt) > maxAnnouncementAge || !state.NeedsDecision(candidate.ticket)
 	})

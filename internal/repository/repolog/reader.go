@@ -1,0 +1,209 @@
+package repolog
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// Reader follows the log of one repository, and caches the state after the last slot that it has read.
+type Reader struct {
+	client *Client
+	name   reponame.Name
+	// store is the client's store behind guard.
+	store    objstore.Store
+	guard    *rollbackGuard
+	listener slotListener
+	// reads merges concurrent reads of objects that are known to exist.
+	reads singleflight.Group
+	// syncPermits bounds the sync rounds in flight.
+	syncPermits chan struct{}
+
+	mutex sync.Mutex
+	view  view
+	// changed is closed and replaced when view changes.
+	changed chan struct{}
+	// unapplied holds the records that arrived before their predecessors.
+	unapplied    map[uint64]*repostate.Record
+	recentPushes recentPushes
+	// nextRound is the sync round that has not sent a request yet, and runningRound the newest one in flight.
+	nextRound        *syncRound
+	runningRound     *syncRound
+	lastRoundStartAt time.Time
+}
+
+// slotListener is the writing side of a log, as its Reader sees it.
+type slotListener interface {
+	// handleRecord receives each applied record in order, under the Reader's mutex.
+	// The Reader calls followUp, which may be nil, after it has released the mutex.
+	handleRecord(previous *repostate.State, record *repostate.Record, state *repostate.State) (followUp func())
+	// findLastRequiredSlot returns the last slot between state and target that
+	// must be read and not skipped, or 0. It runs under the Reader's mutex.
+	findLastRequiredSlot(state *repostate.State, target *repostate.Checkpoint) uint64
+	// expectsSlotAfter is false if this process wrote the slot of state and has no more to write.
+	expectsSlotAfter(state *repostate.State) bool
+	// handleLongTail receives a state that is longTailLength slots or more after the last checkpoint.
+	handleLongTail(state *repostate.State)
+}
+
+func newReader(client *Client, name reponame.Name, listener slotListener) *Reader {
+	guard := &rollbackGuard{}
+	return &Reader{
+		client: client, name: name, store: guard.wrapStore(client.store), guard: guard, listener: listener,
+		syncPermits: make(chan struct{}, maxConcurrentRounds),
+		view:        view{state: &repostate.State{}},
+		changed:     make(chan struct{}),
+		unapplied:   map[uint64]*repostate.Record{},
+	}
+}
+
+// view is what a Reader knows at one instant.
+type view struct {
+	state *repostate.State
+	// head is the newest slot that is known to exist. It is not before state.Slot.
+	head uint64
+	// freshAt is an instant at which no slot after head existed.
+	freshAt time.Time
+	// headAbsentAt is an instant at which head did not exist yet.
+	headAbsentAt time.Time
+	// writtenAt estimates, on the local clock, when state.Slot was written.
+	writtenAt time.Time
+	// slotInterval is the interval that the record of state.Slot states, if that was read.
+	slotInterval time.Duration
+	// readAt is when a caller last asked for a fresh state.
+	readAt time.Time
+	// floorRaisedAt is when a state with a higher floor last replaced another state.
+	floorRaisedAt time.Time
+}
+
+func (v *view) raiseHead(slot uint64) {
+	if slot > v.head {
+		v.head, v.headAbsentAt = slot, v.freshAt
+	}
+}
+
+// hasRecentHead reports whether head was the newest slot within maxAge. A paced slot was that when it was written.
+func (v *view) hasRecentHead(maxAge time.Duration) bool {
+	return time.Since(v.freshAt) < maxAge || v.isPaced() && time.Since(v.writtenAt) < maxAge
+}
+
+// hasForeignCombiner reports whether a combiner other than writerID wrote the last applied slot.
+func (v *view) hasForeignCombiner(writerID uint64) bool {
+	return v.state.Combining && v.state.WriterID != writerID
+}
+
+// GetCachedState returns the last applied state, which may be of any age.
+func (r *Reader) GetCachedState() *repostate.State {
+	current, _ := r.watchView()
+	return current.state
+}
+
+// watchView returns the view, and a channel that is closed at the next change.
+func (r *Reader) watchView() (view, <-chan struct{}) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.view, r.changed
+}
+
+// withView calls use with the view, which does not change meanwhile.
+func (r *Reader) withView(use func(current view)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	use(r.view)
+}
+
+func (r *Reader) notifyLocked() {
+	close(r.changed)
+	r.changed = make(chan struct{})
+}
+
+// observeHead records that head exists, and that no later slot did at freshAt.
+func (r *Reader) observeHead(head uint64, freshAt time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.view.raiseHead(head)
+	if freshAt.After(r.view.freshAt) {
+		r.view.freshAt = freshAt
+	}
+	r.notifyLocked()
+}
+
+func (r *Reader) observeRead() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.view.readAt = time.Now()
+}
+
+func (r *Reader) hasRecord(slot uint64) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slot <= r.view.state.Slot || r.unapplied[slot] != nil
+}
+
+// publishRecord applies a record of the log as soon as its predecessors are applied.
+func (r *Reader) publishRecord(record *repostate.Record) {
+	r.mutex.Lock()
+	if record.Slot > r.view.state.Slot {
+		r.unapplied[record.Slot] = record
+		r.view.raiseHead(record.Slot)
+	}
+	r.applyRecordsAndUnlock()
+}
+
+// publishCheckpoint skips ahead to the last of checkpoints. If the skipped slots could hold
+// a verdict that an announcement waits for, it instead returns the last such
+// slot, which the caller must read before it tries again.
+func (r *Reader) publishCheckpoint(checkpoints ...*repostate.Checkpoint) (lastRequiredSlot uint64) {
+	r.mutex.Lock()
+	defer r.applyRecordsAndUnlock()
+	lastRequiredSlot = r.listener.findLastRequiredSlot(r.view.state, checkpoints[len(checkpoints)-1])
+	for _, checkpoint := range checkpoints {
+		if lastRequiredSlot == 0 && checkpoint.Metadata.Slot > r.view.state.Slot {
+			r.setStateLocked(r.view.state.ApplyCheckpoint(checkpoint), 0)
+		}
+	}
+	maps.DeleteFunc(r.unapplied, func(slot uint64, _ *repostate.Record) bool { return slot <= r.view.state.Slot })
+	return lastRequiredSlot
+}
+
+// applyRecordsAndUnlock applies the records that follow the state without a
+// gap, and runs the listener's follow-ups after it releases the mutex.
+func (r *Reader) applyRecordsAndUnlock() {
+	var followUps []func()
+	for {
+		previous := r.view.state
+		record := r.unapplied[previous.Slot+1]
+		if record == nil {
+			break
+		}
+		delete(r.unapplied, record.Slot)
+		state := previous.Apply(record)
+		r.setStateLocked(state, time.Duration(record.IntervalMilliseconds)*time.Millisecond)
+		r.recentPushes.addRecord(record)
+		if followUp := r.listener.handleRecord(previous, record, state); followUp != nil {
+			followUps = append(followUps, followUp)
+		}
+	}
+	r.mutex.Unlock()
+	for _, followUp := range followUps {
+		followUp()
+	}
+}
+
+// setStateLocked advances the state. The slot's own timestamp is trusted only
+// inside the bounds that the local clock gives, so that clock skew costs little.
+func (r *Reader) setStateLocked(state *repostate.State, slotInterval time.Duration) {
+	r.view.raiseHead(state.Slot)
+	if r.view.state.Slot > 0 && state.Floor > r.view.state.Floor {
+		r.view.floorRaisedAt = time.Now()
+	}
+	age := max(0, min(r.client.options.ReadWallClock().Sub(state.Time.ToTime()), time.Since(r.view.headAbsentAt)))
+	r.view.state, r.view.writtenAt, r.view.slotInterval = state, time.Now().Add(-age), slotInterval
+	r.notifyLocked()
+}
