@@ -87,6 +87,8 @@ func (a *agent) push(ctx context.Context, client *gitclient.Client) error {
 func (a *agent) pushWith(ctx context.Context, send func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, a.fixture.timeout)
 	defer cancel()
+	ctx, endPush := a.fixture.pushTracer.startPush(ctx)
+	defer endPush()
 	a.recordPushStart()
 	if err := send(ctx); err != nil {
 		return fmt.Errorf("%s: %w", a.branch, err)

@@ -21,6 +21,7 @@ type fixture struct {
 	client     *gitclient.Client
 	seed       uint64
 	timeout    time.Duration
+	pushTracer *pushTracer
 	// importedRefs maps HEAD and the refs of repository to their values.
 	importedRefs map[string]object.ID
 	// hasForeignRefs is set if an earlier benchmark may have pushed to the repository.
@@ -45,7 +46,7 @@ func (h *Harness) newNamedFixture(server target.Target, repository *repogen.Repo
 	}
 	return &fixture{
 		name: name, repository: repository, server: server, client: server.GetEndpoints().Client,
-		seed: h.options.Seed, timeout: h.options.Timeout, importedRefs: importedRefs, agents: map[string]*agent{},
+		seed: h.options.Seed, timeout: h.options.Timeout, pushTracer: h.pushTracer, importedRefs: importedRefs, agents: map[string]*agent{},
 	}
 }
 

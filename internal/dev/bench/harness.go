@@ -31,6 +31,8 @@ type Options struct {
 	Repository  string        `help:"Use this local repository instead of a generated one." type:"existingdir" placeholder:"DIR"`
 	Peer        bool          `help:"Also run the workload on git http-backend."`
 	Maintenance bool          `help:"Also report the cost of the maintenance that follows the pushes."`
+	Breakdown   bool          `help:"Also report the stages of the slowest 5% of pushes, and the store requests by kind of key."`
+	Trace       string        `help:"Write every push and store request of the last run to this JSON file. Implies --breakdown." placeholder:"FILE"`
 	Timeout     time.Duration `help:"Timeout of each measured push or clone." default:"2m" positive:""`
 	StartAt     time.Time     `help:"Start the measured run at this RFC 3339 time, together with other processes." placeholder:"TIME"`
 
@@ -49,6 +51,8 @@ type Harness struct {
 	repositoryCount int
 	cluster         *target.Cluster
 	peer            *target.Peer
+	// pushTracer is nil unless the options ask for a breakdown.
+	pushTracer *pushTracer
 	// cleanups run in reverse order.
 	cleanups []func() error
 }
@@ -61,10 +65,14 @@ func NewHarness(workload string, options Options, progress io.Writer) *Harness {
 		options.Seed = cmp.Or(options.Seed, uint64(runID))
 	}
 	options.Seed = cmp.Or(options.Seed, 1+rand.Uint64N(1e9))
-	return &Harness{
+	harness := &Harness{
 		Report:  report.Report{Workload: workload, Seed: options.Seed, CoreCount: runtime.NumCPU()},
 		options: options, progress: progress, startedAt: time.Now(), runID: fmt.Sprintf("%08x", runID),
 	}
+	if options.Breakdown || options.Trace != "" {
+		harness.pushTracer = &pushTracer{}
+	}
+	return harness
 }
 
 // Close stops the servers that the workload started.

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -84,10 +85,14 @@ func (h *Harness) measureRun(ctx context.Context, server target.Target, label st
 	if err != nil {
 		return nil, err
 	}
-	results := &recorder{startedAt: time.Now(), samples: map[string][]sample{}, run: run}
-	h.runWithProgress(results.formatProgress, func() { load(results) })
-	elapsed := time.Since(results.startedAt)
-	if err := ctx.Err(); err != nil {
+	results := &recorder{samples: map[string][]sample{}, run: run}
+	var elapsed time.Duration
+	err = h.runWithBreakdown(ctx, server, run, func() {
+		results.startedAt = time.Now()
+		h.runWithProgress(results.formatProgress, func() { load(results) })
+		elapsed = time.Since(results.startedAt)
+	})
+	if err := cmp.Or(ctx.Err(), err); err != nil {
 		return nil, err
 	}
 	after, err := server.ReadCounters(ctx)

@@ -123,6 +123,9 @@ func (c *Cluster) defineKey() error {
 	return err
 }
 
+// GetInstanceName returns the name by which the fault proxy knows the instance at index.
+func GetInstanceName(index int) string { return fmt.Sprintf("instance-%d", index) }
+
 func (c *Cluster) defineInstances() error {
 	// The cluster's variables override inherited ones, which may name a production bucket.
 	environment := slices.Concat(getResourceLimits(c.options.InstanceCount),
@@ -132,7 +135,7 @@ func (c *Cluster) defineInstances() error {
 		if err != nil {
 			return err
 		}
-		name := fmt.Sprintf("instance-%d", index)
+		name := GetInstanceName(index)
 		instance := &Instance{
 			Process:        c.newProcess(name, address, "/readyz", c.options.Binary, "serve", "--listen", address),
 			CacheDirectory: filepath.Join(c.directory, "caches", name),

@@ -33,6 +33,8 @@ type Run struct {
 	Windows []Operation `json:"windows,omitempty"`
 	// Store is nil if no proxy counts the store's requests.
 	Store *Store `json:"store,omitempty"`
+	// Breakdown is nil unless it was requested.
+	Breakdown *Breakdown `json:"breakdown,omitempty"`
 	// CPUSeconds is keyed by component: server, store, proxy, balancer and generator.
 	CPUSeconds map[string]float64 `json:"cpu_seconds"`
 	// MachineLoad is the busy fraction of the load generator's machine, other programs included.

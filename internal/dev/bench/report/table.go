@@ -51,6 +51,9 @@ func (r *Run) appendTable(text *bytes.Buffer) {
 			memory.MeanMiB, memory.MaxMiB, memory.PeakMiB)
 	}
 	appendMetrics(text, "  ", r.Metrics)
+	if r.Breakdown != nil {
+		r.Breakdown.appendTables(text)
+	}
 	if r.FailureCount > 0 {
 		fmt.Fprintf(text, "  FAILURES: %d\n    %s\n", r.FailureCount, strings.Join(r.Failures, "\n    "))
 	}
@@ -79,6 +82,11 @@ func (r *Run) appendOperations(text *bytes.Buffer) {
 			operation.Name, operation.Count, operation.PerSecond, operation.P50, operation.P99, operation.Max,
 			r.formatRoundTrips(operation.P50), r.formatRoundTrips(operation.P99), r.formatRoundTrips(operation.Max)))
 	}
+	appendRows(text, rows)
+}
+
+// appendRows aligns rows, whose cells end with tabs.
+func appendRows(text *bytes.Buffer, rows []string) {
 	// The table writes to a bytes.Buffer, which does not fail.
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', tabwriter.AlignRight)
 	_, _ = fmt.Fprintln(table, strings.Join(rows, "\n"))
