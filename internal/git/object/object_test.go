@@ -113,7 +113,7 @@ func TestVisitReferencesReportsExpectedTypes(t *testing.T) {
 	}{
 		{object.TypeCommit, "tree @\nparent @\nauthor a\nparent @\n\nparent @\n", []object.Type{object.TypeTree, object.TypeCommit}},
 		{object.TypeTree, "100664 a\x00#040000 b\x00#160000 c\x00#120000 d\x00#", []object.Type{object.TypeBlob, object.TypeTree, object.TypeBlob}},
-		{object.TypeTag, "object @\ntype tag\ntag v\n", []object.Type{object.TypeTag}},
+		{object.TypeTag, "object @\ntype tag\ntag v\n\n", []object.Type{object.TypeTag}},
 		{object.TypeBlob, "tree @\n", nil},
 	} {
 		for _, visitAll := range []func(object.Format, object.Type, []byte, object.ReferenceVisitor) error{object.VisitReferences, validateAndVisit} {

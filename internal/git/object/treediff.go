@@ -60,3 +60,33 @@ func (s *TreeScanner) scanTo(target *TreeEntry) bool {
 		}
 	}
 }
+
+// VisitSubtreeChanges calls visit with +1 for each subtree entry that content adds
+// to base, and with -1 for each that it removes. An unchanged entry of an unsorted
+// tree may be visited with both. Both trees must be well formed.
+func VisitSubtreeChanges(format Format, content, base []byte, visit func(subtree ID, countChange int)) {
+	scanner, baseScanner := NewTreeScanner(format, content), NewTreeScanner(format, base)
+	consumeEntry := func(consumed *TreeScanner, countChange int) {
+		if consumed.Scan() && consumed.Entry.Mode.GetType() == TypeTree {
+			visit(consumed.Entry.ID, countChange)
+		}
+	}
+	for len(scanner.rest) > 0 || len(baseScanner.rest) > 0 {
+		skipCommonEntries(&scanner, &baseScanner)
+		order := compareNextEntries(scanner, baseScanner)
+		if order <= 0 {
+			consumeEntry(&scanner, +1)
+		}
+		if order >= 0 {
+			consumeEntry(&baseScanner, -1)
+		}
+	}
+}
+
+// compareNextEntries returns 0 if either scanner is at its end.
+func compareNextEntries(scanner, baseScanner TreeScanner) int {
+	if !baseScanner.Scan() || !scanner.Scan() {
+		return 0
+	}
+	return CompareTreeEntries(scanner.Entry, baseScanner.Entry)
+}

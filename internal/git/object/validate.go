@@ -5,6 +5,14 @@ import (
 	"slices"
 )
 
+const (
+	// MaxTreeDepth is the most trees that may enclose a tree. It is git's default
+	// core.maxTreeDepth on Windows for ARM64; the other released builds allow 2,048.
+	MaxTreeDepth = 1280
+	// minTagOverhead is the least size that git accepts for a tag, without its target's hexadecimal ID.
+	minTagOverhead = 24
+)
+
 // ValidateAndVisitChanges refuses content that git cannot parse, or that is
 // dangerous to check out, with an error that wraps ErrInvalid. It accepts what is
 // only unusual and occurs in real histories: zero-padded modes, unsorted trees,
@@ -28,12 +36,27 @@ func ValidateAndVisitChanges(format Format, objectType Type, content, base []byt
 	if !bytes.HasSuffix(headers, []byte{'\n'}) {
 		return newInvalidError("%s has an unterminated header", objectType)
 	}
+	if isTruncated(format, objectType, content) {
+		return newInvalidError("%s is truncated after %d bytes, and git cannot parse it", objectType, len(content))
+	}
 	return VisitReferences(format, objectType, content, func(id ID, expectedType Type) error {
 		if id.IsZero() {
 			return newInvalidError("%s refers to the all-zero object ID", objectType)
 		}
 		return visit(id, expectedType)
 	})
+}
+
+// isTruncated reports whether a tag is below git's minimum size, or a commit ends with its tree and parent headers.
+func isTruncated(format Format, objectType Type, content []byte) bool {
+	if objectType == TypeTag {
+		return len(content) < 2*format.Size()+minTagOverhead
+	}
+	_, rest, found := cutHeader(content, "tree ")
+	for found {
+		_, rest, found = cutHeader(rest, "parent ")
+	}
+	return len(rest) == 0
 }
 
 func validateTree(format Format, content, base []byte, visit ReferenceVisitor, visitGitmodules func(ID)) error {

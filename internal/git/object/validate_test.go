@@ -16,14 +16,14 @@ import (
 )
 
 var unusualObjects = map[object.Type][]string{
-	object.TypeCommit: {"tree @\n", "tree @\nauthor a\ncommitter <> 1 +99999\n\n\x00", "tree @\nparent @\nparent @\n\n"},
+	object.TypeCommit: {"tree @\n\n", "tree @\nauthor a\ncommitter <> 1 +99999\n\n\x00", "tree @\nparent @\nparent @\n\n"},
 	object.TypeTag:    {"object @\ntype commit\ntag v0.99\n\nno tagger"},
 	object.TypeTree:   {"", "040000 a\x00#", "100664 a\x00#", "100644 b\x00#100644 a\x00#", "100644 a.c\x00#40000 a\x00#", "100644 A\x00#100644 a\x00#"},
 }
 
 var invalidObjects = map[object.Type][]string{
 	object.TypeCommit: {
-		"", "tree @", "tree @0\n", "author a\ntree @\n", "tree @\nparent x\n\n", "tree @\nauthor \x00\n\n", "tree @\nauthor a",
+		"", "tree @", "tree @\n", "tree @\nparent @\n", "tree @0\n", "author a\ntree @\n", "tree @\nparent x\n\n", "tree @\nauthor \x00\n\n", "tree @\nauthor a",
 		"tree " + strings.Repeat("0", 40) + "\n\n",
 	},
 	object.TypeTag: {"", "object @\ntag v\n\n", "object @\ntype branch\ntag v\n\n", "object @\ntype blob\n\n"},
@@ -78,6 +78,29 @@ func TestEntryNamesAgreeWithGit(t *testing.T) {
 	}
 	require.NoError(t, object.ValidateEntryName([]byte(".gitmodules"), object.ModeFile))
 	require.Error(t, object.ValidateEntryName([]byte(".git\\config"), object.ModeFile))
+}
+
+func TestTruncatedObjectsAreRefusedIfGitCannotParseThem(t *testing.T) {
+	for _, format := range formats {
+		git := gittest.InitGit(t, format)
+		for objectType, templates := range map[object.Type][]string{
+			object.TypeCommit: {"tree T\n", "tree T\n\n", "tree T\nparent P\n", "tree T\nparent P\n\n", "tree T\nparent P\nparent P\n", "tree T\nauthor a\n"},
+			object.TypeTag: {
+				"object T\ntype tag\ntag \n", "object T\ntype tag\ntag a\n", "object T\ntype tag\ntag a\n\n",
+				"object T\ntype blob\ntag \n", "object T\ntype commit\ntag \n", "object T\ntype commit\n",
+			},
+		} {
+			for _, template := range templates {
+				content := strings.NewReplacer("T", newID(format, 1).String(), "P", newID(format, 2).String()).Replace(template)
+				var builder packtest.Builder
+				builder.Format = format
+				builder.AddObject(objectType, []byte(content))
+				_, report, _ := git.TryRun(t, string(builder.BuildPack()), "index-pack", "--stdin", "--check-self-contained-and-connected")
+				isRefusedByGit := strings.Contains(report, "invalid "+objectType.String())
+				require.Equal(t, isRefusedByGit, validateObject(format, objectType, []byte(content)) != nil, "%q: %s", content, report)
+			}
+		}
+	}
 }
 
 // listReferences returns what ValidateAndVisitChanges visits in a tree.

@@ -45,6 +45,7 @@ type ParsedObject struct {
 	// BaseContent is the content of the delta base, if there is one. That base
 	// has been visited before, or comes from the BaseReader.
 	BaseContent []byte
+	BaseID      object.ID
 }
 
 // ObjectVisitor inspects an object. An error stops Index, which returns it.

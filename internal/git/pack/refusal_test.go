@@ -2,6 +2,7 @@ package pack_test
 
 import (
 	"bytes"
+	"crypto/sha1"
 	"encoding/binary"
 	"runtime"
 	"testing"
@@ -61,6 +62,16 @@ func TestIndexRefusesMalformedEntries(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestIndexRefusesAPaddedSizeUnlessThePackIsStored(t *testing.T) {
+	data := pack.Deflate(append(pack.AppendHeader(nil, 1), 0xb1, 0x80, 0x80, 0x80, 0x80, 0), []byte("x"))
+	checksum := sha1.Sum(data)
+	data = append(data, checksum[:]...)
+	_, _, err := indexBytes(data, pack.IndexOptions{})
+	require.ErrorContains(t, err, "padded")
+	_, _, err = indexBytes(data, pack.IndexOptions{Limits: pack.NoLimits})
+	require.NoError(t, err)
 }
 
 func requireLimitError(t *testing.T, err error, expected pack.LimitName) {

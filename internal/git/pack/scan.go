@@ -107,12 +107,22 @@ func (s *scanner) readEntryHeader() (EntryHeader, error) {
 			return EntryHeader{}, err
 		}
 		header, length, err := ParseEntryHeader(s.Format, data)
+		if err == nil && s.Limits != NoLimits && hasPaddedSize(data) {
+			err = newCorruptError("size field of a %s of %d bytes is padded, which git with a 32-bit long refuses", header.Type, header.Size)
+		}
 		if !errors.Is(err, ErrTruncated) {
 			s.stream.Input.Skip(length)
 			return header, err
 		}
 		count = len(data) + 1
 	}
+}
+
+// hasPaddedSize reports whether leading zeros extend the size field of a valid entry header past 32 bits.
+func hasPaddedSize(header []byte) bool {
+	const lengthOf32Bits = 5
+	_, length, _ := parseEntrySize(header)
+	return length > lengthOf32Bits && header[length-1] == 0
 }
 
 func (s *scanner) scanLargeBlob(entry Entry) error {

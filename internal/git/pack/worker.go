@@ -121,7 +121,8 @@ func (w *worker) identifyObject(ctx context.Context) error {
 	}
 	parsed := ParsedObject{ID: entry.ID, Type: entry.Type, Content: content}
 	if depth > 0 {
-		parsed.BaseContent = w.chain[depth-1].content
+		base := &w.chain[depth-1]
+		parsed.BaseID, parsed.BaseContent = w.entries[base.index].ID, base.content
 	}
 	return w.visit(parsed)
 }

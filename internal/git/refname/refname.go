@@ -6,11 +6,28 @@ import (
 	"strings"
 )
 
+// MaxComponentLength is the longest file name of common file systems, less the suffix of git's lock files.
+const MaxComponentLength = 255 - len(".lock")
+
 // Validate applies the rules of git-check-ref-format(1) and, as git's
 // receive-pack does, requires "refs/" and at least two more components.
 func Validate(name string) error {
 	if problem := findProblem(name); problem != "" {
 		return fmt.Errorf("invalid ref name %.200q: %s", name, problem)
+	}
+	return nil
+}
+
+// ValidateFetchable refuses a name that passes Validate, but that a client cannot
+// store, so that its clone or fetch fails. Logs of format version 1 may hold such names.
+func ValidateFetchable(name string) error {
+	if strings.HasPrefix(name, "refs/heads/HEAD/") {
+		return fmt.Errorf("invalid ref name %.200q: conflicts with refs/remotes/origin/HEAD in a clone", name)
+	}
+	for component := range strings.SplitSeq(name, "/") {
+		if len(component) > MaxComponentLength {
+			return fmt.Errorf("invalid ref name %.200q: a component of %d bytes exceeds the limit of %d", name, len(component), MaxComponentLength)
+		}
 	}
 	return nil
 }

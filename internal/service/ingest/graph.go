@@ -23,6 +23,7 @@ type objectGraph struct {
 	maxReferenceCount int64
 	referenceCount    atomic.Int64
 	shards            [shardCount]referenceShard
+	trees             *treeGraph
 
 	mutex sync.Mutex
 	// parents and tagTargets describe the received commits and tags.
@@ -47,6 +48,7 @@ func newObjectGraph(format object.Format, maxObjectCount int64) *objectGraph {
 	return &objectGraph{
 		format:            format,
 		maxReferenceCount: referencesPerObject * maxObjectCount,
+		trees:             newTreeGraph(format),
 		parents:           map[object.ID][]object.ID{},
 		tagTargets:        map[object.ID]typedID{},
 		gitmodules:        map[object.ID]bool{},
@@ -70,6 +72,7 @@ func (g *objectGraph) addObject(parsed pack.ParsedObject) error {
 		return fmt.Errorf("%s %s: %w", parsed.Type, parsed.ID, err)
 	}
 	if parsed.Type == object.TypeTree {
+		g.trees.addTree(originReceived, parsed.ID, parsed.Content, parsed.BaseID, parsed.BaseContent)
 		return nil
 	}
 	g.mutex.Lock()

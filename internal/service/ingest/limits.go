@@ -84,6 +84,9 @@ func (l *Limits) checkRequest(request *Request) repostate.Verdict {
 		if err := refname.Validate(update.Name); err != nil {
 			return newInvalidVerdict(update.Name, "%v", err)
 		}
+		if err := refname.ValidateFetchable(update.Name); err != nil && !update.New.IsZero() {
+			return newInvalidVerdict(update.Name, "%v", err)
+		}
 	}
 	return repostate.Verdict{}
 }

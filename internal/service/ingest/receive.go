@@ -33,6 +33,9 @@ func (t *transaction) receivePack(ctx context.Context) error {
 				if t.baseIDs = append(t.baseIDs, id); objectType != object.TypeBlob {
 					referringBaseIDs = append(referringBaseIDs, id)
 				}
+				if objectType == object.TypeTree {
+					t.graph.trees.addStoredTree(id, content)
+				}
 				return yield(id, objectType, content)
 			})
 		},
@@ -60,6 +63,11 @@ func (t *transaction) readBases(ctx context.Context, ids []object.ID, yield base
 			return err
 		}
 	}
+	return t.readStoredObjects(ctx, ids, infos, yield)
+}
+
+// readStoredObjects yields those of ids that are present according to infos.
+func (t *transaction) readStoredObjects(ctx context.Context, ids []object.ID, infos []odb.Info, yield baseConsumer) error {
 	for _, batch := range splitIntoBatches(ids, infos) {
 		if err := t.view.objects.prefetch(ctx, batch); err != nil {
 			return &baseReadError{err}

@@ -98,6 +98,9 @@ func (t *transaction) validatePush(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := t.checkTreeDepth(ctx); err != nil {
+		return err
+	}
 	if err := t.checkGitmodules(ctx); err != nil {
 		return err
 	}
