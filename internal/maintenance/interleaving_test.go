@@ -17,7 +17,8 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
-	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/packgen"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -310,12 +311,12 @@ func countClonedObjects(ctx context.Context, server *maintenancetest.Instance) (
 	for ref := range state.Refs.All() {
 		tips = append(tips, ref.ID)
 	}
-	var plan *odb.PackPlan
+	var plan *packgen.Plan
 	objects := server.Open(project).OpenObjects(state)
 	err = objects.Retry(ctx, func() (err error) {
-		set := objects.NewSet()
+		set := reach.NewSet(objects)
 		if err = set.AddHistory(ctx, tips); err == nil {
-			plan, err = set.PlanPack(ctx, odb.PackOptions{})
+			plan, err = packgen.PlanPack(ctx, set, packgen.Options{})
 		}
 		return err
 	})

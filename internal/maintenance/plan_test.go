@@ -13,6 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/pack/packtest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/trailer"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -20,8 +21,8 @@ const unlimitedObjects = 1 << 30
 
 // newGraphSummary returns the Pack.Summary of a pack with a commit graph.
 func newGraphSummary(t *testing.T) []byte {
-	input := odb.TrailerInput{Pack: objstore.NewBody(new(packtest.Builder).BuildPack()), Graph: &odb.GraphInput{}}
-	stored, err := odb.WriteTrailer(t.Context(), new(bytes.Buffer), input)
+	input := trailer.Input{Pack: objstore.NewBody(new(packtest.Builder).BuildPack()), Graph: &trailer.GraphInput{}}
+	stored, err := trailer.Write(t.Context(), new(bytes.Buffer), input)
 	require.NoError(t, err)
 	require.True(t, odb.IsOptimized(stored))
 	return stored.Summary

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -134,7 +135,7 @@ func (c *collection) listRescuedObjects(ctx context.Context, state *repostate.St
 	}
 	var rescued []object.ID
 	err = objects.Retry(ctx, func() error {
-		reachable := objects.NewSet()
+		reachable := reach.NewSet(objects)
 		err := reachable.AddHistory(ctx, roots)
 		if err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -27,7 +28,7 @@ func (c *collection) planPrune(ctx context.Context, state *repostate.State) (pru
 	}
 	plan := prunePlan{prunedThroughSlot: prunedThroughSlot}
 	err = objects.Retry(ctx, func() error {
-		reachable := objects.NewSet()
+		reachable := reach.NewSet(objects)
 		err := reachable.AddHistory(ctx, roots)
 		if err != nil {
 			return err
@@ -44,12 +45,12 @@ func (c *collection) planPrune(ctx context.Context, state *repostate.State) (pru
 // packSurvey compares the content of packs with the reachable objects.
 type packSurvey struct {
 	objects   *odb.Snapshot
-	reachable *odb.ObjectSet
+	reachable *reach.Set
 }
 
 // readObjects returns the objects in packs, and the unreachable ones among them.
-func (s packSurvey) readObjects(ctx context.Context, packs ...*repostate.Pack) (all, unreachable *odb.ObjectSet, err error) {
-	all = s.objects.NewSet()
+func (s packSurvey) readObjects(ctx context.Context, packs ...*repostate.Pack) (all, unreachable *reach.Set, err error) {
+	all = reach.NewSet(s.objects)
 	for _, pack := range packs {
 		ids, err := listPackObjects(ctx, s.objects, pack)
 		if err != nil {

@@ -8,11 +8,12 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 )
 
 // extractObjects copies the objects with the given IDs into a local pack, as a clone would.
 func extractObjects(ctx context.Context, objects *odb.Snapshot, ids []object.ID, options Options) (*pack.IndexedPack, error) {
-	plan, err := objects.PlanObjects(ctx, ids)
+	plan, err := packgen.PlanObjects(ctx, objects, ids)
 	if err != nil {
 		return nil, err
 	}

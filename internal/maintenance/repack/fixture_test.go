@@ -16,6 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/trailer"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -73,7 +74,7 @@ func (f *fixture) pushPack(data []byte) {
 }
 
 func (f *fixture) storeIndexedPack(indexed *pack.IndexedPack) {
-	stored, err := odb.WriteTrailer(f.t.Context(), indexed.Spool, odb.TrailerInput{
+	stored, err := trailer.Write(f.t.Context(), indexed.Spool, trailer.Input{
 		Format: f.options.Format, Pack: indexed.Spool.NewReader(), Entries: indexed.Entries,
 	})
 	require.NoError(f.t, err)

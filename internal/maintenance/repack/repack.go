@@ -13,6 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/trailer"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -54,13 +55,13 @@ func (r *Result) Close() error { return r.spool.Close() }
 // search. A commit gets a change list if its parents are among packs or in
 // objects, which need not include packs and need not be closed.
 func MergePacks(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack, options Options) (*Result, error) {
-	return repackStoredPacks(ctx, objects, packs, options, &odb.GraphInput{IsMerge: true, Objects: objects})
+	return repackStoredPacks(ctx, objects, packs, options, &trailer.GraphInput{IsMerge: true, Objects: objects})
 }
 
 // OptimizePacks is MergePacks with a delta search, a layout for ranged reads, a
 // complete commit graph and bitmaps. packs need not be closed.
 func OptimizePacks(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack, options Options) (*Result, error) {
-	return repackStoredPacks(ctx, objects, packs, options, &odb.GraphInput{Tips: options.Tips, Objects: objects})
+	return repackStoredPacks(ctx, objects, packs, options, &trailer.GraphInput{Tips: options.Tips, Objects: objects})
 }
 
 // OptimizeObjects is OptimizePacks for exactly the objects with the given IDs.
@@ -72,7 +73,7 @@ func OptimizeObjects(ctx context.Context, objects *odb.Snapshot, ids []object.ID
 	}
 	staging := &stagingArea{spool: indexed.Spool}
 	defer staging.spool.Close()
-	return buildStoredPack(ctx, staging, []stagedPack{{entries: indexed.Entries}}, options, &odb.GraphInput{Tips: options.Tips, Objects: objects})
+	return buildStoredPack(ctx, staging, []stagedPack{{entries: indexed.Entries}}, options, &trailer.GraphInput{Tips: options.Tips, Objects: objects})
 }
 
 func (o *Options) applyDefaults() {
@@ -80,7 +81,7 @@ func (o *Options) applyDefaults() {
 	o.MemoryLimit = cmp.Or(o.MemoryLimit, defaultMemoryLimit)
 }
 
-func repackStoredPacks(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack, options Options, graph *odb.GraphInput) (*Result, error) {
+func repackStoredPacks(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack, options Options, graph *trailer.GraphInput) (*Result, error) {
 	options.applyDefaults()
 	staging := &stagingArea{spool: pack.NewSpool(options.SpoolDirectory)}
 	defer staging.spool.Close()
@@ -91,7 +92,7 @@ func repackStoredPacks(ctx context.Context, objects *odb.Snapshot, packs []*repo
 	return buildStoredPack(ctx, staging, inputs, options, graph)
 }
 
-func buildStoredPack(ctx context.Context, staging *stagingArea, inputs []stagedPack, options Options, graph *odb.GraphInput) (*Result, error) {
+func buildStoredPack(ctx context.Context, staging *stagingArea, inputs []stagedPack, options Options, graph *trailer.GraphInput) (*Result, error) {
 	c, err := newCatalog(staging, inputs, options)
 	if err != nil {
 		return nil, err
@@ -102,7 +103,7 @@ func buildStoredPack(ctx context.Context, staging *stagingArea, inputs []stagedP
 	}
 	graph.MinPrefixCount = c.countPrefixObjects()
 	spool := indexed.Spool
-	stored, err := odb.WriteTrailer(ctx, spool, odb.TrailerInput{
+	stored, err := trailer.Write(ctx, spool, trailer.Input{
 		Format: options.Format, Pack: spool.NewReader(), Entries: indexed.Entries, Graph: graph,
 	})
 	if err != nil {

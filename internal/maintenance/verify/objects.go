@@ -10,6 +10,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -78,7 +79,7 @@ func (c *checker) checkRefs(ctx context.Context, objects *odb.Snapshot, graph *o
 		}
 	}
 	c.report.ReachableObjectCount = graph.countReachable(roots)
-	served := objects.NewSet()
+	served := reach.NewSet(objects)
 	switch err := served.AddHistory(ctx, roots); {
 	case isDamage(err):
 		c.addProblem("pack", string(c.name), "commit graph or bitmaps: %v", err)

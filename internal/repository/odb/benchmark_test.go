@@ -17,7 +17,10 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/packgen"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repository/odb/trailer"
 )
 
 // benchmarkRepository is the clone at $TEST_REPOSITORY, or a generated repository of shape $TEST_SHAPE.
@@ -63,7 +66,7 @@ func (r *benchmarkRepository) indexPack(snapshot *odb.Snapshot, data []byte) *pa
 func (r *benchmarkRepository) ingestPack(snapshot *odb.Snapshot, data []byte) {
 	indexed := r.indexPack(snapshot, data)
 	defer indexed.Spool.Close()
-	stored, err := odb.WriteTrailer(r.ctx, indexed.Spool, odb.TrailerInput{Pack: indexed.Spool.NewReader(), Entries: indexed.Entries})
+	stored, err := trailer.Write(r.ctx, indexed.Spool, trailer.Input{Pack: indexed.Spool.NewReader(), Entries: indexed.Entries})
 	require.NoError(r.t, err)
 	r.storePack(stored, indexed.Spool.NewReader())
 }
@@ -86,13 +89,13 @@ func (r *benchmarkRepository) createPush() repogen.Push {
 // and its store requests on a cold one.
 func (r *benchmarkRepository) measureOperations(b *testing.B) {
 	push := r.createPush()
-	var fullPlan *odb.PackPlan
-	planSet := func(set *odb.ObjectSet) *odb.PackPlan {
-		plan, err := set.PlanPack(r.ctx, odb.PackOptions{OffsetDeltas: true})
+	var fullPlan *packgen.Plan
+	planSet := func(set *reach.Set) *packgen.Plan {
+		plan, err := packgen.PlanPack(r.ctx, set, packgen.Options{OffsetDeltas: true})
 		require.NoError(b, err)
 		return plan
 	}
-	writeSet := func(set *odb.ObjectSet) { require.NoError(b, planSet(set).Write(r.ctx, io.Discard)) }
+	writeSet := func(set *reach.Set) { require.NoError(b, planSet(set).Write(r.ctx, io.Discard)) }
 	for _, operation := range []struct {
 		name string
 		run  func(*odb.Snapshot)
@@ -145,7 +148,7 @@ func (r *benchmarkRepository) measureGraph(b *testing.B) {
 	source, err := snapshot.OpenPack(r.ctx, stored)
 	require.NoError(b, err)
 	for b.Loop() {
-		_, err := odb.WriteTrailer(r.ctx, io.Discard, odb.TrailerInput{Pack: source, Entries: entries, Graph: &odb.GraphInput{Tips: r.tips}})
+		_, err := trailer.Write(r.ctx, io.Discard, trailer.Input{Pack: source, Entries: entries, Graph: &trailer.GraphInput{Tips: r.tips}})
 		require.NoError(b, err)
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
@@ -66,7 +67,7 @@ func (r *benchmarkRepository) measureFetch(query revwalk.Query, cacheBytes int64
 	snapshot.ReadAhead(r.ctx, object.ID{})
 	selection, err := revwalk.NewWalker(snapshot).SelectObjects(r.ctx, query)
 	require.NoError(r.t, err)
-	plan, err := selection.Objects.PlanPack(r.ctx, odb.PackOptions{OffsetDeltas: true, ClientObjects: selection.ClientObjects, DeltaHints: selection.DeltaHints})
+	plan, err := packgen.PlanPack(r.ctx, selection.Objects, packgen.Options{OffsetDeltas: true, ClientObjects: selection.ClientObjects, DeltaHints: selection.DeltaHints})
 	require.NoError(r.t, err)
 	require.NoError(r.t, plan.Write(r.ctx, io.Discard))
 	time.Sleep(time.Second) // Count the loads that nothing has waited for.

@@ -1,12 +1,11 @@
-// Package odb is the object database: it finds and reads git objects in the
-// live packs of a repository state, computes sets of reachable objects, and
-// writes them as a pack stream. It also writes the trailer of a stored pack.
+// Package odb is the object database: it finds and reads git objects by ID in the
+// live packs of a repository state. The packages reach (sets of reachable objects),
+// packgen (pack streams) and trailer (the indexes of a new pack) are built over it.
 package odb
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"runtime"
@@ -14,7 +13,9 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
-	"github.com/veltrane/packlog/internal/repository/odb/memcache"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/packreader"
+	"github.com/veltrane/packlog/internal/repository/odb/readahead"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -25,11 +26,13 @@ const (
 	DefaultIdleTimeout = 2 * time.Minute
 	// derivedShare is the reciprocal of the share of memory that computed results get.
 	derivedShare = 8
+	// maxSeededBytes is the largest pack that Cache.Seed copies whole.
+	maxSeededBytes = 64 << 20
 )
 
 var (
 	// ErrNotFound reports that no live pack has an object.
-	ErrNotFound = errors.New("object not found")
+	ErrNotFound = packreader.ErrNotFound
 	// ErrPackMissing reports that a pack was deleted after the state was read.
 	ErrPackMissing = blockcache.ErrMissing
 	// ErrDamaged reports stored bytes that differ from what was written.
@@ -55,12 +58,19 @@ type CacheStats = blockcache.Stats
 // Cache holds the pack data of all repositories of one process. Its entries are
 // keyed by pack, and only a state that lists a pack can reach them.
 type Cache struct {
-	options CacheOptions
-	blocks  *blockcache.Cache
-	derived *memcache.Cache[derivedKey, any]
-	// encodePermits limits the goroutines that compute new pack entries, for all
+	options   CacheOptions
+	blocks    *blockcache.Cache
+	derived   *packreader.DerivedCache
+	resources Resources
+}
+
+// Resources is what the requests of a process share besides cached data.
+type Resources struct {
+	// EncodePermits limits the goroutines that compute new pack entries, for all
 	// responses together, so that a push waits behind few of them.
-	encodePermits chan struct{}
+	EncodePermits chan struct{}
+	// TemporaryDirectory is CacheOptions.Directory.
+	TemporaryDirectory string
 }
 
 // NewCache returns an empty cache. It starts no goroutine and creates no file.
@@ -73,13 +83,18 @@ func NewCache(store objstore.Store, options CacheOptions) (*Cache, error) {
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, DefaultIdleTimeout)
 	derivedBytes := options.MemoryBytes / derivedShare
 	return &Cache{
-		options: options, encodePermits: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		options:   options,
+		resources: Resources{EncodePermits: make(chan struct{}, runtime.GOMAXPROCS(0)), TemporaryDirectory: options.Directory},
 		blocks: blockcache.New(store, blockcache.Options{
 			MemoryBytes: options.MemoryBytes - derivedBytes, IdleTimeout: options.IdleTimeout,
 			DiskBytes: options.DiskBytes, DiskDirectory: options.Directory,
 		}),
-		derived: memcache.New(memcache.Options[derivedKey, any]{MaxBytes: derivedBytes, IdleTimeout: options.IdleTimeout}),
+		derived: packreader.NewDerivedCache(derivedBytes, options.IdleTimeout),
 	}, nil
+}
+
+func (c *Cache) newReader(packs *packlist.List) *packreader.Reader {
+	return packreader.New(c.blocks, c.derived, packs)
 }
 
 // Seed caches a pack that this process has just stored, so that it need not be
@@ -89,13 +104,13 @@ func (c *Cache) Seed(seeded *repostate.Pack, source io.ReaderAt) {
 	if seeded == nil {
 		return
 	}
-	stored, err := openStoredPack(c.blocks.NewReader(nil), seeded)
+	stored, err := packreader.OpenStoredPack(c.blocks.NewReader(nil), seeded)
 	if err != nil {
 		return
 	}
 	spans := []blockcache.Span{stored.GetFileSpan()}
 	if seeded.Size > min(c.options.MemoryBytes/8, maxSeededBytes) {
-		spans = listFirstSpans(stored, scopeHistory)
+		spans = readahead.ListFirstSpans(stored, readahead.ScopeHistory)
 	}
 	stored.File.Seed(context.Background(), source, spans...)
 }

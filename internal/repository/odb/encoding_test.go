@@ -9,18 +9,19 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 )
 
 // planOldSnapshot plans the tree of a commit whose files are stored as deltas of
 // later versions, so that editCount of them must be encoded again.
-func planOldSnapshot(t *testing.T, f *fixture, cache *odb.Cache, fileCount, editCount int) (*odb.PackPlan, []object.ID) {
+func planOldSnapshot(t *testing.T, f *fixture, cache *odb.Cache, fileCount, editCount int) (*packgen.Plan, []object.ID) {
 	t.Helper()
 	root := f.addRootCommit(fileCount, 100_000)
 	f.addCompactedPack(f.addEdit(root, editCount))
 	set := f.selectShallow(f.openSnapshot(cache), root)
 	ids, err := set.ListIDs(f.ctx)
 	require.NoError(t, err)
-	plan, err := set.PlanPack(f.ctx, odb.PackOptions{OffsetDeltas: true})
+	plan, err := packgen.PlanPack(f.ctx, set, packgen.Options{OffsetDeltas: true})
 	require.NoError(t, err)
 	return plan, ids
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repository/odb/trailer"
 )
 
 // addMergedPack stores ids and fillerCount unreachable blobs as a merge does.
@@ -20,7 +20,7 @@ func (f *fixture) addMergedPack(ids []object.ID, fillerCount int) {
 		content := binary.BigEndian.AppendUint64(nil, f.random.Uint64())
 		ids = append(ids, f.addObject(object.TypeBlob, "filler", content))
 	}
-	f.addPack(ids, &odb.GraphInput{IsMerge: true})
+	f.addPack(ids, &trailer.GraphInput{IsMerge: true})
 }
 
 // addCommitsWithEqualKeys returns two children of parent whose IDs have the same key, and different trees.

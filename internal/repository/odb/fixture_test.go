@@ -20,6 +20,9 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/packgen"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/odb/trailer"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -90,10 +93,10 @@ func encodeStored(payload []byte) []byte {
 }
 
 // addPack stores ids as a new live pack.
-func (f *fixture) addPack(ids []object.ID, graph *odb.GraphInput) *repostate.Pack {
+func (f *fixture) addPack(ids []object.ID, graph *trailer.GraphInput) *repostate.Pack {
 	output, entries := f.encodePack(ids)
-	input := odb.TrailerInput{Format: f.format, Pack: objstore.NewBody(output.Bytes()), Entries: entries, Graph: graph}
-	stored, err := odb.WriteTrailer(f.ctx, output, input)
+	input := trailer.Input{Format: f.format, Pack: objstore.NewBody(output.Bytes()), Entries: entries, Graph: graph}
+	stored, err := trailer.Write(f.ctx, output, input)
 	require.NoError(f.t, err)
 	require.EqualValues(f.t, output.Len(), stored.Size)
 	f.storePack(stored, objstore.NewBody(append(output.Bytes(), "manifest"...)))
@@ -108,7 +111,7 @@ func (f *fixture) storePack(stored *repostate.Pack, body *io.SectionReader) {
 }
 
 func (f *fixture) addCompactedPack(tips ...object.ID) *repostate.Pack {
-	return f.addPack(f.listInCompactedOrder(tips...), &odb.GraphInput{Tips: tips})
+	return f.addPack(f.listInCompactedOrder(tips...), &trailer.GraphInput{Tips: tips})
 }
 
 // addPush commits on top of parent and stores the new objects as one pack.
@@ -128,7 +131,7 @@ func (f *fixture) setPacks(packs ...*repostate.Pack) {
 func (f *fixture) replacePacks(ids []object.ID) {
 	retired := f.state.Packs
 	f.setPacks()
-	f.addPack(ids, &odb.GraphInput{})
+	f.addPack(ids, &trailer.GraphInput{})
 	for _, stored := range retired {
 		require.NoError(f.t, f.bucket.Delete(f.ctx, stored.Key))
 	}
@@ -161,24 +164,24 @@ func (f *fixture) openColdSnapshot() *odb.Snapshot {
 	return f.openSnapshot(f.newCache(odb.CacheOptions{}))
 }
 
-func (f *fixture) selectHistory(snapshot *odb.Snapshot, tips []object.ID, exclude *odb.ObjectSet) *odb.ObjectSet {
-	set := snapshot.NewSet()
+func (f *fixture) selectHistory(snapshot *odb.Snapshot, tips []object.ID, exclude *reach.Set) *reach.Set {
+	set := reach.NewSet(snapshot)
 	require.NoError(f.t, set.AddHistory(f.ctx, tips))
 	set.Subtract(exclude)
 	return set
 }
 
-func (f *fixture) selectShallow(snapshot *odb.Snapshot, tip object.ID) *odb.ObjectSet {
+func (f *fixture) selectShallow(snapshot *odb.Snapshot, tip object.ID) *reach.Set {
 	commit, err := snapshot.ReadCommit(f.ctx, tip)
 	require.NoError(f.t, err)
-	set := snapshot.NewSet()
+	set := reach.NewSet(snapshot)
 	require.NoError(f.t, set.Add(f.ctx, tip))
 	require.NoError(f.t, set.AddTrees(f.ctx, []object.ID{commit.Tree}, nil))
 	return set
 }
 
-func (f *fixture) writePack(set *odb.ObjectSet, options odb.PackOptions) []byte {
-	plan, err := set.PlanPack(f.ctx, options)
+func (f *fixture) writePack(set *reach.Set, options packgen.Options) []byte {
+	plan, err := packgen.PlanPack(f.ctx, set, options)
 	require.NoError(f.t, err)
 	var output, repeated bytes.Buffer
 	require.NoError(f.t, plan.Write(f.ctx, &output))
@@ -187,7 +190,7 @@ func (f *fixture) writePack(set *odb.ObjectSet, options odb.PackOptions) []byte 
 	return output.Bytes()
 }
 
-func (f *fixture) requireMembers(expected []object.ID, set *odb.ObjectSet) {
+func (f *fixture) requireMembers(expected []object.ID, set *reach.Set) {
 	f.t.Helper()
 	actual, err := set.ListIDs(f.ctx)
 	require.NoError(f.t, err)

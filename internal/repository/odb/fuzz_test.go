@@ -8,8 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/odb/packgen"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 )
 
@@ -41,16 +42,16 @@ func FuzzTrailer(fuzz *testing.F) {
 		for _, id := range ids {
 			_, _, _ = snapshot.ReadObject(f.ctx, id)
 		}
-		set := snapshot.NewSet()
+		set := reach.NewSet(snapshot)
 		_ = set.AddTrees(f.ctx, []object.ID{f.getTree(f.commits[0])}, nil)
 		_ = set.AddChanges(f.ctx, f.commits)
-		if plan, err := set.PlanPack(f.ctx, odb.PackOptions{OffsetDeltas: true}); err == nil {
+		if plan, err := packgen.PlanPack(f.ctx, set, packgen.Options{OffsetDeltas: true}); err == nil {
 			_ = plan.Write(f.ctx, io.Discard)
 		}
 		cloneErr := cloneAll(f, snapshot, io.Discard)
-		if snapshot.VerifyPack(f.ctx, f.bucket, stored) == nil {
+		if verifyPack(f.ctx, snapshot, f.bucket, stored) == nil {
 			require.NoError(t, cloneErr)
-			f.requirePack(ids, f.writePack(f.selectHistory(snapshot, f.commits, nil), odb.PackOptions{OffsetDeltas: true}))
+			f.requirePack(ids, f.writePack(f.selectHistory(snapshot, f.commits, nil), packgen.Options{OffsetDeltas: true}))
 		}
 	})
 }

@@ -9,6 +9,9 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/packgen"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/odb/trailer"
 )
 
 // addRandomPacks stores a random history in packs of every kind. They overlap,
@@ -24,7 +27,7 @@ func (f *fixture) addRandomPacks() {
 			slices.Reverse(ids)
 		}
 		tips := []object.ID{f.commits[len(f.commits)-1], pickRandom(f.random, f.commits)}
-		f.addPack(ids, pickRandom(f.random, []*odb.GraphInput{
+		f.addPack(ids, pickRandom(f.random, []*trailer.GraphInput{
 			nil, {IsMerge: true}, {IsMerge: true, Objects: f.openColdSnapshot()}, {Tips: tips}, {Tips: tips, Objects: f.openColdSnapshot()},
 		}))
 		storedCount = len(f.commits)
@@ -39,7 +42,7 @@ func TestRandomRepositoriesMatchTheModel(t *testing.T) {
 			f.addRandomPacks()
 			cache := f.newCache(odb.CacheOptions{MemoryBytes: pickRandom(f.random, []int64{1, 1 << 30})})
 			for _, stored := range f.state.Packs {
-				require.NoError(t, f.openSnapshot(cache).VerifyPack(f.ctx, f.bucket, stored))
+				require.NoError(t, verifyPack(f.ctx, f.openSnapshot(cache), f.bucket, stored))
 			}
 			checkObjects(f, f.openSnapshot(cache))
 			checkCommits(f, f.openSnapshot(cache))
@@ -97,10 +100,10 @@ func checkFetch(f *fixture, snapshot *odb.Snapshot) {
 		require.Equal(f.t, slices.Contains(expected, id), areMembers[index])
 	}
 
-	options := odb.PackOptions{OffsetDeltas: f.random.IntN(2) == 0}
+	options := packgen.Options{OffsetDeltas: f.random.IntN(2) == 0}
 	f.requirePack(expected, f.writePack(set, options))
 	options.ClientObjects = clientObjects
-	options.DeltaHints = odb.DeltaHints{ClientVersions: map[object.ID]object.ID{}, Paths: map[object.ID]string{}}
+	options.DeltaHints = packgen.DeltaHints{ClientVersions: map[object.ID]object.ID{}, Paths: map[object.ID]string{}}
 	for _, id := range expected {
 		options.DeltaHints.Paths[id] = f.objects[id].path
 	}
@@ -113,7 +116,7 @@ func checkFetch(f *fixture, snapshot *odb.Snapshot) {
 
 	require.NoError(f.t, set.Filter(f.ctx, func(info odb.Info) bool { return info.Type != object.TypeBlob }))
 	expected = slices.DeleteFunc(expected, func(id object.ID) bool { return f.objects[id].objectType == object.TypeBlob })
-	f.requirePack(expected, f.writePack(set, odb.PackOptions{OffsetDeltas: true}))
+	f.requirePack(expected, f.writePack(set, packgen.Options{OffsetDeltas: true}))
 }
 
 // checkShallowFetch selects a commit with its parents as the shallow boundary.
@@ -124,10 +127,10 @@ func checkShallowFetch(f *fixture, snapshot *odb.Snapshot) {
 	for _, parent := range parents {
 		trees = append(trees, f.getTree(parent))
 	}
-	set := snapshot.NewSet()
+	set := reach.NewSet(snapshot)
 	require.NoError(f.t, set.AddChanges(f.ctx, []object.ID{tip}))
 	require.NoError(f.t, set.AddTrees(f.ctx, trees, nil))
 	require.NoError(f.t, set.Add(f.ctx, parents...))
 	expected := slices.Concat(f.listReachable(append(trees, f.getTree(tip))), parents, []object.ID{tip})
-	f.requirePack(expected, f.writePack(set, odb.PackOptions{OffsetDeltas: true}))
+	f.requirePack(expected, f.writePack(set, packgen.Options{OffsetDeltas: true}))
 }

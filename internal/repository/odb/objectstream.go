@@ -12,6 +12,8 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/packreader"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 )
 
@@ -34,7 +36,7 @@ type objectStream struct {
 	snapshot *Snapshot
 	id       object.ID
 	info     Info
-	view     *view
+	reader   *packreader.Reader
 	content  io.Reader
 	offset   int64
 }
@@ -43,7 +45,7 @@ func (s *objectStream) Read(buffer []byte) (int, error) {
 	length, err := s.content.Read(buffer)
 	s.offset += int64(length)
 	if errors.Is(err, ErrPackMissing) {
-		if err = s.snapshot.replaceView(s.ctx, s.view, err); err == nil {
+		if err = s.snapshot.ReplaceReader(s.ctx, s.reader, err); err == nil {
 			err = s.open()
 		}
 	}
@@ -52,14 +54,14 @@ func (s *objectStream) Read(buffer []byte) (int, error) {
 
 // open positions content at offset.
 func (s *objectStream) open() error {
-	return s.snapshot.retry(s.ctx, func(v *view) error {
+	return s.snapshot.retry(s.ctx, func(reader *packreader.Reader) error {
 		var row storedpack.Row
-		access := v.reader.NewAccess(s.ctx)
-		at, err := v.requireLocation(access, s.id, &row)
+		access := reader.Blocks.NewAccess(s.ctx)
+		at, err := reader.Locator.RequireLocation(access, s.id, &row)
 		if err != nil {
 			return err
 		}
-		s.view, s.info = v, v.newInfo(at, &row)
+		s.reader, s.info = reader, NewInfo(reader.Packs, at, &row)
 		if s.content, err = s.openContent(access, at, &row); err != nil {
 			return err
 		}
@@ -68,12 +70,12 @@ func (s *objectStream) open() error {
 	})
 }
 
-func (s *objectStream) openContent(access *blockcache.Access, at location, row *storedpack.Row) (io.Reader, error) {
+func (s *objectStream) openContent(access *blockcache.Access, at packlist.Location, row *storedpack.Row) (io.Reader, error) {
 	if row.Base != storedpack.NoBase || row.Size <= maxInflatedStreamBytes {
-		content, err := s.view.readContent(access, at)
+		content, err := s.reader.Contents.Read(access, at)
 		return bytes.NewReader(content), err
 	}
-	stored, _, err := s.view.openLocation(at)
+	stored, _, err := s.reader.OpenLocation(at)
 	if err != nil {
 		return nil, err
 	}

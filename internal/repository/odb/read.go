@@ -2,27 +2,48 @@ package odb
 
 import (
 	"context"
-	"errors"
-	"fmt"
 
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/packreader"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 )
 
-var errIndexMismatch = errors.New("the entry contradicts the index")
+// Info is what the indexes know about an object.
+type Info struct {
+	// Size is the inflated size in bytes.
+	Size int64
+	// Type is 0 if no live pack has the object.
+	Type object.Type
+	// Condemned reports that only condemned packs have the object.
+	Condemned bool
+}
+
+// IsAbsent reports whether no live pack has the object.
+func (i Info) IsAbsent() bool { return i.Type == 0 }
+
+// Lookup returns one Info for each of ids. The whole batch costs the round
+// trips of a single lookup.
+func (s *Snapshot) Lookup(ctx context.Context, ids []object.ID) ([]Info, error) {
+	return RetryWithResult(ctx, s, func(reader *packreader.Reader) ([]Info, error) {
+		infos := make([]Info, len(ids))
+		return infos, reader.Locator.VisitLocations(ctx, ids, func(_ *blockcache.Access, index int, at packlist.Location, row *storedpack.Row) error {
+			infos[index] = NewInfo(reader.Packs, at, row)
+			return nil
+		})
+	})
+}
+
+// NewInfo describes the object whose lowest location in packs is at, and whose row there is row.
+func NewInfo(packs *packlist.List, at packlist.Location, row *storedpack.Row) Info {
+	return Info{Size: row.Size, Type: row.Type, Condemned: packs.IsCondemned(at)}
+}
 
 // ReadObject returns an object's content, which callers must not modify, or ErrNotFound.
 func (s *Snapshot) ReadObject(ctx context.Context, id object.ID) (objectType object.Type, content []byte, err error) {
-	err = s.runOne(ctx, func(v *view, access *blockcache.Access) error {
-		var row storedpack.Row
-		at, err := v.locatePrefetched(access, id, &row)
-		if err != nil {
-			return err
-		}
-		objectType = row.Type
-		content, err = v.readContent(access, at)
+	err = s.runOne(ctx, func(reader *packreader.Reader, access *blockcache.Access) error {
+		objectType, content, err = reader.ReadObject(access, id)
 		return err
 	})
 	return objectType, content, err
@@ -31,139 +52,25 @@ func (s *Snapshot) ReadObject(ctx context.Context, id object.ID) (objectType obj
 // Prefetch loads the entries of ids and of their delta bases in parallel, so
 // that reading them next waits for nothing. It skips absent and huge objects.
 func (s *Snapshot) Prefetch(ctx context.Context, ids []object.ID) error {
-	return s.retry(ctx, func(v *view) error {
-		locations := make(map[object.ID]location, len(ids))
-		defer v.prefetched.Store(&locations)
-		return v.visitLocations(ctx, ids, func(access *blockcache.Access, index int, at location, row *storedpack.Row) (err error) {
-			if locations[ids[index]] = at; row.Length <= maxBufferedEntryBytes {
-				_, err = v.loadChain(access, at)
-			}
-			return err
-		})
-	})
+	return s.retry(ctx, func(reader *packreader.Reader) error { return reader.Prefetch(ctx, ids) })
 }
 
-// locatePrefetched is requireLocation. It searches no lookup table for an ID of the last Prefetch.
-func (v *view) locatePrefetched(access *blockcache.Access, id object.ID, row *storedpack.Row) (location, error) {
-	if locations := v.prefetched.Load(); locations != nil {
-		if at, isFound := (*locations)[id]; isFound {
-			return at, v.readRow(access, at, row)
-		}
-	}
-	return v.requireLocation(access, id, row)
-}
+// Commit is what a history walk needs of a commit.
+type Commit = packreader.Commit
 
-// PrefetchTrees is Snapshot.Prefetch for the trees among the members. It needs no lookup.
-func (s *ObjectSet) PrefetchTrees(ctx context.Context) error {
-	var trees []location
-	err := s.visitRows(ctx, func(at location, row *storedpack.Row) error {
-		if row.Type == object.TypeTree && row.Length <= maxBufferedEntryBytes {
-			trees = append(trees, at)
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return s.view.reader.RunBatch(ctx, len(trees), func(access *blockcache.Access, index int) error {
-		_, err := s.view.loadChain(access, trees[index])
+// ReadCommit returns a commit from the commit graph or, failing that, from its
+// object. It returns ErrNotFound if id is absent, and another error if it is no commit.
+func (s *Snapshot) ReadCommit(ctx context.Context, id object.ID) (commit Commit, err error) {
+	err = s.runOne(ctx, func(reader *packreader.Reader, access *blockcache.Access) error {
+		commit, err = reader.Commits.ReadByID(access, id)
 		return err
 	})
+	return commit, err
 }
 
-// deltaChain is the entries that an object is computed from.
-type deltaChain struct {
-	stored *storedpack.Pack
-	// links starts with the object itself, and each next one is a delta base.
-	links []chainLink
-	// base is the cached content that the last link applies to, or nil if that
-	// link is a whole object. Without links it is the object's own content.
-	base []byte
-}
-
-type chainLink struct {
-	at  location
-	row storedpack.Row
-}
-
-// loadChain follows the delta bases in the index, and then loads all their entries at once.
-func (v *view) loadChain(access *blockcache.Access, at location) (chain deltaChain, err error) {
-	var position uint32
-	if chain.stored, position, err = v.openLocation(at); err != nil {
-		return chain, err
-	}
-	var spans []blockcache.Span
-	for packStart := at - position; position != storedpack.NoBase; {
-		link := chainLink{at: packStart + position}
-		if chain.base = v.contents.getContent(link.at); chain.base != nil {
-			break
-		}
-		if err := chain.stored.ReadRow(access, position, &link.row); err != nil {
-			return chain, err
-		}
-		if len(chain.links) >= int(chain.stored.ObjectCount) {
-			return chain, chain.stored.NewDamageError("delta cycle at position %d", position)
-		}
-		if span := chain.stored.GetEntrySpan(&link.row); !span.IsLoaded() {
-			spans = append(spans, span)
-		}
-		chain.links, position = append(chain.links, link), link.row.Base
-	}
-	return chain, access.Require(spans...)
-}
-
-// readContent returns an object's content, which callers must not modify.
-func (v *view) readContent(access *blockcache.Access, at location) ([]byte, error) {
-	chain, err := v.loadChain(access, at)
-	if err != nil {
-		return nil, err
-	}
-	content := chain.base
-	for index := len(chain.links) - 1; index >= 0; index-- {
-		link := &chain.links[index]
-		entry, err := access.Read(chain.stored.GetEntrySpan(&link.row))
-		if err != nil {
-			return nil, err
-		}
-		if content, err = decodeEntry(chain.stored.Format, entry, &link.row, content); err != nil {
-			return nil, chain.stored.NewDamageError("object %s: %w", link.row.GetID(), err)
-		}
-		if link.row.Type == object.TypeTree || index > 0 || link.row.Base != storedpack.NoBase {
-			v.contents.setContent(link.at, content)
-		}
-	}
-	return content, nil
-}
-
-// decodeEntry returns the object in entry, which is a delta against base if row says so.
-func decodeEntry(format object.Format, entry []byte, row *storedpack.Row, base []byte) ([]byte, error) {
-	header, headerLength, err := pack.ParseEntryHeader(format, entry)
-	if err != nil {
-		return nil, err
-	}
-	if header.IsDelta() != (row.Base != storedpack.NoBase) {
-		return nil, errIndexMismatch
-	}
-	content, _, err := pack.Inflate([]byte{}, entry[headerLength:], header.Size)
-	if err == nil && header.IsDelta() {
-		if _, size, _, _ := pack.ParseDeltaSizes(content); size != row.Size {
-			return nil, errIndexMismatch
-		}
-		content, err = pack.ApplyDelta([]byte{}, base, content)
-	}
-	if err == nil && int64(len(content)) != row.Size {
-		return nil, errIndexMismatch
-	}
-	return content, err
-}
-
-func (v *view) readTypedContent(access *blockcache.Access, at location, expected object.Type) ([]byte, error) {
-	var row storedpack.Row
-	if err := v.readRow(access, at, &row); err != nil {
-		return nil, err
-	}
-	if row.Type != expected {
-		return nil, fmt.Errorf("object %s is a %s, not a %s", row.GetID(), row.Type, expected)
-	}
-	return v.readContent(access, at)
+// ReadCommits is packreader.CommitReader.ReadChains. It costs the round trips of one commit.
+func (s *Snapshot) ReadCommits(ctx context.Context, ids []object.ID, ancestorCount int) ([][]Commit, error) {
+	return RetryWithResult(ctx, s, func(reader *packreader.Reader) ([][]Commit, error) {
+		return reader.Commits.ReadChains(ctx, ids, ancestorCount)
+	})
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/packgen"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
 )
 
 // replacingWriter replaces the live packs, with reversed deltas, after each interval of output.
@@ -54,7 +56,7 @@ func TestCloneSurvivesReplacementsInTheMiddle(t *testing.T) {
 		tip := f.addEdit(f.addEdit(f.addRootCommit(400, 100_000), 50), 50)
 		f.addCompactedPack(tip)
 		snapshot := f.openSnapshot(f.newCache(odb.CacheOptions{MemoryBytes: 1}))
-		plan, err := f.selectHistory(snapshot, f.commits, nil).PlanPack(f.ctx, odb.PackOptions{OffsetDeltas: true})
+		plan, err := packgen.PlanPack(f.ctx, f.selectHistory(snapshot, f.commits, nil), packgen.Options{OffsetDeltas: true})
 		require.NoError(t, err)
 		require.NoError(t, plan.Write(f.ctx, io.Discard))
 		output := &replacingWriter{fixture: f, ids: f.listReachable(f.commits), interval: 21 << 20}
@@ -107,7 +109,7 @@ func TestSetsFromBeforeAndAfterARefreshAreNotMixed(t *testing.T) {
 		attemptCount := 0
 		require.NoError(t, snapshot.Retry(f.ctx, func() error {
 			attemptCount++
-			earlier := snapshot.NewSet()
+			earlier := reach.NewSet(snapshot)
 			f.requireContent(snapshot, ids[0])
 			earlier.Subtract(f.selectHistory(snapshot, f.commits, nil))
 			_, err := earlier.ListIDs(f.ctx)

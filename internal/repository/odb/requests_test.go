@@ -12,6 +12,8 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/packgen"
+	"github.com/veltrane/packlog/internal/repository/odb/trailer"
 )
 
 // cost is what an operation needed from the store.
@@ -43,7 +45,7 @@ func validatePush(f *fixture, snapshot *odb.Snapshot, tip object.ID) {
 }
 
 func cloneShallow(f *fixture, snapshot *odb.Snapshot, tip object.ID) {
-	f.writePack(f.selectShallow(snapshot, tip), odb.PackOptions{OffsetDeltas: true})
+	f.writePack(f.selectShallow(snapshot, tip), packgen.Options{OffsetDeltas: true})
 }
 
 func TestColdCostsOfALargeRepository(t *testing.T) {
@@ -73,7 +75,7 @@ func TestWorkOnTheDefaultBranchReadsOnlyThePrefix(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		tip := f.addLargeHistory()
 		f.addCompactedPack(tip)
-		f.addPack(f.listReachable([]object.ID{f.addRootCommit(15_000, 10)}), &odb.GraphInput{}) // More objects, but no prefix.
+		f.addPack(f.listReachable([]object.ID{f.addRootCommit(15_000, 10)}), &trailer.GraphInput{}) // More objects, but no prefix.
 		measure := func(readAhead func(*odb.Snapshot), operation func(*fixture, *odb.Snapshot, object.ID), commit object.ID) (roundTrips int, byteCount int64) {
 			snapshot := f.openColdSnapshot()
 			readAhead(snapshot)
@@ -109,7 +111,7 @@ func TestMediumPackIsReadWholeUnlessManyPacksAreLive(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.addCompactedPack(f.addRootCommit(300, 10))
 		ids := f.listReachable([]object.ID{f.addRootCommit(500, 1000)})
-		f.addPack(ids, &odb.GraphInput{IsMerge: true})
+		f.addPack(ids, &trailer.GraphInput{IsMerge: true})
 		f.requireContent(f.openColdSnapshot(), ids[len(ids)/2])
 		assert.Equal(t, 1, f.getCost().roundTrips)
 		for range 64 {
@@ -158,7 +160,7 @@ func TestChainOfUploadsIsReadAhead(t *testing.T) {
 			tip = f.addPush(tip)
 		}
 		set := f.selectHistory(f.openColdSnapshot(), []object.ID{tip}, nil)
-		f.requirePack(f.listReachable(f.commits), f.writePack(set, odb.PackOptions{}))
+		f.requirePack(f.listReachable(f.commits), f.writePack(set, packgen.Options{}))
 		require.Equal(t, 151, f.getCost().requestCount)
 		require.LessOrEqual(t, f.getCost().roundTrips, 8, "3 to detect the chain, and 5 to read it 32 packs at a time")
 	})

@@ -9,11 +9,10 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/packreader"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
-
-// errViewReplaced reports that object sets from before and after a refresh were combined.
-var errViewReplaced = fmt.Errorf("%w: the live packs changed during the operation", ErrPackMissing)
 
 // RefreshFunc returns a state that is at least as new as the call.
 type RefreshFunc = func(context.Context) (*repostate.State, error)
@@ -26,55 +25,74 @@ type RefreshFunc = func(context.Context) (*repostate.State, error)
 type Snapshot struct {
 	cache   *Cache
 	refresh RefreshFunc
-	current atomic.Pointer[view]
+	current atomic.Pointer[packreader.Reader]
 }
 
 // OpenSnapshot does no I/O. If refresh is nil, a deleted pack is an error.
 func (c *Cache) OpenSnapshot(state *repostate.State, refresh RefreshFunc) *Snapshot {
-	return c.newSnapshot(c.newView(newPackList(state.Format, state.Packs)), refresh)
+	return Source{Packs: packlist.New(state.Format, state.Packs), cache: c, refresh: refresh}.OpenSnapshot()
 }
 
-func (c *Cache) newSnapshot(initial *view, refresh RefreshFunc) *Snapshot {
-	snapshot := &Snapshot{cache: c, refresh: refresh}
-	snapshot.current.Store(initial)
+// Source identifies the packs of a Snapshot. It pins no data, so it may outlive a request.
+type Source struct {
+	Packs   *packlist.List
+	cache   *Cache
+	refresh RefreshFunc
+}
+
+// OpenSnapshot does no I/O.
+func (s Source) OpenSnapshot() *Snapshot {
+	snapshot := &Snapshot{cache: s.cache, refresh: s.refresh}
+	snapshot.current.Store(s.cache.newReader(s.Packs))
 	return snapshot
 }
 
+// NewSource returns a Source of packs, which s has read.
+func (s *Snapshot) NewSource(packs *packlist.List) Source {
+	return Source{Packs: packs, cache: s.cache, refresh: s.refresh}
+}
+
+// GetReader returns the reader of the current packs. Use it inside Retry, which replaces it.
+func (s *Snapshot) GetReader() *packreader.Reader { return s.current.Load() }
+
+// GetResources returns the resources of the snapshot's Cache.
+func (s *Snapshot) GetResources() Resources { return s.cache.resources }
+
 // GetFormat returns the repository's object format.
-func (s *Snapshot) GetFormat() object.Format { return s.current.Load().packs.format }
+func (s *Snapshot) GetFormat() object.Format { return s.current.Load().Packs.Format }
 
 // IsOptimized reports whether the first pack is optimized.
 func (s *Snapshot) IsOptimized() bool {
-	ordered := s.current.Load().packs.ordered
+	ordered := s.current.Load().Packs.Ordered
 	return len(ordered) > 0 && IsOptimized(ordered[0])
 }
 
 // Retry calls operation, and calls it again on a fresh state whenever it fails
 // because a pack was deleted. Operation must create its object sets itself.
 func (s *Snapshot) Retry(ctx context.Context, operation func() error) error {
-	return s.retry(ctx, func(*view) error { return operation() })
+	return s.retry(ctx, func(*packreader.Reader) error { return operation() })
 }
 
-func (s *Snapshot) retry(ctx context.Context, operation func(*view) error) error {
+func (s *Snapshot) retry(ctx context.Context, operation func(*packreader.Reader) error) error {
 	for {
 		used := s.current.Load()
 		err := operation(used)
 		if err == nil || !errors.Is(err, ErrPackMissing) {
 			return err
 		}
-		if err := s.replaceView(ctx, used, err); err != nil {
+		if err := s.ReplaceReader(ctx, used, err); err != nil {
 			return err
 		}
 	}
 }
 
-// replaceView moves the snapshot past used, on which an operation failed with cause.
-func (s *Snapshot) replaceView(ctx context.Context, used *view, cause error) error {
+// ReplaceReader moves the snapshot past used, on which an operation failed with cause.
+func (s *Snapshot) ReplaceReader(ctx context.Context, used *packreader.Reader, cause error) error {
 	if s.current.Load() != used {
 		return nil
 	}
 	var missing *blockcache.MissingError
-	if s.refresh == nil || !errors.As(cause, &missing) || !containsPack(used.packs.ordered, missing.Key) {
+	if s.refresh == nil || !errors.As(cause, &missing) || !containsPack(used.Packs.Ordered, missing.Key) {
 		return cause
 	}
 	state, err := s.refresh(ctx)
@@ -84,7 +102,7 @@ func (s *Snapshot) replaceView(ctx context.Context, used *view, cause error) err
 	if containsPack(state.Packs, missing.Key) {
 		return fmt.Errorf("%w: live pack %s is not in the store", ErrDamaged, missing.Key)
 	}
-	s.current.CompareAndSwap(used, s.cache.newView(newPackList(state.Format, state.Packs)))
+	s.current.CompareAndSwap(used, s.cache.newReader(packlist.New(state.Format, state.Packs)))
 	return nil
 }
 
@@ -92,9 +110,9 @@ func containsPack(packs []*repostate.Pack, key string) bool {
 	return slices.ContainsFunc(packs, func(candidate *repostate.Pack) bool { return candidate.Key == key })
 }
 
-// retryWithResult is Snapshot.retry for an operation that has a result.
-func retryWithResult[T any](ctx context.Context, s *Snapshot, operation func(*view) (T, error)) (result T, err error) {
-	err = s.retry(ctx, func(current *view) error {
+// RetryWithResult is Snapshot.Retry for an operation that takes the current reader and has a result.
+func RetryWithResult[T any](ctx context.Context, s *Snapshot, operation func(*packreader.Reader) (T, error)) (result T, err error) {
+	err = s.retry(ctx, func(current *packreader.Reader) error {
 		result, err = operation(current)
 		return err
 	})
@@ -102,8 +120,8 @@ func retryWithResult[T any](ctx context.Context, s *Snapshot, operation func(*vi
 }
 
 // runOne calls visit as a batch of one, so that its independent reads share round trips.
-func (s *Snapshot) runOne(ctx context.Context, visit func(v *view, access *blockcache.Access) error) error {
-	return s.retry(ctx, func(v *view) error {
-		return v.reader.RunBatch(ctx, 1, func(access *blockcache.Access, _ int) error { return visit(v, access) })
+func (s *Snapshot) runOne(ctx context.Context, visit func(reader *packreader.Reader, access *blockcache.Access) error) error {
+	return s.retry(ctx, func(reader *packreader.Reader) error {
+		return reader.Blocks.RunBatch(ctx, 1, func(access *blockcache.Access, _ int) error { return visit(reader, access) })
 	})
 }

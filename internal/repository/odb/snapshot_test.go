@@ -11,6 +11,9 @@ import (
 	"github.com/veltrane/packlog/internal/git/gittest"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/packgen"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/odb/trailer"
 )
 
 func TestEmptyRepositoryHasNoObjects(t *testing.T) {
@@ -19,8 +22,8 @@ func TestEmptyRepositoryHasNoObjects(t *testing.T) {
 		snapshot.ReadAhead(f.ctx, object.ID{})
 		_, _, err := snapshot.ReadObject(f.ctx, f.addRootCommit(1, 1))
 		require.ErrorIs(t, err, odb.ErrNotFound)
-		require.ErrorIs(t, snapshot.NewSet().AddHistory(f.ctx, f.commits), odb.ErrNotFound)
-		f.requirePack(nil, f.writePack(snapshot.NewSet(), odb.PackOptions{}))
+		require.ErrorIs(t, reach.NewSet(snapshot).AddHistory(f.ctx, f.commits), odb.ErrNotFound)
+		f.requirePack(nil, f.writePack(reach.NewSet(snapshot), packgen.Options{}))
 		require.Empty(t, f.recorder.GetStats().Requests)
 	})
 }
@@ -42,7 +45,7 @@ func TestCachedObjectsOfOtherPacksAreAbsent(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		secret, cache := f.addRootCommit(10, 10), f.newCache(odb.CacheOptions{})
 		f.addPack(f.listReachable(f.commits), nil)
-		f.writePack(f.selectHistory(f.openSnapshot(cache), f.commits, nil), odb.PackOptions{})
+		f.writePack(f.selectHistory(f.openSnapshot(cache), f.commits, nil), packgen.Options{})
 		f.setPacks()
 		f.addCompactedPack(f.addRootCommit(10, 10))
 
@@ -51,7 +54,7 @@ func TestCachedObjectsOfOtherPacksAreAbsent(t *testing.T) {
 		require.ErrorIs(t, err, odb.ErrNotFound)
 		_, err = snapshot.ReadCommit(f.ctx, secret)
 		require.ErrorIs(t, err, odb.ErrNotFound)
-		require.ErrorIs(t, snapshot.NewSet().AddTrees(f.ctx, []object.ID{f.getTree(secret)}, nil), odb.ErrNotFound)
+		require.ErrorIs(t, reach.NewSet(snapshot).AddTrees(f.ctx, []object.ID{f.getTree(secret)}, nil), odb.ErrNotFound)
 	})
 }
 
@@ -59,7 +62,7 @@ func TestHistoryOfTagsTreesAndBlobs(t *testing.T) {
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		blob := f.addObject(object.TypeBlob, "", nil)
 		tips := []object.ID{f.addTag(f.addTag(f.addRootCommit(3, 10))), f.addTag(f.getTree(f.addRootCommit(3, 10))), f.addTag(blob)}
-		f.addPack(f.listReachable(tips), &odb.GraphInput{Tips: tips})
+		f.addPack(f.listReachable(tips), &trailer.GraphInput{Tips: tips})
 		snapshot := f.openColdSnapshot()
 		f.requireMembers(f.listReachable(tips), f.selectHistory(snapshot, tips, nil))
 		f.requireContent(snapshot, blob)
@@ -99,7 +102,7 @@ func TestCloneOfOnePackCopiesItsEntries(t *testing.T) {
 		snapshot := f.openColdSnapshot()
 		source, err := snapshot.OpenPack(f.ctx, stored)
 		require.NoError(t, err)
-		sent := f.writePack(f.selectHistory(snapshot, []object.ID{tip}, nil), odb.PackOptions{OffsetDeltas: true})
+		sent := f.writePack(f.selectHistory(snapshot, []object.ID{tip}, nil), packgen.Options{OffsetDeltas: true})
 		require.LessOrEqual(t, int64(len(sent)), source.Size())
 	})
 }
@@ -117,7 +120,7 @@ func TestClientVersionsShrinkAnIncrementalFetch(t *testing.T) {
 		tip := f.addEdit(parent, 1)
 		f.addCompactedPack(tip)
 		snapshot := f.openColdSnapshot()
-		options := odb.PackOptions{ClientObjects: f.selectHistory(snapshot, []object.ID{parent}, nil)}
+		options := packgen.Options{ClientObjects: f.selectHistory(snapshot, []object.ID{parent}, nil)}
 		set := f.selectHistory(snapshot, []object.ID{tip}, options.ClientObjects)
 		require.Greater(t, len(f.writePack(set, options)), 100_000)
 
@@ -133,7 +136,7 @@ func TestVersionsOfOnePathBecomeDeltas(t *testing.T) {
 		parent := f.addRootCommit(1, 100_000)
 		f.addCompactedPack(parent)
 		tips := []object.ID{f.addPush(parent)}
-		set, options := f.selectHistory(f.openColdSnapshot(), tips, nil), odb.PackOptions{OffsetDeltas: true}
+		set, options := f.selectHistory(f.openColdSnapshot(), tips, nil), packgen.Options{OffsetDeltas: true}
 		require.Greater(t, len(f.writePack(set, options)), 200_000)
 
 		const path = "d0/d0/d0/f0"
@@ -154,12 +157,12 @@ func TestDamageIsAnError(t *testing.T) {
 			for _, data := range [][]byte{damaged, intact[:offset+1]} {
 				f.overwriteStored(stored, data)
 				require.ErrorIs(t, cloneAll(f, f.openColdSnapshot(), io.Discard), odb.ErrDamaged, "offset %d", offset)
-				require.Error(t, f.openColdSnapshot().VerifyPack(f.ctx, f.bucket, stored), "offset %d", offset)
+				require.Error(t, verifyPack(f.ctx, f.openColdSnapshot(), f.bucket, stored), "offset %d", offset)
 			}
 		}
 		intact[stored.Size-1] ^= 1
 		f.overwriteStored(stored, intact)
-		require.ErrorContains(t, f.openColdSnapshot().VerifyPack(f.ctx, f.bucket, stored), "footer")
+		require.ErrorContains(t, verifyPack(f.ctx, f.openColdSnapshot(), f.bucket, stored), "footer")
 	})
 }
 
@@ -184,11 +187,11 @@ func TestRepositoryLargerThanTheCache(t *testing.T) {
 }
 
 func cloneAll(f *fixture, snapshot *odb.Snapshot, output io.Writer) error {
-	var plan *odb.PackPlan
+	var plan *packgen.Plan
 	err := snapshot.Retry(f.ctx, func() (err error) {
-		set := snapshot.NewSet()
+		set := reach.NewSet(snapshot)
 		if err = set.AddHistory(f.ctx, f.commits); err == nil {
-			plan, err = set.PlanPack(f.ctx, odb.PackOptions{OffsetDeltas: true})
+			plan, err = packgen.PlanPack(f.ctx, set, packgen.Options{OffsetDeltas: true})
 		}
 		return err
 	})

@@ -1,7 +1,8 @@
-package odb
+package odb_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,19 +15,25 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/packreader"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// VerifyPack is the oracle of this package's tests. It checks a stored pack:
+// verifyPack is the oracle of this package's tests. It checks a stored pack:
 // its checksums and footer, that every object
 // hashes to its ID in the index, and that the commit graph and the bitmaps
 // agree with the objects. It returns ErrPackMissing if the pack has been
 // deleted. Use a new Cache to be sure that the store is what gets checked.
-func (s *Snapshot) VerifyPack(ctx context.Context, store objstore.Store, listed *repostate.Pack) error {
-	v := s.openSinglePack(listed).current.Load()
-	stored, err := v.openPack(0)
+func verifyPack(ctx context.Context, snapshot *odb.Snapshot, store objstore.Store, listed *repostate.Pack) error {
+	blocks := blockcache.New(store, blockcache.Options{MemoryBytes: odb.DefaultMemoryBytes, IdleTimeout: odb.DefaultIdleTimeout})
+	defer blocks.Close()
+	reader := packreader.New(blocks, nil, packlist.New(snapshot.GetFormat(), []*repostate.Pack{listed}))
+	stored, err := reader.OpenPack(0)
 	if err != nil {
 		return err
 	}
@@ -36,17 +43,17 @@ func (s *Snapshot) VerifyPack(ctx context.Context, store objstore.Store, listed 
 	if err := verifyFooter(ctx, store, listed, stored); err != nil {
 		return err
 	}
-	entries, err := s.ReadEntries(ctx, listed)
+	entries, err := snapshot.ReadEntries(ctx, listed)
 	if err != nil {
 		return err
 	}
-	if err := s.verifyEntries(ctx, stored, entries); err != nil {
+	if err := verifyEntries(ctx, stored, entries); err != nil {
 		return err
 	}
-	if err := verifyLookup(ctx, v, stored, entries); err != nil || stored.Graph == nil {
+	if err := verifyLookup(ctx, reader, stored, entries); err != nil || stored.Graph == nil {
 		return err
 	}
-	return verifyGraph(ctx, v, stored, entries)
+	return verifyGraph(ctx, reader, stored, entries)
 }
 
 func verifyFooter(ctx context.Context, store objstore.Store, listed *repostate.Pack, stored *storedpack.Pack) error {
@@ -63,9 +70,9 @@ func verifyFooter(ctx context.Context, store objstore.Store, listed *repostate.P
 	return nil
 }
 
-func (s *Snapshot) verifyEntries(ctx context.Context, stored *storedpack.Pack, entries []pack.Entry) error {
+func verifyEntries(ctx context.Context, stored *storedpack.Pack, entries []pack.Entry) error {
 	indexed, err := pack.Index(ctx, blockcache.NewSectionReader(ctx, stored.GetPackSpan()), pack.IndexOptions{
-		Format: stored.Format, Limits: pack.NoLimits, SpoolDirectory: s.cache.options.Directory,
+		Format: stored.Format, Limits: pack.NoLimits,
 	})
 	var missingBase *pack.MissingBaseError
 	if errors.Is(err, pack.ErrCorrupt) || errors.As(err, &missingBase) {
@@ -79,10 +86,10 @@ func (s *Snapshot) verifyEntries(ctx context.Context, stored *storedpack.Pack, e
 	return errors.Join(err, indexed.Spool.Close())
 }
 
-func verifyLookup(ctx context.Context, v *view, stored *storedpack.Pack, entries []pack.Entry) error {
+func verifyLookup(ctx context.Context, reader *packreader.Reader, stored *storedpack.Pack, entries []pack.Entry) error {
 	var row storedpack.Row
-	return v.reader.RunBatch(ctx, len(entries), func(access *blockcache.Access, position int) error {
-		at, err := v.locate(access, &entries[position].ID, &row)
+	return reader.Blocks.RunBatch(ctx, len(entries), func(access *blockcache.Access, position int) error {
+		at, err := reader.Locator.Locate(access, &entries[position].ID, &row)
 		if err == nil && int(at) != position {
 			return stored.NewDamageError("the lookup table or the filter lacks %s", entries[position].ID)
 		}
@@ -91,40 +98,39 @@ func verifyLookup(ctx context.Context, v *view, stored *storedpack.Pack, entries
 }
 
 // verifyGraph compares the stored graph with the objects.
-func verifyGraph(ctx context.Context, v *view, stored *storedpack.Pack, entries []pack.Entry) error {
-	v.derived = nil
-	var commits []location
-	access := v.reader.NewAccess(ctx)
-	for position := range location(len(entries)) {
+func verifyGraph(ctx context.Context, reader *packreader.Reader, stored *storedpack.Pack, entries []pack.Entry) error {
+	var commits []packlist.Location
+	access := reader.Blocks.NewAccess(ctx)
+	for position := range packlist.Location(len(entries)) {
 		if entries[position].Type == object.TypeCommit {
 			commits = append(commits, position)
-			if err := verifyCommit(access, v, stored, position); err != nil {
+			if err := verifyCommit(access, reader, stored, position); err != nil {
 				return err
 			}
 		}
 	}
-	err := v.computeChanges(ctx, commits, func(index int, changes changeList) error {
-		return verifyChanges(v.reader.NewAccess(ctx), stored, commits[index], changes)
+	err := reach.ComputeChanges(ctx, reader, commits, func(index int, changes reach.ChangeList) error {
+		return verifyChanges(reader.Blocks.NewAccess(ctx), stored, commits[index], changes)
 	})
-	for position := location(0); err == nil && position < stored.ObjectCount; position++ {
-		err = verifyBitmap(ctx, v, stored, position, entries[position].Type)
+	for position := packlist.Location(0); err == nil && position < stored.ObjectCount; position++ {
+		err = verifyBitmap(ctx, reader, stored, position)
 	}
 	return err
 }
 
-func verifyCommit(access *blockcache.Access, v *view, stored *storedpack.Pack, position location) error {
-	recorded, err := v.readCommit(access, position)
+func verifyCommit(access *blockcache.Access, reader *packreader.Reader, stored *storedpack.Pack, position packlist.Location) error {
+	recorded, err := reader.Commits.Read(access, position)
 	if err != nil {
 		return err
 	}
-	parsed, err := v.parseCommit(access, position)
+	parsed, err := reader.Commits.Parse(access, position)
 	if err != nil {
 		return err
 	}
 	isValid := recorded.Tree == parsed.Tree && recorded.Time == parsed.Time && slices.Equal(recorded.Parents, parsed.Parents)
 	for _, id := range parsed.Parents {
-		parent, err := v.readCommitByID(access, id)
-		if err != nil && !errors.Is(err, ErrNotFound) {
+		parent, err := reader.Commits.ReadByID(access, id)
+		if err != nil && !errors.Is(err, odb.ErrNotFound) {
 			return err
 		}
 		isValid = isValid && (recorded.Generation == 0 || recorded.Generation > parent.Generation)
@@ -136,9 +142,9 @@ func verifyCommit(access *blockcache.Access, v *view, stored *storedpack.Pack, p
 }
 
 // verifyChanges checks a stored change list if it can be computed from this pack alone.
-func verifyChanges(access *blockcache.Access, stored *storedpack.Pack, position location, expected changeList) error {
+func verifyChanges(access *blockcache.Access, stored *storedpack.Pack, position packlist.Location, expected reach.ChangeList) error {
 	var record storedpack.Commit
-	if _, err := stored.ReadCommit(access, position, &record); err != nil || !record.HasChanges || expected.isIncomplete {
+	if _, err := stored.ReadCommit(access, position, &record); err != nil || !record.HasChanges || expected.IsIncomplete {
 		return err
 	}
 	isRecorded := map[object.ID]bool{}
@@ -150,7 +156,7 @@ func verifyChanges(access *blockcache.Access, stored *storedpack.Pack, position 
 		isRecorded[id] = true
 	}
 	isExpected := map[object.ID]bool{}
-	for _, id := range expected.ids {
+	for _, id := range expected.IDs {
 		isExpected[id] = true
 	}
 	if !maps.Equal(isRecorded, isExpected) {
@@ -160,20 +166,37 @@ func verifyChanges(access *blockcache.Access, stored *storedpack.Pack, position 
 }
 
 // verifyBitmap compares an object's bitmap, if it has one, with a walk that uses no bitmap.
-func verifyBitmap(ctx context.Context, v *view, stored *storedpack.Pack, position location, objectType object.Type) error {
-	bitmap, err := stored.ReadBitmap(v.reader.NewAccess(ctx), position)
+func verifyBitmap(ctx context.Context, reader *packreader.Reader, stored *storedpack.Pack, position packlist.Location) error {
+	bitmap, err := stored.ReadBitmap(reader.Blocks.NewAccess(ctx), position)
 	if bitmap == nil {
 		return err
 	}
-	set := &ObjectSet{view: v, members: roaring.New()}
-	walk := set.newWalk(nil)
-	visit := walk.visitTreeEntries
-	if objectType == object.TypeCommit {
-		visit = func(access *blockcache.Access, at location) error { return walk.visitCommit(access, at, &walk.next) }
-	}
-	err = walk.finish(ctx, walk.walkLevels(ctx, objectList{locations: []location{position}}, visit))
-	if errors.Is(err, ErrNotFound) || err == nil && !set.members.Equals(bitmap) {
+	reachable, err := listReachableLocations(reader.Blocks.NewAccess(ctx), reader, position)
+	if errors.Is(err, odb.ErrNotFound) || err == nil && !reachable.Equals(bitmap) {
 		return stored.NewDamageError("the bitmap at position %d differs from the reachable objects", position)
 	}
 	return err
+}
+
+// listReachableLocations parses every object that is reachable from root.
+func listReachableLocations(access *blockcache.Access, reader *packreader.Reader, root packlist.Location) (*roaring.Bitmap, error) {
+	var row storedpack.Row
+	reachable := roaring.BitmapOf(root)
+	for queue := []packlist.Location{root}; len(queue) > 0; queue = queue[1:] {
+		content, err := reader.Contents.Read(access, queue[0])
+		if err := cmp.Or(err, reader.ReadRow(access, queue[0], &row)); err != nil {
+			return nil, err
+		}
+		err = object.VisitReferences(reader.Packs.Format, row.Type, content, func(id object.ID, _ object.Type) error {
+			at, err := reader.Locator.RequireLocation(access, id, &row)
+			if err == nil && reachable.CheckedAdd(at) {
+				queue = append(queue, at)
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return reachable, nil
 }

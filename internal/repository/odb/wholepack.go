@@ -4,8 +4,13 @@ import (
 	"context"
 	"io"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/packreader"
+	"github.com/veltrane/packlog/internal/repository/odb/readahead"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -13,7 +18,7 @@ import (
 // OpenPack returns the git pack inside a stored pack, for mostly sequential
 // reads. They fail with ErrPackMissing if the pack has been deleted.
 func (s *Snapshot) OpenPack(ctx context.Context, listed *repostate.Pack) (*io.SectionReader, error) {
-	stored, err := openStoredPack(s.current.Load().reader, listed)
+	stored, err := packreader.OpenStoredPack(s.current.Load().Blocks, listed)
 	if err != nil {
 		return nil, err
 	}
@@ -22,14 +27,15 @@ func (s *Snapshot) OpenPack(ctx context.Context, listed *repostate.Pack) (*io.Se
 
 // ReadEntries returns the entries of a pack in offset order, or ErrPackMissing.
 func (s *Snapshot) ReadEntries(ctx context.Context, listed *repostate.Pack) ([]pack.Entry, error) {
-	set := s.openSinglePack(listed).NewSet()
-	if _, err := set.view.openPack(0); err != nil {
+	reader := s.cache.newReader(packlist.New(s.GetFormat(), []*repostate.Pack{listed}))
+	if _, err := reader.OpenPack(0); err != nil {
 		return nil, err
 	}
-	set.members.AddRange(0, uint64(listed.ObjectCount))
+	members := roaring.New()
+	members.AddRange(0, uint64(listed.ObjectCount))
 	entries := make([]pack.Entry, 0, listed.ObjectCount)
 	bases := make([]uint32, 0, listed.ObjectCount)
-	err := set.visitRows(ctx, func(_ location, row *storedpack.Row) error {
+	err := reader.VisitRows(ctx, members, func(_ packlist.Location, row *storedpack.Row) error {
 		entries = append(entries, pack.Entry{ID: row.GetID(), Type: row.Type, Size: row.Size, Offset: row.Offset, Length: row.Length})
 		bases = append(bases, row.Base)
 		return nil
@@ -45,6 +51,10 @@ func (s *Snapshot) ReadEntries(ctx context.Context, listed *repostate.Pack) ([]p
 	return entries, nil
 }
 
-func (s *Snapshot) openSinglePack(listed *repostate.Pack) *Snapshot {
-	return s.cache.newSnapshot(s.cache.newView(newPackList(s.GetFormat(), []*repostate.Pack{listed})), nil)
+// IsOptimized reports whether a pack is the output of a delta search, with a commit graph and bitmaps. It does no I/O.
+func IsOptimized(stored *repostate.Pack) bool { return storedpack.IsOptimized(stored.Summary) }
+
+// IsSmall reports whether a lookup reads the pack only if its filter matches, and then whole. It does no I/O.
+func IsSmall(stored *repostate.Pack) bool {
+	return packlist.IsFiltered(stored) && stored.Size <= readahead.MaxSmallPackBytes
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
 )
 
 // maxExaminedHaves limits the haves whose content findClientObjects reads. Git sends its newest commits first.
@@ -15,8 +15,8 @@ const maxExaminedHaves = 64
 // find and likely to matter: the trees of the commits next to the missing
 // history, what its newest commits changed (a rebase or a revert repeats that),
 // and all of the history that stored bitmaps cover.
-func (w *Walker) findClientObjects(ctx context.Context, query *Query, history *missingHistory) (*odb.ObjectSet, error) {
-	objects := w.objects.NewSet()
+func (w *Walker) findClientObjects(ctx context.Context, query *Query, history *missingHistory) (*reach.Set, error) {
+	objects := reach.NewSet(w.objects)
 	if query.Filter.omitsTreesAndBlobs() || len(history.clientCommits) == 0 {
 		return objects, nil
 	}

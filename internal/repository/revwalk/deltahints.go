@@ -6,7 +6,8 @@ import (
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/packgen"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
 )
 
 // maxDeltaBaseCommits limits the commits, besides the tips, whose trees
@@ -26,7 +27,7 @@ const maxFallbackCommits = 10
 // findThinDeltaHints takes the client's version of a path from the base tree of
 // its commit or, failing that, from another commit of the client: a merge may
 // have brought the path from there.
-func (w *Walker) findThinDeltaHints(ctx context.Context, history *missingHistory, selected *odb.ObjectSet) (odb.DeltaHints, error) {
+func (w *Walker) findThinDeltaHints(ctx context.Context, history *missingHistory, selected *reach.Set) (packgen.DeltaHints, error) {
 	hints, err := w.findDeltaHints(ctx, history, history.findBaseTrees(), selected)
 	if err != nil || len(history.clientCommits) == 1 {
 		return hints, err
@@ -35,7 +36,7 @@ func (w *Walker) findThinDeltaHints(ctx context.Context, history *missingHistory
 }
 
 // addFallbackVersions looks up, in clientCommits, the paths of the objects whose client version is the zero ID.
-func (w *Walker) addFallbackVersions(ctx context.Context, hints odb.DeltaHints, clientCommits []*Commit) error {
+func (w *Walker) addFallbackVersions(ctx context.Context, hints packgen.DeltaHints, clientCommits []*Commit) error {
 	unmatched, isAncestor := map[string][]object.ID{}, map[string]bool{}
 	for id, version := range hints.ClientVersions {
 		if version.IsZero() {
@@ -68,8 +69,8 @@ func (w *Walker) addFallbackVersions(ctx context.Context, hints odb.DeltaHints, 
 
 // hintCollector records the selected objects among the changes between trees.
 type hintCollector struct {
-	odb.DeltaHints
-	selected *odb.ObjectSet
+	packgen.DeltaHints
+	selected *reach.Set
 	// pending holds the changes that have not been tested against selected.
 	pending []Change
 	// directories holds the changed trees to compare next.
@@ -78,16 +79,16 @@ type hintCollector struct {
 
 // findDeltaHints compares the tree of each commit with its member of baseTrees,
 // whose versions of the changed paths become the ClientVersions. An added path has the zero ID.
-func (w *Walker) findDeltaHints(ctx context.Context, history *missingHistory, baseTrees map[object.ID]object.ID, selected *odb.ObjectSet) (odb.DeltaHints, error) {
+func (w *Walker) findDeltaHints(ctx context.Context, history *missingHistory, baseTrees map[object.ID]object.ID, selected *reach.Set) (packgen.DeltaHints, error) {
 	collector := hintCollector{
-		DeltaHints: odb.DeltaHints{ClientVersions: map[object.ID]object.ID{}, Paths: map[object.ID]string{}},
+		DeltaHints: packgen.DeltaHints{ClientVersions: map[object.ID]object.ID{}, Paths: map[object.ID]string{}},
 		selected:   selected,
 	}
 	pairs := history.listTreePairs(baseTrees)
 	// The comparison would otherwise wait for the store at each directory level.
 	if len(pairs) > 0 && selected.Len() <= maxPrefetchedObjects {
 		if err := selected.PrefetchTrees(ctx); err != nil {
-			return odb.DeltaHints{}, err
+			return packgen.DeltaHints{}, err
 		}
 	}
 	collector.pending = pairs

@@ -5,7 +5,8 @@ import (
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/packgen"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
 )
 
 // Query describes the objects that a client needs.
@@ -25,10 +26,10 @@ func (q *Query) isShallow() bool { return len(q.ClientShallow)+len(q.ShallowUpda
 
 // Selection is the answer to a Query.
 type Selection struct {
-	Objects *odb.ObjectSet
+	Objects *reach.Set
 	// ClientObjects holds objects that the client has, which may serve as delta bases.
-	ClientObjects *odb.ObjectSet
-	DeltaHints    odb.DeltaHints
+	ClientObjects *reach.Set
+	DeltaHints    packgen.DeltaHints
 }
 
 // SelectObjects returns the objects that are reachable from query.Wants, less
@@ -39,7 +40,7 @@ func (w *Walker) SelectObjects(ctx context.Context, query Query) (Selection, err
 	if len(query.Haves) > 0 || query.isShallow() || w.needsLimitedWalk(query.Filter) {
 		return w.selectRange(ctx, &query)
 	}
-	objects := w.objects.NewSet()
+	objects := reach.NewSet(w.objects)
 	if err := objects.AddHistory(ctx, query.Wants.Commits); err != nil {
 		return Selection{}, err
 	}
@@ -59,7 +60,7 @@ func (w *Walker) needsLimitedWalk(filter Filter) bool {
 }
 
 // applyFilter removes the objects that the filter omits, then adds the wants.
-func applyFilter(ctx context.Context, objects *odb.ObjectSet, query *Query, wantedCommits []object.ID) error {
+func applyFilter(ctx context.Context, objects *reach.Set, query *Query, wantedCommits []object.ID) error {
 	if query.Filter != (Filter{}) {
 		if err := objects.Filter(ctx, query.Filter.keepsObject); err != nil {
 			return err
@@ -103,8 +104,8 @@ func (w *Walker) selectRange(ctx context.Context, query *Query) (Selection, erro
 
 // findContent returns the missing commits, and the trees and blobs of those
 // and of the wanted trees. It may include members of clientObjects.
-func (w *Walker) findContent(ctx context.Context, query *Query, history *missingHistory, clientObjects *odb.ObjectSet) (*odb.ObjectSet, error) {
-	objects := w.objects.NewSet()
+func (w *Walker) findContent(ctx context.Context, query *Query, history *missingHistory, clientObjects *reach.Set) (*reach.Set, error) {
+	objects := reach.NewSet(w.objects)
 	if query.Filter.limitsTreeWalk() {
 		ids, err := w.listUpperLevels(ctx, getTreeIDs(history.commits), query.Wants.Trees, query.Filter)
 		if err != nil {

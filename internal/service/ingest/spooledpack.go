@@ -7,7 +7,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
-	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/trailer"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -47,8 +47,8 @@ func (p *spooledPack) getStoredPack() (*repostate.Pack, *io.SectionReader) {
 
 func (p *spooledPack) appendTrailer(ctx context.Context) (err error) {
 	if p != nil && p.descriptor == nil {
-		input := odb.TrailerInput{Format: p.format, Pack: p.Spool.NewReader(), Entries: p.Entries}
-		p.descriptor, err = odb.WriteTrailer(ctx, p.Spool, input)
+		input := trailer.Input{Format: p.format, Pack: p.Spool.NewReader(), Entries: p.Entries}
+		p.descriptor, err = trailer.Write(ctx, p.Spool, input)
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 )
 
 // prepareUpload sets t.upload to a stored pack of the received and the condemned objects.
@@ -24,7 +25,7 @@ func (t *transaction) prepareUpload(ctx context.Context, condemned []object.ID) 
 
 // extendPack returns a pack of the received entries and of the stored objects ids, which may repeat.
 func (t *transaction) extendPack(ctx context.Context, ids []object.ID) (*spooledPack, error) {
-	plan, err := t.view.objects.getLive().PlanObjects(ctx, ids)
+	plan, err := packgen.PlanObjects(ctx, t.view.objects.getLive(), ids)
 	if err != nil {
 		return nil, err
 	}

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/memcache"
+	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 )
 
 // resultIdleTimeout is the longest time that an unused plan stays cached.
@@ -19,7 +19,7 @@ type resultKey [sha256.Size]byte
 // together or one after another. It holds plans and not packs, because a pack
 // would be a second copy of cached blocks: see journal/clone-results.md.
 type resultCache struct {
-	plans *memcache.Cache[resultKey, *odb.PackPlan]
+	plans *memcache.Cache[resultKey, *packgen.Plan]
 
 	mutex  sync.Mutex
 	claims map[resultKey]*claim
@@ -27,7 +27,7 @@ type resultCache struct {
 
 func newResultCache(maxSize int64) *resultCache {
 	return &resultCache{
-		plans:  memcache.New(memcache.Options[resultKey, *odb.PackPlan]{MaxBytes: maxSize, IdleTimeout: resultIdleTimeout}),
+		plans:  memcache.New(memcache.Options[resultKey, *packgen.Plan]{MaxBytes: maxSize, IdleTimeout: resultIdleTimeout}),
 		claims: map[resultKey]*claim{},
 	}
 }
@@ -38,13 +38,13 @@ func (s *Service) GetResultCacheSize() int64 { return s.results.plans.GetByteCou
 // claim marks a plan that one request is making, for which identical requests wait.
 type claim struct {
 	// plan may be read once released is closed. It is nil if the request failed.
-	plan     *odb.PackPlan
+	plan     *packgen.Plan
 	released chan struct{}
 }
 
 // getPlan returns the plan of key, and waits for it if another request is
 // making it. If there is none, the caller must make it and call releaseClaim.
-func (c *resultCache) getPlan(ctx context.Context, key resultKey) (*odb.PackPlan, error) {
+func (c *resultCache) getPlan(ctx context.Context, key resultKey) (*packgen.Plan, error) {
 	for {
 		plan, other := c.findOrClaim(key)
 		if other == nil {
@@ -62,7 +62,7 @@ func (c *resultCache) getPlan(ctx context.Context, key resultKey) (*odb.PackPlan
 }
 
 // findOrClaim returns the cached plan or another request's claim. If both are nil, it has claimed key.
-func (c *resultCache) findOrClaim(key resultKey) (*odb.PackPlan, *claim) {
+func (c *resultCache) findOrClaim(key resultKey) (*packgen.Plan, *claim) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if plan, found := c.plans.Get(key); found {
@@ -76,7 +76,7 @@ func (c *resultCache) findOrClaim(key resultKey) (*odb.PackPlan, *claim) {
 }
 
 // releaseClaim caches plan, unless it is nil, and wakes the requests that wait for key.
-func (c *resultCache) releaseClaim(key resultKey, plan *odb.PackPlan) {
+func (c *resultCache) releaseClaim(key resultKey, plan *packgen.Plan) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if plan != nil {

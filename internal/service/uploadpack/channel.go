@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/protocol"
-	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 )
 
 // packChannel sends a pack with progress and keepalives, or bare to a client without a sideband.
@@ -29,7 +29,7 @@ func openPackChannel(output io.Writer, options packOptions, keepaliveInterval ti
 	return channel
 }
 
-func (c *packChannel) writePack(ctx context.Context, plan *odb.PackPlan) error {
+func (c *packChannel) writePack(ctx context.Context, plan *packgen.Plan) error {
 	if c.sideband == nil {
 		return plan.Write(ctx, &c.output)
 	}

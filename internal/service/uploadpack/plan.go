@@ -8,12 +8,13 @@ import (
 	"iter"
 
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/packgen"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // planPack selects the objects of the response and decides how to encode each.
-func (f *fetch) planPack(ctx context.Context) (plan *odb.PackPlan, err error) {
+func (f *fetch) planPack(ctx context.Context) (plan *packgen.Plan, err error) {
 	makePlan := func() error {
 		selection, err := f.walker.SelectObjects(ctx, f.query)
 		if err != nil {
@@ -22,7 +23,7 @@ func (f *fetch) planPack(ctx context.Context) (plan *odb.PackPlan, err error) {
 		if err := f.addFollowingTags(ctx, selection.Objects); err != nil {
 			return err
 		}
-		plan, err = selection.Objects.PlanPack(ctx, odb.PackOptions{
+		plan, err = packgen.PlanPack(ctx, selection.Objects, packgen.Options{
 			OffsetDeltas:  f.request.usesOffsetDeltas,
 			ClientObjects: selection.ClientObjects,
 			DeltaHints:    selection.DeltaHints,
@@ -49,7 +50,7 @@ func (f *fetch) listCandidateTags() iter.Seq[repostate.Ref] {
 
 // addFollowingTags adds each annotated tag that peels to a member of objects,
 // with the tags that it points through.
-func (f *fetch) addFollowingTags(ctx context.Context, objects *odb.ObjectSet) error {
+func (f *fetch) addFollowingTags(ctx context.Context, objects *reach.Set) error {
 	var candidates, targets, tags []object.ID
 	for ref := range f.listCandidateTags() {
 		candidates, targets = append(candidates, ref.ID), append(targets, ref.Peeled)

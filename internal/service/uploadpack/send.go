@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 )
 
 const (
@@ -67,7 +67,7 @@ func (s *Service) writePack(ctx context.Context, fetch *fetch, channel *packChan
 // wait for the first write too, because that computes and caches the checksum
 // and the new deltas.
 func (s *Service) writeNewPack(ctx context.Context, fetch *fetch, key resultKey, channel *packChannel) error {
-	var plan *odb.PackPlan
+	var plan *packgen.Plan
 	releaseClaim := sync.OnceFunc(func() { s.results.releaseClaim(key, plan) })
 	defer releaseClaim()
 	release, err := s.admitFetch(ctx, fetch)

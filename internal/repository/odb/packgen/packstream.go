@@ -1,0 +1,75 @@
+package packgen
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/packreader"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
+)
+
+// Write writes the pack to output, which should be buffered. If a stored pack
+// is deleted meanwhile, the remaining objects come from its replacement.
+func (p *Plan) Write(ctx context.Context, output io.Writer) error {
+	stream := &packStream{output: output, hash: p.source.Packs.Format.NewHash()}
+	if _, err := stream.Write(pack.AppendHeader(nil, uint32(p.GetObjectCount()))); err != nil {
+		return err
+	}
+	writer := p.newWriter(stream)
+	err := writer.writeOrReplay(ctx)
+	var ids []object.ID
+	for writtenCount := 0; errors.Is(err, odb.ErrPackMissing); {
+		ids = append(ids[:writtenCount], writer.plan.rows.decodeIDs(p.source.Packs.Format)...)
+		writtenCount += writer.objectCount
+		remainder, planErr := writer.planRemainder(ctx, err, ids[:writtenCount], ids[writtenCount:])
+		if planErr != nil {
+			return fmt.Errorf("continue after a pack was deleted: %w", planErr)
+		}
+		writer = remainder.newWriter(stream)
+		err = writer.writeSteps(ctx, func() {})
+	}
+	if err == nil {
+		_, err = output.Write(stream.hash.Sum(nil))
+	}
+	return err
+}
+
+// planRemainder plans unwritten on the packs that replaced the one that cause
+// names. The objects written before can serve as delta bases, by ID.
+func (w *packWriter) planRemainder(ctx context.Context, cause error, written, unwritten []object.ID) (*Plan, error) {
+	if err := w.snapshot.ReplaceReader(ctx, w.reader, cause); err != nil {
+		return nil, err
+	}
+	return odb.RetryWithResult(ctx, w.snapshot, func(*packreader.Reader) (*Plan, error) {
+		bases, remainder := reach.NewSet(w.snapshot), reach.NewSet(w.snapshot)
+		if err := bases.AddPresent(ctx, written); err != nil {
+			return nil, err
+		}
+		if err := remainder.Add(ctx, unwritten...); err != nil {
+			return nil, err
+		}
+		return PlanPack(ctx, remainder, Options{OffsetDeltas: w.plan.offsetDeltas, ClientObjects: bases})
+	})
+}
+
+// packStream counts and hashes the bytes of a pack.
+type packStream struct {
+	output io.Writer
+	// hash is nil while its result is known.
+	hash   hash.Hash
+	offset int64
+}
+
+func (s *packStream) Write(data []byte) (int, error) {
+	if s.hash != nil {
+		s.hash.Write(data)
+	}
+	s.offset += int64(len(data))
+	return s.output.Write(data)
+}

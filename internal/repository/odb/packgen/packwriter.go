@@ -1,0 +1,245 @@
+package packgen
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/odb/packreader"
+)
+
+const (
+	// windowBytes and maxWindowSteps limit the steps that are read before any of them is written.
+	windowBytes    = 4 << 20
+	maxWindowSteps = 4096
+	// writeAheadBytes is how much of the following steps loads while a window is written.
+	writeAheadBytes = 16 << 20
+)
+
+// packWriter executes one plan. It reads all of a step before it writes any of
+// it, so that a read error always leaves the output between two entries.
+type packWriter struct {
+	plan     *Plan
+	snapshot *odb.Snapshot
+	// reader is the first one of snapshot, to which the locations of plan refer.
+	reader *packreader.Reader
+	stream *packStream
+	queue  encodeQueue
+	// recording is nil unless this may be the first complete write of plan.
+	recording *recording
+	// offsets has the output offset of each step that was written.
+	offsets     []int64
+	objectCount int
+	// nextLoadedStep is the first step whose load has not been started.
+	nextLoadedStep int
+	// parts backs the stepData.parts of one window.
+	parts        [][]byte
+	headerBuffer []byte
+}
+
+// stepData is a step's bytes: header, and then parts. The header is absent for stepCopy.
+type stepData struct {
+	header pack.EntryHeader
+	parts  [][]byte
+}
+
+func (p *Plan) newWriter(stream *packStream) *packWriter {
+	snapshot := p.source.OpenSnapshot()
+	reader := snapshot.GetReader()
+	return &packWriter{
+		plan: p, snapshot: snapshot, reader: reader, stream: stream,
+		queue: encodeQueue{reader: reader, permits: snapshot.GetResources().EncodePermits, unstarted: p.encodings},
+	}
+}
+
+// writeSteps calls onWindowEnd after each window. The windows depend only on the plan.
+func (w *packWriter) writeSteps(ctx context.Context, onWindowEnd func()) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer w.queue.running.Wait()
+	defer cancel()
+	w.queue.startGroups(ctx)
+	steps := w.plan.steps
+	w.offsets = make([]int64, 0, len(steps))
+	for first := 0; first < len(steps); first = len(w.offsets) {
+		w.releaseWrittenBytes(first)
+		w.startLoads(ctx, w.findWindowEnd(first, writeAheadBytes, 4*maxWindowSteps))
+		var err error
+		if isHugeStep(&steps[first]) {
+			err = w.writeHugeEntry(ctx, &steps[first])
+		} else {
+			err = w.writeWindow(ctx, steps[first:w.findWindowEnd(first, windowBytes, maxWindowSteps)])
+		}
+		if err != nil {
+			return err
+		}
+		onWindowEnd()
+	}
+	return nil
+}
+
+func isHugeStep(step *packStep) bool {
+	return step.length > packreader.MaxBufferedEntryBytes
+}
+
+// findWindowEnd returns the end of the steps from first that fit the limits. It
+// includes at least one. maxBytes limits the blocks that hold their entries.
+func (w *packWriter) findWindowEnd(first int, maxBytes int64, maxSteps int) int {
+	var footprint blockcache.Footprint
+	steps := w.plan.steps[first:min(first+maxSteps, len(w.plan.steps))]
+	for index := range steps {
+		if span, err := w.getStepSpan(&steps[index]); err == nil && footprint.AddSpan(span) > maxBytes {
+			return first + max(index, 1)
+		}
+	}
+	return first + len(steps)
+}
+
+// releaseWrittenBytes drops the references to what precedes the step at first in its pack.
+func (w *packWriter) releaseWrittenBytes(first int) {
+	clear(w.parts)
+	if step := &w.plan.steps[first]; first > 0 && step.kind != stepEncode {
+		if span, err := w.getStepSpan(step); err == nil {
+			span.UnpinPrecedingChunks()
+		}
+	}
+}
+
+// startLoads starts to load the stored entries of the steps before end.
+func (w *packWriter) startLoads(ctx context.Context, end int) {
+	var spans []blockcache.Span
+	for ; w.nextLoadedStep < end; w.nextLoadedStep++ {
+		step := &w.plan.steps[w.nextLoadedStep]
+		if span, err := w.getStepSpan(step); err == nil && !isHugeStep(step) && !span.IsLoaded() {
+			spans = append(spans, span)
+		}
+	}
+	blockcache.StartLoads(ctx, spans...)
+}
+
+// getStepSpan returns the stored entries that step copies. A stepEncode has none.
+func (w *packWriter) getStepSpan(step *packStep) (blockcache.Span, error) {
+	stored, _, err := w.reader.OpenLocation(step.first)
+	if err != nil {
+		return blockcache.Span{}, err
+	}
+	return stored.File.GetSpan(step.offset, step.length), nil
+}
+
+func (w *packWriter) writeWindow(ctx context.Context, steps []packStep) error {
+	data := make([]stepData, len(steps))
+	w.parts = w.parts[:0]
+	err := w.reader.Blocks.RunBatch(ctx, len(steps), func(access *blockcache.Access, index int) (err error) {
+		data[index], err = w.readStep(access, &steps[index])
+		return err
+	})
+	for index := 0; err == nil && index < len(steps); index++ {
+		if steps[index].kind == stepEncode {
+			err = w.writeEncodedEntry(ctx, &steps[index])
+		} else {
+			err = w.writeStep(&steps[index], data[index].header, data[index].parts...)
+		}
+	}
+	return err
+}
+
+func (w *packWriter) writeEncodedEntry(ctx context.Context, step *packStep) error {
+	entry, err := w.queue.takeEntry(ctx)
+	if err != nil {
+		return err
+	}
+	if w.recording != nil {
+		w.recording.addEntry(entry, w.plan.getRecordedBytesLimit())
+	}
+	return w.writeStep(step, entry.header, entry.compressed)
+}
+
+func (w *packWriter) writeStep(step *packStep, header pack.EntryHeader, parts ...[]byte) error {
+	err := w.beginStep(step, header)
+	for index := 0; err == nil && index < len(parts); index++ {
+		_, err = w.stream.Write(parts[index])
+	}
+	return err
+}
+
+// readStep returns the stored bytes that step copies.
+func (w *packWriter) readStep(access *blockcache.Access, step *packStep) (data stepData, err error) {
+	var body blockcache.Span
+	if data.header, body, err = w.splitStep(access, step); err != nil {
+		return data, err
+	}
+	parts, err := access.AppendParts(w.parts, body)
+	if err == nil {
+		data.parts, w.parts = parts[len(w.parts):], parts
+	}
+	return data, err
+}
+
+// splitStep returns the stored header that step replaces, and the bytes that it copies.
+func (w *packWriter) splitStep(access *blockcache.Access, step *packStep) (header pack.EntryHeader, body blockcache.Span, err error) {
+	if body, err = w.getStepSpan(step); err != nil || step.kind == stepCopy || step.kind == stepEncode {
+		return header, body, err
+	}
+	start, err := access.Read(body.Slice(0, pack.MaxEntryHeaderSize))
+	if err != nil {
+		return header, body, err
+	}
+	header, headerLength, err := pack.ParseEntryHeader(w.plan.source.Packs.Format, start)
+	if err != nil {
+		return header, body, fmt.Errorf("%w: %s at offset %d: %w", odb.ErrDamaged, body.File.GetKey(), body.Offset, err)
+	}
+	return header, body.Slice(int64(headerLength), body.Length), nil
+}
+
+// beginStep writes what precedes the copied bytes of step.
+func (w *packWriter) beginStep(step *packStep, header pack.EntryHeader) error {
+	offset := w.stream.offset
+	w.offsets = append(w.offsets, offset)
+	w.objectCount += int(step.count)
+	switch step.kind {
+	case stepCopy:
+		return nil
+	case stepOffsetDelta:
+		header.Type, header.BaseDistance = pack.TypeOffsetDelta, offset-w.offsets[step.base]-step.baseOffset
+	case stepRefDelta:
+		header.Type, header.BaseID = pack.TypeRefDelta, w.plan.baseIDs[step.base]
+	case stepEncode:
+		encoding := &w.plan.encodings[step.base]
+		if index := slices.Index(encoding.bases[:], candidateBase{id: header.BaseID, isNamedByOffset: true}); index >= 0 {
+			base := encoding.positions[index]
+			header.Type, header.BaseDistance = pack.TypeOffsetDelta, offset-w.offsets[base.step]-base.offset
+		}
+	}
+	w.headerBuffer = pack.AppendEntryHeader(w.headerBuffer[:0], header)
+	_, err := w.stream.Write(w.headerBuffer)
+	return err
+}
+
+// writeHugeEntry reads an entry into a temporary file first, because the
+// replacement of a deleted pack may encode it differently. Without disk space
+// it streams the entry, and the deletion of its pack meanwhile is an error.
+func (w *packWriter) writeHugeEntry(ctx context.Context, step *packStep) error {
+	header, body, err := w.splitStep(w.reader.Blocks.NewAccess(ctx), step)
+	if err != nil {
+		return err
+	}
+	spool := pack.NewSpool(w.snapshot.GetResources().TemporaryDirectory)
+	defer func() { _ = spool.Close() }() // The content is no longer needed.
+	source := blockcache.NewStreamReader(ctx, body)
+	if _, err := io.Copy(spool, blockcache.NewStreamReader(ctx, body)); err == nil {
+		source = spool.NewReader()
+	} else if !errors.Is(err, pack.ErrSpool) {
+		return err
+	}
+	if err := w.beginStep(step, header); err != nil {
+		return err
+	}
+	if _, err = io.Copy(w.stream, source); errors.Is(err, odb.ErrPackMissing) {
+		return fmt.Errorf("pack %s was deleted while an entry of %d bytes was sent", body.File.GetKey(), body.Length)
+	}
+	return err
+}

@@ -1,0 +1,187 @@
+package packgen
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/packreader"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+)
+
+// maxRunBytes limits the adjacent entries that one step copies.
+const maxRunBytes = 1 << 20
+
+// PlanObjects plans a self-contained pack that holds each of ids once, and no other object.
+func PlanObjects(ctx context.Context, objects *odb.Snapshot, ids []object.ID) (*Plan, error) {
+	return odb.RetryWithResult(ctx, objects, func(*packreader.Reader) (*Plan, error) {
+		set := reach.NewSet(objects)
+		if err := set.Add(ctx, ids...); err != nil {
+			return nil, err
+		}
+		return PlanPack(ctx, set, Options{OffsetDeltas: true})
+	})
+}
+
+// PlanPack plans a pack of the set's members. They are written in location
+// order, and a stored delta is reused only if its base was written earlier or
+// is not sent and is at the client. So there is never a delta cycle, even if
+// two packs hold deltas in opposite directions.
+func PlanPack(ctx context.Context, set *reach.Set, options Options) (*Plan, error) {
+	selection, err := set.GetSelection(options.ClientObjects)
+	if err != nil {
+		return nil, err
+	}
+	reader := selection.Reader
+	planner := packPlanner{
+		reader: reader, access: reader.Blocks.NewAccess(ctx), hints: options.DeltaHints,
+		descendants: map[packlist.Location]object.ID{}, versions: map[string][]plannedVersion{}, knownObjects: map[object.ID]knownObject{},
+		members: selection.Members, clientObjects: selection.Others,
+		Plan: &Plan{source: selection.Source, offsetDeltas: options.OffsetDeltas},
+	}
+	if err := planner.locateBases(ctx); err != nil {
+		return nil, err
+	}
+	addObject := planner.addObject
+	err = reader.VisitRanges(ctx, selection.Members, func(rows packreader.RowRange) error {
+		if err := planner.rows.appendRange(planner.access, rows); err != nil {
+			return err
+		}
+		return rows.VisitRows(planner.access, addObject)
+	})
+	if err != nil {
+		return nil, err
+	}
+	planner.rows.finish(reader.Packs.Format)
+	return planner.Plan, nil
+}
+
+type packPlanner struct {
+	*Plan
+	reader        *packreader.Reader
+	access        *blockcache.Access
+	members       *roaring.Bitmap
+	clientObjects *roaring.Bitmap
+	hints         DeltaHints
+	// knownObjects holds the objects that may become delta bases.
+	knownObjects map[object.ID]knownObject
+	// versions maps a path of hints to its last planned objects.
+	versions map[string][]plannedVersion
+	// similarVersion is the member of versions that is most like the current object, or the zero ID.
+	similarVersion object.ID
+	// descendants maps an unsent delta base to the first planned object that depends on it.
+	descendants map[packlist.Location]object.ID
+	// verbatimCount is the number of last entries that are adjacent and unchanged.
+	verbatimCount uint32
+}
+
+func (p *packPlanner) addObject(at packlist.Location, row *storedpack.Row) error {
+	p.byteCount += row.Length
+	if len(p.hints.Paths) > 0 {
+		p.similarVersion = p.addVersion(at, row)
+	}
+	step := packStep{first: at, count: 1, offset: row.Offset, length: row.Length}
+	if p.extendRun(&step, row) {
+		return nil
+	}
+	isReusable := row.Base == storedpack.NoBase
+	if !isReusable {
+		var err error
+		if isReusable, err = p.planDelta(&step, row); err != nil {
+			return err
+		}
+	}
+	if step.kind == stepCopy {
+		if err := p.planWholeObject(&step, row, isReusable); err != nil {
+			return err
+		}
+	}
+	p.steps, p.verbatimCount = append(p.steps, step), 1
+	return nil
+}
+
+// extendRun adds step if its entry follows a verbatim one and needs no change
+// either. An offset delta needs none if everything from its base on is verbatim.
+func (p *packPlanner) extendRun(step *packStep, row *storedpack.Row) bool {
+	if len(p.steps) == 0 {
+		return false
+	}
+	run := &p.steps[len(p.steps)-1]
+	if run.kind != stepCopy || run.first+run.count != step.first || run.offset+run.length != step.offset {
+		return false
+	}
+	if len(p.hints.Paths) > 0 && !p.getOfferedBase(row).IsZero() {
+		return false
+	}
+	if row.Base != storedpack.NoBase {
+		if _, position := p.source.Packs.SplitLocation(step.first); row.IsRefDelta || !p.offsetDeltas || position-row.Base > p.verbatimCount {
+			return false
+		}
+	}
+	p.verbatimCount++
+	if run.length+step.length > maxRunBytes {
+		p.steps = append(p.steps, *step)
+	} else {
+		run.count, run.length = run.count+1, run.length+step.length
+	}
+	return true
+}
+
+// planDelta sets the kind and base of step if the stored delta can be sent,
+// unless it is large and the caller has offered another base.
+func (p *packPlanner) planDelta(step *packStep, row *storedpack.Row) (isReusable bool, err error) {
+	ordinal, _ := p.source.Packs.SplitLocation(step.first)
+	base := p.source.Packs.Starts[ordinal] + row.Base
+	var baseRow storedpack.Row
+	if err := p.reader.ReadRow(p.access, base, &baseRow); err != nil {
+		return false, err
+	}
+	baseID, isSent := baseRow.GetID(), p.members.Contains(base)
+	if !isSent && ordinal > 0 {
+		if base, err = p.locateOriginal(&baseRow); err != nil {
+			return false, err
+		}
+		isSent = p.members.Contains(base)
+	}
+	switch offered := p.getOfferedBase(row); {
+	case isSent && base >= step.first, !isSent && !p.clientObjects.Contains(base), !offered.IsZero() && offered != baseID:
+		return false, nil
+	case isSent && p.offsetDeltas:
+		position := p.findOutputPosition(base, &baseRow)
+		step.kind, step.base, step.baseOffset = stepOffsetDelta, position.step, position.offset
+	default:
+		step.kind, step.base = stepRefDelta, p.addBaseID(baseID)
+	}
+	return true, nil
+}
+
+// findOutputPosition returns the position of an object that has been planned.
+func (p *packPlanner) findOutputPosition(at packlist.Location, row *storedpack.Row) outputPosition {
+	index, _ := slices.BinarySearchFunc(p.steps, at+1, func(step packStep, at packlist.Location) int { return cmp.Compare(step.first, at) })
+	return outputPosition{step: int32(index - 1), offset: row.Offset - p.steps[index-1].offset}
+}
+
+func (p *packPlanner) addBaseID(id object.ID) int32 {
+	p.baseIDs = append(p.baseIDs, id)
+	return int32(len(p.baseIDs) - 1)
+}
+
+// planWholeObject turns step into a stepEncode if its entry is not reusable, or
+// if it has a candidate base.
+func (p *packPlanner) planWholeObject(step *packStep, row *storedpack.Row, isReusable bool) error {
+	encoding, err := p.planEncoding(step.first, row)
+	if err != nil || isReusable && encoding.bases == (candidateBases{}) {
+		return err
+	}
+	step.kind, step.length, step.base = stepEncode, 0, int32(len(p.encodings))
+	p.encodings = append(p.encodings, encoding)
+	p.byteCount += row.Size / 4
+	return nil
+}

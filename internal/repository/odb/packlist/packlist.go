@@ -1,0 +1,189 @@
+// Package packlist orders the live packs of a repository, and numbers their entries. It does no I/O.
+package packlist
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// Location numbers the entries of a List, pack after pack. An object that
+// is in several packs is always known by its lowest location.
+type Location = uint32
+
+// NoLocation stands for an absent object.
+const NoLocation Location = math.MaxUint32
+
+// List is the live packs in their one fixed search order. It is immutable.
+type List struct {
+	Format object.Format
+	// Ordered has the trusted packs before the condemned ones. Each of these two
+	// groups has the packs without a filter first, and then the packs with a
+	// filter in log order. An index into it is an ordinal.
+	Ordered []*repostate.Pack
+	// Starts has the first location of each pack, and then the total count.
+	Starts []Location
+	groups [2]packGroup
+}
+
+// packGroup is the ordinals [first, end), of which [firstFiltered, end) have a filter.
+type packGroup struct {
+	first, firstFiltered, end int
+	getFilters                func() filterTable
+}
+
+// New orders the live packs of a state.
+func New(format object.Format, live []*repostate.Pack) *List {
+	list := &List{Format: format, Ordered: make([]*repostate.Pack, 0, len(live))}
+	list.groups[0] = list.appendGroup(live, false)
+	list.groups[1] = list.appendGroup(live, true)
+	list.computeStarts()
+	return list
+}
+
+func (l *List) appendGroup(live []*repostate.Pack, isCondemned bool) packGroup {
+	appendPacks := func(isFiltered bool) int {
+		for _, candidate := range live {
+			if candidate.Condemned == isCondemned && IsFiltered(candidate) == isFiltered {
+				l.Ordered = append(l.Ordered, candidate)
+			}
+		}
+		return len(l.Ordered)
+	}
+	group := packGroup{first: len(l.Ordered)}
+	if group.first == len(live) {
+		return packGroup{first: group.first, firstFiltered: group.first, end: group.first}
+	}
+	group.firstFiltered = appendPacks(false)
+	group.end = appendPacks(true)
+	slices.SortStableFunc(l.Ordered[group.first:group.firstFiltered], compareUnfilteredPacks)
+	filtered := l.Ordered[group.firstFiltered:group.end]
+	group.getFilters = sync.OnceValue(func() filterTable { return newFilterTable(filtered) })
+	return group
+}
+
+// compareUnfilteredPacks puts first the packs that hold a whole tree of the default branch, then the other
+// optimized ones, and within each kind the largest. Under load a merged pack can outgrow them all.
+func compareUnfilteredPacks(a, b *repostate.Pack) int {
+	GetRank := func(listed *repostate.Pack) int {
+		switch {
+		case storedpack.HasPrefixLookup(listed.Summary):
+			return 0
+		case storedpack.IsOptimized(listed.Summary):
+			return 1
+		}
+		return 2
+	}
+	return cmp.Or(cmp.Compare(GetRank(a), GetRank(b)), cmp.Compare(b.ObjectCount, a.ObjectCount))
+}
+
+// IsFiltered reports whether the log holds a filter of the pack's IDs.
+func IsFiltered(candidate *repostate.Pack) bool {
+	_, isFound := storedpack.GetFilter(candidate.Summary, candidate.ObjectCount)
+	return isFound
+}
+
+func (l *List) computeStarts() {
+	l.Starts = make([]Location, len(l.Ordered)+1)
+	for ordinal, listed := range l.Ordered {
+		l.Starts[ordinal+1] = l.Starts[ordinal] + listed.ObjectCount
+	}
+}
+
+// GetMemorySize assumes that the filter tables have been built, for packs of a dozen objects.
+func (l *List) GetMemorySize() int { return 200 * len(l.Ordered) }
+
+// PrependPack returns a list in which first precedes the packs of l.
+func (l *List) PrependPack(format object.Format, first *repostate.Pack) *List {
+	list := &List{Format: format, Ordered: append([]*repostate.Pack{first}, l.Ordered...), groups: l.groups}
+	for index := range list.groups {
+		group := &list.groups[index]
+		group.first, group.firstFiltered, group.end = group.first+index, group.firstFiltered+1, group.end+1
+	}
+	list.computeStarts()
+	return list
+}
+
+func (l *List) SplitLocation(at Location) (ordinal int, position uint32) {
+	if at < l.Starts[1] {
+		return 0, at
+	}
+	next, _ := slices.BinarySearch(l.Starts, at+1)
+	return next - 1, at - l.Starts[next-1]
+}
+
+// JoinLocation returns NoLocation unless isFound is set.
+func (l *List) JoinLocation(ordinal int, position uint32, isFound bool) Location {
+	if !isFound {
+		return NoLocation
+	}
+	return l.Starts[ordinal] + position
+}
+
+// GetLaterTableBytes returns the size of the lookup tables of all packs but the first.
+func (l *List) GetLaterTableBytes() int64 {
+	return int64(l.Starts[len(l.Ordered)]-l.Starts[min(1, len(l.Ordered))]) * storedpack.LookupBytesPerObject
+}
+
+// RemoveFirstPack returns the members of locations that are not in the first pack.
+func (l *List) RemoveFirstPack(locations *roaring.Bitmap) *roaring.Bitmap {
+	later := locations.Clone()
+	later.RemoveRange(0, uint64(l.Starts[min(1, len(l.Ordered))]))
+	return later
+}
+
+// VisitCandidates calls visit, until it returns false, with the ascending
+// ordinals of the packs that may have an ID with the given key: those without
+// a filter, and those whose filter matches.
+func (l *List) VisitCandidates(key uint32, visit func(ordinal int, isFilterMatch bool) bool) {
+	for index := range l.groups {
+		group := &l.groups[index]
+		for ordinal := group.first; ordinal < group.firstFiltered; ordinal++ {
+			if !visit(ordinal, false) {
+				return
+			}
+		}
+		if group.firstFiltered == group.end {
+			continue
+		}
+		filters := group.getFilters()
+		for link := filters.heads[filters.getBucket(key)]; link != 0; link = filters.nodes[link].next {
+			if node := filters.nodes[link]; node.key == key && !visit(group.firstFiltered+int(node.packIndex), true) {
+				return
+			}
+		}
+	}
+}
+
+// ListNearestCandidates returns the packs besides the one at origin that may have key: those whose
+// filter matches, and then the others by their distance from it in the log. A larger pack spans more of the log.
+func (l *List) ListNearestCandidates(key uint32, origin int) (ordinals []int) {
+	l.VisitCandidates(key, func(ordinal int, _ bool) bool {
+		if ordinal != origin {
+			ordinals = append(ordinals, ordinal)
+		}
+		return true
+	})
+	getDistance := func(ordinal int) float64 {
+		a, b := l.Ordered[origin], l.Ordered[ordinal]
+		if IsFiltered(b) {
+			return 0
+		}
+		return math.Abs(float64(a.Slot)-float64(b.Slot)) / float64(a.Size+b.Size)
+	}
+	slices.SortStableFunc(ordinals, func(a, b int) int { return cmp.Compare(getDistance(a), getDistance(b)) })
+	return ordinals
+}
+
+// CountUnfilteredPacks returns the number of first packs that are trusted and have no filter.
+func (l *List) CountUnfilteredPacks() int { return l.groups[0].firstFiltered }
+
+// IsCondemned reports whether a location is in a condemned pack.
+func (l *List) IsCondemned(at Location) bool { return at >= l.Starts[l.groups[1].first] }

@@ -1,0 +1,159 @@
+package packreader
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+)
+
+// Commit is what a history walk needs of a commit.
+type Commit struct {
+	Tree object.ID
+	// Parents is shared: callers must not modify it.
+	Parents []object.ID
+	// Time is the committer's time in Unix seconds.
+	Time int64
+	// Generation is 1 for a root commit and otherwise exceeds that of every
+	// parent. It is 0 if it is unknown, which can happen to the ancestor of a
+	// commit whose generation is known.
+	Generation uint32
+}
+
+// CommitReader reads commits from the commit graphs or, failing that, from their objects.
+type CommitReader struct {
+	index    *Index
+	locator  *Locator
+	contents *ContentReader
+	derived  *DerivedCache
+	// locations maps the IDs of commits that were read to the location of one of their copies.
+	locations sync.Map
+}
+
+// ReadChains returns for each of ids that commit, and then up to ancestorCount of its
+// first-parent ancestors, as far as commit graphs have them and no other result does.
+func (c *CommitReader) ReadChains(ctx context.Context, ids []object.ID, ancestorCount int) ([][]Commit, error) {
+	starts, err := c.RequireAll(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	chains, err := c.ListFirstParents(ctx, starts, ChainLimits{MaxAncestorCount: ancestorCount, Excluded: roaring.New()})
+	if err != nil {
+		return nil, err
+	}
+	commits, err := c.ReadAll(ctx, slices.Concat(chains...))
+	if err != nil {
+		return nil, err
+	}
+	results := make([][]Commit, len(ids))
+	for index, chain := range chains {
+		results[index], commits = commits[:len(chain)], commits[len(chain):]
+		c.locations.Store(ids[index], chain[0])
+		for childIndex, at := range chain[1:] {
+			c.locations.Store(results[index][childIndex].Parents[0], at)
+		}
+	}
+	return results, nil
+}
+
+// RequireAll is LocateAll with ErrNotFound for an absent commit.
+func (c *CommitReader) RequireAll(ctx context.Context, ids []object.ID) ([]packlist.Location, error) {
+	return requireLocations(ctx, ids, c.LocateAll)
+}
+
+// LocateAll is LocateAll for any copy of each commit. It searches only for those that have not been read.
+func (c *CommitReader) LocateAll(ctx context.Context, ids []object.ID) ([]packlist.Location, error) {
+	locations := make([]packlist.Location, len(ids))
+	var unknownIDs []object.ID
+	var unknownIndexes []int
+	for index, id := range ids {
+		if at, isKnown := c.locations.Load(id); isKnown {
+			locations[index] = at.(packlist.Location)
+		} else {
+			unknownIDs, unknownIndexes = append(unknownIDs, id), append(unknownIndexes, index)
+		}
+	}
+	located, err := c.locator.LocateAll(ctx, unknownIDs)
+	for index, at := range located {
+		locations[unknownIndexes[index]] = at
+	}
+	return locations, err
+}
+
+// ReadAll reads in location order. It returns the zero Commit for NoLocation.
+func (c *CommitReader) ReadAll(ctx context.Context, locations []packlist.Location) ([]Commit, error) {
+	commits, order := make([]Commit, len(locations)), RankLocations(locations)
+	var record storedpack.Commit
+	return commits, c.index.Blocks.RunBatch(ctx, len(order), func(access *blockcache.Access, item int) (err error) {
+		if at := order[item].GetRank(); at != packlist.NoLocation {
+			commits[order[item].GetIndex()], err = c.readWithBuffer(access, at, &record)
+		}
+		return err
+	})
+}
+
+func (c *CommitReader) ReadByID(access *blockcache.Access, id object.ID) (Commit, error) {
+	var row storedpack.Row
+	at, err := c.locator.RequireLocation(access, id, &row)
+	if err != nil {
+		return Commit{}, err
+	}
+	return c.Read(access, at)
+}
+
+func (c *CommitReader) Read(access *blockcache.Access, at packlist.Location) (Commit, error) {
+	return c.readWithBuffer(access, at, &storedpack.Commit{})
+}
+
+func (c *CommitReader) readWithBuffer(access *blockcache.Access, at packlist.Location, record *storedpack.Commit) (Commit, error) {
+	stored, position, err := c.index.OpenLocation(at)
+	if err != nil {
+		return Commit{}, err
+	}
+	switch isFound, err := stored.ReadCommit(access, position, record); {
+	case err != nil:
+		return Commit{}, err
+	case isFound:
+		return resolveCommit(access, stored, record)
+	}
+	return c.Parse(access, at)
+}
+
+func resolveCommit(access *blockcache.Access, stored *storedpack.Pack, record *storedpack.Commit) (commit Commit, resultErr error) {
+	commit = Commit{Time: record.Time, Generation: record.Generation}
+	commit.Tree, resultErr = stored.ReadReference(access, record.Tree)
+	for _, reference := range record.Parents {
+		parent, err := stored.ReadReference(access, reference)
+		commit.Parents, resultErr = append(commit.Parents, parent), cmp.Or(resultErr, err)
+	}
+	return commit, resultErr
+}
+
+// commitVariant keys the Commit that was parsed from an object.
+type commitVariant struct{}
+
+// Parse reads a commit from its object.
+func (c *CommitReader) Parse(access *blockcache.Access, at packlist.Location) (Commit, error) {
+	key := NewDerivedKey(c.index.Packs, at, commitVariant{})
+	if commit, isFound := GetDerived[Commit](c.derived, key); isFound {
+		return commit, nil
+	}
+	content, err := c.contents.ReadTyped(access, at, object.TypeCommit)
+	if err != nil {
+		return Commit{}, err
+	}
+	parsed, err := object.ParseCommit(c.index.Packs.Format, content)
+	if err != nil {
+		return Commit{}, err
+	}
+	commit := Commit{Tree: parsed.Tree, Parents: parsed.Parents, Time: parsed.GetCommitTime()}
+	c.derived.Set(key, commit, (len(commit.Parents)+3)*IDBytes)
+	return commit, nil
+}

@@ -1,0 +1,60 @@
+package packreader
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// Index opens the packs of a list, and reads their rows by location.
+type Index struct {
+	Packs  *packlist.List
+	Blocks *blockcache.Reader
+	// opened is indexed by ordinal, and filled on demand.
+	opened []atomic.Pointer[storedpack.Pack]
+}
+
+func (x *Index) OpenPack(ordinal int) (*storedpack.Pack, error) {
+	if stored := x.opened[ordinal].Load(); stored != nil {
+		return stored, nil
+	}
+	stored, err := OpenStoredPack(x.Blocks, x.Packs.Ordered[ordinal])
+	if err != nil {
+		return nil, err
+	}
+	stored.File.Tag = ordinal
+	x.opened[ordinal].CompareAndSwap(nil, stored)
+	return x.opened[ordinal].Load(), nil
+}
+
+// OpenStoredPack opens a pack that need not be in any list. It does no I/O.
+func OpenStoredPack(reader *blockcache.Reader, listed *repostate.Pack) (*storedpack.Pack, error) {
+	summary, err := storedpack.ParseSummary(listed.Summary)
+	if err != nil {
+		return nil, fmt.Errorf("open pack %s: %w", listed.Key, err)
+	}
+	if summary.ObjectCount != listed.ObjectCount || summary.Checksums.GetFileSize() > listed.Size {
+		return nil, fmt.Errorf("%w: %s: the summary contradicts the size %d or the object count %d",
+			blockcache.ErrDamaged, listed.Key, listed.Size, listed.ObjectCount)
+	}
+	return storedpack.Open(summary, reader.OpenFile(listed.Key, summary.Checksums)), nil
+}
+
+func (x *Index) OpenLocation(at packlist.Location) (stored *storedpack.Pack, position uint32, err error) {
+	ordinal, position := x.Packs.SplitLocation(at)
+	stored, err = x.OpenPack(ordinal)
+	return stored, position, err
+}
+
+// ReadRow sets row to the row at a location.
+func (x *Index) ReadRow(access *blockcache.Access, at packlist.Location, row *storedpack.Row) error {
+	stored, position, err := x.OpenLocation(at)
+	if err != nil {
+		return err
+	}
+	return stored.ReadRow(access, position, row)
+}

@@ -1,0 +1,108 @@
+package packreader
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+)
+
+// ErrNotFound reports that no pack has an object.
+var ErrNotFound = errors.New("object not found")
+
+// Locator finds the locations of object IDs.
+type Locator struct {
+	index      *Index
+	prefetcher *Prefetcher
+}
+
+// packSearch returns the location of an object in the pack at ordinal, or NoLocation.
+type packSearch func(access *blockcache.Access, ordinal int) (packlist.Location, error)
+
+// locate returns the lowest location of id and sets row to its row, or returns NoLocation.
+func (l *Locator) Locate(access *blockcache.Access, id *object.ID, row *storedpack.Row) (packlist.Location, error) {
+	return l.searchPacks(access, storedpack.GetKey(id), func(access *blockcache.Access, ordinal int) (packlist.Location, error) {
+		return l.LocateInPack(access, ordinal, id, row)
+	})
+}
+
+func (l *Locator) LocateInPack(access *blockcache.Access, ordinal int, id *object.ID, row *storedpack.Row) (packlist.Location, error) {
+	stored, err := l.index.OpenPack(ordinal)
+	if err != nil {
+		return packlist.NoLocation, err
+	}
+	position, isFound, err := stored.FindObject(access, id, row)
+	return l.index.Packs.JoinLocation(ordinal, position, isFound), err
+}
+
+// locateKeyInPack returns the lowest location in the pack at ordinal of an ID that starts with key, or NoLocation. It reads no row.
+func (l *Locator) locateKeyInPack(access *blockcache.Access, ordinal int, key uint32) (packlist.Location, error) {
+	stored, err := l.index.OpenPack(ordinal)
+	if err != nil {
+		return packlist.NoLocation, err
+	}
+	position, isFound, err := stored.FindKey(access, key)
+	return l.index.Packs.JoinLocation(ordinal, position, isFound), err
+}
+
+// searchPacks returns the first result of search in the packs that may have key.
+func (l *Locator) searchPacks(access *blockcache.Access, key uint32, search packSearch) (at packlist.Location, err error) {
+	at, lastOrdinal := packlist.NoLocation, 0
+	l.index.Packs.VisitCandidates(key, func(ordinal int, _ bool) bool {
+		lastOrdinal = ordinal
+		at, err = search(access, ordinal)
+		return at == packlist.NoLocation && err == nil
+	})
+	if err != nil && errors.Is(err, blockcache.ErrDeferred) && !l.prefetcher.isAwaitingPrefix() {
+		l.requestLaterCandidates(access, key, lastOrdinal, search)
+	}
+	return at, err
+}
+
+// requestLaterCandidates makes the packs after deferredOrdinal that may have key
+// load in the same round. A key in several small packs is skipped: it is a
+// popular base that completed thin packs, so an earlier pack has it too.
+func (l *Locator) requestLaterCandidates(access *blockcache.Access, key uint32, deferredOrdinal int, search packSearch) {
+	var matches []int
+	l.index.Packs.VisitCandidates(key, func(ordinal int, isFilterMatch bool) bool {
+		if isFilterMatch {
+			matches = append(matches, ordinal)
+		} else if ordinal > deferredOrdinal {
+			at, _ := search(access, ordinal)
+			return at == packlist.NoLocation
+		}
+		return len(matches) < 2
+	})
+	if len(matches) == 1 {
+		_, _ = search(access, matches[0])
+	}
+}
+
+// RequireLocation is locate with ErrNotFound for an absent object.
+func (l *Locator) RequireLocation(access *blockcache.Access, id object.ID, row *storedpack.Row) (packlist.Location, error) {
+	at, err := l.Locate(access, &id, row)
+	if err == nil && at == packlist.NoLocation {
+		return at, NewNotFoundError(id)
+	}
+	return at, err
+}
+
+// NewNotFoundError returns an error that wraps ErrNotFound and names id.
+func NewNotFoundError(id object.ID) error { return fmt.Errorf("%w: %s", ErrNotFound, id) }
+
+// locateAnyKey returns a location of an ID that starts with key in one of the
+// packs at ordinals, or NoLocation. It searches on past the packs that are deferred.
+func (l *Locator) locateAnyKey(access *blockcache.Access, ordinals []int, key uint32) (_ packlist.Location, resultErr error) {
+	for _, ordinal := range ordinals {
+		at, err := l.locateKeyInPack(access, ordinal, key)
+		if at != packlist.NoLocation || err != nil && !errors.Is(err, blockcache.ErrDeferred) {
+			return at, err
+		}
+		resultErr = cmp.Or(resultErr, err)
+	}
+	return packlist.NoLocation, resultErr
+}

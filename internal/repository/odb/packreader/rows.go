@@ -1,0 +1,80 @@
+package packreader
+
+import (
+	"context"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+)
+
+// maxRangeRows keeps the rows of one range within a few blocks.
+const maxRangeRows = 4096
+
+// RowRange is Count consecutive entries of one pack.
+type RowRange struct {
+	Stored          *storedpack.Pack
+	first           packlist.Location
+	position, Count uint32
+}
+
+// VisitRows calls visit for members in ascending order.
+func (x *Index) VisitRows(ctx context.Context, members *roaring.Bitmap, visit func(at packlist.Location, row *storedpack.Row) error) error {
+	access := x.Blocks.NewAccess(ctx)
+	return x.VisitRanges(ctx, members, func(rows RowRange) error { return rows.VisitRows(access, visit) })
+}
+
+// ListIDs returns the IDs of members in ascending order of location.
+func (x *Index) ListIDs(ctx context.Context, members *roaring.Bitmap) ([]object.ID, error) {
+	ids := make([]object.ID, 0, members.GetCardinality())
+	err := x.VisitRows(ctx, members, func(_ packlist.Location, row *storedpack.Row) error {
+		ids = append(ids, row.GetID())
+		return nil
+	})
+	return ids, err
+}
+
+// VisitRanges calls visit for members in ascending order, with their rows loaded.
+func (x *Index) VisitRanges(ctx context.Context, members *roaring.Bitmap, visit func(RowRange) error) error {
+	var batch []RowRange
+	var footprint blockcache.Footprint
+	for first, end := range members.Ranges() {
+		for uint64(first) < end {
+			stored, position, err := x.OpenLocation(first)
+			if err != nil {
+				return err
+			}
+			count := min(packlist.Location(end)-first, stored.ObjectCount-position, maxRangeRows)
+			added := RowRange{stored, first, position, count}
+			batch, first = append(batch, added), first+count
+			if footprint.AddSpan(added.GetSpan()) >= x.Blocks.GetRoundBytes() {
+				if err := x.visitRangeBatch(ctx, batch, visit); err != nil {
+					return err
+				}
+				batch, footprint = batch[:0], blockcache.Footprint{}
+			}
+		}
+	}
+	return x.visitRangeBatch(ctx, batch, visit)
+}
+
+func (x *Index) visitRangeBatch(ctx context.Context, batch []RowRange, visit func(RowRange) error) error {
+	err := x.Blocks.RunBatch(ctx, len(batch), func(access *blockcache.Access, index int) error {
+		return access.Require(batch[index].GetSpan())
+	})
+	for index := 0; err == nil && index < len(batch); index++ {
+		err = visit(batch[index])
+	}
+	return err
+}
+
+func (r RowRange) GetSpan() blockcache.Span { return r.Stored.GetRowsSpan(r.position, r.Count) }
+
+func (r RowRange) VisitRows(access *blockcache.Access, visit func(at packlist.Location, row *storedpack.Row) error) error {
+	return r.Stored.VisitRows(access, r.position, r.Count, func(position uint32, row *storedpack.Row) error {
+		return visit(r.first+position-r.position, row)
+	})
+}

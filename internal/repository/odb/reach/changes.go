@@ -1,0 +1,190 @@
+package reach
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/packreader"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+)
+
+const (
+	// commitsPerDiffGroup is the number of commits of the first pack that one goroutine compares.
+	commitsPerDiffGroup = 512
+	maxDiffGoroutines   = 4
+)
+
+// ChangeList covers the objects of a commit's tree that no parent's tree has.
+// It is the objects that no parent has at the same path, so it is a function
+// of the commit alone, and the change lists of a history add up to all of its
+// trees and blobs.
+type ChangeList struct {
+	IDs []object.ID
+	// IsIncomplete reports that the comparison needs the object absentID, which no pack has.
+	IsIncomplete bool
+	absentID     object.ID
+}
+
+func (l *ChangeList) markAbsent(id object.ID) { l.IsIncomplete, l.absentID = true, id }
+
+// ComputeChanges calls yield, possibly concurrently, with the index and change list of each of commits.
+func ComputeChanges(ctx context.Context, reader *packreader.Reader, commits []packlist.Location, yield func(index int, changes ChangeList) error) error {
+	roots, err := readRootTrees(ctx, reader, commits)
+	if err != nil {
+		return err
+	}
+	groupSize := commitsPerDiffGroup
+	if len(commits) > 0 && slices.Max(commits) >= reader.Packs.Starts[1] {
+		groupSize = len(commits) // Groups in different packs would evict each other's indexes.
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(min(runtime.GOMAXPROCS(0), maxDiffGoroutines))
+	for order := range slices.Chunk(packreader.RankLocations(commits), groupSize) {
+		group.Go(func() error {
+			started := map[int]*commitComparison{}
+			return reader.Blocks.RunBatch(ctx, len(order), func(access *blockcache.Access, item int) error {
+				index := order[item].GetIndex()
+				if started[index] == nil {
+					started[index] = newCommitComparison(reader, commits[index], &roots[index])
+				}
+				if err := started[index].comparePending(access); err != nil {
+					return err
+				}
+				defer delete(started, index)
+				return yield(index, started[index].ChangeList)
+			})
+		})
+	}
+	return group.Wait()
+}
+
+// rootTrees is a commit and its parents' trees. That of an absent parent is the zero ID.
+type rootTrees struct {
+	packreader.Commit
+	parentTrees []object.ID
+}
+
+// readRootTrees finds the parents of all commits in one pass over the lookup tables.
+func readRootTrees(ctx context.Context, reader *packreader.Reader, commits []packlist.Location) ([]rootTrees, error) {
+	children, err := reader.Commits.ReadAll(ctx, commits)
+	if err != nil {
+		return nil, err
+	}
+	var parentIDs []object.ID
+	for _, child := range children {
+		parentIDs = append(parentIDs, child.Parents...)
+	}
+	locations, err := reader.Commits.LocateAll(ctx, parentIDs)
+	if err != nil {
+		return nil, err
+	}
+	parents, err := reader.Commits.ReadAll(ctx, locations)
+	if err != nil {
+		return nil, err
+	}
+	roots := make([]rootTrees, len(commits))
+	for index, child := range children {
+		roots[index].Commit = child
+		for range child.Parents {
+			roots[index].parentTrees, parents = append(roots[index].parentTrees, parents[0].Tree), parents[1:]
+		}
+	}
+	return roots, nil
+}
+
+// commitComparison computes the change list of one commit. It finishes a commit before
+// the blocks around it are evicted, and resumes after each round at the trees that were deferred.
+type commitComparison struct {
+	ChangeList
+	reader *packreader.Reader
+	// ordinal is the pack of the commit.
+	ordinal int
+	// pending holds, for each path to compare, the commit's tree and then the parents' trees.
+	pending [][]object.ID
+	// isQueued keeps a tree that occurs at many paths from being read at each.
+	isQueued map[object.ID]bool
+}
+
+func newCommitComparison(reader *packreader.Reader, at packlist.Location, roots *rootTrees) *commitComparison {
+	ordinal, _ := reader.Packs.SplitLocation(at)
+	c := &commitComparison{reader: reader, ordinal: ordinal, isQueued: map[object.ID]bool{}}
+	if absent := slices.Index(roots.parentTrees, object.ID{}); absent >= 0 {
+		c.markAbsent(roots.Parents[absent])
+	} else if !slices.Contains(roots.parentTrees, roots.Tree) {
+		c.queueTree(roots.Tree, roots.parentTrees)
+	}
+	return c
+}
+
+func (c *commitComparison) queueTree(tree object.ID, parentTrees []object.ID) {
+	if !c.isQueued[tree] {
+		c.isQueued[tree] = true
+		c.pending, c.IDs = append(c.pending, append([]object.ID{tree}, parentTrees...)), append(c.IDs, tree)
+	}
+}
+
+// comparePending returns ErrDeferred unless the change list is finished.
+func (c *commitComparison) comparePending(access *blockcache.Access) error {
+	var deferred [][]object.ID
+	for ; len(c.pending) > 0; c.pending = c.pending[1:] {
+		if err := c.compareTrees(access, c.pending[0]); errors.Is(err, blockcache.ErrDeferred) {
+			deferred = append(deferred, c.pending[0])
+		} else if err != nil {
+			return err
+		}
+	}
+	if c.pending = deferred; len(deferred) > 0 {
+		return blockcache.ErrDeferred
+	}
+	return nil
+}
+
+func (c *commitComparison) compareTrees(access *blockcache.Access, trees []object.ID) error {
+	contents, err := readTrees(c.reader, access, trees, c.ordinal)
+	if err != nil {
+		return err
+	}
+	access.MarkProgress()
+	if absent := slices.IndexFunc(contents, func(content []byte) bool { return content == nil }); absent >= 0 {
+		c.markAbsent(trees[absent])
+		return nil
+	}
+	changed, err := listChangedEntries(c.reader.Packs.Format, contents[0], contents[1:])
+	for _, entry := range changed {
+		if entry.Mode.GetType() == object.TypeTree {
+			c.queueTree(entry.ID, entry.replaced)
+		} else {
+			c.IDs = append(c.IDs, entry.ID)
+		}
+	}
+	return err
+}
+
+// readTrees returns nil for an absent tree. It searches the pack at ordinal first: a push holds
+// its trees and, as thin bases, the previous ones. It tries every tree before it returns ErrDeferred.
+func readTrees(reader *packreader.Reader, access *blockcache.Access, ids []object.ID, ordinal int) (contents [][]byte, resultErr error) {
+	var row storedpack.Row
+	contents = make([][]byte, len(ids))
+	for index := range ids {
+		at, err := reader.Locator.LocateInPack(access, ordinal, &ids[index], &row)
+		if err == nil && at == packlist.NoLocation {
+			at, err = reader.Locator.Locate(access, &ids[index], &row)
+		}
+		if err == nil && at != packlist.NoLocation {
+			contents[index], err = reader.Contents.ReadTyped(access, at, object.TypeTree)
+		}
+		if err != nil && !errors.Is(err, blockcache.ErrDeferred) {
+			return nil, err
+		}
+		resultErr = cmp.Or(resultErr, err)
+	}
+	return contents, resultErr
+}

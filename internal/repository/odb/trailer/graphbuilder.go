@@ -1,0 +1,179 @@
+package trailer
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/packreader"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// maxChangesPerObject bounds the stored change lists of a history that keeps
+// reverting large trees. Readers compute the lists that are omitted.
+const maxChangesPerObject = 16
+
+// graphBuilder computes the graph of a new pack, which is the first pack of its reader.
+type graphBuilder struct {
+	reader  *packreader.Reader
+	stored  *storedpack.Pack
+	entries []pack.Entry
+	graph   *storedpack.Graph
+	// externals maps the IDs in graph.Externals to their references.
+	externals map[object.ID]storedpack.Reference
+}
+
+func buildGraph(ctx context.Context, builder *storedpack.Builder, input *GraphInput) (*storedpack.Graph, error) {
+	stored, objects := builder.OpenPack(), input.Objects
+	if objects == nil {
+		cache, err := odb.NewCache(nil, odb.CacheOptions{})
+		if err != nil {
+			return nil, err
+		}
+		defer cache.Close()
+		objects = cache.OpenSnapshot(&repostate.State{}, nil)
+	}
+	return odb.RetryWithResult(ctx, objects, func(live *packreader.Reader) (*storedpack.Graph, error) {
+		graphBuilder := graphBuilder{
+			reader: live.PrependPack(stored), stored: stored, entries: builder.GetEntries(), externals: map[object.ID]storedpack.Reference{},
+			graph: &storedpack.Graph{
+				IsMerge: input.IsMerge, PrefixCount: input.MinPrefixCount,
+				Commits: map[uint32]*storedpack.Commit{}, Bitmaps: map[uint32]*roaring.Bitmap{},
+			},
+		}
+		return graphBuilder.graph, graphBuilder.addSections(ctx, input.Tips)
+	})
+}
+
+func (b *graphBuilder) addSections(ctx context.Context, tips []object.ID) error {
+	var commits []packlist.Location
+	for position := range b.entries {
+		if b.entries[position].Type == object.TypeCommit {
+			commits = append(commits, packlist.Location(position))
+		}
+	}
+	if err := b.addCommits(ctx, commits); err != nil {
+		return err
+	}
+	if err := b.addGenerations(ctx, commits); err != nil {
+		return err
+	}
+	if err := b.addChanges(ctx, commits); err != nil {
+		return err
+	}
+	return b.addBitmaps(ctx, tips)
+}
+
+// findPosition searches only the new pack, whose index is in memory.
+func (b *graphBuilder) findPosition(id *object.ID) (position uint32, isFound bool) {
+	var row storedpack.Row
+	position, isFound, _ = b.stored.FindObject(&blockcache.Access{}, id, &row)
+	return position, isFound
+}
+
+func (b *graphBuilder) isExternal(reference storedpack.Reference) bool {
+	return int(reference) >= len(b.entries)
+}
+
+func (b *graphBuilder) addReferences(ids []object.ID) []storedpack.Reference {
+	references := make([]storedpack.Reference, len(ids))
+	for index, id := range ids {
+		reference, isFound := b.findPosition(&ids[index])
+		if !isFound {
+			if reference, isFound = b.externals[id]; !isFound {
+				reference = storedpack.Reference(len(b.entries) + len(b.graph.Externals))
+				b.externals[id], b.graph.Externals = reference, append(b.graph.Externals, id)
+			}
+		}
+		references[index] = reference
+	}
+	return references
+}
+
+func (b *graphBuilder) addCommits(ctx context.Context, commits []packlist.Location) error {
+	return b.reader.Blocks.RunBatch(ctx, len(commits), func(access *blockcache.Access, index int) error {
+		commit, err := b.reader.Commits.Parse(access, commits[index])
+		if err != nil {
+			return err
+		}
+		references := b.addReferences(append([]object.ID{commit.Tree}, commit.Parents...))
+		b.graph.Commits[commits[index]] = &storedpack.Commit{Tree: references[0], Parents: references[1:], Time: commit.Time}
+		return nil
+	})
+}
+
+// readExternalGenerations returns the known generations of the commits in other packs.
+func (b *graphBuilder) readExternalGenerations(ctx context.Context) (map[storedpack.Reference]uint32, error) {
+	generations := map[storedpack.Reference]uint32{}
+	if b.graph.IsMerge {
+		return generations, nil // Most parents are in other merged packs, and have none.
+	}
+	var row storedpack.Row
+	return generations, b.reader.Blocks.RunBatch(ctx, len(b.graph.Externals), func(access *blockcache.Access, index int) error {
+		at, err := b.reader.Locator.Locate(access, &b.graph.Externals[index], &row)
+		if at == packlist.NoLocation || row.Type != object.TypeCommit {
+			return err
+		}
+		commit, err := b.reader.Commits.Read(access, at)
+		generations[storedpack.Reference(len(b.entries)+index)] = commit.Generation
+		return err
+	})
+}
+
+func (b *graphBuilder) addGenerations(ctx context.Context, commits []packlist.Location) error {
+	generations, err := b.readExternalGenerations(ctx)
+	if err != nil {
+		return err
+	}
+	for stack := slices.Clone(commits); len(stack) > 0; {
+		position, depth := stack[len(stack)-1], len(stack)
+		commit := b.graph.Commits[position]
+		for _, parent := range commit.Parents {
+			if _, isDone := generations[parent]; !isDone && b.graph.Commits[parent] != nil {
+				stack = append(stack, parent)
+			}
+		}
+		if len(stack) == depth {
+			commit.Generation = computeGeneration(commit.Parents, generations)
+			generations[position], stack = commit.Generation, stack[:depth-1]
+		}
+	}
+	return nil
+}
+
+func computeGeneration(parents []storedpack.Reference, generations map[storedpack.Reference]uint32) uint32 {
+	var highest uint32
+	for _, parent := range parents {
+		if generations[parent] == 0 {
+			return 0
+		}
+		highest = max(highest, generations[parent])
+	}
+	return highest + 1
+}
+
+func (b *graphBuilder) addChanges(ctx context.Context, commits []packlist.Location) error {
+	var mutex sync.Mutex
+	remainingCount := maxChangesPerObject * max(len(b.entries), 4096)
+	return reach.ComputeChanges(ctx, b.reader, commits, func(index int, changes reach.ChangeList) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if !changes.IsIncomplete && len(changes.IDs) <= remainingCount {
+			remainingCount -= len(changes.IDs)
+			references := b.addReferences(changes.IDs)
+			slices.Sort(references)
+			commit := b.graph.Commits[commits[index]]
+			commit.Changes, commit.HasChanges = slices.Compact(references), true
+		}
+		return nil
+	})
+}
