@@ -18,10 +18,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/pktline"
 )
 
-const (
-	pushRequestType = "application/x-git-receive-pack-request"
-	keepalivePacket = "0005\x01"
-)
+const pushRequestType = "application/x-git-receive-pack-request"
 
 // formatCreateCommand returns the part of a push that precedes the pack.
 func formatCreateCommand(ref, id string) string {
@@ -34,7 +31,6 @@ type stalledPush struct {
 	t          *testing.T
 	connection net.Conn
 	lastByte   string
-	response   *bufio.Reader
 }
 
 func dialServer(t *testing.T, address string) net.Conn {
@@ -56,22 +52,16 @@ func startStalledPush(t *testing.T, server *Server, token, repository, branch st
 	return push
 }
 
-func (p *stalledPush) openResponse() *bufio.Reader {
-	if p.response == nil {
-		response, err := http.ReadResponse(bufio.NewReader(p.connection), nil) //nolint:bodyclose // The test closes the connection.
-		require.NoError(p.t, err)
-		p.response = bufio.NewReader(response.Body)
-	}
-	return p.response
-}
-
 func (p *stalledPush) sendLastByte() {
 	_, err := io.WriteString(p.connection, p.lastByte)
 	require.NoError(p.t, err)
 }
 
 func (p *stalledPush) readReport() string {
-	report, _ := io.ReadAll(p.openResponse())
+	response, err := http.ReadResponse(bufio.NewReader(p.connection), nil)
+	require.NoError(p.t, err)
+	defer response.Body.Close()
+	report, _ := io.ReadAll(response.Body)
 	return string(report)
 }
 
@@ -98,9 +88,6 @@ func TestOverloadedRepositoryQueuesAndDoesNotStarveAnother(t *testing.T) {
 	CloneRepository(t, FormatRemote(server.URL, cluster.Token, busy))
 
 	for _, push := range pushes {
-		packet, err := push.openResponse().Peek(len(keepalivePacket))
-		require.NoError(t, err)
-		require.Equal(t, keepalivePacket, string(packet))
 		push.sendLastByte()
 	}
 	for _, push := range pushes {
@@ -148,6 +135,7 @@ func TestDrainingFinishesAPushInFlight(t *testing.T) {
 	cluster := GetSharedCluster(t)
 	name, workspace := pushNewRepository(t, cluster)
 	server := cluster.StartServer(t, "--drain-delay", "0s")
+	workspace.CommitFile("large", generateRandomBytes(256<<10))
 	push := startStalledPush(t, server, cluster.Token, name, "in-flight", workspace)
 	waitForMetric(t, server, `packlog_admission_running{queue="push"} 1`)
 

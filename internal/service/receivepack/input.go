@@ -1,15 +1,29 @@
 package receivepack
 
 import (
+	"bufio"
+	"context"
 	"errors"
 	"io"
-
-	"github.com/veltrane/packlog/internal/git/protocol"
+	"sync"
 )
 
 // maxDiscardSize bounds what is read of a request after its refusal. Stock git
 // prints per-ref results only if it could send its whole pack.
 const maxDiscardSize = 64 << 20
+
+var readerPool = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
+
+func acquireReader(source io.Reader) *bufio.Reader {
+	reader := readerPool.Get().(*bufio.Reader)
+	reader.Reset(source)
+	return reader
+}
+
+func releaseReader(reader *bufio.Reader) {
+	reader.Reset(nil)
+	readerPool.Put(reader)
+}
 
 // inputError is a failure to read from the client, such as an idle timeout. The client may see its text.
 type inputError struct{ error }
@@ -27,10 +41,45 @@ func (r inputReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// discardInput sends the refusal, and then reads what the client is still
-// sending. A client ends its input once it has sent its pack or read the report.
-func discardInput(output io.Writer, input io.Reader) {
-	if protocol.FlushOutput(output) == nil {
-		_, _ = io.CopyN(io.Discard, input, maxDiscardSize)
+// bodyReader calls onEnd before it returns the last bytes of source. The reader
+// of a pack stops at the pack's trailer, and would not reach the end by itself.
+type bodyReader struct {
+	source *bufio.Reader
+	onEnd  func()
+}
+
+// readAhead finds the end of a body whose rest fits the buffer, such as one without a pack.
+func (r *bodyReader) readAhead() error {
+	_, err := r.source.Peek(r.source.Size())
+	if errors.Is(err, io.EOF) {
+		r.onEnd()
+	} else if err != nil {
+		return inputError{err}
+	}
+	return nil
+}
+
+func (r *bodyReader) Read(buffer []byte) (total int, err error) {
+	// A single Read would return only the few bytes that the last Peek buffered.
+	for total < len(buffer) && err == nil {
+		var count int
+		count, err = r.source.Read(buffer[total:])
+		total += count
+	}
+	if err == nil {
+		_, err = r.source.Peek(1)
+	}
+	if errors.Is(err, io.EOF) {
+		r.onEnd()
+	} else if err != nil {
+		return 0, err // The bytes could complete the pack of a request that git resends.
+	}
+	return total, err
+}
+
+// discardInput reads what the client is still sending, unless it has disconnected.
+func discardInput(ctx context.Context, input *bufio.Reader) {
+	if ctx.Err() == nil {
+		_, _ = input.Discard(maxDiscardSize)
 	}
 }

@@ -3,14 +3,17 @@ package receivepack_test
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -35,6 +38,17 @@ var (
 
 // encodeRequest returns lines as packets, "" as a flush packet, and then a pack of the blob.
 func encodeRequest(t testing.TB, lines ...string) []byte {
+	return encodeRequestWithBlobs(t, [][]byte{blobContent}, lines...)
+}
+
+// encodeLargeRequest is encodeRequest with a pack that exceeds every buffer of its readers.
+func encodeLargeRequest(t testing.TB, lines ...string) []byte {
+	padding := make([]byte, 1<<20)
+	_, _ = rand.Read(padding)
+	return encodeRequestWithBlobs(t, [][]byte{blobContent, padding}, lines...)
+}
+
+func encodeRequestWithBlobs(t testing.TB, blobs [][]byte, lines ...string) []byte {
 	var encoded bytes.Buffer
 	for _, line := range lines {
 		if line == "" {
@@ -43,9 +57,11 @@ func encodeRequest(t testing.TB, lines ...string) []byte {
 			encoded.Write(pktline.AppendLine(nil, line))
 		}
 	}
-	writer, err := pack.NewWriter(&encoded, object.SHA1, 1)
+	writer, err := pack.NewWriter(&encoded, object.SHA1, uint32(len(blobs)))
 	require.NoError(t, err)
-	require.NoError(t, writer.WriteObject(object.TypeBlob, blobContent))
+	for _, blob := range blobs {
+		require.NoError(t, writer.WriteObject(object.TypeBlob, blob))
+	}
 	_, err = writer.WriteTrailer()
 	require.NoError(t, err)
 	return encoded.Bytes()
@@ -63,7 +79,7 @@ func startServer(t *testing.T, store objstore.Store, options ingest.Options) *se
 
 func (s *server) receiveRequest(t *testing.T, request []byte) (string, error) {
 	var response strings.Builder
-	err := s.service.Receive(t.Context(), s.repo, s.pusher, bytes.NewReader(request), &response)
+	err := s.service.ServeStateless(t.Context(), s.repo, s.pusher, bytes.NewReader(request), &response)
 	return response.String(), err
 }
 
@@ -165,7 +181,7 @@ func TestInterruptedPackNamesTheCause(t *testing.T) {
 	server, request := startServer(t, objstore.NewMemory(), ingest.Options{}), encodeRequest(t, createPrefix+"refs/tags/a\x00report-status", "")
 	input := io.MultiReader(bytes.NewReader(request[:len(request)-5]), iotest.ErrReader(errors.New("idle timeout")))
 	var response strings.Builder
-	require.Error(t, server.service.Receive(t.Context(), server.repo, server.pusher, input, &response))
+	require.Error(t, server.service.ServeStateless(t.Context(), server.repo, server.pusher, input, &response))
 	require.Contains(t, response.String(), "ERR receive pack: idle timeout")
 }
 
@@ -216,4 +232,69 @@ func TestStoreOutageIsNamedBeforeAndAfterTheUpload(t *testing.T) {
 		_, _, err = demultiplex(response)
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+// responseRecorder is a response that has started after its first Write or Flush.
+type responseRecorder struct {
+	body       strings.Builder
+	hasStarted atomic.Bool
+}
+
+func (r *responseRecorder) Write(data []byte) (int, error) {
+	r.Flush()
+	return r.body.Write(data)
+}
+
+func (r *responseRecorder) Flush() { r.hasStarted.Store(true) }
+
+func TestResponseStartsAfterTheBodyAndBeforeAnyStoreWrite(t *testing.T) {
+	const capabilities = "\x00report-status side-band-64k"
+	blobID := object.SHA1.HashObject(object.TypeBlob, blobContent).String()
+	deletion := pktline.AppendLine(nil, blobID, " ", strings.Repeat("0", 40), " refs/tags/old", capabilities)
+	for expected, request := range map[string][]byte{
+		"ok refs/tags/new":     encodeRequest(t, createPrefix+"refs/tags/new"+capabilities, ""),
+		"ok refs/tags/large":   encodeLargeRequest(t, createPrefix+"refs/tags/large"+capabilities, ""),
+		"ng refs/tags/large..": encodeLargeRequest(t, createPrefix+"refs/tags/large.."+capabilities, ""),
+		"ok refs/tags/old":     append(deletion, pktline.FlushPacket...),
+		"ng refs/tags/a..b":    encodeRequest(t, createPrefix+"refs/tags/a..b"+capabilities, ""),
+		"protocol error":       encodeRequest(t, "garbage"+capabilities, ""),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var response responseRecorder
+			bucket := objstore.NewMemory()
+			_, err := startServer(t, bucket, ingest.Options{}).receiveRequest(t, encodeRequest(t, createPrefix+"refs/tags/old", ""))
+			require.NoError(t, err)
+			server := startServer(t, objstore.Intercept(bucket, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+				if request.Kind == objstore.KindPut || request.Kind == objstore.KindCreate {
+					assert.True(t, response.hasStarted.Load(), expected)
+				}
+				return send(ctx)
+			}), ingest.Options{})
+
+			body, client := io.Pipe()
+			go func() {
+				for _, part := range [][]byte{request[:len(request)-1], request[len(request)-1:]} {
+					_, _ = client.Write(part)
+					time.Sleep(3 * protocol.DefaultKeepaliveInterval)
+				}
+				assert.False(t, response.hasStarted.Load(), expected)
+				_ = client.Close()
+			}()
+			_ = server.service.ServeStateless(t.Context(), server.repo, server.pusher, body, &response)
+			require.Contains(t, response.body.String(), expected)
+		})
+	}
+}
+
+func TestBodyThatBreaksAfterItsPackChangesNothing(t *testing.T) {
+	server, request := startServer(t, objstore.NewMemory(), ingest.Options{}), encodeRequest(t, createPrefix+"refs/tags/a\x00report-status", "")
+	body := io.MultiReader(bytes.NewReader(request), iotest.ErrReader(errors.New("connection reset")))
+	require.Error(t, server.service.ServeStateless(t.Context(), server.repo, server.pusher, body, io.Discard))
+	require.Zero(t, server.repo.Log.GetCachedState().Refs.Len())
+}
+
+func TestStreamFailsOnlyIfItEndsWithoutAFlushPacket(t *testing.T) {
+	server := startServer(t, objstore.NewMemory(), ingest.Options{})
+	require.NoError(t, server.service.ServeStateful(t.Context(), server.repo, server.pusher, bytes.NewBufferString(pktline.FlushPacket)))
+	require.ErrorContains(t, server.service.ServeStateful(t.Context(), server.repo, server.pusher, new(bytes.Buffer)), "without a command list")
 }

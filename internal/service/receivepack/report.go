@@ -1,7 +1,9 @@
 package receivepack
 
 import (
+	"bufio"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -39,27 +41,46 @@ type reporter struct {
 	output  io.Writer
 	request *request
 	// sideband is nil unless the client asked for it.
-	sideband *protocol.SidebandWriter
+	sideband      *protocol.SidebandWriter
+	stopKeepalive func()
 }
 
 func newReporter(output io.Writer, request *request) *reporter {
-	r := &reporter{output: output, request: request}
+	r := &reporter{output: output, request: request, stopKeepalive: func() {}}
 	if request.capabilities.Has("side-band-64k") {
 		r.sideband = protocol.NewSidebandWriter(output, protocol.Sideband64kPacketSize)
 	}
 	return r
 }
 
-func (r *reporter) startKeepalive() (stop func()) {
-	if r.sideband == nil {
-		return func() {}
+// startKeepalive sends keepalives until finishPush.
+func (r *reporter) startKeepalive() {
+	if r.sideband != nil {
+		r.stopKeepalive = protocol.StartKeepalive(protocol.DefaultKeepaliveInterval, r.sideband.WriteKeepalive)
 	}
-	return protocol.StartKeepalive(protocol.DefaultKeepaliveInterval, r.sideband.WriteKeepalive)
+}
+
+// finishPush reports the outcome, and returns err joined with any write error.
+// After a refusal it reads on, since closing a connection with unread input can
+// lose the report. A client ends its input once it has sent its pack or read the report.
+func (r *reporter) finishPush(ctx context.Context, input *bufio.Reader, verdict repostate.Verdict, err error) error {
+	r.stopKeepalive()
+	err = errors.Join(err, r.writeOutcome(verdict, err))
+	if err == nil && verdict.IsAccepted() {
+		return nil
+	}
+	if flushErr := protocol.FlushOutput(r.output); flushErr == nil {
+		discardInput(ctx, input)
+	}
+	return err
 }
 
 // writeOutcome writes "ng" only for a final rejection. Every other failure is
 // a fatal error with no per-ref status.
 func (r *reporter) writeOutcome(verdict repostate.Verdict, err error) error {
+	if requestErr, found := errors.AsType[requestError](err); found {
+		return r.writeFatalError(requestErr.Error())
+	}
 	if packErr, found := errors.AsType[*ingest.PackError](err); found {
 		return r.writeRejection(packErr.Error(), repostate.Verdict{Code: repostate.Invalid, Message: packErr.Error()})
 	}

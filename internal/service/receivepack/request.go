@@ -15,6 +15,13 @@ import (
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
+var errEmptyRequest = errors.New("the client ended its input without a command list")
+
+// requestError is an error of readRequest. The client may see its text.
+type requestError struct{ error }
+
+func (e requestError) Unwrap() error { return e.error }
+
 // request is the part of a push that precedes its pack.
 type request struct {
 	capabilities protocol.Capabilities
@@ -43,15 +50,16 @@ func readRequest(input io.Reader, limits ingest.Limits) (*request, error) {
 		err = parsed.readOptions(packets, limits)
 	}
 	switch {
-	case err == nil || errors.Is(err, io.EOF) && limited.N == limits.MaxCommandListSize:
+	case err == nil:
 		return parsed, nil
+	case errors.Is(err, io.EOF) && limited.N == limits.MaxCommandListSize:
+		err = errEmptyRequest
 	case limited.N == 0:
-		return parsed, fmt.Errorf("command list size exceeds the limit of %d bytes; push fewer refs at once", limits.MaxCommandListSize)
+		err = fmt.Errorf("command list size exceeds the limit of %d bytes; push fewer refs at once", limits.MaxCommandListSize)
 	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
-		return parsed, errors.New("protocol error: the request ends inside its command list")
-	default:
-		return parsed, err
+		err = errors.New("protocol error: the request ends inside its command list")
 	}
+	return parsed, requestError{err}
 }
 
 // readSection passes the lines before the next flush packet to consume.

@@ -3,7 +3,6 @@
 package receivepack
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -20,8 +19,6 @@ import (
 var serverCapabilities = protocol.Capabilities{
 	"report-status", "report-status-v2", "delete-refs", "side-band-64k", "quiet", "atomic", "ofs-delta", "push-options",
 }
-
-var readerPool = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
 
 // Service serves pushes. It is safe for concurrent use.
 type Service struct {
@@ -60,34 +57,55 @@ func (s *Service) Advertise(ctx context.Context, repo *repository.Repository, cl
 	return s.advertisements.AdvertisePush(state, client, serverCapabilities), nil
 }
 
-// Receive reads one push from input and writes its report to output, which may
-// have a Flush method and must accept writes while input is being read. It
-// reports every failure to the client; the returned error is for the server's
-// log. A rejection is not an error.
-func (s *Service) Receive(ctx context.Context, repo *repository.Repository, pusher Pusher, input io.Reader, output io.Writer) error {
-	buffered := readerPool.Get().(*bufio.Reader)
-	defer readerPool.Put(buffered)
-	buffered.Reset(input)
-	defer buffered.Reset(nil)
-
-	request, err := readRequest(buffered, s.ingester.GetLimits())
-	reporter := newReporter(output, request)
+// ServeStateless serves the push in the body of one HTTP request. It reports
+// every failure to the client; the returned error is for the server's log. A
+// rejection is not an error.
+//
+// The response starts after the body has ended, because a proxy stops
+// forwarding a request once it has a response. It starts before the push is
+// uploaded, because git resends a request whose connection closes without a
+// response, and would report the rejection of the copy.
+func (s *Service) ServeStateless(ctx context.Context, repo *repository.Repository, pusher Pusher, body io.Reader, response io.Writer) error {
+	input := acquireReader(body)
+	defer releaseReader(input)
+	request, err := readRequest(input, s.ingester.GetLimits())
+	if errors.Is(err, errEmptyRequest) || err == nil && len(request.updates) == 0 {
+		return nil // The probe before a large request.
+	}
+	reporter := newReporter(response, request)
+	rest := &bodyReader{source: input, onEnd: sync.OnceFunc(func() {
+		_ = protocol.FlushOutput(response) // After a failure, writing the report fails too.
+		reporter.startKeepalive()
+	})}
 	var verdict repostate.Verdict
-	switch {
-	case err != nil:
-		err = errors.Join(err, reporter.writeFatalError(err.Error()))
-	case len(request.updates) == 0:
-		return nil // The probe before a large request, or a client that is up to date.
-	default:
-		stopKeepalive := reporter.startKeepalive()
-		verdict, err = s.execute(ctx, repo, pusher, request, buffered)
-		stopKeepalive()
-		err = errors.Join(err, reporter.writeOutcome(verdict, err))
+	if err == nil {
+		err = rest.readAhead()
 	}
-	if (err != nil || !verdict.IsAccepted()) && ctx.Err() == nil {
-		discardInput(output, buffered)
+	if err == nil {
+		verdict, err = s.execute(ctx, repo, pusher, request, rest)
 	}
-	return err
+	discardInput(ctx, input)
+	return reporter.finishPush(ctx, input, verdict, err)
+}
+
+// ServeStateful is ServeStateless for a full-duplex stream, on which the client
+// has received the advertisement.
+func (s *Service) ServeStateful(ctx context.Context, repo *repository.Repository, pusher Pusher, stream io.ReadWriter) error {
+	input := acquireReader(stream)
+	defer releaseReader(input)
+	request, err := readRequest(input, s.ingester.GetLimits())
+	if errors.Is(err, errEmptyRequest) || err == nil && len(request.updates) == 0 {
+		// A client that is up to date sends a flush packet. One whose refspecs match
+		// no ref sends nothing, and fails only if the server's command does.
+		return err
+	}
+	reporter := newReporter(stream, request)
+	var verdict repostate.Verdict
+	if err == nil {
+		reporter.startKeepalive()
+		verdict, err = s.execute(ctx, repo, pusher, request, input)
+	}
+	return reporter.finishPush(ctx, input, verdict, err)
 }
 
 func (s *Service) execute(ctx context.Context, repo *repository.Repository, pusher Pusher, request *request, input io.Reader) (repostate.Verdict, error) {

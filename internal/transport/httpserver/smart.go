@@ -90,12 +90,12 @@ func (h *GitHandler) servePush(response http.ResponseWriter, request gitRequest)
 	if err != nil {
 		return err
 	}
-	// Otherwise the first keepalive of a queued push would discard its pack.
+	// The service reads on after it has refused a very large push.
 	if err := http.NewResponseController(response).EnableFullDuplex(); err != nil {
 		return err
 	}
 	pusher := receivepack.Pusher{Actor: request.grant.Subject, AuthorizeRef: request.grant.AuthorizeRef}
-	return h.ReceivePack.Receive(request.Context(), request.repository, pusher, body, response)
+	return h.ReceivePack.ServeStateless(request.Context(), request.repository, pusher, body, response)
 }
 
 func getVersion(request *http.Request) protocol.Version {

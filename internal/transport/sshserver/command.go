@@ -105,7 +105,7 @@ func (s *session) servePush(ctx context.Context, name reponame.Name, grant *auth
 	if _, err := advertisement.WriteTo(s); err != nil {
 		return err
 	}
-	return s.options.ReceivePack.Receive(ctx, target, receivepack.Pusher{Actor: grant.Subject, AuthorizeRef: grant.AuthorizeRef}, s, s)
+	return s.options.ReceivePack.ServeStateful(ctx, target, receivepack.Pusher{Actor: grant.Subject, AuthorizeRef: grant.AuthorizeRef}, s)
 }
 
 // reportError writes err, unless it is nil, to the client's standard error, and returns it.
