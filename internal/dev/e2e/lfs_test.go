@@ -6,10 +6,15 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/devcluster"
+	"github.com/veltrane/packlog/internal/dev/faultproxy"
 )
 
 // initLFSRepository commits content as the Git LFS file model.bin.
@@ -73,7 +78,7 @@ func TestLFSOverSSH(t *testing.T) {
 	cluster, fixture, name := GetSharedCluster(t), newSSHFixture(t), NewRepositoryName()
 	content := generateRandomBytes(100_000)
 	workspace := initLFSRepository(t, content)
-	fixture.files.WriteFile("authorized_keys", fixture.generateKey("writer")+`scope="read" `+fixture.generateKey("reader"))
+	fixture.files.WriteFile("authorized_keys", `repositories="*" `+fixture.generateKey("writer")+`repositories="*",scope="read" `+fixture.generateKey("reader"))
 	server := fixture.startServer(t, cluster, "--public-url", cluster.URL+"/", "--ssh-lfs-signing-key", cluster.Env["PACKLOG_SIGNING_KEY"])
 	workspace.RunGit("remote", "add", "origin", formatSSHRemote(server, name))
 
@@ -111,7 +116,10 @@ func TestLFSVerifiesContentAndIsolatesRepositories(t *testing.T) {
 		{"POST", objects + "batch", admin, formatBatch("delete", oid, 1), 422, "invalid operation"},
 		{"POST", objects + "batch", admin, formatBatch("upload", "../x", 1), 200, `"code":422`},
 		{"POST", objects + "batch", admin, formatBatch("upload", oid, 1025), 200, `"code":413`},
+		{"POST", objects + "verify", admin, `{"oid":"` + oid + `","size":1024}`, 404, "did not complete"},
 		{"PUT", objects + oid, admin, content, 200, ""},
+		{"POST", objects + "verify", admin, `{"oid":"` + oid + `","size":1024}`, 200, ""},
+		{"POST", objects + "verify", admin, `{"oid":"` + oid + `","size":1}`, 422, "has size 1024"},
 		{"PUT", objects + oid, admin, content, 200, ""},
 		{"GET", objects + oid, reader, "", 200, content},
 		{"POST", objects + "batch", admin, formatBatch("upload", oid, 1024), 200, `"size":1024}]`},
@@ -165,4 +173,51 @@ func TestLFSObjectsOfAForkSurviveTheSource(t *testing.T) {
 	operator.RunPacklog("gc", source, "--grace", "0s", "--retention", "0s")
 	operator.RunPacklog("gc", fork, "--grace", "0s", "--retention", "0s")
 	requireLFSClone(t, workspace, FormatRemote(cluster.URL, cluster.CreateToken(t, "--repository", renamed), renamed), content)
+}
+
+// startHeldLFSUpload returns once the store holds back its reply to the copy of
+// an object. The channel receives the result of the push.
+func startHeldLFSUpload(t *testing.T, cluster *Cluster, workspace *Workspace) <-chan Result {
+	workspace.RunGit("remote", "add", "origin", cluster.GetRemote("acme/app"))
+	workspace.RunGit("config", "lfs.activitytimeout", "8")
+	workspace.RunGit("config", "lfs.transfer.maxretries", "1")
+	cluster.SetFaults(t, faultproxy.Faults{HeldReplyPrefix: "lfs/"})
+	result := make(chan Result, 1)
+	go func() { result <- workspace.TryGit("lfs", "push", "origin", "main") }()
+	waitUntil(t, "the store has the object", func() bool {
+		_, err := os.Stat(filepath.Join(cluster.StoreDirectory, devcluster.Bucket, "lfs"))
+		return err == nil
+	})
+	return result
+}
+
+func TestLFSUploadOutlastsTheClientsActivityTimeout(t *testing.T) {
+	SkipUnlessLong(t)
+	t.Parallel()
+	cluster, content := StartCluster(t, devcluster.Options{InstanceCount: 1}), generateRandomBytes(12<<20)
+	workspace := initLFSRepository(t, content)
+	result := startHeldLFSUpload(t, cluster, workspace)
+	time.Sleep(18 * time.Second) // Longer than both attempts of the client.
+	cluster.SetFaults(t, faultproxy.Faults{})
+	push := <-result
+	require.Zero(t, push.ExitCode, push.Stderr)
+	workspace.RunGit("push", "--no-verify", "origin", "main")
+	requireLFSClone(t, workspace, cluster.GetRemote("acme/app"), content)
+}
+
+func TestLFSUploadThatFailsAfterAKeepaliveFailsThePush(t *testing.T) {
+	SkipUnlessLong(t)
+	t.Parallel()
+	cluster := StartCluster(t, devcluster.Options{InstanceCount: 1})
+	requireFailure(t, <-startHeldLFSUpload(t, cluster, initLFSRepository(t, generateRandomBytes(1000))), "did not complete")
+}
+
+// The name localhost is not the listener's address, so git-lfs has to supply the credential itself.
+func TestLFSOverPlainHTTPWithAHostName(t *testing.T) {
+	t.Parallel()
+	remote := strings.Replace(GetSharedCluster(t).GetInstanceRemote(0, NewRepositoryName()), "127.0.0.1", "localhost", 1)
+	workspace := initLFSRepository(t, "content")
+	workspace.RunGit("remote", "add", "origin", remote)
+	workspace.RunGit("push", "origin", "main")
+	requireLFSClone(t, workspace, remote, "content")
 }

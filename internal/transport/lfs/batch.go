@@ -1,14 +1,11 @@
 package lfs
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"net/http"
 	"slices"
-	"strings"
 
-	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/transport/auth"
 	"github.com/veltrane/packlog/internal/transport/httperror"
@@ -53,21 +50,9 @@ type batchObject struct {
 	Error         *objectError      `json:"error,omitempty"`
 }
 
-// Action tells a client where to send a request, and with which headers.
-type Action struct {
-	URL       string            `json:"href"`
-	Header    map[string]string `json:"header,omitempty"`
-	ExpiresIn int               `json:"expires_in,omitempty"`
-}
-
 type objectError struct {
 	Code    int    `json:"code"`
 	Message string `json:"message"`
-}
-
-// GetEndpointURL returns the root of the API of the repository name on the server at baseURL.
-func GetEndpointURL(baseURL string, name reponame.Name) string {
-	return strings.TrimRight(baseURL, "/") + "/" + string(name) + ".git/" + PathPrefix
 }
 
 func (h *Handler) serveBatch(response http.ResponseWriter, request Request) error {
@@ -84,6 +69,7 @@ func (h *Handler) serveBatch(response http.ResponseWriter, request Request) erro
 	if err != nil {
 		return err
 	}
+	endpoint := h.describeEndpoint(request)
 	result := batchResponse{Transfer: basicTransfer, HashAlgorithm: hashAlgorithm, Objects: make([]batchObject, len(batch.Objects))}
 	for index, requested := range batch.Objects {
 		answer := &result.Objects[index]
@@ -92,8 +78,7 @@ func (h *Handler) serveBatch(response http.ResponseWriter, request Request) erro
 			answer.Error = &objectError{}
 			answer.Error.Code, answer.Error.Message = httperror.Describe(err)
 		} else if needsTransfer {
-			action := h.newTransferAction(request, requested.OID)
-			answer.Actions, answer.Authenticated = map[string]Action{batch.Operation: action}, action.Header != nil
+			answer.Actions, answer.Authenticated = listActions(endpoint, batch.Operation, requested.OID), endpoint.Header != nil
 		}
 	}
 	return writeJSON(response, http.StatusOK, result)
@@ -145,23 +130,4 @@ func (h *Handler) checkObject(state *repostate.State, operation string, requeste
 	default:
 		return true, h.checkSize(requested.Size)
 	}
-}
-
-// newTransferAction repeats the batch request's credential, which works on every instance.
-func (h *Handler) newTransferAction(request Request, oid string) Action {
-	baseURL := cmp.Or(h.options.PublicURL, getClientScheme(request.Request)+"://"+request.Host)
-	action := Action{URL: GetEndpointURL(baseURL, request.Repository.Name) + "/objects/" + oid}
-	if credential := request.Header.Get("Authorization"); credential != "" {
-		action.Header = map[string]string{"Authorization": credential}
-	}
-	return action
-}
-
-// getClientScheme returns the scheme that the client used. In a chain of proxies, the client's comes first.
-func getClientScheme(request *http.Request) string {
-	forwarded, _, _ := strings.Cut(request.Header.Get("X-Forwarded-Proto"), ",")
-	if request.TLS != nil || strings.EqualFold(strings.TrimSpace(forwarded), "https") {
-		return "https"
-	}
-	return "http"
 }

@@ -64,12 +64,14 @@ func (h *Handler) Serve(response http.ResponseWriter, request Request) error {
 		return httperror.Errorf(http.StatusNotFound, "only the batch API is supported, without file locking")
 	case oid == "batch" && request.Method == http.MethodPost:
 		return h.serveBatch(response, request)
+	case oid == verifyAction && request.Method == http.MethodPost:
+		return h.serveVerify(response, request)
 	case !oidSyntax.MatchString(oid):
-		return httperror.Errorf(http.StatusNotFound, "expected POST objects/batch, or GET or PUT objects/<SHA-256>")
+		return httperror.Errorf(http.StatusNotFound, "expected POST objects/batch or objects/verify, or GET or PUT objects/<SHA-256>")
 	case request.Method == http.MethodGet || request.Method == http.MethodHead:
 		return h.serveDownload(response, request, oid)
 	case request.Method == http.MethodPut:
-		return h.serveUpload(request, oid)
+		return h.serveUpload(response, request, oid)
 	default:
 		response.Header().Set("Allow", "GET, HEAD, PUT")
 		return httperror.Errorf(http.StatusMethodNotAllowed, "expected method GET or PUT")

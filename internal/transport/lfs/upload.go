@@ -17,7 +17,7 @@ import (
 
 // serveUpload verifies the content before it stores anything, so that a key
 // only ever holds the bytes that its name promises.
-func (h *Handler) serveUpload(request Request, oid string) error {
+func (h *Handler) serveUpload(response http.ResponseWriter, request Request, oid string) error {
 	if err := request.Grant.Authorize(request.Repository.Name, auth.ScopeWrite); err != nil {
 		return err
 	}
@@ -34,7 +34,11 @@ func (h *Handler) serveUpload(request Request, oid string) error {
 	if err := h.copyVerified(spool, request.Body, oid); err != nil {
 		return err
 	}
-	return h.addObject(request, oid, spool.NewReader())
+	storeObject := func() error { return h.addObject(request, oid, spool.NewReader()) }
+	if request.URL.Query().Has(verifyAction) {
+		return runWithKeepalive(response, storeObject)
+	}
+	return storeObject()
 }
 
 func (h *Handler) checkSize(size int64) error {

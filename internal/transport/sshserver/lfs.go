@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -43,9 +44,10 @@ func (s *session) authenticateLFS(grant *auth.Grant, name reponame.Name, scope a
 	if err != nil {
 		return err
 	}
+	scheme, _, _ := strings.Cut(options.PublicURL, ":")
 	return json.NewEncoder(s).Encode(lfs.Action{
 		URL:       lfs.GetEndpointURL(options.PublicURL, name),
-		Header:    map[string]string{"Authorization": "Bearer " + token},
+		Header:    map[string]string{"Authorization": "Bearer " + token, lfs.SchemeHeader: scheme},
 		ExpiresIn: int(narrowed.ExpiresAt.Sub(options.Clock.ReadTime()).Seconds()),
 	})
 }

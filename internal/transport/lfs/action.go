@@ -1,0 +1,84 @@
+package lfs
+
+import (
+	"cmp"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/repository/reponame"
+)
+
+// SchemeHeader states the scheme of the URL that the client used.
+const SchemeHeader = "X-Forwarded-Proto"
+
+// Action tells a client where to send a request, and with which headers.
+type Action struct {
+	URL       string            `json:"href"`
+	Header    map[string]string `json:"header,omitempty"`
+	ExpiresIn int               `json:"expires_in,omitempty"`
+}
+
+func (a Action) appendPath(path string) Action {
+	a.URL += path
+	return a
+}
+
+// GetEndpointURL returns the root of the API of the repository name on the server at baseURL.
+func GetEndpointURL(baseURL string, name reponame.Name) string {
+	return strings.TrimRight(baseURL, "/") + "/" + string(name) + ".git/" + PathPrefix
+}
+
+// listActions returns the requests, below endpoint, that perform operation on the object oid.
+func listActions(endpoint Action, operation, oid string) map[string]Action {
+	if operation == OperationDownload {
+		return map[string]Action{operation: endpoint.appendPath("/objects/" + oid)}
+	}
+	return map[string]Action{
+		operation:    endpoint.appendPath("/objects/" + oid + "?" + verifyAction + "=true"),
+		verifyAction: endpoint.appendPath("/objects/" + verifyAction),
+	}
+}
+
+// describeEndpoint returns the root of the API, with the batch request's
+// credential, which works on every instance. It omits the credential from an
+// http:// URL that the client may not have used itself. git-lfs then sends
+// only a credential that it holds for that scheme and host.
+func (h *Handler) describeEndpoint(request Request) Action {
+	scheme, isKnown := inferClientScheme(request.Request)
+	endpoint := Action{URL: GetEndpointURL(cmp.Or(h.options.PublicURL, scheme+"://"+request.Host), request.Repository.Name)}
+	isTrusted := h.options.PublicURL != "" || scheme == "https" || isKnown
+	if credential := request.Header.Get("Authorization"); credential != "" && isTrusted {
+		endpoint.Header = map[string]string{"Authorization": credential}
+	}
+	return endpoint
+}
+
+// inferClientScheme guesses https if an unknown proxy has changed the port,
+// because a TLS listener in front of the server may add no header.
+func inferClientScheme(request *http.Request) (scheme string, isKnown bool) {
+	// In a chain of proxies, the client's scheme comes first.
+	forwarded, _, _ := strings.Cut(request.Header.Get(SchemeHeader), ",")
+	forwarded = strings.ToLower(strings.TrimSpace(forwarded))
+	host, listener := url.URL{Host: request.Host}, url.URL{Host: getListenerAddress(request)}
+	isLoopback := strings.EqualFold(host.Hostname(), "localhost") || net.ParseIP(host.Hostname()).IsLoopback()
+	switch {
+	case request.TLS != nil || forwarded == "https":
+		return "https", true
+	case forwarded == "http" || host.Host == listener.Host:
+		return "http", true
+	case isLoopback || cmp.Or(host.Port(), "80") == listener.Port():
+		return "http", false
+	default:
+		return "https", false
+	}
+}
+
+// getListenerAddress returns the server's HOST:PORT on the connection of request, or "".
+func getListenerAddress(request *http.Request) string {
+	if address, found := request.Context().Value(http.LocalAddrContextKey).(net.Addr); found {
+		return address.String()
+	}
+	return ""
+}

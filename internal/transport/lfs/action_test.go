@@ -1,0 +1,38 @@
+package lfs
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/veltrane/packlog/internal/repository"
+)
+
+func TestCredentialIsNeverDirectedToAGuessedPlainURL(t *testing.T) {
+	ctx := context.WithValue(t.Context(), http.LocalAddrContextKey, &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 8080})
+	for _, test := range []struct {
+		host, forwardedScheme, publicURL string
+		expectedBase                     string
+		expectsCredential                bool
+	}{
+		{"git.example.com", "", "", "https://git.example.com", true},
+		{"git.example.com:8443", "", "", "https://git.example.com:8443", true},
+		{"git.example.com:8080", "https", "", "https://git.example.com:8080", true},
+		{"git.example.com:8080", "", "", "http://git.example.com:8080", false},
+		{"git.example.com", "http", "", "http://git.example.com", true},
+		{"localhost:9000", "", "", "http://localhost:9000", false},
+		{"[::1]:9000", "", "", "http://[::1]:9000", false},
+		{"127.0.0.1:8080", "", "", "http://127.0.0.1:8080", true},
+		{"git.example.com", "", "http://git.internal/", "http://git.internal", true},
+	} {
+		request := httptest.NewRequestWithContext(ctx, http.MethodPost, "http://"+test.host, nil)
+		request.Header = http.Header{"Authorization": {"Bearer token"}, "X-Forwarded-Proto": {test.forwardedScheme}}
+		endpoint := NewHandler(Options{PublicURL: test.publicURL}).describeEndpoint(Request{Request: request, Repository: &repository.Repository{Name: "acme/app"}})
+		assert.Equal(t, test.expectedBase+"/acme/app.git/info/lfs", endpoint.URL)
+		assert.Equal(t, test.expectsCredential, endpoint.Header != nil, endpoint.URL)
+	}
+}

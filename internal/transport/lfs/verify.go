@@ -1,0 +1,55 @@
+package lfs
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+
+	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/transport/httperror"
+)
+
+// verifyAction names the request with which a client confirms an upload. It is
+// also the query parameter that marks an upload which will be confirmed.
+const verifyAction = "verify"
+
+// runWithKeepalive keeps the connection active during work, since git-lfs
+// abandons one that is silent for 30 s. The first keepalive sends status 200.
+// git-lfs ignores a failure after that, and learns it from serveVerify.
+func runWithKeepalive(response http.ResponseWriter, work func() error) error {
+	// nginx would otherwise buffer keepalives.
+	response.Header().Set("X-Accel-Buffering", "no")
+	hasResponded := false
+	stopKeepalive := protocol.StartKeepalive(protocol.DefaultKeepaliveInterval, func() error {
+		hasResponded = true
+		if _, err := io.WriteString(response, "\n"); err != nil {
+			return err
+		}
+		return protocol.FlushOutput(response)
+	})
+	defer stopKeepalive() // Also if work panics.
+	err := work()
+	stopKeepalive()
+	if err != nil && hasResponded {
+		httperror.Record(response, err)
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}
+
+// serveVerify succeeds only if the repository's log registers the object.
+func (h *Handler) serveVerify(response http.ResponseWriter, request Request) error {
+	var uploaded pointer
+	if err := json.NewDecoder(http.MaxBytesReader(response, request.Body, maxBatchBytes)).Decode(&uploaded); err != nil {
+		return httperror.Errorf(http.StatusUnprocessableEntity, "invalid verify request: %w", err)
+	}
+	state, err := syncState(request, OperationUpload)
+	if err != nil {
+		return err
+	}
+	needsUpload, err := h.checkObject(state, OperationUpload, uploaded)
+	if needsUpload {
+		return httperror.Errorf(http.StatusNotFound, "the upload of object %s did not complete; push again", uploaded.OID)
+	}
+	return err
+}
