@@ -23,7 +23,7 @@ func (*keyGenerateCommand) Help() string {
 
 	packlog key generate token.key
 	packlog serve --verification-key token.key.pub --store s3://bucket/git
-	packlog token create --signing-key token.key --scope write`
+	packlog token create --signing-key token.key --repository 'acme/*' --scope write`
 }
 
 func (c *keyGenerateCommand) Run(_ context.Context, output *console) error {

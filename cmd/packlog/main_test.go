@@ -66,7 +66,7 @@ func TestFlagsOverrideVariablesWhichOverrideTheConfigFile(t *testing.T) {
 func TestTokenAsJSON(t *testing.T) {
 	enterKeyDirectory(t)
 	start := time.Now()
-	_, stdout, _ := runCommandLine(t, "token create --signing-key key --ttl 2d --json")
+	_, stdout, _ := runCommandLine(t, "token create --repository * --signing-key key --ttl 2d --json")
 	var result struct {
 		Token     string    `json:"token"`
 		ExpiresAt time.Time `json:"expires_at"`
@@ -101,11 +101,13 @@ func TestExitCodesAndMessages(t *testing.T) {
 		{"frobnicate", "unexpected argument", exitcode.Usage},
 		{"key generate key", "file exists", exitcode.Conflict},
 		{"token create", "--signing-key", exitcode.Usage},
-		{"token create --signing-key key.pub", `expected "PRIVATE KEY"`, exitcode.Usage},
+		{"token create --signing-key key", "--repository", exitcode.Usage},
+		{"token create --signing-key key --repository=", "repository", exitcode.Usage},
+		{"token create --repository * --signing-key key.pub", `expected "PRIVATE KEY"`, exitcode.Usage},
 		{"token create --signing-key key --scope owner", "invalid scope", exitcode.Usage},
-		{"token create --signing-key key --ttl 0s", "--ttl must be positive", exitcode.Usage},
+		{"token create --repository * --signing-key key --ttl 0s", "--ttl must be positive", exitcode.Usage},
 		{"token create --signing-key key --repository acme", "NAMESPACE/*", exitcode.Usage},
-		{"token create --signing-key key --scope write --ref=", "invalid ref pattern", exitcode.Usage},
+		{"token create --repository * --signing-key key --scope write --ref=", "invalid ref pattern", exitcode.Usage},
 		{"gc --store s3://bucket --concurrency 0", "--concurrency must be positive", exitcode.Usage},
 		{"gc --store s3://bucket acme", "invalid repository name", exitcode.Usage},
 		{"gc --store s3://bucket --s3-endpoint http://127.0.0.1:1 --spool-directory key/spool", "--spool-directory: mkdir", exitcode.Usage},

@@ -15,7 +15,7 @@ type tokenCommand struct {
 
 type tokenCreateCommand struct {
 	SigningKey string        `required:"" type:"path" placeholder:"FILE" help:"Private key from 'packlog key generate'."`
-	Repository []string      `default:"*" placeholder:"PATTERN" help:"Accessible repositories: NAMESPACE/NAME, NAMESPACE/* or * (default). Repeatable."`
+	Repository []string      `required:"" placeholder:"PATTERN" help:"Accessible repositories: NAMESPACE/NAME, NAMESPACE/*, or * for all. Repeatable."`
 	Scope      auth.Scope    `default:"read" help:"Access level: read, write or admin."`
 	Ref        []string      `sep:"none" placeholder:"PATTERN" help:"With --scope=write, the only writable refs, such as refs/heads/agent-7/*. Repeatable."`
 	Subject    string        `default:"token" help:"Actor that the log records for the token's operations."`

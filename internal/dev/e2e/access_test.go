@@ -102,7 +102,7 @@ func TestKeyRotationAndAnonymousReads(t *testing.T) {
 	name, workspace := pushNewRepository(t, cluster)
 	newKey := filepath.Join(t.TempDir(), "key")
 	workspace.RunPacklog("key", "generate", newKey)
-	newToken := cluster.CreateToken(t, "--signing-key", newKey, "--scope", "write")
+	newToken := cluster.CreateToken(t, "--signing-key", newKey, "--repository", name, "--scope", "write")
 	server := cluster.StartServer(t, "--anonymous-access", "read",
 		"--verification-key", cluster.Env["PACKLOG_VERIFICATION_KEY"], "--verification-key", newKey+".pub")
 

@@ -103,7 +103,7 @@ func TestLogsAndMetricsDescribeAPush(t *testing.T) {
 	server := cluster.StartServer(t)
 	name, workspace := NewRepositoryName(), InitRepository(t)
 	workspace.CommitFile("file", "content")
-	remote := FormatRemote(server.URL, cluster.CreateToken(t, "--scope", "write", "--subject", "agent-7"), name)
+	remote := FormatRemote(server.URL, cluster.CreateToken(t, "--repository", "*", "--scope", "write", "--subject", "agent-7"), name)
 	workspace.RunGit("-c", "http.extraHeader=X-Request-Id: trace-1", "push", remote, "main")
 	CloneRepository(t, remote)
 

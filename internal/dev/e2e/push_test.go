@@ -99,7 +99,7 @@ func TestChunkedPushAndItsEarlyRefusal(t *testing.T) {
 	t.Parallel()
 	cluster, name, source := GetSharedCluster(t), NewRepositoryName(), InitRepository(t)
 	source.CommitFile("random", generateRandomBytes(6<<20))
-	token := cluster.CreateToken(t, "--scope", "write", "--ref", "refs/heads/agent/*")
+	token := cluster.CreateToken(t, "--repository", "*", "--scope", "write", "--ref", "refs/heads/agent/*")
 	requireFailure(t, source.TryGit("push", FormatRemote(cluster.URL, token, name), "main"), "[remote rejected] main -> main (permission denied")
 	source.RunGit("push", FormatRemote(cluster.URL, token, name), "main:agent/task")
 	CloneRepository(t, cluster.GetRemote(name))

@@ -60,11 +60,12 @@ func formatSSHRemote(server *Server, repository string) string {
 func TestSSHPushAndFetchAcrossInstances(t *testing.T) {
 	t.Parallel()
 	cluster, fixture, name := GetSharedCluster(t), newSSHFixture(t), NewRepositoryName()
-	fixture.files.WriteFile("authorized_keys", fixture.generateKey("alice"))
+	fixture.files.WriteFile("authorized_keys", `repositories="*" `+fixture.generateKey("alice"))
 	first, second := fixture.startServer(t, cluster), fixture.startServer(t, cluster)
 	source := fixture.useKey(InitRepository(t), "alice")
 	requireFailure(t, source.TryGit("ls-remote", formatSSHRemote(first, name)), "does not exist")
 	source.CommitFile("large", generateRandomBytes(3<<20))
+	requireFailure(t, source.TryGit("push", formatSSHRemote(first, name), ":"), "No refs in common")
 
 	for _, version := range []string{"0", "1", "2"} {
 		setting := "protocol.version=" + version
@@ -90,7 +91,7 @@ func TestSSHPushAndFetchAcrossInstances(t *testing.T) {
 func TestSSHPushCreatesSHA256Repository(t *testing.T) {
 	t.Parallel()
 	fixture := newSSHFixture(t)
-	fixture.files.WriteFile("authorized_keys", fixture.generateKey("alice"))
+	fixture.files.WriteFile("authorized_keys", `repositories="*" `+fixture.generateKey("alice"))
 	remote := formatSSHRemote(fixture.startServer(t, GetSharedCluster(t)), NewRepositoryName())
 	source := fixture.useKey(InitRepository(t, "--object-format=sha256"), "alice")
 	source.CommitFile("file", "content")

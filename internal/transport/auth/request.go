@@ -13,11 +13,12 @@ func (a *Authenticator) AuthenticateRequest(request *http.Request) (*Grant, erro
 	return a.Authenticate(extractToken(request))
 }
 
-// extractToken returns the Bearer token or the Basic password of request. With
-// an empty password it returns the user name, as in https://TOKEN@host/.
+// extractToken returns the Bearer token or the Basic password of request. It
+// returns the user name if only that has the form of a token, as in
+// https://TOKEN@host/ and https://TOKEN:x-oauth-basic@host/.
 func extractToken(request *http.Request) string {
 	if user, password, isBasic := request.BasicAuth(); isBasic {
-		if password == "" && strings.Count(user, ".") == 2 {
+		if hasTokenForm(user) && !hasTokenForm(password) {
 			password = user
 		}
 		return strings.TrimSpace(password)
@@ -27,4 +28,9 @@ func extractToken(request *http.Request) string {
 		return ""
 	}
 	return strings.TrimSpace(token)
+}
+
+// hasTokenForm reports whether text has the three parts of a JWT.
+func hasTokenForm(text string) bool {
+	return strings.Count(text, ".") == 2
 }

@@ -25,6 +25,7 @@ func generateSSHKey(t *testing.T) (ssh.PublicKey, string) {
 
 func TestAuthorizedKeys(t *testing.T) {
 	plainKey, plainLine := generateSSHKey(t)
+	plainLine = `repositories="*" ` + plainLine
 	agentKey, agentLine := generateSSHKey(t)
 	path := writeFile(t, "\ufeff# comment\r\n\r\n"+strings.Repeat(plainLine+" alice@laptop\r\n", 2)+
 		`no-X11-forwarding,subject="agent 7",repositories="Acme/*, b/c",refs="refs/heads/agent-7/*" `+agentLine)
@@ -81,14 +82,17 @@ func TestCertificateExpiresByTheConfiguredClock(t *testing.T) {
 
 func TestInvalidAuthorizedKeysNameTheLine(t *testing.T) {
 	_, line := generateSSHKey(t)
+	validLine := `repositories="*" ` + line
 	for text, expectedMessage := range map[string]string{
-		"\n" + line[:40]:             "line 2: expected [OPTIONS]",
-		line + "\n" + line + " bob":  "line 2: the key is listed twice",
-		`from="10.0.0.1" ` + line:    `line 1: unsupported attribute "from"`,
-		`cert-authority ` + line:     `line 1: unsupported attribute "cert-authority"`,
-		`refs="" ` + line:            "line 1: invalid ref pattern",
-		`repositories="" ` + line:    "line 1: invalid repository pattern",
-		`scope="everything" ` + line: "line 1: invalid scope",
+		line:                                  "line 1: missing option repositories",
+		`scope="read" ` + line:                "line 1: missing option repositories",
+		"\n" + line[:40]:                      "line 2: expected [OPTIONS]",
+		validLine + "\n" + validLine + " bob": "line 2: the key is listed twice",
+		`from="10.0.0.1" ` + line:             `line 1: unsupported attribute "from"`,
+		`cert-authority ` + line:              `line 1: unsupported attribute "cert-authority"`,
+		`refs="",` + validLine:                "line 1: invalid ref pattern",
+		`repositories="" ` + line:             "line 1: invalid repository pattern",
+		`scope="everything" ` + line:          "line 1: invalid scope",
 	} {
 		_, err := auth.NewSSHAuthenticator("", writeFile(t, text))
 		assert.ErrorContains(t, err, expectedMessage)

@@ -87,9 +87,9 @@ func (f *keyFile) parseLine(line []byte, grants map[string]*Grant) error {
 	return nil
 }
 
-// parseUserEntry gives a key without options write access to every repository, as sshd would.
+// parseUserEntry has no default for the repositories, so that a pasted key does not reach all of them.
 func parseUserEntry(subject string, options []string) (*Grant, error) {
-	grant := Grant{Subject: subject, Scope: ScopeWrite, Repositories: []string{AllRepositories}}
+	grant := Grant{Subject: subject, Scope: ScopeWrite}
 	for _, option := range options {
 		name, value, _ := strings.Cut(option, "=")
 		if name = strings.ToLower(name); slices.Contains(redundantOptions, name) {
@@ -98,6 +98,9 @@ func parseUserEntry(subject string, options []string) (*Grant, error) {
 		if err := grant.setAttribute(name, strings.Trim(value, `"`)); err != nil {
 			return nil, err
 		}
+	}
+	if len(grant.Repositories) == 0 {
+		return nil, errors.New(`missing option repositories: start the line with repositories="NAMESPACE/*", or with repositories="*" for every repository`)
 	}
 	return grant.Normalize()
 }

@@ -18,13 +18,6 @@ const (
 	anonymousSubject = "anonymous"
 )
 
-type tokenClaims struct {
-	jwt.RegisteredClaims
-	Scope        Scope    `json:"scope"`
-	Repositories []string `json:"repositories"`
-	Refs         []string `json:"refs,omitempty"`
-}
-
 // SignToken returns a JWT that gives grant until grant.ExpiresAt, which is
 // truncated to whole seconds.
 func SignToken(key ed25519.PrivateKey, grant *Grant) (string, error) {
@@ -120,7 +113,7 @@ func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 }
 
 func (a *Authenticator) verifyToken(token string) (*Grant, error) {
-	var claims tokenClaims
+	var claims parsedClaims
 	_, err := a.parser.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return a.keys, nil })
 	switch {
 	case errors.Is(err, jwt.ErrTokenExpired):

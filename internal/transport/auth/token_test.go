@@ -98,6 +98,28 @@ func TestInvalidTokensAreRefused(t *testing.T) {
 	}
 }
 
+func TestClaimThatWouldRestrictNothingIsRefused(t *testing.T) {
+	publicKey, key := generateKey(t)
+	authenticator := auth.NewAuthenticator([]ed25519.PublicKey{publicKey}, auth.ScopeNone)
+	authenticateWithClaim := func(name string, value any) error {
+		token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{
+			"sub": "s", "aud": "packlog", "exp": time.Now().Unix() + 3600, "iat": 1, "nbf": 1, "iss": "issuer", "jti": "1",
+			"scope": "write", "repositories": []string{"*"}, name: value,
+		}).SignedString(key)
+		require.NoError(t, err)
+		_, err = authenticator.Authenticate(token)
+		return err
+	}
+	patterns := []string{"refs/heads/agent-7/*"}
+	require.NoError(t, authenticateWithClaim("refs", patterns))
+	require.ErrorContains(t, authenticateWithClaim("refs", []string{}), `claim "refs" is empty`)
+	require.ErrorContains(t, authenticateWithClaim("refs", nil), `claim "refs" is empty`)
+	require.ErrorContains(t, authenticateWithClaim("refs", []string{""}), "invalid ref pattern")
+	for _, name := range []string{"ref", "Refs", "branches"} {
+		require.ErrorContains(t, authenticateWithClaim(name, patterns), `unsupported claim "`+name)
+	}
+}
+
 func authorizeRequest(authenticator *auth.Authenticator, request *http.Request, name reponame.Name, scope auth.Scope) (*auth.Grant, error) {
 	grant, err := authenticator.AuthenticateRequest(request)
 	if err != nil {
@@ -124,10 +146,12 @@ func TestTokenLocationsInRequest(t *testing.T) {
 	authenticator := auth.NewAuthenticator([]ed25519.PublicKey{publicKey}, auth.ScopeNone)
 	token := signToken(t, key, time.Now().Add(time.Hour))
 	for name, addToken := range map[string]func(*http.Request){
-		"password":           func(r *http.Request) { r.SetBasicAuth("anyone", token) },
-		"password with CRLF": func(r *http.Request) { r.SetBasicAuth("", token+"\r\n") },
-		"user name":          func(r *http.Request) { r.SetBasicAuth(token, "") },
-		"bearer":             func(r *http.Request) { r.Header.Set("Authorization", "bearer  "+token) },
+		"password":                              func(r *http.Request) { r.SetBasicAuth("anyone", token) },
+		"password with CRLF":                    func(r *http.Request) { r.SetBasicAuth("", token+"\r\n") },
+		"user name":                             func(r *http.Request) { r.SetBasicAuth(token, "") },
+		"user name with a placeholder password": func(r *http.Request) { r.SetBasicAuth(token, "x-oauth-basic") },
+		"password of a user name with dots":     func(r *http.Request) { r.SetBasicAuth("first.last@example.com", token) },
+		"bearer":                                func(r *http.Request) { r.Header.Set("Authorization", "bearer  "+token) },
 	} {
 		request := httptest.NewRequest(http.MethodGet, "/", nil)
 		addToken(request)
