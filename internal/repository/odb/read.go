@@ -2,6 +2,7 @@ package odb
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
@@ -73,4 +74,25 @@ func (s *Snapshot) ReadCommits(ctx context.Context, ids []object.ID, ancestorCou
 	return RetryWithResult(ctx, s, func(reader *packreader.Reader) ([][]Commit, error) {
 		return reader.Commits.ReadChains(ctx, ids, ancestorCount)
 	})
+}
+
+// ReadTypedObject is ReadObject for an object that must have expectedType.
+func (s *Snapshot) ReadTypedObject(ctx context.Context, id object.ID, expectedType object.Type) ([]byte, error) {
+	objectType, content, err := s.ReadObject(ctx, id)
+	if err == nil && objectType != expectedType {
+		return nil, fmt.Errorf("object %s is a %s, expected a %s", id, objectType, expectedType)
+	}
+	return content, err
+}
+
+// ReadDirectory returns the tree id as object.NormalizeTree does. The zero ID stands for the empty tree.
+func (s *Snapshot) ReadDirectory(ctx context.Context, id object.ID) ([]byte, error) {
+	if id.IsZero() {
+		return nil, nil
+	}
+	content, err := s.ReadTypedObject(ctx, id, object.TypeTree)
+	if err != nil {
+		return nil, err
+	}
+	return object.NormalizeTree(s.GetFormat(), content)
 }

@@ -55,6 +55,9 @@ func (w *Walker) addFallbackVersions(ctx context.Context, hints packgen.DeltaHin
 	}
 	isVisited := idSet{}
 	return w.walkChanges(ctx, roots, func(entry Change) (bool, error) {
+		if entry.OldMode == object.ModeSubmodule {
+			return false, nil
+		}
 		for _, id := range unmatched[entry.Path] {
 			hints.ClientVersions[id] = entry.OldID
 		}

@@ -93,14 +93,15 @@ func (w *Walker) prefetchDirectories(ctx context.Context, directories []Change) 
 
 // compareTrees returns the direct children of directory that differ.
 func (w *Walker) compareTrees(ctx context.Context, directory Change) ([]Change, error) {
-	before, err := w.openTree(ctx, directory.OldID)
+	oldTree, err := w.objects.ReadDirectory(ctx, directory.OldID)
 	if err != nil {
 		return nil, err
 	}
-	after, err := w.openTree(ctx, directory.NewID)
+	newTree, err := w.objects.ReadDirectory(ctx, directory.NewID)
 	if err != nil {
 		return nil, err
 	}
+	before, after := object.NewTreeScanner(w.objects.GetFormat(), oldTree), object.NewTreeScanner(w.objects.GetFormat(), newTree)
 	var changes []Change
 	for hasOld, hasNew := before.Scan(), after.Scan(); hasOld || hasNew; {
 		isOld, isNew := hasOld, hasNew
@@ -111,11 +112,11 @@ func (w *Walker) compareTrees(ctx context.Context, directory Change) ([]Change, 
 		var change Change
 		var name []byte
 		if isOld {
-			name, change.OldMode, change.OldID = before.Entry.Name, before.Entry.Mode, before.Entry.ID
+			name, change.OldMode, change.OldID = before.Entry.Name, before.Entry.Mode.Normalize(), before.Entry.ID
 			hasOld = before.Scan()
 		}
 		if isNew {
-			name, change.NewMode, change.NewID = after.Entry.Name, after.Entry.Mode, after.Entry.ID
+			name, change.NewMode, change.NewID = after.Entry.Name, after.Entry.Mode.Normalize(), after.Entry.ID
 			hasNew = after.Scan()
 		}
 		if change.OldID != change.NewID || change.OldMode != change.NewMode {
@@ -131,13 +132,4 @@ func joinPath(directory string, name []byte) string {
 		return string(name)
 	}
 	return directory + "/" + string(name)
-}
-
-// openTree returns a scanner of the tree id, which has no entries for the zero ID.
-func (w *Walker) openTree(ctx context.Context, id object.ID) (object.TreeScanner, error) {
-	if id.IsZero() {
-		return object.TreeScanner{}, nil
-	}
-	content, err := w.readContent(ctx, id, object.TypeTree)
-	return object.NewTreeScanner(w.objects.GetFormat(), content), err
 }

@@ -46,8 +46,6 @@ func (p *diffPage) addDirectory(ctx context.Context, directory Change) error {
 		return err
 	}
 	children = slices.DeleteFunc(children, p.precedesPage)
-	// Only a stored tree that is not sorted needs this.
-	slices.SortStableFunc(children, func(a, b Change) int { return strings.Compare(a.getSortKey(), b.getSortKey()) })
 	subdirectories := slices.DeleteFunc(slices.Clone(children), func(child Change) bool { return !child.isTree() })
 	visitedCount := 0
 	for _, child := range children {

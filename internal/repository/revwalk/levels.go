@@ -32,10 +32,11 @@ func (w *Walker) listEntries(ctx context.Context, parents []object.ID, seen idSe
 		return nil, nil, err
 	}
 	for _, parent := range parents {
-		scanner, err := w.openTree(ctx, parent)
+		content, err := w.objects.ReadTypedObject(ctx, parent, object.TypeTree)
 		if err != nil {
 			return nil, nil, err
 		}
+		scanner := object.NewTreeScanner(w.objects.GetFormat(), content)
 		for scanner.Scan() {
 			id, entryType := scanner.Entry.ID, scanner.Entry.Mode.GetType()
 			if entryType == object.TypeCommit || seen[id] {

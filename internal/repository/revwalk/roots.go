@@ -61,7 +61,7 @@ func (w *Walker) readTagTargets(ctx context.Context, tags []object.ID) ([]object
 	}
 	targets := make([]object.ID, len(tags))
 	for i, id := range tags {
-		content, err := w.readContent(ctx, id, object.TypeTag)
+		content, err := w.objects.ReadTypedObject(ctx, id, object.TypeTag)
 		if err != nil {
 			return nil, err
 		}

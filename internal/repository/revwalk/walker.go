@@ -7,7 +7,6 @@ package revwalk
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -168,12 +167,4 @@ func getTreeIDs(commits []*Commit) []object.ID {
 		ids[i] = commit.Tree
 	}
 	return ids
-}
-
-func (w *Walker) readContent(ctx context.Context, id object.ID, expectedType object.Type) ([]byte, error) {
-	objectType, content, err := w.objects.ReadObject(ctx, id)
-	if err == nil && objectType != expectedType {
-		return nil, fmt.Errorf("object %s is a %s, expected a %s", id, objectType, expectedType)
-	}
-	return content, err
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
@@ -35,19 +37,20 @@ type Archive struct {
 }
 
 // PrepareArchive lists the files below directory in commit, which the archive
-// stores under prefix. It applies no .gitattributes rule.
+// stores under prefix. It applies no .gitattributes rule, and omits the paths
+// that git refuses to check out, which only an import can bring in.
 func (r *Reader) PrepareArchive(ctx context.Context, commit *Commit, directory Entry, prefix string) (*Archive, error) {
 	changes, err := revwalk.NewWalker(r.objects).DiffTrees(ctx, object.ID{}, directory.ID, maxPathCount)
 	if err != nil {
 		return nil, err
 	}
-	entries := listNewEntries(directory, changes)
+	entries := slices.DeleteFunc(listNewEntries(directory, changes), isUnsafeToExtract)
 	sizes, err := r.GetBlobSizes(ctx, entries)
 	if err != nil {
 		return nil, err
 	}
 	for index, entry := range entries {
-		if isSymlink(entry.Mode) && sizes[index] > maxLinkTargetSize {
+		if entry.Mode == object.ModeSymlink && sizes[index] > maxLinkTargetSize {
 			return nil, fmt.Errorf("%w: the target of symbolic link %q exceeds %d bytes", ErrWrongType, entry.Path, maxLinkTargetSize)
 		}
 	}
@@ -96,7 +99,7 @@ func (a *Archive) writeEntry(ctx context.Context, archive *tar.Writer, entry Ent
 		return err
 	}
 	defer content.Close()
-	if isSymlink(entry.Mode) {
+	if entry.Mode == object.ModeSymlink {
 		target, err := io.ReadAll(content)
 		header.Typeflag, header.Linkname, header.Mode = tar.TypeSymlink, string(target), 0o777
 		return cmp.Or(err, archive.WriteHeader(header))
@@ -111,4 +114,12 @@ func (a *Archive) writeEntry(ctx context.Context, archive *tar.Writer, entry Ent
 	return err
 }
 
-func isSymlink(mode object.Mode) bool { return mode&^0o7777 == object.ModeSymlink }
+func isUnsafeToExtract(entry Entry) bool {
+	directory, name := path.Split(entry.Path)
+	for component := range strings.SplitSeq(directory, "/") {
+		if component != "" && object.ValidateEntryName([]byte(component), object.ModeTree) != nil {
+			return true
+		}
+	}
+	return object.ValidateEntryName([]byte(name), entry.Mode) != nil
+}

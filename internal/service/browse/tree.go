@@ -66,22 +66,25 @@ func (r *Reader) findEntries(ctx context.Context, roots []object.ID, names []str
 		if err != nil {
 			return nil, err
 		}
-		for index := range entries {
-			entries[index] = children[entries[index].ID]
+		for index, entry := range entries {
+			entries[index] = Entry{}
+			if entry.Mode == object.ModeTree { // The ID of a submodule may equal that of a tree.
+				entries[index] = children[entry.ID]
+			}
 		}
 	}
 	return entries, nil
 }
 
 func (r *Reader) findChild(ctx context.Context, tree object.ID, name string) (Entry, error) {
-	_, content, err := r.objects.ReadObject(ctx, tree)
+	content, err := r.objects.ReadDirectory(ctx, tree)
 	if err != nil {
 		return Entry{}, err
 	}
 	scanner := object.NewTreeScanner(r.state.Format, content)
 	for scanner.Scan() {
 		if string(scanner.Entry.Name) == name {
-			return Entry{Mode: scanner.Entry.Mode, ID: scanner.Entry.ID}, nil
+			return Entry{Mode: scanner.Entry.Mode.Normalize(), ID: scanner.Entry.ID}, nil
 		}
 	}
 	return Entry{}, scanner.Err()
@@ -89,7 +92,7 @@ func (r *Reader) findChild(ctx context.Context, tree object.ID, name string) (En
 
 // ListDirectory returns up to count children of directory in git's order, after the one whose path is after.
 func (r *Reader) ListDirectory(ctx context.Context, directory Entry, after string, count int) ([]Entry, error) {
-	_, content, err := r.objects.ReadObject(ctx, directory.ID)
+	content, err := r.objects.ReadDirectory(ctx, directory.ID)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +103,7 @@ func (r *Reader) ListDirectory(ctx context.Context, directory Entry, after strin
 		if entry := &scanner.Entry; isSkipping {
 			isSkipping = string(entry.Name) != afterName
 		} else {
-			entries = append(entries, Entry{Path: path.Join(directory.Path, string(entry.Name)), Mode: entry.Mode, ID: entry.ID})
+			entries = append(entries, Entry{Path: path.Join(directory.Path, string(entry.Name)), Mode: entry.Mode.Normalize(), ID: entry.ID})
 		}
 	}
 	return entries, scanner.Err()

@@ -87,7 +87,7 @@ func (b *builder) loadDirectories(ctx context.Context, root *edit, baseTree obje
 }
 
 func (b *builder) loadDirectory(ctx context.Context, directory *edit, tree object.ID) error {
-	_, content, err := b.objects.ReadObject(ctx, tree)
+	content, err := b.objects.ReadDirectory(ctx, tree)
 	if err != nil {
 		return err
 	}
@@ -103,9 +103,13 @@ func (b *builder) loadDirectory(ctx context.Context, directory *edit, tree objec
 func (b *builder) applyEdits(directory *edit) ([]object.TreeEntry, error) {
 	var entries []object.TreeEntry
 	for name, entry := range directory.entries {
-		if directory.children[name] == nil {
-			entries = append(entries, entry)
+		if directory.children[name] != nil {
+			continue
 		}
+		if object.ValidateEntryName(entry.Name, entry.Mode) != nil { // An import may have brought it in.
+			return nil, newChangeError(strings.TrimPrefix(directory.path+"/"+name, "/"), "cannot be checked out; delete it in the same commit")
+		}
+		entries = append(entries, entry)
 	}
 	for _, name := range slices.Sorted(maps.Keys(directory.children)) {
 		entry, err := b.applyEdit(directory.children[name], directory.entries[name])
