@@ -1,0 +1,92 @@
+// Package linediff compares and merges text by line. Where several diffs are
+// equally short it chooses the one that git's histogram algorithm chooses,
+// because that choice decides the result of a merge. See journal/three-way-merge.md.
+package linediff
+
+import (
+	"bytes"
+)
+
+const (
+	// MaxTextSize is the size of the largest file that is compared by line.
+	MaxTextSize = 16 << 20
+	// binaryProbeSize is the length of the prefix in which git looks for a NUL byte.
+	binaryProbeSize = 8000
+)
+
+// IsText reports whether content can be compared by line.
+func IsText(content []byte) bool {
+	return len(content) <= MaxTextSize && bytes.IndexByte(content[:min(len(content), binaryProbeSize)], 0) < 0
+}
+
+// span is a half-open range of line indexes.
+type span struct{ start, end int }
+
+func (s span) getLength() int { return s.end - s.start }
+func (s span) isEmpty() bool  { return s.end == s.start }
+
+// hunk replaces the lines before of one text with the lines after of another.
+type hunk struct{ before, after span }
+
+// text is one side of a comparison.
+type text struct {
+	content []byte
+	// offsets holds the start of each line, and then the length of content.
+	offsets []int32
+	// symbols holds one number per line. Equal lines have equal numbers on both sides.
+	symbols   []rune
+	isChanged []bool
+}
+
+func splitText(content []byte, symbolByLine map[string]rune) *text {
+	lineCount := bytes.Count(content, []byte{'\n'}) + 1
+	t := &text{content: content, offsets: make([]int32, 1, lineCount+1), symbols: make([]rune, 0, lineCount)}
+	for line := range bytes.Lines(content) {
+		symbol, isKnown := symbolByLine[string(line)]
+		if !isKnown {
+			symbol = rune(len(symbolByLine))
+			symbolByLine[string(line)] = symbol
+		}
+		t.offsets = append(t.offsets, t.offsets[len(t.symbols)]+int32(len(line)))
+		t.symbols = append(t.symbols, symbol)
+	}
+	t.isChanged = make([]bool, len(t.symbols))
+	return t
+}
+
+func (t *text) getLineCount() int { return len(t.symbols) }
+func (t *text) getContent(lines span) []byte {
+	return t.content[t.offsets[lines.start]:t.offsets[lines.end]]
+}
+func (t *text) getSymbols(lines span) []rune { return t.symbols[lines.start:lines.end] }
+
+func (t *text) markChanged(lines span) {
+	for index := lines.start; index < lines.end; index++ {
+		t.isChanged[index] = true
+	}
+}
+
+// comparison is the difference between two texts.
+type comparison struct {
+	before, after *text
+	hunks         []hunk
+	// isApproximate means that hunks is correct, but that git may choose other hunks.
+	isApproximate bool
+}
+
+func compareTexts(before, after []byte) *comparison {
+	symbolByLine := map[string]rune{}
+	c := &comparison{before: splitText(before, symbolByLine), after: splitText(after, symbolByLine)}
+	newMatcher(c, len(symbolByLine)).markChanges()
+	alignGroups(c.before, c.after)
+	alignGroups(c.after, c.before)
+	for removed, added := getFirstGroup(c.before), getFirstGroup(c.after); ; {
+		if !removed.isEmpty() || !added.isEmpty() {
+			c.hunks = append(c.hunks, hunk{removed.span, added.span})
+		}
+		if removed.isLast() {
+			return c
+		}
+		removed, added = removed.getNext(), added.getNext()
+	}
+}

@@ -1,0 +1,73 @@
+package treemerge
+
+import (
+	"context"
+	"maps"
+	"path"
+	"slices"
+)
+
+// renameHazards holds the paths that merge cleanly by name, but that git
+// reports as conflicts or moves if it finds a rename.
+type renameHazards struct {
+	// deletedByBoth holds files that one side may have renamed.
+	deletedByBoth []string
+	// removedByOurs and removedByTheirs hold additions of the other side to a directory that this side may have renamed.
+	removedByOurs, removedByTheirs []string
+}
+
+func (h *renameHazards) addIfDirectoryIsRemoved(directoryPath, name string, directories versions) {
+	switch {
+	case directories.ours.isAbsent():
+		h.removedByOurs = append(h.removedByOurs, path.Join(directoryPath, name))
+	case directories.theirs.isAbsent():
+		h.removedByTheirs = append(h.removedByTheirs, path.Join(directoryPath, name))
+	}
+}
+
+// additions says which sides have added files. Each could be the destination of a rename.
+type additions struct{ byOursAlone, byTheirsAlone, byBoth bool }
+
+// checkRenameHazards makes a conflict of each hazard for which a side has added a possible destination.
+func (m *merger) checkRenameHazards(ctx context.Context, roots versions) error {
+	hazards := m.renameHazards
+	if len(hazards.deletedByBoth)+len(hazards.removedByOurs)+len(hazards.removedByTheirs) == 0 {
+		return nil
+	}
+	var added additions
+	if err := m.findAdditions(ctx, roots, &added); err != nil {
+		return err
+	}
+	if added.byOursAlone || added.byTheirsAlone {
+		m.conflicts = append(m.conflicts, hazards.deletedByBoth...)
+	}
+	if added.byOursAlone || added.byBoth {
+		m.conflicts = append(m.conflicts, hazards.removedByOurs...)
+	}
+	if added.byTheirsAlone || added.byBoth {
+		m.conflicts = append(m.conflicts, hazards.removedByTheirs...)
+	}
+	return nil
+}
+
+func (m *merger) findAdditions(ctx context.Context, sides versions, added *additions) error {
+	directories, files := sides.split()
+	if files.base.isAbsent() {
+		added.byBoth = added.byBoth || files.ours.isFile() && files.theirs.isFile()
+		added.byOursAlone = added.byOursAlone || files.ours.isFile() && files.theirs.isAbsent()
+		added.byTheirsAlone = added.byTheirsAlone || files.theirs.isFile() && files.ours.isAbsent()
+	}
+	if directories.ours == directories.base && directories.theirs == directories.base {
+		return nil
+	}
+	children, err := m.readChildren(ctx, directories)
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(children)) {
+		if err := m.findAdditions(ctx, children[name], added); err != nil {
+			return err
+		}
+	}
+	return nil
+}
