@@ -7,6 +7,8 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/node"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
@@ -25,6 +27,13 @@ type instance struct {
 	metrics *metrics.Metrics
 }
 
+func (i *instance) observeStoreRequest(observation objstore.Observation) {
+	i.metrics.ObserveStoreRequest(observation)
+	i.logger.LogAttrs(context.Background(), slog.LevelDebug, "store request",
+		slog.String("request_id", observation.RequestID), slog.String("kind", string(observation.Kind)), slog.String("key", observation.Key),
+		slog.Int64("bytes", observation.Bytes), trace.FormatMilliseconds("duration_ms", observation.Duration), slog.Any("error", observation.Err))
+}
+
 // newInstance sends no request. The caller closes the result.
 func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger) (*instance, error) {
 	if err := c.createSpoolDirectory(); err != nil {
@@ -32,7 +41,7 @@ func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger) (*i
 	}
 	running := &instance{logger: logger, metrics: metrics.New(getVersion())}
 	var err error
-	if running.Node, err = c.openNode(ctx, c.buildNodeOptions(running), running.metrics.ObserveStoreRequest); err != nil {
+	if running.Node, err = c.openNode(ctx, c.buildNodeOptions(running), running.observeStoreRequest); err != nil {
 		return nil, err
 	}
 	running.metrics.AddClock(running.Clock)

@@ -3,11 +3,16 @@ package objstore
 import (
 	"context"
 	"time"
+
+	"github.com/veltrane/packlog/internal/process/trace"
 )
 
 // Observation describes one completed attempt of a request.
 type Observation struct {
 	Kind Kind
+	Key  string
+	// RequestID names the client request that caused the attempt, and is empty for shared work.
+	RequestID string
 	// Bytes is the byte count that the attempt read or wrote.
 	Bytes    int64
 	Duration time.Duration
@@ -34,13 +39,16 @@ func WithObserver(store Store, observe func(Observation)) Store {
 		if request.Kind == KindGet {
 			byteCount = int64(len(response.Data))
 		}
+		trace.AddStoreRequest(ctx, string(request.Kind), byteCount)
 		observe(Observation{
-			Kind:     request.Kind,
-			Bytes:    byteCount,
-			Duration: time.Since(start),
-			Err:      err,
-			Hedged:   ctx.Value(hedgedKey{}) != nil,
-			Retried:  ctx.Value(retriedKey{}) != nil,
+			Kind:      request.Kind,
+			Key:       request.Key,
+			RequestID: trace.GetRequestID(ctx),
+			Bytes:     byteCount,
+			Duration:  time.Since(start),
+			Err:       err,
+			Hedged:    ctx.Value(hedgedKey{}) != nil,
+			Retried:   ctx.Value(retriedKey{}) != nil,
 		})
 		return response, err
 	})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -37,6 +38,7 @@ type syncRound struct {
 
 // Sync returns a state that holds every slot that was created before the call.
 func (r *Reader) Sync(ctx context.Context) (*repostate.State, error) {
+	defer trace.StartWait(ctx, trace.PhaseSync)()
 	r.observeRead()
 	return r.awaitRound(ctx, r.joinNextRound())
 }

@@ -76,13 +76,14 @@ type Request struct {
 // Fenced or Revalidate. The result has no Slot if validation rejected the push.
 // A malformed or oversized pack gives a *PackError. After an error nothing has
 // changed, unless it wraps repolog.ErrOutcomeUnknown.
-func (s *Service) Push(ctx context.Context, repo *repository.Repository, request Request) (repolog.Result, error) {
+func (s *Service) Push(ctx context.Context, repo *repository.Repository, request Request) (result repolog.Result, err error) {
+	defer func() { TraceRefusal(ctx, request.Updates, result.Verdict, err) }()
 	if verdict := s.options.Limits.checkRequest(&request); !verdict.IsAccepted() {
 		return repolog.Result{Verdict: verdict}, nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	result, err := s.newTransaction(ctx, repo, request).run(ctx)
+	result, err = s.newTransaction(ctx, repo, request).run(ctx)
 	if rejection, found := errors.AsType[*rejectionError](err); found {
 		return repolog.Result{Verdict: rejection.verdict}, nil
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 )
 
@@ -30,6 +31,7 @@ func openPackChannel(output io.Writer, options packOptions, keepaliveInterval ti
 }
 
 func (c *packChannel) writePack(ctx context.Context, plan *packgen.Plan) error {
+	trace.StartPhase(ctx, trace.PhaseSend)
 	if c.sideband == nil {
 		return plan.Write(ctx, &c.output)
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 )
 
@@ -43,6 +44,7 @@ func (s *session) sendPack(ctx context.Context, fetch *fetch) error {
 }
 
 func (s *Service) writePack(ctx context.Context, fetch *fetch, channel *packChannel) error {
+	trace.StartPhase(ctx, trace.PhasePlan)
 	key := fetch.getResultKey()
 	plan, err := s.results.getPlan(ctx, key)
 	if err != nil {
@@ -86,6 +88,7 @@ func (s *Service) writeNewPack(ctx context.Context, fetch *fetch, key resultKey,
 }
 
 func (s *Service) admitFetch(ctx context.Context, fetch *fetch) (release func(), err error) {
+	defer trace.StartWait(ctx, trace.PhaseQueue)()
 	if release, err = s.options.Admit(ctx, string(fetch.repo.Name)); err != nil {
 		return nil, &admissionError{cause: err}
 	}

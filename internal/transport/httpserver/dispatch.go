@@ -8,8 +8,8 @@ import (
 	"net/http"
 	"regexp"
 	"strings"
-	"time"
 
+	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/transport/httperror"
 )
 
@@ -24,8 +24,8 @@ var requestIDSyntax = regexp.MustCompile(`^[A-Za-z0-9_=-]{1,64}$`)
 
 // ServeHTTP routes one request, and then logs and counts it.
 func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	start := time.Now()
 	requestID := getRequestID(request)
+	ctx, recorded := trace.Start(request.Context(), requestID)
 	response.Header().Set(requestIDHeader, requestID)
 	if s.isDraining.Load() {
 		response.Header().Set("Connection", "close")
@@ -37,7 +37,7 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 		operation:      operationOther,
 	}
 	// net/http inspects the type of the original request's Body, so replace it in a copy.
-	request = request.WithContext(request.Context())
+	request = request.WithContext(ctx)
 	body := &requestBody{ReadCloser: request.Body, exchange: current}
 	request.Body = body
 
@@ -49,9 +49,9 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 		if !current.hasResponded() { // The handler has panicked.
 			current.status, _ = httperror.Describe(current.err)
 		}
-		duration := time.Since(start)
-		s.options.OnRequest(current.operation, current.status, duration)
-		s.logRequest(current, request, requestID, duration)
+		summary := recorded.Finish()
+		s.options.OnRequest(current.operation, current.status, summary.GetDuration())
+		s.logRequest(current, request, summary)
 	}()
 	s.routeRequest(current, request)
 	current.status = cmp.Or(current.status, http.StatusOK)
@@ -87,18 +87,17 @@ func getRequestID(request *http.Request) string {
 
 // logRequest writes the access log record. It omits the query and the headers,
 // which can hold credentials.
-func (s *Server) logRequest(current *exchange, request *http.Request, requestID string, duration time.Duration) {
+func (s *Server) logRequest(current *exchange, request *http.Request, summary trace.Summary) {
 	level := current.getLogLevel()
 	if !s.options.Logger.Enabled(request.Context(), level) {
 		return
 	}
-	attributes := append(make([]slog.Attr, 0, 12),
-		slog.String("request_id", requestID),
+	attributes := append(make([]slog.Attr, 0, 16),
+		slog.String("request_id", trace.GetRequestID(request.Context())),
 		slog.String("operation", current.operation),
 		slog.String("method", request.Method),
 		slog.String("path", request.URL.Path[:min(len(request.URL.Path), maxLoggedPathLength)]),
 		slog.Int("status", current.status),
-		slog.Float64("duration_ms", float64(duration.Microseconds())/1000),
 		slog.Int64("bytes_read", current.bytesRead.Load()),
 		slog.Int64("bytes_written", current.bytesWritten),
 		slog.String("remote_address", request.RemoteAddr),
@@ -109,7 +108,7 @@ func (s *Server) logRequest(current *exchange, request *http.Request, requestID 
 	if current.err != nil {
 		attributes = append(attributes, slog.String("error", current.err.Error()))
 	}
-	s.options.Logger.LogAttrs(request.Context(), level, "request", attributes...)
+	s.options.Logger.LogAttrs(request.Context(), level, "request", append(attributes, summary.GetAttributes()...)...)
 }
 
 func (e *exchange) getLogLevel() slog.Level {

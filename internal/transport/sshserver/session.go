@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/crypto/ssh"
+
+	"github.com/veltrane/packlog/internal/process/trace"
 )
 
 // maxWriteSize is the most bytes that a client must accept within one idle timeout.
@@ -99,22 +101,22 @@ func (s *session) readCommandLine(requests <-chan *ssh.Request) (commandLine str
 }
 
 func (s *session) runAndLog(ctx context.Context, commandLine string) (succeeded bool) {
-	start := time.Now()
+	requestID := fmt.Sprintf("%016x", rand.Uint64())
+	ctx, recorded := trace.Start(ctx, requestID)
 	err := s.runRecovering(ctx, commandLine)
-	duration := time.Since(start)
-	s.options.OnCommand(s.operation, err == nil, duration)
-	level, attributes := slog.LevelInfo, []any{
-		"request_id", fmt.Sprintf("%016x", rand.Uint64()),
-		"operation", s.operation,
-		"duration_ms", float64(duration.Microseconds()) / 1000,
-		"remote_address", s.remoteAddress,
-		"repository", s.repository,
-		"actor", s.actor,
+	summary := recorded.Finish()
+	s.options.OnCommand(s.operation, err == nil, summary.GetDuration())
+	level, attributes := slog.LevelInfo, []slog.Attr{
+		slog.String("request_id", requestID),
+		slog.String("operation", s.operation),
+		slog.String("remote_address", s.remoteAddress),
+		slog.String("repository", s.repository),
+		slog.String("actor", s.actor),
 	}
 	if err != nil {
-		level, attributes = slog.LevelWarn, append(attributes, "error", err)
+		level, attributes = slog.LevelWarn, append(attributes, slog.String("error", err.Error()))
 	}
-	s.options.Logger.Log(ctx, level, "SSH command", attributes...)
+	s.options.Logger.LogAttrs(ctx, level, "SSH command", append(attributes, summary.GetAttributes()...)...)
 	return err == nil
 }
 
