@@ -9,6 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -45,7 +46,7 @@ func (m *Maintainer) submitMergedPack(ctx context.Context, repo *repository.Repo
 		return err
 	}
 	// A repack takes long. If a purge ended meanwhile, storing the output would bring the purged objects back.
-	state, err := repo.Log.GetRecentState(ctx)
+	state, err := repo.Log.ReadState(ctx, repolog.Recent)
 	if err != nil {
 		return err
 	}

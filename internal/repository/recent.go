@@ -24,19 +24,19 @@ type basePack struct {
 	liveAt time.Time
 }
 
-// RecentPacks holds the packs in which a push most cheaply finds what it refers
+// recentPacks holds the packs in which a push most cheaply finds what it refers
 // to. They may have been replaced, so a read may fail with odb.ErrPackMissing.
-type RecentPacks struct {
+type recentPacks struct {
 	*odb.Snapshot
-	// HasBase reports that they include an optimized pack.
-	HasBase bool
+	// hasBase reports that they include an optimized pack.
+	hasBase bool
 	uploads []*repostate.Pack
 }
 
-// OpenRecentPacks returns the small packs of the last pushes to refName and the
+// openRecentPacks returns the small packs of the last pushes to refName and the
 // base, or nil if that leaves only a live base. All their objects are in
 // uncondemned live packs of state. See journal/sustained.md.
-func (r *Repository) OpenRecentPacks(state *repostate.State, refName string) *RecentPacks {
+func (r *Repository) openRecentPacks(state *repostate.State, refName string) *recentPacks {
 	uploads := slices.DeleteFunc(r.Log.ListRecentPacks(state, refName), func(pack *repostate.Pack) bool { return !odb.IsSmall(pack) })
 	base, isReplaced := r.findBase(state)
 	if len(uploads) == 0 && !isReplaced {
@@ -47,15 +47,7 @@ func (r *Repository) OpenRecentPacks(state *repostate.State, refName string) *Re
 		packs = append(packs, base)
 	}
 	recentState := &repostate.State{Metadata: repostate.Metadata{Settings: state.Settings, Packs: packs}}
-	return &RecentPacks{Snapshot: r.objects.OpenSnapshot(recentState, nil), HasBase: base != nil, uploads: uploads}
-}
-
-// ReleaseRecentPacks ends the use of recent, which may be nil. On a busy
-// repository its uploads would fill the cache long before they become idle.
-func (r *Repository) ReleaseRecentPacks(recent *RecentPacks) {
-	if recent != nil && r.Log.CountRecentPushes() >= minBusyPushCount {
-		r.DiscardCachedPacks(recent.uploads)
-	}
+	return &recentPacks{Snapshot: r.objects.OpenSnapshot(recentState, nil), hasBase: base != nil, uploads: uploads}
 }
 
 // SeedCache caches a pack that this process has just stored from source.
@@ -65,9 +57,6 @@ func (r *Repository) SeedCache(pack *repostate.Pack, source io.ReaderAt) {
 
 // DiscardCachedPacks frees the memory that reads of packs have used.
 func (r *Repository) DiscardCachedPacks(packs []*repostate.Pack) { r.objects.Discard(packs) }
-
-// DiscardReplacedBase makes later pushes read the live optimized pack.
-func (r *Repository) DiscardReplacedBase() { r.knownBase.Store(nil) }
 
 // findBase returns the known base even if state no longer has it. Otherwise
 // every instance would load the index of each repack's output at the same moment.

@@ -44,7 +44,7 @@ var mutations = []struct {
 		`fmt.Errorf("%w: store upload: %w", ErrOutcomeUnknown, err)`, "err"}}},
 	{"invariant 3 failed commit counts as no change", []patch{{"repository/repolog/committer.go",
 		`fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause)`, "cause"}}},
-	{"invariant 3 rejection on old state", []patch{{"service/ingest/view.go", "v.freshness != fresh &&", "v.freshness == cached &&"}}},
+	{"invariant 3 rejection on old state", []patch{{"repository/repolog/freshness.go", "c.Advance(ctx, Fresh)", "c.Advance(ctx, Recent)"}}},
 	{"invariant 4 decided uploads are forgotten", []patch{{"repository/repostate/record.go", " && !s.decided.contains(ticket.ID)", ""}}},
 	{"invariant 4 checkpoint omits decided uploads", []patch{{"repository/repostate/checkpoint.go", "s.decided.listUnexpired(s.Slot)", "nil"}}},
 	{"invariant 4 expiry is ignored", []patch{{"repository/repostate/record.go", "s.Slot < ticket.Expiry &&", ""}}},

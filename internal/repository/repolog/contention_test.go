@@ -192,7 +192,7 @@ func (s scenario) startClones(t *testing.T, group *sync.WaitGroup, logs []*Log) 
 		loaded, isStarted := loads.LoadOrStore(log, make(chan struct{}))
 		if !isStarted {
 			log.joinAnyRound()
-			_, _ = log.GetAnyState(t.Context()) // Submit reports a failure.
+			_, _ = log.ReadState(t.Context(), Loaded) // Submit reports a failure.
 			time.Sleep(max(drawLatency(), drawLatency(), drawLatency()))
 			close(loaded.(chan struct{}))
 		}
@@ -201,7 +201,7 @@ func (s scenario) startClones(t *testing.T, group *sync.WaitGroup, logs []*Log) 
 	for range 200 * s.spread / time.Second {
 		group.Go(func() {
 			time.Sleep(rand.N(s.spread))
-			_, _ = logs[rand.N(len(logs))].GetStateSince(t.Context(), time.Now().Add(-time.Minute))
+			_, _ = logs[rand.N(len(logs))].ReadState(t.Context(), Bounded)
 			_, _ = logs[rand.N(len(logs))].Sync(t.Context())
 			loadPack(logs[rand.N(len(logs))])
 		})

@@ -36,6 +36,8 @@ type Reader struct {
 	nextRound        *syncRound
 	runningRound     *syncRound
 	lastRoundStartAt time.Time
+	// completedRoundNumber is the highest number of a round that succeeded.
+	startedRoundCount, completedRoundNumber uint64
 }
 
 // slotListener is the writing side of a log, as its Reader sees it.

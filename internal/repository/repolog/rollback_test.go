@@ -95,7 +95,7 @@ func TestRollbackIsDetectedAfterAFailedCheck(t *testing.T) {
 		isFailing.Store(false)
 		_, err = warm.Sync(t.Context())
 		require.ErrorContains(t, err, "lost slot 3")
-		_, err = warm.GetStateSince(t.Context(), time.Now().Add(-time.Hour))
+		_, err = warm.ReadState(t.Context(), Bounded)
 		require.ErrorContains(t, err, "lost slot 3")
 		assert.Empty(t, listCheckpointKeys(t, memory))
 	})

@@ -32,11 +32,13 @@ const (
 
 // syncRound is one search for the head, shared by the callers that arrived before it began.
 type syncRound struct {
-	done chan struct{}
-	err  error
+	// number counts the rounds of the Reader in the order of their start.
+	number uint64
+	done   chan struct{}
+	err    error
 }
 
-// Sync returns a state that holds every slot that was created before the call.
+// Sync returns a Fresh state: one that holds every slot that was created before the call.
 func (r *Reader) Sync(ctx context.Context) (*repostate.State, error) {
 	defer trace.StartWait(ctx, trace.PhaseSync)()
 	r.observeRead()
@@ -56,35 +58,6 @@ func (r *Reader) awaitRound(ctx context.Context, round *syncRound) (*repostate.S
 	case <-ctx.Done():
 		return r.GetCachedState(), context.Cause(ctx)
 	}
-}
-
-// GetRecentState is Sync, but sends no request if the log was synced moments
-// ago. The result suits validation, which the log checks again, but not a ref
-// advertisement or a rejection.
-func (r *Reader) GetRecentState(ctx context.Context) (*repostate.State, error) {
-	current, err := r.waitForView(ctx, r.hasRecentState)
-	return current.state, err
-}
-
-// GetAnyState is GetCachedState, but a cold Reader waits for its first state,
-// which may come a round trip before the newest.
-func (r *Reader) GetAnyState(ctx context.Context) (*repostate.State, error) {
-	current, err := r.waitForView(ctx, func(current view) bool { return current.state.Slot > 0 || r.hasRecentState(current) })
-	return current.state, err
-}
-
-func (r *Reader) hasRecentState(current view) bool {
-	return current.head == current.state.Slot && current.hasRecentHead(r.client.toDuration(recentAge))
-}
-
-// GetStateSince returns a state that holds every slot that was created before
-// instant. It sends no request if a request that was sent after instant found the head.
-func (r *Reader) GetStateSince(ctx context.Context, instant time.Time) (*repostate.State, error) {
-	r.observeRead()
-	if current, _ := r.watchView(); current.head == current.state.Slot && current.freshAt.After(instant) {
-		return current.state, nil
-	}
-	return r.Sync(ctx)
 }
 
 // getRecentHead returns a slot that exists and was the newest moments ago. On
@@ -155,6 +128,8 @@ func (r *Reader) runRound(ctx context.Context, round *syncRound, delay time.Dura
 	ctxtime.Sleep(ctx, delay)
 	r.syncPermits <- struct{}{}
 	r.mutex.Lock()
+	r.startedRoundCount++
+	round.number = r.startedRoundCount
 	r.nextRound, r.runningRound, r.lastRoundStartAt = nil, round, time.Now()
 	r.mutex.Unlock()
 	round.err = r.catchUp(ctx)
@@ -164,6 +139,9 @@ func (r *Reader) runRound(ctx context.Context, round *syncRound, delay time.Dura
 	r.mutex.Lock()
 	if r.runningRound == round {
 		r.runningRound = nil
+	}
+	if round.err == nil {
+		r.completedRoundNumber = max(r.completedRoundNumber, round.number)
 	}
 	r.mutex.Unlock()
 	<-r.syncPermits

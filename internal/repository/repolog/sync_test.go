@@ -72,7 +72,7 @@ func TestOutdatedLatestCheckpointGivesAnEarlyStateButNoStaleSync(t *testing.T) {
 
 		log, _ := openRecordedLog(t, memory)
 		start := time.Now()
-		state, err := log.GetAnyState(t.Context())
+		state, err := log.ReadState(t.Context(), Loaded)
 		require.NoError(t, err)
 		assert.EqualValues(t, 1, state.Slot)
 		assert.Equal(t, testLatency, time.Since(start))
@@ -80,20 +80,18 @@ func TestOutdatedLatestCheckpointGivesAnEarlyStateButNoStaleSync(t *testing.T) {
 	})
 }
 
-func TestGetStateSinceUsesOnlyALaterProbe(t *testing.T) {
+func TestFreshCursorUsesOnlyALaterProbe(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, _ := newHistory(t, 1)
 		log, recorder := openRecordedLog(t, memory)
-		beforeProbe := time.Now()
-		time.Sleep(time.Millisecond)
+		beforeProbe := log.NewCursor()
 		syncLog(t, log)
 		createBranches(t, openLog(t, memory, Options{}), 2, 2)
 		recorder.Reset()
 
-		_, err := log.GetStateSince(t.Context(), beforeProbe)
-		require.NoError(t, err)
+		require.NoError(t, beforeProbe.Advance(t.Context(), Fresh))
 		assert.Empty(t, recorder.GetStats().Requests)
-		state, err := log.GetStateSince(t.Context(), time.Now())
+		state, err := log.ReadState(t.Context(), Fresh)
 		require.NoError(t, err)
 		assert.Equal(t, 2, state.Refs.Len())
 	})

@@ -25,8 +25,8 @@ func (t *transaction) checkClosure(ctx context.Context) ([]object.ID, error) {
 	if len(ids) == 0 {
 		return nil, nil
 	}
-	t.view.objects.readAhead(ctx, listPossibleCommits(references))
-	infos, err := t.view.objects.lookUp(ctx, ids)
+	t.basis.objects.ReadAhead(ctx, listPossibleCommits(references))
+	infos, err := t.basis.objects.Lookup(ctx, ids)
 	if err != nil {
 		return nil, err
 	}
@@ -128,7 +128,7 @@ func (t *transaction) collectCondemned(ctx context.Context, roots []typedID, bas
 		if err := t.visitStoredReferences(ctx, level, addReference); err != nil {
 			return nil, err
 		}
-		infos, err := t.view.objects.lookUp(ctx, listIDs(references))
+		infos, err := t.basis.objects.Lookup(ctx, listIDs(references))
 		if err != nil {
 			return nil, err
 		}
@@ -142,11 +142,11 @@ func (t *transaction) collectCondemned(ctx context.Context, roots []typedID, bas
 // visitStoredReferences calls visit for the references of objects of the repository.
 func (t *transaction) visitStoredReferences(ctx context.Context, objects []typedID, visit object.ReferenceVisitor) error {
 	ids := listIDs(slices.DeleteFunc(slices.Clone(objects), func(o typedID) bool { return o.objectType == object.TypeBlob }))
-	if err := t.view.objects.prefetch(ctx, ids); err != nil {
+	if err := t.basis.objects.Prefetch(ctx, ids); err != nil {
 		return err
 	}
 	for _, id := range ids {
-		objectType, content, err := t.view.objects.readObject(ctx, id)
+		objectType, content, err := t.basis.objects.ReadObject(ctx, id)
 		if err != nil {
 			return err
 		}

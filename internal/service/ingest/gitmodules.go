@@ -54,7 +54,7 @@ func (t *transaction) checkStoredGitmodules(ctx context.Context, ids []object.ID
 	if len(ids) == 0 {
 		return nil
 	}
-	infos, err := t.view.objects.lookUp(ctx, ids)
+	infos, err := t.basis.objects.Lookup(ctx, ids)
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func (t *transaction) checkStoredGitmodules(ctx context.Context, ids []object.ID
 		if infos[index].Size > gitmodules.MaxSize {
 			return newGitmodulesSizeRejection(id)
 		}
-		_, content, err := t.view.objects.readObject(ctx, id)
+		_, content, err := t.basis.objects.ReadObject(ctx, id)
 		if err := cmp.Or(err, validateGitmodules(id, content)); err != nil {
 			return err
 		}

@@ -57,7 +57,7 @@ func (t *transaction) readBases(ctx context.Context, ids []object.ID, yield base
 	if err != nil {
 		return &baseReadError{err}
 	}
-	t.baseSlot = cmp.Or(t.baseSlot, t.view.state.Slot)
+	t.baseSlot = cmp.Or(t.baseSlot, t.basis.state.Slot)
 	for _, info := range infos {
 		if err := t.buffers.admitBuffer(ctx, info.Size); err != nil {
 			return err
@@ -69,11 +69,11 @@ func (t *transaction) readBases(ctx context.Context, ids []object.ID, yield base
 // readStoredObjects yields those of ids that are present according to infos.
 func (t *transaction) readStoredObjects(ctx context.Context, ids []object.ID, infos []odb.Info, yield baseConsumer) error {
 	for _, batch := range splitIntoBatches(ids, infos) {
-		if err := t.view.objects.prefetch(ctx, batch); err != nil {
+		if err := t.basis.objects.Prefetch(ctx, batch); err != nil {
 			return &baseReadError{err}
 		}
 		for _, id := range batch {
-			objectType, content, err := t.view.objects.readObject(ctx, id)
+			objectType, content, err := t.basis.objects.ReadObject(ctx, id)
 			if err != nil {
 				return &baseReadError{err}
 			}
@@ -89,12 +89,12 @@ func (t *transaction) readStoredObjects(ctx context.Context, ids []object.ID, in
 // The lookup includes the pushed commits' parents, so that the closure check finds their index blocks loaded.
 func (t *transaction) lookUpBases(ctx context.Context, ids []object.ID) (infos []odb.Info, err error) {
 	parents := t.graph.listExternalParents()
-	err = t.view.runCheck(ctx, func() error {
-		if err := t.evaluateOnView(); err != nil {
+	err = t.basis.runCheck(ctx, func() error {
+		if err := t.evaluateOnBasis(); err != nil {
 			return err
 		}
-		t.view.objects.readAhead(ctx, parents)
-		if infos, err = t.view.objects.lookUp(ctx, slices.Concat(ids, parents)); err != nil {
+		t.basis.objects.ReadAhead(ctx, parents)
+		if infos, err = t.basis.objects.Lookup(ctx, slices.Concat(ids, parents)); err != nil {
 			return err
 		}
 		infos = infos[:len(ids)]
@@ -113,10 +113,10 @@ func (t *transaction) lookUpBases(ctx context.Context, ids []object.ID) (infos [
 // checkBasesExist rejects a push whose thin bases came from a state before a deletion or a
 // purge that removed them. Its upload would bring their content into the current repository.
 func (t *transaction) checkBasesExist(ctx context.Context) error {
-	if len(t.baseIDs) == 0 || t.baseSlot >= t.view.state.ValidationFloor {
+	if len(t.baseIDs) == 0 || t.baseSlot >= t.basis.state.ValidationFloor {
 		return nil
 	}
-	infos, err := t.view.objects.lookUp(ctx, t.baseIDs)
+	infos, err := t.basis.objects.Lookup(ctx, t.baseIDs)
 	if index := slices.IndexFunc(infos, odb.Info.IsAbsent); err == nil && index >= 0 {
 		return newRejection("", "missing necessary objects: delta base %s is no longer in the repository; fetch, then push again", t.baseIDs[index])
 	}

@@ -22,7 +22,7 @@ type transaction struct {
 	options *Options
 	repo    *repository.Repository
 	request Request
-	view    *view
+	basis   *validationBasis
 	graph   *objectGraph
 	buffers bufferGuard
 	// received is the client's pack, and upload is received or a superset of it. Both may be nil.
@@ -44,7 +44,7 @@ func (s *Service) newTransaction(ctx context.Context, repo *repository.Repositor
 	request.Updates = slices.Clone(request.Updates)
 	return &transaction{
 		options: &s.options, repo: repo, request: request,
-		view:       startView(ctx, repo, request),
+		basis:      startValidationBasis(ctx, repo, request),
 		graph:      newObjectGraph(request.Format, s.options.Limits.MaxObjectCount),
 		buffers:    bufferGuard{maxSize: s.options.Limits.MaxDeltaBaseSize, semaphore: s.largeBuffers},
 		phaseStart: time.Now(),
@@ -69,7 +69,7 @@ func (t *transaction) run(ctx context.Context) (repolog.Result, error) {
 	t.endPhase(PhaseIndex)
 
 	for {
-		if err := t.view.runCheck(ctx, func() error { return t.validatePush(ctx) }); err != nil {
+		if err := t.basis.runCheck(ctx, func() error { return t.validatePush(ctx) }); err != nil {
 			return repolog.Result{}, err
 		}
 		if t.upload == nil || t.upload.size <= maxUnadmittedSize {
@@ -82,13 +82,13 @@ func (t *transaction) run(ctx context.Context) (repolog.Result, error) {
 		if err != nil || result.Verdict.Code != repostate.Revalidate {
 			return result, err
 		}
-		t.view.setState(result.State, fresh)
+		t.basis.setState(result.State)
 	}
 }
 
-// validatePush checks the push against the view, completes t.request.Updates and prepares t.upload.
+// validatePush checks the push against the basis, completes t.request.Updates and prepares t.upload.
 func (t *transaction) validatePush(ctx context.Context) error {
-	if err := t.evaluateOnView(); err != nil {
+	if err := t.evaluateOnBasis(); err != nil {
 		return err
 	}
 	if err := t.checkBasesExist(ctx); err != nil {
@@ -107,17 +107,17 @@ func (t *transaction) validatePush(ctx context.Context) error {
 	if err := t.describeUpdates(ctx); err != nil {
 		return err
 	}
-	if len(t.view.state.Protected) > 0 {
-		if err := t.evaluateOnView(); err != nil { // The ancestry of the updates is known now.
+	if len(t.basis.state.Protected) > 0 {
+		if err := t.evaluateOnBasis(); err != nil { // The ancestry of the updates is known now.
 			return err
 		}
 	}
 	return t.prepareUpload(ctx, condemned)
 }
 
-// evaluateOnView rejects the push if the log would do so as the next operation after the view.
-func (t *transaction) evaluateOnView() error {
-	state, operation := t.view.state, t.buildOperation()
+// evaluateOnBasis rejects the push if the log would do so as the next operation after the basis.
+func (t *transaction) evaluateOnBasis() error {
+	state, operation := t.basis.state, t.buildOperation()
 	if t.request.RequiresRepository && (state.Status == repostate.Absent || state.Status == repostate.Deleted) {
 		return &rejectionError{repostate.Verdict{Code: repostate.NotFound, Message: "repository does not exist"}}
 	}
@@ -130,7 +130,7 @@ func (t *transaction) evaluateOnView() error {
 func (t *transaction) buildOperation() repostate.Operation {
 	return repostate.Operation{
 		Actor:       t.request.Actor,
-		ValidatedAt: t.view.state.Slot,
+		ValidatedAt: t.basis.state.Slot,
 		Push:        &repostate.Push{Format: t.request.Format, Updates: t.request.Updates, Options: t.request.Options},
 	}
 }
@@ -157,7 +157,7 @@ func (t *transaction) endPhase(phase string) {
 func (t *transaction) closePacks() {
 	t.setUpload(nil)
 	t.received.close()
-	t.repo.ReleaseRecentPacks(t.view.objects.recent)
+	t.basis.objects.Close()
 }
 
 func (t *transaction) setUpload(upload *spooledPack) {

@@ -81,7 +81,7 @@ func (t *transaction) visitStoredObjects(ctx context.Context, ids []object.ID, v
 	if len(ids) == 0 {
 		return nil
 	}
-	infos, err := t.view.objects.lookUp(ctx, ids)
+	infos, err := t.basis.objects.Lookup(ctx, ids)
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@ func (t *transaction) describeUpdates(ctx context.Context) error {
 	if err := t.prefetchStoredTags(ctx); err != nil {
 		return err
 	}
-	prover := newAncestryProver(t.graph.parents, t.view.objects.getLive, len(t.request.Updates))
+	prover := newAncestryProver(t.graph.parents, t.basis.objects.GetLive, len(t.request.Updates))
 	for index := range t.request.Updates {
 		update := &t.request.Updates[index]
 		if update.New.IsZero() {
@@ -43,7 +43,7 @@ func (t *transaction) findAncestry(ctx context.Context, prover *ancestryProver, 
 		return repostate.AncestryUnknown, nil
 	case t.tipTypes[update.New] != object.TypeCommit || strings.HasPrefix(update.Name, "refs/tags/"):
 		return repostate.Forced, nil // Git requires --force for these.
-	case t.view.state.IsProtected(update.Name):
+	case t.basis.state.IsProtected(update.Name):
 		return prover.searchHistory(ctx, update.Old, update.New)
 	default:
 		return prover.searchPush(update.Old, update.New), nil
@@ -60,7 +60,7 @@ func (t *transaction) prefetchStoredTags(ctx context.Context) error {
 	if len(ids) == 0 {
 		return nil
 	}
-	return t.view.objects.prefetch(ctx, ids)
+	return t.basis.objects.Prefetch(ctx, ids)
 }
 
 // peelTag returns the first object that is not a tag in the chain that starts at id.
@@ -80,7 +80,7 @@ func (t *transaction) readTagTarget(ctx context.Context, id object.ID) (typedID,
 	if target, isReceived := t.graph.tagTargets[id]; isReceived {
 		return target, nil
 	}
-	_, content, err := t.view.objects.readObject(ctx, id)
+	_, content, err := t.basis.objects.ReadObject(ctx, id)
 	if err != nil {
 		return typedID{}, err
 	}

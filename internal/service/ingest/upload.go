@@ -25,7 +25,7 @@ func (t *transaction) prepareUpload(ctx context.Context, condemned []object.ID) 
 
 // extendPack returns a pack of the received entries and of the stored objects ids, which may repeat.
 func (t *transaction) extendPack(ctx context.Context, ids []object.ID) (*spooledPack, error) {
-	plan, err := packgen.PlanObjects(ctx, t.view.objects.getLive(), ids)
+	plan, err := packgen.PlanObjects(ctx, t.basis.objects.GetLive(), ids)
 	if err != nil {
 		return nil, err
 	}

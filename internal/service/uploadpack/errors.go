@@ -5,11 +5,12 @@ import (
 	"fmt"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository"
 )
 
 var (
 	// ErrRepositoryNotFound reports a repository that is absent, deleted or renamed.
-	ErrRepositoryNotFound = errors.New("repository not found")
+	ErrRepositoryNotFound = repository.ErrNotFound
 	// ErrInvalidRequest reports a request that is malformed, exceeds a limit,
 	// or names an object or ref that the repository lacks.
 	ErrInvalidRequest = errors.New("upload-pack")
@@ -29,8 +30,12 @@ func (e *admissionError) Unwrap() error { return e.cause }
 // error may name store keys, so it stays in the server's log.
 func describeError(err error) string {
 	var refusal *admissionError
-	switch {
-	case errors.Is(err, ErrInvalidRequest), errors.Is(err, ErrRepositoryNotFound), errors.As(err, &refusal):
+	switch target, isRenamed := repository.GetRenameTarget(err); {
+	case isRenamed:
+		return fmt.Sprintf("%v: it was renamed to %s; update the remote's URL", repository.ErrNotFound, target)
+	case errors.Is(err, repository.ErrNotFound):
+		return repository.ErrNotFound.Error()
+	case errors.Is(err, ErrInvalidRequest), errors.As(err, &refusal):
 		return err.Error()
 	case errors.Is(err, objstore.ErrUnavailable):
 		return "upload-pack: the object store is unavailable; retry later"

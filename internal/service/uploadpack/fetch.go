@@ -13,7 +13,7 @@ import (
 
 // fetch is a request whose objects have been looked up, and its negotiation so far.
 type fetch struct {
-	*view
+	*source
 	request *fetchRequest
 	query   revwalk.Query
 	// isCommon holds the haves that the repository has too, of any type.
@@ -34,19 +34,19 @@ func (s *session) needsFreshTags(request *fetchRequest, haveCount int) bool {
 // openFetch resolves the wants and shallow commits of request. Any object of
 // the repository may be wanted, so a ref may move after it was listed.
 func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFreshState bool) (*fetch, error) {
-	view, err := openView(ctx, s.repo, request.format, needsFreshState)
+	opened, err := openSource(ctx, s.repo, request.format, needsFreshState)
 	if err != nil {
 		return nil, err
 	}
-	if head := view.state.GetHeadID(); !request.isSnapshotOf(head) {
-		view.objects.ReadAhead(ctx, head)
+	if head := opened.state.GetHeadID(); !request.isSnapshotOf(head) {
+		opened.objects.ReadAhead(ctx, head)
 	}
 	if needsFreshState {
-		if err := view.refreshState(ctx); err != nil {
+		if err := opened.refreshState(ctx); err != nil {
 			return nil, err
 		}
 	}
-	fetch := &fetch{view: view, request: request, isCommon: map[object.ID]bool{}}
+	fetch := &fetch{source: opened, request: request, isCommon: map[object.ID]bool{}}
 	fetch.query.Filter, fetch.query.IsThin = request.filter, request.isThin
 	if err := fetch.resolveWants(ctx); err != nil {
 		return nil, err
@@ -142,7 +142,7 @@ func (f *fetch) retryAfterPruning(ctx context.Context, walk func() error) error 
 			return walkErr
 		}
 		oldSlot, oldHaveCount := f.state.Slot, len(f.query.Haves)
-		f.isFresh = false
+		f.cursor = f.repo.Log.NewCursor()
 		err := f.refreshState(ctx)
 		if err == nil { // The haves may be from an older state than oldSlot.
 			f.query.Haves, err = f.keepPresentObjects(ctx, f.query.Haves)

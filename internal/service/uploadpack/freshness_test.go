@@ -77,7 +77,7 @@ func TestSyncForTagsOverlapsPackRead(t *testing.T) {
 	})
 }
 
-func TestStatefulCloneSyncsOnlyForItsListing(t *testing.T) {
+func TestStatefulCloneSyncsOnlyForItsCapabilitiesAndListing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service, history := newService(uploadpack.Options{}), storeLinearHistory(t, 5)
 		store := storetest.NewRecorder(history.store, storeLatency)
@@ -89,7 +89,7 @@ func TestStatefulCloneSyncsOnlyForItsListing(t *testing.T) {
 		input := strings.NewReader(encodePackets("command=ls-refs\n0000\n") + fetch)
 		require.NoError(t, service.ServeStateful(t.Context(), repo, requestV2, input, io.Discard))
 
-		assert.Equal(t, 1, store.GetStats().RoundTrips)
+		assert.Equal(t, 2, store.GetStats().RoundTrips)
 	})
 }
 
@@ -104,7 +104,6 @@ func TestWarmInstanceSendsNoStoreRequest(t *testing.T) {
 		time.Sleep(time.Second)
 		store.Reset()
 
-		require.NoError(t, service.Advertise(t.Context(), repo, requestV2, io.Discard))
 		_, err = sendRequest(t, service, repo, requestV2, history.encodeFetch("want <4>|have <2>"))
 
 		require.NoError(t, err)

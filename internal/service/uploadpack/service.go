@@ -95,7 +95,7 @@ func (s *Service) ServeStateless(ctx context.Context, repo *repository.Repositor
 func (s *Service) ServeStateful(ctx context.Context, repo *repository.Repository, request Request, input io.Reader, output io.Writer) error {
 	session := s.newSession(repo, Request{Version: request.Version}, input, output)
 	err := session.writeAdvertisement(ctx)
-	if errors.Is(err, ErrRepositoryNotFound) {
+	if errors.Is(err, repository.ErrNotFound) {
 		return err
 	}
 	if err == nil {

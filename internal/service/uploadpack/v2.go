@@ -15,10 +15,10 @@ import (
 // ref, as git does. A prefix is only a hint: the client filters the listing.
 const maxRefPrefixCount = 65536
 
-// advertiseV2 writes the capabilities of protocol v2. They name no ref, and so
-// need no fresh state: only the repository's existence and object format.
+// advertiseV2 writes the capabilities of protocol v2. It needs fresh state,
+// because no later response can correct the object format that they state.
 func (s *session) advertiseV2(ctx context.Context) error {
-	state, _, err := loadState(ctx, s.repo.Log)
+	state, err := s.repo.SyncExisting(ctx)
 	if err != nil {
 		return err
 	}
@@ -99,7 +99,7 @@ func (s *session) listRefs(ctx context.Context, command commandV2) error {
 	}
 	var state *repostate.State
 	err := s.followRenames(func() (err error) {
-		state, err = requireRepository(s.repo.Log.Sync(ctx))
+		state, err = s.repo.SyncExisting(ctx)
 		return err
 	})
 	if err != nil {

@@ -1,0 +1,124 @@
+package repolog
+
+import (
+	"context"
+	"time"
+
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// Freshness is what a request requires of a state. Each level costs at least as much as those before it.
+type Freshness uint8
+
+const (
+	// Cached is any state, also the empty one of a cold Reader. It needs no request.
+	Cached Freshness = iota
+	// Loaded is a state of any age that came from the store. A cold Reader may have one a round trip before the newest.
+	Loaded
+	// Bounded is a state that was the newest at most maxBoundedAge before the request.
+	Bounded
+	// Recent is a state that was the newest within recentAge. It suits validation, which the log checks again.
+	Recent
+	// Fresh is a state that holds every slot from before the request. Only such a state may be advertised, or refuse a request.
+	Fresh
+)
+
+// maxBoundedAge limits how long an instance that lists no refs still serves the objects of a deleted repository.
+const maxBoundedAge = 10 * time.Second
+
+// Cursor holds the state from which one request is served, and only moves forward. It is not safe for concurrent use.
+type Cursor struct {
+	State *repostate.State
+
+	reader    *Reader
+	startedAt time.Time
+	// earlierRoundCount is the number of sync rounds that started before the request.
+	earlierRoundCount uint64
+	freshness         Freshness
+}
+
+// NewCursor returns a Cursor on the cached state, for a request that has already arrived.
+func (r *Reader) NewCursor() *Cursor {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return &Cursor{State: r.view.state, reader: r, startedAt: time.Now(), earlierRoundCount: r.startedRoundCount}
+}
+
+// ReadState returns a state of the given freshness.
+func (r *Reader) ReadState(ctx context.Context, freshness Freshness) (*repostate.State, error) {
+	cursor := r.NewCursor()
+	err := cursor.Advance(ctx, freshness)
+	return cursor.State, err
+}
+
+// IsFresh reports whether State is known to be Fresh.
+func (c *Cursor) IsFresh() bool { return c.freshness == Fresh }
+
+// Advance moves State to at least the given freshness.
+func (c *Cursor) Advance(ctx context.Context, freshness Freshness) error {
+	if freshness <= c.freshness {
+		return nil
+	}
+	state, err := c.readState(ctx, freshness)
+	if err == nil {
+		c.State, c.freshness = state, freshness
+	}
+	return err
+}
+
+// Confirm calls check on a Loaded state. If isRefusal accepts its error, it
+// calls check again on a Fresh state, unless that is the same state.
+func (c *Cursor) Confirm(ctx context.Context, check func() error, isRefusal func(error) bool) error {
+	if err := c.Advance(ctx, Loaded); err != nil {
+		return err
+	}
+	checkedSlot, checkErr := c.State.Slot, check()
+	if !isRefusal(checkErr) {
+		return checkErr
+	}
+	if err := c.Advance(ctx, Fresh); err != nil {
+		return err
+	}
+	if c.State.Slot == checkedSlot {
+		return checkErr
+	}
+	return check()
+}
+
+func (c *Cursor) readState(ctx context.Context, freshness Freshness) (*repostate.State, error) {
+	r := c.reader
+	switch freshness {
+	case Loaded:
+		current, err := r.waitForView(ctx, func(current view) bool { return current.state.Slot > 0 || r.hasRecentState(current) })
+		return current.state, err
+	case Bounded:
+		return c.readStateSince(ctx, c.startedAt.Add(-maxBoundedAge))
+	case Recent:
+		current, err := r.waitForView(ctx, r.hasRecentState)
+		return current.state, err
+	default:
+		return c.readStateSince(ctx, c.startedAt)
+	}
+}
+
+func (r *Reader) hasRecentState(current view) bool {
+	return current.head == current.state.Slot && current.hasRecentHead(r.client.toDuration(recentAge))
+}
+
+// readStateSince returns a state that holds every slot that was created before instant, which
+// is not after c.startedAt. It sends no request if one that was sent after instant found the head.
+func (c *Cursor) readStateSince(ctx context.Context, instant time.Time) (*repostate.State, error) {
+	r := c.reader
+	r.observeRead()
+	r.mutex.Lock()
+	current, running, isCompleted := r.view, r.runningRound, r.completedRoundNumber > c.earlierRoundCount
+	r.mutex.Unlock()
+	switch {
+	case isCompleted, current.head == current.state.Slot && current.freshAt.After(instant):
+		return current.state, nil
+	case running != nil && running.number > c.earlierRoundCount:
+		return r.awaitRound(ctx, running)
+	default:
+		return r.Sync(ctx)
+	}
+}

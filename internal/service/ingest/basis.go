@@ -1,0 +1,61 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// validationBasis is the state against which a push is validated. A state of any age can
+// accept a push, because the log decides it again. Only a fresh one can reject it.
+type validationBasis struct {
+	repo   *repository.Repository
+	cursor *repolog.Cursor
+	// refName is the first ref that the push updates.
+	refName string
+	state   *repostate.State
+	objects *repository.ValidationReader
+}
+
+// startValidationBasis starts with the cached state. It loads a recent one in the
+// background, and then the pack indexes if request has a pack.
+func startValidationBasis(ctx context.Context, repo *repository.Repository, request Request) *validationBasis {
+	b := &validationBasis{repo: repo, cursor: repo.Log.NewCursor()}
+	if len(request.Updates) > 0 {
+		b.refName = request.Updates[0].Name
+	}
+	b.setState(b.cursor.State)
+	cachedState, objects := b.state, b.objects
+	go func() {
+		if state, err := repo.Log.ReadState(ctx, repolog.Recent); err == nil && request.Pack != nil {
+			if state != cachedState {
+				objects = repo.NewValidationReader(state, b.refName)
+			}
+			objects.ReadAhead(ctx, nil)
+		}
+	}()
+	return b
+}
+
+// setState moves to state, unless that is not newer.
+func (b *validationBasis) setState(state *repostate.State) {
+	if b.state == nil || state.Slot > b.state.Slot {
+		b.state, b.objects = state, b.repo.NewValidationReader(state, b.refName)
+	}
+}
+
+// runCheck calls check, and calls it again on a fresh state if it returns a *rejectionError.
+func (b *validationBasis) runCheck(ctx context.Context, check func() error) error {
+	return b.cursor.Confirm(ctx, func() error {
+		b.setState(b.cursor.State)
+		return check()
+	}, isRejection)
+}
+
+func isRejection(err error) bool {
+	_, found := errors.AsType[*rejectionError](err)
+	return found
+}

@@ -1,0 +1,102 @@
+package uploadpack
+
+import (
+	"context"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/repository/revwalk"
+)
+
+// advanceToRepository moves cursor to a Bounded state if that shows the repository
+// with its final object format, and to a Fresh one otherwise.
+func advanceToRepository(ctx context.Context, repo *repository.Repository, cursor *repolog.Cursor) error {
+	if err := cursor.Advance(ctx, repolog.Bounded); err != nil || !cursor.State.AcceptsAnyFormat() {
+		return err
+	}
+	if err := cursor.Advance(ctx, repolog.Fresh); err != nil {
+		return err
+	}
+	return repo.CheckExistence(cursor.State)
+}
+
+func newFormatError(server, client object.Format) error {
+	return newRequestError("mismatched object format: the repository uses %s and the client %s", server, client)
+}
+
+// source is the state from which one fetch is served. It starts from cached
+// state and moves to fresh state when that is not enough.
+type source struct {
+	repo    *repository.Repository
+	format  object.Format
+	cursor  *repolog.Cursor
+	state   *repostate.State
+	objects *odb.Snapshot
+	walker  *revwalk.Walker
+}
+
+// openSource starts on recent state. If the caller will refresh the source anyway,
+// it starts on cached state of any age, whose packs then load during the sync.
+func openSource(ctx context.Context, repo *repository.Repository, format object.Format, willRefresh bool) (*source, error) {
+	s := &source{repo: repo, format: format, cursor: repo.Log.NewCursor()}
+	if !willRefresh || s.cursor.State.AcceptsAnyFormat() {
+		if err := advanceToRepository(ctx, repo, s.cursor); err != nil {
+			return nil, err
+		}
+	}
+	s.setState(ctx, s.cursor.State)
+	if s.state.Format != format {
+		return s, s.refreshState(ctx)
+	}
+	return s, nil
+}
+
+func (s *source) setState(ctx context.Context, state *repostate.State) {
+	s.state = state
+	s.objects = s.repo.OpenObjects(state)
+	s.objects.ReadAheadCommit(ctx, state.GetHeadID())
+	s.walker = revwalk.NewWalker(s.objects)
+}
+
+// refreshState moves to fresh state, and fails unless that has the client's format.
+func (s *source) refreshState(ctx context.Context) error {
+	if err := s.cursor.Advance(ctx, repolog.Fresh); err != nil {
+		return err
+	}
+	if err := s.repo.CheckExistence(s.cursor.State); err != nil {
+		return err
+	}
+	if s.cursor.State.Slot > s.state.Slot {
+		s.setState(ctx, s.cursor.State)
+	}
+	if s.state.Format != s.format {
+		return newFormatError(s.state.Format, s.format)
+	}
+	return nil
+}
+
+// lookUpFresh is Snapshot.Lookup, except that only fresh state can report an object as absent.
+func (s *source) lookUpFresh(ctx context.Context, ids []object.ID) ([]odb.Info, error) {
+	infos, err := s.objects.Lookup(ctx, ids)
+	if err != nil || s.cursor.IsFresh() || !slices.ContainsFunc(infos, odb.Info.IsAbsent) {
+		return infos, err
+	}
+	if err := s.refreshState(ctx); err != nil {
+		return nil, err
+	}
+	return s.objects.Lookup(ctx, ids)
+}
+
+func (s *source) keepPresentObjects(ctx context.Context, ids []object.ID) (present []object.ID, err error) {
+	infos, err := s.objects.Lookup(ctx, ids)
+	for i, info := range infos {
+		if !info.IsAbsent() {
+			present = append(present, ids[i])
+		}
+	}
+	return present, err
+}
