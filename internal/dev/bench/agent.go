@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"path"
 	"runtime"
 	"slices"
 	"sync"
@@ -19,6 +20,7 @@ type agent struct {
 	fixture   *fixture
 	generator *repogen.Agent
 	branch    string
+	token     string
 	// next is the prepared push, and previousID the branch's value before it.
 	next       repogen.Push
 	previousID object.ID
@@ -43,7 +45,7 @@ func (r *pushRecord) acknowledge() {
 // addAgent adds an agent that has no prepared push yet.
 func (f *fixture) addAgent(name string) *agent {
 	generator := f.repository.NewAgent(f.seed, name)
-	added := &agent{fixture: f, generator: generator, branch: generator.GetBranch()}
+	added := &agent{fixture: f, generator: generator, branch: generator.GetBranch(), token: f.server.GetEndpoints().Token}
 	added.next.Version = f.repository.GetHeadVersion()
 	f.agents[added.branch] = added
 	return added
@@ -63,6 +65,16 @@ func (f *fixture) addAgents(ctx context.Context, count int) ([]*agent, error) {
 	return agents, preparePushes(ctx, agents)
 }
 
+// limitTokens gives each of agents a token for the directory of its own branch.
+func (f *fixture) limitTokens(agents []*agent) (err error) {
+	for _, limited := range agents {
+		if limited.token, err = f.server.CreateToken(f.name, path.Dir(limited.branch)+"/*"); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func preparePushes(ctx context.Context, agents []*agent) error {
 	return runWorkers(ctx, runtime.GOMAXPROCS(0), len(agents), func(index int) error { return agents[index].preparePush() })
 }
@@ -79,7 +91,7 @@ func (a *agent) preparePush() (err error) {
 // push sends the prepared push through client, after the advertisement.
 func (a *agent) push(ctx context.Context, client *gitclient.Client) error {
 	return a.pushWith(ctx, func(ctx context.Context) error {
-		return getPushError(client.Push(ctx, a.fixture.name, a.getRequest()))
+		return getPushError(client.WithToken(a.token).Push(ctx, a.fixture.name, a.getRequest()))
 	})
 }
 

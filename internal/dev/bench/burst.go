@@ -22,9 +22,10 @@ const largePushSize = 10 << 20
 
 // BurstOptions describes the pushes of a burst, each by one agent to its own branch.
 type BurstOptions struct {
-	Pushes      int  `help:"Number of agents, each of which pushes once." default:"300" positive:""`
-	StockGit    bool `help:"Push with git processes, and check that each push is visible at once on another instance."`
-	LargePushes int  `help:"Number of the pushes that also add a 10 MiB binary file. They are reported separately."`
+	Pushes           int  `help:"Number of agents, each of which pushes once." default:"300" positive:""`
+	StockGit         bool `help:"Push with git processes, and check that each push is visible at once on another instance."`
+	LargePushes      int  `help:"Number of the pushes that also add a 10 MiB binary file. They are reported separately."`
+	RefLimitedTokens bool `help:"Give each agent a token that may write only its own branches."`
 }
 
 // prepareBurst creates the pushes of a burst over spread, and returns the function that sends them from start.
@@ -34,6 +35,11 @@ func (o BurstOptions) prepareBurst(
 	agents, err := o.addAgents(ctx, f)
 	if err != nil {
 		return nil, err
+	}
+	if o.RefLimitedTokens {
+		if err := f.limitTokens(agents); err != nil {
+			return nil, err
+		}
 	}
 	var checkouts []stockgit.Directory
 	if o.StockGit {
@@ -74,6 +80,9 @@ func (o BurstOptions) formatLabel(spread time.Duration) string {
 	}
 	if o.StockGit {
 		label += " with stock git"
+	}
+	if o.RefLimitedTokens {
+		label += " with ref-limited tokens"
 	}
 	return label
 }

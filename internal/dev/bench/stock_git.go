@@ -51,7 +51,7 @@ func (a *agent) pushWithStockGit(ctx context.Context, checkout stockgit.Director
 	if err != nil {
 		return err
 	}
-	remote.User = url.UserPassword("git", endpoints.Token)
+	remote.User = url.UserPassword("git", a.token)
 	return a.pushWith(ctx, func(ctx context.Context) error {
 		_, err := checkout.Run(ctx, "push", remote.JoinPath(a.fixture.name+".git").String(), a.next.ID.String()+":"+a.branch)
 		return err

@@ -70,6 +70,13 @@ func (c *Client) WithURL(baseURL string) *Client {
 	return c.WithRouter(func() string { return baseURL })
 }
 
+// WithToken returns a client that shares c's connections and authenticates with token.
+func (c *Client) WithToken(token string) *Client {
+	client := *c
+	client.token = token
+	return &client
+}
+
 // Close closes the idle connections.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
 

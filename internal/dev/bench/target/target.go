@@ -16,6 +16,8 @@ type Target interface {
 	GetEndpoints() Endpoints
 	// CreateRepository prepares a repository to accept its first push.
 	CreateRepository(ctx context.Context, name string) error
+	// CreateToken returns a token that may write only the refs of repository that match refPattern.
+	CreateToken(repository, refPattern string) (string, error)
 	// Settle runs maintenance on a repository until it has no more work.
 	Settle(ctx context.Context, name string) error
 	// ReadCounters returns the running totals of resource use.
