@@ -36,6 +36,7 @@ type commandLine struct {
 	History         bench.History         `cmd:"" help:"A cold instance on a repository with 50,000 pushes."`
 	Wake            bench.Wake            `cmd:"" help:"The first clone or push of an idle repository, on a cold instance."`
 	Clone           bench.Clone           `cmd:"" help:"Server CPU per clone and fetch, against git http-backend."`
+	Reads           bench.Reads           `cmd:"" help:"Server CPU of every kind of fetch and API read, cold and warm, against git."`
 	CloneThroughput bench.CloneThroughput `cmd:"" help:"Clones per second against the number of instances."`
 	Import          bench.Import          `cmd:"" help:"The first push of 400,000 objects, against git index-pack."`
 	Fleet           bench.Fleet           `cmd:"" help:"Zipf traffic over 100,000 repositories, with creations."`

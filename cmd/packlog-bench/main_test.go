@@ -59,6 +59,7 @@ func TestEachWorkloadRuns(t *testing.T) {
 		{"wake --samples 1", 1, "push", 1},
 		{"clone --requests 2", 8, "fetch, incremental", 2},
 		{"clone-throughput --duration 100ms --concurrency 2 --kind full --instance-counts 1,3", 2, "clone, full", 1},
+		{"reads --match ^clone$|20|changes|all.pages$|file|archive", 10, "cold", 1},
 		{"import", 1, "import", 1},
 		{"fleet --repositories 2,20 --duration 100ms --push-rate 50 --clone-rate 50 --creation-rate 50", 2, "push, new repository", 5},
 		{"caches --repositories 2 --duration 200ms --concurrency 2", 1, "push", 1},

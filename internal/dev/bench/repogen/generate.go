@@ -16,6 +16,7 @@ const (
 	mergeInterval     = 10     // commits
 	maxBranchCommits  = 3
 	binarySizeFactor  = 12
+	largeFileSize     = 1 << 20
 	// fileLocality is the distance in tree order within which one commit's files lie.
 	fileLocality = 30
 )
@@ -34,6 +35,7 @@ type generator struct {
 	commitTime  int64
 	branches    []gitclient.Ref
 	tags        []gitclient.Ref
+	topics      []*topic
 }
 
 // Generate returns a repository that depends only on shape and seed. Its pack
@@ -53,6 +55,9 @@ func Generate(shape Shape, seed uint64) (*Repository, error) {
 		}
 		g.advanceDefaultBranch()
 	}
+	for _, remaining := range g.topics {
+		g.mergeTopic(remaining)
+	}
 	repository := &Repository{
 		Refs:   slices.Concat([]gitclient.Ref{{Name: defaultBranch, ID: g.tip}}, g.branches, g.tags),
 		Counts: g.pack.counts,
@@ -70,6 +75,9 @@ func (g *generator) addInitialCommit() {
 		name := fmt.Sprintf("%s_%s%d", g.source.pickWord(), g.source.pickWord(), i)
 		filePath := path.Join(directories[g.source.IntN(len(directories))], name)
 		size := g.source.pickSize(g.shape.MedianFileSize)
+		if i < g.shape.LargeFileCount {
+			size = largeFileSize
+		}
 		if i > 0 && g.source.Float64() < g.shape.BinaryShare {
 			changes[i] = fileChange{filePath + ".png", g.source.generateBinary(size * binarySizeFactor)}
 			continue
@@ -107,14 +115,23 @@ func (g *generator) editFiles(root *node) []fileChange {
 }
 
 func (g *generator) addCommit(root *node, parents ...object.ID) object.ID {
+	return g.addSkewedCommit(0, root, parents...)
+}
+
+// addSkewedCommit adds a commit whose time is off by clockSkew seconds.
+func (g *generator) addSkewedCommit(clockSkew int64, root *node, parents ...object.ID) object.ID {
 	g.commitTime += 1 + g.source.Int64N(maxCommitInterval)
-	signature := encodeSignature(g.source.pickWord(), g.commitTime)
+	signature := encodeSignature(g.source.pickWord(), g.commitTime+clockSkew)
 	id, content := encodeCommit(root.id, signature, g.source.generateMessage(), parents...)
 	g.pack.addObject(object.TypeCommit, content)
 	return id
 }
 
 func (g *generator) advanceDefaultBranch() {
+	if g.shape.TopicCount > 0 {
+		g.advanceTopic()
+		return
+	}
 	g.root = applyChanges(g.root, g.editFiles(g.root), g.pack.addNewestVersion)
 	commit := g.addCommit(g.root, g.tip)
 	if g.source.IntN(mergeInterval) == 0 {

@@ -23,6 +23,10 @@ type packEntry struct {
 	dependents []*packEntry
 	// chainLength counts the older versions that are deltas against this one, transitively.
 	chainLength int
+	// depth counts the older versions that this one is a delta against, transitively.
+	depth int
+	// isScheduled is set once the entry has been passed to encode.
+	isScheduled bool
 	size        int
 	compressed  []byte
 	offset      int64
@@ -83,11 +87,27 @@ func (b *packBuilder) addNewestVersion(previous, current *node) {
 func (b *packBuilder) addBranchVersion(previous, current *node) {
 	entry := b.addEntry(current.mode.GetType())
 	b.entriesByID[current.id] = entry
+	entry.depth = b.entriesByID[previous.id].depth + 1
+	if entry.depth > maxChainLength {
+		entry.depth, previous = 0, nil
+	}
 	b.encode(entry, previous, current.content)
 }
 
-// encode schedules the compression of content, as a delta if base is not nil.
+// addMergedVersion adds current, which replaces previous on the default branch, unless a branch has added it.
+func (b *packBuilder) addMergedVersion(previous, current *node) {
+	b.encode(b.entriesByID[previous.id], nil, previous.content)
+	if b.entriesByID[current.id] == nil {
+		b.addBranchVersion(previous, current)
+	}
+}
+
+// encode schedules the compression of content, as a delta if base is not nil. Only the first call for an entry counts.
 func (b *packBuilder) encode(entry *packEntry, base *node, content []byte) {
+	if entry.isScheduled {
+		return
+	}
+	entry.isScheduled = true
 	if base != nil {
 		entry.base = b.entriesByID[base.id]
 		entry.base.dependents = append(entry.base.dependents, entry)

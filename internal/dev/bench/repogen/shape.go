@@ -27,6 +27,11 @@ type Shape struct {
 	MaxEditSize int
 	// BinaryShare is the fraction of the files that are incompressible and never edited.
 	BinaryShare float64
+	// LargeFileCount is the number of text files of largeFileSize.
+	LargeFileCount int
+	// TopicCount, unless zero, is the number of topic branches in progress. The
+	// default branch then advances only by merging them.
+	TopicCount int
 }
 
 var shapes = map[string]Shape{
@@ -49,6 +54,10 @@ var shapes = map[string]Shape{
 	"large": {
 		ObjectCount: 400_000, BranchCount: 1000, TagCount: 200, FileCount: 12_000, MedianFileSize: 6000,
 		FilesPerDirectory: 10, Subdirectories: 6, MaxFilesPerCommit: 8, MaxEditSize: 2900,
+	},
+	"merges": {
+		ObjectCount: 100_000, BranchCount: 100, TagCount: 50, FileCount: 4000, MedianFileSize: 2500,
+		FilesPerDirectory: 500, Subdirectories: 4, MaxFilesPerCommit: 2, MaxEditSize: 400, LargeFileCount: 8, TopicCount: 30,
 	},
 	"small": {
 		ObjectCount: 3000, BranchCount: 10, TagCount: 3, FileCount: 250, MedianFileSize: 3500,

@@ -38,8 +38,18 @@ func (d Directory) Run(ctx context.Context, arguments ...string) (string, error)
 
 // RunWithInput runs git with input as its standard input and returns its standard output.
 func (d Directory) RunWithInput(ctx context.Context, input []byte, arguments ...string) ([]byte, error) {
+	return d.runWithEnvironment(ctx, GetEnvironment(), input, arguments...)
+}
+
+// ServeFetch returns the response of git upload-pack to one request of protocol version 2.
+func (d Directory) ServeFetch(ctx context.Context, request []byte) ([]byte, error) {
+	environment := append(GetEnvironment(), "GIT_PROTOCOL=version=2", "GIT_CONFIG_PARAMETERS='uploadpack.allowFilter=true'")
+	return d.runWithEnvironment(ctx, environment, request, "upload-pack", "--stateless-rpc", ".")
+}
+
+func (d Directory) runWithEnvironment(ctx context.Context, environment []string, input []byte, arguments ...string) ([]byte, error) {
 	command := exec.CommandContext(ctx, "git", arguments...)
-	command.Dir, command.Env = string(d), GetEnvironment()
+	command.Dir, command.Env = string(d), environment
 	command.WaitDelay = 30 * time.Second // It also bounds the copying of output on an overloaded machine.
 	if input != nil {
 		command.Stdin = bytes.NewReader(input)
