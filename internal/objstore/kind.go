@@ -12,3 +12,5 @@ const (
 	KindDelete Kind = "delete"
 	KindAbort  Kind = "abort"
 )
+
+func (k Kind) isRead() bool { return k == KindGet || k == KindList }

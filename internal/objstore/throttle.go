@@ -30,7 +30,7 @@ const (
 func WithThrottleDelay(store Store) Store {
 	meter := &throttleMeter{shares: map[string]*throttleShare{}}
 	return Intercept(store, func(ctx context.Context, request Request, send Sender) (Response, error) {
-		if request.Kind != KindGet && request.Kind != KindList {
+		if !request.Kind.isRead() {
 			return send(ctx)
 		}
 		prefix := getRatePrefix(request.Key)

@@ -17,6 +17,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/config"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/admission"
 )
 
 const (
@@ -62,7 +63,7 @@ func Open(ctx context.Context, options Options) (objstore.Store, error) {
 	if !options.DisableHedging {
 		store = objstore.WithHedging(store)
 	}
-	return client.retrier.Wrap(objstore.WithThrottleDelay(store)), nil
+	return client.retrier.Wrap(objstore.WithThrottleDelay(objstore.WithPriorities(store))), nil
 }
 
 func newClient(ctx context.Context, options Options) (*client, error) {
@@ -90,10 +91,18 @@ func newClient(ctx context.Context, options Options) (*client, error) {
 		userAgent:    []string{userAgent},
 		credentials:  awsConfig.Credentials,
 		signer:       v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }),
-		transport:    newTransport(awsConfig),
+		transport:    priorityTransport{admission.High: newTransport(awsConfig), admission.Low: newTransport(awsConfig)},
 		stallTimeout: defaultStallTimeout,
 		clock:        cmp.Or(options.Clock, new(objstore.Clock)),
 	}, nil
+}
+
+// priorityTransport has a connection pool for each priority, so that clones
+// do not take the idle connections that spare a push its handshakes.
+type priorityTransport map[admission.Priority]*http.Transport
+
+func (t priorityTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	return t[admission.GetPriority(request.Context())].RoundTrip(request)
 }
 
 func newTransport(awsConfig aws.Config) *http.Transport {

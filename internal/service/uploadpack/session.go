@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/service/advertise"
@@ -44,6 +45,7 @@ func (s *session) writeAdvertisement(ctx context.Context) error {
 }
 
 func (s *session) serveRequests(ctx context.Context) error {
+	ctx = admission.WithPriority(ctx, admission.Low)
 	trace.StartPhase(ctx, trace.PhaseNegotiate)
 	if s.request.Version == protocol.Version2 {
 		return s.serveV2(ctx)

@@ -107,6 +107,7 @@ func (a *Access) loadMisses() error {
 		pending := miss.File.getChunk(index / blocksPerChunk).getLoad(int(index % blocksPerChunk))
 		if pending != nil && len(inFlight) < maxUrgentLoads {
 			pending.markUrgent()
+			pending.promotion.AddWaiter(a.ctx)
 		}
 		if pending != nil || miss.IsLoaded() {
 			inFlight = append(inFlight, miss)

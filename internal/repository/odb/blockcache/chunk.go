@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
+
+	"github.com/veltrane/packlog/internal/process/admission"
 )
 
 const (
@@ -39,8 +41,10 @@ type load struct {
 	first, end int
 	// urgent receives a value to let the load bypass the queue.
 	urgent chan struct{}
-	done   chan struct{}
-	err    error
+	// promotion keeps a push from waiting for the store at the priority of the clone that started the load.
+	promotion *admission.Promotion
+	done      chan struct{}
+	err       error
 }
 
 func (l *load) markUrgent() {
@@ -124,7 +128,7 @@ func (c *chunk) claimBlocks(requested blockMask) []*load {
 	absent := c.getAbsentMaskLocked()
 	var claimed []*load
 	for first, end := range fillGaps(requested&absent, absent).iterateRuns() {
-		created := &load{first: first, end: end, urgent: make(chan struct{}, 1), done: make(chan struct{})}
+		created := &load{first: first, end: end, urgent: make(chan struct{}, 1), promotion: admission.NewPromotion(), done: make(chan struct{})}
 		for index := first; index < end; index++ {
 			c.loads[index] = created
 		}

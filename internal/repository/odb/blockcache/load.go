@@ -75,7 +75,7 @@ func (s Span) IsLoaded() bool {
 func (f *File) startChunkLoads(ctx context.Context, target *chunk, mask blockMask) []*load {
 	started := target.claimBlocks(mask)
 	for _, claimed := range started {
-		run := func() error { return f.runLoad(context.WithoutCancel(ctx), target, claimed) }
+		run := func() error { return f.runLoad(claimed.promotion.Attach(context.WithoutCancel(ctx)), target, claimed) }
 		go func() { target.finishLoad(claimed, f.reader.cache.queue.runLoad(claimed, run)) }()
 	}
 	return started
@@ -172,6 +172,7 @@ func (f *File) waitInChunk(ctx context.Context, target *chunk, index int) ([]byt
 			continue
 		}
 		pending.markUrgent()
+		pending.promotion.AddWaiter(ctx)
 		select {
 		case <-pending.done:
 		case <-ctx.Done():

@@ -1,0 +1,125 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/dustin/go-humanize"
+)
+
+// Resource names a Pool of a Budget, also in metrics.
+type Resource string
+
+const (
+	// Memory is in bytes, and excludes the caches.
+	Memory Resource = "memory"
+	// Disk is the bytes of temporary files.
+	Disk Resource = "disk"
+	// Requests counts those of priority Low, from their arrival to their end.
+	Requests Resource = "request"
+)
+
+// These count the requests that are working, and not waiting for their client.
+const (
+	Pushes       Resource = "push"
+	Fetches      Resource = "fetch"
+	LFSTransfers Resource = "lfs"
+	APIRequests  Resource = "api"
+)
+
+// ErrTooLarge reports a request that needs more memory than the process may ever give it.
+var ErrTooLarge = errors.New("request too large for this server")
+
+// BudgetOptions configures a Budget.
+type BudgetOptions struct {
+	// Pools omits the resources that have no limit.
+	Pools map[Resource]PoolOptions
+	// MaxRequestMemory is the amount of Memory above which Reserve fails. 0 means no limit.
+	MaxRequestMemory int64
+	// IsCPUSaturated makes Yield wait. If it is nil, Yield never waits.
+	IsCPUSaturated func() bool
+}
+
+// Budget holds the resources of one process.
+type Budget struct {
+	pools            map[Resource]*Pool
+	maxRequestMemory int64
+	cpu              cpuGate
+}
+
+// account is the use of a Budget by one request or background job.
+type account struct {
+	*Budget
+	// timeSliceEnd is the time since cpuGate.epoch until which Yield returns at once.
+	timeSliceEnd atomic.Int64
+}
+
+// NewBudget returns a Budget of which nothing is held.
+func NewBudget(options BudgetOptions) *Budget {
+	b := &Budget{pools: map[Resource]*Pool{}, maxRequestMemory: options.MaxRequestMemory, cpu: newCPUGate(options.IsCPUSaturated)}
+	for resource, poolOptions := range options.Pools {
+		b.pools[resource] = NewPool(poolOptions)
+	}
+	return b
+}
+
+// GetPools returns a map that callers must not modify.
+func (b *Budget) GetPools() map[Resource]*Pool { return b.pools }
+
+// NewContext returns the context of one request for repository, or of a
+// background job if that is empty. b may be nil, which has no limits.
+func (b *Budget) NewContext(ctx context.Context, repository string, priority Priority) context.Context {
+	created := class{priority: priority, repository: repository}
+	if b != nil {
+		created.account = &account{Budget: b}
+		created.account.startTimeSlice()
+	}
+	return context.WithValue(ctx, classKey{}, created)
+}
+
+func (c class) getPool(resource Resource) *Pool {
+	if c.account == nil {
+		return nil
+	}
+	return c.account.pools[resource]
+}
+
+// Reserve is Pool.Acquire in the Budget of ctx. To rule out deadlock, reserve
+// Memory before a count of requests. An amount above a repository's share is
+// reduced to that, so such requests run one at a time.
+func Reserve(ctx context.Context, resource Resource, amount int64) (*Lease, error) {
+	owner := getClass(ctx)
+	pool := owner.getPool(resource)
+	if pool == nil {
+		return nil, nil
+	}
+	if limit := owner.account.maxRequestMemory; resource == Memory && limit > 0 && amount > limit {
+		return nil, fmt.Errorf("%w: it needs about %s of memory, and the limit is %s",
+			ErrTooLarge, humanize.IBytes(uint64(amount)), humanize.IBytes(uint64(limit)))
+	}
+	shared := pool.GetUsage().Capacity - pool.reserved
+	return pool.Acquire(ctx, min(amount, shared-shared/(repositoryShareRatio+1)))
+}
+
+// OpenLease returns a lease of amount 0 in the Budget of ctx, for an amount that grows with TryResize.
+func OpenLease(ctx context.Context, resource Resource) *Lease {
+	owner := getClass(ctx)
+	if pool := owner.getPool(resource); pool != nil {
+		return pool.openEmptyLease(owner)
+	}
+	return nil
+}
+
+// StartLowPriorityRequest counts a request among Requests, or refuses it at once
+// with ErrOverloaded. That bounds the memory of connections that wait.
+func StartLowPriorityRequest(ctx context.Context) (context.Context, *Lease, error) {
+	ctx = WithPriority(ctx, Low)
+	lease := OpenLease(ctx, Requests)
+	if !lease.TryResize(1) {
+		lease.Release()
+		return nil, nil, fmt.Errorf("%w: too many requests are in progress; retry later", ErrOverloaded)
+	}
+	return ctx, lease, nil
+}

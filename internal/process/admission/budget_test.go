@@ -1,0 +1,47 @@
+package admission
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestOversizedReservationRunsAloneOrIsRefused(t *testing.T) {
+	budget := NewBudget(BudgetOptions{Pools: map[Resource]PoolOptions{Memory: {Capacity: 100, Reserved: 20}}, MaxRequestMemory: 90})
+	ctx := budget.NewContext(t.Context(), "a/app", Low)
+	_, err := Reserve(ctx, Memory, 91)
+	require.ErrorIs(t, err, ErrTooLarge)
+	_, err = Reserve(ctx, Memory, 90)
+	require.NoError(t, err)
+	assert.EqualValues(t, 60, budget.GetPools()[Memory].GetUsage().Held)
+}
+
+func TestRequestsPastTheirShareAreRefusedAtOnce(t *testing.T) {
+	budget := NewBudget(BudgetOptions{Pools: map[Resource]PoolOptions{Requests: {Capacity: 4}}})
+	for index, repository := range []string{"a/app", "a/app", "a/app", "a/app", "b/app"} {
+		_, _, err := StartLowPriorityRequest(budget.NewContext(t.Context(), repository, High))
+		assert.Equal(t, index == 3, err != nil, "request %d", index)
+	}
+}
+
+func TestOnlyLowPriorityYieldsAndIsNeverStarved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, test := range []struct {
+			priority          Priority
+			isSaturated       bool
+			runTime, expected time.Duration
+		}{
+			{High, true, timeSlice, 0}, {Low, false, timeSlice, 0}, {Low, true, timeSlice / 2, 0},
+			{Low, true, timeSlice, maxCPUPollCount * cpuPollInterval},
+		} {
+			ctx := NewBudget(BudgetOptions{IsCPUSaturated: func() bool { return test.isSaturated }}).NewContext(t.Context(), "a/app", test.priority)
+			time.Sleep(test.runTime)
+			start := time.Now()
+			Yield(ctx)
+			assert.Equal(t, test.expected, time.Since(start), "%+v", test)
+		}
+	})
+}

@@ -1,0 +1,81 @@
+// Package admission shares the resources of one process among its requests:
+// memory, temporary disk, CPU and store connections. A context carries the
+// priority and the repository of its work, and every resource is a Pool that
+// serves the higher priority first, then the namespace that holds least, then
+// the repository that holds least. See journal/instance-budget.md.
+package admission
+
+import (
+	"context"
+	"sync"
+)
+
+// Priority orders the work that waits for a resource.
+type Priority uint8
+
+const (
+	// High is for the commit path, ref advertisements and small pushes. It is the priority of a context that has none.
+	High Priority = iota
+	// Low is for fetches, API reads, Git LFS, large pushes and maintenance.
+	Low
+	priorityCount
+)
+
+// class is what a context says about its work.
+type class struct {
+	priority Priority
+	// repository has the form NAMESPACE/NAME. It is empty for the process's own work.
+	repository string
+	// promoted is closed when work of priority High starts to wait for this work.
+	promoted <-chan struct{}
+	// account is nil for work outside a Budget.
+	account *account
+}
+
+type classKey struct{}
+
+func getClass(ctx context.Context) class {
+	found, _ := ctx.Value(classKey{}).(class)
+	return found
+}
+
+// WithPriority returns a context for work of priority.
+func WithPriority(ctx context.Context, priority Priority) context.Context {
+	changed := getClass(ctx)
+	changed.priority = priority
+	return context.WithValue(ctx, classKey{}, changed)
+}
+
+// GetPriority returns the priority of ctx's work.
+func GetPriority(ctx context.Context) Priority {
+	current := getClass(ctx)
+	select {
+	case <-current.promoted:
+		return High
+	default:
+		return current.priority
+	}
+}
+
+// Promotion prevents priority inversion in work that several requests share.
+type Promotion struct {
+	promoted chan struct{}
+	once     sync.Once
+}
+
+// NewPromotion returns a Promotion that has not happened.
+func NewPromotion() *Promotion { return &Promotion{promoted: make(chan struct{})} }
+
+// Attach returns the context of the shared work.
+func (p *Promotion) Attach(ctx context.Context) context.Context {
+	changed := getClass(ctx)
+	changed.promoted = p.promoted
+	return context.WithValue(ctx, classKey{}, changed)
+}
+
+// AddWaiter lets the shared work bypass every Pool if waiter has priority High.
+func (p *Promotion) AddWaiter(waiter context.Context) {
+	if GetPriority(waiter) == High {
+		p.once.Do(func() { close(p.promoted) })
+	}
+}

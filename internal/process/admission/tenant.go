@@ -1,0 +1,67 @@
+package admission
+
+import (
+	"cmp"
+	"container/list"
+)
+
+// A tenant may hold at most this many times what it leaves free. So one
+// repository gets 3/4 of a Pool and one namespace 7/8, and any number of busy
+// tenants leave room for another.
+const (
+	repositoryShareRatio = 3
+	namespaceShareRatio  = 7
+)
+
+// tenant is the use of one Pool by a priority, by a namespace within it, or by a repository within that.
+type tenant struct {
+	name     string
+	parent   *tenant
+	children map[string]*tenant
+	held     int64
+	// leaseCount includes the leases that wait. A tenant without any is removed.
+	leaseCount int
+	// turn is the Pool's turnCount when the tenant arrived or was last served.
+	turn uint64
+	// waiting holds a repository's leases in arrival order.
+	waiting list.List
+}
+
+func (t *tenant) openChild(name string, turn uint64) *tenant {
+	child := t.children[name]
+	if child == nil {
+		if t.children == nil {
+			t.children = map[string]*tenant{}
+		}
+		child = &tenant{name: name, parent: t, turn: turn}
+		t.children[name] = child
+	}
+	child.leaseCount++
+	return child
+}
+
+// close undoes the calls of openChild that returned t and its ancestors.
+func (t *tenant) close() {
+	for ; t.parent != nil; t = t.parent {
+		t.leaseCount--
+		if t.leaseCount == 0 {
+			delete(t.parent.children, t.name)
+		}
+	}
+}
+
+func (t *tenant) getFirstWaiter() *Lease { return t.waiting.Front().Value.(*Lease) }
+
+// isWithinShare reports whether the repository t may take amount out of free.
+func (t *tenant) isWithinShare(amount, free int64) bool {
+	return (t.held == 0 || t.held+amount <= repositoryShareRatio*(free-amount)) &&
+		(t.parent.held == 0 || t.parent.held+amount <= namespaceShareRatio*(free-amount))
+}
+
+// compareRepositories orders repositories by who is served first.
+func compareRepositories(a, b *tenant) int {
+	return cmp.Or(
+		cmp.Compare(a.parent.held, b.parent.held), cmp.Compare(a.parent.turn, b.parent.turn),
+		cmp.Compare(a.held, b.held), cmp.Compare(a.turn, b.turn),
+	)
+}
