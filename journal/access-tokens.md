@@ -40,3 +40,7 @@ issuers a fingerprint convention. There is no `nbf` claim, so an instance with a
   each flag with an empty value found it. The command now splits the list itself.
 - `pem.Decode` skips a malformed block silently, which would drop one key of a rotation file. The loader counts blocks.
 - A key's text passed in place of its path would be copied into the log by the "no such file" error. It is now refused first.
+- Tokens from other issuers did not get the rule for SSH options: `"ref"` in place of `"refs"`, or a list that a program had filtered
+  down to nothing, allowed every ref. Refusing only names close to `refs` would miss `branches`, so every unknown claim is refused.
+- `token create` and a pasted SSH key defaulted to every repository, as with sshd. With millions of tenants that default is never the
+  intended one.

@@ -27,6 +27,7 @@ within a single timeout. SSH has a longer default, because git connects before i
 ## Full duplex
 
 A queued push needs keepalives while its pack is unread, which HTTP/1 allows only with `EnableFullDuplex`.
+Real proxies later ruled that out: see [when a response starts](response-timing.md).
 
 Wrong guess: that net/http cleans up an unread body equally well in that mode. The pack reader stops before the last
 chunk of a chunked body. net/http read that chunk after the handler, started its background read too late, and panicked
