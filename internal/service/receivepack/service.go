@@ -110,6 +110,7 @@ func (s *Service) ServeStateful(ctx context.Context, repo *repository.Repository
 
 func (s *Service) execute(ctx context.Context, repo *repository.Repository, pusher Pusher, request *request, input io.Reader) (repostate.Verdict, error) {
 	if verdict := pusher.authorizeUpdates(request.updates); !verdict.IsAccepted() {
+		ingest.TraceRefusal(ctx, request.updates, verdict, nil)
 		return verdict, nil
 	}
 	push := ingest.Request{Actor: pusher.Actor, Format: request.format, Updates: request.updates, Options: request.options}
