@@ -63,6 +63,7 @@ func TestEachWorkloadRuns(t *testing.T) {
 		{"import", 1, "import", 1},
 		{"fleet --repositories 2,20 --duration 100ms --push-rate 50 --clone-rate 50 --creation-rate 50", 2, "push, new repository", 5},
 		{"caches --repositories 2 --duration 200ms --concurrency 2", 1, "push", 1},
+		{"noisy --loads all --scale 0.001 --duration 300ms", 2, "large-file-clones", 1},
 		{"cost --repositories 3 --idle 10ms --cooldown 0s --pushes 4", 3, "", 0},
 	} {
 		t.Run(strings.Fields(test.arguments)[0], func(t *testing.T) {

@@ -40,6 +40,11 @@ func (c *Cluster) Restart(ctx context.Context, strategy string) error {
 		c.endpoints.Strategy = strategy
 		environment = []string{strategyVariable + "=" + strategy}
 	}
+	return c.RestartWithEnvironment(ctx, environment...)
+}
+
+// RestartWithEnvironment restarts the instances that the benchmark started, with empty caches and with additional variables.
+func (c *Cluster) RestartWithEnvironment(ctx context.Context, environment ...string) error {
 	defer c.endpoints.Client.Close()
 	return c.RunWithoutLatency(ctx, func() error { return c.Processes.RestartInstances(ctx, environment...) })
 }
