@@ -22,7 +22,7 @@ type devCommand struct {
 	Instances     int                `default:"3" help:"Number of server instances."`
 	Listen        string             `default:"127.0.0.1:8080" placeholder:"ADDR" help:"Address of the balancer (default ${default}). Port 0 picks a free port."`
 	StoreLatency  faultproxy.Latency `default:"30ms-80ms" help:"Latency that the fault proxy adds to each store request: a range, or s3."`
-	Data          string             `type:"path" placeholder:"DIR" help:"Keep repositories and the token key here. Without it they are deleted on exit."`
+	Data          string             `type:"path" placeholder:"DIR" help:"Keep repositories and the token key here, synced to disk. Without it they are deleted on exit."`
 	ReadyFile     string             `type:"path" placeholder:"FILE" help:"Write the cluster's URLs, token and variables here as JSON once it is up."`
 	MinIO         string             `name:"minio" xor:"store" placeholder:"BINARY" help:"Run this MinIO executable in place of the embedded store."`
 	ExternalStore hostPort           `xor:"store" placeholder:"ADDR" help:"Use the running 'packlog dev-store' at this address."`
@@ -59,6 +59,7 @@ func (c *devCommand) Run(ctx context.Context, output *console) (err error) {
 		InstanceCount: c.Instances,
 		Listen:        c.Listen,
 		DataDirectory: c.Data,
+		SyncsWrites:   c.Data != "",
 		Faults:        faultproxy.Faults{Latency: c.StoreLatency},
 		MinIOBinary:   c.MinIO,
 		ExternalStore: string(c.ExternalStore),

@@ -24,6 +24,9 @@ func reduceGCFrequency() {
 type devStoreCommand struct {
 	Listen string `required:"" placeholder:"ADDR" help:"Address of the S3 API."`
 	Data   string `required:"" placeholder:"DIR" help:"Directory that holds the bucket."`
+	// Sync keeps acknowledged writes through a power loss. It is off because the command mostly serves benchmarks,
+	// which would measure the disk. Turn it on to keep the data, as "dev --data" does. See journal/development-cluster.md.
+	Sync bool `help:"Sync each write to disk before answering."`
 }
 
 func (c *devStoreCommand) Run(ctx context.Context, _ *console) error {
@@ -36,6 +39,7 @@ func (c *devStoreCommand) Run(ctx context.Context, _ *console) error {
 		AccessKey:  devcluster.AccessKey,
 		SecretKey:  devcluster.SecretKey,
 		HealthPath: devcluster.StoreHealthPath,
+		Sync:       c.Sync,
 	})
 }
 

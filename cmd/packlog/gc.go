@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"runtime"
 	"slices"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/node"
+	"github.com/veltrane/packlog/internal/process/exitcode"
 	"github.com/veltrane/packlog/internal/process/heaptuner"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -33,6 +35,7 @@ func (*gcCommand) Help() string {
 	return `Servers collect by themselves, so this needs no schedule. With a name, it drops unreachable objects past
 their retention, merges the packs into one, and deletes garbage past its grace period. Without a name,
 it does the work that is due in each repository. It is safe at any time, with any periods.
+With a name and both periods 0s it is a purge, which exits with 4 while a fork or source holds the objects.
 
 Examples:
 
@@ -57,15 +60,21 @@ func (c *gcCommand) Run(ctx context.Context, output *console) error {
 	}
 	defer bucket.Close()
 	go heaptuner.Run(ctx, func() int64 { return bucket.Objects.GetStats().MemoryBytes })
-	policy := maintenance.Policy{Grace: c.Grace, Retention: c.Retention, Exhaustive: c.Name != "", DryRun: c.DryRun}
+	policy := c.getPolicy()
+	policy.Exhaustive, policy.DryRun = c.Name != "", c.DryRun
 	summary := &gcSummary{DryRun: c.DryRun, Reports: []maintenance.Report{}, Errors: []string{}}
 	observer := maintenance.Observer{
 		OnProgress: func(name reponame.Name, message string) { c.printProgress(output, name, message) },
 		OnReport:   summary.addReport,
 	}
-	if c.Name == "" {
+	switch {
+	case c.Name == "":
 		summary.AbortedUploadCount, err = bucket.Maintainer.CollectActive(ctx, policy, observer)
-	} else {
+	case policy.IsPurge() && !c.DryRun:
+		var result maintenance.PurgeResult
+		result, err = bucket.Maintainer.Purge(ctx, c.Name, observer)
+		summary.AbortedUploadCount, summary.Holders = result.AbortedUploadCount, result.Holders
+	default:
 		summary.AbortedUploadCount, err = bucket.Maintainer.Collect(ctx, c.Name, policy, observer)
 	}
 	switch {
@@ -82,6 +91,10 @@ func (c *gcCommand) printSummary(output *console, summary *gcSummary) error {
 	err := c.printResult(output, summary, "%s", summary.formatText())
 	if len(summary.Errors) > 0 {
 		return errors.New(strings.Join(summary.Errors, "\n"))
+	}
+	if len(summary.Holders) > 0 {
+		return withExitCode(exitcode.Conflict, fmt.Errorf("the purge of %s is incomplete: %d other repositories hold its unreachable objects; "+
+			"run the commands in the summary, then this one again", c.Name, len(summary.Holders)))
 	}
 	return err
 }

@@ -18,6 +18,8 @@ type gcSummary struct {
 	Reports            []maintenance.Report `json:"repositories"`
 	AbortedUploadCount int                  `json:"aborted_multipart_uploads"`
 	Errors             []string             `json:"errors"`
+	// Holders is set only by a purge.
+	Holders []maintenance.Holder `json:"holders,omitempty"`
 }
 
 func (s *gcSummary) addReport(report maintenance.Report, err error) {
@@ -37,6 +39,9 @@ func (s *gcSummary) formatText() string {
 			report.Repository, report.PrunedObjectCount, report.MergedPackCount, report.ReleasedPinCount, formatUsage(report.Deleted))
 		text.WriteString(formatRemainder(report))
 		deleted.Add(report.Deleted)
+	}
+	for _, holder := range s.Holders {
+		text.WriteString(formatHolder(holder))
 	}
 	if s.DryRun {
 		fmt.Fprintf(&text, "Dry run of %d repositories: nothing changed. A real run would delete %s.\n", len(s.Reports), formatUsage(deleted))
@@ -62,6 +67,15 @@ func formatRemainder(report maintenance.Report) string {
 		text += fmt.Sprintf("  next due: %s\n", report.DueAt.UTC().Format(time.RFC3339))
 	}
 	return text
+}
+
+func formatHolder(holder maintenance.Holder) string {
+	kind, remedy := "repository", "rewrite or delete its refs that reach them, then run"
+	if holder.IsDeleted {
+		kind, remedy = "deleted repository", "to delete it permanently, run"
+	}
+	return fmt.Sprintf("  kept by the %s %s: %d git objects, such as %s\n    %s: packlog gc %[2]s --grace 0s --retention 0s\n",
+		kind, holder.Repository, holder.ObjectCount, holder.ExampleID, remedy)
 }
 
 func formatUsage(usage maintenance.Usage) string {

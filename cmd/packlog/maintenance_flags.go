@@ -10,9 +10,20 @@ import (
 
 // collectionFlags is embedded by serve and gc.
 type collectionFlags struct {
-	Grace             time.Duration `default:"1h" help:"How long orphaned and replaced packs stay."`
-	Retention         time.Duration `default:"14d" help:"How long deleted repositories, and the objects of former ref values, stay."`
-	MaintenanceMemory byteSize      `default:"2GiB" positive:"" help:"Memory of all merges and repacks together. A pack holds at most one object per KiB of it."`
+	Grace             *time.Duration `placeholder:"1h" help:"How long orphaned and replaced packs stay. Default: 1h, or the longest that a server was given."`
+	Retention         *time.Duration `placeholder:"14d" help:"How long deleted repositories and former ref values stay. Default: 14d, or the longest that a server was given."`
+	MaintenanceMemory byteSize       `default:"2GiB" positive:"" help:"Memory of all merges and repacks together. A pack holds at most one object per KiB of it."`
+}
+
+func (f *collectionFlags) getPolicy() maintenance.Policy {
+	policy := maintenance.Policy{UsesDefaultGrace: f.Grace == nil, UsesDefaultRetention: f.Retention == nil}
+	if f.Grace != nil {
+		policy.Grace = *f.Grace
+	}
+	if f.Retention != nil {
+		policy.Retention = *f.Retention
+	}
+	return policy
 }
 
 type maintenanceFlags struct {
@@ -22,7 +33,7 @@ type maintenanceFlags struct {
 }
 
 func (f *maintenanceFlags) checkPeriods() error {
-	if f.Retention < maintenance.MinServingRetention {
+	if f.Retention != nil && *f.Retention < maintenance.MinServingRetention {
 		return fmt.Errorf("--retention must be at least %s, so that a request can finish after its branch is deleted; "+
 			"to purge objects now, run 'packlog gc NAME --grace 0s --retention 0s'", maintenance.MinServingRetention)
 	}

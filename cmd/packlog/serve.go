@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/exitcode"
 	"github.com/veltrane/packlog/internal/process/heaptuner"
@@ -69,6 +68,9 @@ func (c *serveCommand) Run(ctx context.Context, output *console) error {
 	} else if err != nil {
 		return fmt.Errorf("%w; 'packlog doctor' diagnoses the store", err)
 	}
+	if err := running.Maintainer.RecordPeriods(ctx, c.getPolicy()); err != nil {
+		return err
+	}
 	go heaptuner.Run(ctx, running.GetCachedBytes)
 	return c.serveClients(ctx, running, loaded)
 }
@@ -92,7 +94,7 @@ func (c *serveCommand) serveClients(ctx context.Context, running *instance, load
 	group.Go(func() error { return c.newHTTPServer(running, loaded, ctx.Done()).Serve(ctx, httpListener) })
 	if c.SweepInterval > 0 {
 		group.Go(func() error {
-			running.Maintainer.RunSweeps(ctx, maintenance.Policy{Grace: c.Grace, Retention: c.Retention}, c.SweepInterval)
+			running.Maintainer.RunSweeps(ctx, c.getPolicy(), c.SweepInterval)
 			return nil
 		})
 	}

@@ -21,6 +21,8 @@ type collection struct {
 	// obsoleteManifestKeys holds the announcements of this run's own operations.
 	// The run does or records their follow-up work, so it can delete them.
 	obsoleteManifestKeys []string
+	// dueMarkers holds the markers that were listed before the run started, which it deletes last.
+	dueMarkers []string
 }
 
 // ErrNotFound reports a name under which the bucket holds nothing.
@@ -31,6 +33,9 @@ var ErrNotFound = errors.New("repository does not exist")
 // retention, one call does the whole job. It lists all of due/ to find the
 // repository's markers.
 func (m *Maintainer) Collect(ctx context.Context, name reponame.Name, policy Policy, observer Observer) (abortedUploadCount int, err error) {
+	if policy, err = m.resolvePolicy(ctx, policy); err != nil {
+		return 0, err
+	}
 	markers, err := m.listDueMarkers(ctx, name)
 	if err != nil {
 		return 0, err
@@ -39,7 +44,10 @@ func (m *Maintainer) Collect(ctx context.Context, name reponame.Name, policy Pol
 	if err != nil {
 		return 0, err
 	}
-	for _, root := range []string{keys.UploadsRoot, keys.PacksRoot, keys.LFSRoot} {
+	if err := m.deleteDerivedKeys(ctx, keys.GetPrefix(keys.DerivedRoot, name), policy); err != nil {
+		return 0, err
+	}
+	for _, root := range []string{keys.UploadsRoot, keys.PacksRoot, keys.LFSRoot, keys.DerivedRoot} {
 		count, err := m.abortMultipartUploads(ctx, keys.GetPrefix(root, name), policy)
 		if abortedUploadCount += count; err != nil {
 			return abortedUploadCount, err
@@ -51,19 +59,14 @@ func (m *Maintainer) Collect(ctx context.Context, name reponame.Name, policy Pol
 	return abortedUploadCount, nil
 }
 
-func (m *Maintainer) abortMultipartUploads(ctx context.Context, prefix string, policy Policy) (int, error) {
-	if policy.DryRun {
-		return 0, nil
-	}
-	return m.options.Store.AbortMultipartUploads(ctx, prefix, m.readTime().Add(-policy.Grace))
-}
-
 func (m *Maintainer) collectRepository(ctx context.Context, visit visit, policy Policy, observer Observer) (Report, error) {
 	report := Report{Repository: visit.name}
-	run := &collection{Maintainer: m, repository: m.options.OpenRepository(visit.name), policy: policy, observer: observer, report: &report}
+	run := &collection{
+		Maintainer: m, repository: m.options.OpenRepository(visit.name), policy: policy, observer: observer, report: &report, dueMarkers: visit.dueMarkers,
+	}
 	err := run.runSteps(ctx)
 	if err == nil {
-		err = run.deleteDueMarkers(ctx, visit.dueMarkers)
+		err = run.deleteKeys(ctx, run.dueMarkers)
 	}
 	m.stats.collectionCount.Add(1)
 	if observer.OnReport != nil {

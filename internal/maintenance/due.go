@@ -11,8 +11,11 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
+// minDueDelay keeps a new marker out of the sweep that writes it.
+const minDueDelay = time.Minute
+
 func (m *Maintainer) putDueMarker(ctx context.Context, name reponame.Name, dueAt time.Time) (key string, err error) {
-	key = keys.GetDueKey(dueAt, name)
+	key = keys.GetDueKey(dueAt, name, m.options.OpenRepository(name).Log.DrawNonce())
 	return key, m.options.Store.Put(ctx, key, objstore.NewBody(nil))
 }
 
@@ -29,17 +32,22 @@ func (m *Maintainer) listDueMarkers(ctx context.Context, name reponame.Name) ([]
 	return storeKeys, nil
 }
 
+func (m *Maintainer) isMarkerDue(key string) bool {
+	dueAt, _, _ := keys.ParseDueKey(key)
+	return !dueAt.After(m.readTime())
+}
+
 // writeDueMarker records when the earliest remaining work is due, if any remains.
-func (c *collection) writeDueMarker(ctx context.Context) error {
+func (c *collection) writeDueMarker(ctx context.Context, roundTime func(time.Time) time.Time) error {
 	dueTimes, err := c.listDueTimes(ctx, c.getState())
 	if err != nil || len(dueTimes) == 0 {
 		return err
 	}
-	// A marker in the past could be one that a concurrent sweep has listed and is about to delete.
-	c.report.DueAt = slices.MinFunc(dueTimes, time.Time.Compare)
-	if earliest := c.readTime().Add(time.Minute); c.report.DueAt.Before(earliest) {
-		c.report.DueAt = earliest
+	dueAt := slices.MinFunc(dueTimes, time.Time.Compare)
+	if earliest := c.readTime().Add(minDueDelay); dueAt.Before(earliest) {
+		dueAt = earliest
 	}
+	c.report.DueAt = roundTime(dueAt)
 	if !c.policy.DryRun {
 		_, err = c.putDueMarker(ctx, c.repository.Name, c.report.DueAt)
 	}
@@ -48,7 +56,7 @@ func (c *collection) writeDueMarker(ctx context.Context) error {
 
 func (c *collection) listDueTimes(ctx context.Context, state *repostate.State) ([]time.Time, error) {
 	var dueTimes []time.Time
-	hasUnusedSource := slices.ContainsFunc(state.Sources, state.CanReleaseSource)
+	hasUnusedSource := len(listUnusedSources(state)) > 0
 	isUnsettled := len(planSettlement(listMergeablePacks(state), false, c.getMaxObjectCount())) > 0
 	if c.report.Deferred.KeyCount > 0 || hasUnusedSource || isUnsettled || state.HasCondemnedPacks() {
 		dueTimes = append(dueTimes, c.readTime().Add(c.policy.Grace))
@@ -65,8 +73,26 @@ func (c *collection) listDueTimes(ctx context.Context, state *repostate.State) (
 	return dueTimes, err
 }
 
-// deleteDueMarkers deletes markers that were listed before the collection started.
-func (c *collection) deleteDueMarkers(ctx context.Context, storeKeys []string) error {
-	currentKey := keys.GetDueKey(c.report.DueAt, c.repository.Name)
-	return c.deleteKeys(ctx, slices.DeleteFunc(slices.Clone(storeKeys), func(key string) bool { return key == currentKey }))
+// replaceMarks writes a new due marker before this collection deletes any mark: an upload or
+// a due marker. It cannot rely on the marks that it leaves, which an overlapping
+// collection with an older state may delete. See journal/due-markers.md.
+func (c *collection) replaceMarks(ctx context.Context, objects []storedObject, plan garbagePlan) error {
+	deletedKeyCount := len(plan.deletions) + len(c.obsoleteManifestKeys) + len(c.dueMarkers)
+	if deletedKeyCount == 0 && slices.ContainsFunc(objects, isYoungUpload) {
+		return nil
+	}
+	return c.writeDueMarker(ctx, func(dueAt time.Time) time.Time { return alignDueTime(dueAt, objects, c.policy.Grace) })
+}
+
+// alignDueTime saves visits. The uploads within their grace period cause one too, which should find the
+// marker due. A busy repository has many such visits, whose markers should be due together.
+func alignDueTime(dueAt time.Time, objects []storedObject, grace time.Duration) time.Time {
+	switch {
+	case slices.ContainsFunc(objects, func(stored storedObject) bool { return isYoungUpload(stored) && !stored.isManifest }):
+		return dueAt.Add(grace).Truncate(grace)
+	case slices.ContainsFunc(objects, isYoungUpload):
+		return dueAt.Truncate(time.Minute)
+	default:
+		return dueAt
+	}
 }

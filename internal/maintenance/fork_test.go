@@ -22,9 +22,8 @@ func deleteRepository(c *cluster, name reponame.Name) {
 }
 
 func renameRepository(c *cluster, from, to reponame.Name) {
-	c.Submit(from, repostate.Operation{Freeze: &repostate.Freeze{Target: to}})
-	c.Fork(from, to)
-	c.Submit(from, repostate.Operation{Delete: &repostate.Delete{RedirectTo: to}})
+	_, err := c.Node.Admin.Rename(c.t.Context(), "tester", from, to)
+	require.NoError(c.t, err)
 }
 
 func addLargeObject(c *cluster, name reponame.Name) (key string) {
@@ -66,7 +65,7 @@ func TestForkSurvivesCompactionPruningAndDeletionOfSource(t *testing.T) {
 	})
 }
 
-func TestForkNeverCopiesPacksOfSource(t *testing.T) {
+func TestPruningOfForkCopiesNoPackOfSource(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(project, "topic", noCommit, topicCommit)
 		pushBranches(c, 8)
@@ -75,7 +74,8 @@ func TestForkNeverCopiesPacksOfSource(t *testing.T) {
 		c.Push(fork, "topic", topicCommit, noCommit)
 		c.Push(fork, "main", baseCommit, maintenancetest.NewCommit("own", baseCommit))
 		require.NoError(t, c.Compact(t.Context(), fork))
-		assert.Equal(t, 3, c.RequireCollect(fork, purgePolicy).InheritedObjectCount)
+		time.Sleep(maintenance.DefaultRetention)
+		assert.Equal(t, 3, c.RequireCollect(fork, zeroGrace).InheritedObjectCount)
 
 		packs := c.Sync(fork).Packs
 		require.Len(t, packs, inheritedCount+1)

@@ -81,19 +81,14 @@ func (c *collection) collectListedObjects(ctx context.Context, objects []storedO
 		return err
 	}
 	c.report.Deferred = plan.deferred
-	// An upload within its grace period causes another visit, so it needs no due marker.
-	// A concurrent collection may have relied on this one's announcements in that way.
-	isLastVisit := !slices.ContainsFunc(objects, isYoungUpload)
-	if isLastVisit || len(c.obsoleteManifestKeys) > 0 {
-		if err := c.writeDueMarker(ctx); err != nil {
-			return err
-		}
+	if err := c.replaceMarks(ctx, objects, plan); err != nil {
+		return err
 	}
 	if err := c.executeDeletions(ctx, plan); err != nil {
 		return err
 	}
 	c.recordUsage(c.getState())
-	if c.policy.DryRun || !isLastVisit && !c.policy.Exhaustive {
+	if c.policy.DryRun || slices.ContainsFunc(objects, isYoungUpload) && !c.policy.Exhaustive {
 		return nil
 	}
 	return c.repository.Log.Settle(ctx)
@@ -126,6 +121,9 @@ func (c *collection) executeDeletions(ctx context.Context, plan garbagePlan) err
 			}
 		}
 		deletions = listDeletable(deletions, c.getState())
+	}
+	if err := c.deleteHints(ctx, deletions); err != nil {
+		return err
 	}
 	if err := c.deleteObjects(ctx, deletions); err != nil {
 		return err

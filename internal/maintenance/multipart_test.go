@@ -14,6 +14,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
 // multipartStore adds incomplete multipart uploads, which the memory store never has.
@@ -22,17 +23,20 @@ type multipartStore struct {
 	startTimes map[string]time.Time
 }
 
-func (s multipartStore) AbortMultipartUploads(_ context.Context, prefix string, startedBefore time.Time) (int, error) {
+func (s multipartStore) AbortMultipartUploads(_ context.Context, prefix string, filter objstore.UploadFilter) (int, error) {
 	initialCount := len(s.startTimes)
 	maps.DeleteFunc(s.startTimes, func(key string, startTime time.Time) bool {
-		return strings.HasPrefix(key, prefix) && startTime.Before(startedBefore)
+		return strings.HasPrefix(key, prefix) && filter(key, startTime)
 	})
 	return initialCount - len(s.startTimes), nil
 }
 
 func TestCollectionAbortsMultipartUploadsPastTheGracePeriod(t *testing.T) {
-	const recentKey, otherRepositoryKey = "uploads/team/project/recent", "uploads/team/project-2/abandoned"
-	abandonedKeys := []string{"uploads/team/project/abandoned", "packs/team/project/abandoned", "lfs/team/project/1/abandoned", otherRepositoryKey}
+	upload := keys.Upload{HasPack: true}
+	recentKey, otherRepositoryKey := keys.GetPackKey(project, 2, upload.Hash), upload.GetKey(project+"-2")
+	largeObjectKey := keys.GetVolumePrefix(project, 1) + strings.Repeat("ab", 32)
+	abandonedKeys := []string{upload.GetKey(project), keys.GetPackKey(project, 1, upload.Hash), largeObjectKey, otherRepositoryKey}
+	foreignKeys := []string{"backups/database.dump", "uploads/team/project/video.mp4", "lfs/team/project/1/model.bin"}
 	dryRunPolicy := defaultPolicy
 	dryRunPolicy.DryRun = true
 
@@ -70,7 +74,7 @@ func TestCollectionAbortsMultipartUploadsPastTheGracePeriod(t *testing.T) {
 			runOnCluster(t, func(t *testing.T, c *cluster) {
 				graceStart := time.Now().Add(-maintenance.DefaultGrace)
 				store := multipartStore{Store: c.store, startTimes: map[string]time.Time{recentKey: graceStart.Add(time.Minute)}}
-				for _, key := range abandonedKeys {
+				for _, key := range slices.Concat(abandonedKeys, foreignKeys) {
 					store.startTimes[key] = graceStart.Add(-time.Minute)
 				}
 
@@ -78,7 +82,7 @@ func TestCollectionAbortsMultipartUploadsPastTheGracePeriod(t *testing.T) {
 
 				require.NoError(t, err)
 				assert.Equal(t, testCase.expectedCount, abortedUploadCount)
-				assert.ElementsMatch(t, testCase.expectedRemainingKeys, slices.Collect(maps.Keys(store.startTimes)))
+				assert.ElementsMatch(t, slices.Concat(testCase.expectedRemainingKeys, foreignKeys), slices.Collect(maps.Keys(store.startTimes)))
 			})
 		})
 	}

@@ -18,6 +18,9 @@ type Policy struct {
 	Grace time.Duration
 	// Retention is how long a deleted repository, and the objects of a former ref value, stay.
 	Retention time.Duration
+	// UsesDefaultGrace and UsesDefaultRetention replace the period with the bucket's
+	// default: the longest that RecordPeriods has stored, or else the constant.
+	UsesDefaultGrace, UsesDefaultRetention bool
 	// Exhaustive also does the work that is not due: it searches for
 	// unreachable objects, merges all packs into one, and checks every pin.
 	Exhaustive bool
@@ -33,3 +36,8 @@ func hasElapsed(period time.Duration, start, now time.Time) bool {
 
 // getDeletionRetention returns how long a deleted repository keeps its packs.
 func (p Policy) getDeletionRetention() time.Duration { return max(p.Retention, p.Grace) }
+
+// IsPurge reports whether the policy removes every unreachable object at once.
+func (p Policy) IsPurge() bool {
+	return p.Exhaustive && p.Grace == 0 && p.Retention == 0 && !p.UsesDefaultGrace && !p.UsesDefaultRetention
+}

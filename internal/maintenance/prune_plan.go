@@ -86,17 +86,25 @@ func (c *collection) choosePruneInputs(ctx context.Context, state *repostate.Sta
 }
 
 // shouldDropInherited decides on all inherited packs at once, since one pin
-// covers them. They are dropped if none of their objects is reachable, or if
-// some are unreachable and no other repository uses the packs.
+// covers them. Dropping them copies their reachable objects. If some objects are
+// unreachable, that is done in a purge, if none is reachable, if the repository
+// stored one of them under a former name, or if no other repository uses the packs.
 func (c *collection) shouldDropInherited(ctx context.Context, state *repostate.State, survey packSurvey, inherited []*repostate.Pack) (bool, error) {
 	if len(inherited) == 0 {
 		return false, nil
 	}
 	all, unreachable, err := survey.readObjects(ctx, inherited...)
-	if err != nil || unreachable.Len() == 0 || unreachable.Len() == all.Len() {
+	if err != nil || unreachable.Len() == 0 || unreachable.Len() == all.Len() || c.policy.IsPurge() {
 		return err == nil && unreachable.Len() > 0, err
 	}
 	index := slices.IndexFunc(state.Sources, func(source repostate.Source) bool { return source.AddedAt == inherited[0].AddedAt })
+	own, err := c.listPacksOfFormerNames(ctx, state, state.Sources[index])
+	if err != nil {
+		return false, err
+	}
+	if _, unreachable, err = survey.readObjects(ctx, own...); err != nil || unreachable.Len() > 0 {
+		return err == nil, err
+	}
 	return c.isSoleUser(ctx, state.Sources[index])
 }
 

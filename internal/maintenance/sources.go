@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -13,7 +14,7 @@ import (
 // sources whose packs it stopped using at least a grace period ago.
 func (c *collection) releaseUnusedSources(ctx context.Context) error {
 	state := c.getState()
-	unused := slices.DeleteFunc(slices.Clone(state.Sources), func(source repostate.Source) bool { return !state.CanReleaseSource(source) })
+	unused := listUnusedSources(state)
 	if len(unused) == 0 {
 		return nil
 	}
@@ -28,11 +29,18 @@ func (c *collection) releaseUnusedSources(ctx context.Context) error {
 	for _, source := range unused {
 		c.reportProgress("releasing the pin in %s", source.Name)
 		c.report.ReleasedPinCount++
-		if err := c.releaseSource(ctx, source, state.NeedsSource(source)); err != nil {
+		if err := c.releaseSource(ctx, source, state.NeedsSource(source) || mayHoldCopies(state, source)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// listUnusedSources returns the sources whose pin can be removed, or narrowed to the Git LFS objects.
+func listUnusedSources(state *repostate.State) []repostate.Source {
+	return slices.DeleteFunc(slices.Clone(state.Sources), func(source repostate.Source) bool {
+		return !state.CanReleaseSource(source) || source.IsVolumesOnly && mayHoldCopies(state, source)
+	})
 }
 
 func (c *collection) releaseSource(ctx context.Context, source repostate.Source, keepsVolumes bool) error {
@@ -52,17 +60,34 @@ func (c *collection) releaseSource(ctx context.Context, source repostate.Source,
 	if !c.policy.Exhaustive {
 		return nil
 	}
-	return c.collectSourceGarbage(ctx, origin)
+	deleted, err := c.collectOnlyGarbage(ctx, origin, c.policy.Grace, c.observer)
+	c.report.Deleted.Add(deleted)
+	return err
 }
 
-// collectSourceGarbage deletes the packs that only this repository kept in
-// origin, such as those under its name before a rename. It prunes nothing there.
-func (c *collection) collectSourceGarbage(ctx context.Context, origin *repository.Repository) error {
-	policy := Policy{Grace: c.policy.Grace, Retention: max(c.policy.Retention, DefaultRetention), Exhaustive: true}
-	run := &collection{Maintainer: c.Maintainer, repository: origin, policy: policy, observer: c.observer, report: &Report{}}
-	err := run.collectGarbage(ctx)
-	c.report.Deleted.Add(run.report.Deleted)
-	return err
+// collectOnlyGarbage deletes the packs of repo that are neither live nor pinned. It prunes nothing and releases
+// no deleted repository, so the retention decides only when a sweep looks at repo next.
+func (m *Maintainer) collectOnlyGarbage(ctx context.Context, repo *repository.Repository, grace time.Duration, observer Observer) (deleted Usage, err error) {
+	policy := Policy{Grace: grace, Retention: DefaultRetention, Exhaustive: true}
+	run := &collection{Maintainer: m, repository: repo, policy: policy, observer: observer, report: &Report{}}
+	err = run.collectGarbage(ctx)
+	return run.report.Deleted, err
+}
+
+// listPacksOfFormerNames returns the live packs that the repository stored itself, before it was renamed from source.
+func (c *collection) listPacksOfFormerNames(ctx context.Context, state *repostate.State, source repostate.Source) ([]*repostate.Pack, error) {
+	if state.RenamedFrom == "" {
+		return nil, nil
+	}
+	ancestors, err := c.listAncestors(ctx, source)
+	if index := slices.IndexFunc(ancestors, func(a ancestor) bool { return a.Name == state.ForkedFrom }); index > 0 {
+		ancestors = ancestors[:index]
+	}
+	packs, _ := splitPacks(state.Packs, func(pack *repostate.Pack) bool {
+		owner, _ := keys.ParseRepository(pack.Key)
+		return state.IsInherited(pack) && slices.ContainsFunc(ancestors, func(a ancestor) bool { return a.Name == owner })
+	})
+	return packs, err
 }
 
 // isSoleUser reports whether the packs that came from source are stored for

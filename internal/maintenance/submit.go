@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/repack"
@@ -37,12 +38,12 @@ func submitUpload(ctx context.Context, repo *repository.Repository, operation re
 
 // submitDurable commits operation, and stores its output under packs/. Sweeps do
 // not list that prefix, so they would miss an output that a crash orphans before
-// its announcement. A due marker covers that time, unless hasLiveUpload does.
+// its announcement. A due marker covers that time, unless the repository isMarked already.
 func (m *Maintainer) submitDurable(
-	ctx context.Context, repo *repository.Repository, operation repostate.Operation, output *repack.Result, hasLiveUpload bool,
+	ctx context.Context, repo *repository.Repository, operation repostate.Operation, output *repack.Result, isMarked bool,
 ) (repolog.Result, error) {
 	operation.Actor, operation.Pack = actor, output.Pack
-	if hasLiveUpload {
+	if isMarked {
 		return checkVerdict(repo.Log.SubmitDurable(ctx, operation, output.NewReader()))
 	}
 	markerKey, err := m.putDueMarker(ctx, repo.Name, m.readTime().Add(DefaultGrace))
@@ -99,5 +100,5 @@ func (c *collection) submitObjects(ctx context.Context, state *repostate.State, 
 		return repolog.Result{}, classifyReadError(ctx, c.repository, state, state.Packs, err)
 	}
 	defer output.Close()
-	return c.submitDurable(ctx, c.repository, operation, output, false)
+	return c.submitDurable(ctx, c.repository, operation, output, slices.ContainsFunc(c.dueMarkers, c.isMarkerDue))
 }

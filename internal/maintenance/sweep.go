@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
 // lostClaimBackoff is the wait after a lost claim, as a multiple of the wasted time. Without
@@ -48,10 +49,13 @@ func (m *Maintainer) Sweep(ctx context.Context, policy Policy, interval time.Dur
 			ctxtime.Sleep(ctx, min(lostClaimBackoff*time.Since(start), interval))
 			continue
 		}
+		if policy, err = m.resolvePolicy(ctx, policy); err != nil {
+			return err
+		}
 		m.collectVisits(ctx, round.selectVisits(page.visits, policy.Grace), policy, observer)
 		if page.nextCursor == endCursor {
 			_, err := m.abortMultipartUploads(ctx, "", policy)
-			return errors.Join(err, round.deleteOldClaims(ctx))
+			return errors.Join(err, m.deleteDerivedKeys(ctx, keys.DerivedRoot, policy), round.deleteOldClaims(ctx))
 		}
 	}
 }
@@ -60,9 +64,14 @@ func (m *Maintainer) Sweep(ctx context.Context, policy Policy, interval time.Dur
 // without sharing the work, and returns the count of aborted multipart uploads.
 // The result of each repository goes to observer.
 func (m *Maintainer) CollectActive(ctx context.Context, policy Policy, observer Observer) (abortedUploadCount int, err error) {
+	defaults, err := m.loadDefaultPolicy(ctx)
+	if err != nil {
+		return 0, err
+	}
+	policy = policy.withDefaults(defaults)
 	// Markers were written for the servers' periods, so shorter ones make any of them due.
 	dueBefore := m.readTime()
-	if policy.Grace < DefaultGrace || policy.Retention < DefaultRetention {
+	if policy.Grace < defaults.Grace || policy.Retention < defaults.Retention {
 		dueBefore = dueBefore.AddDate(1000, 0, 0)
 	}
 	for cursor := startCursor; cursor != endCursor; {
@@ -72,6 +81,9 @@ func (m *Maintainer) CollectActive(ctx context.Context, policy Policy, observer 
 		}
 		m.collectVisits(ctx, page.visits, policy, observer)
 		cursor = page.nextCursor
+	}
+	if err := m.deleteDerivedKeys(ctx, keys.DerivedRoot, policy); err != nil {
+		return 0, err
 	}
 	return m.abortMultipartUploads(ctx, "", policy)
 }

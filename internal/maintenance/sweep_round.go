@@ -80,7 +80,9 @@ func (r sweepRound) deleteOldClaims(ctx context.Context) error {
 		if info.Key >= firstKept {
 			break
 		}
-		storeKeys = append(storeKeys, info.Key)
+		if keys.IsSweepClaimKey(info.Key) {
+			storeKeys = append(storeKeys, info.Key)
+		}
 	}
 	return r.options.Store.Delete(ctx, storeKeys...)
 }

@@ -3,7 +3,6 @@ package objstore
 import (
 	"context"
 	"io"
-	"time"
 )
 
 // Request describes one call of a Store method to an Interceptor.
@@ -80,9 +79,9 @@ func (s *interceptedStore) Delete(ctx context.Context, keys ...string) error {
 	return err
 }
 
-func (s *interceptedStore) AbortMultipartUploads(ctx context.Context, prefix string, startedBefore time.Time) (int, error) {
+func (s *interceptedStore) AbortMultipartUploads(ctx context.Context, prefix string, filter UploadFilter) (int, error) {
 	response, err := s.intercept(ctx, Request{Kind: KindAbort, Key: prefix}, func(ctx context.Context) (Response, error) {
-		count, err := s.store.AbortMultipartUploads(ctx, prefix, startedBefore)
+		count, err := s.store.AbortMultipartUploads(ctx, prefix, filter)
 		return Response{AbortedCount: count}, err
 	})
 	return response.AbortedCount, err

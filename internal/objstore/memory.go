@@ -129,6 +129,6 @@ func (m *Memory) Delete(ctx context.Context, keys ...string) error {
 }
 
 // AbortMultipartUploads implements Store. Memory has no multipart uploads.
-func (m *Memory) AbortMultipartUploads(ctx context.Context, _ string, _ time.Time) (int, error) {
+func (m *Memory) AbortMultipartUploads(ctx context.Context, _ string, _ UploadFilter) (int, error) {
 	return 0, ctx.Err()
 }

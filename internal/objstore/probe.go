@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,6 +17,7 @@ import (
 var ErrUnsuitable = errors.New("unsuitable object store")
 
 const (
+	probeTimeFormat = "20060102T150405"
 	probeDirectory  = "probe/"
 	probeRacerCount = 4
 	// abandonedProbeAge is the age at which the objects of a crashed probe are deleted.
@@ -43,7 +45,7 @@ func Probe(ctx context.Context, store Store) error {
 // NewProbeKeyPrefix returns an unused prefix for temporary objects. A later
 // Probe deletes those that are abandoned.
 func NewProbeKeyPrefix() string {
-	return probeDirectory + time.Now().UTC().Format("20060102T150405") + "-" + rand.Text() + "-"
+	return probeDirectory + time.Now().UTC().Format(probeTimeFormat) + "-" + rand.Text() + "-"
 }
 
 func checkAbsentKey(ctx context.Context, store Store, key string) error {
@@ -168,7 +170,9 @@ func listOldestProbeObjects(ctx context.Context, store Store) ([]ObjectInfo, err
 // day ahead, the objects of every running probe would count as abandoned.
 func selectAbandonedKeys(objects []ObjectInfo, storeTime time.Time) (keys []string) {
 	for _, object := range objects {
-		if storeTime.Sub(object.ModifiedAt) > abandonedProbeAge {
+		timestamp, _, _ := strings.Cut(strings.TrimPrefix(object.Key, probeDirectory), "-")
+		// A key without the timestamp belongs to another program.
+		if _, err := time.Parse(probeTimeFormat, timestamp); err == nil && storeTime.Sub(object.ModifiedAt) > abandonedProbeAge {
 			keys = append(keys, object.Key)
 		}
 	}

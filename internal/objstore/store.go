@@ -50,9 +50,15 @@ type Store interface {
 	// Delete removes keys. An absent key is not an error.
 	Delete(ctx context.Context, keys ...string) error
 	// AbortMultipartUploads aborts the incomplete multipart uploads under
-	// prefix that began before startedBefore, and returns their count.
-	AbortMultipartUploads(ctx context.Context, prefix string, startedBefore time.Time) (int, error)
+	// prefix that filter selects, and returns their count.
+	AbortMultipartUploads(ctx context.Context, prefix string, filter UploadFilter) (int, error)
 }
+
+// UploadFilter selects incomplete multipart uploads. startedAt is read from the store's clock.
+type UploadFilter func(key string, startedAt time.Time) bool
+
+// SelectAllUploads is the UploadFilter that selects every upload.
+func SelectAllUploads(string, time.Time) bool { return true }
 
 // Range selects bytes of an object. The zero value selects all of them.
 type Range struct {

@@ -40,6 +40,8 @@ type Options struct {
 	// DataDirectory keeps the store, the key and the logs between runs. The
 	// default is a temporary directory that Close deletes.
 	DataDirectory string
+	// SyncsWrites makes the store keep acknowledged writes through a power loss.
+	SyncsWrites bool
 	// Faults is the initial setting of the fault proxy.
 	Faults faultproxy.Faults
 	// Env holds NAME=VALUE variables for the instances, which also inherit this

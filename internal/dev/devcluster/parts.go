@@ -69,6 +69,9 @@ func (c *Cluster) defineStore() (err error) {
 		c.storeDirectory = filepath.Join(c.directory, "store")
 		c.store = c.newProcess("store", c.storeAddress, StoreHealthPath,
 			c.options.Binary, "dev-store", "--listen", c.storeAddress, "--data", c.storeDirectory)
+		if c.options.SyncsWrites {
+			c.store.arguments = append(c.store.arguments, "--sync")
+		}
 		return nil
 	}
 	c.storeDirectory = filepath.Join(c.directory, "minio")
@@ -77,6 +80,9 @@ func (c *Cluster) defineStore() (err error) {
 		"--certs-dir", filepath.Join(c.directory, "minio-certificates"), c.storeDirectory)
 	c.store.environment = append(c.store.environment,
 		"MINIO_ROOT_USER="+AccessKey, "MINIO_ROOT_PASSWORD="+SecretKey, "MINIO_UPDATE=off", "MINIO_BROWSER=off")
+	if c.options.SyncsWrites {
+		c.store.environment = append(c.store.environment, "MINIO_FS_OSYNC=on")
+	}
 	return os.MkdirAll(filepath.Join(c.storeDirectory, Bucket), 0o750)
 }
 

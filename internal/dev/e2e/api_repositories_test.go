@@ -54,7 +54,7 @@ func TestAPIForkOutlivesItsSource(t *testing.T) {
 	client.call(http.StatusCreated, "POST /"+fork+"/fork", jsonObject{"name": secondFork})
 	for _, name := range []string{template, fork} {
 		client.call(http.StatusOK, "DELETE /"+name, nil)
-		cluster.NewWorkspace(t).RunPacklog("gc", name, "--grace", "0s", "--retention", "0s")
+		requireIncompletePurge(t, cluster.NewWorkspace(t), name, secondFork)
 	}
 	coldRemote := FormatRemote(cluster.StartServer(t).URL, cluster.Token, secondFork)
 	require.Equal(t, tip, CloneRepository(t, coldRemote).RunGit("rev-parse", "HEAD"))

@@ -170,7 +170,7 @@ func TestLFSObjectsOfAForkSurviveTheSource(t *testing.T) {
 	operator.RunPacklog("repo", "fork", source, fork)
 	operator.RunPacklog("repo", "rename", fork, renamed)
 	operator.RunPacklog("repo", "delete", source, "--yes")
-	operator.RunPacklog("gc", source, "--grace", "0s", "--retention", "0s")
+	requireIncompletePurge(t, operator, source, renamed)
 	operator.RunPacklog("gc", fork, "--grace", "0s", "--retention", "0s")
 	requireLFSClone(t, workspace, FormatRemote(cluster.URL, cluster.CreateToken(t, "--repository", renamed), renamed), content)
 }

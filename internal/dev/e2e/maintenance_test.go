@@ -16,6 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/dev/devcluster"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/verify"
+	"github.com/veltrane/packlog/internal/process/exitcode"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/logevent"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -128,7 +129,8 @@ func TestForkSurvivesPurgeOfDeletedSource(t *testing.T) {
 	source.operator.RunPacklog("repo", "fork", source.name, fork.name)
 	source.purge()
 	source.operator.RunPacklog("repo", "delete", source.name, "--yes")
-	assert.Equal(t, 1, source.purge().Pinned.KeyCount)
+	requireIncompletePurge(t, source.operator, source.name, fork.name)
+	assert.Equal(t, 1, source.runGC().Pinned.KeyCount)
 	assert.Equal(t, "base", fork.requireIntact().RunGit("show", "main:README"))
 
 	fork.operator.RunPacklog("repo", "delete", fork.name, "--yes")
@@ -223,4 +225,12 @@ func TestMaintenanceCommandsRefuseBadInput(t *testing.T) {
 	result := operator.TryPacklog("serve", "--retention", "59m")
 	assert.Equal(t, 2, result.ExitCode)
 	assert.Contains(t, result.Stderr, "--retention must be at least 1h")
+}
+
+// requireIncompletePurge requires the purge of name to fail, and to print the command that purges holder.
+func requireIncompletePurge(t *testing.T, operator *Workspace, name, holder string) {
+	t.Helper()
+	result := operator.TryPacklog("gc", name, "--grace", "0s", "--retention", "0s")
+	require.Equal(t, exitcode.Conflict, result.ExitCode, result.Stderr)
+	require.Contains(t, result.Stdout, "packlog gc "+holder+" --grace 0s --retention 0s")
 }

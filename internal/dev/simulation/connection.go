@@ -78,7 +78,7 @@ func (c connection) List(ctx context.Context, query objstore.ListQuery) (objstor
 	return response.Page, err
 }
 
-func (connection) AbortMultipartUploads(ctx context.Context, _ string, _ time.Time) (int, error) {
+func (connection) AbortMultipartUploads(ctx context.Context, _ string, _ objstore.UploadFilter) (int, error) {
 	return 0, ctx.Err()
 }
 

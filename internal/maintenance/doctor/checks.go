@@ -127,7 +127,7 @@ func (e *examination) checkMultipartUpload(ctx context.Context) (string, error) 
 }
 
 func (e *examination) checkMultipartCleanup(ctx context.Context) (string, error) {
-	_, err := e.store.AbortMultipartUploads(ctx, e.keyPrefix, time.Now())
+	_, err := e.store.AbortMultipartUploads(ctx, e.keyPrefix, objstore.SelectAllUploads)
 	return "incomplete uploads can be listed", err
 }
 

@@ -175,21 +175,26 @@ func TestMultipartUploadRetriesOnlyWhatFailed(t *testing.T) {
 	}, counts)
 }
 
-func TestAbortedMultipartUploadIsTransient(t *testing.T) {
-	var abortCount atomic.Int64
-	store := newTestClient(t, func(response http.ResponseWriter, request *http.Request) {
-		_, _ = io.Copy(io.Discard, request.Body)
-		switch request.Method {
-		case http.MethodPost:
-			fmt.Fprint(response, initiateResult)
-		case http.MethodDelete:
-			abortCount.Add(1)
-		default:
-			writeError(response, http.StatusNotFound, "NoSuchUpload")
-		}
-	})
-	require.ErrorIs(t, store.Put(t.Context(), "key", objstore.NewBody(make([]byte, multipartThreshold+1))), objstore.ErrTransient)
-	assert.EqualValues(t, 1, abortCount.Load())
+func TestAbortedMultipartUploadIsRepeatedAsOnePut(t *testing.T) {
+	for _, partErrorCode := range []string{"NoSuchUpload", "InvalidPart", "InvalidRequest"} {
+		var storedSize atomic.Int64
+		store := newTestClient(t, func(response http.ResponseWriter, request *http.Request) {
+			size, _ := io.Copy(io.Discard, request.Body)
+			switch {
+			case request.Method == http.MethodPost:
+				fmt.Fprint(response, "<InitiateMultipartUploadResult><UploadId>id</UploadId></InitiateMultipartUploadResult>")
+			case request.Method == http.MethodDelete:
+				writeError(response, http.StatusNotFound, "NoSuchUpload")
+			case request.URL.RawQuery != "":
+				writeError(response, http.StatusBadRequest, partErrorCode)
+			default:
+				response.Header().Set("ETag", "tag")
+				storedSize.Store(size)
+			}
+		})
+		require.NoError(t, store.Put(t.Context(), "key", objstore.NewBody(make([]byte, multipartThreshold+1))))
+		assert.EqualValues(t, multipartThreshold+1, storedSize.Load())
+	}
 }
 
 func TestAbortMultipartUploadsFollowsPagesAndSparesRecentUploads(t *testing.T) {
@@ -206,7 +211,9 @@ func TestAbortMultipartUploadsFollowsPagesAndSparesRecentUploads(t *testing.T) {
 			fmt.Fprintf(response, start+upload+end, "c", 2001)
 		}
 	})
-	count, err := store.AbortMultipartUploads(t.Context(), "", time.Date(2002, 1, 1, 0, 0, 0, 0, time.UTC))
+	count, err := store.AbortMultipartUploads(t.Context(), "", func(key string, startedAt time.Time) bool {
+		return len(key) == 1 && startedAt.Year() < 2002
+	})
 	require.NoError(t, err)
 	require.Equal(t, 2, count)
 	assert.Equal(t, []string{"/bucket/git/a", "/bucket/git/c"}, []string{<-aborted, <-aborted})
@@ -222,7 +229,7 @@ func TestIncompleteMultipartResponsesAreErrors(t *testing.T) {
 		fmt.Fprint(response, "<ListMultipartUploadsResult><IsTruncated>true</IsTruncated></ListMultipartUploadsResult>")
 	})
 	require.ErrorIs(t, store.Put(t.Context(), "key", objstore.NewBody(make([]byte, multipartThreshold+1))), objstore.ErrTransient)
-	_, err := store.AbortMultipartUploads(t.Context(), "", time.Now())
+	_, err := store.AbortMultipartUploads(t.Context(), "", objstore.SelectAllUploads)
 	require.ErrorContains(t, err, "no NextKeyMarker")
 }
 

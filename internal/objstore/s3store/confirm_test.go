@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -29,7 +28,7 @@ func TestStatus200WithoutProofOfSuccessIsTransient(t *testing.T) {
 		store := newTestClient(t, func(response http.ResponseWriter, _ *http.Request) { fmt.Fprint(response, body) })
 		_, getErr := store.Get(t.Context(), "key", objstore.Range{})
 		_, listErr := store.List(t.Context(), objstore.ListQuery{})
-		_, abortErr := store.AbortMultipartUploads(t.Context(), "", time.Now())
+		_, abortErr := store.AbortMultipartUploads(t.Context(), "", objstore.SelectAllUploads)
 		for name, err := range map[string]error{
 			"Get": getErr, "List": listErr, "AbortMultipartUploads": abortErr,
 			"Put":    store.Put(t.Context(), "key", objstore.NewBody([]byte("data"))),

@@ -19,6 +19,7 @@ import (
 const (
 	// multipartThreshold is where parallel parts repay two additional round trips.
 	multipartThreshold = 16 << 20
+	maxSinglePutSize   = 5 << 30
 	minPartSize        = 8 << 20
 	maxPartCount       = 10_000
 	parallelPartCount  = 8
@@ -58,12 +59,20 @@ func (c *client) putMultipart(ctx context.Context, key string, body *io.SectionR
 		return nil
 	}
 	// Best effort: AbortMultipartUploads finds the uploads that remain.
-	_ = c.abortUpload(context.WithoutCancel(ctx), key, uploadID)
-	if hasErrorCode(err, "NoSuchUpload") {
-		// A collector aborted the upload, or the reply to its completion was lost.
-		return fmt.Errorf("%w: %w", objstore.ErrTransient, err)
+	abortErr := c.abortUpload(context.WithoutCancel(ctx), key, uploadID)
+	if !isUploadMissing(err) && !isUploadMissing(abortErr) {
+		return err
 	}
-	return err
+	// A collector aborted the upload, or the reply to its completion was lost. Nobody can abort a single PUT.
+	if body.Size() <= maxSinglePutSize {
+		return c.putWhole(ctx, key, body)
+	}
+	return fmt.Errorf("%w: %w", objstore.ErrTransient, err)
+}
+
+// isUploadMissing is also true of InvalidPart, which a completion gets while an abort is deleting the parts.
+func isUploadMissing(err error) bool {
+	return hasErrorCode(err, "NoSuchUpload") || hasErrorCode(err, "InvalidPart")
 }
 
 func (c *client) sendWithRetries(ctx context.Context, r request) (result response, err error) {
@@ -117,14 +126,11 @@ func (c *client) completeUpload(ctx context.Context, key, uploadID string, parts
 
 func (c *client) abortUpload(ctx context.Context, key, uploadID string) error {
 	_, err := c.send(ctx, request{method: http.MethodDelete, key: key, query: url.Values{"uploadId": {uploadID}}, confirm: confirmNoError})
-	if hasErrorCode(err, "NoSuchUpload") {
-		return nil
-	}
 	return err
 }
 
 // AbortMultipartUploads implements objstore.Store.
-func (c *client) AbortMultipartUploads(ctx context.Context, prefix string, startedBefore time.Time) (int, error) {
+func (c *client) AbortMultipartUploads(ctx context.Context, prefix string, filter objstore.UploadFilter) (int, error) {
 	query := url.Values{"uploads": {""}, "prefix": {c.keyPrefix + prefix}}
 	for abortedCount := 0; ; {
 		result, err := c.send(ctx, request{method: http.MethodGet, query: query, confirm: expectDocument("ListMultipartUploadsResult")})
@@ -136,10 +142,11 @@ func (c *client) AbortMultipartUploads(ctx context.Context, prefix string, start
 			if err != nil {
 				return abortedCount, fmt.Errorf("list multipart uploads under %s: %w", prefix, err)
 			}
-			if !startedAt.Before(startedBefore) {
+			key := strings.TrimPrefix(findText(upload, "Key"), c.keyPrefix)
+			if !filter(key, startedAt) {
 				continue
 			}
-			if err := c.abortUpload(ctx, strings.TrimPrefix(findText(upload, "Key"), c.keyPrefix), findText(upload, "UploadId")); err != nil {
+			if err := c.abortUpload(ctx, key, findText(upload, "UploadId")); err != nil && !isUploadMissing(err) {
 				return abortedCount, err
 			}
 			abortedCount++

@@ -44,6 +44,10 @@ func (c *client) Put(ctx context.Context, key string, body *io.SectionReader) er
 	if body.Size() > multipartThreshold {
 		return c.putMultipart(ctx, key, body)
 	}
+	return c.putWhole(ctx, key, body)
+}
+
+func (c *client) putWhole(ctx context.Context, key string, body *io.SectionReader) error {
 	_, err := c.send(ctx, request{method: http.MethodPut, key: key, body: body, confirm: confirmWrite})
 	return err
 }

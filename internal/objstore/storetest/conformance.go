@@ -114,9 +114,9 @@ func testBodySizes(t *testing.T, store objstore.Store) {
 		assert.WithinDuration(t, time.Now(), page.Objects[0].ModifiedAt, time.Hour)
 	}
 	// A lost reply to the start of a multipart upload leaves one to abort.
-	_, err := store.AbortMultipartUploads(t.Context(), "size/", time.Now().Add(time.Hour))
+	_, err := store.AbortMultipartUploads(t.Context(), "size/", objstore.SelectAllUploads)
 	require.NoError(t, err)
-	remainingCount, err := store.AbortMultipartUploads(t.Context(), "size/", time.Now().Add(time.Hour))
+	remainingCount, err := store.AbortMultipartUploads(t.Context(), "size/", objstore.SelectAllUploads)
 	require.NoError(t, err)
 	assert.Zero(t, remainingCount)
 	assert.Len(t, listKeys(t, store, objstore.ListQuery{Prefix: "size/"}), len(sizes))

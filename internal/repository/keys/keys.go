@@ -6,7 +6,11 @@
 //	uploads/<repository>/<expiry>/<base>-<sha256>.pack, .manifest or .inline/<manifest>
 //	packs/<repository>/<base>-<sha256>.pack
 //	lfs/<repository>/<created slot>/<sha256>
-//	due/<time>/<repository>
+//	derived/<repository>/<kind>/<name>
+//	hints/<repository>/<kind>
+//	purges/<repository>/<sha256>
+//	periods/grace-<seconds>s-retention-<seconds>s
+//	due/<time>/<repository>~<nonce>
 //	sweeps/<time>/<inverted page index>
 //
 // Numbers are hexadecimal. Those that order a long listing have a fixed width
@@ -14,7 +18,10 @@
 package keys
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
+	"path"
 	"strconv"
 	"strings"
 	"time"
@@ -29,9 +36,13 @@ const (
 	PacksRoot   = "packs/"
 	LFSRoot     = "lfs/"
 	DueRoot     = "due/"
+	PurgesRoot  = "purges/"
 )
 
-const dueTimeFormat = "2006-01-02/15/04"
+const (
+	dueTimeFormat     = "2006-01-02/15/04"
+	dueNonceSeparator = "~"
+)
 
 // GetPrefix returns the prefix of the keys of repository under root.
 func GetPrefix(root string, repository reponame.Name) string {
@@ -66,15 +77,33 @@ func ParseVolumeKey(key string) (createdSlot uint64, ok bool) {
 	return parseNumber(digits)
 }
 
-// GetDueKey returns the marker for maintenance of repository at dueAt, rounded
-// up to a minute. Markers sort by time.
-func GetDueKey(dueAt time.Time, repository reponame.Name) string {
-	return DueRoot + dueAt.Add(time.Minute-1).UTC().Format(dueTimeFormat) + "/" + string(repository)
+// IsContentKey reports whether key is that of an upload, a pack, a Git LFS object or a derived copy.
+func IsContentKey(key string) bool {
+	repository, rest, _ := splitKey(key)
+	_, isUpload := ParseUploadKey(key)
+	_, isPack := ParsePackKey(key)
+	_, _, isDerived := ParseDerivedKey(key)
+	createdSlot, _ := ParseVolumeKey(key)
+	hash, _ := hex.DecodeString(path.Base(rest))
+	isLargeObject := len(hash) == sha256.Size && key == GetVolumePrefix(repository, createdSlot)+hex.EncodeToString(hash)
+	return isUpload || isPack || isDerived || isLargeObject
 }
 
-// ParseDueKey is the inverse of GetDueKey.
+// GetPurgeKey returns the key of the record of an unfinished purge with the given content.
+func GetPurgeKey(repository reponame.Name, content []byte) string {
+	return fmt.Sprintf("%s%x", GetPrefix(PurgesRoot, repository), sha256.Sum256(content))
+}
+
+// GetDueKey returns a marker for maintenance of repository at dueAt, rounded up to a minute.
+// Markers sort by time. With a random nonce, deleting a listed marker never deletes a later one.
+func GetDueKey(dueAt time.Time, repository reponame.Name, nonce [8]byte) string {
+	return fmt.Sprintf("%s%s/%s%s%x", DueRoot, dueAt.Add(time.Minute-1).UTC().Format(dueTimeFormat), repository, dueNonceSeparator, nonce)
+}
+
+// ParseDueKey is the inverse of GetDueKey. Markers of format version 1 have no nonce.
 func ParseDueKey(key string) (dueAt time.Time, repository reponame.Name, ok bool) {
 	rest, hasRoot := strings.CutPrefix(key, DueRoot)
+	rest, _, _ = strings.Cut(rest, dueNonceSeparator)
 	if !hasRoot || len(rest) <= len(dueTimeFormat) {
 		return time.Time{}, "", false
 	}

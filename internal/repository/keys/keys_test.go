@@ -42,7 +42,7 @@ func TestKeysParseAndSortBySlot(t *testing.T) {
 }
 
 func TestDueKeyIsNeverEarly(t *testing.T) {
-	dueAt, name, ok := ParseDueKey(GetDueKey(time.Date(2030, 1, 2, 3, 4, 5, 0, time.UTC), repository))
+	dueAt, name, ok := ParseDueKey(GetDueKey(time.Date(2030, 1, 2, 3, 4, 5, 0, time.UTC), repository, [8]byte{1}))
 	require.True(t, ok)
 	assert.Equal(t, repository, name)
 	assert.Equal(t, time.Date(2030, 1, 2, 3, 5, 0, 0, time.UTC), dueAt)

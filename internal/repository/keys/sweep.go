@@ -17,3 +17,11 @@ func GetSweepPrefix(startAt time.Time) string {
 func GetSweepClaimKey(startAt time.Time, pageIndex uint64) string {
 	return fmt.Sprintf("%s%010x", GetSweepPrefix(startAt), maxSlot-pageIndex)
 }
+
+// IsSweepClaimKey reports whether GetSweepClaimKey can return key.
+func IsSweepClaimKey(key string) bool {
+	var startMilliseconds int64
+	var invertedIndex uint64
+	_, err := fmt.Sscanf(key, SweepsRoot+"%x/%x", &startMilliseconds, &invertedIndex)
+	return err == nil && key == GetSweepClaimKey(time.UnixMilli(startMilliseconds), maxSlot-invertedIndex)
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/backend"
@@ -47,7 +48,13 @@ func Serve(ctx context.Context, options Options) error {
 	if err != nil {
 		return fmt.Errorf("open store directory %s: %w", directory, err)
 	}
-	server, err := newServer(leanBackend{files, options.Bucket}, options)
+	lean := leanBackend{files, options.Bucket}
+	var store backend.Backend = lean
+	if options.Sync {
+		store = &durableBackend{leanBackend: lean, syncFile: (*os.File).Sync}
+		syscall.Sync() // The directory may be new, or hold what a killed store had not synced.
+	}
+	server, err := newServer(store, options)
 	if err != nil {
 		return err
 	}

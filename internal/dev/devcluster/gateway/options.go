@@ -1,5 +1,4 @@
-// Package gateway embeds versitygw, an S3 store over a local directory. Its
-// objects survive a crash of the process but not a power loss.
+// Package gateway embeds versitygw, an S3 store over a local directory.
 package gateway
 
 // Options configures Serve.
@@ -13,4 +12,6 @@ type Options struct {
 	AccessKey, SecretKey string
 	// HealthPath answers 200 without authentication.
 	HealthPath string
+	// Sync makes acknowledged writes survive a power loss, and not only a crash of the process.
+	Sync bool
 }

@@ -1,0 +1,39 @@
+package maintenance_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// The paused collection lists a marker and an upload within its grace period.
+// The other one deletes that upload, and writes a marker with the same due time.
+func TestOverlappingCollectionsKeepTheMarkOfAPendingPruning(t *testing.T) {
+	for index, addUpload := range []func(c *cluster){
+		func(c *cluster) { c.Submit(project, repostate.Operation{Fence: &repostate.Fence{}}) },
+		func(c *cluster) { pushBranches(c, 1) },
+	} {
+		t.Run(fmt.Sprint("upload ", index), interleaving{
+			prepare: func(c *cluster) {
+				discardTopic(c)
+				c.RequireCollect(project, zeroGrace)
+				addUpload(c)
+			},
+			runPaused: newCollector(defaultPolicy),
+			runMeanwhile: func(c *cluster) {
+				time.Sleep(maintenance.DefaultGrace)
+				c.RequireCollect(project, zeroGrace)
+			},
+			check: func(t *testing.T, c *cluster) {
+				assert.NotEmpty(t, slices.Concat(c.listKeys(keys.DueRoot), c.listKeys(keys.UploadsRoot)))
+			},
+		}.runAtEveryPause)
+	}
+}

@@ -1,0 +1,43 @@
+package maintenance_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/maintenance"
+)
+
+func TestDefaultNeverShortensTheRetentionOfAServer(t *testing.T) {
+	const serverRetention = 90 * 24 * time.Hour
+	unsetPolicy := maintenance.Policy{UsesDefaultGrace: true, UsesDefaultRetention: true}
+	for name, collect := range map[string]func(c *cluster) error{
+		"one repository": func(c *cluster) error {
+			_, err := c.TryCollect(c.t.Context(), project, unsetPolicy)
+			return err
+		},
+		"active repositories": func(c *cluster) error {
+			_, err := c.CollectActive(c.t.Context(), unsetPolicy, maintenance.Observer{})
+			return err
+		},
+		"sweep": func(c *cluster) error { return c.Sweep(c.t.Context(), unsetPolicy, maintenance.DefaultSweepInterval) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, c *cluster) {
+				discardTopic(c)
+				c.RequireCollect(project, zeroGrace) // Its marker is due after the default retention.
+				for _, retention := range []time.Duration{serverRetention, serverRetention / 3} {
+					require.NoError(t, c.RecordPeriods(t.Context(), maintenance.Policy{Retention: retention}))
+				}
+				time.Sleep(serverRetention - time.Hour)
+				require.NoError(t, collect(c))
+				assert.True(t, c.HasObject(project, topicCommit.ID))
+				time.Sleep(serverRetention)
+				require.NoError(t, collect(c))
+				assert.False(t, c.HasObject(project, topicCommit.ID))
+			})
+		})
+	}
+}

@@ -1,0 +1,107 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+)
+
+var purgePolicy = Policy{Exhaustive: true}
+
+// PurgeResult is the outcome of a purge that ran to its end.
+type PurgeResult struct {
+	AbortedUploadCount int
+	// Holders is empty if the purged objects are gone from the bucket.
+	Holders []Holder
+}
+
+// Purge removes the objects that no ref of the repository reaches, and then searches its
+// forks, sources and former names for them. It changes no ref, and prunes no other repository.
+// A record in the bucket makes a repeated call search for the same objects, until they are gone.
+func (m *Maintainer) Purge(ctx context.Context, name reponame.Name, observer Observer) (result PurgeResult, err error) {
+	record, recordKeys, err := m.preparePurge(ctx, name)
+	if err != nil {
+		return result, err
+	}
+	if result.AbortedUploadCount, err = m.Collect(ctx, name, purgePolicy, observer); err != nil {
+		return result, err
+	}
+	if result.Holders, err = m.searchThenCollect(ctx, name, record); err == nil && len(result.Holders) > 0 {
+		// The collection may have released the pins that the search found.
+		result.Holders, err = m.searchThenCollect(ctx, name, record)
+	}
+	switch {
+	case err != nil:
+		return result, err
+	case slices.ContainsFunc(result.Holders, func(holder Holder) bool { return holder.Repository == name }):
+		return result, fmt.Errorf("the purge was %w, so unreachable objects remain; run it again", errSuperseded)
+	case len(result.Holders) > 0:
+		return result, nil
+	}
+	return result, m.options.Store.Delete(ctx, recordKeys...)
+}
+
+// preparePurge returns what this purge and the unfinished earlier ones must remove, and the keys that record it.
+func (m *Maintainer) preparePurge(ctx context.Context, name reponame.Name) (record purgeRecord, recordKeys []string, err error) {
+	if record.ObjectIDs, err = retrySuperseded(func() (objectIDs, error) { return m.listPurgedObjects(ctx, name) }); err != nil {
+		return record, nil, err
+	}
+	network, err := m.loadForkNetwork(ctx, []reponame.Name{name})
+	if err != nil {
+		return record, nil, err
+	}
+	for _, member := range network {
+		record.Names = append(record.Names, member.Name)
+	}
+	if len(network) > 1 {
+		if err := m.storePurgeRecord(ctx, name, record); err != nil {
+			return record, nil, err
+		}
+	}
+	return m.addStoredPurgeRecords(ctx, name, record)
+}
+
+// searchThenCollect returns the holders of the purged objects. It collects afterwards,
+// so every pack that had lost its protection before the search is deleted when it returns.
+func (m *Maintainer) searchThenCollect(ctx context.Context, name reponame.Name, record purgeRecord) ([]Holder, error) {
+	var network []syncedRepository
+	holders, err := retrySuperseded(func() (_ []Holder, err error) {
+		if network, err = m.loadForkNetwork(ctx, record.Names); err != nil {
+			return nil, err
+		}
+		ids, err := m.excludeReachable(ctx, name, record.ObjectIDs)
+		if err != nil {
+			return nil, err
+		}
+		return m.findHolders(ctx, network, ids)
+	})
+	if err != nil {
+		return nil, err
+	}
+	// The garbage of a repository that was never pruned or deleted holds only objects that are also live there.
+	network = slices.DeleteFunc(network, func(member syncedRepository) bool { return member.state.ValidationFloor == 0 })
+	_, err = mapConcurrently(ctx, m.options.CollectionConcurrency, network, m.deleteCopies)
+	return holders, err
+}
+
+// deleteCopies deletes every key of member that holds git objects and is not a protected pack.
+func (m *Maintainer) deleteCopies(ctx context.Context, member syncedRepository) (Usage, error) {
+	deleted, err := m.collectOnlyGarbage(ctx, member.Repository, 0, Observer{})
+	return deleted, errors.Join(err,
+		m.deleteDerivedKeys(ctx, keys.GetPrefix(keys.DerivedRoot, member.Name), purgePolicy),
+		m.options.Store.Delete(ctx, keys.ListHintKeys(member.Name)...))
+}
+
+// retrySuperseded repeats step while it returns errSuperseded, up to maxStepAttempts times.
+func retrySuperseded[T any](step func() (T, error)) (result T, err error) {
+	for range maxStepAttempts {
+		if result, err = step(); !errors.Is(err, errSuperseded) {
+			break
+		}
+	}
+	return result, err
+}

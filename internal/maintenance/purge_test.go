@@ -1,0 +1,187 @@
+package maintenance_test
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+)
+
+const (
+	secondFork reponame.Name = "team/second-fork"
+	renamed    reponame.Name = "team/renamed"
+)
+
+func (c *cluster) forkRepository(source, target reponame.Name) {
+	_, err := c.Node.Admin.Fork(c.t.Context(), "tester", source, target)
+	require.NoError(c.t, err)
+}
+
+// purge returns the holders' names, each with the suffix " (deleted)" if it is deleted.
+func (c *cluster) purge(name reponame.Name) (holderNames []string) {
+	result, err := c.startInstance().Purge(c.t.Context(), name, maintenance.Observer{})
+	require.NoError(c.t, err)
+	for _, holder := range result.Holders {
+		holderName := string(holder.Repository)
+		if holder.IsDeleted {
+			holderName += " (deleted)"
+		}
+		holderNames = append(holderNames, holderName)
+	}
+	return holderNames
+}
+
+// listPacksWithSecret returns the keys of the packs whose index has the blob of topicCommit.
+func (c *cluster) listPacksWithSecret() []string {
+	return slices.DeleteFunc(c.listKeys(""), func(key string) bool {
+		data, _ := c.store.Get(c.t.Context(), key, objstore.Range{})
+		return !strings.HasSuffix(key, ".pack") || !bytes.Contains(data, topicCommit.BlobID.Bytes())
+	})
+}
+
+func TestPurgeNamesEveryHolderUntilTheObjectsAreGone(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.Push(project, "topic", noCommit, topicCommit)
+		c.forkRepository(project, fork)
+		c.forkRepository(fork, secondFork)
+		deleteRepository(c, secondFork)
+		c.RequireCollect(project, zeroGrace)
+		renameRepository(c, project, renamed)
+		c.Push(renamed, "topic", topicCommit, noCommit)
+		for _, name := range []reponame.Name{renamed, renamed, project} {
+			assert.Equal(t, []string{"team/fork", "team/second-fork (deleted)"}, c.purge(name))
+		}
+
+		c.Push(fork, "topic", topicCommit, noCommit)
+		assert.Equal(t, []string{"team/second-fork (deleted)"}, c.purge(fork))
+		assert.False(t, c.HasObject(fork, topicCommit.BlobID))
+		assert.NotEmpty(t, c.listPacksWithSecret())
+
+		for _, name := range []reponame.Name{secondFork, fork, renamed, project} {
+			assert.Empty(t, c.purge(name))
+			assert.Empty(t, c.listPacksWithSecret())
+			c.requireIntact(name)
+		}
+		assert.Empty(t, c.listKeys(keys.PurgesRoot))
+	})
+}
+
+func TestPurgeFindsForkThatCopiedTheObjects(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		other := maintenancetest.NewCommit("other", baseCommit)
+		c.Push(project, "other", noCommit, other)
+		c.Push(project, "topic", noCommit, topicCommit)
+		c.forkRepository(project, fork)
+		c.Push(fork, "other", other, noCommit)
+		assert.Equal(t, []string{"team/project"}, c.purge(fork))
+		renameRepository(c, fork, renamed)
+		c.runSweeps(2 * maintenance.DefaultRetention)
+
+		c.Push(project, "topic", topicCommit, noCommit)
+		assert.Equal(t, []string{"team/renamed"}, c.purge(project))
+
+		for _, name := range []reponame.Name{project, renamed} {
+			deleteRepository(c, name)
+		}
+		c.runSweeps(2 * maintenance.DefaultRetention)
+		assert.Empty(t, slices.Concat(c.Sync(project).Pins, c.Sync(fork).Pins))
+		assertOnlyLogsRemain(c)
+	})
+}
+
+func TestPurgeOfDeletedForkIgnoresWhatItsSourceReaches(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.forkRepository(project, fork)
+		c.Push(fork, "topic", noCommit, topicCommit)
+		deleteRepository(c, fork)
+		assert.Empty(t, c.purge(fork))
+		assert.Empty(t, c.listPacksWithSecret())
+	})
+}
+
+func TestPurgeDeletesGarbageAndDerivedKeysOfFormerName(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		crashPush(c, topicCommit)
+		renameRepository(c, project, renamed)
+		for _, name := range []reponame.Name{project, renamed} {
+			c.putEmptyObject(keys.GetHintKey(name, keys.TipHint))
+			c.putEmptyObject(keys.GetDerivedKey(name, keys.ClonePack, "1"))
+		}
+		assert.Empty(t, c.purge(renamed))
+		assert.Empty(t, slices.Concat(c.listPacksWithSecret(), c.listKeys(keys.HintsRoot), c.listKeys(keys.DerivedRoot)))
+	})
+}
+
+// renameScenarios leave the secret on the branch topic of the repository renamed.
+var renameScenarios = map[string]func(c *cluster){
+	"renamed fork": func(c *cluster) {
+		c.forkRepository(project, fork)
+		c.Push(fork, "topic", noCommit, topicCommit)
+		renameRepository(c, fork, secondFork)
+		renameRepository(c, secondFork, renamed)
+	},
+	"renamed source": func(c *cluster) {
+		c.forkRepository(project, fork)
+		c.Push(project, "topic", noCommit, topicCommit)
+		renameRepository(c, project, renamed)
+	},
+}
+
+func TestSweepsPruneRenamedRepositoryThatSharesPacks(t *testing.T) {
+	for name, prepare := range renameScenarios {
+		t.Run(name, func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, c *cluster) {
+				prepare(c)
+				c.Push(renamed, "topic", topicCommit, noCommit)
+				c.runSweeps(maintenance.DefaultRetention * 3 / 2)
+				assert.Empty(t, c.listPacksWithSecret())
+				for _, name := range []reponame.Name{project, fork, renamed} {
+					c.requireIntact(name)
+				}
+			})
+		})
+	}
+}
+
+func newPurger(name reponame.Name) func(context.Context, *cluster, *maintenancetest.Instance) {
+	return func(ctx context.Context, _ *cluster, paused *maintenancetest.Instance) {
+		_, _ = paused.Purge(ctx, name, maintenance.Observer{})
+	}
+}
+
+func TestPurgeRepeatedAfterCrashRemovesPacksOfFormerNames(t *testing.T) {
+	interleaving{
+		prepare: func(c *cluster) {
+			renameScenarios["renamed fork"](c)
+			c.Push(renamed, "topic", topicCommit, noCommit)
+		},
+		runPaused:    newPurger(renamed),
+		crashes:      true,
+		runMeanwhile: func(c *cluster) { assert.Empty(c.t, c.purge(renamed)) },
+		check:        func(t *testing.T, c *cluster) { assert.Empty(t, c.listPacksWithSecret()) },
+	}.runAtEveryPause(t)
+}
+
+func TestPurgeOfForkRepeatedAfterCrashNamesItsSource(t *testing.T) {
+	interleaving{
+		prepare: func(c *cluster) {
+			c.Push(project, "topic", noCommit, topicCommit)
+			c.forkRepository(project, fork)
+			c.Push(fork, "topic", topicCommit, noCommit)
+		},
+		runPaused:    newPurger(fork),
+		crashes:      true,
+		runMeanwhile: func(c *cluster) { assert.Equal(c.t, []string{"team/project"}, c.purge(fork)) },
+		check:        func(t *testing.T, c *cluster) { assert.False(t, c.HasObject(fork, topicCommit.BlobID)) },
+	}.runAtEveryPause(t)
+}

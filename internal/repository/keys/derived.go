@@ -1,0 +1,67 @@
+package keys
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/repository/reponame"
+)
+
+// The prefixes of the keys that no state refers to. Such a key may be deleted at
+// any time, and its readers ignore content from a slot below the validation floor.
+const (
+	// DerivedRoot holds keys that collection deletes a grace period after they were written.
+	DerivedRoot = "derived/"
+	// HintsRoot holds fixed keys that stay while a repository is idle. Collection
+	// deletes them after a pruning, a deletion or a rename.
+	HintsRoot = "hints/"
+)
+
+// DerivedKind is the directory of one kind of key under DerivedRoot.
+type DerivedKind string
+
+// ClonePack is a plain git pack that clients download from the store.
+const ClonePack DerivedKind = "clone"
+
+// derivedKinds lists the kinds that collection deletes.
+var derivedKinds = []DerivedKind{
+	ClonePack,
+}
+
+// GetDerivedKey returns the key of name, which may contain "/", among the keys of kind.
+func GetDerivedKey(repository reponame.Name, kind DerivedKind, name string) string {
+	return GetPrefix(DerivedRoot, repository) + string(kind) + "/" + name
+}
+
+// ParseDerivedKey is the inverse of GetDerivedKey. It returns false for an unknown kind.
+func ParseDerivedKey(key string) (kind DerivedKind, name string, ok bool) {
+	_, rest, _ := splitKey(key)
+	directory, name, hasName := strings.Cut(rest, "/")
+	kind = DerivedKind(directory)
+	return kind, name, hasName && strings.HasPrefix(key, DerivedRoot) && slices.Contains(derivedKinds, kind)
+}
+
+// HintKind is the name of a key under HintsRoot.
+type HintKind string
+
+// TipHint holds objects of the default branch's tip.
+const TipHint HintKind = "tip"
+
+// hintKinds lists the kinds that collection deletes.
+var hintKinds = []HintKind{
+	TipHint,
+}
+
+// GetHintKey returns the only key of kind in repository.
+func GetHintKey(repository reponame.Name, kind HintKind) string {
+	return GetPrefix(HintsRoot, repository) + string(kind)
+}
+
+// ListHintKeys returns every key that repository can have under HintsRoot.
+func ListHintKeys(repository reponame.Name) []string {
+	hintKeys := make([]string, len(hintKinds))
+	for index, kind := range hintKinds {
+		hintKeys[index] = GetHintKey(repository, kind)
+	}
+	return hintKeys
+}
