@@ -43,7 +43,7 @@ func (c *tokenCreateCommand) Run(_ context.Context, output *console) error {
 	// A token holds whole seconds. Round up, so that it is valid for at least the TTL.
 	expiresAt := time.Now().Add(c.TTL).Add(time.Second - 1).Truncate(time.Second).UTC()
 	token, err := auth.SignToken(key, &auth.Grant{
-		Subject: c.Subject, Scope: c.Scope, Repositories: c.Repository, Refs: refs, ExpiresAt: expiresAt,
+		Subject: c.Subject, Scope: c.Scope, Repositories: c.Repository, Refs: refs, IssuedAt: time.Now(), ExpiresAt: expiresAt,
 	})
 	if err != nil {
 		return withExitCode(exitcode.Usage, err)

@@ -1,6 +1,9 @@
 package auth
 
 import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +12,11 @@ import (
 	"strings"
 
 	"github.com/golang-jwt/jwt/v5"
+)
+
+const (
+	tokenNonceLength = 13
+	tokenIDSize      = 16
 )
 
 // supportedClaims lists packlog's own claims and the registered ones of RFC 7519.
@@ -20,6 +28,42 @@ type tokenClaims struct {
 	Scope        Scope    `json:"scope"`
 	Repositories []string `json:"repositories"`
 	Refs         []string `json:"refs,omitempty"`
+}
+
+func newClaims(grant *Grant) tokenClaims {
+	claims := tokenClaims{
+		RegisteredClaims: jwt.RegisteredClaims{
+			// Without it, tokens with the same grant would be equal, and revoked together.
+			ID:        rand.Text()[:tokenNonceLength],
+			Subject:   grant.Subject,
+			Audience:  jwt.ClaimStrings{tokenAudience},
+			ExpiresAt: jwt.NewNumericDate(grant.ExpiresAt),
+		},
+		Scope:        grant.Scope,
+		Repositories: grant.Repositories,
+		Refs:         grant.Refs,
+	}
+	if !grant.IssuedAt.IsZero() {
+		claims.IssuedAt = jwt.NewNumericDate(grant.IssuedAt)
+	}
+	return claims
+}
+
+// buildGrant identifies token by its signed part, since its holder can spell the signature in several ways.
+func (c *tokenClaims) buildGrant(token *jwt.Token) *Grant {
+	digest := sha256.Sum256([]byte(token.Raw[:strings.LastIndex(token.Raw, ".")+1]))
+	grant := &Grant{
+		Subject:      c.Subject,
+		Scope:        c.Scope,
+		Repositories: c.Repositories,
+		Refs:         c.Refs,
+		ExpiresAt:    c.ExpiresAt.Time,
+		TokenID:      hex.EncodeToString(digest[:tokenIDSize]),
+	}
+	if c.IssuedAt != nil {
+		grant.IssuedAt = c.IssuedAt.Time
+	}
+	return grant
 }
 
 // parsedClaims is a tokenClaims that knows which names the token has.

@@ -33,15 +33,28 @@ type Grant struct {
 	Refs []string
 	// ExpiresAt is zero for a credential that does not expire.
 	ExpiresAt time.Time
+	// IssuedAt is zero if it is unknown. Every revocation of Subject then applies.
+	IssuedAt time.Time
+	// TokenID is empty unless the grant comes from a token.
+	TokenID string
 
 	isAnonymous bool
 }
 
+// ValidateSubject returns an error unless a credential may have subject.
+func ValidateSubject(subject string) error {
+	if subject == "" || len(subject) > maxSubjectLength || strings.ContainsFunc(subject, unicode.IsControl) {
+		return fmt.Errorf("invalid subject %.40q: expected 1 to %d bytes without control characters", subject, maxSubjectLength)
+	}
+	return nil
+}
+
 // Normalize validates g and returns a copy with its patterns in canonical form.
 func (g *Grant) Normalize() (*Grant, error) {
+	if err := ValidateSubject(g.Subject); err != nil {
+		return nil, err
+	}
 	switch {
-	case g.Subject == "" || len(g.Subject) > maxSubjectLength || strings.ContainsFunc(g.Subject, unicode.IsControl):
-		return nil, fmt.Errorf("invalid subject %.40q: expected 1 to %d bytes without control characters", g.Subject, maxSubjectLength)
 	case g.Scope == ScopeNone:
 		return nil, errors.New("missing scope: expected read, write or admin")
 	case len(g.Repositories) == 0:

@@ -71,7 +71,7 @@ func (a *SSHAuthenticator) verifyCertificate(certificate *ssh.Certificate) (*Gra
 	if err := checker.CheckCert(principal, certificate); err != nil {
 		return nil, err
 	}
-	grant := Grant{Subject: certificate.KeyId}
+	grant := Grant{Subject: certificate.KeyId, IssuedAt: time.Unix(int64(certificate.ValidAfter), 0)}
 	if certificate.ValidBefore <= math.MaxUint32 {
 		grant.ExpiresAt = time.Unix(int64(certificate.ValidBefore), 0)
 	}

@@ -18,23 +18,13 @@ const (
 	anonymousSubject = "anonymous"
 )
 
-// SignToken returns a JWT that gives grant until grant.ExpiresAt, which is
-// truncated to whole seconds.
+// SignToken returns a unique JWT that gives grant. Its times are truncated to whole seconds.
 func SignToken(key ed25519.PrivateKey, grant *Grant) (string, error) {
 	grant, err := grant.Normalize()
 	if err != nil {
 		return "", err
 	}
-	token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, tokenClaims{
-		RegisteredClaims: jwt.RegisteredClaims{
-			Subject:   grant.Subject,
-			Audience:  jwt.ClaimStrings{tokenAudience},
-			ExpiresAt: jwt.NewNumericDate(grant.ExpiresAt),
-		},
-		Scope:        grant.Scope,
-		Repositories: grant.Repositories,
-		Refs:         grant.Refs,
-	}).SignedString(key)
+	token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, newClaims(grant)).SignedString(key)
 	if len(token) > maxTokenLength {
 		return "", fmt.Errorf("the token has %d bytes, above the limit of %d: use fewer patterns", len(token), maxTokenLength)
 	}
@@ -86,6 +76,9 @@ func (a *Authenticator) GetRemainingTime(expiresAt time.Time) time.Duration {
 	return expiresAt.Sub(a.getTime())
 }
 
+// errMalformedToken replaces the parser's message, which can quote a part of the token.
+var errMalformedToken = errors.New("the token is malformed")
+
 var errMissingToken = fmt.Errorf("%w: send a token as the HTTP Basic password or as a Bearer token", ErrUnauthenticated)
 
 // Authenticate returns the grant of token, or the anonymous grant if token is
@@ -114,7 +107,7 @@ func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 
 func (a *Authenticator) verifyToken(token string) (*Grant, error) {
 	var claims parsedClaims
-	_, err := a.parser.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return a.keys, nil })
+	parsed, err := a.parser.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return a.keys, nil })
 	switch {
 	case errors.Is(err, jwt.ErrTokenExpired):
 		return nil, fmt.Errorf("the token expired at %s", claims.ExpiresAt.UTC().Format(time.RFC3339))
@@ -123,15 +116,17 @@ func (a *Authenticator) verifyToken(token string) (*Grant, error) {
 	case errors.Is(err, jwt.ErrTokenSignatureInvalid):
 		return nil, errors.New("the token is not signed by an active Ed25519 key")
 	case err != nil:
-		// The parser's message can quote a part of the token.
-		return nil, errors.New("the token is malformed")
+		return nil, errMalformedToken
 	}
-	grant := Grant{
-		Subject:      claims.Subject,
-		Scope:        claims.Scope,
-		Repositories: claims.Repositories,
-		Refs:         claims.Refs,
-		ExpiresAt:    claims.ExpiresAt.Time,
+	return claims.buildGrant(parsed).Normalize()
+}
+
+// InspectToken returns what token claims, without verifying its signature.
+func InspectToken(token string) (*Grant, error) {
+	var claims tokenClaims
+	parsed, _, err := jwt.NewParser(jwt.WithStrictDecoding()).ParseUnverified(token, &claims)
+	if err != nil || claims.ExpiresAt == nil {
+		return nil, errMalformedToken
 	}
-	return grant.Normalize()
+	return claims.buildGrant(parsed), nil
 }

@@ -1,0 +1,91 @@
+package revocation
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/veltrane/packlog/internal/objstore"
+)
+
+const (
+	// MaxAge bounds the age of a list that allows a request, and so the delay of a revocation.
+	MaxAge = 9 * time.Second
+	// refreshAge is the age from which a request starts a refresh without waiting for it.
+	refreshAge = 6 * time.Second
+)
+
+// Cache is an instance's copy of the list. Only requests refresh it, so an idle
+// instance sends nothing to the store. It is safe for concurrent use.
+type Cache struct {
+	store     objstore.Store
+	current   atomic.Pointer[snapshot]
+	refreshes singleflight.Group
+}
+
+// snapshot is a list that has every entry that was stored before readAt.
+type snapshot struct {
+	list   List
+	readAt time.Time
+}
+
+// getAge uses both clocks: the monotonic one stops while the machine is suspended, and the wall clock can be set back.
+func (s *snapshot) getAge(now time.Time) time.Duration {
+	return max(now.Sub(s.readAt), now.Round(0).Sub(s.readAt))
+}
+
+// NewCache returns an empty Cache. It sends no request.
+func NewCache(store objstore.Store) *Cache {
+	cache := &Cache{store: store}
+	cache.current.Store(&snapshot{})
+	return cache
+}
+
+// Prefetch starts a refresh if one is due. It returns the cached list if that is
+// within MaxAge, and otherwise an empty one.
+func (c *Cache) Prefetch() (list List, isRecent bool) {
+	current := c.current.Load()
+	age := current.getAge(time.Now())
+	if age >= refreshAge {
+		c.startRefresh()
+	}
+	if age > MaxAge {
+		return List{}, false
+	}
+	return current.list, true
+}
+
+// LoadRecentList returns a list that has every entry that was stored MaxAge before the call.
+func (c *Cache) LoadRecentList(ctx context.Context) (List, error) {
+	calledAt := time.Now()
+	if list, isRecent := c.Prefetch(); isRecent {
+		return list, nil
+	}
+	// The first refresh may have been sent before a pause of the process.
+	for c.current.Load().getAge(calledAt) > MaxAge {
+		select {
+		case result := <-c.startRefresh():
+			if result.Err != nil {
+				return List{}, result.Err
+			}
+		case <-ctx.Done():
+			return List{}, ctx.Err()
+		}
+	}
+	return c.current.Load().list, nil
+}
+
+// startRefresh starts or joins a refresh. It outlives the request that needs it;
+// the store's retry period bounds it.
+func (c *Cache) startRefresh() <-chan singleflight.Result {
+	return c.refreshes.DoChan("", func() (any, error) {
+		readAt := time.Now()
+		list, err := readNewestList(context.Background(), c.store, c.current.Load().list)
+		if err == nil {
+			c.current.Store(&snapshot{list: list, readAt: readAt})
+		}
+		return nil, err
+	})
+}

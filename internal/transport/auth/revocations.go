@@ -1,0 +1,57 @@
+package auth
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/transport/auth/revocation"
+)
+
+// Revocations checks grants against the bucket's revocation list. A nil
+// *Revocations revokes nothing. It is safe for concurrent use.
+type Revocations struct {
+	cache *revocation.Cache
+	clock *objstore.Clock
+}
+
+// LoadRevocations reads the current list from store.
+func LoadRevocations(ctx context.Context, store objstore.Store, clock *objstore.Clock) (*Revocations, error) {
+	cache := revocation.NewCache(store)
+	_, err := cache.LoadRecentList(ctx)
+	return &Revocations{cache: cache, clock: clock}, err
+}
+
+// StartCheck refuses a grant that is known to be revoked, and starts the read
+// that FinishCheck may need. It does not wait, so a request can overlap that read with its own.
+func (r *Revocations) StartCheck(grant *Grant) error {
+	if r == nil || grant.isAnonymous {
+		return nil
+	}
+	list, _ := r.cache.Prefetch()
+	return checkRevocation(list, grant, r.clock.ReadTime())
+}
+
+// FinishCheck returns ErrUnauthenticated if grant is revoked, or the store's
+// error. It must succeed before a request reveals or changes anything.
+func (r *Revocations) FinishCheck(ctx context.Context, grant *Grant) error {
+	if r == nil || grant.isAnonymous {
+		return nil
+	}
+	list, err := r.cache.LoadRecentList(ctx)
+	if err != nil {
+		return err
+	}
+	return checkRevocation(list, grant, r.clock.ReadTime())
+}
+
+func checkRevocation(list revocation.List, grant *Grant, now time.Time) error {
+	if entry, found := list.FindEntry(revocation.NewTokenTarget(grant.TokenID), now); found {
+		return fmt.Errorf("%w: the token was revoked at %s", ErrUnauthenticated, entry.RevokedAt.Format(time.RFC3339))
+	}
+	if entry, found := list.FindEntry(revocation.NewSubjectTarget(grant.Subject), now); found && grant.IssuedAt.Before(entry.RevokedAt) {
+		return fmt.Errorf("%w: the credentials of subject %q were revoked at %s", ErrUnauthenticated, grant.Subject, entry.RevokedAt.Format(time.RFC3339))
+	}
+	return nil
+}
