@@ -169,7 +169,7 @@ type repoRestoreCommand struct {
 func (c *repoRestoreCommand) Run(ctx context.Context, output *console) error {
 	if c.Ref == "" {
 		return c.runAndDescribe(ctx, output, func(admin *repoadmin.Service) (*repoadmin.Description, error) {
-			return admin.Restore(ctx, c.Actor, c.Name, c.Slot)
+			return admin.Restore(ctx, c.Actor, c.Name, repoadmin.RestoreOptions{Slot: c.Slot, IncludesFormerRepositories: true})
 		})
 	}
 	if c.Slot == 0 {

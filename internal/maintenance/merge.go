@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -40,7 +41,9 @@ func (m *Maintainer) mergePacks(ctx context.Context, repo *repository.Repository
 }
 
 func (m *Maintainer) submitMergedPack(ctx context.Context, repo *repository.Repository, group mergeGroup, output *repack.Result) error {
-	operation := repostate.Operation{Replace: &repostate.Replace{Inputs: listKeys(group.packs)}}
+	// The merge relies only on its inputs, which were all live after the slot of the newest.
+	newest := slices.MaxFunc(group.packs, func(left, right *repostate.Pack) int { return cmp.Compare(left.Slot, right.Slot) })
+	operation := repostate.Operation{ValidatedAt: newest.Slot, Replace: &repostate.Replace{Inputs: listKeys(group.packs)}}
 	if group.isTemporary {
 		_, err := submitUpload(ctx, repo, operation, output)
 		return err

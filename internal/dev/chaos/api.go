@@ -61,8 +61,13 @@ func hasStatus(err error, statusCode int) bool {
 func (c *client) recordAPIWrite(ctx context.Context, operation *historycheck.Operation, method, path string, body document) historycheck.Outcome {
 	c.recordOperation(ctx, operation, func(ctx context.Context, url string) {
 		err := c.callAPI(ctx, url, method, operation.Repository+path, body, nil)
-		if setOutcome(operation, err); hasStatus(err, http.StatusConflict) && operation.Kind == historycheck.KindPush {
+		setOutcome(operation, err)
+		switch {
+		case !hasStatus(err, http.StatusConflict):
+		case operation.Kind == historycheck.KindPush:
 			operation.Outcome = historycheck.OutcomeRejected
+		case operation.Kind == historycheck.KindProtect && strings.Contains(operation.Error, "superseded"):
+			operation.Outcome = historycheck.OutcomeExcused
 		}
 	})
 	return operation.Outcome

@@ -39,7 +39,7 @@ func newRecord(repository string, operations []*Operation) *record {
 			r.indexListing(operation)
 		case operation.Kind == KindPush:
 			r.indexPush(operation)
-		case operation.Kind == KindProtect:
+		case operation.Kind == KindProtect && operation.Outcome != OutcomeExcused:
 			r.protectionsByGroup[operation.Prefix] = append(r.protectionsByGroup[operation.Prefix], operation)
 		}
 	}

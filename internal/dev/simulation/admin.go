@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -54,7 +53,7 @@ func (c *client) restoreRepository(ctx context.Context) {
 		c.deleteRepository(ctx)
 	}
 	c.sendAdminRequest(ctx, fmt.Sprintf("restore slot %d", slot), "create", func(ctx context.Context, admin *repoadmin.Service) (any, error) {
-		return admin.Restore(ctx, c.actor, c.repository, slot)
+		return admin.Restore(ctx, c.actor, c.repository, repoadmin.RestoreOptions{Slot: slot, IncludesFormerRepositories: true})
 	})
 }
 
@@ -67,7 +66,10 @@ func (c *client) forkRepository(ctx context.Context) {
 
 func (c *client) changeProtection(ctx context.Context) {
 	names := []string{drawElement(c.random, branchNames[:c.scenario.branchCount]...)}
-	changes := drawElement(c.random, repoadmin.Changes{Protect: names}, repoadmin.Changes{Unprotect: names})
+	c.configureRepository(ctx, drawElement(c.random, repoadmin.Changes{Protect: names}, repoadmin.Changes{Unprotect: names}))
+}
+
+func (c *client) configureRepository(ctx context.Context, changes repoadmin.Changes) {
 	c.sendAdminRequest(ctx, fmt.Sprintf("configure %+v", changes), "configure", func(ctx context.Context, admin *repoadmin.Service) (any, error) {
 		return admin.Configure(ctx, c.actor, c.repository, changes)
 	})
@@ -80,6 +82,10 @@ func (c *client) renameRepository(ctx context.Context) {
 	if latest := c.getLatest(); latest.status == repostate.Frozen {
 		target = latest.renameTarget
 	}
+	c.sendRename(ctx, target)
+}
+
+func (c *client) sendRename(ctx context.Context, target reponame.Name) {
 	request := c.sendRequest(ctx, "rename to "+string(target), func(ctx context.Context, server *instance) error {
 		_, err := server.Admin.Rename(ctx, c.actor, c.repository, target)
 		return err
@@ -120,7 +126,7 @@ func (c *client) uploadLargeObject(ctx context.Context) {
 	oid := fmt.Sprintf("%x", sha256.Sum256([]byte(content)))
 	request := c.sendRequest(ctx, "upload "+content, func(ctx context.Context, server *instance) error {
 		return server.largeFiles.Serve(httptest.NewRecorder(), lfs.Request{
-			Request:    (&http.Request{Method: http.MethodPut, Body: io.NopCloser(strings.NewReader(content))}).WithContext(ctx),
+			Request:    httptest.NewRequestWithContext(ctx, http.MethodPut, "/", strings.NewReader(content)),
 			Repository: server.Repositories.Open(c.repository), Endpoint: lfs.PathPrefix + "/objects/" + oid,
 			Grant: &auth.Grant{Subject: c.actor, Scope: auth.ScopeWrite, Repositories: []string{string(c.repository)}},
 		})

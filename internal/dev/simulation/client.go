@@ -35,6 +35,10 @@ var workload = []struct {
 	{1, 0, (*client).changeProtection},
 	{1, 0, (*client).restoreRef},
 	{2, 0, (*client).uploadLargeObject},
+	{2, 0, (*client).pushAndRollBack},
+	{1, 0, (*client).deleteAndReuseName},
+	{1, 0, (*client).protectAndUnprotect},
+	{1, 0, (*client).renameAndRenameBack},
 }
 
 // client runs one operation on one repository. Each of its requests goes to a random instance.
@@ -45,13 +49,17 @@ type client struct {
 	repository reponame.Name
 }
 
-func (s *simulation) startOperation(ctx context.Context, repository reponame.Name, run func(*client, context.Context)) {
+func (s *simulation) newClient(repository reponame.Name) *client {
 	var actor string
 	s.runLocked(func() {
 		s.operationCount++
 		actor = fmt.Sprintf("client%d", s.operationCount)
 	})
-	c := &client{simulation: s, actor: actor, random: s.newRandom(actor), repository: repository}
+	return &client{simulation: s, actor: actor, random: s.newRandom(actor), repository: repository}
+}
+
+func (s *simulation) startOperation(ctx context.Context, repository reponame.Name, run func(*client, context.Context)) {
+	c := s.newClient(repository)
 	s.tasks.Go(func() {
 		if ctxtime.Sleep(ctx, drawLogUniform(c.random, time.Microsecond, time.Millisecond)) {
 			run(c, ctx)
@@ -76,7 +84,7 @@ func (c *client) sendRequest(ctx context.Context, description string, serve func
 	c.runLocked(func() {
 		server, start, mayDisconnect = drawElement(c.random, c.instances...), c.getLog().getLatest(), c.injectsFaults
 	})
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(context.WithValue(ctx, actorKey{}, c.actor))
 	defer cancel()
 	defer context.AfterFunc(server.ctx, cancel)()
 	if mayDisconnect && c.random.Float64() < c.scenario.faultProbability {
@@ -106,7 +114,9 @@ func (c *client) getLatest() (latest *version) {
 
 // checkError requires a failure that is no rejection to come from an injected fault.
 func (c *client) checkError(request exchange, check string) {
-	if request.err != nil && !request.isLost && !hasInjectedCause(request.err.Error()) {
+	if errors.Is(request.err, repolog.ErrUnorderedChange) {
+		c.recorder.incrementCount("reply: delayed past a change")
+	} else if request.err != nil && !request.isLost && !hasInjectedCause(request.err.Error()) {
 		c.recorder.reportViolation(check, "%s failed without a fault: %v", request.description, request.err)
 	}
 }
@@ -138,6 +148,11 @@ func (c *client) checkWrite(request exchange, kind string, rejection repostate.V
 // lacksObjects reports whether the repository lacked one of required at some instant of the request.
 func (e exchange) lacksObjects(required objectSet) bool {
 	return slices.ContainsFunc(e.versions, func(v *version) bool { return !v.live.containsAll(required) })
+}
+
+// hasDeletion reports whether the name's repository or redirect was removed during the request.
+func (e exchange) hasDeletion() bool {
+	return e.versions[0].deletionCount != e.versions[len(e.versions)-1].deletionCount
 }
 
 func (e exchange) lacksRepository() bool {

@@ -34,6 +34,7 @@ func (c connection) Put(ctx context.Context, key string, body *io.SectionReader)
 	if _, err := io.ReadFull(io.NewSectionReader(body, 0, body.Size()), data); err != nil {
 		return err
 	}
+	c.simulation.runLocked(func() { c.simulation.model.observeWrite(ctx) })
 	return c.sendWrite(ctx, "put "+key, func(delivery) error { return c.simulation.bucket.putObject(key, data) })
 }
 

@@ -50,6 +50,7 @@ func (m *model) checkOperation(log *logModel, operation *repostate.Operation) {
 		}
 	case operation.Create != nil:
 		m.checkCreate(log, operation.Create)
+		m.checkRenamedOnce(log, operation.Create)
 	case operation.Delete != nil && operation.Delete.RedirectTo != "":
 		hasCopy := slices.ContainsFunc(m.logs[operation.Delete.RedirectTo].versions, func(target *version) bool {
 			origin := target.renamedFrom
@@ -59,6 +60,7 @@ func (m *model) checkOperation(log *logModel, operation *repostate.Operation) {
 			m.reportViolation(checkLifecycle, "%s is redirected to %s, which never had its refs", log.name, operation.Delete.RedirectTo)
 		}
 	case operation.Replace != nil:
+		m.checkInputsAreOwn(log, operation.Replace)
 		for _, key := range operation.Replace.Inputs {
 			if !m.packs[operation.Pack.Key].objects.containsAll(m.packs[key].objects) {
 				m.reportViolation(checkSelfContained, "%s lacks objects of its input %s", operation.Pack.Key, key)

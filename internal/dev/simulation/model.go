@@ -28,6 +28,9 @@ type model struct {
 	// packs and uploads hold everything that was ever stored.
 	packs   map[string]packContent
 	uploads map[repostate.UploadID]keys.Upload
+	// storedAt holds when each upload was stored, and firstWriteAt when each actor first tried to write.
+	storedAt     map[repostate.UploadID]time.Time
+	firstWriteAt map[string]time.Time
 	// isDecided holds every upload that has a verdict.
 	isDecided map[repostate.UploadID]bool
 	// verdicts holds the verdicts on each client's operation, and isRefused
@@ -43,7 +46,8 @@ type operationKey struct{ actor, kind string }
 type logModel struct {
 	name reponame.Name
 	// versions holds the initial version, and the version after each accepted operation.
-	versions []*version
+	versions   []*version
+	operations []acceptedOperation
 	// slotVersions and states hold, by slot, the model's version and the server's state.
 	slotVersions []*version
 	states       []*repostate.State
@@ -56,6 +60,7 @@ func newModel(recorder *recorder, objects *objectTable, parameters *scenario) *m
 		recorder: recorder, objects: objects, retentionEnd: parameters.getRetentionEnd(), retention: parameters.getExactRetention(),
 		logs: map[reponame.Name]*logModel{}, isStored: map[string]bool{}, packs: map[string]packContent{},
 		uploads: map[repostate.UploadID]keys.Upload{}, isDecided: map[repostate.UploadID]bool{},
+		storedAt: map[repostate.UploadID]time.Time{}, firstWriteAt: map[string]time.Time{},
 		verdicts: map[operationKey][]repostate.Verdict{}, isRefused: map[operationKey]bool{},
 	}
 	for _, name := range repositoryNames {
@@ -81,7 +86,8 @@ func (m *model) observeNewObject(key string, data []byte) {
 	m.isStored[key] = true
 	name, _ := keys.ParseRepository(key)
 	if upload, ok := keys.ParseUploadKey(key); ok {
-		m.uploads[repostate.UploadID(upload.Hash[:])] = upload
+		id := repostate.UploadID(upload.Hash[:])
+		m.uploads[id], m.storedAt[id] = upload, time.Now()
 	}
 	if checkpoint, ok := keys.ParseCheckpointKey(key); ok {
 		m.checkCheckpoint(m.logs[name], checkpoint, data)
@@ -146,7 +152,10 @@ func (m *model) observeSlot(log *logModel, slot uint64, data []byte) {
 		m.checkDecision(slot, decision)
 		if decision.Verdict.IsAccepted() {
 			m.checkOperation(log, operation)
-			log.versions = append(log.versions, m.applyOperation(log, record, operation))
+			m.checkPreconditions(log, decision)
+			next := m.applyOperation(log, record, operation)
+			log.operations = append(log.operations, acceptedOperation{operation, time.Now(), next.exists() && !log.getLatest().exists()})
+			log.versions = append(log.versions, next)
 			m.checkVersion(log)
 		}
 	}

@@ -45,9 +45,9 @@ var mutations = []struct {
 	{"invariant 3 failed commit counts as no change", []patch{{"repository/repolog/committer.go",
 		`fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause)`, "cause"}}},
 	{"invariant 3 rejection on old state", []patch{{"repository/repolog/freshness.go", "c.Advance(ctx, Fresh)", "c.Advance(ctx, Recent)"}}},
-	{"invariant 4 decided uploads are forgotten", []patch{{"repository/repostate/record.go", " && !s.decided.contains(ticket.ID)", ""}}},
+	{"invariant 4 decided uploads are forgotten", []patch{{"repository/repostate/record.go", " && !s.decided.contains(window.ID)", ""}}},
 	{"invariant 4 checkpoint omits decided uploads", []patch{{"repository/repostate/checkpoint.go", "s.decided.listUnexpired(s.Slot)", "nil"}}},
-	{"invariant 4 expiry is ignored", []patch{{"repository/repostate/record.go", "s.Slot < ticket.Expiry &&", ""}}},
+	{"invariant 4 expiry is ignored", []patch{{"repository/repostate/record.go", "s.Slot < window.Expiry &&", ""}}},
 	{"invariant 4 checkpoint skips a verdict", []patch{{"repository/repolog/announcement.go", "max(window.Base, state.Slot) < target.Metadata.Slot &&", "false &&"}}},
 	{"invariant 5 read joins a probe in flight", []patch{{"repository/repolog/sync.go",
 		"return r.awaitRound(ctx, r.joinNextRound())", "return r.awaitRound(ctx, r.joinAnyRound())"}}},
@@ -60,15 +60,15 @@ var mutations = []struct {
 	{"invariant 7 delta omits ref deletions", []patch{{"repository/repostate/checkpoint.go", "tombstone.Slot > sharedSlot", "false"}}},
 	{"invariant 8 thin pack is not completed", []patch{{"git/pack/thin.go", "AppendHeader(nil, uint32(len(r.entries)))", "AppendHeader(nil, uint32(receivedCount))"}}},
 	{"invariant 8 packs have no fixed order", []patch{
-		{"repository/odb/locate.go", "at, err = search(access, ordinal)\n", `earlier := at
-			if at, err = search(access, ordinal); at == noLocation {
+		{"repository/odb/packreader/locate.go", "at, err = search(access, ordinal)\n", `earlier := at
+			if at, err = search(access, ordinal); at == packlist.NoLocation {
 				at = earlier
 			}
 			if err == nil && key%2 == 0 {
 				return true
 			}
 		`},
-		{"repository/odb/planner.go", "case isSent && base >= step.first,", `case isSent && base >= step.first:
+		{"repository/odb/packgen/planner.go", "case isSent && base >= step.first,", `case isSent && base >= step.first:
 			step.kind, step.base = stepRefDelta, p.addBaseID(baseID)
 		case`},
 	}},

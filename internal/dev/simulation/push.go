@@ -64,5 +64,6 @@ func (c *client) sendPush(ctx context.Context, plan *pushPlan) {
 func (c *client) isRejectionJustified(request exchange, updates []repostate.RefUpdate, required objectSet, code repostate.VerdictCode) bool {
 	deletesDefaultBranch := slices.ContainsFunc(updates, func(update repostate.RefUpdate) bool { return update.Name == defaultBranch && update.New.IsZero() })
 	return code == repostate.Invalid && request.lacksObjects(required) || code == repostate.Protected && deletesDefaultBranch ||
+		code == repostate.NotFound && request.hasDeletion() ||
 		slices.ContainsFunc(request.versions, func(v *version) bool { return slices.Contains(c.model.listRejectionCodes(v, updates), code) })
 }

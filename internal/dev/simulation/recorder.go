@@ -18,6 +18,7 @@ const (
 	checkCheckpoint     = "checkpoint"
 	checkSelfContained  = "self-contained"
 	checkLifecycle      = "lifecycle"
+	checkPrecondition   = "precondition"
 	checkState          = "state"
 	checkOrder          = "order"
 	checkFetchable      = "fetchable"

@@ -14,9 +14,10 @@ type refMap = map[string]object.ID
 
 // version is the model of a repository after one accepted operation. It is immutable.
 type version struct {
-	sequence     uint64
-	status       repostate.Status
-	renameTarget reponame.Name
+	sequence      uint64
+	deletionCount int
+	status        repostate.Status
+	renameTarget  reponame.Name
 	// renamedFrom is the frozen version of which this repository began as a copy, or nil.
 	renamedFrom *version
 	frozenSlot  uint64
@@ -24,6 +25,8 @@ type version struct {
 	protected   []string
 	// packs tells of each live pack whether it is condemned.
 	packs map[string]bool
+	// inheritedPacks holds the packs with which a fork or a renamed repository began.
+	inheritedPacks map[string]bool
 	// largeObjectKeys holds the key of each Git LFS object.
 	largeObjectKeys map[string]string
 	// live holds the objects in packs, and retained all that a ref has reached since the creation.
@@ -61,6 +64,7 @@ func (m *model) applyOperation(log *logModel, record *repostate.Record, operatio
 		}
 	case operation.Create != nil:
 		next = m.applyCreate(log, operation.Create)
+		next.deletionCount = previous.deletionCount
 	case operation.Delete != nil:
 		next = log.applyDelete(operation.Delete)
 	case operation.Freeze != nil:
@@ -112,6 +116,10 @@ func (m *model) applyCreate(log *logModel, create *repostate.Create) *version {
 		for key := range origin.packs {
 			next.packs[key] = false
 		}
+		next.inheritedPacks = origin.inheritedPacks
+		if create.Source != nil {
+			next.inheritedPacks = origin.packs
+		}
 		if create.Source != nil && create.Settings.RenamedFrom != "" {
 			next.renamedFrom = origin
 		}
@@ -130,7 +138,7 @@ func (m *model) findOrigin(log *logModel, create *repostate.Create) *version {
 
 func (l *logModel) applyDelete(deletion *repostate.Delete) *version {
 	previous := l.getLatest()
-	next := &version{sequence: previous.sequence + 1, status: repostate.Deleted}
+	next := &version{sequence: previous.sequence + 1, deletionCount: previous.deletionCount + 1, status: repostate.Deleted}
 	if deletion.RedirectTo != "" {
 		next.status, next.renameTarget = repostate.Redirected, deletion.RedirectTo
 	} else if previous.exists() {

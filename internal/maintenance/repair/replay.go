@@ -52,7 +52,7 @@ func (t *tail) decideMissingSlot(state *repostate.State, proposals []repostate.P
 		return state.Slot < proposal.UploadWindow.Base || !state.NeedsDecision(proposal.UploadWindow)
 	}))
 	rejected = slices.DeleteFunc(rejected, func(proposal repostate.Proposal) bool { return slices.Max(t.listWindow(proposal.UploadWindow)) > slot })
-	return state.Decide(append(accepted, rejected...), repostate.Stamp{Time: t.getLatestTime(slot)})
+	return state.DecideAgain(append(accepted, rejected...), repostate.Stamp{Time: t.getLatestTime(slot)})
 }
 
 // orderByDependency repeatedly takes the first of proposals that is acceptable after those already taken.

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // maxSlotsPerPage bounds the store requests of a page whose slots hold few events.
@@ -66,15 +67,18 @@ type Page struct {
 	HasMore bool `json:"has_more"`
 }
 
-// ReadPage returns up to limit user changes between after and the end of
-// headSlot. after must not be past headSlot, which must exist or be 0.
-func ReadPage(ctx context.Context, log *repolog.Log, after Position, headSlot uint64, limit int) (Page, error) {
+// ReadPage returns up to limit user changes between after and state. after must not be past
+// state.Slot. It skips the slots of former repositories, which may belong to somebody else.
+func ReadPage(ctx context.Context, log *repolog.Log, after Position, state *repostate.State, limit int) (Page, error) {
+	if after.Slot < state.FirstSlot {
+		after = GetEndOfSlot(state.FirstSlot - 1)
+	}
 	firstSlot := after.Slot
 	if after.Index == endOfSlot {
 		firstSlot++
 	}
-	lastSlot := min(headSlot, after.Slot+maxSlotsPerPage)
-	page := Page{Events: []FeedEvent{}, Next: GetEndOfSlot(lastSlot), HasMore: lastSlot < headSlot}
+	lastSlot := min(state.Slot, after.Slot+maxSlotsPerPage)
+	page := Page{Events: []FeedEvent{}, Next: GetEndOfSlot(lastSlot), HasMore: lastSlot < state.Slot}
 	for record, err := range log.ReadRecords(ctx, firstSlot, lastSlot) {
 		if err != nil {
 			return Page{}, err

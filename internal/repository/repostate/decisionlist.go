@@ -10,6 +10,8 @@ import (
 // The forms of a stored decision.
 const (
 	formCBOR = iota
+	// formVersion1Push is formPush without the fields that writeRequest adds. It is only read.
+	formVersion1Push
 	// formPush is an accepted push with a pack and without options.
 	formPush
 )
@@ -27,6 +29,7 @@ func (l DecisionList) MarshalBinary() ([]byte, error) {
 		if decision := &l[index]; decision.fitsPushForm() {
 			writer.writeInteger(formPush)
 			writer.writePush(decision)
+			writer.writeRequest(decision.Operation)
 			continue
 		}
 		encoded, err := encoder.Marshal(&l[index])
@@ -44,10 +47,14 @@ func (l *DecisionList) UnmarshalBinary(data []byte) error {
 	reader := fieldReader{data: data}
 	decisions := make(DecisionList, reader.readInteger(uint64(len(data)/len(UploadID{}))))
 	for index := range decisions {
-		if reader.readInteger(formPush) == formPush {
-			reader.readPush(&decisions[index])
-		} else {
-			reader.setError(decoder.Unmarshal(reader.readBytes(), &decisions[index]))
+		switch decision := &decisions[index]; reader.readInteger(formPush) {
+		case formPush:
+			reader.readPush(decision)
+			reader.readRequest(decision.Operation)
+		case formVersion1Push:
+			reader.readPush(decision)
+		default:
+			reader.setError(decoder.Unmarshal(reader.readBytes(), decision))
 		}
 	}
 	if *l = decisions; len(reader.data) > 0 {
@@ -64,7 +71,10 @@ func (d *Decision) fitsPushForm() bool {
 	}
 	pack := operation.Pack
 	return d.Verdict == Verdict{} && len(operation.Push.Options) == 0 &&
-		*operation == Operation{Actor: operation.Actor, ValidatedAt: operation.ValidatedAt, Pack: pack, Push: operation.Push} &&
+		*operation == Operation{
+			Actor: operation.Actor, ValidatedAt: operation.ValidatedAt, Pack: pack, Push: operation.Push,
+			ObservedAt: operation.ObservedAt, IsRefLimited: operation.IsRefLimited,
+		} &&
 		!pack.Condemned && pack.AddedAt == 0 && pack.Slot == 0 && pack.RestoredAt == 0
 }
 
@@ -94,6 +104,35 @@ func (r *fieldReader) readPush(decision *Decision) {
 		r.readUpdate(&push.Updates[index])
 	}
 	decision.Operation.Push = push
+}
+
+// The bits that tell which fields of a request follow.
+const (
+	flagRefLimited = 1 << iota
+	flagObservedAt
+	flagLimit
+)
+
+func (w *fieldWriter) writeRequest(operation *Operation) {
+	var flags uint64
+	var fields fieldWriter
+	if operation.IsRefLimited {
+		flags |= flagRefLimited
+	}
+	if operation.ObservedAt != nil {
+		flags |= flagObservedAt
+		fields.writeInteger(*operation.ObservedAt)
+	}
+	w.writeInteger(flags)
+	w.data = append(w.data, fields.data...)
+}
+
+func (r *fieldReader) readRequest(operation *Operation) {
+	flags := r.readInteger(flagLimit - 1)
+	operation.IsRefLimited = flags&flagRefLimited != 0
+	if flags&flagObservedAt != 0 {
+		operation.ObservedAt = new(r.readInteger(math.MaxUint64))
+	}
 }
 
 func (w *fieldWriter) writePack(pack *Pack) {

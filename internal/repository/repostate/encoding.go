@@ -53,7 +53,7 @@ func (m *Manifest) Encode() []byte { return encodeFrame(manifestMagic, m) }
 func DecodeRecord(data []byte, slot uint64) (*Record, error) {
 	return decodeFrame(recordMagic, data, func(record *Record) bool {
 		return record.Slot == slot && !slices.ContainsFunc(record.Decisions, func(decision Decision) bool {
-			return !decision.Operation.isWellFormed() || decision.Verdict.Code > Superseded
+			return !decision.Operation.isWellFormed() || decision.Verdict.Code >= verdictCodeCount
 		})
 	})
 }

@@ -26,7 +26,7 @@ func (*AddLargeObjects) evaluateOperation(state *State, operation *Operation) Ve
 	return getFirstRejection(state.checkActive(), state.checkValidation(operation))
 }
 
-func (a *AddLargeObjects) apply(state *State) {
+func (a *AddLargeObjects) apply(state *State, _ *Operation) {
 	state.addLargeObjects(a.Objects)
 	for _, largeObject := range a.Objects {
 		if !slices.ContainsFunc(state.Volumes, func(volume *Pack) bool { return volume.Key == largeObject.Volume }) {

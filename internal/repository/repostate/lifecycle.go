@@ -46,7 +46,11 @@ func (c *Create) evaluateOperation(state *State, operation *Operation) Verdict {
 	return getFirstRejection(checkSettings(c.Settings.Head, c.Settings.Protected), state.checkValidation(operation))
 }
 
-func (c *Create) apply(state *State) {
+func (c *Create) apply(state *State, _ *Operation) {
+	// Without a pin, Slot is 0.
+	if deletion, _ := state.GetPin(c.RestoredPinID); deletion.Slot <= state.CreatedSlot {
+		state.FirstSlot = state.Slot
+	}
 	state.activate(c.Settings)
 	for _, ref := range c.Refs {
 		ref.Slot = state.Slot
@@ -97,7 +101,7 @@ func (d *Delete) evaluateOperation(state *State, operation *Operation) Verdict {
 	}
 }
 
-func (d *Delete) apply(state *State) {
+func (d *Delete) apply(state *State, _ *Operation) {
 	if state.Status == Active {
 		state.addPin("", 0)
 	}
@@ -116,6 +120,9 @@ func (d *Delete) apply(state *State) {
 // Freeze starts a rename by refusing writes, or cancels one if Target is empty.
 type Freeze struct {
 	Target reponame.Name `cbor:"1,keyasint,omitempty"`
+	// TargetSlot is a slot of Target's log at which that name was free. It is the observed
+	// slot of every Create of this rename, so at most one of them is accepted.
+	TargetSlot uint64 `cbor:"2,keyasint,omitempty"`
 }
 
 func (f *Freeze) evaluateOperation(state *State, operation *Operation) Verdict {
@@ -125,8 +132,8 @@ func (f *Freeze) evaluateOperation(state *State, operation *Operation) Verdict {
 	return state.checkActive()
 }
 
-func (f *Freeze) apply(state *State) {
-	state.ConfiguredSlot = state.Slot
+func (f *Freeze) apply(state *State, _ *Operation) {
+	state.ConfiguredSlot, state.RenameTargetSlot = state.Slot, f.TargetSlot
 	state.Status, state.RenameTarget, state.FrozenSlot = Frozen, f.Target, state.Slot
 	if f.Target == "" {
 		state.Status, state.FrozenSlot = Active, 0
@@ -154,7 +161,7 @@ func (c *Configure) evaluateOperation(state *State, _ *Operation) Verdict {
 	return getFirstRejection(state.checkActive(), checkSettings(c.Head, c.Protect))
 }
 
-func (c *Configure) apply(state *State) {
+func (c *Configure) apply(state *State, _ *Operation) {
 	state.ConfiguredSlot = state.Slot
 	if c.Head != "" {
 		state.Head, state.HeadIsExplicit = c.Head, true

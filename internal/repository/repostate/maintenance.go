@@ -24,7 +24,7 @@ func (r *Replace) evaluateOperation(state *State, operation *Operation) Verdict 
 	return Verdict{}
 }
 
-func (r *Replace) apply(state *State) {
+func (r *Replace) apply(state *State, _ *Operation) {
 	// Each input is live once, and is usually among the oldest of many packs.
 	isInput, remainingCount := newKeyMatcher(r.Inputs), len(r.Inputs)
 	state.Packs = state.removePacks(state.Packs, func(pack *Pack) bool {
@@ -46,7 +46,7 @@ type Fence struct {
 
 func (*Fence) evaluateOperation(*State, *Operation) Verdict { return Verdict{} }
 
-func (f *Fence) apply(state *State) {
+func (f *Fence) apply(state *State, _ *Operation) {
 	state.Floor = max(state.Floor, min(f.Floor, state.Slot))
 	state.ValidationFloor = max(state.ValidationFloor, min(f.ValidationFloor, state.Slot))
 }
@@ -67,7 +67,7 @@ func (*Condemn) evaluateOperation(state *State, operation *Operation) Verdict {
 	return getFirstRejection(state.checkExists(), state.checkValidation(operation))
 }
 
-func (c *Condemn) apply(state *State) {
+func (c *Condemn) apply(state *State, _ *Operation) {
 	isInput, liveInputCount := newKeyMatcher(c.Inputs), 0
 	state.Packs = slices.Clone(state.Packs)
 	for index, pack := range state.Packs {
@@ -106,6 +106,6 @@ func (*Retire) evaluateOperation(state *State, operation *Operation) Verdict {
 	return state.checkValidation(operation)
 }
 
-func (*Retire) apply(state *State) {
+func (*Retire) apply(state *State, _ *Operation) {
 	state.Packs = state.removePacks(state.Packs, isCondemned)
 }

@@ -5,8 +5,14 @@ type Operation struct {
 	// Actor identifies the requester in the audit trail.
 	Actor string `cbor:"1,keyasint,omitempty"`
 	// ValidatedAt is the Slot of the oldest state on which the requester relied.
-	// Push, Create, AddLargeObjects, Condemn and Retire must set it.
+	// Every kind but Fence, Unpin and ReleaseSource must set it.
 	ValidatedAt uint64 `cbor:"2,keyasint,omitempty"`
+	// ObservedAt is the slot at which the preconditions are fixed, or nil if that is ValidatedAt.
+	// Validating again raises ValidatedAt, and must keep the observed slot.
+	ObservedAt *uint64 `cbor:"18,keyasint,omitempty"`
+	// IsRefLimited means that the requester may write only some refs. Such a requester
+	// neither chooses the default branch nor takes the name of a deleted repository.
+	IsRefLimited bool `cbor:"19,keyasint,omitempty"`
 	// Pack becomes live if the operation is accepted. Push, Replace, Condemn
 	// and Retire may carry one. The log assigns its Key and Base.
 	Pack *Pack `cbor:"3,keyasint,omitempty"`
@@ -33,7 +39,7 @@ type change interface {
 	// evaluateOperation decides the operation. It does not modify state.
 	evaluateOperation(state *State, operation *Operation) Verdict
 	// apply makes the effect of an accepted operation on an unpublished state.
-	apply(state *State)
+	apply(state *State, operation *Operation)
 }
 
 // getChange returns the field that is set and its name, or a nil change.
@@ -81,7 +87,10 @@ func (s *State) EvaluateOperation(operation *Operation) Verdict {
 	if change == nil {
 		return reject(Invalid, "operation has no known kind")
 	}
-	if verdict := change.evaluateOperation(s, operation); !verdict.IsAccepted() {
+	if operation.IsRefLimited && s.Status == Deleted {
+		return reject(NotFound, "repository was deleted, and a token that is limited to some refs cannot reuse its name")
+	}
+	if verdict := getFirstRejection(change.evaluateOperation(s, operation), s.checkPreconditions(operation)); !verdict.IsAccepted() {
 		return verdict
 	}
 	if pack := operation.Pack; pack != nil && pack.Key != "" && pack.Base < s.Floor {

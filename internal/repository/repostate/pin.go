@@ -96,7 +96,7 @@ func (a *AddPin) evaluateOperation(state *State, _ *Operation) Verdict {
 	return state.checkExists()
 }
 
-func (a *AddPin) apply(state *State) { state.addPin(a.Holder, a.HolderSlot) }
+func (a *AddPin) apply(state *State, _ *Operation) { state.addPin(a.Holder, a.HolderSlot) }
 
 // Unpin removes pins. It is valid in every Status, and ignores unknown IDs.
 type Unpin struct {
@@ -107,7 +107,7 @@ type Unpin struct {
 
 func (*Unpin) evaluateOperation(*State, *Operation) Verdict { return Verdict{} }
 
-func (u *Unpin) apply(state *State) {
+func (u *Unpin) apply(state *State, _ *Operation) {
 	for _, id := range u.PinIDs {
 		if u.KeepsVolumes {
 			state.narrowPin(id)

@@ -141,40 +141,31 @@ func (s *State) checkProtection(update *RefUpdate) Verdict {
 	}
 }
 
-func (p *Push) apply(state *State) {
+func (p *Push) apply(state *State, operation *Operation) {
 	if !state.Exists() {
+		state.FirstSlot = state.Slot
 		state.activate(Settings{})
 	}
 	state.Format, state.FormatIsUndecided = p.Format, false
 	for index := range p.Updates {
-		update := &p.Updates[index]
-		if update.MayDiscardObjects() {
-			state.recordDiscard()
-		}
-		if !update.New.IsZero() {
-			state.Refs.set(state.Slot, &Ref{Name: update.Name, ID: update.New, Peeled: update.Peeled, Slot: state.Slot})
-		} else if !update.Old.IsZero() {
-			state.Refs.remove(state.Slot, update.Name)
-			state.addTombstone(update.Name)
+		// An update to the same value must not violate the preconditions of a concurrent push.
+		if update := &p.Updates[index]; update.Old != update.New || operation.IsVersion1 {
+			state.applyUpdate(update)
 		}
 	}
 	if !state.HeadIsExplicit {
-		state.Head = state.chooseHead()
+		state.Head = state.chooseHead(p, operation)
 	}
 }
 
-// chooseHead returns Head if it exists, or else the best existing branch.
-func (s *State) chooseHead() string {
-	if _, exists := s.Refs.Get(s.Head); exists {
-		return s.Head
+func (s *State) applyUpdate(update *RefUpdate) {
+	if update.MayDiscardObjects() {
+		s.recordDiscard()
 	}
-	for _, name := range conventionalHeads {
-		if _, exists := s.Refs.Get(name); exists {
-			return name
-		}
+	if !update.New.IsZero() {
+		s.Refs.set(s.Slot, &Ref{Name: update.Name, ID: update.New, Peeled: update.Peeled, Slot: s.Slot})
+	} else if !update.Old.IsZero() {
+		s.Refs.remove(s.Slot, update.Name)
+		s.addTombstone(update.Name)
 	}
-	for branch := range s.Refs.WithPrefix(branchPrefix) {
-		return branch.Name
-	}
-	return DefaultHead
 }

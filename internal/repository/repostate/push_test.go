@@ -69,17 +69,20 @@ func TestHeadFollowsTheFirstBranch(t *testing.T) {
 	assert.Equal(t, "refs/heads/master", machine.state.Head)
 }
 
-func TestSlotJudgesEachProposalOnTheResultOfTheEarlierOnes(t *testing.T) {
+func TestSlotEvaluatesEachProposalOnTheResultOfTheEarlierOnes(t *testing.T) {
 	machine := newMachine(t)
+	machine.accept(newPush(newUpdate("a", 0, 1)), "")
 	var proposals []Proposal
-	for index, update := range []RefUpdate{newUpdate("main", 0, 1), newUpdate("main", 0, 1), newUpdate("main", 1, 2)} {
-		proposals = append(proposals, Proposal{UploadWindow: newWindow(machine.state, index), Operation: new(newPush(update))})
+	for index, update := range []RefUpdate{newUpdate("main", 0, 1), newUpdate("main", 0, 1), newUpdate("a/b", 0, 1), newUpdate("a", 1, 0), newUpdate("a/b", 0, 1)} {
+		operation := newPush(update)
+		operation.ValidatedAt = machine.state.Slot
+		proposals = append(proposals, Proposal{UploadWindow: newWindow(machine.state, index), Operation: &operation})
 	}
 	var codes []VerdictCode
 	for _, decision := range machine.commit(proposals...).Decisions {
 		codes = append(codes, decision.Verdict.Code)
 	}
-	assert.Equal(t, []VerdictCode{Accepted, Stale, Accepted}, codes)
+	assert.Equal(t, []VerdictCode{Accepted, Stale, NameConflict, Accepted, Accepted}, codes)
 }
 
 func TestUploadIsDecidedAtMostOnceAndOnlyInItsWindow(t *testing.T) {

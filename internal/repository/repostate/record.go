@@ -75,7 +75,7 @@ func (s *State) applyDecision(decision Decision) {
 	}
 	s.Sequence++
 	change, _ := decision.Operation.getChange()
-	change.apply(s)
+	change.apply(s, decision.Operation)
 	if pack := decision.Operation.Pack; pack != nil {
 		if decision.Operation.Push == nil {
 			// Two instances may build the same bytes on the same base, and so under one key.
@@ -101,7 +101,7 @@ func (s *State) CountContradictions(record *Record) int {
 		wasAccepted[decision.ID] = decision.Verdict.IsAccepted()
 	}
 	count := len(record.Decisions)
-	for _, decision := range s.Decide(proposals, record.Stamp).Decisions {
+	for _, decision := range s.DecideAgain(proposals, record.Stamp).Decisions {
 		if decision.Verdict.IsAccepted() == wasAccepted[decision.ID] {
 			count--
 		}
@@ -111,8 +111,21 @@ func (s *State) CountContradictions(record *Record) int {
 
 // Decide evaluates proposals in order, each on the state that the earlier ones
 // left, and returns the record for slot s.Slot+1. It omits proposals that the
-// slot may not hold, and repeated ones.
+// slot may not hold, and repeated ones. An operation of version 1 gets the
+// current rules, with its preconditions fixed at its ValidatedAt.
 func (s *State) Decide(proposals []Proposal, stamp Stamp) *Record {
+	proposals = slices.Clone(proposals)
+	for index, proposal := range proposals {
+		if proposal.Operation.IsVersion1 {
+			upgraded := *proposal.Operation
+			upgraded.IsVersion1, proposals[index].Operation = false, &upgraded
+		}
+	}
+	return s.DecideAgain(proposals, stamp)
+}
+
+// DecideAgain is Decide for a slot that was written before. Each operation gets the rules of its own version.
+func (s *State) DecideAgain(proposals []Proposal, stamp Stamp) *Record {
 	record := &Record{Slot: s.Slot + 1, Stamp: stamp}
 	scratch := s.beginSlot(record.Slot, stamp)
 	isIncluded := make(map[UploadID]bool, len(proposals))

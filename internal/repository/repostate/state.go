@@ -95,6 +95,10 @@ type Metadata struct {
 	// DeletedSlot is the slot of the last Delete, and ConfiguredSlot that of the last Configure or Freeze.
 	DeletedSlot    uint64 `cbor:"21,keyasint,omitempty"`
 	ConfiguredSlot uint64 `cbor:"22,keyasint,omitempty"`
+	// FirstSlot is CreatedSlot, except that undoing the last deletion keeps it. Earlier slots belong to former repositories.
+	FirstSlot uint64 `cbor:"23,keyasint,omitempty"`
+	// RenameTargetSlot is the Freeze.TargetSlot of the last Freeze.
+	RenameTargetSlot uint64 `cbor:"24,keyasint,omitempty"`
 }
 
 // Settings is the configuration of a repository.

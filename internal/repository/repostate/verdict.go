@@ -27,15 +27,18 @@ const (
 	AlreadyExists
 	// Renamed means that the repository is frozen for a rename, or was renamed.
 	Renamed
-	// Superseded means that another maintenance operation changed the packs first.
+	// Superseded means that another operation changed the same packs or settings first.
 	Superseded
+	// Unverified means that the state cannot tell whether the preconditions hold: check them with Operation.CheckRecord.
+	Unverified
+	verdictCodeCount
 )
 
 // String returns the code in snake case.
 func (c VerdictCode) String() string {
 	return [...]string{
 		"accepted", "fenced", "revalidate", "stale", "name_conflict", "protected",
-		"invalid", "not_found", "already_exists", "renamed", "superseded",
+		"invalid", "not_found", "already_exists", "renamed", "superseded", "unverified",
 	}[c]
 }
 
@@ -46,6 +49,8 @@ type Verdict struct {
 	Ref string `cbor:"2,keyasint,omitempty"`
 	// Message explains a rejection to the requester, in one line.
 	Message string `cbor:"3,keyasint,omitempty"`
+	// ChangedSlot is the slot of the change that violates a precondition, if one does.
+	ChangedSlot uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // IsAccepted reports whether the operation took effect.

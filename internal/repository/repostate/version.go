@@ -28,5 +28,5 @@ func (c *Checkpoint) upgradeFromVersion1() { c.Metadata.upgradeFromVersion1() }
 // upgradeFromVersion1 derives the fields that version 1 lacks from those that it has, so that
 // a replay of its slots equals its checkpoints. Each slot number is an upper bound.
 func (m *Metadata) upgradeFromVersion1() {
-	m.ConfiguredSlot, m.DeletedSlot = m.Slot, min(m.DeltaHorizon, m.ValidationFloor)
+	m.ConfiguredSlot, m.DeletedSlot, m.FirstSlot = m.Slot, min(m.DeltaHorizon, m.ValidationFloor), m.CreatedSlot
 }

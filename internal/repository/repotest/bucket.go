@@ -90,7 +90,7 @@ func CompactPacks(t testing.TB, repo *repository.Repository, head object.ID) {
 	output, err := repack.OptimizePacks(t.Context(), repo.OpenObjects(state), state.Packs, options)
 	require.NoError(t, err)
 	defer output.Close()
-	operation := repostate.Operation{Pack: output.Pack, Replace: &repostate.Replace{}}
+	operation := repostate.Operation{ValidatedAt: state.Slot, Pack: output.Pack, Replace: &repostate.Replace{}}
 	for _, pack := range state.Packs {
 		operation.Replace.Inputs = append(operation.Replace.Inputs, pack.Key)
 	}

@@ -24,7 +24,7 @@ func (i *instance) repackLivePacks() string {
 	merged, err := repack.OptimizePacks(i.t.Context(), i.repo.OpenObjects(state), state.Packs, repack.Options{Tips: []object.ID{state.GetHeadID()}})
 	require.NoError(i.t, err)
 	defer merged.Close()
-	operation := repostate.Operation{Pack: merged.Pack, Replace: &repostate.Replace{}}
+	operation := repostate.Operation{ValidatedAt: state.Slot, Pack: merged.Pack, Replace: &repostate.Replace{}}
 	for _, input := range state.Packs {
 		operation.Replace.Inputs = append(operation.Replace.Inputs, input.Key)
 	}

@@ -70,6 +70,10 @@ type Request struct {
 	Pack io.Reader
 	// RequiresRepository rejects the push if it would create the repository.
 	RequiresRepository bool
+	// IsRefLimited is that of the repostate.Operation.
+	IsRefLimited bool
+	// ObservedSlot, unless 0, is the slot of the first fresh state that the caller read for this request.
+	ObservedSlot uint64
 }
 
 // Push validates and commits request, and returns its final verdict: never

@@ -22,9 +22,11 @@ type transaction struct {
 	options *Options
 	repo    *repository.Repository
 	request Request
-	basis   *validationBasis
-	graph   *objectGraph
-	buffers bufferGuard
+	// observation fixes the preconditions, whichever state the push is validated on.
+	observation *repolog.Observation
+	basis       *validationBasis
+	graph       *objectGraph
+	buffers     bufferGuard
 	// received is the client's pack, and upload is received or a superset of it. Both may be nil.
 	received, upload *spooledPack
 	// externalReferences holds what the received objects refer to outside their pack.
@@ -44,11 +46,19 @@ func (s *Service) newTransaction(ctx context.Context, repo *repository.Repositor
 	request.Updates = slices.Clone(request.Updates)
 	return &transaction{
 		options: &s.options, repo: repo, request: request,
-		basis:      startValidationBasis(ctx, repo, request),
-		graph:      newObjectGraph(request.Format, s.options.Limits.MaxObjectCount),
-		buffers:    bufferGuard{maxSize: s.options.Limits.MaxDeltaBaseSize, semaphore: s.largeBuffers},
-		phaseStart: time.Now(),
+		observation: startObservation(ctx, repo, request),
+		basis:       startValidationBasis(ctx, repo, request),
+		graph:       newObjectGraph(request.Format, s.options.Limits.MaxObjectCount),
+		buffers:     bufferGuard{maxSize: s.options.Limits.MaxDeltaBaseSize, semaphore: s.largeBuffers},
+		phaseStart:  time.Now(),
 	}
+}
+
+func startObservation(ctx context.Context, repo *repository.Repository, request Request) *repolog.Observation {
+	if request.ObservedSlot != 0 {
+		return repo.Log.NewObservation(request.ObservedSlot)
+	}
+	return repo.Log.StartObservation(ctx)
 }
 
 // run leaves nothing in the bucket if it stops before Submit. After that the
@@ -129,9 +139,10 @@ func (t *transaction) evaluateOnBasis() error {
 
 func (t *transaction) buildOperation() repostate.Operation {
 	return repostate.Operation{
-		Actor:       t.request.Actor,
-		ValidatedAt: t.basis.state.Slot,
-		Push:        &repostate.Push{Format: t.request.Format, Updates: t.request.Updates, Options: t.request.Options},
+		Actor:        t.request.Actor,
+		IsRefLimited: t.request.IsRefLimited,
+		ValidatedAt:  t.basis.state.Slot,
+		Push:         &repostate.Push{Format: t.request.Format, Updates: t.request.Updates, Options: t.request.Options},
 	}
 }
 
@@ -141,7 +152,7 @@ func (t *transaction) submitPush(ctx context.Context) (repolog.Result, error) {
 	operation.Push.Updates = slices.Clone(operation.Push.Updates)
 	descriptor, stored := t.upload.getStoredPack()
 	operation.Pack = descriptor
-	result, err := t.repo.Log.Submit(ctx, operation, stored)
+	result, err := t.observation.Submit(ctx, operation, stored)
 	if err == nil && result.Verdict.IsAccepted() && result.Pack != nil {
 		t.repo.SeedCache(result.Pack, stored)
 	}

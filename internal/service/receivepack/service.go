@@ -36,6 +36,8 @@ type Pusher struct {
 	Actor string
 	// AuthorizeRef returns an error if the sender may not update the ref. Nil allows every ref.
 	AuthorizeRef func(name string) error
+	// IsRefLimited means that AuthorizeRef refuses some refs.
+	IsRefLimited bool
 }
 
 func (p Pusher) authorizeUpdates(updates []repostate.RefUpdate) repostate.Verdict {
@@ -113,7 +115,7 @@ func (s *Service) execute(ctx context.Context, repo *repository.Repository, push
 		ingest.TraceRefusal(ctx, request.updates, verdict, nil)
 		return verdict, nil
 	}
-	push := ingest.Request{Actor: pusher.Actor, Format: request.format, Updates: request.updates, Options: request.options}
+	push := ingest.Request{Actor: pusher.Actor, IsRefLimited: pusher.IsRefLimited, Format: request.format, Updates: request.updates, Options: request.options}
 	if request.hasPack() {
 		push.Pack = inputReader{input}
 	}

@@ -5,93 +5,85 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// repositoryPair is the source and the target of a fork or rename, with their fresh states.
+// repositoryPair is the source and the target of a fork or rename.
 type repositoryPair struct {
-	actor                    string
-	source, target           *repository.Repository
-	sourceState, targetState *repostate.State
-	// isRenameStarted is true once a step of a rename may have been submitted.
-	isRenameStarted bool
+	actor          string
+	source, target observedRepository
 }
 
-func (s *Service) openPair(actor string, source, target reponame.Name) (*repositoryPair, error) {
+func checkNamesDiffer(source, target reponame.Name) error {
 	if source == target {
-		return nil, newRejection(target, repostate.Invalid, "the new name must differ from the current name")
+		return newRejection(target, repostate.Invalid, "the new name must differ from the current name")
 	}
-	return &repositoryPair{actor: actor, source: s.openRepository(source), target: s.openRepository(target)}, nil
-}
-
-func (p *repositoryPair) syncStates(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		p.sourceState, err = p.source.Log.Sync(ctx)
-		return err
-	})
-	group.Go(func() (err error) {
-		p.targetState, err = p.target.Log.Sync(ctx)
-		return err
-	})
-	return group.Wait()
+	return nil
 }
 
 // Fork creates target with the refs of source. It copies no object: target
 // refers to the packs of source, which a pin protects from collection.
 func (s *Service) Fork(ctx context.Context, actor string, source, target reponame.Name) (*Description, error) {
-	pair, err := s.openPair(actor, source, target)
-	if err != nil {
+	if err := checkNamesDiffer(source, target); err != nil {
 		return nil, err
 	}
-	for {
-		if err := pair.syncStates(ctx); err != nil {
-			return nil, err
-		}
-		state, err := pair.createCopy(ctx, func(pinned *repostate.State) (repostate.Settings, error) {
-			return repostate.Settings{
-				Format: pinned.Format, FormatIsUndecided: pinned.FormatIsUndecided,
-				Head: pinned.Head, HeadIsExplicit: pinned.HeadIsExplicit, ForkedFrom: source, OriginSlot: pinned.Slot,
-			}, nil
-		})
-		if !hasCode(err, repostate.Revalidate) {
-			return describeResult(target, state, err)
-		}
+	pair := repositoryPair{actor: actor}
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		pair.source, err = s.observeRepository(ctx, source)
+		return err
+	})
+	group.Go(func() (err error) {
+		pair.target, err = s.observeRepository(ctx, target)
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
 	}
+	if err := pair.checkTargetIsFree(); err != nil {
+		return nil, err
+	}
+	state, err := pair.createCopy(ctx, pair.target.state.Slot, func(pinned *repostate.State) repostate.Settings {
+		return repostate.Settings{
+			Format: pinned.Format, FormatIsUndecided: pinned.FormatIsUndecided,
+			Head: pinned.Head, HeadIsExplicit: pinned.HeadIsExplicit, ForkedFrom: source, OriginSlot: pinned.Slot,
+		}
+	})
+	return describeResult(target, state, err)
 }
 
-// createCopy pins the source and creates the target from the pinned state. A
-// crash between the two leaves a pin, which collection removes after it has
-// fenced the target. A paused call then gets Revalidate, and must start again.
-func (p *repositoryPair) createCopy(ctx context.Context, getSettings func(pinned *repostate.State) (repostate.Settings, error)) (*repostate.State, error) {
-	if err := p.checkTargetIsFree(); err != nil {
-		return nil, err
+// createCopy pins the source and creates the target from the pinned state, unless its name was taken
+// after freeSlot. A crash between the two leaves a pin, which collection removes after it has
+// fenced the target. A paused call then gets Revalidate, and needs a new pin.
+func (p *repositoryPair) createCopy(ctx context.Context, freeSlot uint64, getSettings func(pinned *repostate.State) repostate.Settings) (*repostate.State, error) {
+	for {
+		targetState := p.target.Log.GetCachedState()
+		addPin := &repostate.AddPin{Holder: p.target.Name, HolderSlot: targetState.Slot}
+		pinned, err := p.source.commitOperation(ctx, repostate.Operation{Actor: p.actor, AddPin: addPin})
+		if err != nil {
+			return nil, err
+		}
+		create := pinned.NewCopy(p.source.Name)
+		create.Settings = getSettings(pinned)
+		created, err := submitOperation(ctx, p.target.Repository, targetState, freeSlot, repostate.Operation{Actor: p.actor, Create: create})
+		if isRejection(err) {
+			// If this fails, collection removes the pin.
+			_, _ = p.source.commitOperation(ctx, repostate.Operation{Actor: p.actor, Unpin: &repostate.Unpin{PinIDs: []uint64{pinned.Sequence}}})
+		}
+		if !hasCode(err, repostate.Revalidate) {
+			return created, err
+		}
 	}
-	addPin := &repostate.AddPin{Holder: p.target.Name, HolderSlot: p.targetState.Slot}
-	result, err := submitOperation(ctx, p.source, p.sourceState, repostate.Operation{Actor: p.actor, AddPin: addPin})
-	if err != nil {
-		return nil, err
-	}
-	pinned := result.GetStateAfterOperation()
-	create := pinned.NewCopy(p.source.Name)
-	if create.Settings, err = getSettings(pinned); err == nil {
-		result, err = submitOperation(ctx, p.target, p.targetState, repostate.Operation{Actor: p.actor, Create: create})
-	}
-	if err == nil {
-		return result.GetStateAfterOperation(), nil
-	}
-	if isRejection(err) {
-		// If this fails, collection removes the pin.
-		_, _ = p.source.Log.Submit(ctx, repostate.Operation{Actor: p.actor, Unpin: &repostate.Unpin{PinIDs: []uint64{pinned.Sequence}}}, nil)
-	}
-	return nil, err
 }
 
 func (p *repositoryPair) checkTargetIsFree() error {
-	if p.targetState.Exists() {
-		return newRejection(p.target.Name, repostate.AlreadyExists, "repository already exists")
+	if p.target.state.Exists() {
+		return p.newTargetTakenError()
 	}
 	return nil
+}
+
+func (p *repositoryPair) newTargetTakenError() error {
+	return newRejection(p.target.Name, repostate.AlreadyExists, "repository already exists")
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
 // createWithUndecidedFormat creates targetName as a first Git LFS upload does.
@@ -22,7 +23,7 @@ func TestRestoreToASlotBeforeTheFirstPushKeepsTheFormatOfThePacks(t *testing.T) 
 		_, err := other.admin.Delete(t.Context(), actor, targetName)
 		require.NoError(t, err)
 
-		_, err = other.admin.Restore(t.Context(), actor, targetName, 1)
+		_, err = other.admin.Restore(t.Context(), actor, targetName, repoadmin.RestoreOptions{Slot: 1})
 		require.NoError(t, err)
 		require.False(t, other.Sync(targetName).AcceptsAnyFormat(), "the live packs have a format")
 		maintenancetest.RequireIntact(t, store, targetName)

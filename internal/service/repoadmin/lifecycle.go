@@ -31,7 +31,7 @@ func (s *Service) Create(ctx context.Context, actor string, name reponame.Name, 
 		return nil, err
 	}
 	settings := repostate.Settings{Format: options.Format, Head: head, HeadIsExplicit: head != ""}
-	state, err := commitOperation(ctx, s.openRepository(name), repostate.Operation{Actor: actor, Create: &repostate.Create{Settings: settings}})
+	state, err := s.commitOperation(ctx, name, repostate.Operation{Actor: actor, Create: &repostate.Create{Settings: settings}})
 	return describeResult(name, state, err)
 }
 
@@ -60,11 +60,8 @@ func (s *Service) Configure(ctx context.Context, actor string, name reponame.Nam
 	if len(configure.Unprotect) > maxProtectedCount || len(configure.Protect) > 0 && len(state.Protected)+len(configure.Protect) > maxProtectedCount {
 		return nil, newRejection(name, repostate.Invalid, "count of protected patterns exceeds the limit of %d", maxProtectedCount)
 	}
-	result, err := submitOperation(ctx, repo, state, repostate.Operation{Actor: actor, Configure: configure})
-	if err != nil {
-		return nil, err
-	}
-	return describeResult(name, result.GetStateAfterOperation(), nil)
+	state, err = observedRepository{repo, state}.commitOperation(ctx, repostate.Operation{Actor: actor, Configure: configure})
+	return describeResult(name, state, err)
 }
 
 // Deletion identifies the deletion of a repository.
@@ -76,7 +73,7 @@ type Deletion struct {
 // Delete deletes a repository, which stays restorable for the retention period.
 // On the old name of a renamed repository it removes only the redirect.
 func (s *Service) Delete(ctx context.Context, actor string, name reponame.Name) (*Deletion, error) {
-	state, err := commitOperation(ctx, s.openRepository(name), repostate.Operation{Actor: actor, Delete: &repostate.Delete{}})
+	state, err := s.commitOperation(ctx, name, repostate.Operation{Actor: actor, Delete: &repostate.Delete{}})
 	if err != nil {
 		return nil, err
 	}

@@ -11,92 +11,139 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// Rename freezes source, forks it to target, and replaces it with a redirect.
-// Each step follows from the two logs alone, so repeating the call resumes an
-// interrupted rename, and concurrent calls cooperate. A failure after the first
-// step wraps repolog.ErrOutcomeUnknown, because that step may have been applied.
+// rename is one call of Service.Rename.
+type rename struct {
+	repositoryPair
+	// frozen is the state of the source during the rename.
+	frozen *repostate.State
+}
+
+// Rename freezes source, forks it to target, and replaces it with a redirect. The first creation in
+// the target's log after the freeze decides the outcome, so repeating the call resumes an interrupted
+// rename, and concurrent calls cooperate. A failure after the freeze wraps repolog.ErrOutcomeUnknown.
 func (s *Service) Rename(ctx context.Context, actor string, source, target reponame.Name) (*Description, error) {
-	pair, err := s.openPair(actor, source, target)
+	if err := checkNamesDiffer(source, target); err != nil {
+		return nil, err
+	}
+	r := &rename{repositoryPair: repositoryPair{actor: actor}}
+	var err error
+	// In this order, the target's state includes every step that the source's state implies.
+	if r.source, err = s.observeRepository(ctx, source); err != nil {
+		return nil, err
+	}
+	if r.target, err = s.observeRepository(ctx, target); err != nil {
+		return nil, err
+	}
+	if r.source.state.Status == repostate.Redirected && r.isResultOf(r.source.state, r.target.state.Settings) {
+		return describeResult(target, r.target.state, nil)
+	}
+	state, err := r.runRename(ctx)
+	if err != nil && r.frozen != nil && !isRejection(err) && !errors.Is(err, repolog.ErrOutcomeUnknown) {
+		err = fmt.Errorf("%w: rename is incomplete: %w", repolog.ErrOutcomeUnknown, err)
+	}
+	return describeResult(target, state, err)
+}
+
+// freezeSource starts the rename, or joins the same one, and returns the frozen state.
+func (r *rename) freezeSource(ctx context.Context) (*repostate.State, error) {
+	if r.source.state.Status == repostate.Frozen && r.source.state.RenameTarget == r.target.Name {
+		return r.source.state, nil
+	}
+	freeze := &repostate.Freeze{Target: r.target.Name, TargetSlot: r.target.state.Slot}
+	operation := repostate.Operation{Actor: r.actor, ValidatedAt: r.source.state.Slot, Freeze: freeze}
+	rejection := cmp.Or(CheckVerdict(r.source.Name, r.source.state.EvaluateOperation(&operation)), r.checkTargetIsFree())
+	if rejection == nil {
+		frozen, err := r.source.commitOperation(ctx, operation)
+		if !isRejection(err) {
+			return frozen, err
+		}
+		rejection = err
+	}
+	return r.joinConcurrentRename(ctx, rejection)
+}
+
+// joinConcurrentRename returns the state after a concurrent call froze the observed repository for the same target, or else rejection.
+func (r *rename) joinConcurrentRename(ctx context.Context, rejection error) (*repostate.State, error) {
+	if _, err := r.source.Log.Sync(ctx); err != nil {
+		return nil, err
+	}
+	state := r.source.state
+	for record, err := range r.source.Log.ReadRecords(ctx, state.Slot+1, r.source.Log.GetCachedState().Slot) {
+		if err != nil {
+			return nil, err
+		}
+		state = state.Apply(record)
+		if state.Status == repostate.Frozen && state.RenameTarget == r.target.Name && state.CreatedSlot == r.source.state.CreatedSlot {
+			return state, nil
+		}
+	}
+	return nil, rejection
+}
+
+// runRename ends by redirecting the source if the target's name went to this rename, and by unfreezing it otherwise.
+func (r *rename) runRename(ctx context.Context) (*repostate.State, error) {
+	frozen, err := r.freezeSource(ctx)
 	if err != nil {
 		return nil, err
 	}
-	description, err := pair.runRename(ctx)
-	if err != nil && pair.isRenameStarted && !isRejection(err) && !errors.Is(err, repolog.ErrOutcomeUnknown) {
-		return nil, fmt.Errorf("%w: rename is incomplete: %w", repolog.ErrOutcomeUnknown, err)
+	r.frozen, r.source.state = frozen, frozen
+	created, outcome := r.createTarget(ctx)
+	lastStep := repostate.Operation{Actor: r.actor, Delete: &repostate.Delete{RedirectTo: r.target.Name}}
+	if isRejection(outcome) {
+		lastStep = repostate.Operation{Actor: r.actor, Freeze: &repostate.Freeze{}}
+	} else if outcome != nil {
+		return nil, outcome
 	}
-	return description, err
+	switch r.source.state, err = r.source.commitOperation(ctx, lastStep); {
+	case isRejection(err): // A concurrent call took the same step.
+	case err != nil:
+		return nil, err
+	case outcome != nil && !r.target.state.Exists() && r.target.state.CreatedSlot > frozen.RenameTargetSlot:
+		return r.runRename(ctx) // An interrupted rename lost the name, which was free again before this call.
+	}
+	return created, outcome
 }
 
-func (p *repositoryPair) runRename(ctx context.Context) (*Description, error) {
-	source, target := p.source.Name, p.target.Name
-	for {
-		if err := p.syncSourceThenTarget(ctx); err != nil {
+// createTarget returns a state of the renamed repository, or a rejection if that can never be created.
+func (r *rename) createTarget(ctx context.Context) (*repostate.State, error) {
+	if r.target.state.CreatedSlot > r.frozen.RenameTargetSlot {
+		return r.findCreatedTarget(ctx, r.target.state)
+	}
+	created, err := r.createCopy(ctx, r.frozen.RenameTargetSlot, func(pinned *repostate.State) repostate.Settings {
+		settings := pinned.Settings
+		settings.RenamedFrom, settings.OriginSlot = r.source.Name, r.frozen.FrozenSlot
+		return settings
+	})
+	if !isRejection(err) {
+		return created, err
+	}
+	state, err := r.target.Log.Sync(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return r.findCreatedTarget(ctx, state)
+}
+
+// findCreatedTarget searches the target's log up to state for the renamed repository, which may have been deleted or renamed since.
+func (r *rename) findCreatedTarget(ctx context.Context, state *repostate.State) (*repostate.State, error) {
+	if r.isResultOf(r.frozen, state.Settings) {
+		return state, nil
+	}
+	for record, err := range r.target.Log.ReadRecords(ctx, r.frozen.RenameTargetSlot+1, state.CreatedSlot) {
+		if err != nil {
 			return nil, err
 		}
-		if p.targetState.RenamedFrom == source && p.targetState.OriginSlot > p.sourceState.Slot {
-			continue // A concurrent call created the target between the two reads.
-		}
-		if p.sourceState.Status == repostate.Redirected && p.isTargetCreated() {
-			return describeResult(target, p.targetState, nil)
-		}
-		if err := p.checkRename(); err != nil {
-			return nil, err
-		}
-		p.isRenameStarted = true
-		// After the last step either name may change again, so the states are not read once more.
-		isLastStep := p.sourceState.Status == repostate.Frozen && p.isTargetCreated()
-		// A rejected step means that a log has advanced since the states were read.
-		if err := p.runRenameStep(ctx); err == nil && isLastStep || err != nil && !isRejection(err) {
-			return describeResult(target, p.targetState, err)
+		for _, decision := range record.Decisions {
+			if create := decision.Operation.Create; create != nil && decision.Verdict.IsAccepted() && r.isResultOf(r.frozen, create.Settings) {
+				// The operation holds the whole repository, so its description needs no earlier state.
+				return new(repostate.State).Apply(&repostate.Record{Slot: record.Slot, Stamp: record.Stamp, Decisions: repostate.DecisionList{decision}}), nil
+			}
 		}
 	}
+	return nil, r.newTargetTakenError()
 }
 
-// syncSourceThenTarget makes the target's state include every step that the source's state implies.
-func (p *repositoryPair) syncSourceThenTarget(ctx context.Context) (err error) {
-	if p.sourceState, err = p.source.Log.Sync(ctx); err == nil {
-		p.targetState, err = p.target.Log.Sync(ctx)
-	}
-	return err
-}
-
-// checkRename rejects a rename that is not in progress and cannot start.
-func (p *repositoryPair) checkRename() error {
-	if p.sourceState.Status == repostate.Frozen && p.sourceState.RenameTarget == p.target.Name {
-		return nil
-	}
-	verdict := p.sourceState.EvaluateOperation(&repostate.Operation{Freeze: &repostate.Freeze{Target: p.target.Name}})
-	return cmp.Or(CheckVerdict(p.source.Name, verdict), p.checkTargetIsFree())
-}
-
-func (p *repositoryPair) runRenameStep(ctx context.Context) (err error) {
-	switch {
-	case p.sourceState.Status == repostate.Active:
-		freeze := &repostate.Freeze{Target: p.target.Name}
-		_, err = submitOperation(ctx, p.source, p.sourceState, repostate.Operation{Actor: p.actor, Freeze: freeze})
-	case p.isTargetCreated():
-		redirect := &repostate.Delete{RedirectTo: p.target.Name}
-		_, err = submitOperation(ctx, p.source, p.sourceState, repostate.Operation{Actor: p.actor, Delete: redirect})
-	case p.targetState.Exists():
-		// Another repository took the name: unfreeze the source, after which checkRename fails.
-		_, err = submitOperation(ctx, p.source, p.sourceState, repostate.Operation{Actor: p.actor, Freeze: &repostate.Freeze{}})
-	default:
-		_, err = p.createCopy(ctx, p.getRenamedSettings)
-	}
-	return err
-}
-
-// isTargetCreated reports whether the target is the result of the source's latest freeze.
-func (p *repositoryPair) isTargetCreated() bool {
-	source, target := p.sourceState, p.targetState
-	return source.RenameTarget == p.target.Name && target.RenamedFrom == p.source.Name && target.OriginSlot == source.FrozenSlot
-}
-
-func (p *repositoryPair) getRenamedSettings(pinned *repostate.State) (repostate.Settings, error) {
-	if pinned.Status != repostate.Frozen || pinned.FrozenSlot != p.sourceState.FrozenSlot {
-		return repostate.Settings{}, newRejection(p.source.Name, repostate.Superseded, "the rename was canceled")
-	}
-	settings := pinned.Settings
-	settings.RenamedFrom, settings.OriginSlot = p.source.Name, pinned.FrozenSlot
-	return settings, nil
+// isResultOf reports whether a repository with settings was created by the latest freeze of source.
+func (r *rename) isResultOf(source *repostate.State, settings repostate.Settings) bool {
+	return source.RenameTarget == r.target.Name && settings.RenamedFrom == r.source.Name && settings.OriginSlot == source.FrozenSlot
 }

@@ -211,12 +211,13 @@ func TestRestoreIncludesPushesInTheSlotOfTheDeletion(t *testing.T) {
 		push := &repostate.Push{Updates: []repostate.RefUpdate{{Name: "refs/heads/late", New: firstCommit.ID}}}
 		var proposals []repostate.Proposal
 		for index, operation := range []repostate.Operation{{Push: push}, {Push: push}, {Delete: &repostate.Delete{}}} {
-			ticket := repostate.UploadWindow{ID: repostate.UploadID{byte(index)}, Expiry: state.Slot + 1}
-			proposals = append(proposals, repostate.Proposal{UploadWindow: ticket, Operation: &operation})
+			operation.ValidatedAt = state.Slot
+			window := repostate.UploadWindow{ID: repostate.UploadID{byte(index)}, Expiry: state.Slot + 1}
+			proposals = append(proposals, repostate.Proposal{UploadWindow: window, Operation: &operation})
 		}
 		require.NoError(t, store.Create(t.Context(), keys.GetSlotKey(sourceName, state.Slot+1), state.Decide(proposals, state.Stamp).Encode()))
 
-		restored, err := other.admin.Restore(t.Context(), actor, sourceName, 0)
+		restored, err := other.admin.Restore(t.Context(), actor, sourceName, repoadmin.RestoreOptions{})
 		require.NoError(t, err)
 		require.Equal(t, 2, restored.RefCount)
 		other.RequireCollect(sourceName, purgePolicy)
@@ -237,7 +238,7 @@ func TestRestoreCostDoesNotGrowWithTheLog(t *testing.T) {
 			other.RequireCollect(sourceName, maintenance.Policy{Exhaustive: true, Retention: time.Hour})
 
 			cold, startedAt := startInstance(t, store), time.Now()
-			restored, err := cold.admin.Restore(t.Context(), actor, sourceName, 0)
+			restored, err := cold.admin.Restore(t.Context(), actor, sourceName, repoadmin.RestoreOptions{})
 			require.NoError(t, err)
 			stats := cold.Recorder.GetStats()
 			t.Logf("%d slots: %d requests, %d round trips, %v", slotCount, len(stats.Requests), stats.RoundTrips, time.Since(startedAt))
@@ -263,7 +264,7 @@ func TestRestorePastRetentionIsRefused(t *testing.T) {
 
 		_, err = other.admin.Delete(t.Context(), actor, sourceName)
 		require.NoError(t, err)
-		_, err = other.admin.Restore(t.Context(), actor, sourceName, 1)
+		_, err = other.admin.Restore(t.Context(), actor, sourceName, repoadmin.RestoreOptions{Slot: 1})
 		requireCode(t, repostate.NotFound, err)
 		require.ErrorContains(t, err, "past its retention period")
 	})

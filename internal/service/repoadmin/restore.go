@@ -1,6 +1,7 @@
 package repoadmin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -11,10 +12,18 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// Restore brings a deleted repository back as it was after slot, or just before
-// its latest deletion if slot is 0.
-func (s *Service) Restore(ctx context.Context, actor string, name reponame.Name, slot uint64) (*Description, error) {
-	repo := s.openRepository(name)
+// RestoreOptions selects the state to restore.
+type RestoreOptions struct {
+	// Slot is the slot after which the repository had that state, or 0 for just before its latest deletion.
+	Slot uint64
+	// IncludesFormerRepositories also reaches what held the name before it was reused. That may belong
+	// to somebody else, so only callers with access to the bucket may set it.
+	IncludesFormerRepositories bool
+}
+
+// Restore brings a deleted repository back.
+func (s *Service) Restore(ctx context.Context, actor string, name reponame.Name, options RestoreOptions) (*Description, error) {
+	repo, slot := s.openRepository(name), options.Slot
 	state, err := repo.Log.Sync(ctx)
 	if err != nil {
 		return nil, err
@@ -23,7 +32,7 @@ func (s *Service) Restore(ctx context.Context, actor string, name reponame.Name,
 		return nil, newRejection(name, repostate.AlreadyExists, "repository exists; restore one of its refs, or delete it first")
 	}
 	pin, found := findDeletion(state, slot)
-	if !found {
+	if !found || cmp.Or(slot, pin.Slot) < state.FirstSlot && !options.IncludesFormerRepositories {
 		return nil, newRejection(name, repostate.NotFound, "no deleted repository to restore: none existed, or its retention period has ended")
 	}
 	past, err := loadPastState(ctx, repo, pin, slot)
@@ -51,7 +60,7 @@ func (s *Service) Restore(ctx context.Context, actor string, name reponame.Name,
 		create.Settings.Format, create.Settings.FormatIsUndecided = deleted.Format, deleted.FormatIsUndecided
 	}
 	// The log checks again that the pin exists, and the pinned packs never change.
-	state, err = commitOperation(ctx, repo, repostate.Operation{Actor: actor, Create: create})
+	state, err = observedRepository{repo, state}.commitOperation(ctx, repostate.Operation{Actor: actor, Create: create})
 	return describeResult(name, state, err)
 }
 

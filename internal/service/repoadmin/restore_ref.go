@@ -53,6 +53,7 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 		Updates:            []repostate.RefUpdate{{Name: refName, Old: current.ID, New: pastID}},
 		Options:            []string{fmt.Sprintf("restore-slot=%d", slot)},
 		RequiresRepository: true,
+		ObservedSlot:       state.Slot,
 	})
 	if err != nil {
 		return nil, err

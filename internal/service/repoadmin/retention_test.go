@@ -9,6 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
 func TestRestoreToAnEarlierSlotRetainsTheLaterRefValues(t *testing.T) {
@@ -19,7 +20,7 @@ func TestRestoreToAnEarlierSlotRetainsTheLaterRefValues(t *testing.T) {
 		time.Sleep(2 * policy.Retention)
 		_, err := other.admin.Delete(t.Context(), actor, sourceName)
 		require.NoError(t, err)
-		_, err = other.admin.Restore(t.Context(), actor, sourceName, 1)
+		_, err = other.admin.Restore(t.Context(), actor, sourceName, repoadmin.RestoreOptions{Slot: 1})
 		require.NoError(t, err)
 
 		time.Sleep(policy.Retention - time.Hour)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
-	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
@@ -65,37 +64,6 @@ func LoadExisting(ctx context.Context, repo *repository.Repository) (*repostate.
 		return nil, newRejection(repo.Name, repostate.NotFound, "repository does not exist")
 	}
 	return state, nil
-}
-
-// submitOperation commits operation, which was built on state. It writes nothing if
-// state rejects it, so state must be fresh. Every rejection is a *RejectionError.
-func submitOperation(ctx context.Context, repo *repository.Repository, state *repostate.State, operation repostate.Operation) (repolog.Result, error) {
-	operation.ValidatedAt = state.Slot
-	if err := CheckVerdict(repo.Name, state.EvaluateOperation(&operation)); err != nil {
-		return repolog.Result{}, err
-	}
-	result, err := repo.Log.Submit(ctx, operation, nil)
-	if err != nil {
-		return result, err
-	}
-	return result, CheckVerdict(repo.Name, result.Verdict)
-}
-
-// commitOperation submits operation on fresh state, and returns the state after it.
-func commitOperation(ctx context.Context, repo *repository.Repository, operation repostate.Operation) (*repostate.State, error) {
-	for {
-		state, err := repo.Log.Sync(ctx)
-		if err != nil {
-			return nil, err
-		}
-		result, err := submitOperation(ctx, repo, state, operation)
-		if err == nil {
-			return result.GetStateAfterOperation(), nil
-		}
-		if !hasCode(err, repostate.Revalidate) {
-			return nil, err
-		}
-	}
 }
 
 func isRejection(err error) bool {

@@ -115,7 +115,7 @@ func TestCachedStateOfDeletedRepositoryExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service := newService(uploadpack.Options{})
 		history := storeLinearHistory(t, 5)
-		result, err := repotest.OpenRepository(t, history.store).Log.Submit(t.Context(), repostate.Operation{Delete: &repostate.Delete{}}, nil)
+		result, err := repotest.OpenRepository(t, history.store).Log.Submit(t.Context(), repostate.Operation{ValidatedAt: history.repo.Log.GetCachedState().Slot, Delete: &repostate.Delete{}}, nil)
 		require.NoError(t, err)
 		require.True(t, result.Verdict.IsAccepted())
 		time.Sleep(11 * time.Second)

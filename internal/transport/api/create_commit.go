@@ -76,7 +76,7 @@ func createCommit(c *call) error {
 		return err
 	}
 	update.New = built.ID
-	slot, err := c.pushUpdates(ingest.Request{Format: state.Format, Updates: []repostate.RefUpdate{update}, Options: body.PushOptions}, built.Pack)
+	slot, err := c.pushUpdates(state, ingest.Request{Updates: []repostate.RefUpdate{update}, Options: body.PushOptions}, built.Pack)
 	commit := newCommitBody(&browse.Commit{ID: built.ID, Commit: built.Commit})
 	return c.writeResult(http.StatusCreated, commitResult{Commit: commit, Ref: update.Name, Slot: slot}, err)
 }

@@ -19,21 +19,21 @@ const (
 	heartbeatInterval = 15 * time.Second
 )
 
-// openFeed returns the fresh head slot, and the position that text names: "now",
+// openFeed returns the fresh state, and the position that text names: "now",
 // an event ID, a slot, or "" for the creation of the current repository. A
 // deleted or renamed repository keeps its feed, whose last event says so.
-func (c *call) openFeed(text string) (after logevent.Position, headSlot uint64, err error) {
+func (c *call) openFeed(text string) (after logevent.Position, state *repostate.State, err error) {
 	if text != "" && text != "now" {
 		if after, err = logevent.ParsePosition(text); err != nil {
-			return after, 0, newBadRequest("%w", err)
+			return after, nil, newBadRequest("%w", err)
 		}
 	}
-	state, err := c.repo.Log.Sync(c.ctx)
+	state, err = c.repo.Log.Sync(c.ctx)
 	switch {
 	case err != nil:
-		return after, 0, err
+		return after, nil, err
 	case state.Status == repostate.Absent:
-		return after, 0, httperror.NewMissingRepository(c.repo.Name, state)
+		return after, nil, httperror.NewMissingRepository(c.repo.Name, state)
 	case text == "":
 		after = logevent.GetEndOfSlot(state.CreatedSlot - 1)
 	case text == "now":
@@ -41,7 +41,7 @@ func (c *call) openFeed(text string) (after logevent.Position, headSlot uint64, 
 	case after.Slot > state.Slot:
 		err = newBadRequest("position %s is past the newest slot, %d", after, state.Slot)
 	}
-	return after, state.Slot, err
+	return after, state, err
 }
 
 func listEvents(c *call) error {
@@ -49,11 +49,11 @@ func listEvents(c *call) error {
 	if err != nil {
 		return err
 	}
-	after, headSlot, err := c.openFeed(c.query.Get("after"))
+	after, state, err := c.openFeed(c.query.Get("after"))
 	if err != nil {
 		return err
 	}
-	page, err := logevent.ReadPage(c.ctx, c.repo.Log, after, headSlot, request.limit)
+	page, err := logevent.ReadPage(c.ctx, c.repo.Log, after, state, request.limit)
 	return c.writeResult(http.StatusOK, page, err)
 }
 
@@ -61,7 +61,7 @@ func listEvents(c *call) error {
 // credential expires, the server stops or the store fails. The client then
 // resumes with Last-Event-ID, on any instance.
 func streamEvents(c *call) error {
-	after, headSlot, err := c.openFeed(cmp.Or(c.request.Header.Get("Last-Event-ID"), c.query.Get("after")))
+	after, state, err := c.openFeed(cmp.Or(c.request.Header.Get("Last-Event-ID"), c.query.Get("after")))
 	if err != nil {
 		return err
 	}
@@ -76,7 +76,7 @@ func streamEvents(c *call) error {
 		return nil
 	}
 	stream := &eventStream{call: c, position: after}
-	if err := stream.run(ctx, headSlot); ctx.Err() == nil {
+	if err := stream.run(ctx, state); ctx.Err() == nil {
 		c.abortOnError(err)
 	}
 	return nil
@@ -88,12 +88,12 @@ type eventStream struct {
 	sentAt   time.Time
 }
 
-func (s *eventStream) run(ctx context.Context, headSlot uint64) error {
+func (s *eventStream) run(ctx context.Context, state *repostate.State) error {
 	if err := s.sendPage(logevent.Page{Next: s.position}); err != nil {
 		return err
 	}
 	for {
-		page, err := logevent.ReadPage(ctx, s.repo.Log, s.position, headSlot, maxPageSize)
+		page, err := logevent.ReadPage(ctx, s.repo.Log, s.position, state, maxPageSize)
 		if err == nil {
 			err = s.sendPage(page)
 		}
@@ -113,11 +113,9 @@ func (s *eventStream) run(ctx context.Context, headSlot uint64) error {
 		}
 		// Opening it again keeps the repository in memory, shared with other requests.
 		s.repo = s.Repositories.Open(s.repo.Name)
-		state, err := s.repo.Log.Sync(ctx)
-		if err != nil {
+		if state, err = s.repo.Log.Sync(ctx); err != nil {
 			return err
 		}
-		headSlot = state.Slot
 	}
 }
 

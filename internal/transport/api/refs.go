@@ -131,7 +131,7 @@ func updateRefs(c *call) error {
 			return err
 		}
 	}
-	slot, err := c.pushUpdates(ingest.Request{Format: format, Updates: updates, Options: body.PushOptions}, nil)
+	slot, err := c.pushUpdates(state, ingest.Request{Updates: updates, Options: body.PushOptions}, nil)
 	return c.writeResult(http.StatusOK, slotBody{slot}, err)
 }
 
@@ -150,9 +150,10 @@ func parseRefValue(format object.Format, field string, text *string) (object.ID,
 	return id, nil
 }
 
-// pushUpdates commits request, with encodedPack unless that is nil, and returns its slot.
-func (c *call) pushUpdates(request ingest.Request, encodedPack []byte) (uint64, error) {
-	request.Actor, request.RequiresRepository = c.grant.Subject, true
+// pushUpdates commits request, with encodedPack unless that is nil, and returns its slot. state is the call's first fresh state.
+func (c *call) pushUpdates(state *repostate.State, request ingest.Request, encodedPack []byte) (uint64, error) {
+	request.Actor, request.IsRefLimited = c.grant.Subject, len(c.grant.Refs) > 0
+	request.Format, request.ObservedSlot, request.RequiresRepository = state.Format, state.Slot, true
 	if encodedPack != nil {
 		request.Pack = bytes.NewReader(encodedPack)
 	}

@@ -146,6 +146,6 @@ func restoreRepository(c *call) error {
 	if err := c.decodeBody(&body); err != nil {
 		return err
 	}
-	description, err := c.Admin.Restore(c.ctx, c.grant.Subject, c.repo.Name, body.Slot)
+	description, err := c.Admin.Restore(c.ctx, c.grant.Subject, c.repo.Name, repoadmin.RestoreOptions{Slot: body.Slot})
 	return c.writeResult(http.StatusOK, description, err)
 }

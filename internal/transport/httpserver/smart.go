@@ -94,7 +94,7 @@ func (h *GitHandler) servePush(response http.ResponseWriter, request gitRequest)
 	if err := http.NewResponseController(response).EnableFullDuplex(); err != nil {
 		return err
 	}
-	pusher := receivepack.Pusher{Actor: request.grant.Subject, AuthorizeRef: request.grant.AuthorizeRef}
+	pusher := receivepack.Pusher{Actor: request.grant.Subject, AuthorizeRef: request.grant.AuthorizeRef, IsRefLimited: len(request.grant.Refs) > 0}
 	return h.ReceivePack.ServeStateless(request.Context(), request.repository, pusher, body, response)
 }
 

@@ -67,18 +67,17 @@ func (h *Handler) copyVerified(spool io.Writer, body io.Reader, oid string) erro
 }
 
 // addObject submits operations until the log registers the object. Each round
-// that repeats follows a committed change: the repository's creation, its
-// deletion, or a step of pruning.
+// that repeats follows a committed change: the repository's creation, or a step of pruning.
 func (h *Handler) addObject(request Request, oid string, content *io.SectionReader) error {
 	state, err := syncState(request, OperationUpload)
 	if err != nil {
 		return err
 	}
-	for {
+	for observedSlot := state.Slot; ; {
 		if _, exists := state.LargeObjects.Get(oid); exists {
 			return nil
 		}
-		operation, err := h.prepareOperation(request, state, oid, content)
+		operation, err := h.prepareOperation(request, state, observedSlot, oid, content)
 		if err != nil {
 			return err
 		}
@@ -100,16 +99,20 @@ func (h *Handler) addObject(request Request, oid string, content *io.SectionRead
 // prepareOperation returns the next step: the creation of the repository, or
 // the registration of the object, which it stores first. A crash after that
 // leaves an unregistered object, which no request can read.
-func (h *Handler) prepareOperation(request Request, state *repostate.State, oid string, content *io.SectionReader) (repostate.Operation, error) {
-	operation := repostate.Operation{Actor: request.Grant.Subject, ValidatedAt: state.Slot}
+func (h *Handler) prepareOperation(request Request, state *repostate.State, observedSlot uint64, oid string, content *io.SectionReader) (repostate.Operation, error) {
+	operation := repostate.Operation{Actor: request.Grant.Subject, IsRefLimited: len(request.Grant.Refs) > 0, ValidatedAt: state.Slot}
+	operation.SetObservedSlot(observedSlot)
+	added := repostate.LargeObject{OID: oid, Size: content.Size(), Volume: keys.GetVolumePrefix(request.Repository.Name, state.CreatedSlot)}
 	if state.Status == repostate.Absent || state.Status == repostate.Deleted {
 		operation.Create = &repostate.Create{Settings: repostate.Settings{FormatIsUndecided: true}}
-		return operation, nil
+	} else {
+		operation.AddLargeObjects = &repostate.AddLargeObjects{Objects: []repostate.LargeObject{added}}
 	}
-	added := repostate.LargeObject{OID: oid, Size: content.Size(), Volume: keys.GetVolumePrefix(request.Repository.Name, state.CreatedSlot)}
-	operation.AddLargeObjects = &repostate.AddLargeObjects{Objects: []repostate.LargeObject{added}}
 	if verdict := state.EvaluateOperation(&operation); !verdict.IsAccepted() {
 		return operation, httperror.Errorf(http.StatusConflict, "%s", verdict.Message)
+	}
+	if operation.Create != nil {
+		return operation, nil
 	}
 	return operation, h.options.Store.Put(request.Context(), added.Volume+oid, content)
 }

@@ -105,7 +105,8 @@ func (s *session) servePush(ctx context.Context, name reponame.Name, grant *auth
 	if _, err := advertisement.WriteTo(s); err != nil {
 		return err
 	}
-	return s.options.ReceivePack.ServeStateful(ctx, target, receivepack.Pusher{Actor: grant.Subject, AuthorizeRef: grant.AuthorizeRef}, s)
+	pusher := receivepack.Pusher{Actor: grant.Subject, AuthorizeRef: grant.AuthorizeRef, IsRefLimited: len(grant.Refs) > 0}
+	return s.options.ReceivePack.ServeStateful(ctx, target, pusher, s)
 }
 
 // reportError writes err, unless it is nil, to the client's standard error, and returns it.

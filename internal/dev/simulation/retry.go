@@ -1,0 +1,57 @@
+package simulation
+
+import (
+	"context"
+	"time"
+
+	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
+)
+
+// The operations in this file give up on a request, repeat it, and then undo it.
+// That restores the values on which the first attempt, which may still be pending, relied.
+
+func (c *client) repeatAndUndo(ctx context.Context, send, undo func(*client, context.Context)) {
+	c.startOperation(ctx, c.repository, send)
+	if ctxtime.Sleep(ctx, drawLogUniform(c.random, 100*time.Millisecond, 10*time.Second)) {
+		send(c.newClient(c.repository), ctx)
+		undo(c, ctx)
+	}
+}
+
+func (c *client) pushAndRollBack(ctx context.Context) {
+	refs := c.getLatest().refs
+	name := drawElement(c.random, "refs/heads/"+c.actor, branchNames[1])
+	old := c.objects.findObject(refs[name])
+	tip := c.newPushPlan(refs).buildCommit(old)
+	pushedRefs := copyMap(refs)
+	pushedRefs[name] = tip.getID()
+	newPush := func(refs refMap, value *gitObject) func(*client, context.Context) {
+		return func(c *client, ctx context.Context) {
+			plan := c.newPushPlan(refs)
+			plan.addUpdate(name, value)
+			c.sendPush(ctx, plan)
+		}
+	}
+	c.repeatAndUndo(ctx, newPush(refs, tip), newPush(pushedRefs, old))
+}
+
+func (c *client) deleteAndReuseName(ctx context.Context) {
+	c.repeatAndUndo(ctx, (*client).deleteRepository, (*client).pushToOwnBranch)
+}
+
+func (c *client) protectAndUnprotect(ctx context.Context) {
+	names := []string{defaultBranch}
+	c.repeatAndUndo(ctx,
+		func(c *client, ctx context.Context) { c.configureRepository(ctx, repoadmin.Changes{Protect: names}) },
+		func(c *client, ctx context.Context) { c.configureRepository(ctx, repoadmin.Changes{Unprotect: names}) })
+}
+
+func (c *client) renameAndRenameBack(ctx context.Context) {
+	source, target := c.repository, c.drawTarget()
+	newRename := func(source, target reponame.Name) func(*client, context.Context) {
+		return func(c *client, ctx context.Context) { c.newClient(source).sendRename(ctx, target) }
+	}
+	c.repeatAndUndo(ctx, newRename(source, target), newRename(target, source))
+}

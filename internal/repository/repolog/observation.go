@@ -1,0 +1,125 @@
+package repolog
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// maxObservationDelay is how long after its first upload a request may still advance its observed slot.
+// Only a request without a fresh head needs it, so that it does not renew its preconditions after a pause.
+const maxObservationDelay roundTrips = 16
+
+// ErrUnorderedChange reports a change that may be older than the request, and so does not justify a rejection.
+var ErrUnorderedChange = errors.New("the repository changed while the request was delayed, and nothing was applied")
+
+// Observation finds the slot at which the preconditions of a request are fixed: the first head that
+// the Log reads after the request arrived. A sync before the upload would cost a round trip, so the request
+// is submitted with an older head, which can only reject more, and again if that caused its rejection.
+type Observation struct {
+	log       *Log
+	startedAt time.Time
+
+	mutex sync.Mutex
+	slot  uint64
+	// isFresh means that slot is final, because it follows every slot from before startedAt.
+	isFresh bool
+	// submittedAt is zero until the first Submit.
+	submittedAt time.Time
+}
+
+// NewObservation returns the Observation of a request that has read a fresh state of slot.
+func (l *Log) NewObservation(slot uint64) *Observation {
+	return &Observation{log: l, slot: slot, isFresh: true}
+}
+
+// StartObservation returns the Observation of a request that arrives now. It sends no store request,
+// and watches the Log until ctx ends at the latest.
+func (l *Log) StartObservation(ctx context.Context) *Observation {
+	observation := &Observation{log: l, startedAt: time.Now()}
+	go func() {
+		for ctx.Err() == nil {
+			_, changed := l.watchView()
+			isFinal := observation.advanceSlot()
+			if isFinal {
+				return
+			}
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return observation
+}
+
+// advanceSlot moves the observed slot to the head, unless it is final.
+func (o *Observation) advanceSlot() (isFinal bool) {
+	current, _ := o.log.watchView()
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.isFresh || !o.submittedAt.IsZero() && o.log.client.getAge(o.submittedAt) > maxObservationDelay {
+		return true
+	}
+	o.slot, o.isFresh = max(o.slot, current.head), !current.freshAt.Before(o.startedAt)
+	return o.isFresh
+}
+
+// fixSlot returns the observed slot for the next upload. The first call starts maxObservationDelay.
+func (o *Observation) fixSlot() (slot uint64, isFresh bool) {
+	o.advanceSlot()
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.submittedAt.IsZero() {
+		o.submittedAt = time.Now()
+	}
+	return o.slot, o.isFresh
+}
+
+// Submit is Log.Submit with the request's preconditions. The verdict is never Unverified.
+func (o *Observation) Submit(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader) (Result, error) {
+	if _, err := o.log.getRecentHead(ctx); err != nil {
+		return Result{}, err
+	}
+	for {
+		slot, _ := o.fixSlot()
+		operation.SetObservedSlot(slot)
+		result, err := o.log.submitUntilVerified(ctx, operation, storedPack)
+		if err != nil || result.Verdict.ChangedSlot == 0 {
+			return result, err
+		}
+		slot, isFresh := o.fixSlot()
+		switch {
+		case result.Verdict.ChangedSlot <= slot:
+		case isFresh:
+			return result, nil
+		default:
+			return Result{}, ErrUnorderedChange
+		}
+	}
+}
+
+// submitUntilVerified checks in the log the preconditions that the state cannot. If they hold through
+// a later slot, moving them there changes nothing that the operation may be applied to.
+func (l *Log) submitUntilVerified(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader) (Result, error) {
+	for {
+		result, err := l.Submit(ctx, operation, storedPack)
+		if err != nil || result.Verdict.Code != repostate.Unverified {
+			return result, err
+		}
+		for record, err := range l.ReadRecords(ctx, operation.GetObservedSlot()+1, result.Slot) {
+			if err != nil {
+				return Result{}, err
+			}
+			result.Verdict = operation.CheckRecord(record)
+			if !result.Verdict.IsAccepted() {
+				return result, nil
+			}
+		}
+		operation.SetObservedSlot(result.Slot)
+	}
+}

@@ -1,0 +1,144 @@
+package repostate
+
+import "slices"
+
+// Any instance may decide an upload, minutes after its author has stopped, and by then a value
+// may have changed and changed back. So an operation is accepted only if nothing that it relies
+// on has changed after its observed slot. See journal/preconditions.md.
+
+// GetObservedSlot returns the slot at which the operation's preconditions are fixed.
+func (o *Operation) GetObservedSlot() uint64 {
+	if o.ObservedAt != nil {
+		return *o.ObservedAt
+	}
+	return o.ValidatedAt
+}
+
+// SetObservedSlot fixes the preconditions at slot. ValidatedAt must have its final value.
+func (o *Operation) SetObservedSlot(slot uint64) {
+	o.ObservedAt = nil
+	if slot != o.ValidatedAt {
+		o.ObservedAt = &slot
+	}
+}
+
+func (s *State) checkPreconditions(operation *Operation) Verdict {
+	observedSlot := operation.GetObservedSlot()
+	switch {
+	case operation.IsVersion1:
+		return Verdict{}
+	case operation.Fence != nil, operation.Unpin != nil, operation.ReleaseSource != nil:
+		return Verdict{} // Floors only rise, and the IDs of pins and sources are never reused.
+	case operation.Create != nil:
+		return s.checkNotCreated(observedSlot)
+	case operation.Push != nil: // Concurrent pushes to a free name all go to the repository that the first creates.
+		return getFirstRejection(s.checkNotDeleted(observedSlot), s.checkRefsUnchanged(operation.Push, observedSlot))
+	case operation.AddLargeObjects != nil: // So do uploads of Git LFS objects.
+		return s.checkNotDeleted(observedSlot)
+	case operation.Configure != nil, operation.Freeze != nil && operation.Freeze.Target != "":
+		return getFirstRejection(s.checkSameRepository(observedSlot), s.checkSettingsUnchanged(observedSlot))
+	default: // Within one repository, the key of a pack determines its content and its origin.
+		return s.checkSameRepository(observedSlot)
+	}
+}
+
+func (s *State) checkSameRepository(observedSlot uint64) Verdict {
+	return getFirstRejection(s.checkNotDeleted(observedSlot), s.checkNotCreated(observedSlot))
+}
+
+func (s *State) checkNotCreated(observedSlot uint64) Verdict {
+	if s.CreatedSlot > observedSlot {
+		return Verdict{Code: AlreadyExists, ChangedSlot: s.CreatedSlot, Message: "another repository took the name during the request"}
+	}
+	return Verdict{}
+}
+
+func (s *State) checkNotDeleted(observedSlot uint64) Verdict {
+	if s.DeletedSlot > observedSlot {
+		return Verdict{Code: NotFound, ChangedSlot: s.DeletedSlot, Message: "repository was deleted or renamed during the request"}
+	}
+	return Verdict{}
+}
+
+func (s *State) checkSettingsUnchanged(observedSlot uint64) Verdict {
+	if s.ConfiguredSlot > observedSlot {
+		return reject(Unverified, "observed at slot %d, and some setting changed in slot %d", observedSlot, s.ConfiguredSlot)
+	}
+	return Verdict{}
+}
+
+func (s *State) checkRefsUnchanged(push *Push, observedSlot uint64) (verdict Verdict) {
+	for index := range push.Updates {
+		name := push.Updates[index].Name
+		ref, isKnown := s.findLastChange(name, observedSlot)
+		if ref.Slot > observedSlot {
+			return rejectChangedRef(name, ref.Slot)
+		}
+		if !isKnown && s.DeltaHorizon > observedSlot {
+			verdict = reject(Unverified, "observed at slot %d, and ref deletions through slot %d are forgotten", observedSlot, s.DeltaHorizon)
+		}
+	}
+	return verdict
+}
+
+// findLastChange returns the ref name or, with a zero ID, its last deletion after afterSlot.
+func (s *State) findLastChange(name string, afterSlot uint64) (Ref, bool) {
+	if ref, exists := s.Refs.Get(name); exists {
+		return ref, true
+	}
+	for _, tombstone := range slices.Backward(s.Tombstones) {
+		if tombstone.Slot <= afterSlot {
+			break
+		}
+		if tombstone.Name == name {
+			return Ref{Name: name, Slot: tombstone.Slot}, true
+		}
+	}
+	return Ref{}, false
+}
+
+func rejectChangedRef(name string, slot uint64) Verdict {
+	return Verdict{Code: Stale, Ref: name, ChangedSlot: slot, Message: "stale info: ref was updated during the push; fetch first"}
+}
+
+// CheckRecord resolves an Unverified verdict. It rejects the operation if record, which
+// follows its observed slot, changes one of its refs or settings.
+func (o *Operation) CheckRecord(record *Record) Verdict {
+	for _, decision := range record.Decisions {
+		switch other := decision.Operation; {
+		case !decision.Verdict.IsAccepted():
+		case o.Push != nil && other.Push != nil:
+			if name := o.Push.findRefChangedBy(other.Push); name != "" {
+				return rejectChangedRef(name, record.Slot)
+			}
+		case o.Configure != nil && other.Configure != nil && o.Configure.contradicts(other.Configure):
+			return Verdict{Code: Superseded, ChangedSlot: record.Slot, Message: "a concurrent request gave the same setting another value"}
+		case o.Freeze != nil && other.Freeze != nil:
+			return Verdict{Code: Superseded, ChangedSlot: record.Slot, Message: "a concurrent rename came first"}
+		}
+	}
+	return Verdict{}
+}
+
+// findRefChangedBy returns the name of a ref of p that other changes, or "".
+func (p *Push) findRefChangedBy(other *Push) string {
+	isChanged := make(map[string]bool, len(other.Updates))
+	for _, update := range other.Updates {
+		isChanged[update.Name] = update.Old != update.New
+	}
+	for _, update := range p.Updates {
+		if isChanged[update.Name] {
+			return update.Name
+		}
+	}
+	return ""
+}
+
+// contradicts reports whether the two operations give some setting different values.
+func (c *Configure) contradicts(other *Configure) bool {
+	return c.Head != "" && other.Head != "" && c.Head != other.Head || intersects(c.Protect, other.Unprotect) || intersects(c.Unprotect, other.Protect)
+}
+
+func intersects(left, right []string) bool {
+	return slices.ContainsFunc(left, func(element string) bool { return slices.Contains(right, element) })
+}

@@ -1,0 +1,61 @@
+package repoadmin
+
+import (
+	"context"
+
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// observedRepository is a repository with the first fresh state that a request read of it.
+// The preconditions of the request's operations are fixed at that state.
+type observedRepository struct {
+	*repository.Repository
+	state *repostate.State
+}
+
+func (s *Service) observeRepository(ctx context.Context, name reponame.Name) (observedRepository, error) {
+	repo := s.openRepository(name)
+	state, err := repo.Log.Sync(ctx)
+	return observedRepository{Repository: repo, state: state}, err
+}
+
+// commitOperation submits an operation that relies on no object, and returns the state after it.
+func (r observedRepository) commitOperation(ctx context.Context, operation repostate.Operation) (*repostate.State, error) {
+	for state := r.state; ; state = r.Log.GetCachedState() {
+		next, err := submitOperation(ctx, r.Repository, state, r.state.Slot, operation)
+		if !hasCode(err, repostate.Revalidate) {
+			return next, err
+		}
+	}
+}
+
+// submitOperation commits operation, which was built on state, and returns the state after it. It writes
+// nothing if state rejects it, so state must be fresh. Every rejection is a *RejectionError.
+func submitOperation(
+	ctx context.Context, repo *repository.Repository, state *repostate.State, observedSlot uint64, operation repostate.Operation,
+) (*repostate.State, error) {
+	operation.ValidatedAt = state.Slot
+	operation.SetObservedSlot(observedSlot)
+	if verdict := state.EvaluateOperation(&operation); !verdict.IsAccepted() && verdict.Code != repostate.Unverified {
+		return nil, CheckVerdict(repo.Name, verdict)
+	}
+	result, err := repo.Log.NewObservation(observedSlot).Submit(ctx, operation, nil)
+	if err != nil {
+		return nil, err
+	}
+	if err := CheckVerdict(repo.Name, result.Verdict); err != nil {
+		return nil, err
+	}
+	return result.GetStateAfterOperation(), nil
+}
+
+// commitOperation submits operation on the fresh state of name, and returns the state after it.
+func (s *Service) commitOperation(ctx context.Context, name reponame.Name, operation repostate.Operation) (*repostate.State, error) {
+	repo, err := s.observeRepository(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return repo.commitOperation(ctx, operation)
+}
