@@ -50,7 +50,7 @@ func (c *client) deleteRepository(ctx context.Context) {
 func (c *client) restoreRepository(ctx context.Context) {
 	slot := drawElement(c.random, 0, c.drawSlot())
 	if c.getLatest().exists() {
-		c.deleteRepository(ctx)
+		c.newClient(c.repository).deleteRepository(ctx)
 	}
 	c.sendAdminRequest(ctx, fmt.Sprintf("restore slot %d", slot), "create", func(ctx context.Context, admin *repoadmin.Service) (any, error) {
 		return admin.Restore(ctx, c.actor, c.repository, repoadmin.RestoreOptions{Slot: slot, IncludesFormerRepositories: true})

@@ -55,8 +55,19 @@ func (c *client) listRefs(ctx context.Context) (refs refMap, ok bool) {
 	return refs, true
 }
 
+// readCapabilities requires the capabilities, which state the object format, to be those of a repository that existed during the request.
+func (c *client) readCapabilities(ctx context.Context) {
+	request := c.sendRequest(ctx, "read capabilities", func(ctx context.Context, server *instance) error {
+		return server.UploadPack.Advertise(ctx, server.Repositories.Open(c.repository), uploadpack.Request{Version: protocol.Version2}, io.Discard)
+	})
+	if request.err == nil && !slices.ContainsFunc(request.versions, (*version).exists) {
+		c.recorder.reportViolation(checkFreshRead, "%s described a former repository", request.description)
+	}
+}
+
 // fetchRefs clones the repository, or fetches it into a clone of an earlier version.
 func (c *client) fetchRefs(ctx context.Context) {
+	c.readCapabilities(ctx)
 	var earlier refMap
 	if c.random.IntN(2) == 0 {
 		c.runLocked(func() { earlier = drawElement(c.random, c.getLog().versions...).refs })

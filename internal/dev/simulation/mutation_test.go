@@ -80,6 +80,25 @@ var mutations = []struct {
 		"state.GetProtectedKeys()", "(&repostate.State{Metadata: repostate.Metadata{Packs: state.Packs}}).GetProtectedKeys()"}}},
 	{"invariant 9 pin is released without a fence", []patch{{"maintenance/pins.go", "c.policy.DryRun || state.ValidationFloor > pin.HolderSlot", "true"}}},
 	{"invariant 9 frozen repository accepts pushes", []patch{{"repository/repostate/push.go", "state.Status != Deleted", "state.Status != Deleted && state.Status != Frozen"}}},
+	{"invariant 10 deletion applies to the next repository", []patch{{"repository/repostate/precondition.go",
+		"case operation.IsVersion1:", "case operation.IsVersion1, operation.Delete != nil:"}}},
+	{"invariant 10 push compares only values", []patch{{"repository/repostate/precondition.go", "ref.Slot > observedSlot", "false"}}},
+	{"invariant 10 push ignores ref deletions", []patch{{"repository/repostate/precondition.go", "tombstone.Name == name", "false"}}},
+	{"invariant 10 settings are not checked", []patch{{"repository/repostate/precondition.go", "s.ConfiguredSlot > observedSlot", "false"}}},
+	{"invariant 10 merge applies to the next repository", []patch{{"repository/repostate/precondition.go",
+		"case operation.IsVersion1:", "case operation.IsVersion1, operation.Replace != nil:"}}},
+	{"invariant 10 paused push renews its preconditions", []patch{{"repository/repolog/observation.go",
+		"if o.isFresh || !o.submittedAt.IsZero()", "if false && !o.submittedAt.IsZero()"}}},
+	{"invariant 10 rename creates its target again", []patch{{"service/repoadmin/rename.go",
+		"r.frozen, r.source.state = frozen, frozen", `r.frozen, r.source.state = new(*frozen), frozen
+		if !r.target.state.Exists() {
+			r.frozen.RenameTargetSlot = r.target.state.Slot
+		}`}}},
+	{"invariant 10 capabilities come from cached state", []patch{{"service/uploadpack/v2.go",
+		"state, err := s.repo.SyncExisting(ctx)", `state, err := s.repo.Log.GetCachedState(), error(nil)
+		if !state.Exists() {
+			state, err = s.repo.SyncExisting(ctx)
+		}`}}},
 	{"base-in-name", []patch{
 		{"repository/repolog/submit.go", "keys.GetPackKey(l.name, base, hash)", "keys.GetPackKey(l.name, 0, hash)"},
 		{"maintenance/garbage.go", "objects = append(objects, stored)", `if !stored.isUpload {

@@ -36,9 +36,7 @@ func (m *model) checkPreconditions(log *logModel, decision repostate.Decision) {
 	if operation.Push != nil {
 		firstWriteAt = firstWriteAt.Add(maxObservationDelay)
 	}
-	// A rename may join a later one, to which checkRenamedOnce applies.
-	isRename := operation.Create != nil && operation.Create.Source != nil && operation.Create.Settings.RenamedFrom != ""
-	if isRequest && !isRename && firstWriteAt.Before(fixedAt) {
+	if isRequest && firstWriteAt.Before(fixedAt) {
 		fixedAt = firstWriteAt
 	}
 	for _, earlier := range slices.Backward(log.operations) {
