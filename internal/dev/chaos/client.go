@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/veltrane/packlog/internal/dev/historycheck"
 )
@@ -28,6 +29,8 @@ type client struct {
 	// advertised. Most have since become unreachable.
 	formerTips map[string][]*commit
 	fork       *fork
+	// changeDurations holds how long the last lifecycle change of each kind took.
+	changeDurations map[historycheck.Kind]time.Duration
 }
 
 // group is the refs that one push may update together.
@@ -47,12 +50,13 @@ func newGroup(name string, refCount int) group {
 func (t *Traffic) newClient(index int) *client {
 	random := rand.New(rand.NewPCG(t.options.Seed, uint64(index)))
 	return &client{
-		Traffic:        t,
-		random:         random,
-		repositoryRank: rand.NewZipf(random, zipfExponent, 1, activeRepositoryCount-1),
-		groupRank:      rand.NewZipf(random, zipfExponent, 1, sharedGroupCount-1),
-		formerTips:     make(map[string][]*commit),
-		ownGroup:       newGroup(fmt.Sprint("own-", index), 1),
+		Traffic:         t,
+		random:          random,
+		repositoryRank:  rand.NewZipf(random, zipfExponent, 1, activeRepositoryCount-1),
+		groupRank:       rand.NewZipf(random, zipfExponent, 1, sharedGroupCount-1),
+		formerTips:      make(map[string][]*commit),
+		changeDurations: make(map[historycheck.Kind]time.Duration),
+		ownGroup:        newGroup(fmt.Sprint("own-", index), 1),
 	}
 }
 

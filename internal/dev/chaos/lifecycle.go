@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/veltrane/packlog/internal/dev/gitclient"
 	"github.com/veltrane/packlog/internal/dev/historycheck"
@@ -25,14 +26,14 @@ type change struct {
 }
 
 // runLifecycles takes one repository after another through pushes, Git LFS
-// uploads, renames, deletions and restores, and verifies it after each change.
+// uploads, renames, deletions and restores, and verifies it after each change. Names and
+// ref values recur, so an abandoned attempt that is applied later contradicts the model.
 func (c *client) runLifecycles(ctx context.Context, stop <-chan struct{}) {
 	for isRunning(ctx, stop) {
 		model := &repositoryModel{name: c.generateName("lifecycle")}
 		for range maxChangesPerRepository {
-			hasLostReply := c.applyChange(ctx, model.name, c.pickChange(model))
-			// An attempt without a reply may still apply, and so undo a later change.
-			if !c.verifyModel(ctx, model) || hasLostReply || !isRunning(ctx, stop) {
+			c.applyChange(ctx, model.name, c.pickChange(model))
+			if !c.verifyModel(ctx, model) || !isRunning(ctx, stop) {
 				break
 			}
 		}
@@ -46,24 +47,32 @@ func (c *client) generateName(prefix string) string {
 	return c.options.Namespace + "/" + prefix + "-" + strings.ToLower(rand.Text())
 }
 
-// applyChange repeats next until it has an answer.
-func (c *client) applyChange(ctx context.Context, name string, next change) (hasLostReply bool) {
+// applyChange repeats next until it has an answer. It abandons some first attempts at a random step.
+func (c *client) applyChange(ctx context.Context, name string, next change) {
 	c.lifecycleRepository.Store(&name)
-	attemptCount := 0
+	attemptCount, startedAt := 0, time.Time{}
 	c.recordUntilAnswered(ctx, next.kind, name, func(ctx context.Context, url string) error {
-		attemptCount++
+		attemptCount, startedAt = attemptCount+1, time.Now()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		if attemptCount == 1 && c.isDrawn(40) {
+			defer time.AfterFunc(time.Duration(c.random.Float64()*float64(c.changeDurations[next.kind])), cancel).Stop()
+		}
 		err := next.send(ctx, url)
 		if attemptCount > 1 && (hasStatus(err, next.repeatedStatus) || errors.Is(err, errPushRejected)) {
 			return nil // verifyModel requires that an earlier attempt applied.
 		}
 		return err
 	})
+	c.changeDurations[next.kind] = time.Since(startedAt)
 	next.updateModel()
-	return attemptCount > 1
 }
 
 func (c *client) pickChange(model *repositoryModel) change {
 	switch choice := c.random.IntN(100); {
+	case model.isDeleted && choice < 40:
+		*model = repositoryModel{name: model.name, formerName: model.formerName}
+		return c.preparePush(model)
 	case model.isDeleted:
 		return c.prepareRestore(model)
 	case model.tip == nil || choice < 35:
@@ -119,7 +128,10 @@ func (c *client) prepareLFSUpload(model *repositoryModel) change {
 }
 
 func (c *client) prepareRename(model *repositoryModel) change {
-	newName := c.generateName("lifecycle")
+	newName := model.formerName
+	if newName == "" || c.isDrawn(30) {
+		newName = c.generateName("lifecycle")
+	}
 	return change{
 		kind: historycheck.KindRename, send: c.bindAPICall(http.MethodPost, model.name+"/rename", document{"name": newName}),
 		updateModel: func() { model.formerName, model.name, model.snapshots = model.name, newName, nil },

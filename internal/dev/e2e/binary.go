@@ -19,6 +19,8 @@ import (
 const (
 	// MinIOVariable names a MinIO executable.
 	MinIOVariable = "TEST_MINIO_BINARY"
+	// PreviousReleaseVariable names the executable of the previous release.
+	PreviousReleaseVariable = "TEST_PREVIOUS_BINARY"
 	// LongVariable, if set, enables the tests that take more than a few seconds.
 	LongVariable = "TEST_LONG"
 	// RaceVariable, if set, builds the executable with the race detector.
@@ -62,19 +64,23 @@ func GetBinary(t testing.TB) string {
 // GetMinIOBinary skips the test unless MinIOVariable is set.
 func GetMinIOBinary(t testing.TB) string {
 	t.Helper()
-	binary := os.Getenv(MinIOVariable)
-	if binary == "" {
-		t.Skipf("%s is not set", MinIOVariable)
+	return GetVariableOrSkip(t, MinIOVariable)
+}
+
+// GetVariableOrSkip returns the environment variable name, and skips the test unless it is set.
+func GetVariableOrSkip(t testing.TB, name string) string {
+	t.Helper()
+	value := os.Getenv(name)
+	if value == "" {
+		t.Skipf("%s is not set", name)
 	}
-	return binary
+	return value
 }
 
 // SkipUnlessLong skips the test unless LongVariable is set.
 func SkipUnlessLong(t testing.TB) {
 	t.Helper()
-	if os.Getenv(LongVariable) == "" {
-		t.Skipf("%s is not set", LongVariable)
-	}
+	GetVariableOrSkip(t, LongVariable)
 }
 
 var buildBinary = sync.OnceValues(func() (string, error) {

@@ -30,12 +30,18 @@ type Server struct {
 // StartServer runs packlog serve with flags until the end of the test.
 func (c *Cluster) StartServer(t testing.TB, flags ...string) *Server {
 	t.Helper()
+	return c.StartServerOf(t, GetBinary(t), flags...)
+}
+
+// StartServerOf is StartServer for another packlog executable.
+func (c *Cluster) StartServerOf(t testing.TB, binary string, flags ...string) *Server {
+	t.Helper()
 	workspace := c.NewWorkspace(t).WithEnv("GORACE=halt_on_error=1")
 	server := &Server{t: t, logPath: filepath.Join(workspace.Directory, "log")}
 	logFile, err := os.Create(server.logPath)
 	require.NoError(t, err)
 	defer logFile.Close()
-	server.command = workspace.NewCommand(t.Context(), GetBinary(t), slices.Concat([]string{"serve", "--listen", "127.0.0.1:0"}, flags)...)
+	server.command = workspace.NewCommand(t.Context(), binary, slices.Concat([]string{"serve", "--listen", "127.0.0.1:0"}, flags)...)
 	server.command.Stderr = logFile
 	require.NoError(t, server.command.Start())
 	t.Cleanup(func() {

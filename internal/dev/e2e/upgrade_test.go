@@ -1,0 +1,135 @@
+package e2e
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/faultproxy"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+)
+
+// mixedFleet is a cluster of this release, and a repository that a server of the previous one created.
+type mixedFleet struct {
+	*maintainedRepository
+	store                objstore.Store
+	oldBinary, oldRemote string
+	oldServer            *Server
+}
+
+func startMixedFleet(t *testing.T) *mixedFleet {
+	oldBinary := GetVariableOrSkip(t, PreviousReleaseVariable)
+	t.Parallel()
+	cluster, store := startFixtureCluster(t)
+	name := NewRepositoryName()
+	f := &mixedFleet{store: store, oldBinary: oldBinary, maintainedRepository: &maintainedRepository{
+		t: t, cluster: cluster, name: name, remote: cluster.GetInstanceRemote(0, name), operator: cluster.NewWorkspace(t),
+	}}
+	f.startOldServer()
+	f.Workspace = pushInitialCommit(t, f.oldRemote)
+	return f
+}
+
+func (f *mixedFleet) startOldServer() {
+	f.oldServer = f.cluster.StartServerOf(f.t, f.oldBinary, "--sweep-interval=0s")
+	f.oldRemote = FormatRemote(f.oldServer.URL, f.cluster.Token, f.name)
+}
+
+func TestRollingUpgradeLosesNoAcknowledgedPush(t *testing.T) {
+	f := startMixedFleet(t)
+	branches := f.CreateBranches("agent-", 40)
+	results := make([]Result, len(branches))
+	pushBranches := func(start, end int, remotes ...string) {
+		var pushes sync.WaitGroup
+		for index := start; index < end; index++ {
+			pushes.Go(func() {
+				remote := remotes[index%len(remotes)]
+				results[index] = f.TryGit("push", remote, branches[index])
+				assert.NotContains(t, results[index].Stderr, "rejected")
+				assert.True(t, results[index].ExitCode == 0 || len(remotes) > 1 && remote == f.oldRemote, results[index].Stderr)
+			})
+		}
+		pushes.Wait()
+	}
+	pushBranches(0, 15, f.oldRemote)
+	assert.Equal(t, f.ListRefs(f.oldRemote), f.requireIntact().ListRefs("."))
+	pushBranches(15, 35, f.oldRemote, f.remote)
+	pushBranches(35, 40, f.remote)
+
+	for range 2 { // With warm caches, and with cold ones.
+		assert.NotZero(t, f.TryGit("ls-remote", f.oldRemote).ExitCode, "the old release must not serve old refs")
+		assert.NotZero(t, f.TryGit("push", f.oldRemote, "main:refused").ExitCode)
+		f.startOldServer()
+	}
+	expected := f.ListRefs(".")
+	for index, result := range results {
+		if result.ExitCode != 0 {
+			delete(expected, "refs/heads/"+branches[index])
+		}
+	}
+	assert.Subset(t, f.requireIntact().ListRefs("."), expected)
+}
+
+func TestCommandsOfThePreviousReleaseDeleteNothingOfAnUpgradedRepository(t *testing.T) {
+	f := startMixedFleet(t)
+	f.CommitFile("file", "new release")
+	f.RunGit("push", f.remote, "main")
+	f.runGC()
+	storedPaths := f.listFiles("")
+	for _, arguments := range [][]string{{"gc", f.name, "--grace=0s", "--retention=0s"}, {"gc", "--grace=0s"}, {"verify", f.name}, {"repo", "delete", "--yes", f.name}} {
+		result := f.operator.TryRun("", f.oldBinary, arguments...)
+		assert.NotZero(t, result.ExitCode, arguments)
+		assert.Contains(t, result.Stdout+result.Stderr, "unknown format version", arguments)
+	}
+	assert.Equal(t, storedPaths, f.listFiles(""))
+}
+
+func TestCollectorOfThePreviousReleaseKeepsThePacksOfAnUpgradedFork(t *testing.T) {
+	f, forkName := startMixedFleet(t), NewRepositoryName()
+	f.operator.Run("", f.oldBinary, "repo", "fork", f.name, forkName)
+	f.RunGit("push", f.cluster.GetRemote(forkName), "main:topic")
+	f.operator.Run("", f.oldBinary, "repo", "delete", "--yes", f.name)
+	f.operator.TryRun("", f.oldBinary, "gc", f.name, "--grace=0s", "--retention=0s")
+	f.operator.RunPacklog("verify", forkName)
+}
+
+func TestAbandonedPushOfThePreviousReleaseGetsPreconditions(t *testing.T) {
+	f := startMixedFleet(t)
+	expected := f.ListRefs(".")
+	f.CommitFile("file", "rolled back")
+	uploadCount, abandoned := len(f.listFiles(keys.UploadsRoot)), make(chan Result)
+	f.cluster.SetFaults(t, faultproxy.Faults{HeldReplyPrefix: keys.UploadsRoot})
+	go func() { abandoned <- f.TryGit("push", f.oldRemote, "main") }()
+	waitUntil(t, "the upload is stored", func() bool { return len(f.listFiles(keys.UploadsRoot)) > uploadCount })
+	require.NoError(t, f.oldServer.command.Process.Kill())
+	<-abandoned
+	f.cluster.SetFaults(t, faultproxy.Faults{})
+	f.RunGit("push", f.remote, "main")
+	f.RunGit("push", f.remote, "+main~:main")
+
+	// Concurrent pushes on a slow store make an instance combine.
+	f.cluster.SetFaults(t, slowStore)
+	var pushes sync.WaitGroup
+	for index, branch := range []string{"first", "second"} {
+		pushes.Go(func() { f.TryGit("push", f.cluster.GetInstanceRemote(index, f.name), "main~:refs/heads/"+branch) })
+	}
+	pushes.Wait()
+	f.cluster.SetFaults(t, faultproxy.Faults{})
+	waitUntil(t, "the abandoned push is decided", func() bool { return len(f.readEvents("--all", "--ref", "main")) == 4 })
+	assert.Subset(t, f.requireIntact().ListRefs("."), expected)
+}
+
+func TestRepairRebuildsASlotOfThePreviousRelease(t *testing.T) {
+	f := startMixedFleet(t)
+	f.operator.Run("", f.oldBinary, "gc", f.name) // Its operation names no slot, which the current rules reject.
+	f.CommitFile("file", "later")
+	f.RunGit("push", f.oldRemote, "main")
+	require.NoError(t, f.store.Delete(t.Context(), keys.GetSlotKey(reponame.Name(f.name), 1), keys.GetSlotKey(reponame.Name(f.name), 2)))
+	f.operator.RunPacklog("repair", f.name)
+	assert.Equal(t, "accepted", f.readEvents("--all")[1].Verdict)
+	assert.Equal(t, f.ListRefs("."), f.requireIntact().ListRefs("."))
+}
