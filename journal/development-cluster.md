@@ -63,3 +63,10 @@ equipment, not of the product.
 
 Raising the scheduling priority of the store and the proxy brought R from 82 to 60 ms, and left the p99 above 1.1 s (one run). The queues
 move to the instances, so it was not kept.
+
+## Syncing the embedded store
+
+versitygw syncs nothing, so `packlog dev --data` could lose acknowledged pushes in a power cut. Syncing after the write is not enough: an empty
+slot file could survive, and another instance could read a slot, and acknowledge its own push in it, before the writer's sync. So the store syncs the
+file before it is linked and its directories afterwards, and a GET, LIST or refused PUT waits for the writes that it may have seen. A test checks
+that order; no power cut was tried. Benchmarks keep the store that does not sync.

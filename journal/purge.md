@@ -1,0 +1,54 @@
+# When a purge may exit with 0
+
+## Problem
+
+A purge exited with 0 and left it to the operator to read "kept" lines. After a rename there was no such line, although a fork
+from before the rename still served the secret. A renamed fork could not even drop what only it had stored: one pin covered its
+own packs and its template's, and the rule was "drop inherited packs only as their sole user".
+
+## Options for the exit code
+
+All but the last were ruled out on paper, each by a scenario that is now a test.
+
+| Evidence that objects remain | Fails when |
+|---|---|
+| The name has pinned packs | It was renamed. It also fails every template with a fork, whatever the packs hold. |
+| Pinned packs hold an object that is no longer live | The purged repository is the fork: once it has dropped its inherited packs, a second run sees nothing, while the source has the secret |
+| A relative has a ref value that the log shows as discarded | The fork committed on top of the secret, so no relative has that tip. It also reads the whole log. |
+| **The IDs of the unreachable objects, stored before pruning** | Objects that sweeps had pruned and deleted before the first purge are unknown |
+
+The record is written only if the repository has relatives, and is deleted by the first purge that finds nothing. The search reads
+each distinct pack's index once, so a thousand forks of a template cost a thousand syncs and little else.
+
+Three things that I had wrong at first:
+
+- A fork that copies its inherited objects released its pin, and so vanished from its source's view, with the secret. The pin now
+  stays, narrowed to the Git LFS volumes, for as long as the fork exists, can be restored or has forks.
+- "Delete the fork and purge it" could never have succeeded, because every object of the template is unreachable from a deleted fork. What
+  a deleted fork's sources reach is exempt.
+- Collecting and then searching misses a pack whose pin a sweep releases in between. The purge searches and then collects.
+
+## Inherited packs
+
+| Option | Result |
+|---|---|
+| Condemn only the packs of the former name | Not served, but still stored: the pin covers them |
+| Narrow a pin to a list of packs | No copy, but a new operation and a list in each pin. Not built. |
+| **Drop all inherited packs, and copy what is reachable** | One more copy of the template for a fork that is purged, or renamed and then pruned |
+
+An ordinary pruning of an ordinary fork still copies nothing.
+
+## Keys that no state refers to
+
+Listing `derived/` in each visit would add a LIST to every settling, and miss a key that a paused writer stores after the last visit. One
+listing of the whole prefix per sweep has neither fault, and age is the only rule that it needs. Hints outlive idleness, so they cannot
+be listed; their names are fixed and DELETE is free, so collection deletes them without looking.
+
+## Other programs in the bucket
+
+Collection aborted every multipart upload under the store's prefix. Restricting that to `uploads/` would still hit `uploads/video.mp4`,
+so a key must parse as one of packlog's. Two more places deleted what they had not written: old keys under `sweeps/` and under `probe/`.
+
+`gc --grace 0s` twice a second aborted a 20 MiB push in each of its retries. A minimum age would leave a crashed push's parts behind
+in a purge. The uploader now repeats an aborted upload as one PUT, which nobody can abort. With `NoSuchUpload` as the only sign, 1 of 10 pushes
+still failed: a completion that races the abort gets `InvalidPart`. With both, 0 of 30.
