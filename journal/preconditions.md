@@ -1,0 +1,67 @@
+# Preconditions on every operation
+
+## The problem
+
+Any instance may decide an upload, up to five minutes after its author died, and a paused author resumes at any time. Version 1
+compared only values, and values recur. Pausing or killing one step showed five faults under default flags:
+
+| Fault | What had recurred |
+|---|---|
+| An abandoned deletion deleted the next repository with the name | "a repository exists" |
+| An abandoned copy of a push undid a rollback | the ref's old value |
+| A paused rename created its target again, with old refs | "the target is free" |
+| A paused repack replaced packs that the repository had inherited from itself, and pruning then broke closure | "the inputs are live" |
+| Protocol v2 advertised the object format of a former repository | a cached state |
+
+Neither the simulation nor the chaos run had found them. The simulation's model accepted whatever matched the values. The chaos
+run dropped a repository after its first lost reply, and never reused a name.
+
+## The decision
+
+An operation names one slot, its *observed slot*. `checkPreconditions` rejects it if something that it relies on changed later.
+
+| Option | Bytes per push | Why not |
+|---|---:|---|
+| A repository ID, and the last slot of each ref | 2 + 2 per ref | The author needs the newest state. A cold instance validates on an old checkpoint, and knows only the head's number. |
+| Reuse `validated_at` | 0 | Validating again raises it, so a paused author would renew its preconditions. |
+| **One slot, omitted if it equals `validated_at`** | 0 to 3 | |
+
+## Which slot
+
+A fresh one costs a round trip before the upload: 4 R instead of 3 R for a quiet push. An older one can only reject more, but
+would refuse a client that creates, deletes and creates a branch through two instances. So a push is uploaded with the head that
+the instance knows. The probe beside the upload finds the first fresh head, and a push that an earlier change rejected is
+submitted again with that.
+
+Our first design synced only after such a rejection. That repeats the fault: an author that is paused after its upload gets its
+first fresh state after the rollback. A follower of paced slots has the same gap, because it never reads a 404. So the observed
+slot stops at the first fresh head, or 16 R after the first upload. A later change without a fresh head gives an error and no
+`ng`, since the change might have preceded the request. The timeout chooses between applying a request whose client still waits and
+applying nothing. Four of the first 200 simulation seeds had that error.
+
+A request that is delayed before any instance has read the log for it looks like a new one. Only an [idempotency key](idempotency-keys.md) helps there.
+
+## What the state has forgotten
+
+The state keeps 512 ref deletions, and one slot for all settings. Treating the rest as a conflict would refuse unrelated pushes
+whenever somebody deletes 600 branches. Keeping every deletion grows checkpoints without a bound. Instead the verdict is
+`unverified`: the author reads the slots after its observed one and, if none conflicts, submits again with a later one. An abandoned
+upload has no author, so it ends there. A new branch is delayed for as long as more than 512 refs are deleted during each attempt.
+
+## Renames
+
+The paused call was not the only cause. A new call that resumed the rename also saw "frozen, and the target is free". So the
+freeze now stores the target's slot, and every creation for that rename observes it. The first creation in the target's log after that
+slot decides: the rename's own leads to the redirect, and any other to the cancellation.
+
+## Version 1
+
+The released decoder ignores unknown fields, so without a new version it would have decided new manifests unchecked. It already
+tells an unknown version from damage, skips such uploads and deletes no such checkpoint. The new metadata fields are derived from
+the old ones after each old slot and each old checkpoint, so both give the same state. An old manifest that a new instance decides gets
+preconditions at its `validated_at`. That rejects old merges, which name no slot, and costs only their work.
+
+## The default branch
+
+Ignoring ref-limited pushes was not enough: the next unrestricted push chose the first branch by name, which was `agent-7/work` and not
+`trunk`. Now only `main`, `master` and the branches of that push count.
