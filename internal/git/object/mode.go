@@ -14,3 +14,6 @@ func (m Mode) Canonicalize() Mode {
 		return ModeSubmodule
 	}
 }
+
+// IsRegularFile reports whether m is the mode of a file, executable or not.
+func (m Mode) IsRegularFile() bool { return m&modeTypeMask == modeRegularFile }

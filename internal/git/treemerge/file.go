@@ -7,10 +7,6 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 )
 
-func (v version) isRegularFile() bool {
-	return v.mode == object.ModeFile || v.mode == object.ModeExecutable
-}
-
 // mergeFile merges files, symbolic links and submodules. After a conflict it returns the absent version.
 func (m *merger) mergeFile(ctx context.Context, filePath string, sides versions) (version, error) {
 	if sides.base.isFile() && sides.ours.isAbsent() && sides.theirs.isAbsent() {
@@ -18,7 +14,7 @@ func (m *merger) mergeFile(ctx context.Context, filePath string, sides versions)
 	}
 	merged, isClean := chooseChanged(sides.base, sides.ours, sides.theirs)
 	var err error
-	if !isClean && sides.base.isRegularFile() && sides.ours.isRegularFile() && sides.theirs.isRegularFile() {
+	if !isClean && sides.base.mode.IsRegularFile() && sides.ours.mode.IsRegularFile() && sides.theirs.mode.IsRegularFile() {
 		merged.mode, _ = chooseChanged(sides.base.mode, sides.ours.mode, sides.theirs.mode) // There are only two modes.
 		merged.id, isClean, err = m.mergeContent(ctx, sides)
 	}

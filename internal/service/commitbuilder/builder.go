@@ -2,16 +2,13 @@
 package commitbuilder
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/repository/odb"
 )
 
@@ -33,7 +30,6 @@ type Change struct {
 
 // Request describes a commit.
 type Request struct {
-	Format object.Format
 	// BaseTree is the tree that Changes apply to, or zero for the empty tree.
 	BaseTree          object.ID
 	Changes           []Change
@@ -49,23 +45,10 @@ type Result struct {
 	Pack   []byte
 }
 
-// builder accumulates new objects.
-type builder struct {
-	format  object.Format
-	objects *odb.Snapshot
-	pending []pendingObject
-	isAdded map[object.ID]bool
-}
-
-type pendingObject struct {
-	objectType object.Type
-	content    []byte
-}
-
 // Build reads from objects only the directories on the changed paths. The
 // result is untrusted input like any other pack, and needs the same validation.
 func Build(ctx context.Context, objects *odb.Snapshot, request Request) (*Result, error) {
-	commit, err := newCommitHeaders(request)
+	commit, err := NewCommitHeaders(request)
 	if err != nil {
 		return nil, err
 	}
@@ -73,21 +56,22 @@ func Build(ctx context.Context, objects *odb.Snapshot, request Request) (*Result
 	if err != nil {
 		return nil, err
 	}
-	b := &builder{format: request.Format, objects: objects, isAdded: map[object.ID]bool{}}
-	if err := b.loadDirectories(ctx, root, request.BaseTree); err != nil {
+	stage := NewStage(objects)
+	if err := stage.loadDirectories(ctx, root, request.BaseTree); err != nil {
 		return nil, err
 	}
-	entries, err := b.applyEdits(root)
+	entries, err := stage.applyEdits(root)
 	if err != nil {
 		return nil, err
 	}
-	commit.Tree = b.addObject(object.TypeTree, object.EncodeTree(entries))
-	result := &Result{ID: b.addObject(object.TypeCommit, object.EncodeCommit(commit)), Commit: commit}
-	result.Pack, err = b.encodePack()
+	commit.Tree = stage.AddObject(object.TypeTree, object.EncodeTree(entries))
+	result := &Result{ID: stage.AddObject(object.TypeCommit, object.EncodeCommit(commit)), Commit: commit}
+	result.Pack, err = stage.EncodePack(result.ID)
 	return result, err
 }
 
-func newCommitHeaders(request Request) (object.Commit, error) {
+// NewCommitHeaders returns the commit of request without its tree.
+func NewCommitHeaders(request Request) (object.Commit, error) {
 	if strings.ContainsRune(request.Message, 0) {
 		return object.Commit{}, fmt.Errorf("%w: the message contains a NUL byte", ErrInvalidChange)
 	}
@@ -98,27 +82,4 @@ func newCommitHeaders(request Request) (object.Commit, error) {
 	}
 	message := strings.TrimSuffix(request.Message, "\n") + "\n"
 	return object.Commit{Parents: request.Parents, Author: author, Committer: committer, Message: []byte(message)}, nil
-}
-
-func (b *builder) addObject(objectType object.Type, content []byte) object.ID {
-	id := b.format.HashObject(objectType, content)
-	if !b.isAdded[id] {
-		b.isAdded[id], b.pending = true, append(b.pending, pendingObject{objectType, content})
-	}
-	return id
-}
-
-func (b *builder) encodePack() ([]byte, error) {
-	var encoded bytes.Buffer
-	writer, err := pack.NewWriter(&encoded, b.format, uint32(len(b.pending)))
-	if err != nil {
-		return nil, err
-	}
-	for _, pending := range slices.Backward(b.pending) { // As git does, write the commit first.
-		if err := writer.WriteObject(pending.objectType, pending.content); err != nil {
-			return nil, err
-		}
-	}
-	_, err = writer.WriteTrailer()
-	return encoded.Bytes(), err
 }

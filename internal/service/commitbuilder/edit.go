@@ -62,17 +62,17 @@ func (e *edit) getOrAddChild(name, path string) *edit {
 }
 
 // loadDirectories fills the entries of root and its descendants, one level per batch of reads.
-func (b *builder) loadDirectories(ctx context.Context, root *edit, baseTree object.ID) error {
+func (s *Stage) loadDirectories(ctx context.Context, root *edit, baseTree object.ID) error {
 	if baseTree.IsZero() {
 		return nil
 	}
 	for level := map[*edit]object.ID{root: baseTree}; len(level) > 0; {
-		if err := b.objects.Prefetch(ctx, slices.Collect(maps.Values(level))); err != nil {
+		if err := s.stored.Prefetch(ctx, slices.Collect(maps.Values(level))); err != nil {
 			return err
 		}
 		nextLevel := map[*edit]object.ID{}
 		for directory, tree := range level {
-			if err := b.loadDirectory(ctx, directory, tree); err != nil {
+			if err := s.loadDirectory(ctx, directory, tree); err != nil {
 				return err
 			}
 			for name, child := range directory.children {
@@ -86,12 +86,8 @@ func (b *builder) loadDirectories(ctx context.Context, root *edit, baseTree obje
 	return nil
 }
 
-func (b *builder) loadDirectory(ctx context.Context, directory *edit, tree object.ID) error {
-	content, err := b.objects.ReadDirectory(ctx, tree)
-	if err != nil {
-		return err
-	}
-	entries, err := object.ParseTree(b.format, content)
+func (s *Stage) loadDirectory(ctx context.Context, directory *edit, tree object.ID) error {
+	entries, err := s.ReadTree(ctx, tree)
 	directory.entries = make(map[string]object.TreeEntry, len(entries))
 	for _, entry := range entries {
 		directory.entries[string(entry.Name)] = entry
@@ -100,7 +96,7 @@ func (b *builder) loadDirectory(ctx context.Context, directory *edit, tree objec
 }
 
 // applyEdits returns the new entries of directory, in any order.
-func (b *builder) applyEdits(directory *edit) ([]object.TreeEntry, error) {
+func (s *Stage) applyEdits(directory *edit) ([]object.TreeEntry, error) {
 	var entries []object.TreeEntry
 	for name, entry := range directory.entries {
 		if directory.children[name] != nil {
@@ -112,7 +108,7 @@ func (b *builder) applyEdits(directory *edit) ([]object.TreeEntry, error) {
 		entries = append(entries, entry)
 	}
 	for _, name := range slices.Sorted(maps.Keys(directory.children)) {
-		entry, err := b.applyEdit(directory.children[name], directory.entries[name])
+		entry, err := s.applyEdit(directory.children[name], directory.entries[name])
 		if err != nil {
 			return nil, err
 		}
@@ -127,7 +123,7 @@ func (b *builder) applyEdits(directory *edit) ([]object.TreeEntry, error) {
 }
 
 // applyEdit returns what replaces existing. A zero ID means that the path is absent.
-func (b *builder) applyEdit(node *edit, existing object.TreeEntry) (object.TreeEntry, error) {
+func (s *Stage) applyEdit(node *edit, existing object.TreeEntry) (object.TreeEntry, error) {
 	change, exists := node.change, !existing.ID.IsZero()
 	switch {
 	case change == nil && exists && !isDirectory(existing):
@@ -135,17 +131,17 @@ func (b *builder) applyEdit(node *edit, existing object.TreeEntry) (object.TreeE
 	case change != nil && change.IsDelete && !exists:
 		return existing, newChangeError(node.path, "does not exist")
 	case change != nil && !change.IsDelete:
-		return b.writeFile(node, existing)
+		return s.writeFile(node, existing)
 	}
-	entries, err := b.applyEdits(node)
+	entries, err := s.applyEdits(node)
 	if err != nil || len(entries) == 0 { // Git stores no empty directory.
 		return object.TreeEntry{}, err
 	}
-	return object.TreeEntry{Mode: object.ModeTree, ID: b.addObject(object.TypeTree, object.EncodeTree(entries))}, nil
+	return object.TreeEntry{Mode: object.ModeTree, ID: s.AddObject(object.TypeTree, object.EncodeTree(entries))}, nil
 }
 
-func (b *builder) writeFile(node *edit, existing object.TreeEntry) (object.TreeEntry, error) {
-	remaining, err := b.applyEdits(node)
+func (s *Stage) writeFile(node *edit, existing object.TreeEntry) (object.TreeEntry, error) {
+	remaining, err := s.applyEdits(node)
 	if err != nil {
 		return existing, err
 	}
@@ -161,7 +157,7 @@ func (b *builder) writeFile(node *edit, existing object.TreeEntry) (object.TreeE
 		if entry.Mode == object.ModeSubmodule {
 			return existing, newChangeError(node.path, "is a submodule, which needs a commit ID instead of content")
 		}
-		entry.ID = b.addObject(object.TypeBlob, node.change.Content)
+		entry.ID = s.AddObject(object.TypeBlob, node.change.Content)
 	}
 	return entry, nil
 }

@@ -99,7 +99,7 @@ func (r *commitRequest) checkRequiredFields() error {
 
 func (c *call) buildCommit(state *repostate.State, body *commitRequest, oldID object.ID) (*commitbuilder.Result, error) {
 	now := time.Now().UTC()
-	request := commitbuilder.Request{Format: state.Format, Message: body.Message, Author: body.Author.applyDefaults(c.grant.Subject, now)}
+	request := commitbuilder.Request{Message: body.Message, Author: body.Author.applyDefaults(c.grant.Subject, now)}
 	request.Committer = request.Author
 	if body.Committer != nil {
 		request.Committer = body.Committer.applyDefaults(c.grant.Subject, now)

@@ -1,0 +1,136 @@
+// Package patch writes changes of files in the format of "git diff --binary", which "git apply" reads.
+package patch
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/git/linediff"
+	"github.com/veltrane/packlog/internal/git/object"
+)
+
+// Version is one side of a change. The zero value means that the path is absent.
+type Version struct {
+	Mode object.Mode
+	ID   object.ID
+}
+
+// Writer writes the patch of one path after another.
+type Writer struct {
+	Output   io.Writer
+	Format   object.Format
+	OpenBlob func(id object.ID) (size int64, content io.ReadCloser, err error)
+}
+
+// WriteChange writes the change of a file, a symbolic link or a submodule.
+func (w *Writer) WriteChange(path string, before, after Version) error {
+	before.Mode, after.Mode = before.Mode.Canonicalize(), after.Mode.Canonicalize()
+	switch {
+	case before == after:
+		return nil
+	case before.ID.IsZero() || after.ID.IsZero() || before.Mode == after.Mode || before.Mode.IsRegularFile() && after.Mode.IsRegularFile():
+		return w.writeSection(path, before, after)
+	}
+	// A patch cannot change the type of a path, so it deletes the path and adds it again.
+	if err := w.writeSection(path, before, Version{}); err != nil {
+		return err
+	}
+	return w.writeSection(path, Version{}, after)
+}
+
+func (w *Writer) writeSection(path string, before, after Version) error {
+	section := w.formatHeader(path, before, after)
+	if before.ID == after.ID {
+		_, err := w.Output.Write(section)
+		return err
+	}
+	oldText, isText, err := w.readText(before)
+	var newText []byte
+	if isText {
+		newText, isText, err = w.readText(after)
+	}
+	switch {
+	case err != nil:
+		return err
+	case !isText:
+		return w.writeBinary(section, after.ID)
+	case len(oldText)+len(newText) > 0:
+		section = fmt.Appendf(section, "--- %s\n+++ %s\n", formatFileName("a/"+path, before), formatFileName("b/"+path, after))
+		section = linediff.AppendUnified(section, oldText, newText)
+	}
+	_, err = w.Output.Write(section)
+	return err
+}
+
+func (w *Writer) formatHeader(path string, before, after Version) []byte {
+	header := fmt.Appendf(nil, "diff --git %s %s\n", quotePath("a/"+path), quotePath("b/"+path))
+	commonMode := ""
+	switch {
+	case before.ID.IsZero():
+		header = fmt.Appendf(header, "new file mode %06o\n", after.Mode)
+	case after.ID.IsZero():
+		header = fmt.Appendf(header, "deleted file mode %06o\n", before.Mode)
+	case before.Mode != after.Mode:
+		header = fmt.Appendf(header, "old mode %06o\nnew mode %06o\n", before.Mode, after.Mode)
+	default:
+		commonMode = fmt.Sprintf(" %06o", after.Mode)
+	}
+	if before.ID == after.ID {
+		return header
+	}
+	return fmt.Appendf(header, "index %s..%s%s\n", w.Format.FormatID(before.ID), w.Format.FormatID(after.ID), commonMode)
+}
+
+func (w *Writer) readText(version Version) (text []byte, isText bool, err error) {
+	switch {
+	case version.ID.IsZero():
+		return nil, true, nil
+	case version.Mode == object.ModeSubmodule:
+		return fmt.Appendf(nil, "Subproject commit %s\n", version.ID), true, nil
+	}
+	size, content, err := w.OpenBlob(version.ID)
+	if err != nil {
+		return nil, false, err
+	}
+	defer content.Close()
+	if size > linediff.MaxTextSize {
+		return nil, false, nil
+	}
+	text = make([]byte, size)
+	_, err = io.ReadFull(content, text)
+	return text, err == nil && linediff.IsText(text), err
+}
+
+// formatFileName ends a name that has a space with a tab, which shows where it ends.
+func formatFileName(path string, version Version) string {
+	switch {
+	case version.ID.IsZero():
+		return "/dev/null"
+	case strings.Contains(path, " "):
+		return quotePath(path) + "\t"
+	default:
+		return quotePath(path)
+	}
+}
+
+// quotePath returns path as a C string literal if it has a byte that is not printable ASCII, a quote or a backslash.
+func quotePath(path string) string {
+	const specialBytes, escapeLetters = "\a\b\t\n\v\f\r\"\\", `abtnvfr"\`
+	var escaped bytes.Buffer
+	for _, value := range []byte(path) {
+		switch index := strings.IndexByte(specialBytes, value); {
+		case index >= 0:
+			escaped.Write([]byte{'\\', escapeLetters[index]})
+		case value < ' ' || value > '~':
+			fmt.Fprintf(&escaped, `\%03o`, value)
+		default:
+			escaped.WriteByte(value)
+		}
+	}
+	if escaped.Len() == len(path) {
+		return path
+	}
+	return `"` + escaped.String() + `"`
+}

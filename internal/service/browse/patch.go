@@ -1,0 +1,71 @@
+package browse
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/patch"
+	"github.com/veltrane/packlog/internal/repository/revwalk"
+)
+
+// patchPageSize is the number of changed files whose contents are loaded at once.
+const patchPageSize = 512
+
+// FindMergeBase returns the common ancestor that "git diff A...B" compares with: the newest of the best ones.
+func (r *Reader) FindMergeBase(ctx context.Context, first, second object.ID) (newest *Commit, err error) {
+	ids, err := revwalk.NewWalker(r.objects).FindMergeBases(ctx, []object.ID{first}, second)
+	if err == nil && len(ids) == 0 {
+		err = fmt.Errorf("merge base of %s and %s %w: the histories are unrelated", first, second, ErrNotFound)
+	}
+	for _, id := range ids {
+		base, err := r.readCommit(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		if newest == nil || base.GetCommitTime() > newest.GetCommitTime() {
+			newest = base
+		}
+	}
+	return newest, err
+}
+
+// WritePatch writes the changes from oldTree to newTree as a patch.
+func (r *Reader) WritePatch(ctx context.Context, output io.Writer, oldTree, newTree object.ID) error {
+	writer := patch.Writer{
+		Output: output, Format: r.objects.GetFormat(),
+		OpenBlob: func(id object.ID) (int64, io.ReadCloser, error) { return r.OpenBlob(ctx, id) },
+	}
+	for lastPath := ""; ; {
+		changes, err := r.ListChanges(ctx, oldTree, newTree, lastPath, patchPageSize)
+		if err != nil {
+			return err
+		}
+		if err := r.objects.Prefetch(ctx, listBlobs(changes)); err != nil {
+			return err
+		}
+		for _, change := range changes {
+			before, after := patch.Version{Mode: change.OldMode, ID: change.OldID}, patch.Version{Mode: change.NewMode, ID: change.NewID}
+			if err := writer.WriteChange(change.Path, before, after); err != nil {
+				return err
+			}
+			lastPath = change.Path
+		}
+		if len(changes) < patchPageSize {
+			return nil
+		}
+	}
+}
+
+func listBlobs(changes []revwalk.Change) (ids []object.ID) {
+	for _, change := range changes {
+		if change.OldMode.GetType() == object.TypeBlob {
+			ids = append(ids, change.OldID)
+		}
+		if change.NewMode.GetType() == object.TypeBlob {
+			ids = append(ids, change.NewID)
+		}
+	}
+	return ids
+}
