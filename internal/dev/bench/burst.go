@@ -16,6 +16,7 @@ const (
 	cloneStream
 	faultStream
 	creationStream
+	cutOffStream
 )
 
 const largePushSize = 10 << 20

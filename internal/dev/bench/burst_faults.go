@@ -27,6 +27,8 @@ type BurstFaults struct {
 	Pause         time.Duration `help:"Length of a pause." default:"3s"`
 	SlowRate      float64       `help:"Fraction of the store requests that take 0.3 to 1 s." default:"0.01"`
 	ErrorRate     float64       `help:"Fraction of the store requests that get 503, 409 or no reply." default:"0.01"`
+	HAProxy       bool          `name:"haproxy" help:"Push through the haproxy in PATH with deploy/haproxy.cfg, and also cut instances off from the store. Clients never repeat a push."`
+	CutOffShare   float64       `help:"With --haproxy, fraction of the instances that are cut off, besides a current combiner." default:"0.05"`
 }
 
 // Run runs the workload.
@@ -52,9 +54,18 @@ func (w *BurstFaults) runOnFixture(ctx context.Context, h *Harness, f *fixture) 
 	if err := h.resetInstances(ctx, f, "", true); err != nil {
 		return err
 	}
+	var balancerURL string
+	if w.HAProxy {
+		balancer, err := h.cluster.Processes.StartHAProxy(ctx)
+		if err != nil {
+			return err
+		}
+		defer balancer.Kill()
+		balancerURL = balancer.URL
+	}
 	err = h.cluster.RunWithFaults(ctx, w.addStoreFaults, func() error {
 		label := fmt.Sprintf("%d pushes in %s under faults", w.Pushes, w.Spread)
-		_, err := h.measureRun(ctx, f.server, label, func(results *recorder) { w.runBurst(ctx, h, agents, results) })
+		_, err := h.measureRun(ctx, f.server, label, func(results *recorder) { w.runBurst(ctx, h, agents, balancerURL, results) })
 		return err
 	})
 	if err != nil {
@@ -64,25 +75,66 @@ func (w *BurstFaults) runOnFixture(ctx context.Context, h *Harness, f *fixture) 
 	if err := h.resetInstances(ctx, f, "", false); err != nil {
 		return err
 	}
-	return h.finishRun(ctx, f, h.Report.Runs[len(h.Report.Runs)-1])
+	run := h.Report.Runs[len(h.Report.Runs)-1]
+	run.AddFailure(h.checkSingleUpdates(ctx, f.name))
+	return h.finishRun(ctx, f, run)
 }
 
-func (w *BurstFaults) runBurst(ctx context.Context, h *Harness, agents []*agent, results *recorder) {
-	f := agents[0].fixture
-	injector := newFaultInjector(h.cluster, w.Pause)
+// checkSingleUpdates fails if the log of a repository has accepted two updates of one ref.
+func (h *Harness) checkSingleUpdates(ctx context.Context, repositoryName string) error {
+	events, err := h.cluster.ListEvents(ctx, repositoryName)
+	isUpdated := map[string]bool{}
+	for _, event := range events {
+		for _, update := range event.Updates {
+			if isUpdated[update.Ref] {
+				return fmt.Errorf("the push to %s was applied again in slot %d", update.Ref, event.Slot)
+			}
+			isUpdated[update.Ref] = true
+		}
+	}
+	return err
+}
+
+// startFaults fails instances and runs collection. stop waits for both to end.
+func (w *BurstFaults) startFaults(ctx context.Context, h *Harness, repositoryName string, results *recorder) (injector *faultInjector, stop func()) {
+	injector = newFaultInjector(h.cluster, w.Pause)
 	var isDone atomic.Bool
-	var retryCount atomic.Int64
 	var background sync.WaitGroup
-	background.Go(func() { injector.failInstances(ctx, h.newRandom(faultStream), w.InstanceShare, w.Spread) })
-	background.Go(func() { results.recordFailure(injector.failCombiners(ctx, f.name, w.Spread)) })
+	background.Go(func() {
+		injector.failInstances(ctx, h.newRandom(faultStream), w.InstanceShare, w.Spread, killFault, pauseFault)
+	})
+	combinerFaults := []instanceFault{killFault, pauseFault}
+	if w.HAProxy {
+		combinerFaults = append(combinerFaults, cutOffFault)
+		background.Go(func() { injector.failInstances(ctx, h.newRandom(cutOffStream), w.CutOffShare, w.Spread, cutOffFault) })
+	}
+	background.Go(func() {
+		results.recordFailure(injector.failCombiners(ctx, repositoryName, w.Spread, combinerFaults...))
+	})
 	background.Go(func() {
 		for err := error(nil); err == nil && !isDone.Load(); {
-			err = h.cluster.Settle(ctx, f.name)
+			err = h.cluster.Settle(ctx, repositoryName)
 			results.recordFailure(err)
 		}
 	})
+	return injector, func() {
+		isDone.Store(true)
+		background.Wait()
+		injector.finishFaults(results.run)
+	}
+}
+
+// runBurst pushes through balancerURL, or directly to the instances if that is empty.
+func (w *BurstFaults) runBurst(ctx context.Context, h *Harness, agents []*agent, balancerURL string, results *recorder) {
+	f := agents[0].fixture
+	injector, stopFaults := w.startFaults(ctx, h, f.name, results)
+	var retryCount atomic.Int64
 	arrivals := drawArrivals(h.newRandom(pushStream), len(agents), w.Spread)
 	runOpenLoop(ctx, results.startedAt, arrivals, func(index int, scheduledAt time.Time) {
+		if balancerURL != "" {
+			results.recordOperation(pushOperation, scheduledAt, agents[index].push(ctx, f.client.WithURL(balancerURL)))
+			return
+		}
 		route := &route{injector: injector}
 		err := agents[index].pushWithRetries(ctx, f.client.WithRouter(route.pickURL), &retryCount)
 		if route.isStalled() {
@@ -91,9 +143,7 @@ func (w *BurstFaults) runBurst(ctx context.Context, h *Harness, agents []*agent,
 			results.recordOperation(pushOperation, scheduledAt, err)
 		}
 	})
-	isDone.Store(true)
-	background.Wait()
-	injector.finishFaults(results.run)
+	stopFaults()
 	results.run.AddMetric("pushes repeated after a lost connection", float64(retryCount.Load()), "")
 }
 

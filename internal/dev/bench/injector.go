@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -20,7 +21,17 @@ import (
 // combinerTraceInterval is how long the store is traced at a time to find the current combiner.
 const combinerTraceInterval = 20 * time.Millisecond
 
-// faultInjector kills and pauses the instances of a cluster. One instance always stays healthy.
+// instanceFault is what a faultInjector does to an instance.
+type instanceFault int
+
+const (
+	killFault instanceFault = iota
+	pauseFault
+	// cutOffFault leaves the instance's store requests unanswered for the rest of the run.
+	cutOffFault
+)
+
+// faultInjector kills, pauses and cuts off the instances of a cluster. One instance always stays healthy.
 type faultInjector struct {
 	cluster       *target.Cluster
 	pause         time.Duration
@@ -29,7 +40,9 @@ type faultInjector struct {
 	mutex         sync.Mutex
 	pausedAt      map[*devcluster.Instance]time.Time
 	killed        map[*devcluster.Instance]bool
+	cutOffNames   []string
 	combinerCount int
+	err           error
 }
 
 func newFaultInjector(cluster *target.Cluster, pause time.Duration) *faultInjector {
@@ -39,26 +52,40 @@ func newFaultInjector(cluster *target.Cluster, pause time.Duration) *faultInject
 	}
 }
 
-// failInstance kills or pauses instance, and reports whether it did.
-func (i *faultInjector) failInstance(instance *devcluster.Instance, isKill bool) bool {
+// failInstance injects fault, unless instance has had one, and reports whether it did.
+func (i *faultInjector) failInstance(ctx context.Context, instance *devcluster.Instance, fault instanceFault) bool {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	_, wasPaused := i.pausedAt[instance]
-	if wasPaused || i.killed[instance] || len(i.pausedAt)+len(i.killed) == len(i.cluster.Processes.Instances)-1 {
+	faultCount := len(i.pausedAt) + len(i.killed) + len(i.cutOffNames)
+	if wasPaused || i.killed[instance] || slices.Contains(i.cutOffNames, instance.Name) || faultCount == len(i.cluster.Processes.Instances)-1 {
 		return false
 	}
-	if isKill {
+	switch fault {
+	case killFault:
 		i.killed[instance] = true
 		i.pendingFaults.Go(instance.Kill)
-		return true
+	case pauseFault:
+		i.pausedAt[instance] = time.Now()
+		instance.Pause()
+		i.pendingFaults.Go(func() {
+			time.Sleep(i.pause)
+			instance.Resume()
+		})
+	case cutOffFault:
+		i.cutOffNames = append(i.cutOffNames, instance.Name)
+		i.err = errors.Join(i.err, i.publishCutOffNames(ctx))
 	}
-	i.pausedAt[instance] = time.Now()
-	instance.Pause()
-	i.pendingFaults.Go(func() {
-		time.Sleep(i.pause)
-		instance.Resume()
-	})
 	return true
+}
+
+func (i *faultInjector) publishCutOffNames(ctx context.Context) error {
+	faults, err := i.cluster.Processes.Proxy.GetFaults(ctx)
+	if err != nil {
+		return err
+	}
+	faults.CutOffClients = i.cutOffNames
+	return i.cluster.Processes.Proxy.SetFaults(ctx, faults)
 }
 
 func (i *faultInjector) isKilled(instance *devcluster.Instance) bool {
@@ -67,26 +94,27 @@ func (i *faultInjector) isKilled(instance *devcluster.Instance) bool {
 	return i.killed[instance]
 }
 
-// failInstances alternately kills and pauses a share of the instances, at random times in window.
-func (i *faultInjector) failInstances(ctx context.Context, random *rand.Rand, share float64, window time.Duration) {
+// failInstances injects faults in rotation into a share of the instances, at random times in window.
+func (i *faultInjector) failInstances(ctx context.Context, random *rand.Rand, share float64, window time.Duration, faults ...instanceFault) {
 	instances := i.cluster.Processes.Instances
 	order := random.Perm(len(instances))
 	arrivals := drawArrivals(random, int(min(share, 1)*float64(len(instances))), window)
-	runOpenLoop(ctx, time.Now(), arrivals, func(index int, _ time.Time) { i.failInstance(instances[order[index]], index%2 == 0) })
+	runOpenLoop(ctx, time.Now(), arrivals, func(index int, _ time.Time) {
+		i.failInstance(ctx, instances[order[index]], faults[index%len(faults)])
+	})
 }
 
-// failCombiners kills the instance that writes the slots of a repository after a
-// third of window, and pauses the one that does after two thirds.
-func (i *faultInjector) failCombiners(ctx context.Context, repositoryName string, window time.Duration) error {
+// failCombiners injects faults, evenly spaced in window, into the instance that then writes the slots of a repository.
+func (i *faultInjector) failCombiners(ctx context.Context, repositoryName string, window time.Duration, faults ...instanceFault) error {
 	start := time.Now()
-	for turn, isKill := range []bool{true, false} {
-		ctxtime.SleepUntil(ctx, start.Add(window*time.Duration(turn+1)/3))
+	for turn, fault := range faults {
+		ctxtime.SleepUntil(ctx, start.Add(window*time.Duration(turn+1)/time.Duration(len(faults)+1)))
 		for time.Since(start) < window {
 			combiner, err := i.findCombiner(ctx, repositoryName)
 			if err != nil {
 				return err
 			}
-			if combiner != nil && i.failInstance(combiner, isKill) {
+			if combiner != nil && i.failInstance(ctx, combiner, fault) {
 				i.combinerCount++
 				break
 			}
@@ -118,8 +146,10 @@ func (i *faultInjector) findCombiner(ctx context.Context, repositoryName string)
 // finishFaults waits until the paused instances run again, and records what was injected.
 func (i *faultInjector) finishFaults(run *report.Run) {
 	i.pendingFaults.Wait()
+	run.AddFailure(i.err)
 	run.AddMetric("instances killed", float64(len(i.killed)), "")
 	run.AddMetric("instances paused", float64(len(i.pausedAt)), "")
+	run.AddMetric("instances cut off", float64(len(i.cutOffNames)), "")
 	run.AddMetric("current combiners among them", float64(i.combinerCount), "")
 }
 

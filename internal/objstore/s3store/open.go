@@ -43,6 +43,8 @@ type Options struct {
 	Clock *objstore.Clock
 	// Observe is called after every attempt of every request.
 	Observe func(objstore.Observation)
+	// Monitor, if not nil, observes every attempt too.
+	Monitor *objstore.Monitor
 	// DisableHedging makes request counts and latencies exact. It is off because
 	// hedging cuts the latency tail; turn it on to measure or test the store
 	// itself. See journal/store-hedging.md.
@@ -59,6 +61,9 @@ func Open(ctx context.Context, options Options) (objstore.Store, error) {
 	var store objstore.Store = client
 	if options.Observe != nil {
 		store = objstore.WithObserver(store, options.Observe)
+	}
+	if options.Monitor != nil {
+		store = options.Monitor.Wrap(store)
 	}
 	if !options.DisableHedging {
 		store = objstore.WithHedging(store)
