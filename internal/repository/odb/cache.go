@@ -50,6 +50,8 @@ type CacheOptions struct {
 	DiskBytes int64
 	// Directory holds the disk cache and temporary files; "" selects os.TempDir.
 	Directory string
+	// OnForcedDeferral is that of blockcache.Options, for tests.
+	OnForcedDeferral func()
 }
 
 // CacheStats is a Cache's sizes and counters.
@@ -87,7 +89,7 @@ func NewCache(store objstore.Store, options CacheOptions) (*Cache, error) {
 		resources: Resources{EncodePermits: make(chan struct{}, runtime.GOMAXPROCS(0)), TemporaryDirectory: options.Directory},
 		blocks: blockcache.New(store, blockcache.Options{
 			MemoryBytes: options.MemoryBytes - derivedBytes, IdleTimeout: options.IdleTimeout,
-			DiskBytes: options.DiskBytes, DiskDirectory: options.Directory,
+			DiskBytes: options.DiskBytes, DiskDirectory: options.Directory, OnForcedDeferral: options.OnForcedDeferral,
 		}),
 		derived: packreader.NewDerivedCache(derivedBytes, options.IdleTimeout),
 	}, nil

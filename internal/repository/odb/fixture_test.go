@@ -35,6 +35,8 @@ type fixture struct {
 	recorder  *storetest.Recorder
 	state     *repostate.State
 	packCount int
+	// onForcedDeferral is passed to every cache.
+	onForcedDeferral func()
 }
 
 func newFixture(t testing.TB, format object.Format, seed uint64, latency time.Duration) *fixture {
@@ -149,6 +151,7 @@ func (f *fixture) overwriteStored(stored *repostate.Pack, data []byte) {
 }
 
 func (f *fixture) newCache(options odb.CacheOptions) *odb.Cache {
+	options.OnForcedDeferral = f.onForcedDeferral
 	cache, err := odb.NewCache(f.recorder, options)
 	require.NoError(f.t, err)
 	f.t.Cleanup(cache.Close)

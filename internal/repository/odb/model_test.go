@@ -12,6 +12,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/odb/trailer"
+	"github.com/veltrane/packlog/internal/repository/revwalk"
 )
 
 // addRandomPacks stores a random history in packs of every kind. They overlap,
@@ -40,17 +41,22 @@ func TestRandomRepositoriesMatchTheModel(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, object.Format(seed%2), seed, 0)
 			f.addRandomPacks()
-			cache := f.newCache(odb.CacheOptions{MemoryBytes: pickRandom(f.random, []int64{1, 1 << 30})})
-			for _, stored := range f.state.Packs {
-				require.NoError(t, verifyPack(f.ctx, f.openSnapshot(cache), f.bucket, stored))
-			}
-			checkObjects(f, f.openSnapshot(cache))
-			checkCommits(f, f.openSnapshot(cache))
-			for range 4 {
-				checkFetch(f, f.openSnapshot(cache))
-				checkShallowFetch(f, f.openSnapshot(cache))
-			}
+			checkRepository(f)
 		})
+	}
+}
+
+func checkRepository(f *fixture) {
+	cache := f.newCache(odb.CacheOptions{MemoryBytes: pickRandom(f.random, []int64{1, 1 << 30})})
+	for _, stored := range f.state.Packs {
+		require.NoError(f.t, verifyPack(f.ctx, f.openSnapshot(cache), f.bucket, stored))
+	}
+	checkObjects(f, f.openSnapshot(cache))
+	checkCommits(f, f.openSnapshot(cache))
+	for range 4 {
+		checkFetch(f, f.openSnapshot(cache))
+		checkSelection(f, f.openSnapshot(cache))
+		checkShallowFetch(f, f.openSnapshot(cache))
 	}
 }
 
@@ -133,4 +139,17 @@ func checkShallowFetch(f *fixture, snapshot *odb.Snapshot) {
 	require.NoError(f.t, set.Add(f.ctx, parents...))
 	expected := slices.Concat(f.listReachable(append(trees, f.getTree(tip))), parents, []object.ID{tip})
 	f.requirePack(expected, f.writePack(set, packgen.Options{OffsetDeltas: true}))
+}
+
+// checkSelection plans a thin pack as a fetch does.
+func checkSelection(f *fixture, snapshot *odb.Snapshot) {
+	wants, haves := f.commits[len(f.commits)-1:], []object.ID{pickRandom(f.random, f.commits)}
+	selection, err := revwalk.NewWalker(snapshot).SelectObjects(f.ctx, revwalk.Query{Wants: revwalk.Roots{Commits: wants}, Haves: haves, IsThin: true})
+	require.NoError(f.t, err)
+	sent, err := selection.Objects.ListIDs(f.ctx)
+	require.NoError(f.t, err)
+	clientIDs := f.listReachable(haves)
+	require.Equal(f.t, sortIDs(f.listReachable(slices.Concat(wants, haves))), slices.Compact(sortIDs(slices.Concat(sent, clientIDs))))
+	data := f.writePack(selection.Objects, packgen.Options{OffsetDeltas: true, ClientObjects: selection.ClientObjects, DeltaHints: selection.DeltaHints})
+	f.requirePack(sent, data, slices.DeleteFunc(clientIDs, func(id object.ID) bool { return slices.Contains(sent, id) })...)
 }

@@ -19,6 +19,8 @@ type Access struct {
 	deferralCount int
 	misses        []Span
 	isMissed      map[Span]struct{}
+	// forced is nil outside tests.
+	forced *forcedDeferrals
 }
 
 // NewAccess returns an Access whose reads wait until ctx ends.
@@ -32,6 +34,11 @@ func (a *Access) NewProbe() *Access { return &Access{ctx: a.ctx, isDeferring: tr
 func (a *Access) Read(span Span) ([]byte, error) {
 	if err := span.checkBounds(); err != nil {
 		return nil, err
+	}
+	if a.forced != nil {
+		if err := a.forced.recordReads(span); err != nil {
+			return nil, err
+		}
 	}
 	if span.File.local != nil {
 		return span.File.local.read(span)
@@ -65,6 +72,11 @@ func (a *Access) AppendParts(parts [][]byte, span Span) ([][]byte, error) {
 // Require loads spans with parallel requests. Inside a batch it returns
 // ErrDeferred instead of waiting.
 func (a *Access) Require(spans ...Span) error {
+	if a.forced != nil {
+		if err := a.forced.recordReads(spans...); err != nil {
+			return err
+		}
+	}
 	isLoaded := true
 	for _, span := range spans {
 		for index, end := span.getBlockRange(); index < end; index++ {

@@ -26,6 +26,9 @@ type batch struct {
 // costs as many round trips as its slowest item, and visit must have no effect
 // before its last read.
 func (r *Reader) RunBatch(ctx context.Context, count int, visit func(access *Access, index int) error) error {
+	if onDeferral := r.cache.onForcedDeferral; onDeferral != nil {
+		visit = forceDeferrals(visit, onDeferral)
+	}
 	b := batch{access: r.NewAccess(ctx), visit: visit, count: count}
 	for b.next < count || len(b.deferred) > 0 {
 		if err := b.runRound(); err != nil {

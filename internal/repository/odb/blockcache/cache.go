@@ -45,6 +45,9 @@ type Options struct {
 	DiskBytes int64
 	// DiskDirectory holds the disk cache's file.
 	DiskDirectory string
+	// OnForcedDeferral is for tests. If it is set, RunBatch defers the first read of
+	// each span by each item, also if its blocks are in memory, and calls it.
+	OnForcedDeferral func()
 }
 
 // Stats counts chunk lookups and loaded bytes since the cache was created.
@@ -59,11 +62,12 @@ type Stats struct {
 
 // Cache is safe for concurrent use.
 type Cache struct {
-	store       objstore.Store
-	memoryBytes int64
-	chunks      *memcache.Cache[chunkKey, *chunk]
-	disk        *diskCache
-	queue       *loadQueue
+	store            objstore.Store
+	memoryBytes      int64
+	chunks           *memcache.Cache[chunkKey, *chunk]
+	disk             *diskCache
+	queue            *loadQueue
+	onForcedDeferral func()
 	// closed is done after Close, and cancels the loads in flight.
 	closed context.Context
 	close  context.CancelFunc
@@ -74,7 +78,7 @@ type Cache struct {
 
 // New returns an empty cache of the objects of store.
 func New(store objstore.Store, options Options) *Cache {
-	cache := &Cache{store: store, memoryBytes: options.MemoryBytes, disk: newDiskCache(options)}
+	cache := &Cache{store: store, memoryBytes: options.MemoryBytes, disk: newDiskCache(options), onForcedDeferral: options.OnForcedDeferral}
 	cache.queue = newLoadQueue()
 	cache.closed, cache.close = context.WithCancel(context.Background())
 	cache.chunks = memcache.New(memcache.Options[chunkKey, *chunk]{

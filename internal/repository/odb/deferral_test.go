@@ -1,0 +1,102 @@
+package odb_test
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb"
+)
+
+// callSiteSet collects the calls of RunBatch in which a read was deferred, as "file:line".
+type callSiteSet struct{ sites, stacks sync.Map }
+
+func (s *callSiteSet) addCaller() {
+	var stack [32]uintptr
+	depth := runtime.Callers(0, stack[:])
+	if _, isKnown := s.stacks.LoadOrStore(stack, true); isKnown {
+		return
+	}
+	frames := runtime.CallersFrames(stack[:depth])
+	for frame, hasMore := frames.Next(); hasMore; frame, hasMore = frames.Next() {
+		if strings.HasSuffix(frame.Function, ".RunBatch") {
+			caller, _ := frames.Next()
+			s.sites.Store(formatCallSite(caller.File, caller.Line), true)
+			return
+		}
+	}
+}
+
+func formatCallSite(file string, line int) string {
+	return fmt.Sprint(file[strings.LastIndex(file, "internal/"):], ":", line)
+}
+
+// listBatchCallSites returns every call of RunBatch in the source, outside tests.
+func listBatchCallSites(t *testing.T) (sites []string) {
+	err := filepath.WalkDir("../../../internal", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		source, err := os.ReadFile(path)
+		for index, line := range strings.Split(string(source), "\n") {
+			if strings.Contains(line, ".RunBatch(") {
+				sites = append(sites, formatCallSite(filepath.ToSlash(path), index+1))
+			}
+		}
+		return err
+	})
+	require.NoError(t, err)
+	require.NotEmpty(t, sites)
+	return sites
+}
+
+// A new caller of RunBatch fails this test until a check here reaches it.
+func TestEveryBatchIsSafeToRepeat(t *testing.T) {
+	t.Parallel()
+	var deferred callSiteSet
+	newDeferringFixture := func(seed uint64) *fixture {
+		f := newFixture(t, object.Format(seed%2), seed, 0)
+		f.onForcedDeferral = deferred.addCaller
+		return f
+	}
+	for seed := range uint64(8) {
+		f := newDeferringFixture(seed)
+		f.addRandomPacks()
+		checkRepository(f)
+	}
+	checkJoinedLookup(newDeferringFixture(0))
+	for _, site := range listBatchCallSites(t) {
+		_, wasDeferred := deferred.sites.Load(site)
+		assert.True(t, wasDeferred, "no check repeated the batch at %s", site)
+	}
+}
+
+// checkJoinedLookup needs lookup tables that are large enough to be joined.
+func checkJoinedLookup(f *fixture) {
+	const packCount, blobCount = 3, 70_000
+	var ids []object.ID
+	var expected []odb.Info
+	for packIndex := range packCount {
+		blobs := make([]object.ID, blobCount)
+		for index := range blobs {
+			content := fmt.Append(nil, packIndex, index)
+			blobs[index] = f.addObject(object.TypeBlob, string(content), content)
+			if index%500 == 0 {
+				ids, expected = append(ids, blobs[index]), append(expected, odb.Info{Type: object.TypeBlob, Size: int64(len(content))})
+			}
+		}
+		f.addPack(blobs, nil)
+	}
+	infos, err := f.openColdSnapshot().Lookup(f.ctx, ids)
+	require.NoError(f.t, err)
+	require.Equal(f.t, expected, infos)
+}
