@@ -22,6 +22,8 @@ type Memory struct {
 type memoryObject struct {
 	data       []byte
 	modifiedAt time.Time
+	// etag is set only by Create, so that large packs are not hashed.
+	etag string
 }
 
 // NewMemory returns an empty Memory.
@@ -54,7 +56,7 @@ func (m *Memory) Put(ctx context.Context, key string, body *io.SectionReader) er
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.insert(key, data)
+	m.insert(key, data, "")
 	return nil
 }
 
@@ -68,15 +70,15 @@ func (m *Memory) Create(ctx context.Context, key string, data []byte) error {
 	if _, found := m.objects[key]; found {
 		return fmt.Errorf("create %s: %w", key, ErrExists)
 	}
-	m.insert(key, bytes.Clone(data))
+	m.insert(key, bytes.Clone(data), computeETag(data))
 	return nil
 }
 
-func (m *Memory) insert(key string, data []byte) {
+func (m *Memory) insert(key string, data []byte, etag string) {
 	if index, found := slices.BinarySearch(m.sortedKeys, key); !found {
 		m.sortedKeys = slices.Insert(m.sortedKeys, index, key)
 	}
-	m.objects[key] = memoryObject{data: data, modifiedAt: time.Now()}
+	m.objects[key] = memoryObject{data: data, modifiedAt: time.Now(), etag: etag}
 }
 
 // List implements Store. A page token is the first key of the next page.
@@ -106,7 +108,7 @@ func (m *Memory) List(ctx context.Context, query ListQuery) (ListPage, error) {
 			page.Directories = append(page.Directories, directory)
 		default:
 			object := m.objects[key]
-			page.Objects = append(page.Objects, ObjectInfo{Key: key, Size: int64(len(object.data)), ModifiedAt: object.modifiedAt})
+			page.Objects = append(page.Objects, ObjectInfo{Key: key, Size: int64(len(object.data)), ModifiedAt: object.modifiedAt, ETag: object.etag})
 		}
 	}
 	return page, nil

@@ -6,6 +6,7 @@ package objstore
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"io"
@@ -116,7 +117,17 @@ type ObjectInfo struct {
 	Size int64
 	// ModifiedAt is read from the store's clock.
 	ModifiedAt time.Time
+	// ETag is unquoted, and may be empty.
+	ETag string
 }
+
+// HasContent reports whether the ETag proves that the object holds data. It does on most stores,
+// as the MD5 of an object that was written in one request, but not under SSE-KMS.
+func (i ObjectInfo) HasContent(data []byte) bool {
+	return i.Size == int64(len(data)) && i.ETag == computeETag(data)
+}
+
+func computeETag(data []byte) string { return fmt.Sprintf("%x", md5.Sum(data)) }
 
 // NewBody returns data as the body of a Put.
 func NewBody(data []byte) *io.SectionReader {

@@ -75,5 +75,5 @@ func parseObjectInfo(element []byte, keyPrefix string) (objstore.ObjectInfo, err
 	if err := errors.Join(sizeErr, timeErr); err != nil {
 		return objstore.ObjectInfo{}, fmt.Errorf("listed key %q: %w", key, err)
 	}
-	return objstore.ObjectInfo{Key: key, Size: size, ModifiedAt: modifiedAt}, nil
+	return objstore.ObjectInfo{Key: key, Size: size, ModifiedAt: modifiedAt, ETag: strings.Trim(findText(element, "ETag"), `"`)}, nil
 }

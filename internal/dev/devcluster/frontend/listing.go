@@ -23,6 +23,7 @@ type listingEntry struct {
 	Key          string `xml:",omitempty"`
 	Prefix       string `xml:",omitempty"`
 	LastModified string `xml:",omitempty"`
+	ETag         string `xml:",omitempty"`
 	Size         *int64
 }
 
