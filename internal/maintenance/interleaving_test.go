@@ -212,7 +212,7 @@ func pushOnTopic(ctx context.Context, c *cluster, pusher *maintenancetest.Instan
 	assert.NoError(c.t, err)
 	state, err := pusher.Open(project).Log.Sync(ctx)
 	assert.NoError(c.t, err)
-	_, exists := state.Refs.Get("refs/heads/revived")
+	_, exists := state.MustViewRefs().Get("refs/heads/revived")
 	assert.Equal(c.t, result.Verdict.IsAccepted(), exists)
 }
 
@@ -308,7 +308,7 @@ func countClonedObjects(ctx context.Context, server *maintenancetest.Instance) (
 		return 0, err
 	}
 	var tips []object.ID
-	for ref := range state.Refs.All() {
+	for ref := range state.MustViewRefs().All() {
 		tips = append(tips, ref.ID)
 	}
 	var plan *packgen.Plan

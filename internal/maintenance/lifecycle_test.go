@@ -74,7 +74,7 @@ func runLifecycleStep(c *cluster, random *rand.Rand) {
 // pushRandomCommit creates, fast-forwards or overwrites one of two branches.
 func pushRandomCommit(c *cluster, random *rand.Rand, name reponame.Name) {
 	branch := []string{"main", "topic"}[random.IntN(2)]
-	ref, exists := c.Sync(name).Refs.Get("refs/heads/" + branch)
+	ref, exists := c.Sync(name).MustViewRefs().Get("refs/heads/" + branch)
 	old := maintenancetest.Commit{ID: ref.ID}
 	var parents []maintenancetest.Commit
 	if exists && random.IntN(2) == 0 {
@@ -91,7 +91,7 @@ func restoreRepository(c *cluster, name reponame.Name) {
 			deleted, err := c.Open(name).Log.LoadStateAt(c.t.Context(), pin.Slot-1)
 			require.NoError(c.t, err)
 			c.Submit(name, repostate.Operation{ValidatedAt: state.Slot, Create: &repostate.Create{
-				RestoredPinID: pin.ID, Refs: slices.Collect(deleted.Refs.All()), LargeObjects: slices.Collect(deleted.LargeObjects.All()),
+				RestoredPinID: pin.ID, Refs: slices.Collect(deleted.MustViewRefs().All()), LargeObjects: slices.Collect(deleted.LargeObjects.All()),
 			}})
 			return
 		}

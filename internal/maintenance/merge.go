@@ -75,7 +75,11 @@ func (m *Maintainer) buildMergedPack(ctx context.Context, repo *repository.Repos
 	build, options := repack.MergePacks, m.getRepackOptions(state, queue)
 	visible := *state
 	if group.optimize {
-		build, options.Tips = repack.OptimizePacks, listTips(state)
+		tips, err := listTips(ctx, repo, state)
+		if err != nil {
+			return nil, err
+		}
+		build, options.Tips = repack.OptimizePacks, tips
 	} else {
 		visible.Packs = listParentPacks(state.Packs, group.packs)
 	}
@@ -112,17 +116,21 @@ func (m *Maintainer) getRepackOptions(state *repostate.State, queue *jobQueue) r
 }
 
 // listTips returns the values of the refs, the default branch first.
-func listTips(state *repostate.State) []object.ID {
-	tips := make([]object.ID, 0, state.Refs.Len())
-	if head, exists := state.Refs.Get(state.Head); exists {
-		tips = append(tips, head.ID)
+func listTips(ctx context.Context, repo *repository.Repository, state *repostate.State) ([]object.ID, error) {
+	refs, err := repo.Log.LoadAllRefs(ctx, state)
+	if err != nil {
+		return nil, err
 	}
-	for ref := range state.Refs.All() {
+	tips := make([]object.ID, 0, state.Refs.Len())
+	if head := state.GetHeadID(); !head.IsZero() {
+		tips = append(tips, head)
+	}
+	for ref := range refs.All() {
 		if ref.Name != state.Head {
 			tips = append(tips, ref.ID)
 		}
 	}
-	return tips
+	return tips, nil
 }
 
 // classifyReadError returns errSuperseded in place of readErr if packs, which

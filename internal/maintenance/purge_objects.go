@@ -121,11 +121,15 @@ func (m *Maintainer) listRefOwners(ctx context.Context, name reponame.Name) ([]s
 }
 
 func (r syncedRepository) listReachableObjects(ctx context.Context) (objectIDs, error) {
+	tips, err := listTips(ctx, r.Repository, r.state)
+	if err != nil {
+		return nil, err
+	}
 	var ids []object.ID
 	objects := r.OpenObjects(r.state)
-	err := objects.Retry(ctx, func() (err error) {
+	err = objects.Retry(ctx, func() (err error) {
 		reachable := reach.NewSet(objects)
-		if err = reachable.AddHistory(ctx, listTips(r.state)); err == nil {
+		if err = reachable.AddHistory(ctx, tips); err == nil {
 			ids, err = reachable.ListIDs(ctx)
 		}
 		return err

@@ -25,10 +25,8 @@ func (c *collection) listRoots(ctx context.Context, state *repostate.State, obje
 			roots = append(roots, discarded[index])
 		}
 	}
-	for ref := range state.Refs.All() {
-		roots = append(roots, ref.ID)
-	}
-	return roots, prunedThroughSlot, nil
+	tips, err := listTips(ctx, c.repository, state)
+	return append(roots, tips...), prunedThroughSlot, err
 }
 
 func (c *collection) listDiscardedValues(ctx context.Context, state *repostate.State) (values []object.ID, prunedThroughSlot uint64, err error) {

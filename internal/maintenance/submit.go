@@ -91,9 +91,11 @@ func (c *collection) submitObjects(ctx context.Context, state *repostate.State, 
 		return repolog.Result{}, fmt.Errorf("%d objects must be rewritten, and the memory limit of %d bytes allows %d",
 			len(ids), c.options.MemoryLimit, queue.maxObjectCount)
 	}
-	output, err := queue.buildPack(ctx, func() (*repack.Result, error) {
+	output, err := queue.buildPack(ctx, func() (_ *repack.Result, err error) {
 		options := c.getRepackOptions(state, queue)
-		options.Tips = listTips(state)
+		if options.Tips, err = listTips(ctx, c.repository, state); err != nil {
+			return nil, err
+		}
 		return repack.OptimizeObjects(ctx, c.repository.OpenObjects(state), ids, options)
 	})
 	if err != nil {

@@ -13,9 +13,9 @@ import (
 
 // Estimates of the heap bytes that an open repository needs.
 const (
-	bytesPerRepository = 2 << 10
-	bytesPerEntry      = 160
-	bytesPerPack       = 400
+	bytesPerRepository  = 2 << 10
+	bytesPerLargeObject = 160
+	bytesPerPack        = 400
 )
 
 // Repository is a name in the bucket, which need not hold a repository yet.
@@ -35,5 +35,5 @@ func (r *Repository) OpenObjects(state *repostate.State) *odb.Snapshot {
 
 func (r *Repository) estimateSize() int64 {
 	state := r.Log.GetCachedState()
-	return int64(bytesPerRepository + (state.Refs.Len()+state.LargeObjects.Len())*bytesPerEntry + (len(state.Packs)+r.Log.CountRecentPushes())*bytesPerPack)
+	return state.Refs.EstimateSize() + int64(bytesPerRepository+state.LargeObjects.Len()*bytesPerLargeObject+(len(state.Packs)+r.Log.CountRecentPushes())*bytesPerPack)
 }

@@ -28,15 +28,15 @@ type ValidationReader struct {
 	isRecent map[object.ID]bool
 }
 
-// NewValidationReader returns a reader of state for a push to refName. It sends no request.
-func (r *Repository) NewValidationReader(state *repostate.State, refName string) *ValidationReader {
+// NewValidationReader returns a reader of state for a push that starts with update. It sends no request.
+func (r *Repository) NewValidationReader(state *repostate.State, update repostate.RefUpdate) *ValidationReader {
 	getLive := sync.OnceValue(func() *odb.Snapshot { return r.OpenObjects(state) })
-	reader := &ValidationReader{repo: r, GetLive: getLive, getBase: getLive, recent: r.openRecentPacks(state, refName), isRecent: map[object.ID]bool{}}
+	reader := &ValidationReader{repo: r, GetLive: getLive, getBase: getLive, recent: r.openRecentPacks(state, update.Name), isRecent: map[object.ID]bool{}}
 	if recent := reader.recent; recent != nil && recent.hasBase {
 		reader.getBase = func() *odb.Snapshot { return recent.Snapshot }
 	}
 	// A new branch usually starts from the default branch, while another may be much older.
-	if _, exists := state.Refs.Get(refName); !exists || refName == state.Head {
+	if update.Old.IsZero() || update.Name == state.Head {
 		reader.head = state.GetHeadID()
 	}
 	return reader

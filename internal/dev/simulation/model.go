@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"strings"
@@ -123,7 +122,8 @@ func (m *model) checkCheckpoint(log *logModel, name keys.Checkpoint, data []byte
 	if m.incrementCount("checkpoint"); name.BaseSlot > 0 {
 		m.incrementCount("checkpoint: delta")
 	}
-	if name.Slot >= uint64(len(log.states)) || !bytes.Equal(data, log.states[name.Slot].NewCheckpoint(name.BaseSlot).Encode()) {
+	checkpoint, err := repostate.DecodeCheckpoint(data, name.Slot, name.BaseSlot)
+	if err != nil || name.Slot >= uint64(len(log.states)) || !checkpoint.MatchesState(log.states[name.Slot]) {
 		m.reportViolation(checkCheckpoint, "checkpoint %+v of %s differs from the replay of its log", name, log.name)
 	}
 }

@@ -26,8 +26,8 @@ var mutations = []struct {
 	{"invariant 1 slot is overwritten", []patch{{"repository/repolog/committer.go",
 		"store.Create(ctx, keys.GetSlotKey(c.reader.name, record.Slot), record.Encode())",
 		"store.Put(ctx, keys.GetSlotKey(c.reader.name, record.Slot), objstore.NewBody(record.Encode()))"}}},
-	{"invariant 1 slot is deleted", []patch{{"repository/repolog/checkpointer.go",
-		"storeKeys = append(storeKeys, name.GetKey(c.reader.name))", "storeKeys = append(storeKeys, name.GetKey(c.reader.name), keys.GetSlotKey(c.reader.name, name.Slot))"}}},
+	{"invariant 1 slot is deleted", []patch{{"repository/repolog/checkpoint_retention.go",
+		"storeKeys = append(storeKeys, name.GetKey(repository))", "storeKeys = append(storeKeys, name.GetKey(repository), keys.GetSlotKey(repository, name.Slot))"}}},
 	{"invariant 2 failed write counts as won", []patch{{"repository/repolog/committer.go",
 		"case err == nil:\n", "case !errors.Is(err, objstore.ErrExists):\n"}}},
 	{"invariant 2 own slot counts as lost", []patch{{"repository/repolog/committer.go",
@@ -56,8 +56,8 @@ var mutations = []struct {
 	{"invariant 6 references are not checked", []patch{{"service/ingest/closure.go",
 		"t.listExternalTips(), t.externalReferences)", "t.listExternalTips())"}}},
 	{"invariant 7 checkpoint depends on its writer", []patch{{"repository/repolog/checkpointer.go",
-		"name := keys.Checkpoint{Slot: state.Slot,", "checkpoint.Metadata.WriterID = c.reader.client.drawRandom()\nname := keys.Checkpoint{Slot: state.Slot,"}}},
-	{"invariant 7 delta omits ref deletions", []patch{{"repository/repostate/checkpoint.go", "tombstone.Slot > sharedSlot", "false"}}},
+		"name = keys.Checkpoint{Slot: state.Slot,", "checkpoint.Metadata.WriterID = c.reader.client.drawRandom()\nname = keys.Checkpoint{Slot: state.Slot,"}}},
+	{"invariant 7 delta omits ref deletions", []patch{{"repository/repostate/checkpoint.go", "tombstone.Slot > previous.Slot", "false"}}},
 	{"invariant 8 thin pack is not completed", []patch{{"git/pack/thin.go", "AppendHeader(nil, uint32(len(r.entries)))", "AppendHeader(nil, uint32(receivedCount))"}}},
 	{"invariant 8 packs have no fixed order", []patch{
 		{"repository/odb/packreader/locate.go", "at, err = search(access, ordinal)\n", `earlier := at

@@ -171,7 +171,7 @@ func (v *version) findDifference(state *repostate.State) string {
 	for _, pack := range state.Packs {
 		packs[pack.Key] = pack.Condemned
 	}
-	for ref := range state.Refs.All() {
+	for ref := range state.MustViewRefs().All() {
 		if v.refs[ref.Name] != ref.ID {
 			return ref.Name
 		}

@@ -66,7 +66,7 @@ func (i *Instance) HasObject(name reponame.Name, id object.ID) bool {
 func (i *Instance) StartFork(source, fork reponame.Name) repostate.Operation {
 	forkSlot := i.Sync(fork).Slot
 	pinned := i.Submit(source, repostate.Operation{AddPin: &repostate.AddPin{Holder: fork, HolderSlot: forkSlot}}).GetStateAfterOperation()
-	return repostate.Operation{ValidatedAt: forkSlot, Create: pinned.NewCopy(source)}
+	return repostate.Operation{ValidatedAt: forkSlot, Create: pinned.MustViewRefs().NewCopy(source)}
 }
 
 // Fork creates fork from source.

@@ -60,7 +60,9 @@ func (i *inventory) readCheckpoints(ctx context.Context, store objstore.Store, l
 		if err != nil {
 			return err
 		}
-		if checkpoint, ok := keys.ParseCheckpointKey(info.Key); ok {
+		if _, isTable := keys.ParseRefTableKey(info.Key); isTable {
+			i.checkpointKeys = append(i.checkpointKeys, info.Key)
+		} else if checkpoint, ok := keys.ParseCheckpointKey(info.Key); ok {
 			i.checkpointKeys = append(i.checkpointKeys, info.Key)
 			if err := i.addCheckpoint(log.LoadStateAt(ctx, checkpoint.Slot)); err != nil {
 				return err

@@ -80,7 +80,7 @@ func describeContent(state *repostate.State) map[string]bool {
 	for _, pin := range state.Pins {
 		facts[fmt.Sprint("pin ", pin.ID, " ", pin.Holder)] = true
 	}
-	for ref := range state.Refs.All() {
+	for ref := range state.MustViewRefs().All() {
 		facts[ref.Name+" "+ref.ID.String()] = true
 	}
 	return facts

@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"bytes"
 	"context"
 	"errors"
 
@@ -12,15 +11,8 @@ import (
 )
 
 type storedCheckpoint struct {
-	keys.Checkpoint
-	key  string
-	data []byte
-}
-
-// matchesState encodes the checkpoint again, because it may be stored in an older format version.
-func (s storedCheckpoint) matchesState(state *repostate.State) bool {
-	checkpoint, err := repostate.DecodeCheckpoint(s.data, s.Slot, s.BaseSlot)
-	return err == nil && bytes.Equal(checkpoint.Encode(), state.NewCheckpoint(s.BaseSlot).Encode())
+	*repostate.Checkpoint
+	key string
 }
 
 // checkLog replays the log from its first slot, and reports whether it reached the last one.
@@ -34,8 +26,8 @@ func (c *checker) checkLog(ctx context.Context) (isReplayed bool, err error) {
 		return false, err
 	}
 	for _, checkpoint := range checkpoints {
-		if checkpoint.Slot > c.state.Slot {
-			c.addProblem("slot", keys.GetSlotKey(c.name, c.state.Slot+1), "missing, although slot %d has a checkpoint", checkpoint.Slot)
+		if checkpoint.Metadata.Slot > c.state.Slot {
+			c.addProblem("slot", keys.GetSlotKey(c.name, c.state.Slot+1), "missing, although slot %d has a checkpoint", checkpoint.Metadata.Slot)
 			return false, nil
 		}
 	}
@@ -55,22 +47,37 @@ func (c *checker) readCheckpoints(ctx context.Context) ([]storedCheckpoint, erro
 		if !ok {
 			continue
 		}
-		data, err := c.Store.Get(ctx, info.Key, objstore.Range{})
-		if err == nil {
-			checkpoints = append(checkpoints, storedCheckpoint{Checkpoint: name, key: info.Key, data: data})
-		} else if !errors.Is(err, objstore.ErrNotFound) {
+		checkpoint, err := c.readCheckpoint(ctx, name)
+		if checkpoints, err = c.appendCheckpoint(checkpoints, storedCheckpoint{checkpoint, info.Key}, err); err != nil {
 			return nil, err
 		}
 	}
 	c.report.CheckpointCount = len(checkpoints)
-	key := keys.GetLatestKey(c.name)
-	switch latest, err := c.log.ReadLatestCheckpoint(ctx); {
-	case err == nil:
-		checkpoints = append(checkpoints, storedCheckpoint{Checkpoint: keys.Checkpoint{Slot: latest.Metadata.Slot}, key: key, data: latest.Encode()})
-	case errors.Is(err, repostate.ErrDamaged):
-		c.addProblem("checkpoint", key, "%v; deleting it is safe", err)
-	case !errors.Is(err, objstore.ErrNotFound):
+	latest, err := c.log.ReadLatestCheckpoint(ctx)
+	return c.appendCheckpoint(checkpoints, storedCheckpoint{latest, keys.GetLatestKey(c.name)}, err)
+}
+
+func (c *checker) readCheckpoint(ctx context.Context, name keys.Checkpoint) (*repostate.Checkpoint, error) {
+	data, err := c.Store.Get(ctx, name.GetKey(c.name), objstore.Range{})
+	if err != nil {
 		return nil, err
+	}
+	checkpoint, err := repostate.DecodeCheckpoint(data, name.Slot, name.BaseSlot)
+	if err != nil {
+		return nil, err
+	}
+	return checkpoint, c.log.AttachRefs(ctx, checkpoint)
+}
+
+// appendCheckpoint takes the result of reading a checkpoint. It reports a damaged one, and ignores one that was collected.
+func (c *checker) appendCheckpoint(checkpoints []storedCheckpoint, stored storedCheckpoint, readErr error) ([]storedCheckpoint, error) {
+	switch {
+	case readErr == nil:
+		return append(checkpoints, stored), nil
+	case errors.Is(readErr, repostate.ErrDamaged):
+		c.addProblem("checkpoint", stored.key, "%v; deleting it is safe", readErr)
+	case !errors.Is(readErr, objstore.ErrNotFound):
+		return nil, readErr
 	}
 	return checkpoints, nil
 }
@@ -108,8 +115,8 @@ func (c *checker) replayNewSlots(ctx context.Context, checkpoints []storedCheckp
 
 func (c *checker) compareCheckpoints(checkpoints []storedCheckpoint) {
 	for _, stored := range checkpoints {
-		if stored.Slot == c.state.Slot && !stored.matchesState(c.state) {
-			c.addProblem("checkpoint", stored.key, "differs from the replay of slots 1 through %d; deleting it is safe", stored.Slot)
+		if stored.Metadata.Slot == c.state.Slot && !stored.MatchesState(c.state) {
+			c.addProblem("checkpoint", stored.key, "differs from the replay of slots 1 through %d; deleting it is safe", stored.Metadata.Slot)
 		}
 	}
 }

@@ -73,7 +73,7 @@ func isDamage(err error) bool {
 // checkRefs also compares the walk that serves clones with the parsed graph.
 func (c *checker) checkRefs(ctx context.Context, objects *odb.Snapshot, graph *objectGraph) error {
 	var roots []object.ID
-	for ref := range c.state.Refs.All() {
+	for ref := range c.state.MustViewRefs().All() {
 		if c.checkRef(ref, graph) {
 			roots = append(roots, ref.ID)
 		}

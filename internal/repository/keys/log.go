@@ -15,6 +15,7 @@ const maxSlot = 1<<40 - 1
 const (
 	checkpointsDirectory = "checkpoints/"
 	latestName           = "latest"
+	refTableSuffix       = ".refs"
 	slotsDirectory       = "slots/"
 )
 
@@ -67,4 +68,18 @@ func ParseCheckpointKey(key string) (Checkpoint, bool) {
 	baseSlot, baseOK := parseNumber(baseDigits)
 	checkpoint := Checkpoint{Slot: maxSlot - inverted, BaseSlot: baseSlot}
 	return checkpoint, isCheckpoint && slotOK && baseOK && inverted <= maxSlot && baseSlot < checkpoint.Slot
+}
+
+// GetRefTableKey returns the key of the detached refs of the full checkpoint of slot.
+func GetRefTableKey(repository reponame.Name, slot uint64) string {
+	return fmt.Sprintf("%s%010x%s", GetCheckpointsPrefix(repository), maxSlot-slot, refTableSuffix)
+}
+
+// ParseRefTableKey is the inverse of GetRefTableKey.
+func ParseRefTableKey(key string) (slot uint64, ok bool) {
+	_, rest, _ := splitKey(key)
+	name, isCheckpoint := strings.CutPrefix(rest, checkpointsDirectory)
+	digits, isTable := strings.CutSuffix(name, refTableSuffix)
+	inverted, ok := parseNumber(digits)
+	return maxSlot - inverted, isCheckpoint && isTable && ok && inverted <= maxSlot
 }

@@ -19,6 +19,23 @@ const (
 	// and at most one in deltaRatio of them changed since the last full checkpoint.
 	minDeltaEntryCount = 256
 	deltaRatio         = 4
+	// maxDeltaRefCount bounds what a cold reader loads besides the base, whatever the ref count.
+	maxDeltaRefCount = 8192
+	// defaultMaxInlineRefCount refs are about 650 KB. More are detached from their checkpoint,
+	// and cost a reader a round trip but only the blocks that it needs. See journal/many-refs.md.
+	defaultMaxInlineRefCount = 1 << 30
+)
+
+// checkpointReason selects what writeCheckpoint stores and keeps.
+type checkpointReason uint8
+
+const (
+	// reasonTail shortens the tail of the log.
+	reasonTail checkpointReason = iota
+	// reasonLatest also renews the latest checkpoint.
+	reasonLatest
+	// reasonSettled also deletes what only concurrent readers need.
+	reasonSettled
 )
 
 // checkpointer writes the checkpoints of one repository, and deletes the obsolete ones.
@@ -30,10 +47,16 @@ type checkpointer struct {
 
 // handleSlotWon starts the checkpoints that the writer of the slot of state is responsible for.
 func (c *checkpointer) handleSlotWon(previous, state *repostate.State) {
-	if outdatesLatest(previous, state) {
+	isOutdated := outdatesLatest(previous, state)
+	if isOutdated && c.needsDetachedRefs(state) {
+		c.reader.client.startTask(func(ctx context.Context) {
+			c.logCheckpointError(ctx, state, c.writeCheckpoint(ctx, state, reasonLatest))
+		})
+		return
+	} else if isOutdated {
 		c.reader.client.startTask(func(ctx context.Context) { c.logCheckpointError(ctx, state, c.writeLatest(ctx, state)) })
 	}
-	if state.Slot%checkpointInterval == 0 {
+	if state.Slot%checkpointInterval == 0 || state.Refs.Len() > previous.Refs.Len()+maxDeltaRefCount {
 		c.startCheckpoint(state)
 	}
 }
@@ -46,16 +69,16 @@ func (c *checkpointer) startCheckpoint(state *repostate.State) {
 	}
 	c.reader.client.startTask(func(ctx context.Context) {
 		defer c.isWriting.Store(false)
-		c.logCheckpointError(ctx, state, c.writeCheckpoint(ctx, state, false))
+		c.logCheckpointError(ctx, state, c.writeCheckpoint(ctx, state, reasonTail))
 	})
 }
 
-// putCheckpoint stores checkpoint, unless it may derive from a slot that the store has lost.
-func (c *checkpointer) putCheckpoint(ctx context.Context, key string, checkpoint *repostate.Checkpoint) error {
+// putDerivedObject stores data, unless it may derive from a slot that the store has lost.
+func (c *checkpointer) putDerivedObject(ctx context.Context, key string, data []byte) error {
 	if err := c.reader.confirmSuspectSlots(ctx); err != nil {
 		return err
 	}
-	return c.reader.store.Put(ctx, key, objstore.NewBody(checkpoint.Encode()))
+	return c.reader.store.Put(ctx, key, objstore.NewBody(data))
 }
 
 func (c *checkpointer) logCheckpointError(ctx context.Context, state *repostate.State, err error) {
@@ -65,80 +88,88 @@ func (c *checkpointer) logCheckpointError(ctx context.Context, state *repostate.
 }
 
 // writeCheckpoint stores state, then deletes the older checkpoints except the bases, those for a
-// restore and, unless isSettled, one for the readers that have just listed it. A crash leaves extra
-// checkpoints, and a race at worst a delta without its base, which readers skip.
-// state also becomes the latest checkpoint if it is stored in full or isSettled.
-func (c *checkpointer) writeCheckpoint(ctx context.Context, state *repostate.State, isSettled bool) error {
+// restore and, unless settled, one for the readers that have just listed it. A crash leaves extra
+// checkpoints, and a race at worst a delta without its base or a checkpoint without its table, which readers skip.
+func (c *checkpointer) writeCheckpoint(ctx context.Context, state *repostate.State, reason checkpointReason) error {
 	listing, err := c.reader.listLog(ctx)
 	if err != nil {
 		return err
 	}
-	names, isLatest, keptCount := listing.checkpoints, false, 1
-	if isSettled {
-		isLatest, keptCount = !listing.isLatestCurrent, 0
+	var newest keys.Checkpoint
+	if usable := listing.chooseCheckpoints(0, listing.head); len(usable) > 0 {
+		newest = usable[len(usable)-1]
 	}
-	if usable := listing.chooseCheckpoints(0, listing.head); len(usable) == 0 || usable[len(usable)-1].Slot < state.Slot {
-		checkpoint := newCheckpoint(state, names)
-		name := keys.Checkpoint{Slot: state.Slot, BaseSlot: checkpoint.BaseSlot}
-		if err := c.putCheckpoint(ctx, name.GetKey(c.reader.name), checkpoint); err != nil {
+	needsLatest := reason == reasonLatest || reason == reasonSettled && (!listing.isLatestCurrent || newest.Slot < state.Slot)
+	// The latest checkpoint shares the table of a numbered one.
+	needsTable := needsLatest && c.needsDetachedRefs(state)
+	if newest.Slot < state.Slot || needsTable {
+		baseSlot := uint64(0)
+		if !needsTable {
+			baseSlot = listing.findFullCheckpointBefore(state.Slot)
+		}
+		name, err := c.storeCheckpoint(ctx, state, baseSlot)
+		if err != nil {
 			return fmt.Errorf("write checkpoint %d of %s: %w", state.Slot, c.reader.name, err)
 		}
-		names, isLatest = append([]keys.Checkpoint{name}, names...), isSettled || name.BaseSlot == 0
+		listing.checkpoints, needsLatest = append([]keys.Checkpoint{name}, listing.checkpoints...), needsLatest && name.BaseSlot != 0
 	}
-	if obsoleteKeys := c.listObsoleteCheckpoints(names, state.Slot, keptCount, listing.chooseRestoreCheckpoints(state)); len(obsoleteKeys) > 0 {
+	if obsoleteKeys := listing.listObsoleteKeys(c.reader.name, state, reason == reasonSettled); len(obsoleteKeys) > 0 {
 		if err := c.reader.store.Delete(ctx, obsoleteKeys...); err != nil {
 			return fmt.Errorf("delete old checkpoints of %s: %w", c.reader.name, err)
 		}
 	}
-	if isLatest {
+	if needsLatest {
 		return c.writeLatest(ctx, state)
 	}
 	return nil
 }
 
-// newCheckpoint returns a delta against the newest full checkpoint among names if that is small.
-func newCheckpoint(state *repostate.State, names []keys.Checkpoint) *repostate.Checkpoint {
+func (c *checkpointer) needsDetachedRefs(state *repostate.State) bool {
+	return state.Refs.Len() > c.reader.client.options.MaxInlineRefCount
+}
+
+// storeCheckpoint stores state as a delta against baseSlot if that is small. A full checkpoint also becomes the latest.
+func (c *checkpointer) storeCheckpoint(ctx context.Context, state *repostate.State, baseSlot uint64) (name keys.Checkpoint, err error) {
+	checkpoint, err := c.buildCheckpoint(ctx, state, baseSlot)
+	if err != nil {
+		return name, err
+	}
+	name = keys.Checkpoint{Slot: state.Slot, BaseSlot: checkpoint.BaseSlot}
+	if name.BaseSlot == 0 && c.needsDetachedRefs(state) {
+		if err := c.putDerivedObject(ctx, keys.GetRefTableKey(c.reader.name, state.Slot), checkpoint.DetachRefs()); err != nil {
+			return name, err
+		}
+	}
+	data := checkpoint.Encode()
+	if err := c.putDerivedObject(ctx, name.GetKey(c.reader.name), data); err != nil || name.BaseSlot != 0 {
+		return name, err
+	}
+	return name, c.putDerivedObject(ctx, keys.GetLatestKey(c.reader.name), data)
+}
+
+// buildCheckpoint returns a delta against baseSlot if that is not 0 and the delta is small.
+func (c *checkpointer) buildCheckpoint(ctx context.Context, state *repostate.State, baseSlot uint64) (checkpoint *repostate.Checkpoint, err error) {
 	entryCount := state.Refs.Len() + state.LargeObjects.Len()
-	baseIndex := slices.IndexFunc(names, func(name keys.Checkpoint) bool { return name.BaseSlot == 0 && name.Slot < state.Slot })
-	if baseIndex >= 0 && entryCount >= minDeltaEntryCount {
-		delta := state.NewCheckpoint(names[baseIndex].Slot)
-		if (len(delta.Refs)+len(delta.LargeObjects))*deltaRatio <= entryCount {
-			return delta
-		}
+	if entryCount < minDeltaEntryCount {
+		baseSlot = 0
 	}
-	return state.NewCheckpoint(0)
+	_, err = c.reader.readRefsAtSlot(ctx, state, func(refs repostate.RefView) { checkpoint = refs.NewCheckpoint(baseSlot) })
+	if err != nil || checkpoint.BaseSlot == 0 {
+		return checkpoint, err
+	}
+	if refCount := checkpoint.Refs.Len(); refCount > maxDeltaRefCount || (refCount+len(checkpoint.LargeObjects))*deltaRatio > entryCount {
+		return c.buildCheckpoint(ctx, state, 0)
+	}
+	return checkpoint, nil
 }
 
-// chooseRestoreCheckpoints returns the checkpoints that precede the latest
-// deletion that state can still undo. Without them, a restore replays the whole
-// log. Those of earlier deletions are not kept, so that the log's listing fits one page.
-func (g logListing) chooseRestoreCheckpoints(state *repostate.State) []keys.Checkpoint {
-	for _, pin := range slices.Backward(state.Pins) {
-		if pin.Holder == "" {
-			return g.chooseCheckpoints(0, pin.Slot-1)
-		}
-	}
-	return nil
-}
-
-// listObsoleteCheckpoints returns the keys to delete, which exclude retained. In names, a delta precedes its base.
-func (c *checkpointer) listObsoleteCheckpoints(names []keys.Checkpoint, slot uint64, keptCount int, retained []keys.Checkpoint) (storeKeys []string) {
-	isBase := map[keys.Checkpoint]bool{}
-	for _, name := range names {
-		if name.Slot < slot {
-			keptCount--
-		}
-		if name.Slot >= slot || keptCount >= 0 || isBase[name] || slices.Contains(retained, name) {
-			isBase[keys.Checkpoint{Slot: name.BaseSlot}] = true
-		} else {
-			storeKeys = append(storeKeys, name.GetKey(c.reader.name))
-		}
-	}
-	return storeKeys
-}
-
+// writeLatest stores the latest checkpoint of a state whose refs are not detached.
 func (c *checkpointer) writeLatest(ctx context.Context, state *repostate.State) error {
-	if err := c.putCheckpoint(ctx, keys.GetLatestKey(c.reader.name), state.NewCheckpoint(0)); err != nil {
+	checkpoint, err := c.buildCheckpoint(ctx, state, 0)
+	if err == nil {
+		err = c.putDerivedObject(ctx, keys.GetLatestKey(c.reader.name), checkpoint.Encode())
+	}
+	if err != nil {
 		return fmt.Errorf("write latest checkpoint of %s: %w", c.reader.name, err)
 	}
 	return nil

@@ -26,7 +26,9 @@ type Options struct {
 	// because it costs a PUT per push and leaves the main job's p99 as it is. Turn it on for
 	// long bursts in which the median matters. See journal/manifest-in-key.md.
 	ManifestInKey bool
-	Logger        *slog.Logger
+	// MaxInlineRefCount is the most refs that a checkpoint holds itself. Zero selects defaultMaxInlineRefCount.
+	MaxInlineRefCount int
+	Logger            *slog.Logger
 	// RandomSeed makes nonces and jitter repeatable in simulations. No two
 	// clients of one bucket may share a seed. Nil selects a random one.
 	RandomSeed *[32]byte
@@ -59,6 +61,7 @@ type Client struct {
 
 // NewClient returns a client for the logs in store.
 func NewClient(store objstore.Store, options Options) *Client {
+	options.MaxInlineRefCount = cmp.Or(options.MaxInlineRefCount, defaultMaxInlineRefCount)
 	options.Strategy = cmp.Or(options.Strategy, Cooperative)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.ReadWallClock == nil {

@@ -93,9 +93,12 @@ func (c *committer) failAnnouncements(cause error) {
 // slot whole or absent.
 func (c *committer) proposeSlot(ctx context.Context, proposals []repostate.Proposal, isCombining bool, interval time.Duration) (won bool, err error) {
 	current, _ := c.reader.watchView()
-	sentAt := time.Now()
 	stamp := repostate.Stamp{Time: repostate.NewTimestamp(c.client.options.ReadWallClock()), WriterID: c.writerID, Combining: isCombining}
-	record := current.state.Decide(proposals, stamp)
+	var record *repostate.Record
+	if err := c.reader.ReadRefs(ctx, current.state, func(refs repostate.RefView) { record = refs.Decide(proposals, stamp) }); err != nil {
+		return false, err
+	}
+	sentAt := time.Now()
 	record.IntervalMilliseconds = uint16(min(interval.Milliseconds(), math.MaxUint16))
 	isHeartbeat := isCombining && len(proposals) == 0
 	if len(record.Decisions) == 0 && !isHeartbeat || record.Slot <= current.head {

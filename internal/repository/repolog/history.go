@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -79,26 +80,55 @@ func (r *Reader) scanRecords(ctx context.Context, firstSlot, lastSlot uint64, is
 	}
 }
 
-// LoadStateAt returns the state after slot, which must exist. It starts from a
-// checkpoint if one before slot remains, and from the first slot otherwise.
+// LoadStateAt returns the state after slot, which must exist, with all its refs loaded. It
+// starts from a checkpoint if one before slot remains, and from the first slot otherwise.
 func (r *Reader) LoadStateAt(ctx context.Context, slot uint64) (*repostate.State, error) {
+	return r.loadStateAt(ctx, slot, repostate.RefView.RequireAll)
+}
+
+// loadStateAt is LoadStateAt with the refs that read needs. It avoids the full checkpoints of lostSlots.
+func (r *Reader) loadStateAt(ctx context.Context, slot uint64, read func(repostate.RefView), lostSlots ...uint64) (*repostate.State, error) {
+	state, err := r.loadCheckpointBefore(ctx, slot, lostSlots)
+	if err == nil {
+		state, err = r.replayRecords(ctx, state, slot)
+	}
+	if err == nil {
+		err = r.readStoredRefs(ctx, state, read)
+	}
+	if lost, isLost := errors.AsType[*lostTableError](err); isLost {
+		return r.loadStateAt(ctx, slot, read, append(lostSlots, lost.slot)...)
+	}
+	return state, err
+}
+
+// loadCheckpointBefore returns the state of the newest usable checkpoint up to slot, or the state before the first slot.
+func (r *Reader) loadCheckpointBefore(ctx context.Context, slot uint64, lostSlots []uint64) (*repostate.State, error) {
 	listing, err := r.listLog(ctx)
 	if err != nil {
 		return nil, err
 	}
+	listing.checkpoints = slices.DeleteFunc(listing.checkpoints, func(name keys.Checkpoint) bool { return slices.Contains(lostSlots, name.Slot) })
 	checkpoints, err := r.readCheckpoints(ctx, listing.chooseCheckpoints(0, slot))
 	if err != nil && !errors.Is(err, errUnusableCheckpoint) {
 		return nil, err
 	}
 	state := &repostate.State{}
 	for _, checkpoint := range checkpoints {
-		state = state.ApplyCheckpoint(checkpoint)
+		if checkpoint.CanApplyTo(state) {
+			state = state.ApplyCheckpoint(checkpoint)
+		}
 	}
-	for record, err := range r.ReadRecords(ctx, state.Slot+1, slot) {
+	return state, nil
+}
+
+func (r *Reader) replayRecords(ctx context.Context, state *repostate.State, lastSlot uint64) (*repostate.State, error) {
+	for record, err := range r.ReadRecords(ctx, state.Slot+1, lastSlot) {
+		if err == nil {
+			err = r.readStoredRefs(ctx, state, func(refs repostate.RefView) { state = refs.Apply(record) })
+		}
 		if err != nil {
 			return nil, err
 		}
-		state = state.Apply(record)
 	}
 	return state, nil
 }

@@ -19,7 +19,7 @@ func (r *Reader) startLatestRead() <-chan *repostate.Checkpoint {
 	r.client.startTask(func(ctx context.Context) {
 		defer close(result)
 		key := keys.GetLatestKey(r.name)
-		checkpoint, err, _ := r.reads.Do(key, func() (any, error) { return r.ReadLatestCheckpoint(ctx) })
+		checkpoint, err, _ := r.reads.Do(key, func() (any, error) { return r.readLatestCheckpoint(ctx) })
 		if err == nil {
 			result <- checkpoint.(*repostate.Checkpoint)
 		} else if errors.Is(err, repostate.ErrDamaged) {
@@ -29,8 +29,28 @@ func (r *Reader) startLatestRead() <-chan *repostate.Checkpoint {
 	return result
 }
 
-// ReadLatestCheckpoint returns the checkpoint under keys.GetLatestKey, or objstore.ErrNotFound.
+// ReadLatestCheckpoint returns the checkpoint under keys.GetLatestKey with all its refs, or objstore.ErrNotFound.
 func (r *Reader) ReadLatestCheckpoint(ctx context.Context) (*repostate.Checkpoint, error) {
+	checkpoint, err := r.readLatestCheckpoint(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return checkpoint, r.AttachRefs(ctx, checkpoint)
+}
+
+// AttachRefs reads the table of checkpoint into it, if that is detached.
+func (r *Reader) AttachRefs(ctx context.Context, checkpoint *repostate.Checkpoint) error {
+	if !checkpoint.Refs.IsDetached() {
+		return nil
+	}
+	table, err := r.store.Get(ctx, keys.GetRefTableKey(r.name, checkpoint.Metadata.Slot), objstore.Range{})
+	if err != nil {
+		return err
+	}
+	return checkpoint.AttachRefs(table)
+}
+
+func (r *Reader) readLatestCheckpoint(ctx context.Context) (*repostate.Checkpoint, error) {
 	data, err := r.store.Get(ctx, keys.GetLatestKey(r.name), objstore.Range{})
 	if err != nil {
 		return nil, err

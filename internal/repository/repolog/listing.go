@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// logPageSize holds the usual few checkpoints, the latest one and the newest slot.
-	logPageSize = 9
+	// logPageSize holds the usual few checkpoints and ref tables, the latest one and the newest slot.
+	logPageSize = 12
 	// maxListingCount bounds the new listings after checkpoints turn out to be collected or damaged.
 	maxListingCount = 4
 	// minSkippedSlotCount is the number of slot reads that a checkpoint must save a warm Reader.
@@ -36,6 +36,8 @@ type logListing struct {
 	isLatestCurrent bool
 	// checkpoints is ordered newest first.
 	checkpoints []keys.Checkpoint
+	// tableSlots holds the slots of the detached ref tables, newest first.
+	tableSlots []uint64
 }
 
 func (r *Reader) listLog(ctx context.Context) (listing logListing, err error) {
@@ -51,6 +53,8 @@ func (r *Reader) listLog(ctx context.Context) (listing logListing, err error) {
 			if listing.checkpoints = append(listing.checkpoints, checkpoint); len(listing.checkpoints) == 1 {
 				listing.head, newestStoredAt = checkpoint.Slot, info.ModifiedAt
 			}
+		} else if slot, ok := keys.ParseRefTableKey(info.Key); ok {
+			listing.tableSlots = append(listing.tableSlots, slot)
 		} else if slot, ok := keys.ParseSlotKey(info.Key); ok {
 			listing.head = max(listing.head, slot)
 			break

@@ -35,7 +35,7 @@ func (l *Log) Settle(ctx context.Context) error {
 	if err != nil || state.Slot == 0 {
 		return err
 	}
-	return l.checkpointer.writeCheckpoint(ctx, state, true)
+	return l.checkpointer.writeCheckpoint(ctx, state, reasonSettled)
 }
 
 func (l *Log) handleRecord(previous *repostate.State, record *repostate.Record, state *repostate.State) (followUp func()) {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -24,6 +25,8 @@ type Reader struct {
 	reads singleflight.Group
 	// syncPermits bounds the sync rounds in flight.
 	syncPermits chan struct{}
+	// reloadPermit admits one call of replaceLostTable at a time.
+	reloadPermit *semaphore.Weighted
 
 	mutex sync.Mutex
 	view  view
@@ -32,6 +35,9 @@ type Reader struct {
 	// unapplied holds the records that arrived before their predecessors.
 	unapplied    map[uint64]*repostate.Record
 	recentPushes recentPushes
+	// recordsDuringReload holds the records that were applied while isReloading.
+	recordsDuringReload []*repostate.Record
+	isReloading         bool
 	// nextRound is the sync round that has not sent a request yet, and runningRound the newest one in flight.
 	nextRound        *syncRound
 	runningRound     *syncRound
@@ -58,10 +64,11 @@ func newReader(client *Client, name reponame.Name, listener slotListener) *Reade
 	guard := &rollbackGuard{}
 	return &Reader{
 		client: client, name: name, store: guard.wrapStore(client.store), guard: guard, listener: listener,
-		syncPermits: make(chan struct{}, maxConcurrentRounds),
-		view:        view{state: &repostate.State{}},
-		changed:     make(chan struct{}),
-		unapplied:   map[uint64]*repostate.Record{},
+		reloadPermit: semaphore.NewWeighted(1),
+		syncPermits:  make(chan struct{}, maxConcurrentRounds),
+		view:         view{state: &repostate.State{}},
+		changed:      make(chan struct{}),
+		unapplied:    map[uint64]*repostate.Record{},
 	}
 }
 
@@ -166,8 +173,12 @@ func (r *Reader) publishCheckpoint(checkpoints ...*repostate.Checkpoint) (lastRe
 	defer r.applyRecordsAndUnlock()
 	lastRequiredSlot = r.listener.findLastRequiredSlot(r.view.state, checkpoints[len(checkpoints)-1])
 	for _, checkpoint := range checkpoints {
-		if lastRequiredSlot == 0 && checkpoint.Metadata.Slot > r.view.state.Slot {
+		switch {
+		case lastRequiredSlot != 0 || checkpoint.Metadata.Slot <= r.view.state.Slot:
+		case checkpoint.CanApplyTo(r.view.state):
 			r.setStateLocked(r.view.state.ApplyCheckpoint(checkpoint), 0)
+		default:
+			lastRequiredSlot = checkpoint.Metadata.Slot
 		}
 	}
 	maps.DeleteFunc(r.unapplied, func(slot uint64, _ *repostate.Record) bool { return slot <= r.view.state.Slot })
@@ -176,7 +187,8 @@ func (r *Reader) publishCheckpoint(checkpoints ...*repostate.Checkpoint) (lastRe
 
 // applyRecordsAndUnlock applies the records that follow the state without a
 // gap, and runs the listener's follow-ups after it releases the mutex.
-func (r *Reader) applyRecordsAndUnlock() {
+// It stops at a record that needs unloaded blocks, and returns them.
+func (r *Reader) applyRecordsAndUnlock() (missing []*repostate.RefBlock) {
 	var followUps []func()
 	for {
 		previous := r.view.state
@@ -184,8 +196,14 @@ func (r *Reader) applyRecordsAndUnlock() {
 		if record == nil {
 			break
 		}
+		var state *repostate.State
+		if state, missing = previous.TryApply(record); state == nil {
+			break
+		}
 		delete(r.unapplied, record.Slot)
-		state := previous.Apply(record)
+		if r.isReloading {
+			r.recordsDuringReload = append(r.recordsDuringReload, record)
+		}
 		r.setStateLocked(state, time.Duration(record.IntervalMilliseconds)*time.Millisecond)
 		r.recentPushes.addRecord(record)
 		if followUp := r.listener.handleRecord(previous, record, state); followUp != nil {
@@ -196,6 +214,7 @@ func (r *Reader) applyRecordsAndUnlock() {
 	for _, followUp := range followUps {
 		followUp()
 	}
+	return missing
 }
 
 // setStateLocked advances the state. The slot's own timestamp is trusted only

@@ -134,6 +134,9 @@ func (r *Reader) runRound(ctx context.Context, round *syncRound, delay time.Dura
 	r.mutex.Unlock()
 	round.err = r.catchUp(ctx)
 	if round.err == nil {
+		round.err = r.applyBlockedRecords(ctx)
+	}
+	if round.err == nil {
 		round.err = r.confirmSuspectSlots(ctx)
 	}
 	r.mutex.Lock()
@@ -231,13 +234,14 @@ func (r *Reader) fetchExpectedSlot(ctx context.Context, slot uint64) error {
 // fetchSlot publishes the record of slot, or returns objstore.ErrNotFound.
 func (r *Reader) fetchSlot(ctx context.Context, slot uint64) error {
 	if r.hasRecord(slot) {
-		return nil
+		return r.applyBlockedRecords(ctx)
 	}
 	known, sentAt := r.GetCachedState(), time.Now()
 	record, err := r.ReadRecord(ctx, slot)
 	r.suspectAfterSlowRequest(known, sentAt)
-	if err == nil {
-		r.publishRecord(record)
+	if err != nil {
+		return err
 	}
-	return err
+	r.publishRecord(record)
+	return r.applyBlockedRecords(ctx)
 }

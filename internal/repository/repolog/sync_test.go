@@ -38,7 +38,7 @@ func TestColdSyncTakesTwoRoundTripsWhateverTheHistory(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			memory, writer := newHistory(t, slotCount)
 			log, recorder := openRecordedLog(t, memory)
-			assert.Equal(t, slices.Collect(writer.GetCachedState().Refs.All()), slices.Collect(syncLog(t, log).Refs.All()))
+			assert.Equal(t, slices.Collect(writer.GetCachedState().MustViewRefs().All()), slices.Collect(syncLog(t, log).MustViewRefs().All()))
 			stats := recorder.GetStats()
 			assert.Equal(t, 2, stats.RoundTrips)
 			assert.LessOrEqual(t, len(stats.Requests), 2+2+checkpointInterval-1)

@@ -1,5 +1,10 @@
 package repostate
 
+import (
+	"bytes"
+	"slices"
+)
+
 // maxTombstoneCount bounds the deletions that delta checkpoints can express.
 const maxTombstoneCount = 512
 
@@ -24,9 +29,16 @@ type Checkpoint struct {
 	// BaseSlot is 0 for a full checkpoint.
 	BaseSlot uint64 `cbor:"2,keyasint,omitempty"`
 	// Refs and LargeObjects hold the entries that changed after BaseSlot.
-	Refs         []*Ref          `cbor:"3,keyasint,omitempty"`
+	Refs         RefTable        `cbor:"6,keyasint"`
 	LargeObjects []*LargeObject  `cbor:"4,keyasint,omitempty"`
 	Decided      []DecidedUpload `cbor:"5,keyasint,omitempty"`
+	// RefCount is the number of all refs, and Head is the default branch, if it exists, encoded as a block.
+	RefCount uint32 `cbor:"7,keyasint,omitempty"`
+	Head     []byte `cbor:"8,keyasint,omitempty"`
+	// Version1Refs is how format version 1 stores Refs. Decoding converts it.
+	Version1Refs []Ref `cbor:"3,keyasint,omitempty"`
+	// isVersion1 means that RefCount and Head are not set.
+	isVersion1 bool
 }
 
 // NewCheckpoint returns s as a difference from baseSlot, or as a full
@@ -35,13 +47,54 @@ func (s *State) NewCheckpoint(baseSlot uint64) *Checkpoint {
 	if baseSlot < s.DeltaHorizon {
 		baseSlot = 0
 	}
-	return &Checkpoint{
+	checkpoint := &Checkpoint{
 		Metadata:     s.Metadata,
 		BaseSlot:     baseSlot,
-		Refs:         listChangedEntries(s.Refs, baseSlot),
+		RefCount:     uint32(s.Refs.Len()),
 		LargeObjects: listChangedEntries(s.LargeObjects, baseSlot),
 		Decided:      s.decided.listUnexpired(s.Slot),
 	}
+	if baseSlot == 0 {
+		checkpoint.Refs = newRefTable(s.Slot, s.Refs.iterateRange(NewPrefixRange("")), s.Refs.Len())
+	} else {
+		changed := s.Refs.listChangedAfter(baseSlot)
+		checkpoint.Refs = newRefTable(s.Slot, slices.Values(changed), len(changed))
+	}
+	if head, exists := s.Refs.get(s.Head); exists {
+		checkpoint.Head = encodeRefs([]Ref{head})
+	}
+	return checkpoint
+}
+
+// DetachRefs removes the blocks from a full checkpoint and returns them, to be stored under a key of their own.
+func (c *Checkpoint) DetachRefs() (table []byte) {
+	table, c.Refs.Data, c.Refs.Excerpt = c.Refs.Data, nil, encodeRefs(c.Refs.getExcerpt())
+	return table
+}
+
+// AttachRefs is the inverse of DetachRefs.
+func (c *Checkpoint) AttachRefs(table []byte) error {
+	c.Refs.Data, c.Refs.Excerpt = table, nil
+	return LoadBlocks(c.Refs.Blocks, table, 0)
+}
+
+// MatchesState reports whether c is a checkpoint of state, which must be loaded whole.
+// Of a detached table it compares the checksums.
+func (c *Checkpoint) MatchesState(state *State) bool {
+	expected := state.NewCheckpoint(c.BaseSlot)
+	if c.Refs.IsDetached() {
+		expected.DetachRefs()
+	}
+	if c.isVersion1 {
+		expected.RefCount, expected.Head = 0, nil
+	}
+	return bytes.Equal(c.Encode(), expected.Encode())
+}
+
+// CanApplyTo reports false for a delta of format version 1, which does not tell
+// the ref count, and a state whose refs cannot be counted without their blocks.
+func (c *Checkpoint) CanApplyTo(state *State) bool {
+	return !c.isVersion1 || c.BaseSlot == 0 || state.Refs.GetTableSlot() == 0
 }
 
 func listChangedEntries[T Entry](entries Map[T], baseSlot uint64) []*T {
@@ -57,23 +110,55 @@ func listChangedEntries[T Entry](entries Map[T], baseSlot uint64) []*T {
 }
 
 // ApplyCheckpoint returns the state at the checkpoint's slot. s.Slot must be
-// before it and not before its BaseSlot. The result shares with s every chunk
-// and pack that did not change, so caches keyed by their addresses stay valid.
+// before it and not before its BaseSlot. The result shares with s every pack and, for
+// a delta, every run of refs that did not change, so caches keyed by their addresses stay valid.
 func (s *State) ApplyCheckpoint(checkpoint *Checkpoint) *State {
 	next := &State{Metadata: checkpoint.Metadata, decided: decidedSet{newDecidedGroup(checkpoint.Decided)}}
 	next.Packs = reusePacks(next.Packs, s.Packs)
 	sharedSlot := uint64(0)
 	if s.Slot >= next.DeltaHorizon {
-		sharedSlot, next.Refs, next.LargeObjects = s.Slot, s.Refs, s.LargeObjects
+		sharedSlot, next.LargeObjects = s.Slot, s.LargeObjects
 	}
-	for _, tombstone := range next.Tombstones {
-		if tombstone.Slot > sharedSlot {
-			next.Refs.remove(next.Slot, tombstone.Name)
+	setChangedEntries(&next.LargeObjects, next.Slot, checkpoint.LargeObjects, sharedSlot)
+	if checkpoint.BaseSlot == 0 {
+		next.Refs = newRefMap(&checkpoint.Refs)
+	} else {
+		next.applyRefDelta(s, checkpoint)
+	}
+	if next.Refs.GetTableSlot() != 0 {
+		head, _ := checkpoint.parseHead() // Decoding has checked it.
+		next.pinHead(head)
+	}
+	return next
+}
+
+// applyRefDelta sets the refs of the unpublished s to those of previous with the changes in checkpoint.
+func (s *State) applyRefDelta(previous *State, checkpoint *Checkpoint) {
+	s.Refs = previous.Refs
+	for _, tombstone := range s.Tombstones {
+		if tombstone.Slot > previous.Slot {
+			s.Refs.override(s.Slot, Ref{Name: tombstone.Name})
 		}
 	}
-	setChangedEntries(&next.Refs, next.Slot, checkpoint.Refs, sharedSlot)
-	setChangedEntries(&next.LargeObjects, next.Slot, checkpoint.LargeObjects, sharedSlot)
-	return next
+	for ref := range checkpoint.Refs.iterateRefs() {
+		if ref.Slot > previous.Slot {
+			s.Refs.override(s.Slot, ref)
+		}
+	}
+	s.Refs.length = int(checkpoint.RefCount)
+	if checkpoint.isVersion1 {
+		for range s.Refs.iterateRange(NewPrefixRange("")) {
+			s.Refs.length++
+		}
+	}
+}
+
+func (c *Checkpoint) parseHead() (Ref, error) {
+	refs, err := parseRefs(c.Head)
+	if err != nil || len(refs.offsets) == 0 {
+		return Ref{}, err
+	}
+	return refs.getRef(0), nil
 }
 
 func setChangedEntries[T Entry](target *Map[T], slot uint64, entries []*T, sharedSlot uint64) {

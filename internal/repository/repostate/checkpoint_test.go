@@ -40,7 +40,7 @@ func TestCheckpointsAndReplayAgreeWithAModel(t *testing.T) {
 			states, encodings = append(states, machine.state), append(encodings, machine.state.NewCheckpoint(0).Encode())
 		}
 		var branches []string
-		for ref := range machine.state.Refs.All() {
+		for ref := range machine.state.MustViewRefs().All() {
 			branches = append(branches, ref.Name[len(branchPrefix):])
 			require.Equal(t, newID(model[ref.Name[len(branchPrefix):]]), ref.ID)
 		}

@@ -1,6 +1,7 @@
 package repostate
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -60,20 +61,32 @@ func DecodeRecord(data []byte, slot uint64) (*Record, error) {
 
 // DecodeCheckpoint parses the stored form of the checkpoint of slot against baseSlot.
 func DecodeCheckpoint(data []byte, slot, baseSlot uint64) (*Checkpoint, error) {
-	return decodeFrame(checkpointMagic, data, func(checkpoint *Checkpoint) bool {
-		return checkpoint.Metadata.Slot == slot && checkpoint.BaseSlot == baseSlot && checkpoint.isWellFormed()
+	return decodeCheckpoint(data, func(checkpoint *Checkpoint) bool {
+		return checkpoint.Metadata.Slot == slot && checkpoint.BaseSlot == baseSlot
 	})
 }
 
 // DecodeFullCheckpoint parses the stored form of a full checkpoint of any slot.
 func DecodeFullCheckpoint(data []byte) (*Checkpoint, error) {
-	return decodeFrame(checkpointMagic, data, func(checkpoint *Checkpoint) bool { return checkpoint.BaseSlot == 0 && checkpoint.isWellFormed() })
+	return decodeCheckpoint(data, func(checkpoint *Checkpoint) bool { return checkpoint.BaseSlot == 0 })
+}
+
+func decodeCheckpoint(data []byte, isExpected func(*Checkpoint) bool) (*Checkpoint, error) {
+	checkpoint, err := decodeFrame(checkpointMagic, data, func(checkpoint *Checkpoint) bool { return isExpected(checkpoint) && checkpoint.isWellFormed() })
+	if err != nil {
+		return nil, err
+	}
+	_, headErr := checkpoint.parseHead()
+	if err := cmp.Or(headErr, checkpoint.Refs.openBlocks(checkpoint.Metadata.Slot)); err != nil {
+		return nil, fmt.Errorf("%w refs: %w", ErrDamaged, err)
+	}
+	return checkpoint, nil
 }
 
 func (c *Checkpoint) isWellFormed() bool {
 	metadata := State{Metadata: c.Metadata}
 	return metadata.Status <= Redirected && !slices.Contains(metadata.GetProtectedPacks(), nil) &&
-		!slices.Contains(c.Refs, nil) && !slices.Contains(c.LargeObjects, nil)
+		(c.BaseSlot == 0 || !c.Refs.IsDetached()) && !slices.Contains(c.LargeObjects, nil)
 }
 
 // DecodeManifest parses the stored form of a manifest.

@@ -65,9 +65,9 @@ func FuzzDecodeCheckpoint(f *testing.F) {
 	_, sample, _ := newSamples(f)
 	f.Add(sample)
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		if checkpoint, err := DecodeCheckpoint(sealFrame(frame), 1, 0); err == nil {
-			refs := (&State{}).ApplyCheckpoint(checkpoint).Refs
-			require.Len(t, slices.Collect(refs.All()), refs.Len())
+		if checkpoint, err := DecodeCheckpoint(sealFrame(frame), 1, 0); err == nil && !checkpoint.Refs.IsDetached() {
+			refs := (&State{}).ApplyCheckpoint(checkpoint).MustViewRefs()
+			require.Len(t, slices.Collect(refs.All()), refs.Refs.Len())
 		}
 	})
 }

@@ -8,23 +8,39 @@ import (
 // chooseHead returns the default branch after push, in a repository that has no explicit one. A
 // ref-limited token must not choose it, so the branches of earlier pushes count only under a conventional name.
 func (s *State) chooseHead(push *Push, operation *Operation) string {
-	if _, exists := s.Refs.Get(s.Head); exists {
+	if _, exists := s.Refs.get(s.Head); exists {
 		return s.Head
 	}
 	if operation.IsRefLimited {
 		return DefaultHead
 	}
 	for _, name := range conventionalHeads {
-		if _, exists := s.Refs.Get(name); exists {
+		if _, exists := s.Refs.get(name); exists {
 			return name
 		}
 	}
 	if operation.IsVersion1 {
-		for branch := range s.Refs.WithPrefix(branchPrefix) {
+		for _, branch := range s.Refs.listFirst(NewPrefixRange(branchPrefix), 1) {
 			return branch.Name
 		}
 	}
 	return cmp.Or(push.findFirstBranch(), DefaultHead)
+}
+
+func (s *State) setHead(name string) {
+	if name != s.Head {
+		head, _ := s.Refs.get(name)
+		s.Head = name
+		s.pinHead(head)
+	}
+}
+
+// pinHead keeps head, the value of the default branch, among the changed refs, so that GetHeadID needs no block.
+func (s *State) pinHead(head Ref) {
+	if s.Head != "" {
+		head.Name = s.Head
+		s.Refs.override(s.Slot, head)
+	}
 }
 
 // findFirstBranch returns the least name among the branches that the push sets, or "".

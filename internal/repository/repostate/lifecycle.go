@@ -25,14 +25,14 @@ type Create struct {
 }
 
 // NewCopy returns the operation, without settings, that creates a fork or a renamed
-// repository from s. s must be the state of sourceName right after an AddPin.
-func (s *State) NewCopy(sourceName reponame.Name) *Create {
+// repository from v, which must be the state of sourceName right after an AddPin.
+func (v RefView) NewCopy(sourceName reponame.Name) *Create {
 	return &Create{
-		Refs:         slices.Collect(s.Refs.All()),
-		LargeObjects: slices.Collect(s.LargeObjects.All()),
-		Source:       &Source{Name: sourceName, PinID: s.Sequence},
-		Packs:        slices.Concat(s.Packs, s.Volumes),
-		HasDiscards:  s.Status == Frozen && s.LastDiscardSlot > s.PrunedThroughSlot,
+		Refs:         slices.Collect(v.All()),
+		LargeObjects: slices.Collect(v.LargeObjects.All()),
+		Source:       &Source{Name: sourceName, PinID: v.Sequence},
+		Packs:        slices.Concat(v.Packs, v.Volumes),
+		HasDiscards:  v.Status == Frozen && v.LastDiscardSlot > v.PrunedThroughSlot,
 	}
 }
 
@@ -53,8 +53,8 @@ func (c *Create) apply(state *State, _ *Operation) {
 	}
 	state.activate(c.Settings)
 	for _, ref := range c.Refs {
-		ref.Slot = state.Slot
-		state.Refs.set(state.Slot, &ref)
+		ref.Slot, ref.RequestIDs = state.Slot, ""
+		state.Refs.add(state.Slot, ref)
 	}
 	state.addLargeObjects(c.LargeObjects)
 	if c.Source != nil {
@@ -108,7 +108,7 @@ func (d *Delete) apply(state *State, _ *Operation) {
 	matchesAll := func(*Pack) bool { return true }
 	state.Packs = state.removePacks(state.Packs, matchesAll)
 	state.Volumes = state.removePacks(state.Volumes, matchesAll)
-	state.Settings, state.Refs, state.LargeObjects = Settings{}, Map[Ref]{}, Map[LargeObject]{}
+	state.Settings, state.Refs, state.LargeObjects = Settings{}, RefMap{}, Map[LargeObject]{}
 	state.Floor, state.ValidationFloor, state.PrunedThroughSlot = state.Slot, state.Slot, state.Slot
 	state.Tombstones, state.DeltaHorizon, state.DeletedSlot = nil, state.Slot, state.Slot
 	state.Status, state.RenameTarget = Redirected, d.RedirectTo
@@ -164,7 +164,8 @@ func (c *Configure) evaluateOperation(state *State, _ *Operation) Verdict {
 func (c *Configure) apply(state *State, _ *Operation) {
 	state.ConfiguredSlot = state.Slot
 	if c.Head != "" {
-		state.Head, state.HeadIsExplicit = c.Head, true
+		state.setHead(c.Head)
+		state.HeadIsExplicit = true
 	}
 	kept := copyWithout(state.Protected, func(pattern string) bool { return slices.Contains(c.Unprotect, pattern) })
 	state.Protected = slices.Compact(slices.Sorted(slices.Values(append(kept, c.Protect...))))

@@ -18,33 +18,26 @@ type Entry interface {
 // Map is a persistent map, ordered by key. Consecutive states share all
 // unchanged chunks, so a slot costs memory in proportion to its changes.
 type Map[T Entry] struct {
-	chunks []*Chunk[T]
+	chunks []*mapChunk[T]
 	length int
 	// slot is the slot whose state owns the chunks slice and may modify it.
 	slot uint64
 }
 
-// Chunk is a non-empty run of consecutive entries. Its address changes
-// whenever its entries do, so it can be the key of a cached encoding.
-type Chunk[T Entry] struct {
+// mapChunk is a non-empty run of consecutive entries. It is replaced whenever they change.
+type mapChunk[T Entry] struct {
 	entries []*T
 	// slot is the slot whose state owns entries and may modify them.
-	slot uint64
+	slot    uint64
+	version RunVersion
 }
 
-// Len returns the entry count.
-func (c *Chunk[T]) Len() int { return len(c.entries) }
-
-// All yields the entries in key order.
-func (c *Chunk[T]) All() iter.Seq[T] {
-	return Map[T]{chunks: []*Chunk[T]{c}}.All()
+func (c *mapChunk[T]) search(key string) (index int, found bool) {
+	return slices.BinarySearchFunc(c.entries, key, func(entry *T, key string) int { return strings.Compare((*entry).getKey(), key) })
 }
 
 // Len returns the entry count.
 func (m Map[T]) Len() int { return m.length }
-
-// Chunks returns the chunks in key order. Callers must not modify the slice.
-func (m Map[T]) Chunks() []*Chunk[T] { return m.chunks }
 
 // Get returns the entry with the given key, or the zero T and false.
 func (m Map[T]) Get(key string) (entry T, found bool) {
@@ -92,16 +85,14 @@ func (m Map[T]) search(key string) (chunkIndex, entryIndex int, found bool) {
 	chunkIndex = sort.Search(len(m.chunks)-1, func(index int) bool {
 		return (*m.chunks[index+1].entries[0]).getKey() > key
 	})
-	entryIndex, found = slices.BinarySearchFunc(m.chunks[chunkIndex].entries, key, func(entry *T, key string) int {
-		return strings.Compare((*entry).getKey(), key)
-	})
+	entryIndex, found = m.chunks[chunkIndex].search(key)
 	return chunkIndex, entryIndex, found
 }
 
 // set inserts or replaces entry in the unpublished state of slot.
 func (m *Map[T]) set(slot uint64, entry *T) {
 	if m.length == 0 {
-		*m = Map[T]{chunks: []*Chunk[T]{{entries: []*T{entry}, slot: slot}}, length: 1, slot: slot}
+		*m = Map[T]{chunks: []*mapChunk[T]{{entries: []*T{entry}, slot: slot}}, length: 1, slot: slot}
 		return
 	}
 	chunkIndex, entryIndex, found := m.search((*entry).getKey())
@@ -113,7 +104,7 @@ func (m *Map[T]) set(slot uint64, entry *T) {
 	m.length++
 	chunk.entries = slices.Insert(chunk.entries, entryIndex, entry)
 	if len(chunk.entries) > maxChunkLength {
-		upperHalf := &Chunk[T]{entries: slices.Clone(chunk.entries[maxChunkLength/2:]), slot: slot}
+		upperHalf := &mapChunk[T]{entries: slices.Clone(chunk.entries[maxChunkLength/2:]), slot: slot}
 		chunk.entries = chunk.entries[:maxChunkLength/2]
 		m.chunks = slices.Insert(m.chunks, chunkIndex+1, upperHalf)
 	}
@@ -134,12 +125,12 @@ func (m *Map[T]) remove(slot uint64, key string) {
 }
 
 // ownChunk returns the chunk at index, after copying what earlier states share.
-func (m *Map[T]) ownChunk(slot uint64, index int) *Chunk[T] {
+func (m *Map[T]) ownChunk(slot uint64, index int) *mapChunk[T] {
 	if m.slot != slot {
 		m.chunks, m.slot = slices.Clone(m.chunks), slot
 	}
 	if shared := m.chunks[index]; shared.slot != slot {
-		m.chunks[index] = &Chunk[T]{entries: slices.Clone(shared.entries), slot: slot}
+		m.chunks[index] = &mapChunk[T]{entries: slices.Clone(shared.entries), slot: slot}
 	}
 	return m.chunks[index]
 }

@@ -83,7 +83,7 @@ func (s *State) checkRefsUnchanged(push *Push, observedSlot uint64) (verdict Ver
 
 // findLastChange returns the ref name or, with a zero ID, its last deletion after afterSlot.
 func (s *State) findLastChange(name string, afterSlot uint64) (Ref, bool) {
-	if ref, exists := s.Refs.Get(name); exists {
+	if ref, exists := s.Refs.get(name); exists {
 		return ref, true
 	}
 	for _, tombstone := range slices.Backward(s.Tombstones) {

@@ -85,7 +85,7 @@ func (s *State) evaluateUpdate(update *RefUpdate, existsAfterPush map[string]boo
 	if err := refname.Validate(update.Name); err != nil {
 		return reject(Invalid, "%v", err)
 	}
-	current, exists := s.Refs.Get(update.Name)
+	current, exists := s.Refs.get(update.Name)
 	switch {
 	case current.ID == update.Old:
 	case !exists:
@@ -109,13 +109,13 @@ func (s *State) findNameConflict(name string, existsAfterPush map[string]bool) s
 	for end := strings.LastIndexByte(name, '/'); end > 0; end = strings.LastIndexByte(name[:end], '/') {
 		exists, isUpdated := existsAfterPush[name[:end]]
 		if !isUpdated {
-			_, exists = s.Refs.Get(name[:end])
+			_, exists = s.Refs.get(name[:end])
 		}
 		if exists {
 			return name[:end]
 		}
 	}
-	for ref := range s.Refs.WithPrefix(name + "/") {
+	for ref := range s.Refs.iterateRange(NewPrefixRange(name + "/")) {
 		if exists, isUpdated := existsAfterPush[ref.Name]; exists || !isUpdated {
 			return ref.Name
 		}
@@ -154,7 +154,7 @@ func (p *Push) apply(state *State, operation *Operation) {
 		}
 	}
 	if !state.HeadIsExplicit {
-		state.Head = state.chooseHead(p, operation)
+		state.setHead(state.chooseHead(p, operation))
 	}
 }
 
@@ -162,9 +162,13 @@ func (s *State) applyUpdate(update *RefUpdate) {
 	if update.MayDiscardObjects() {
 		s.recordDiscard()
 	}
-	if !update.New.IsZero() {
-		s.Refs.set(s.Slot, &Ref{Name: update.Name, ID: update.New, Peeled: update.Peeled, Slot: s.Slot})
-	} else if !update.Old.IsZero() {
+	switch ref := (Ref{Name: update.Name, ID: update.New, Peeled: update.Peeled, Slot: s.Slot}); {
+	case update.Old.IsZero() && update.New.IsZero():
+	case update.Old.IsZero():
+		s.Refs.add(s.Slot, ref)
+	case !update.New.IsZero():
+		s.Refs.update(s.Slot, ref)
+	default:
 		s.Refs.remove(s.Slot, update.Name)
 		s.addTombstone(update.Name)
 	}

@@ -47,7 +47,7 @@ func TestPushVerdicts(t *testing.T) {
 				return
 			}
 			for _, update := range testCase.updates {
-				ref, _ := machine.state.Refs.Get(update.Name)
+				ref, _ := machine.state.MustViewRefs().Get(update.Name)
 				assert.Equal(t, update.New, ref.ID)
 			}
 		})

@@ -40,7 +40,7 @@ func (s Status) String() string {
 // is the state before the first slot.
 type State struct {
 	Metadata
-	Refs Map[Ref]
+	Refs RefMap
 	// LargeObjects holds the Git LFS objects by their hexadecimal SHA-256.
 	LargeObjects Map[LargeObject]
 	decided      decidedSet
@@ -48,7 +48,7 @@ type State struct {
 
 // GetHeadID returns the value of the default branch, or the zero ID if it does not exist.
 func (s *State) GetHeadID() object.ID {
-	head, _ := s.Refs.Get(s.Head)
+	head, _ := s.Refs.get(s.Head)
 	return head.ID
 }
 
@@ -128,6 +128,10 @@ type Ref struct {
 	Peeled object.ID
 	// Slot is the slot of the last update.
 	Slot uint64
+	// RequestIDs identifies the requests of the last updates.
+	RequestIDs string `cbor:"-"`
+	// isPartial marks, inside a RefMap, a change that lacks the RequestIDs of the stored ref that it replaced.
+	isPartial bool
 }
 
 func (r Ref) getKey() string  { return r.Name }

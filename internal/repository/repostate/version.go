@@ -1,5 +1,7 @@
 package repostate
 
+import "slices"
+
 const (
 	// FormatVersion is the version of the slots, checkpoints and manifests that this release writes.
 	FormatVersion = 2
@@ -23,7 +25,11 @@ func (r *Record) upgradeFromVersion1() {
 
 func (m *Manifest) upgradeFromVersion1() { m.Operation.IsVersion1 = true }
 
-func (c *Checkpoint) upgradeFromVersion1() { c.Metadata.upgradeFromVersion1() }
+func (c *Checkpoint) upgradeFromVersion1() {
+	c.Metadata.upgradeFromVersion1()
+	refs := sortRefs(c.Version1Refs)
+	c.Refs, c.Version1Refs, c.isVersion1 = newRefTable(c.Metadata.Slot, slices.Values(refs), len(refs)), nil, true
+}
 
 // upgradeFromVersion1 derives the fields that version 1 lacks from those that it has, so that
 // a replay of its slots equals its checkpoints. Each slot number is an upper bound.

@@ -68,7 +68,7 @@ func CreateRefs(t testing.TB, repo *repository.Repository, source gittest.Git, r
 		request.Updates = append(request.Updates, repostate.RefUpdate{Name: name, New: id})
 		fmt.Fprintf(&revisions, "%s\n", id)
 	}
-	for ref := range state.Refs.All() {
+	for ref := range state.MustViewRefs().All() {
 		fmt.Fprintf(&revisions, "^%s\n", ref.ID)
 	}
 	request.Pack = strings.NewReader(source.Run(t, revisions.String(),
@@ -84,7 +84,7 @@ func CompactPacks(t testing.TB, repo *repository.Repository, head object.ID) {
 	state, err := repo.Log.Sync(t.Context())
 	require.NoError(t, err)
 	options := repack.Options{Format: state.Format, Tips: []object.ID{head}}
-	for ref := range state.Refs.All() {
+	for ref := range state.MustViewRefs().All() {
 		options.Tips = append(options.Tips, ref.ID)
 	}
 	output, err := repack.OptimizePacks(t.Context(), repo.OpenObjects(state), state.Packs, options)

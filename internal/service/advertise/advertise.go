@@ -1,6 +1,6 @@
 // Package advertise encodes ref listings: the advertisement of protocols v0 and
 // v1 and the ls-refs response of protocol v2. It encodes and compresses each
-// chunk of the ref map once, so a listing costs time per changed chunk.
+// run of refs once, so a listing costs time per changed run.
 package advertise
 
 import (
@@ -11,6 +11,13 @@ import (
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+const (
+	// placeholderName is the name on the line that carries the capabilities if there is no ref.
+	placeholderName = "capabilities^{}"
+	// haveName is the name on a line that tells a pusher of an object that it need not send.
+	haveName = ".have"
 )
 
 // misreadsPlaceholder matches git 2.29 to 2.49, and OpenSSH, which hides git's
@@ -32,70 +39,58 @@ type Client struct {
 	UserAgent string
 }
 
-// AdvertisePush returns the advertisement of git-receive-pack. It adds the
+// PlanPush returns the advertisement of git-receive-pack. It adds the
 // object-format and agent capabilities. A repository that does not exist offers
-// both object formats, and its first push chooses one.
-func (c *Cache) AdvertisePush(state *repostate.State, client Client, capabilities protocol.Capabilities) *Response {
-	capabilities = append(slices.Clip(capabilities), "object-format="+state.Format.String())
-	builder := startAdvertisement("git-receive-pack", client, styleUnpeeled)
-	if state.AcceptsAnyFormat() && !rejectsSecondFormat.MatchString(client.UserAgent) {
+// both object formats, and its first push chooses one. If the client may
+// write only writablePatterns, the advertisement omits most other refs.
+func PlanPush(refs repostate.RefView, client Client, capabilities protocol.Capabilities, writablePatterns []string) *Listing {
+	capabilities, placeholder := append(slices.Clip(capabilities), "object-format="+refs.Format.String()), placeholderName
+	if refs.AcceptsAnyFormat() && !rejectsSecondFormat.MatchString(client.UserAgent) {
 		capabilities = append(capabilities, "object-format="+object.SHA256.String())
 		if misreadsPlaceholder.MatchString(client.UserAgent) {
-			builder.placeholder = ".have"
+			placeholder = haveName
 		}
 	}
-	builder.addAdvertisedRefs(state, repostate.Ref{}, capabilities)
-	return builder.build(c, client.AcceptsGzip)
-}
-
-// AdvertiseFetch returns the v0 or v1 advertisement of git-upload-pack. It adds
-// the symref, object-format and agent capabilities.
-func (c *Cache) AdvertiseFetch(state *repostate.State, client Client, capabilities protocol.Capabilities) *Response {
-	capabilities = slices.Clip(capabilities)
-	head, hasHead := state.Refs.Get(state.Head)
-	if hasHead {
-		head.Name = "HEAD"
-		capabilities = append(capabilities, "symref=HEAD:"+state.Head)
+	listing := startAdvertisement("git-receive-pack", client, styleUnpeeled, capabilities)
+	if len(writablePatterns) > 0 {
+		listing.addNarrowedRefs(refs, writablePatterns)
+	} else {
+		listing.addRange(refs, repostate.NewPrefixRange(""))
 	}
-	builder := startAdvertisement("git-upload-pack", client, stylePeeledLine)
-	builder.addAdvertisedRefs(state, head, append(capabilities, "object-format="+state.Format.String()))
-	return builder.build(c, client.AcceptsGzip)
+	listing.addPendingCapabilities(refs.Format, placeholder)
+	return listing
 }
 
-func startAdvertisement(service string, client Client, style lineStyle) *responseBuilder {
-	builder := &responseBuilder{style: style, placeholder: "capabilities^{}"}
+// PlanFetch returns the v0 or v1 advertisement of git-upload-pack. It adds
+// the symref, object-format and agent capabilities.
+func PlanFetch(refs repostate.RefView, client Client, capabilities protocol.Capabilities) *Listing {
+	capabilities, headID := slices.Clip(capabilities), refs.GetHeadID()
+	if !headID.IsZero() {
+		capabilities = append(capabilities, "symref=HEAD:"+refs.Head)
+	}
+	listing := startAdvertisement("git-upload-pack", client, stylePeeledLine, append(capabilities, "object-format="+refs.Format.String()))
+	if !headID.IsZero() {
+		listing.addRef(repostate.Ref{Name: "HEAD", ID: headID})
+	}
+	listing.addRange(refs, repostate.NewPrefixRange(""))
+	listing.addPendingCapabilities(refs.Format, placeholderName)
+	return listing
+}
+
+func startAdvertisement(service string, client Client, style lineStyle, capabilities protocol.Capabilities) *Listing {
+	listing := &Listing{style: style, acceptsGzip: client.AcceptsGzip, capabilities: "\x00" + capabilities.String() + " " + protocol.AgentCapability}
 	if client.HTTP {
-		builder.text = append(pktline.AppendLine(nil, "# service=", service), pktline.FlushPacket...)
+		listing.text = append(pktline.AppendLine(nil, "# service=", service), pktline.FlushPacket...)
 	}
 	if client.Version == protocol.Version1 {
-		builder.text = pktline.AppendLine(builder.text, "version 1")
+		listing.text = pktline.AppendLine(listing.text, "version 1")
 	}
-	return builder
+	return listing
 }
 
-// addAdvertisedRefs adds head, unless it is the zero Ref, and every ref of
-// state. The first line carries capabilities.
-func (b *responseBuilder) addAdvertisedRefs(state *repostate.State, head repostate.Ref, capabilities protocol.Capabilities) {
-	suffix := "\x00" + capabilities.String() + " " + protocol.AgentCapability
-	chunks := state.Refs.Chunks()
-	if len(chunks) == 0 {
-		b.text = pktline.AppendLine(b.text, state.Format.FormatID(object.ID{}), " ", b.placeholder, suffix)
-		return
+// addPendingCapabilities adds a line for the capabilities, unless that of a ref carries them.
+func (l *Listing) addPendingCapabilities(format object.Format, name string) {
+	if l.capabilities != "" {
+		l.text, l.capabilities = pktline.AppendLine(l.text, format.FormatID(object.ID{}), " ", name, l.capabilities), ""
 	}
-	firstRef, firstIndex := head, 0
-	if head.ID.IsZero() {
-		firstRef, firstIndex = getFirstRef(chunks[0]), 1
-	}
-	b.text = appendRef(b.text, &firstRef, b.style, suffix)
-	for _, chunk := range chunks {
-		b.addRefs(chunk, firstIndex, chunk.Len())
-		firstIndex = 0
-	}
-}
-
-func getFirstRef(chunk *refChunk) (first repostate.Ref) {
-	for first = range chunk.All() {
-		break
-	}
-	return first
 }

@@ -3,6 +3,7 @@ package advertise_test
 import (
 	"bytes"
 	"compress/gzip"
+	"context"
 	"fmt"
 	"io"
 	"runtime"
@@ -72,14 +73,14 @@ func decodeLines(t require.TestingT, response *advertise.Response) []string {
 
 func TestGoGitIsOfferedOneFormat(t *testing.T) {
 	for _, userAgent := range []string{"go-git/5.x", "git/1.0", "SSH-2.0-Go"} {
-		response := advertise.NewCache(cacheSize).AdvertisePush(&repostate.State{}, advertise.Client{UserAgent: userAgent}, nil)
+		response := advertise.NewCache(cacheSize).Encode(context.Background(), advertise.PlanPush((&repostate.State{}).MustViewRefs(), advertise.Client{UserAgent: userAgent}, nil, nil))
 		require.Equal(t, 1, strings.Count(decodeLines(t, response)[0], "object-format="), userAgent)
 	}
 }
 
 func TestAbsentRepositoryOffersBothFormatsForPush(t *testing.T) {
 	client := advertise.Client{HTTP: true, Version: protocol.Version1}
-	response := advertise.NewCache(cacheSize).AdvertisePush(&repostate.State{}, client, protocol.Capabilities{"atomic"})
+	response := advertise.NewCache(cacheSize).Encode(context.Background(), advertise.PlanPush((&repostate.State{}).MustViewRefs(), client, protocol.Capabilities{"atomic"}, nil))
 	require.Equal(t, []string{
 		"# service=git-receive-pack", "", "version 1",
 		strings.Repeat("0", 40) + " capabilities^{}\x00atomic object-format=sha1 object-format=sha256 agent=packlog", "",
@@ -93,16 +94,16 @@ func TestFetchAdvertisementHasHeadAndPeeledTags(t *testing.T) {
 	require.Equal(t, []string{
 		makeID(branch).String() + " HEAD\x00shallow symref=HEAD:" + branch + " object-format=sha1 agent=packlog",
 		makeID(branch).String() + " " + branch, tagLines[0], tagLines[1], "",
-	}, decodeLines(t, cache.AdvertiseFetch(makeState(1, 1), advertise.Client{}, protocol.Capabilities{"shallow"})))
+	}, decodeLines(t, cache.Encode(t.Context(), advertise.PlanFetch(makeState(1, 1).MustViewRefs(), advertise.Client{}, protocol.Capabilities{"shallow"}))))
 	require.Equal(t, []string{tagLines[0] + "\x00object-format=sha1 agent=packlog", tagLines[1], ""},
-		decodeLines(t, cache.AdvertiseFetch(makeState(0, 1), advertise.Client{}, nil)))
+		decodeLines(t, cache.Encode(t.Context(), advertise.PlanFetch(makeState(0, 1).MustViewRefs(), advertise.Client{}, nil))))
 }
 
 func TestListRefsAnnouncesUnbornHead(t *testing.T) {
 	cache, state := advertise.NewCache(cacheSize), makeState(0, 0)
 	require.Equal(t, []string{"unborn HEAD symref-target:refs/heads/main", ""},
-		decodeLines(t, cache.ListRefs(state, advertise.ListQuery{Symrefs: true, Unborn: true})))
-	require.Equal(t, []string{""}, decodeLines(t, cache.ListRefs(state, advertise.ListQuery{Symrefs: true})))
+		decodeLines(t, cache.Encode(t.Context(), advertise.PlanList(state.MustViewRefs(), advertise.ListQuery{Symrefs: true, Unborn: true}))))
+	require.Equal(t, []string{""}, decodeLines(t, cache.Encode(t.Context(), advertise.PlanList(state.MustViewRefs(), advertise.ListQuery{Symrefs: true}))))
 }
 
 func TestListingsMatchNaiveEncodingAcrossUpdates(t *testing.T) {
@@ -117,7 +118,7 @@ func TestListingsMatchNaiveEncodingAcrossUpdates(t *testing.T) {
 			AcceptsGzip: rapid.Bool().Draw(t, "gzip"),
 		}
 		var expectedListing, expectedAdvertisement []string
-		for ref := range state.Refs.All() {
+		for ref := range state.MustViewRefs().All() {
 			line := ref.ID.String() + " " + ref.Name
 			expectedAdvertisement = append(expectedAdvertisement, line)
 			if query.Peel && !ref.Peeled.IsZero() {
@@ -127,10 +128,10 @@ func TestListingsMatchNaiveEncodingAcrossUpdates(t *testing.T) {
 				expectedListing = append(expectedListing, line)
 			}
 		}
-		require.True(t, slices.Equal(append(expectedListing, ""), decodeLines(t, cache.ListRefs(state, query))))
+		require.True(t, slices.Equal(append(expectedListing, ""), decodeLines(t, cache.Encode(t.Context(), advertise.PlanList(state.MustViewRefs(), query)))))
 
 		expectedAdvertisement[0] += "\x00object-format=sha1 agent=packlog"
-		response := cache.AdvertisePush(state, advertise.Client{AcceptsGzip: query.AcceptsGzip}, nil)
+		response := cache.Encode(context.Background(), advertise.PlanPush(state.MustViewRefs(), advertise.Client{AcceptsGzip: query.AcceptsGzip}, nil, nil))
 		require.Equal(t, query.AcceptsGzip, response.IsGzip)
 		require.True(t, slices.Equal(append(expectedAdvertisement, ""), decodeLines(t, response)))
 		require.LessOrEqual(t, cache.GetSize(), int64(200<<10))
@@ -139,17 +140,17 @@ func TestListingsMatchNaiveEncodingAcrossUpdates(t *testing.T) {
 
 func TestUpdateEncodesOneChunk(t *testing.T) {
 	cache, state := advertise.NewCache(cacheSize), makeState(10_000, 0)
-	cache.AdvertisePush(state, advertise.Client{AcceptsGzip: true}, nil)
+	cache.Encode(context.Background(), advertise.PlanPush(state.MustViewRefs(), advertise.Client{AcceptsGzip: true}, nil, nil))
 	initialSize := cache.GetSize()
 	updated := applyUpdates(state, repostate.RefUpdate{Name: "refs/heads/agent-5/task", New: makeID("new")})
-	cache.AdvertisePush(updated, advertise.Client{AcceptsGzip: true}, nil)
+	cache.Encode(context.Background(), advertise.PlanPush(updated.MustViewRefs(), advertise.Client{AcceptsGzip: true}, nil, nil))
 	require.Less(t, cache.GetSize()-initialSize, initialSize/25)
 	runtime.KeepAlive(state)
 }
 
 func TestCacheReleasesChunksOfUnreachableStates(t *testing.T) {
 	cache := advertise.NewCache(cacheSize)
-	cache.AdvertisePush(makeState(1000, 0), advertise.Client{}, nil)
+	cache.Encode(context.Background(), advertise.PlanPush(makeState(1000, 0).MustViewRefs(), advertise.Client{}, nil, nil))
 	require.Eventually(t, func() bool {
 		runtime.GC()
 		return cache.GetSize() == 0
@@ -165,7 +166,7 @@ func BenchmarkAdvertisePush(b *testing.B) {
 					var size int64
 					for b.Loop() {
 						state = applyUpdates(state, repostate.RefUpdate{Name: "refs/heads/agent-5/task", New: makeID(fmt.Sprint(state.Slot))})
-						size, _ = cache.AdvertisePush(state, advertise.Client{AcceptsGzip: acceptsGzip}, nil).WriteTo(io.Discard)
+						size, _ = cache.Encode(context.Background(), advertise.PlanPush(state.MustViewRefs(), advertise.Client{AcceptsGzip: acceptsGzip}, nil, nil)).WriteTo(io.Discard)
 					}
 					b.ReportMetric(float64(size), "response-bytes")
 				})
@@ -184,7 +185,7 @@ func BenchmarkAdvertiseBusyRepository(b *testing.B) {
 	var size int64
 	for b.Loop() {
 		state = applyUpdates(state, updates...)
-		size, _ = cache.AdvertisePush(state, advertise.Client{AcceptsGzip: true}, nil).WriteTo(io.Discard)
+		size, _ = cache.Encode(context.Background(), advertise.PlanPush(state.MustViewRefs(), advertise.Client{AcceptsGzip: true}, nil, nil)).WriteTo(io.Discard)
 	}
 	b.ReportMetric(float64(size), "response-bytes")
 }

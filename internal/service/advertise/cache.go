@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"sync"
 	"weak"
+
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // entryOverhead approximates the memory of a cache entry without its data.
@@ -11,8 +13,8 @@ const entryOverhead = 256
 
 var textPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// Cache holds the encodings of ref chunks for all repositories of a process. It
-// refers to chunks weakly: an entry disappears when no state holds its chunk.
+// Cache holds the encodings of ref runs for all repositories of a process. It
+// refers to runs weakly: an entry disappears when no state holds its refs.
 type Cache struct {
 	maxSize int64
 
@@ -22,10 +24,10 @@ type Cache struct {
 }
 
 type cacheKey struct {
-	chunk                weak.Pointer[refChunk]
-	firstIndex, endIndex int
-	style                lineStyle
-	isCompressed         bool
+	version      weak.Pointer[repostate.RunVersion]
+	names        repostate.NameRange
+	style        lineStyle
+	isCompressed bool
 }
 
 type cacheEntry struct {
@@ -49,9 +51,9 @@ func (c *Cache) GetSize() int64 {
 }
 
 // getSegment returns the encoding of refs. Concurrent callers share one computation.
-func (c *Cache) getSegment(refs refRange, style lineStyle, isCompressed bool) segment {
-	key := cacheKey{weak.Make(refs.chunk), refs.firstIndex, refs.endIndex, style, isCompressed}
-	entry := c.getOrAddEntry(key, refs.chunk)
+func (c *Cache) getSegment(refs repostate.RefRun, style lineStyle, isCompressed bool) segment {
+	key := cacheKey{weak.Make(refs.Version), refs.Names, style, isCompressed}
+	entry := c.getOrAddEntry(key, refs.Version)
 	entry.once.Do(func() {
 		entry.segment = encodeRefs(refs, style, isCompressed)
 		c.accountEntry(key, entry)
@@ -59,22 +61,22 @@ func (c *Cache) getSegment(refs refRange, style lineStyle, isCompressed bool) se
 	return entry.segment
 }
 
-func encodeRefs(refs refRange, style lineStyle, isCompressed bool) segment {
+func encodeRefs(refs repostate.RefRun, style lineStyle, isCompressed bool) segment {
 	text := textPool.Get().(*[]byte)
 	defer textPool.Put(text)
 	*text = (*text)[:0]
-	for ref := range refs.iterateRefs() {
+	for ref := range refs.All() {
 		*text = appendRef(*text, &ref, style, "")
 	}
 	return newSegment(*text, isCompressed)
 }
 
-func (c *Cache) getOrAddEntry(key cacheKey, chunk *refChunk) *cacheEntry {
+func (c *Cache) getOrAddEntry(key cacheKey, version *repostate.RunVersion) *cacheEntry {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	entry := c.entries[key]
 	if entry == nil {
-		entry = &cacheEntry{cleanup: runtime.AddCleanup(chunk, c.removeEntry, key)}
+		entry = &cacheEntry{cleanup: runtime.AddCleanup(version, c.removeEntry, key)}
 		c.entries[key] = entry
 	}
 	return entry
@@ -87,7 +89,7 @@ func (c *Cache) accountEntry(key cacheKey, entry *cacheEntry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.entries[key] == entry {
-		entry.size = int64(cap(entry.segment.data)) + entryOverhead
+		entry.size = int64(cap(entry.segment.data)+len(key.names.First)+len(key.names.End)) + entryOverhead
 		c.size += entry.size
 	}
 	for victim := range c.entries {

@@ -2,13 +2,10 @@ package advertise
 
 import (
 	"encoding/hex"
-	"iter"
 
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
-
-type refChunk = repostate.Chunk[repostate.Ref]
 
 // lineStyle is how a listing shows the peeled value of a tag.
 type lineStyle uint8
@@ -20,24 +17,6 @@ const (
 	// stylePeeledAttribute adds " peeled:<id>", as protocol v2 does.
 	stylePeeledAttribute
 )
-
-// refRange is the entries firstIndex to endIndex-1 of chunk.
-type refRange struct {
-	chunk                *refChunk
-	firstIndex, endIndex int
-}
-
-func (r refRange) iterateRefs() iter.Seq[repostate.Ref] {
-	return func(yield func(repostate.Ref) bool) {
-		index := 0
-		for ref := range r.chunk.All() {
-			if index >= r.endIndex || index >= r.firstIndex && !yield(ref) {
-				return
-			}
-			index++
-		}
-	}
-}
 
 // appendRef appends the packets of ref. suffix follows the name in the first one.
 func appendRef(buffer []byte, ref *repostate.Ref, style lineStyle, suffix string) []byte {

@@ -2,10 +2,12 @@ package advertise
 
 import (
 	"bufio"
+	"context"
 	"io"
 	"sync"
 
 	"github.com/veltrane/packlog/internal/git/pktline"
+	"github.com/veltrane/packlog/internal/process/admission"
 )
 
 const (
@@ -46,33 +48,9 @@ func (r *Response) appendPart(part []byte) {
 	r.Size += int64(len(part))
 }
 
-// responseBuilder collects a listing as alternating text and cacheable ranges.
-type responseBuilder struct {
-	style lineStyle
-	// placeholder is the name on the line that carries the capabilities if there is no ref.
-	placeholder string
-	sections    []section
-	// text holds the packets after the last section.
-	text     []byte
-	refCount int
-}
-
-type section struct {
-	precedingText []byte
-	refs          refRange
-}
-
-func (b *responseBuilder) addRefs(chunk *refChunk, firstIndex, endIndex int) {
-	if firstIndex < endIndex {
-		b.sections = append(b.sections, section{b.text, refRange{chunk, firstIndex, endIndex}})
-		b.text = nil
-		b.refCount += endIndex - firstIndex
-	}
-}
-
-// build ends the listing with a flush packet.
-func (b *responseBuilder) build(cache *Cache, acceptsGzip bool) *Response {
-	response := &Response{IsGzip: acceptsGzip && b.refCount >= minGzipRefCount}
+// Encode returns the response of listing, which ends with a flush packet.
+func (c *Cache) Encode(ctx context.Context, listing *Listing) *Response {
+	response := &Response{IsGzip: listing.acceptsGzip && listing.maxRefCount >= minGzipRefCount}
 	var total checksum
 	appendSegment := func(segment segment) {
 		response.appendPart(segment.data)
@@ -81,13 +59,14 @@ func (b *responseBuilder) build(cache *Cache, acceptsGzip bool) *Response {
 	if response.IsGzip {
 		response.appendPart([]byte(gzipHeader))
 	}
-	for _, section := range b.sections {
+	for _, section := range listing.sections {
+		admission.Yield(ctx)
 		if len(section.precedingText) > 0 {
 			appendSegment(newSegment(section.precedingText, response.IsGzip))
 		}
-		appendSegment(cache.getSegment(section.refs, b.style, response.IsGzip))
+		appendSegment(c.getSegment(section.refs, listing.style, response.IsGzip))
 	}
-	appendSegment(newSegment(append(b.text, pktline.FlushPacket...), response.IsGzip))
+	appendSegment(newSegment(append(listing.text, pktline.FlushPacket...), response.IsGzip))
 	if response.IsGzip {
 		response.appendPart(encodeGzipTrailer(total))
 	}

@@ -12,12 +12,11 @@ import (
 // validationBasis is the state against which a push is validated. A state of any age can
 // accept a push, because the log decides it again. Only a fresh one can reject it.
 type validationBasis struct {
-	repo   *repository.Repository
-	cursor *repolog.Cursor
-	// refName is the first ref that the push updates.
-	refName string
-	state   *repostate.State
-	objects *repository.ValidationReader
+	repo        *repository.Repository
+	cursor      *repolog.Cursor
+	firstUpdate repostate.RefUpdate
+	state       *repostate.State
+	objects     *repository.ValidationReader
 }
 
 // startValidationBasis starts with the cached state. It loads a recent one in the
@@ -25,14 +24,14 @@ type validationBasis struct {
 func startValidationBasis(ctx context.Context, repo *repository.Repository, request Request) *validationBasis {
 	b := &validationBasis{repo: repo, cursor: repo.Log.NewCursor()}
 	if len(request.Updates) > 0 {
-		b.refName = request.Updates[0].Name
+		b.firstUpdate = request.Updates[0]
 	}
 	b.setState(b.cursor.State)
 	cachedState, objects := b.state, b.objects
 	go func() {
 		if state, err := repo.Log.ReadState(ctx, repolog.Recent); err == nil && request.Pack != nil {
 			if state != cachedState {
-				objects = repo.NewValidationReader(state, b.refName)
+				objects = repo.NewValidationReader(state, b.firstUpdate)
 			}
 			objects.ReadAhead(ctx, nil)
 		}
@@ -43,7 +42,7 @@ func startValidationBasis(ctx context.Context, repo *repository.Repository, requ
 // setState moves to state, unless that is not newer.
 func (b *validationBasis) setState(state *repostate.State) {
 	if b.state == nil || state.Slot > b.state.Slot {
-		b.state, b.objects = state, b.repo.NewValidationReader(state, b.refName)
+		b.state, b.objects = state, b.repo.NewValidationReader(state, b.firstUpdate)
 	}
 }
 

@@ -64,7 +64,11 @@ func (p *repositoryPair) createCopy(ctx context.Context, freeSlot uint64, getSet
 		if err != nil {
 			return nil, err
 		}
-		create := pinned.NewCopy(p.source.Name)
+		refs, err := p.source.Log.LoadAllRefs(ctx, pinned)
+		if err != nil {
+			return nil, err
+		}
+		create := refs.NewCopy(p.source.Name)
 		create.Settings = getSettings(pinned)
 		created, err := submitOperation(ctx, p.target.Repository, targetState, freeSlot, repostate.Operation{Actor: p.actor, Create: create})
 		if isRejection(err) {

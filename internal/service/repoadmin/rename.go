@@ -69,10 +69,12 @@ func (r *rename) joinConcurrentRename(ctx context.Context, rejection error) (*re
 	}
 	state := r.source.state
 	for record, err := range r.source.Log.ReadRecords(ctx, state.Slot+1, r.source.Log.GetCachedState().Slot) {
+		if err == nil {
+			state, err = r.source.Log.ApplyRecord(ctx, state, record)
+		}
 		if err != nil {
 			return nil, err
 		}
-		state = state.Apply(record)
 		if state.Status == repostate.Frozen && state.RenameTarget == r.target.Name && state.CreatedSlot == r.source.state.CreatedSlot {
 			return state, nil
 		}

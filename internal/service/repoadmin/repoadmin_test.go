@@ -96,7 +96,7 @@ func requireCode(t *testing.T, expected repostate.VerdictCode, err error) {
 func requireFirstCommit(t *testing.T, store objstore.Store, name reponame.Name) {
 	maintenancetest.RequireIntact(t, store, name)
 	state := startInstance(t, store).Sync(name)
-	ref, _ := state.Refs.Get("refs/heads/main")
+	ref, _ := state.MustViewRefs().Get("refs/heads/main")
 	require.Equal(t, repostate.Active, state.Status)
 	require.Equal(t, firstCommit.ID, ref.ID)
 }

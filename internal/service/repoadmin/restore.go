@@ -47,7 +47,7 @@ func (s *Service) Restore(ctx context.Context, actor string, name reponame.Name,
 	}
 	create := &repostate.Create{
 		Settings:      past.Settings,
-		Refs:          slices.Collect(past.Refs.All()),
+		Refs:          slices.Collect(past.MustViewRefs().All()),
 		LargeObjects:  slices.Collect(past.LargeObjects.All()),
 		RestoredPinID: pin.ID,
 	}
@@ -104,7 +104,7 @@ func checkRestorable(ctx context.Context, repo *repository.Repository, past *rep
 		}
 	}
 	var tips []object.ID
-	for ref := range past.Refs.All() {
+	for ref := range past.MustViewRefs().All() {
 		tips = append(tips, ref.ID)
 	}
 	restored := *past

@@ -35,7 +35,10 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 	if slot < state.CreatedSlot || slot > state.Slot {
 		return nil, newRejection(name, repostate.Invalid, "slot %d is outside the repository's history, slots %d to %d", slot, state.CreatedSlot, state.Slot)
 	}
-	current, _ := state.Refs.Get(refName)
+	current, err := repo.Log.GetRef(ctx, state, refName)
+	if err != nil {
+		return nil, err
+	}
 	pastID, err := findPastValue(ctx, repo, state, refName, slot)
 	if err != nil {
 		return nil, err
@@ -68,9 +71,12 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 // findPastValue returns the old value of the ref's first update after slot. It
 // needs no checkpoint, and reads only the slots up to that update.
 func findPastValue(ctx context.Context, repo *repository.Repository, state *repostate.State, refName string, slot uint64) (object.ID, error) {
-	current, exists := state.Refs.Get(refName)
+	current, err := repo.Log.GetRef(ctx, state, refName)
+	if err != nil {
+		return object.ID{}, err
+	}
 	lastSlot := state.Slot
-	if exists {
+	if !current.ID.IsZero() {
 		lastSlot = current.Slot
 	}
 	for record, err := range repo.Log.ReadRecords(ctx, slot+1, lastSlot) {

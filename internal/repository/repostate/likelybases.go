@@ -1,0 +1,72 @@
+package repostate
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"strings"
+)
+
+// likelyBasesPerRanking is the number of branches that each ranking of selectLikelyBases keeps.
+const likelyBasesPerRanking = 64
+
+// ListLikelyBases returns, in name order, a bounded number of branches on which new work is likely to build. It needs no block.
+func (s *State) ListLikelyBases() []Ref { return selectLikelyBases(s.Refs.yieldBaseCandidates) }
+
+// yieldBaseCandidates yields the changed refs, and the unchanged ones of the table's excerpt.
+func (m *RefMap) yieldBaseCandidates(yield func(Ref) bool) {
+	for _, partition := range m.partitions {
+		for ref := range partition.changes.All() {
+			if !ref.ID.IsZero() && !yield(ref) {
+				return
+			}
+		}
+	}
+	if m.table == nil {
+		return
+	}
+	for _, ref := range m.table.getExcerpt() {
+		if _, isChanged := m.partitions[m.searchPartition(ref.Name)].changes.Get(ref.Name); !isChanged && !yield(ref) {
+			return
+		}
+	}
+}
+
+// selectLikelyBases returns, in name order, the branches that were updated last and those with the
+// simplest names: "develop" and "release/2.1" are long-lived, unlike "agent-7/fix-login-4711".
+func selectLikelyBases(refs iter.Seq[Ref]) []Ref {
+	var newest, simplest []Ref
+	for ref := range refs {
+		if strings.HasPrefix(ref.Name, branchPrefix) {
+			newest, simplest = insertRanked(newest, ref, compareRecency), insertRanked(simplest, ref, compareSimplicity)
+		}
+	}
+	return sortRefs(append(newest, simplest...))
+}
+
+func insertRanked(ranking []Ref, ref Ref, compare func(left, right Ref) int) []Ref {
+	if len(ranking) == likelyBasesPerRanking {
+		if compare(ref, ranking[len(ranking)-1]) > 0 {
+			return ranking
+		}
+		ranking = ranking[:len(ranking)-1]
+	}
+	index, _ := slices.BinarySearchFunc(ranking, ref, compare)
+	return slices.Insert(ranking, index, ref)
+}
+
+func compareRecency(left, right Ref) int {
+	return cmp.Or(cmp.Compare(right.Slot, left.Slot), compareNames(left, right))
+}
+
+func compareSimplicity(left, right Ref) int {
+	return cmp.Or(strings.Count(left.Name, "/")-strings.Count(right.Name, "/"), len(left.Name)-len(right.Name), compareNames(left, right))
+}
+
+func compareNames(left, right Ref) int { return strings.Compare(left.Name, right.Name) }
+
+// sortRefs sorts refs by name and removes the duplicates.
+func sortRefs(refs []Ref) []Ref {
+	slices.SortFunc(refs, compareNames)
+	return slices.Compact(refs)
+}

@@ -1,0 +1,101 @@
+package repostate
+
+import (
+	"bytes"
+	"math"
+	"sort"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/git/bytematch"
+)
+
+// packedRefs is a sorted run of refs that is searched in its stored form. The zero value is empty.
+type packedRefs struct {
+	// prefix is common to all names, and omitted from the entries.
+	prefix string
+	data   []byte
+	// offsets holds the position of each entry in data.
+	offsets []uint32
+}
+
+// encodeRefs returns the stored form of refs, which must be sorted.
+func encodeRefs(refs []Ref) []byte {
+	if len(refs) == 0 {
+		return nil
+	}
+	firstName := []byte(refs[0].Name)
+	prefixLength := bytematch.CountCommonPrefix(firstName, []byte(refs[len(refs)-1].Name))
+	writer := fieldWriter{data: make([]byte, 0, 48*len(refs))}
+	writer.writeBytes(firstName[:prefixLength])
+	for index := range refs {
+		ref := &refs[index]
+		writer.writeBytes([]byte(ref.Name[prefixLength:]))
+		writer.writeBytes(ref.ID.Bytes())
+		writer.writeBytes(ref.Peeled.Bytes())
+		writer.writeInteger(ref.Slot)
+		writer.writeBytes([]byte(ref.RequestIDs))
+	}
+	return writer.data
+}
+
+// parseRefs validates and indexes the result of encodeRefs, which it retains.
+func parseRefs(data []byte) (*packedRefs, error) {
+	packed, reader := &packedRefs{data: data}, fieldReader{data: data}
+	if len(data) > 0 {
+		packed.prefix = string(reader.readBytes())
+	}
+	var previousSuffix []byte
+	for len(reader.data) > 0 {
+		var ref Ref
+		offset := len(data) - len(reader.data)
+		suffix := reader.readRef(&ref)
+		if ref.ID.IsZero() || len(packed.offsets) > 0 && bytes.Compare(previousSuffix, suffix) >= 0 {
+			reader.setError(errMalformedField)
+		}
+		packed.offsets, previousSuffix = append(packed.offsets, uint32(offset)), suffix
+	}
+	return packed, reader.err
+}
+
+// readRef sets every field of ref except Name.
+func (r *fieldReader) readRef(ref *Ref) (nameSuffix []byte) {
+	nameSuffix = r.readBytes()
+	r.readID(&ref.ID)
+	r.readID(&ref.Peeled)
+	ref.Slot = r.readInteger(math.MaxUint64)
+	ref.RequestIDs = string(r.readBytes())
+	return nameSuffix
+}
+
+func (p *packedRefs) getRef(index int) (ref Ref) {
+	reader := fieldReader{data: p.data[p.offsets[index]:]}
+	suffix := reader.readRef(&ref)
+	ref.Name = p.prefix + string(suffix)
+	return ref
+}
+
+func (p *packedRefs) getSuffix(index int) []byte {
+	reader := fieldReader{data: p.data[p.offsets[index]:]}
+	return reader.readBytes()
+}
+
+// searchName returns the index of the first ref whose name is not less than name.
+func (p *packedRefs) searchName(name string) (index int, found bool) {
+	suffix, hasPrefix := strings.CutPrefix(name, p.prefix)
+	switch {
+	case hasPrefix:
+		index = sort.Search(len(p.offsets), func(index int) bool { return string(p.getSuffix(index)) >= suffix })
+		return index, index < len(p.offsets) && string(p.getSuffix(index)) == suffix
+	case name < p.prefix:
+		return 0, false
+	default:
+		return len(p.offsets), false
+	}
+}
+
+// searchRange returns the indexes of the refs in names.
+func (p *packedRefs) searchRange(names NameRange) (firstIndex, endIndex int) {
+	firstIndex, _ = p.searchName(names.First)
+	endIndex, _ = p.searchName(names.End)
+	return firstIndex, endIndex
+}
