@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
 const (
@@ -65,39 +66,44 @@ func (r *fieldReader) readBytes() []byte {
 
 func (r *fieldReader) readID(id *object.ID) { r.setError(id.UnmarshalBinary(r.readBytes())) }
 
-// writeKey omits the prefix that key shares with the previous key, and stores its hash in binary.
+// writeKey omits the prefix that key shares with the previous key, and stores its hash and its manifest in binary.
 func (w *fieldWriter) writeKey(key string) {
-	stem, hash := splitKey(key)
+	stem, hash, manifest := splitKey(key)
 	sharedLength := 0
 	for sharedLength < min(len(stem), len(w.stem), maxSharedLength) && stem[sharedLength] == w.stem[sharedLength] {
 		sharedLength++
 	}
 	w.writeInteger(uint64(sharedLength))
 	w.writeBytes([]byte(stem[sharedLength:]))
-	w.writeBytes(hash)
+	w.writeBytes(append(hash, manifest...))
 	w.stem = stem
 }
 
-func (r *fieldReader) readKey() string {
+func (r *fieldReader) readKey() string { return keys.InsertManifest(r.readKeyParts()) }
+
+// readKeyParts returns a part of the input as manifest.
+func (r *fieldReader) readKeyParts() (shortKey string, manifest []byte) {
 	sharedLength := r.readInteger(uint64(min(len(r.stem), maxSharedLength)))
 	r.stem = append(r.stem[:sharedLength], r.readBytes()...)
-	hash := r.readBytes()
-	if len(hash) == 0 {
-		return string(r.stem)
+	content := r.readBytes()
+	if len(content) == 0 {
+		return string(r.stem), nil
 	}
-	key := append(hex.AppendEncode(r.stem, hash), keySuffix...)
+	hashSize := min(len(content), keyHashSize)
+	key := append(hex.AppendEncode(r.stem, content[:hashSize]), keySuffix...)
 	r.stem = key[:len(r.stem)] // The next key reuses the buffer.
-	return string(key)
+	return string(key), content[hashSize:]
 }
 
-// splitKey returns key and nil unless key ends with a hash in lower case and keySuffix.
-func splitKey(key string) (stem string, hash []byte) {
-	stemLength := max(0, len(key)-len(keySuffix)-hex.EncodedLen(keyHashSize))
-	hash, _ = hex.DecodeString(strings.TrimSuffix(key[stemLength:], keySuffix))
-	if len(hash) != keyHashSize || hex.EncodeToString(hash)+keySuffix != key[stemLength:] {
-		return key, nil
+// splitKey returns key as the stem unless key, without its manifest, ends with a hash in lower case and keySuffix.
+func splitKey(key string) (stem string, hash, manifest []byte) {
+	shortKey, manifest := keys.CutManifest(key)
+	stemLength := max(0, len(shortKey)-len(keySuffix)-hex.EncodedLen(keyHashSize))
+	hash, _ = hex.DecodeString(strings.TrimSuffix(shortKey[stemLength:], keySuffix))
+	if len(hash) != keyHashSize || hex.EncodeToString(hash)+keySuffix != shortKey[stemLength:] {
+		return key, nil, nil
 	}
-	return key[:stemLength], hash
+	return shortKey[:stemLength], hash, manifest
 }
 
 // setError keeps the first error that is not nil, and discards the remaining input.

@@ -14,6 +14,8 @@ const (
 	formVersion1Push
 	// formPush is an accepted push with a pack and without options.
 	formPush
+	// formInlinePush replaces formPush if the key of the pack holds the operation.
+	formInlinePush
 )
 
 // DecisionList is the decisions of one slot. Every instance decodes every push of
@@ -26,10 +28,8 @@ func (l DecisionList) MarshalBinary() ([]byte, error) {
 	var writer fieldWriter
 	writer.writeInteger(uint64(len(l)))
 	for index := range l {
-		if decision := &l[index]; decision.fitsPushForm() {
-			writer.writeInteger(formPush)
-			writer.writePush(decision)
-			writer.writeRequest(decision.Operation)
+		if decision := &l[index]; decision.Verdict == (Verdict{}) && decision.Operation.fitsPushForm() {
+			writer.writeAcceptedPush(decision)
 			continue
 		}
 		encoded, err := encoder.Marshal(&l[index])
@@ -47,7 +47,9 @@ func (l *DecisionList) UnmarshalBinary(data []byte) error {
 	reader := fieldReader{data: data}
 	decisions := make(DecisionList, reader.readInteger(uint64(len(data)/len(UploadID{}))))
 	for index := range decisions {
-		switch decision := &decisions[index]; reader.readInteger(formPush) {
+		switch decision := &decisions[index]; reader.readInteger(formInlinePush) {
+		case formInlinePush:
+			reader.readInlinePush(decision)
 		case formPush:
 			reader.readPush(decision)
 			reader.readRequest(decision.Operation)
@@ -64,46 +66,67 @@ func (l *DecisionList) UnmarshalBinary(data []byte) error {
 }
 
 // fitsPushForm reports whether the fields that formPush omits are all zero.
-func (d *Decision) fitsPushForm() bool {
-	operation := d.Operation
-	if operation == nil || operation.Push == nil || operation.Pack == nil {
+func (o *Operation) fitsPushForm() bool {
+	if o == nil || o.Push == nil || o.Pack == nil {
 		return false
 	}
-	pack := operation.Pack
-	return d.Verdict == Verdict{} && len(operation.Push.Options) == 0 &&
-		*operation == Operation{
-			Actor: operation.Actor, ValidatedAt: operation.ValidatedAt, Pack: pack, Push: operation.Push,
-			ObservedAt: operation.ObservedAt, IsRefLimited: operation.IsRefLimited,
+	pack := o.Pack
+	return len(o.Push.Options) == 0 &&
+		*o == Operation{
+			Actor: o.Actor, ValidatedAt: o.ValidatedAt, Pack: pack, Push: o.Push,
+			ObservedAt: o.ObservedAt, IsRefLimited: o.IsRefLimited,
 		} &&
 		!pack.Condemned && pack.AddedAt == 0 && pack.Slot == 0 && pack.RestoredAt == 0
 }
 
-func (w *fieldWriter) writePush(decision *Decision) {
+func (w *fieldWriter) writeAcceptedPush(decision *Decision) {
 	operation := decision.Operation
-	w.writeBytes(decision.ID[:])
-	w.writeInteger(decision.Expiry)
+	if operation.isInPackKey() {
+		w.writeInteger(formInlinePush)
+		w.writeInlinePush(decision)
+		return
+	}
+	w.writeInteger(formPush)
+	w.writeUpload(decision)
 	w.writeBytes([]byte(operation.Actor))
 	w.writeInteger(operation.ValidatedAt)
 	w.writePack(operation.Pack)
-	w.writeInteger(uint64(operation.Push.Format))
-	w.writeInteger(uint64(len(operation.Push.Updates)))
-	for index := range operation.Push.Updates {
-		w.writeUpdate(&operation.Push.Updates[index])
-	}
+	w.writeUpdates(operation.Push)
+	w.writeRequest(operation)
 }
 
 func (r *fieldReader) readPush(decision *Decision) {
+	r.readUpload(decision)
+	decision.Operation = &Operation{Actor: string(r.readBytes()), ValidatedAt: r.readInteger(math.MaxUint64), Pack: r.readPack(), Push: r.readUpdates()}
+}
+
+func (w *fieldWriter) writeUpload(decision *Decision) {
+	w.writeBytes(decision.ID[:])
+	w.writeInteger(decision.Expiry)
+}
+
+func (r *fieldReader) readUpload(decision *Decision) {
 	if copy(decision.ID[:], r.readBytes()) != len(decision.ID) {
 		r.setError(errMalformedField)
 	}
 	decision.Expiry = r.readInteger(math.MaxUint64)
-	decision.Operation = &Operation{Actor: string(r.readBytes()), ValidatedAt: r.readInteger(math.MaxUint64), Pack: r.readPack()}
+}
+
+func (w *fieldWriter) writeUpdates(push *Push) {
+	w.writeInteger(uint64(push.Format))
+	w.writeInteger(uint64(len(push.Updates)))
+	for index := range push.Updates {
+		w.writeUpdate(&push.Updates[index])
+	}
+}
+
+func (r *fieldReader) readUpdates() *Push {
 	push := &Push{Format: object.Format(r.readInteger(math.MaxUint8))}
 	push.Updates = make([]RefUpdate, r.readInteger(uint64(len(r.data))))
 	for index := range push.Updates {
 		r.readUpdate(&push.Updates[index])
 	}
-	decision.Operation.Push = push
+	return push
 }
 
 // The bits that tell which fields of a request follow.
@@ -138,15 +161,23 @@ func (r *fieldReader) readRequest(operation *Operation) {
 func (w *fieldWriter) writePack(pack *Pack) {
 	w.writeKey(pack.Key)
 	w.writeInteger(pack.Base)
+	w.writePackContent(pack)
+}
+
+func (r *fieldReader) readPack() *Pack {
+	key, base, pack := r.readKey(), r.readInteger(math.MaxUint64), r.readPackContent()
+	pack.Key, pack.Base = key, base
+	return pack
+}
+
+func (w *fieldWriter) writePackContent(pack *Pack) {
 	w.writeInteger(uint64(pack.Size))
 	w.writeInteger(uint64(pack.ObjectCount))
 	w.writeBytes(pack.Summary)
 }
 
-func (r *fieldReader) readPack() *Pack {
+func (r *fieldReader) readPackContent() *Pack {
 	return &Pack{
-		Key:         r.readKey(),
-		Base:        r.readInteger(math.MaxUint64),
 		Size:        int64(r.readInteger(math.MaxUint64)),
 		ObjectCount: uint32(r.readInteger(math.MaxUint32)),
 		Summary:     bytes.Clone(r.readBytes()),

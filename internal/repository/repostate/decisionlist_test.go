@@ -85,7 +85,7 @@ func setNonZeroValue(field reflect.Value) {
 // A field that is added to a decision, but neither to formPush nor to fitsPushForm, fails this test.
 func TestEveryFieldOfPushDecisionIsStored(t *testing.T) {
 	decisions := newBusyRecord(9).Decisions[:1]
-	require.True(t, decisions[0].fitsPushForm())
+	require.True(t, decisions[0].Operation.fitsPushForm())
 	visitFields(reflect.ValueOf(decisions), func(field reflect.Value) {
 		original := reflect.ValueOf(field.Interface())
 		defer field.Set(original)

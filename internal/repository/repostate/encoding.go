@@ -102,12 +102,17 @@ func (o *Operation) isWellFormed() bool {
 	return change != nil
 }
 
-// encodeFrame returns magic, FormatVersion, value as CBOR, and the CRC-32C of those.
-func encodeFrame(magic string, value any) []byte {
+func encodeValue(value any) []byte {
 	body, err := encoder.Marshal(value)
 	if err != nil {
 		panic(fmt.Sprintf("encode %T: %v", value, err)) // Only a type that CBOR cannot represent fails.
 	}
+	return body
+}
+
+// encodeFrame returns magic, FormatVersion, value as CBOR, and the CRC-32C of those.
+func encodeFrame(magic string, value any) []byte {
+	body := encodeValue(value)
 	frame := make([]byte, 0, headerSize+len(body)+crc32.Size)
 	frame = append(append(append(frame, magic...), FormatVersion), body...)
 	return binary.BigEndian.AppendUint32(frame, crc32.Checksum(frame, checksumTable))

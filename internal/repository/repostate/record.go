@@ -20,6 +20,10 @@ type Stamp struct {
 	WriterID uint64 `cbor:"2,keyasint"`
 	// Combining means that the writer goes on deciding other instances' uploads.
 	Combining bool `cbor:"3,keyasint,omitempty"`
+	// The remaining fields are those of a commitpolicy.Mark.
+	IsTakeover                   bool   `cbor:"4,keyasint,omitempty"`
+	ListingIntervalMilliseconds  uint16 `cbor:"5,keyasint,omitempty"`
+	TimeoutExtensionMilliseconds uint16 `cbor:"6,keyasint,omitempty"`
 }
 
 // Record is the content of a slot.
