@@ -49,7 +49,7 @@ func (c *gcCommand) Run(ctx context.Context, output *console) error {
 		return err
 	}
 	bucket, err := c.openNode(ctx, node.Options{
-		Objects: odb.CacheOptions{MemoryBytes: min(odb.DefaultMemoryBytes, int64(c.MaintenanceMemory)/gcCacheShare)},
+		Objects: odb.CacheOptions{MemoryBytes: min(odb.DefaultMemoryBytes, cmp.Or(int64(c.MaintenanceMemory), maintenance.DefaultMemoryLimit)/gcCacheShare)},
 		Maintenance: maintenance.Options{
 			CollectionConcurrency: c.Concurrency, MemoryLimit: int64(c.MaintenanceMemory),
 			ThreadCount: runtime.GOMAXPROCS(0), SpoolDirectory: c.SpoolDirectory,

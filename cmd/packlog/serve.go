@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/exitcode"
 	"github.com/veltrane/packlog/internal/process/heaptuner"
 	"github.com/veltrane/packlog/internal/repository/repolog"
@@ -30,6 +31,7 @@ type serveCommand struct {
 	cacheFlags       `group:"Caches"`
 	maintenanceFlags `group:"Maintenance"`
 	limitFlags       `group:"Limits"`
+	budgetFlags      `group:"Overload"`
 	timeoutFlags     `group:"Timeouts"`
 	loggingFlags     `group:"Observability"`
 	// Pprof gives CPU and heap profiles of a running instance. It is off because
@@ -72,7 +74,7 @@ func (c *serveCommand) Run(ctx context.Context, output *console) error {
 		return err
 	}
 	go heaptuner.Run(ctx, running.GetCachedBytes)
-	return c.serveClients(ctx, running, loaded)
+	return c.serveClients(running.budget.NewContext(ctx, "", admission.High), running, loaded)
 }
 
 // serveClients returns once ctx is canceled and every transport has drained.
@@ -98,7 +100,7 @@ func (c *serveCommand) serveClients(ctx context.Context, running *instance, load
 			return nil
 		})
 	}
-	logger.Info("listening", "commit_strategy", c.CommitStrategy, "anonymous_access", c.AnonymousAccess)
+	logger.Info("listening", "commit_strategy", c.CommitStrategy, "anonymous_access", c.AnonymousAccess, "memory_limit", int64(c.MemoryLimit))
 	defer running.logger.Info("stopped")
 	return group.Wait()
 }
@@ -115,7 +117,6 @@ func (c *serveCommand) newHTTPServer(running *instance, loaded credentials, stop
 				PublicURL:      c.PublicURL,
 				SpoolDirectory: c.SpoolDirectory,
 				MaxObjectSize:  int64(c.MaxLFSObjectSize),
-				Admit:          c.newQueue(running, "lfs", c.MaxConcurrentLFS).Acquire,
 			}),
 		},
 		API: api.NewHandler(api.Options{
@@ -124,7 +125,7 @@ func (c *serveCommand) newHTTPServer(running *instance, loaded credentials, stop
 			Admin:          running.Admin,
 			Ingester:       running.Ingester,
 			MaxRequestSize: int64(c.MaxAPIRequestSize),
-			Admit:          c.newQueue(running, "api", c.MaxConcurrentAPI).Acquire,
+			SpoolDirectory: c.SpoolDirectory,
 			Stopping:       stopping,
 		}),
 		Metrics:         running.metrics.NewHandler(),

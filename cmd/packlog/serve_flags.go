@@ -40,10 +40,10 @@ func (f *accessFlags) loadVerificationKeys() ([]ed25519.PublicKey, error) {
 }
 
 type cacheFlags struct {
-	MemoryCacheSize        byteSize `default:"512MiB" positive:"" help:"Memory for pack data and indexes."`
-	ResultCacheSize        byteSize `default:"128MiB" positive:"" help:"Memory for the pack plans that identical fetches share."`
-	StateCacheSize         byteSize `default:"128MiB" positive:"" help:"Memory for the refs of recently used repositories."`
-	AdvertisementCacheSize byteSize `default:"32MiB" positive:"" help:"Memory for encoded ref listings."`
+	MemoryCacheSize        byteSize `placeholder:"SIZE" positive:"" help:"Memory for pack data and indexes. The default is 1/8 of --memory-limit."`
+	ResultCacheSize        byteSize `placeholder:"SIZE" positive:"" help:"Memory for the pack plans that identical fetches share. The default is 1/32 of --memory-limit."`
+	StateCacheSize         byteSize `placeholder:"SIZE" positive:"" help:"Memory for the refs of recently used repositories. The default is 1/32 of --memory-limit."`
+	AdvertisementCacheSize byteSize `placeholder:"SIZE" positive:"" help:"Memory for encoded ref listings. The default is 1/128 of --memory-limit."`
 	DiskCacheSize          byteSize `default:"10GiB" help:"Disk space for pack data that memory evicts. 0 turns the disk cache off."`
 	CacheDirectory         string   `type:"path" placeholder:"DIR" help:"Directory of the disk cache. The default is the system's temporary directory."`
 	spoolFlags
@@ -60,7 +60,7 @@ type limitFlags struct {
 	MaxPushSize         byteSize `default:"2GiB" positive:"" help:"Size of a pushed pack."`
 	MaxObjectSize       byteSize `default:"1GiB" positive:"" help:"Inflated size of one object."`
 	MaxParsedObjectSize byteSize `default:"64MiB" positive:"" help:"Inflated size of one commit, tree or tag."`
-	MaxDeltaBaseSize    byteSize `default:"512MiB" positive:"" help:"Inflated size of a pushed delta and of its base, which are held in memory."`
+	MaxDeltaBaseSize    byteSize `default:"512MiB" positive:"" help:"Inflated size of a pushed delta and of its base."`
 	MaxInflatedSize     byteSize `default:"128GiB" positive:"" help:"Inflated size of all objects of a push."`
 	MaxObjectCount      int64    `default:"10000000" positive:"" help:"Objects in a push."`
 	MaxDeltaDepth       int64    `default:"10000" positive:"" help:"Length of a pushed delta chain."`
@@ -71,11 +71,6 @@ type limitFlags struct {
 	MaxNegotiationSize  byteSize `default:"64MiB" positive:"" help:"Size of a fetch request, after decompression."`
 	MaxLFSObjectSize    byteSize `name:"max-lfs-object-size" default:"5GiB" positive:"" help:"Size of a Git LFS object."`
 	MaxAPIRequestSize   byteSize `name:"max-api-request-size" default:"64MiB" positive:"" help:"Size of the body of an API request."`
-	MaxConcurrentPushes int      `default:"64" positive:"" help:"Pushes being received and validated. Others queue."`
-	MaxFetchesPerCore   int      `default:"4" positive:"" help:"Fetches whose pack is being generated, per CPU core. Others queue, which leaves CPU for pushes."`
-	MaxConcurrentLFS    int      `name:"max-concurrent-lfs-transfers" default:"32" positive:"" help:"Git LFS transfers. Others queue."`
-	MaxConcurrentAPI    int      `name:"max-concurrent-api-requests" default:"32" positive:"" help:"API requests that read or write objects. Others queue."`
-	MaxQueuedRequests   int      `default:"10000" positive:"" help:"Requests of one repository in one of those queues."`
 }
 
 func (f *limitFlags) getPushLimits() ingest.Limits {
@@ -86,9 +81,9 @@ func (f *limitFlags) getPushLimits() ingest.Limits {
 			MaxParsedObjectSize: int64(f.MaxParsedObjectSize),
 			MaxInflatedSize:     int64(f.MaxInflatedSize),
 			MaxObjectCount:      f.MaxObjectCount,
+			MaxDeltaBaseSize:    int64(f.MaxDeltaBaseSize),
 			MaxDeltaDepth:       f.MaxDeltaDepth,
 		},
-		MaxDeltaBaseSize:   int64(f.MaxDeltaBaseSize),
 		MaxCommandCount:    f.MaxCommandCount,
 		MaxCommandListSize: int64(f.MaxCommandListSize),
 		MaxRefNameLength:   f.MaxRefNameLength,

@@ -3,18 +3,18 @@ package main
 import (
 	"context"
 	"log/slog"
-	"runtime"
 
+	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
-	"github.com/veltrane/packlog/internal/service/admission"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
 	"github.com/veltrane/packlog/internal/transport/metrics"
@@ -25,6 +25,7 @@ type instance struct {
 	*node.Node
 	logger  *slog.Logger
 	metrics *metrics.Metrics
+	budget  *admission.Budget
 }
 
 func (i *instance) observeStoreRequest(observation objstore.Observation) {
@@ -39,11 +40,13 @@ func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger) (*i
 	if err := c.createSpoolDirectory(); err != nil {
 		return nil, err
 	}
-	running := &instance{logger: logger, metrics: metrics.New(getVersion())}
+	memory := c.applyMemoryLimit()
+	running := &instance{logger: logger, budget: c.newBudget(memory), metrics: metrics.New(getVersion())}
 	var err error
-	if running.Node, err = c.openNode(ctx, c.buildNodeOptions(running), running.observeStoreRequest); err != nil {
+	if running.Node, err = c.openNode(ctx, c.buildNodeOptions(running, memory), running.observeStoreRequest); err != nil {
 		return nil, err
 	}
+	running.metrics.AddBudget(running.budget)
 	running.metrics.AddClock(running.Clock)
 	running.metrics.AddCaches(running.Objects, running.Repositories)
 	running.metrics.AddMaintenance(running.Maintainer.GetStats)
@@ -53,7 +56,7 @@ func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger) (*i
 	return running, nil
 }
 
-func (c *serveCommand) buildNodeOptions(running *instance) node.Options {
+func (c *serveCommand) buildNodeOptions(running *instance, memory memoryPlan) node.Options {
 	return node.Options{
 		Logger:                 running.logger,
 		Compaction:             c.Compaction,
@@ -70,20 +73,14 @@ func (c *serveCommand) buildNodeOptions(running *instance) node.Options {
 		Ingest: ingest.Options{
 			Limits:         c.getPushLimits(),
 			SpoolDirectory: c.SpoolDirectory,
-			Admit:          c.newQueue(running, "push", c.MaxConcurrentPushes).Acquire,
+			MaxIndexMemory: min(memory.working/8, pack.DefaultMemoryLimit),
 			OnPhase:        running.metrics.ObservePushPhase,
 		},
 		UploadPack: uploadpack.Options{
 			ResultCacheBytes:    int64(c.ResultCacheSize),
 			MaxNegotiationBytes: int64(c.MaxNegotiationSize),
-			Admit:               c.newQueue(running, "fetch", c.MaxFetchesPerCore*runtime.GOMAXPROCS(0)).Acquire,
+			SpoolDirectory:      c.SpoolDirectory,
 			OnResultCacheLookup: running.metrics.ObserveResultCacheLookup,
 		},
 	}
-}
-
-func (c *serveCommand) newQueue(running *instance, name string, maxRunning int) *admission.Queue {
-	queue := admission.NewQueue(admission.Limits{MaxRunning: maxRunning, MaxWaiting: c.MaxQueuedRequests})
-	running.metrics.AddQueue(name, queue)
-	return queue
 }

@@ -59,7 +59,7 @@ func withParser[T any](kind string, parse func(string) (T, error)) kong.Option {
 // flags, whose zero a user could take for "unlimited".
 func checkPositiveFlags(command *kong.Context) error {
 	for _, flag := range command.Flags() {
-		if flag.Tag.Has("positive") && flag.Target.Int() <= 0 {
+		if flag.Tag.Has("positive") && flag.Set && flag.Target.Int() <= 0 {
 			return fmt.Errorf("--%s must be positive", flag.Name)
 		}
 	}

@@ -74,7 +74,7 @@ func waitForMetric(t *testing.T, server *Server, line string) {
 
 func TestOverloadedRepositoryQueuesAndDoesNotStarveAnother(t *testing.T) {
 	t.Parallel()
-	cluster := GetSharedCluster(t)
+	cluster := StartCluster(t, devcluster.Options{InstanceCount: 1})
 	server := cluster.StartServer(t, "--max-concurrent-pushes", "4")
 	busy, workspace := pushNewRepository(t, cluster)
 	workspace.CommitFile("large", generateRandomBytes(256<<10))
@@ -82,14 +82,20 @@ func TestOverloadedRepositoryQueuesAndDoesNotStarveAnother(t *testing.T) {
 	for index := range 12 {
 		pushes = append(pushes, startStalledPush(t, server, cluster.Token, busy, fmt.Sprint("agent-", index), workspace))
 	}
-	waitForMetric(t, server, `packlog_admission_waiting{queue="push"} 9`)
+	waitForMetric(t, server, `packlog_admission_running{queue="disk"} 12`)
+	waitForMetric(t, server, `packlog_admission_held{queue="memory"} 0`)
+	workspace.RunGit("push", FormatRemote(server.URL, cluster.Token, busy), "main:beside-stalled-clients")
 
-	workspace.RunGit("push", FormatRemote(server.URL, cluster.Token, NewRepositoryName()), "main")
-	CloneRepository(t, FormatRemote(server.URL, cluster.Token, busy))
-
+	// A push of this size keeps its admission while the store holds back the reply to its upload.
+	cluster.SetFaults(t, faultproxy.Faults{HeldReplyPrefix: "uploads/" + busy + "/"})
 	for _, push := range pushes {
 		push.sendLastByte()
 	}
+	waitForMetric(t, server, `packlog_admission_waiting{queue="push"} 9`)
+	workspace.RunGit("push", FormatRemote(server.URL, cluster.Token, "quiet/app"), "main")
+	CloneRepository(t, FormatRemote(server.URL, cluster.Token, busy))
+
+	cluster.SetFaults(t, faultproxy.Faults{})
 	for _, push := range pushes {
 		assert.Contains(t, push.readReport(), "ok refs/heads/agent-")
 	}
@@ -137,7 +143,7 @@ func TestDrainingFinishesAPushInFlight(t *testing.T) {
 	server := cluster.StartServer(t, "--drain-delay", "0s")
 	workspace.CommitFile("large", generateRandomBytes(256<<10))
 	push := startStalledPush(t, server, cluster.Token, name, "in-flight", workspace)
-	waitForMetric(t, server, `packlog_admission_running{queue="push"} 1`)
+	waitForMetric(t, server, `packlog_admission_running{queue="disk"} 1`)
 
 	server.StartDraining()
 	waitUntilClosed(t, server.Address)

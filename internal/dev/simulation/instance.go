@@ -60,9 +60,7 @@ func (s *simulation) newInstance(ctx context.Context, index, generation int) *in
 		Maintenance:  maintenance.Options{ThreadCount: 1},
 		UploadPack:   uploadpack.Options{KeepaliveInterval: 400 * day},
 	})
-	i.largeFiles = lfs.NewHandler(lfs.Options{
-		Store: i.Store, MaxObjectSize: 1 << 20, Admit: func(context.Context, string) (func(), error) { return func() {}, nil },
-	})
+	i.largeFiles = lfs.NewHandler(lfs.Options{Store: i.Store, MaxObjectSize: 1 << 20})
 	return i
 }
 

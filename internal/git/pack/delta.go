@@ -12,6 +12,8 @@ const (
 	defaultCopyLength = 0x10000
 	// minDeltaSize is the length below which git refuses a delta.
 	minDeltaSize = 4
+	// maxInstructionSize is the length of the longest insert instruction.
+	maxInstructionSize = 128
 )
 
 // ParseDeltaSizes returns the sizes of the base and of the result that the
@@ -31,55 +33,65 @@ func ParseDeltaSizes(delta []byte) (baseSize, resultSize int64, instructions []b
 // ApplyDelta appends to buffer the object that delta derives from base. A
 // short delta can have a huge result: check ParseDeltaSizes on untrusted input.
 func ApplyDelta(buffer, base, delta []byte) ([]byte, error) {
-	_, resultSize, _, err := ParseDeltaSizes(delta)
+	resultSize, instructions, err := parseDeltaHeader(delta, int64(len(base)))
 	if err != nil {
 		return nil, err
 	}
 	// A declared size that the input does not make plausible is not allocated in advance.
 	buffer = slices.Grow(buffer, int(min(resultSize, int64(2*len(base)+len(delta)))))
-	if err := visitDeltaFragments(base, delta, func(fragment []byte) { buffer = append(buffer, fragment...) }); err != nil {
-		return nil, err
+	remaining := resultSize
+	for len(instructions) > 0 {
+		var instruction deltaInstruction
+		if instruction, instructions, err = cutDeltaInstruction(instructions, int64(len(base))); err != nil {
+			return nil, err
+		}
+		remaining -= instruction.length
+		switch {
+		case remaining < 0:
+			return nil, newResultSizeError(resultSize)
+		case instruction.literal != nil:
+			buffer = append(buffer, instruction.literal...)
+		default:
+			buffer = append(buffer, base[instruction.offset:instruction.offset+instruction.length]...)
+		}
+	}
+	if remaining != 0 {
+		return nil, newResultSizeError(resultSize)
 	}
 	return buffer, nil
 }
 
-// visitDeltaFragments calls visit with consecutive parts of the delta's result.
-func visitDeltaFragments(base, delta []byte, visit func(fragment []byte)) error {
-	baseSize, resultSize, instructions, err := ParseDeltaSizes(delta)
-	if err != nil {
-		return err
+// parseDeltaHeader is ParseDeltaSizes for a delta that must apply to a base of baseSize.
+func parseDeltaHeader(delta []byte, baseSize int64) (resultSize int64, instructions []byte, err error) {
+	expectedSize, resultSize, instructions, err := ParseDeltaSizes(delta)
+	switch {
+	case err != nil:
+	case expectedSize != baseSize:
+		err = newCorruptError("delta expects a base of %d bytes, but the base has %d", expectedSize, baseSize)
+	case len(delta) < minDeltaSize:
+		err = newCorruptError("delta is shorter than %d bytes", minDeltaSize)
 	}
-	if baseSize != int64(len(base)) {
-		return newCorruptError("delta expects a base of %d bytes, but the base has %d", baseSize, len(base))
-	}
-	if len(delta) < minDeltaSize {
-		return newCorruptError("delta is shorter than %d bytes", minDeltaSize)
-	}
-	remaining := resultSize
-	for len(instructions) > 0 {
-		var fragment []byte
-		if fragment, instructions, err = cutDeltaInstruction(base, instructions); err != nil {
-			return err
-		}
-		if remaining -= int64(len(fragment)); remaining < 0 {
-			break
-		}
-		visit(fragment)
-	}
-	if remaining != 0 {
-		return newCorruptError("delta does not produce the %d bytes that it declares", resultSize)
-	}
-	return nil
+	return resultSize, instructions, err
 }
 
-// cutDeltaInstruction returns the bytes that the first instruction produces.
-func cutDeltaInstruction(base, instructions []byte) (fragment, rest []byte, err error) {
+func newResultSizeError(resultSize int64) error {
+	return newCorruptError("delta does not produce the %d bytes that it declares", resultSize)
+}
+
+// deltaInstruction produces length bytes: literal or, if that is nil, those at offset in the base.
+type deltaInstruction struct {
+	literal        []byte
+	offset, length int64
+}
+
+// cutDeltaInstruction parses the first of instructions.
+func cutDeltaInstruction(instructions []byte, baseSize int64) (instruction deltaInstruction, rest []byte, err error) {
 	opcode, rest := instructions[0], instructions[1:]
 	if opcode&deltaCopyFlag == 0 {
 		if opcode == 0 || int(opcode) > len(rest) {
-			return nil, nil, newCorruptError("delta has a malformed insert instruction")
+			return instruction, nil, newCorruptError("delta has a malformed insert instruction")
 		}
-		return rest[:opcode], rest[opcode:], nil
+		return deltaInstruction{literal: rest[:opcode], length: int64(opcode)}, rest[opcode:], nil
 	}
 	// Bits 0-3 of opcode select the bytes of the offset, and bits 4-6 those of the length.
 	var operands uint64
@@ -88,7 +100,7 @@ func cutDeltaInstruction(base, instructions []byte) (fragment, rest []byte, err 
 			continue
 		}
 		if len(rest) == 0 {
-			return nil, nil, newCorruptError("delta has a truncated copy instruction")
+			return instruction, nil, newCorruptError("delta has a truncated copy instruction")
 		}
 		operands |= uint64(rest[0]) << (8 * bit)
 		rest = rest[1:]
@@ -97,8 +109,8 @@ func cutDeltaInstruction(base, instructions []byte) (fragment, rest []byte, err 
 	if length == 0 {
 		length = defaultCopyLength
 	}
-	if offset+length > uint64(len(base)) {
-		return nil, nil, newCorruptError("delta copies up to byte %d of a base of %d bytes", offset+length, len(base))
+	if offset+length > uint64(baseSize) {
+		return instruction, nil, newCorruptError("delta copies up to byte %d of a base of %d bytes", offset+length, baseSize)
 	}
-	return base[offset : offset+length], rest, nil
+	return deltaInstruction{offset: int64(offset), length: int64(length)}, rest, nil
 }

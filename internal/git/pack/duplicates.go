@@ -2,6 +2,7 @@ package pack
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -23,7 +24,7 @@ func hasDuplicateIDs(entries []Entry) bool {
 // duplicates, but a reader that picks an arbitrary copy can follow deltas in a
 // cycle. The copy with the shortest delta chain is kept, so the copy that is
 // kept of a delta's base is always shallower than the delta.
-func (ix *indexer) removeDuplicates() error {
+func (ix *indexer) removeDuplicates(ctx context.Context) error {
 	order := make([]int, len(ix.entries))
 	for i := range order {
 		order[i] = i
@@ -36,7 +37,7 @@ func (ix *indexer) removeDuplicates() error {
 		return isDuplicate
 	})
 	oldSpool := ix.spool
-	ix.spool = NewSpool(ix.SpoolDirectory)
+	ix.spool = ix.newSpool(ctx)
 	return errors.Join(ix.copyEntries(oldSpool, order, newOffsets), oldSpool.Close())
 }
 

@@ -9,10 +9,12 @@ import (
 	"sync/atomic"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/process/admission"
 )
 
 const (
-	defaultMemoryLimit = 256 << 20
+	// DefaultMemoryLimit is the default of IndexOptions.MemoryLimit.
+	DefaultMemoryLimit = 256 << 20
 	// bytesPerWorker is the least inflated data that justifies another goroutine.
 	bytesPerWorker = 256 << 10
 )
@@ -63,14 +65,16 @@ type IndexOptions struct {
 	// Concurrency limits the goroutines that resolve deltas; 0 selects GOMAXPROCS.
 	Concurrency int
 	// MemoryLimit bounds the memory for inflated content; 0 selects 256 MiB.
-	// One delta and its base may exceed it, and each entry costs 120 bytes more.
+	// One tree and its base may exceed it, and each entry costs 120 bytes more.
 	MemoryLimit int64
-	// AdmitLargeBuffer, if not nil, is called before a delta or its base is held
-	// in a buffer of more than 4 MiB. It may block, and its error stops Index.
-	AdmitLargeBuffer func(ctx context.Context, size int64) error
+	// ReservesDisk charges the temporary files to the admission.Budget of the context.
+	ReservesDisk bool
 	// ReadBases supplies the bases that a thin pack omits. It is called at most
 	// once. If it is nil, the pack must be self-contained.
 	ReadBases BaseReader
+	// OpenLargeBase, if not nil, is called for each base that ReadBases has left
+	// out. It returns the content of a blob, or nil if there is none.
+	OpenLargeBase func(ctx context.Context, id object.ID) (size int64, content io.ReadCloser, err error)
 	// NewVisitor, if not nil, is called once for each goroutine, never
 	// concurrently. Every commit, tree and tag that was received goes to one of
 	// the visitors, which therefore need no lock for their own state.
@@ -92,8 +96,8 @@ type record struct {
 	// firstChild and nextSibling link the deltas of one base, as entry indexes.
 	firstChild, nextSibling int32
 	// depth is the length of the delta chain, once the entry is resolved.
-	depth   int32
-	isDelta bool
+	depth                    int32
+	isDelta, hasLargePayload bool
 }
 
 // noEntry ends a list of entry indexes.
@@ -120,8 +124,9 @@ type indexer struct {
 func Index(ctx context.Context, source io.Reader, options IndexOptions) (*IndexedPack, error) {
 	options.Limits.applyDefaults()
 	options.Concurrency = cmp.Or(options.Concurrency, runtime.GOMAXPROCS(0))
-	options.MemoryLimit = cmp.Or(options.MemoryLimit, defaultMemoryLimit)
-	ix := &indexer{IndexOptions: options, spool: NewSpool(options.SpoolDirectory)}
+	options.MemoryLimit = cmp.Or(options.MemoryLimit, DefaultMemoryLimit)
+	ix := &indexer{IndexOptions: options}
+	ix.spool = ix.newSpool(ctx)
 	if err := ix.indexPack(ctx, source); err != nil {
 		_ = ix.spool.Close() // The first error is the cause.
 		return nil, err
@@ -135,7 +140,7 @@ func (ix *indexer) indexPack(ctx context.Context, source io.Reader) error {
 		return err
 	}
 	resolver := newResolver(ix)
-	if err := resolver.resolveReceivedObjects(ctx, func() error { return ix.verifyChecksum(checksum) }); err != nil {
+	if err := resolver.resolveReceivedObjects(ctx, func() error { return ix.verifyChecksum(ctx, checksum) }); err != nil {
 		return err
 	}
 	if ix.refDeltas.hasDeltas() {
@@ -144,23 +149,23 @@ func (ix *indexer) indexPack(ctx context.Context, source io.Reader) error {
 		}
 	}
 	if hasDuplicateIDs(ix.entries) {
-		return ix.removeDuplicates()
+		return ix.removeDuplicates(ctx)
 	}
 	_, err = ix.spool.Write(checksum)
 	return err
 }
 
-func (ix *indexer) verifyChecksum(expected []byte) error {
-	actual, err := ix.computeChecksum()
+func (ix *indexer) verifyChecksum(ctx context.Context, expected []byte) error {
+	actual, err := ix.computeChecksum(ctx)
 	if err == nil && !bytes.Equal(actual, expected) {
 		return newCorruptError("checksum is %x, but the content hashes to %x", expected, actual)
 	}
 	return err
 }
 
-func (ix *indexer) computeChecksum() ([]byte, error) {
+func (ix *indexer) computeChecksum(ctx context.Context) ([]byte, error) {
 	hash := ix.Format.NewHash()
-	err := ix.spool.copyTo(hash)
+	err := ix.spool.copyTo(ctx, hash)
 	return hash.Sum(nil), err
 }
 
@@ -186,8 +191,20 @@ func (ix *indexer) checkParsedObjectSize(objectType object.Type, size int64) err
 	return checkLimit(LimitParsedObjectSize, size, ix.Limits.MaxParsedObjectSize)
 }
 
-func (ix *indexer) appendEntry(entry Entry, payload []byte, isDelta bool) int32 {
+func (ix *indexer) checkDeltaBaseSize(size int64) error {
+	return checkLimit(LimitDeltaBaseSize, size, max(ix.Limits.MaxDeltaBaseSize, largeObjectSize))
+}
+
+func (ix *indexer) newSpool(ctx context.Context) *Spool {
+	spool := NewSpool(ix.SpoolDirectory)
+	if ix.ReservesDisk {
+		spool.disk = admission.NewDiskMeter(ctx)
+	}
+	return spool
+}
+
+func (ix *indexer) appendEntry(entry Entry, payload []byte, header *EntryHeader) int32 {
 	ix.entries = append(ix.entries, entry)
-	ix.records = append(ix.records, record{payload: payload, firstChild: noEntry, nextSibling: noEntry, isDelta: isDelta})
+	ix.records = append(ix.records, record{payload: payload, firstChild: noEntry, nextSibling: noEntry, isDelta: header.IsDelta(), hasLargePayload: header.Size > largeObjectSize})
 	return int32(len(ix.entries) - 1)
 }

@@ -21,6 +21,8 @@ type Limits struct {
 	MaxObjectCount int64
 	// MaxDeltaDepth limits the length of a delta chain.
 	MaxDeltaDepth int64
+	// MaxDeltaBaseSize limits the inflated size of a delta and of its base. It is at least 4 MiB.
+	MaxDeltaBaseSize int64
 }
 
 // DefaultLimits is above what real repositories need.
@@ -30,7 +32,8 @@ var DefaultLimits = Limits{
 	MaxParsedObjectSize: 64 << 20,
 	MaxInflatedSize:     128 << 30,
 	MaxObjectCount:      10_000_000,
-	MaxDeltaDepth:       10_000, // git writes at most 4,095.
+	MaxDeltaDepth:       10_000,    // git writes at most 4,095.
+	MaxDeltaBaseSize:    512 << 20, // git's core.bigFileThreshold, above which it makes no deltas.
 }
 
 // NoLimits is for stored objects, which passed the limits in effect when they were pushed.
@@ -41,6 +44,7 @@ var NoLimits = Limits{
 	MaxInflatedSize:     math.MaxInt64,
 	MaxObjectCount:      math.MaxInt64,
 	MaxDeltaDepth:       math.MaxInt64,
+	MaxDeltaBaseSize:    math.MaxInt64,
 }
 
 func (l *Limits) applyDefaults() {
@@ -50,6 +54,7 @@ func (l *Limits) applyDefaults() {
 	l.MaxInflatedSize = cmp.Or(l.MaxInflatedSize, DefaultLimits.MaxInflatedSize)
 	l.MaxObjectCount = cmp.Or(l.MaxObjectCount, DefaultLimits.MaxObjectCount)
 	l.MaxDeltaDepth = cmp.Or(l.MaxDeltaDepth, DefaultLimits.MaxDeltaDepth)
+	l.MaxDeltaBaseSize = cmp.Or(l.MaxDeltaBaseSize, DefaultLimits.MaxDeltaBaseSize)
 }
 
 // LimitName identifies a field of Limits.
@@ -63,8 +68,7 @@ const (
 	LimitInflatedSize     LimitName = "total inflated size"
 	LimitObjectCount      LimitName = "object count"
 	LimitDeltaDepth       LimitName = "delta depth"
-	// LimitDeltaBaseSize is for IndexOptions.AdmitLargeBuffer.
-	LimitDeltaBaseSize LimitName = "delta base size"
+	LimitDeltaBaseSize    LimitName = "delta base size"
 )
 
 // LimitError reports a pack that exceeds one of its Limits.

@@ -22,7 +22,7 @@ type bufferList struct {
 // workers together exceed their part of the memory limit, all but one wait
 // here until that one has finished its family.
 func (w *worker) allocateBuffer(ctx context.Context, size int64) ([]byte, error) {
-	if err := w.admitBuffer(ctx, size); err != nil {
+	if err := w.checkDeltaBaseSize(size); err != nil {
 		return nil, err
 	}
 	if !w.holdsOverLimitPermit && w.heldSize.Load()+size > w.MemoryLimit/4 {
@@ -45,13 +45,6 @@ func (w *worker) allocateBuffer(ctx context.Context, size int64) ([]byte, error)
 	return buffer, nil
 }
 
-func (w *worker) admitBuffer(ctx context.Context, size int64) error {
-	if size <= largeObjectSize || w.AdmitLargeBuffer == nil {
-		return nil
-	}
-	return w.AdmitLargeBuffer(ctx, size)
-}
-
 func (w *worker) freeBuffer(buffer []byte) {
 	w.addHeldSize(-cap(buffer))
 	if cap(buffer) > maxFreeBufferSize {
@@ -66,6 +59,14 @@ func (w *worker) freeBuffer(buffer []byte) {
 func (w *worker) addHeldSize(size int) {
 	w.buffers.heldSize += int64(size)
 	w.heldSize.Add(int64(size))
+}
+
+// freeObject frees chain[depth] after its last delta.
+func (w *worker) freeObject(depth int) {
+	w.freeContent(depth)
+	if depth > 0 || len(w.chain) == 1 { // The file of a thin base could not be rebuilt.
+		w.chain[depth].closeFile()
+	}
 }
 
 func (w *worker) freeContent(depth int) {
@@ -84,7 +85,10 @@ func (w *worker) evictAncestors(depth int) {
 	}
 }
 
-func (w *worker) releaseOverLimitPermit() {
+func (w *worker) endFamily() {
+	for depth := range w.chain {
+		w.chain[depth].closeFile()
+	}
 	if w.holdsOverLimitPermit {
 		w.holdsOverLimitPermit = false
 		<-w.overLimitPermit

@@ -13,8 +13,7 @@ import (
 )
 
 const (
-	// largeObjectSize is the size above which a blob is hashed as a stream,
-	// and is held in memory only if it is a delta base.
+	// largeObjectSize is the size above which a blob or a delta is never held in memory.
 	largeObjectSize = 4 << 20
 	// maxDeltaHeaderSize bounds the two sizes at the start of a delta.
 	maxDeltaHeaderSize = 2 * binary.MaxVarintLen64
@@ -128,7 +127,7 @@ func hasPaddedSize(header []byte) bool {
 func (s *scanner) scanLargeBlob(entry Entry) error {
 	hasher := s.newHasher()
 	hasher.BeginObject(entry.Type, entry.Size)
-	err := s.stream.DecodeChunks(entry.Size, func(chunk []byte) { _, _ = hasher.Write(chunk) })
+	err := s.stream.decodeChunks(entry.Size, func(chunk []byte) { _, _ = hasher.Write(chunk) })
 	if err != nil {
 		return err
 	}
@@ -173,7 +172,7 @@ func (s *scanner) inflatePayload(size, prefixSize int64) ([]byte, error) {
 		return payload, s.stream.Decode(payload)
 	}
 	payload := make([]byte, 0, min(size, prefixSize))
-	err := s.stream.DecodeChunks(size, func(chunk []byte) {
+	err := s.stream.decodeChunks(size, func(chunk []byte) {
 		payload = append(payload, chunk[:min(len(chunk), cap(payload)-len(payload))]...)
 	})
 	return payload, err
@@ -184,7 +183,7 @@ func (s *scanner) finishEntry(entry Entry, payload []byte, header *EntryHeader) 
 		payload = nil
 	}
 	entry.Length = s.stream.Input.GetOffset() - entry.Offset
-	return s.appendEntry(entry, payload, header.IsDelta())
+	return s.appendEntry(entry, payload, header)
 }
 
 // findRecentEntry is FindEntry for a delta base, which is usually among the

@@ -2,11 +2,14 @@ package pack
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"slices"
+
+	"github.com/veltrane/packlog/internal/process/admission"
 )
 
 const (
@@ -14,6 +17,8 @@ const (
 	spoolMemoryLimit = 4 << 20
 	// spoolWriteSize is the amount that a Spool collects before it writes to its file.
 	spoolWriteSize = 256 << 10
+	// requestSpoolMemoryLimit replaces both for a request, thousands of which may be waiting.
+	requestSpoolMemoryLimit = 64 << 10
 )
 
 // ErrSpool is wrapped by the errors of a Spool's file, such as a full disk.
@@ -23,15 +28,26 @@ var ErrSpool = errors.New("temporary file failed")
 // Spool is an append-only buffer that moves from memory to a temporary file
 // when it grows. Reads are safe for concurrent use while nothing writes.
 type Spool struct {
-	directory string
-	file      *os.File
-	fileSize  int64
+	directory   string
+	memoryLimit int
+	// disk is nil unless the file is charged to a request.
+	disk     *admission.Meter
+	file     *os.File
+	fileSize int64
 	// tail holds the bytes that follow those in file.
 	tail []byte
 }
 
 // NewSpool returns an empty Spool. An empty directory selects os.TempDir.
-func NewSpool(directory string) *Spool { return &Spool{directory: directory} }
+func NewSpool(directory string) *Spool {
+	return &Spool{directory: directory, memoryLimit: spoolMemoryLimit}
+}
+
+// NewRequestSpool returns an empty Spool that holds little memory, and charges its
+// file to the admission.Budget of ctx. A Write past that wraps admission.ErrOverloaded.
+func NewRequestSpool(ctx context.Context, directory string) *Spool {
+	return &Spool{directory: directory, memoryLimit: requestSpoolMemoryLimit, disk: admission.NewDiskMeter(ctx)}
+}
 
 // Size returns the number of bytes written.
 func (s *Spool) Size() int64 { return s.fileSize + int64(len(s.tail)) }
@@ -39,11 +55,11 @@ func (s *Spool) Size() int64 { return s.fileSize + int64(len(s.tail)) }
 // NewReader returns a reader of the bytes written so far.
 func (s *Spool) NewReader() *io.SectionReader { return io.NewSectionReader(s, 0, s.Size()) }
 
-// Write appends data.
+// Write appends all of data or nothing.
 func (s *Spool) Write(data []byte) (int, error) {
-	capacity := spoolMemoryLimit
+	capacity := s.memoryLimit
 	if s.file != nil {
-		capacity = spoolWriteSize
+		capacity = min(capacity, spoolWriteSize)
 	}
 	if len(s.tail)+len(data) <= capacity {
 		if len(data) > cap(s.tail)-len(s.tail) {
@@ -53,10 +69,13 @@ func (s *Spool) Write(data []byte) (int, error) {
 		s.tail = append(s.tail, data...)
 		return len(data), nil
 	}
-	if err := errors.Join(s.appendToFile(s.tail), s.appendToFile(data)); err != nil {
+	if err := s.appendToFile(data); err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrSpool, err)
 	}
-	s.tail = s.tail[:0]
+	s.fileSize, s.tail = s.Size()+int64(len(data)), s.tail[:0]
+	if cap(s.tail) > 2*spoolWriteSize {
+		s.tail = nil
+	}
 	return len(data), nil
 }
 
@@ -78,17 +97,18 @@ func (s *Spool) ReadAt(buffer []byte, offset int64) (int, error) {
 // Close frees the file. It must not run concurrently with Write, but readers
 // that outlive it, such as an abandoned upload, only get errors.
 func (s *Spool) Close() error {
+	s.disk.Close()
 	if s.file == nil {
 		return nil
 	}
 	return s.file.Close()
 }
 
-func (s *Spool) copyTo(output io.Writer) (err error) {
+func (s *Spool) copyTo(ctx context.Context, output io.Writer) (err error) {
 	if s.file == nil {
 		_, err = output.Write(s.tail)
 	} else {
-		_, err = io.CopyBuffer(output, s.NewReader(), make([]byte, spoolWriteSize))
+		_, err = admission.Copy(ctx, output, s.NewReader())
 	}
 	return err
 }
@@ -103,7 +123,11 @@ func (s *Spool) overwriteHeader(header []byte) error {
 	return nil
 }
 
+// appendToFile writes the tail and then data.
 func (s *Spool) appendToFile(data []byte) error {
+	if err := s.disk.SetSize(s.Size() + int64(len(data))); err != nil {
+		return err
+	}
 	if s.file == nil {
 		file, err := os.CreateTemp(s.directory, "packlog-spool-")
 		if err != nil {
@@ -115,7 +139,9 @@ func (s *Spool) appendToFile(data []byte) error {
 			return err
 		}
 	}
-	count, err := s.file.WriteAt(data, s.fileSize)
-	s.fileSize += int64(count)
+	if _, err := s.file.WriteAt(s.tail, s.fileSize); err != nil {
+		return err
+	}
+	_, err := s.file.WriteAt(data, s.Size())
 	return err
 }

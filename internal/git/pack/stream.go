@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/veltrane/packlog/internal/git/inflate"
+	"github.com/veltrane/packlog/internal/process/admission"
 )
 
 // The read buffer starts small, for the usual push, and grows with the pack.
@@ -48,6 +49,7 @@ func (s *packStream) Refill(unread []byte) ([]byte, error) {
 	if err := s.ctx.Err(); err != nil {
 		return nil, err
 	}
+	admission.Yield(s.ctx)
 	room := s.maxSize - s.spool.Size() - int64(len(s.buffer))
 	if room <= 0 {
 		return nil, &LimitError{Name: LimitPackSize, Limit: s.maxSize}
@@ -66,6 +68,13 @@ func (s *packStream) Refill(unread []byte) ([]byte, error) {
 	}
 	s.buffer = s.buffer[:len(unread)+count]
 	return s.buffer, err
+}
+
+func (s *packStream) decodeChunks(size int64, consume func(chunk []byte)) error {
+	return s.DecodeChunks(size, func(chunk []byte) {
+		consume(chunk)
+		admission.Yield(s.ctx)
+	})
 }
 
 func (s *packStream) flushConsumed() error {

@@ -30,7 +30,7 @@ func (r *resolver) completeThinPack(ctx context.Context) ([]byte, error) {
 		return nil, &MissingBaseError{ID: ids[0]}
 	}
 	// Workers read the spool and the tables meanwhile, so neither may move or grow.
-	baseSpool := NewSpool(r.SpoolDirectory)
+	baseSpool := r.newSpool(ctx)
 	defer baseSpool.Close()
 	receivedCount := len(r.entries)
 	r.entries = append(r.entries, make([]Entry, len(ids))...)
@@ -39,17 +39,22 @@ func (r *resolver) completeThinPack(ctx context.Context) ([]byte, error) {
 	if err := appender.resolveBases(ctx, ids); err != nil {
 		return nil, err
 	}
+	if r.OpenLargeBase != nil {
+		if err := appender.resolveLargeBases(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if r.refDeltas.hasDeltas() {
 		return nil, &MissingBaseError{ID: r.refDeltas.listBases()[0]}
 	}
 	r.entries = slices.Clip(r.entries[:appender.nextIndex])
-	if err := baseSpool.copyTo(r.spool); err != nil {
+	if err := baseSpool.copyTo(ctx, r.spool); err != nil {
 		return nil, err
 	}
 	if err := r.spool.overwriteHeader(AppendHeader(nil, uint32(len(r.entries)))); err != nil {
 		return nil, err
 	}
-	return r.computeChecksum()
+	return r.computeChecksum(ctx)
 }
 
 // baseAppender encodes the bases of a thin pack and hands them to the workers.
@@ -102,9 +107,9 @@ func (a *baseAppender) readBases(ctx context.Context, ids []object.ID, resolve f
 			return nil // Another base has led to this object inside the pack.
 		}
 		if actual, _ := hasher.HashObject(objectType, content); actual != id {
-			return fmt.Errorf("stored object %s hashes to %s", id, actual)
+			return newBaseHashError(id, actual)
 		}
-		index, err := a.appendBase(id, objectType, content)
+		index, err := a.appendBase(Entry{ID: id, Type: objectType, Size: int64(len(content))}, func() error { return a.compressContent(content) })
 		if err != nil {
 			return err
 		}
@@ -112,27 +117,42 @@ func (a *baseAppender) readBases(ctx context.Context, ids []object.ID, resolve f
 	})
 }
 
-func (a *baseAppender) appendBase(id object.ID, objectType object.Type, content []byte) (index int32, err error) {
-	size := int64(len(content))
-	if err := checkLimit(LimitInflatedSize, a.inflatedSize.Add(size), a.Limits.MaxInflatedSize); err != nil {
-		return 0, err
-	}
+func newBaseHashError(id, actual object.ID) error {
+	return fmt.Errorf("stored object %s hashes to %s", id, actual)
+}
+
+func (a *baseAppender) compressContent(content []byte) error {
 	encode := Deflate
-	if a.baseSpool.Size()+size <= uncompressedBaseBudget {
+	if a.baseSpool.Size()+int64(len(content)) <= uncompressedBaseBudget {
 		encode = appendUncompressed
 	}
-	a.scratch = encode(AppendEntryHeader(a.scratch[:0], EntryHeader{Type: objectType, Size: size}), content)
+	a.scratch = encode(a.scratch[:0], content)
+	_, err := a.baseSpool.Write(a.scratch)
+	return err
+}
+
+// appendBase adds an entry whose zlib stream compress writes to baseSpool.
+func (a *baseAppender) appendBase(entry Entry, compress func() error) (index int32, err error) {
+	if err := checkLimit(LimitInflatedSize, a.inflatedSize.Add(entry.Size), a.Limits.MaxInflatedSize); err != nil {
+		return 0, err
+	}
+	start := a.baseSpool.Size()
+	a.scratch = AppendEntryHeader(a.scratch[:0], EntryHeader{Type: entry.Type, Size: entry.Size})
+	if _, err := a.baseSpool.Write(a.scratch); err != nil {
+		return 0, err
+	}
+	if err := compress(); err != nil {
+		return 0, err
+	}
 	index = a.nextIndex
 	a.nextIndex++
-	offset := a.spool.Size() + a.baseSpool.Size()
-	a.entries[index] = Entry{ID: id, Type: objectType, Size: size, Offset: offset, Length: int64(len(a.scratch))}
-	a.records[index] = record{firstChild: noEntry, nextSibling: noEntry}
-	_, err = a.baseSpool.Write(a.scratch)
-	return index, err
+	entry.Offset, entry.Length = a.spool.Size()+start, a.baseSpool.Size()-start
+	a.entries[index], a.records[index] = entry, record{firstChild: noEntry, nextSibling: noEntry}
+	return index, nil
 }
 
 func (w *worker) resolveThinFamily(ctx context.Context, base thinBase) error {
-	defer w.releaseOverLimitPermit()
+	defer w.endFamily()
 	w.chain, w.thinBase = append(w.chain[:0], chainLink{index: base.index}), base.content
 	if w.thinBase == nil {
 		w.thinBase = []byte{}

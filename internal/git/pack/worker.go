@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/process/admission"
 )
 
 // worker resolves one delta family at a time, depth first.
@@ -27,11 +28,13 @@ type chainLink struct {
 	content []byte
 	// isOwned reports that content came from allocateBuffer.
 	isOwned bool
+	// file replaces content for a large blob.
+	file *Spool
 }
 
 // resolveFamily names the whole object at index and all deltas that derive from it.
 func (w *worker) resolveFamily(ctx context.Context, index int32) error {
-	defer w.releaseOverLimitPermit()
+	defer w.endFamily()
 	w.chain = append(w.chain[:0], chainLink{index: index})
 	if w.entries[index].ID.IsZero() {
 		if err := w.identifyObject(ctx); err != nil {
@@ -61,7 +64,7 @@ func (w *worker) resolveChildren(ctx context.Context, refChildren []int32) error
 			return err
 		}
 	}
-	w.freeContent(depth)
+	w.freeObject(depth)
 	w.chain = w.chain[:depth]
 	return nil
 }
@@ -79,7 +82,7 @@ func (w *worker) resolveDelta(ctx context.Context, index int32, isLastChild bool
 		return err
 	}
 	if w.records[index].firstChild != noEntry { // Refuse a large base before hashing it.
-		if err := w.admitBuffer(ctx, entry.Size); err != nil {
+		if err := w.checkDeltaBaseSize(entry.Size); err != nil {
 			return err
 		}
 	}
@@ -89,12 +92,12 @@ func (w *worker) resolveDelta(ctx context.Context, index int32, isLastChild bool
 	}
 	refChildren := w.refDeltas.takeDeltas(entry.ID)
 	if len(refChildren) > 0 || w.records[index].firstChild != noEntry {
-		if _, err := w.loadContent(ctx, depth); err != nil {
+		if err := w.retainBase(ctx, depth); err != nil {
 			return err
 		}
 	}
 	if isLastChild {
-		w.freeContent(depth - 1)
+		w.freeObject(depth - 1)
 	}
 	return w.resolveChildren(ctx, refChildren)
 }
@@ -105,8 +108,9 @@ func (w *worker) identifyObject(ctx context.Context) error {
 		return err
 	}
 	depth := len(w.chain) - 1
+	admission.Yield(ctx)
 	entry := &w.entries[w.chain[depth].index]
-	if depth > 0 && entry.Type == object.TypeBlob && entry.Size > largeObjectSize {
+	if depth > 0 && w.isLargeBlob(depth) {
 		return w.hashLargeDelta(ctx, entry)
 	}
 	content, err := w.loadContent(ctx, depth)
@@ -127,18 +131,6 @@ func (w *worker) identifyObject(ctx context.Context) error {
 	return w.visit(parsed)
 }
 
-// hashLargeDelta names the last object of the chain without building it in memory.
-func (w *worker) hashLargeDelta(ctx context.Context, entry *Entry) error {
-	err := w.visitDelta(ctx, len(w.chain)-1, func(base, delta []byte) error {
-		w.hasher.BeginObject(entry.Type, entry.Size)
-		return visitDeltaFragments(base, delta, func(fragment []byte) { _, _ = w.hasher.Write(fragment) })
-	})
-	if err == nil {
-		entry.ID, err = w.hasher.ComputeID()
-	}
-	return err
-}
-
 // loadContent returns the content of chain[depth], and builds it if necessary.
 func (w *worker) loadContent(ctx context.Context, depth int) ([]byte, error) {
 	link := &w.chain[depth]
@@ -149,6 +141,9 @@ func (w *worker) loadContent(ctx context.Context, depth int) ([]byte, error) {
 		link.content = w.thinBase
 	case depth == 0:
 		link.content, link.isOwned, err = w.loadPayload(ctx, link.index)
+	case w.isStreamed(depth):
+		link.content, err = w.readStream(ctx, depth)
+		link.isOwned = true
 	default:
 		err = w.visitDelta(ctx, depth, func(base, delta []byte) error {
 			buffer, err := w.allocateBuffer(ctx, w.entries[link.index].Size)
@@ -165,11 +160,8 @@ func (w *worker) loadContent(ctx context.Context, depth int) ([]byte, error) {
 // visitDelta calls use with the delta of chain[depth] and the content of its base.
 func (w *worker) visitDelta(ctx context.Context, depth int, use func(base, delta []byte) error) error {
 	index := w.chain[depth].index
-	if w.chain[depth-1].content == nil {
-		// Rebuilding an evicted base counts as work, or a crafted family would take quadratic time.
-		if err := w.addInflatedSize(w.entries[w.chain[depth-1].index].Size); err != nil {
-			return err
-		}
+	if err := w.countRebuild(depth - 1); err != nil {
+		return err
 	}
 	base, err := w.loadContent(ctx, depth-1)
 	if err != nil {
@@ -185,6 +177,14 @@ func (w *worker) visitDelta(ctx context.Context, depth int, use func(base, delta
 	}
 	if err := use(base, delta); err != nil {
 		return fmt.Errorf("%w (entry at offset %d)", err, w.entries[index].Offset)
+	}
+	return nil
+}
+
+// countRebuild counts building the base chain[depth] as work, or a crafted family would take quadratic time.
+func (w *worker) countRebuild(depth int) error {
+	if link := &w.chain[depth]; link.content == nil && link.file == nil {
+		return w.addInflatedSize(w.entries[link.index].Size)
 	}
 	return nil
 }

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -13,11 +12,13 @@ import (
 type Resource string
 
 const (
+	// None has no limit.
+	None Resource = ""
 	// Memory is in bytes, and excludes the caches.
 	Memory Resource = "memory"
 	// Disk is the bytes of temporary files.
 	Disk Resource = "disk"
-	// Requests counts those of priority Low, from their arrival to their end.
+	// Requests is the bytes of what requests hold even while they wait: connections and parsed arguments.
 	Requests Resource = "request"
 )
 
@@ -28,9 +29,6 @@ const (
 	LFSTransfers Resource = "lfs"
 	APIRequests  Resource = "api"
 )
-
-// ErrTooLarge reports a request that needs more memory than the process may ever give it.
-var ErrTooLarge = errors.New("request too large for this server")
 
 // BudgetOptions configures a Budget.
 type BudgetOptions struct {
@@ -79,6 +77,15 @@ func (b *Budget) NewContext(ctx context.Context, repository string, priority Pri
 	return context.WithValue(ctx, classKey{}, created)
 }
 
+// WithRepository is NewContext, with priority High, in the Budget of ctx.
+func WithRepository(ctx context.Context, repository string) context.Context {
+	var budget *Budget
+	if parent := getClass(ctx).account; parent != nil {
+		budget = parent.Budget
+	}
+	return budget.NewContext(ctx, repository, High)
+}
+
 func (c class) getPool(resource Resource) *Pool {
 	if c.account == nil {
 		return nil
@@ -86,9 +93,8 @@ func (c class) getPool(resource Resource) *Pool {
 	return c.account.pools[resource]
 }
 
-// Reserve is Pool.Acquire in the Budget of ctx. To rule out deadlock, reserve
-// Memory before a count of requests. An amount above a repository's share is
-// reduced to that, so such requests run one at a time.
+// Reserve is Pool.Acquire in the Budget of ctx. An amount above a repository's
+// share is reduced to that, so such requests run one at a time.
 func Reserve(ctx context.Context, resource Resource, amount int64) (*Lease, error) {
 	owner := getClass(ctx)
 	pool := owner.getPool(resource)
@@ -96,30 +102,9 @@ func Reserve(ctx context.Context, resource Resource, amount int64) (*Lease, erro
 		return nil, nil
 	}
 	if limit := owner.account.maxRequestMemory; resource == Memory && limit > 0 && amount > limit {
-		return nil, fmt.Errorf("%w: it needs about %s of memory, and the limit is %s",
-			ErrTooLarge, humanize.IBytes(uint64(amount)), humanize.IBytes(uint64(limit)))
+		return nil, refusalError{fmt.Errorf("%w: it needs about %s of memory, and the limit is %s",
+			ErrTooLarge, humanize.IBytes(uint64(amount)), humanize.IBytes(uint64(limit)))}
 	}
 	shared := pool.GetUsage().Capacity - pool.reserved
 	return pool.Acquire(ctx, min(amount, shared-shared/(repositoryShareRatio+1)))
-}
-
-// OpenLease returns a lease of amount 0 in the Budget of ctx, for an amount that grows with TryResize.
-func OpenLease(ctx context.Context, resource Resource) *Lease {
-	owner := getClass(ctx)
-	if pool := owner.getPool(resource); pool != nil {
-		return pool.openEmptyLease(owner)
-	}
-	return nil
-}
-
-// StartLowPriorityRequest counts a request among Requests, or refuses it at once
-// with ErrOverloaded. That bounds the memory of connections that wait.
-func StartLowPriorityRequest(ctx context.Context) (context.Context, *Lease, error) {
-	ctx = WithPriority(ctx, Low)
-	lease := OpenLease(ctx, Requests)
-	if !lease.TryResize(1) {
-		lease.Release()
-		return nil, nil, fmt.Errorf("%w: too many requests are in progress; retry later", ErrOverloaded)
-	}
-	return ctx, lease, nil
 }

@@ -20,7 +20,7 @@ func TestOversizedReservationRunsAloneOrIsRefused(t *testing.T) {
 }
 
 func TestRequestsPastTheirShareAreRefusedAtOnce(t *testing.T) {
-	budget := NewBudget(BudgetOptions{Pools: map[Resource]PoolOptions{Requests: {Capacity: 4}}})
+	budget := NewBudget(BudgetOptions{Pools: map[Resource]PoolOptions{Requests: {Capacity: 4 * connectionSize}}})
 	for index, repository := range []string{"a/app", "a/app", "a/app", "a/app", "b/app"} {
 		_, _, err := StartLowPriorityRequest(budget.NewContext(t.Context(), repository, High))
 		assert.Equal(t, index == 3, err != nil, "request %d", index)

@@ -2,9 +2,6 @@ package admission
 
 import "container/list"
 
-// contendedShare is the reciprocal of the share of a Pool above which it is contended.
-const contendedShare = 4
-
 // Lease is an amount that is held of a Pool. A nil *Lease belongs to no Pool and has no limit.
 type Lease struct {
 	pool     *Pool
@@ -57,13 +54,4 @@ func (l *Lease) TryResize(amount int64) bool {
 	p.addHeld(l.repository, increase)
 	p.grantWaiting()
 	return true
-}
-
-// IsContended reports whether so much of the Pool is held that l should not be kept while waiting for a client.
-func (l *Lease) IsContended() bool {
-	if l == nil {
-		return false
-	}
-	usage := l.pool.GetUsage()
-	return usage.Held > usage.Capacity/contendedShare
 }

@@ -2,8 +2,6 @@ package admission
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"strings"
 	"sync"
 
@@ -13,9 +11,6 @@ import (
 // overtakingShare is the reciprocal of the share of a Pool up to which a
 // namespace may overtake a lease that waits for more than is free.
 const overtakingShare = 8
-
-// ErrOverloaded reports a request that a later retry can complete.
-var ErrOverloaded = errors.New("server overloaded")
 
 // PoolOptions configures a Pool.
 type PoolOptions struct {
@@ -94,7 +89,7 @@ func (p *Pool) enqueue(owner class, amount int64) (*Lease, error) {
 	lease := p.openLease(owner, amount)
 	if p.maxWaiting > 0 && lease.repository.waiting.Len() >= p.maxWaiting {
 		lease.repository.close()
-		return nil, fmt.Errorf("%w: the limit of %d queued requests for this repository is reached; retry later", ErrOverloaded, p.maxWaiting)
+		return nil, NewOverloadError("the limit of %d queued requests for this repository is reached", p.maxWaiting)
 	}
 	lease.position = lease.repository.waiting.PushBack(lease)
 	p.backlogged[lease.priority][lease.repository] = struct{}{}

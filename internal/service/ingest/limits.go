@@ -16,8 +16,6 @@ const RefNameLengthCeiling = 16 << 10
 // Limits bounds the cost of one push. A zero field selects the value in DefaultLimits.
 type Limits struct {
 	pack.Limits
-	// MaxDeltaBaseSize limits the inflated size of a delta and of its base, which are held in memory.
-	MaxDeltaBaseSize int64
 	// MaxCommandCount limits the ref updates.
 	MaxCommandCount int
 	// MaxCommandListSize limits the bytes that precede the pack.
@@ -31,7 +29,6 @@ type Limits struct {
 // DefaultLimits is above what real repositories need.
 var DefaultLimits = Limits{
 	Limits:             pack.DefaultLimits,
-	MaxDeltaBaseSize:   512 << 20, // git's core.bigFileThreshold, above which it makes no deltas.
 	MaxCommandCount:    500_000,
 	MaxCommandListSize: 128 << 20,
 	MaxRefNameLength:   1024,
@@ -42,6 +39,8 @@ func (l *Limits) applyDefaults() {
 	l.MaxObjectCount = cmp.Or(l.MaxObjectCount, DefaultLimits.MaxObjectCount)
 	l.MaxInflatedSize = cmp.Or(l.MaxInflatedSize, DefaultLimits.MaxInflatedSize)
 	l.MaxDeltaBaseSize = cmp.Or(l.MaxDeltaBaseSize, DefaultLimits.MaxDeltaBaseSize)
+	l.MaxPackSize = cmp.Or(l.MaxPackSize, DefaultLimits.MaxPackSize)
+	l.MaxParsedObjectSize = cmp.Or(l.MaxParsedObjectSize, DefaultLimits.MaxParsedObjectSize)
 	l.MaxCommandCount = cmp.Or(l.MaxCommandCount, DefaultLimits.MaxCommandCount)
 	l.MaxCommandListSize = cmp.Or(l.MaxCommandListSize, DefaultLimits.MaxCommandListSize)
 	l.MaxRefNameLength = min(cmp.Or(l.MaxRefNameLength, DefaultLimits.MaxRefNameLength), RefNameLengthCeiling)

@@ -16,6 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
@@ -25,8 +26,8 @@ var zeroID object.ID
 
 func TestPushAfterAdvertisementTakesTwoRoundTrips(t *testing.T) {
 	runWithStore(t, func(t *testing.T, store objstore.Store) {
-		var phases []string
-		server := startInstance(t, store, ingest.Options{OnPhase: func(phase string, _ time.Duration) { phases = append(phases, phase) }})
+		var phases []trace.Phase
+		server := startInstance(t, store, ingest.Options{OnPhase: func(phase trace.Phase, _ time.Duration) { phases = append(phases, phase) }})
 		first := newSnapshot(strings.Repeat("line\n", 100))
 		server.updateRef(mainBranch, zeroID, first[0].id, first...)
 		time.Sleep(time.Second)
@@ -41,7 +42,7 @@ func TestPushAfterAdvertisementTakesTwoRoundTrips(t *testing.T) {
 		require.Equal(t, 1, stats.Counts[objstore.KindPut])
 		require.Zero(t, stats.BytesRead, "the thin base is cached")
 		require.Equal(t, 2, stats.RoundTrips)
-		require.Equal(t, []string{ingest.PhaseQueue, ingest.PhaseIndex, ingest.PhaseValidate, ingest.PhaseCommit}, phases)
+		require.Equal(t, []trace.Phase{trace.PhaseQueue, trace.PhaseIndex, trace.PhaseValidate, trace.PhaseCommit}, phases)
 		requireObjects(t, store, second...)
 	})
 }
@@ -197,8 +198,8 @@ func TestProtectionAddedDuringPushIsEnforced(t *testing.T) {
 // newPausingService returns a Service that calls interleave between its first validation and the upload.
 func newPausingService(interleave func()) *ingest.Service {
 	interleave = sync.OnceFunc(interleave)
-	return ingest.NewService(ingest.Options{OnPhase: func(phase string, _ time.Duration) {
-		if phase == ingest.PhaseValidate {
+	return ingest.NewService(ingest.Options{OnPhase: func(phase trace.Phase, _ time.Duration) {
+		if phase == trace.PhaseValidate {
 			interleave()
 		}
 	}})
@@ -278,7 +279,7 @@ func TestStoreFailureIsNeverARejection(t *testing.T) {
 
 func TestThinBaseAboveTheLimitIsRefused(t *testing.T) {
 	runWithStore(t, func(t *testing.T, store objstore.Store) {
-		server := startInstance(t, store, ingest.Options{Limits: ingest.Limits{MaxDeltaBaseSize: 1000}})
+		server := startInstance(t, store, ingest.Options{Limits: ingest.Limits{Limits: pack.Limits{MaxDeltaBaseSize: 1000}}})
 		base := newBlob(strings.Repeat("x", 1001))
 		server.updateRef("refs/tags/base", zeroID, base.id, base)
 		blob := newBlob(string(base.content) + "appended").withDeltaBase(base)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -14,22 +15,24 @@ import (
 // maxPrefetchSize bounds the thin bases that are loaded in parallel, in inflated bytes.
 const maxPrefetchSize = 16 << 20
 
-// receivePack indexes the request's pack, completes it if it is thin, and
+// indexPack indexes the request's pack, completes it if it is thin, and
 // records what the closure check has to find in the repository.
-func (t *transaction) receivePack(ctx context.Context) error {
-	if t.request.Pack == nil {
+func (t *transaction) indexPack(ctx context.Context, source completePack, class sizeClass) error {
+	t.graph, t.baseIDs = newObjectGraph(t.request.Format, t.options.Limits.MaxObjectCount), nil
+	if source == nil {
 		return nil
 	}
-	defer t.buffers.releaseBuffers()
 	var referringBaseIDs []object.ID
-	indexed, err := pack.Index(ctx, t.request.Pack, pack.IndexOptions{
-		Format:           t.request.Format,
-		Limits:           t.options.Limits.Limits,
-		SpoolDirectory:   t.options.SpoolDirectory,
-		AdmitLargeBuffer: t.buffers.admitBuffer,
-		NewVisitor:       func() pack.ObjectVisitor { return t.graph.addObject },
+	indexed, err := pack.Index(ctx, io.NewSectionReader(source, 0, source.Size()), pack.IndexOptions{
+		Format:         t.request.Format,
+		Limits:         class.limits,
+		SpoolDirectory: t.options.SpoolDirectory,
+		ReservesDisk:   true,
+		MemoryLimit:    class.indexMemory,
+		OpenLargeBase:  t.openLargeBase,
+		NewVisitor:     func() pack.ObjectVisitor { return t.graph.addObject },
 		ReadBases: func(ctx context.Context, ids []object.ID, yield baseConsumer) error {
-			return t.readBases(ctx, ids, func(id object.ID, objectType object.Type, content []byte) error {
+			return t.readBases(ctx, ids, class.limits, func(id object.ID, objectType object.Type, content []byte) error {
 				if t.baseIDs = append(t.baseIDs, id); objectType != object.TypeBlob {
 					referringBaseIDs = append(referringBaseIDs, id)
 				}
@@ -51,19 +54,49 @@ func (t *transaction) receivePack(ctx context.Context) error {
 
 type baseConsumer = func(id object.ID, objectType object.Type, content []byte) error
 
-// readBases implements pack.BaseReader.
-func (t *transaction) readBases(ctx context.Context, ids []object.ID, yield baseConsumer) error {
+// readBases implements pack.BaseReader. It checks the limits before it reads, and leaves large blobs to openLargeBase.
+func (t *transaction) readBases(ctx context.Context, ids []object.ID, limits pack.Limits, yield baseConsumer) error {
 	infos, err := t.lookUpBases(ctx, ids)
 	if err != nil {
 		return &baseReadError{err}
 	}
 	t.baseSlot = cmp.Or(t.baseSlot, t.basis.state.Slot)
-	for _, info := range infos {
-		if err := t.buffers.admitBuffer(ctx, info.Size); err != nil {
-			return err
+	var totalSize int64
+	for index, info := range infos {
+		totalSize += info.Size
+		switch {
+		case info.Size > limits.MaxDeltaBaseSize:
+			return &pack.LimitError{Name: pack.LimitDeltaBaseSize, Limit: limits.MaxDeltaBaseSize}
+		case totalSize > limits.MaxInflatedSize:
+			return &pack.LimitError{Name: pack.LimitInflatedSize, Limit: limits.MaxInflatedSize}
+		case pack.IsLargeBlob(info.Type, info.Size):
+			infos[index] = odb.Info{}
 		}
 	}
 	return t.readStoredObjects(ctx, ids, infos, yield)
+}
+
+// openLargeBase implements pack.IndexOptions.OpenLargeBase.
+func (t *transaction) openLargeBase(ctx context.Context, id object.ID) (int64, io.ReadCloser, error) {
+	info, content, err := t.repo.OpenObjects(t.basis.state).OpenObject(ctx, id)
+	if errors.Is(err, odb.ErrNotFound) {
+		return 0, nil, nil
+	} else if err != nil {
+		return 0, nil, &baseReadError{err}
+	}
+	t.baseIDs = append(t.baseIDs, id)
+	return info.Size, baseStream{content}, nil
+}
+
+// baseStream wraps the errors of a stored object in baseReadError.
+type baseStream struct{ io.ReadCloser }
+
+func (s baseStream) Read(buffer []byte) (int, error) {
+	count, err := s.ReadCloser.Read(buffer)
+	if err != nil && err != io.EOF {
+		err = &baseReadError{err}
+	}
+	return count, err
 }
 
 // readStoredObjects yields those of ids that are present according to infos.

@@ -3,27 +3,19 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
-)
-
-// The phases that Options.OnPhase reports.
-const (
-	// PhaseQueue is the wait for admission.
-	PhaseQueue = "queue"
-	// PhaseIndex is receiving and indexing the pack, reads of thin bases included.
-	PhaseIndex = "index"
-	// PhaseValidate is the rest of the sync, the closure check and the ref checks.
-	PhaseValidate = "validate"
-	// PhaseCommit is the upload and the wait for a verdict in the log.
-	PhaseCommit = "commit"
+	"github.com/veltrane/packlog/internal/service/clientio"
 )
 
 // Options configures a Service. The zero value is valid.
@@ -31,33 +23,34 @@ type Options struct {
 	Limits Limits
 	// SpoolDirectory holds the temporary files of large packs; empty selects os.TempDir.
 	SpoolDirectory string
-	// Admit, if not nil, blocks until a push to repositoryName may use CPU and memory.
-	Admit func(ctx context.Context, repositoryName string) (release func(), err error)
+	// MaxIndexMemory limits the inflated objects that one push holds; 0 selects 256 MiB.
+	MaxIndexMemory int64
 	// OnPhase, if not nil, receives the duration of each phase of each push.
-	OnPhase func(phase string, duration time.Duration)
+	OnPhase func(phase trace.Phase, duration time.Duration)
 }
 
 // Service commits pushes. It is safe for concurrent use.
 type Service struct {
 	options Options
-	// largeBuffers is the semaphore of every bufferGuard.
-	largeBuffers chan struct{}
 }
 
 // NewService returns a Service.
 func NewService(options Options) *Service {
 	options.Limits.applyDefaults()
-	if options.Admit == nil {
-		options.Admit = func(context.Context, string) (func(), error) { return func() {}, nil }
-	}
+	options.MaxIndexMemory = cmp.Or(options.MaxIndexMemory, pack.DefaultMemoryLimit)
 	if options.OnPhase == nil {
-		options.OnPhase = func(string, time.Duration) {}
+		options.OnPhase = func(trace.Phase, time.Duration) {}
 	}
-	return &Service{options: options, largeBuffers: make(chan struct{}, 1)}
+	return &Service{options: options}
 }
 
 // GetLimits returns the limits in effect, which a transport applies while it parses a request.
 func (s *Service) GetLimits() Limits { return s.options.Limits }
+
+// ReceivePack is for a transport on which the input ends after the pack. The caller closes the result.
+func (s *Service) ReceivePack(ctx context.Context, input io.Reader) (*pack.Spool, error) {
+	return clientio.Receive(ctx, s.options.SpoolDirectory, input, s.options.Limits.MaxPackSize)
+}
 
 // Request is one atomic push.
 type Request struct {
@@ -67,6 +60,7 @@ type Request struct {
 	Updates []repostate.RefUpdate
 	Options []string
 	// Pack is a git pack, possibly thin, or nil. It need not end after the pack.
+	// One that has arrived in full should be an io.ReaderAt with a Size method, which saves a copy.
 	Pack io.Reader
 	// RequiresRepository rejects the push if it would create the repository.
 	RequiresRepository bool

@@ -3,11 +3,12 @@ package ingest
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -26,7 +27,7 @@ type transaction struct {
 	observation *repolog.Observation
 	basis       *validationBasis
 	graph       *objectGraph
-	buffers     bufferGuard
+	reservation admission.Reservation
 	// received is the client's pack, and upload is received or a superset of it. Both may be nil.
 	received, upload *spooledPack
 	// externalReferences holds what the received objects refer to outside their pack.
@@ -39,6 +40,7 @@ type transaction struct {
 	baseSlot uint64
 	// tipTypes holds the type of each new ref value.
 	tipTypes   map[object.ID]object.Type
+	phase      trace.Phase
 	phaseStart time.Time
 }
 
@@ -48,9 +50,6 @@ func (s *Service) newTransaction(ctx context.Context, repo *repository.Repositor
 		options: &s.options, repo: repo, request: request,
 		observation: startObservation(ctx, repo, request),
 		basis:       startValidationBasis(ctx, repo, request),
-		graph:       newObjectGraph(request.Format, s.options.Limits.MaxObjectCount),
-		buffers:     bufferGuard{maxSize: s.options.Limits.MaxDeltaBaseSize, semaphore: s.largeBuffers},
-		phaseStart:  time.Now(),
 	}
 }
 
@@ -64,31 +63,23 @@ func startObservation(ctx context.Context, repo *repository.Repository, request 
 // run leaves nothing in the bucket if it stops before Submit. After that the
 // upload is announced, and any instance may commit it.
 func (t *transaction) run(ctx context.Context) (repolog.Result, error) {
-	release, err := t.options.Admit(ctx, string(t.repo.Name))
+	defer t.reservation.Release()
+	defer t.closePacks()
+	defer t.startPhase(ctx, trace.PhaseOther)
+	ctx, err := t.admitAndIndex(ctx)
 	if err != nil {
 		return repolog.Result{}, err
 	}
-	release = sync.OnceFunc(release)
-	defer release()
-	t.endPhase(PhaseQueue)
-
-	defer t.closePacks()
-	if err := t.receivePack(ctx); err != nil {
-		return repolog.Result{}, err
-	}
-	t.endPhase(PhaseIndex)
-
 	for {
+		t.startPhase(ctx, trace.PhaseValidate)
 		if err := t.basis.runCheck(ctx, func() error { return t.validatePush(ctx) }); err != nil {
 			return repolog.Result{}, err
 		}
 		if t.upload == nil || t.upload.size <= maxUnadmittedSize {
-			release()
+			t.reservation.Release()
 		}
-		t.endPhase(PhaseValidate)
-
+		t.startPhase(ctx, trace.PhaseCommit)
 		result, err := t.submitPush(ctx)
-		t.endPhase(PhaseCommit)
 		if err != nil || result.Verdict.Code != repostate.Revalidate {
 			return result, err
 		}
@@ -159,10 +150,12 @@ func (t *transaction) submitPush(ctx context.Context) (repolog.Result, error) {
 	return result, err
 }
 
-func (t *transaction) endPhase(phase string) {
-	now := time.Now()
-	t.options.OnPhase(phase, now.Sub(t.phaseStart))
-	t.phaseStart = now
+func (t *transaction) startPhase(ctx context.Context, phase trace.Phase) {
+	if t.phase != "" {
+		t.options.OnPhase(t.phase, time.Since(t.phaseStart))
+	}
+	t.phase, t.phaseStart = phase, time.Now()
+	trace.StartPhase(ctx, phase)
 }
 
 func (t *transaction) closePacks() {

@@ -29,7 +29,7 @@ func (t *transaction) extendPack(ctx context.Context, ids []object.ID) (*spooled
 	if err != nil {
 		return nil, err
 	}
-	copied := pack.NewSpool(t.options.SpoolDirectory)
+	copied := pack.NewRequestSpool(ctx, t.options.SpoolDirectory)
 	defer copied.Close()
 	if err := plan.Write(ctx, copied); err != nil {
 		return nil, err
@@ -42,12 +42,12 @@ func (t *transaction) extendPack(ctx context.Context, ids []object.ID) (*spooled
 		body = io.MultiReader(getBody(t.received.Spool, t.received.size), body)
 	}
 	// Offset deltas stay valid when the entries of two packs are concatenated.
-	merged := pack.NewSpool(t.options.SpoolDirectory)
+	merged := pack.NewRequestSpool(ctx, t.options.SpoolDirectory)
 	defer merged.Close()
 	if err := writePack(merged, t.request.Format, len(t.received.getEntries())+plan.GetObjectCount(), body); err != nil {
 		return nil, err
 	}
-	options := pack.IndexOptions{Format: t.request.Format, Limits: pack.NoLimits, SpoolDirectory: t.options.SpoolDirectory}
+	options := pack.IndexOptions{Format: t.request.Format, Limits: pack.NoLimits, SpoolDirectory: t.options.SpoolDirectory, ReservesDisk: true, MemoryLimit: minIndexMemory}
 	indexed, err := pack.Index(ctx, merged.NewReader(), options)
 	if err != nil {
 		return nil, err

@@ -41,42 +41,6 @@ func (r inputReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// bodyReader calls onEnd before it returns the last bytes of source. The reader
-// of a pack stops at the pack's trailer, and would not reach the end by itself.
-type bodyReader struct {
-	source *bufio.Reader
-	onEnd  func()
-}
-
-// readAhead finds the end of a body whose rest fits the buffer, such as one without a pack.
-func (r *bodyReader) readAhead() error {
-	_, err := r.source.Peek(r.source.Size())
-	if errors.Is(err, io.EOF) {
-		r.onEnd()
-	} else if err != nil {
-		return inputError{err}
-	}
-	return nil
-}
-
-func (r *bodyReader) Read(buffer []byte) (total int, err error) {
-	// A single Read would return only the few bytes that the last Peek buffered.
-	for total < len(buffer) && err == nil {
-		var count int
-		count, err = r.source.Read(buffer[total:])
-		total += count
-	}
-	if err == nil {
-		_, err = r.source.Peek(1)
-	}
-	if errors.Is(err, io.EOF) {
-		r.onEnd()
-	} else if err != nil {
-		return 0, err // The bytes could complete the pack of a request that git resends.
-	}
-	return total, err
-}
-
 // discardInput reads what the client is still sending, unless it has disconnected.
 func discardInput(ctx context.Context, input *bufio.Reader) {
 	if ctx.Err() == nil {

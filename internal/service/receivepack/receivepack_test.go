@@ -22,6 +22,8 @@ import (
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/process/admission/admissiontest"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repotest"
@@ -187,13 +189,13 @@ func TestInterruptedPackNamesTheCause(t *testing.T) {
 
 func TestQueuedPushGetsKeepalives(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		server := startServer(t, objstore.NewMemory(), ingest.Options{Admit: func(context.Context, string) (func(), error) {
-			time.Sleep(12 * time.Second)
-			return func() {}, nil
-		}})
-		response, err := server.receiveRequest(t, encodeRequest(t, createPrefix+"refs/tags/a\x00report-status side-band-64k", ""))
+		server := startServer(t, objstore.NewMemory(), ingest.Options{})
+		ctx, _ := admissiontest.NewBusyContext(t, admission.Pushes, 12*time.Second)
+		var response strings.Builder
+		request := encodeRequest(t, createPrefix+"refs/tags/a\x00report-status side-band-64k", "")
+		err := server.service.ServeStateless(ctx, server.repo, server.pusher, bytes.NewReader(request), &response)
 		require.NoError(t, err)
-		require.Equal(t, "0005\x010005\x01002a\x01000eunpack ok\n0013ok refs/tags/a\n00000000", response)
+		require.Equal(t, "0005\x010005\x01002a\x01000eunpack ok\n0013ok refs/tags/a\n00000000", response.String())
 	})
 }
 

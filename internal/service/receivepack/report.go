@@ -14,9 +14,9 @@ import (
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
-	"github.com/veltrane/packlog/internal/service/admission"
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
@@ -90,8 +90,8 @@ func (r *reporter) writeOutcome(verdict repostate.Verdict, err error) error {
 	switch {
 	case errors.Is(err, repolog.ErrOutcomeUnknown):
 		return r.writeFatalError(fmt.Sprintf(unknownOutcomeFormat, describeFailure(err)))
-	case errors.Is(err, admission.ErrOverloaded):
-		return r.writeFatalError(err.Error())
+	case admission.DescribeRefusal(err) != "":
+		return r.writeFatalError(admission.DescribeRefusal(err))
 	case errors.Is(err, pack.ErrSpool):
 		return r.writeFatalError(spoolFailureMessage)
 	case err != nil:

@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 
+	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/advertise"
+	"github.com/veltrane/packlog/internal/service/clientio"
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
@@ -60,8 +62,8 @@ func (s *Service) Advertise(ctx context.Context, repo *repository.Repository, cl
 }
 
 // ServeStateless serves the push in the body of one HTTP request. It reports
-// every failure to the client; the returned error is for the server's log. A
-// rejection is not an error.
+// every failure to the client, except an overload before the response has started;
+// the returned error is for the server's log. A rejection is not an error.
 //
 // The response starts after the body has ended, because a proxy stops
 // forwarding a request once it has a response. It starts before the push is
@@ -70,23 +72,28 @@ func (s *Service) Advertise(ctx context.Context, repo *repository.Repository, cl
 func (s *Service) ServeStateless(ctx context.Context, repo *repository.Repository, pusher Pusher, body io.Reader, response io.Writer) error {
 	input := acquireReader(body)
 	defer releaseReader(input)
-	request, err := readRequest(input, s.ingester.GetLimits())
+	commands := clientio.NewMeteredReader(ctx, input)
+	defer commands.Release()
+	request, err := readRequest(commands, s.ingester.GetLimits())
 	if errors.Is(err, errEmptyRequest) || err == nil && len(request.updates) == 0 {
 		return nil // The probe before a large request.
 	}
 	reporter := newReporter(response, request)
-	rest := &bodyReader{source: input, onEnd: sync.OnceFunc(func() {
-		_ = protocol.FlushOutput(response) // After a failure, writing the report fails too.
-		reporter.startKeepalive()
-	})}
 	var verdict repostate.Verdict
+	var received *pack.Spool
 	if err == nil {
-		err = rest.readAhead()
-	}
-	if err == nil {
-		verdict, err = s.execute(ctx, repo, pusher, request, rest)
+		received, err = s.ingester.ReceivePack(ctx, inputReader{input})
 	}
 	discardInput(ctx, input)
+	if errors.Is(err, admission.ErrOverloaded) {
+		return err
+	}
+	if err == nil {
+		defer received.Close()
+		_ = protocol.FlushOutput(response) // After a failure, writing the report fails too.
+		reporter.startKeepalive()
+		verdict, err = s.execute(ctx, repo, pusher, request, received.NewReader())
+	}
 	return reporter.finishPush(ctx, input, verdict, err)
 }
 
@@ -95,7 +102,9 @@ func (s *Service) ServeStateless(ctx context.Context, repo *repository.Repositor
 func (s *Service) ServeStateful(ctx context.Context, repo *repository.Repository, pusher Pusher, stream io.ReadWriter) error {
 	input := acquireReader(stream)
 	defer releaseReader(input)
-	request, err := readRequest(input, s.ingester.GetLimits())
+	commands := clientio.NewMeteredReader(ctx, input)
+	defer commands.Release()
+	request, err := readRequest(commands, s.ingester.GetLimits())
 	if errors.Is(err, errEmptyRequest) || err == nil && len(request.updates) == 0 {
 		// A client that is up to date sends a flush packet. One whose refspecs match
 		// no ref sends nothing, and fails only if the server's command does.
@@ -105,7 +114,7 @@ func (s *Service) ServeStateful(ctx context.Context, repo *repository.Repository
 	var verdict repostate.Verdict
 	if err == nil {
 		reporter.startKeepalive()
-		verdict, err = s.execute(ctx, repo, pusher, request, input)
+		verdict, err = s.execute(ctx, repo, pusher, request, inputReader{input})
 	}
 	return reporter.finishPush(ctx, input, verdict, err)
 }
@@ -117,7 +126,7 @@ func (s *Service) execute(ctx context.Context, repo *repository.Repository, push
 	}
 	push := ingest.Request{Actor: pusher.Actor, IsRefLimited: pusher.IsRefLimited, Format: request.format, Updates: request.updates, Options: request.options}
 	if request.hasPack() {
-		push.Pack = inputReader{input}
+		push.Pack = input
 	}
 	result, err := s.ingester.Push(ctx, repo, push)
 	if err != nil {

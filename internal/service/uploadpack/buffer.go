@@ -3,9 +3,7 @@ package uploadpack
 import (
 	"bufio"
 	"io"
-	"runtime"
 	"sync"
-	"sync/atomic"
 
 	"github.com/veltrane/packlog/internal/git/protocol"
 )
@@ -57,21 +55,3 @@ func (b *bufferedOutput) releaseBuffer() error {
 	b.buffer = nil
 	return err
 }
-
-// yieldingWriter lets other goroutines run after each full output buffer. A
-// fast client never blocks a write, so each clone would otherwise keep a core
-// for a whole time slice while pushes wait. While a core is free, yielding
-// would only wake a thread: see journal/clone-scheduling.md.
-type yieldingWriter struct {
-	destination   io.Writer
-	responseCount *atomic.Int64
-}
-
-func (w yieldingWriter) Write(data []byte) (int, error) {
-	if len(data) >= outputBufferSize && w.responseCount.Load() >= int64(runtime.GOMAXPROCS(0)) {
-		defer runtime.Gosched()
-	}
-	return w.destination.Write(data)
-}
-
-func (w yieldingWriter) Flush() error { return protocol.FlushOutput(w.destination) }

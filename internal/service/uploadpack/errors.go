@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
 )
 
@@ -20,22 +21,17 @@ func newRequestError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", ErrInvalidRequest, fmt.Errorf(format, arguments...))
 }
 
-// admissionError reports that Options.Admit refused a request.
-type admissionError struct{ cause error }
-
-func (e *admissionError) Error() string { return "upload-pack: " + e.cause.Error() }
-func (e *admissionError) Unwrap() error { return e.cause }
-
 // describeError returns the message for the client. The text of an internal
 // error may name store keys, so it stays in the server's log.
 func describeError(err error) string {
-	var refusal *admissionError
 	switch target, isRenamed := repository.GetRenameTarget(err); {
+	case admission.DescribeRefusal(err) != "":
+		return "upload-pack: " + admission.DescribeRefusal(err)
 	case isRenamed:
 		return fmt.Sprintf("%v: it was renamed to %s; update the remote's URL", repository.ErrNotFound, target)
 	case errors.Is(err, repository.ErrNotFound):
 		return repository.ErrNotFound.Error()
-	case errors.Is(err, ErrInvalidRequest), errors.As(err, &refusal):
+	case errors.Is(err, ErrInvalidRequest):
 		return err.Error()
 	case errors.Is(err, objstore.ErrUnavailable):
 		return "upload-pack: the object store is unavailable; retry later"

@@ -34,6 +34,9 @@ func (s *session) needsFreshTags(request *fetchRequest, haveCount int) bool {
 // openFetch resolves the wants and shallow commits of request. Any object of
 // the repository may be wanted, so a ref may move after it was listed.
 func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFreshState bool) (*fetch, error) {
+	if err := s.reserveReadMemory(ctx, s.input.byteCount); err != nil {
+		return nil, err
+	}
 	opened, err := openSource(ctx, s.repo, request.format, needsFreshState)
 	if err != nil {
 		return nil, err

@@ -11,10 +11,10 @@ import (
 	"context"
 	"errors"
 	"io"
-	"sync/atomic"
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/service/advertise"
@@ -34,8 +34,8 @@ type Options struct {
 	// MaxNegotiationBytes limits what a client may send for one fetch or ls-refs.
 	MaxNegotiationBytes int64
 	KeepaliveInterval   time.Duration
-	// Admit blocks until a pack of the named repository may be generated.
-	Admit func(ctx context.Context, repositoryName string) (release func(), err error)
+	// SpoolDirectory holds large requests, and responses to slow clients; empty selects os.TempDir.
+	SpoolDirectory string
 	// OnResultCacheLookup is called once for each pack that is sent.
 	OnResultCacheLookup func(isHit bool)
 }
@@ -55,8 +55,6 @@ type Request struct {
 type Service struct {
 	options Options
 	results *resultCache
-	// responseCount is the number of sessions that are sending a pack.
-	responseCount atomic.Int64
 }
 
 // NewService returns a Service.
@@ -64,9 +62,6 @@ func NewService(options Options) *Service {
 	options.ResultCacheBytes = cmp.Or(options.ResultCacheBytes, DefaultResultCacheBytes)
 	options.MaxNegotiationBytes = cmp.Or(options.MaxNegotiationBytes, DefaultMaxNegotiationBytes)
 	options.KeepaliveInterval = cmp.Or(options.KeepaliveInterval, protocol.DefaultKeepaliveInterval)
-	if options.Admit == nil {
-		options.Admit = func(context.Context, string) (func(), error) { return func() {}, nil }
-	}
 	if options.OnResultCacheLookup == nil {
 		options.OnResultCacheLookup = func(bool) {}
 	}
@@ -76,30 +71,34 @@ func NewService(options Options) *Service {
 // Advertise writes the response to smart HTTP's GET info/refs. It writes
 // nothing if it cannot read the repository.
 func (s *Service) Advertise(ctx context.Context, repo *repository.Repository, request Request, output io.Writer) error {
-	session := s.newSession(repo, request, nil, output)
+	session := s.newSession(repo, request, output)
 	session.isStateless = true
 	return session.writeAdvertisement(ctx)
 }
 
 // ServeStateless answers one request of smart HTTP. It reports an error to the
-// client too.
+// client too, except an overload before the response has started.
 func (s *Service) ServeStateless(ctx context.Context, repo *repository.Repository, request Request, input io.Reader, output io.Writer) error {
-	session := s.newSession(repo, request, input, output)
+	session := s.newSession(repo, request, output)
 	session.isStateless = true
-	return session.reportError(session.serveRequests(ctx))
+	err := session.serveRequests(ctx, input)
+	if errors.Is(err, admission.ErrOverloaded) {
+		return err
+	}
+	return session.reportError(err)
 }
 
 // ServeStateful writes the advertisement and answers requests until the client
 // ends the conversation. It reports an error to the client too, except that it
 // writes nothing for a repository that does not exist at the start.
 func (s *Service) ServeStateful(ctx context.Context, repo *repository.Repository, request Request, input io.Reader, output io.Writer) error {
-	session := s.newSession(repo, Request{Version: request.Version}, input, output)
+	session := s.newSession(repo, Request{Version: request.Version}, output)
 	err := session.writeAdvertisement(ctx)
 	if errors.Is(err, repository.ErrNotFound) {
 		return err
 	}
 	if err == nil {
-		err = session.serveRequests(ctx)
+		err = session.serveRequests(ctx, input)
 	}
 	return session.reportError(err)
 }

@@ -2,14 +2,17 @@ package uploadpack
 
 import (
 	"context"
+	"errors"
 	"io"
 
+	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/service/advertise"
+	"github.com/veltrane/packlog/internal/service/clientio"
 )
 
 // session is the connection to one client.
@@ -20,6 +23,7 @@ type session struct {
 	isStateless bool
 	input       *lineReader
 	output      io.Writer
+	reservation admission.Reservation
 	// pending holds the packets that are not yet written. An HTTP/1 server
 	// cannot read a request once it has started the response.
 	pending []byte
@@ -29,12 +33,8 @@ type session struct {
 	isErrorReported bool
 }
 
-func (s *Service) newSession(repo *repository.Repository, request Request, input io.Reader, output io.Writer) *session {
-	session := &session{service: s, repo: repo, request: request, output: output}
-	if input != nil {
-		session.input = newLineReader(input, s.options.MaxNegotiationBytes)
-	}
-	return session
+func (s *Service) newSession(repo *repository.Repository, request Request, output io.Writer) *session {
+	return &session{service: s, repo: repo, request: request, output: output}
 }
 
 func (s *session) writeAdvertisement(ctx context.Context) error {
@@ -44,9 +44,36 @@ func (s *session) writeAdvertisement(ctx context.Context) error {
 	return s.advertiseV0(ctx)
 }
 
-func (s *session) serveRequests(ctx context.Context) error {
-	ctx = admission.WithPriority(ctx, admission.Low)
+func (s *session) serveRequests(ctx context.Context, input io.Reader) error {
 	trace.StartPhase(ctx, trace.PhaseNegotiate)
+	ctx, endRequest, err := admission.StartLowPriorityRequest(ctx)
+	if err != nil {
+		return err
+	}
+	defer endRequest()
+	defer s.reservation.Release()
+	if !s.isStateless {
+		metered := clientio.NewMeteredReader(ctx, input)
+		defer metered.Release()
+		return s.parseAndServe(ctx, metered)
+	}
+	body, err := clientio.Receive(ctx, s.service.options.SpoolDirectory, input, s.service.options.MaxNegotiationBytes+pktline.HeaderSize+pktline.MaxPayloadSize)
+	if errors.Is(err, pack.ErrSpool) {
+		return err
+	} else if err != nil {
+		return newRequestError("read the request: %w", err)
+	}
+	defer body.Close()
+	if body.Size() > maxUnadmittedRequestSize {
+		if err := s.reserveReadMemory(ctx, body.Size()); err != nil {
+			return err
+		}
+	}
+	return s.parseAndServe(ctx, body.NewReader())
+}
+
+func (s *session) parseAndServe(ctx context.Context, input io.Reader) error {
+	s.input = newLineReader(admission.NewYieldingReader(ctx, input), s.service.options.MaxNegotiationBytes)
 	if s.request.Version == protocol.Version2 {
 		return s.serveV2(ctx)
 	}

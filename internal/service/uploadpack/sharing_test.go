@@ -16,26 +16,28 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/process/admission/admissiontest"
 	"github.com/veltrane/packlog/internal/repository/repotest"
-	"github.com/veltrane/packlog/internal/service/admission"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
 )
 
-// slowAdmission admits every request after a delay, and counts them.
-type slowAdmission struct {
-	delay time.Duration
-	count atomic.Int32
+// newCountingService counts the plans that it makes.
+func newCountingService(planCount *atomic.Int32) *uploadpack.Service {
+	return newService(uploadpack.Options{OnResultCacheLookup: func(isHit bool) {
+		if !isHit {
+			planCount.Add(1)
+		}
+	}})
 }
 
-func (a *slowAdmission) admitRequest(ctx context.Context, _ string) (func(), error) {
-	a.count.Add(1)
-	select {
-	case <-time.After(a.delay):
-		return func() {}, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+// budgetedTest gives its requests a context with an admission.Budget.
+type budgetedTest struct {
+	testing.TB
+	ctx context.Context
 }
+
+func (t budgetedTest) Context() context.Context { return t.ctx }
 
 func (h *linearHistory) encodeFetch(arguments string) string {
 	return encodeFetch(object.SHA1, h.expandText(arguments+"|done|"))
@@ -43,30 +45,31 @@ func (h *linearHistory) encodeFetch(arguments string) string {
 
 func TestQueuedIdenticalRequestsShareOnePack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := &slowAdmission{delay: 12 * time.Second}
-		history, service := storeLinearHistory(t, 5), newService(uploadpack.Options{Admit: queue.admitRequest})
+		var planCount atomic.Int32
+		ctx, _ := admissiontest.NewBusyContext(t, admission.Fetches, 12*time.Second)
+		history, service := storeLinearHistory(t, 5), newCountingService(&planCount)
 		var clients sync.WaitGroup
 		for range 10 {
 			clients.Go(func() {
-				actual, err := sendRequest(t, service, history.repo, requestV2, history.encodeFetch("want <5>|have <1>"))
+				actual, err := sendRequest(budgetedTest{t, ctx}, service, history.repo, requestV2, history.encodeFetch("want <5>|have <1>"))
 				assert.NoError(t, err)
 				assert.Equal(t, 12, actual.countObjects(t))
 				assert.Equal(t, 2, actual.keepaliveCount)
 			})
 		}
 		clients.Wait()
-		assert.EqualValues(t, 1, queue.count.Load())
+		assert.EqualValues(t, 1, planCount.Load())
 	})
 }
 
 func TestStalledClientDelaysOthersBriefly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := admission.NewQueue(admission.Limits{MaxRunning: 1, MaxWaiting: 10})
-		history, service := storeLinearHistory(t, 5), newService(uploadpack.Options{Admit: queue.Acquire, KeepaliveInterval: time.Hour})
+		ctx, _ := admissiontest.NewContext(t, admission.Fetches, 1)
+		history, service := storeLinearHistory(t, 5), newService(uploadpack.Options{KeepaliveInterval: time.Hour})
 		reader, stalled := io.Pipe()
 		defer reader.Close()
 		go func() {
-			assert.Error(t, service.ServeStateless(t.Context(), history.repo, requestV2, strings.NewReader(history.encodeFetch("want <5>")), stalled))
+			assert.Error(t, service.ServeStateless(ctx, history.repo, requestV2, strings.NewReader(history.encodeFetch("want <5>")), stalled))
 		}()
 		_, err := io.ReadFull(reader, make([]byte, len("000dpackfile\n")))
 		require.NoError(t, err)
@@ -74,7 +77,7 @@ func TestStalledClientDelaysOthersBriefly(t *testing.T) {
 		start := time.Now()
 
 		for _, arguments := range []string{"want <5>", "want <4>"} {
-			_, err := sendRequest(t, service, history.repo, requestV2, history.encodeFetch(arguments))
+			_, err := sendRequest(budgetedTest{t, ctx}, service, history.repo, requestV2, history.encodeFetch(arguments))
 			require.NoError(t, err)
 		}
 
@@ -84,9 +87,10 @@ func TestStalledClientDelaysOthersBriefly(t *testing.T) {
 
 func TestWaitingRequestSurvivesCanceledGenerator(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		service := newService(uploadpack.Options{Admit: (&slowAdmission{delay: time.Second}).admitRequest})
+		busy, _ := admissiontest.NewBusyContext(t, admission.Fetches, time.Second)
+		service := newService(uploadpack.Options{})
 		history := storeLinearHistory(t, 5)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
+		ctx, cancel := context.WithTimeout(busy, time.Second/2)
 		defer cancel()
 		go func() {
 			err := service.ServeStateless(ctx, history.repo, requestV2, strings.NewReader(history.encodeFetch("want <5>")), io.Discard)
@@ -94,7 +98,7 @@ func TestWaitingRequestSurvivesCanceledGenerator(t *testing.T) {
 		}()
 		synctest.Wait()
 
-		actual, err := sendRequest(t, service, history.repo, requestV2, history.encodeFetch("want <5>"))
+		actual, err := sendRequest(budgetedTest{t, busy}, service, history.repo, requestV2, history.encodeFetch("want <5>"))
 
 		require.NoError(t, err)
 		assert.Equal(t, 15, actual.countObjects(t))
@@ -103,8 +107,8 @@ func TestWaitingRequestSurvivesCanceledGenerator(t *testing.T) {
 
 func TestCachedCloneOutlivesOtherPushesButNotNewTags(t *testing.T) {
 	t.Parallel()
-	queue := &slowAdmission{}
-	history, service := storeLinearHistory(t, 4), newService(uploadpack.Options{Admit: queue.admitRequest})
+	var planCount atomic.Int32
+	history, service := storeLinearHistory(t, 4), newCountingService(&planCount)
 	countObjects := func() int {
 		actual, err := sendRequest(t, service, history.repo, requestV2, history.encodeFetch("want <4>|deepen 1|include-tag"))
 		require.NoError(t, err)
@@ -114,7 +118,7 @@ func TestCachedCloneOutlivesOtherPushesButNotNewTags(t *testing.T) {
 
 	repotest.CreateRefs(t, history.repo, history.git, map[string]object.ID{"refs/heads/other": history.commits[4]})
 	assert.Equal(t, 6, countObjects())
-	assert.EqualValues(t, 1, queue.count.Load())
+	assert.EqualValues(t, 1, planCount.Load())
 
 	history.git.Run(t, "", "-c", "user.name=T", "-c", "user.email=t@example.com", "tag", "--message=tag", "v1", "main~1")
 	repotest.CreateRefs(t, history.repo, history.git, map[string]object.ID{"refs/tags/v1": history.git.ResolveRevision(t, "v1")})
@@ -134,14 +138,34 @@ func TestCachedPackIsNotServedForAnotherRepository(t *testing.T) {
 }
 
 func TestOverloadReachesTheClient(t *testing.T) {
-	t.Parallel()
-	history := storeLinearHistory(t, 5)
-	service := newService(uploadpack.Options{Admit: func(context.Context, string) (func(), error) { return nil, admission.ErrOverloaded }})
+	synctest.Test(t, func(t *testing.T) {
+		history := storeLinearHistory(t, 5)
+		budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{admission.Fetches: {Capacity: 1, MaxWaiting: 1}}})
+		ctx := budget.NewContext(t.Context(), "acme/app", admission.Low)
+		for range 2 {
+			go func() { _, _ = admission.Reserve(ctx, admission.Fetches, 1) }()
+		}
+		synctest.Wait()
 
-	actual, err := sendRequest(t, service, history.repo, requestV2, history.encodeFetch("want <5>"))
+		actual, err := sendRequest(budgetedTest{t, ctx}, newService(uploadpack.Options{}), history.repo, requestV2, history.encodeFetch("want <5>"))
 
-	assert.ErrorIs(t, err, admission.ErrOverloaded)
-	assert.Equal(t, "\x03upload-pack: server overloaded\n", actual.errorMessage)
+		assert.ErrorIs(t, err, admission.ErrOverloaded)
+		assert.Equal(t, "\x03upload-pack: server overloaded: the limit of 1 queued requests for this repository is reached; retry later\n", actual.errorMessage)
+	})
+}
+
+func TestLongWaitForMemoryLeavesTheResponseToTheTransport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		history := storeLinearHistory(t, 5)
+		ctx, _ := admissiontest.NewBusyContext(t, admission.Memory, time.Minute)
+		var response strings.Builder
+		serve := func() error {
+			return newService(uploadpack.Options{}).ServeStateless(ctx, history.repo, requestV2, strings.NewReader(history.encodeFetch("want <5>")), &response)
+		}
+		assert.ErrorIs(t, serve(), admission.ErrOverloaded)
+		assert.Empty(t, response.String())
+		assert.NoError(t, serve())
+	})
 }
 
 func TestStoreErrorIsReportedWithoutItsText(t *testing.T) {

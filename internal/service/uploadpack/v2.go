@@ -78,6 +78,7 @@ func (s *session) serveV2(ctx context.Context) error {
 		if err != nil || s.isStateless {
 			return err
 		}
+		s.reservation.Release()
 	}
 	return nil
 }

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"net/url"
 
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/service/browse"
@@ -22,8 +24,9 @@ type call struct {
 	grant    *auth.Grant
 	// repo is the repository in the path, if the route has one.
 	repo *repository.Repository
-	// releaseAdmission is set by withAdmission, and may be called early.
-	releaseAdmission func()
+	// body is nil for a read.
+	body        *pack.Spool
+	reservation admission.Reservation
 }
 
 // openReader returns a reader of the repository's fresh state.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"mime"
@@ -10,7 +11,9 @@ import (
 	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/service/browse"
+	"github.com/veltrane/packlog/internal/service/clientio"
 )
 
 const (
@@ -30,11 +33,16 @@ func (c *call) openEntry(expectedType object.Type) (*browse.Reader, *browse.Comm
 }
 
 // sendDownload streams an attachment, whose type never depends on its name or content.
-func (c *call) sendDownload(contentType, fileName string, writeBody func() error) {
+func (c *call) sendDownload(contentType, fileName string, writeBody func(io.Writer) error) {
 	c.response.Header().Set("Content-Type", contentType)
 	c.response.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": fileName}))
 	if c.request.Method != http.MethodHead {
-		c.abortOnError(writeBody())
+		trace.StartPhase(c.ctx, trace.PhaseSend)
+		c.reservation.ReleaseCount()
+		output := clientio.NewOutput(c.ctx, c.SpoolDirectory, c.response)
+		err := writeBody(output)
+		c.reservation.Release()
+		c.abortOnError(cmp.Or(err, output.Drain()))
 	}
 }
 
@@ -52,9 +60,9 @@ func getRawFile(c *call) error {
 	}
 	defer content.Close()
 	c.response.Header().Set("Content-Length", strconv.FormatInt(size, 10))
-	c.sendDownload("application/octet-stream", path.Base(file.Path), func() error {
-		_, err := io.Copy(c.response, content)
-		return err
+	c.sendDownload("application/octet-stream", path.Base(file.Path), func(output io.Writer) error {
+		_, err := io.Copy(output, content)
+		return cmp.Or(err, content.Close())
 	})
 	return nil
 }
@@ -77,7 +85,7 @@ func getArchive(c *call) error {
 		return err
 	}
 	fileName := fmt.Sprintf("%s-%.12s.tar.gz", path.Base(string(c.repo.Name)), commit.ID)
-	c.sendDownload("application/gzip", fileName, func() error { return archive.Write(c.ctx, c.response) })
+	c.sendDownload("application/gzip", fileName, func(output io.Writer) error { return archive.Write(c.ctx, output) })
 	return nil
 }
 

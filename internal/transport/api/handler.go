@@ -2,13 +2,13 @@
 package api
 
 import (
-	"context"
 	_ "embed"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -34,8 +34,8 @@ type Options struct {
 	Ingester      *ingest.Service
 	// MaxRequestSize limits the bytes of a request body.
 	MaxRequestSize int64
-	// Admit blocks until a request for repositoryName may use CPU and memory.
-	Admit func(ctx context.Context, repositoryName string) (release func(), err error)
+	// SpoolDirectory holds large bodies, and responses to slow clients. If empty, it is os.TempDir().
+	SpoolDirectory string
 	// Stopping is closed when the server drains, which ends the event streams.
 	Stopping <-chan struct{}
 }
@@ -94,7 +94,7 @@ func (h *Handler) authorizeAndServe(c *call, route route) (err error) {
 		if err != nil {
 			return err
 		}
-		c.repo = c.Repositories.Open(name)
+		c.ctx, c.repo = admission.WithRepository(c.ctx, string(name)), c.Repositories.Open(name)
 		c.recordAccess(name)
 	}
 	if c.query, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {
@@ -103,7 +103,7 @@ func (h *Handler) authorizeAndServe(c *call, route route) (err error) {
 	if err := route.checkParameters(c.query); err != nil {
 		return err
 	}
-	return route.serve(c)
+	return c.serveWithinBudget(route.serve)
 }
 
 func (h *Handler) refuseUnknownRoute(response http.ResponseWriter, request *http.Request) {

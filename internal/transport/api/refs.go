@@ -1,20 +1,17 @@
 package api
 
 import (
-	"bytes"
 	"net/http"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/git/refname"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 	"github.com/veltrane/packlog/internal/transport/httperror"
 )
-
-// maxUnadmittedPackSize is the largest pack that waits for its verdict without an admission.
-const maxUnadmittedPackSize = 256 << 10
 
 const headName = "HEAD"
 
@@ -155,12 +152,14 @@ func (c *call) pushUpdates(state *repostate.State, request ingest.Request, encod
 	request.Actor, request.IsRefLimited = c.grant.Subject, len(c.grant.Refs) > 0
 	request.Format, request.ObservedSlot, request.RequiresRepository = state.Format, state.Slot, true
 	if encodedPack != nil {
-		request.Pack = bytes.NewReader(encodedPack)
+		spool := pack.NewRequestSpool(c.ctx, c.SpoolDirectory)
+		defer spool.Close()
+		if _, err := spool.Write(encodedPack); err != nil {
+			return 0, err
+		}
+		request.Pack = spool.NewReader()
 	}
-	// Waiting for a verdict costs no CPU, and a small request holds little memory.
-	if len(encodedPack) <= maxUnadmittedPackSize && len(request.Updates) <= maxPageSize {
-		c.releaseAdmission()
-	}
+	c.reservation.Release() // The push waits for its own memory, and encodedPack is garbage by then.
 	result, err := c.Ingester.Push(c.ctx, c.repo, request)
 	if err != nil {
 		return 0, err

@@ -5,14 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"net/http"
-	"os"
 	"reflect"
 	"strconv"
 	"unicode/utf16"
 	"unicode/utf8"
-
-	"github.com/veltrane/packlog/internal/transport/httperror"
 )
 
 const unicodeEscapeLength = len(`\u0000`)
@@ -20,14 +16,10 @@ const unicodeEscapeLength = len(`\u0000`)
 // decodeBody parses the body as one JSON object, or as "{}" if it is empty. It
 // refuses unknown fields, since a misspelled guard must not be ignored.
 func (c *call) decodeBody(target any) error {
-	body, err := io.ReadAll(io.LimitReader(c.request.Body, c.MaxRequestSize+1))
+	body, err := c.readBody()
 	switch {
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		return err
 	case err != nil:
-		return newBadRequest("read request body: %w", err)
-	case int64(len(body)) > c.MaxRequestSize:
-		return httperror.Errorf(http.StatusRequestEntityTooLarge, "request size exceeds the limit of %d bytes", c.MaxRequestSize)
+		return err
 	case !utf8.Valid(body): // The decoder would silently replace the invalid bytes.
 		return newBadRequest("request body is not valid UTF-8; send binary files as content_base64")
 	}

@@ -13,7 +13,9 @@ import (
 func decodeContent(literal string) (string, error) {
 	var body struct{ Content string }
 	request := httptest.NewRequest(http.MethodPost, "/", strings.NewReader(`{"content": "`+literal+`"}`))
-	err := (&call{Options: &Options{MaxRequestSize: 1 << 10}, request: request}).decodeBody(&body)
+	err := (&call{Options: &Options{MaxRequestSize: 1 << 10}, ctx: request.Context(), request: request}).serveWithinBudget(func(c *call) error {
+		return c.decodeBody(&body)
+	})
 	return body.Content, err
 }
 

@@ -7,7 +7,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/veltrane/packlog/internal/transport/auth"
 )
@@ -59,16 +58,4 @@ func (r *route) checkParameters(query url.Values) error {
 		}
 	}
 	return nil
-}
-
-// withAdmission queues a route whose cost depends on the size of the repository or of the request.
-func withAdmission(serve func(*call) error) func(*call) error {
-	return func(c *call) (err error) {
-		if c.releaseAdmission, err = c.Admit(c.ctx, string(c.repo.Name)); err != nil {
-			return err
-		}
-		c.releaseAdmission = sync.OnceFunc(c.releaseAdmission)
-		defer c.releaseAdmission()
-		return serve(c)
-	}
 }

@@ -10,9 +10,9 @@ import (
 	"os"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
-	"github.com/veltrane/packlog/internal/service/admission"
 	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
@@ -50,7 +50,9 @@ func Describe(err error) (status int, message string) {
 	case errors.Is(err, auth.ErrForbidden):
 		return http.StatusForbidden, err.Error()
 	case errors.Is(err, admission.ErrOverloaded):
-		return http.StatusServiceUnavailable, err.Error()
+		return http.StatusServiceUnavailable, admission.DescribeRefusal(err)
+	case errors.Is(err, admission.ErrTooLarge):
+		return http.StatusRequestEntityTooLarge, admission.DescribeRefusal(err)
 	case errors.Is(err, objstore.ErrUnavailable), errors.Is(err, context.DeadlineExceeded):
 		return http.StatusServiceUnavailable, "the object store is unavailable; retry later"
 	case errors.Is(err, os.ErrDeadlineExceeded):

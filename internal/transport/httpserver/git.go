@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -124,6 +125,7 @@ func (h *GitHandler) authorizeAndServe(current *exchange, request *http.Request,
 	if err := grant.Authorize(name, selected.scope); err != nil {
 		return err
 	}
+	request = request.WithContext(admission.WithRepository(request.Context(), string(name)))
 	return selected.serve(h, current, gitRequest{Request: request, repository: h.Repositories.Open(name), grant: grant, endpoint: endpoint})
 }
 

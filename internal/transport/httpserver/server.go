@@ -64,10 +64,11 @@ func New(options Options) *Server {
 }
 
 // Serve answers requests on listener until ctx is canceled, and then drains:
-// it returns nil once every request in flight has its response.
+// it returns nil once every request in flight has its response. The requests use the admission.Budget of ctx.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{
 		Handler:           s,
+		BaseContext:       func(net.Listener) context.Context { return context.WithoutCancel(ctx) },
 		TLSConfig:         s.options.TLS,
 		ReadHeaderTimeout: s.options.HeaderTimeout,
 		IdleTimeout:       s.options.IdleTimeout,

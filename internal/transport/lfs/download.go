@@ -1,6 +1,7 @@
 package lfs
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/service/clientio"
 	"github.com/veltrane/packlog/internal/transport/httperror"
 )
 
@@ -26,12 +29,12 @@ func (h *Handler) serveDownload(response http.ResponseWriter, request Request, o
 	if !exists {
 		return errObjectNotFound
 	}
-	release, err := h.options.Admit(request.Context(), string(request.Repository.Name))
-	if err != nil {
+	output := clientio.NewOutput(request.Context(), h.options.SpoolDirectory, response)
+	content := &chunkReader{ctx: request.Context(), store: h.options.Store, key: stored.Volume + oid, size: stored.Size, output: output}
+	defer content.reservation.Release()
+	if err := content.reserveChunk(); err != nil { // Until the header is sent, a refusal can have its own status.
 		return err
 	}
-	defer release()
-	content := &chunkReader{ctx: request.Context(), store: h.options.Store, key: stored.Volume + oid}
 	response.Header().Set("Content-Type", "application/octet-stream")
 	response.Header().Set("X-Content-Type-Options", "nosniff")
 	if strings.Contains(request.Header.Get("Range"), ",") {
@@ -39,16 +42,27 @@ func (h *Handler) serveDownload(response http.ResponseWriter, request Request, o
 		request.Header.Del("Range")
 	}
 	// After a store error the response is shorter than its Content-Length, and git-lfs resumes it.
-	http.ServeContent(response, request.Request, "", time.Time{}, io.NewSectionReader(content, 0, stored.Size))
-	return content.err
+	http.ServeContent(redirectedResponse{response, output}, request.Request, "", time.Time{}, io.NewSectionReader(content, 0, stored.Size))
+	return cmp.Or(content.err, content.waitForClient())
 }
+
+// redirectedResponse sends its body through output.
+type redirectedResponse struct {
+	http.ResponseWriter
+	output io.Writer
+}
+
+func (r redirectedResponse) Write(data []byte) (int, error) { return r.output.Write(data) }
 
 // chunkReader reads a stored object one chunk at a time. It is not safe for concurrent use.
 type chunkReader struct {
-	ctx   context.Context
-	store objstore.Store
-	key   string
+	ctx    context.Context
+	store  objstore.Store
+	key    string
+	size   int64
+	output *clientio.Output
 
+	reservation admission.Reservation
 	chunk       []byte
 	chunkOffset int64
 	err         error
@@ -66,7 +80,24 @@ func (r *chunkReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	return count, r.err
 }
 
+func (r *chunkReader) reserveChunk() error {
+	return r.reservation.Reserve(r.ctx, min(r.size, downloadChunkSize), admission.LFSTransfers)
+}
+
+// waitForClient holds no memory meanwhile.
+func (r *chunkReader) waitForClient() error {
+	r.chunk = nil
+	r.reservation.Release()
+	return r.output.Drain()
+}
+
 func (r *chunkReader) loadChunk(offset int64) error {
+	if r.chunk != nil {
+		if err := cmp.Or(r.waitForClient(), r.reserveChunk()); err != nil {
+			return err
+		}
+	}
+	defer r.reservation.ReleaseCount()
 	chunk, err := r.store.Get(r.ctx, r.key, objstore.Range{Offset: offset, Length: downloadChunkSize})
 	if err == nil && len(chunk) == 0 {
 		err = io.ErrUnexpectedEOF

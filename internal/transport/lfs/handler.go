@@ -4,13 +4,13 @@
 package lfs
 
 import (
-	"context"
 	"encoding/json"
 	"net/http"
 	"regexp"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/transport/auth"
 	"github.com/veltrane/packlog/internal/transport/httperror"
@@ -34,8 +34,6 @@ type Options struct {
 	// SpoolDirectory holds uploads until they are verified. If empty, it is os.TempDir().
 	SpoolDirectory string
 	MaxObjectSize  int64
-	// Admit blocks until a transfer for the repository may run.
-	Admit func(ctx context.Context, repositoryName string) (release func(), err error)
 }
 
 // Handler serves the Git LFS endpoints of every repository.
@@ -58,6 +56,12 @@ type Request struct {
 // Serve answers request. If it returns an error before writing anything, the
 // caller sends that error with WriteError.
 func (h *Handler) Serve(response http.ResponseWriter, request Request) error {
+	ctx, endRequest, err := admission.StartLowPriorityRequest(request.Context())
+	if err != nil {
+		return err
+	}
+	defer endRequest()
+	request.Request = request.WithContext(ctx)
 	oid, isObjectPath := strings.CutPrefix(request.Endpoint, objectsPath)
 	switch {
 	case !isObjectPath:

@@ -9,6 +9,7 @@ import (
 	"net/http"
 
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/transport/auth"
@@ -24,12 +25,7 @@ func (h *Handler) serveUpload(response http.ResponseWriter, request Request, oid
 	if err := h.checkSize(request.ContentLength); err != nil {
 		return err
 	}
-	release, err := h.options.Admit(request.Context(), string(request.Repository.Name))
-	if err != nil {
-		return err
-	}
-	defer release()
-	spool := pack.NewSpool(h.options.SpoolDirectory)
+	spool := pack.NewRequestSpool(request.Context(), h.options.SpoolDirectory)
 	defer spool.Close()
 	if err := h.copyVerified(spool, request.Body, oid); err != nil {
 		return err
@@ -69,6 +65,11 @@ func (h *Handler) copyVerified(spool io.Writer, body io.Reader, oid string) erro
 // addObject submits operations until the log registers the object. Each round
 // that repeats follows a committed change: the repository's creation, or a step of pruning.
 func (h *Handler) addObject(request Request, oid string, content *io.SectionReader) error {
+	turn, err := admission.Reserve(request.Context(), admission.LFSTransfers, 1)
+	if err != nil {
+		return err
+	}
+	defer turn.Release()
 	state, err := syncState(request, OperationUpload)
 	if err != nil {
 		return err

@@ -3,18 +3,16 @@ package metrics
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/veltrane/packlog/internal/service/admission"
+	"github.com/veltrane/packlog/internal/process/admission"
 )
 
-// AddQueue reports the occupancy of an admission queue under the label name.
-func (m *Metrics) AddQueue(name string, queue *admission.Queue) {
-	labels := prometheus.Labels{"queue": name}
-	m.addGauge("admission_running", "Requests that an admission queue has admitted.", labels, func() int64 {
-		runningCount, _ := queue.GetCounts()
-		return int64(runningCount)
-	})
-	m.addGauge("admission_waiting", "Requests that wait in an admission queue.", labels, func() int64 {
-		_, waitingCount := queue.GetCounts()
-		return int64(waitingCount)
-	})
+// AddBudget reports the occupancy of each resource of budget.
+func (m *Metrics) AddBudget(budget *admission.Budget) {
+	for resource, pool := range budget.GetPools() {
+		labels := prometheus.Labels{"queue": string(resource)}
+		m.addGauge("admission_running", "Reservations that are granted.", labels, func() int64 { return int64(pool.GetUsage().RunningCount) })
+		m.addGauge("admission_waiting", "Reservations that wait.", labels, func() int64 { return int64(pool.GetUsage().WaitingCount) })
+		m.addGauge("admission_held", "Bytes or requests that are reserved.", labels, func() int64 { return pool.GetUsage().Held })
+		m.addGauge("admission_capacity", "The limit on admission_held.", labels, func() int64 { return pool.GetUsage().Capacity })
+	}
 }

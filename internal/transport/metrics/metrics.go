@@ -12,6 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/veltrane/packlog/internal/process/trace"
 )
 
 // durationBuckets spans a cache hit to a large clone, in seconds.
@@ -91,6 +93,6 @@ func (m *Metrics) observeRequest(transport, operation, status string, duration t
 }
 
 // ObservePushPhase records the duration of one phase of a push.
-func (m *Metrics) ObservePushPhase(phase string, duration time.Duration) {
-	m.pushPhaseDuration.WithLabelValues(phase).Observe(duration.Seconds())
+func (m *Metrics) ObservePushPhase(phase trace.Phase, duration time.Duration) {
+	m.pushPhaseDuration.WithLabelValues(string(phase)).Observe(duration.Seconds())
 }

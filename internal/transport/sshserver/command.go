@@ -8,6 +8,7 @@ import (
 	"regexp"
 
 	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/advertise"
@@ -72,6 +73,7 @@ func (s *session) runCommand(ctx context.Context, line string) error {
 	if err := grant.Authorize(parsed.repository, parsed.scope); err != nil {
 		return s.reportError(err)
 	}
+	ctx = admission.WithRepository(ctx, s.repository)
 	switch parsed.operation {
 	case operationFetch:
 		return s.serveFetch(ctx, parsed.repository)

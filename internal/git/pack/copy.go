@@ -1,0 +1,43 @@
+package pack
+
+import (
+	"context"
+	"io"
+
+	"github.com/veltrane/packlog/internal/process/admission"
+)
+
+// Copy appends the pack at the start of source to spool, in constant memory. It
+// inflates each entry to find the pack's end, and reads no further than Index
+// does. It uses only the Format and the Limits of options.
+func Copy(ctx context.Context, spool *Spool, source io.Reader, options IndexOptions) error {
+	options.Limits.applyDefaults()
+	s := scanner{indexer: &indexer{IndexOptions: options}, stream: openStream(ctx, source, spool, options.Limits.MaxPackSize)}
+	defer s.stream.releaseStream()
+	objectCount, err := s.readPackHeader()
+	for ; err == nil && objectCount > 0; objectCount-- {
+		err = wrapInflateError(s.skipEntry(ctx))
+	}
+	if err != nil {
+		return err
+	}
+	checksum, err := s.stream.readTrailer(options.Format.Size())
+	if err == nil {
+		_, err = spool.Write(checksum)
+	}
+	return err
+}
+
+func (s *scanner) skipEntry(ctx context.Context) error {
+	header, err := s.readEntryHeader()
+	if err != nil {
+		return err
+	}
+	if err := s.addInflatedSize(header.Size); err != nil {
+		return err
+	}
+	if s.inflatedSize.Load() > largeObjectSize && s.stream.ctx == ctx {
+		s.stream.ctx = admission.WithPriority(ctx, admission.Low)
+	}
+	return s.stream.decodeChunks(header.Size, func([]byte) {})
+}

@@ -1,0 +1,41 @@
+package pack
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"io"
+
+	"github.com/klauspost/compress/zlib"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/process/admission"
+)
+
+const entryBufferSize = 32 << 10
+
+// OpenEntry returns the header and the inflated payload of the entry at the start of encoded.
+func OpenEntry(format object.Format, encoded io.Reader) (EntryHeader, io.Reader, error) {
+	buffered := bufio.NewReaderSize(encoded, entryBufferSize)
+	start, err := buffered.Peek(MaxEntryHeaderSize)
+	if err != nil && err != io.EOF {
+		return EntryHeader{}, nil, err
+	}
+	header, headerLength, err := ParseEntryHeader(format, start)
+	if err != nil {
+		return header, nil, err
+	}
+	_, _ = buffered.Discard(headerLength) // Peek has buffered these bytes.
+	payload, err := zlib.NewReader(buffered)
+	return header, payload, err
+}
+
+// DeflateStream writes the zlib stream of content to output, in constant memory.
+func DeflateStream(ctx context.Context, output io.Writer, content io.Reader) error {
+	writer := deflaterPool.Get().(*zlib.Writer)
+	defer deflaterPool.Put(writer)
+	defer writer.Reset(nil)
+	writer.Reset(output)
+	_, err := admission.Copy(ctx, writer, content)
+	return cmp.Or(err, writer.Close())
+}

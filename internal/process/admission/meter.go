@@ -1,0 +1,72 @@
+package admission
+
+import (
+	"context"
+)
+
+const (
+	// MaxSmallRequestSize is the size of a request's body up to which it may keep priority High.
+	MaxSmallRequestSize = 1 << 20
+	// connectionSize approximates the stacks and the buffers of one request.
+	connectionSize = 64 << 10
+)
+
+// Meter charges an amount that grows while it is in use. It never waits, so it
+// cannot deadlock with the leases of its request. A nil *Meter has no limit.
+type Meter struct {
+	ctx         context.Context //nolint:containedctx // A Meter lives as long as its request.
+	resource    Resource
+	description string
+	lease       *Lease
+}
+
+// NewDiskMeter returns the Meter of one temporary file.
+func NewDiskMeter(ctx context.Context) *Meter {
+	return &Meter{ctx: ctx, resource: Disk, description: "temporary disk space"}
+}
+
+// NewRequestMeter returns a Meter of the resource Requests.
+func NewRequestMeter(ctx context.Context) *Meter {
+	return &Meter{ctx: ctx, resource: Requests, description: "memory for waiting requests"}
+}
+
+// SetSize fails with ErrOverloaded if byteCount exceeds the tenant's share. Above
+// MaxSmallRequestSize the amount has priority Low, and SetSize calls Yield.
+func (m *Meter) SetSize(byteCount int64) error {
+	if m == nil {
+		return nil
+	}
+	if byteCount > MaxSmallRequestSize {
+		if getClass(m.ctx).priority == High {
+			m.lease.Release()
+			m.ctx, m.lease = WithPriority(m.ctx, Low), nil
+		}
+		Yield(m.ctx)
+	}
+	if owner := getClass(m.ctx); m.lease == nil && owner.getPool(m.resource) != nil {
+		m.lease = owner.getPool(m.resource).openEmptyLease(owner)
+	}
+	if !m.lease.TryResize(byteCount) {
+		return NewOverloadError("this repository's share of the %s is in use", m.description)
+	}
+	return nil
+}
+
+// Close returns the amount. SetSize may follow.
+func (m *Meter) Close() {
+	if m != nil {
+		m.lease.Release()
+		m.lease = nil
+	}
+}
+
+// StartLowPriorityRequest charges a connection to Requests until end, or refuses it at once.
+func StartLowPriorityRequest(ctx context.Context) (_ context.Context, end func(), err error) {
+	ctx = WithPriority(ctx, Low)
+	meter := NewRequestMeter(ctx)
+	if err := meter.SetSize(connectionSize); err != nil {
+		meter.Close()
+		return nil, nil, err
+	}
+	return ctx, meter.Close, nil
+}

@@ -1,0 +1,48 @@
+package admission
+
+import "context"
+
+// contendedShare is the reciprocal of the share of a Pool above which it is contended.
+const contendedShare = 4
+
+// IsContended reports whether so much of resource is held that none should be kept while waiting for a client.
+func IsContended(ctx context.Context, resource Resource) bool {
+	pool := getClass(ctx).getPool(resource)
+	if pool == nil {
+		return false
+	}
+	usage := pool.GetUsage()
+	return usage.Held > usage.Capacity/contendedShare
+}
+
+// Reservation is the Memory of one request, whose need changes from phase to phase. The zero value holds nothing.
+type Reservation struct {
+	memory, count *Lease
+}
+
+// Reserve replaces what r holds by byteCount of Memory and one of counter. It gives
+// up everything before it waits, since requests that wait for each other's memory would deadlock.
+func (r *Reservation) Reserve(ctx context.Context, byteCount int64, counter Resource) (err error) {
+	r.count.Release()
+	if counter == None && r.IsHeld() && r.memory.TryResize(byteCount) {
+		return nil
+	}
+	r.Release()
+	if r.count, err = Reserve(ctx, counter, 1); err == nil {
+		r.memory, err = Reserve(ctx, Memory, byteCount)
+	}
+	return err
+}
+
+// IsHeld reports whether r holds Memory of a Budget.
+func (r *Reservation) IsHeld() bool { return r.memory != nil }
+
+// ReleaseCount keeps only the Memory.
+func (r *Reservation) ReleaseCount() { r.count.Release() }
+
+// Release may be followed by Reserve.
+func (r *Reservation) Release() {
+	r.count.Release()
+	r.memory.Release()
+	*r = Reservation{}
+}

@@ -1,0 +1,112 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/process/trace"
+)
+
+const (
+	// A small push has priority. Besides admission.MaxSmallRequestSize, it stays
+	// within maxSmallItemCount objects and ref updates, and within maxSmallInflatedSize.
+	maxSmallItemCount    = 2000
+	maxSmallInflatedSize = 16 << 20
+	smallPushMemory      = 8 << 20
+	// memoryPerItem covers the tables of the indexer, the object graph and the trailer.
+	memoryPerItem = 512
+	// indexMemoryPerByte times a pack's size, and at least minIndexMemory, holds its inflated objects.
+	indexMemoryPerByte = 8
+	minIndexMemory     = 16 << 20
+	// A worker of the indexer exceeds its memory limit by parsedObjectCopyCount
+	// commits, trees or tags. That matters above maxUsualParsedSize.
+	maxUsualParsedSize    = 4 << 20
+	parsedObjectCopyCount = 3
+)
+
+// completePack is a Request.Pack that has arrived in full.
+type completePack interface {
+	io.ReaderAt
+	Size() int64
+}
+
+// sizeClass is what a push may use. How much a pack needs shows only while it is
+// indexed, so a push starts in the smallest class, and starts again in the next.
+type sizeClass struct {
+	priority admission.Priority
+	// memory is reserved, and includes indexMemory.
+	memory, indexMemory int64
+	limits              pack.Limits
+	// overflow names the one of limits that leads to the next class.
+	overflow pack.LimitName
+}
+
+// receivePack reads the rest of the request's pack, if it has one, without holding any admission.
+func (t *transaction) receivePack(ctx context.Context) (_ completePack, closePack func() error, err error) {
+	if complete, isComplete := t.request.Pack.(completePack); isComplete || t.request.Pack == nil {
+		return complete, func() error { return nil }, nil
+	}
+	defer trace.StartWait(ctx, trace.PhaseReceive)()
+	spool := pack.NewRequestSpool(ctx, t.options.SpoolDirectory)
+	err = pack.Copy(ctx, spool, t.request.Pack, pack.IndexOptions{Format: t.request.Format, Limits: t.options.Limits.Limits})
+	return spool, spool.Close, classifyIndexError(err)
+}
+
+// admitAndIndex returns ctx with the priority of the push's class.
+func (t *transaction) admitAndIndex(ctx context.Context) (context.Context, error) {
+	source, closeSource, err := t.receivePack(ctx)
+	defer closeSource() //nolint:errcheck // The content is no longer needed.
+	if err != nil {
+		return nil, err
+	}
+	for _, class := range t.listSizeClasses(source) {
+		classContext := admission.WithPriority(ctx, class.priority)
+		t.startPhase(ctx, trace.PhaseQueue)
+		if err = t.reservation.Reserve(classContext, class.memory, admission.Pushes); err != nil {
+			return nil, err
+		}
+		t.startPhase(ctx, trace.PhaseIndex)
+		err = t.indexPack(classContext, source, class)
+		if exceeded, found := errors.AsType[*pack.LimitError](err); !found || exceeded.Name != class.overflow {
+			return classContext, err
+		}
+	}
+	return nil, err
+}
+
+func (t *transaction) listSizeClasses(source completePack) []sizeClass {
+	limits := t.options.Limits.Limits
+	packSize, objectCount := measurePack(source)
+	itemCount := min(objectCount, limits.MaxObjectCount) + int64(len(t.request.Updates))
+
+	small := sizeClass{priority: admission.High, memory: smallPushMemory, limits: limits, overflow: pack.LimitInflatedSize}
+	small.limits.MaxInflatedSize = min(limits.MaxInflatedSize, maxSmallInflatedSize)
+
+	large := sizeClass{priority: admission.Low, limits: limits}
+	large.indexMemory = min(max(indexMemoryPerByte*packSize, minIndexMemory), t.options.MaxIndexMemory)
+	large.memory = large.indexMemory + memoryPerItem*itemCount + t.repo.EstimateReadMemory()
+	withHugeTrees := large
+	withHugeTrees.memory += parsedObjectCopyCount * limits.MaxParsedObjectSize
+	large.limits.MaxParsedObjectSize, large.overflow = min(limits.MaxParsedObjectSize, maxUsualParsedSize), pack.LimitParsedObjectSize
+
+	if packSize > admission.MaxSmallRequestSize || itemCount > maxSmallItemCount {
+		return []sizeClass{large, withHugeTrees}
+	}
+	return []sizeClass{small, large, withHugeTrees}
+}
+
+// measurePack returns an objectCount of 0 for a header that the indexer will refuse.
+func measurePack(source completePack) (size, objectCount int64) {
+	if source == nil {
+		return 0, 0
+	}
+	header := make([]byte, pack.HeaderSize)
+	_, _ = source.ReadAt(header, 0)
+	if count, err := pack.ParseHeader(header); err == nil && int64(count) < source.Size() {
+		objectCount = int64(count)
+	}
+	return source.Size(), objectCount
+}

@@ -1,0 +1,32 @@
+package uploadpack
+
+import (
+	"context"
+	"time"
+
+	"github.com/veltrane/packlog/internal/process/admission"
+)
+
+const (
+	// memoryPerRequestByte covers the parsed IDs of a request, and the walk from them.
+	memoryPerRequestByte = 8
+	// maxUnadmittedRequestSize is the largest request that is parsed before it has memory.
+	maxUnadmittedRequestSize = 16 << 10
+	// maxSilentWait is below the 60 s after which most proxies give up. The protocol has no keepalive before the pack.
+	maxSilentWait = 50 * time.Second
+)
+
+var errSilentWait = admission.NewOverloadError("no memory became free within %s", maxSilentWait)
+
+// reserveReadMemory waits for the memory with which the current request is negotiated and planned.
+func (s *session) reserveReadMemory(ctx context.Context, requestSize int64) error {
+	if s.reservation.IsHeld() {
+		return nil
+	}
+	if s.isStateless {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, maxSilentWait, errSilentWait)
+		defer cancel()
+	}
+	return s.reservation.Reserve(ctx, s.repo.EstimateReadMemory()+memoryPerRequestByte*requestSize, admission.None)
+}

@@ -1,0 +1,80 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+	"os"
+
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/service/clientio"
+	"github.com/veltrane/packlog/internal/transport/httperror"
+)
+
+const (
+	// memoryPerBodyByte covers a body, the decoder's copy of it, the decoded files and their pack.
+	memoryPerBodyByte = 6
+	// maxSmallWriteMemory replaces the estimate for a read in a small write, which reads only the paths that it changes.
+	maxSmallWriteMemory = 8 << 20
+)
+
+// serveWithinBudget gives a read priority Low. It receives the body of a write, whose size then decides its priority.
+func (c *call) serveWithinBudget(serve func(*call) error) (err error) {
+	defer c.reservation.Release()
+	if c.request.Method == http.MethodGet || c.request.Method == http.MethodHead {
+		var endRequest func()
+		if c.ctx, endRequest, err = admission.StartLowPriorityRequest(c.ctx); err != nil {
+			return err
+		}
+		defer endRequest()
+		return serve(c)
+	}
+	if err := c.receiveBody(); err != nil {
+		return err
+	}
+	defer c.body.Close()
+	if c.body.Size() > c.MaxRequestSize {
+		return httperror.Errorf(http.StatusRequestEntityTooLarge, "request size exceeds the limit of %d bytes", c.MaxRequestSize)
+	}
+	if c.body.Size() > admission.MaxSmallRequestSize {
+		c.ctx = admission.WithPriority(c.ctx, admission.Low)
+	}
+	return serve(c)
+}
+
+func (c *call) receiveBody() (err error) {
+	c.body, err = clientio.Receive(c.ctx, c.SpoolDirectory, c.request.Body, c.MaxRequestSize)
+	if err == nil || errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, pack.ErrSpool) {
+		return err
+	}
+	return newBadRequest("read request body: %w", err)
+}
+
+// readBody waits for the memory of the body, unless withAdmission has.
+func (c *call) readBody() ([]byte, error) {
+	if !c.reservation.IsHeld() {
+		if err := c.reservation.Reserve(c.ctx, memoryPerBodyByte*c.body.Size(), admission.None); err != nil {
+			return nil, err
+		}
+	}
+	body := make([]byte, c.body.Size())
+	_, err := c.body.ReadAt(body, 0)
+	return body, err
+}
+
+// withAdmission queues a route whose cost depends on the size of the repository or of the request.
+func withAdmission(serve func(*call) error) func(*call) error {
+	return func(c *call) error {
+		memory := c.repo.EstimateReadMemory()
+		if admission.GetPriority(c.ctx) == admission.High {
+			memory = min(memory, maxSmallWriteMemory)
+		}
+		if c.body != nil {
+			memory += memoryPerBodyByte * c.body.Size()
+		}
+		if err := c.reservation.Reserve(c.ctx, memory, admission.APIRequests); err != nil {
+			return err
+		}
+		return serve(c)
+	}
+}
