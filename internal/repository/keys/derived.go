@@ -23,9 +23,13 @@ type DerivedKind string
 // ClonePack is a plain git pack that clients download from the store.
 const ClonePack DerivedKind = "clone"
 
+// MergeRequest is a request that waits to be merged into a ref.
+const MergeRequest DerivedKind = "merge"
+
 // derivedKinds lists the kinds that collection deletes.
 var derivedKinds = []DerivedKind{
 	ClonePack,
+	MergeRequest,
 }
 
 // GetDerivedKey returns the key of name, which may contain "/", among the keys of kind.

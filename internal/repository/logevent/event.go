@@ -27,6 +27,8 @@ type Event struct {
 	Reason      string      `json:"reason,omitempty"`
 	Updates     []RefUpdate `json:"updates,omitempty"`
 	PushOptions []string    `json:"push_options,omitempty"`
+	// Merges holds the commits of a push that merge requests created.
+	Merges []Merge `json:"merges,omitempty"`
 	// Pack is the key of the pack that the operation carried.
 	Pack string `json:"pack,omitempty"`
 	SettingsChange
@@ -54,6 +56,12 @@ type RefUpdate struct {
 	Forced bool `json:"forced,omitempty"`
 }
 
+// Merge is a commit, and the actor whose merge request created it.
+type Merge struct {
+	ID    string `json:"id"`
+	Actor string `json:"actor"`
+}
+
 // ListEvents returns the decisions of record, in order.
 func ListEvents(record *repostate.Record) []Event {
 	events := make([]Event, len(record.Decisions))
@@ -66,6 +74,9 @@ func ListEvents(record *repostate.Record) []Event {
 		}
 		if operation.Push != nil {
 			event.PushOptions = operation.Push.Options
+		}
+		if operation.Merges != nil {
+			event.Merges = listMerges(operation.Merges)
 		}
 		if operation.Pack != nil {
 			event.Pack = operation.Pack.Key
@@ -94,6 +105,17 @@ func listUpdates(operation *repostate.Operation) []RefUpdate {
 	return updates
 }
 
+func listMerges(batch *repostate.MergeBatch) (merges []Merge) {
+	for _, outcome := range batch.Outcomes {
+		for _, result := range outcome.Results {
+			if result.Status == repostate.Merged {
+				merges = append(merges, Merge{ID: result.Tip.String(), Actor: outcome.Actor})
+			}
+		}
+	}
+	return merges
+}
+
 func describeSettingsChange(operation *repostate.Operation) (change SettingsChange) {
 	switch {
 	case operation.Create != nil:
@@ -119,7 +141,8 @@ func describeSettingsChange(operation *repostate.Operation) (change SettingsChan
 // IsUserChange reports whether the event is an accepted change of refs, of
 // settings or of the repository's existence, as opposed to a rejection or maintenance.
 func (e *Event) IsUserChange() bool {
-	return e.Verdict == repostate.Accepted.String() && IsUserKind(e.Kind)
+	addsOnlyObjects := e.Kind == "push" && len(e.Updates) == 0
+	return e.Verdict == repostate.Accepted.String() && IsUserKind(e.Kind) && !addsOnlyObjects
 }
 
 // IsUserKind reports whether operations of that kind change refs, settings or the repository's existence.

@@ -18,6 +18,8 @@ type Operation struct {
 	Pack *Pack `cbor:"3,keyasint,omitempty"`
 	// IsVersion1 selects the rules of format version 1, whose release built the operation.
 	IsVersion1 bool `cbor:"17,keyasint,omitempty"`
+	// Merges is set on a Push of one ref that decides merge requests.
+	Merges *MergeBatch `cbor:"40,keyasint,omitempty"`
 
 	Push            *Push            `cbor:"4,keyasint,omitempty"`
 	Replace         *Replace         `cbor:"5,keyasint,omitempty"`

@@ -32,7 +32,7 @@ func (s *State) checkPreconditions(operation *Operation) Verdict {
 	case operation.Create != nil:
 		return s.checkNotCreated(observedSlot)
 	case operation.Push != nil: // Concurrent pushes to a free name all go to the repository that the first creates.
-		return getFirstRejection(s.checkNotDeleted(observedSlot), s.checkRefsUnchanged(operation.Push, observedSlot))
+		return getFirstRejection(s.checkNotDeleted(observedSlot), s.checkMergesUnchanged(operation), s.checkRefsUnchanged(operation.Push, observedSlot))
 	case operation.AddLargeObjects != nil: // So do uploads of Git LFS objects.
 		return s.checkNotDeleted(observedSlot)
 	case operation.Configure != nil, operation.Freeze != nil && operation.Freeze.Target != "":

@@ -151,6 +151,8 @@ func (p *Push) apply(state *State, operation *Operation) {
 		// An update to the same value must not violate the preconditions of a concurrent push.
 		if update := &p.Updates[index]; update.Old != update.New || operation.IsVersion1 {
 			state.applyUpdate(update)
+		} else if operation.Merges != nil {
+			state.EmptyMergeSlot = state.Slot
 		}
 	}
 	if !state.HeadIsExplicit {

@@ -99,6 +99,8 @@ type Metadata struct {
 	FirstSlot uint64 `cbor:"23,keyasint,omitempty"`
 	// RenameTargetSlot is the Freeze.TargetSlot of the last Freeze.
 	RenameTargetSlot uint64 `cbor:"24,keyasint,omitempty"`
+	// EmptyMergeSlot is the last slot that decided merge requests without moving their ref.
+	EmptyMergeSlot uint64 `cbor:"40,keyasint,omitempty"`
 }
 
 // Settings is the configuration of a repository.

@@ -1,0 +1,52 @@
+package repostate
+
+import "github.com/veltrane/packlog/internal/git/object"
+
+// MergeStatus is what became of one source of a merge request.
+type MergeStatus uint8
+
+// The values are stored in the bucket.
+const (
+	// Merged means that a new commit has the source's changes.
+	Merged MergeStatus = iota
+	// UpToDate means that the ref had them already.
+	UpToDate
+	// Conflict means that the source was skipped.
+	Conflict
+)
+
+// String returns the status in snake case.
+func (s MergeStatus) String() string { return [...]string{"merged", "up_to_date", "conflict"}[s] }
+
+// MergeRequestID identifies a merge request and its copies.
+type MergeRequestID [16]byte
+
+// MergeBatch holds the answers to the merge requests that one push decides.
+type MergeBatch struct {
+	Outcomes []MergeOutcome `cbor:"1,keyasint"`
+}
+
+// MergeOutcome is the answer to one merge request.
+type MergeOutcome struct {
+	RequestID MergeRequestID `cbor:"1,keyasint"`
+	Actor     string         `cbor:"2,keyasint,omitempty"`
+	// Results has one element per source.
+	Results []MergeResult `cbor:"3,keyasint"`
+}
+
+// MergeResult is the answer for one source.
+type MergeResult struct {
+	_      struct{} `cbor:",toarray"`
+	Status MergeStatus
+	// Tip is the value of the ref after this source.
+	Tip object.ID
+}
+
+// checkMergesUnchanged rejects a push that may decide a merge request a second time.
+// The precondition on its ref covers only the earlier decisions that moved the ref.
+func (s *State) checkMergesUnchanged(operation *Operation) Verdict {
+	if operation.Merges != nil && s.EmptyMergeSlot > operation.GetObservedSlot() {
+		return Verdict{Code: Superseded, ChangedSlot: s.EmptyMergeSlot, Message: "a concurrent push decided merge requests"}
+	}
+	return Verdict{}
+}

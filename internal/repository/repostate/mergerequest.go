@@ -1,0 +1,40 @@
+package repostate
+
+import "github.com/veltrane/packlog/internal/git/object"
+
+const mergeRequestMagic = "PLMR"
+
+// MergeRequest is all that any instance needs to merge a client's sources into a ref.
+type MergeRequest struct {
+	MergeRequestHeader `cbor:"1,keyasint"`
+	Actor              string        `cbor:"2,keyasint"`
+	Sources            []MergeSource `cbor:"3,keyasint"`
+	IsSquash           bool          `cbor:"4,keyasint,omitempty"`
+	Message            string        `cbor:"5,keyasint,omitempty"`
+}
+
+// MergeRequestHeader is the part of a request that its key repeats.
+type MergeRequestHeader struct {
+	CreatedAt Timestamp `cbor:"1,keyasint"`
+	// ObservedSlot is the slot of the state that the request was meant for.
+	ObservedSlot uint64         `cbor:"2,keyasint"`
+	ID           MergeRequestID `cbor:"3,keyasint"`
+}
+
+// MergeSource is a commit of the repository, and its name in commit messages.
+type MergeSource struct {
+	_      struct{} `cbor:",toarray"`
+	Label  string
+	Commit object.ID
+}
+
+// Encode returns the stored form of the request.
+func (r *MergeRequest) Encode() []byte { return encodeFrame(mergeRequestMagic, r) }
+
+// DecodeMergeRequest parses the stored form of the request id.
+func DecodeMergeRequest(data []byte, id MergeRequestID) (*MergeRequest, error) {
+	return decodeFrame(mergeRequestMagic, data, func(request *MergeRequest) bool { return request.ID == id })
+}
+
+// Version 1 has no merge requests.
+func (*MergeRequest) upgradeFromVersion1() {}
