@@ -23,15 +23,20 @@ func NormalizeTree(format Format, content []byte) ([]byte, error) {
 	return EncodeTree(slices.CompactFunc(entries, func(a, b TreeEntry) bool { return bytes.Equal(a.Name, b.Name) })), nil
 }
 
-// Normalize returns the one of git's five modes that git takes m for.
-func (m Mode) Normalize() Mode {
-	switch fileType := m & modeTypeMask; {
-	case fileType == ModeTree, fileType == ModeSymlink:
-		return fileType
-	case fileType != modeRegularFile:
-		return ModeSubmodule
-	case m&0o100 != 0:
-		return ModeExecutable
+
+// FindTreeEntry returns the entry that NormalizeTree keeps for name, or the zero entry.
+// It parses only that one, so content must be well formed.
+func FindTreeEntry(format Format, content []byte, name string) TreeEntry {
+	for idSize := format.Size(); ; {
+		nameEnd := bytes.IndexByte(content, 0)
+		if nameEnd < 0 {
+			return TreeEntry{}
+		}
+		if start := nameEnd - len(name); start > 0 && content[start-1] == ' ' && string(content[start:nameEnd]) == name {
+			if scanner := NewTreeScanner(format, content); scanner.Scan() && len(scanner.Entry.Name) == len(name) {
+				return scanner.Entry
+			}
+		}
+		content = content[min(nameEnd+1+idSize, len(content)):]
 	}
-	return ModeFile
 }

@@ -175,11 +175,11 @@ func (f *fixture) selectHistory(snapshot *odb.Snapshot, tips []object.ID, exclud
 }
 
 func (f *fixture) selectShallow(snapshot *odb.Snapshot, tip object.ID) *reach.Set {
-	commit, err := snapshot.ReadCommit(f.ctx, tip)
+	chains, err := snapshot.ReadCommits(f.ctx, []object.ID{tip}, 0)
 	require.NoError(f.t, err)
 	set := reach.NewSet(snapshot)
 	require.NoError(f.t, set.Add(f.ctx, tip))
-	require.NoError(f.t, set.AddTrees(f.ctx, []object.ID{commit.Tree}, nil))
+	require.NoError(f.t, set.AddTrees(f.ctx, []object.ID{chains[0][0].Tree}, nil))
 	return set
 }
 

@@ -69,6 +69,12 @@ func checkObjects(f *fixture, snapshot *odb.Snapshot) {
 	}
 	require.Equal(f.t, []odb.Info{{}, {}}, infos[len(ids):])
 	f.requireContent(snapshot, ids...)
+	visited := make([]object.ID, len(f.commits))
+	require.NoError(f.t, snapshot.VisitObjects(f.ctx, f.commits, object.TypeCommit, func(index int, content []byte) error {
+		visited[index] = f.format.HashObject(object.TypeCommit, content)
+		return nil
+	}))
+	require.Equal(f.t, f.commits, visited)
 }
 
 func checkCommits(f *fixture, snapshot *odb.Snapshot) {

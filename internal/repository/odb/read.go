@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
@@ -59,20 +61,10 @@ func (s *Snapshot) Prefetch(ctx context.Context, ids []object.ID) error {
 // Commit is what a history walk needs of a commit.
 type Commit = packreader.Commit
 
-// ReadCommit returns a commit from the commit graph or, failing that, from its
-// object. It returns ErrNotFound if id is absent, and another error if it is no commit.
-func (s *Snapshot) ReadCommit(ctx context.Context, id object.ID) (commit Commit, err error) {
-	err = s.runOne(ctx, func(reader *packreader.Reader, access *blockcache.Access) error {
-		commit, err = reader.Commits.ReadByID(access, id)
-		return err
-	})
-	return commit, err
-}
-
 // ReadCommits is packreader.CommitReader.ReadChains. It costs the round trips of one commit.
 func (s *Snapshot) ReadCommits(ctx context.Context, ids []object.ID, ancestorCount int) ([][]Commit, error) {
 	return RetryWithResult(ctx, s, func(reader *packreader.Reader) ([][]Commit, error) {
-		return reader.Commits.ReadChains(ctx, ids, ancestorCount)
+		return reader.Commits.ReadChains(ctx, ids, packreader.ChainLimits{MaxAncestorCount: ancestorCount, Excluded: roaring.New()})
 	})
 }
 
@@ -95,4 +87,23 @@ func (s *Snapshot) ReadDirectory(ctx context.Context, id object.ID) ([]byte, err
 		return nil, err
 	}
 	return object.NormalizeTree(s.GetFormat(), content)
+}
+
+// VisitObjects calls visit, in no fixed order, with the index and content of each of ids, which must
+// have expectedType. It costs the round trips of one object. It may visit an index again.
+func (s *Snapshot) VisitObjects(ctx context.Context, ids []object.ID, expectedType object.Type, visit func(index int, content []byte) error) error {
+	return s.retry(ctx, func(reader *packreader.Reader) error {
+		locations, err := reader.Locator.RequireAll(ctx, ids)
+		if err != nil {
+			return err
+		}
+		order := packreader.RankLocations(locations)
+		return reader.Blocks.RunBatch(ctx, len(order), func(access *blockcache.Access, item int) error {
+			content, err := reader.Contents.ReadTyped(access, order[item].GetRank(), expectedType)
+			if err != nil {
+				return err
+			}
+			return visit(order[item].GetIndex(), content)
+		})
+	})
 }

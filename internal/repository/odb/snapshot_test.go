@@ -52,7 +52,7 @@ func TestCachedObjectsOfOtherPacksAreAbsent(t *testing.T) {
 		snapshot := f.openSnapshot(cache)
 		_, _, err := snapshot.ReadObject(f.ctx, secret)
 		require.ErrorIs(t, err, odb.ErrNotFound)
-		_, err = snapshot.ReadCommit(f.ctx, secret)
+		_, err = snapshot.ReadCommits(f.ctx, []object.ID{secret}, 0)
 		require.ErrorIs(t, err, odb.ErrNotFound)
 		require.ErrorIs(t, reach.NewSet(snapshot).AddTrees(f.ctx, []object.ID{f.getTree(secret)}, nil), odb.ErrNotFound)
 	})

@@ -129,7 +129,7 @@ func verifyCommit(access *blockcache.Access, reader *packreader.Reader, stored *
 	}
 	isValid := recorded.Tree == parsed.Tree && recorded.Time == parsed.Time && slices.Equal(recorded.Parents, parsed.Parents)
 	for _, id := range parsed.Parents {
-		parent, err := reader.Commits.ReadByID(access, id)
+		parent, err := readCommitByID(access, reader, id)
 		if err != nil && !errors.Is(err, odb.ErrNotFound) {
 			return err
 		}
@@ -199,4 +199,12 @@ func listReachableLocations(access *blockcache.Access, reader *packreader.Reader
 		}
 	}
 	return reachable, nil
+}
+
+func readCommitByID(access *blockcache.Access, reader *packreader.Reader, id object.ID) (odb.Commit, error) {
+	at, err := reader.Locator.RequireLocation(access, id, &storedpack.Row{})
+	if err != nil {
+		return odb.Commit{}, err
+	}
+	return reader.Commits.Read(access, at)
 }

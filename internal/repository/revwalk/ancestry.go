@@ -36,33 +36,56 @@ func (w *Walker) IsAncestor(ctx context.Context, ancestor object.ID, descendants
 // negotiation. The search stops at commits older than every target, so wrong
 // commit times can cause a false negative.
 func (w *Walker) CanAllReach(ctx context.Context, tips, targets []object.ID) (bool, error) {
-	targetCommits, err := w.readCommits(ctx, targets)
+	commits, err := w.readCommits(ctx, slices.Concat(tips, targets))
 	if err != nil {
 		return false, err
 	}
-	reaching, oldestTime := newIDSet(targets), int64(math.MaxInt64)
-	for _, target := range targetCommits {
-		oldestTime = min(oldestTime, target.Time)
-		for _, parent := range target.Parents {
-			reaching[parent] = true
+	search := targetSearch{graph: &w.graph, oldestTime: math.MaxInt64}
+	for _, target := range commits[len(tips):] {
+		search.oldestTime = min(search.oldestTime, target.Time)
+		search.markReaching(target)
+		search.markReaching(target.parents...)
+	}
+	for _, tip := range commits[:len(tips)] {
+		if canReach, err := search.canReach(ctx, tip); !canReach {
+			return false, err
 		}
 	}
-	isReaching := func(id object.ID) bool { return reaching[id] }
-	children := map[object.ID][]object.ID{}
-	err = w.walkBreadthFirst(ctx, tips, func(commit *Commit, depth int) walkAction {
-		if reaching[commit.ID] || slices.ContainsFunc(commit.Parents, isReaching) {
-			markDescendants(commit.ID, children, reaching)
-			return skipParents
+	return true, nil
+}
+
+// targetSearch looks depth first for a path to a target, and visits each commit once for all tips.
+type targetSearch struct {
+	graph                 *commitGraph
+	oldestTime            int64
+	isReaching, isVisited commitTable[bool]
+}
+
+func (s *targetSearch) markReaching(commits ...*Commit) {
+	for _, commit := range commits {
+		s.isReaching.set(commit, true)
+	}
+}
+
+func (s *targetSearch) canReach(ctx context.Context, tip *Commit) (bool, error) {
+	for path := []*Commit{tip}; len(path) > 0; {
+		commit := path[len(path)-1]
+		if err := s.graph.readNode(ctx, commit); err != nil {
+			return false, err
 		}
-		if depth > 1 && commit.Time < oldestTime {
-			return skipParents
+		if s.isReaching.get(commit) || slices.ContainsFunc(commit.parents, s.isReaching.get) {
+			s.markReaching(path...)
+			return true, nil
 		}
-		for _, parent := range commit.Parents {
-			children[parent] = append(children[parent], commit.ID)
+		next := slices.IndexFunc(commit.parents, func(parent *Commit) bool { return !s.isVisited.get(parent) })
+		if next < 0 || commit != tip && commit.Time < s.oldestTime {
+			path = path[:len(path)-1]
+			continue
 		}
-		return visitParents
-	})
-	return !slices.ContainsFunc(tips, func(id object.ID) bool { return !reaching[id] }), err
+		s.isVisited.set(commit.parents[next], true)
+		path = append(path, commit.parents[next])
+	}
+	return false, nil
 }
 
 // RemoveKnownParents deletes from ids the parents of its other members, as far
@@ -70,23 +93,11 @@ func (w *Walker) CanAllReach(ctx context.Context, tips, targets []object.ID) (bo
 func (w *Walker) RemoveKnownParents(ids []object.ID) []object.ID {
 	isParent := idSet{}
 	for _, id := range ids {
-		if commit := w.commits[id]; commit != nil {
+		if commit := w.graph.nodes[id]; commit != nil {
 			for _, parent := range commit.Parents {
 				isParent[parent] = true
 			}
 		}
 	}
 	return slices.DeleteFunc(ids, func(id object.ID) bool { return isParent[id] })
-}
-
-// markDescendants adds id and its descendants to marked, and consumes their
-// entries of children.
-func markDescendants(id object.ID, children map[object.ID][]object.ID, marked idSet) {
-	for stack := []object.ID{id}; len(stack) > 0; {
-		last := len(stack) - 1
-		id = stack[last]
-		marked[id] = true
-		stack = append(stack[:last], children[id]...)
-		delete(children, id)
-	}
 }

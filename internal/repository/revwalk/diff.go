@@ -112,11 +112,11 @@ func (w *Walker) compareTrees(ctx context.Context, directory Change) ([]Change, 
 		var change Change
 		var name []byte
 		if isOld {
-			name, change.OldMode, change.OldID = before.Entry.Name, before.Entry.Mode.Normalize(), before.Entry.ID
+			name, change.OldMode, change.OldID = before.Entry.Name, before.Entry.Mode.Canonicalize(), before.Entry.ID
 			hasOld = before.Scan()
 		}
 		if isNew {
-			name, change.NewMode, change.NewID = after.Entry.Name, after.Entry.Mode.Normalize(), after.Entry.ID
+			name, change.NewMode, change.NewID = after.Entry.Name, after.Entry.Mode.Canonicalize(), after.Entry.ID
 			hasNew = after.Scan()
 		}
 		if change.OldID != change.NewID || change.OldMode != change.NewMode {

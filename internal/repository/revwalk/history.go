@@ -3,41 +3,126 @@ package revwalk
 import (
 	"cmp"
 	"context"
-	"iter"
+	"unsafe"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/packreader"
 )
 
-// WalkHistory yields the commits that are reachable from tips in the default
-// order of git log: always the newest of those whose child has been yielded,
-// and among equal times the one that was reached first.
-// The order is a function of tips. It ends after the first error.
-func (w *Walker) WalkHistory(ctx context.Context, tips ...object.ID) iter.Seq2[*Commit, error] {
-	return func(yield func(*Commit, error) bool) {
-		arrivalIndexes := map[*Commit]int{}
-		queue := &commitQueue{compare: func(a, b *Commit) int {
-			return cmp.Or(compareByTime(a, b), arrivalIndexes[b]-arrivalIndexes[a])
-		}}
-		for ids := tips; ; {
-			for _, id := range ids {
-				commit, err := w.readCommit(ctx, id)
-				if err != nil {
-					yield(nil, err)
-					return
-				}
-				if _, isQueued := arrivalIndexes[commit]; !isQueued {
-					arrivalIndexes[commit] = len(arrivalIndexes)
-					queue.pushCommit(commit)
-				}
-			}
-			if queue.Len() == 0 {
-				return
-			}
-			commit := queue.popCommit()
-			if !yield(commit, nil) {
-				return
-			}
-			ids = commit.Parents
+// minCachedOffset is the offset from which the order of a history is cached.
+const minCachedOffset = 512
+
+// HistoryPosition is the commit that follows the first Offset commits of the history of Tip.
+type HistoryPosition struct {
+	Tip    object.ID
+	Offset int
+}
+
+// historyOrder is the first commits of a history.
+type historyOrder struct {
+	entries    []historyEntry
+	isComplete bool
+}
+
+type historyEntry struct {
+	id object.ID
+	// isRestart reports that the rest of the order is the history of this commit.
+	isRestart bool
+}
+
+// historyVariant keys the historyOrder of a commit.
+type historyVariant struct{}
+
+// ListHistory returns up to count commits from start on, and the position after them, which
+// is zero at the end. The order is the default one of git log: always the newest commit of those
+// whose child has been listed, and among equal times the one that was reached first.
+//
+// The next position starts from the last commit through which all the remaining history
+// passes, so that its offset stays small: see journal/api-paging.md.
+func (w *Walker) ListHistory(ctx context.Context, start HistoryPosition, count int) (ids []object.ID, next HistoryPosition, err error) {
+	end := start.Offset + count
+	order, err := w.findHistoryOrder(ctx, start, end+1)
+	if err != nil || start.Offset >= len(order.entries) {
+		return nil, next, err
+	}
+	for _, entry := range order.entries[start.Offset:min(end, len(order.entries))] {
+		ids = append(ids, entry.id)
+	}
+	if end >= len(order.entries) {
+		return ids, next, nil
+	}
+	for index := end; index > start.Offset; index-- {
+		if entry := order.entries[index]; entry.isRestart {
+			return ids, HistoryPosition{Tip: entry.id, Offset: end - index}, nil
 		}
 	}
+	return ids, HistoryPosition{Tip: start.Tip, Offset: end}, nil
+}
+
+// findHistoryOrder returns at least count commits of the history of start.Tip, or all of them.
+func (w *Walker) findHistoryOrder(ctx context.Context, start HistoryPosition, count int) (historyOrder, error) {
+	if start.Offset < minCachedOffset {
+		return w.computeHistoryOrder(ctx, start.Tip, count)
+	}
+	return odb.RetryWithResult(ctx, w.objects, func(reader *packreader.Reader) (historyOrder, error) {
+		locations, err := reader.Locator.RequireAll(ctx, []object.ID{start.Tip})
+		if err != nil {
+			return historyOrder{}, err
+		}
+		key := packreader.NewDerivedKey(reader.Packs, locations[0], historyVariant{})
+		order, _ := packreader.GetDerived[historyOrder](reader.Derived, key)
+		if order.isComplete || len(order.entries) >= count {
+			return order, nil
+		}
+		order, err = w.computeHistoryOrder(ctx, start.Tip, 2*count)
+		if err == nil {
+			reader.Derived.Set(key, order, cap(order.entries)*int(unsafe.Sizeof(historyEntry{})))
+		}
+		return order, err
+	})
+}
+
+func (w *Walker) computeHistoryOrder(ctx context.Context, tipID object.ID, count int) (order historyOrder, _ error) {
+	tip, err := w.readCommit(ctx, tipID)
+	if err != nil {
+		return order, err
+	}
+	var arrivalNumbers commitTable[int] // They start at 1.
+	queue := &commitQueue{commits: []*Commit{tip}, compare: func(a, b *Commit) int {
+		return cmp.Or(compareByTime(a, b), arrivalNumbers.get(b)-arrivalNumbers.get(a))
+	}}
+	for arrivalCount, hasListedRoot := 0, false; queue.Len() > 0 && len(order.entries) < count; {
+		commit := queue.popCommit()
+		// Until a root is listed, each listed commit descends from a queued one. So the only queued one reaches none of them.
+		order.entries = append(order.entries, historyEntry{id: commit.ID, isRestart: queue.Len() == 0 && !hasListedRoot})
+		hasListedRoot = hasListedRoot || len(commit.parents) == 0
+		for _, parent := range commit.parents {
+			if arrivalNumbers.get(parent) != 0 {
+				continue
+			}
+			if err := w.graph.readNode(ctx, parent); err != nil {
+				return order, err
+			}
+			arrivalCount++
+			arrivalNumbers.set(parent, arrivalCount)
+			queue.pushCommit(parent)
+		}
+	}
+	order.isComplete = queue.Len() == 0
+	return order, nil
+}
+
+// ListRootTrees returns for each of the commits ids its tree, and then those of its parents.
+func (w *Walker) ListRootTrees(ctx context.Context, ids []object.ID) ([][]object.ID, error) {
+	commits, err := w.readCommits(ctx, ids)
+	trees := make([][]object.ID, len(commits))
+	for index := 0; err == nil && index < len(commits); index++ {
+		trees[index] = append(make([]object.ID, 0, 1+len(commits[index].parents)), commits[index].Tree)
+		for _, parent := range commits[index].parents {
+			err = cmp.Or(err, w.graph.readNode(ctx, parent))
+			trees[index] = append(trees[index], parent.Tree)
+		}
+	}
+	return trees, err
 }

@@ -26,12 +26,9 @@ func (w *Walker) listRange(ctx context.Context, bounds commitRange) ([]*Commit, 
 	if err != nil {
 		return nil, err
 	}
-	walk := &rangeWalk{
-		walker: w, bounds: bounds, queue: commitQueue{compare: compareByGeneration},
-		states: map[object.ID]rangeState{},
-	}
-	for _, id := range bounds.excluded {
-		walk.excludeCommit(id)
+	walk := &rangeWalk{walker: w, bounds: bounds, queue: commitQueue{compare: compareByGeneration}}
+	for _, tip := range tips[:len(bounds.excluded)] {
+		walk.states.set(tip, rangeState{isExcluded: true})
 	}
 	for _, tip := range tips {
 		walk.enqueueCommit(tip)
@@ -41,7 +38,7 @@ func (w *Walker) listRange(ctx context.Context, bounds commitRange) ([]*Commit, 
 			return nil, err
 		}
 	}
-	return slices.DeleteFunc(walk.candidates, func(commit *Commit) bool { return walk.states[commit.ID].isExcluded }), nil
+	return slices.DeleteFunc(walk.candidates, func(commit *Commit) bool { return walk.states.get(commit).isExcluded }), nil
 }
 
 type rangeState struct{ isQueued, isVisited, isExcluded bool }
@@ -52,7 +49,7 @@ type rangeWalk struct {
 	walker *Walker
 	bounds commitRange
 	queue  commitQueue
-	states map[object.ID]rangeState
+	states commitTable[rangeState]
 	// pendingCount is the number of commits in queue that are not excluded.
 	pendingCount int
 	candidates   []*Commit
@@ -81,9 +78,9 @@ func (r *rangeWalk) isFinished() bool {
 
 func (r *rangeWalk) visitNextCommit(ctx context.Context) error {
 	commit := r.queue.popCommit()
-	state := r.states[commit.ID]
+	state := r.states.get(commit)
 	state.isVisited = true
-	r.states[commit.ID] = state
+	r.states.set(commit, state)
 	if state.isExcluded {
 		if r.bounds.excludedCuts[commit.ID] {
 			return nil
@@ -105,9 +102,8 @@ func (r *rangeWalk) visitNextCommit(ctx context.Context) error {
 }
 
 func (r *rangeWalk) enqueueParents(ctx context.Context, commit *Commit) error {
-	for _, id := range commit.Parents {
-		parent, err := r.walker.readCommit(ctx, id)
-		if err != nil {
+	for _, parent := range commit.parents {
+		if err := r.walker.graph.readNode(ctx, parent); err != nil {
 			return err
 		}
 		r.enqueueCommit(parent)
@@ -116,22 +112,18 @@ func (r *rangeWalk) enqueueParents(ctx context.Context, commit *Commit) error {
 }
 
 func (r *rangeWalk) enqueueCommit(commit *Commit) {
-	state := r.states[commit.ID]
+	state := r.states.get(commit)
 	if state.isQueued {
 		return
 	}
 	state.isQueued = true
-	r.states[commit.ID] = state
+	r.states.set(commit, state)
 	r.queue.pushCommit(commit)
 	if state.isExcluded {
 		r.excludeParents(commit)
 	} else {
 		r.pendingCount++
 	}
-}
-
-func (r *rangeWalk) excludeCommit(id object.ID) {
-	r.states[id] = rangeState{isExcluded: true}
 }
 
 // excludeParents excludes the parents of commit, and their ancestors as far as
@@ -142,15 +134,15 @@ func (r *rangeWalk) excludeParents(commit *Commit) {
 		if r.bounds.excludedCuts[commit.ID] {
 			continue
 		}
-		for _, id := range commit.Parents {
-			state := r.states[id]
+		for _, parent := range commit.parents {
+			state := r.states.get(parent)
 			if state.isExcluded {
 				continue
 			}
 			state.isExcluded = true
-			r.states[id] = state
+			r.states.set(parent, state)
 			if state.isQueued {
-				stack = append(stack, r.walker.commits[id])
+				stack = append(stack, parent)
 				if !state.isVisited {
 					r.pendingCount--
 				}

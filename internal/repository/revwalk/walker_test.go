@@ -40,17 +40,24 @@ func TestIsAncestorIgnoresCommitTimes(t *testing.T) {
 	}
 }
 
-func TestWalkHistoryHasGitLogOrder(t *testing.T) {
+func TestPagesOfHistoryHaveGitLogOrder(t *testing.T) {
 	t.Parallel()
 	for _, clock := range []repotest.Clock{repotest.Monotonic, repotest.Constant, repotest.Skewed} {
 		history, objects := storeHistory(t, clock)
-		var actual []object.ID
-		for commit, err := range revwalk.NewWalker(objects).WalkHistory(t.Context(), history.Commits[commitCount-1]) {
-			require.NoError(t, err)
-			actual = append(actual, commit.ID)
+		for index, tip := range history.Commits[commitCount-8:] {
+			actual, _ := listAllPages(t, objects, tip, 1+index*index)
+			assert.Equal(t, history.ListIDs(t, "", "rev-list", tip.String()), actual, "clock %d", clock)
 		}
-		assert.Equal(t, history.ListIDs(t, "", "rev-list", "main"), actual, "clock %d", clock)
 	}
+}
+
+func listAllPages(t *testing.T, objects *odb.Snapshot, tip object.ID, pageSize int) (ids []object.ID, maxOffset int) {
+	for position := (revwalk.HistoryPosition{Tip: tip}); !position.Tip.IsZero(); {
+		page, next, err := revwalk.NewWalker(objects).ListHistory(t.Context(), position, pageSize)
+		require.NoError(t, err)
+		ids, position, maxOffset = append(ids, page...), next, max(maxOffset, next.Offset)
+	}
+	return ids, maxOffset
 }
 
 func TestDiffTreesMatchesGit(t *testing.T) {

@@ -11,93 +11,86 @@ import (
 // filteredScanSize is the number of commits that one page examines for changes to a path.
 const filteredScanSize = 1000
 
-// HistoryQuery selects one page of the history of Tip, in the order of git log.
+// HistoryQuery selects one page of a history, in the order of git log.
 type HistoryQuery struct {
-	Tip object.ID
+	Start revwalk.HistoryPosition
 	// Path, if not empty, selects the commits in which it differs from every parent.
-	Path string
-	// Offset is the number of commits that earlier pages examined.
-	Offset int
-	Limit  int
+	Path  string
+	Limit int
 }
 
-// ListHistory returns one page, and the Offset of the next one or 0. With a
+// ListHistory returns one page, and the Start of the next one or zero. With a
 // Path, a short or empty page need not be the last.
-func (r *Reader) ListHistory(ctx context.Context, query HistoryQuery) (commits []*Commit, nextOffset int, err error) {
-	names, scanSize := SplitPath(query.Path), query.Limit
-	if len(names) > 0 {
-		scanSize = filteredScanSize
-	}
-	scanned, hasMore, err := r.scanHistory(ctx, query.Tip, query.Offset, scanSize)
-	if err != nil {
-		return nil, 0, err
-	}
-	isSelected, err := r.findChanges(ctx, scanned, names)
-	if err != nil {
-		return nil, 0, err
-	}
+func (r *Reader) ListHistory(ctx context.Context, query HistoryQuery) (commits []*Commit, next revwalk.HistoryPosition, err error) {
 	var ids []object.ID
-	examinedCount := 0
-	for ; examinedCount < len(scanned) && len(ids) < query.Limit; examinedCount++ {
-		if isSelected[examinedCount] {
-			ids = append(ids, scanned[examinedCount].ID)
-		}
+	if names := SplitPath(query.Path); len(names) > 0 {
+		ids, next, err = r.listPathHistory(ctx, query.Start, names, query.Limit)
+	} else {
+		ids, next, err = revwalk.NewWalker(r.objects).ListHistory(ctx, query.Start, query.Limit)
 	}
-	if hasMore || examinedCount < len(scanned) {
-		nextOffset = query.Offset + examinedCount
-	}
-	commits, err = r.readCommits(ctx, ids)
-	return commits, nextOffset, err
-}
-
-// scanHistory walks the commit graph only, so skipping offset commits reads no object of a compacted pack.
-func (r *Reader) scanHistory(ctx context.Context, tip object.ID, offset, count int) (commits []*revwalk.Commit, hasMore bool, err error) {
-	for commit, err := range revwalk.NewWalker(r.objects).WalkHistory(ctx, tip) {
-		if err != nil || len(commits) == count {
-			return commits, true, err
-		}
-		if offset--; offset < 0 {
-			commits = append(commits, commit)
-		}
-	}
-	return commits, false, nil
-}
-
-// findChanges reports for each of commits whether the path names differs from
-// that in every parent. The empty path selects every commit.
-func (r *Reader) findChanges(ctx context.Context, commits []*revwalk.Commit, names []string) ([]bool, error) {
-	isChanged := slices.Repeat([]bool{true}, len(commits))
-	if len(names) == 0 {
-		return isChanged, nil
-	}
-	var roots []object.ID
-	for _, commit := range commits {
-		roots = append(roots, commit.Tree)
-		for _, id := range commit.Parents {
-			parent, err := r.objects.ReadCommit(ctx, id)
-			if err != nil {
-				return nil, err
-			}
-			roots = append(roots, parent.Tree)
-		}
-	}
-	entries, err := r.findEntries(ctx, roots, names)
 	if err != nil {
-		return nil, err
+		return nil, next, err
 	}
-	for index, commit := range commits {
-		own, inParents := entries[0], entries[1:1+len(commit.Parents)]
-		isChanged[index] = !slices.Contains(inParents, own) && (len(inParents) > 0 || !own.ID.IsZero())
-		entries = entries[1+len(inParents):]
-	}
-	return isChanged, nil
+	commits = make([]*Commit, len(ids))
+	return commits, next, r.objects.VisitObjects(ctx, ids, object.TypeCommit, func(index int, content []byte) error {
+		commit, err := object.ParseCommit(r.state.Format, content)
+		commits[index] = &Commit{ID: ids[index], Commit: commit}
+		return err
+	})
 }
 
-func (r *Reader) readCommits(ctx context.Context, ids []object.ID) ([]*Commit, error) {
-	commits := make([]*Commit, len(ids))
-	err := r.objects.Prefetch(ctx, ids)
-	for index := 0; err == nil && index < len(ids); index++ {
-		commits[index], err = r.readCommit(ctx, ids[index])
+func (r *Reader) listPathHistory(ctx context.Context, start revwalk.HistoryPosition, names []string, limit int) (ids []object.ID, next revwalk.HistoryPosition, err error) {
+	walker := revwalk.NewWalker(r.objects)
+	scanned, next, err := walker.ListHistory(ctx, start, filteredScanSize)
+	if err != nil {
+		return nil, next, err
 	}
-	return commits, err
+	roots, err := walker.ListRootTrees(ctx, scanned)
+	if err != nil {
+		return nil, next, err
+	}
+	changes, err := r.findPathChanges(ctx, roots, names)
+	if len(changes) > limit {
+		_, next, err = walker.ListHistory(ctx, start, changes[limit].index)
+		changes = changes[:limit]
+	}
+	for _, change := range changes {
+		ids = append(ids, scanned[change.index])
+	}
+	return ids, next, err
+}
+
+// pathVersions holds what one path names in the commit at index, and then in each of its parents.
+type pathVersions struct {
+	index   int
+	entries []Entry
+}
+
+func (v pathVersions) isUnchanged() bool {
+	return slices.Contains(v.entries[1:], v.entries[0]) || len(v.entries) == 1 && v.entries[0].ID.IsZero()
+}
+
+// findPathChanges returns the members of roots whose first tree differs from all others at the
+// path names. It drops a member at the first directory of that path that is unchanged.
+func (r *Reader) findPathChanges(ctx context.Context, roots [][]object.ID, names []string) ([]pathVersions, error) {
+	changes := make([]pathVersions, len(roots))
+	for index, trees := range roots {
+		changes[index] = pathVersions{index: index, entries: make([]Entry, len(trees))}
+		for treeIndex, tree := range trees {
+			changes[index].entries[treeIndex] = Entry{Mode: object.ModeTree, ID: tree}
+		}
+	}
+	for _, name := range names {
+		var entries []*Entry
+		for _, change := range changes {
+			for index := range change.entries {
+				entries = append(entries, &change.entries[index])
+			}
+		}
+		if err := r.descendEntries(ctx, entries, name); err != nil {
+			return nil, err
+		}
+		changes = slices.DeleteFunc(changes, pathVersions.isUnchanged)
+	}
+	return changes, nil
 }

@@ -3,7 +3,6 @@ package browse
 import (
 	"context"
 	"fmt"
-	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -29,11 +28,12 @@ func SplitPath(text string) []string {
 // FindEntry returns the entry of the given type at entryPath in commit. The empty path is the root.
 func (r *Reader) FindEntry(ctx context.Context, commit *Commit, entryPath string, expectedType object.Type) (Entry, error) {
 	names := SplitPath(entryPath)
-	entries, err := r.findEntries(ctx, []object.ID{commit.Tree}, names)
-	if err != nil {
-		return Entry{}, err
+	entry := Entry{Mode: object.ModeTree, ID: commit.Tree}
+	for _, name := range names {
+		if err := r.descendEntries(ctx, []*Entry{&entry}, name); err != nil {
+			return Entry{}, err
+		}
 	}
-	entry := entries[0]
 	entry.Path = strings.Join(names, "/")
 	switch {
 	case entry.ID.IsZero():
@@ -44,50 +44,31 @@ func (r *Reader) FindEntry(ctx context.Context, commit *Commit, entryPath string
 	return entry, nil
 }
 
-// findEntries follows names from each of roots, with one batch of reads per
-// level. An entry has no Path, and is zero if its root lacks the path.
-func (r *Reader) findEntries(ctx context.Context, roots []object.ID, names []string) ([]Entry, error) {
-	entries := make([]Entry, len(roots))
-	for index, root := range roots {
-		entries[index] = Entry{Mode: object.ModeTree, ID: root}
-	}
-	for _, name := range names {
-		children := map[object.ID]Entry{}
-		for _, entry := range entries {
-			if entry.Mode.GetType() == object.TypeTree {
-				children[entry.ID] = Entry{}
-			}
-		}
-		trees := slices.Collect(maps.Keys(children))
-		err := r.objects.Prefetch(ctx, trees)
-		for index := 0; err == nil && index < len(trees); index++ {
-			children[trees[index]], err = r.findChild(ctx, trees[index], name)
-		}
-		if err != nil {
-			return nil, err
-		}
-		for index, entry := range entries {
-			entries[index] = Entry{}
-			if entry.Mode == object.ModeTree { // The ID of a submodule may equal that of a tree.
-				entries[index] = children[entry.ID]
-			}
+// descendEntries replaces each of entries with its child called name, in one batch
+// of reads. A result has no Path, and is zero if there is no such child.
+func (r *Reader) descendEntries(ctx context.Context, entries []*Entry, name string) error {
+	var trees []object.ID
+	indexes := make(map[object.ID]int, len(entries)/2)
+	for _, entry := range entries {
+		if _, isListed := indexes[entry.ID]; !isListed && entry.Mode == object.ModeTree {
+			indexes[entry.ID], trees = len(trees), append(trees, entry.ID)
 		}
 	}
-	return entries, nil
-}
-
-func (r *Reader) findChild(ctx context.Context, tree object.ID, name string) (Entry, error) {
-	content, err := r.objects.ReadDirectory(ctx, tree)
-	if err != nil {
-		return Entry{}, err
-	}
-	scanner := object.NewTreeScanner(r.state.Format, content)
-	for scanner.Scan() {
-		if string(scanner.Entry.Name) == name {
-			return Entry{Mode: scanner.Entry.Mode.Normalize(), ID: scanner.Entry.ID}, nil
+	children := make([]Entry, len(trees))
+	err := r.objects.VisitObjects(ctx, trees, object.TypeTree, func(index int, content []byte) error {
+		if child := object.FindTreeEntry(r.state.Format, content, name); !child.ID.IsZero() {
+			children[index] = Entry{Mode: child.Mode.Canonicalize(), ID: child.ID}
+		}
+		return nil
+	})
+	for _, entry := range entries {
+		if entry.Mode == object.ModeTree {
+			*entry = children[indexes[entry.ID]]
+		} else {
+			*entry = Entry{}
 		}
 	}
-	return Entry{}, scanner.Err()
+	return err
 }
 
 // ListDirectory returns up to count children of directory in git's order, after the one whose path is after.
@@ -103,7 +84,7 @@ func (r *Reader) ListDirectory(ctx context.Context, directory Entry, after strin
 		if entry := &scanner.Entry; isSkipping {
 			isSkipping = string(entry.Name) != afterName
 		} else {
-			entries = append(entries, Entry{Path: path.Join(directory.Path, string(entry.Name)), Mode: entry.Mode.Normalize(), ID: entry.ID})
+			entries = append(entries, Entry{Path: path.Join(directory.Path, string(entry.Name)), Mode: entry.Mode.Canonicalize(), ID: entry.ID})
 		}
 	}
 	return entries, scanner.Err()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/revwalk"
 	"github.com/veltrane/packlog/internal/service/browse"
 )
 
@@ -64,14 +65,14 @@ func listCommits(c *call) error {
 	if err != nil {
 		return err
 	}
-	query := browse.HistoryQuery{Tip: tip.ID, Path: c.query.Get("path"), Offset: int(page.Offset), Limit: page.limit}
-	commits, nextOffset, err := reader.ListHistory(c.ctx, query)
+	query := browse.HistoryQuery{Start: revwalk.HistoryPosition{Tip: tip.ID, Offset: int(page.Offset)}, Path: c.query.Get("path"), Limit: page.limit}
+	commits, next, err := reader.ListHistory(c.ctx, query)
 	if err != nil {
 		return err
 	}
 	list := commitList{Commits: mapItems(commits, newCommitBody)}
-	if nextOffset > 0 {
-		list.pageLink = cursor{To: tip.ID.String(), Offset: uint32(nextOffset)}.toLink()
+	if !next.Tip.IsZero() {
+		list.pageLink = cursor{To: next.Tip.String(), Offset: uint32(next.Offset)}.toLink()
 	}
 	return c.writeResult(http.StatusOK, list, nil)
 }

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
@@ -37,14 +35,14 @@ type CommitReader struct {
 	locations sync.Map
 }
 
-// ReadChains returns for each of ids that commit, and then up to ancestorCount of its
-// first-parent ancestors, as far as commit graphs have them and no other result does.
-func (c *CommitReader) ReadChains(ctx context.Context, ids []object.ID, ancestorCount int) ([][]Commit, error) {
+// ReadChains returns for each of ids that commit, and then its first-parent
+// ancestors within limits, as far as commit graphs have them and no other result does.
+func (c *CommitReader) ReadChains(ctx context.Context, ids []object.ID, limits ChainLimits) ([][]Commit, error) {
 	starts, err := c.RequireAll(ctx, ids)
 	if err != nil {
 		return nil, err
 	}
-	chains, err := c.ListFirstParents(ctx, starts, ChainLimits{MaxAncestorCount: ancestorCount, Excluded: roaring.New()})
+	chains, err := c.ListFirstParents(ctx, starts, limits)
 	if err != nil {
 		return nil, err
 	}
@@ -97,15 +95,6 @@ func (c *CommitReader) ReadAll(ctx context.Context, locations []packlist.Locatio
 		}
 		return err
 	})
-}
-
-func (c *CommitReader) ReadByID(access *blockcache.Access, id object.ID) (Commit, error) {
-	var row storedpack.Row
-	at, err := c.locator.RequireLocation(access, id, &row)
-	if err != nil {
-		return Commit{}, err
-	}
-	return c.Read(access, at)
 }
 
 func (c *CommitReader) Read(access *blockcache.Access, at packlist.Location) (Commit, error) {

@@ -1,0 +1,53 @@
+package revwalk_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/repotest"
+	"github.com/veltrane/packlog/internal/repository/revwalk"
+)
+
+// addMerges returns base and then mergeCount commits, of which each merges a one-commit branch into the one before.
+func addMerges(source *repotest.Objects, base object.ID, mergeCount int) []object.ID {
+	tree, tips := source.AddTree(), []object.ID{base}
+	for index := range mergeCount {
+		tips = append(tips, source.AddCommit(2*index+11, tree, tips[index], source.AddCommit(2*index+10, tree, tips[index])))
+	}
+	return tips
+}
+
+// Allocations stand for the work, which was quadratic when each second parent read its ancestors again.
+func TestWorkOfAFetchIsLinearInMerges(t *testing.T) {
+	var source repotest.Objects
+	tips := addMerges(&source, source.AddCommit(0, source.AddTree()), 1000)
+	objects := source.OpenSnapshot(t, tips[1000])
+	allocationCount := testing.AllocsPerRun(1, func() {
+		selection, err := revwalk.NewWalker(objects).SelectObjects(t.Context(), revwalk.Query{Wants: revwalk.Roots{Commits: tips[1000:]}, Haves: tips[:1]})
+		require.NoError(t, err)
+		require.Equal(t, 2000, selection.Objects.Len())
+	})
+	require.Less(t, allocationCount, 10*2000.0)
+}
+
+func TestPagesOfHistoryRestartNearTheirEnd(t *testing.T) {
+	var source repotest.Objects
+	tip := addMerges(&source, source.AddCommit(0, source.AddTree()), 100)[100]
+	ids, maxOffset := listAllPages(t, source.OpenSnapshot(t, tip), tip, 7)
+	require.Len(t, ids, 201)
+	require.LessOrEqual(t, maxOffset, 1)
+}
+
+// The root has the newest time, so it is listed second. A restart would list it again.
+func TestPagesOfHistoryAfterARootUseTheCachedOrder(t *testing.T) {
+	var source repotest.Objects
+	root := source.AddCommit(1e6, source.AddTree())
+	tip := source.AddCommit(0, source.AddTree(), addMerges(&source, root, 900)[900], root)
+	objects := source.OpenSnapshot(t, tip)
+	expected, _ := listAllPages(t, objects, tip, 1e4)
+	require.Len(t, expected, 1802)
+	actual, _ := listAllPages(t, objects, tip, 100)
+	require.Equal(t, expected, actual)
+}
