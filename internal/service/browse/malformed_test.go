@@ -119,7 +119,7 @@ func collectPages[T any](t *testing.T, getPath func(T) string, list func(after s
 
 func TestChangesOfMalformedTrees(t *testing.T) {
 	runOnMalformedHistories(t, func(t *testing.T, h *malformedHistory, objects *odb.Snapshot) {
-		reader := browse.NewReader(&repostate.State{}, objects)
+		reader := browse.NewReader(nil, &repostate.State{}, objects)
 		for index, newTree := range h.trees[1:] {
 			files := h.listFiles(h.trees[index], "")
 			listPage := func(after string) ([]revwalk.Change, error) {
@@ -138,7 +138,7 @@ func TestChangesOfMalformedTrees(t *testing.T) {
 
 func TestPathsOfMalformedTrees(t *testing.T) {
 	runOnMalformedHistories(t, func(t *testing.T, h *malformedHistory, objects *odb.Snapshot) {
-		reader := browse.NewReader(&repostate.State{}, objects)
+		reader := browse.NewReader(nil, &repostate.State{}, objects)
 		for _, tree := range h.trees {
 			for path, expected := range h.listFiles(tree, "") {
 				entry, err := reader.FindEntry(t.Context(), &browse.Commit{Commit: object.Commit{Tree: tree}}, path, object.TypeBlob)
@@ -164,7 +164,7 @@ func TestPathsOfMalformedTrees(t *testing.T) {
 func TestArchiveOfMalformedTreesOmitsDotGit(t *testing.T) {
 	runOnMalformedHistories(t, func(t *testing.T, h *malformedHistory, objects *odb.Snapshot) {
 		for _, tree := range h.trees {
-			archive, err := browse.NewReader(&repostate.State{}, objects).PrepareArchive(t.Context(), &browse.Commit{}, browse.Entry{ID: tree}, "")
+			archive, err := browse.NewReader(nil, &repostate.State{}, objects).PrepareArchive(t.Context(), &browse.Commit{}, browse.Entry{ID: tree}, "")
 			require.NoError(t, err)
 			var compressed bytes.Buffer
 			require.NoError(t, archive.Write(t.Context(), &compressed))

@@ -8,9 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -26,13 +29,14 @@ var (
 
 // Reader reads one state of a repository.
 type Reader struct {
+	log     *repolog.Log
 	state   *repostate.State
 	objects *odb.Snapshot
 }
 
-// NewReader returns a Reader of state, whose objects are in objects.
-func NewReader(state *repostate.State, objects *odb.Snapshot) *Reader {
-	return &Reader{state: state, objects: objects}
+// NewReader returns a Reader of a state of log, whose objects are in objects.
+func NewReader(log *repolog.Log, state *repostate.State, objects *odb.Snapshot) *Reader {
+	return &Reader{log: log, state: state, objects: objects}
 }
 
 // Commit is a parsed commit with its ID.
@@ -45,7 +49,7 @@ type Commit struct {
 // revision is "" or "HEAD", a full object ID, a full ref name, a branch or a
 // tag. Unlike in git, a tag cannot shadow the branch of the same name.
 func (r *Reader) ResolveCommit(ctx context.Context, revision string) (*Commit, error) {
-	id, err := r.resolveRevision(revision)
+	id, err := r.resolveRevision(ctx, revision)
 	if err != nil {
 		return nil, err
 	}
@@ -70,17 +74,19 @@ func (r *Reader) ResolveCommit(ctx context.Context, revision string) (*Commit, e
 	return nil, fmt.Errorf("%w: revision %q has more than %d nested tags", ErrWrongType, revision, maxTagDepth)
 }
 
-func (r *Reader) resolveRevision(revision string) (object.ID, error) {
+func (r *Reader) resolveRevision(ctx context.Context, revision string) (object.ID, error) {
 	if id, err := r.state.Format.ParseID(revision); err == nil && !id.IsZero() {
 		return id, nil
 	}
 	if revision == "" || revision == "HEAD" {
 		revision = r.state.Head
 	}
-	for _, prefix := range []string{"", "refs/heads/", "refs/tags/", "refs/"} {
-		if ref, found := r.state.Refs.Get(prefix + revision); found {
-			return cmp.Or(ref.Peeled, ref.ID), nil
-		}
+	names := []string{"refs/heads/" + revision, "refs/tags/" + revision, "refs/" + revision}
+	if strings.HasPrefix(revision, "refs/") {
+		names = slices.Insert(names, 0, revision)
+	}
+	if ref, err := r.log.GetRef(ctx, r.state, names...); err != nil || !ref.ID.IsZero() {
+		return cmp.Or(ref.Peeled, ref.ID), err
 	}
 	return object.ID{}, fmt.Errorf("revision %.200q %w: expected a branch, a tag, a full ref name or a full commit ID", revision, ErrNotFound)
 }

@@ -172,7 +172,7 @@ func TestTagsArePeeledAcrossPushes(t *testing.T) {
 		server.updateRef("refs/tags/inner", zeroID, inner.id, inner, blob)
 		server.updateRef("refs/tags/outer", zeroID, outer.id, outer)
 		state := server.updateRef("refs/tags/alias", zeroID, outer.id).State
-		for ref := range state.Refs.All() {
+		for ref := range state.MustViewRefs().All() {
 			require.Equal(t, blob.id, ref.Peeled, ref.Name)
 		}
 	})

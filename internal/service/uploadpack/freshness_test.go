@@ -162,7 +162,7 @@ func TestFetchSurvivesPruningOfAcknowledgedHave(t *testing.T) {
 func pruneToFirstPack(t *testing.T, history *linearHistory, state *repostate.State) {
 	t.Helper()
 	push, keys := &repostate.Push{}, []string{}
-	for ref := range state.Refs.All() {
+	for ref := range state.MustViewRefs().All() {
 		if ref.Name != state.Head {
 			push.Updates = append(push.Updates, repostate.RefUpdate{Name: ref.Name, Old: ref.ID})
 		}

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"iter"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/packgen"
@@ -13,14 +12,20 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
+const tagsPrefix = "refs/tags/"
+
 // planPack selects the objects of the response and decides how to encode each.
 func (f *fetch) planPack(ctx context.Context) (plan *packgen.Plan, err error) {
 	makePlan := func() error {
+		candidateTags, err := f.loadCandidateTags(ctx)
+		if err != nil {
+			return err
+		}
 		selection, err := f.walker.SelectObjects(ctx, f.query)
 		if err != nil {
 			return err
 		}
-		if err := f.addFollowingTags(ctx, selection.Objects); err != nil {
+		if err := f.addFollowingTags(ctx, selection.Objects, candidateTags); err != nil {
 			return err
 		}
 		plan, err = packgen.PlanPack(ctx, selection.Objects, packgen.Options{
@@ -34,25 +39,28 @@ func (f *fetch) planPack(ctx context.Context) (plan *packgen.Plan, err error) {
 	return plan, err
 }
 
-// listCandidateTags yields the annotated tags that include-tag may add.
-func (f *fetch) listCandidateTags() iter.Seq[repostate.Ref] {
-	return func(yield func(repostate.Ref) bool) {
-		if !f.request.includesTags {
-			return
-		}
-		for ref := range f.state.Refs.WithPrefix("refs/tags/") {
-			if !ref.Peeled.IsZero() && !yield(ref) {
-				return
-			}
+// loadCandidateTags returns the annotated tags that include-tag may add.
+func (f *fetch) loadCandidateTags(ctx context.Context) (tags []repostate.Ref, err error) {
+	if f.request.includesTags {
+		err = f.readRefs(ctx, func(refs repostate.RefView) { tags = listAnnotatedTags(refs) })
+	}
+	return tags, err
+}
+
+func listAnnotatedTags(refs repostate.RefView) (tags []repostate.Ref) {
+	for ref := range refs.WithPrefix(tagsPrefix) {
+		if !ref.Peeled.IsZero() {
+			tags = append(tags, ref)
 		}
 	}
+	return tags
 }
 
 // addFollowingTags adds each annotated tag that peels to a member of objects,
 // with the tags that it points through.
-func (f *fetch) addFollowingTags(ctx context.Context, objects *reach.Set) error {
+func (f *fetch) addFollowingTags(ctx context.Context, objects *reach.Set, candidateTags []repostate.Ref) error {
 	var candidates, targets, tags []object.ID
-	for ref := range f.listCandidateTags() {
+	for _, ref := range candidateTags {
 		candidates, targets = append(candidates, ref.ID), append(targets, ref.Peeled)
 	}
 	isSelected, err := objects.ContainsEach(ctx, targets)
@@ -74,7 +82,7 @@ func (f *fetch) addFollowingTags(ctx context.Context, objects *reach.Set) error 
 // getResultKey returns a digest of everything that decides which objects the
 // pack holds and how they may be encoded. The live packs are no part of it, so
 // a cached result stays valid while pushes to other refs arrive.
-func (f *fetch) getResultKey() resultKey {
+func (f *fetch) getResultKey(candidateTags []repostate.Ref) resultKey {
 	request, query := f.request, &f.query
 	data := fmt.Appendf(nil, "%s\x00%d %s %t %t\x00", f.repo.Name, f.state.CreatedSlot,
 		query.Filter, request.isThin, request.usesOffsetDeltas)
@@ -87,7 +95,7 @@ func (f *fetch) getResultKey() resultKey {
 			data = append(data, id.Bytes()...)
 		}
 	}
-	for ref := range f.listCandidateTags() {
+	for _, ref := range candidateTags {
 		data = append(data, ref.ID.Bytes()...)
 	}
 	return sha256.Sum256(data)

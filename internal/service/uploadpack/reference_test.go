@@ -188,7 +188,7 @@ func (c *comparison) compareFetch(t *testing.T) {
 }
 
 func (c *comparison) isFollowingTag(id object.ID, clientObjects map[object.ID]bool) bool {
-	for ref := range c.repo.Log.GetCachedState().Refs.WithPrefix("refs/tags/") {
+	for ref := range c.repo.Log.GetCachedState().MustViewRefs().WithPrefix("refs/tags/") {
 		if ref.ID == id {
 			return clientObjects[ref.Peeled]
 		}

@@ -43,7 +43,11 @@ func (s *session) sendPack(ctx context.Context, fetch *fetch) error {
 // because that computes and caches the checksum and the new deltas.
 func (s *session) writePack(ctx context.Context, fetch *fetch, channel *packChannel) error {
 	trace.StartPhase(ctx, trace.PhasePlan)
-	key, results := fetch.getResultKey(), s.service.results
+	candidateTags, err := fetch.loadCandidateTags(ctx)
+	if err != nil {
+		return err
+	}
+	key, results := fetch.getResultKey(candidateTags), s.service.results
 	plan, err := results.getPlan(ctx, key)
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/advertise"
 	"github.com/veltrane/packlog/internal/service/clientio"
 )
@@ -103,7 +104,12 @@ func (s *session) endResponse() error {
 	return protocol.FlushOutput(s.output)
 }
 
-func (s *session) writeListing(listing *advertise.Response) error {
+func (s *session) writeListing(ctx context.Context, state *repostate.State, plan func(repostate.RefView) *advertise.Listing) error {
+	var planned *advertise.Listing
+	if err := s.repo.Log.ReadRefs(ctx, state, func(refs repostate.RefView) { planned = plan(refs) }); err != nil {
+		return err
+	}
+	listing := s.service.options.Refs.Encode(ctx, planned)
 	s.hasListedRefs = true
 	if listing.IsGzip {
 		s.request.EnableGzip()

@@ -58,9 +58,17 @@ func (f *fetch) resolveExcludedRefs(ctx context.Context) ([]object.ID, error) {
 	if err := f.refreshState(ctx); err != nil {
 		return nil, err
 	}
-	ids := make([]object.ID, len(f.request.excludedRefs))
+	ids, expansions := make([]object.ID, len(f.request.excludedRefs)), make([][]object.ID, len(f.request.excludedRefs))
+	err := f.readRefs(ctx, func(refs repostate.RefView) {
+		for i, name := range f.request.excludedRefs {
+			expansions[i] = expandRefName(refs, name)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
 	for i, name := range f.request.excludedRefs {
-		matches := expandRefName(f.state, name)
+		matches := expansions[i]
 		if len(matches) == 0 {
 			return nil, newRequestError("deepen-not is not a ref: %.200q", name)
 		} else if len(matches) > 1 {
@@ -79,13 +87,13 @@ func (f *fetch) resolveExcludedRefs(ctx context.Context) ([]object.ID, error) {
 var refNamePatterns = []string{"%s", "refs/%s", "refs/tags/%s", "refs/heads/%s", "refs/remotes/%s", "refs/remotes/%s/HEAD"}
 
 // expandRefName returns the value of each ref that name abbreviates.
-func expandRefName(state *repostate.State, name string) []object.ID {
+func expandRefName(refs repostate.RefView, name string) []object.ID {
 	if name == "HEAD" {
-		name = state.Head
+		name = refs.Head
 	}
 	var ids []object.ID
 	for _, pattern := range refNamePatterns {
-		if ref, found := state.Refs.Get(fmt.Sprintf(pattern, name)); found {
+		if ref, found := refs.Get(fmt.Sprintf(pattern, name)); found {
 			ids = append(ids, ref.ID)
 		}
 	}

@@ -79,6 +79,19 @@ func (s *source) refreshState(ctx context.Context) error {
 	return nil
 }
 
+// readRefs is Reader.ReadRefs. If that moves to a newer state, so does the source.
+func (s *source) readRefs(ctx context.Context, read func(repostate.RefView)) error {
+	var state *repostate.State
+	err := s.repo.Log.ReadRefs(ctx, s.state, func(refs repostate.RefView) {
+		state = refs.State
+		read(refs)
+	})
+	if err == nil && state.Slot > s.state.Slot {
+		s.setState(ctx, state)
+	}
+	return err
+}
+
 // lookUpFresh is Snapshot.Lookup, except that only fresh state can report an object as absent.
 func (s *source) lookUpFresh(ctx context.Context, ids []object.ID) ([]odb.Info, error) {
 	infos, err := s.objects.Lookup(ctx, ids)

@@ -8,6 +8,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/advertise"
 )
 
@@ -28,7 +29,9 @@ func (s *session) advertiseV0(ctx context.Context) error {
 		capabilities = append(slices.Clip(capabilities), "no-done")
 	}
 	client := advertise.Client{Version: s.request.Version, HTTP: s.isStateless, AcceptsGzip: s.request.EnableGzip != nil}
-	return s.writeListing(s.service.options.Refs.AdvertiseFetch(state, client, capabilities))
+	return s.writeListing(ctx, state, func(refs repostate.RefView) *advertise.Listing {
+		return advertise.PlanFetch(refs, client, capabilities)
+	})
 }
 
 // requestV0 is the part of a v0 request that precedes the have lines.

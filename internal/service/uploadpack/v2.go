@@ -109,7 +109,7 @@ func (s *session) listRefs(ctx context.Context, command commandV2) error {
 	if state.Format != command.format {
 		return newFormatError(state.Format, command.format)
 	}
-	return s.writeListing(s.service.options.Refs.ListRefs(state, query))
+	return s.writeListing(ctx, state, func(refs repostate.RefView) *advertise.Listing { return advertise.PlanList(refs, query) })
 }
 
 func parseListArgument(query *advertise.ListQuery, line string) error {

@@ -37,7 +37,7 @@ func (c *call) openReader() (*browse.Reader, error) {
 	}
 	objects := c.repo.OpenObjects(state)
 	objects.ReadAhead(c.ctx, state.GetHeadID())
-	return browse.NewReader(state, objects), nil
+	return browse.NewReader(c.repo.Log, state, objects), nil
 }
 
 // openCommit returns a reader of fresh state and the commit that revision names in it.

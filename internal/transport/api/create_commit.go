@@ -66,9 +66,7 @@ func createCommit(c *call) error {
 	if update.Old, err = parseRefValue(state.Format, "old", body.Old); err != nil {
 		return err
 	}
-	// An update to the same value tests only the guard, before any object is read.
-	guard := &repostate.Push{Format: state.Format, Updates: []repostate.RefUpdate{{Name: update.Name, Old: update.Old, New: update.Old}}}
-	if err := repoadmin.CheckVerdict(c.repo.Name, state.EvaluateOperation(&repostate.Operation{ValidatedAt: state.Slot, Push: guard})); err != nil {
+	if err := c.checkOldValue(state, update); err != nil {
 		return err
 	}
 	built, err := c.buildCommit(state, &body, update.Old)
@@ -79,6 +77,17 @@ func createCommit(c *call) error {
 	slot, err := c.pushUpdates(state, ingest.Request{Updates: []repostate.RefUpdate{update}, Options: body.PushOptions}, built.Pack)
 	commit := newCommitBody(&browse.Commit{ID: built.ID, Commit: built.Commit})
 	return c.writeResult(http.StatusCreated, commitResult{Commit: commit, Ref: update.Name, Slot: slot}, err)
+}
+
+// checkOldValue tests the guard of update before any object is read, as an update to the same value.
+func (c *call) checkOldValue(state *repostate.State, update repostate.RefUpdate) error {
+	update.New = update.Old
+	guard := &repostate.Operation{ValidatedAt: state.Slot, Push: &repostate.Push{Format: state.Format, Updates: []repostate.RefUpdate{update}}}
+	var verdict repostate.Verdict
+	if err := c.repo.Log.ReadRefs(c.ctx, state, func(refs repostate.RefView) { verdict = refs.EvaluateOperation(guard) }); err != nil {
+		return err
+	}
+	return repoadmin.CheckVerdict(c.repo.Name, verdict)
 }
 
 func (r *commitRequest) checkRequiredFields() error {
@@ -114,7 +123,7 @@ func (c *call) buildCommit(state *repostate.State, body *commitRequest, oldID ob
 	objects := c.repo.OpenObjects(state)
 	objects.ReadAhead(c.ctx, state.GetHeadID())
 	for _, revision := range body.getParents(state, oldID) {
-		parent, err := browse.NewReader(state, objects).ResolveCommit(c.ctx, revision)
+		parent, err := browse.NewReader(c.repo.Log, state, objects).ResolveCommit(c.ctx, revision)
 		if err != nil {
 			return nil, err
 		}
@@ -130,8 +139,7 @@ func (r *commitRequest) getParents(state *repostate.State, oldID object.ID) []st
 	if r.Parents != nil {
 		return r.Parents
 	}
-	head, _ := state.Refs.Get(state.Head)
-	if parent := cmp.Or(oldID, head.ID); !parent.IsZero() {
+	if parent := cmp.Or(oldID, state.GetHeadID()); !parent.IsZero() {
 		return []string{parent.String()}
 	}
 	return nil

@@ -2,7 +2,6 @@ package api
 
 import (
 	"net/http"
-	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
@@ -45,12 +44,14 @@ func listRefs(c *call) error {
 	if err != nil {
 		return err
 	}
-	prefix := qualifyPrefix(c.query.Get("prefix"))
-	list := refList{Refs: []refBody{}, Slot: state.Slot}
-	for ref := range state.Refs.From(max(prefix, string(page.Key))) {
-		if !strings.HasPrefix(ref.Name, prefix) {
-			break
-		}
+	names := repostate.NewPrefixRange(qualifyPrefix(c.query.Get("prefix"))).StartAt(string(page.Key))
+	list := refList{Refs: []refBody{}}
+	var listed []repostate.Ref
+	err = c.repo.Log.ReadRefs(c.ctx, state, func(refs repostate.RefView) { listed, list.Slot = refs.ListFirst(names, page.limit+1), refs.Slot })
+	if err != nil {
+		return err
+	}
+	for _, ref := range listed {
 		if len(list.Refs) == page.limit {
 			list.pageLink = cursor{Key: []byte(ref.Name)}.toLink()
 			break
@@ -78,10 +79,9 @@ func getRef(c *call) error {
 	if c.request.PathValue("ref") == headName {
 		name = state.Head
 	}
-	for _, candidate := range []string{name, refname.Qualify(c.request.PathValue("ref"))} {
-		if ref, found := state.Refs.Get(candidate); found {
-			return c.writeResult(http.StatusOK, newRefBody(ref), nil)
-		}
+	ref, err := c.repo.Log.GetRef(c.ctx, state, name, refname.Qualify(c.request.PathValue("ref")))
+	if err != nil || !ref.ID.IsZero() {
+		return c.writeResult(http.StatusOK, newRefBody(ref), err)
 	}
 	return httperror.Errorf(http.StatusNotFound, "ref %.200q does not exist; to list refs, use refs?prefix=", name)
 }
