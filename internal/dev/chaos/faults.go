@@ -171,7 +171,7 @@ func (w *faultWorker) injectCollectorFault(ctx context.Context) error {
 }
 
 // checkCollectorResult returns an error unless the collector succeeded, was killed, failed on an injected
-// fault, or repeatedly lost against other collectors.
+// fault, reported a fork that keeps purged objects, or repeatedly lost against other collectors.
 func (w *faultWorker) checkCollectorResult(err error, output string) error {
 	exit, hasExited := errors.AsType[*exec.ExitError](err)
 	switch {
@@ -179,6 +179,8 @@ func (w *faultWorker) checkCollectorResult(err error, output string) error {
 		w.countFault("collection completed")
 	case hasExited && !exit.Exited():
 		w.countFault("collector killed")
+	case strings.Contains(output, "other repositories hold its unreachable objects"):
+		w.countFault("purge incomplete because of a fork")
 	case strings.Contains(output, "unavailable"), strings.Contains(output, "superseded by a concurrent operation"),
 		hasExited && exit.ExitCode() == exitcode.NotFound:
 		w.countFault("collection failed cleanly")

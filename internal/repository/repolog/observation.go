@@ -34,7 +34,7 @@ type Observation struct {
 
 // NewObservation returns the Observation of a request that has read a fresh state of slot.
 func (l *Log) NewObservation(slot uint64) *Observation {
-	return &Observation{log: l, slot: slot, isFresh: true}
+	return &Observation{log: l, startedAt: time.Now(), slot: slot, isFresh: true}
 }
 
 // StartObservation returns the Observation of a request that arrives now. It sends no store request,
@@ -80,7 +80,7 @@ func (o *Observation) fixSlot() (slot uint64, isFresh bool) {
 	return o.slot, o.isFresh
 }
 
-// Submit is Log.Submit with the request's preconditions. The verdict is never Unverified.
+// Submit is Log.Submit with the request's preconditions. The verdict is never Unverified or Duplicate.
 func (o *Observation) Submit(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader) (Result, error) {
 	if _, err := o.log.getRecentHead(ctx); err != nil {
 		return Result{}, err
@@ -88,8 +88,8 @@ func (o *Observation) Submit(ctx context.Context, operation repostate.Operation,
 	for {
 		slot, _ := o.fixSlot()
 		operation.SetObservedSlot(slot)
-		result, err := o.log.submitUntilVerified(ctx, operation, storedPack)
-		if err != nil || result.Verdict.ChangedSlot == 0 {
+		result, err := o.submitUntilVerified(ctx, operation, storedPack)
+		if err != nil || result.Verdict.ChangedSlot == 0 || result.IsReplayed() {
 			return result, err
 		}
 		slot, isFresh := o.fixSlot()
@@ -105,13 +105,13 @@ func (o *Observation) Submit(ctx context.Context, operation repostate.Operation,
 
 // submitUntilVerified checks in the log the preconditions that the state cannot. If they hold through
 // a later slot, moving them there changes nothing that the operation may be applied to.
-func (l *Log) submitUntilVerified(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader) (Result, error) {
+func (o *Observation) submitUntilVerified(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader) (Result, error) {
 	for {
-		result, err := l.Submit(ctx, operation, storedPack)
+		result, err := o.submitUnlessDuplicate(ctx, operation, storedPack)
 		if err != nil || result.Verdict.Code != repostate.Unverified {
 			return result, err
 		}
-		for record, err := range l.ReadRecords(ctx, operation.GetObservedSlot()+1, result.Slot) {
+		for record, err := range o.log.ReadRecords(ctx, operation.GetObservedSlot()+1, result.Slot) {
 			if err != nil {
 				return Result{}, err
 			}

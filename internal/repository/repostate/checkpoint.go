@@ -5,23 +5,6 @@ import (
 	"slices"
 )
 
-// maxTombstoneCount bounds the deletions that delta checkpoints can express.
-const maxTombstoneCount = 512
-
-// Tombstone records the deletion of a ref.
-type Tombstone struct {
-	_    struct{} `cbor:",toarray"`
-	Name string
-	Slot uint64
-}
-
-func (s *State) addTombstone(name string) {
-	s.Tombstones = append(s.Tombstones, Tombstone{Name: name, Slot: s.Slot})
-	if len(s.Tombstones) > maxTombstoneCount {
-		s.DeltaHorizon, s.Tombstones = s.Tombstones[0].Slot, s.Tombstones[1:]
-	}
-}
-
 // Checkpoint is the state at Metadata.Slot, as a difference from the state at
 // BaseSlot. It is a pure function of the log and those two numbers.
 type Checkpoint struct {

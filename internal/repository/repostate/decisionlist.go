@@ -74,7 +74,7 @@ func (o *Operation) fitsPushForm() bool {
 	return len(o.Push.Options) == 0 &&
 		*o == Operation{
 			Actor: o.Actor, ValidatedAt: o.ValidatedAt, Pack: pack, Push: o.Push,
-			ObservedAt: o.ObservedAt, IsRefLimited: o.IsRefLimited,
+			ObservedAt: o.ObservedAt, IsRefLimited: o.IsRefLimited, RequestID: o.RequestID,
 		} &&
 		!pack.Condemned && pack.AddedAt == 0 && pack.Slot == 0 && pack.RestoredAt == 0
 }
@@ -133,6 +133,7 @@ func (r *fieldReader) readUpdates() *Push {
 const (
 	flagRefLimited = 1 << iota
 	flagObservedAt
+	flagRequestID
 	flagLimit
 )
 
@@ -146,6 +147,10 @@ func (w *fieldWriter) writeRequest(operation *Operation) {
 		flags |= flagObservedAt
 		fields.writeInteger(*operation.ObservedAt)
 	}
+	if operation.RequestID != 0 {
+		flags |= flagRequestID
+		fields.writeInteger(uint64(operation.RequestID))
+	}
 	w.writeInteger(flags)
 	w.data = append(w.data, fields.data...)
 }
@@ -155,6 +160,9 @@ func (r *fieldReader) readRequest(operation *Operation) {
 	operation.IsRefLimited = flags&flagRefLimited != 0
 	if flags&flagObservedAt != 0 {
 		operation.ObservedAt = new(r.readInteger(math.MaxUint64))
+	}
+	if flags&flagRequestID != 0 {
+		operation.RequestID = RequestID(r.readInteger(math.MaxUint64))
 	}
 }
 

@@ -13,6 +13,9 @@ type Operation struct {
 	// IsRefLimited means that the requester may write only some refs. Such a requester
 	// neither chooses the default branch nor takes the name of a deleted repository.
 	IsRefLimited bool `cbor:"19,keyasint,omitempty"`
+	// RequestID, unless 0, makes the operation a Duplicate if a copy of its request was decided after ExpiredSlot.
+	RequestID   RequestID `cbor:"20,keyasint,omitempty"`
+	ExpiredSlot uint64    `cbor:"21,keyasint,omitempty"`
 	// Pack becomes live if the operation is accepted. Push, Replace, Condemn
 	// and Retire may carry one. The log assigns its Key and Base.
 	Pack *Pack `cbor:"3,keyasint,omitempty"`
@@ -34,6 +37,7 @@ type Operation struct {
 	Unpin           *Unpin           `cbor:"14,keyasint,omitempty"`
 	ReleaseSource   *ReleaseSource   `cbor:"15,keyasint,omitempty"`
 	AddLargeObjects *AddLargeObjects `cbor:"16,keyasint,omitempty"`
+	Refusal         *Refusal         `cbor:"22,keyasint,omitempty"`
 }
 
 // change is the rule and the effect of one kind of operation.
@@ -73,6 +77,8 @@ func (o *Operation) getChange() (change, string) {
 		return o.ReleaseSource, "release_source"
 	case o.AddLargeObjects != nil:
 		return o.AddLargeObjects, "add_large_objects"
+	case o.Refusal != nil:
+		return o.Refusal, "refusal"
 	}
 	return nil, "unknown"
 }

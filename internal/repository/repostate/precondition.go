@@ -42,6 +42,13 @@ func (s *State) checkPreconditions(operation *Operation) Verdict {
 	}
 }
 
+// KeepsEffect reports whether nothing that operation changed in slot can have changed again.
+func (s *State) KeepsEffect(operation *Operation, slot uint64) bool {
+	later := *operation
+	later.SetObservedSlot(slot)
+	return s.checkPreconditions(&later).IsAccepted() && (s.DeletedSlot < slot || operation.Delete != nil)
+}
+
 func (s *State) checkSameRepository(observedSlot uint64) Verdict {
 	return getFirstRejection(s.checkNotDeleted(observedSlot), s.checkNotCreated(observedSlot))
 }

@@ -147,10 +147,12 @@ func (p *Push) apply(state *State, operation *Operation) {
 		state.activate(Settings{})
 	}
 	state.Format, state.FormatIsUndecided = p.Format, false
+	fingerprint := operation.RequestID.getFingerprint()
 	for index := range p.Updates {
 		// An update to the same value must not violate the preconditions of a concurrent push.
 		if update := &p.Updates[index]; update.Old != update.New || operation.IsVersion1 {
-			state.applyUpdate(update)
+			state.applyUpdate(update, fingerprint)
+			fingerprint = "" // See findMarkedUpdate.
 		} else if operation.Merges != nil {
 			state.EmptyMergeSlot = state.Slot
 		}
@@ -160,18 +162,17 @@ func (p *Push) apply(state *State, operation *Operation) {
 	}
 }
 
-func (s *State) applyUpdate(update *RefUpdate) {
+func (s *State) applyUpdate(update *RefUpdate, fingerprint string) {
 	if update.MayDiscardObjects() {
 		s.recordDiscard()
 	}
-	switch ref := (Ref{Name: update.Name, ID: update.New, Peeled: update.Peeled, Slot: s.Slot}); {
+	switch ref := (Ref{Name: update.Name, ID: update.New, Peeled: update.Peeled, Slot: s.Slot, RequestIDs: fingerprint}); {
 	case update.Old.IsZero() && update.New.IsZero():
 	case update.Old.IsZero():
 		s.Refs.add(s.Slot, ref)
 	case !update.New.IsZero():
 		s.Refs.update(s.Slot, ref)
 	default:
-		s.Refs.remove(s.Slot, update.Name)
-		s.addTombstone(update.Name)
+		s.removeRef(update.Name, fingerprint)
 	}
 }

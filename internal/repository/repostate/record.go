@@ -70,10 +70,14 @@ func (s *State) beginSlot(slot uint64, stamp Stamp) *State {
 	next.Slot, next.Stamp = slot, stamp
 	next.Packs, next.Volumes, next.Retained = slices.Clip(s.Packs), slices.Clip(s.Volumes), slices.Clip(s.Retained)
 	next.Pins, next.Sources, next.Tombstones = slices.Clip(s.Pins), slices.Clip(s.Sources), slices.Clip(s.Tombstones)
+	next.Receipts = s.Receipts.clip()
 	return &next
 }
 
 func (s *State) applyDecision(decision Decision) {
+	if decision.EndsRequest() {
+		s.Receipts.addDecision(s.Slot, decision)
+	}
 	if !decision.Verdict.IsAccepted() {
 		return
 	}
@@ -141,6 +145,9 @@ func (s *State) DecideAgain(proposals []Proposal, stamp Stamp) *Record {
 		isIncluded[window.ID] = true
 		decision := Decision{ID: window.ID, Expiry: window.Expiry, Operation: proposal.Operation}
 		decision.Verdict = scratch.EvaluateOperation(proposal.Operation)
+		if slot := scratch.FindRequest(proposal.Operation); slot != 0 {
+			decision.Verdict = Verdict{Code: Duplicate, ChangedSlot: slot, Message: "a copy of the request has a verdict"}
+		}
 		scratch.applyDecision(decision)
 		record.Decisions = append(record.Decisions, decision)
 	}

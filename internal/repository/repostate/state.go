@@ -98,7 +98,8 @@ type Metadata struct {
 	// FirstSlot is CreatedSlot, except that undoing the last deletion keeps it. Earlier slots belong to former repositories.
 	FirstSlot uint64 `cbor:"23,keyasint,omitempty"`
 	// RenameTargetSlot is the Freeze.TargetSlot of the last Freeze.
-	RenameTargetSlot uint64 `cbor:"24,keyasint,omitempty"`
+	RenameTargetSlot uint64   `cbor:"24,keyasint,omitempty"`
+	Receipts         Receipts `cbor:"25,keyasint,omitempty"`
 	// EmptyMergeSlot is the last slot that decided merge requests without moving their ref.
 	EmptyMergeSlot uint64 `cbor:"40,keyasint,omitempty"`
 }

@@ -31,6 +31,8 @@ const (
 	Superseded
 	// Unverified means that the state cannot tell whether the preconditions hold: check them with Operation.CheckRecord.
 	Unverified
+	// Duplicate means that a copy of the request has a verdict. ChangedSlot is the result of State.FindRequest.
+	Duplicate
 	verdictCodeCount
 )
 
@@ -38,7 +40,7 @@ const (
 func (c VerdictCode) String() string {
 	return [...]string{
 		"accepted", "fenced", "revalidate", "stale", "name_conflict", "protected",
-		"invalid", "not_found", "already_exists", "renamed", "superseded", "unverified",
+		"invalid", "not_found", "already_exists", "renamed", "superseded", "unverified", "duplicate",
 	}[c]
 }
 
