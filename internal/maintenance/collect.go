@@ -92,7 +92,10 @@ func (c *collection) runSteps(ctx context.Context) error {
 	if rewriteErr == nil && (isQuiet || c.policy.Exhaustive) {
 		rewriteErr = c.settlePacks(ctx)
 	}
-	return errors.Join(rewriteErr, c.collectGarbage(ctx))
+	if err := errors.Join(rewriteErr, c.collectGarbage(ctx)); err != nil || c.policy.DryRun {
+		return err
+	}
+	return c.updateTipHint(ctx, c.repository)
 }
 
 // getState returns the newest state that this process knows. Every step may start from a stale one.

@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -43,7 +44,7 @@ func (m *Maintainer) scheduleMerge(name reponame.Name, group mergeGroup) {
 	m.stats.pendingMergeCount.Add(1)
 	m.stats.pendingPackCount.Add(int64(len(group.packs)))
 	m.background.Go(func() {
-		err := m.mergePacks(m.backgroundContext, m.options.OpenRepository(name), group)
+		err := m.runMerge(m.backgroundContext, m.options.OpenRepository(name), group)
 		m.logFailure(m.backgroundContext, "compaction failed", name, ignoreSuperseded(err))
 		m.stats.pendingMergeCount.Add(-1)
 		m.stats.pendingPackCount.Add(-int64(len(group.packs)))
@@ -51,6 +52,13 @@ func (m *Maintainer) scheduleMerge(name reponame.Name, group mergeGroup) {
 		defer m.mutex.Unlock()
 		delete(m.scheduledKeys, key)
 	})
+}
+
+func (m *Maintainer) runMerge(ctx context.Context, repo *repository.Repository, group mergeGroup) error {
+	if err := m.mergePacks(ctx, repo, group); err != nil || !group.optimize {
+		return err
+	}
+	return m.updateTipHint(ctx, repo)
 }
 
 // Compact runs the merges of every complete group in the repository, whoever owns it.
@@ -61,7 +69,7 @@ func (m *Maintainer) Compact(ctx context.Context, name reponame.Name) error {
 		return err
 	}
 	for _, group := range partitionPacks(listMergeablePacks(state), m.getMaxObjectCount()) {
-		if err := ignoreSuperseded(m.mergePacks(ctx, repo, group)); err != nil {
+		if err := ignoreSuperseded(m.runMerge(ctx, repo, group)); err != nil {
 			return err
 		}
 	}

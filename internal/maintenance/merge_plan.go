@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -12,13 +13,11 @@ import (
 const (
 	// mergeFanIn is the number of packs of one size class that form a group,
 	// and the ratio between consecutive size classes.
-	mergeFanIn     = 1 << mergeFanInBits
+	mergeFanIn     = repository.MergeFanIn
 	mergeFanInBits = 3
 	sizeClassCount = 8
 	// smallestClassSize is the exclusive upper bound of size class 0.
-	smallestClassSize = 128 << 10
-	// maxWinnerMergeSize is about 45 ms of CPU time, less than a slot takes.
-	maxWinnerMergeSize = 2 << 20
+	smallestClassSize = repository.SmallPackSize
 	// minRepackSize is the smallest unoptimized size that starts a full repack.
 	minRepackSize = 256 << 10
 	// repackSizeDivisor starts a full repack when the unoptimized size reaches
@@ -60,14 +59,13 @@ func planOwnedMerges(state *repostate.State, role owner, maxObjectCount int) []m
 	})
 }
 
-// getOwner returns who starts the merge in slot. The winner has just read the
-// small uploads, so it merges them soonest, but it has no CPU time for more.
+// getOwner returns who starts the merge in slot. The winner only takes over, since all pushes wait for it.
 func (g mergeGroup) getOwner(slot uint64) owner {
 	age := slot - g.getLastSlot()
 	switch {
 	case age%g.getTakeoverSlots() != 0:
 		return noOwner
-	case age > 0, !g.optimize && getSizeClass(g.packs[0].Size) == 0 && sumSizes(g.packs) <= maxWinnerMergeSize:
+	case age > 0:
 		return slotWinner
 	default:
 		return lastSubmitter

@@ -64,11 +64,11 @@ func TestPlannedMergesNeverConflict(t *testing.T) {
 	})
 }
 
-func TestWinnerOwnsOnlySmallAndOverdueMerges(t *testing.T) {
+func TestWinnerOwnsOnlyOverdueMerges(t *testing.T) {
 	newGroup := func(packCount int, size int64) mergeGroup {
 		return mergeGroup{packs: slices.Repeat([]*repostate.Pack{{Size: size, Slot: 10}}, packCount)}
 	}
-	assert.Equal(t, slotWinner, newGroup(100, 20<<10).getOwner(10))
+	assert.Equal(t, lastSubmitter, newGroup(8, 20<<10).getOwner(10))
 	assert.Equal(t, lastSubmitter, newGroup(200, 20<<10).getOwner(10))
 	large := newGroup(8, 128<<10)
 	assert.Equal(t, []owner{lastSubmitter, noOwner, slotWinner}, []owner{large.getOwner(10), large.getOwner(77), large.getOwner(78)})

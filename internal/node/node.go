@@ -69,6 +69,7 @@ func New(store objstore.Store, options Options) (*Node, error) {
 	n := &Node{Store: store, Clock: cmp.Or(options.Clock, new(objstore.Clock)), Objects: objects}
 	n.CompactsInBackground.Store(options.Compaction)
 	n.Logs = n.newLogClient(options.Logs, logger)
+	options.Repositories.ExpectsMerges = n.CompactsInBackground.Load
 	n.Repositories = repository.NewManager(n.Logs, objects, options.Repositories)
 	n.Maintainer = n.newMaintainer(options.Maintenance, logger)
 	n.Advertisements = advertise.NewCache(cmp.Or(options.AdvertisementCacheSize, defaultAdvertisementCacheSize))

@@ -26,6 +26,8 @@ type Options struct {
 	IdleTimeout time.Duration
 	// MemoryLimit bounds the estimated bytes of the cached states.
 	MemoryLimit int64
+	// ExpectsMerges reports whether the instances merge small packs in the background. Nil means that they do not.
+	ExpectsMerges func() bool
 }
 
 // Manager gives concurrent requests for a repository the same Log, so that
@@ -52,6 +54,9 @@ type entry struct {
 func NewManager(logs *repolog.Client, objects *odb.Cache, options Options) *Manager {
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, odb.DefaultIdleTimeout)
 	options.MemoryLimit = cmp.Or(options.MemoryLimit, defaultMemoryLimit)
+	if options.ExpectsMerges == nil {
+		options.ExpectsMerges = func() bool { return false }
+	}
 	return &Manager{logs: logs, objects: objects, options: options}
 }
 
@@ -65,7 +70,7 @@ func (m *Manager) Open(name reponame.Name) *Repository {
 	}
 	opened := m.entries[name]
 	if opened == nil || opened.repository.Log.IsRolledBack() {
-		opened = &entry{repository: &Repository{Name: name, Log: m.logs.Open(name), objects: m.objects}}
+		opened = &entry{repository: &Repository{Name: name, Log: m.logs.Open(name), objects: m.objects, expectsMerges: m.options.ExpectsMerges}}
 		m.entries[name] = opened
 	}
 	opened.idleTrimCount = 0

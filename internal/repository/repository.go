@@ -24,6 +24,10 @@ type Repository struct {
 	Name    reponame.Name
 	Log     *repolog.Log
 	objects *odb.Cache
+	tip     tipLoad
+	// expectsMerges is Options.ExpectsMerges. The merges of the packs up to overdueSlot are no longer awaited.
+	expectsMerges func() bool
+	overdueSlot   atomic.Uint64
 	// knownBase is nil until a push has used an optimized pack.
 	knownBase atomic.Pointer[basePack]
 }

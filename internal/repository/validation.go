@@ -15,7 +15,8 @@ import (
 // pushed ref first: they hold most of what a push refers to, and one request
 // reads each, while a merged pack costs its index. See journal/sustained.md.
 type ValidationReader struct {
-	repo *Repository
+	repo  *Repository
+	state *repostate.State
 	// GetLive opens the live packs on its first call, which costs time per pack.
 	GetLive func() *odb.Snapshot
 	// getBase opens the snapshot in which lookups reach the first pack.
@@ -31,7 +32,7 @@ type ValidationReader struct {
 // NewValidationReader returns a reader of state for a push that starts with update. It sends no request.
 func (r *Repository) NewValidationReader(state *repostate.State, update repostate.RefUpdate) *ValidationReader {
 	getLive := sync.OnceValue(func() *odb.Snapshot { return r.OpenObjects(state) })
-	reader := &ValidationReader{repo: r, GetLive: getLive, getBase: getLive, recent: r.openRecentPacks(state, update.Name), isRecent: map[object.ID]bool{}}
+	reader := &ValidationReader{repo: r, state: state, GetLive: getLive, getBase: getLive, recent: r.openRecentPacks(state, update.Name), isRecent: map[object.ID]bool{}}
 	if recent := reader.recent; recent != nil && recent.hasBase {
 		reader.getBase = func() *odb.Snapshot { return recent.Snapshot }
 	}
@@ -51,11 +52,20 @@ func (r *ValidationReader) Close() {
 
 // ReadAhead starts to load the first pack for a push that builds on the stored commits. Any goroutine may call it.
 func (r *ValidationReader) ReadAhead(ctx context.Context, commits []object.ID) {
+	r.repo.AwaitTip(ctx, r.state)
 	if r.head.IsZero() || slices.ContainsFunc(commits, func(id object.ID) bool { return id != r.head }) {
 		r.getBase().ReadAhead(ctx, r.head)
 	} else {
 		r.getBase().ReadAheadTree(ctx, r.head)
 	}
+}
+
+// GetNearest returns the packs that r searches first.
+func (r *ValidationReader) GetNearest() *odb.Snapshot {
+	if r.recent != nil {
+		return r.recent.Snapshot
+	}
+	return r.GetLive()
 }
 
 // Lookup returns one Info for each of ids.

@@ -54,7 +54,7 @@ func (h *Harness) runWithBreakdown(ctx context.Context, server target.Target, ru
 // summarizeKeyTraffic returns the most frequent kind of request first.
 func summarizeKeyTraffic(requests []faultproxy.TraceEntry) (rows []report.KeyTraffic) {
 	for _, request := range requests {
-		keyKind := getKeyKind(request.Key)
+		keyKind := GetKeyKind(request.Key)
 		index := slices.IndexFunc(rows, func(row report.KeyTraffic) bool { return row.Method == request.Kind && row.KeyKind == keyKind })
 		if index < 0 {
 			index, rows = len(rows), append(rows, report.KeyTraffic{Method: request.Kind, KeyKind: keyKind})
@@ -72,8 +72,8 @@ func summarizeKeyTraffic(requests []faultproxy.TraceEntry) (rows []report.KeyTra
 	return rows
 }
 
-// getKeyKind returns the root of key, and the component after the repository's name unless that holds a number.
-func getKeyKind(key string) string {
+// GetKeyKind returns the root of key, and the component after the repository's name unless that holds a number.
+func GetKeyKind(key string) string {
 	components := strings.Split(key, "/")
 	if len(components) < 4 || strings.ContainsAny(components[3], "0123456789") {
 		return components[0] + "/"

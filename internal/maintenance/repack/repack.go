@@ -52,7 +52,7 @@ func (r *Result) NewReader() *io.SectionReader { return r.spool.NewReader() }
 func (r *Result) Close() error { return r.spool.Close() }
 
 // MergePacks copies the entries of packs, which are oldest first, without a delta
-// search. A commit gets a change list if its parents are among packs or in
+// search. A commit keeps its change list, or gets one if its parents are among packs or in
 // objects, which need not include packs and need not be closed.
 func MergePacks(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack, options Options) (*Result, error) {
 	return repackStoredPacks(ctx, objects, packs, options, &trailer.GraphInput{IsMerge: true, Objects: objects})
@@ -88,6 +88,11 @@ func repackStoredPacks(ctx context.Context, objects *odb.Snapshot, packs []*repo
 	inputs, err := staging.stagePacks(ctx, objects, packs)
 	if err != nil {
 		return nil, err
+	}
+	if graph.IsMerge {
+		if graph.KnownChanges, err = readChangeLists(ctx, objects, packs, inputs); err != nil {
+			return nil, err
+		}
 	}
 	return buildStoredPack(ctx, staging, inputs, options, graph)
 }

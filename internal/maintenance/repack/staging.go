@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -96,6 +97,19 @@ func (s *stagingArea) stageLargePack(ctx context.Context, objects *odb.Snapshot,
 	offset = s.spool.Size()
 	_, err = io.CopyBuffer(s.spool, reader, make([]byte, smallPackSize))
 	return offset, err
+}
+
+// readChangeLists returns the change lists of packs, which were staged as inputs.
+func readChangeLists(ctx context.Context, objects *odb.Snapshot, packs []*repostate.Pack, inputs []stagedPack) (odb.ChangeLists, error) {
+	all := odb.ChangeLists{}
+	for index, stored := range packs {
+		lists, err := objects.ReadChangeLists(ctx, stored, inputs[index].entries)
+		if err != nil {
+			return nil, wrapReadError(stored, err)
+		}
+		maps.Copy(all, lists)
+	}
+	return all, nil
 }
 
 func wrapReadError(stored *repostate.Pack, err error) error {

@@ -61,6 +61,7 @@ type CacheStats = blockcache.Stats
 // keyed by pack, and only a state that lists a pack can reach them.
 type Cache struct {
 	options   CacheOptions
+	store     objstore.Store
 	blocks    *blockcache.Cache
 	derived   *packreader.DerivedCache
 	resources Resources
@@ -85,7 +86,7 @@ func NewCache(store objstore.Store, options CacheOptions) (*Cache, error) {
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, DefaultIdleTimeout)
 	derivedBytes := options.MemoryBytes / derivedShare
 	return &Cache{
-		options:   options,
+		options: options, store: store,
 		resources: Resources{EncodePermits: make(chan struct{}, runtime.GOMAXPROCS(0)), TemporaryDirectory: options.Directory},
 		blocks: blockcache.New(store, blockcache.Options{
 			MemoryBytes: options.MemoryBytes - derivedBytes, IdleTimeout: options.IdleTimeout,
@@ -124,6 +125,9 @@ func (c *Cache) Discard(packs []*repostate.Pack) {
 		c.blocks.Discard(discarded.Key, discarded.Size)
 	}
 }
+
+// GetStore returns the store that c reads.
+func (c *Cache) GetStore() objstore.Store { return c.store }
 
 // GetStats returns the current sizes and counters.
 func (c *Cache) GetStats() CacheStats {

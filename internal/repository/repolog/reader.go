@@ -87,6 +87,8 @@ type view struct {
 	slotInterval time.Duration
 	// readAt is when a caller last asked for a fresh state.
 	readAt time.Time
+	// pushAt is when a request of a push last arrived.
+	pushAt time.Time
 	// floorRaisedAt is when a state with a higher floor last replaced another state.
 	floorRaisedAt time.Time
 }
@@ -147,6 +149,13 @@ func (r *Reader) observeRead() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.view.readAt = time.Now()
+}
+
+// ExpectPush makes the next syncs spend requests to save a round trip, because a push waits for them.
+func (r *Reader) ExpectPush() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.view.pushAt = time.Now()
 }
 
 func (r *Reader) hasRecord(slot uint64) bool {

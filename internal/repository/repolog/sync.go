@@ -1,6 +1,7 @@
 package repolog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strconv"
@@ -16,6 +17,7 @@ const (
 	// maxConcurrentRounds and minRoundInterval bound the requests of one Reader, however many callers sync.
 	maxConcurrentRounds            = 8
 	minRoundInterval    roundTrips = 0.125
+	pollInterval        roundTrips = 2
 	// recentAge is the age up to which a view is good enough to validate with.
 	recentAge roundTrips = 4
 	// maxBaseAge is the age up to which a head may be the base of an upload. It covers a cold validation.
@@ -24,10 +26,6 @@ const (
 	maxBurstBaseAge roundTrips = 2 * cooperativeWindow
 	// maxProbeAge is the age past which a listing finds the head sooner than probes do.
 	maxProbeAge roundTrips = 12
-	// busyAge is the age of the newest slot up to which a new slot is expected every round trip.
-	busyAge roundTrips = 4
-	// widenedProbeCount is the least number of slots to probe after every earlier probe found one.
-	widenedProbeCount = 6
 )
 
 // syncRound is one search for the head, shared by the callers that arrived before it began.
@@ -49,6 +47,14 @@ func (r *Reader) Sync(ctx context.Context) (*repostate.State, error) {
 func (r *Reader) readNewerSlots(ctx context.Context) error {
 	_, err := r.awaitRound(ctx, r.joinAnyRound())
 	return err
+}
+
+// PollState waits for pollInterval, and returns the state after a sync that concurrent callers share.
+func (r *Reader) PollState(ctx context.Context) (*repostate.State, error) {
+	startedAt := time.Now()
+	ctxtime.Sleep(ctx, r.client.toDuration(pollInterval))
+	current, err := r.waitForView(ctx, func(current view) bool { return current.head == current.state.Slot && current.freshAt.After(startedAt) })
+	return current.state, cmp.Or(err, context.Cause(ctx))
 }
 
 func (r *Reader) awaitRound(ctx context.Context, round *syncRound) (*repostate.State, error) {
@@ -165,25 +171,6 @@ func (r *Reader) catchUp(ctx context.Context) error {
 		}
 	}
 	return r.catchUpByListing(ctx)
-}
-
-// planProbes returns the number of slots to probe in each attempt before a listing.
-func (r *Reader) planProbes(current view) []int {
-	age, knownCount := r.client.getAge(current.freshAt), int(current.head-current.state.Slot)
-	mayGrow := r.listener.expectsSlotAfter(current.state)
-	isBusy := mayGrow && r.client.toRoundTrips(current.freshAt.Sub(current.writtenAt)) < busyAge
-	switch {
-	case knownCount > checkpointInterval:
-		return nil
-	case current.isPaced() && isBusy && current.countDueSlots() <= checkpointInterval:
-		return []int{1 + max(knownCount, current.countDueSlots()), 2, widenedProbeCount}
-	case age > maxProbeAge:
-		return nil
-	case isBusy:
-		return []int{1 + knownCount + int(age), widenedProbeCount}
-	default:
-		return []int{1 + knownCount, max(widenedProbeCount, 2+int(age))}
-	}
 }
 
 // probeSlots reads the next count slots at once and applies those that exist.

@@ -26,6 +26,10 @@ func startValidationBasis(ctx context.Context, repo *repository.Repository, requ
 	if len(request.Updates) > 0 {
 		b.firstUpdate = request.Updates[0]
 	}
+	repo.Log.ExpectPush()
+	if request.Pack != nil {
+		repo.StartTipLoad(ctx)
+	}
 	b.setState(b.cursor.State)
 	cachedState, objects := b.state, b.objects
 	go func() {

@@ -2,11 +2,15 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/odb/trailer"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -45,9 +49,19 @@ func (p *spooledPack) getStoredPack() (*repostate.Pack, *io.SectionReader) {
 	return new(*p.descriptor), p.Spool.NewReader()
 }
 
-func (p *spooledPack) appendTrailer(ctx context.Context) (err error) {
-	if p != nil && p.descriptor == nil {
-		input := trailer.Input{Format: p.format, Pack: p.Spool.NewReader(), Entries: p.Entries}
+// appendTrailer gives a small pack a commit graph if validation has left all that it needs of
+// parents in memory. Merges keep its change lists, so no reader compares those trees.
+func (p *spooledPack) appendTrailer(ctx context.Context, parents *odb.Snapshot) (err error) {
+	if p == nil || p.descriptor != nil {
+		return nil
+	}
+	input := trailer.Input{Format: p.format, Pack: p.Spool.NewReader(), Entries: p.Entries}
+	if len(p.Entries) <= storedpack.MaxFilteredObjects {
+		input.Graph = &trailer.GraphInput{IsMerge: true, Objects: parents, UsesOnlyMemory: true}
+	}
+	p.descriptor, err = trailer.Write(ctx, p.Spool, input)
+	if errors.Is(err, blockcache.ErrNotCached) {
+		input.Graph = nil
 		p.descriptor, err = trailer.Write(ctx, p.Spool, input)
 	}
 	return err

@@ -59,10 +59,19 @@ func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFre
 
 func (f *fetch) resolveWants(ctx context.Context) (err error) {
 	wants := sortIDs(f.request.wants)
+	if err := f.skipReplacedPacks(ctx, wants); err != nil {
+		return err
+	}
 	if f.query.Wants, err = f.walker.ResolveRoots(ctx, wants); !errors.Is(err, odb.ErrNotFound) {
 		return err
 	}
-	infos, err := f.lookUpFresh(ctx, wants)
+	if err := f.refreshState(ctx); err != nil {
+		return err
+	}
+	if err := f.awaitMerges(ctx, wants); err != nil {
+		return err
+	}
+	infos, err := f.objects.Lookup(ctx, wants)
 	if err != nil {
 		return err
 	}

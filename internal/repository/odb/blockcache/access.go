@@ -9,6 +9,9 @@ import (
 // are not in memory yet.
 var ErrDeferred = errors.New("read deferred until its blocks are loaded")
 
+// ErrNotCached reports that a Reader with UsesOnlyMemory needs blocks which are not in memory.
+var ErrNotCached = errors.New("blocks are not in memory")
+
 // Access reads spans for one goroutine. Outside a batch, a read waits for its blocks.
 type Access struct {
 	ctx context.Context
@@ -112,6 +115,9 @@ func (a *Access) addMiss(block Span) {
 func (a *Access) loadMisses() error {
 	if len(a.misses) == 0 {
 		return nil
+	}
+	if a.reader != nil && a.reader.UsesOnlyMemory {
+		return ErrNotCached
 	}
 	var inFlight, absent []Span
 	for _, miss := range a.misses {

@@ -16,6 +16,9 @@ const (
 // chunks that it used last. That makes a repeated read an array access, and
 // keeps prefetched blocks until their use even if the cache does not admit them.
 type Reader struct {
+	// UsesOnlyMemory makes each read that would wait fail with ErrNotCached. Set it before the first read.
+	UsesOnlyMemory bool
+
 	cache     *Cache
 	readAhead readAheadState
 	// clock advances whenever the pinned bytes grow, and orders the pins by their last use.

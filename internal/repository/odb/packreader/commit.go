@@ -102,6 +102,9 @@ func (c *CommitReader) Read(access *blockcache.Access, at packlist.Location) (Co
 }
 
 func (c *CommitReader) readWithBuffer(access *blockcache.Access, at packlist.Location, record *storedpack.Commit) (Commit, error) {
+	if c.index.Blocks.UsesOnlyMemory { // A push loads the prefix, which holds its parent, but not the graph.
+		return c.Parse(access, at)
+	}
 	stored, position, err := c.index.OpenLocation(at)
 	if err != nil {
 		return Commit{}, err

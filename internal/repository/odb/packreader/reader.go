@@ -45,6 +45,10 @@ func New(cache *blockcache.Cache, derived *DerivedCache, packs *packlist.List) *
 func (r *Reader) PrependPack(first *storedpack.Pack) *Reader {
 	combined := New(r.cache, nil, r.Packs.PrependPack(first.Format, &repostate.Pack{ObjectCount: first.ObjectCount}))
 	combined.opened[0].Store(first)
+	if len(r.opened) > 0 && r.opened[0].Load() != nil {
+		second, _ := combined.OpenPack(1) // r has opened the same pack.
+		second.PrefersPrefix.Store(r.opened[0].Load().PrefersPrefix.Load())
+	}
 	return combined
 }
 

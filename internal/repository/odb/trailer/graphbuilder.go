@@ -50,11 +50,12 @@ func buildGraph(ctx context.Context, builder *storedpack.Builder, input *GraphIn
 				Commits: map[uint32]*storedpack.Commit{}, Bitmaps: map[uint32]*roaring.Bitmap{},
 			},
 		}
-		return graphBuilder.graph, graphBuilder.addSections(ctx, input.Tips)
+		graphBuilder.reader.Blocks.UsesOnlyMemory = input.UsesOnlyMemory
+		return graphBuilder.graph, graphBuilder.addSections(ctx, input)
 	})
 }
 
-func (b *graphBuilder) addSections(ctx context.Context, tips []object.ID) error {
+func (b *graphBuilder) addSections(ctx context.Context, input *GraphInput) error {
 	var commits []packlist.Location
 	for position := range b.entries {
 		if b.entries[position].Type == object.TypeCommit {
@@ -67,10 +68,10 @@ func (b *graphBuilder) addSections(ctx context.Context, tips []object.ID) error 
 	if err := b.addGenerations(ctx, commits); err != nil {
 		return err
 	}
-	if err := b.addChanges(ctx, commits); err != nil {
+	if err := b.addChanges(ctx, commits, input.KnownChanges); err != nil {
 		return err
 	}
-	return b.addBitmaps(ctx, tips)
+	return b.addBitmaps(ctx, input.Tips)
 }
 
 // findPosition searches only the new pack, whose index is in memory.
@@ -161,18 +162,31 @@ func computeGeneration(parents []storedpack.Reference, generations map[storedpac
 	return highest + 1
 }
 
-func (b *graphBuilder) addChanges(ctx context.Context, commits []packlist.Location) error {
+func (b *graphBuilder) addChanges(ctx context.Context, commits []packlist.Location, known odb.ChangeLists) error {
 	var mutex sync.Mutex
 	remainingCount := maxChangesPerObject * max(len(b.entries), 4096)
-	return reach.ComputeChanges(ctx, b.reader, commits, func(index int, changes reach.ChangeList) error {
+	addChangeList := func(position packlist.Location, ids []object.ID) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if !changes.IsIncomplete && len(changes.IDs) <= remainingCount {
-			remainingCount -= len(changes.IDs)
-			references := b.addReferences(changes.IDs)
+		if len(ids) <= remainingCount {
+			remainingCount -= len(ids)
+			references := b.addReferences(ids)
 			slices.Sort(references)
-			commit := b.graph.Commits[commits[index]]
+			commit := b.graph.Commits[position]
 			commit.Changes, commit.HasChanges = slices.Compact(references), true
+		}
+	}
+	var uncompared []packlist.Location
+	for _, position := range commits {
+		if ids, isKnown := known[b.entries[position].ID]; isKnown {
+			addChangeList(position, ids)
+		} else {
+			uncompared = append(uncompared, position)
+		}
+	}
+	return reach.ComputeChanges(ctx, b.reader, uncompared, func(index int, changes reach.ChangeList) error {
+		if !changes.IsIncomplete {
+			addChangeList(uncompared[index], changes.IDs)
 		}
 		return nil
 	})

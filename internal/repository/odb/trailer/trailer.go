@@ -32,6 +32,10 @@ type GraphInput struct {
 	// Objects supplies the parents and trees that the pack lacks. If it is nil,
 	// readers compare the trees of the commits that need them.
 	Objects *odb.Snapshot
+	// UsesOnlyMemory makes a read of Objects that is not cached fail with blockcache.ErrNotCached.
+	UsesOnlyMemory bool
+	// KnownChanges holds the change lists that need not be computed.
+	KnownChanges odb.ChangeLists
 	// MinPrefixCount extends the prefix past the default branch's tree.
 	MinPrefixCount uint32
 	// IsMerge marks a pack that is not optimized, although it has a graph.

@@ -1,0 +1,75 @@
+package repository
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// One instance merges the packs below SmallPackSize as soon as MergeFanIn of them are live. A
+// fetch that wants many of them waits for that, and reads one pack. See journal/batch-publication.md.
+const (
+	MergeFanIn    = 8
+	SmallPackSize = 128 << 10
+	// MinAwaitedPackCount is the number of reads that cost as many requests as a wait.
+	MinAwaitedPackCount = 2 * MergeFanIn
+	// A wait ends after minMergeTimeout and mergeTimeoutPerPack for each wanted pack, up to maxMergeTimeout.
+	minMergeTimeout     = 2 * time.Second
+	mergeTimeoutPerPack = 10 * time.Millisecond
+	maxMergeTimeout     = 15 * time.Second
+)
+
+// ShouldAwaitMerges reports whether a fetch of wants may read fewer packs on a later state. It does no I/O.
+func (r *Repository) ShouldAwaitMerges(state *repostate.State, wants []object.ID) bool {
+	return len(wants) >= MinAwaitedPackCount && len(state.Packs) >= MinAwaitedPackCount && r.expectsMerges() &&
+		r.countWantedPacks(state, newKeySet(wants)) >= MinAwaitedPackCount
+}
+
+// AwaitMerges follows the log from state until few small packs hold members of wants, or
+// until their merge is overdue, as after its owner's crash.
+func (r *Repository) AwaitMerges(ctx context.Context, state *repostate.State, wants []object.ID) (err error) {
+	wantedKeys, startedAt := newKeySet(wants), time.Now()
+	wantedCount, firstSlot := r.countWantedPacks(state, wantedKeys), state.Slot
+	timeout := min(minMergeTimeout+time.Duration(wantedCount)*mergeTimeoutPerPack, maxMergeTimeout)
+	for ; wantedCount >= MergeFanIn; wantedCount = r.countWantedPacks(state, wantedKeys) {
+		if state, err = r.Log.PollState(ctx); err != nil {
+			return err
+		}
+		if max(time.Since(startedAt), r.Log.GetQuietTime()) > timeout {
+			r.overdueSlot.Store(firstSlot)
+			break
+		}
+	}
+	return nil
+}
+
+func newKeySet(ids []object.ID) map[uint32]bool {
+	idKeys := make(map[uint32]bool, len(ids))
+	for index := range ids {
+		idKeys[storedpack.GetKey(&ids[index])] = true
+	}
+	return idKeys
+}
+
+// countWantedPacks counts the small packs that a merge should replace, and whose filter has one of wantedKeys.
+func (r *Repository) countWantedPacks(state *repostate.State, wantedKeys map[uint32]bool) (count int) {
+	overdueSlot := r.overdueSlot.Load()
+	for _, pack := range state.Packs {
+		if pack.Size >= SmallPackSize || pack.Slot <= overdueSlot || pack.Condemned || state.IsInherited(pack) {
+			continue
+		}
+		filter, _ := storedpack.GetFilter(pack.Summary, pack.ObjectCount)
+		for key := range slices.Chunk(filter, storedpack.KeySize) {
+			if wantedKeys[binary.BigEndian.Uint32(key)] {
+				count++
+				break
+			}
+		}
+	}
+	return count
+}

@@ -1,0 +1,47 @@
+package repolog
+
+import "time"
+
+const (
+	// busyAge is the age of the newest slot up to which a new slot is expected every round trip.
+	busyAge roundTrips = 4
+	// widenedProbeCount is the least number of slots to probe after every earlier probe found one.
+	widenedProbeCount = 6
+)
+
+// GetQuietTime returns how long the newest slot had been the newest at the last sync.
+func (r *Reader) GetQuietTime() time.Duration {
+	current, _ := r.watchView()
+	return current.freshAt.Sub(current.writtenAt)
+}
+
+// IsBusy reports whether slots have probably followed the cached state.
+func (r *Reader) IsBusy() bool {
+	current, _ := r.watchView()
+	return r.isBusy(current)
+}
+
+func (r *Reader) isBusy(current view) bool {
+	return r.listener.expectsSlotAfter(current.state) && r.client.toRoundTrips(current.freshAt.Sub(current.writtenAt)) < busyAge
+}
+
+// planProbes returns the number of slots to probe in each attempt before a listing. For a push, the
+// first attempt covers every slot that may exist, also if a burst has begun since the last sync.
+func (r *Reader) planProbes(current view) []int {
+	age, knownCount := r.client.getAge(current.freshAt), int(current.head-current.state.Slot)
+	isBusy, isUrgent := r.isBusy(current), r.client.getAge(current.pushAt) < 1
+	switch {
+	case knownCount > checkpointInterval:
+		return nil
+	case current.isPaced() && isBusy && current.countDueSlots() <= checkpointInterval:
+		return []int{1 + max(knownCount, current.countDueSlots()), 2, widenedProbeCount}
+	case age > maxProbeAge:
+		return nil
+	case isUrgent && r.listener.expectsSlotAfter(current.state):
+		return []int{3 + knownCount + int(age+0.5), widenedProbeCount}
+	case isBusy:
+		return []int{1 + knownCount + int(age), 3, widenedProbeCount}
+	default:
+		return []int{1 + knownCount, max(widenedProbeCount, 2+int(age))}
+	}
+}

@@ -1,0 +1,105 @@
+package repository
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/repository/tiphint"
+)
+
+// The limits are measured in journal/tip-hint.md.
+const (
+	// maxTipHintSize is the size above which the hint's two requests take longer than a round trip and many parallel ones.
+	maxTipHintSize = 16 << 20
+	// minPackToTipRatio bounds the bytes that the hint adds to an idle repository.
+	minPackToTipRatio = 7
+	// tipHintSplitOffset divides the hint into the ranges of its two requests.
+	tipHintSplitOffset = tiphint.HeaderSize + blockcache.ChunkSize
+)
+
+// tipLoad is the one read of the tip hint that a Repository makes, while it is cold.
+type tipLoad struct {
+	// done is nil until the read starts, and closed once its blocks are cached or found useless.
+	done atomic.Pointer[chan struct{}]
+}
+
+// FindTipBlocks returns what the tip hint of state should hold, or nil if there should be none.
+func (r *Repository) FindTipBlocks(state *repostate.State) *odb.TipBlocks {
+	for _, pack := range state.Packs {
+		tip := r.objects.OpenTipBlocks(pack)
+		if tip != nil && !pack.Condemned && !state.IsInherited(pack) && tip.GetSize() <= min(maxTipHintSize, pack.Size/minPackToTipRatio) {
+			return tip
+		}
+	}
+	return nil
+}
+
+// StartTipLoad reads the tip hint beside the first sync. With a cached state the pack itself is as near.
+func (r *Repository) StartTipLoad(ctx context.Context) {
+	if r.Log.GetCachedState().Slot > 0 {
+		return
+	}
+	done := make(chan struct{})
+	isFirst := r.tip.done.CompareAndSwap(nil, &done)
+	if isFirst {
+		go func() {
+			defer close(done)
+			r.loadTip(ctx)
+		}()
+	}
+}
+
+// AwaitTip returns when reads of state would no longer repeat those of StartTipLoad.
+func (r *Repository) AwaitTip(ctx context.Context, state *repostate.State) {
+	done := r.tip.done.Load()
+	if done == nil || isClosed(*done) || r.FindTipBlocks(state) == nil {
+		return
+	}
+	select {
+	case <-*done:
+	case <-ctx.Done():
+	}
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
+// loadTip ignores every failure, since requests then read the pack.
+func (r *Repository) loadTip(ctx context.Context) {
+	store, key := r.objects.GetStore(), keys.GetHintKey(r.Name, keys.TipHint)
+	var start, remainder []byte
+	var reads sync.WaitGroup
+	reads.Go(func() { remainder, _ = store.Get(ctx, key, objstore.Range{Offset: tipHintSplitOffset}) })
+	start, _ = store.Get(ctx, key, objstore.Range{Length: tipHintSplitOffset})
+	reads.Wait()
+	header, err := tiphint.DecodeHeader(start)
+	if err != nil {
+		return
+	}
+	state, err := r.Log.ReadState(ctx, repolog.Loaded)
+	if tip := r.MatchTipHint(state, header); err == nil && tip != nil {
+		tip.CacheExtents(ctx, append(header.ListExtents(start, 0), header.ListExtents(remainder, tipHintSplitOffset)...))
+	}
+}
+
+// MatchTipHint returns the blocks of state that the hint with header holds, or nil if it is outdated.
+func (r *Repository) MatchTipHint(state *repostate.State, header tiphint.Header) *odb.TipBlocks {
+	tip := r.FindTipBlocks(state)
+	if tip == nil || header.Repository != r.Name || header.Slot < state.ValidationFloor || header.PackKey != tip.GetPackKey() {
+		return nil
+	}
+	return tip
+}
