@@ -89,7 +89,7 @@ func (c *collection) runSteps(ctx context.Context) error {
 	}
 	// A pack that cannot be rewritten must not keep garbage in the bucket.
 	rewriteErr := c.pruneObjects(ctx)
-	if rewriteErr == nil && (isQuiet || c.policy.Exhaustive) {
+	if rewriteErr == nil && (isQuiet || c.policy.Exhaustive || c.isFirstRepackRequested()) {
 		rewriteErr = c.settlePacks(ctx)
 	}
 	if err := errors.Join(rewriteErr, c.collectGarbage(ctx)); err != nil || c.policy.DryRun {

@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -20,7 +21,7 @@ func (m *Maintainer) deleteDerivedKeys(ctx context.Context, prefix string, polic
 		}
 		var expiredKeys []string
 		for _, info := range page.Objects {
-			if _, _, ok := keys.ParseDerivedKey(info.Key); ok && hasElapsed(policy.Grace, info.ModifiedAt, m.readTime()) {
+			if isDerivedKeyExpired(info, policy, m.readTime()) {
 				expiredKeys = append(expiredKeys, info.Key)
 			}
 		}
@@ -29,6 +30,15 @@ func (m *Maintainer) deleteDerivedKeys(ctx context.Context, prefix string, polic
 		}
 	}
 	return nil
+}
+
+func isDerivedKeyExpired(info objstore.ObjectInfo, policy Policy, now time.Time) bool {
+	// Clients hold URLs of a clone pack, and cannot fall back.
+	if file, isCloneFile := keys.ParseCloneKey(info.Key); isCloneFile && policy.getDeletionRetention() > 0 {
+		return !now.Before(file.ExpiresAt)
+	}
+	_, _, isDerived := keys.ParseDerivedKey(info.Key)
+	return isDerived && hasElapsed(policy.Grace, info.ModifiedAt, now)
 }
 
 // deleteHints deletes the fixed keys if they may hold objects that the repository no longer has.

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -36,4 +38,12 @@ func TestOverlappingCollectionsKeepTheMarkOfAPendingPruning(t *testing.T) {
 			},
 		}.runAtEveryPause)
 	}
+}
+
+func TestRequestedRepackDoesNotWaitForTheGracePeriod(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		require.NoError(t, c.RequestFirstRepack(t.Context(), project))
+		c.runSweeps(2 * maintenance.DefaultSweepInterval)
+		assert.True(t, odb.IsOptimized(c.Sync(project).Packs[0]))
+	})
 }

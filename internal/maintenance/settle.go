@@ -3,7 +3,10 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"slices"
 
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -35,4 +38,14 @@ func (c *collection) mergeGroups(ctx context.Context, packs []*repostate.Pack) e
 		c.report.MergedPackCount += len(group.packs)
 	}
 	return nil
+}
+
+// RequestFirstRepack makes the next sweep optimize a repository that has no optimized pack, even if it is not quiet.
+func (m *Maintainer) RequestFirstRepack(ctx context.Context, name reponame.Name) error {
+	_, err := m.putDueMarker(ctx, name, m.readTime())
+	return err
+}
+
+func (c *collection) isFirstRepackRequested() bool {
+	return len(c.dueMarkers) > 0 && !slices.ContainsFunc(c.getState().Packs, odb.IsOptimized)
 }

@@ -28,6 +28,9 @@ func (f *fetch) planPack(ctx context.Context) (plan *packgen.Plan, err error) {
 		if err := f.addFollowingTags(ctx, selection.Objects, candidateTags); err != nil {
 			return err
 		}
+		if err := f.removeOfferedObjects(ctx, selection.Objects); err != nil {
+			return err
+		}
 		plan, err = packgen.PlanPack(ctx, selection.Objects, packgen.Options{
 			OffsetDeltas:  f.request.usesOffsetDeltas,
 			ClientObjects: selection.ClientObjects,
@@ -88,7 +91,7 @@ func (f *fetch) getResultKey(candidateTags []repostate.Ref) resultKey {
 		query.Filter, request.isThin, request.usesOffsetDeltas)
 	for _, ids := range [][]object.ID{
 		query.Wants.Commits, query.Wants.Trees, query.Wants.Blobs, query.Wants.Tags, sortIDs(query.Haves),
-		query.ClientShallow, query.ShallowUpdate.Shallow, query.ShallowUpdate.Unshallow,
+		query.ClientShallow, query.ShallowUpdate.Shallow, query.ShallowUpdate.Unshallow, request.offeredTips,
 	} {
 		data = binary.AppendUvarint(data, uint64(len(ids)))
 		for _, id := range ids {

@@ -20,6 +20,8 @@ type fetchRequest struct {
 	excludedRefs []string
 	filter       revwalk.Filter
 	hasFilter    bool
+	// offeredTips holds the commits whose history the client downloads from the store.
+	offeredTips []object.ID
 	packOptions
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/service/advertise"
+	"github.com/veltrane/packlog/internal/service/clonepack"
 )
 
 // The defaults of Options.
@@ -29,6 +30,8 @@ const (
 // Options configures a Service. Only Refs is required.
 type Options struct {
 	Refs *advertise.Cache
+	// ClonePacks, if not nil, enables packfile URIs.
+	ClonePacks *clonepack.Service
 	// ResultCacheBytes limits the memory for the pack plans that identical requests share.
 	ResultCacheBytes int64
 	// MaxNegotiationBytes limits what a client may send for one fetch or ls-refs.

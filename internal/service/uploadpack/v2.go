@@ -23,7 +23,7 @@ func (s *session) advertiseV2(ctx context.Context) error {
 		return err
 	}
 	for _, line := range []string{
-		"version 2", protocol.AgentCapability, "ls-refs=unborn", "fetch=shallow wait-for-done filter",
+		"version 2", protocol.AgentCapability, "ls-refs=unborn", s.service.getFetchCapability(),
 		"server-option", "object-format=" + state.Format.String(),
 	} {
 		s.addLine(line)

@@ -14,12 +14,16 @@ type requestV2 struct {
 	fetchRequest
 	haves                []object.ID
 	isDone, waitsForDone bool
+	// uriSchemes holds the schemes of the packfile URIs that the client accepts.
+	uriSchemes []string
 }
 
 func (r *requestV2) parseLine(line string) (err error) {
 	switch id, isHave := strings.CutPrefix(line, "have "); {
 	case isHave:
 		r.haves, err = r.appendID(r.haves, id)
+	case strings.HasPrefix(line, "packfile-uris "):
+		r.uriSchemes = strings.Split(strings.TrimPrefix(line, "packfile-uris "), ",")
 	case line == "done":
 		r.isDone = true
 	case line == "wait-for-done":
@@ -51,6 +55,7 @@ func (s *session) fetchV2(ctx context.Context, command commandV2) error {
 	if negotiated == nil {
 		return s.endResponse()
 	}
+	s.addPackfileURIs(ctx, negotiated, &request)
 	s.addLine("packfile")
 	return s.sendPack(ctx, negotiated)
 }

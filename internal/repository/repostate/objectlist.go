@@ -1,0 +1,25 @@
+package repostate
+
+import (
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+)
+
+const objectListMagic = "PLOL"
+
+// ObjectList is a list of object IDs that is stored outside the log.
+type ObjectList struct {
+	ObjectIDs []object.ID `cbor:"1,keyasint"`
+	// Names holds the repositories that the list concerns, if its key does not say.
+	Names []reponame.Name `cbor:"2,keyasint,omitempty"`
+}
+
+// Encode returns the stored form of the list.
+func (l *ObjectList) Encode() []byte { return encodeFrame(objectListMagic, l) }
+
+// DecodeObjectList parses the stored form of a list.
+func DecodeObjectList(data []byte) (*ObjectList, error) {
+	return decodeFrame(objectListMagic, data, func(*ObjectList) bool { return true })
+}
+
+func (*ObjectList) upgradeFromVersion1() {}

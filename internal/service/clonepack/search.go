@@ -1,0 +1,142 @@
+package clonepack
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
+)
+
+// A repository gets a pack once minDemandCount clones within demandPeriod have found none, and at most one per demandPeriod.
+const (
+	minDemandCount = 3
+	demandPeriod   = 10 * time.Minute
+)
+
+// packSearch is the search of one clone. It keeps nothing for the next one, which therefore sees every purge.
+type packSearch struct {
+	*Service
+	clone Clone
+	// files holds the unexpired keys of the last listing.
+	files map[keys.CloneFileType][]listedFile
+	// isRejected holds the IDs of the packs that do not suit the clone.
+	isRejected map[string]bool
+}
+
+type listedFile struct {
+	keys.CloneFile
+	objstore.ObjectInfo
+}
+
+func (s *packSearch) listFiles(ctx context.Context) error {
+	s.files = make(map[keys.CloneFileType][]listedFile)
+	query := objstore.ListQuery{Prefix: keys.GetDerivedKey(s.clone.Repository.Name, keys.ClonePack, "")}
+	for info, err := range objstore.ListAll(ctx, s.options.Store, query) {
+		if err != nil {
+			return err
+		}
+		if file, ok := keys.ParseCloneKey(info.Key); ok && file.ExpiresAt.After(s.options.Clock.ReadTime()) {
+			s.files[file.Type] = append(s.files[file.Type], listedFile{file, info})
+		}
+	}
+	return nil
+}
+
+// findOffer returns the largest stored pack that suits the clone and outlives a new URL, or nil.
+func (s *packSearch) findOffer(ctx context.Context) (*Offer, error) {
+	if err := s.listFiles(ctx); err != nil {
+		return nil, err
+	}
+	packs := s.files[keys.CloneContent]
+	slices.SortFunc(packs, func(left, right listedFile) int { return cmp.Compare(right.Size, left.Size) })
+	for _, pack := range packs {
+		if s.isRejected[pack.ID] || pack.ExpiresAt.Sub(s.options.Clock.ReadTime()) < 2*URLLifetime {
+			continue
+		}
+		if offer, err := s.offerPack(ctx, pack); offer != nil || err != nil && !errors.Is(err, objstore.ErrNotFound) {
+			return offer, err
+		}
+	}
+	return nil, nil
+}
+
+func (s *packSearch) offerPack(ctx context.Context, pack listedFile) (*Offer, error) {
+	tips, err := s.loadTips(ctx, s.clone.Repository.Name, pack.CloneFile)
+	if err != nil {
+		return nil, err
+	}
+	if isSuitable, err := s.clone.acceptsHistoryOf(ctx, tips); !isSuitable {
+		s.isRejected[pack.ID] = true
+		return nil, err
+	}
+	url, err := s.options.Signer.SignURL(ctx, pack.Key, URLLifetime)
+	if err != nil {
+		return nil, err
+	}
+	return &Offer{URL: url, Checksum: pack.ID, Tips: tips}, nil
+}
+
+// acceptsHistoryOf reports whether the history of tips is part of the clone's, and at least half of it. This is the
+// only access check that a pack needs: it also excludes those of rewritten history and of the name's former repository.
+func (c Clone) acceptsHistoryOf(ctx context.Context, tips []object.ID) (isAccepted bool, err error) {
+	objects := c.Repository.OpenObjects(c.State)
+	err = objects.Retry(ctx, func() error {
+		requested, offered := reach.NewSet(objects), reach.NewSet(objects)
+		if err := requested.AddHistory(ctx, c.Commits); err != nil {
+			return err
+		}
+		if isRequested, err := requested.ContainsEach(ctx, tips); err != nil || slices.Contains(isRequested, false) {
+			return err
+		}
+		err := offered.AddHistory(ctx, tips)
+		isAccepted = err == nil && 2*offered.Len() >= max(requested.Len(), 1)
+		return err
+	})
+	return isAccepted, err
+}
+
+// recordDemand counts the clone, and starts a write if enough clones have found no pack.
+// It returns when some instance last started one, or the zero time.
+func (s *packSearch) recordDemand(ctx context.Context) (claimedAt time.Time, err error) {
+	now, nonce := s.options.Clock.ReadTime(), s.clone.Repository.Log.DrawNonce()
+	if len(s.files[keys.CloneDemand]) < minDemandCount {
+		demand := keys.CloneFile{ExpiresAt: now.Add(demandPeriod), ID: hex.EncodeToString(nonce[:]), Type: keys.CloneDemand}
+		// The second listing lets simultaneous clones count each other.
+		if err := errors.Join(s.options.Store.Put(ctx, demand.GetKey(s.clone.Repository.Name), objstore.NewBody(nil)), s.listFiles(ctx)); err != nil {
+			return time.Time{}, err
+		}
+	}
+	if claims := s.files[keys.CloneClaim]; len(claims) > 0 {
+		return claims[len(claims)-1].ModifiedAt, nil
+	}
+	if len(s.files[keys.CloneDemand]) < minDemandCount || !s.writeMutex.TryLock() {
+		return time.Time{}, nil
+	}
+	isClaimed, err := s.claimWrite(ctx, now, nonce[:])
+	go func() {
+		defer s.writeMutex.Unlock()
+		if isClaimed {
+			s.logFailure(s.writeContext, "write of a clone pack failed", s.clone, s.writePack(s.writeContext, s.clone))
+		}
+	}()
+	return now, err
+}
+
+// claimWrite reports whether this search is the one that writes a pack in the current demandPeriod.
+func (s *packSearch) claimWrite(ctx context.Context, now time.Time, nonce []byte) (bool, error) {
+	claim := keys.CloneFile{ExpiresAt: now.Truncate(demandPeriod).Add(demandPeriod + maxWaitTime), ID: "0", Type: keys.CloneClaim}
+	key := claim.GetKey(s.clone.Repository.Name)
+	if err := s.options.Store.Create(ctx, key, nonce); !errors.Is(err, objstore.ErrExists) {
+		return err == nil, err
+	}
+	stored, err := s.options.Store.Get(ctx, key, objstore.Range{})
+	return bytes.Equal(stored, nonce), err
+}

@@ -1,0 +1,31 @@
+package clonepack
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+func (s *Service) storeTips(ctx context.Context, name reponame.Name, file keys.CloneFile, tips []object.ID) error {
+	file.Type = keys.CloneTips
+	list := repostate.ObjectList{ObjectIDs: tips}
+	return s.options.Store.Put(ctx, file.GetKey(name), objstore.NewBody(list.Encode()))
+}
+
+func (s *Service) loadTips(ctx context.Context, name reponame.Name, file keys.CloneFile) ([]object.ID, error) {
+	file.Type = keys.CloneTips
+	data, err := s.options.Store.Get(ctx, file.GetKey(name), objstore.Range{})
+	if err != nil {
+		return nil, err
+	}
+	list, err := repostate.DecodeObjectList(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", file.GetKey(name), err)
+	}
+	return list.ObjectIDs, nil
+}

@@ -1,0 +1,96 @@
+package clonepack
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/packgen"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
+)
+
+// minTipAge keeps work in progress out of a pack, which is useless once one of its branches is deleted or rewritten.
+const minTipAge = 24 * time.Hour
+
+// writePack stores the stable part of the history that clone asks for.
+func (s *Service) writePack(ctx context.Context, clone Clone) error {
+	ctx = admission.WithPriority(ctx, admission.Low)
+	objects := clone.Repository.OpenObjects(clone.State)
+	tips, err := chooseTips(ctx, objects, clone, s.options.Clock.ReadTime())
+	if err != nil || clone.State.HasCondemnedPacks() {
+		return err
+	}
+	if isSuitable, err := clone.acceptsHistoryOf(ctx, tips); !isSuitable {
+		return err
+	}
+	spool := pack.NewSpool(s.options.SpoolDirectory)
+	defer spool.Close()
+	if err := writeHistory(ctx, objects, tips, spool); err != nil {
+		return err
+	}
+	return s.publishPack(ctx, clone, tips, spool.NewReader())
+}
+
+// chooseTips returns those of the clone's commits that are the default branch or older than minTipAge.
+func chooseTips(ctx context.Context, objects *odb.Snapshot, clone Clone, now time.Time) ([]object.ID, error) {
+	chains, err := objects.ReadCommits(ctx, clone.Commits, 0)
+	if err != nil {
+		return nil, err
+	}
+	var tips []object.ID
+	for index, id := range clone.Commits {
+		if id == clone.State.GetHeadID() || chains[index][0].Time < now.Add(-minTipAge).Unix() {
+			tips = append(tips, id)
+		}
+	}
+	return tips, nil
+}
+
+func writeHistory(ctx context.Context, objects *odb.Snapshot, tips []object.ID, output io.Writer) error {
+	var plan *packgen.Plan
+	err := objects.Retry(ctx, func() (err error) {
+		history := reach.NewSet(objects)
+		if err = history.AddHistory(ctx, tips); err == nil {
+			plan, err = packgen.PlanPack(ctx, history, packgen.Options{OffsetDeltas: true})
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return plan.Write(ctx, output)
+}
+
+// publishPack stores content and then its tips. A purge or a deletion since clone.State may have
+// removed its objects, so it checks for one before it stores them, and again afterwards.
+func (s *Service) publishPack(ctx context.Context, clone Clone, tips []object.ID, content *io.SectionReader) error {
+	checksum := make([]byte, clone.State.Format.Size())
+	if _, err := content.ReadAt(checksum, content.Size()-int64(len(checksum))); err != nil {
+		return err
+	}
+	file := keys.CloneFile{ExpiresAt: s.options.Clock.ReadTime().Add(PackLifetime), ID: hex.EncodeToString(checksum), Type: keys.CloneContent}
+	key := file.GetKey(clone.Repository.Name)
+	if isCurrent, err := clone.isCurrent(ctx); !isCurrent {
+		return err
+	}
+	if err := s.options.Store.Put(ctx, key, content); err != nil {
+		return err
+	}
+	if isCurrent, err := clone.isCurrent(ctx); !isCurrent {
+		return errors.Join(err, s.options.Store.Delete(ctx, key))
+	}
+	return s.storeTips(ctx, clone.Repository.Name, file, tips)
+}
+
+// isCurrent reports whether the repository still has every object of c.State.
+func (c Clone) isCurrent(ctx context.Context) (bool, error) {
+	state, err := c.Repository.Log.Sync(ctx)
+	return err == nil && state.ValidationFloor <= c.State.Slot, err
+}

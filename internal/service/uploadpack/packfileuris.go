@@ -1,0 +1,45 @@
+package uploadpack
+
+import (
+	"context"
+
+	"github.com/veltrane/packlog/internal/git/pktline"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/service/clonepack"
+)
+
+// getFetchCapability returns the features of the fetch command of protocol v2.
+func (s *Service) getFetchCapability() string {
+	const capability = "fetch=shallow wait-for-done filter"
+	if s.options.ClonePacks == nil {
+		return capability
+	}
+	return capability + " packfile-uris"
+}
+
+// addPackfileURIs refers a full clone to a pack in the store, if there is one and the client accepts its URL.
+func (s *session) addPackfileURIs(ctx context.Context, fetch *fetch, request *requestV2) {
+	packs := s.service.options.ClonePacks
+	if packs == nil || len(fetch.isCommon) > 0 || len(request.shallow) > 0 || request.limitsHistory() || request.hasFilter {
+		return
+	}
+	clone := clonepack.Clone{Repository: fetch.repo, State: fetch.state, Commits: fetch.query.Wants.Commits, Schemes: request.uriSchemes}
+	if offer := packs.FindOffer(ctx, clone); offer != nil {
+		request.offeredTips = offer.Tips
+		s.addLine("packfile-uris")
+		s.addLine(offer.Checksum, " ", offer.URL)
+		s.addControlPacket(pktline.DelimiterPacket)
+	}
+}
+
+// removeOfferedObjects removes from objects those that the client downloads from the store.
+// They cannot be delta bases, because git indexes the response before it starts that download.
+func (f *fetch) removeOfferedObjects(ctx context.Context, objects *reach.Set) error {
+	if len(f.request.offeredTips) == 0 {
+		return nil
+	}
+	offered := reach.NewSet(f.objects)
+	err := offered.AddHistory(ctx, f.request.offeredTips)
+	objects.Subtract(offered)
+	return err
+}
