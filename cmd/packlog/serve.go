@@ -73,6 +73,9 @@ func (c *serveCommand) Run(ctx context.Context, output *console) error {
 	if err := running.Maintainer.RecordPeriods(ctx, c.getPolicy()); err != nil {
 		return err
 	}
+	if err := loaded.loadRevocations(ctx, running); err != nil {
+		return err
+	}
 	go heaptuner.Run(ctx, running.GetCachedBytes)
 	return c.serveClients(running.budget.NewContext(ctx, "", admission.High), running, loaded)
 }
@@ -109,6 +112,7 @@ func (c *serveCommand) newHTTPServer(running *instance, loaded credentials, stop
 	return httpserver.New(httpserver.Options{
 		Git: &httpserver.GitHandler{
 			Authenticator: loaded.authenticator,
+			Revocations:   loaded.revocations,
 			Repositories:  running.Repositories,
 			UploadPack:    running.UploadPack,
 			ReceivePack:   running.ReceivePack,
@@ -121,6 +125,7 @@ func (c *serveCommand) newHTTPServer(running *instance, loaded credentials, stop
 		},
 		API: api.NewHandler(api.Options{
 			Authenticator:  loaded.authenticator,
+			Revocations:    loaded.revocations,
 			Repositories:   running.Repositories,
 			Admin:          running.Admin,
 			Ingester:       running.Ingester,
@@ -129,6 +134,7 @@ func (c *serveCommand) newHTTPServer(running *instance, loaded credentials, stop
 			Stopping:       stopping,
 		}),
 		Metrics:         running.metrics.NewHandler(),
+		StoreMonitor:    &running.storeMonitor,
 		EnableProfiling: c.Pprof,
 		TLS:             loaded.tls,
 		HeaderTimeout:   c.HeaderTimeout,

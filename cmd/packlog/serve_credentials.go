@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
@@ -16,11 +17,13 @@ import (
 type credentials struct {
 	authenticator *auth.Authenticator
 	tls           *tls.Config
+	// revocations is read later, from the store.
+	revocations *auth.Revocations
 	// ssh is nil if SSH is off.
 	ssh *sshserver.Options
 }
 
-func (c credentials) setClock(clock *objstore.Clock) {
+func (c *credentials) setClock(clock *objstore.Clock) {
 	c.authenticator.SetClock(clock.ReadTime)
 	if c.ssh == nil {
 		return
@@ -29,6 +32,14 @@ func (c credentials) setClock(clock *objstore.Clock) {
 	if c.ssh.LFS != nil {
 		c.ssh.LFS.Clock = clock
 	}
+}
+
+func (c *credentials) loadRevocations(ctx context.Context, running *instance) (err error) {
+	c.revocations, err = auth.LoadRevocations(ctx, running.Store, running.Clock)
+	if c.ssh != nil {
+		c.ssh.Revocations = c.revocations
+	}
+	return err
 }
 
 func (c *serveCommand) loadCredentials() (loaded credentials, err error) {

@@ -8,7 +8,9 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/objstore/s3store"
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/process/exitcode"
 	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
@@ -23,9 +25,10 @@ import (
 // instance is the node of a server, with its log and metrics.
 type instance struct {
 	*node.Node
-	logger  *slog.Logger
-	metrics *metrics.Metrics
-	budget  *admission.Budget
+	logger       *slog.Logger
+	metrics      *metrics.Metrics
+	budget       *admission.Budget
+	storeMonitor objstore.Monitor
 }
 
 func (i *instance) observeStoreRequest(observation objstore.Observation) {
@@ -43,7 +46,8 @@ func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger) (*i
 	memory := c.applyMemoryLimit()
 	running := &instance{logger: logger, budget: c.newBudget(memory), metrics: metrics.New(getVersion())}
 	var err error
-	if running.Node, err = c.openNode(ctx, c.buildNodeOptions(running, memory), running.observeStoreRequest); err != nil {
+	storeOptions := s3store.Options{Observe: running.observeStoreRequest, Monitor: &running.storeMonitor}
+	if running.Node, err = c.openObservedNode(ctx, c.buildNodeOptions(running, memory), storeOptions); err != nil {
 		return nil, err
 	}
 	running.metrics.AddBudget(running.budget)
@@ -83,4 +87,15 @@ func (c *serveCommand) buildNodeOptions(running *instance, memory memoryPlan) no
 			OnResultCacheLookup: running.metrics.ObserveResultCacheLookup,
 		},
 	}
+}
+
+// openObservedNode is openNode with the observers in storeOptions.
+func (f *storeFlags) openObservedNode(ctx context.Context, options node.Options, storeOptions s3store.Options) (*node.Node, error) {
+	options.Clock = new(objstore.Clock)
+	storeOptions.URL, storeOptions.Endpoint, storeOptions.Clock = f.Store, f.S3Endpoint, options.Clock
+	store, err := s3store.Open(ctx, storeOptions)
+	if err != nil {
+		return nil, withExitCode(exitcode.Usage, err)
+	}
+	return node.New(store, options)
 }

@@ -11,6 +11,7 @@ import (
 
 type tokenCommand struct {
 	Create tokenCreateCommand `cmd:"" help:"Print a signed, expiring access token."`
+	Revoke tokenRevokeCommand `cmd:"" help:"Revoke a token, or every credential of a subject."`
 }
 
 type tokenCreateCommand struct {

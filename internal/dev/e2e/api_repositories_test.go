@@ -66,7 +66,7 @@ func TestAPIRenameRedirectsWithoutGrantingAccess(t *testing.T) {
 	cluster := GetSharedCluster(t)
 	oldName, source := pushNewRepository(t, cluster)
 	newName, client := NewRepositoryName(), newAPIClient(t, cluster)
-	oldToken := cluster.CreateToken(t, "--repository", "*", "--scope", "admin", "--repository", oldName)
+	oldToken := cluster.CreateToken(t, "--scope", "admin", "--repository", oldName)
 	client.withToken(oldToken).requireError(http.StatusForbidden, "forbidden", "POST /"+oldName+"/rename", jsonObject{"name": newName})
 	for range 2 {
 		require.Equal(t, oldName, client.call(http.StatusOK, "POST /"+oldName+"/rename", jsonObject{"name": newName})["renamed_from"])
@@ -162,7 +162,7 @@ func TestAPIRefusesWrongTokensOnEveryRoute(t *testing.T) {
 	cluster := GetSharedCluster(t)
 	name, source := pushNewRepository(t, cluster)
 	client, before := newAPIClient(t, cluster), source.ListRefs(cluster.GetRemote(name))
-	otherRepository := client.withToken(cluster.CreateToken(t, "--repository", "*", "--scope", "admin", "--repository", name+"x"))
+	otherRepository := client.withToken(cluster.CreateToken(t, "--scope", "admin", "--repository", name+"x"))
 	reader := client.withToken(cluster.CreateToken(t, "--repository", "*", "--scope", "read"))
 	toPath := strings.NewReplacer("/repositories", "", "{namespace}/{name}", name, "{ref}", "heads/main", "{revision}", "main")
 	for template, item := range client.description.Paths.Map() {

@@ -129,7 +129,7 @@ func TestMirrorOf50000RefsOverSSH(t *testing.T) {
 	t.Parallel()
 	SkipUnlessLong(t)
 	fixture := newSSHFixture(t)
-	fixture.files.WriteFile("authorized_keys", fixture.generateKey("alice"))
+	fixture.files.WriteFile("authorized_keys", `repositories="*" `+fixture.generateKey("alice"))
 	remote := formatSSHRemote(fixture.startServer(t, GetSharedCluster(t)), NewRepositoryName())
 	requireMirror(t, fixture.useKey(InitRepository(t), "alice"), remote, 50_000)
 }

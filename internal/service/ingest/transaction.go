@@ -138,6 +138,11 @@ func (t *transaction) buildOperation() repostate.Operation {
 }
 
 func (t *transaction) submitPush(ctx context.Context) (repolog.Result, error) {
+	if t.request.ConfirmAccess != nil {
+		if err := t.request.ConfirmAccess(); err != nil {
+			return repolog.Result{}, err
+		}
+	}
 	operation := t.buildOperation()
 	// The log retains the operation, and another validation modifies the updates.
 	operation.Push.Updates = slices.Clone(operation.Push.Updates)

@@ -17,7 +17,7 @@ import (
 
 var errEmptyRequest = errors.New("the client ended its input without a command list")
 
-// requestError is an error of readRequest. The client may see its text.
+// requestError refuses a malformed or unauthorized request. The client may see its text.
 type requestError struct{ error }
 
 func (e requestError) Unwrap() error { return e.error }

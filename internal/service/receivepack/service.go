@@ -3,6 +3,7 @@
 package receivepack
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,24 +32,6 @@ type Service struct {
 // NewService returns a Service that applies the limits of ingester.
 func NewService(ingester *ingest.Service, advertisements *advertise.Cache) *Service {
 	return &Service{ingester: ingester, advertisements: advertisements}
-}
-
-// Pusher is the authenticated sender of a push.
-type Pusher struct {
-	Actor string
-	// AuthorizeRef returns an error if the sender may not update the ref. Nil allows every ref.
-	AuthorizeRef func(name string) error
-	// IsRefLimited means that AuthorizeRef refuses some refs.
-	IsRefLimited bool
-}
-
-func (p Pusher) authorizeUpdates(updates []repostate.RefUpdate) repostate.Verdict {
-	for index := 0; p.AuthorizeRef != nil && index < len(updates); index++ {
-		if err := p.AuthorizeRef(updates[index].Name); err != nil {
-			return repostate.Verdict{Code: repostate.Invalid, Ref: updates[index].Name, Message: err.Error()}
-		}
-	}
-	return repostate.Verdict{}
 }
 
 // Advertise returns the advertisement of fresh state. Git has no push in
@@ -128,7 +111,11 @@ func (s *Service) execute(ctx context.Context, repo *repository.Repository, push
 	if request.hasPack() {
 		push.Pack = input
 	}
+	push.ConfirmAccess = pusher.confirmAccess
 	result, err := s.ingester.Push(ctx, repo, push)
+	if _, isPackError := errors.AsType[*ingest.PackError](err); isPackError || err == nil && !result.Verdict.IsAccepted() {
+		err = cmp.Or(pusher.confirmAccess(), err) // A rejection reveals refs, and which objects exist.
+	}
 	if err != nil {
 		return repostate.Verdict{}, fmt.Errorf("push to %s: %w", repo.Name, err)
 	}

@@ -58,7 +58,7 @@ func listEvents(c *call) error {
 }
 
 // streamEvents sends server-sent events until the client disconnects, its
-// credential expires, the server stops or the store fails. The client then
+// credential expires or is revoked, the server stops or the store fails. The client then
 // resumes with Last-Event-ID, on any instance.
 func streamEvents(c *call) error {
 	after, state, err := c.openFeed(cmp.Or(c.request.Header.Get("Last-Event-ID"), c.query.Get("after")))
@@ -122,6 +122,9 @@ func (s *eventStream) run(ctx context.Context, state *repostate.State) error {
 // sendPage sends the events of page, or a heartbeat if one is due. A heartbeat
 // has an ID and no data, so it only updates the client's Last-Event-ID.
 func (s *eventStream) sendPage(page logevent.Page) error {
+	if err := s.Revocations.FinishCheck(s.ctx, s.grant); err != nil {
+		return err
+	}
 	s.position = page.Next
 	var message []byte
 	for _, event := range page.Events {

@@ -29,6 +29,7 @@ var openAPIDescription []byte
 // Options holds the dependencies and limits of a Handler. Every field is required.
 type Options struct {
 	Authenticator *auth.Authenticator
+	Revocations   *auth.Revocations
 	Repositories  *repository.Manager
 	Admin         *repoadmin.Service
 	Ingester      *ingest.Service
@@ -101,6 +102,9 @@ func (h *Handler) authorizeAndServe(c *call, route route) (err error) {
 		return newBadRequest("invalid query: %w", err)
 	}
 	if err := route.checkParameters(c.query); err != nil {
+		return err
+	}
+	if err := c.Revocations.FinishCheck(c.ctx, c.grant); err != nil {
 		return err
 	}
 	return c.serveWithinBudget(route.serve)

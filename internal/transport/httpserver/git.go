@@ -25,6 +25,7 @@ const (
 // GitHandler serves the endpoints under /NAMESPACE/NAME.git/.
 type GitHandler struct {
 	Authenticator *auth.Authenticator
+	Revocations   *auth.Revocations
 	Repositories  *repository.Manager
 	UploadPack    *uploadpack.Service
 	ReceivePack   *receivepack.Service
@@ -37,6 +38,8 @@ type gitRequest struct {
 	repository *repository.Repository
 	grant      *auth.Grant
 	endpoint   string
+	// confirmAccess finishes the check for a revocation of grant.
+	confirmAccess func() error
 }
 
 // route is one endpoint of a repository.
@@ -117,6 +120,10 @@ func (h *GitHandler) authorizeAndServe(current *exchange, request *http.Request,
 		current.Header().Set("Allow", selected.method)
 		return httperror.Errorf(http.StatusMethodNotAllowed, "expected method %s", selected.method)
 	}
+	if selected.method == http.MethodPost && isAnonymousProbe(request) {
+		_, err := startServiceRequest(current, request, endpoint)
+		return err
+	}
 	grant, err := h.Authenticator.AuthenticateRequest(request)
 	if err != nil {
 		return err
@@ -126,7 +133,29 @@ func (h *GitHandler) authorizeAndServe(current *exchange, request *http.Request,
 		return err
 	}
 	request = request.WithContext(admission.WithRepository(request.Context(), string(name)))
-	return selected.serve(h, current, gitRequest{Request: request, repository: h.Repositories.Open(name), grant: grant, endpoint: endpoint})
+	if err := h.Revocations.StartCheck(grant); err != nil {
+		return err
+	}
+	return h.serveAuthorized(current, selected, gitRequest{
+		Request: request, repository: h.Repositories.Open(name), grant: grant, endpoint: endpoint,
+		confirmAccess: func() error { return h.Revocations.FinishCheck(request.Context(), grant) },
+	})
+}
+
+// serveAuthorized calls request.confirmAccess as late as the route allows.
+func (h *GitHandler) serveAuthorized(current *exchange, selected *route, request gitRequest) error {
+	serve := func(response http.ResponseWriter) error { return selected.serve(h, response, request) }
+	switch selected {
+	case &pushRoute: // The service calls it.
+		return serve(current)
+	case &lfsRoute:
+		if err := request.confirmAccess(); err != nil {
+			return err
+		}
+		return serve(current)
+	default:
+		return serveConfirmed(current, request.confirmAccess, serve)
+	}
 }
 
 // serveLFS redirects the batch request of a renamed repository, because git-lfs

@@ -1,10 +1,15 @@
 package httpserver
 
 import (
+	"cmp"
 	"io"
 	"net/http"
 	"net/http/pprof"
+	"time"
 )
+
+// defaultMaxAnswerAge and objstore.SilenceTimeout add up to less than a second.
+const defaultMaxAnswerAge = "300ms"
 
 // newOperationalEndpoints returns the endpoints that need no token. Readiness
 // does not depend on the store: an outage affects every instance alike, and
@@ -21,6 +26,7 @@ func (s *Server) newOperationalEndpoints() *http.ServeMux {
 		}
 		_, _ = io.WriteString(response, "ok\n")
 	})
+	mux.HandleFunc("GET /storez", s.reportStoreReachability)
 	mux.Handle("GET /metrics", s.options.Metrics)
 	if s.options.EnableProfiling {
 		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
@@ -31,4 +37,22 @@ func (s *Server) newOperationalEndpoints() *http.ServeMux {
 		http.Error(response, "not found: repositories are at /NAMESPACE/NAME.git", http.StatusNotFound)
 	})
 	return mux
+}
+
+// reportStoreReachability has status 200 also for a draining server, so that a
+// load balancer does not abort its requests. The body tells the difference.
+func (s *Server) reportStoreReachability(response http.ResponseWriter, request *http.Request) {
+	maxAge, err := time.ParseDuration(cmp.Or(request.URL.Query().Get("max_age"), defaultMaxAnswerAge))
+	if err != nil || maxAge < 0 {
+		http.Error(response, "invalid max_age: expected a duration such as 300ms or 30s", http.StatusBadRequest)
+		return
+	}
+	switch err := s.options.StoreMonitor.CheckReachability(request.Context(), maxAge); {
+	case err != nil:
+		http.Error(response, err.Error(), http.StatusServiceUnavailable)
+	case s.isDraining.Load():
+		_, _ = io.WriteString(response, "draining\n")
+	default:
+		_, _ = io.WriteString(response, "ok\n")
+	}
 }

@@ -12,6 +12,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/veltrane/packlog/internal/objstore"
 )
 
 const (
@@ -29,6 +31,8 @@ type Options struct {
 	API http.Handler
 	// Metrics serves /metrics.
 	Metrics http.Handler
+	// StoreMonitor serves /storez.
+	StoreMonitor *objstore.Monitor
 	// EnableProfiling serves /debug/pprof/, without authentication.
 	EnableProfiling bool
 	// TLS, if not nil, enables HTTPS and HTTP/2.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
+	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -94,8 +95,15 @@ func (h *GitHandler) servePush(response http.ResponseWriter, request gitRequest)
 	if err := http.NewResponseController(response).EnableFullDuplex(); err != nil {
 		return err
 	}
-	pusher := receivepack.Pusher{Actor: request.grant.Subject, AuthorizeRef: request.grant.AuthorizeRef, IsRefLimited: len(request.grant.Refs) > 0}
+	pusher := receivepack.Pusher{Actor: request.grant.Subject, AuthorizeRef: request.grant.AuthorizeRef, ConfirmAccess: request.confirmAccess, IsRefLimited: len(request.grant.Refs) > 0}
 	return h.ReceivePack.ServeStateless(request.Context(), request.repository, pusher, body, response)
+}
+
+// isAnonymousProbe reports whether a POST has no credential and only room for the flush
+// packet that git sends before a large request. Git 2.49 omits a helper's Bearer
+// token from it, and fails on status 401. The empty answer reveals nothing.
+func isAnonymousProbe(request *http.Request) bool {
+	return request.ContentLength == pktline.HeaderSize && request.Header.Get("Authorization") == ""
 }
 
 func getVersion(request *http.Request) protocol.Version {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"regexp"
 
@@ -74,27 +75,31 @@ func (s *session) runCommand(ctx context.Context, line string) error {
 		return s.reportError(err)
 	}
 	ctx = admission.WithRepository(ctx, s.repository)
+	if err := s.options.Revocations.StartCheck(grant); err != nil {
+		return s.reportError(err)
+	}
+	output := &confirmedOutput{session: s, confirmAccess: func() error { return s.options.Revocations.FinishCheck(ctx, grant) }}
 	switch parsed.operation {
 	case operationFetch:
-		return s.serveFetch(ctx, parsed.repository)
+		return s.serveFetch(ctx, output, parsed.repository)
 	case operationPush:
-		return s.servePush(ctx, parsed.repository, grant)
+		return s.servePush(ctx, output, parsed.repository, grant)
 	default:
-		return s.reportError(s.authenticateLFS(grant, parsed.repository, parsed.scope))
+		return s.authenticateLFS(output, grant, parsed.repository, parsed.scope)
 	}
 }
 
-func (s *session) serveFetch(ctx context.Context, name reponame.Name) error {
+func (s *session) serveFetch(ctx context.Context, output io.Writer, name reponame.Name) error {
 	request := uploadpack.Request{Version: protocol.ParseVersion(s.gitProtocol)}
 	source := s.options.Repositories.Open(name)
-	err := s.options.UploadPack.ServeStateful(ctx, source, request, s, s)
+	err := s.options.UploadPack.ServeStateful(ctx, source, request, s, output)
 	if errors.Is(err, uploadpack.ErrRepositoryNotFound) {
 		return s.reportError(httperror.NewMissingRepository(name, source.Log.GetCachedState()))
 	}
 	return err
 }
 
-func (s *session) servePush(ctx context.Context, name reponame.Name, grant *auth.Grant) error {
+func (s *session) servePush(ctx context.Context, output *confirmedOutput, name reponame.Name, grant *auth.Grant) error {
 	target := s.options.Repositories.Open(name)
 	client := advertise.Client{Version: protocol.ParseVersion(s.gitProtocol), UserAgent: s.clientVersion}
 	advertisement, err := s.options.ReceivePack.Advertise(ctx, target, client)
@@ -104,10 +109,10 @@ func (s *session) servePush(ctx context.Context, name reponame.Name, grant *auth
 	if err != nil {
 		return s.reportError(err)
 	}
-	if _, err := advertisement.WriteTo(s); err != nil {
+	if _, err := advertisement.WriteTo(output); err != nil {
 		return err
 	}
-	pusher := receivepack.Pusher{Actor: grant.Subject, AuthorizeRef: grant.AuthorizeRef, IsRefLimited: len(grant.Refs) > 0}
+	pusher := receivepack.Pusher{Actor: grant.Subject, AuthorizeRef: grant.AuthorizeRef, ConfirmAccess: output.confirmAccess, IsRefLimited: len(grant.Refs) > 0}
 	return s.options.ReceivePack.ServeStateful(ctx, target, pusher, s)
 }
 

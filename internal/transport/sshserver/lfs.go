@@ -3,6 +3,7 @@ package sshserver
 import (
 	"crypto/ed25519"
 	"encoding/json"
+	"io"
 	"net/http"
 	"strings"
 	"time"
@@ -28,12 +29,13 @@ type LFSOptions struct {
 }
 
 // authenticateLFS prints a token that gives scope on the repository name, and nothing that grant does not give.
-func (s *session) authenticateLFS(grant *auth.Grant, name reponame.Name, scope auth.Scope) error {
+func (s *session) authenticateLFS(output io.Writer, grant *auth.Grant, name reponame.Name, scope auth.Scope) error {
 	options := s.options.LFS
 	if options == nil {
-		return httperror.Errorf(http.StatusNotImplemented, "Git LFS over SSH is not enabled on this server; set lfs.url to the repository's HTTP URL followed by /info/lfs")
+		return s.reportError(httperror.Errorf(http.StatusNotImplemented, "Git LFS over SSH is not enabled on this server; set lfs.url to the repository's HTTP URL followed by /info/lfs"))
 	}
 	narrowed := auth.Grant{Subject: grant.Subject, Scope: scope, Repositories: []string{string(name)}, ExpiresAt: options.Clock.ReadTime().Add(lfsTokenTTL)}
+	narrowed.IssuedAt = grant.IssuedAt // A revocation of grant then covers the token, even one that this instance has yet to see.
 	if scope == auth.ScopeWrite {
 		narrowed.Refs = grant.Refs
 	}
@@ -42,10 +44,10 @@ func (s *session) authenticateLFS(grant *auth.Grant, name reponame.Name, scope a
 	}
 	token, err := auth.SignToken(options.SigningKey, &narrowed)
 	if err != nil {
-		return err
+		return s.reportError(err)
 	}
 	scheme, _, _ := strings.Cut(options.PublicURL, ":")
-	return json.NewEncoder(s).Encode(lfs.Action{
+	return json.NewEncoder(output).Encode(lfs.Action{
 		URL:       lfs.GetEndpointURL(options.PublicURL, name),
 		Header:    map[string]string{"Authorization": "Bearer " + token, lfs.SchemeHeader: scheme},
 		ExpiresIn: int(narrowed.ExpiresAt.Sub(options.Clock.ReadTime()).Seconds()),

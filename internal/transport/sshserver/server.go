@@ -28,6 +28,7 @@ type Options struct {
 	// HostKey must be the same on every instance behind one address.
 	HostKey       ssh.Signer
 	Authenticator *auth.SSHAuthenticator
+	Revocations   *auth.Revocations
 	Repositories  *repository.Manager
 	UploadPack    *uploadpack.Service
 	ReceivePack   *receivepack.Service

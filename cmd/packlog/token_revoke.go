@@ -1,0 +1,94 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/veltrane/packlog/internal/node"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/process/exitcode"
+	"github.com/veltrane/packlog/internal/transport/auth"
+	"github.com/veltrane/packlog/internal/transport/auth/revocation"
+)
+
+// expiredTokenMargin keeps a token's entry until no instance's clock can take the token for valid.
+const expiredTokenMargin = 10 * time.Minute
+
+type tokenRevokeCommand struct {
+	Token         string        `arg:"" optional:"" help:"Token to revoke, or - to read it from standard input."`
+	Subject       string        `help:"Revoke every token and SSH credential that this subject has now."`
+	RevocationTTL time.Duration `name:"revocation-ttl" help:"With --subject, time until the revocation ends. By default it never does."`
+	storeFlags
+	outputFlags
+}
+
+func (*tokenRevokeCommand) Help() string {
+	return `Every instance refuses the credentials within 10 seconds.
+
+Examples:
+
+	packlog token revoke - <leaked-token.txt
+	packlog token revoke --subject agent-7`
+}
+
+func (c *tokenRevokeCommand) Run(ctx context.Context, output *console) error {
+	target, entry, err := c.parseTarget()
+	if err != nil {
+		return withExitCode(exitcode.Usage, err)
+	}
+	opened, err := c.openNode(ctx, node.Options{}, nil)
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	// The answer sets opened.Clock.
+	if _, err := auth.LoadRevocations(ctx, opened.Store, opened.Clock); err != nil {
+		return err
+	}
+	// Issue times are whole seconds, so the revocation covers all of the current second.
+	entry.RevokedAt = opened.Clock.ReadTime().Truncate(time.Second).Add(time.Second).UTC()
+	if c.RevocationTTL > 0 {
+		entry.ExpiresAt = entry.RevokedAt.Add(c.RevocationTTL)
+	}
+	if err := revocation.AddEntry(ctx, opened.Store, target, entry); err != nil {
+		return err
+	}
+	if c.Subject != "" { // A token that the caller creates next must be valid.
+		ctxtime.Sleep(ctx, entry.RevokedAt.Sub(opened.Clock.ReadTime()))
+	}
+	result := struct {
+		Target revocation.Target `json:"revoked"`
+		revocation.Entry
+	}{target, entry}
+	return c.printResult(output, result, "Revoked %s. Every instance applies that within %s.\n", target, revocation.MaxAge)
+}
+
+// parseTarget returns what the command revokes, and for a token the ExpiresAt of its entry.
+func (c *tokenRevokeCommand) parseTarget() (revocation.Target, revocation.Entry, error) {
+	switch {
+	case (c.Token == "") == (c.Subject == ""):
+		return "", revocation.Entry{}, errors.New("expected either a token or --subject")
+	case c.Subject != "":
+		return revocation.NewSubjectTarget(c.Subject), revocation.Entry{}, auth.ValidateSubject(c.Subject)
+	case c.RevocationTTL > 0:
+		return "", revocation.Entry{}, errors.New("--revocation-ttl needs --subject: a token stays revoked until it expires")
+	}
+	token := c.Token
+	if token == "-" {
+		input, err := io.ReadAll(os.Stdin)
+		if err != nil {
+			return "", revocation.Entry{}, err
+		}
+		token = string(input)
+	}
+	// A token that was wrapped in a message would parse, and have another ID.
+	grant, err := auth.InspectToken(strings.Join(strings.Fields(token), ""))
+	if err != nil {
+		return "", revocation.Entry{}, err
+	}
+	return revocation.NewTokenTarget(grant.TokenID), revocation.Entry{ExpiresAt: grant.ExpiresAt.Add(expiredTokenMargin).UTC()}, nil
+}

@@ -1,0 +1,41 @@
+package receivepack
+
+import (
+	"errors"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// Pusher is the authenticated sender of a push.
+type Pusher struct {
+	Actor string
+	// AuthorizeRef returns an error if the sender may not update the ref. Nil allows every ref.
+	AuthorizeRef func(name string) error
+	// ConfirmAccess, if not nil, ends a check that overlaps the push's own reads. It
+	// runs before the push changes or reveals anything. The client sees the text of
+	// its error, unless that is objstore.ErrUnavailable.
+	ConfirmAccess func() error
+	// IsRefLimited means that AuthorizeRef refuses some refs.
+	IsRefLimited bool
+}
+
+func (p Pusher) authorizeUpdates(updates []repostate.RefUpdate) repostate.Verdict {
+	for index := 0; p.AuthorizeRef != nil && index < len(updates); index++ {
+		if err := p.AuthorizeRef(updates[index].Name); err != nil {
+			return repostate.Verdict{Code: repostate.Invalid, Ref: updates[index].Name, Message: err.Error()}
+		}
+	}
+	return repostate.Verdict{}
+}
+
+func (p Pusher) confirmAccess() error {
+	if p.ConfirmAccess == nil {
+		return nil
+	}
+	err := p.ConfirmAccess()
+	if err == nil || errors.Is(err, objstore.ErrUnavailable) {
+		return err
+	}
+	return requestError{err}
+}
