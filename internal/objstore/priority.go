@@ -19,11 +19,14 @@ const (
 
 // WithPriorities returns a Store in which requests of priority Low share a fixed
 // number of connections fairly, and back off first under a prefix that the store
-// throttles. Requests of priority High never wait. See journal/instance-budget.md.
+// throttles. Requests of priority High wait only in a Queue. See journal/instance-budget.md.
 func WithPriorities(store Store) Store {
 	connections := admission.NewPool(admission.PoolOptions{Capacity: lowPriorityBytesInFlight})
 	var readWindows, writeWindows throttleWindows
 	return Intercept(store, func(ctx context.Context, request Request, send Sender) (Response, error) {
+		if entry := getQueueEntry(ctx); entry != nil {
+			return entry.sendInTurn(ctx, send)
+		}
 		windows, prefix := &writeWindows, getRatePrefix(request.Key)
 		if request.Kind.isRead() {
 			windows = &readWindows

@@ -24,13 +24,13 @@ const (
 	prefixSegmentCount = 3
 )
 
-// WithThrottleDelay returns a Store that delays the first attempt of each read
+// WithThrottleDelay returns a Store that delays the first attempt of each GET
 // under a prefix whose reads the store keeps throttling. Backoff alone sheds the
 // same load by delaying a few requests for seconds. See journal/prefix-throttling.md.
 func WithThrottleDelay(store Store) Store {
 	meter := &throttleMeter{shares: map[string]*throttleShare{}}
 	return Intercept(store, func(ctx context.Context, request Request, send Sender) (Response, error) {
-		if !request.Kind.isRead() {
+		if request.Kind != KindGet || getQueueEntry(ctx) != nil {
 			return send(ctx)
 		}
 		prefix := getRatePrefix(request.Key)

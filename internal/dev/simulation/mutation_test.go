@@ -23,16 +23,16 @@ var mutations = []struct {
 	name    string
 	patches []patch
 }{
-	{"invariant 1 slot is overwritten", []patch{{"repository/repolog/committer.go",
-		"store.Create(ctx, keys.GetSlotKey(c.reader.name, record.Slot), record.Encode())",
-		"store.Put(ctx, keys.GetSlotKey(c.reader.name, record.Slot), objstore.NewBody(record.Encode()))"}}},
+	{"invariant 1 slot is overwritten", []patch{{"repository/repolog/propose.go",
+		"store.Create(ctx, keys.GetSlotKey(c.reader.name, record.Slot), encoded)",
+		"store.Put(ctx, keys.GetSlotKey(c.reader.name, record.Slot), objstore.NewBody(encoded))"}}},
 	{"invariant 1 slot is deleted", []patch{{"repository/repolog/checkpoint_retention.go",
 		"storeKeys = append(storeKeys, name.GetKey(repository))", "storeKeys = append(storeKeys, name.GetKey(repository), keys.GetSlotKey(repository, name.Slot))"}}},
-	{"invariant 2 failed write counts as won", []patch{{"repository/repolog/committer.go",
-		"case err == nil:\n", "case !errors.Is(err, objstore.ErrExists):\n"}}},
-	{"invariant 2 own slot counts as lost", []patch{{"repository/repolog/committer.go",
+	{"invariant 2 failed write counts as won", []patch{{"repository/repolog/propose.go",
+		"case err == nil:\n\t\tc.reader.publishRecord", "case !errors.Is(err, objstore.ErrExists):\nc.reader.publishRecord"}}},
+	{"invariant 2 own slot counts as lost", []patch{{"repository/repolog/propose.go",
 		"case errors.Is(err, objstore.ErrExists):\n", `case errors.Is(err, objstore.ErrExists):
-			if stored, err := c.reader.ReadRecord(ctx, record.Slot); err == nil && stored.Stamp == stamp {
+			if stored, err := c.reader.ReadRecord(ctx, record.Slot); err == nil && stored.Stamp == record.Stamp {
 				c.mutex.Lock()
 				for _, announced := range c.listStoredLocked() {
 					c.resolveLocked(announced, Result{}, errExpired)
@@ -116,7 +116,7 @@ var mutations = []struct {
 	{"retention", []patch{{"maintenance/reachability.go", "if update.MayDiscardObjects() {", "if update.New.IsZero() {"}}},
 	{"reader does not follow a replaced pack", []patch{{"repository/odb/snapshot.go", "s.refresh == nil ||", "true ||"}}},
 	{"fenced push is refused", []patch{{"repository/repolog/submit.go", "result.Verdict.Code == repostate.Fenced", "result.Verdict.Code == repostate.Fenced && false"}}},
-	{"follower never takes over", []patch{{"repository/repolog/cooperative.go", "&& !c.hasTimedOut(current, waiting):", "&& current.head > 0:"}}},
+	{"follower never takes over", []patch{{"repository/commitpolicy/follower.go", "case f.hasTimedOut(s):", "case false:"}}},
 }
 
 var violationPattern = regexp.MustCompile(`seed \d+: check "[a-z-]+" failed`)

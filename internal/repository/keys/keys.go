@@ -3,7 +3,7 @@
 //	log/<repository>/checkpoints/<inverted slot>-<base slot>
 //	log/<repository>/latest
 //	log/<repository>/slots/<inverted slot>
-//	uploads/<repository>/<expiry>/<base>-<sha256>.pack, .manifest or .inline/<manifest>
+//	uploads/<repository>/<expiry>/<base>-<sha256>[.<manifest>].pack or .manifest
 //	packs/<repository>/<base>-<sha256>.pack
 //	lfs/<repository>/<created slot>/<sha256>
 //	derived/<repository>/<kind>/<name>

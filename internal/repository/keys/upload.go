@@ -1,12 +1,9 @@
 package keys
 
 import (
-	"bytes"
 	"crypto/sha256"
-	"encoding/base64"
 	"encoding/hex"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -17,12 +14,8 @@ const (
 	expiryLength      = len("0000000/00/0")
 	packExtension     = "pack"
 	manifestExtension = "manifest"
-	// inlineExtension precedes a manifest in base64, which is split into
-	// components that fit a file name. S3 limits a key to 1,024 bytes.
-	inlineExtension    = "inline/"
-	maxComponentLength = 250
-	// MaxInlineManifestSize is the limit on Upload.InlineManifest.
-	MaxInlineManifestSize = 375
+	// version1InlineExtension begins the rest of the key of an empty object that format version 1 may have stored beside an upload.
+	version1InlineExtension = "inline/"
 )
 
 // Upload names an announcement, which may be decided in slots Base+1 through Expiry.
@@ -33,9 +26,6 @@ type Upload struct {
 	// HasPack is false if the object holds only a manifest. Such an object is
 	// never live, and deleting it is always safe.
 	HasPack bool
-	// InlineManifest, if set, makes this the key of an empty object that repeats
-	// the manifest of the upload with the same hash, and sorts right before it.
-	InlineManifest string
 }
 
 // GetUploadsStartKey returns a key that sorts right before the uploads whose Expiry is at least expiry.
@@ -48,14 +38,20 @@ func (u Upload) GetKey(repository reponame.Name) string {
 	extension := manifestExtension
 	if u.HasPack {
 		extension = packExtension
-	} else if u.InlineManifest != "" {
-		encoded := base64.RawURLEncoding.AppendEncode(nil, []byte(u.InlineManifest))
-		extension = inlineExtension + string(bytes.Join(slices.Collect(slices.Chunk(encoded, maxComponentLength)), []byte("/")))
 	}
 	return fmt.Sprintf("%s/%x-%x.%s", GetUploadsStartKey(repository, u.Expiry), u.Base, u.Hash, extension)
 }
 
-// ParseUploadKey is the inverse of Upload.GetKey.
+// GetKeyWithManifest is GetKey, but the key holds manifest if that fits in MaxKeyLength.
+func (u Upload) GetKeyWithManifest(repository reponame.Name, manifest []byte) string {
+	shortKey := u.GetKey(repository)
+	if key := InsertManifest(shortKey, manifest[:min(len(manifest), MaxKeyLength)]); len(key) <= MaxKeyLength {
+		return key
+	}
+	return shortKey
+}
+
+// ParseUploadKey is the inverse of Upload.GetKey and Upload.GetKeyWithManifest.
 func ParseUploadKey(key string) (Upload, bool) {
 	_, rest, _ := splitKey(key)
 	if len(rest) <= expiryLength {
@@ -79,18 +75,14 @@ func ParsePackKey(key string) (base uint64, ok bool) {
 	return upload.Base, strings.HasPrefix(key, PacksRoot) && ok
 }
 
-// parseContentName parses "<base>-<sha256>.<extension>".
+// parseContentName parses "<base>-<sha256>[.<manifest>].<extension>".
 func parseContentName(name string) (upload Upload, ok bool) {
 	baseDigits, name, _ := strings.Cut(name, "-")
-	hashDigits, extension, _ := strings.Cut(name, ".")
+	hashDigits, suffix, _ := strings.Cut(name, ".")
+	extension := suffix[strings.LastIndexByte(suffix, '.')+1:]
 	hash, err := hex.DecodeString(hashDigits)
 	upload.Base, ok = parseNumber(baseDigits)
 	upload.HasPack = extension == packExtension
-	if encoded, isInline := strings.CutPrefix(extension, inlineExtension); isInline {
-		// A decoding error leaves a truncated manifest, which fails its checksum.
-		manifest, _ := base64.RawURLEncoding.DecodeString(strings.ReplaceAll(encoded, "/", ""))
-		upload.InlineManifest = string(manifest)
-	}
 	return upload, ok && err == nil && copy(upload.Hash[:], hash) == len(hash) && len(hash) == sha256.Size &&
-		(upload.HasPack || extension == manifestExtension || upload.InlineManifest != "")
+		(upload.HasPack || extension == manifestExtension || strings.HasPrefix(suffix, version1InlineExtension))
 }

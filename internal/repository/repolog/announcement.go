@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/commitpolicy"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -32,12 +32,17 @@ type announcement struct {
 // announceOperation stores an upload, after which any instance may decide it. A crash
 // before the PUT leaves nothing; after it, an upload that is decided or collected.
 func (c *committer) announceOperation(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader, window uint64) (*announcement, error) {
-	manifest := c.client.encodeManifest(&operation)
-	body := newUploadBody(storedPack, manifest)
+	body := newUploadBody(storedPack, c.client.encodeManifest(&operation))
 	hash, err := hashContent(body)
 	if err != nil {
 		return nil, err
 	}
+	// The window opens after this wait, so a long queue does not use it up.
+	ctx, leaveQueue, err := c.client.uploadWrites.Enter(ctx, keys.GetPrefix(keys.UploadsRoot, c.reader.name), body.Size())
+	if err != nil {
+		return nil, err
+	}
+	defer leaveQueue()
 	if _, err := c.reader.getRecentHead(ctx); err != nil {
 		return nil, err
 	}
@@ -45,7 +50,6 @@ func (c *committer) announceOperation(ctx context.Context, operation repostate.O
 	if current, _ := c.reader.watchView(); !current.isPaced() {
 		c.startLookAhead(current)
 	}
-	c.startInlineManifest(announced, manifest)
 	err = c.reader.store.Put(ctx, announced.key, body)
 
 	c.mutex.Lock()
@@ -70,28 +74,16 @@ func (c *committer) startLookAhead(current view) {
 	c.reader.joinAnyRound()
 }
 
-// startInlineManifest implements Options.ManifestInKey. If the write fails, the combiner reads the upload.
-func (c *committer) startInlineManifest(announced *announcement, manifest []byte) {
-	current, _ := c.reader.watchView()
-	isContended := current.head > current.state.Slot || (current.state.WriterID != c.writerID && c.client.getAge(current.writtenAt) < contendedAge)
-	if c.client.options.ManifestInKey && isContended && len(manifest) <= keys.MaxInlineManifestSize {
-		upload, _ := keys.ParseUploadKey(announced.key)
-		upload.HasPack, upload.InlineManifest = false, string(manifest)
-		c.client.startTask(func(ctx context.Context) {
-			_ = c.reader.store.Put(ctx, upload.GetKey(c.reader.name), objstore.NewBody(nil))
-		})
-	}
-}
-
 // registerAnnouncement opens the window of upload at the head. From here on the Log reads
 // every slot that may hold the verdict, and skips none of them by a checkpoint.
 func (c *committer) registerAnnouncement(upload keys.Upload, operation *repostate.Operation, window uint64) (announced *announcement) {
+	inlineManifest := c.client.encodeInlineManifest(operation, upload.HasPack)
 	c.reader.withView(func(current view) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		upload.Base, upload.Expiry = current.head, current.head+c.estimateUnseenSlots(current)+window
-		key := upload.GetKey(c.reader.name)
-		announced = &announcement{key: key, proposal: newProposal(key, upload, operation), done: make(chan struct{})}
+		key := upload.GetKeyWithManifest(c.reader.name, inlineManifest)
+		announced = &announcement{key: key, proposal: newListedUpload(key, upload).newProposal(operation), done: make(chan struct{})}
 		c.announcements[announced.proposal.UploadWindow.ID] = announced
 	})
 	return announced
@@ -165,39 +157,31 @@ func (c *committer) findLastRequiredSlot(state *repostate.State, target *reposta
 	return lastRequiredSlot
 }
 
-// backlog is the stored announcements of a Log that have no verdict, oldest first.
-type backlog struct {
-	proposals []repostate.Proposal
-	// since is when the oldest was stored.
-	since time.Time
-}
-
-func (b backlog) hasPush() bool {
-	return slices.ContainsFunc(b.proposals, func(proposal repostate.Proposal) bool { return proposal.Operation.Push != nil })
-}
-
-// findRank returns the index in listed of the backlog's first upload, or
-// len(listed) if those are on a later page or collection has deleted them.
-func (b backlog) findRank(listed []listedUpload) int {
-	for index, candidate := range listed {
-		if slices.ContainsFunc(b.proposals, func(own repostate.Proposal) bool { return own.UploadWindow == candidate.ticket }) {
-			return index
-		}
-	}
-	return len(listed)
-}
-
-func (c *committer) getBacklog() backlog {
+func (c *committer) describeBacklog() (backlog commitpolicy.Backlog) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	var waiting backlog
-	for index, announced := range c.listStoredLocked() {
-		if index == 0 {
-			waiting.since = announced.storedAt
+	for _, announced := range c.announcements {
+		if announced.storedAt.IsZero() {
+			backlog.UploadingCount++
+			continue
 		}
-		waiting.proposals = append(waiting.proposals, announced.proposal)
+		if backlog.StoredCount == 0 || announced.storedAt.Before(backlog.Since) {
+			backlog.Since = announced.storedAt
+		}
+		backlog.StoredCount++
+		backlog.HasPush = backlog.HasPush || announced.proposal.Operation.Push != nil
 	}
-	return waiting
+	return backlog
+}
+
+// listBacklog returns the stored announcements that have no verdict, oldest first.
+func (c *committer) listBacklog() (proposals []repostate.Proposal) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, announced := range c.listStoredLocked() {
+		proposals = append(proposals, announced.proposal)
+	}
+	return proposals
 }
 
 func (c *committer) listStoredLocked() []*announcement {
@@ -213,10 +197,10 @@ func (c *committer) listStoredLocked() []*announcement {
 	return stored
 }
 
-func (c *committer) isAnnounced(id repostate.UploadID) bool {
+func (c *committer) isAnnounced(listed listedUpload) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.announcements[id] != nil
+	return c.announcements[listed.window.ID] != nil
 }
 
 func (c *committer) countAnnouncements() int {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/commitpolicy"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -21,11 +22,13 @@ import (
 // Options configures a Client. The zero value is the default. Hooks must not block.
 type Options struct {
 	Strategy Strategy
-	// ManifestInKey repeats a small manifest in the key of an empty object beside a contended
-	// upload, which saves the combiner one read: about 0.8 round trips at the median. It is off
-	// because it costs a PUT per push and leaves the main job's p99 as it is. Turn it on for
-	// long bursts in which the median matters. See journal/manifest-in-key.md.
-	ManifestInKey bool
+	// Tuning is for experiments. Nil selects commitpolicy.NewDefaultTuning.
+	Tuning *commitpolicy.Tuning
+	// ManifestInBodyOnly keeps manifests out of the keys of uploads, which are then a third as long and
+	// show no ref name or actor. It is off because the combiner must then read every upload: one more round trip
+	// per contended push. Turn it on if keys are less protected than objects, as
+	// in access logs, or if the store limits their length. See journal/manifest-in-key.md.
+	ManifestInBodyOnly bool
 	// MaxInlineRefCount is the most refs that a checkpoint holds itself. Zero selects defaultMaxInlineRefCount.
 	MaxInlineRefCount int
 	Logger            *slog.Logger
@@ -40,15 +43,18 @@ type Options struct {
 	OnResult func(name reponame.Name, result Result)
 	// OnRaceLost is called when another writer took a slot that this client tried to create.
 	OnRaceLost func()
-	// OnPackRead offers a stored pack that a combiner read together with its manifest.
-	OnPackRead func(pack *repostate.Pack, storedPack io.ReaderAt)
+	// ManifestInKey and OnPackRead have no effect, and are removed with their last callers.
+	ManifestInKey bool
+	OnPackRead    func(pack *repostate.Pack, storedPack io.ReaderAt)
 }
 
 // Client holds what the logs of one process share.
 type Client struct {
-	store     objstore.Store
-	options   Options
-	roundTrip roundTripEstimator
+	store   objstore.Store
+	options Options
+	latency latencyMeter
+	// uploadWrites and manifestReads wait while the store throttles them.
+	uploadWrites, manifestReads objstore.Queue
 
 	// ctx governs the work that several requests share or that outlives a request.
 	ctx    context.Context //nolint:containedctx // It is the lifetime of the client, not of a call.
@@ -63,6 +69,7 @@ type Client struct {
 func NewClient(store objstore.Store, options Options) *Client {
 	options.MaxInlineRefCount = cmp.Or(options.MaxInlineRefCount, defaultMaxInlineRefCount)
 	options.Strategy = cmp.Or(options.Strategy, Cooperative)
+	options.Tuning = cmp.Or(options.Tuning, commitpolicy.NewDefaultTuning())
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.ReadWallClock == nil {
 		options.ReadWallClock = time.Now
@@ -71,7 +78,8 @@ func NewClient(store objstore.Store, options Options) *Client {
 		options.RandomSeed = new([32]byte)
 		_, _ = cryptorand.Read(options.RandomSeed[:]) // It never returns an error.
 	}
-	client := &Client{store: store, options: options, random: rand.NewChaCha8(*options.RandomSeed)}
+	client := &Client{options: options, random: rand.NewChaCha8(*options.RandomSeed)}
+	client.store = client.latency.wrapStore(store)
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	return client
 }

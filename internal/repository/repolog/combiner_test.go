@@ -39,7 +39,7 @@ func TestCombinerWithStalledListingsDoesNotStarveFollowers(t *testing.T) {
 		require.True(t, combining.GetCachedState().Combining)
 		isStalled.Store(true)
 
-		maxDelay := 2 * time.Duration(maxListingLag) * testLatency
+		maxDelay := 25 * testLatency
 		var group sync.WaitGroup
 		for branch := range 30 { // Its own pushes keep the combiner from becoming idle.
 			group.Go(func() {

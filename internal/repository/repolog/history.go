@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -18,11 +17,7 @@ const maxConcurrentReads = 32
 
 // ReadRecord returns the record of slot, or objstore.ErrNotFound.
 func (r *Reader) ReadRecord(ctx context.Context, slot uint64) (*repostate.Record, error) {
-	sentAt := time.Now()
 	data, err := r.store.Get(ctx, keys.GetSlotKey(r.name, slot), objstore.Range{})
-	if err == nil || errors.Is(err, objstore.ErrNotFound) {
-		r.client.roundTrip.observe(sentAt)
-	}
 	var record *repostate.Record
 	if err == nil {
 		record, err = repostate.DecodeRecord(data, slot)

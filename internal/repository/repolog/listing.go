@@ -96,7 +96,6 @@ func (r *Reader) catchUpByListing(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		r.client.roundTrip.observe(sentAt)
 		if err := awaitConfirmation(); err != nil {
 			return err
 		}

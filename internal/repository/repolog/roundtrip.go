@@ -2,44 +2,93 @@ package repolog
 
 import (
 	"cmp"
-	"sync/atomic"
+	"context"
+	"errors"
+	"sync"
 	"time"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/commitpolicy"
 )
 
 const (
-	initialRoundTrip = 50 * time.Millisecond
-	// minRoundTrip bounds the polling rate on a store that answers at once.
-	minRoundTrip = 4 * time.Millisecond
+	initialLatency = 50 * time.Millisecond
+	// minLatency bounds the polling rate on a store that answers at once.
+	minLatency = 4 * time.Millisecond
+	// A sample counts as at most maxSampleRatio times the mean, or maxPlausibleLatency
+	// if that is more, so that a pause or a retry has little effect.
+	maxSampleRatio      = 3
+	maxPlausibleLatency = 400 * time.Millisecond
+	// averagedSampleCount is the inverse of a sample's weight, once there are that many.
+	averagedSampleCount = 16
+	// maxSampledSize excludes the requests whose time depends on the bandwidth.
+	maxSampledSize = 256 << 10
 )
 
-// roundTrips is a duration in units of the store's mean round trip. All timing
-// in this package uses it, so the protocol follows the store's speed and slows
-// down under overload. Timing affects only latency and cost, never an outcome.
-type roundTrips float64
+// roundTrips is the unit of all timing in this package, so the protocol follows the store's
+// speed and slows down under overload. Timing affects only latency and cost, never an outcome.
+type roundTrips = commitpolicy.RoundTrips
 
-// roundTripEstimator is a moving average of the latency of small requests.
-type roundTripEstimator struct {
-	nanoseconds atomic.Int64
+// latencyMeter measures each kind of request by itself: on S3, a write takes several times as long as a read.
+type latencyMeter struct {
+	mutex             sync.Mutex
+	read, write, list movingAverage
 }
 
-func (e *roundTripEstimator) getMean() time.Duration {
-	return cmp.Or(time.Duration(e.nanoseconds.Load()), initialRoundTrip)
+type movingAverage struct {
+	mean        time.Duration
+	sampleCount int64
 }
 
-// observe adds the request that began at sentAt. It caps the sample, so that a
-// pause or a retry has little effect. A concurrent sample may be lost.
-func (e *roundTripEstimator) observe(sentAt time.Time) {
-	mean := e.getMean()
-	sample := min(time.Since(sentAt), 3*mean)
-	e.nanoseconds.Store(int64(max(mean+(sample-mean)/16, minRoundTrip)))
+func (a *movingAverage) addSample(sample time.Duration) {
+	sample = min(sample, max(maxSampleRatio*a.mean, maxPlausibleLatency))
+	if a.sampleCount == 0 && sample < initialLatency { // A mean that is too low causes false timeouts.
+		a.mean, a.sampleCount = initialLatency, 1
+	}
+	a.sampleCount = min(a.sampleCount+1, averagedSampleCount)
+	a.mean = max(a.mean+time.Duration(int64(sample-a.mean)/a.sampleCount), minLatency)
+}
+
+// wrapStore returns a store whose answered requests are samples.
+func (m *latencyMeter) wrapStore(store objstore.Store) objstore.Store {
+	return objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		sentAt := time.Now()
+		response, err := send(ctx)
+		isAnswered := err == nil || errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrExists)
+		if isAnswered && request.Size <= maxSampledSize && len(response.Data) <= maxSampledSize {
+			m.addSample(request.Kind, time.Since(sentAt))
+		}
+		return response, err
+	})
+}
+
+func (m *latencyMeter) addSample(kind objstore.Kind, sample time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	switch kind {
+	case objstore.KindGet:
+		m.read.addSample(sample)
+	case objstore.KindPut, objstore.KindCreate:
+		m.write.addSample(sample)
+	case objstore.KindList:
+		m.list.addSample(sample)
+	}
+}
+
+func (m *latencyMeter) getMeans() commitpolicy.Latency {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	read := cmp.Or(m.read.mean, initialLatency)
+	list := cmp.Or(m.list.mean, read)
+	return commitpolicy.Latency{Read: read, Write: cmp.Or(m.write.mean, max(read, list)), List: list}
 }
 
 func (c *Client) toDuration(count roundTrips) time.Duration {
-	return time.Duration(float64(count) * float64(c.roundTrip.getMean()))
+	return c.latency.getMeans().ToDuration(count)
 }
 
 func (c *Client) toRoundTrips(duration time.Duration) roundTrips {
-	return roundTrips(duration) / roundTrips(c.roundTrip.getMean())
+	return roundTrips(duration) / roundTrips(c.latency.getMeans().GetRoundTrip())
 }
 
 // getAge returns the time since instant, which is very long for the zero time.

@@ -1,11 +1,6 @@
 package repolog
 
-import (
-	"context"
-	"time"
-
-	"github.com/veltrane/packlog/internal/process/ctxtime"
-)
+import "github.com/veltrane/packlog/internal/repository/commitpolicy"
 
 // Strategy is how an instance gets its operations into slots under contention.
 // Instances with different strategies may share a repository.
@@ -23,15 +18,8 @@ const (
 	Backoff Strategy = "backoff"
 )
 
-const (
-	// cooperativeWindow is the number of slots in which a first announcement may be decided.
-	cooperativeWindow = 16
-	initialBackoff    = 100 * time.Millisecond
-	maxBackoff        = 5 * time.Second
-)
-
-// step makes one attempt to get verdicts for the backlog of a Log.
-type step func(ctx context.Context) error
+// cooperativeWindow is the number of slots in which a first announcement may be decided.
+const cooperativeWindow = commitpolicy.WindowLength
 
 // getInitialWindow gives the strategies that never list uploads no reason to announce twice.
 func (s Strategy) getInitialWindow() uint64 {
@@ -41,37 +29,13 @@ func (s Strategy) getInitialWindow() uint64 {
 	return maxWindow
 }
 
-func (s Strategy) newStep(log *committer) step {
-	switch s {
+func (c *Client) newPolicy() commitpolicy.Policy {
+	switch c.options.Strategy {
 	case Group:
-		return log.runGroupStep
+		return commitpolicy.NewGroup()
 	case Backoff:
-		return log.newBackoffStep()
+		return commitpolicy.NewBackoff(c.options.Tuning, c.drawDuration)
 	default:
-		return (&cooperator{log: log}).runStep
-	}
-}
-
-func (c *committer) runGroupStep(ctx context.Context) error {
-	won, err := c.proposeSlot(ctx, c.getBacklog().proposals, false, 0)
-	if !won && err == nil {
-		_, err = c.reader.Sync(ctx)
-	}
-	return err
-}
-
-func (c *committer) newBackoffStep() step {
-	backoff := initialBackoff
-	return func(ctx context.Context) error {
-		proposals := c.getBacklog().proposals
-		won, err := c.proposeSlot(ctx, proposals[:min(len(proposals), 1)], false, 0)
-		if won || err != nil {
-			backoff = initialBackoff
-			return err
-		}
-		ctxtime.Sleep(ctx, c.client.drawDuration(backoff))
-		backoff = min(2*backoff, maxBackoff)
-		_, err = c.reader.Sync(ctx)
-		return err
+		return commitpolicy.NewCooperative(c.options.Tuning)
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/commitpolicy"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -193,7 +194,7 @@ func TestAbandonedUploadIsNotCommittedMuchLater(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				memory := objstore.NewMemory()
-				for index := range 10 * rankedUploadCount { // A short listing then holds only these.
+				for index := range 10 * commitpolicy.NewDefaultTuning().RankedCount { // A short listing then holds only these.
 					crashing := interceptOnce(memory, objstore.KindPut, func(send func() error) error { return errors.Join(send(), errInjected) })
 					_, err := submitPush(t.Context(), openLog(t, crashing, Options{}), newBranchUpdate("crashed", object.ID{}, newID(index)))
 					require.ErrorIs(t, err, ErrOutcomeUnknown)
@@ -216,7 +217,7 @@ func TestCombinerReadsAManifestLargerThanItsFirstRead(t *testing.T) {
 		result, err := submitPush(t.Context(), log, updates...)
 		require.NoError(t, err)
 		upload, _ := keys.ParseUploadKey(result.UploadKey)
-		proposal, err := log.client.readProposal(t.Context(), listedUpload{key: result.UploadKey, upload: upload}, suffixReadSize)
+		proposal, err := log.client.readProposal(t.Context(), newListedUpload(result.UploadKey, upload))
 		require.NoError(t, err)
 		assert.Equal(t, updates, proposal.Operation.Push.Updates)
 		assert.Equal(t, result.Pack, proposal.Operation.Pack)

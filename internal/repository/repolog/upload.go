@@ -2,6 +2,7 @@ package repolog
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -16,8 +17,8 @@ import (
 // An upload is a stored pack or nothing, then a manifest, then the manifest's length.
 const (
 	manifestLengthSize = 4
-	// suffixReadSize covers a usual push whole, and a usual manifest after a large pack.
-	suffixReadSize = 64 << 10
+	// suffixReadSize covers the manifest of nearly every push.
+	suffixReadSize = 4 << 10
 )
 
 func (c *Client) encodeManifest(operation *repostate.Operation) []byte {
@@ -52,39 +53,59 @@ func (c concatenation) ReadAt(target []byte, offset int64) (int, error) {
 	return headLength + count, err
 }
 
-// newProposal returns what every instance proposes for the upload under key, whose manifest holds operation.
-func newProposal(key string, upload keys.Upload, operation *repostate.Operation) repostate.Proposal {
-	if upload.HasPack {
-		operation = withPackKey(*operation, key, upload.Base)
+// encodeInlineManifest returns what the key of an upload repeats, or nil. Packs other
+// than those of pushes keep a short key, because no client waits for their verdict.
+func (c *Client) encodeInlineManifest(operation *repostate.Operation, hasPack bool) []byte {
+	if c.options.ManifestInBodyOnly || hasPack && operation.Push == nil {
+		return nil
 	}
-	return repostate.Proposal{UploadWindow: getTicket(upload), Operation: operation}
+	return repostate.EncodeInlineManifest(operation, hasPack)
 }
 
-func getTicket(upload keys.Upload) repostate.UploadWindow {
-	return repostate.UploadWindow{ID: repostate.UploadID(upload.Hash[:]), Base: upload.Base, Expiry: upload.Expiry}
+// newProposal returns what every instance proposes for the upload, whose manifest holds operation.
+func (u listedUpload) newProposal(operation *repostate.Operation) repostate.Proposal {
+	if u.hasPack {
+		operation = withPackKey(*operation, u.key, u.window.Base)
+	}
+	return repostate.Proposal{UploadWindow: u.window, Operation: operation}
 }
 
-// readProposal reads the manifest of another instance's upload, starting with its last readSize bytes.
-func (c *Client) readProposal(ctx context.Context, listed listedUpload, readSize int64) (repostate.Proposal, error) {
-	if manifest, err := repostate.DecodeManifest([]byte(listed.inlineManifest)); err == nil && manifest.Operation.Pack != nil {
-		return newProposal(listed.key, listed.upload, manifest.Operation), nil
+var errUndescribedPack = fmt.Errorf("%w: manifest does not describe the upload's pack", repostate.ErrDamaged)
+
+// decodeInlineProposal fails unless the upload's key holds its manifest.
+func (u listedUpload) decodeInlineProposal() (repostate.Proposal, error) {
+	_, manifest := keys.CutManifest(u.key)
+	operation, err := repostate.DecodeInlineManifest(manifest)
+	if err != nil || u.hasPack && operation.Pack == nil {
+		return repostate.Proposal{}, cmp.Or(err, errUndescribedPack)
 	}
-	suffix, err := c.store.Get(ctx, listed.key, objstore.Range{Offset: -readSize})
+	return u.newProposal(operation), nil
+}
+
+// readProposal reads the manifest of another instance's upload.
+func (c *Client) readProposal(ctx context.Context, listed listedUpload) (repostate.Proposal, error) {
+	ctx, leaveQueue, err := c.manifestReads.Enter(ctx, listed.key, suffixReadSize)
+	if err != nil {
+		return repostate.Proposal{}, err
+	}
+	defer leaveQueue()
+	suffix, err := c.store.Get(ctx, listed.key, objstore.Range{Offset: -suffixReadSize})
 	if length := getTrailerLength(suffix); err == nil && length > len(suffix) {
 		suffix, err = c.store.Get(ctx, listed.key, objstore.Range{Offset: -int64(length)})
 	}
 	if err != nil {
 		return repostate.Proposal{}, err
 	}
-	manifest, packSuffix, err := parseUploadSuffix(suffix, listed.upload.HasPack)
+	manifest, err := parseUploadSuffix(suffix, listed.hasPack)
 	if err != nil {
 		return repostate.Proposal{}, fmt.Errorf("read manifest of %s: %w", listed.key, err)
 	}
-	proposal := newProposal(listed.key, listed.upload, manifest.Operation)
-	if pack := proposal.Operation.Pack; c.options.OnPackRead != nil && pack != nil && pack.Size == int64(len(packSuffix)) {
-		c.options.OnPackRead(pack, bytes.NewReader(packSuffix))
-	}
-	return proposal, nil
+	return listed.newProposal(manifest.Operation), nil
+}
+
+// isUnreadable reports whether readProposal will always fail with err.
+func isUnreadable(err error) bool {
+	return errors.Is(err, repostate.ErrDamaged) || errors.Is(err, repostate.ErrUnknownVersion)
 }
 
 // getTrailerLength returns the length of the manifest and its length field.
@@ -95,15 +116,15 @@ func getTrailerLength(suffix []byte) int {
 	return int(binary.BigEndian.Uint32(suffix[len(suffix)-manifestLengthSize:])) + manifestLengthSize
 }
 
-// parseUploadSuffix splits the end of an upload into its manifest and the bytes before it.
-func parseUploadSuffix(suffix []byte, hasPack bool) (manifest *repostate.Manifest, packSuffix []byte, err error) {
+// parseUploadSuffix returns the manifest at the end of an upload.
+func parseUploadSuffix(suffix []byte, hasPack bool) (*repostate.Manifest, error) {
 	start := len(suffix) - getTrailerLength(suffix)
 	if start < 0 {
-		return nil, nil, fmt.Errorf("%w: upload is shorter than its manifest", repostate.ErrDamaged)
+		return nil, fmt.Errorf("%w: upload is shorter than its manifest", repostate.ErrDamaged)
 	}
-	manifest, err = repostate.DecodeManifest(suffix[start : len(suffix)-manifestLengthSize])
+	manifest, err := repostate.DecodeManifest(suffix[start : len(suffix)-manifestLengthSize])
 	if err == nil && hasPack && manifest.Operation.Pack == nil {
-		err = errors.Join(repostate.ErrDamaged, errors.New("manifest does not describe the upload's pack"))
+		return nil, errUndescribedPack
 	}
-	return manifest, suffix[:start], err
+	return manifest, err
 }

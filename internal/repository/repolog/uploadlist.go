@@ -9,7 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/commitpolicy"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -19,87 +21,64 @@ const maxAnnouncementAge = 5 * time.Minute
 // listedUpload is an announcement as a listing shows it.
 type listedUpload struct {
 	key      string
-	upload   keys.Upload
-	ticket   repostate.UploadWindow
+	hasPack  bool
+	window   repostate.UploadWindow
 	storedAt time.Time
-	// inlineManifest is empty unless the listing held it.
-	inlineManifest string
 }
 
-// newWindowQuery selects the unexpired uploads.
-func (c *committer) newWindowQuery() objstore.ListQuery {
-	return c.newUploadsQuery(c.reader.GetCachedState().Slot + 1)
+func newListedUpload(key string, upload keys.Upload) listedUpload {
+	window := repostate.UploadWindow{ID: repostate.UploadID(upload.Hash[:]), Base: upload.Base, Expiry: upload.Expiry}
+	return listedUpload{key: key, hasPack: upload.HasPack, window: window}
 }
 
-func (c *committer) newUploadsQuery(minExpiry uint64) objstore.ListQuery {
-	return objstore.ListQuery{Prefix: keys.GetPrefix(keys.UploadsRoot, c.reader.name), StartAfter: keys.GetUploadsStartKey(c.reader.name, minExpiry)}
-}
-
-// listUploads returns the uploads that query selects, oldest window first.
-func (c *committer) listUploads(ctx context.Context, query objstore.ListQuery) (listed []listedUpload, err error) {
-	for page, err := range objstore.ListPages(ctx, c.reader.store, query) {
-		if err != nil {
-			return listed, fmt.Errorf("list uploads of %s: %w", c.reader.name, err)
-		}
-		listed = appendListedUploads(listed, page.Objects)
+func newUploadsQuery(name reponame.Name, expiries commitpolicy.ExpiryRange) objstore.ListQuery {
+	startKey := keys.GetUploadsStartKey(name, expiries.Expiry)
+	if expiries.IncludesLater {
+		return objstore.ListQuery{Prefix: keys.GetPrefix(keys.UploadsRoot, name), StartAfter: startKey}
 	}
-	return listed, nil
+	return objstore.ListQuery{Prefix: startKey}
 }
 
-// listFirstUploads returns one page of uploads, in which about count need a decision.
-func (c *committer) listFirstUploads(ctx context.Context, count int) ([]listedUpload, error) {
-	query := c.newWindowQuery()
-	query.MaxKeys = min(c.reader.GetCachedState().CountDecidedUploads()+count, objstore.MaxPageKeys)
-	page, err := c.reader.store.List(ctx, query)
-	if err != nil {
-		return nil, fmt.Errorf("list first uploads of %s: %w", c.reader.name, err)
-	}
-	return appendListedUploads(nil, page.Objects), nil
-}
-
-func appendListedUploads(listed []listedUpload, objects []objstore.ObjectInfo) []listedUpload {
-	var previous keys.Upload
+// parseUndecidedUploads returns the uploads among objects that a slot after state may decide.
+func parseUndecidedUploads(objects []objstore.ObjectInfo, state *repostate.State) (listed []listedUpload) {
 	for _, info := range objects {
 		upload, ok := keys.ParseUploadKey(info.Key)
-		if ok && upload.InlineManifest == "" {
-			candidate := listedUpload{key: info.Key, upload: upload, ticket: getTicket(upload), storedAt: info.ModifiedAt}
-			if previous.Hash == upload.Hash {
-				candidate.inlineManifest = previous.InlineManifest
-			}
+		if candidate := newListedUpload(info.Key, upload); ok && info.Size > 0 && state.NeedsDecision(candidate.window) {
+			candidate.storedAt = info.ModifiedAt
 			listed = append(listed, candidate)
 		}
-		previous = upload
 	}
 	return listed
 }
 
+// selectCandidates returns the uploads among objects that are not decided, expired or abandoned.
+func (c *committer) selectCandidates(objects []objstore.ObjectInfo) []listedUpload {
+	now := c.client.options.ReadWallClock()
+	return slices.DeleteFunc(parseUndecidedUploads(objects, c.reader.GetCachedState()), func(candidate listedUpload) bool {
+		return now.Sub(candidate.storedAt) > maxAnnouncementAge
+	})
+}
+
 // ReadProposals returns the stored uploads that a slot after state and up to lastSlot may decide, oldest first.
 func (l *Log) ReadProposals(ctx context.Context, state *repostate.State, lastSlot uint64) ([]repostate.Proposal, error) {
-	c := l.committer
-	listed, err := c.listUploads(ctx, c.newUploadsQuery(state.Slot+1))
-	if err != nil {
-		return nil, err
+	var listed []listedUpload
+	query := newUploadsQuery(l.name, commitpolicy.ExpiryRange{Expiry: state.Slot + 1, IncludesLater: true})
+	for page, err := range objstore.ListPages(ctx, l.store, query) {
+		if err != nil {
+			return nil, fmt.Errorf("list uploads of %s: %w", l.name, err)
+		}
+		listed = append(listed, parseUndecidedUploads(page.Objects, state)...)
 	}
-	listed = slices.DeleteFunc(listed, func(candidate listedUpload) bool {
-		return candidate.ticket.Base >= lastSlot || !state.NeedsDecision(candidate.ticket)
-	})
+	listed = slices.DeleteFunc(listed, func(candidate listedUpload) bool { return candidate.window.Base >= lastSlot })
 	slices.SortStableFunc(listed, func(left, right listedUpload) int { return left.storedAt.Compare(right.storedAt) })
 	proposals := make([]repostate.Proposal, len(listed))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentReads)
 	for index, candidate := range listed {
 		group.Go(func() (err error) {
-			proposals[index], err = c.client.readProposal(ctx, candidate, suffixReadSize)
+			proposals[index], err = l.client.readProposal(ctx, candidate)
 			return err
 		})
 	}
 	return proposals, group.Wait()
-}
-
-// selectCandidates drops the uploads that are decided, expired or abandoned.
-func (c *committer) selectCandidates(listed []listedUpload) []listedUpload {
-	state, now := c.reader.GetCachedState(), c.client.options.ReadWallClock()
-	return slices.DeleteFunc(listed, func(candidate listedUpload) bool {
-		return now.Sub(candidate.storedAt) > maxAnnouncementAge || !state.NeedsDecision(candidate.ticket)
-	})
 }

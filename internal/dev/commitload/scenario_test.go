@@ -1,0 +1,269 @@
+package commitload
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+const (
+	repositoryName reponame.Name = "acme/app"
+	// initialSlotCount is the length of the log before a scenario.
+	initialSlotCount = 20
+	// usualSummarySize is that of a pack of 18 objects, and largeSummarySize of 250, which no key can hold.
+	usualSummarySize, largeSummarySize = 84, 1012
+	defaultTimeout                     = time.Minute
+	retryDelay                         = time.Second
+)
+
+// scenario is an open-loop load on one repository. Each push syncs on one random
+// instance, for its advertisement, then validates and commits on another.
+type scenario struct {
+	store         storeModel
+	options       repolog.Options
+	instanceCount int
+	pushCount     int
+	spread        time.Duration
+	// tailPushCount more pushes arrive evenly in tail, and have their own latencies.
+	tailPushCount int
+	tail          interval
+	// hasLargeManifests makes the combiner read every upload.
+	hasLargeManifests bool
+	// isCold starts with instances that have sent no request.
+	isCold bool
+	// cloneRate is the clones per second during spread. Each syncs twice, and reads cloneReadCount uploads.
+	cloneRate, cloneReadCount int
+	// timeout replaces defaultTimeout for one attempt. A client makes up to retryCount more.
+	timeout    time.Duration
+	retryCount int
+	// At faultAt the writer of the newest slot crashes or, if slowdown is set, its requests take that many times as long.
+	faultAt  time.Duration
+	slowdown float64
+}
+
+type instance struct {
+	client     *repolog.Client
+	log        *repolog.Log
+	store      objstore.Store
+	hasCrashed atomic.Bool
+}
+
+// execution is one run of a scenario.
+type execution struct {
+	scenario
+	t         *testing.T
+	store     *simulatedStore
+	instances []*instance
+	// newestWriter is the index of the instance that last won a slot.
+	newestWriter atomic.Int64
+
+	mutex  sync.Mutex
+	result result
+}
+
+func (s scenario) run(t *testing.T, seed uint64) (outcome result) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		e := &execution{scenario: s, t: t, store: newSimulatedStore(s.store, seed)}
+		e.startInstances()
+		e.store.update(func() { e.store.counts, e.store.loadStartAt = requestCounts{}, time.Now() })
+		if s.faultAt > 0 {
+			time.AfterFunc(s.faultAt, e.injectFault)
+		}
+		e.runClients()
+		e.store.update(func() { e.result.requestCounts = e.store.counts })
+		e.checkLog()
+		outcome = e.result
+	})
+	return outcome
+}
+
+func (e *execution) newInstance(index int, store objstore.Store) *instance {
+	options, seed := e.options, sha256.Sum256(fmt.Append(nil, e.store.seed, index))
+	options.Logger, options.RandomSeed = slog.New(slog.DiscardHandler), &seed
+	options.OnSlotWon = func(reponame.Name, *repostate.Record, *repostate.State) { e.newestWriter.Store(int64(index)) }
+	client := repolog.NewClient(store, options)
+	e.t.Cleanup(client.Close)
+	return &instance{client: client, log: client.Open(repositoryName), store: store}
+}
+
+// startInstances creates the repository. Unless isCold, every instance then learns the state and the read latency.
+func (e *execution) startInstances() {
+	creator := e.newInstance(-1, e.store.memory)
+	for branch := range initialSlotCount {
+		require.NoError(e.t, e.submitPush(e.t.Context(), creator, -1-branch, creator.log.GetCachedState()))
+	}
+	require.NoError(e.t, creator.log.Settle(e.t.Context()))
+	var group sync.WaitGroup
+	for index := range e.instanceCount {
+		started := e.newInstance(index, e.store.connect(index))
+		e.instances = append(e.instances, started)
+		group.Go(func() {
+			for count := 0; !e.isCold && count < 30; count++ {
+				_, err := started.log.Sync(e.t.Context())
+				assert.NoError(e.t, err)
+			}
+		})
+	}
+	group.Wait()
+	time.Sleep(time.Minute)
+}
+
+func (e *execution) injectFault() {
+	index := int(e.newestWriter.Load())
+	if e.slowdown > 0 {
+		e.store.update(func() { e.store.slowdowns[index] = e.slowdown })
+		return
+	}
+	e.instances[index].hasCrashed.Store(true)
+	e.instances[index].client.Close()
+}
+
+func (e *execution) runClients() {
+	var group sync.WaitGroup
+	startClients := func(stream uint64, count int, period interval, run func(index int, random *rand.Rand)) {
+		for index := range count {
+			group.Go(func() {
+				random := rand.New(rand.NewPCG(e.store.seed<<8+stream, xxhash.Sum64String(strconv.Itoa(index))))
+				time.Sleep(period.start + time.Duration(random.Int64N(int64(period.end-period.start)+1)))
+				run(index, random)
+			})
+		}
+	}
+	startClients(0, e.pushCount, interval{end: e.spread}, e.runPusher)
+	startClients(1, e.tailPushCount, e.tail, func(index int, random *rand.Rand) { e.runPusher(e.pushCount+index, random) })
+	startClients(2, int(float64(e.cloneRate)*e.spread.Seconds()), interval{end: e.spread}, e.runClone)
+	group.Wait()
+}
+
+// runClone ignores errors: it is only load.
+func (e *execution) runClone(_ int, random *rand.Rand) {
+	ctx := e.t.Context()
+	_, _ = e.instances[random.IntN(e.instanceCount)].log.ReadState(ctx, repolog.Bounded)
+	server := e.instances[random.IntN(e.instanceCount)]
+	state, _ := server.log.Sync(ctx)
+	var group sync.WaitGroup
+	for _, pack := range state.Packs[max(0, len(state.Packs)-e.cloneReadCount):] {
+		group.Go(func() { _, _ = server.store.Get(ctx, pack.Key, objstore.Range{}) })
+	}
+	group.Wait()
+}
+
+func (e *execution) runPusher(branch int, random *rand.Rand) {
+	startAt := time.Now()
+	for range 1 + e.retryCount {
+		readerIndex, writerIndex := random.IntN(e.instanceCount), random.IntN(e.instanceCount)
+		submittedAt, err := e.attemptPush(branch, e.instances[readerIndex], e.instances[writerIndex])
+		if e.isFaulty(readerIndex) || e.isFaulty(writerIndex) {
+			assert.True(e.t, err == nil || e.slowdown == 0, "push on a slow instance: %v", err)
+			return
+		}
+		if err == nil {
+			e.recordPush(branch, startAt, submittedAt)
+			return
+		}
+		time.Sleep(retryDelay)
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.result.failureCount++
+}
+
+// isFaulty reports whether the instance has crashed or is slow. The latencies exclude its pushes.
+func (e *execution) isFaulty(index int) (isSlow bool) {
+	e.store.update(func() { isSlow = e.store.slowdowns[index] > 0 })
+	return isSlow || e.instances[index].hasCrashed.Load()
+}
+
+// errAppliedEarlier reports that an earlier attempt of the push created its branch.
+var errAppliedEarlier = errors.New("branch exists")
+
+func (e *execution) attemptPush(branch int, reader, writer *instance) (submittedAt time.Time, err error) {
+	ctx, cancel := context.WithTimeout(e.t.Context(), cmp.Or(e.timeout, defaultTimeout))
+	defer cancel()
+	state, err := reader.log.Sync(ctx)
+	if _, exists := state.MustViewRefs().Get(formatBranch(branch)); exists || err != nil {
+		return time.Now(), err
+	}
+	if state, err = writer.log.ReadState(ctx, repolog.Recent); err != nil {
+		return time.Now(), err
+	}
+	submittedAt = time.Now()
+	err = e.submitPush(ctx, writer, branch, state)
+	if errors.Is(err, errAppliedEarlier) && e.retryCount > 0 {
+		err = nil
+	}
+	return submittedAt, err
+}
+
+func formatBranch(branch int) string { return fmt.Sprint("refs/heads/agent/", branch) }
+
+func (e *execution) submitPush(ctx context.Context, writer *instance, branch int, state *repostate.State) error {
+	hash, summarySize := sha256.Sum256([]byte(formatBranch(branch))), usualSummarySize
+	if e.hasLargeManifests {
+		summarySize = largeSummarySize
+	}
+	submitted, err := writer.log.Submit(ctx, repostate.Operation{
+		Actor: "agent", ValidatedAt: state.Slot,
+		Pack: &repostate.Pack{Size: int64(len(hash)), Summary: make([]byte, summarySize)},
+		Push: &repostate.Push{Updates: []repostate.RefUpdate{{Name: formatBranch(branch), New: object.NewID(hash[:object.SHA1.Size()])}}},
+	}, objstore.NewBody(hash[:]))
+	if err != nil || submitted.Verdict.IsAccepted() {
+		return err
+	}
+	assert.Equal(e.t, repostate.Stale, submitted.Verdict.Code, submitted.Verdict.Message)
+	return errAppliedEarlier
+}
+
+func (e *execution) recordPush(branch int, startAt, submittedAt time.Time) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if branch >= e.pushCount {
+		e.result.tailLatencies = append(e.result.tailLatencies, time.Since(startAt))
+		return
+	}
+	e.result.latencies = append(e.result.latencies, time.Since(startAt))
+	e.result.commitLatencies = append(e.result.commitLatencies, time.Since(submittedAt))
+	e.result.drainTime = time.Since(e.store.loadStartAt)
+}
+
+// checkLog counts the slots, and requires that no push was accepted twice or, unless clients retry, decided twice.
+func (e *execution) checkLog() {
+	log := e.newInstance(-2, e.store.memory).log
+	state, err := log.Sync(e.t.Context())
+	require.NoError(e.t, err)
+	isDecided := map[string]bool{}
+	for record, err := range log.ReadRecords(e.t.Context(), initialSlotCount+1, state.Slot) {
+		require.NoError(e.t, err)
+		e.result.slotCount++
+		if len(record.Decisions) == 0 {
+			e.result.emptySlotCount++
+		}
+		for _, decision := range record.Decisions {
+			name := decision.Operation.Push.Updates[0].Name
+			require.False(e.t, isDecided[name] && (e.retryCount == 0 || decision.Verdict.IsAccepted()), "second decision on %s", name)
+			isDecided[name] = true
+		}
+	}
+	e.result.pushCount = e.pushCount + e.tailPushCount
+}

@@ -1,0 +1,223 @@
+package commitload
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository/keys"
+)
+
+// roundTrip is the mean of the default latency, and the unit of the results.
+const roundTrip = 55 * time.Millisecond
+
+// latencyModel draws the latency of a request of kind.
+type latencyModel func(random *rand.Rand, kind objstore.Kind) time.Duration
+
+func selectByKind(kind objstore.Kind, read, write, list time.Duration) float64 {
+	switch kind {
+	case objstore.KindGet:
+		return float64(read)
+	case objstore.KindList:
+		return float64(list)
+	default:
+		return float64(write)
+	}
+}
+
+// newUniformLatency takes means in milliseconds. A mean of 55 gives 30-80 ms.
+func newUniformLatency(read, write, list time.Duration) latencyModel {
+	return func(random *rand.Rand, kind objstore.Kind) time.Duration {
+		return time.Duration(selectByKind(kind, read, write, list) * float64(time.Millisecond) * (30 + 50*random.Float64()) / 55)
+	}
+}
+
+// drawS3Latency is the model of --store-latency s3.
+func drawS3Latency(random *rand.Rand, kind objstore.Kind) time.Duration {
+	return time.Duration(selectByKind(kind, 20, 70, 50) * float64(time.Millisecond) * math.Exp(0.4*random.NormFloat64()))
+}
+
+// interval is a period after the start of the load.
+type interval struct{ start, end time.Duration }
+
+// storeModel describes the store of a scenario. The zero value is a healthy one with 30-80 ms of latency.
+type storeModel struct {
+	latency latencyModel
+	// slowFraction of the requests take 0.3-1 s.
+	slowFraction float64
+	// readQuota and writeQuota limit the requests per second under uploads/. S3 has 5,500 and 3,500.
+	readQuota, writeQuota int
+	// listingServiceTime is the time for which a listing of uploads keeps all others waiting, as on MinIO.
+	listingServiceTime time.Duration
+	// keyServiceTime adds to that for each listed key. MinIO takes about 45 µs.
+	keyServiceTime time.Duration
+	// uploadReadServiceTime is the time for which a read of an upload keeps the instance's other such reads
+	// waiting, as when clones leave it little bandwidth or CPU time.
+	uploadReadServiceTime time.Duration
+	// listingDelay and uploadReadDelay are added to each listing and read under uploads/.
+	listingDelay, uploadReadDelay time.Duration
+	// outage is when every request fails.
+	outage interval
+}
+
+// requestCounts includes throttled, failed and hedged attempts.
+type requestCounts struct {
+	writes, listings, reads                 int
+	uploadListings, uploadReads, listedKeys int
+}
+
+// simulatedStore applies a storeModel to the requests of all instances.
+type simulatedStore struct {
+	storeModel
+	memory *objstore.Memory
+	seed   uint64
+
+	mutex       sync.Mutex
+	loadStartAt time.Time
+	counts      requestCounts
+	// queueEndAt holds when each queue is empty: listingQueue, and the upload reads of each instance by its index.
+	queueEndAt map[int]time.Time
+	// quotaPaidAt holds, for reads and for writes, when the quota will have paid for the admitted requests.
+	quotaPaidAt map[bool]time.Time
+	// slowdowns holds the factor on the latency of the instances that have one.
+	slowdowns map[int]float64
+	// copyCounts counts the equal requests that were sent at lastSentAt.
+	copyCounts map[string]uint64
+	lastSentAt time.Time
+}
+
+func newSimulatedStore(model storeModel, seed uint64) *simulatedStore {
+	if model.latency == nil {
+		model.latency = newUniformLatency(55, 55, 55)
+	}
+	return &simulatedStore{
+		storeModel: model, memory: objstore.NewMemory(), seed: seed,
+		queueEndAt: map[int]time.Time{}, quotaPaidAt: map[bool]time.Time{}, slowdowns: map[int]float64{},
+	}
+}
+
+func (s *simulatedStore) update(change func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	change()
+}
+
+// newRandom returns a source that depends on the seed, the time and label, and not on the order of goroutines.
+func (s *simulatedStore) newRandom(label string) *rand.Rand {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now := time.Now(); !now.Equal(s.lastSentAt) {
+		s.lastSentAt, s.copyCounts = now, map[string]uint64{}
+	}
+	s.copyCounts[label]++
+	return rand.New(rand.NewPCG(s.seed<<32+s.copyCounts[label], xxhash.Sum64String(label)+uint64(s.lastSentAt.UnixNano())))
+}
+
+// connect returns the store of one instance, with the wrappers that s3store.Open adds.
+func (s *simulatedStore) connect(instanceIndex int) objstore.Store {
+	store := objstore.Intercept(s.memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		latency := s.drawLatency(instanceIndex, request)
+		if err := s.admitRequest(request); err != nil {
+			ctxtime.Sleep(ctx, latency)
+			return objstore.Response{}, cmp.Or(ctx.Err(), err)
+		}
+		ctxtime.Sleep(ctx, latency/2)
+		response, err := s.serveRequest(ctx, instanceIndex, request, send)
+		ctxtime.Sleep(ctx, latency/2)
+		return response, cmp.Or(ctx.Err(), err)
+	})
+	retrier := &objstore.Retrier{DrawJitter: func(limit time.Duration) time.Duration {
+		return time.Duration(s.newRandom(strconv.Itoa(instanceIndex)).Int64N(int64(limit)))
+	}}
+	return retrier.Wrap(objstore.WithThrottleDelay(objstore.WithPriorities(objstore.WithHedging(store))))
+}
+
+func isUploadRequest(request objstore.Request, kind objstore.Kind) bool {
+	return request.Kind == kind && strings.HasPrefix(request.Key, keys.UploadsRoot)
+}
+
+func (s *simulatedStore) drawLatency(instanceIndex int, request objstore.Request) time.Duration {
+	random := s.newRandom(fmt.Sprint(instanceIndex, request.Kind, request.Key))
+	latency := s.latency(random, request.Kind)
+	switch {
+	case random.Float64() < s.slowFraction:
+		latency = 300*time.Millisecond + time.Duration(random.Int64N(int64(700*time.Millisecond)))
+	case isUploadRequest(request, objstore.KindList):
+		latency += s.listingDelay
+	case isUploadRequest(request, objstore.KindGet):
+		latency += s.uploadReadDelay
+	}
+	s.update(func() { latency = time.Duration(float64(latency) * max(1, s.slowdowns[instanceIndex])) })
+	return latency
+}
+
+// admitRequest counts request, and applies the outage and the quotas.
+func (s *simulatedStore) admitRequest(request objstore.Request) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	quota, isWrite := s.readQuota, false
+	switch request.Kind {
+	case objstore.KindGet:
+		s.counts.reads++
+	case objstore.KindList:
+		s.counts.listings++
+	case objstore.KindPut, objstore.KindCreate:
+		s.counts.writes++
+		quota, isWrite = s.writeQuota, true
+	}
+	if elapsed := time.Since(s.loadStartAt); elapsed >= s.outage.start && elapsed < s.outage.end {
+		return objstore.ErrTransient
+	}
+	if quota == 0 || !strings.HasPrefix(request.Key, keys.UploadsRoot) {
+		return nil
+	}
+	debt := max(0, time.Until(s.quotaPaidAt[isWrite])) + time.Second/time.Duration(quota)
+	if debt > time.Second {
+		return objstore.ErrThrottled
+	}
+	s.quotaPaidAt[isWrite] = time.Now().Add(debt)
+	return nil
+}
+
+func (s *simulatedStore) serveRequest(ctx context.Context, instanceIndex int, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+	if isUploadRequest(request, objstore.KindGet) {
+		s.update(func() { s.counts.uploadReads++ })
+		s.occupyQueue(ctx, instanceIndex, s.uploadReadServiceTime)
+	}
+	if !isUploadRequest(request, objstore.KindList) {
+		return send(ctx)
+	}
+	s.occupyQueue(ctx, listingQueue, s.listingServiceTime)
+	response, err := send(ctx)
+	s.update(func() {
+		s.counts.uploadListings++
+		s.counts.listedKeys += len(response.Page.Objects)
+	})
+	s.occupyQueue(ctx, listingQueue, time.Duration(len(response.Page.Objects))*s.keyServiceTime)
+	return response, err
+}
+
+const listingQueue = -1
+
+// occupyQueue waits for the earlier requests in queue, and then for serviceTime.
+func (s *simulatedStore) occupyQueue(ctx context.Context, queue int, serviceTime time.Duration) {
+	if serviceTime == 0 {
+		return
+	}
+	var endAt time.Time
+	s.update(func() {
+		endAt = time.Now().Add(max(0, time.Until(s.queueEndAt[queue])) + serviceTime)
+		s.queueEndAt[queue] = endAt
+	})
+	ctxtime.SleepUntil(ctx, endAt)
+}

@@ -1,0 +1,118 @@
+package commitpolicy
+
+import "time"
+
+// combiner is the role of an instance that writes the uploads of all instances into
+// slots. Its listings and writes overlap. It never writes an empty slot.
+type combiner struct {
+	lister lister
+	// startSlot is the slot at which the role began.
+	startSlot   uint64
+	hasWonBatch bool
+	// activeAt is the last time at which an upload waited.
+	activeAt    time.Time
+	lastWriteAt time.Time
+	nextWriteAt time.Time
+}
+
+// newCombiner expects arrivalRate uploads per round trip.
+func newCombiner(s *step, arrivalRate float64) *combiner {
+	return &combiner{
+		lister:    lister{arrivalRate: arrivalRate, listedSlot: s.Log.Slot + 1},
+		startSlot: s.Log.Slot, activeAt: s.Now, lastWriteAt: s.Now,
+	}
+}
+
+// chooseSuccessor gives way to another combiner's batch. The last one that wrote a batch outlasts
+// takeovers: if the store is slow for all, it is furthest ahead, and its listings and reads stay useful.
+func (c *combiner) chooseSuccessor(s *step) role {
+	if s.Log.Slot > c.startSlot && s.Log.hasForeignCombiner() && (!s.Log.Mark.IsTakeover || !c.hasWonBatch) {
+		return &follower{}
+	}
+	return nil
+}
+
+func (c *combiner) chooseAction(s *step) *Action {
+	if s.Backlog.StoredCount > 0 || !s.Queue.isEmpty() {
+		c.activeAt = s.Now
+	}
+	if !s.isWithin(s.tuning.CombinerIdleTimeout, c.activeAt.Add(s.getTimeoutAllowance())) {
+		if s.inFlight.countKind(List) > 0 {
+			return nil
+		}
+		return &Action{Kind: Stop}
+	}
+	if action := c.chooseWrite(s); action != nil {
+		return action
+	}
+	if s.Queue.CanRead {
+		return &Action{Kind: ReadManifests}
+	}
+	if action := c.lister.chooseListing(s); action != nil {
+		return action
+	}
+	isStalled := c.activeAt.Sub(c.lastWriteAt) > s.Latency.toTimeout(s.tuning.SlotTimeout)+s.getSlotInterval()
+	if s.Log.isBehind() || isStalled {
+		return s.prober.chooseProbe(s)
+	}
+	return nil
+}
+
+func (c *combiner) handleResult(action *Action, result Result) {
+	c.hasWonBatch = c.hasWonBatch || result.IsWon && action.Slot > c.startSlot
+	if action.Kind == List {
+		c.lister.handleResult(action, result)
+	}
+}
+
+func (c *combiner) chooseWrite(s *step) *Action {
+	if !s.canWrite() || s.Backlog.StoredCount+s.Queue.ReadyCount == 0 || !c.lister.permitsWrite(s, c.lastWriteAt) || !s.drainsInTime() {
+		return nil
+	}
+	if s.Now.Before(c.nextWriteAt) {
+		s.wakeBy(c.nextWriteAt)
+		return nil
+	}
+	mark := Mark{
+		IsCombining: true, SlotInterval: s.getSlotInterval(),
+		ListingInterval: c.lister.getInterval(s), TimeoutExtension: c.getTimeoutExtension(s),
+	}
+	c.lastWriteAt, c.nextWriteAt = s.Now, s.Now.Add(mark.SlotInterval)
+	if mark.SlotInterval > 0 {
+		c.lister.nextListingAt = c.nextWriteAt.Add(-s.tuning.PacedListingLead.multiply(s.Latency.List))
+	}
+	isDuplicated := mark.SlotInterval == 0 && c.lister.arrivalRate >= s.tuning.MinDuplicatedRate
+	return &Action{Kind: Write, Slot: s.Log.Slot + 1, Mark: mark, IsDuplicated: isDuplicated}
+}
+
+// drainsInTime reports whether slots as large as the next one would decide every unread upload before
+// its window closes. A long queue therefore makes slots larger and fewer, and expires no upload.
+func (s *step) drainsInTime() bool {
+	unreadCount := 0
+	for _, unread := range s.Queue.Unread {
+		unreadCount += unread.Count
+		laterSlotCount := int(unread.Expiry-s.Log.Slot-1) - int(s.tuning.ReservedSlotCount)
+		if unreadCount > laterSlotCount*max(1, s.Queue.ReadyCount) {
+			return false
+		}
+	}
+	return true
+}
+
+// getSlotInterval returns 0 unless slots are paced. Every waiting instance reads every
+// slot, so under sustained load fewer and larger ones are cheaper. See journal/sustained.md.
+func (s *step) getSlotInterval() time.Duration {
+	tuning := s.tuning
+	if s.Queue.FoundCount < tuning.MinPacedUploadCount {
+		return 0
+	}
+	load := min(1, RoundTrips(s.Queue.FoundCount)/RoundTrips(tuning.MaxPacedUploadCount))
+	return s.Latency.ToDuration(tuning.MinSlotInterval + load*(tuning.MaxSlotInterval-tuning.MinSlotInterval)).Truncate(time.Millisecond)
+}
+
+// getTimeoutExtension halves the last slot's extension, unless the combiner's delays still need it.
+func (c *combiner) getTimeoutExtension(s *step) time.Duration {
+	delay := max(c.lister.lastDuration, s.Now.Sub(c.lastWriteAt)-s.Log.Mark.SlotInterval)
+	required, previous := 2*delay-s.Latency.toTimeout(s.tuning.SlotTimeout), s.Log.Mark.TimeoutExtension
+	return min(previous, max(required, previous/2))
+}

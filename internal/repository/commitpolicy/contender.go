@@ -1,0 +1,89 @@
+package commitpolicy
+
+// contender is the role of an instance that knows of no combiner. On a quiet log it writes its
+// own uploads directly. At any sign of contention it lists the first uploads, which shows
+// whether others wait and, since keys hold manifests, also gives it its first batch.
+type contender struct {
+	lostRaceCount int
+	// ranking is the last one, until a direct write uses it up.
+	ranking *Ranking
+}
+
+func (c *contender) chooseSuccessor(s *step) role {
+	if s.expectsCombiner() {
+		return &follower{}
+	}
+	if c.ranking == nil {
+		return nil
+	}
+	isCrowded := c.ranking.IsTruncated && !s.Log.IsOwn
+	switch {
+	case isCrowded && s.inFlight.hasSlot(Write, s.Log.Slot+1):
+		return nil
+	case isCrowded && c.ranking.Rank >= s.tuning.LeadingCount:
+		return &follower{deferredAt: s.Now}
+	case isCrowded && !c.ranking.IsOwnListed: // The page holds only decided uploads, so every instance would lead.
+		return &challenger{slot: s.Log.Slot + 1}
+	case !s.Queue.isEmpty() || c.ranking.IsTruncated || c.lostRaceCount >= s.tuning.MaxLostRaceCount:
+		return newCombiner(s, float64(s.Queue.FoundCount))
+	default:
+		return nil
+	}
+}
+
+func (c *contender) chooseAction(s *step) *Action {
+	isRanking, isWriting := s.inFlight.countKind(Rank) > 0, s.inFlight.hasSlot(Write, s.Log.Slot+1)
+	isContended := c.lostRaceCount > 0 || !s.Log.IsOwn && s.isWithin(s.tuning.ContendedAge, s.Log.WrittenAt)
+	switch {
+	case s.Backlog.StoredCount == 0 && isRanking:
+		return nil
+	case s.Backlog.StoredCount == 0:
+		return &Action{Kind: Stop}
+	case s.Backlog.Since.Sub(s.Log.FreshAt) > s.Latency.toTimeout(s.tuning.MaxViewAge):
+		return s.chooseCatchUp()
+	case s.Log.isBehind() && c.lostRaceCount == 0:
+		return s.prober.chooseProbe(s)
+	case c.ranking == nil && !isRanking && !isWriting && (isContended || s.suspectsContention()):
+		return s.newRankAction(isContended)
+	case s.canWrite() && (!isContended || c.ranking != nil):
+		c.ranking = nil
+		return &Action{Kind: Write, Slot: s.Log.Slot + 1}
+	case s.Log.isBehind() || isRanking && !s.Log.IsOwn:
+		return s.prober.chooseProbe(s)
+	default:
+		return nil
+	}
+}
+
+func (c *contender) handleResult(action *Action, result Result) {
+	switch {
+	case action.Kind == Rank:
+		c.ranking = &result.Ranking
+	case result.IsWon:
+		c.lostRaceCount = 0
+	case action.Kind == Write:
+		c.lostRaceCount++
+	}
+}
+
+// suspectsContention reports whether the instance's own traffic justifies a listing beside a direct write.
+// Without it, a burst gets its combiner a round trip later, and an instance with a steady backlog wins every slot.
+func (s *step) suspectsContention() bool {
+	switch {
+	case s.Backlog.UploadingCount+s.Backlog.StoredCount > 1:
+		return true
+	case s.Log.IsOwn:
+		return s.isWithin(s.tuning.BackToBackAge, s.Log.WrittenAt)
+	default:
+		return s.Backlog.HasPush && s.isWithin(s.tuning.SharedUseAge, s.Log.ReadAt)
+	}
+}
+
+// newRankAction skips the older uploads, which may be the decided ones of an earlier burst.
+func (s *step) newRankAction(isContended bool) *Action {
+	expiry := s.Log.Slot + WindowLength
+	if isContended || s.isWithin(s.tuning.MaxViewAge, s.Log.WrittenAt) {
+		expiry -= s.tuning.PacedRecentSlotCount
+	}
+	return &Action{Kind: Rank, Ranges: []ExpiryRange{{Expiry: expiry, IncludesLater: true}}, MaxCount: s.tuning.RankedCount}
+}

@@ -1,0 +1,84 @@
+package commitpolicy
+
+import "time"
+
+// lister schedules the listings of a combiner.
+type lister struct {
+	// arrivalRate is the moving average of the uploads found per round trip.
+	arrivalRate   float64
+	nextListingAt time.Time
+	startedCount  uint64
+	// listedSlot is the Action.Slot of the newest completed listing of the whole window.
+	listedSlot uint64
+	// lastEndAt and lastDuration describe the last listing that completed.
+	lastEndAt    time.Time
+	lastDuration time.Duration
+}
+
+func (l *lister) chooseListing(s *step) *Action {
+	isPaced := s.getSlotInterval() > 0
+	if count := s.inFlight.countKind(List); count >= s.tuning.MaxConcurrentListings || isPaced && count >= 2 {
+		return nil
+	}
+	// While the next slot waits for manifests, more listings would only compete with their reads.
+	if l.listedSlot > s.Log.Slot && l.startedCount > 0 && !s.drainsInTime() {
+		return nil
+	}
+	if s.Now.Before(l.nextListingAt) {
+		s.wakeBy(l.nextListingAt)
+		return nil
+	}
+	interval := l.getInterval(s)
+	action := &Action{Kind: List, Slot: s.Log.Slot + 1, listingInterval: RoundTrips(interval) / RoundTrips(s.Latency.GetRoundTrip())}
+	action.coversWindow = l.startedCount%s.tuning.WindowListingPeriod == 0 ||
+		!isPaced && (s.countWindowUploads() <= 2*s.tuning.RankedCount || action.Slot >= l.listedSlot+s.tuning.WindowListingPeriod)
+	switch {
+	case action.coversWindow:
+		action.Ranges = s.splitListing(WindowLength)
+	case isPaced:
+		action.Ranges = s.splitListing(s.tuning.PacedRecentSlotCount)
+	default:
+		action.Ranges = s.splitListing(s.tuning.RecentSlotCount)
+	}
+	l.startedCount++
+	l.nextListingAt = s.Now.Add(interval)
+	return action
+}
+
+func (l *lister) handleResult(action *Action, result Result) {
+	const sampleWeight = 0.25
+	l.arrivalRate += sampleWeight * (float64(result.FoundCount)/float64(action.listingInterval) - l.arrivalRate)
+	l.lastEndAt, l.lastDuration = result.EndedAt, result.EndedAt.Sub(action.startedAt)
+	if action.coversWindow {
+		l.listedSlot = max(l.listedSlot, action.Slot)
+	}
+}
+
+// getInterval returns the time in which about one upload arrives, which bounds the listings per push.
+func (l *lister) getInterval(s *step) time.Duration {
+	if interval := s.getSlotInterval(); interval > 0 {
+		return interval
+	}
+	interval := min(max(RoundTrips(1/l.arrivalRate), s.tuning.MinListingInterval), s.tuning.MaxListingInterval)
+	return max(s.Latency.ToDuration(interval), s.tuning.MinListingInterval.multiply(s.Latency.List))
+}
+
+// permitsWrite keeps slots from running ahead of the listings, where they would close the windows of unlisted uploads.
+func (l *lister) permitsWrite(s *step, lastWriteAt time.Time) bool {
+	needsListing := s.getSlotInterval() > 0 && s.Queue.ReadyCount < s.tuning.MinPacedUploadCount ||
+		s.Log.Mark.IsTakeover && s.Queue.ReadyCount == 0
+	return s.Log.Slot+1 < l.listedSlot+s.tuning.MaxUnlistedSlotCount && (!needsListing || l.lastEndAt.After(lastWriteAt))
+}
+
+func (s *step) countWindowUploads() int { return max(s.Log.DecidedCount, s.Queue.FoundCount) }
+
+// splitListing returns the ranges of the uploads whose base is among the newest slotCount
+// slots. Pages are sequential, so a long listing is split by expiry.
+func (s *step) splitListing(slotCount uint64) (ranges []ExpiryRange) {
+	newestExpiry := s.Log.Slot + WindowLength
+	expiry := newestExpiry + 1 - slotCount
+	for ; expiry < newestExpiry && s.countWindowUploads() >= s.tuning.MinSplitUploadCount; expiry++ {
+		ranges = append(ranges, ExpiryRange{Expiry: expiry})
+	}
+	return append(ranges, ExpiryRange{Expiry: expiry, IncludesLater: true})
+}

@@ -1,0 +1,107 @@
+package commitpolicy
+
+import "time"
+
+// Observation is what an instance knows of one repository at one instant.
+type Observation struct {
+	Now     time.Time
+	Latency Latency
+	Log     Log
+	Backlog Backlog
+	Queue   Queue
+}
+
+// Log describes the last slot that the instance has applied.
+type Log struct {
+	Slot uint64
+	// Head is the newest slot that is known to exist.
+	Head uint64
+	Mark Mark
+	// IsOwn reports that this instance wrote Slot.
+	IsOwn bool
+	// WrittenAt estimates when the write of Slot was sent.
+	WrittenAt time.Time
+	// FreshAt is when the last request was sent that found no slot after Head.
+	FreshAt time.Time
+	// ReadAt is when the instance last served a read of the repository.
+	ReadAt time.Time
+	// DecidedCount is the number of decided uploads whose window is open. Listings include them.
+	DecidedCount int
+}
+
+// Mark is what the writer of a slot tells the other instances. The zero value marks a direct write.
+type Mark struct {
+	// IsCombining means that the writer goes on to decide the uploads of all instances.
+	IsCombining bool
+	// IsTakeover means that it has replaced a silent combiner, and has not listed yet.
+	IsTakeover bool
+	// SlotInterval, unless 0, is the least time until its next slot.
+	SlotInterval time.Duration
+	// ListingInterval is the time between its listings. Followers need not probe more often.
+	ListingInterval time.Duration
+	// TimeoutExtension is added to the followers' timeouts. Only a takeover raises it,
+	// so it adapts to a slow store, but a slow combiner cannot use it to keep its role.
+	TimeoutExtension time.Duration
+}
+
+// Backlog describes the instance's own uploads that have no verdict.
+type Backlog struct {
+	UploadingCount, StoredCount int
+	// Since is when the oldest was stored.
+	Since time.Time
+	// HasPush is false if all the stored ones are maintenance or administration.
+	HasPush bool
+}
+
+// Queue describes the uploads of other instances that listings have found.
+type Queue struct {
+	// FoundCount counts those whose window is open, also after their verdict.
+	FoundCount int
+	// ReadyCount counts those that the next slot can decide.
+	ReadyCount int
+	// Unread counts those whose manifest is still to be read, by ascending expiry.
+	Unread []ExpiryCount
+	// CanRead reports that a read of a manifest has yet to start, and that the limit on concurrent reads admits it.
+	CanRead bool
+}
+
+// ExpiryCount is the number of uploads with one expiry.
+type ExpiryCount struct {
+	Expiry uint64
+	Count  int
+}
+
+func (q *Queue) isEmpty() bool { return q.ReadyCount == 0 && len(q.Unread) == 0 }
+
+func (l *Log) isBehind() bool { return l.Head > l.Slot }
+
+func (l *Log) hasForeignCombiner() bool { return l.Mark.IsCombining && !l.IsOwn }
+
+// isWithin reports whether less than age has passed since instant.
+func (o *Observation) isWithin(age RoundTrips, instant time.Time) bool {
+	return o.Now.Sub(instant) < o.Latency.ToDuration(age)
+}
+
+// RoundTrips is a duration in units of Latency.GetRoundTrip, so that timing follows the store's speed.
+type RoundTrips float64
+
+func (r RoundTrips) multiply(unit time.Duration) time.Duration {
+	return time.Duration(float64(r) * float64(unit))
+}
+
+// Latency holds the mean latency of each kind of small store request.
+type Latency struct {
+	Read, Write, List time.Duration
+}
+
+// GetRoundTrip returns the mean over the requests of a contended commit: upload,
+// listing, slot write and probe. It is at least Read, in which readers measure time.
+func (l Latency) GetRoundTrip() time.Duration { return max(l.Read, (l.Read+2*l.Write+l.List)/4) }
+
+// ToDuration converts count.
+func (l Latency) ToDuration(count RoundTrips) time.Duration { return count.multiply(l.GetRoundTrip()) }
+
+// toTimeout converts count by the slowest kind of request, since a wait may be for any of them.
+func (l Latency) toTimeout(count RoundTrips) time.Duration {
+	return count.multiply(max(l.Read, l.Write, l.List))
+}

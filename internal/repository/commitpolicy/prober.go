@@ -1,0 +1,86 @@
+package commitpolicy
+
+import "time"
+
+// prober reads the slots that are due, in rounds that do not wait for replies.
+type prober struct {
+	roundAt time.Time
+	// nextSlot and lastSlot delimit the rest of the current round.
+	nextSlot, lastSlot uint64
+}
+
+func (p *prober) chooseProbe(s *step) *Action {
+	for {
+		for slot := max(p.nextSlot, s.Log.Slot+1); slot <= p.lastSlot; slot++ {
+			isRepeated := s.Log.Mark.SlotInterval == 0 && slot+s.tuning.RepeatedProbeCount > p.lastSlot
+			if isRepeated || !s.inFlight.hasSlot(Probe, slot) {
+				p.nextSlot = slot + 1
+				return &Action{Kind: Probe, Slot: slot}
+			}
+		}
+		p.nextSlot = p.lastSlot + 1
+		dueAt := s.estimateNextSlotTime()
+		if roundAt := getLater(dueAt, p.roundAt.Add(s.getProbeInterval())); s.Now.Before(roundAt) {
+			s.wakeBy(roundAt)
+			return nil
+		}
+		lastSlot := s.estimateHead(dueAt)
+		if lastSlot > s.Log.Slot+s.tuning.MaxProbeCount || s.inFlight.countKind(Probe) > int(2*s.tuning.MaxProbeCount) {
+			return s.chooseCatchUp()
+		}
+		p.roundAt, p.nextSlot, p.lastSlot = s.Now, 0, lastSlot
+	}
+}
+
+func (s *step) chooseCatchUp() *Action {
+	if s.inFlight.countKind(CatchUp) > 0 {
+		return nil
+	}
+	return &Action{Kind: CatchUp}
+}
+
+// isCombinerActive reports whether the last slot's writer was still combining at the last probe.
+func (s *step) isCombinerActive() bool {
+	return s.Log.Mark.IsCombining && s.Log.FreshAt.Sub(s.Log.WrittenAt) < s.Latency.ToDuration(s.tuning.FollowedAge)
+}
+
+// getProbeInterval grows with the timeouts, so that a long wait takes no more probes than a short one.
+func (s *step) getProbeInterval() time.Duration {
+	interval := s.Latency.ToDuration(s.tuning.MaxProbeInterval)
+	if s.isCombinerActive() {
+		interval = min(interval, max(s.Log.Mark.ListingInterval, s.Latency.ToDuration(s.tuning.MinProbeInterval)))
+	}
+	return max(interval, (s.tuning.MinProbeInterval / s.tuning.PickupTimeout).multiply(s.Log.Mark.TimeoutExtension))
+}
+
+// getSlotPeriod returns the expected time between two slots of a busy combiner.
+func (s *step) getSlotPeriod() time.Duration {
+	return max(s.Log.Mark.SlotInterval, s.Log.Mark.ListingInterval, s.Latency.Write, s.Latency.ToDuration(s.tuning.MinListingInterval))
+}
+
+// estimateNextSlotTime returns the time from which a probe may find the slot after the applied one.
+func (s *step) estimateNextSlotTime() time.Time {
+	dueAt := s.Log.WrittenAt.Add(s.Latency.Write - s.Latency.ToDuration(s.tuning.ProbeLead))
+	if interval := s.Log.Mark.SlotInterval; interval > 0 {
+		dueAt = s.Log.WrittenAt.Add(min(interval, s.getTimeoutAllowance()) + s.Latency.Write/2)
+	}
+	if s.Log.isBehind() && dueAt.After(s.Now) {
+		return s.Now
+	}
+	return getLater(dueAt, s.Log.FreshAt)
+}
+
+// estimateHead returns the last slot that a probe may find, if the next one was due at dueAt.
+func (s *step) estimateHead(dueAt time.Time) uint64 {
+	if !s.isCombinerActive() {
+		return s.Log.Head + 1
+	}
+	return max(s.Log.Head, s.Log.Slot+1+uint64(s.Now.Sub(dueAt)/s.getSlotPeriod()))
+}
+
+func getLater(left, right time.Time) time.Time {
+	if left.After(right) {
+		return left
+	}
+	return right
+}

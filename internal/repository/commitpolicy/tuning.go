@@ -1,0 +1,84 @@
+package commitpolicy
+
+import "time"
+
+// WindowLength is the number of slots in which Cooperative expects a first announcement to be decidable.
+const WindowLength = 16
+
+// Tuning holds every parameter of the policies. journal/commit-redesign.md has the measurements.
+type Tuning struct {
+	// ContendedAge is the age of another writer's slot up to which a direct write is likely to collide.
+	ContendedAge RoundTrips
+	// SharedUseAge is the age of a served read up to which other clients may be pushing too.
+	SharedUseAge RoundTrips
+	// BackToBackAge is the age of an own slot up to which another direct write could starve other instances.
+	BackToBackAge RoundTrips
+	// MaxViewAge is the age past which a view is too old to choose a role by.
+	MaxViewAge RoundTrips
+	// MaxLostRaceCount is the number of lost direct writes after which an instance combines even if it waits alone.
+	MaxLostRaceCount int
+	// RankedCount is the number of uploads that a contender lists. If there are
+	// more, only the authors of the first LeadingCount undecided ones combine.
+	RankedCount, LeadingCount int
+
+	// A follower probes as often as the combiner lists, within these bounds.
+	MinProbeInterval, MaxProbeInterval RoundTrips
+	// ProbeLead is how long before a slot's expected write it is first probed.
+	ProbeLead RoundTrips
+	// RepeatedProbeCount is the number of newest due slots that are probed again while a probe is in flight.
+	RepeatedProbeCount uint64
+	// MaxProbeCount is the number of due slots past which catching up is cheaper.
+	MaxProbeCount uint64
+	// A follower takes over once a probe finds no slot SlotTimeout after the last one and PickupTimeout after its own upload.
+	SlotTimeout, PickupTimeout RoundTrips
+	// Each takeover doubles Mark.TimeoutExtension, within these bounds.
+	MinTimeoutExtension RoundTrips
+	MaxTimeoutExtension time.Duration
+
+	// CombinerIdleTimeout is how long a combiner lists after its last slot. Followers rely on that for FollowedAge.
+	CombinerIdleTimeout, FollowedAge RoundTrips
+	// A combiner lists once per arriving upload, within these bounds.
+	MinListingInterval, MaxListingInterval RoundTrips
+	// MaxConcurrentListings bounds the requests to a store that has stopped answering.
+	MaxConcurrentListings int
+	// One listing in WindowListingPeriod covers the whole window. The others cover
+	// the uploads on the newest RecentSlotCount slots, or PacedRecentSlotCount.
+	WindowListingPeriod, RecentSlotCount, PacedRecentSlotCount uint64
+	// MaxUnlistedSlotCount bounds the slots after the start of the last completed listing of the whole window.
+	MaxUnlistedSlotCount uint64
+	// ReservedSlotCount is the end of a listed upload's window that a combiner leaves for takeovers.
+	ReservedSlotCount uint64
+	// From MinPacedUploadCount found uploads on, slots are MinSlotInterval apart. The interval
+	// grows with the uploads, and reaches MaxSlotInterval at MaxPacedUploadCount.
+	MinPacedUploadCount, MaxPacedUploadCount int
+	MinSlotInterval, MaxSlotInterval         RoundTrips
+	// PacedListingLead is how many listing latencies before a paced slot its listing starts.
+	PacedListingLead RoundTrips
+	// MinSplitUploadCount is the number of uploads in the window from which each expiry has its own listing.
+	MinSplitUploadCount int
+	// MinDuplicatedRate is the uploads per round trip from which an unpaced slot is written by two requests.
+	MinDuplicatedRate float64
+
+	// InitialBackoff and MaxBackoff bound the delay after a lost race of NewBackoff's policy.
+	InitialBackoff, MaxBackoff time.Duration
+}
+
+// NewDefaultTuning returns the parameters that the server uses.
+func NewDefaultTuning() *Tuning {
+	return &Tuning{
+		ContendedAge: 5, SharedUseAge: 16, BackToBackAge: 2.5, MaxViewAge: 8,
+		MaxLostRaceCount: 2, RankedCount: 24, LeadingCount: 3,
+
+		MinProbeInterval: 0.25, MaxProbeInterval: 0.5, ProbeLead: 0.3, RepeatedProbeCount: 2, MaxProbeCount: 12,
+		SlotTimeout: 3, PickupTimeout: 4, MinTimeoutExtension: 2, MaxTimeoutExtension: 20 * time.Second,
+
+		CombinerIdleTimeout: 10, FollowedAge: 7,
+		MinListingInterval: 0.25, MaxListingInterval: 1.8, MaxConcurrentListings: 6,
+		WindowListingPeriod: 4, RecentSlotCount: 8, PacedRecentSlotCount: 3,
+		MaxUnlistedSlotCount: 8, ReservedSlotCount: 4,
+		MinPacedUploadCount: 400, MaxPacedUploadCount: 8000, MinSlotInterval: 2, MaxSlotInterval: 4,
+		PacedListingLead: 1.5, MinSplitUploadCount: 1000, MinDuplicatedRate: 3,
+
+		InitialBackoff: 100 * time.Millisecond, MaxBackoff: 5 * time.Second,
+	}
+}

@@ -1,0 +1,160 @@
+package repolog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/commitpolicy"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// driver executes the actions of a commitpolicy.Policy. One goroutine owns it. Store
+// requests run in tasks, which pass their results to that goroutine as events.
+type driver struct {
+	*committer
+	// queue outlives policy, so that a failed request discards no manifest.
+	queue  uploadQueue
+	policy commitpolicy.Policy
+	// failure is the first error of an action of policy.
+	failure error
+}
+
+// runPolicy runs a new policy until it stops or one of its actions fails.
+func (d *driver) runPolicy(ctx context.Context) error {
+	d.policy, d.failure = d.client.newPolicy(), nil
+	for ctx.Err() == nil {
+		d.events.runPending()
+		if d.failure != nil {
+			return d.failure
+		}
+		current, changed := d.reader.watchView()
+		d.queue.advanceTo(current.state)
+		switch action := d.policy.ChooseAction(d.newObservation(current)); action.Kind {
+		case commitpolicy.Stop:
+			return nil
+		case commitpolicy.Wait:
+			d.events.waitUntil(ctx, action.Until, changed)
+		case commitpolicy.ReadManifests:
+			d.startManifestReads(ctx)
+		default:
+			d.startAction(ctx, action, current.state)
+		}
+	}
+	return ctx.Err()
+}
+
+func (d *driver) newObservation(current view) *commitpolicy.Observation {
+	state := current.state
+	return &commitpolicy.Observation{
+		Now: time.Now(), Latency: d.client.latency.getMeans(), Backlog: d.describeBacklog(), Queue: d.queue.describe(),
+		Log: commitpolicy.Log{
+			Slot: state.Slot, Head: current.head, Mark: getMark(current), IsOwn: state.WriterID == d.writerID,
+			WrittenAt: current.writtenAt, FreshAt: current.freshAt, ReadAt: current.readAt, DecidedCount: state.CountDecidedUploads(),
+		},
+	}
+}
+
+func (d *driver) startAction(ctx context.Context, action *commitpolicy.Action, state *repostate.State) {
+	var proposals []repostate.Proposal
+	if action.Kind == commitpolicy.Write {
+		proposals = slices.Concat(d.listBacklog(), d.queue.ready)
+		proposals = proposals[:min(len(proposals), cmp.Or(action.MaxCount, len(proposals)))]
+	}
+	policy := d.policy
+	// Others wait for writes and reads of slots, so those do not end with ctx.
+	d.client.startTask(func(clientContext context.Context) {
+		var result commitpolicy.Result
+		var err error
+		switch action.Kind {
+		case commitpolicy.Write:
+			result.IsWon, err = d.proposeSlot(clientContext, state, proposals, action)
+		case commitpolicy.Probe:
+			err = d.probeSlot(clientContext, action.Slot)
+		case commitpolicy.Rank:
+			result.Ranking, err = d.rankUploads(ctx, action)
+		case commitpolicy.List:
+			err = d.listRanges(ctx, action.Ranges, func(count int) { result.FoundCount += count })
+		default:
+			err = d.reader.readNewerSlots(ctx)
+		}
+		d.events.post(func() {
+			if policy == d.policy {
+				result.EndedAt, d.failure = time.Now(), cmp.Or(d.failure, err)
+				policy.HandleResult(action, result)
+			}
+		})
+	})
+}
+
+// probeSlot applies slot if it exists. Its absence shows the head only if the slot before it exists.
+func (d *driver) probeSlot(ctx context.Context, slot uint64) error {
+	known, _ := d.reader.watchView()
+	fetchSlot, sentAt := d.reader.fetchSlot, time.Now()
+	if known.isPaced() {
+		fetchSlot = d.reader.fetchExpectedSlot
+	}
+	if err := fetchSlot(ctx, slot); !errors.Is(err, objstore.ErrNotFound) || slot <= known.head {
+		return reportGap(err)
+	}
+	if current, _ := d.reader.watchView(); slot <= current.head+1 {
+		d.reader.observeHead(slot-1, sentAt)
+	}
+	return nil
+}
+
+func (d *driver) rankUploads(ctx context.Context, action *commitpolicy.Action) (commitpolicy.Ranking, error) {
+	query := newUploadsQuery(d.reader.name, action.Ranges[0])
+	query.MaxKeys = action.MaxCount
+	page, err := d.reader.store.List(ctx, query)
+	if err != nil {
+		return commitpolicy.Ranking{}, fmt.Errorf("list first uploads of %s: %w", d.reader.name, err)
+	}
+	candidates := d.selectCandidates(page.Objects)
+	ranking := commitpolicy.Ranking{Rank: len(candidates), IsTruncated: page.NextPageToken != ""}
+	if index := slices.IndexFunc(candidates, d.isAnnounced); index >= 0 {
+		ranking.Rank, ranking.IsOwnListed = index, true
+	}
+	d.enqueueUploads(candidates, func(int) {})
+	return ranking, nil
+}
+
+// listRanges calls onFound, on the driver's goroutine, with the number of new uploads in each page.
+func (d *driver) listRanges(ctx context.Context, ranges []commitpolicy.ExpiryRange, onFound func(count int)) error {
+	var group errgroup.Group
+	for _, expiries := range ranges {
+		group.Go(func() error {
+			for page, err := range objstore.ListPages(ctx, d.reader.store, newUploadsQuery(d.reader.name, expiries)) {
+				if err != nil {
+					return fmt.Errorf("list uploads of %s: %w", d.reader.name, err)
+				}
+				d.enqueueUploads(d.selectCandidates(page.Objects), onFound)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (d *driver) enqueueUploads(candidates []listedUpload, onFound func(count int)) {
+	foreign := slices.DeleteFunc(candidates, d.isAnnounced)
+	d.events.post(func() { onFound(d.queue.addUploads(foreign)) })
+}
+
+func (d *driver) startManifestReads(ctx context.Context) {
+	for _, candidate := range d.queue.beginReads() {
+		d.client.startTask(func(context.Context) {
+			proposal, err := d.client.readProposal(ctx, candidate)
+			if isUnreadable(err) {
+				d.client.options.Logger.WarnContext(ctx, "skipping unreadable upload", "error", err)
+			}
+			d.events.post(func() { d.queue.endRead(candidate, proposal, err) })
+		})
+	}
+}

@@ -1,0 +1,100 @@
+package repolog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/repository/commitpolicy"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// maxConcurrentManifestReads keeps the reads of new uploads from delaying those of the oldest.
+const maxConcurrentManifestReads = 256
+
+// uploadQueue holds the uploads of other instances, from their listing to their verdict.
+type uploadQueue struct {
+	state *repostate.State
+	// found holds the expiry of each upload that was added, until its window closes.
+	found map[repostate.UploadID]uint64
+	// unread is ordered by expiry. Its reads have not begun.
+	unread []listedUpload
+	// reading holds the uploads whose manifest read is in flight.
+	reading []repostate.UploadWindow
+	ready   []repostate.Proposal
+}
+
+func newUploadQueue() uploadQueue {
+	return uploadQueue{state: &repostate.State{}, found: map[repostate.UploadID]uint64{}}
+}
+
+// advanceTo removes the uploads that state has decided or expired.
+func (q *uploadQueue) advanceTo(state *repostate.State) {
+	if state.Slot == q.state.Slot {
+		return
+	}
+	q.state = state
+	q.unread = slices.DeleteFunc(q.unread, func(candidate listedUpload) bool { return !state.NeedsDecision(candidate.window) })
+	q.ready = slices.DeleteFunc(q.ready, func(proposal repostate.Proposal) bool { return !state.NeedsDecision(proposal.UploadWindow) })
+	maps.DeleteFunc(q.found, func(_ repostate.UploadID, expiry uint64) bool { return expiry <= state.Slot })
+}
+
+// addUploads returns the number of candidates that are new.
+func (q *uploadQueue) addUploads(candidates []listedUpload) (count int) {
+	for _, candidate := range candidates {
+		if _, isFound := q.found[candidate.window.ID]; isFound || !q.state.NeedsDecision(candidate.window) {
+			continue
+		}
+		count++
+		q.found[candidate.window.ID] = candidate.window.Expiry
+		if proposal, err := candidate.decodeInlineProposal(); err == nil {
+			q.ready = append(q.ready, proposal)
+		} else {
+			q.unread = append(q.unread, candidate)
+		}
+	}
+	slices.SortStableFunc(q.unread, func(left, right listedUpload) int { return cmp.Compare(left.window.Expiry, right.window.Expiry) })
+	return count
+}
+
+// beginReads returns the oldest unread uploads that the limit admits. The caller calls endRead for each.
+func (q *uploadQueue) beginReads() []listedUpload {
+	begun := q.unread[:min(len(q.unread), maxConcurrentManifestReads-len(q.reading))]
+	q.unread = q.unread[len(begun):]
+	for _, candidate := range begun {
+		q.reading = append(q.reading, candidate.window)
+	}
+	return begun
+}
+
+// endRead lets a later listing add candidate again if err may be temporary.
+func (q *uploadQueue) endRead(candidate listedUpload, proposal repostate.Proposal, err error) {
+	q.reading = slices.DeleteFunc(q.reading, func(window repostate.UploadWindow) bool { return window == candidate.window })
+	if err == nil && q.state.NeedsDecision(candidate.window) {
+		q.ready = append(q.ready, proposal)
+	} else if err != nil && !isUnreadable(err) {
+		delete(q.found, candidate.window.ID)
+	}
+}
+
+func (q *uploadQueue) describe() commitpolicy.Queue {
+	description := commitpolicy.Queue{FoundCount: len(q.found), CanRead: len(q.unread) > 0 && len(q.reading) < maxConcurrentManifestReads}
+	for _, proposal := range q.ready {
+		if proposal.UploadWindow.Base <= q.state.Slot {
+			description.ReadyCount++
+		}
+	}
+	unreadCounts := map[uint64]int{}
+	for _, window := range q.reading {
+		if q.state.NeedsDecision(window) {
+			unreadCounts[window.Expiry]++
+		}
+	}
+	for index := range q.unread {
+		unreadCounts[q.unread[index].window.Expiry]++
+	}
+	for _, expiry := range slices.Sorted(maps.Keys(unreadCounts)) {
+		description.Unread = append(description.Unread, commitpolicy.ExpiryCount{Expiry: expiry, Count: unreadCounts[expiry]})
+	}
+	return description
+}
