@@ -15,6 +15,7 @@ import (
 const (
 	bytesPerRepository  = 2 << 10
 	bytesPerLargeObject = 160
+	bytesPerID          = 33
 	bytesPerPack        = 400
 )
 
@@ -28,6 +29,7 @@ type Repository struct {
 	// expectsMerges is Options.ExpectsMerges. The merges of the packs up to overdueSlot are no longer awaited.
 	expectsMerges func() bool
 	overdueSlot   atomic.Uint64
+	knownCommits  atomic.Pointer[knownCommits]
 	// knownBase is nil until a push has used an optimized pack.
 	knownBase atomic.Pointer[basePack]
 }
@@ -39,5 +41,9 @@ func (r *Repository) OpenObjects(state *repostate.State) *odb.Snapshot {
 
 func (r *Repository) estimateSize() int64 {
 	state := r.Log.GetCachedState()
-	return state.Refs.EstimateSize() + int64(bytesPerRepository+state.LargeObjects.Len()*bytesPerLargeObject+(len(state.Packs)+r.Log.CountRecentPushes())*bytesPerPack)
+	size := state.Refs.EstimateSize()
+	if known := r.knownCommits.Load(); known != nil {
+		size += int64(cap(known.ids) * bytesPerID)
+	}
+	return size + int64(bytesPerRepository+state.LargeObjects.Len()*bytesPerLargeObject+(len(state.Packs)+r.Log.CountRecentPushes())*bytesPerPack)
 }

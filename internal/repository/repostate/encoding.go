@@ -86,7 +86,7 @@ func decodeCheckpoint(data []byte, isExpected func(*Checkpoint) bool) (*Checkpoi
 func (c *Checkpoint) isWellFormed() bool {
 	metadata := State{Metadata: c.Metadata}
 	return metadata.Status <= Redirected && !slices.Contains(metadata.GetProtectedPacks(), nil) &&
-		(c.BaseSlot == 0 || !c.Refs.IsDetached()) && !slices.Contains(c.LargeObjects, nil)
+		len(c.Version1Refs) == 0 && (c.BaseSlot == 0 || !c.Refs.IsDetached()) && !slices.Contains(c.LargeObjects, nil)
 }
 
 // DecodeManifest parses the stored form of a manifest.

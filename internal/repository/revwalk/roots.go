@@ -3,7 +3,6 @@ package revwalk
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
@@ -19,9 +18,8 @@ type Roots struct {
 // wraps odb.ErrNotFound if an object is absent.
 func (w *Walker) ResolveRoots(ctx context.Context, ids []object.ID) (Roots, error) {
 	var roots Roots
-	seen := make(idSet, len(ids))
-	for level := slices.Clone(ids); len(level) > 0; {
-		level = removeSeenIDs(level, seen)
+	ids, seenTargets := object.SortIDs(ids), idSet{}
+	for level := ids; len(level) > 0; {
 		infos, err := w.objects.Lookup(ctx, level)
 		if err != nil {
 			return Roots{}, err
@@ -35,6 +33,7 @@ func (w *Walker) ResolveRoots(ctx context.Context, ids []object.ID) (Roots, erro
 		if level, err = w.readTagTargets(ctx, roots.Tags[oldTagCount:]); err != nil {
 			return Roots{}, err
 		}
+		_, level = object.SplitSortedIDs(object.SortIDs(removeSeenIDs(level, seenTargets)), ids)
 	}
 	return roots, nil
 }

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
 )
 
@@ -41,6 +41,9 @@ func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFre
 	if err != nil {
 		return nil, err
 	}
+	if request.includesTags {
+		s.repo.Log.PrefetchRefs(opened.state.ListUnloadedBlocks(repostate.NewPrefixRange(tagsPrefix)))
+	}
 	if head := opened.state.GetHeadID(); !request.isSnapshotOf(head) {
 		opened.objects.ReadAhead(ctx, head)
 	}
@@ -57,35 +60,10 @@ func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFre
 	return fetch, fetch.resolveShallow(ctx)
 }
 
-func (f *fetch) resolveWants(ctx context.Context) (err error) {
-	wants := sortIDs(f.request.wants)
-	if err := f.skipReplacedPacks(ctx, wants); err != nil {
-		return err
-	}
-	if f.query.Wants, err = f.walker.ResolveRoots(ctx, wants); !errors.Is(err, odb.ErrNotFound) {
-		return err
-	}
-	if err := f.refreshState(ctx); err != nil {
-		return err
-	}
-	if err := f.awaitMerges(ctx, wants); err != nil {
-		return err
-	}
-	infos, err := f.objects.Lookup(ctx, wants)
-	if err != nil {
-		return err
-	}
-	if index := slices.IndexFunc(infos, odb.Info.IsAbsent); index >= 0 {
-		return newRequestError("not our ref %s", f.request.format.FormatID(wants[index]))
-	}
-	f.query.Wants, err = f.walker.ResolveRoots(ctx, wants)
-	return err
-}
-
 // resolveShallow keeps the shallow commits that the repository has. It looks
 // on fresh state: a have that is found later may lead to one of them.
 func (f *fetch) resolveShallow(ctx context.Context) error {
-	shallow := sortIDs(f.request.shallow)
+	shallow := object.SortIDs(f.request.shallow)
 	infos, err := f.lookUpFresh(ctx, shallow)
 	if err != nil {
 		return err
@@ -98,13 +76,6 @@ func (f *fetch) resolveShallow(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// sortIDs returns a sorted copy of ids without duplicates.
-func sortIDs(ids []object.ID) []object.ID {
-	ids = slices.Clone(ids)
-	slices.SortFunc(ids, object.ID.Compare)
-	return slices.Compact(ids)
 }
 
 // addHaves returns the haves that the repository has too, and records them.

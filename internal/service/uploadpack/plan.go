@@ -90,7 +90,7 @@ func (f *fetch) getResultKey(candidateTags []repostate.Ref) resultKey {
 	data := fmt.Appendf(nil, "%s\x00%d %s %t %t\x00", f.repo.Name, f.state.CreatedSlot,
 		query.Filter, request.isThin, request.usesOffsetDeltas)
 	for _, ids := range [][]object.ID{
-		query.Wants.Commits, query.Wants.Trees, query.Wants.Blobs, query.Wants.Tags, sortIDs(query.Haves),
+		query.Wants.Commits, query.Wants.Trees, query.Wants.Blobs, query.Wants.Tags, object.SortIDs(query.Haves),
 		query.ClientShallow, query.ShallowUpdate.Shallow, query.ShallowUpdate.Unshallow, request.offeredTips,
 	} {
 		data = binary.AppendUvarint(data, uint64(len(ids)))
