@@ -2,6 +2,7 @@ package object
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/veltrane/packlog/internal/git/bytematch"
 )
@@ -28,9 +29,37 @@ func VisitChangedEntries(format Format, content, base []byte, visit func(entry T
 	}
 }
 
+// VisitTreeDifferences calls visit for each name whose entries in two trees differ. The side
+// that lacks the name has the zero entry, and a tree never replaces a file: that is two calls.
+// Unless both trees are results of NormalizeTree, it may report an unchanged entry as deleted and added.
+func VisitTreeDifferences(format Format, oldTree, newTree []byte, visit func(oldEntry, newEntry TreeEntry)) error {
+	before, after := NewTreeScanner(format, oldTree), NewTreeScanner(format, newTree)
+	for {
+		skipCommonEntries(&before, &after)
+		oldRest, newRest := before.rest, after.rest
+		hasOld, hasNew := before.Scan(), after.Scan()
+		switch order := CompareTreeEntries(before.Entry, after.Entry); {
+		case !hasOld && !hasNew:
+			return cmp.Or(before.err, after.err)
+		case !hasNew || hasOld && order < 0:
+			after.rest = newRest
+			visit(before.Entry, TreeEntry{})
+		case !hasOld || order > 0:
+			before.rest = oldRest
+			visit(TreeEntry{}, after.Entry)
+		case before.Entry.ID != after.Entry.ID || before.Entry.Mode.Canonicalize() != after.Entry.Mode.Canonicalize():
+			visit(before.Entry, after.Entry)
+		}
+	}
+}
+
 // skipCommonEntries advances both scanners past the entries that they share byte for byte.
 func skipCommonEntries(scanner, baseScanner *TreeScanner) {
 	common := scanner.rest[:bytematch.CountCommonPrefix(scanner.rest, baseScanner.rest)]
+	if len(common) == len(scanner.rest) && len(common) == len(baseScanner.rest) {
+		scanner.rest, baseScanner.rest = nil, nil
+		return
+	}
 	length := 0
 	for {
 		nameEnd := bytes.IndexByte(common[length:], 0)

@@ -23,6 +23,12 @@ const MemoryPerObject = 400
 
 const defaultMemoryLimit = 256 << 20
 
+// The forward deltas of a pack take up to 1/forwardShare of its size, and maxForwardBytes: see journal/forward-deltas.md.
+const (
+	forwardShare    = 32
+	maxForwardBytes = 8 << 20
+)
+
 // Options configures a repack.
 type Options struct {
 	Format object.Format
@@ -108,6 +114,7 @@ func buildStoredPack(ctx context.Context, staging *stagingArea, inputs []stagedP
 	}
 	graph.MinPrefixCount = c.countPrefixObjects()
 	spool := indexed.Spool
+	graph.MaxForwardBytes = min(spool.Size()/forwardShare, maxForwardBytes)
 	stored, err := trailer.Write(ctx, spool, trailer.Input{
 		Format: options.Format, Pack: spool.NewReader(), Entries: indexed.Entries, Graph: graph,
 	})

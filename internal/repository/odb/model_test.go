@@ -29,7 +29,7 @@ func (f *fixture) addRandomPacks() {
 		}
 		tips := []object.ID{f.commits[len(f.commits)-1], pickRandom(f.random, f.commits)}
 		f.addPack(ids, pickRandom(f.random, []*trailer.GraphInput{
-			nil, {IsMerge: true}, {IsMerge: true, Objects: f.openColdSnapshot()}, {Tips: tips}, {Tips: tips, Objects: f.openColdSnapshot()},
+			nil, {IsMerge: true}, {IsMerge: true, Objects: f.openColdSnapshot()}, {Tips: tips, MaxForwardBytes: 1 << (8 + len(f.commits)%12)}, {Tips: tips, Objects: f.openColdSnapshot()},
 		}))
 		storedCount = len(f.commits)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 )
 
 // maxDeltaBaseCommits limits the commits, besides the tips, whose trees
@@ -23,6 +24,34 @@ const maxPendingChanges = 16 << 10
 
 // maxFallbackCommits limits the client's commits in which findThinDeltaHints looks up a path, as git's pack.window.
 const maxFallbackCommits = 10
+
+// maxEncodedBytes is DeltaHints.MaxEncodedBytes of a fetch with complete history. Git computes no
+// new delta for that, so more would cost more CPU time than git: see journal/forward-deltas.md.
+const maxEncodedBytes = 1 << 20
+
+// chooseDeltaHints returns the hints for the objects of selection.
+func (w *Walker) chooseDeltaHints(ctx context.Context, query *Query, history *missingHistory, selection *Selection) (hints packgen.DeltaHints, err error) {
+	var forwardDeltas []storedpack.ForwardDelta
+	objects, isThin := selection.Objects, selection.ClientObjects != nil
+	if isThin {
+		if forwardDeltas, objects, err = objects.SplitForwardDeltas(ctx, selection.ClientObjects); err != nil {
+			return hints, err
+		}
+	}
+	switch {
+	case !query.isShallow() && len(history.commits) > maxDeltaBaseCommits: // Most stored deltas have their bases among these commits.
+	case isThin:
+		hints, err = w.findThinDeltaHints(ctx, history, objects)
+	default:
+		hints, err = w.findDeltaHints(ctx, history, history.findParentTrees(), objects)
+		hints.ClientVersions = nil
+	}
+	if !query.isShallow() {
+		hints.MaxEncodedBytes = maxEncodedBytes
+	}
+	hints.ForwardDeltas = forwardDeltas
+	return hints, err
+}
 
 // findThinDeltaHints takes the client's version of a path from the base tree of
 // its commit or, failing that, from another commit of the client: a merge may
@@ -54,7 +83,7 @@ func (w *Walker) addFallbackVersions(ctx context.Context, hints packgen.DeltaHin
 		roots = append(roots, Change{OldID: tree})
 	}
 	isVisited := idSet{}
-	return w.walkChanges(ctx, roots, func(entry Change) (bool, error) {
+	return treeDiffer{objects: w.objects, isApproximate: true}.walkChanges(ctx, roots, func(entry Change) (bool, error) {
 		if entry.OldMode == object.ModeSubmodule {
 			return false, nil
 		}
@@ -99,7 +128,7 @@ func (w *Walker) findDeltaHints(ctx context.Context, history *missingHistory, ba
 	for err == nil && len(collector.directories) > 0 {
 		level := collector.directories
 		collector.directories = nil
-		err = w.walkChanges(ctx, level, func(change Change) (bool, error) { return false, collector.queueChange(ctx, change) })
+		err = treeDiffer{objects: w.objects, isApproximate: true}.walkChanges(ctx, level, func(change Change) (bool, error) { return false, collector.queueChange(ctx, change) })
 		if err == nil {
 			err = collector.addPendingChanges(ctx)
 		}

@@ -1,6 +1,7 @@
 package revwalk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb"
 )
 
 // maxPathLength bounds the memory of a deep chain of trees, whose paths are quadratic in its depth.
@@ -36,7 +38,7 @@ func (c *Change) isTree() bool {
 func (w *Walker) DiffTrees(ctx context.Context, oldTree, newTree object.ID, maxCount int) ([]Change, error) {
 	var changes []Change
 	count := 0
-	err := w.walkChanges(ctx, []Change{{OldID: oldTree, NewID: newTree}}, func(change Change) (bool, error) {
+	err := treeDiffer{objects: w.objects}.walkChanges(ctx, []Change{{OldID: oldTree, NewID: newTree}}, func(change Change) (bool, error) {
 		if count++; count > maxCount {
 			return false, fmt.Errorf("%w: the limit is %d", ErrTooManyChanges, maxCount)
 		}
@@ -55,16 +57,23 @@ func (w *Walker) DiffTrees(ctx context.Context, oldTree, newTree object.ID, maxC
 	return changes, nil
 }
 
+// treeDiffer compares pairs of trees.
+type treeDiffer struct {
+	objects *odb.Snapshot
+	// isApproximate saves parsing every entry. Malformed trees may then give additional changes.
+	isApproximate bool
+}
+
 // walkChanges compares the pairs of trees in level, breadth first, and visits
 // each entry that differs. It descends into a directory if visit returns true.
-func (w *Walker) walkChanges(ctx context.Context, level []Change, visit func(Change) (bool, error)) error {
+func (d treeDiffer) walkChanges(ctx context.Context, level []Change, visit func(Change) (bool, error)) error {
 	for len(level) > 0 {
-		if err := w.prefetchDirectories(ctx, level); err != nil {
+		if err := d.prefetchDirectories(ctx, level); err != nil {
 			return err
 		}
 		var nextLevel []Change
 		for _, directory := range level {
-			changes, err := w.compareTrees(ctx, directory)
+			changes, err := d.compareTrees(ctx, directory)
 			if err != nil {
 				return err
 			}
@@ -83,48 +92,40 @@ func (w *Walker) walkChanges(ctx context.Context, level []Change, visit func(Cha
 	return nil
 }
 
-func (w *Walker) prefetchDirectories(ctx context.Context, directories []Change) error {
+func (d treeDiffer) prefetchDirectories(ctx context.Context, directories []Change) error {
 	trees := make([]object.ID, 0, 2*len(directories))
 	for _, directory := range directories {
 		trees = append(trees, directory.OldID, directory.NewID)
 	}
-	return w.objects.Prefetch(ctx, slices.DeleteFunc(trees, object.ID.IsZero))
+	return d.objects.Prefetch(ctx, slices.DeleteFunc(trees, object.ID.IsZero))
 }
 
 // compareTrees returns the direct children of directory that differ.
-func (w *Walker) compareTrees(ctx context.Context, directory Change) ([]Change, error) {
-	oldTree, err := w.objects.ReadDirectory(ctx, directory.OldID)
-	if err != nil {
+func (d treeDiffer) compareTrees(ctx context.Context, directory Change) (changes []Change, _ error) {
+	oldTree, oldErr := d.readTree(ctx, directory.OldID)
+	newTree, newErr := d.readTree(ctx, directory.NewID)
+	if err := cmp.Or(oldErr, newErr); err != nil {
 		return nil, err
 	}
-	newTree, err := w.objects.ReadDirectory(ctx, directory.NewID)
-	if err != nil {
-		return nil, err
+	err := object.VisitTreeDifferences(d.objects.GetFormat(), oldTree, newTree, func(oldEntry, newEntry object.TreeEntry) {
+		change, name := Change{OldID: oldEntry.ID, NewID: newEntry.ID}, oldEntry.Name
+		if !oldEntry.ID.IsZero() {
+			change.OldMode = oldEntry.Mode.Canonicalize()
+		}
+		if !newEntry.ID.IsZero() {
+			change.NewMode, name = newEntry.Mode.Canonicalize(), newEntry.Name
+		}
+		change.Path = joinPath(directory.Path, name)
+		changes = append(changes, change)
+	})
+	return changes, err
+}
+
+func (d treeDiffer) readTree(ctx context.Context, id object.ID) ([]byte, error) {
+	if d.isApproximate && !id.IsZero() {
+		return d.objects.ReadTypedObject(ctx, id, object.TypeTree)
 	}
-	before, after := object.NewTreeScanner(w.objects.GetFormat(), oldTree), object.NewTreeScanner(w.objects.GetFormat(), newTree)
-	var changes []Change
-	for hasOld, hasNew := before.Scan(), after.Scan(); hasOld || hasNew; {
-		isOld, isNew := hasOld, hasNew
-		if hasOld && hasNew {
-			order := object.CompareTreeEntries(before.Entry, after.Entry)
-			isOld, isNew = order <= 0, order >= 0
-		}
-		var change Change
-		var name []byte
-		if isOld {
-			name, change.OldMode, change.OldID = before.Entry.Name, before.Entry.Mode.Canonicalize(), before.Entry.ID
-			hasOld = before.Scan()
-		}
-		if isNew {
-			name, change.NewMode, change.NewID = after.Entry.Name, after.Entry.Mode.Canonicalize(), after.Entry.ID
-			hasNew = after.Scan()
-		}
-		if change.OldID != change.NewID || change.OldMode != change.NewMode {
-			change.Path = joinPath(directory.Path, name)
-			changes = append(changes, change)
-		}
-	}
-	return changes, errors.Join(before.Err(), after.Err())
+	return d.objects.ReadDirectory(ctx, id)
 }
 
 func joinPath(directory string, name []byte) string {

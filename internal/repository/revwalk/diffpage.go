@@ -20,9 +20,9 @@ const (
 // greater than after. It walks depth first, so its cost follows count rather
 // than the size of the whole difference.
 func (w *Walker) DiffTreesAfter(ctx context.Context, oldTree, newTree object.ID, after string, count int) ([]Change, error) {
-	page := &diffPage{walker: w, after: after, count: count}
+	page := &diffPage{treeDiffer: treeDiffer{objects: w.objects}, after: after, count: count}
 	root := []Change{{OldID: oldTree, NewID: newTree}}
-	if err := w.prefetchDirectories(ctx, root); err != nil {
+	if err := page.prefetchDirectories(ctx, root); err != nil {
 		return nil, err
 	}
 	err := page.addDirectory(ctx, root[0])
@@ -30,7 +30,7 @@ func (w *Walker) DiffTreesAfter(ctx context.Context, oldTree, newTree object.ID,
 }
 
 type diffPage struct {
-	walker         *Walker
+	treeDiffer
 	after          string
 	count          int
 	changes        []Change
@@ -41,7 +41,7 @@ func (p *diffPage) addDirectory(ctx context.Context, directory Change) error {
 	if p.directoryCount++; p.directoryCount > maxDirectoriesPerPage || len(directory.Path) > maxPathLength {
 		return fmt.Errorf("%w: the limits are %d directories per page and %d bytes per path", ErrTooManyChanges, maxDirectoriesPerPage, maxPathLength)
 	}
-	children, err := p.walker.compareTrees(ctx, directory)
+	children, err := p.compareTrees(ctx, directory)
 	if err != nil {
 		return err
 	}
@@ -57,7 +57,7 @@ func (p *diffPage) addDirectory(ctx context.Context, directory Change) error {
 			continue
 		}
 		if visitedCount%siblingPrefetchCount == 0 {
-			if err := p.walker.prefetchDirectories(ctx, subdirectories[visitedCount:min(visitedCount+siblingPrefetchCount, len(subdirectories))]); err != nil {
+			if err := p.prefetchDirectories(ctx, subdirectories[visitedCount:min(visitedCount+siblingPrefetchCount, len(subdirectories))]); err != nil {
 				return err
 			}
 		}

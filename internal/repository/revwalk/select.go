@@ -94,11 +94,8 @@ func (w *Walker) selectRange(ctx context.Context, query *Query) (Selection, erro
 	selection := Selection{Objects: objects}
 	if query.IsThin && len(history.clientCommits) > 0 {
 		selection.ClientObjects = clientObjects
-		selection.DeltaHints, err = w.findThinDeltaHints(ctx, history, objects)
-	} else {
-		selection.DeltaHints, err = w.findDeltaHints(ctx, history, history.findParentTrees(), objects)
-		selection.DeltaHints.ClientVersions = nil
 	}
+	selection.DeltaHints, err = w.chooseDeltaHints(ctx, query, history, &selection)
 	return selection, err
 }
 

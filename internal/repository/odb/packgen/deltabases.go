@@ -45,11 +45,16 @@ func (p *packPlanner) addVersion(at packlist.Location, row *storedpack.Row) (nea
 	return nearest
 }
 
+// mayEncodeAgain reports whether a smaller delta is worth its CPU time for an object whose stored entry can be sent.
+func (p *packPlanner) mayEncodeAgain(row *storedpack.Row) bool {
+	return row.Size <= maxDeltaObjectBytes && (p.hints.MaxEncodedBytes == 0 || p.encodedBytes < p.hints.MaxEncodedBytes)
+}
+
 // getOfferedBase returns a hinted base for an object that is stored whole or,
 // in a thin pack, as a large delta, and otherwise the zero ID.
 func (p *packPlanner) getOfferedBase(row *storedpack.Row) object.ID {
 	switch {
-	case row.Size > maxDeltaObjectBytes:
+	case !p.mayEncodeAgain(row):
 	case row.Base == storedpack.NoBase:
 		return cmp.Or(p.hints.ClientVersions[row.GetID()], p.similarVersion)
 	case row.Length >= max(minLargeDeltaBytes, row.Size/largeDeltaRatio):

@@ -10,6 +10,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
 	"github.com/veltrane/packlog/internal/repository/odb/packreader"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 )
 
 // Options describes the client that a pack is for.
@@ -28,6 +29,11 @@ type DeltaHints struct {
 	ClientVersions map[object.ID]object.ID
 	// Paths maps trees and blobs to one of their paths.
 	Paths map[object.ID]string
+	// MaxEncodedBytes, unless zero, is the total size of the objects that are encoded
+	// again from which every stored entry that can be sent is sent.
+	MaxEncodedBytes int64
+	// ForwardDeltas is a result of reach.Set.SplitForwardDeltas. They replace the stored entries.
+	ForwardDeltas []storedpack.ForwardDelta
 }
 
 // Plan says how to write a set of objects from their stored entries. It may be

@@ -30,7 +30,7 @@ func PlanObjects(ctx context.Context, objects *odb.Snapshot, ids []object.ID) (*
 	})
 }
 
-// PlanPack plans a pack of the set's members. They are written in location
+// PlanPack plans a pack of the set's members. After the forward deltas, they are written in location
 // order, and a stored delta is reused only if its base was written earlier or
 // is not sent and is at the client. So there is never a delta cycle, even if
 // two packs hold deltas in opposite directions.
@@ -49,8 +49,12 @@ func PlanPack(ctx context.Context, set *reach.Set, options Options) (*Plan, erro
 	if err := planner.locateBases(ctx); err != nil {
 		return nil, err
 	}
+	others, err := planner.addForwardDeltas(ctx)
+	if err != nil {
+		return nil, err
+	}
 	addObject := planner.addObject
-	err = reader.VisitRanges(ctx, selection.Members, func(rows packreader.RowRange) error {
+	err = reader.VisitRanges(ctx, others, func(rows packreader.RowRange) error {
 		if err := planner.rows.appendRange(planner.access, rows); err != nil {
 			return err
 		}
@@ -78,6 +82,10 @@ type packPlanner struct {
 	similarVersion object.ID
 	// descendants maps an unsent delta base to the first planned object that depends on it.
 	descendants map[packlist.Location]object.ID
+	// forwardSteps maps the objects of the first steps, which are not in location order, to their indexes.
+	forwardSteps map[packlist.Location]int32
+	// encodedBytes is the total size of the objects of encodings.
+	encodedBytes int64
 	// verbatimCount is the number of last entries that are adjacent and unchanged.
 	verbatimCount uint32
 }
@@ -164,7 +172,11 @@ func (p *packPlanner) planDelta(step *packStep, row *storedpack.Row) (isReusable
 
 // findOutputPosition returns the position of an object that has been planned.
 func (p *packPlanner) findOutputPosition(at packlist.Location, row *storedpack.Row) outputPosition {
-	index, _ := slices.BinarySearchFunc(p.steps, at+1, func(step packStep, at packlist.Location) int { return cmp.Compare(step.first, at) })
+	if index, isFound := p.forwardSteps[at]; isFound {
+		return outputPosition{step: index}
+	}
+	index, _ := slices.BinarySearchFunc(p.steps[len(p.forwardSteps):], at+1, func(step packStep, at packlist.Location) int { return cmp.Compare(step.first, at) })
+	index += len(p.forwardSteps)
 	return outputPosition{step: int32(index - 1), offset: row.Offset - p.steps[index-1].offset}
 }
 
@@ -176,6 +188,9 @@ func (p *packPlanner) addBaseID(id object.ID) int32 {
 // planWholeObject turns step into a stepEncode if its entry is not reusable, or
 // if it has a candidate base.
 func (p *packPlanner) planWholeObject(step *packStep, row *storedpack.Row, isReusable bool) error {
+	if isReusable && !p.mayEncodeAgain(row) {
+		return nil
+	}
 	encoding, err := p.planEncoding(step.first, row)
 	if err != nil || isReusable && encoding.bases == (candidateBases{}) {
 		return err
@@ -183,5 +198,6 @@ func (p *packPlanner) planWholeObject(step *packStep, row *storedpack.Row, isReu
 	step.kind, step.length, step.base = stepEncode, 0, int32(len(p.encodings))
 	p.encodings = append(p.encodings, encoding)
 	p.byteCount += row.Size / 4
+	p.encodedBytes += row.Size
 	return nil
 }

@@ -18,7 +18,7 @@ const maxRangeRows = 4096
 type RowRange struct {
 	Stored          *storedpack.Pack
 	first           packlist.Location
-	position, Count uint32
+	Position, Count uint32
 }
 
 // VisitRows calls visit for members in ascending order.
@@ -71,10 +71,10 @@ func (x *Index) visitRangeBatch(ctx context.Context, batch []RowRange, visit fun
 	return err
 }
 
-func (r RowRange) GetSpan() blockcache.Span { return r.Stored.GetRowsSpan(r.position, r.Count) }
+func (r RowRange) GetSpan() blockcache.Span { return r.Stored.GetRowsSpan(r.Position, r.Count) }
 
 func (r RowRange) VisitRows(access *blockcache.Access, visit func(at packlist.Location, row *storedpack.Row) error) error {
-	return r.Stored.VisitRows(access, r.position, r.Count, func(position uint32, row *storedpack.Row) error {
-		return visit(r.first+position-r.position, row)
+	return r.Stored.VisitRows(access, r.Position, r.Count, func(position uint32, row *storedpack.Row) error {
+		return visit(r.first+position-r.Position, row)
 	})
 }

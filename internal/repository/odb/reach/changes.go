@@ -28,9 +28,15 @@ const (
 // trees and blobs.
 type ChangeList struct {
 	IDs []object.ID
+	// Replaced has for each of IDs a parent's object at its path, or the zero ID.
+	Replaced []object.ID
 	// IsIncomplete reports that the comparison needs the object absentID, which no pack has.
 	IsIncomplete bool
 	absentID     object.ID
+}
+
+func (l *ChangeList) addObject(id object.ID, replaced []object.ID) {
+	l.IDs, l.Replaced = append(l.IDs, id), append(l.Replaced, cmp.Or(replaced...))
 }
 
 func (l *ChangeList) markAbsent(id object.ID) { l.IsIncomplete, l.absentID = true, id }
@@ -127,7 +133,8 @@ func newCommitComparison(reader *packreader.Reader, at packlist.Location, roots 
 func (c *commitComparison) queueTree(tree object.ID, parentTrees []object.ID) {
 	if !c.isQueued[tree] {
 		c.isQueued[tree] = true
-		c.pending, c.IDs = append(c.pending, append([]object.ID{tree}, parentTrees...)), append(c.IDs, tree)
+		c.pending = append(c.pending, append([]object.ID{tree}, parentTrees...))
+		c.addObject(tree, parentTrees)
 	}
 }
 
@@ -159,10 +166,10 @@ func (c *commitComparison) compareTrees(access *blockcache.Access, trees []objec
 	}
 	changed, err := listChangedEntries(c.reader.Packs.Format, contents[0], contents[1:])
 	for _, entry := range changed {
-		if entry.Mode.GetType() == object.TypeTree {
-			c.queueTree(entry.ID, entry.replaced)
+		if entry.isTree {
+			c.queueTree(entry.id, entry.replaced)
 		} else {
-			c.IDs = append(c.IDs, entry.ID)
+			c.addObject(entry.id, entry.replaced)
 		}
 	}
 	return err

@@ -1,15 +1,12 @@
 package reach
 
-import (
-	"slices"
-
-	"github.com/veltrane/packlog/internal/git/object"
-)
+import "github.com/veltrane/packlog/internal/git/object"
 
 // changedEntry is a tree or blob that no parent tree has under the same name.
 type changedEntry struct {
-	object.TreeEntry
-	// replaced is, for a tree, the parents' trees of that name.
+	id     object.ID
+	isTree bool
+	// replaced holds the parents' objects of the same name and type, the first parent's first.
 	replaced []object.ID
 }
 
@@ -19,54 +16,43 @@ func listChangedEntries(format object.Format, tree []byte, parents [][]byte) ([]
 	if len(parents) == 0 {
 		parents = [][]byte{nil}
 	}
-	var changed []changedEntry
-	for index, parent := range parents {
-		added, err := listAddedEntries(format, tree, parent)
-		if err != nil {
-			return nil, err
-		}
-		if index == 0 {
-			changed = added
-		} else {
-			changed = intersectEntries(changed, added)
-		}
-		if err := addReplacedTrees(format, changed, tree, parent); err != nil {
-			return nil, err
-		}
+	changed, err := listAddedEntries(format, tree, parents[0])
+	for index := 1; err == nil && index < len(parents); index++ {
+		var added []changedEntry
+		added, err = listAddedEntries(format, tree, parents[index])
+		changed = intersectEntries(changed, added)
 	}
-	return changed, nil
+	return changed, err
 }
 
 // listAddedEntries returns the trees and blobs of tree that base lacks.
 func listAddedEntries(format object.Format, tree, base []byte) (added []changedEntry, err error) {
-	err = object.VisitChangedEntries(format, tree, base, func(entry object.TreeEntry, _ bool) error {
-		if entry.Mode.GetType() != object.TypeCommit {
-			added = append(added, changedEntry{TreeEntry: entry})
+	err = object.VisitTreeDifferences(format, base, tree, func(oldEntry, newEntry object.TreeEntry) {
+		entryType := newEntry.Mode.GetType()
+		if newEntry.ID.IsZero() || entryType == object.TypeCommit {
+			return
 		}
-		return nil
+		entry := changedEntry{id: newEntry.ID, isTree: entryType == object.TypeTree}
+		if oldEntry.Mode.GetType() == entryType {
+			entry.replaced = []object.ID{oldEntry.ID}
+		}
+		added = append(added, entry)
 	})
 	return added, err
 }
 
+// intersectEntries keeps the entries whose object others has too, and joins their replaced objects.
 func intersectEntries(entries, others []changedEntry) []changedEntry {
-	isInOthers := make(map[object.ID]bool, len(others))
+	replacedByOthers := make(map[object.ID][]object.ID, len(others))
 	for _, other := range others {
-		isInOthers[other.ID] = true
+		replacedByOthers[other.id] = other.replaced
 	}
-	return slices.DeleteFunc(entries, func(entry changedEntry) bool { return !isInOthers[entry.ID] })
-}
-
-func addReplacedTrees(format object.Format, changed []changedEntry, tree, parent []byte) error {
-	if !slices.ContainsFunc(changed, func(entry changedEntry) bool { return entry.Mode.GetType() == object.TypeTree }) {
-		return nil
-	}
-	return object.VisitChangedEntries(format, parent, tree, func(removed object.TreeEntry, _ bool) error {
-		index, isFound := slices.BinarySearchFunc(changed, removed, func(entry changedEntry, target object.TreeEntry) int {
-			return object.CompareTreeEntries(entry.TreeEntry, target)
-		})
-		if isFound && removed.Mode.GetType() == object.TypeTree {
-			changed[index].replaced = append(changed[index].replaced, removed.ID)
+	kept := entries[:0]
+	for _, entry := range entries {
+		if replaced, isFound := replacedByOthers[entry.id]; isFound {
+			entry.replaced = append(entry.replaced, replaced...)
+			kept = append(kept, entry)
 		}
-		return nil
-	})
+	}
+	return kept
 }

@@ -43,7 +43,10 @@ type Graph struct {
 	Externals []object.ID
 	// Bitmaps has, for some commits and trees, the positions of all objects that
 	// are reachable from them. Those objects are all in this pack.
-	Bitmaps map[uint32]*roaring.Bitmap
+	Bitmaps       map[uint32]*roaring.Bitmap
+	ForwardDeltas []ForwardDelta
+	// ForwardEntries is the concatenated entries of ForwardDeltas.
+	ForwardEntries []byte
 }
 
 func (c *Commit) encode() []byte {

@@ -6,13 +6,20 @@ type section struct{ offset, length int64 }
 func (s section) getEnd() int64 { return s.offset + s.length }
 
 // layout lists the sections of a trailer in stored order.
-type layout struct{ rows, commitTable, commits, externals, bitmapTable, bitmaps, prefixLookup, lookup section }
+type layout struct {
+	forwardEntries, forwardTable                                                      section
+	rows, commitTable, commits, externals, bitmapTable, bitmaps, prefixLookup, lookup section
+}
 
 func (s *Summary) getLayout() (sections layout) {
 	offset := s.PackSize
 	appendSection := func(length int64) section {
 		offset += length
 		return section{offset - length, length}
+	}
+	if graph := s.Graph; graph != nil {
+		sections.forwardEntries = appendSection(graph.ForwardBytes)
+		sections.forwardTable = appendSection(graph.ForwardCount * ForwardRecordSize)
 	}
 	sections.rows = appendSection(int64(s.ObjectCount)*GetRowSize(s.Format) + offsetSize)
 	if graph := s.Graph; graph != nil {

@@ -87,9 +87,9 @@ func (p *Pack) GetFileSpan() blockcache.Span { return p.File.GetSpan(0, p.Checks
 // GetPackSpan returns the git pack.
 func (p *Pack) GetPackSpan() blockcache.Span { return p.File.GetSpan(0, p.PackSize) }
 
-// GetTrailerSpan returns what follows the git pack.
+// GetTrailerSpan returns the indexes: the rows and what follows them.
 func (p *Pack) GetTrailerSpan() blockcache.Span {
-	return p.GetFileSpan().Slice(p.PackSize, maxFileSize)
+	return p.GetFileSpan().Slice(p.sections.rows.offset, maxFileSize)
 }
 
 // GetEntrySpan returns the entry that row describes.

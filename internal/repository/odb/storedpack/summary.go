@@ -21,7 +21,8 @@ const (
 	flagFilter       = 1 << 2
 	flagMerge        = 1 << 3
 	flagPrefixLookup = 1 << 4
-	knownFlags       = flagSHA256 | flagGraph | flagFilter | flagMerge | flagPrefixLookup
+	flagForward      = 1 << 5
+	knownFlags       = flagSHA256 | flagGraph | flagFilter | flagMerge | flagPrefixLookup | flagForward
 
 	// MaxFilteredObjects is the largest object count of a pack whose summary has a filter.
 	MaxFilteredObjects = 256
@@ -60,6 +61,8 @@ type GraphSummary struct {
 	// is then the key of the commit whose whole tree the prefix holds.
 	HasPrefixLookup bool
 	HeadKey         uint32
+	// ForwardCount and ForwardBytes are the number of forward deltas and the length of their entries.
+	ForwardCount, ForwardBytes int64
 }
 
 func (g *GraphSummary) listFields() []*int64 {
@@ -117,6 +120,10 @@ func (s *Summary) Encode() []byte {
 			encoded[1] |= flagPrefixLookup
 			encoded = binary.AppendUvarint(encoded, uint64(s.Graph.HeadKey))
 		}
+		if s.Graph.ForwardCount > 0 {
+			encoded[1] |= flagForward
+			encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(s.Graph.ForwardCount)), uint64(s.Graph.ForwardBytes))
+		}
 	}
 	if s.Filter != nil {
 		encoded[1] |= flagFilter
@@ -143,6 +150,9 @@ func ParseSummary(encoded []byte) (*Summary, error) {
 		}
 		if summary.Graph.HasPrefixLookup = HasPrefixLookup(encoded); summary.Graph.HasPrefixLookup {
 			summary.Graph.HeadKey = uint32(input.readInteger(math.MaxUint32))
+		}
+		if hasFlag(encoded, flagForward) {
+			summary.Graph.ForwardCount, summary.Graph.ForwardBytes = input.readInteger(maxFileSize), input.readInteger(maxFileSize)
 		}
 	}
 	summary.Checksums.TableOffset = summary.getLayout().lookup.getEnd()

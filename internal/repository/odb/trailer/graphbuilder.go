@@ -71,7 +71,10 @@ func (b *graphBuilder) addSections(ctx context.Context, input *GraphInput) error
 	if err := b.addChanges(ctx, commits, input.KnownChanges); err != nil {
 		return err
 	}
-	return b.addBitmaps(ctx, input.Tips)
+	if err := b.addBitmaps(ctx, input.Tips); err != nil || len(input.Tips) == 0 {
+		return err
+	}
+	return b.addForwardDeltas(ctx, input.Tips[0], input.MaxForwardBytes)
 }
 
 // findPosition searches only the new pack, whose index is in memory.

@@ -38,6 +38,8 @@ type GraphInput struct {
 	KnownChanges odb.ChangeLists
 	// MinPrefixCount extends the prefix past the default branch's tree.
 	MinPrefixCount uint32
+	// MaxForwardBytes limits the forward deltas of the first tip's history, with their table.
+	MaxForwardBytes int64
 	// IsMerge marks a pack that is not optimized, although it has a graph.
 	IsMerge bool
 }

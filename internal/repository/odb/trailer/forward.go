@@ -1,0 +1,139 @@
+package trailer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+)
+
+// The limits bound the work and the memory of a repack: see journal/forward-deltas.md.
+const (
+	// forwardWorkRatio is the bytes of objects that may be compared for each byte of the limit.
+	forwardWorkRatio      = 1024
+	maxForwardWorkBytes   = 1 << 30
+	maxForwardObjectBytes = 16 << 20
+	// maxForwardCount bounds the table, which every incremental fetch reads whole.
+	maxForwardCount = 20_000
+	// commitsPerForwardGroup is the number of commits whose changes are computed together.
+	commitsPerForwardGroup = 64
+)
+
+// forwardDelta is a storedpack.ForwardDelta with its entry and the generation of its commit.
+type forwardDelta struct {
+	storedpack.ForwardDelta
+	entry      []byte
+	generation uint32
+}
+
+// forwardEncoder computes forward deltas, the newest commit first, until a limit is reached.
+type forwardEncoder struct {
+	*graphBuilder
+	access                             *blockcache.Access
+	index                              pack.DeltaIndex
+	deltas                             []forwardDelta
+	remainingBytes, remainingWorkBytes int64
+}
+
+// addForwardDeltas covers the newest commits of head's history, if all of that is in the pack.
+func (b *graphBuilder) addForwardDeltas(ctx context.Context, head object.ID, maxBytes int64) error {
+	encoder := forwardEncoder{
+		graphBuilder: b, access: b.reader.Blocks.NewAccess(ctx),
+		remainingBytes: maxBytes, remainingWorkBytes: min(forwardWorkRatio*maxBytes, maxForwardWorkBytes),
+	}
+	for commits := range slices.Chunk(b.listNewestCommits(head), commitsPerForwardGroup) {
+		if encoder.isFull() {
+			break
+		}
+		if err := encoder.addCommits(ctx, commits); err != nil {
+			return err
+		}
+	}
+	slices.SortStableFunc(encoder.deltas, func(a, b forwardDelta) int { return cmp.Compare(a.generation, b.generation) })
+	for _, delta := range encoder.deltas {
+		b.graph.ForwardDeltas = append(b.graph.ForwardDeltas, delta.ForwardDelta)
+		b.graph.ForwardEntries = append(b.graph.ForwardEntries, delta.entry...)
+	}
+	return nil
+}
+
+// listNewestCommits returns the commits in the bitmap of head, by descending time.
+func (b *graphBuilder) listNewestCommits(head object.ID) []uint32 {
+	position, isFound := b.findPosition(&head)
+	if !isFound || b.graph.Bitmaps[position] == nil {
+		return nil
+	}
+	commits := slices.DeleteFunc(b.graph.Bitmaps[position].ToArray(), func(member uint32) bool { return b.entries[member].Type != object.TypeCommit })
+	slices.SortStableFunc(commits, func(first, second uint32) int {
+		return cmp.Compare(b.graph.Commits[second].Time, b.graph.Commits[first].Time)
+	})
+	return commits
+}
+
+func (e *forwardEncoder) isFull() bool {
+	return e.remainingBytes <= 0 || e.remainingWorkBytes <= 0 || len(e.deltas) >= maxForwardCount
+}
+
+func (e *forwardEncoder) addCommits(ctx context.Context, commits []uint32) error {
+	lists := make([]reach.ChangeList, len(commits))
+	err := reach.ComputeChanges(ctx, e.reader, commits, func(index int, changes reach.ChangeList) error {
+		lists[index] = changes
+		return nil
+	})
+	for commitIndex, changes := range lists {
+		for index := 0; err == nil && index < len(changes.IDs) && !e.isFull(); index++ {
+			admission.Yield(ctx)
+			position, _ := e.findPosition(&changes.IDs[index])
+			if base, isFound := e.findPosition(&changes.Replaced[index]); isFound && base != position {
+				err = e.addDelta(position, base, e.graph.Commits[commits[commitIndex]].Generation)
+			}
+		}
+	}
+	return err
+}
+
+// addDelta adds nothing if the delta is large. The later versions of that path then use their stored entries.
+func (e *forwardEncoder) addDelta(position, base, generation uint32) (err error) {
+	delta := forwardDelta{generation: generation}
+	if e.entries[position].BaseOffset != e.entries[base].Offset {
+		if delta.entry, err = e.encodeEntry(position, base); delta.entry == nil {
+			return err
+		}
+	}
+	delta.ForwardDelta = storedpack.ForwardDelta{Position: position, Base: base, Length: int64(len(delta.entry))}
+	e.deltas = append(e.deltas, delta)
+	e.remainingBytes -= storedpack.ForwardRecordSize + delta.Length
+	return nil
+}
+
+// encodeEntry returns nil if there is no small delta. Like every other entry of a repack, the result has been checked.
+func (e *forwardEncoder) encodeEntry(position, base uint32) ([]byte, error) {
+	size := max(e.entries[position].Size, e.entries[base].Size)
+	if size > maxForwardObjectBytes {
+		return nil, nil
+	}
+	e.remainingWorkBytes -= size
+	content, contentErr := e.reader.Contents.Read(e.access, position)
+	baseContent, baseErr := e.reader.Contents.Read(e.access, base)
+	if err := cmp.Or(contentErr, baseErr); err != nil {
+		return nil, err
+	}
+	e.index.Reset(baseContent)
+	delta := e.index.CreateDelta(nil, content, min(len(content)*3/4, int(e.remainingBytes)))
+	if delta == nil {
+		return nil, nil
+	}
+	if rebuilt, err := pack.ApplyDelta(nil, baseContent, delta); err != nil || !bytes.Equal(rebuilt, content) {
+		return nil, fmt.Errorf("the forward delta of %s does not rebuild it", e.entries[position].ID)
+	}
+	header := pack.EntryHeader{Type: pack.TypeOffsetDelta, Size: int64(len(delta)), BaseDistance: 1}
+	return pack.Deflate(pack.AppendEntryHeader(nil, header), delta), nil
+}
