@@ -51,3 +51,20 @@ func TestPagesOfHistoryAfterARootUseTheCachedOrder(t *testing.T) {
 	actual, _ := listAllPages(t, objects, tip, 100)
 	require.Equal(t, expected, actual)
 }
+
+func TestMergeOfAnOldBranchDoesNotWalkTheHistorySinceItsFork(t *testing.T) {
+	var source repotest.Objects
+	tree := source.AddTree()
+	tips := addMerges(&source, source.AddCommit(0, tree), 2000)
+	branch := source.AddCommit(1e6, tree, tips[3])
+	merge := source.AddCommit(1e6, tree, tips[2000], branch)
+	objects := source.OpenSnapshot(t, merge)
+	allocationCount := testing.AllocsPerRun(1, func() {
+		selection, err := revwalk.NewWalker(objects).SelectObjects(t.Context(), revwalk.Query{Wants: revwalk.Roots{Commits: []object.ID{merge}}, Haves: tips[2000:]})
+		require.NoError(t, err)
+		ids, err := selection.Objects.ListIDs(t.Context())
+		require.NoError(t, err)
+		require.ElementsMatch(t, []object.ID{merge, branch}, ids)
+	})
+	require.Less(t, allocationCount, 2000.0)
+}

@@ -5,7 +5,14 @@ import (
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/packreader"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
 )
+
+// maxExcludedSteps is the number of excluded commits after which a walk takes the rest of them from
+// bitmaps. It would otherwise visit all that are newer than the oldest fork point of a merged branch.
+const maxExcludedSteps = 128
 
 // commitRange describes the commits that are reachable from included but not
 // from excluded.
@@ -22,6 +29,10 @@ type commitRange struct {
 // omits a commit. It may return an excluded one if that has no generation
 // number and commit times are out of order.
 func (w *Walker) listRange(ctx context.Context, bounds commitRange) ([]*Commit, error) {
+	return odb.RetryWithResult(ctx, w.objects, func(*packreader.Reader) ([]*Commit, error) { return w.walkRange(ctx, bounds) })
+}
+
+func (w *Walker) walkRange(ctx context.Context, bounds commitRange) ([]*Commit, error) {
 	tips, err := w.readCommits(ctx, slices.Concat(bounds.excluded, bounds.included))
 	if err != nil {
 		return nil, err
@@ -38,7 +49,7 @@ func (w *Walker) listRange(ctx context.Context, bounds commitRange) ([]*Commit, 
 			return nil, err
 		}
 	}
-	return slices.DeleteFunc(walk.candidates, func(commit *Commit) bool { return walk.states.get(commit).isExcluded }), nil
+	return walk.removeExcludedCandidates(ctx)
 }
 
 type rangeState struct{ isQueued, isVisited, isExcluded bool }
@@ -57,6 +68,51 @@ type rangeWalk struct {
 	lowestCandidate *Commit
 	// extraStepCount counts the steps taken to allow for wrong commit times.
 	extraStepCount int
+	// excludedStepCount counts the visits of excluded commits that have a generation number.
+	excludedStepCount int
+	// excludedHistory is nil, or holds excluded commits with all their ancestors.
+	excludedHistory *reach.Set
+}
+
+func (r *rangeWalk) removeExcludedCandidates(ctx context.Context) (included []*Commit, _ error) {
+	for _, commit := range r.candidates {
+		isInHistory, err := r.isInExcludedHistory(ctx, commit)
+		if err != nil {
+			return nil, err
+		}
+		if !isInHistory && !r.states.get(commit).isExcluded {
+			included = append(included, commit)
+		}
+	}
+	return included, nil
+}
+
+func (r *rangeWalk) isInExcludedHistory(ctx context.Context, commit *Commit) (bool, error) {
+	if r.excludedHistory == nil {
+		return false, nil
+	}
+	return r.excludedHistory.ContainsCopy(ctx, commit.ID, r.walker.graph.reader, commit.location)
+}
+
+func (r *rangeWalk) visitExcludedCommit(ctx context.Context, commit *Commit) error {
+	if r.bounds.excludedCuts[commit.ID] {
+		return nil
+	}
+	if commit.hasGeneration() {
+		r.excludedStepCount++
+	}
+	// A bitmap would also cover the history below a cut.
+	if r.excludedStepCount < maxExcludedSteps || r.excludedHistory != nil || len(r.bounds.excludedCuts) > 0 {
+		return r.enqueueParents(ctx, commit)
+	}
+	tips := []object.ID{commit.ID}
+	for _, queued := range r.queue.commits {
+		if r.states.get(queued).isExcluded {
+			tips = append(tips, queued.ID)
+		}
+	}
+	r.excludedHistory = reach.NewSet(r.walker.objects)
+	return r.excludedHistory.AddHistory(ctx, tips)
 }
 
 func (r *rangeWalk) isFinished() bool {
@@ -81,13 +137,15 @@ func (r *rangeWalk) visitNextCommit(ctx context.Context) error {
 	state := r.states.get(commit)
 	state.isVisited = true
 	r.states.set(commit, state)
-	if state.isExcluded {
-		if r.bounds.excludedCuts[commit.ID] {
-			return nil
-		}
-		return r.enqueueParents(ctx, commit)
+	if !state.isExcluded {
+		r.pendingCount--
 	}
-	r.pendingCount--
+	if isInHistory, err := r.isInExcludedHistory(ctx, commit); isInHistory || err != nil {
+		return err
+	}
+	if state.isExcluded {
+		return r.visitExcludedCommit(ctx, commit)
+	}
 	if r.bounds.minTime > 0 && commit.Time < r.bounds.minTime {
 		return nil
 	}

@@ -94,6 +94,9 @@ func (p *packPlanner) planEncoding(at packlist.Location, row *storedpack.Row) (e
 		if encoding.bases[index].isNamedByOffset {
 			encoding.positions[index] = p.findOutputPosition(base, &baseRow)
 		}
+		if !p.mayEncodeAgain(row) { // One base is enough.
+			break
+		}
 	}
 	return encoding, nil
 }

@@ -4,7 +4,6 @@ package reach
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -70,44 +69,6 @@ func (s *Set) AddPresent(ctx context.Context, ids []object.ID) error {
 	s.members.AddMany(locations)
 	s.members.Remove(packlist.NoLocation)
 	return cmp.Or(s.err, err)
-}
-
-// ContainsEach reports which of ids are members, in the round trips of one ID. It
-// reads only the members' rows, and only the lookup tables of their packs.
-func (s *Set) ContainsEach(ctx context.Context, ids []object.ID) ([]bool, error) {
-	isMember, order := make([]bool, len(ids)), packreader.RankKeys(ids)
-	return isMember, cmp.Or(s.err, s.reader.Blocks.RunBatch(ctx, len(ids), func(access *blockcache.Access, item int) (err error) {
-		index := order[item].GetIndex()
-		isMember[index], err = s.findMember(access, ids[index])
-		return err
-	}))
-}
-
-func (s *Set) findMember(access *blockcache.Access, id object.ID) (isMember bool, resultErr error) {
-	var row storedpack.Row
-	starts := s.reader.Packs.Starts
-	s.reader.Packs.VisitCandidates(storedpack.GetKey(&id), func(ordinal int, _ bool) bool {
-		if !s.members.IntersectsWithInterval(uint64(starts[ordinal]), uint64(starts[ordinal+1])) {
-			return true
-		}
-		stored, err := s.reader.OpenPack(ordinal)
-		if err == nil {
-			end := min(s.members.Maximum()+1, starts[ordinal+1]) - starts[ordinal]
-			_, isMember, err = stored.FindPosition(access, storedpack.GetKey(&id), end, func(position uint32) (bool, error) {
-				if !s.members.Contains(starts[ordinal] + position) {
-					return false, nil
-				}
-				return stored.HasIDAt(access, position, &id, &row)
-			})
-		}
-		// The later tables load in the same round.
-		resultErr = cmp.Or(resultErr, err)
-		return !isMember && (err == nil || errors.Is(err, blockcache.ErrDeferred))
-	})
-	if isMember {
-		return true, nil
-	}
-	return false, resultErr
 }
 
 // Subtract removes the members of other, which may be nil.

@@ -21,6 +21,8 @@ const (
 	maxWholePrefixBytes = 16 << 20
 	// maxLookupBytes replaces maxSectionBytes for the lookup table, whose absence costs a round trip per batch of lookups.
 	maxLookupBytes = 8 << 20
+	// newestForwardBytes is the part of the forward deltas that is read with their table.
+	newestForwardBytes = 128 << 10
 	// maxHeadUploadCount limits the packs that ListHeadUploads returns. A merge replaces as many.
 	maxHeadUploadCount = 8
 )
@@ -76,7 +78,7 @@ func ListFirstSpans(stored *storedpack.Pack, expected Scope) []blockcache.Span {
 	}
 	switch {
 	case expected == ScopeHistory:
-		return append(append(spans, stored.GetPrefixLookupSpan()), listIndexSpans(stored)...)
+		return append(append(spans, stored.GetPrefixLookupSpan(), stored.GetNewestForwardSpan(newestForwardBytes)), listIndexSpans(stored)...)
 	case stored.PrefersPrefix.Load():
 		return append(spans, stored.GetPrefixLookupSpan())
 	}

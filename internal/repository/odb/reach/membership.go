@@ -1,0 +1,66 @@
+package reach
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/packreader"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+)
+
+// ContainsEach reports which of ids are members, in the round trips of one ID. It
+// reads only the members' rows, and only the lookup tables of their packs.
+func (s *Set) ContainsEach(ctx context.Context, ids []object.ID) ([]bool, error) {
+	isMember := make([]bool, len(ids))
+	if s.members.IsEmpty() {
+		return isMember, s.err
+	}
+	order, end := packreader.RankKeys(ids), s.members.Maximum()+1
+	return isMember, cmp.Or(s.err, s.reader.Blocks.RunBatch(ctx, len(ids), func(access *blockcache.Access, item int) (err error) {
+		index := order[item].GetIndex()
+		isMember[index], err = s.findMember(access, &ids[index], end)
+		return err
+	}))
+}
+
+// ContainsCopy is ContainsEach for one object. It needs no lookup if reader is that of s,
+// and has the object at a location in its first pack. at may be NoLocation.
+func (s *Set) ContainsCopy(ctx context.Context, id object.ID, reader *packreader.Reader, at packlist.Location) (bool, error) {
+	if reader == s.reader && at < reader.Packs.Starts[1] {
+		return s.members.Contains(at), s.err
+	}
+	isMember, err := s.ContainsEach(ctx, []object.ID{id})
+	return isMember[0], err
+}
+
+// findMember requires that end exceeds every member.
+func (s *Set) findMember(access *blockcache.Access, id *object.ID, end packlist.Location) (isMember bool, resultErr error) {
+	var row storedpack.Row
+	starts := s.reader.Packs.Starts
+	s.reader.Packs.VisitCandidates(storedpack.GetKey(id), func(ordinal int, _ bool) bool {
+		hasLastMember := starts[ordinal] < end && end <= starts[ordinal+1]
+		if !hasLastMember && !s.members.IntersectsWithInterval(uint64(starts[ordinal]), uint64(starts[ordinal+1])) {
+			return true
+		}
+		stored, err := s.reader.OpenPack(ordinal)
+		if err == nil {
+			_, isMember, err = stored.FindPosition(access, storedpack.GetKey(id), min(end, starts[ordinal+1])-starts[ordinal], func(position uint32) (bool, error) {
+				if !s.members.Contains(starts[ordinal] + position) {
+					return false, nil
+				}
+				return stored.HasIDAt(access, position, id, &row)
+			})
+		}
+		// The later tables load in the same round.
+		resultErr = cmp.Or(resultErr, err)
+		return !isMember && (err == nil || errors.Is(err, blockcache.ErrDeferred))
+	})
+	if isMember {
+		return true, nil
+	}
+	return false, resultErr
+}
