@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -43,6 +45,8 @@ type checkpointer struct {
 	reader *Reader
 	// isWriting is true while a background checkpoint is in progress.
 	isWriting atomic.Bool
+	// tablePermit admits one writer of a large state at a time, so that the next finds its checkpoint.
+	tablePermit *semaphore.Weighted
 }
 
 // handleSlotWon starts the checkpoints that the writer of the slot of state is responsible for.
@@ -91,6 +95,12 @@ func (c *checkpointer) logCheckpointError(ctx context.Context, state *repostate.
 // restore and, unless settled, one for the readers that have just listed it. A crash leaves extra
 // checkpoints, and a race at worst a delta without its base or a checkpoint without its table, which readers skip.
 func (c *checkpointer) writeCheckpoint(ctx context.Context, state *repostate.State, reason checkpointReason) error {
+	if c.needsDetachedRefs(state) {
+		if err := c.tablePermit.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer c.tablePermit.Release(1)
+	}
 	listing, err := c.reader.listLog(ctx)
 	if err != nil {
 		return err
@@ -99,9 +109,9 @@ func (c *checkpointer) writeCheckpoint(ctx context.Context, state *repostate.Sta
 	if usable := listing.chooseCheckpoints(0, listing.head); len(usable) > 0 {
 		newest = usable[len(usable)-1]
 	}
-	needsLatest := reason == reasonLatest || reason == reasonSettled && (!listing.isLatestCurrent || newest.Slot < state.Slot)
+	needsLatest := reason != reasonTail && (!listing.isLatestCurrent || newest.Slot < state.Slot)
 	// The latest checkpoint shares the table of a numbered one.
-	needsTable := needsLatest && c.needsDetachedRefs(state)
+	needsTable := c.needsDetachedRefs(state) && (needsLatest || len(listing.tableSlots) == 0)
 	if newest.Slot < state.Slot || needsTable {
 		baseSlot := uint64(0)
 		if !needsTable {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -24,7 +26,7 @@ type Log struct {
 func (c *Client) Open(name reponame.Name) *Log {
 	log := &Log{}
 	log.Reader = newReader(c, name, log)
-	log.committer, log.checkpointer = newCommitter(log.Reader), &checkpointer{reader: log.Reader}
+	log.committer, log.checkpointer = newCommitter(log.Reader), &checkpointer{reader: log.Reader, tablePermit: semaphore.NewWeighted(1)}
 	return log
 }
 
@@ -36,6 +38,14 @@ func (l *Log) Settle(ctx context.Context) error {
 		return err
 	}
 	return l.checkpointer.writeCheckpoint(ctx, state, reasonSettled)
+}
+
+// StoreRefTable writes a checkpoint of state if its refs are detached, without which every reader would load them
+// all. A process that may exit calls it after it has created many refs. A failure is logged, and costs only time.
+func (l *Log) StoreRefTable(ctx context.Context, state *repostate.State) {
+	if l.checkpointer.needsDetachedRefs(state) {
+		l.checkpointer.logCheckpointError(ctx, state, l.checkpointer.writeCheckpoint(ctx, state, reasonLatest))
+	}
 }
 
 func (l *Log) handleRecord(previous *repostate.State, record *repostate.Record, state *repostate.State) (followUp func()) {
@@ -52,6 +62,9 @@ func (l *Log) handleRecord(previous *repostate.State, record *repostate.Record, 
 
 func (l *Log) handleSlotWon(previous *repostate.State, record *repostate.Record, state *repostate.State) {
 	l.checkpointer.handleSlotWon(previous, state)
+	if state.Combining { // Otherwise each batch would wait a round trip for its blocks.
+		l.PrefetchRefs(state.ReadRefs(repostate.RefView.RequireAll))
+	}
 	if onSlotWon := l.client.options.OnSlotWon; onSlotWon != nil {
 		onSlotWon(l.name, record, state)
 	}
