@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/veltrane/packlog/internal/node"
@@ -15,10 +16,12 @@ type storeFlags struct {
 	S3Endpoint string `name:"s3-endpoint" placeholder:"URL" help:"Endpoint of an S3-compatible store. The default is AWS."`
 }
 
-// openNode returns a node on the bucket. It sends no request. observeStore may be nil.
-func (f *storeFlags) openNode(ctx context.Context, options node.Options, observeStore func(objstore.Observation)) (*node.Node, error) {
-	options.Clock = new(objstore.Clock)
-	store, err := s3store.Open(ctx, s3store.Options{URL: f.Store, Endpoint: f.S3Endpoint, Clock: options.Clock, Observe: observeStore})
+// openNode returns a node on the bucket. It sends no request. observers may be nil.
+func (f *storeFlags) openNode(ctx context.Context, options node.Options, observers *s3store.Options) (*node.Node, error) {
+	options.Clock = cmp.Or(options.Clock, new(objstore.Clock))
+	storeOptions := *cmp.Or(observers, new(s3store.Options))
+	storeOptions.URL, storeOptions.Endpoint, storeOptions.Clock = f.Store, f.S3Endpoint, options.Clock
+	store, err := s3store.Open(ctx, storeOptions)
 	if err != nil {
 		return nil, withExitCode(exitcode.Usage, err)
 	}

@@ -28,6 +28,7 @@ type serveCommand struct {
 	httpFlags        `group:"HTTP"`
 	accessFlags      `group:"Access"`
 	sshFlags         `group:"SSH"`
+	packfileURIFlags `group:"Packfile URIs"`
 	cacheFlags       `group:"Caches"`
 	maintenanceFlags `group:"Maintenance"`
 	limitFlags       `group:"Limits"`

@@ -10,7 +10,6 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/s3store"
 	"github.com/veltrane/packlog/internal/process/admission"
-	"github.com/veltrane/packlog/internal/process/exitcode"
 	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
@@ -45,9 +44,13 @@ func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger) (*i
 	}
 	memory := c.applyMemoryLimit()
 	running := &instance{logger: logger, budget: c.newBudget(memory), metrics: metrics.New(getVersion())}
-	var err error
+	options := c.buildNodeOptions(running, memory)
+	err := c.addClonePackOptions(ctx, &options)
+	if err != nil {
+		return nil, err
+	}
 	storeOptions := s3store.Options{Observe: running.observeStoreRequest, Monitor: &running.storeMonitor}
-	if running.Node, err = c.openObservedNode(ctx, c.buildNodeOptions(running, memory), storeOptions); err != nil {
+	if running.Node, err = c.openNode(ctx, options, &storeOptions); err != nil {
 		return nil, err
 	}
 	running.metrics.AddBudget(running.budget)
@@ -87,15 +90,4 @@ func (c *serveCommand) buildNodeOptions(running *instance, memory memoryPlan) no
 			OnResultCacheLookup: running.metrics.ObserveResultCacheLookup,
 		},
 	}
-}
-
-// openObservedNode is openNode with the observers in storeOptions.
-func (f *storeFlags) openObservedNode(ctx context.Context, options node.Options, storeOptions s3store.Options) (*node.Node, error) {
-	options.Clock = new(objstore.Clock)
-	storeOptions.URL, storeOptions.Endpoint, storeOptions.Clock = f.Store, f.S3Endpoint, options.Clock
-	store, err := s3store.Open(ctx, storeOptions)
-	if err != nil {
-		return nil, withExitCode(exitcode.Usage, err)
-	}
-	return node.New(store, options)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/advertise"
+	"github.com/veltrane/packlog/internal/service/clonepack"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/receivepack"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -40,6 +41,8 @@ type Options struct {
 	Maintenance  maintenance.Options
 	Ingest       ingest.Options
 	UploadPack   uploadpack.Options
+	// ClonePacks enables packfile URIs if it has a Signer.
+	ClonePacks clonepack.Options
 }
 
 // Node holds the caches and services that the transports of one process share.
@@ -55,6 +58,8 @@ type Node struct {
 	ReceivePack    *receivepack.Service
 	UploadPack     *uploadpack.Service
 	Admin          *repoadmin.Service
+	// clonePacks is nil without packfile URIs.
+	clonePacks *clonepack.Service
 	// CompactsInBackground makes the node run the merges that it owns.
 	CompactsInBackground atomic.Bool
 }
@@ -75,7 +80,11 @@ func New(store objstore.Store, options Options) (*Node, error) {
 	n.Advertisements = advertise.NewCache(cmp.Or(options.AdvertisementCacheSize, defaultAdvertisementCacheSize))
 	n.Ingester = ingest.NewService(options.Ingest)
 	n.ReceivePack = receivepack.NewService(n.Ingester, n.Advertisements)
-	options.UploadPack.Refs = n.Advertisements
+	if packs := options.ClonePacks; packs.Signer != nil {
+		packs.Store, packs.Clock, packs.Logger = store, n.Clock, logger
+		n.clonePacks = clonepack.NewService(packs)
+	}
+	options.UploadPack.Refs, options.UploadPack.ClonePacks = n.Advertisements, n.clonePacks
 	n.UploadPack = uploadpack.NewService(options.UploadPack)
 	n.Admin = repoadmin.NewService(store, n.Repositories.Open, n.Ingester)
 	return n, nil
@@ -115,6 +124,9 @@ func (n *Node) GetCachedBytes() int64 {
 
 // Close ends the background work and frees the caches.
 func (n *Node) Close() {
+	if n.clonePacks != nil {
+		n.clonePacks.Close()
+	}
 	n.Maintainer.Close()
 	n.Logs.Close()
 	n.Objects.Close()

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/veltrane/packlog/internal/node"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/objstore/s3store"
+	"github.com/veltrane/packlog/internal/process/exitcode"
+	"github.com/veltrane/packlog/internal/service/clonepack"
+)
+
+type packfileURIFlags struct {
+	PackfileURIs        bool     `name:"packfile-uris" default:"true" negatable:"" help:"Let clients that set fetch.uriProtocols download large clones from the store."`
+	PackfileURIEndpoint string   `name:"packfile-uri-endpoint" placeholder:"URL" help:"Endpoint at which clients reach the store. The default is the server's own."`
+	PackfileURIMinSize  byteSize `name:"packfile-uri-min-size" default:"16MiB" positive:"" help:"Size below which a repository is always sent by the instance."`
+}
+
+// addClonePackOptions sets options.ClonePacks, and options.Clock, which dates the signatures of the URLs.
+func (c *serveCommand) addClonePackOptions(ctx context.Context, options *node.Options) error {
+	if !c.PackfileURIs {
+		return nil
+	}
+	options.Clock = new(objstore.Clock)
+	signer, err := s3store.NewURLSigner(ctx, s3store.Options{URL: c.Store, Endpoint: cmp.Or(c.PackfileURIEndpoint, c.S3Endpoint), Clock: options.Clock})
+	options.ClonePacks = clonepack.Options{Signer: signer, MinRepositorySize: int64(c.PackfileURIMinSize), SpoolDirectory: c.SpoolDirectory}
+	return withExitCode(exitcode.Usage, err)
+}
