@@ -15,6 +15,7 @@ const listPageSize = 500
 
 type repoCommand struct {
 	Create           repoCreateCommand           `cmd:"" help:"Create an empty repository."`
+	Import           repoImportCommand           `cmd:"" help:"Copy a local repository or a bundle, or catch up with it."`
 	Show             repoShowCommand             `cmd:"" help:"Show a repository's settings and size."`
 	List             repoListCommand             `cmd:"" help:"List repositories."`
 	Fork             repoForkCommand             `cmd:"" help:"Fork a repository without copying its objects."`

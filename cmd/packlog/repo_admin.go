@@ -32,7 +32,10 @@ func (f *adminFlags) runWithAdmin(ctx context.Context, run func(*repoadmin.Servi
 		return err
 	}
 	defer opened.Close()
-	err = run(opened.Admin)
+	return withRejectionExitCode(run(opened.Admin))
+}
+
+func withRejectionExitCode(err error) error {
 	if rejection, found := errors.AsType[*repoadmin.RejectionError](err); found {
 		return withExitCode(cmp.Or(exitCodeByVerdict[rejection.Verdict.Code], exitcode.Conflict), err)
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/exitcode"
 )
 
-// spoolFlags is embedded by serve and gc.
+// spoolFlags is embedded by the commands that write packs.
 type spoolFlags struct {
 	SpoolDirectory string `type:"path" placeholder:"DIR" help:"Directory for packs and Git LFS objects in transit. The default is the system's temporary directory."`
 }

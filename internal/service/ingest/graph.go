@@ -24,6 +24,9 @@ type objectGraph struct {
 	referenceCount    atomic.Int64
 	shards            [shardCount]referenceShard
 	trees             *treeGraph
+	// malformedTrees holds the IDs of the invalid trees that may be delta bases.
+	malformedTrees    sync.Map
+	onMalformedObject func(error)
 
 	mutex sync.Mutex
 	// parents and tagTargets describe the received commits and tags.
@@ -44,11 +47,12 @@ type typedID struct {
 	objectType object.Type
 }
 
-func newObjectGraph(format object.Format, maxObjectCount int64) *objectGraph {
+func newObjectGraph(request *Request, maxObjectCount int64) *objectGraph {
 	return &objectGraph{
-		format:            format,
+		format:            request.Format,
+		onMalformedObject: request.OnMalformedObject,
 		maxReferenceCount: referencesPerObject * maxObjectCount,
-		trees:             newTreeGraph(format),
+		trees:             newTreeGraph(request.Format),
 		parents:           map[object.ID][]object.ID{},
 		tagTargets:        map[object.ID]typedID{},
 		gitmodules:        map[object.ID]bool{},
@@ -61,15 +65,14 @@ func newObjectGraph(format object.Format, maxObjectCount int64) *objectGraph {
 func (g *objectGraph) addObject(parsed pack.ParsedObject) error {
 	var parents []object.ID
 	var lastReference typedID
-	err := object.ValidateAndVisitChanges(g.format, parsed.Type, parsed.Content, parsed.BaseContent,
-		func(id object.ID, expectedType object.Type) error {
-			if lastReference = (typedID{id, expectedType}); expectedType == object.TypeCommit {
-				parents = append(parents, id)
-			}
-			return g.addReference(id, expectedType)
-		}, g.addGitmodules)
+	err := g.validateObject(parsed, func(id object.ID, expectedType object.Type) error {
+		if lastReference = (typedID{id, expectedType}); expectedType == object.TypeCommit {
+			parents = append(parents, id)
+		}
+		return g.addReference(id, expectedType)
+	})
 	if err != nil {
-		return fmt.Errorf("%s %s: %w", parsed.Type, parsed.ID, err)
+		return err
 	}
 	if parsed.Type == object.TypeTree {
 		g.trees.addTree(originReceived, parsed.ID, parsed.Content, parsed.BaseID, parsed.BaseContent)

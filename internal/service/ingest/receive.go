@@ -18,7 +18,7 @@ const maxPrefetchSize = 16 << 20
 // indexPack indexes the request's pack, completes it if it is thin, and
 // records what the closure check has to find in the repository.
 func (t *transaction) indexPack(ctx context.Context, source completePack, class sizeClass) error {
-	t.graph, t.baseIDs = newObjectGraph(t.request.Format, t.options.Limits.MaxObjectCount), nil
+	t.graph, t.baseIDs = newObjectGraph(&t.request, t.options.Limits.MaxObjectCount), nil
 	if source == nil {
 		return nil
 	}
@@ -37,7 +37,7 @@ func (t *transaction) indexPack(ctx context.Context, source completePack, class 
 					referringBaseIDs = append(referringBaseIDs, id)
 				}
 				if objectType == object.TypeTree {
-					t.graph.trees.addStoredTree(id, content)
+					t.graph.addThinBase(id, content)
 				}
 				return yield(id, objectType, content)
 			})

@@ -66,6 +66,11 @@ type Request struct {
 	ConfirmAccess func() error
 	// RequiresRepository rejects the push if it would create the repository.
 	RequiresRepository bool
+	// RequiresFastForward, if not nil, selects refs whose update is rejected if it discards commits.
+	RequiresFastForward func(refName string) bool
+	// OnMalformedObject, if not nil, admits the invalid trees and .gitmodules blobs that
+	// git can transfer, and receives the fault of each, possibly concurrently.
+	OnMalformedObject func(error)
 	// IsRefLimited is that of the repostate.Operation.
 	IsRefLimited bool
 	// ObservedSlot, unless 0, is the slot of the first fresh state that the caller read for this request.

@@ -102,7 +102,7 @@ func (t *transaction) validatePush(ctx context.Context) error {
 	if err := t.checkTreeDepth(ctx); err != nil {
 		return err
 	}
-	if err := t.checkGitmodules(ctx); err != nil {
+	if err := t.admitMalformed(t.checkGitmodules(ctx)); err != nil {
 		return err
 	}
 	if err := t.describeUpdates(ctx); err != nil {

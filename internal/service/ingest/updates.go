@@ -33,8 +33,17 @@ func (t *transaction) describeUpdates(ctx context.Context) error {
 		if update.Ancestry, err = t.findAncestry(ctx, prover, update); err != nil {
 			return err
 		}
+		if update.MayDiscardObjects() && t.requiresFastForward(update.Name) {
+			return &rejectionError{repostate.Verdict{
+				Code: repostate.Stale, Ref: update.Name, Message: "the update would discard pushed commits; merge them into the source, or pass --force",
+			}}
+		}
 	}
 	return nil
+}
+
+func (t *transaction) requiresFastForward(refName string) bool {
+	return t.request.RequiresFastForward != nil && t.request.RequiresFastForward(refName)
 }
 
 func (t *transaction) findAncestry(ctx context.Context, prover *ancestryProver, update *repostate.RefUpdate) (repostate.Ancestry, error) {
@@ -43,7 +52,7 @@ func (t *transaction) findAncestry(ctx context.Context, prover *ancestryProver, 
 		return repostate.AncestryUnknown, nil
 	case t.tipTypes[update.New] != object.TypeCommit || strings.HasPrefix(update.Name, "refs/tags/"):
 		return repostate.Forced, nil // Git requires --force for these.
-	case t.basis.state.IsProtected(update.Name):
+	case t.basis.state.IsProtected(update.Name) || t.requiresFastForward(update.Name):
 		return prover.searchHistory(ctx, update.Old, update.New)
 	default:
 		return prover.searchPush(update.Old, update.New), nil

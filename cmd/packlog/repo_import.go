@@ -1,0 +1,145 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/node"
+	"github.com/veltrane/packlog/internal/process/exitcode"
+	"github.com/veltrane/packlog/internal/process/trace"
+	"github.com/veltrane/packlog/internal/service/ingest"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
+	"github.com/veltrane/packlog/internal/service/repoimport"
+)
+
+const importProgressInterval = time.Second
+
+// importLimits raises the limits on a whole push to those of the stored format: they protect a server from its clients.
+var importLimits = pack.Limits{MaxPackSize: 1 << 39, MaxInflatedSize: 1 << 60, MaxObjectCount: 1<<31 - 1}
+
+// messageAfterPhase describes what an import does when a phase of its push has ended.
+var messageAfterPhase = map[trace.Phase]string{
+	trace.PhaseQueue:    "indexing the objects",
+	trace.PhaseIndex:    "checking the history",
+	trace.PhaseValidate: "uploading",
+}
+
+type repoImportCommand struct {
+	nameArgument
+	progressFlags
+	spoolFlags
+	Source                string `arg:"" help:"Local repository or bundle file."`
+	AllowMalformedHistory bool   `help:"Accept trees that a push refuses, such as those with duplicate or .git entries."`
+	Force                 bool   `help:"Overwrite refs that were pushed to, even if that discards commits."`
+	// Repack makes the first clones fast. It is off because it triples the time, and the next sweep does the same.
+	// Turn it on before a burst of clones or forks. See journal/import.md.
+	Repack bool `help:"Optimize for clones before returning. By default a server does so in its next sweep."`
+}
+
+// importResult is the JSON result of repo import.
+type importResult struct {
+	*repoadmin.Description
+	UpdatedRefCount int `json:"updated_refs"`
+}
+
+func (*repoImportCommand) Help() string {
+	return `Copies every ref and the default branch. Repeat it to catch up: refs that an import has set follow the
+source, and refs that were pushed are only fast-forwarded. A directory needs git; a bundle does not.
+
+Examples:
+
+	git clone --mirror https://example.com/acme/app.git
+	packlog repo import acme/app app.git
+	packlog repo import acme/app app.bundle --allow-malformed-history`
+}
+
+func (c *repoImportCommand) Run(ctx context.Context, output *console) error {
+	if err := c.createSpoolDirectory(); err != nil {
+		return err
+	}
+	source, err := repoimport.OpenSource(ctx, c.Source)
+	if errors.Is(err, fs.ErrNotExist) { // The message omits the argument, which may be a URL with a password.
+		err = errors.New("the source does not exist: expected a local repository or bundle; for a URL, run 'git clone --mirror' first")
+	}
+	if err != nil {
+		return withExitCode(exitcode.Usage, err)
+	}
+	progress := &importProgress{print: func(message string) { c.printProgress(output, c.Name, message) }, printedAt: time.Now()}
+	bucket, err := c.openNode(ctx, node.Options{
+		Ingest:      ingest.Options{Limits: ingest.Limits{Limits: importLimits}, SpoolDirectory: c.SpoolDirectory, OnPhase: progress.endPhase},
+		Maintenance: maintenance.Options{ThreadCount: runtime.GOMAXPROCS(0), SpoolDirectory: c.SpoolDirectory},
+	}, nil)
+	if err != nil {
+		return err
+	}
+	defer bucket.Close()
+	result, err := c.importSource(ctx, bucket, source, progress)
+	if err != nil {
+		return withRejectionExitCode(err)
+	}
+	return c.printResult(output, result, "%supdated refs    %d\n", formatDescription(result.Description), result.UpdatedRefCount)
+}
+
+func (c *repoImportCommand) importSource(ctx context.Context, bucket *node.Node, source *repoimport.Source, progress *importProgress) (result importResult, err error) {
+	importer := repoimport.Importer{
+		Ingester: bucket.Ingester, Admin: bucket.Admin, Repository: bucket.Repositories.Open(c.Name),
+		Source: source, Actor: c.Actor, Force: c.Force, Progress: progress, SpoolDirectory: c.SpoolDirectory,
+	}
+	if c.AllowMalformedHistory {
+		importer.OnMalformedObject = func(cause error) { progress.printLine("accepting " + cause.Error()) }
+	}
+	progress.printLine("reading " + c.Source)
+	if result.UpdatedRefCount, err = importer.Run(ctx); err != nil {
+		return result, err
+	}
+	if c.Repack {
+		progress.printLine("optimizing for clones")
+		err = bucket.Maintainer.Compact(ctx, c.Name)
+	} else if result.UpdatedRefCount > 0 {
+		err = bucket.Maintainer.RequestFirstRepack(ctx, c.Name)
+	}
+	if err != nil {
+		return result, fmt.Errorf("the refs are imported, but not optimized: %w", err)
+	}
+	result.Description, err = bucket.Admin.Describe(ctx, c.Name)
+	return result, err
+}
+
+// importProgress prints the steps of an import. As an io.Writer it counts the bytes of the pack.
+type importProgress struct {
+	mutex     sync.Mutex
+	print     func(message string)
+	byteCount uint64
+	printedAt time.Time
+}
+
+func (p *importProgress) Write(data []byte) (int, error) {
+	p.byteCount += uint64(len(data))
+	if time.Since(p.printedAt) >= importProgressInterval {
+		p.printedAt = time.Now()
+		p.printLine("read " + humanize.IBytes(p.byteCount))
+	}
+	return len(data), nil
+}
+
+func (p *importProgress) endPhase(phase trace.Phase, _ time.Duration) {
+	if message, found := messageAfterPhase[phase]; found {
+		p.printLine(message)
+	}
+}
+
+// printLine is safe for concurrent use.
+func (p *importProgress) printLine(message string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.print(message)
+}

@@ -1,0 +1,66 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+)
+
+// malformedHistoryHint ends the refusal of an object that Request.OnMalformedObject would admit.
+const malformedHistoryHint = "if it is in old history that cannot be rewritten, an operator can run 'packlog repo import --allow-malformed-history'"
+
+// validateObject validates parsed and calls visit for its references, except those that a tree shares with its delta base.
+func (g *objectGraph) validateObject(parsed pack.ParsedObject, visit object.ReferenceVisitor) error {
+	base := parsed.BaseContent
+	if _, isMalformed := g.malformedTrees.Load(parsed.BaseID); isMalformed {
+		base = nil
+	}
+	err := object.ValidateAndVisitChanges(g.format, parsed.Type, parsed.Content, base, visit, g.addGitmodules)
+	if err == nil {
+		return nil
+	}
+	switch err = fmt.Errorf("%s %s: %w", parsed.Type, parsed.ID, err); {
+	case !errors.Is(err, object.ErrInvalid) || parsed.Type != object.TypeTree || !isMalformedTree(g.format, parsed.Content):
+		return err
+	case g.onMalformedObject == nil:
+		return fmt.Errorf("%w; %s", err, malformedHistoryHint)
+	}
+	g.onMalformedObject(err)
+	g.malformedTrees.Store(parsed.ID, true)
+	return object.VisitReferences(g.format, parsed.Type, parsed.Content, visit)
+}
+
+// addThinBase records a stored tree on which received trees are deltas. If an
+// import brought it in, the entries that they share with it need validation too.
+func (g *objectGraph) addThinBase(id object.ID, content []byte) {
+	g.trees.addStoredTree(id, content)
+	if isMalformedTree(g.format, content) {
+		g.malformedTrees.Store(id, true)
+	}
+}
+
+// isMalformedTree reports whether validation refuses a tree that git can still traverse and transfer.
+func isMalformedTree(format object.Format, content []byte) bool {
+	requireID := func(id object.ID, _ object.Type) error {
+		if id.IsZero() {
+			return object.ErrInvalid
+		}
+		return nil
+	}
+	return object.ValidateAndVisitChanges(format, object.TypeTree, content, nil, requireID, func(object.ID) {}) != nil &&
+		object.VisitReferences(format, object.TypeTree, content, requireID) == nil
+}
+
+// admitMalformed passes the rejection of an object's content to Request.OnMalformedObject, or else adds the hint to it.
+func (t *transaction) admitMalformed(err error) error {
+	switch {
+	case !isRejection(err):
+		return err
+	case t.request.OnMalformedObject == nil:
+		return newRejection("", "%v; %s", err, malformedHistoryHint)
+	}
+	t.request.OnMalformedObject(err)
+	return nil
+}

@@ -1,0 +1,81 @@
+// Package repoimport copies a local repository or a bundle into the bucket, as one push.
+package repoimport
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/ingest"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
+)
+
+// Importer describes one import. Force, OnMalformedObject and SpoolDirectory are optional.
+type Importer struct {
+	Ingester   *ingest.Service
+	Admin      *repoadmin.Service
+	Repository *repository.Repository
+	Source     *Source
+	Actor      string
+	// Force allows an update to discard commits that were pushed to Repository, and not imported.
+	Force bool
+	// OnMalformedObject is that of ingest.Request.
+	OnMalformedObject func(error)
+	// Progress receives a copy of the pack while it is read.
+	Progress       io.Writer
+	SpoolDirectory string
+}
+
+// Run updates the refs, all or none, and then the default branch. It returns the count
+// of updated refs. Repeating it is safe, and transfers only what the source has gained.
+func (i *Importer) Run(ctx context.Context) (updateCount int, err error) {
+	if len(i.Source.refs) == 0 {
+		return 0, repoadmin.CheckVerdict(i.Repository.Name, repostate.Verdict{Code: repostate.Invalid, Message: "the source has no refs"})
+	}
+	state, err := i.Repository.Log.Sync(ctx)
+	if err != nil {
+		return 0, err
+	}
+	planned, err := planUpdates(ctx, i.Repository.Log, state, i.Source)
+	if err == nil && planned.deletesRef(state.Head) { // The log refuses to delete the default branch.
+		err = i.setDefaultBranch(ctx)
+	}
+	if err == nil && len(planned.updates) > 0 {
+		err = i.pushUpdates(ctx, planned)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return len(planned.updates), i.setDefaultBranch(ctx)
+}
+
+func (i *Importer) pushUpdates(ctx context.Context, planned *plan) error {
+	spool := pack.NewSpool(i.SpoolDirectory)
+	defer spool.Close()
+	if err := i.Source.writePack(ctx, planned.wants, planned.haves, io.MultiWriter(spool, i.Progress)); err != nil {
+		return err
+	}
+	result, err := i.Ingester.Push(ctx, i.Repository, ingest.Request{
+		Actor: i.Actor, Format: i.Source.format, Updates: planned.updates, Options: []string{importOption}, Pack: spool.NewReader(),
+		ObservedSlot:        planned.slot,
+		OnMalformedObject:   i.OnMalformedObject,
+		RequiresFastForward: func(refName string) bool { return planned.isPushed[refName] && !i.Force },
+	})
+	return cmp.Or(err, repoadmin.CheckVerdict(i.Repository.Name, result.Verdict))
+}
+
+func (i *Importer) setDefaultBranch(ctx context.Context) error {
+	state, err := repoadmin.LoadExisting(ctx, i.Repository)
+	if err != nil || len(i.Source.headCandidates) == 0 {
+		return err
+	}
+	head := i.Source.headCandidates[max(slices.Index(i.Source.headCandidates, state.Head), 0)]
+	if head != state.Head || !state.HeadIsExplicit {
+		_, err = i.Admin.Configure(ctx, i.Actor, i.Repository.Name, repoadmin.Changes{DefaultBranch: head})
+	}
+	return err
+}
