@@ -101,10 +101,16 @@ func (w *worker) retainBase(ctx context.Context, depth int) error {
 	}
 	content, err := w.openStream(ctx, depth)
 	if err == nil {
-		link.file = w.newSpool(ctx)
+		link.file = w.newBlobFile(ctx)
 		_, err = admission.Copy(ctx, link.file, content)
 	}
 	return err
+}
+
+func (ix *indexer) newBlobFile(ctx context.Context) *Spool {
+	file := ix.newSpool(ctx)
+	file.memoryLimit = spoolWriteSize
+	return file
 }
 
 func (l *chainLink) closeFile() {
@@ -133,7 +139,7 @@ func (a *baseAppender) resolveLargeBase(ctx context.Context, id object.ID, size 
 	if len(children) == 0 {
 		return nil // Another base has led to this object inside the pack.
 	}
-	file, hasher := a.newSpool(ctx), object.NewHasher(a.Format)
+	file, hasher := a.newBlobFile(ctx), object.NewHasher(a.Format)
 	defer file.Close()
 	hasher.BeginObject(object.TypeBlob, size)
 	index, err := a.appendBase(Entry{ID: id, Type: object.TypeBlob, Size: size}, func() error {

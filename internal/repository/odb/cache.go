@@ -72,8 +72,6 @@ type Resources struct {
 	// EncodePermits limits the goroutines that compute new pack entries, for all
 	// responses together, so that a push waits behind few of them.
 	EncodePermits chan struct{}
-	// TemporaryDirectory is CacheOptions.Directory.
-	TemporaryDirectory string
 }
 
 // NewCache returns an empty cache. It starts no goroutine and creates no file.
@@ -87,7 +85,7 @@ func NewCache(store objstore.Store, options CacheOptions) (*Cache, error) {
 	derivedBytes := options.MemoryBytes / derivedShare
 	return &Cache{
 		options: options, store: store,
-		resources: Resources{EncodePermits: make(chan struct{}, runtime.GOMAXPROCS(0)), TemporaryDirectory: options.Directory},
+		resources: Resources{EncodePermits: make(chan struct{}, runtime.GOMAXPROCS(0))},
 		blocks: blockcache.New(store, blockcache.Options{
 			MemoryBytes: options.MemoryBytes - derivedBytes, IdleTimeout: options.IdleTimeout,
 			DiskBytes: options.DiskBytes, DiskDirectory: options.Directory, OnForcedDeferral: options.OnForcedDeferral,

@@ -1,33 +1,23 @@
 package odb
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"io"
 
-	"github.com/klauspost/compress/zlib"
-
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/git/pack"
-	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
-	"github.com/veltrane/packlog/internal/repository/odb/packlist"
 	"github.com/veltrane/packlog/internal/repository/odb/packreader"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 )
 
-// maxInflatedStreamBytes is the largest whole object that OpenObject inflates at once.
-const maxInflatedStreamBytes = 1 << 20
-
 // OpenObject returns a reader of an object's content, or ErrNotFound. A large
-// object is streamed in constant memory, unless it is stored as a delta.
+// object is streamed in constant memory. The caller closes the reader.
 func (s *Snapshot) OpenObject(ctx context.Context, id object.ID) (Info, io.ReadCloser, error) {
-	stream := &objectStream{ctx: ctx, snapshot: s, id: id}
+	stream := &objectStream{ctx: ctx, snapshot: s, id: id, content: io.NopCloser(nil)}
 	if err := stream.open(); err != nil {
-		return Info{}, nil, err
+		return Info{}, nil, errors.Join(err, stream.Close())
 	}
-	return stream.info, io.NopCloser(stream), nil
+	return stream.info, stream, nil
 }
 
 // objectStream continues in the replacement if its pack is deleted.
@@ -37,7 +27,7 @@ type objectStream struct {
 	id       object.ID
 	info     Info
 	reader   *packreader.Reader
-	content  io.Reader
+	content  io.ReadCloser
 	offset   int64
 }
 
@@ -62,32 +52,15 @@ func (s *objectStream) open() error {
 			return err
 		}
 		s.reader, s.info = reader, NewInfo(reader.Packs, at, &row)
-		if s.content, err = s.openContent(access, at, &row); err != nil {
+		content, err := reader.Contents.Open(s.ctx, at)
+		if err != nil {
 			return err
 		}
+		_ = s.Close() // Its pack is gone.
+		s.content = content
 		_, err = io.CopyN(io.Discard, s.content, s.offset)
 		return err
 	})
 }
 
-func (s *objectStream) openContent(access *blockcache.Access, at packlist.Location, row *storedpack.Row) (io.Reader, error) {
-	if row.Base != storedpack.NoBase || row.Size <= maxInflatedStreamBytes {
-		content, err := s.reader.Contents.Read(access, at)
-		return bytes.NewReader(content), err
-	}
-	stored, _, err := s.reader.OpenLocation(at)
-	if err != nil {
-		return nil, err
-	}
-	entry := bufio.NewReaderSize(blockcache.NewStreamReader(s.ctx, stored.GetEntrySpan(row)), blockcache.BlockSize)
-	start, err := entry.Peek(pack.MaxEntryHeaderSize)
-	if err != nil {
-		return nil, err
-	}
-	_, headerLength, err := pack.ParseEntryHeader(stored.Format, start)
-	if err != nil {
-		return nil, stored.NewDamageError("object %s: %w", s.id, err)
-	}
-	_, _ = entry.Discard(headerLength) // Peek has buffered these bytes.
-	return zlib.NewReader(entry)
-}
+func (s *objectStream) Close() error { return s.content.Close() }

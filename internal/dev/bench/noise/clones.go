@@ -19,7 +19,7 @@ const objectsPerCommit = 3
 // prepareCloneStorm returns 400 clones of 20 repositories of 150 MB, each read at 2 MB/s.
 func prepareCloneStorm(ctx context.Context, t *Tenant) (Traffic, error) {
 	repository, err := repogen.Generate(repogen.Shape{
-		ObjectCount: t.applyScale(125_000), BranchCount: 1, FileCount: 6 + t.applyScale(10_000), MedianFileSize: 12_000,
+		ObjectCount: t.applyScale(125_000), BranchCount: 1, FileCount: 6 + t.applyScale(10_000), MedianFileSize: 2000,
 		FilesPerDirectory: 10, Subdirectories: 6, MaxFilesPerCommit: 8, MaxEditSize: 2900, BinaryShare: 0.3,
 	}, t.Seed)
 	if err != nil {

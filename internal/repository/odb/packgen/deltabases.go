@@ -90,7 +90,7 @@ func (p *packPlanner) planEncoding(at packlist.Location, row *storedpack.Row) (e
 			continue
 		}
 		encoding.bases[index] = candidateBase{id: id, isNamedByOffset: isSent && p.offsetDeltas}
-		encoding.baseLocations[index] = base
+		encoding.baseLocations[index], p.largestEncodingInput = base, max(p.largestEncodingInput, baseRow.Size)
 		if encoding.bases[index].isNamedByOffset {
 			encoding.positions[index] = p.findOutputPosition(base, &baseRow)
 		}

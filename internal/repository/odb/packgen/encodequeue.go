@@ -25,6 +25,8 @@ const (
 type encodeQueue struct {
 	reader  *packreader.Reader
 	permits chan struct{}
+	// untaken holds the encodings whose entries are yet to be taken. It is empty if they are recorded.
+	untaken []encodingPlan
 	// unstarted holds the encodings that follow those of groups.
 	unstarted []encodingPlan
 	groups    []*encodeGroup
@@ -79,6 +81,14 @@ func (q *encodeQueue) takeEntry(ctx context.Context) (encodedEntry, error) {
 		q.startGroups(ctx)
 	}
 	entry := q.ready[0]
-	q.ready = q.ready[1:]
+	q.ready, q.untaken = q.ready[1:], q.untaken[min(1, len(q.untaken)):]
 	return entry, nil
+}
+
+// discardEntries frees the entries that were computed ahead. startGroups computes them again.
+func (q *encodeQueue) discardEntries() {
+	if len(q.untaken) > 0 {
+		q.running.Wait()
+		q.unstarted, q.groups, q.ready, q.byteCount = q.untaken, nil, nil, 0
+	}
 }

@@ -17,7 +17,12 @@ import (
 // Write writes the pack to output, which should be buffered. If a stored pack
 // is deleted meanwhile, the remaining objects come from its replacement.
 func (p *Plan) Write(ctx context.Context, output io.Writer) error {
-	stream := &packStream{output: output, hash: p.source.Packs.Format.NewHash()}
+	return p.WriteWithPauses(ctx, output, nil)
+}
+
+// WriteWithPauses is Write for an output that may be slow.
+func (p *Plan) WriteWithPauses(ctx context.Context, output io.Writer, pauser Pauser) error {
+	stream := &packStream{output: output, pauser: pauser, hash: p.source.Packs.Format.NewHash()}
 	if _, err := stream.Write(pack.AppendHeader(nil, uint32(p.GetObjectCount()))); err != nil {
 		return err
 	}
@@ -61,6 +66,8 @@ func (w *packWriter) planRemainder(ctx context.Context, cause error, written, un
 // packStream counts and hashes the bytes of a pack.
 type packStream struct {
 	output io.Writer
+	// pauser may be nil.
+	pauser Pauser
 	// hash is nil while its result is known.
 	hash   hash.Hash
 	offset int64

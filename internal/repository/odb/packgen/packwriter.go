@@ -2,9 +2,7 @@ package packgen
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/pack"
@@ -49,12 +47,16 @@ type stepData struct {
 }
 
 func (p *Plan) newWriter(stream *packStream) *packWriter {
-	snapshot := p.source.OpenSnapshot()
-	reader := snapshot.GetReader()
-	return &packWriter{
-		plan: p, snapshot: snapshot, reader: reader, stream: stream,
-		queue: encodeQueue{reader: reader, permits: snapshot.GetResources().EncodePermits, unstarted: p.encodings},
-	}
+	w := &packWriter{plan: p, stream: stream, queue: encodeQueue{untaken: p.encodings, unstarted: p.encodings}}
+	w.openReader()
+	return w
+}
+
+// openReader also drops every reference to the blocks that were read before.
+func (w *packWriter) openReader() {
+	w.snapshot = w.plan.source.OpenSnapshot()
+	w.reader, w.parts = w.snapshot.GetReader(), nil
+	w.queue.reader, w.queue.permits = w.reader, w.snapshot.GetResources().EncodePermits
 }
 
 // writeSteps calls onWindowEnd after each window. The windows depend only on the plan.
@@ -67,11 +69,14 @@ func (w *packWriter) writeSteps(ctx context.Context, onWindowEnd func()) error {
 	w.offsets = make([]int64, 0, len(steps))
 	for first := 0; first < len(steps); first = len(w.offsets) {
 		w.releaseWrittenBytes(first)
-		w.startLoads(ctx, w.findWindowEnd(first, writeAheadBytes, 4*maxWindowSteps))
-		var err error
-		if isHugeStep(&steps[first]) {
+		err := w.loadAhead(ctx, first)
+		switch {
+		case err != nil:
+		case steps[first].kind == stepRecompress:
+			err = w.recompressEntry(ctx, &steps[first])
+		case isHugeStep(&steps[first]):
 			err = w.writeHugeEntry(ctx, &steps[first])
-		} else {
+		default:
 			err = w.writeWindow(ctx, steps[first:w.findWindowEnd(first, windowBytes, maxWindowSteps)])
 		}
 		if err != nil {
@@ -92,7 +97,7 @@ func (w *packWriter) findWindowEnd(first int, maxBytes int64, maxSteps int) int 
 	var footprint blockcache.Footprint
 	steps := w.plan.steps[first:min(first+maxSteps, len(w.plan.steps))]
 	for index := range steps {
-		if span, err := w.getStepSpan(&steps[index]); err == nil && footprint.AddSpan(span) > maxBytes {
+		if span, err := w.getStepSpan(&steps[index]); err == nil && footprint.AddSpan(span) > maxBytes || steps[index].kind == stepRecompress {
 			return first + max(index, 1)
 		}
 	}
@@ -216,30 +221,5 @@ func (w *packWriter) beginStep(step *packStep, header pack.EntryHeader) error {
 	}
 	w.headerBuffer = pack.AppendEntryHeader(w.headerBuffer[:0], header)
 	_, err := w.stream.Write(w.headerBuffer)
-	return err
-}
-
-// writeHugeEntry reads an entry into a temporary file first, because the
-// replacement of a deleted pack may encode it differently. Without disk space
-// it streams the entry, and the deletion of its pack meanwhile is an error.
-func (w *packWriter) writeHugeEntry(ctx context.Context, step *packStep) error {
-	header, body, err := w.splitStep(w.reader.Blocks.NewAccess(ctx), step)
-	if err != nil {
-		return err
-	}
-	spool := pack.NewSpool(w.snapshot.GetResources().TemporaryDirectory)
-	defer func() { _ = spool.Close() }() // The content is no longer needed.
-	source := blockcache.NewStreamReader(ctx, body)
-	if _, err := io.Copy(spool, blockcache.NewStreamReader(ctx, body)); err == nil {
-		source = spool.NewReader()
-	} else if !errors.Is(err, pack.ErrSpool) {
-		return err
-	}
-	if err := w.beginStep(step, header); err != nil {
-		return err
-	}
-	if _, err = io.Copy(w.stream, source); errors.Is(err, odb.ErrPackMissing) {
-		return fmt.Errorf("pack %s was deleted while an entry of %d bytes was sent", body.File.GetKey(), body.Length)
-	}
 	return err
 }

@@ -48,6 +48,9 @@ type Plan struct {
 	// rows has the objects in output order, to find them again if a pack is deleted.
 	rows      rowList
 	byteCount int64
+	// largestEncodingInput is the size of the largest object of encodings and of their bases.
+	largestEncodingInput int64
+	hasRecompression     bool
 	// recording is set by the first complete Write.
 	recording atomic.Pointer[recording]
 }
@@ -64,13 +67,15 @@ const (
 	// stepEncode compresses one object again: as a delta against the best of
 	// its candidate bases if that saves bytes, and otherwise whole.
 	stepEncode
+	// stepRecompress writes one large object whole, through temporary files.
+	stepRecompress
 )
 
 // packStep writes count objects, from location first on.
 type packStep struct {
 	first packlist.Location
 	count uint32
-	// offset and length locate the stored entries. For stepEncode, length is 0.
+	// offset and length locate the stored entries. For stepEncode and stepRecompress, length is 0.
 	offset, length int64
 	// baseOffset is the offset of a stepOffsetDelta's base in the output of its step.
 	baseOffset int64

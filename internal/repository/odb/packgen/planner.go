@@ -195,9 +195,13 @@ func (p *packPlanner) planWholeObject(step *packStep, row *storedpack.Row, isReu
 	if err != nil || isReusable && encoding.bases == (candidateBases{}) {
 		return err
 	}
+	p.byteCount += row.Size / 4
+	if row.Size > packreader.MaxBufferedEntryBytes && encoding.bases == (candidateBases{}) {
+		step.kind, step.length, p.hasRecompression = stepRecompress, 0, true
+		return nil
+	}
 	step.kind, step.length, step.base = stepEncode, 0, int32(len(p.encodings))
 	p.encodings = append(p.encodings, encoding)
-	p.byteCount += row.Size / 4
-	p.encodedBytes += row.Size
+	p.encodedBytes, p.largestEncodingInput = p.encodedBytes+row.Size, max(p.largestEncodingInput, row.Size)
 	return nil
 }

@@ -42,7 +42,7 @@ func (r *recording) addEntry(entry encodedEntry, maxBytes int64) {
 func (w *packWriter) writeOrReplay(ctx context.Context) error {
 	if known := w.plan.recording.Load(); known != nil {
 		windowCount := 0
-		w.stream.hash, w.queue.unstarted, w.queue.ready = nil, nil, known.entries
+		w.stream.hash, w.queue.untaken, w.queue.unstarted, w.queue.ready = nil, nil, nil, known.entries
 		err := w.writeSteps(ctx, func() { windowCount++ })
 		w.stream.hash = cloneHash(known.hashStates[windowCount])
 		return err
@@ -50,7 +50,7 @@ func (w *packWriter) writeOrReplay(ctx context.Context) error {
 	recorded := &recording{hashStates: []hash.Hash{cloneHash(w.stream.hash)}}
 	w.recording = recorded
 	err := w.writeSteps(ctx, func() { recorded.hashStates = append(recorded.hashStates, cloneHash(w.stream.hash)) })
-	if err == nil && len(recorded.entries) == len(w.plan.encodings) && !slices.Contains(recorded.hashStates, nil) {
+	if err == nil && !w.plan.hasRecompression && len(recorded.entries) == len(w.plan.encodings) && !slices.Contains(recorded.hashStates, nil) {
 		w.plan.recording.Store(recorded)
 	}
 	return err

@@ -43,13 +43,27 @@ type chainLink struct {
 	row storedpack.Row
 }
 
-// loadChain follows the delta bases in the index, and then loads all their entries at once.
-func (c *ContentReader) loadChain(access *blockcache.Access, at packlist.Location) (chain deltaChain, err error) {
+// loadChain loads all entries of a chain at once, unless it has a large blob.
+func (c *ContentReader) loadChain(access *blockcache.Access, at packlist.Location) (deltaChain, error) {
+	chain, err := c.findChain(access, at)
+	if err != nil || chain.hasLargeBlob() {
+		return chain, err
+	}
+	var spans []blockcache.Span
+	for index := range chain.links {
+		if span := chain.stored.GetEntrySpan(&chain.links[index].row); !span.IsLoaded() {
+			spans = append(spans, span)
+		}
+	}
+	return chain, access.Require(spans...)
+}
+
+// findChain follows the delta bases in the index.
+func (c *ContentReader) findChain(access *blockcache.Access, at packlist.Location) (chain deltaChain, err error) {
 	var position uint32
 	if chain.stored, position, err = c.index.OpenLocation(at); err != nil {
 		return chain, err
 	}
-	var spans []blockcache.Span
 	for packStart := at - position; position != storedpack.NoBase; {
 		link := chainLink{at: packStart + position}
 		if chain.base = c.cache.getContent(link.at); chain.base != nil {
@@ -61,12 +75,9 @@ func (c *ContentReader) loadChain(access *blockcache.Access, at packlist.Locatio
 		if len(chain.links) >= int(chain.stored.ObjectCount) {
 			return chain, chain.stored.NewDamageError("delta cycle at position %d", position)
 		}
-		if span := chain.stored.GetEntrySpan(&link.row); !span.IsLoaded() {
-			spans = append(spans, span)
-		}
 		chain.links, position = append(chain.links, link), link.row.Base
 	}
-	return chain, access.Require(spans...)
+	return chain, nil
 }
 
 // Read returns an object's content, which callers must not modify.
@@ -74,6 +85,9 @@ func (c *ContentReader) Read(access *blockcache.Access, at packlist.Location) ([
 	chain, err := c.loadChain(access, at)
 	if err != nil {
 		return nil, err
+	}
+	if chain.hasLargeBlob() {
+		return c.readLargeChain(access.GetContext(), chain)
 	}
 	content := chain.base
 	for index := len(chain.links) - 1; index >= 0; index-- {

@@ -1,0 +1,51 @@
+package packgen
+
+import (
+	"context"
+
+	"github.com/veltrane/packlog/internal/repository/odb/packreader"
+)
+
+const (
+	offsetBytes = 8
+	// encodingMemoryPerByte covers an object, a base, the base's delta index and the compressed result.
+	encodingMemoryPerByte = 4
+	// recompressionMemory stands for the page cache of a stepRecompress, and limits how many run at once.
+	recompressionMemory = 64 << 20
+)
+
+// Pauser lets a write give up its memory while its client is behind.
+type Pauser interface {
+	// ShouldPause gets the bytes that the write would keep besides its Plan.
+	ShouldPause(retainedBytes int64) bool
+	// Pause returns once the write may hold EstimateWriteMemory bytes again.
+	Pause(ctx context.Context) error
+}
+
+// EstimateWriteMemory returns what one Write holds at a time.
+func (p *Plan) EstimateWriteMemory() int64 {
+	estimate := min(p.byteCount, writeAheadBytes+packreader.MaxBufferedEntryBytes) + offsetBytes*int64(len(p.steps))
+	estimate += encodingMemoryPerByte * max(p.largestEncodingInput, min(p.encodedBytes, maxQueuedBytes/2))
+	if p.hasRecompression {
+		estimate += recompressionMemory
+	}
+	return estimate
+}
+
+// loadAhead starts the loads that follow the step at first. For a slow client it
+// lets the write use up what is loaded instead, and then pauses, so nothing is read twice.
+func (w *packWriter) loadAhead(ctx context.Context, first int) error {
+	if pauser := w.stream.pauser; pauser != nil && first > 0 && pauser.ShouldPause(offsetBytes*int64(cap(w.offsets))) {
+		if first < w.nextLoadedStep {
+			return nil
+		}
+		w.queue.discardEntries()
+		w.openReader()
+		if err := pauser.Pause(ctx); err != nil {
+			return err
+		}
+		w.queue.startGroups(ctx)
+	}
+	w.startLoads(ctx, w.findWindowEnd(first, writeAheadBytes, 4*maxWindowSteps))
+	return nil
+}
