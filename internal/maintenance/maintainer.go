@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
@@ -29,6 +30,8 @@ type Options struct {
 	OpenRepository func(reponame.Name) *repository.Repository
 	// MemoryLimit bounds, in bytes, the memory of all merges and repacks together.
 	MemoryLimit int64
+	// Budget, if not nil, admits the background merges.
+	Budget *admission.Budget
 	// ThreadCount bounds the goroutines of one repack. The default is a quarter
 	// of the cores, at most 4, which leaves the others to requests.
 	ThreadCount int
@@ -66,7 +69,7 @@ func New(options Options) *Maintainer {
 	options.CollectionConcurrency = cmp.Or(options.CollectionConcurrency, defaultCollectionConcurrency)
 	options.Clock = cmp.Or(options.Clock, new(objstore.Clock))
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(options.Budget.NewContext(context.Background(), "", admission.Low))
 	return &Maintainer{
 		options:           options,
 		queues:            newJobQueues(options.MemoryLimit),

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/repack"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
@@ -25,7 +26,11 @@ const (
 // one of them stops being live first.
 func (m *Maintainer) mergePacks(ctx context.Context, repo *repository.Repository, group mergeGroup) error {
 	queue := m.queues.chooseQueue(group)
-	output, err := queue.buildPack(ctx, func() (*repack.Result, error) { return m.buildMergedPack(ctx, repo, group, queue) })
+	if queue == m.queues.smallMerges { // It saves every reader requests, so it must not wait behind them.
+		ctx = admission.WithPriority(ctx, admission.High)
+	}
+	size := jobSize{sumObjectCounts(group.packs), sumSizes(group.packs)}
+	output, err := queue.buildPack(ctx, size, func() (*repack.Result, error) { return m.buildMergedPack(ctx, repo, group, queue) })
 	if err == nil {
 		defer output.Close()
 		err = m.submitMergedPack(ctx, repo, group, output)

@@ -6,12 +6,16 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/veltrane/packlog/internal/maintenance/repack"
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository"
 )
 
 const (
 	smallJobConcurrency = 4
 	maxSmallMergeSize   = 16 << 20
 	maxSmallRepackSize  = 4 << 20
+	// contentMemoryPerByte estimates the inflated objects that a job holds from the size of its inputs.
+	contentMemoryPerByte = 8
 )
 
 // jobQueues divides the memory limit among four queues, so that a small job never
@@ -59,13 +63,30 @@ func (q jobQueues) chooseQueue(group mergeGroup) *jobQueue {
 	return large
 }
 
-// buildPack runs build when the queue has a free permit. The upload and the commit of
-// the result need little memory, and run outside the queue.
-func (q *jobQueue) buildPack(ctx context.Context, build func() (*repack.Result, error)) (*repack.Result, error) {
+// jobSize is the input of one job.
+type jobSize struct {
+	objectCount int
+	byteCount   int64
+}
+
+// buildPack runs build when the queue has a free permit and the process has the memory. The
+// upload and the commit of the result need little memory, and run outside the queue.
+func (q *jobQueue) buildPack(ctx context.Context, size jobSize, build func() (*repack.Result, error)) (*repack.Result, error) {
 	if err := q.permits.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer q.permits.Release(1)
+	disk, err := admission.Reserve(ctx, admission.Disk, 2*size.byteCount) // The staged inputs and the output.
+	if err != nil {
+		return nil, err
+	}
+	defer disk.Release()
+	contentMemory := min(contentMemoryPerByte*size.byteCount, q.contentMemoryLimit+repository.MaxReadMemory)
+	memory, err := admission.Reserve(ctx, admission.Memory, int64(size.objectCount)*repack.MemoryPerObject+contentMemory)
+	if err != nil {
+		return nil, err
+	}
+	defer memory.Release()
 	return build()
 }
 

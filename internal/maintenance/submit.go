@@ -91,7 +91,7 @@ func (c *collection) submitObjects(ctx context.Context, state *repostate.State, 
 		return repolog.Result{}, fmt.Errorf("%d objects must be rewritten, and the memory limit of %d bytes allows %d",
 			len(ids), c.options.MemoryLimit, queue.maxObjectCount)
 	}
-	output, err := queue.buildPack(ctx, func() (_ *repack.Result, err error) {
+	output, err := queue.buildPack(ctx, jobSize{len(ids), sumSizes(state.Packs)}, func() (_ *repack.Result, err error) {
 		options := c.getRepackOptions(state, queue)
 		if options.Tips, err = listTips(ctx, c.repository, state); err != nil {
 			return nil, err

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
@@ -18,6 +19,7 @@ const lostClaimBackoff = 10
 
 // RunSweeps joins the shared sweep about once per interval, at random times, until ctx is canceled.
 func (m *Maintainer) RunSweeps(ctx context.Context, policy Policy, interval time.Duration) {
+	ctx = admission.WithPriority(ctx, admission.Low)
 	for ctxtime.Sleep(ctx, interval/2+rand.N(interval)) {
 		m.logFailure(ctx, "sweep failed", "", m.Sweep(ctx, policy, interval))
 	}

@@ -2,8 +2,8 @@ package repository
 
 const (
 	minReadMemory = 1 << 20
-	// maxReadMemory covers the blocks that one reader pins, most of which the cache holds too, and the objects that it inflates.
-	maxReadMemory = 48 << 20
+	// MaxReadMemory covers the blocks that one reader pins, most of which the cache holds too, and the objects that it inflates.
+	MaxReadMemory = 48 << 20
 	// readMemoryPerByte applies to a repository that a reader can hold whole.
 	readMemoryPerByte = 2
 )
@@ -12,11 +12,11 @@ const (
 func (r *Repository) EstimateReadMemory() int64 {
 	state := r.Log.GetCachedState()
 	if state.Slot == 0 {
-		return maxReadMemory
+		return MaxReadMemory
 	}
 	estimate := int64(minReadMemory)
-	for index := 0; index < len(state.Packs) && estimate < maxReadMemory; index++ {
+	for index := 0; index < len(state.Packs) && estimate < MaxReadMemory; index++ {
 		estimate += readMemoryPerByte * state.Packs[index].Size
 	}
-	return min(estimate, maxReadMemory)
+	return min(estimate, MaxReadMemory)
 }

@@ -3,6 +3,8 @@ package repack
 import (
 	"context"
 	"slices"
+
+	"github.com/veltrane/packlog/internal/process/admission"
 )
 
 const (
@@ -52,6 +54,7 @@ func boundFamily(ctx context.Context, w *worker, members family) error {
 		default:
 			continue
 		}
+		admission.Yield(ctx)
 		if err := ctx.Err(); err != nil {
 			return err
 		}

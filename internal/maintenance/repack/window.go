@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/process/admission"
 )
 
 const (
@@ -36,6 +37,7 @@ type searcher struct {
 func searchSegment(ctx context.Context, w *worker, segment []searchItem) error {
 	s := searcher{worker: w}
 	for _, item := range segment {
+		admission.Yield(ctx)
 		if err := ctx.Err(); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/odb/memcache"
 )
 
@@ -46,6 +47,7 @@ func processInParallel[Task any](ctx context.Context, c *catalog, tasks []Task, 
 		group.Go(func() error {
 			w := c.newWorker(workerCount)
 			for i := nextTask.Add(1) - 1; i < int64(len(tasks)); i = nextTask.Add(1) - 1 {
+				admission.Yield(ctx)
 				if err := ctx.Err(); err != nil {
 					return err
 				}

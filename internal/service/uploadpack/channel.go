@@ -4,16 +4,17 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository/odb/packgen"
+	"github.com/veltrane/packlog/internal/service/clientio"
 )
 
 // packChannel sends a pack with progress and keepalives, or bare to a client without a sideband.
 type packChannel struct {
+	client *clientio.Output
 	output bufferedOutput
 	// sideband is nil for a bare pack.
 	sideband      *protocol.SidebandWriter
@@ -21,8 +22,8 @@ type packChannel struct {
 	stopKeepalive func()
 }
 
-func openPackChannel(output io.Writer, options packOptions, keepaliveInterval time.Duration) *packChannel {
-	channel := &packChannel{output: bufferedOutput{pool: &outputBuffers, destination: output}, isQuiet: options.isQuiet}
+func openPackChannel(client *clientio.Output, options packOptions, keepaliveInterval time.Duration) *packChannel {
+	channel := &packChannel{client: client, output: bufferedOutput{pool: &outputBuffers, destination: client}, isQuiet: options.isQuiet}
 	if options.sidebandSize > 0 {
 		channel.sideband = protocol.NewSidebandWriter(&channel.output, options.sidebandSize)
 		channel.stopKeepalive = protocol.StartKeepalive(keepaliveInterval, channel.sideband.WriteKeepalive)
@@ -30,10 +31,10 @@ func openPackChannel(output io.Writer, options packOptions, keepaliveInterval ti
 	return channel
 }
 
-func (c *packChannel) writePack(ctx context.Context, plan *packgen.Plan) error {
+func (c *packChannel) writePack(ctx context.Context, plan *packgen.Plan, pauser packgen.Pauser) error {
 	trace.StartPhase(ctx, trace.PhaseSend)
 	if c.sideband == nil {
-		return plan.Write(ctx, &c.output)
+		return plan.WriteWithPauses(ctx, &c.output, pauser)
 	}
 	if !c.isQuiet {
 		if err := c.sideband.WriteProgress(fmt.Sprintf("Enumerating objects: %d, done.\n", plan.GetObjectCount())); err != nil {
@@ -41,11 +42,18 @@ func (c *packChannel) writePack(ctx context.Context, plan *packgen.Plan) error {
 		}
 	}
 	packets := bufferedOutput{pool: &packetBuffers, destination: c.sideband}
-	if err := cmp.Or(plan.Write(ctx, &packets), packets.releaseBuffer()); err != nil {
+	if err := cmp.Or(plan.WriteWithPauses(ctx, &packets, pauser), packets.releaseBuffer()); err != nil {
 		return err
 	}
 	c.stopKeepalive()
 	return c.sideband.Close()
+}
+
+func (c *packChannel) flushBuffer() error {
+	if c.sideband == nil {
+		return c.output.Flush()
+	}
+	return c.sideband.WriteKeepalive() // Its lock excludes the timer's keepalives.
 }
 
 // writeError sends a fatal error. A bare pack cannot carry one: the client finds it truncated.

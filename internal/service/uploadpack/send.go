@@ -53,6 +53,8 @@ func (s *session) writePack(ctx context.Context, fetch *fetch, channel *packChan
 		return err
 	}
 	s.service.options.OnResultCacheLookup(plan != nil)
+	pauser := &slowClientPauser{channel: channel, reservation: &s.reservation, retained: admission.NewRequestMeter(ctx)}
+	defer pauser.retained.Close()
 	if plan == nil {
 		releaseClaim := sync.OnceFunc(func() { results.releaseClaim(key, plan) })
 		defer releaseClaim()
@@ -60,8 +62,13 @@ func (s *session) writePack(ctx context.Context, fetch *fetch, channel *packChan
 			return err
 		}
 		defer time.AfterFunc(maxClaimHoldTime, releaseClaim).Stop()
+		pauser.ownedPlanBytes = plan.GetMemorySize()
 	}
-	return channel.writePack(ctx, plan)
+	pauser.plan = plan
+	if err := pauser.reserveWriteMemory(ctx); err != nil {
+		return err
+	}
+	return channel.writePack(ctx, plan, pauser)
 }
 
 func admitAndPlan(ctx context.Context, fetch *fetch) (*packgen.Plan, error) {
