@@ -68,7 +68,7 @@ func (c *serveCommand) buildNodeOptions(running *instance, memory memoryPlan) no
 		Logger:                 running.logger,
 		Compaction:             c.Compaction,
 		AdvertisementCacheSize: int64(c.AdvertisementCacheSize),
-		Objects:                odb.CacheOptions{MemoryBytes: int64(c.MemoryCacheSize), DiskBytes: int64(c.DiskCacheSize), Directory: c.CacheDirectory},
+		Objects:                odb.CacheOptions{MemoryBytes: int64(c.MemoryCacheSize), DiskBytes: int64(c.DiskCacheSize), Directory: c.CacheDirectory, SpoolDirectory: c.SpoolDirectory},
 		Logs: repolog.Options{
 			Strategy: c.CommitStrategy, ManifestInKey: c.ManifestInKey, OnRaceLost: running.metrics.ObserveRaceLost,
 			OnSlotWon: func(_ reponame.Name, record *repostate.Record, _ *repostate.State) {
@@ -76,7 +76,7 @@ func (c *serveCommand) buildNodeOptions(running *instance, memory memoryPlan) no
 			},
 		},
 		Repositories: repository.Options{MemoryLimit: int64(c.StateCacheSize)},
-		Maintenance:  maintenance.Options{MemoryLimit: int64(c.MaintenanceMemory), SpoolDirectory: c.SpoolDirectory},
+		Maintenance:  maintenance.Options{MemoryLimit: int64(c.MaintenanceMemory), Budget: running.budget, SpoolDirectory: c.SpoolDirectory},
 		Ingest: ingest.Options{
 			Limits:         c.getPushLimits(),
 			SpoolDirectory: c.SpoolDirectory,

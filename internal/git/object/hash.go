@@ -5,10 +5,14 @@ import (
 	"crypto/sha256"
 	"errors"
 	"hash"
+	"slices"
 	"strconv"
 
 	"github.com/pjbgf/sha1cd"
 )
+
+// maxHashedPieceSize bounds one call of assembly code, for whose end a garbage collection stops every goroutine.
+const maxHashedPieceSize = 256 << 10
 
 // ErrCollision reports content that is one half of a SHA-1 collision attack.
 var ErrCollision = errors.New("object is part of a SHA-1 collision attack")
@@ -49,7 +53,9 @@ func NewDetectingHasher(format Format) *Hasher {
 // HashObject returns the ID of an object, or ErrCollision.
 func (h *Hasher) HashObject(objectType Type, content []byte) (ID, error) {
 	h.BeginObject(objectType, int64(len(content)))
-	h.hash.Write(content)
+	for piece := range slices.Chunk(content, maxHashedPieceSize) {
+		h.hash.Write(piece)
+	}
 	return h.ComputeID()
 }
 

@@ -48,8 +48,8 @@ type CacheOptions struct {
 	IdleTimeout time.Duration
 	// DiskBytes limits the disk cache, which takes what memory evicts; 0 disables it.
 	DiskBytes int64
-	// Directory holds the disk cache and temporary files; "" selects os.TempDir.
-	Directory string
+	// Directory holds the disk cache, and SpoolDirectory temporary files; "" selects os.TempDir.
+	Directory, SpoolDirectory string
 	// OnForcedDeferral is that of blockcache.Options, for tests.
 	OnForcedDeferral func()
 }
@@ -88,7 +88,7 @@ func NewCache(store objstore.Store, options CacheOptions) (*Cache, error) {
 		resources: Resources{EncodePermits: make(chan struct{}, runtime.GOMAXPROCS(0))},
 		blocks: blockcache.New(store, blockcache.Options{
 			MemoryBytes: options.MemoryBytes - derivedBytes, IdleTimeout: options.IdleTimeout,
-			DiskBytes: options.DiskBytes, DiskDirectory: options.Directory, OnForcedDeferral: options.OnForcedDeferral,
+			DiskBytes: options.DiskBytes, DiskDirectory: options.Directory, SpoolDirectory: options.SpoolDirectory, OnForcedDeferral: options.OnForcedDeferral,
 		}),
 		derived: packreader.NewDerivedCache(derivedBytes, options.IdleTimeout),
 	}, nil

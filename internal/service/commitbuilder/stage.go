@@ -68,6 +68,7 @@ func (s *Stage) EncodePack(tip object.ID) ([]byte, error) {
 		return nil, err
 	}
 	var encoded bytes.Buffer
+	encoded.Grow(s.byteCount + s.byteCount/64) // Incompressible content grows slightly.
 	writer, err := pack.NewWriter(&encoded, s.stored.GetFormat(), uint32(len(reachable)))
 	if err != nil {
 		return nil, err

@@ -3,6 +3,8 @@ package blockcache
 import (
 	"context"
 	"errors"
+
+	"github.com/veltrane/packlog/internal/process/admission"
 )
 
 // ErrDeferred reports, inside Reader.RunBatch, that a read needs blocks which
@@ -12,12 +14,15 @@ var ErrDeferred = errors.New("read deferred until its blocks are loaded")
 // ErrNotCached reports that a Reader with UsesOnlyMemory needs blocks which are not in memory.
 var ErrNotCached = errors.New("blocks are not in memory")
 
+const readsPerYield = 64
+
 // Access reads spans for one goroutine. Outside a batch, a read waits for its blocks.
 type Access struct {
 	ctx context.Context
 	// reader is nil for reads that must not read ahead.
 	reader      *Reader
 	isDeferring bool
+	readCount   int
 	// deferralCount is that of the current item of a batch.
 	deferralCount int
 	misses        []Span
@@ -43,6 +48,7 @@ func (a *Access) Read(span Span) ([]byte, error) {
 			return nil, err
 		}
 	}
+	a.countRead()
 	if span.File.local != nil {
 		return span.File.local.read(span)
 	}
@@ -58,6 +64,14 @@ func (a *Access) Read(span Span) ([]byte, error) {
 	data := make([]byte, 0, span.Length)
 	err := a.visitBlocks(span, func(part []byte) { data = append(data, part...) })
 	return data, err
+}
+
+// countRead makes every walk over stored objects yield the CPU.
+func (a *Access) countRead() {
+	a.readCount++
+	if a.readCount%readsPerYield == 1 {
+		admission.Yield(a.ctx)
+	}
 }
 
 // AppendParts appends to parts the slices that make up span, without copying.

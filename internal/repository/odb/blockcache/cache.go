@@ -43,8 +43,10 @@ type Options struct {
 	IdleTimeout time.Duration
 	// DiskBytes is the size of the disk cache. 0 disables it.
 	DiskBytes int64
-	// DiskDirectory holds the disk cache's file and temporary files.
+	// DiskDirectory holds the disk cache's file.
 	DiskDirectory string
+	// SpoolDirectory is the result of Reader.GetTemporaryDirectory.
+	SpoolDirectory string
 	// OnForcedDeferral is for tests. If it is set, RunBatch defers the first read of
 	// each span by each item, also if its blocks are in memory, and calls it.
 	OnForcedDeferral func()
@@ -79,7 +81,7 @@ type Cache struct {
 
 // New returns an empty cache of the objects of store.
 func New(store objstore.Store, options Options) *Cache {
-	cache := &Cache{store: store, memoryBytes: options.MemoryBytes, directory: options.DiskDirectory, disk: newDiskCache(options), onForcedDeferral: options.OnForcedDeferral}
+	cache := &Cache{store: store, memoryBytes: options.MemoryBytes, directory: options.SpoolDirectory, disk: newDiskCache(options), onForcedDeferral: options.OnForcedDeferral}
 	cache.queue = newLoadQueue()
 	cache.closed, cache.close = context.WithCancel(context.Background())
 	cache.chunks = memcache.New(memcache.Options[chunkKey, *chunk]{

@@ -48,6 +48,8 @@ type Plan struct {
 	// rows has the objects in output order, to find them again if a pack is deleted.
 	rows      rowList
 	byteCount int64
+	// encodedBytes is the total size of the objects of encodings.
+	encodedBytes int64
 	// largestEncodingInput is the size of the largest object of encodings and of their bases.
 	largestEncodingInput int64
 	hasRecompression     bool

@@ -84,8 +84,6 @@ type packPlanner struct {
 	descendants map[packlist.Location]object.ID
 	// forwardSteps maps the objects of the first steps, which are not in location order, to their indexes.
 	forwardSteps map[packlist.Location]int32
-	// encodedBytes is the total size of the objects of encodings.
-	encodedBytes int64
 	// verbatimCount is the number of last entries that are adjacent and unchanged.
 	verbatimCount uint32
 }
