@@ -104,8 +104,11 @@ func (o *Observation) replayRequest(ctx context.Context, id repostate.RequestID,
 	if decision.Verdict.IsAccepted() {
 		err = o.log.ReadRefs(ctx, state, func(refs repostate.RefView) { isCurrent = refs.KeepsEffect(decision.Operation, slot) })
 	}
-	if err != nil || !isCurrent {
-		return Result{}, errors.Join(ErrChangedAgain, err)
+	if err != nil {
+		return Result{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+	if !isCurrent {
+		return Result{}, ErrChangedAgain
 	}
 	return Result{Verdict: decision.Verdict, Slot: slot, State: state, record: record, decisionIndex: index}, nil
 }

@@ -2,6 +2,7 @@ package receivepack
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -18,6 +19,16 @@ type Pusher struct {
 	ConfirmAccess func() error
 	// IsRefLimited means that AuthorizeRef refuses some refs.
 	IsRefLimited bool
+	// IdempotencyKey, unless empty, marks the pushes of Actor with equal commands as copies.
+	IdempotencyKey string
+}
+
+func (p Pusher) getRequestID(request *request) repostate.RequestID {
+	commands := [][]byte{[]byte(strings.Join(request.options, "\n"))}
+	for _, update := range request.updates {
+		commands = append(commands, []byte(update.Name), update.Old.Bytes(), update.New.Bytes())
+	}
+	return repostate.NewRequestID(p.Actor, p.IdempotencyKey, commands...)
 }
 
 func (p Pusher) authorizeUpdates(updates []repostate.RefUpdate) repostate.Verdict {

@@ -28,10 +28,13 @@ const (
 	failureFormat       = "%s; nothing was changed; retry the push"
 )
 
-// describeFailure names a store outage, which a client can wait out, and no other cause.
+// describeFailure names only the causes on which a client can act.
 func describeFailure(err error) string {
 	if errors.Is(err, objstore.ErrUnavailable) {
 		return "the object store is unavailable"
+	}
+	if errors.Is(err, repolog.ErrChangedAgain) {
+		return "it repeats an earlier push with the same Idempotency-Key, whose refs have changed since"
 	}
 	return "the server could not complete the push"
 }

@@ -13,6 +13,8 @@ import (
 type repositoryPair struct {
 	actor          string
 	source, target observedRepository
+	// creationID is the request ID of the target's Create.
+	creationID repostate.RequestID
 }
 
 func checkNamesDiffer(source, target reponame.Name) error {
@@ -28,7 +30,7 @@ func (s *Service) Fork(ctx context.Context, actor string, source, target reponam
 	if err := checkNamesDiffer(source, target); err != nil {
 		return nil, err
 	}
-	pair := repositoryPair{actor: actor}
+	pair := repositoryPair{actor: actor, creationID: s.requestID}
 	var group errgroup.Group
 	group.Go(func() (err error) {
 		pair.source, err = s.observeRepository(ctx, source)
@@ -42,7 +44,7 @@ func (s *Service) Fork(ctx context.Context, actor string, source, target reponam
 		return nil, err
 	}
 	if err := pair.checkTargetIsFree(); err != nil {
-		return nil, err
+		return s.describeWrite(ctx, actor, target, nil, err)
 	}
 	state, err := pair.createCopy(ctx, pair.target.state.Slot, func(pinned *repostate.State) repostate.Settings {
 		return repostate.Settings{
@@ -50,7 +52,7 @@ func (s *Service) Fork(ctx context.Context, actor string, source, target reponam
 			Head: pinned.Head, HeadIsExplicit: pinned.HeadIsExplicit, ForkedFrom: source, OriginSlot: pinned.Slot,
 		}
 	})
-	return describeResult(target, state, err)
+	return s.describeWrite(ctx, actor, target, state, err)
 }
 
 // createCopy pins the source and creates the target from the pinned state, unless its name was taken
@@ -70,7 +72,8 @@ func (p *repositoryPair) createCopy(ctx context.Context, freeSlot uint64, getSet
 		}
 		create := refs.NewCopy(p.source.Name)
 		create.Settings = getSettings(pinned)
-		created, err := submitOperation(ctx, p.target.Repository, targetState, freeSlot, repostate.Operation{Actor: p.actor, Create: create})
+		operation := repostate.Operation{Actor: p.actor, RequestID: p.creationID, Create: create}
+		created, err := submitOperation(ctx, p.target.Repository, targetState, freeSlot, operation)
 		if isRejection(err) {
 			// If this fails, collection removes the pin.
 			_, _ = p.source.commitOperation(ctx, repostate.Operation{Actor: p.actor, Unpin: &repostate.Unpin{PinIDs: []uint64{pinned.Sequence}}})

@@ -32,7 +32,7 @@ func (s *Service) Create(ctx context.Context, actor string, name reponame.Name, 
 	}
 	settings := repostate.Settings{Format: options.Format, Head: head, HeadIsExplicit: head != ""}
 	state, err := s.commitOperation(ctx, name, repostate.Operation{Actor: actor, Create: &repostate.Create{Settings: settings}})
-	return describeResult(name, state, err)
+	return s.describeWrite(ctx, actor, name, state, err)
 }
 
 // Changes holds the settings to change. Names and patterns follow refname.Qualify.
@@ -55,13 +55,13 @@ func (s *Service) Configure(ctx context.Context, actor string, name reponame.Nam
 	repo := s.openRepository(name)
 	state, err := LoadExisting(ctx, repo)
 	if err != nil || configure.Head == "" && len(configure.Protect)+len(configure.Unprotect) == 0 {
-		return describeResult(name, state, err)
+		return s.describeWrite(ctx, actor, name, state, err)
 	}
 	if len(configure.Unprotect) > maxProtectedCount || len(configure.Protect) > 0 && len(state.Protected)+len(configure.Protect) > maxProtectedCount {
 		return nil, newRejection(name, repostate.Invalid, "count of protected patterns exceeds the limit of %d", maxProtectedCount)
 	}
-	state, err = observedRepository{repo, state}.commitOperation(ctx, repostate.Operation{Actor: actor, Configure: configure})
-	return describeResult(name, state, err)
+	state, err = observedRepository{repo, state}.commitOperation(ctx, repostate.Operation{Actor: actor, RequestID: s.requestID, Configure: configure})
+	return s.describeWrite(ctx, actor, name, state, err)
 }
 
 // Deletion identifies the deletion of a repository.
@@ -75,12 +75,16 @@ type Deletion struct {
 func (s *Service) Delete(ctx context.Context, actor string, name reponame.Name) (*Deletion, error) {
 	state, err := s.commitOperation(ctx, name, repostate.Operation{Actor: actor, Delete: &repostate.Delete{}})
 	if err != nil {
-		return nil, err
+		result, err := s.ConfirmRejection(ctx, actor, name, nil, err)
+		if err != nil {
+			return nil, err
+		}
+		state = result.State
 	}
 	// During a pause, collection may have deleted the announcement that leads sweeps to
 	// the repository. A failure here does not undo the deletion, so it is not reported.
 	_ = s.store.Put(ctx, keys.GetDueKey(time.Now().Add(time.Minute), name, s.openRepository(name).Log.DrawNonce()), objstore.NewBody(nil))
-	return &Deletion{Name: name, Slot: state.Slot}, nil
+	return &Deletion{Name: name, Slot: state.DeletedSlot}, nil
 }
 
 func (s *Service) checkNameLengths(name reponame.Name, refNames ...string) error {

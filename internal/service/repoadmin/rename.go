@@ -14,6 +14,8 @@ import (
 // rename is one call of Service.Rename.
 type rename struct {
 	repositoryPair
+	// requestID is that of the Freeze and of the redirect, which ends the request.
+	requestID repostate.RequestID
 	// frozen is the state of the source during the rename.
 	frozen *repostate.State
 }
@@ -25,7 +27,7 @@ func (s *Service) Rename(ctx context.Context, actor string, source, target repon
 	if err := checkNamesDiffer(source, target); err != nil {
 		return nil, err
 	}
-	r := &rename{repositoryPair: repositoryPair{actor: actor}}
+	r := &rename{repositoryPair: repositoryPair{actor: actor}, requestID: s.requestID}
 	var err error
 	// In this order, the target's state includes every step that the source's state implies.
 	if r.source, err = s.observeRepository(ctx, source); err != nil {
@@ -38,6 +40,14 @@ func (s *Service) Rename(ctx context.Context, actor string, source, target repon
 		return describeResult(target, r.target.state, nil)
 	}
 	state, err := r.runRename(ctx)
+	if isRejection(err) {
+		result, confirmErr := s.ConfirmRejection(ctx, actor, source, nil, err)
+		if confirmErr != nil {
+			return nil, confirmErr
+		}
+		r.frozen = result.State // The redirect of an earlier copy keeps the fields of its freeze.
+		state, err = r.syncCreatedTarget(ctx)
+	}
 	if err != nil && r.frozen != nil && !isRejection(err) && !errors.Is(err, repolog.ErrOutcomeUnknown) {
 		err = fmt.Errorf("%w: rename is incomplete: %w", repolog.ErrOutcomeUnknown, err)
 	}
@@ -50,7 +60,7 @@ func (r *rename) freezeSource(ctx context.Context) (*repostate.State, error) {
 		return r.source.state, nil
 	}
 	freeze := &repostate.Freeze{Target: r.target.Name, TargetSlot: r.target.state.Slot}
-	operation := repostate.Operation{Actor: r.actor, ValidatedAt: r.source.state.Slot, Freeze: freeze}
+	operation := repostate.Operation{Actor: r.actor, RequestID: r.requestID, ValidatedAt: r.source.state.Slot, Freeze: freeze}
 	rejection := cmp.Or(CheckVerdict(r.source.Name, r.source.state.EvaluateOperation(&operation)), r.checkTargetIsFree())
 	if rejection == nil {
 		frozen, err := r.source.commitOperation(ctx, operation)
@@ -90,7 +100,7 @@ func (r *rename) runRename(ctx context.Context) (*repostate.State, error) {
 	}
 	r.frozen, r.source.state = frozen, frozen
 	created, outcome := r.createTarget(ctx)
-	lastStep := repostate.Operation{Actor: r.actor, Delete: &repostate.Delete{RedirectTo: r.target.Name}}
+	lastStep := repostate.Operation{Actor: r.actor, RequestID: r.requestID, Delete: &repostate.Delete{RedirectTo: r.target.Name}}
 	if isRejection(outcome) {
 		lastStep = repostate.Operation{Actor: r.actor, Freeze: &repostate.Freeze{}}
 	} else if outcome != nil {
@@ -119,6 +129,10 @@ func (r *rename) createTarget(ctx context.Context) (*repostate.State, error) {
 	if !isRejection(err) {
 		return created, err
 	}
+	return r.syncCreatedTarget(ctx)
+}
+
+func (r *rename) syncCreatedTarget(ctx context.Context) (*repostate.State, error) {
 	state, err := r.target.Log.Sync(ctx)
 	if err != nil {
 		return nil, err

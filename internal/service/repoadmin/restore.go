@@ -23,6 +23,11 @@ type RestoreOptions struct {
 
 // Restore brings a deleted repository back.
 func (s *Service) Restore(ctx context.Context, actor string, name reponame.Name, options RestoreOptions) (*Description, error) {
+	state, err := s.commitRestoration(ctx, actor, name, options)
+	return s.describeWrite(ctx, actor, name, state, err)
+}
+
+func (s *Service) commitRestoration(ctx context.Context, actor string, name reponame.Name, options RestoreOptions) (*repostate.State, error) {
 	repo, slot := s.openRepository(name), options.Slot
 	state, err := repo.Log.Sync(ctx)
 	if err != nil {
@@ -60,8 +65,7 @@ func (s *Service) Restore(ctx context.Context, actor string, name reponame.Name,
 		create.Settings.Format, create.Settings.FormatIsUndecided = deleted.Format, deleted.FormatIsUndecided
 	}
 	// The log checks again that the pin exists, and the pinned packs never change.
-	state, err = observedRepository{repo, state}.commitOperation(ctx, repostate.Operation{Actor: actor, Create: create})
-	return describeResult(name, state, err)
+	return observedRepository{repo, state}.commitOperation(ctx, repostate.Operation{Actor: actor, RequestID: s.requestID, Create: create})
 }
 
 // findDeletion returns the pin of the first deletion after slot, or of the latest one if slot is 0.

@@ -19,6 +19,7 @@ type Service struct {
 	store          objstore.Store
 	openRepository func(reponame.Name) *repository.Repository
 	ingester       *ingest.Service
+	requestID      repostate.RequestID
 }
 
 // NewService returns a Service for the repositories in store.

@@ -48,6 +48,9 @@ func submitOperation(
 	if err := CheckVerdict(repo.Name, result.Verdict); err != nil {
 		return nil, err
 	}
+	if result.IsReplayed() {
+		return result.State, nil
+	}
 	return result.GetStateAfterOperation(), nil
 }
 
@@ -57,5 +60,6 @@ func (s *Service) commitOperation(ctx context.Context, name reponame.Name, opera
 	if err != nil {
 		return nil, err
 	}
+	operation.RequestID = s.requestID
 	return repo.commitOperation(ctx, operation)
 }

@@ -2,13 +2,16 @@ package api
 
 import (
 	"context"
+	"crypto/sha256"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/browse"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 	"github.com/veltrane/packlog/internal/transport/auth"
@@ -22,12 +25,23 @@ type call struct {
 	request  *http.Request
 	query    url.Values
 	grant    *auth.Grant
+	// bodyHash is the SHA-256 of the request body, once decodeBody has read that.
+	bodyHash [sha256.Size]byte
 	// repo is the repository in the path, if the route has one.
 	repo *repository.Repository
 	// body is nil for a read.
 	body        *pack.Spool
 	reservation admission.Reservation
 }
+
+// getRequestID returns the ID that the copies of a write share, or 0 if it has no idempotency key.
+func (c *call) getRequestID() repostate.RequestID {
+	key := c.request.Header.Get("Idempotency-Key")
+	return repostate.NewRequestID(c.grant.Subject, key, []byte(c.request.Method), []byte(strings.ToLower(c.request.URL.Path)), c.bodyHash[:])
+}
+
+// getAdmin returns the service for the call's write.
+func (c *call) getAdmin() *repoadmin.Service { return c.Admin.WithRequestID(c.getRequestID()) }
 
 // openReader returns a reader of the repository's fresh state.
 func (c *call) openReader() (*browse.Reader, error) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/refname"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/browse"
 	"github.com/veltrane/packlog/internal/service/commitbuilder"
@@ -59,24 +60,47 @@ func createCommit(c *call) error {
 	if err := cmp.Or(body.checkRequiredFields(), c.grant.AuthorizeRef(update.Name)); err != nil {
 		return err
 	}
-	state, err := repoadmin.LoadExisting(c.ctx, c.repo)
+	state, err := c.loadGuardedState(&update, body.Old)
 	if err != nil {
-		return err
-	}
-	if update.Old, err = parseRefValue(state.Format, "old", body.Old); err != nil {
-		return err
-	}
-	if err := c.checkOldValue(state, update); err != nil {
-		return err
+		result, err := c.getAdmin().ConfirmRejection(c.ctx, c.grant.Subject, c.repo.Name, []repostate.RefUpdate{update}, err)
+		if err != nil {
+			return err
+		}
+		return c.writeReplayedCommit(result)
 	}
 	built, err := c.buildCommit(state, &body, update.Old)
 	if err != nil {
 		return err
 	}
 	update.New = built.ID
-	slot, err := c.pushUpdates(state, ingest.Request{Updates: []repostate.RefUpdate{update}, Options: body.PushOptions}, built.Pack)
+	result, err := c.pushUpdates(state, ingest.Request{Updates: []repostate.RefUpdate{update}, Options: body.PushOptions}, built.Pack)
+	if err == nil && result.IsReplayed() {
+		return c.writeReplayedCommit(result)
+	}
 	commit := newCommitBody(&browse.Commit{ID: built.ID, Commit: built.Commit})
-	return c.writeResult(http.StatusCreated, commitResult{Commit: commit, Ref: update.Name, Slot: slot}, err)
+	return c.writeResult(http.StatusCreated, commitResult{Commit: commit, Ref: update.Name, Slot: result.Slot}, err)
+}
+
+// writeReplayedCommit sends the commit of an earlier copy, whose time, and so whose ID, is its own.
+func (c *call) writeReplayedCommit(result repolog.Result) error {
+	update := result.GetOperation().Push.Updates[0]
+	_, commit, err := c.openCommit(update.New.String())
+	if err != nil {
+		return fmt.Errorf("%w: read commit %s: %v", repolog.ErrOutcomeUnknown, update.New, err) //nolint:errorlint // It must not read as a rejection.
+	}
+	return c.writeResult(http.StatusCreated, commitResult{Commit: newCommitBody(commit), Ref: update.Name, Slot: result.Slot}, nil)
+}
+
+// loadGuardedState sets update.Old from oldValue, and returns the fresh state if its ref has that value.
+func (c *call) loadGuardedState(update *repostate.RefUpdate, oldValue *string) (*repostate.State, error) {
+	state, err := repoadmin.LoadExisting(c.ctx, c.repo)
+	if err != nil {
+		return nil, err
+	}
+	if update.Old, err = parseRefValue(state.Format, "old", oldValue); err != nil {
+		return nil, err
+	}
+	return state, c.checkOldValue(state, *update)
 }
 
 // checkOldValue tests the guard of update before any object is read, as an update to the same value.

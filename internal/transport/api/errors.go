@@ -56,6 +56,9 @@ func describeError(err error) (int, errorBody) {
 		verdict := rejection.Verdict
 		return cmp.Or(statusByVerdict[verdict.Code], http.StatusConflict), errorBody{verdict.Code.String(), err.Error(), verdict.Ref}
 	}
+	if errors.Is(err, repolog.ErrChangedAgain) {
+		return http.StatusGatewayTimeout, errorBody{Code: "outcome_unknown", Message: repolog.ErrChangedAgain.Error() + "; this copy was not applied"}
+	}
 	if errors.Is(err, repolog.ErrOutcomeUnknown) {
 		const message = "the object store did not confirm the change, which may still be applied; read the current state before you retry"
 		return http.StatusGatewayTimeout, errorBody{Code: "outcome_unknown", Message: message}

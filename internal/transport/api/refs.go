@@ -6,6 +6,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/git/refname"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -112,7 +113,8 @@ func updateRefs(c *call) error {
 	}
 	state, err := repoadmin.LoadExisting(c.ctx, c.repo)
 	if err != nil {
-		return err
+		result, err := c.getAdmin().ConfirmRejection(c.ctx, c.grant.Subject, c.repo.Name, nil, err)
+		return c.writeResult(http.StatusOK, slotBody{result.Slot}, err)
 	}
 	format := state.Format
 	updates := make([]repostate.RefUpdate, len(body.Updates))
@@ -128,8 +130,8 @@ func updateRefs(c *call) error {
 			return err
 		}
 	}
-	slot, err := c.pushUpdates(state, ingest.Request{Updates: updates, Options: body.PushOptions}, nil)
-	return c.writeResult(http.StatusOK, slotBody{slot}, err)
+	result, err := c.pushUpdates(state, ingest.Request{Updates: updates, Options: body.PushOptions}, nil)
+	return c.writeResult(http.StatusOK, slotBody{result.Slot}, err)
 }
 
 // parseRefValue requires the field, so that omitting it neither skips a guard nor deletes a ref.
@@ -147,24 +149,24 @@ func parseRefValue(format object.Format, field string, text *string) (object.ID,
 	return id, nil
 }
 
-// pushUpdates commits request, with encodedPack unless that is nil, and returns its slot. state is the call's first fresh state.
-func (c *call) pushUpdates(state *repostate.State, request ingest.Request, encodedPack []byte) (uint64, error) {
+// pushUpdates commits request, with encodedPack unless that is nil. state is the call's first fresh state.
+func (c *call) pushUpdates(state *repostate.State, request ingest.Request, encodedPack []byte) (repolog.Result, error) {
 	request.Actor, request.IsRefLimited = c.grant.Subject, len(c.grant.Refs) > 0
 	request.Format, request.ObservedSlot, request.RequiresRepository = state.Format, state.Slot, true
 	if encodedPack != nil {
 		spool := pack.NewRequestSpool(c.ctx, c.SpoolDirectory)
 		defer spool.Close()
 		if _, err := spool.Write(encodedPack); err != nil {
-			return 0, err
+			return repolog.Result{}, err
 		}
 		request.Pack = spool.NewReader()
 	}
 	c.reservation.Release() // The push waits for its own memory, and encodedPack is garbage by then.
 	result, err := c.Ingester.Push(c.ctx, c.repo, request)
 	if err != nil {
-		return 0, err
+		return repolog.Result{}, err
 	}
-	return result.Slot, repoadmin.CheckVerdict(c.repo.Name, result.Verdict)
+	return result, repoadmin.CheckVerdict(c.repo.Name, result.Verdict)
 }
 
 func restoreRef(c *call) error {
@@ -178,6 +180,6 @@ func restoreRef(c *call) error {
 	if err := c.grant.AuthorizeRef(refname.Qualify(body.Ref)); err != nil {
 		return err
 	}
-	restoration, err := c.Admin.RestoreRef(c.ctx, c.grant.Subject, c.repo.Name, body.Ref, body.Slot)
+	restoration, err := c.getAdmin().RestoreRef(c.ctx, c.grant.Subject, c.repo.Name, body.Ref, body.Slot)
 	return c.writeResult(http.StatusOK, restoration, err)
 }

@@ -75,7 +75,7 @@ func createRepository(c *call) error {
 	if err != nil {
 		return newBadRequest("%w", err)
 	}
-	description, err := c.Admin.Create(c.ctx, c.grant.Subject, name, repoadmin.CreateOptions{DefaultBranch: body.DefaultBranch, Format: format})
+	description, err := c.getAdmin().Create(c.ctx, c.grant.Subject, name, repoadmin.CreateOptions{DefaultBranch: body.DefaultBranch, Format: format})
 	return c.writeResult(http.StatusCreated, description, err)
 }
 
@@ -102,12 +102,12 @@ func configureRepository(c *call) error {
 	if err := c.decodeBody(&body); err != nil {
 		return err
 	}
-	description, err := c.Admin.Configure(c.ctx, c.grant.Subject, c.repo.Name, repoadmin.Changes(body))
+	description, err := c.getAdmin().Configure(c.ctx, c.grant.Subject, c.repo.Name, repoadmin.Changes(body))
 	return c.writeResult(http.StatusOK, description, err)
 }
 
 func deleteRepository(c *call) error {
-	deletion, err := c.Admin.Delete(c.ctx, c.grant.Subject, c.repo.Name)
+	deletion, err := c.getAdmin().Delete(c.ctx, c.grant.Subject, c.repo.Name)
 	return c.writeResult(http.StatusOK, deletion, err)
 }
 
@@ -124,7 +124,7 @@ func forkRepository(c *call) error {
 	if err != nil {
 		return err
 	}
-	description, err := c.Admin.Fork(c.ctx, c.grant.Subject, c.repo.Name, target)
+	description, err := c.getAdmin().Fork(c.ctx, c.grant.Subject, c.repo.Name, target)
 	return c.writeResult(http.StatusCreated, description, err)
 }
 
@@ -137,7 +137,7 @@ func renameRepository(c *call) error {
 	if err != nil {
 		return err
 	}
-	description, err := c.Admin.Rename(c.ctx, c.grant.Subject, c.repo.Name, target)
+	description, err := c.getAdmin().Rename(c.ctx, c.grant.Subject, c.repo.Name, target)
 	return c.writeResult(http.StatusOK, description, err)
 }
 
@@ -146,6 +146,6 @@ func restoreRepository(c *call) error {
 	if err := c.decodeBody(&body); err != nil {
 		return err
 	}
-	description, err := c.Admin.Restore(c.ctx, c.grant.Subject, c.repo.Name, repoadmin.RestoreOptions{Slot: body.Slot})
+	description, err := c.getAdmin().Restore(c.ctx, c.grant.Subject, c.repo.Name, repoadmin.RestoreOptions{Slot: body.Slot})
 	return c.writeResult(http.StatusOK, description, err)
 }

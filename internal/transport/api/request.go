@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"io"
@@ -23,6 +24,7 @@ func (c *call) decodeBody(target any) error {
 	case !utf8.Valid(body): // The decoder would silently replace the invalid bytes.
 		return newBadRequest("request body is not valid UTF-8; send binary files as content_base64")
 	}
+	c.bodyHash = sha256.Sum256(body)
 	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(body, []byte("\ufeff"))))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(target); err != nil && !errors.Is(err, io.EOF) {

@@ -1,0 +1,41 @@
+package repoadmin
+
+import (
+	"context"
+	"errors"
+
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// WithRequestID returns a Service for one write, which applies at most once among the requests with id, unless that is 0.
+func (s *Service) WithRequestID(id repostate.RequestID) *Service {
+	service := *s
+	service.requestID = id
+	return &service
+}
+
+// ConfirmRejection takes the error of a write to name with updates, which may be empty. If that is
+// a rejection, it returns the outcome of an earlier copy, or else makes the rejection that of later ones.
+func (s *Service) ConfirmRejection(ctx context.Context, actor string, name reponame.Name, updates []repostate.RefUpdate, writeErr error) (repolog.Result, error) {
+	rejection, found := errors.AsType[*RejectionError](writeErr)
+	if !found {
+		return repolog.Result{}, writeErr
+	}
+	log := s.openRepository(name).Log
+	result, err := log.NewObservation(log.GetCachedState().Slot).Refuse(ctx, actor, s.requestID, repostate.NewRefusal(rejection.Verdict, updates))
+	if err != nil {
+		return repolog.Result{}, err
+	}
+	return result, CheckVerdict(rejection.Repository, result.Verdict)
+}
+
+// describeWrite is describeResult for the outcome of a write whose request ID is in the log of name.
+func (s *Service) describeWrite(ctx context.Context, actor string, name reponame.Name, state *repostate.State, err error) (*Description, error) {
+	if err != nil {
+		result, err := s.ConfirmRejection(ctx, actor, name, nil, err)
+		return describeResult(name, result.State, err)
+	}
+	return describeResult(name, state, nil)
+}
