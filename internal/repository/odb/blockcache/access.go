@@ -69,7 +69,7 @@ func (a *Access) Read(span Span) ([]byte, error) {
 // countRead makes every walk over stored objects yield the CPU.
 func (a *Access) countRead() {
 	a.readCount++
-	if a.readCount%readsPerYield == 1 {
+	if a.readCount%readsPerYield == 1 && a.ctx != nil { // The zero Access, which reads local files, has none.
 		admission.Yield(a.ctx)
 	}
 }
