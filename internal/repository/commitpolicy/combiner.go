@@ -107,7 +107,8 @@ func (s *step) getSlotInterval() time.Duration {
 		return 0
 	}
 	load := min(1, RoundTrips(s.Queue.FoundCount)/RoundTrips(tuning.MaxPacedUploadCount))
-	return s.Latency.ToDuration(tuning.MinSlotInterval + load*(tuning.MaxSlotInterval-tuning.MinSlotInterval)).Truncate(time.Millisecond)
+	interval := s.Latency.ToDuration(tuning.MinSlotInterval + load*(tuning.MaxSlotInterval-tuning.MinSlotInterval))
+	return min(interval, tuning.SlotIntervalLimit).Truncate(time.Millisecond)
 }
 
 // getTimeoutExtension halves the last slot's extension, unless the combiner's delays still need it.

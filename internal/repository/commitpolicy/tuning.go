@@ -52,6 +52,8 @@ type Tuning struct {
 	// grows with the uploads, and reaches MaxSlotInterval at MaxPacedUploadCount.
 	MinPacedUploadCount, MaxPacedUploadCount int
 	MinSlotInterval, MaxSlotInterval         RoundTrips
+	// SlotIntervalLimit bounds that interval, because overload inflates the round trip.
+	SlotIntervalLimit time.Duration
 	// PacedListingLead is how many listing latencies before a paced slot its listing starts.
 	PacedListingLead RoundTrips
 	// MinSplitUploadCount is the number of uploads in the window from which each expiry has its own listing.
@@ -77,7 +79,7 @@ func NewDefaultTuning() *Tuning {
 		WindowListingPeriod: 4, RecentSlotCount: 8, PacedRecentSlotCount: 3,
 		MaxUnlistedSlotCount: 8, ReservedSlotCount: 4,
 		MinPacedUploadCount: 400, MaxPacedUploadCount: 8000, MinSlotInterval: 2, MaxSlotInterval: 4,
-		PacedListingLead: 1.5, MinSplitUploadCount: 1000, MinDuplicatedRate: 3,
+		SlotIntervalLimit: 300 * time.Millisecond, PacedListingLead: 1.5, MinSplitUploadCount: 1000, MinDuplicatedRate: 3,
 
 		InitialBackoff: 100 * time.Millisecond, MaxBackoff: 5 * time.Second,
 	}

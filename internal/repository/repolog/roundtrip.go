@@ -45,6 +45,9 @@ func (a *movingAverage) addSample(sample time.Duration) {
 	if a.sampleCount == 0 && sample < initialLatency { // A mean that is too low causes false timeouts.
 		a.mean, a.sampleCount = initialLatency, 1
 	}
+	if sample < a.mean/maxSampleRatio { // An overload has ended, so the earlier samples say little.
+		a.sampleCount = max(1, a.sampleCount/4)
+	}
 	a.sampleCount = min(a.sampleCount+1, averagedSampleCount)
 	a.mean = max(a.mean+time.Duration(int64(sample-a.mean)/a.sampleCount), minLatency)
 }
