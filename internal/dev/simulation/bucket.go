@@ -27,12 +27,18 @@ func isLatestKey(key string) bool {
 	return key == keys.GetLatestKey(name)
 }
 
+// isHintKey reports whether key is a fixed key whose readers verify its content against the log.
+func isHintKey(key string) bool {
+	name, _ := keys.ParseRepository(key)
+	return key == keys.GetTailKey(name) || key == keys.GetHintKey(name, keys.TipHint)
+}
+
 func (b *bucket) putObject(key string, data []byte) error {
 	previous, err := b.Get(context.Background(), key, objstore.Range{})
 	switch {
 	case err != nil, isLatestKey(key):
 		b.model.observeNewObject(key, data)
-	case bytes.Equal(previous, data):
+	case bytes.Equal(previous, data), isHintKey(key):
 	case isSlotKey(key):
 		b.model.reportViolation(checkSlotsImmutable, "%s was overwritten", key)
 	case strings.HasPrefix(key, keys.LogRoot):

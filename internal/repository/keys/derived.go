@@ -26,9 +26,13 @@ const ClonePack DerivedKind = "clone"
 // MergeRequest is a request that waits to be merged into a ref.
 const MergeRequest DerivedKind = "merge"
 
+// LogCopy is a copy of slots.
+const LogCopy DerivedKind = "log"
+
 // derivedKinds lists the kinds that collection deletes.
 var derivedKinds = []DerivedKind{
 	ClonePack,
+	LogCopy,
 	MergeRequest,
 }
 

@@ -24,6 +24,9 @@ func GetLatestKey(repository reponame.Name) string {
 	return GetPrefix(LogRoot, repository) + latestName
 }
 
+// GetTailKey returns the key of the copy of the last slots, which a reader can request before it has listed the log.
+func GetTailKey(repository reponame.Name) string { return GetDerivedKey(repository, LogCopy, "tail") }
+
 // GetSlotsPrefix returns the prefix of the slots of repository.
 func GetSlotsPrefix(repository reponame.Name) string {
 	return GetPrefix(LogRoot, repository) + slotsDirectory

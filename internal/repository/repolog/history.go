@@ -17,15 +17,23 @@ const maxConcurrentReads = 32
 
 // ReadRecord returns the record of slot, or objstore.ErrNotFound.
 func (r *Reader) ReadRecord(ctx context.Context, slot uint64) (*repostate.Record, error) {
-	data, err := r.store.Get(ctx, keys.GetSlotKey(r.name, slot), objstore.Range{})
+	frame, err := r.readFrame(ctx, slot)
 	var record *repostate.Record
 	if err == nil {
-		record, err = repostate.DecodeRecord(data, slot)
+		record, err = repostate.DecodeRecord(frame, slot)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("read slot %d of %s: %w", slot, r.name, err)
+	return record, r.wrapSlotError(slot, err)
+}
+
+func (r *Reader) readFrame(ctx context.Context, slot uint64) ([]byte, error) {
+	return r.store.Get(ctx, keys.GetSlotKey(r.name, slot), objstore.Range{})
+}
+
+func (r *Reader) wrapSlotError(slot uint64, err error) error {
+	if err == nil {
+		return nil
 	}
-	return record, nil
+	return fmt.Errorf("read slot %d of %s: %w", slot, r.name, err)
 }
 
 // ReadRecords yields the records of firstSlot through lastSlot, which must

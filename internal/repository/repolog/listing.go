@@ -34,6 +34,8 @@ type logListing struct {
 	hasLatest bool
 	// isLatestCurrent reports that the latest checkpoint was not stored before the first of checkpoints.
 	isLatestCurrent bool
+	// newestSlot describes the newest listed slot.
+	newestSlot objstore.ObjectInfo
 	// checkpoints is ordered newest first.
 	checkpoints []keys.Checkpoint
 	// tableSlots holds the slots of the detached ref tables, newest first.
@@ -56,7 +58,7 @@ func (r *Reader) listLog(ctx context.Context) (listing logListing, err error) {
 		} else if slot, ok := keys.ParseRefTableKey(info.Key); ok {
 			listing.tableSlots = append(listing.tableSlots, slot)
 		} else if slot, ok := keys.ParseSlotKey(info.Key); ok {
-			listing.head = max(listing.head, slot)
+			listing.head, listing.newestSlot = max(listing.head, slot), info
 			break
 		}
 	}
@@ -90,6 +92,7 @@ func (r *Reader) catchUpByListing(ctx context.Context) error {
 	if known.state.Slot == 0 {
 		latestRead = r.startLatestRead()
 	}
+	awaitTail := r.startTailRead(known)
 	for listingCount := 1; ; listingCount++ {
 		sentAt := time.Now()
 		listing, err := r.listLog(ctx)
@@ -107,10 +110,15 @@ func (r *Reader) catchUpByListing(ctx context.Context) error {
 		if listingCount == maxListingCount {
 			listing.checkpoints = nil
 		}
-		r.observeHead(listing.head, sentAt)
 		if latestRead != nil && listing.hasLatest {
 			if latest := <-latestRead; latest != nil {
 				r.publishCheckpoint(latest)
+			}
+		}
+		r.observeHead(listing.head, sentAt)
+		if listing.head > r.GetCachedState().Slot {
+			if err := r.publishTail(ctx, awaitTail(), listing); err != nil {
+				return err
 			}
 		}
 		if err := r.loadListing(ctx, listing); !errors.Is(err, errUnusableCheckpoint) {

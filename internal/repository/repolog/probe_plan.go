@@ -22,14 +22,16 @@ func (r *Reader) IsBusy() bool {
 }
 
 func (r *Reader) isBusy(current view) bool {
-	return r.listener.expectsSlotAfter(current.state) && r.client.toRoundTrips(current.freshAt.Sub(current.writtenAt)) < busyAge
+	return current.state.Slot > 0 && r.listener.expectsSlotAfter(current.state) && r.client.toRoundTrips(current.freshAt.Sub(current.writtenAt)) < busyAge
 }
+
+func (r *Reader) isUrgent(current view) bool { return r.client.getAge(current.pushAt) < 1 }
 
 // planProbes returns the number of slots to probe in each attempt before a listing. For a push, the
 // first attempt covers every slot that may exist, also if a burst has begun since the last sync.
 func (r *Reader) planProbes(current view) []int {
 	age, knownCount := r.client.getAge(current.freshAt), int(current.head-current.state.Slot)
-	isBusy, isUrgent := r.isBusy(current), r.client.getAge(current.pushAt) < 1
+	isBusy, isUrgent := r.isBusy(current), r.isUrgent(current)
 	switch {
 	case knownCount > checkpointInterval:
 		return nil

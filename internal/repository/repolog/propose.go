@@ -33,6 +33,7 @@ func (c *committer) proposeSlot(ctx context.Context, state *repostate.State, pro
 	record.IntervalMilliseconds = toMilliseconds(action.Mark.SlotInterval)
 	c.proposedSlot.Store(record.Slot)
 	encoded := record.Encode()
+	c.reader.tail.publishProposal(record, encoded)
 	var duplicate errgroup.Group
 	var isDuplicateWon bool
 	if action.IsDuplicated {

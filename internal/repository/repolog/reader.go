@@ -3,6 +3,7 @@ package repolog
 import (
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -21,6 +22,10 @@ type Reader struct {
 	store    objstore.Store
 	guard    *rollbackGuard
 	listener slotListener
+	frames   frameCache
+	tail     tailWriter
+	// lacksTail is true if the last listing that found new slots came with no usable tail.
+	lacksTail atomic.Bool
 	// reads merges concurrent reads of objects that are known to exist.
 	reads singleflight.Group
 	// syncPermits bounds the sync rounds in flight.
@@ -62,7 +67,7 @@ type slotListener interface {
 
 func newReader(client *Client, name reponame.Name, listener slotListener) *Reader {
 	guard := &rollbackGuard{}
-	return &Reader{
+	r := &Reader{
 		client: client, name: name, store: guard.wrapStore(client.store), guard: guard, listener: listener,
 		reloadPermit: semaphore.NewWeighted(1),
 		syncPermits:  make(chan struct{}, maxConcurrentRounds),
@@ -70,6 +75,8 @@ func newReader(client *Client, name reponame.Name, listener slotListener) *Reade
 		changed:      make(chan struct{}),
 		unapplied:    map[uint64]*repostate.Record{},
 	}
+	r.tail.reader = r
+	return r
 }
 
 // view is what a Reader knows at one instant.
@@ -215,6 +222,7 @@ func (r *Reader) applyRecordsAndUnlock() (missing []*repostate.RefBlock) {
 		}
 		r.setStateLocked(state, time.Duration(record.IntervalMilliseconds)*time.Millisecond)
 		r.recentPushes.addRecord(record)
+		r.tail.handleRecord(record)
 		if followUp := r.listener.handleRecord(previous, record, state); followUp != nil {
 			followUps = append(followUps, followUp)
 		}

@@ -224,11 +224,13 @@ func (r *Reader) fetchSlot(ctx context.Context, slot uint64) error {
 		return r.applyBlockedRecords(ctx)
 	}
 	known, sentAt := r.GetCachedState(), time.Now()
-	record, err := r.ReadRecord(ctx, slot)
+	frame, err := r.readFrame(ctx, slot)
 	r.suspectAfterSlowRequest(known, sentAt)
-	if err != nil {
-		return err
+	if err == nil {
+		err = r.publishFrame(slot, frame)
 	}
-	r.publishRecord(record)
+	if err != nil {
+		return r.wrapSlotError(slot, err)
+	}
 	return r.applyBlockedRecords(ctx)
 }

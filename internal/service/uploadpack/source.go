@@ -43,6 +43,7 @@ type source struct {
 // it starts on cached state of any age, whose packs then load during the sync.
 func openSource(ctx context.Context, repo *repository.Repository, format object.Format, willRefresh bool) (*source, error) {
 	s := &source{repo: repo, format: format, cursor: repo.Log.NewCursor()}
+	repo.StartTipLoad(ctx)
 	if !willRefresh || s.cursor.State.AcceptsAnyFormat() {
 		if err := advanceToRepository(ctx, repo, s.cursor); err != nil {
 			return nil, err
@@ -58,6 +59,7 @@ func openSource(ctx context.Context, repo *repository.Repository, format object.
 func (s *source) setState(ctx context.Context, state *repostate.State) {
 	s.state = state
 	s.objects = s.repo.OpenObjects(state)
+	s.repo.AwaitTip(ctx, state)
 	s.objects.ReadAheadCommit(ctx, state.GetHeadID())
 	s.walker = revwalk.NewWalker(s.objects)
 }

@@ -1,0 +1,82 @@
+package repolog
+
+import (
+	"bytes"
+	"context"
+	"sync"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+const (
+	// tailReadDelay lets the listing take effect before the read of the tail, which then nearly always holds the listed head.
+	tailReadDelay roundTrips = 0.2
+	// minTailReadSize covers the growth of the slots at the start of a burst.
+	minTailReadSize = 48 << 10
+)
+
+// startTailRead returns a function that waits for the tail, which is empty after any failure.
+// Most logs have none, so it is requested only for a push or on a busy log.
+func (r *Reader) startTailRead(known view) (awaitTail func() logTail) {
+	if !r.isBusy(known) && !r.isUrgent(known) {
+		return func() logTail { return logTail{} }
+	}
+	result := make(chan logTail, 1)
+	r.client.startTask(func(ctx context.Context) {
+		if !r.lacksTail.Load() {
+			ctxtime.Sleep(ctx, r.client.toDuration(tailReadDelay))
+		}
+		data, _ := r.store.Get(ctx, keys.GetTailKey(r.name), objstore.Range{Length: r.estimateUnseenBytes(known)})
+		result <- decodeTail(data, r.name)
+	})
+	return sync.OnceValue(func() logTail { return <-result })
+}
+
+// estimateUnseenBytes bounds the size of the slots after known by the last ones before it, or returns 0 if those tell nothing.
+func (r *Reader) estimateUnseenBytes(known view) int64 {
+	frames := r.frames.listFramesBefore(known.state.Slot + 1)
+	if !r.isBusy(known) || len(frames) < checkpointInterval {
+		return 0
+	}
+	largestSize := 0
+	for _, frame := range frames[:checkpointInterval] {
+		largestSize = max(largestSize, len(frame))
+	}
+	return minTailReadSize + int64(min(r.client.getAge(known.freshAt), maxTailSlotCount))*int64(largestSize)
+}
+
+// publishTail publishes the records of tail that are new and proven to be in the log.
+func (r *Reader) publishTail(ctx context.Context, tail logTail, listing logListing) error {
+	lastSlot, knownSlot := min(tail.lastSlot, listing.head), r.GetCachedState().Slot
+	lastFrame := tail.getFrame(lastSlot)
+	isUsable := lastFrame != nil && lastSlot > knownSlot && listing.head-lastSlot < checkpointInterval
+	r.lacksTail.Store(!isUsable)
+	if !isUsable {
+		return nil
+	}
+	if !listing.newestSlot.HasContent(lastFrame) {
+		// The tail is older than the head, the store's ETags are not digests, or the slot is another writer's.
+		if err := r.fetchExistingSlots(ctx, lastSlot, listing.head); err != nil || !bytes.Equal(r.frames.getFrame(lastSlot), lastFrame) {
+			return err
+		}
+	}
+	for slot := max(tail.getFirstSlot(), knownSlot+1); slot <= lastSlot; slot++ {
+		if !r.hasRecord(slot) {
+			_ = r.publishFrame(slot, bytes.Clone(tail.getFrame(slot))) // The slot itself replaces a damaged copy.
+		}
+	}
+	return nil
+}
+
+// publishFrame is publishRecord for the stored bytes of slot.
+func (r *Reader) publishFrame(slot uint64, frame []byte) error {
+	record, err := repostate.DecodeRecord(frame, slot)
+	if err == nil {
+		r.frames.addFrame(slot, frame)
+		r.publishRecord(record)
+	}
+	return err
+}

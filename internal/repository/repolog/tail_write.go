@@ -1,0 +1,81 @@
+package repolog
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+const (
+	// A combiner writes tails from minTailDecisionCount decisions within about tailRatePeriod. At a
+	// lower rate the writes would cost more than the reads that they save.
+	minTailDecisionCount            = 5
+	tailRatePeriod       roundTrips = 4
+	// A write that takes tailWriteTimeout ends the writes for tailFailurePause: some stores allow one write of a key per second.
+	tailWriteTimeout roundTrips = 16
+	tailFailurePause            = 10 * time.Second
+	maxTailWrites               = 3
+)
+
+// tailWriter stores the tail beside the slots that this process proposes. It is safe for concurrent use.
+type tailWriter struct {
+	reader *Reader
+
+	mutex sync.Mutex
+	// proposal is the last proposed record, and proposalFrame its encoding.
+	proposal      *repostate.Record
+	proposalFrame []byte
+	proposedAt    time.Time
+	// decisionCount decays exponentially with the time constant tailRatePeriod.
+	decisionCount float64
+	writeCount    int
+	failedAt      time.Time
+}
+
+// publishProposal starts to store a tail that ends with record, whose encoding is frame, if the log is busy.
+func (w *tailWriter) publishProposal(record *repostate.Record, frame []byte) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	decay := math.Exp(-float64(w.reader.client.getAge(w.proposedAt) / tailRatePeriod))
+	w.decisionCount = w.decisionCount*decay + float64(len(record.Decisions))
+	if len(frame) > maxTailSize {
+		return
+	}
+	w.proposal, w.proposalFrame, w.proposedAt = record, frame, time.Now()
+	if record.Combining && w.decisionCount >= minTailDecisionCount && w.writeCount < maxTailWrites && time.Since(w.failedAt) > tailFailurePause {
+		w.writeCount++
+		tail := logTail{lastSlot: record.Slot, frames: append([][]byte{frame}, w.reader.frames.listFramesBefore(record.Slot)...)}
+		w.reader.client.startTask(func(ctx context.Context) { w.writeTail(ctx, tail) })
+	}
+}
+
+func (w *tailWriter) writeTail(ctx context.Context, tail logTail) {
+	r := w.reader
+	ctx, cancel := context.WithTimeout(ctx, r.client.toDuration(tailWriteTimeout))
+	defer cancel()
+	err := r.confirmSuspectSlots(ctx)
+	if err == nil {
+		err = r.store.Put(ctx, keys.GetTailKey(r.name), objstore.NewBody(tail.encode(r.name)))
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.writeCount--
+	if err != nil {
+		w.failedAt = time.Now()
+	}
+}
+
+// handleRecord caches the frame of an applied record that this process has written and not read.
+func (w *tailWriter) handleRecord(record *repostate.Record) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if record == w.proposal {
+		w.reader.frames.addFrame(record.Slot, w.proposalFrame)
+		w.proposal, w.proposalFrame = nil, nil
+	}
+}
