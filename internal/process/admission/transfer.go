@@ -6,11 +6,13 @@ import (
 	"sync"
 )
 
-var copyBuffers = sync.Pool{New: func() any { return new([32 << 10]byte) }}
+const bytesPerYield = 32 << 10
+
+var copyBuffers = sync.Pool{New: func() any { return new([bytesPerYield]byte) }}
 
 // Copy is io.Copy that calls Yield after each buffer, and ends with ctx.
 func Copy(ctx context.Context, output io.Writer, input io.Reader) (total int64, err error) {
-	buffer := copyBuffers.Get().(*[32 << 10]byte)
+	buffer := copyBuffers.Get().(*[bytesPerYield]byte)
 	defer copyBuffers.Put(buffer)
 	for ctx.Err() == nil {
 		count, readErr := input.Read(buffer[:])
@@ -40,5 +42,5 @@ func NewYieldingReader(ctx context.Context, source io.Reader) io.Reader {
 
 func (r yieldingReader) Read(buffer []byte) (int, error) {
 	Yield(r.ctx)
-	return r.source.Read(buffer)
+	return r.source.Read(buffer[:min(len(buffer), bytesPerYield)])
 }

@@ -1,7 +1,10 @@
 package api
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"errors"
+	"io"
 	"net/http"
 	"os"
 
@@ -50,16 +53,17 @@ func (c *call) receiveBody() (err error) {
 	return newBadRequest("read request body: %w", err)
 }
 
-// readBody waits for the memory of the body, unless withAdmission has.
+// readBody also sets c.bodyHash. It waits for the memory of the body, unless withAdmission has.
 func (c *call) readBody() ([]byte, error) {
 	if !c.reservation.IsHeld() {
 		if err := c.reservation.Reserve(c.ctx, memoryPerBodyByte*c.body.Size(), admission.None); err != nil {
 			return nil, err
 		}
 	}
-	body := make([]byte, c.body.Size())
-	_, err := c.body.ReadAt(body, 0)
-	return body, err
+	body, hash := bytes.NewBuffer(make([]byte, 0, c.body.Size())), sha256.New()
+	_, err := admission.Copy(c.ctx, io.MultiWriter(body, hash), c.body.NewReader())
+	hash.Sum(c.bodyHash[:0])
+	return body.Bytes(), err
 }
 
 // withAdmission queues a route whose cost depends on the size of the repository or of the request.

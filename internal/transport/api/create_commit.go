@@ -73,11 +73,12 @@ func createCommit(c *call) error {
 		return err
 	}
 	update.New = built.ID
+	// No use of built follows the push, so its pack is freed while the push waits.
+	commit := newCommitBody(&browse.Commit{ID: built.ID, Commit: built.Commit})
 	result, err := c.pushUpdates(state, ingest.Request{Updates: []repostate.RefUpdate{update}, Options: body.PushOptions}, built.Pack)
 	if err == nil && result.IsReplayed() {
 		return c.writeReplayedCommit(result)
 	}
-	commit := newCommitBody(&browse.Commit{ID: built.ID, Commit: built.Commit})
 	return c.writeResult(http.StatusCreated, commitResult{Commit: commit, Ref: update.Name, Slot: result.Slot}, err)
 }
 

@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"io"
@@ -10,6 +9,8 @@ import (
 	"strconv"
 	"unicode/utf16"
 	"unicode/utf8"
+
+	"github.com/veltrane/packlog/internal/process/admission"
 )
 
 const unicodeEscapeLength = len(`\u0000`)
@@ -24,8 +25,7 @@ func (c *call) decodeBody(target any) error {
 	case !utf8.Valid(body): // The decoder would silently replace the invalid bytes.
 		return newBadRequest("request body is not valid UTF-8; send binary files as content_base64")
 	}
-	c.bodyHash = sha256.Sum256(body)
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(body, []byte("\ufeff"))))
+	decoder := json.NewDecoder(admission.NewYieldingReader(c.ctx, bytes.NewReader(bytes.TrimPrefix(body, []byte("\ufeff")))))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(target); err != nil && !errors.Is(err, io.EOF) {
 		if mismatch, found := errors.AsType[*json.UnmarshalTypeError](err); found && mismatch.Field != "" {
