@@ -85,7 +85,7 @@ func (i *instance) newStore(random *rand.Rand) objstore.Store {
 
 func (i *instance) getLogOptions(random *rand.Rand) repolog.Options {
 	options := repolog.Options{
-		Strategy: i.simulation.scenario.strategy, ManifestInKey: i.simulation.scenario.manifestInKey,
+		Strategy: i.simulation.scenario.strategy, ManifestInBodyOnly: !i.simulation.scenario.manifestInKey,
 		RandomSeed:    new([32]byte),
 		ReadWallClock: func() time.Time { return time.Now().Add(time.Duration(i.clockOffset.Load())) },
 	}

@@ -81,7 +81,8 @@ func (c *combiner) chooseWrite(s *step) *Action {
 	if mark.SlotInterval > 0 {
 		c.lister.nextListingAt = c.nextWriteAt.Add(-s.tuning.PacedListingLead.multiply(s.Latency.List))
 	}
-	isDuplicated := mark.SlotInterval == 0 && c.lister.arrivalRate >= s.tuning.MinDuplicatedRate
+	isDuplicated := mark.SlotInterval == 0 && c.lister.arrivalRate >= s.tuning.MinDuplicatedRate &&
+		float64(s.Latency.Write) >= s.tuning.MinDuplicatedLatencyRatio*float64(s.Latency.Read)
 	return &Action{Kind: Write, Slot: s.Log.Slot + 1, Mark: mark, IsDuplicated: isDuplicated}
 }
 

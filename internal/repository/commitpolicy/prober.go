@@ -46,9 +46,9 @@ func (s *step) isCombinerActive() bool {
 
 // getProbeInterval grows with the timeouts, so that a long wait takes no more probes than a short one.
 func (s *step) getProbeInterval() time.Duration {
-	interval := s.Latency.ToDuration(s.tuning.MaxProbeInterval)
+	interval := s.Latency.ToDuration(s.tuning.MinProbeInterval)
 	if s.isCombinerActive() {
-		interval = min(interval, max(s.Log.Mark.ListingInterval, s.Latency.ToDuration(s.tuning.MinProbeInterval)))
+		interval = min(max(interval, s.Log.Mark.ListingInterval), s.Latency.ToDuration(s.tuning.MaxProbeInterval))
 	}
 	return max(interval, (s.tuning.MinProbeInterval / s.tuning.PickupTimeout).multiply(s.Log.Mark.TimeoutExtension))
 }

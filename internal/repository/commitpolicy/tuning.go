@@ -58,8 +58,9 @@ type Tuning struct {
 	PacedListingLead RoundTrips
 	// MinSplitUploadCount is the number of uploads in the window from which each expiry has its own listing.
 	MinSplitUploadCount int
-	// MinDuplicatedRate is the uploads per round trip from which an unpaced slot is written by two requests.
-	MinDuplicatedRate float64
+	// An unpaced slot is written by two requests from MinDuplicatedRate uploads per round trip
+	// on, if writes take MinDuplicatedLatencyRatio times as long as reads and so dominate a commit.
+	MinDuplicatedRate, MinDuplicatedLatencyRatio float64
 
 	// InitialBackoff and MaxBackoff bound the delay after a lost race of NewBackoff's policy.
 	InitialBackoff, MaxBackoff time.Duration
@@ -71,7 +72,7 @@ func NewDefaultTuning() *Tuning {
 		ContendedAge: 5, SharedUseAge: 16, BackToBackAge: 2.5, MaxViewAge: 8,
 		MaxLostRaceCount: 2, RankedCount: 24, LeadingCount: 3,
 
-		MinProbeInterval: 0.25, MaxProbeInterval: 0.5, ProbeLead: 0.3, RepeatedProbeCount: 2, MaxProbeCount: 12,
+		MinProbeInterval: 0.25, MaxProbeInterval: 0.5, ProbeLead: 0.6, RepeatedProbeCount: 2, MaxProbeCount: 12,
 		SlotTimeout: 3, PickupTimeout: 4, MinTimeoutExtension: 2, MaxTimeoutExtension: 20 * time.Second,
 
 		CombinerIdleTimeout: 10, FollowedAge: 7,
@@ -79,7 +80,8 @@ func NewDefaultTuning() *Tuning {
 		WindowListingPeriod: 4, RecentSlotCount: 8, PacedRecentSlotCount: 3,
 		MaxUnlistedSlotCount: 8, ReservedSlotCount: 4,
 		MinPacedUploadCount: 400, MaxPacedUploadCount: 8000, MinSlotInterval: 2, MaxSlotInterval: 4,
-		SlotIntervalLimit: 300 * time.Millisecond, PacedListingLead: 1.5, MinSplitUploadCount: 1000, MinDuplicatedRate: 3,
+		SlotIntervalLimit: 300 * time.Millisecond, PacedListingLead: 1.5, MinSplitUploadCount: 1000,
+		MinDuplicatedRate: 3, MinDuplicatedLatencyRatio: 1.7,
 
 		InitialBackoff: 100 * time.Millisecond, MaxBackoff: 5 * time.Second,
 	}
