@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -62,7 +63,8 @@ func (m *Maintainer) Collect(ctx context.Context, name reponame.Name, policy Pol
 func (m *Maintainer) collectRepository(ctx context.Context, visit visit, policy Policy, observer Observer) (Report, error) {
 	report := Report{Repository: visit.name}
 	run := &collection{
-		Maintainer: m, repository: m.options.OpenRepository(visit.name), policy: policy, observer: observer, report: &report, dueMarkers: visit.dueMarkers,
+		Maintainer: m, repository: m.options.OpenRepository(visit.name), policy: policy, observer: observer, report: &report,
+		dueMarkers: slices.DeleteFunc(visit.dueMarkers, m.isPendingGuard),
 	}
 	err := run.runSteps(ctx)
 	if err == nil {

@@ -3,9 +3,11 @@ package maintenance
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -14,9 +16,22 @@ import (
 // minDueDelay keeps a new marker out of the sweep that writes it.
 const minDueDelay = time.Minute
 
-func (m *Maintainer) putDueMarker(ctx context.Context, name reponame.Name, dueAt time.Time) (key string, err error) {
-	key = keys.GetDueKey(dueAt, name, m.options.OpenRepository(name).Log.DrawNonce())
+// guardSuffix ends the nonce of a marker that covers a write in progress.
+const guardSuffix = "-guard"
+
+func (m *Maintainer) putDueMarker(ctx context.Context, repo *repository.Repository, dueAt time.Time) error {
+	return m.options.Store.Put(ctx, keys.GetDueKey(dueAt, repo.Name, repo.Log.DrawNonce()), objstore.NewBody(nil))
+}
+
+// putGuardMarker precedes a write outside uploads/. A collection that runs before that
+// write cannot see it, so only the writer deletes the marker before it is due.
+func (m *Maintainer) putGuardMarker(ctx context.Context, repo *repository.Repository) (key string, err error) {
+	key = keys.GetDueKey(m.readTime().Add(DefaultGrace), repo.Name, repo.Log.DrawNonce()) + guardSuffix
 	return key, m.options.Store.Put(ctx, key, objstore.NewBody(nil))
+}
+
+func (m *Maintainer) isPendingGuard(key string) bool {
+	return strings.HasSuffix(key, guardSuffix) && !m.isMarkerDue(key)
 }
 
 func (m *Maintainer) listDueMarkers(ctx context.Context, name reponame.Name) ([]string, error) {
@@ -49,7 +64,7 @@ func (c *collection) writeDueMarker(ctx context.Context, roundTime func(time.Tim
 	}
 	c.report.DueAt = roundTime(dueAt)
 	if !c.policy.DryRun {
-		_, err = c.putDueMarker(ctx, c.repository.Name, c.report.DueAt)
+		err = c.putDueMarker(ctx, c.repository, c.report.DueAt)
 	}
 	return err
 }

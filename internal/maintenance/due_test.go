@@ -1,8 +1,10 @@
 package maintenance_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -45,5 +48,26 @@ func TestRequestedRepackDoesNotWaitForTheGracePeriod(t *testing.T) {
 		require.NoError(t, c.RequestFirstRepack(t.Context(), project))
 		c.runSweeps(2 * maintenance.DefaultSweepInterval)
 		assert.True(t, odb.IsOptimized(c.Sync(project).Packs[0]))
+	})
+}
+
+func TestSweepsFindOutputThatIsStoredAfterAPurge(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		discardTopic(c)
+		c.RequireCollect(project, zeroGrace)
+		var lateKey string
+		writer := c.startInstance()
+		pause := writer.PauseBefore(func(request objstore.Request) bool {
+			lateKey = request.Key
+			return request.Kind == objstore.KindPut && strings.HasPrefix(request.Key, keys.PacksRoot)
+		})
+		startTask(t, func(ctx context.Context) { _, _ = writer.TryCollect(ctx, project, purgePolicy) })
+		<-pause.Reached
+		pushBranches(c, 1)
+		assert.Empty(t, c.purge(project))
+
+		c.putEmptyObject(lateKey) // The PUT arrives, and its writer never resumes.
+		c.runSweeps(4 * time.Hour)
+		c.assertSettled(project)
 	})
 }

@@ -42,8 +42,7 @@ func (c *collection) mergeGroups(ctx context.Context, packs []*repostate.Pack) e
 
 // RequestFirstRepack makes the next sweep optimize a repository that has no optimized pack, even if it is not quiet.
 func (m *Maintainer) RequestFirstRepack(ctx context.Context, name reponame.Name) error {
-	_, err := m.putDueMarker(ctx, name, m.readTime())
-	return err
+	return m.putDueMarker(ctx, m.options.OpenRepository(name), m.readTime())
 }
 
 func (c *collection) isFirstRepackRequested() bool {

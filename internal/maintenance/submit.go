@@ -46,7 +46,7 @@ func (m *Maintainer) submitDurable(
 	if isMarked {
 		return checkVerdict(repo.Log.SubmitDurable(ctx, operation, output.NewReader()))
 	}
-	markerKey, err := m.putDueMarker(ctx, repo.Name, m.readTime().Add(DefaultGrace))
+	markerKey, err := m.putGuardMarker(ctx, repo)
 	if err != nil {
 		return repolog.Result{}, err
 	}

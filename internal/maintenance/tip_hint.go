@@ -47,7 +47,7 @@ func (m *Maintainer) writeTipHint(ctx context.Context, repo *repository.Reposito
 	if err != nil {
 		return err
 	}
-	markerKey, err := m.putDueMarker(ctx, repo.Name, m.readTime().Add(DefaultGrace))
+	markerKey, err := m.putGuardMarker(ctx, repo)
 	if err != nil {
 		return err
 	}

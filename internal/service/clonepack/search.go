@@ -117,16 +117,13 @@ func (s *packSearch) recordDemand(ctx context.Context) (claimedAt time.Time, err
 	if claims := s.files[keys.CloneClaim]; len(claims) > 0 {
 		return claims[len(claims)-1].ModifiedAt, nil
 	}
-	if len(s.files[keys.CloneDemand]) < minDemandCount || !s.writeMutex.TryLock() {
+	if len(s.files[keys.CloneDemand]) < minDemandCount {
 		return time.Time{}, nil
 	}
 	isClaimed, err := s.claimWrite(ctx, now, nonce[:])
-	go func() {
-		defer s.writeMutex.Unlock()
-		if isClaimed {
-			s.logFailure(s.writeContext, "write of a clone pack failed", s.clone, s.writePack(s.writeContext, s.clone))
-		}
-	}()
+	if isClaimed {
+		s.startWrite(s.clone)
+	}
 	return now, err
 }
 

@@ -57,6 +57,7 @@ type Service struct {
 	writeContext context.Context
 	cancelWrites context.CancelFunc
 	writeMutex   sync.Mutex
+	writes       sync.WaitGroup
 }
 
 // NewService returns a Service. It starts no goroutine.
@@ -66,11 +67,18 @@ func NewService(options Options) *Service {
 	return &Service{options: options, writeContext: ctx, cancelWrites: cancel}
 }
 
-// Close cancels the write in progress and waits until it has returned.
+// Close cancels the writes in progress and waits until they have returned. No FindOffer may be running.
 func (s *Service) Close() {
 	s.cancelWrites()
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
+	s.writes.Wait()
+}
+
+func (s *Service) startWrite(clone Clone) {
+	s.writes.Go(func() {
+		s.writeMutex.Lock()
+		defer s.writeMutex.Unlock()
+		s.logFailure(s.writeContext, "write of a clone pack failed", clone, s.writePack(s.writeContext, clone))
+	})
 }
 
 // Clone is a request for the whole history of Commits, which State has.

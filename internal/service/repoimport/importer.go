@@ -68,11 +68,11 @@ func (i *Importer) pushUpdates(ctx context.Context, planned *plan) error {
 	return cmp.Or(err, repoadmin.CheckVerdict(i.Repository.Name, result.Verdict))
 }
 
-func (i *Importer) setDefaultBranch(ctx context.Context) error {
-	state, err := repoadmin.LoadExisting(ctx, i.Repository)
-	if err != nil || len(i.Source.headCandidates) == 0 {
-		return err
+func (i *Importer) setDefaultBranch(ctx context.Context) (err error) {
+	if len(i.Source.headCandidates) == 0 {
+		return nil
 	}
+	state := i.Repository.Log.GetCachedState()
 	head := i.Source.headCandidates[max(slices.Index(i.Source.headCandidates, state.Head), 0)]
 	if head != state.Head || !state.HeadIsExplicit {
 		_, err = i.Admin.Configure(ctx, i.Actor, i.Repository.Name, repoadmin.Changes{DefaultBranch: head})
