@@ -49,7 +49,7 @@ func (c *serveCommand) planMemory(detectedLimit int64) memoryPlan {
 			working += defaultSize - *size
 		}
 	}
-	c.MemoryLimit, plan.working, plan.waiting = limit, int64(max(working, limit/8)), int64(limit/8)
+	c.MemoryLimit, plan.working, plan.waiting = limit, int64(max(working, limit/8)), int64(limit/6)
 	if plan.isEnforced {
 		c.MaintenanceMemory = cmp.Or(c.MaintenanceMemory, byteSize(min(plan.working, maintenance.DefaultMemoryLimit)))
 	}

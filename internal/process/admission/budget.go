@@ -18,7 +18,7 @@ const (
 	Memory Resource = "memory"
 	// Disk is the bytes of temporary files.
 	Disk Resource = "disk"
-	// Requests is the bytes of what requests hold even while they wait: connections and parsed arguments.
+	// Requests is the bytes of what requests hold even while they wait: connections, parsed arguments and pack plans.
 	Requests Resource = "request"
 )
 

@@ -52,6 +52,16 @@ func (m *Meter) SetSize(byteCount int64) error {
 	return nil
 }
 
+// TrySetOptionalSize is SetSize for an amount that the request can do without. It leaves a third of the resource to new requests.
+func (m *Meter) TrySetOptionalSize(byteCount int64) bool {
+	if pool := getClass(m.ctx).getPool(m.resource); pool != nil && m.lease == nil {
+		if usage := pool.GetUsage(); usage.Held+byteCount > usage.Capacity/3*2 {
+			return false
+		}
+	}
+	return m.SetSize(byteCount) == nil
+}
+
 // Close returns the amount. SetSize may follow.
 func (m *Meter) Close() {
 	if m != nil {

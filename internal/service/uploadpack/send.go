@@ -53,8 +53,6 @@ func (s *session) writePack(ctx context.Context, fetch *fetch, channel *packChan
 		return err
 	}
 	s.service.options.OnResultCacheLookup(plan != nil)
-	pauser := &slowClientPauser{channel: channel, reservation: &s.reservation, retained: admission.NewRequestMeter(ctx)}
-	defer pauser.retained.Close()
 	if plan == nil {
 		releaseClaim := sync.OnceFunc(func() { results.releaseClaim(key, plan) })
 		defer releaseClaim()
@@ -62,9 +60,9 @@ func (s *session) writePack(ctx context.Context, fetch *fetch, channel *packChan
 			return err
 		}
 		defer time.AfterFunc(maxClaimHoldTime, releaseClaim).Stop()
-		pauser.ownedPlanBytes = plan.GetMemorySize()
 	}
-	pauser.plan = plan
+	pauser := &slowClientPauser{session: s, plan: plan, channel: channel, retained: admission.NewRequestMeter(ctx)}
+	defer pauser.close()
 	if err := pauser.reserveWriteMemory(ctx); err != nil {
 		return err
 	}

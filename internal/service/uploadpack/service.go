@@ -56,8 +56,9 @@ type Request struct {
 
 // Service implements git-upload-pack. It is safe for concurrent use.
 type Service struct {
-	options Options
-	results *resultCache
+	options       Options
+	results       *resultCache
+	retainedPlans retainedPlans
 }
 
 // NewService returns a Service.

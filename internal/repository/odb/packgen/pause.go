@@ -16,8 +16,8 @@ const (
 
 // Pauser lets a write give up its memory while its client is behind.
 type Pauser interface {
-	// ShouldPause gets the bytes that the write would keep besides its Plan.
-	ShouldPause(retainedBytes int64) bool
+	// PreparePause reports whether the write should pause, keeping its Plan and retainedBytes.
+	PreparePause(ctx context.Context, retainedBytes int64) bool
 	// Pause returns once the write may hold EstimateWriteMemory bytes again.
 	Pause(ctx context.Context) error
 }
@@ -35,7 +35,7 @@ func (p *Plan) EstimateWriteMemory() int64 {
 // loadAhead starts the loads that follow the step at first. For a slow client it
 // lets the write use up what is loaded instead, and then pauses, so nothing is read twice.
 func (w *packWriter) loadAhead(ctx context.Context, first int) error {
-	if pauser := w.stream.pauser; pauser != nil && first > 0 && pauser.ShouldPause(offsetBytes*int64(cap(w.offsets))) {
+	if pauser := w.stream.pauser; pauser != nil && first > 0 && pauser.PreparePause(ctx, offsetBytes*int64(cap(w.offsets))) {
 		if first < w.nextLoadedStep {
 			return nil
 		}

@@ -1,0 +1,46 @@
+package ingest_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/service/ingest"
+)
+
+func TestSmallEditOfALargeFileLosesItsPriority(t *testing.T) {
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		server := startInstance(t, store, ingest.Options{})
+		large, small := newBlob(strings.Repeat("0123456789\n", 1<<20)), newBlob(strings.Repeat("0123456789\n", 100))
+		server.updateRef("refs/tags/large", zeroID, large.id, large)
+		server.updateRef("refs/tags/small", zeroID, small.id, small)
+		budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{
+			admission.Memory: {Capacity: 1 << 30, Reserved: 1 << 29}, admission.Disk: {Capacity: 1 << 30},
+		}})
+		clones, err := budget.GetPools()[admission.Memory].Acquire(budget.NewContext(t.Context(), "acme/app", admission.Low), 1<<29)
+		require.NoError(t, err)
+		pushEdit := func(base testObject) error {
+			ctx, cancel := context.WithTimeout(budget.NewContext(t.Context(), "acme/app", admission.High), time.Minute)
+			defer cancel()
+			edited := newBlob(string(base.content) + "appended").withDeltaBase(base)
+			result, err := server.service.Push(ctx, server.repo, newRequest(t, "refs/tags/"+edited.id.String()[:8], zeroID, edited.id, edited))
+			assert.True(t, result.Verdict.IsAccepted())
+			return err
+		}
+
+		require.NoError(t, pushEdit(small))
+		require.ErrorIs(t, pushEdit(large), context.DeadlineExceeded)
+		clones.Release()
+		require.NoError(t, pushEdit(large))
+
+		for resource, pool := range budget.GetPools() {
+			assert.Zero(t, pool.GetUsage().RunningCount, resource)
+		}
+	})
+}
