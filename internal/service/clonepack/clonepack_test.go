@@ -17,6 +17,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -68,6 +69,10 @@ func startServer(t *testing.T, store objstore.Store) *server {
 func (s *server) findOffer(commit maintenancetest.Commit) *clonepack.Offer {
 	return s.packs.FindOffer(s.t.Context(), clonepack.Clone{
 		Repository: s.Open(project), State: s.Sync(project), Commits: []object.ID{commit.ID}, Schemes: []string{"https"},
+		Sleep: func(ctx context.Context, duration time.Duration) error {
+			ctxtime.Sleep(ctx, duration)
+			return ctx.Err()
+		},
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -39,7 +39,7 @@ type URLSigner interface {
 	GetScheme() string
 }
 
-// Options configures a Service. Only MinRepositorySize and SpoolDirectory are optional.
+// Options configures a Service. Store, Signer, Clock and Logger are required.
 type Options struct {
 	Store  objstore.Store
 	Signer URLSigner
@@ -48,6 +48,8 @@ type Options struct {
 	// MinRepositorySize is the size of the live packs below which a repository gets no pack.
 	MinRepositorySize int64
 	SpoolDirectory    string
+	// Budget admits the writes. Nil is unlimited.
+	Budget *admission.Budget
 }
 
 // Service finds and writes the packs. It is safe for concurrent use.
@@ -63,7 +65,7 @@ type Service struct {
 // NewService returns a Service. It starts no goroutine.
 func NewService(options Options) *Service {
 	options.MinRepositorySize = cmp.Or(options.MinRepositorySize, DefaultMinRepositorySize)
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(options.Budget.NewContext(context.Background(), "", admission.Low))
 	return &Service{options: options, writeContext: ctx, cancelWrites: cancel}
 }
 
@@ -88,6 +90,8 @@ type Clone struct {
 	Commits    []object.ID
 	// Schemes holds the URL schemes that the client accepts.
 	Schemes []string
+	// Sleep waits for duration, during which the clone needs no memory.
+	Sleep func(ctx context.Context, duration time.Duration) error
 }
 
 func (c Clone) getRepositorySize() (size int64) {
@@ -122,16 +126,21 @@ func (s *Service) findOrAwaitOffer(ctx context.Context, clone Clone) (*Offer, er
 		return offer, err
 	}
 	claimedAt, err := search.recordDemand(ctx)
+	if err != nil {
+		return nil, err
+	}
 	waitTime := min(maxWaitTime, time.Duration(1+clone.getRepositorySize()/minWriteRate)*time.Second)
 	// The local clock bounds the wait, whatever the time of the claim.
 	deadline := time.Now().Add(min(waitTime, claimedAt.Add(waitTime).Sub(s.options.Clock.ReadTime())))
-	for err == nil && time.Now().Before(deadline) && ctxtime.Sleep(ctx, pollInterval) {
-		var offer *Offer
-		if offer, err = search.findOffer(ctx); offer != nil {
-			return offer, nil
+	for time.Now().Before(deadline) {
+		if err := clone.Sleep(ctx, pollInterval); err != nil {
+			return nil, err
+		}
+		if offer, err := search.findOffer(ctx); offer != nil || err != nil {
+			return offer, err
 		}
 	}
-	return nil, err
+	return nil, nil
 }
 
 func (s *Service) logFailure(ctx context.Context, message string, clone Clone, err error) {

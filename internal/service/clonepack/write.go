@@ -21,7 +21,16 @@ const minTipAge = 24 * time.Hour
 
 // writePack stores the stable part of the history that clone asks for.
 func (s *Service) writePack(ctx context.Context, clone Clone) error {
-	ctx = admission.WithPriority(ctx, admission.Low)
+	disk, err := admission.Reserve(ctx, admission.Disk, clone.getRepositorySize())
+	if err != nil {
+		return err
+	}
+	defer disk.Release()
+	var memory admission.Reservation
+	defer memory.Release()
+	if err := memory.Reserve(ctx, clone.Repository.EstimateReadMemory(), admission.None); err != nil {
+		return err
+	}
 	objects := clone.Repository.OpenObjects(clone.State)
 	tips, err := chooseTips(ctx, objects, clone, s.options.Clock.ReadTime())
 	if err != nil || clone.State.HasCondemnedPacks() {
@@ -30,9 +39,16 @@ func (s *Service) writePack(ctx context.Context, clone Clone) error {
 	if isSuitable, err := clone.acceptsHistoryOf(ctx, tips); !isSuitable {
 		return err
 	}
+	plan, err := planHistory(ctx, objects, tips)
+	if err != nil {
+		return err
+	}
+	if err := memory.Reserve(ctx, plan.GetMemorySize()+plan.EstimateWriteMemory(), admission.None); err != nil {
+		return err
+	}
 	spool := pack.NewSpool(s.options.SpoolDirectory)
 	defer spool.Close()
-	if err := writeHistory(ctx, objects, tips, spool); err != nil {
+	if err := plan.Write(ctx, spool); err != nil {
 		return err
 	}
 	return s.publishPack(ctx, clone, tips, spool.NewReader())
@@ -53,19 +69,15 @@ func chooseTips(ctx context.Context, objects *odb.Snapshot, clone Clone, now tim
 	return tips, nil
 }
 
-func writeHistory(ctx context.Context, objects *odb.Snapshot, tips []object.ID, output io.Writer) error {
-	var plan *packgen.Plan
-	err := objects.Retry(ctx, func() (err error) {
+func planHistory(ctx context.Context, objects *odb.Snapshot, tips []object.ID) (plan *packgen.Plan, err error) {
+	err = objects.Retry(ctx, func() (err error) {
 		history := reach.NewSet(objects)
 		if err = history.AddHistory(ctx, tips); err == nil {
 			plan, err = packgen.PlanPack(ctx, history, packgen.Options{OffsetDeltas: true})
 		}
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	return plan.Write(ctx, output)
+	return plan, err
 }
 
 // publishPack stores content and then its tips. A purge or a deletion since clone.State may have

@@ -55,7 +55,9 @@ func (s *session) fetchV2(ctx context.Context, command commandV2) error {
 	if negotiated == nil {
 		return s.endResponse()
 	}
-	s.addPackfileURIs(ctx, negotiated, &request)
+	if err := s.addPackfileURIs(ctx, negotiated, &request); err != nil {
+		return err
+	}
 	s.addLine("packfile")
 	return s.sendPack(ctx, negotiated)
 }
