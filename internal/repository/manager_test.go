@@ -3,6 +3,7 @@ package repository
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
@@ -86,4 +88,44 @@ func TestOnlyOneUnusedRepositoryStaysAboveTheLimit(t *testing.T) {
 		time.Sleep(time.Minute)
 		assert.Equal(t, 1, manager.Len())
 	})
+}
+
+func TestRepositoriesWithManyRefsDoNotEvictEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const branchCount = 20_000
+		logs, names := repolog.NewClient(objstore.NewMemory(), repolog.Options{MaxInlineRefCount: 100}), []reponame.Name{"acme/app", "acme/fork"}
+		defer logs.Close()
+		create := &repostate.Create{}
+		for index := range branchCount {
+			create.Refs = append(create.Refs, repostate.Ref{Name: fmt.Sprint("refs/heads/", index), ID: object.SHA1.HashObject(object.TypeBlob, nil)})
+		}
+		for _, name := range names {
+			writer := logs.Open(name)
+			result, err := writer.Submit(t.Context(), repostate.Operation{Create: create}, nil)
+			require.NoError(t, err)
+			writer.StoreRefTable(t.Context(), result.State)
+		}
+		manager := NewManager(logs, nil, Options{MemoryLimit: 10 * branchCount})
+		defer manager.Close()
+		opened := []*Repository{manager.Open(names[0]), manager.Open(names[1])}
+		for _, repo := range slices.Repeat(opened, 3) {
+			require.Same(t, repo, manager.Open(repo.Name))
+			state, err := repo.Log.Sync(t.Context())
+			require.NoError(t, err)
+			ref, err := repo.Log.GetRef(t.Context(), state, "refs/heads/7")
+			require.NoError(t, err)
+			require.Equal(t, create.Refs[7].ID, ref.ID)
+			time.Sleep(3 * time.Second)
+		}
+	})
+}
+
+func TestKnownCommitsDoNotOutliveAPruning(t *testing.T) {
+	repo, ids := newTestManager(t, Options{}).Open("acme/app"), []object.ID{object.SHA1.HashObject(object.TypeCommit, nil)}
+	before := &repostate.State{}
+	condemned := &repostate.State{Metadata: repostate.Metadata{Slot: 1, ValidationFloor: 1, Packs: []*repostate.Pack{{Condemned: true}}}}
+	repo.SetKnownCommits(before, ids)
+	repo.SetKnownCommits(condemned, ids)
+	require.Equal(t, ids, repo.GetKnownCommits(before))
+	require.Empty(t, repo.GetKnownCommits(&repostate.State{Metadata: repostate.Metadata{Slot: 2, ValidationFloor: 1}}))
 }

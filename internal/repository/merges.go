@@ -27,13 +27,13 @@ const (
 // ShouldAwaitMerges reports whether a fetch of wants may read fewer packs on a later state. It does no I/O.
 func (r *Repository) ShouldAwaitMerges(state *repostate.State, wants []object.ID) bool {
 	return len(wants) >= MinAwaitedPackCount && len(state.Packs) >= MinAwaitedPackCount && r.expectsMerges() &&
-		r.countWantedPacks(state, newKeySet(wants)) >= MinAwaitedPackCount
+		r.countWantedPacks(state, sortKeys(wants)) >= MinAwaitedPackCount
 }
 
 // AwaitMerges follows the log from state until few small packs hold members of wants, or
 // until their merge is overdue, as after its owner's crash.
 func (r *Repository) AwaitMerges(ctx context.Context, state *repostate.State, wants []object.ID) (err error) {
-	wantedKeys, startedAt := newKeySet(wants), time.Now()
+	wantedKeys, startedAt := sortKeys(wants), time.Now()
 	wantedCount, firstSlot := r.countWantedPacks(state, wantedKeys), state.Slot
 	timeout := min(minMergeTimeout+time.Duration(wantedCount)*mergeTimeoutPerPack, maxMergeTimeout)
 	for ; wantedCount >= MergeFanIn; wantedCount = r.countWantedPacks(state, wantedKeys) {
@@ -48,16 +48,18 @@ func (r *Repository) AwaitMerges(ctx context.Context, state *repostate.State, wa
 	return nil
 }
 
-func newKeySet(ids []object.ID) map[uint32]bool {
-	idKeys := make(map[uint32]bool, len(ids))
+// sortKeys returns the filter keys of ids in ascending order.
+func sortKeys(ids []object.ID) []uint32 {
+	idKeys := make([]uint32, len(ids))
 	for index := range ids {
-		idKeys[storedpack.GetKey(&ids[index])] = true
+		idKeys[index] = storedpack.GetKey(&ids[index])
 	}
+	slices.Sort(idKeys)
 	return idKeys
 }
 
 // countWantedPacks counts the small packs that a merge should replace, and whose filter has one of wantedKeys.
-func (r *Repository) countWantedPacks(state *repostate.State, wantedKeys map[uint32]bool) (count int) {
+func (r *Repository) countWantedPacks(state *repostate.State, wantedKeys []uint32) (count int) {
 	overdueSlot := r.overdueSlot.Load()
 	for _, pack := range state.Packs {
 		if pack.Size >= SmallPackSize || pack.Slot <= overdueSlot || pack.Condemned || state.IsInherited(pack) {
@@ -65,7 +67,7 @@ func (r *Repository) countWantedPacks(state *repostate.State, wantedKeys map[uin
 		}
 		filter, _ := storedpack.GetFilter(pack.Summary, pack.ObjectCount)
 		for key := range slices.Chunk(filter, storedpack.KeySize) {
-			if wantedKeys[binary.BigEndian.Uint32(key)] {
+			if _, isWanted := slices.BinarySearch(wantedKeys, binary.BigEndian.Uint32(key)); isWanted {
 				count++
 				break
 			}

@@ -35,13 +35,21 @@ func NewService(ingester *ingest.Service, advertisements *advertise.Cache) *Serv
 }
 
 // Advertise returns the advertisement of fresh state. Git has no push in
-// protocol v2, so a client that asks for it gets v0.
-func (s *Service) Advertise(ctx context.Context, repo *repository.Repository, client advertise.Client) (*advertise.Response, error) {
+// protocol v2, so a client that asks for it gets v0. Empty writablePatterns stand for every ref.
+func (s *Service) Advertise(ctx context.Context, repo *repository.Repository, client advertise.Client, writablePatterns []string) (*advertise.Response, error) {
+	repo.Log.ExpectPush()
 	state, err := repo.Log.Sync(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return s.advertisements.AdvertisePush(state, client, serverCapabilities), nil
+	var listing *advertise.Listing
+	err = repo.Log.ReadRefs(ctx, state, func(refs repostate.RefView) {
+		listing = advertise.PlanPush(refs, client, serverCapabilities, writablePatterns)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.advertisements.Encode(ctx, listing), nil
 }
 
 // ServeStateless serves the push in the body of one HTTP request. It reports

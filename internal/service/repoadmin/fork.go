@@ -74,7 +74,9 @@ func (p *repositoryPair) createCopy(ctx context.Context, freeSlot uint64, getSet
 		create.Settings = getSettings(pinned)
 		operation := repostate.Operation{Actor: p.actor, RequestID: p.creationID, Create: create}
 		created, err := submitOperation(ctx, p.target.Repository, targetState, freeSlot, operation)
-		if isRejection(err) {
+		if err == nil {
+			p.target.Log.StoreRefTable(ctx, p.target.Log.GetCachedState())
+		} else if isRejection(err) {
 			// If this fails, collection removes the pin.
 			_, _ = p.source.commitOperation(ctx, repostate.Operation{Actor: p.actor, Unpin: &repostate.Unpin{PinIDs: []uint64{pinned.Sequence}}})
 		}

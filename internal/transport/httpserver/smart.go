@@ -33,7 +33,7 @@ func (h *GitHandler) advertiseFetch(response http.ResponseWriter, request gitReq
 
 func (h *GitHandler) advertisePush(response http.ResponseWriter, request gitRequest) error {
 	client := advertise.Client{Version: getVersion(request.Request), HTTP: true, AcceptsGzip: acceptsGzip(request.Request), UserAgent: request.UserAgent()}
-	advertisement, err := h.ReceivePack.Advertise(request.Context(), request.repository, client)
+	advertisement, err := h.ReceivePack.Advertise(request.Context(), request.repository, client, request.grant.Refs)
 	if request.repository.Log.GetCachedState().Status == repostate.Redirected {
 		return reportMissingRepository(response, request)
 	} else if err != nil {

@@ -102,7 +102,7 @@ func (s *session) serveFetch(ctx context.Context, output io.Writer, name reponam
 func (s *session) servePush(ctx context.Context, output *confirmedOutput, name reponame.Name, grant *auth.Grant) error {
 	target := s.options.Repositories.Open(name)
 	client := advertise.Client{Version: protocol.ParseVersion(s.gitProtocol), UserAgent: s.clientVersion}
-	advertisement, err := s.options.ReceivePack.Advertise(ctx, target, client)
+	advertisement, err := s.options.ReceivePack.Advertise(ctx, target, client, grant.Refs)
 	if state := target.Log.GetCachedState(); state.Status == repostate.Redirected {
 		err = httperror.NewMissingRepository(name, state)
 	}
