@@ -201,10 +201,12 @@ var errAppliedEarlier = errors.New("branch exists")
 func (e *execution) attemptPush(branch int, reader, writer *instance) (submittedAt time.Time, err error) {
 	ctx, cancel := context.WithTimeout(e.t.Context(), cmp.Or(e.timeout, defaultTimeout))
 	defer cancel()
+	reader.log.ExpectPush()
 	state, err := reader.log.Sync(ctx)
 	if _, exists := state.MustViewRefs().Get(formatBranch(branch)); exists || err != nil {
 		return time.Now(), err
 	}
+	writer.log.ExpectPush()
 	if state, err = writer.log.ReadState(ctx, repolog.Recent); err != nil {
 		return time.Now(), err
 	}
