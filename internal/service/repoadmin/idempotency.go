@@ -20,11 +20,15 @@ func (s *Service) WithRequestID(id repostate.RequestID) *Service {
 // a rejection, it returns the outcome of an earlier copy, or else makes the rejection that of later ones.
 func (s *Service) ConfirmRejection(ctx context.Context, actor string, name reponame.Name, updates []repostate.RefUpdate, writeErr error) (repolog.Result, error) {
 	rejection, found := errors.AsType[*RejectionError](writeErr)
-	if !found {
+	if !found || s.requestID == 0 {
 		return repolog.Result{}, writeErr
 	}
 	log := s.openRepository(name).Log
-	result, err := log.NewObservation(log.GetCachedState().Slot).Refuse(ctx, actor, s.requestID, repostate.NewRefusal(rejection.Verdict, updates))
+	state, err := log.Sync(ctx) // The Log that the write read may have been evicted since.
+	if err != nil {
+		return repolog.Result{}, err
+	}
+	result, err := log.NewObservation(state.Slot).Refuse(ctx, actor, s.requestID, repostate.NewRefusal(rejection.Verdict, updates))
 	if err != nil {
 		return repolog.Result{}, err
 	}
