@@ -27,8 +27,8 @@ func renameRepository(c *cluster, from, to reponame.Name) {
 }
 
 func addLargeObject(c *cluster, name reponame.Name) (key string) {
-	largeObject := repostate.LargeObject{OID: strings.Repeat("ab", 32), Size: 4, Volume: keys.GetVolumePrefix(name, c.Sync(name).CreatedSlot)}
-	key = largeObject.Volume + largeObject.OID
+	largeObject := repostate.LargeObject{OID: strings.Repeat("ab", 32), Size: 4, LFSPrefix: keys.GetLFSPrefix(name, c.Sync(name).CreatedSlot)}
+	key = largeObject.LFSPrefix + largeObject.OID
 	require.NoError(c.t, c.store.Put(c.t.Context(), key, objstore.NewBody([]byte("data"))))
 	c.Submit(name, repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{largeObject}}})
 	return key
@@ -53,7 +53,7 @@ func TestForkSurvivesCompactionPruningAndDeletionOfSource(t *testing.T) {
 			func() { c.Push(project, "main", noCommit, maintenancetest.NewCommit("reused name")) },
 		} {
 			changeSource()
-			assert.Equal(t, 3, c.RequireCollect(project, purgePolicy).Pinned.KeyCount+len(c.Sync(project).Volumes))
+			assert.Equal(t, 3, c.RequireCollect(project, purgePolicy).Pinned.KeyCount+len(c.Sync(project).LFSPrefixes))
 			c.RequireCollect(fork, purgePolicy)
 			c.requireIntact(project)
 			assert.Equal(t, 6, maintenancetest.RequireIntact(t, c.store, fork).ReachableObjectCount)

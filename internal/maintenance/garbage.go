@@ -73,7 +73,7 @@ func (c *collection) collectListedObjects(ctx context.Context, objects []storedO
 	if err := c.releaseUnusedSources(ctx); err != nil {
 		return err
 	}
-	if err := c.deleteVolumes(ctx); err != nil {
+	if err := c.deleteLFSPrefixes(ctx); err != nil {
 		return err
 	}
 	plan, err := c.planDeletions(ctx, objects)

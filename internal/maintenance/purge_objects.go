@@ -53,10 +53,10 @@ func (m *Maintainer) listPurgedObjects(ctx context.Context, name reponame.Name) 
 	return m.excludeReachable(ctx, name, newObjectIDs(stored))
 }
 
-// listStoredObjectIDs returns the git objects in a pack or volume that r.state protects,
+// listStoredObjectIDs returns the git objects in a pack or LFS prefix that r.state protects,
 // or errSuperseded if it cannot be read because it has lost that protection.
 func (r syncedRepository) listStoredObjectIDs(ctx context.Context, pack *repostate.Pack) ([]object.ID, error) {
-	if pack.IsVolume() {
+	if pack.IsLFSPrefix() {
 		return nil, nil
 	}
 	summary, err := storedpack.ParseSummary(pack.Summary)

@@ -39,21 +39,21 @@ func (c *collection) releaseUnusedSources(ctx context.Context) error {
 // listUnusedSources returns the sources whose pin can be removed, or narrowed to the Git LFS objects.
 func listUnusedSources(state *repostate.State) []repostate.Source {
 	return slices.DeleteFunc(slices.Clone(state.Sources), func(source repostate.Source) bool {
-		return !state.CanReleaseSource(source) || source.IsVolumesOnly && mayHoldCopies(state, source)
+		return !state.CanReleaseSource(source) || source.IsLFSOnly && mayHoldCopies(state, source)
 	})
 }
 
-func (c *collection) releaseSource(ctx context.Context, source repostate.Source, keepsVolumes bool) error {
+func (c *collection) releaseSource(ctx context.Context, source repostate.Source, keepsLFSPrefixes bool) error {
 	if c.policy.DryRun {
 		return nil
 	}
 	// The announcement of the Unpin stays, and leads a sweep to the source's garbage.
 	origin := c.options.OpenRepository(source.Name)
-	unpin := &repostate.Unpin{PinIDs: []uint64{source.PinID}, KeepsVolumes: keepsVolumes}
+	unpin := &repostate.Unpin{PinIDs: []uint64{source.PinID}, KeepsLFSPrefixes: keepsLFSPrefixes}
 	if _, err := submitUpload(ctx, origin, repostate.Operation{Unpin: unpin}, nil); err != nil {
 		return err
 	}
-	release := &repostate.ReleaseSource{Source: source, KeepsVolumes: keepsVolumes}
+	release := &repostate.ReleaseSource{Source: source, KeepsLFSPrefixes: keepsLFSPrefixes}
 	if err := c.submitFinal(ctx, c.repository, repostate.Operation{ReleaseSource: release}); err != nil {
 		return err
 	}

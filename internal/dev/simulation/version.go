@@ -161,7 +161,7 @@ func (v *version) applyMaintenance(operation *repostate.Operation) {
 func (v *version) addLargeObjects(added []repostate.LargeObject) {
 	v.largeObjectKeys = copyMap(v.largeObjectKeys)
 	for _, largeObject := range added {
-		v.largeObjectKeys[largeObject.OID] = largeObject.Volume + largeObject.OID
+		v.largeObjectKeys[largeObject.OID] = largeObject.LFSPrefix + largeObject.OID
 	}
 }
 

@@ -60,7 +60,7 @@ func (f fork) countContradictions(state *repostate.State) int {
 
 func (f fork) countUncoveredKeys(state *repostate.State, pin repostate.Pin) int {
 	uncovered, packs := maps.Clone(f.inheritedKeys), slices.Clone(state.Retained)
-	for _, live := range slices.Concat(state.Packs, state.Volumes) {
+	for _, live := range slices.Concat(state.Packs, state.LFSPrefixes) {
 		packs = append(packs, repostate.RetainedPack{Pack: live, RemovedAt: math.MaxUint64})
 	}
 	for _, retained := range packs {

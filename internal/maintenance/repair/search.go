@@ -55,9 +55,9 @@ func (s *search) tryLaterWithConflicts(candidate repostate.Proposal) {
 	s.tryLaterSlots(candidate.UploadWindow, func(other repostate.Proposal) bool { return haveConflict(candidate, other) })
 }
 
-// tryLaterSlots moves the proposals that match to the end of each missing slot in the window of ticket, and past the head, which omits them.
-func (s *search) tryLaterSlots(ticket repostate.UploadWindow, matches func(repostate.Proposal) bool) {
-	for _, slot := range slices.Concat(s.listWindow(ticket), []uint64{s.head + 1}) {
+// tryLaterSlots moves the proposals that match to the end of each missing slot in window, and past the head, which omits them.
+func (s *search) tryLaterSlots(window repostate.UploadWindow, matches func(repostate.Proposal) bool) {
+	for _, slot := range slices.Concat(s.listWindow(window), []uint64{s.head + 1}) {
 		proposals := slices.DeleteFunc(slices.Clone(s.best.proposals), matches)
 		for _, moved := range s.best.proposals {
 			if matches(moved) {

@@ -80,10 +80,10 @@ func (t *tail) listOperations() (operations []*repostate.Operation) {
 	return operations
 }
 
-// listWindow returns the missing slots that may hold ticket, oldest first.
-func (t *tail) listWindow(ticket repostate.UploadWindow) []uint64 {
-	start, _ := slices.BinarySearch(t.missingSlots, ticket.Base+1)
-	end, _ := slices.BinarySearch(t.missingSlots, ticket.Expiry+1)
+// listWindow returns the missing slots that may hold window, oldest first.
+func (t *tail) listWindow(window repostate.UploadWindow) []uint64 {
+	start, _ := slices.BinarySearch(t.missingSlots, window.Base+1)
+	end, _ := slices.BinarySearch(t.missingSlots, window.Expiry+1)
 	return t.missingSlots[start:max(start, end)]
 }
 

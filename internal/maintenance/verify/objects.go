@@ -42,7 +42,7 @@ func (c *checker) checkRetainedPacks(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentPacks)
 	for _, retained := range c.state.Retained {
-		if !retained.Pack.IsVolume() {
+		if !retained.Pack.IsLFSPrefix() {
 			group.Go(func() error { return c.checkContentHash(newKeyReader(ctx, c.Store, retained.Pack.Key)) })
 		}
 	}

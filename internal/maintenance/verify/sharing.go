@@ -27,13 +27,13 @@ func (c *checker) checkSources(ctx context.Context) error {
 // checkLargeObjects checks that each Git LFS object is stored with its size.
 func (c *checker) checkLargeObjects(ctx context.Context) error {
 	storedSizes := make(map[string]int64)
-	for _, volume := range c.state.Volumes {
-		if err := c.listSizes(ctx, volume, storedSizes); err != nil {
+	for _, lfsPrefix := range c.state.LFSPrefixes {
+		if err := c.listSizes(ctx, lfsPrefix, storedSizes); err != nil {
 			return err
 		}
 	}
 	for largeObject := range c.state.LargeObjects.All() {
-		key := largeObject.Volume + largeObject.OID
+		key := largeObject.LFSPrefix + largeObject.OID
 		if size, found := storedSizes[key]; !found {
 			c.addProblem("lfs", key, "missing")
 		} else if size != largeObject.Size {
@@ -43,8 +43,8 @@ func (c *checker) checkLargeObjects(ctx context.Context) error {
 	return nil
 }
 
-func (c *checker) listSizes(ctx context.Context, volume *repostate.Pack, sizes map[string]int64) error {
-	for info, err := range objstore.ListAll(ctx, c.Store, objstore.ListQuery{Prefix: volume.Key}) {
+func (c *checker) listSizes(ctx context.Context, lfsPrefix *repostate.Pack, sizes map[string]int64) error {
+	for info, err := range objstore.ListAll(ctx, c.Store, objstore.ListQuery{Prefix: lfsPrefix.Key}) {
 		if err != nil {
 			return err
 		}

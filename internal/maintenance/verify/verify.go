@@ -114,7 +114,7 @@ func (c *checker) checkContent(ctx context.Context) error {
 	return c.checkObjects(ctx)
 }
 
-// hasReleasedPack reports whether a pack or volume of earlier is no longer protected.
+// hasReleasedPack reports whether a pack or LFS prefix of earlier is no longer protected.
 func (c *checker) hasReleasedPack(earlier *repostate.State) bool {
 	isProtected := c.state.GetProtectedKeys()
 	return slices.ContainsFunc(earlier.GetProtectedPacks(), func(pack *repostate.Pack) bool { return !isProtected[pack.Key] })

@@ -84,9 +84,9 @@ func (f *fixture) forgeUpdate(update repostate.RefUpdate) {
 }
 
 func (f *fixture) addLargeObject() (key string) {
-	largeObject := repostate.LargeObject{OID: strings.Repeat("ab", 32), Size: 4, Volume: keys.GetVolumePrefix(project, 1)}
+	largeObject := repostate.LargeObject{OID: strings.Repeat("ab", 32), Size: 4, LFSPrefix: keys.GetLFSPrefix(project, 1)}
 	f.Submit(project, repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{largeObject}}})
-	return largeObject.Volume + largeObject.OID
+	return largeObject.LFSPrefix + largeObject.OID
 }
 
 func (f *fixture) requireProblemKind(name reponame.Name, expectedKind string) {

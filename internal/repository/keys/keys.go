@@ -64,14 +64,14 @@ func splitKey(key string) (repository reponame.Name, rest string, ok bool) {
 	return reponame.Name(parts[1] + "/" + parts[2]), parts[3], true
 }
 
-// GetVolumePrefix returns the prefix of the Git LFS objects that are uploaded
+// GetLFSPrefix returns the prefix of the Git LFS objects that are uploaded
 // to the repository that was created in createdSlot.
-func GetVolumePrefix(repository reponame.Name, createdSlot uint64) string {
+func GetLFSPrefix(repository reponame.Name, createdSlot uint64) string {
 	return fmt.Sprintf("%s%x/", GetPrefix(LFSRoot, repository), createdSlot)
 }
 
-// ParseVolumeKey returns the createdSlot of a key or prefix under LFSRoot.
-func ParseVolumeKey(key string) (createdSlot uint64, ok bool) {
+// ParseLFSKey returns the createdSlot of a key or prefix under LFSRoot.
+func ParseLFSKey(key string) (createdSlot uint64, ok bool) {
 	_, rest, _ := splitKey(key)
 	digits, _, _ := strings.Cut(rest, "/")
 	return parseNumber(digits)
@@ -83,9 +83,9 @@ func IsContentKey(key string) bool {
 	_, isUpload := ParseUploadKey(key)
 	_, isPack := ParsePackKey(key)
 	_, _, isDerived := ParseDerivedKey(key)
-	createdSlot, _ := ParseVolumeKey(key)
+	createdSlot, _ := ParseLFSKey(key)
 	hash, _ := hex.DecodeString(path.Base(rest))
-	isLargeObject := len(hash) == sha256.Size && key == GetVolumePrefix(repository, createdSlot)+hex.EncodeToString(hash)
+	isLargeObject := len(hash) == sha256.Size && key == GetLFSPrefix(repository, createdSlot)+hex.EncodeToString(hash)
 	return isUpload || isPack || isDerived || isLargeObject
 }
 

@@ -169,7 +169,7 @@ func reusePacks(packs, knownPacks []*Pack) []*Pack {
 }
 
 // NeedsDecision is State.NeedsDecision for the state at the checkpoint's slot.
-func (c *Checkpoint) NeedsDecision(ticket UploadWindow) bool {
+func (c *Checkpoint) NeedsDecision(window UploadWindow) bool {
 	state := State{Metadata: c.Metadata, decided: decidedSet{{uploads: c.Decided}}}
-	return state.NeedsDecision(ticket)
+	return state.NeedsDecision(window)
 }

@@ -2,12 +2,12 @@ package repostate
 
 import "slices"
 
-// LargeObject is one Git LFS object, stored under the key Volume + OID.
+// LargeObject is one Git LFS object, stored under the key LFSPrefix + OID.
 type LargeObject struct {
-	_      struct{} `cbor:",toarray"`
-	OID    string
-	Size   int64
-	Volume string
+	_         struct{} `cbor:",toarray"`
+	OID       string
+	Size      int64
+	LFSPrefix string
 	// Slot is the slot that added the object.
 	Slot uint64
 }
@@ -16,7 +16,7 @@ func (o LargeObject) getKey() string { return o.OID }
 
 func (o LargeObject) getSlot() uint64 { return o.Slot }
 
-// AddLargeObjects registers stored Git LFS objects. Their Volume must be the
+// AddLargeObjects registers stored Git LFS objects. Their LFSPrefix must be the
 // one for the CreatedSlot of the state at Operation.ValidatedAt.
 type AddLargeObjects struct {
 	Objects []LargeObject `cbor:"1,keyasint"`
@@ -29,8 +29,8 @@ func (*AddLargeObjects) evaluateOperation(state *State, operation *Operation) Ve
 func (a *AddLargeObjects) apply(state *State, _ *Operation) {
 	state.addLargeObjects(a.Objects)
 	for _, largeObject := range a.Objects {
-		if !slices.ContainsFunc(state.Volumes, func(volume *Pack) bool { return volume.Key == largeObject.Volume }) {
-			state.addPack(&Pack{Key: largeObject.Volume}, state.Sequence)
+		if !slices.ContainsFunc(state.LFSPrefixes, func(lfsPrefix *Pack) bool { return lfsPrefix.Key == largeObject.LFSPrefix }) {
+			state.addPack(&Pack{Key: largeObject.LFSPrefix}, state.Sequence)
 		}
 	}
 }

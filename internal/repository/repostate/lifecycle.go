@@ -14,11 +14,11 @@ type Create struct {
 	Settings     Settings      `cbor:"1,keyasint"`
 	Refs         []Ref         `cbor:"2,keyasint,omitempty"`
 	LargeObjects []LargeObject `cbor:"3,keyasint,omitempty"`
-	// Source is the pin of a fork, and Packs the packs and volumes that it covers.
+	// Source is the pin of a fork, and Packs the packs and LFS prefixes that it covers.
 	// After a Revalidate verdict the pin may be gone, so the fork needs a new one.
 	Source *Source `cbor:"4,keyasint,omitempty"`
 	Packs  []*Pack `cbor:"5,keyasint,omitempty"`
-	// RestoredPinID is the pin of a Delete, whose packs and volumes become live again.
+	// RestoredPinID is the pin of a Delete, whose packs and LFS prefixes become live again.
 	RestoredPinID uint64 `cbor:"6,keyasint,omitempty"`
 	// HasDiscards means that Packs hold objects that a ref update before a rename made unreachable.
 	HasDiscards bool `cbor:"7,keyasint,omitempty"`
@@ -31,7 +31,7 @@ func (v RefView) NewCopy(sourceName reponame.Name) *Create {
 		Refs:         slices.Collect(v.All()),
 		LargeObjects: slices.Collect(v.LargeObjects.All()),
 		Source:       &Source{Name: sourceName, PinID: v.Sequence},
-		Packs:        slices.Concat(v.Packs, v.Volumes),
+		Packs:        slices.Concat(v.Packs, v.LFSPrefixes),
 		HasDiscards:  v.Status == Frozen && v.LastDiscardSlot > v.PrunedThroughSlot,
 	}
 }
@@ -107,7 +107,7 @@ func (d *Delete) apply(state *State, _ *Operation) {
 	}
 	matchesAll := func(*Pack) bool { return true }
 	state.Packs = state.removePacks(state.Packs, matchesAll)
-	state.Volumes = state.removePacks(state.Volumes, matchesAll)
+	state.LFSPrefixes = state.removePacks(state.LFSPrefixes, matchesAll)
 	state.Settings, state.Refs, state.LargeObjects = Settings{}, RefMap{}, Map[LargeObject]{}
 	state.Floor, state.ValidationFloor, state.PrunedThroughSlot = state.Slot, state.Slot, state.Slot
 	state.Tombstones, state.DeltaHorizon, state.DeletedSlot = nil, state.Slot, state.Slot

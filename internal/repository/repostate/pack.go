@@ -26,8 +26,8 @@ type Pack struct {
 	RestoredAt uint64 `cbor:"9,keyasint,omitempty"`
 }
 
-// IsVolume reports whether Key is a prefix of Git LFS objects.
-func (p *Pack) IsVolume() bool { return strings.HasSuffix(p.Key, "/") }
+// IsLFSPrefix reports whether Key is a prefix of Git LFS objects.
+func (p *Pack) IsLFSPrefix() bool { return strings.HasSuffix(p.Key, "/") }
 
 // HasCondemnedPacks reports whether pruning is between Condemn and Retire.
 func (s *State) HasCondemnedPacks() bool {
@@ -36,11 +36,11 @@ func (s *State) HasCondemnedPacks() bool {
 
 func isCondemned(pack *Pack) bool { return pack.Condemned }
 
-// GetProtectedPacks returns the packs and volumes that are live or pinned.
+// GetProtectedPacks returns the packs and LFS prefixes that are live or pinned.
 // Among keys whose base is below Floor, this set never gains a member that
 // this repository could have deleted.
 func (s *State) GetProtectedPacks() []*Pack {
-	packs := slices.Concat(s.Packs, s.Volumes)
+	packs := slices.Concat(s.Packs, s.LFSPrefixes)
 	for _, retained := range s.Retained {
 		packs = append(packs, retained.Pack)
 	}
@@ -59,15 +59,15 @@ func NewKeySet(packs []*Pack) map[string]bool {
 	return keys
 }
 
-// addPack makes a copy of pack live, as a pack or as a volume.
+// addPack makes a copy of pack live, as a pack or as an LFS prefix.
 func (s *State) addPack(pack *Pack, addedAt uint64) {
 	added := *pack
 	added.Condemned, added.AddedAt, added.Slot, added.RestoredAt = false, addedAt, s.Slot, 0
 	if addedAt < s.Sequence {
 		added.RestoredAt = s.Sequence
 	}
-	if added.IsVolume() {
-		s.Volumes = append(s.Volumes, &added)
+	if added.IsLFSPrefix() {
+		s.LFSPrefixes = append(s.LFSPrefixes, &added)
 	} else {
 		s.Packs = append(s.Packs, &added)
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
-// RetainedPack is a pack or volume that stopped being live while a pin covered it.
+// RetainedPack is a pack or LFS prefix that stopped being live while a pin covered it.
 type RetainedPack struct {
 	_    struct{} `cbor:",toarray"`
 	Pack *Pack
@@ -25,14 +25,14 @@ type Pin struct {
 	HolderSlot uint64
 	Slot       uint64
 	Time       Timestamp
-	// IsVolumesOnly means that the holder still uses Git LFS objects, but no pack.
-	IsVolumesOnly bool
+	// IsLFSOnly means that the holder still uses Git LFS objects, but no pack.
+	IsLFSOnly bool
 }
 
 // Covers reports whether the pin protects retained.
 func (p Pin) Covers(retained RetainedPack) bool {
 	liveSince := max(retained.Pack.AddedAt, retained.Pack.RestoredAt)
-	return liveSince <= p.ID && p.ID <= retained.RemovedAt && (!p.IsVolumesOnly || retained.Pack.IsVolume())
+	return liveSince <= p.ID && p.ID <= retained.RemovedAt && (!p.IsLFSOnly || retained.Pack.IsLFSPrefix())
 }
 
 // GetPin returns the pin with the given ID.
@@ -45,7 +45,7 @@ func (s *State) GetPin(id uint64) (Pin, bool) {
 	return Pin{}, false
 }
 
-// GetDeletedPacks returns the packs and volumes that were live when the Delete
+// GetDeletedPacks returns the packs and LFS prefixes that were live when the Delete
 // that placed pin pinID was accepted.
 func (s *State) GetDeletedPacks(pinID uint64) []*Pack {
 	var packs []*Pack
@@ -73,7 +73,7 @@ func (s *State) removePin(id uint64) {
 func (s *State) narrowPin(id uint64) {
 	s.Pins = slices.Clone(s.Pins)
 	if index := slices.IndexFunc(s.Pins, func(pin Pin) bool { return pin.ID == id }); index >= 0 {
-		s.Pins[index].IsVolumesOnly = true
+		s.Pins[index].IsLFSOnly = true
 	}
 	s.dropUnpinned()
 }
@@ -82,7 +82,7 @@ func (s *State) dropUnpinned() {
 	s.Retained = copyWithout(s.Retained, func(retained RetainedPack) bool { return !s.isPinned(retained) })
 }
 
-// AddPin pins the live packs and volumes for a fork. The pin's ID is the
+// AddPin pins the live packs and LFS prefixes for a fork. The pin's ID is the
 // Sequence of the state right after the operation.
 type AddPin struct {
 	Holder     reponame.Name `cbor:"1,keyasint"`
@@ -101,15 +101,15 @@ func (a *AddPin) apply(state *State, _ *Operation) { state.addPin(a.Holder, a.Ho
 // Unpin removes pins. It is valid in every Status, and ignores unknown IDs.
 type Unpin struct {
 	PinIDs []uint64 `cbor:"1,keyasint"`
-	// KeepsVolumes releases only the packs, and leaves the pins on the volumes.
-	KeepsVolumes bool `cbor:"2,keyasint,omitempty"`
+	// KeepsLFSPrefixes releases only the packs, and leaves the pins on the LFS prefixes.
+	KeepsLFSPrefixes bool `cbor:"2,keyasint,omitempty"`
 }
 
 func (*Unpin) evaluateOperation(*State, *Operation) Verdict { return Verdict{} }
 
 func (u *Unpin) apply(state *State, _ *Operation) {
 	for _, id := range u.PinIDs {
-		if u.KeepsVolumes {
+		if u.KeepsLFSPrefixes {
 			state.narrowPin(id)
 		} else {
 			state.removePin(id)

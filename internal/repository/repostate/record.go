@@ -68,7 +68,7 @@ func (s *State) Apply(record *Record) *State {
 func (s *State) beginSlot(slot uint64, stamp Stamp) *State {
 	next := *s
 	next.Slot, next.Stamp = slot, stamp
-	next.Packs, next.Volumes, next.Retained = slices.Clip(s.Packs), slices.Clip(s.Volumes), slices.Clip(s.Retained)
+	next.Packs, next.LFSPrefixes, next.Retained = slices.Clip(s.Packs), slices.Clip(s.LFSPrefixes), slices.Clip(s.Retained)
 	next.Pins, next.Sources, next.Tombstones = slices.Clip(s.Pins), slices.Clip(s.Sources), slices.Clip(s.Tombstones)
 	next.Receipts = s.Receipts.clip()
 	return &next

@@ -11,10 +11,10 @@ type Source struct {
 	_     struct{} `cbor:",toarray"`
 	Name  reponame.Name
 	PinID uint64
-	// AddedAt is the Pack.AddedAt of the packs and volumes that came from the source.
+	// AddedAt is the Pack.AddedAt of the packs and LFS prefixes that came from the source.
 	AddedAt uint64
-	// IsVolumesOnly is that of the pin.
-	IsVolumesOnly bool
+	// IsLFSOnly is that of the pin.
+	IsLFSOnly bool
 }
 
 // IsInherited reports whether pack came from a fork's source.
@@ -28,11 +28,11 @@ func (s *State) NeedsSource(source Source) bool {
 	return slices.ContainsFunc(s.GetProtectedPacks(), func(pack *Pack) bool { return pack.AddedAt == source.AddedAt })
 }
 
-// CanReleaseSource reports whether the pin of source protects packs or volumes
+// CanReleaseSource reports whether the pin of source protects packs or LFS prefixes
 // that this repository no longer needs. If NeedsSource is true, those are the packs.
 func (s *State) CanReleaseSource(source Source) bool {
 	return !slices.ContainsFunc(s.GetProtectedPacks(), func(pack *Pack) bool {
-		return pack.AddedAt == source.AddedAt && (source.IsVolumesOnly || !pack.IsVolume())
+		return pack.AddedAt == source.AddedAt && (source.IsLFSOnly || !pack.IsLFSPrefix())
 	})
 }
 
@@ -40,12 +40,12 @@ func (s *State) CanReleaseSource(source Source) bool {
 // so that a crash between the two leaves the work discoverable.
 type ReleaseSource struct {
 	Source Source `cbor:"1,keyasint"`
-	// KeepsVolumes is that of the Unpin. It keeps the Source, with IsVolumesOnly set.
-	KeepsVolumes bool `cbor:"2,keyasint,omitempty"`
+	// KeepsLFSPrefixes is that of the Unpin. It keeps the Source, with IsLFSOnly set.
+	KeepsLFSPrefixes bool `cbor:"2,keyasint,omitempty"`
 }
 
 func (r *ReleaseSource) evaluateOperation(state *State, _ *Operation) Verdict {
-	if !state.CanReleaseSource(r.Source) || !r.KeepsVolumes && state.NeedsSource(r.Source) {
+	if !state.CanReleaseSource(r.Source) || !r.KeepsLFSPrefixes && state.NeedsSource(r.Source) {
 		return reject(Invalid, "packs of %s are still live or pinned", r.Source.Name)
 	}
 	return Verdict{}
@@ -53,10 +53,10 @@ func (r *ReleaseSource) evaluateOperation(state *State, _ *Operation) Verdict {
 
 func (r *ReleaseSource) apply(state *State, _ *Operation) {
 	isReleased := func(source Source) bool { return source.AddedAt == r.Source.AddedAt }
-	if !r.KeepsVolumes {
+	if !r.KeepsLFSPrefixes {
 		state.Sources = copyWithout(state.Sources, isReleased)
 	} else if index := slices.IndexFunc(state.Sources, isReleased); index >= 0 {
 		state.Sources = slices.Clone(state.Sources)
-		state.Sources[index].IsVolumesOnly = true
+		state.Sources[index].IsLFSOnly = true
 	}
 }

@@ -71,10 +71,10 @@ type Metadata struct {
 
 	// Packs holds the live packs, oldest first.
 	Packs []*Pack `cbor:"10,keyasint,omitempty"`
-	// Volumes holds the key prefixes under which LargeObjects are stored. They
-	// have no Base, Size or Summary. Pins protect a volume as they protect a pack.
-	Volumes []*Pack `cbor:"11,keyasint,omitempty"`
-	// Retained holds the packs and volumes that are no longer live but pinned.
+	// LFSPrefixes holds the key prefixes under which LargeObjects are stored. They
+	// have no Base, Size or Summary. Pins protect an LFS prefix as they protect a pack.
+	LFSPrefixes []*Pack `cbor:"11,keyasint,omitempty"`
+	// Retained holds the packs and LFS prefixes that are no longer live but pinned.
 	Retained []RetainedPack `cbor:"12,keyasint,omitempty"`
 	Pins     []Pin          `cbor:"13,keyasint,omitempty"`
 	Sources  []Source       `cbor:"14,keyasint,omitempty"`

@@ -99,11 +99,11 @@ func loadPastState(ctx context.Context, repo *repository.Repository, deletion re
 	return previous.Apply(&prefix), nil
 }
 
-// checkRestorable requires packs to hold the ref values and the Git LFS volumes
+// checkRestorable requires packs to hold the ref values and the Git LFS prefixes
 // of past. They were live together, so they also hold whatever those refer to.
 func checkRestorable(ctx context.Context, repo *repository.Repository, past *repostate.State, packs []*repostate.Pack) error {
-	for _, volume := range past.Volumes {
-		if !slices.ContainsFunc(packs, func(pack *repostate.Pack) bool { return pack.Key == volume.Key }) {
+	for _, lfsPrefix := range past.LFSPrefixes {
+		if !slices.ContainsFunc(packs, func(pack *repostate.Pack) bool { return pack.Key == lfsPrefix.Key }) {
 			return newRejection(repo.Name, repostate.NotFound, "the Git LFS objects of slot %d are past their retention period", past.Slot)
 		}
 	}
@@ -112,7 +112,7 @@ func checkRestorable(ctx context.Context, repo *repository.Repository, past *rep
 		tips = append(tips, ref.ID)
 	}
 	restored := *past
-	restored.Packs = slices.DeleteFunc(packs, (*repostate.Pack).IsVolume)
+	restored.Packs = slices.DeleteFunc(packs, (*repostate.Pack).IsLFSPrefix)
 	infos, err := repo.OpenObjects(&restored).Lookup(ctx, tips)
 	if err != nil {
 		return err

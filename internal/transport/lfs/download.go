@@ -30,7 +30,7 @@ func (h *Handler) serveDownload(response http.ResponseWriter, request Request, o
 		return errObjectNotFound
 	}
 	output := clientio.NewOutput(request.Context(), h.options.SpoolDirectory, response)
-	content := &chunkReader{ctx: request.Context(), store: h.options.Store, key: stored.Volume + oid, size: stored.Size, output: output}
+	content := &chunkReader{ctx: request.Context(), store: h.options.Store, key: stored.LFSPrefix + oid, size: stored.Size, output: output}
 	defer content.reservation.Release()
 	if err := content.reserveChunk(); err != nil { // Until the header is sent, a refusal can have its own status.
 		return err

@@ -103,7 +103,7 @@ func (h *Handler) addObject(request Request, oid string, content *io.SectionRead
 func (h *Handler) prepareOperation(request Request, state *repostate.State, observedSlot uint64, oid string, content *io.SectionReader) (repostate.Operation, error) {
 	operation := repostate.Operation{Actor: request.Grant.Subject, IsRefLimited: len(request.Grant.Refs) > 0, ValidatedAt: state.Slot}
 	operation.SetObservedSlot(observedSlot)
-	added := repostate.LargeObject{OID: oid, Size: content.Size(), Volume: keys.GetVolumePrefix(request.Repository.Name, state.CreatedSlot)}
+	added := repostate.LargeObject{OID: oid, Size: content.Size(), LFSPrefix: keys.GetLFSPrefix(request.Repository.Name, state.CreatedSlot)}
 	if state.Status == repostate.Absent || state.Status == repostate.Deleted {
 		operation.Create = &repostate.Create{Settings: repostate.Settings{FormatIsUndecided: true}}
 	} else {
@@ -115,5 +115,5 @@ func (h *Handler) prepareOperation(request Request, state *repostate.State, obse
 	if operation.Create != nil {
 		return operation, nil
 	}
-	return operation, h.options.Store.Put(request.Context(), added.Volume+oid, content)
+	return operation, h.options.Store.Put(request.Context(), added.LFSPrefix+oid, content)
 }

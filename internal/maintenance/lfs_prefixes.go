@@ -8,9 +8,9 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// deleteVolumes deletes the Git LFS objects of the repositories that held the
+// deleteLFSPrefixes deletes the Git LFS objects of the repositories that held the
 // name before, unless a pin covers them.
-func (c *collection) deleteVolumes(ctx context.Context) error {
+func (c *collection) deleteLFSPrefixes(ctx context.Context) error {
 	state := c.getState()
 	if state.Status == repostate.Absent || state.Exists() && state.CreatedSlot == 1 {
 		return nil
@@ -21,7 +21,7 @@ func (c *collection) deleteVolumes(ctx context.Context) error {
 			return err
 		}
 		for _, prefix := range page.Directories {
-			if !isVolumeGarbage(prefix, state) {
+			if !isLFSPrefixGarbage(prefix, state) {
 				continue
 			}
 			if err := c.deletePrefix(ctx, prefix); err != nil {
@@ -32,10 +32,10 @@ func (c *collection) deleteVolumes(ctx context.Context) error {
 	return nil
 }
 
-// isVolumeGarbage needs no fence: the Delete that ended the volume's repository
-// raised the validation floor, so nothing can register the volume again.
-func isVolumeGarbage(prefix string, state *repostate.State) bool {
-	createdSlot, ok := keys.ParseVolumeKey(prefix)
+// isLFSPrefixGarbage needs no fence: the Delete that ended the LFS prefix's repository
+// raised the validation floor, so nothing can register the LFS prefix again.
+func isLFSPrefixGarbage(prefix string, state *repostate.State) bool {
+	createdSlot, ok := keys.ParseLFSKey(prefix)
 	isDeleted := createdSlot < state.CreatedSlot || createdSlot == state.CreatedSlot && !state.Exists()
 	return ok && isDeleted && !state.GetProtectedKeys()[prefix]
 }
