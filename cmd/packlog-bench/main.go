@@ -33,6 +33,7 @@ type commandLine struct {
 	Steady          bench.Steady          `cmd:"" help:"10 pushes per second to one repository."`
 	Sustained       bench.Sustained       `cmd:"" help:"1,000 agents push to one repository for 5 minutes."`
 	Trunk           bench.Trunk           `cmd:"" help:"16 agents rebase and race for the default branch."`
+	Land            bench.Land            `cmd:"" help:"300 agents merge their branches into the default branch at once, through the API."`
 	History         bench.History         `cmd:"" help:"A cold instance on a repository with 50,000 pushes."`
 	Wake            bench.Wake            `cmd:"" help:"The first clone or push of an idle repository, on a cold instance."`
 	Clone           bench.Clone           `cmd:"" help:"Server CPU per clone and fetch, against git http-backend."`

@@ -55,6 +55,7 @@ func TestEachWorkloadRuns(t *testing.T) {
 		{"steady --rate 40 --duration 200ms --agents 20", 1, "push", 8},
 		{"sustained --agents 4 --duration 200ms --windows 4", 1, "push", 4},
 		{"trunk --agents 4 --duration 200ms", 1, "push, won", 1},
+		{"land --agents 4", 1, "merge", 4},
 		{"history --pushes 20 --agent-branches 4 --samples 1", 1, "list refs", 1},
 		{"wake --samples 1", 1, "push", 1},
 		{"clone --requests 2", 8, "fetch, incremental", 2},

@@ -130,6 +130,7 @@ func (c *serveCommand) newHTTPServer(running *instance, loaded credentials, stop
 			Repositories:   running.Repositories,
 			Admin:          running.Admin,
 			Ingester:       running.Ingester,
+			Merger:         running.Merger,
 			MaxRequestSize: int64(c.MaxAPIRequestSize),
 			SpoolDirectory: c.SpoolDirectory,
 			Stopping:       stopping,

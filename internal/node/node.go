@@ -17,6 +17,7 @@ import (
 	"github.com/veltrane/packlog/internal/service/advertise"
 	"github.com/veltrane/packlog/internal/service/clonepack"
 	"github.com/veltrane/packlog/internal/service/ingest"
+	"github.com/veltrane/packlog/internal/service/merge"
 	"github.com/veltrane/packlog/internal/service/receivepack"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
@@ -58,6 +59,7 @@ type Node struct {
 	ReceivePack    *receivepack.Service
 	UploadPack     *uploadpack.Service
 	Admin          *repoadmin.Service
+	Merger         *merge.Service
 	// clonePacks is nil without packfile URIs.
 	clonePacks *clonepack.Service
 	// CompactsInBackground makes the node run the merges that it owns.
@@ -87,6 +89,7 @@ func New(store objstore.Store, options Options) (*Node, error) {
 	options.UploadPack.Refs, options.UploadPack.ClonePacks = n.Advertisements, n.clonePacks
 	n.UploadPack = uploadpack.NewService(options.UploadPack)
 	n.Admin = repoadmin.NewService(store, n.Repositories.Open, n.Ingester)
+	n.Merger = merge.NewService(store, n.Clock, n.Ingester)
 	return n, nil
 }
 

@@ -11,6 +11,10 @@ type MergeRequest struct {
 	Sources            []MergeSource `cbor:"3,keyasint"`
 	IsSquash           bool          `cbor:"4,keyasint,omitempty"`
 	Message            string        `cbor:"5,keyasint,omitempty"`
+	// RequiresUnchangedRef makes the request obsolete once the ref moves.
+	RequiresUnchangedRef bool `cbor:"6,keyasint,omitempty"`
+	// Refusal, unless it accepts, is the answer to every copy of the request.
+	Refusal Verdict `cbor:"7,keyasint,omitzero"`
 }
 
 // MergeRequestHeader is the part of a request that its key repeats.
@@ -31,9 +35,9 @@ type MergeSource struct {
 // Encode returns the stored form of the request.
 func (r *MergeRequest) Encode() []byte { return encodeFrame(mergeRequestMagic, r) }
 
-// DecodeMergeRequest parses the stored form of the request id.
-func DecodeMergeRequest(data []byte, id MergeRequestID) (*MergeRequest, error) {
-	return decodeFrame(mergeRequestMagic, data, func(request *MergeRequest) bool { return request.ID == id })
+// DecodeMergeRequest parses the stored form of a request.
+func DecodeMergeRequest(data []byte) (*MergeRequest, error) {
+	return decodeFrame(mergeRequestMagic, data, func(*MergeRequest) bool { return true })
 }
 
 // Version 1 has no merge requests.

@@ -69,7 +69,7 @@ func (l *Limits) CheckOptions(options []string) error {
 
 // checkRequest applies the rules that do not depend on the repository's state.
 func (l *Limits) checkRequest(request *Request) repostate.Verdict {
-	if len(request.Updates) == 0 {
+	if len(request.Updates) == 0 && request.Pack == nil {
 		return newInvalidVerdict("", "push has no ref update")
 	}
 	if err := cmp.Or(l.CheckCommandCount(len(request.Updates)), l.CheckOptions(request.Options)); err != nil {

@@ -56,9 +56,11 @@ func (s *Service) ReceivePack(ctx context.Context, input io.Reader) (*pack.Spool
 type Request struct {
 	Actor  string
 	Format object.Format
-	// Updates needs Name, Old and New. Validation computes the other fields.
+	// Updates needs Name, Old and New. Validation computes the other fields. Without updates, the push only adds Pack.
 	Updates []repostate.RefUpdate
 	Options []string
+	// Merges is that of the repostate.Operation.
+	Merges *repostate.MergeBatch
 	// Pack is a git pack, possibly thin, or nil. It need not end after the pack.
 	// One that has arrived in full should be an io.ReaderAt with a Size method, which saves a copy.
 	Pack io.Reader

@@ -132,6 +132,7 @@ func (t *transaction) buildOperation() repostate.Operation {
 	return repostate.Operation{
 		Actor:        t.request.Actor,
 		IsRefLimited: t.request.IsRefLimited,
+		Merges:       t.request.Merges,
 		ValidatedAt:  t.basis.state.Slot,
 		Push:         &repostate.Push{Format: t.request.Format, Updates: t.request.Updates, Options: t.request.Options},
 	}

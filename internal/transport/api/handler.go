@@ -11,6 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/service/ingest"
+	"github.com/veltrane/packlog/internal/service/merge"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 	"github.com/veltrane/packlog/internal/transport/auth"
 	"github.com/veltrane/packlog/internal/transport/httperror"
@@ -33,6 +34,7 @@ type Options struct {
 	Repositories  *repository.Manager
 	Admin         *repoadmin.Service
 	Ingester      *ingest.Service
+	Merger        *merge.Service
 	// MaxRequestSize limits the bytes of a request body.
 	MaxRequestSize int64
 	// SpoolDirectory holds large bodies, and responses to slow clients. If empty, it is os.TempDir().

@@ -377,8 +377,9 @@ paths:
       summary: List the paths that differ between two commits
       description: Compares the two trees directly, as git diff --no-renames FROM TO does.
       parameters:
-        - { name: from, in: query, description: "The default is the first parent of to, or the empty tree.", schema: { $ref: "#/components/schemas/Revision" } }
-        - { name: to, in: query, schema: { $ref: "#/components/schemas/Revision" } }
+        - &from { name: from, in: query, description: "The default is the first parent of to, or the empty tree. With merge_base it is HEAD.", schema: { $ref: "#/components/schemas/Revision" } }
+        - &to { name: to, in: query, schema: { $ref: "#/components/schemas/Revision" } }
+        - &mergeBase { name: merge_base, in: query, description: "Compare to with the merge base of both, as git diff FROM...TO does.", schema: { type: boolean } }
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
       responses:
@@ -396,6 +397,68 @@ paths:
                   changes: { type: array, items: { $ref: "#/components/schemas/Change" } }
                   next_cursor: { $ref: "#/components/schemas/Cursor" }
         "304": { $ref: "#/components/responses/NotModified" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /repositories/{namespace}/{name}/diff:
+    parameters: *repository
+    get:
+      operationId: getDiff
+      summary: Download the difference of two commits as a patch for git apply
+      parameters: [*from, *to, *mergeBase]
+      responses:
+        "200":
+          description: The format of git diff --binary --no-renames.
+          headers: { Packlog-Commit: { $ref: "#/components/headers/Commit" } }
+          content: { text/x-diff: { schema: { type: string, format: binary } } }
+        "304": { $ref: "#/components/responses/NotModified" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /repositories/{namespace}/{name}/merges:
+    parameters: *repository
+    post:
+      operationId: mergeSources
+      summary: Merge branches into a ref
+      description: Requires scope write on the ref, and scope read on the repository of each source. A conflict skips only its source.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [ref, sources]
+              properties:
+                ref: { $ref: "#/components/schemas/RefName" }
+                sources:
+                  type: array
+                  minItems: 1
+                  maxItems: 1000
+                  items: { type: string, description: "REVISION, or NAMESPACE/NAME:REVISION for a fork." }
+                method: { type: string, enum: [merge, squash], default: merge }
+                message: { type: string, description: The message of each new commit. The default names the source and the ref. }
+                old: { $ref: "#/components/schemas/ObjectID" }
+      responses:
+        "200":
+          description: One result for each source, in their order.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [ref, results]
+                properties:
+                  ref: { type: string }
+                  results:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [source, status]
+                      properties:
+                        source: { type: string }
+                        status: { type: string, enum: [merged, up_to_date, conflict] }
+                        id: { $ref: "#/components/schemas/ObjectID" }
+                        paths: { type: array, items: { type: string }, description: The paths that conflict. }
+                        reason: { type: string, description: "Set if the histories cannot be merged, for example because they are unrelated." }
         default: { $ref: "#/components/responses/Error" }
 
   /repositories/{namespace}/{name}/archive:
@@ -642,6 +705,10 @@ components:
               new: { $ref: "#/components/schemas/ObjectID" }
               forced: { type: boolean, description: True if the update is known not to be a fast-forward. }
         push_options: { $ref: "#/components/schemas/PushOptions" }
+        merges:
+          type: array
+          description: The commits that merge requests created, each with the actor of its request.
+          items: { type: object, required: [id, actor], properties: { id: { $ref: "#/components/schemas/ObjectID" }, actor: { type: string } } }
         default_branch: { type: string }
         protect: { $ref: "#/components/schemas/RefPatterns" }
         unprotect: { $ref: "#/components/schemas/RefPatterns" }

@@ -7,7 +7,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/repository/revwalk"
 	"github.com/veltrane/packlog/internal/service/browse"
 )
 
@@ -87,53 +86,4 @@ func listTree(c *call) error {
 		}
 	}
 	return c.writeResult(http.StatusOK, list, nil)
-}
-
-type changeBody struct {
-	pathBody
-	Status string      `json:"status"`
-	Old    *objectBody `json:"old,omitempty"`
-	New    *objectBody `json:"new,omitempty"`
-}
-
-func newChangeBody(change revwalk.Change) changeBody {
-	body := changeBody{newPathBody(change.Path), "modified", newObjectBody(change.OldMode, change.OldID), newObjectBody(change.NewMode, change.NewID)}
-	if body.Old == nil {
-		body.Status = "added"
-	} else if body.New == nil {
-		body.Status = "deleted"
-	}
-	return body
-}
-
-type changeList struct {
-	// From is empty if To is a root commit that was compared with the empty tree.
-	From    string       `json:"from,omitempty"`
-	To      string       `json:"to"`
-	Changes []changeBody `json:"changes"`
-	pageLink
-}
-
-func listChanges(c *call) error {
-	page, err := c.parsePageRequest()
-	if err != nil {
-		return err
-	}
-	reader, newCommit, err := c.openCommit(cmp.Or(page.To, c.query.Get("to")))
-	if err != nil {
-		return err
-	}
-	oldCommit, oldRevision := &browse.Commit{}, cmp.Or(page.From, c.query.Get("from"))
-	if oldRevision == "" && len(newCommit.Parents) > 0 {
-		oldRevision = newCommit.Parents[0].String()
-	}
-	if oldRevision != "" {
-		if oldCommit, err = reader.ResolveCommit(c.ctx, oldRevision); err != nil {
-			return err
-		}
-	}
-	changes, err := reader.ListChanges(c.ctx, oldCommit.Tree, newCommit.Tree, string(page.Key), page.limit+1)
-	page.From, page.To = oldCommit.ID.String(), newCommit.ID.String()
-	changes, link := trimPage(changes, page, func(change revwalk.Change) string { return change.Path })
-	return c.writeResult(http.StatusOK, changeList{From: page.From, To: page.To, Changes: mapItems(changes, newChangeBody), pageLink: link}, err)
 }

@@ -1,0 +1,111 @@
+package merge
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/commitbuilder"
+)
+
+const (
+	// maxBatchSize is the size of the new objects from which a batch takes no further request.
+	maxBatchSize = 32 << 20
+	// maxRequestSize is the size of the new objects at which a request fails.
+	maxRequestSize = 128 << 20
+)
+
+// ErrTooLarge reports a request whose new trees and files do not fit in memory.
+var ErrTooLarge = fmt.Errorf("merged trees and files exceed the limit of %d bytes; send fewer sources per request", maxRequestSize)
+
+// batch is a chain of new commits on top of a ref, one for each merged source.
+type batch struct {
+	*commitMerger
+	refName  string
+	tip      object.ID
+	head     mergeHead
+	outcomes []repostate.MergeOutcome
+}
+
+// buildBatch merges the first request into tip, and as many further ones as fit.
+func buildBatch(ctx context.Context, objects *odb.Snapshot, ref repostate.Ref, requests []*repostate.MergeRequest) (b *batch, err error) {
+	prefetchSources(ctx, objects, ref.ID, requests)
+	b = &batch{commitMerger: newCommitMerger(objects), refName: ref.Name, tip: ref.ID}
+	if b.head, err = b.readHead(ctx, ref.ID); err != nil {
+		return nil, err
+	}
+	for index := 0; err == nil && index < len(requests) && b.stage.GetByteCount() < maxBatchSize; index++ {
+		err = b.addRequest(ctx, requests[index])
+	}
+	return b, err
+}
+
+// prefetchSources merges each source by itself and at the same time. That loads
+// nearly all that the merges read, which then run one after another.
+func prefetchSources(ctx context.Context, objects *odb.Snapshot, tip object.ID, requests []*repostate.MergeRequest) {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentReads)
+	for _, request := range requests {
+		for _, source := range request.Sources {
+			group.Go(func() error {
+				merger := newCommitMerger(objects)
+				merger.trees = blobPrefetcher{merger.stage, objects}
+				_, err := merger.mergeIntoCommit(ctx, tip, source.Commit)
+				return err
+			})
+		}
+	}
+	_ = group.Wait() // The merge that needs a failed read repeats it.
+}
+
+// blobPrefetcher makes a merge load its blobs into the cache, and neither hold nor compare them.
+type blobPrefetcher struct {
+	*commitbuilder.Stage
+	objects *odb.Snapshot
+}
+
+func (p blobPrefetcher) ReadBlob(ctx context.Context, id object.ID, _ int64) (content []byte, isWithinLimit bool, err error) {
+	return nil, true, p.objects.Prefetch(ctx, []object.ID{id})
+}
+
+func (b *batch) addRequest(ctx context.Context, request *repostate.MergeRequest) error {
+	outcome := repostate.MergeOutcome{RequestID: request.ID, Actor: request.Actor}
+	for _, source := range request.Sources {
+		status, err := b.addSource(ctx, request, source)
+		if err != nil {
+			return fmt.Errorf("merge %s: %w", source.Commit, err)
+		}
+		outcome.Results = append(outcome.Results, repostate.MergeResult{Status: status, Tip: b.tip})
+	}
+	b.outcomes = append(b.outcomes, outcome)
+	return nil
+}
+
+func (b *batch) addSource(ctx context.Context, request *repostate.MergeRequest, source repostate.MergeSource) (repostate.MergeStatus, error) {
+	if b.stage.GetByteCount() > maxRequestSize {
+		return 0, ErrTooLarge
+	}
+	admission.Yield(ctx)
+	merged, err := b.mergeIntoHead(ctx, b.head, source.Commit)
+	if err != nil || merged.status != repostate.Merged {
+		return merged.status, err
+	}
+	if request.IsSquash && merged.tree == b.head.tree {
+		return repostate.UpToDate, nil
+	}
+	commit, err := commitbuilder.NewCommitHeaders(describeCommit(request, b.refName, source))
+	if err != nil {
+		return 0, err
+	}
+	commit.Tree, commit.Parents = merged.tree, []object.ID{b.tip}
+	if !request.IsSquash {
+		commit.Parents, b.head.ancestors = append(commit.Parents, source.Commit), append(b.head.ancestors, source.Commit)
+	}
+	b.tip, b.head.tree = b.stage.AddObject(object.TypeCommit, object.EncodeCommit(commit)), merged.tree
+	return repostate.Merged, nil
+}

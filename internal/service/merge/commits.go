@@ -1,0 +1,121 @@
+package merge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/treemerge"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/repository/revwalk"
+	"github.com/veltrane/packlog/internal/service/commitbuilder"
+)
+
+// maxMergeBaseCount bounds the merges of merge bases, which grow exponentially in a criss-cross history.
+const maxMergeBaseCount = 1000
+
+// Conflict says why a source was skipped.
+type Conflict struct {
+	Paths []string
+	// Reason is set if the conflict is not that of Paths between the ref and the source.
+	Reason string
+}
+
+// mergedTree is the result of merging a commit. tree is zero after a conflict.
+type mergedTree struct {
+	Conflict
+	status repostate.MergeStatus
+	tree   object.ID
+}
+
+// mergeHead is a commit that need not be stored: its tree, and stored commits that together have its stored ancestors.
+type mergeHead struct {
+	tree      object.ID
+	ancestors []object.ID
+}
+
+// commitMerger merges stored commits. It is not safe for concurrent use.
+type commitMerger struct {
+	objects *odb.Snapshot
+	walker  *revwalk.Walker
+	stage   *commitbuilder.Stage
+	// trees is the access to stage that tree merges get.
+	trees treemerge.Objects
+}
+
+func newCommitMerger(objects *odb.Snapshot) *commitMerger {
+	stage := commitbuilder.NewStage(objects)
+	return &commitMerger{objects: objects, walker: revwalk.NewWalker(objects), stage: stage, trees: stage}
+}
+
+func (m *commitMerger) readHead(ctx context.Context, id object.ID) (mergeHead, error) {
+	ids := []object.ID{id}
+	chains, err := m.objects.ReadCommits(ctx, ids, 0)
+	if err != nil {
+		return mergeHead{}, err
+	}
+	return mergeHead{tree: chains[0][0].Tree, ancestors: ids}, nil
+}
+
+func (m *commitMerger) mergeIntoCommit(ctx context.Context, ours, theirs object.ID) (mergedTree, error) {
+	head, err := m.readHead(ctx, ours)
+	if err != nil {
+		return mergedTree{}, err
+	}
+	return m.mergeIntoHead(ctx, head, theirs)
+}
+
+func (m *commitMerger) mergeIntoHead(ctx context.Context, ours mergeHead, theirs object.ID) (mergedTree, error) {
+	merged, err := m.mergeRecursively(ctx, ours, theirs, new(maxMergeBaseCount))
+	if errors.Is(err, treemerge.ErrTooLarge) {
+		return newConflict(err.Error(), nil), nil
+	}
+	return merged, err
+}
+
+// mergeRecursively merges several merge bases with each other first, as git does. Git
+// continues with conflict markers if that fails, and this reports a conflict.
+func (m *commitMerger) mergeRecursively(ctx context.Context, ours mergeHead, theirs object.ID, remainingBaseCount *int) (mergedTree, error) {
+	bases, err := m.walker.FindMergeBases(ctx, ours.ancestors, theirs)
+	*remainingBaseCount -= len(bases)
+	switch {
+	case err != nil:
+		return mergedTree{}, err
+	case len(bases) == 0:
+		return newConflict("the histories are unrelated", nil), nil
+	case bases[0] == theirs:
+		return mergedTree{status: repostate.UpToDate, tree: ours.tree}, nil
+	case *remainingBaseCount < 0:
+		return newConflict(fmt.Sprintf("the histories have more than %d merge bases", maxMergeBaseCount), nil), nil
+	}
+	base, err := m.readHead(ctx, bases[0])
+	if err != nil {
+		return mergedTree{}, err
+	}
+	for _, other := range bases[1:] {
+		merged, err := m.mergeRecursively(ctx, base, other, remainingBaseCount)
+		if err != nil || merged.status == repostate.Conflict {
+			return newConflict("the merge bases conflict with each other", merged.Paths), err
+		}
+		base = mergeHead{tree: merged.tree, ancestors: append(base.ancestors, other)}
+	}
+	return m.mergeTrees(ctx, base.tree, ours.tree, theirs)
+}
+
+func (m *commitMerger) mergeTrees(ctx context.Context, baseTree, ourTree, theirs object.ID) (mergedTree, error) {
+	theirHead, err := m.readHead(ctx, theirs)
+	if err != nil {
+		return mergedTree{}, err
+	}
+	result, err := treemerge.MergeTrees(ctx, m.trees, baseTree, ourTree, theirHead.tree)
+	if len(result.Conflicts) > 0 {
+		return newConflict("", result.Conflicts), err
+	}
+	return mergedTree{status: repostate.Merged, tree: result.Tree}, err
+}
+
+func newConflict(reason string, paths []string) mergedTree {
+	return mergedTree{status: repostate.Conflict, Conflict: Conflict{Paths: paths, Reason: reason}}
+}

@@ -1,0 +1,104 @@
+package merge
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/repository/revwalk"
+)
+
+// refHistory is what the slots after afterSlot, through lastSlot, say about the merge requests for one ref.
+type refHistory struct {
+	target              *target
+	afterSlot, lastSlot uint64
+	outcomes            map[repostate.MergeRequestID]repostate.MergeOutcome
+	// rewindSlot is the last slot that deleted the ref or removed commits from it.
+	rewindSlot uint64
+}
+
+func newRefHistory(target *target) *refHistory {
+	slot := target.state.Slot
+	return &refHistory{target: target, afterSlot: slot, lastSlot: slot, outcomes: map[repostate.MergeRequestID]repostate.MergeOutcome{}}
+}
+
+// readMissingSlots reads the slots that the history lacks after afterSlot, through the target's state.
+func (h *refHistory) readMissingSlots(ctx context.Context, afterSlot uint64) error {
+	state := h.target.state
+	afterSlot = min(afterSlot, h.afterSlot)
+	lastRelevantSlot := max(h.target.ref.Slot, state.EmptyMergeSlot)
+	if h.target.ref.ID.IsZero() {
+		lastRelevantSlot = state.Slot
+	}
+	for _, bounds := range [][2]uint64{{afterSlot, h.afterSlot}, {h.lastSlot, state.Slot}} {
+		for record, err := range h.target.repo.Log.ReadRecords(ctx, bounds[0]+1, min(bounds[1], lastRelevantSlot)) {
+			if err == nil {
+				err = h.addRecord(ctx, record)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	h.afterSlot, h.lastSlot = afterSlot, state.Slot
+	return nil
+}
+
+func (h *refHistory) addRecord(ctx context.Context, record *repostate.Record) error {
+	for _, decision := range record.Decisions {
+		push := decision.Operation.Push
+		if push == nil || !decision.Verdict.IsAccepted() {
+			continue
+		}
+		index := slices.IndexFunc(push.Updates, func(update repostate.RefUpdate) bool { return update.Name == h.target.refName })
+		if index < 0 {
+			continue
+		}
+		if merges := decision.Operation.Merges; merges != nil {
+			for _, outcome := range merges.Outcomes {
+				h.outcomes[outcome.RequestID] = outcome
+			}
+		}
+		isFastForward, err := h.isFastForward(ctx, push.Updates[index])
+		if err != nil {
+			return err
+		}
+		if !isFastForward {
+			h.rewindSlot = max(h.rewindSlot, record.Slot)
+		}
+	}
+	return nil
+}
+
+func (h *refHistory) isFastForward(ctx context.Context, update repostate.RefUpdate) (bool, error) {
+	if !update.MayDiscardObjects() || update.New.IsZero() {
+		return !update.MayDiscardObjects(), nil
+	}
+	isAncestor, err := revwalk.NewWalker(h.target.repo.OpenObjects(h.target.state)).IsAncestor(ctx, update.Old, update.New)
+	if errors.Is(err, odb.ErrNotFound) {
+		return false, nil
+	}
+	return isAncestor, err
+}
+
+func (h *refHistory) isDecided(id repostate.MergeRequestID) bool {
+	_, found := h.outcomes[id]
+	return found
+}
+
+// isObsolete reports whether the ref is no longer the one that entry was meant for. The history must cover its observed slot.
+func (h *refHistory) isObsolete(entry repostate.MergeRequestHeader) bool {
+	return entry.ObservedSlot < max(h.rewindSlot, h.target.state.DeletedSlot)
+}
+
+// isPending reports whether any call may decide entry on the target's state.
+func (h *refHistory) isPending(ctx context.Context, entry repostate.MergeRequestHeader) (bool, error) {
+	// Below the validation floor, its sources may have been pruned.
+	if entry.ObservedSlot < h.target.state.ValidationFloor {
+		return false, nil
+	}
+	err := h.readMissingSlots(ctx, entry.ObservedSlot)
+	return !h.isDecided(entry.ID) && !h.isObsolete(entry), err
+}

@@ -1,0 +1,97 @@
+package merge
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+const (
+	// entryFormat is the end of a request's key: the time of its creation, its observed slot and its ID.
+	entryFormat = "%012x-%x-%x"
+	// maxRequestAge is the age from which only its own call merges a request.
+	maxRequestAge = time.Minute
+)
+
+// queue is the stored requests for one ref, oldest first. It only announces
+// them: the log says which are decided, and any may be deleted at any time.
+type queue struct {
+	store  objstore.Store
+	clock  *objstore.Clock
+	prefix string
+}
+
+func (s *Service) openQueue(target *target) *queue {
+	directory := fmt.Sprintf("%x/", sha256.Sum256([]byte(target.refName)))
+	return &queue{store: s.store, clock: s.clock, prefix: keys.GetDerivedKey(target.repo.Name, keys.MergeRequest, directory)}
+}
+
+func (q *queue) getKey(entry repostate.MergeRequestHeader) string {
+	return q.prefix + fmt.Sprintf(entryFormat, int64(entry.CreatedAt), entry.ObservedSlot, entry.ID)
+}
+
+func (q *queue) parseKey(key string) (entry repostate.MergeRequestHeader, ok bool) {
+	var id []byte
+	_, err := fmt.Sscanf(strings.TrimPrefix(key, q.prefix), entryFormat, &entry.CreatedAt, &entry.ObservedSlot, &id)
+	copy(entry.ID[:], id)
+	return entry, err == nil && q.getKey(entry) == key
+}
+
+func (q *queue) storeRequest(ctx context.Context, request *repostate.MergeRequest) error {
+	return q.store.Put(ctx, q.getKey(request.MergeRequestHeader), objstore.NewBody(request.Encode()))
+}
+
+// listEntries yields the requests that are not older than maxRequestAge.
+func (q *queue) listEntries(ctx context.Context, pageSize int) iter.Seq2[repostate.MergeRequestHeader, error] {
+	oldest := repostate.MergeRequestHeader{CreatedAt: repostate.NewTimestamp(q.clock.ReadTime().Add(-maxRequestAge))}
+	query := objstore.ListQuery{Prefix: q.prefix, StartAfter: q.getKey(oldest), MaxKeys: pageSize}
+	return func(yield func(repostate.MergeRequestHeader, error) bool) {
+		for info, err := range objstore.ListAll(ctx, q.store, query) {
+			if entry, ok := q.parseKey(info.Key); (ok || err != nil) && !yield(entry, err) {
+				return
+			}
+		}
+	}
+}
+
+// readRequests omits each request that it cannot read, which leaves that to its own call.
+func (q *queue) readRequests(ctx context.Context, entries []repostate.MergeRequestHeader) []*repostate.MergeRequest {
+	requests := make([]*repostate.MergeRequest, len(entries))
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentReads)
+	for index, entry := range entries {
+		group.Go(func() (err error) {
+			requests[index], err = readRequest(ctx, q.store, q.getKey(entry))
+			return err
+		})
+	}
+	_ = group.Wait()
+	return slices.DeleteFunc(requests, func(request *repostate.MergeRequest) bool { return request == nil })
+}
+
+func readRequest(ctx context.Context, store objstore.Store, key string) (*repostate.MergeRequest, error) {
+	data, err := store.Get(ctx, key, objstore.Range{})
+	if err != nil {
+		return nil, err
+	}
+	return repostate.DecodeMergeRequest(data)
+}
+
+// deleteRequests shortens later listings. Collection deletes what it leaves.
+func (q *queue) deleteRequests(ctx context.Context, requests ...*repostate.MergeRequest) {
+	requestKeys := make([]string, len(requests))
+	for index, request := range requests {
+		requestKeys[index] = q.getKey(request.MergeRequestHeader)
+	}
+	_ = q.store.Delete(ctx, requestKeys...)
+}

@@ -1,0 +1,194 @@
+package merge_test
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/merge"
+)
+
+const mainRef = "refs/heads/main"
+
+// newAgentHistory has main, and the branches 0 to branchCount-1, which each add a file.
+func newAgentHistory(branchCount int) *historyWriter {
+	history := &historyWriter{}
+	history.addCommit("main", files{"shared": "base"})
+	for index := range branchCount {
+		history.addCommit(strconv.Itoa(index), files{"shared": "base", fmt.Sprint("agents/", index): "work"}, "main")
+	}
+	return history
+}
+
+// squashBranch uses the method that a second application of the request would repeat.
+func squashBranch(ctx context.Context, instance *maintenancetest.Instance, branch string) (merge.Result, error) {
+	repo := instance.Open(testRepository)
+	request := merge.Request{Actor: "agent-" + branch, Ref: mainRef, IsSquash: true, Sources: []merge.Source{{Repository: repo, Revision: branch}}}
+	results, err := instance.Node.Merger.MergeSources(ctx, repo, request)
+	if err != nil {
+		return merge.Result{}, err
+	}
+	return results[0], nil
+}
+
+// readOutcomes requires that the log decides each actor's request once, and returns those results and the number of batches.
+func readOutcomes(t *testing.T, store objstore.Store) (resultByActor map[string]repostate.MergeResult, batchCount int) {
+	instance := maintenancetest.StartInstance(t, store)
+	resultByActor = map[string]repostate.MergeResult{}
+	for record, err := range instance.Open(testRepository).Log.ReadRecords(t.Context(), 1, instance.Sync(testRepository).Slot) {
+		require.NoError(t, err)
+		for _, decision := range record.Decisions {
+			if merges := decision.Operation.Merges; merges != nil && decision.Verdict.IsAccepted() {
+				batchCount++
+				for _, outcome := range merges.Outcomes {
+					require.NotContains(t, resultByActor, outcome.Actor)
+					resultByActor[outcome.Actor] = outcome.Results[0]
+				}
+			}
+		}
+	}
+	return resultByActor, batchCount
+}
+
+func readMain(t *testing.T, instance *maintenancetest.Instance) maintenancetest.Commit {
+	return maintenancetest.Commit{ID: instance.Sync(testRepository).GetHeadID()}
+}
+
+func TestConcurrentCallsShareFewPushes(t *testing.T) {
+	const callCount, instanceCount = 300, 50
+	newStore := exportBranches(t, newAgentHistory(callCount).createRepository(t))
+	synctest.Test(t, func(t *testing.T) {
+		store := newStore(t)
+		var instances []*maintenancetest.Instance
+		for range instanceCount {
+			instances = append(instances, maintenancetest.StartInstance(t, store))
+		}
+		results := make([]merge.Result, callCount)
+		var calls errgroup.Group
+		for index := range callCount {
+			calls.Go(func() (err error) {
+				results[index], err = squashBranch(t.Context(), instances[index%instanceCount], strconv.Itoa(index))
+				return err
+			})
+			time.Sleep(time.Millisecond)
+		}
+		require.NoError(t, calls.Wait())
+		logged, batchCount := readOutcomes(t, store)
+		for index, result := range results {
+			assert.Equal(t, repostate.Merged, result.Status)
+			assert.Equal(t, logged[fmt.Sprint("agent-", index)], result.MergeResult)
+		}
+		assert.LessOrEqual(t, batchCount, 3)
+		maintenancetest.RequireIntact(t, store, testRepository)
+	})
+}
+
+// runWithEachPause pauses the call for branch before each of its store requests in turn. It
+// calls interfere during the pause, and check with the call's answer.
+func runWithEachPause(
+	t *testing.T, history *historyWriter, branch string,
+	interfere func(*testing.T, *maintenancetest.Instance), check func(*testing.T, objstore.Store, merge.Result, error),
+) {
+	newStore := exportBranches(t, history.createRepository(t))
+	for requestCount, wasPaused := 0, true; wasPaused; requestCount++ {
+		synctest.Test(t, func(t *testing.T) {
+			t.Logf("pause after %d requests", requestCount)
+			store := newStore(t)
+			paused := maintenancetest.StartInstance(t, store)
+			pause, done := paused.PauseAfterRequests(requestCount), make(chan struct{})
+			var result merge.Result
+			var err error
+			go func() {
+				defer close(done)
+				result, err = squashBranch(t.Context(), paused, branch)
+			}()
+			select {
+			case <-done:
+				wasPaused = false
+			case <-pause.Reached:
+				time.Sleep(time.Second)
+				interfere(t, maintenancetest.StartInstance(t, store))
+				pause.Resume()
+				<-done
+				check(t, store, result, err)
+			}
+		})
+	}
+}
+
+func requireSquash(t *testing.T, instance *maintenancetest.Instance, branch string) {
+	result, err := squashBranch(t.Context(), instance, branch)
+	require.NoError(t, err)
+	require.Equal(t, repostate.Merged, result.Status)
+}
+
+func checkAnswerIsLogged(t *testing.T, store objstore.Store, result merge.Result, err error) {
+	require.NoError(t, err)
+	logged, _ := readOutcomes(t, store)
+	require.Equal(t, logged["agent-0"], result.MergeResult)
+}
+
+func TestPausedCallDelaysNoOtherAndIsDecidedOnce(t *testing.T) {
+	runWithEachPause(t, newAgentHistory(3), "0", func(t *testing.T, other *maintenancetest.Instance) {
+		requireSquash(t, other, "1")
+		requireSquash(t, other, "2")
+	}, checkAnswerIsLogged)
+}
+
+func TestConflictIsDecidedOnceAlthoughTheRefDoesNotMove(t *testing.T) {
+	history := &historyWriter{}
+	history.addCommit("base", files{"shared": "base"})
+	for _, branch := range []string{"main", "0", "1"} {
+		history.addCommit(branch, files{"shared": branch}, "base")
+	}
+	runWithEachPause(t, history, "0", func(t *testing.T, other *maintenancetest.Instance) {
+		result, err := squashBranch(t.Context(), other, "1")
+		require.NoError(t, err)
+		require.Equal(t, []string{"shared"}, result.Paths)
+	}, checkAnswerIsLogged)
+}
+
+func TestRequestFromBeforeARollbackIsNotMergedAfterIt(t *testing.T) {
+	var base, expectedMain maintenancetest.Commit
+	var wasStored bool
+	rejectionCount := 0
+	runWithEachPause(t, newAgentHistory(3), "0", func(t *testing.T, other *maintenancetest.Instance) {
+		wasStored = len(maintenancetest.ListKeys(t, other.Recorder, keys.GetDerivedKey(testRepository, keys.MergeRequest, ""))) > 0
+		base.ID = cmp.Or(base.ID, readMain(t, other).ID)
+		// The paused call's push may come first, so this one is repeated.
+		for isAccepted := false; !isAccepted; {
+			tip := readMain(t, other)
+			result, err := other.TryPush(t.Context(), testRepository, "main", tip, maintenancetest.NewCommit("mistake", tip))
+			require.NoError(t, err)
+			isAccepted = result.Verdict.IsAccepted()
+		}
+		other.Push(testRepository, "main", readMain(t, other), base)
+		requireSquash(t, other, "1")
+		expectedMain = readMain(t, other)
+	}, func(t *testing.T, store objstore.Store, result merge.Result, err error) {
+		logged, _ := readOutcomes(t, store)
+		require.Equal(t, expectedMain.ID, logged["agent-1"].Tip, "the call after the rollback merged another request")
+		if wasStored {
+			require.Equal(t, expectedMain, readMain(t, maintenancetest.StartInstance(t, store)))
+		}
+		if _, isDecided := logged["agent-0"]; isDecided {
+			checkAnswerIsLogged(t, store, result, err)
+			return
+		}
+		require.ErrorContains(t, err, "rewound")
+		rejectionCount++
+	})
+	assert.Positive(t, rejectionCount)
+}

@@ -1,0 +1,146 @@
+// Package merge merges branches into a ref for clients that have no clone.
+//
+// One ref takes only a few dependent updates a second. So each call stores its request in the
+// bucket, and the call with the oldest one merges all of them in one push, which also holds their
+// outcomes. Nobody is waited for: any call may do that, and the log accepts one. See journal/merge-queue.md.
+package merge
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/browse"
+	"github.com/veltrane/packlog/internal/service/commitbuilder"
+	"github.com/veltrane/packlog/internal/service/ingest"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
+)
+
+// MaxSourceCount is the largest number of sources in one request, and in one push.
+const MaxSourceCount = 1000
+
+// maxConcurrentReads bounds the store reads that one call starts at once.
+const maxConcurrentReads = 256
+
+// Service merges branches. It is safe for concurrent use.
+type Service struct {
+	store    objstore.Store
+	clock    *objstore.Clock
+	ingester *ingest.Service
+}
+
+// NewService returns a Service.
+func NewService(store objstore.Store, clock *objstore.Clock, ingester *ingest.Service) *Service {
+	return &Service{store: store, clock: clock, ingester: ingester}
+}
+
+// Request merges Sources into Ref, in their order.
+type Request struct {
+	Actor string
+	// Ref is the full name of an existing ref.
+	Ref     string
+	Sources []Source
+	// IsSquash omits the source from the parents of each new commit.
+	IsSquash bool
+	// Message, if empty, names the source and the ref.
+	Message string
+	// Old, unless zero, is the value that Ref must have.
+	Old object.ID
+	// IsRefLimited is that of the repostate.Operation.
+	IsRefLimited bool
+	// IdempotencyKey, unless empty, gives equal requests of one actor the answer to the first.
+	IdempotencyKey string
+}
+
+// Source is a revision of a repository that the caller may read.
+type Source struct {
+	Repository *repository.Repository
+	Revision   string
+}
+
+// Result is the answer for one source.
+type Result struct {
+	repostate.MergeResult
+	Conflict
+}
+
+// MergeSources returns one Result per source. After an error no ref has
+// changed, unless it wraps repolog.ErrOutcomeUnknown.
+func (s *Service) MergeSources(ctx context.Context, repo *repository.Repository, request Request) ([]Result, error) {
+	state, err := repo.SyncExisting(ctx)
+	if err != nil {
+		return nil, err
+	}
+	target := &target{repo: repo, ingester: s.ingester, refName: request.Ref, actor: request.Actor, isRefLimited: request.IsRefLimited}
+	if err := target.setState(ctx, state); err != nil {
+		return nil, err
+	}
+	own, err := s.resolveRequest(ctx, target, request)
+	if err == nil && request.IdempotencyKey != "" {
+		own, err = s.chooseFirstCopy(ctx, repo.Name, request, own)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := repoadmin.CheckVerdict(repo.Name, own.Refusal); err != nil {
+		return nil, err
+	}
+	outcome, err := s.newQueuedCall(target, own).run(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return describeOutcome(ctx, target, own, outcome)
+}
+
+// resolveRequest fixes the commits and the preconditions of request, or the reason for its refusal.
+func (s *Service) resolveRequest(ctx context.Context, target *target, request Request) (*repostate.MergeRequest, error) {
+	resolved := &repostate.MergeRequest{
+		Actor: request.Actor, IsSquash: request.IsSquash, Message: request.Message, RequiresUnchangedRef: !request.Old.IsZero(),
+	}
+	resolved.CreatedAt, resolved.ObservedSlot = repostate.NewTimestamp(s.clock.ReadTime()), target.state.Slot
+	_, _ = rand.Read(resolved.ID[:]) // It never returns an error.
+	if _, err := commitbuilder.NewCommitHeaders(describeCommit(resolved, target.refName, repostate.MergeSource{})); err != nil {
+		return nil, err
+	}
+	err := target.checkWritable(ctx, request.Old)
+	if err == nil {
+		resolved.Sources, err = resolveSources(ctx, target, request)
+	}
+	if rejection, found := errors.AsType[*repoadmin.RejectionError](err); found {
+		resolved.Refusal, err = rejection.Verdict, nil
+	} else if errors.Is(err, browse.ErrNotFound) {
+		resolved.Refusal, err = repostate.Verdict{Code: repostate.NotFound, Message: err.Error()}, nil
+	}
+	return resolved, err
+}
+
+// describeOutcome repeats each conflicting merge for its paths, which the log does not hold.
+func describeOutcome(ctx context.Context, target *target, request *repostate.MergeRequest, outcome repostate.MergeOutcome) ([]Result, error) {
+	results := make([]Result, len(outcome.Results))
+	objects := target.repo.OpenObjects(target.state)
+	for index, result := range outcome.Results {
+		results[index].MergeResult = result
+		if result.Status != repostate.Conflict {
+			continue
+		}
+		err := target.runWithinBudget(ctx, func(ctx context.Context) error {
+			merged, err := newCommitMerger(objects).mergeIntoCommit(ctx, result.Tip, request.Sources[index].Commit)
+			results[index].Conflict = merged.Conflict
+			return err
+		})
+		if err != nil {
+			return nil, markOutcomeUnknown(err)
+		}
+	}
+	return results, nil
+}
+
+func markOutcomeUnknown(err error) error {
+	return fmt.Errorf("%w: %s", repolog.ErrOutcomeUnknown, err.Error())
+}

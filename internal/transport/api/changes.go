@@ -1,0 +1,98 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/veltrane/packlog/internal/repository/revwalk"
+	"github.com/veltrane/packlog/internal/service/browse"
+)
+
+type changeBody struct {
+	pathBody
+	Status string      `json:"status"`
+	Old    *objectBody `json:"old,omitempty"`
+	New    *objectBody `json:"new,omitempty"`
+}
+
+func newChangeBody(change revwalk.Change) changeBody {
+	body := changeBody{newPathBody(change.Path), "modified", newObjectBody(change.OldMode, change.OldID), newObjectBody(change.NewMode, change.NewID)}
+	if body.Old == nil {
+		body.Status = "added"
+	} else if body.New == nil {
+		body.Status = "deleted"
+	}
+	return body
+}
+
+type changeList struct {
+	// From is empty if To is a root commit that was compared with the empty tree.
+	From    string       `json:"from,omitempty"`
+	To      string       `json:"to"`
+	Changes []changeBody `json:"changes"`
+	pageLink
+}
+
+// comparison is the two commits that the parameters "from", "to" and "merge_base" select.
+type comparison struct {
+	*browse.Reader
+	// from is zero if to is a root commit, which is compared with the empty tree.
+	from, to *browse.Commit
+}
+
+// openComparison prefers the commits that an earlier page resolved.
+func (c *call) openComparison(resolved cursor) (compared comparison, err error) {
+	usesMergeBase, err := c.parseBoolParameter("merge_base")
+	if err != nil {
+		return compared, err
+	}
+	if compared.Reader, compared.to, err = c.openCommit(cmp.Or(resolved.To, c.query.Get("to"))); err != nil {
+		return compared, err
+	}
+	revision := cmp.Or(resolved.From, c.query.Get("from"))
+	if revision == "" && !usesMergeBase {
+		if len(compared.to.Parents) == 0 {
+			compared.from = &browse.Commit{}
+			return compared, nil
+		}
+		revision = compared.to.Parents[0].String()
+	}
+	compared.from, err = compared.ResolveCommit(c.ctx, revision)
+	if err == nil && usesMergeBase && resolved.From == "" {
+		compared.from, err = compared.FindMergeBase(c.ctx, compared.from.ID, compared.to.ID)
+	}
+	return compared, err
+}
+
+func listChanges(c *call) error {
+	page, err := c.parsePageRequest()
+	if err != nil {
+		return err
+	}
+	compared, err := c.openComparison(page.cursor)
+	if err != nil {
+		return err
+	}
+	changes, err := compared.ListChanges(c.ctx, compared.from.Tree, compared.to.Tree, string(page.Key), page.limit+1)
+	page.From, page.To = compared.from.ID.String(), compared.to.ID.String()
+	changes, link := trimPage(changes, page, func(change revwalk.Change) string { return change.Path })
+	return c.writeResult(http.StatusOK, changeList{From: page.From, To: page.To, Changes: mapItems(changes, newChangeBody), pageLink: link}, err)
+}
+
+func getDiff(c *call) error {
+	compared, err := c.openComparison(cursor{})
+	if err != nil {
+		return err
+	}
+	c.response.Header().Set(commitHeader, compared.to.ID.String())
+	// The ETag is weak because another version may choose other hunks.
+	if c.respondIfUnmodified(fmt.Sprintf(`W/"%s-%s"`, compared.from.Tree, compared.to.Tree)) {
+		return nil
+	}
+	c.sendDownload("text/x-diff", fmt.Sprintf("%.12s.diff", compared.to.ID), func(output io.Writer) error {
+		return compared.WritePatch(c.ctx, output, compared.from.Tree, compared.to.Tree)
+	})
+	return nil
+}
