@@ -25,7 +25,7 @@ const (
 	maxDeltaRefCount = 8192
 	// defaultMaxInlineRefCount refs are about 650 KB. More are detached from their checkpoint,
 	// and cost a reader a round trip but only the blocks that it needs. See journal/many-refs.md.
-	defaultMaxInlineRefCount = 1 << 30
+	defaultMaxInlineRefCount = 16384
 )
 
 // checkpointReason selects what writeCheckpoint stores and keeps.

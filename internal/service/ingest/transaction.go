@@ -117,12 +117,16 @@ func (t *transaction) validatePush(ctx context.Context) error {
 }
 
 // evaluateOnBasis rejects the push if the log would do so as the next operation after the basis.
+// It does not wait for unloaded refs: the log decides the push again.
 func (t *transaction) evaluateOnBasis() error {
 	state, operation := t.basis.state, t.buildOperation()
 	if t.request.RequiresRepository && (state.Status == repostate.Absent || state.Status == repostate.Deleted) {
 		return &rejectionError{repostate.Verdict{Code: repostate.NotFound, Message: "repository does not exist"}}
 	}
-	if verdict := state.EvaluateOperation(&operation); !verdict.IsAccepted() && verdict.Code != repostate.Revalidate {
+	var verdict repostate.Verdict
+	missing := state.ReadRefs(func(refs repostate.RefView) { verdict = refs.EvaluateOperation(&operation) })
+	t.repo.Log.PrefetchRefs(missing)
+	if len(missing) == 0 && !verdict.IsAccepted() && verdict.Code != repostate.Revalidate {
 		return &rejectionError{verdict}
 	}
 	return nil
