@@ -47,6 +47,9 @@ type client struct {
 	actor      string
 	random     *rand.Rand
 	repository reponame.Name
+	// requestID is set for a copy of a request with an idempotency key, and firstVersion precedes all copies.
+	requestID    repostate.RequestID
+	firstVersion *version
 }
 
 func (s *simulation) newClient(repository reponame.Name) *client {
@@ -84,7 +87,10 @@ func (c *client) sendRequest(ctx context.Context, description string, serve func
 	c.runLocked(func() {
 		server, start, mayDisconnect = drawElement(c.random, c.instances...), c.getLog().getLatest(), c.injectsFaults
 	})
-	ctx, cancel := context.WithCancel(context.WithValue(ctx, actorKey{}, c.actor))
+	if c.requestID == 0 { // Copies share their actor, but not their preconditions.
+		ctx = context.WithValue(ctx, actorKey{}, c.actor)
+	}
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(server.ctx, cancel)()
 	if mayDisconnect && c.random.Float64() < c.scenario.faultProbability {
@@ -114,9 +120,11 @@ func (c *client) getLatest() (latest *version) {
 
 // checkError requires a failure that is no rejection to come from an injected fault.
 func (c *client) checkError(request exchange, check string) {
-	if errors.Is(request.err, repolog.ErrUnorderedChange) {
+	switch {
+	case errors.Is(request.err, repolog.ErrUnorderedChange):
 		c.recorder.incrementCount("reply: delayed past a change")
-	} else if request.err != nil && !request.isLost && !hasInjectedCause(request.err.Error()) {
+	case c.requestID != 0 && errors.Is(request.err, repolog.ErrChangedAgain):
+	case request.err != nil && !request.isLost && !hasInjectedCause(request.err.Error()):
 		c.recorder.reportViolation(check, "%s failed without a fault: %v", request.description, request.err)
 	}
 }
@@ -125,10 +133,13 @@ func (c *client) checkError(request exchange, check string) {
 func (c *client) checkWrite(request exchange, kind string, rejection repostate.Verdict) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.requestID != 0 && !request.isLost {
+		c.checkCopyLocked(request, kind, request.err == nil && rejection.IsAccepted())
+	}
 	key := operationKey{c.actor, kind}
 	switch {
 	case request.isLost:
-	case errors.Is(request.err, repolog.ErrOutcomeUnknown):
+	case errors.Is(request.err, repolog.ErrOutcomeUnknown), c.isAboutOneCopy(request, rejection):
 		c.recorder.incrementCount("reply: outcome unknown")
 	case request.err == nil && rejection.IsAccepted():
 		if c.recorder.incrementCount("reply: ok"); !c.model.isAccepted(key) {

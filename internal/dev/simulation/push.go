@@ -37,7 +37,7 @@ func (c *client) sendPush(ctx context.Context, plan *pushPlan) {
 	data, required := plan.buildPack()
 	var verdict repostate.Verdict
 	request := c.sendRequest(ctx, fmt.Sprintf("push %s", plan), func(ctx context.Context, server *instance) error {
-		push := ingest.Request{Actor: c.actor, Updates: plan.updates}
+		push := ingest.Request{Actor: c.actor, RequestID: c.requestID, Updates: plan.updates}
 		if data != nil {
 			push.Pack = bytes.NewReader(data)
 		}
@@ -55,6 +55,9 @@ func (c *client) sendPush(ctx context.Context, plan *pushPlan) {
 		verdict = repostate.Verdict{Code: repostate.Invalid, Message: request.err.Error()}
 	}
 	c.checkWrite(request, "push", verdict)
+	if c.firstVersion != nil {
+		c.runLocked(func() { request.versions = c.getLog().listVersionsSince(c.firstVersion) })
+	}
 	if !request.isLost && !verdict.IsAccepted() && !c.isRejectionJustified(request, plan.updates, required, verdict.Code) {
 		c.recorder.reportViolation(checkNotRefused, "%s was rejected without a cause: %v", request.description, verdict)
 	}

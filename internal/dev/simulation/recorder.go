@@ -19,6 +19,7 @@ const (
 	checkSelfContained  = "self-contained"
 	checkLifecycle      = "lifecycle"
 	checkPrecondition   = "precondition"
+	checkIdempotent     = "idempotent"
 	checkState          = "state"
 	checkOrder          = "order"
 	checkFetchable      = "fetchable"

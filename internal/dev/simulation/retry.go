@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/process/ctxtime"
-	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
@@ -13,6 +12,10 @@ import (
 // That restores the values on which the first attempt, which may still be pending, relied.
 
 func (c *client) repeatAndUndo(ctx context.Context, send, undo func(*client, context.Context)) {
+	if c.scenario.maxClockSkew < time.Minute && c.random.IntN(2) == 0 { // More skew would expire keys.
+		c.sendCopiesAndUndo(ctx, send, undo)
+		return
+	}
 	c.startOperation(ctx, c.repository, send)
 	if ctxtime.Sleep(ctx, drawLogUniform(c.random, 100*time.Millisecond, 10*time.Second)) {
 		send(c.newClient(c.repository), ctx)
@@ -50,8 +53,7 @@ func (c *client) protectAndUnprotect(ctx context.Context) {
 
 func (c *client) renameAndRenameBack(ctx context.Context) {
 	source, target := c.repository, c.drawTarget()
-	newRename := func(source, target reponame.Name) func(*client, context.Context) {
-		return func(c *client, ctx context.Context) { c.newClient(source).sendRename(ctx, target) }
-	}
-	c.repeatAndUndo(ctx, newRename(source, target), newRename(target, source))
+	c.repeatAndUndo(ctx,
+		func(c *client, ctx context.Context) { c.sendRename(ctx, target) },
+		func(c *client, ctx context.Context) { c.newClient(target).sendRename(ctx, source) })
 }

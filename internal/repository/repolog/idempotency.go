@@ -45,7 +45,7 @@ func (r Result) GetOperation() *repostate.Operation {
 // An Invalid verdict is not recorded, because a copy may carry the objects that this one lacked.
 func (o *Observation) Refuse(ctx context.Context, actor string, id repostate.RequestID, refusal *repostate.Refusal) (Result, error) {
 	state := o.log.GetCachedState()
-	if id == 0 || state.Status == repostate.Absent || refusal.Verdict.Code == repostate.Invalid {
+	if id == 0 || state.Status == repostate.Absent {
 		return Result{Verdict: refusal.Verdict}, nil
 	}
 	operation := repostate.Operation{Actor: actor, RequestID: id, Refusal: refusal}
@@ -59,6 +59,9 @@ func (o *Observation) Refuse(ctx context.Context, actor string, id repostate.Req
 		}
 	} else if result, err := o.replayRequest(ctx, id, slot); !errors.Is(err, errRequestExpired) {
 		return result, err
+	}
+	if refusal.Verdict.Code == repostate.Invalid {
+		return Result{Verdict: refusal.Verdict}, nil
 	}
 	operation.ExpiredSlot = slot
 	return o.submitUnlessDuplicate(ctx, operation, nil)

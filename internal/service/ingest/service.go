@@ -75,6 +75,8 @@ type Request struct {
 	OnMalformedObject func(error)
 	// IsRefLimited is that of the repostate.Operation.
 	IsRefLimited bool
+	// RequestID, unless 0, makes the push apply at most once, and get the verdict of its first copy.
+	RequestID repostate.RequestID
 	// ObservedSlot, unless 0, is the slot of the first fresh state that the caller read for this request.
 	ObservedSlot uint64
 }
@@ -90,9 +92,13 @@ func (s *Service) Push(ctx context.Context, repo *repository.Repository, request
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	result, err = s.newTransaction(ctx, repo, request).run(ctx)
+	transaction := s.newTransaction(ctx, repo, request)
+	result, err = transaction.run(ctx)
 	if rejection, found := errors.AsType[*rejectionError](err); found {
-		return repolog.Result{Verdict: rejection.verdict}, nil
+		result, err = repolog.Result{Verdict: rejection.verdict}, nil
 	}
-	return result, err
+	if err != nil || request.RequestID == 0 || result.EndsRequest() {
+		return result, err
+	}
+	return transaction.refusePush(ctx, result.Verdict)
 }

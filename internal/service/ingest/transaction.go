@@ -46,6 +46,9 @@ type transaction struct {
 
 func (s *Service) newTransaction(ctx context.Context, repo *repository.Repository, request Request) *transaction {
 	request.Updates = slices.Clone(request.Updates)
+	if request.ConfirmAccess == nil {
+		request.ConfirmAccess = func() error { return nil }
+	}
 	return &transaction{
 		options: &s.options, repo: repo, request: request,
 		observation: startObservation(ctx, repo, request),
@@ -137,16 +140,15 @@ func (t *transaction) buildOperation() repostate.Operation {
 		Actor:        t.request.Actor,
 		IsRefLimited: t.request.IsRefLimited,
 		Merges:       t.request.Merges,
+		RequestID:    t.request.RequestID,
 		ValidatedAt:  t.basis.state.Slot,
 		Push:         &repostate.Push{Format: t.request.Format, Updates: t.request.Updates, Options: t.request.Options},
 	}
 }
 
 func (t *transaction) submitPush(ctx context.Context) (repolog.Result, error) {
-	if t.request.ConfirmAccess != nil {
-		if err := t.request.ConfirmAccess(); err != nil {
-			return repolog.Result{}, err
-		}
+	if err := t.request.ConfirmAccess(); err != nil {
+		return repolog.Result{}, err
 	}
 	operation := t.buildOperation()
 	// The log retains the operation, and another validation modifies the updates.
@@ -179,4 +181,12 @@ func (t *transaction) setUpload(upload *spooledPack) {
 		t.upload.close()
 	}
 	t.upload = upload
+}
+
+// refusePush returns the result of an earlier copy, or else makes rejection that of every later one.
+func (t *transaction) refusePush(ctx context.Context, rejection repostate.Verdict) (repolog.Result, error) {
+	if err := t.request.ConfirmAccess(); err != nil {
+		return repolog.Result{}, err
+	}
+	return t.observation.Refuse(ctx, t.request.Actor, t.request.RequestID, repostate.NewRefusal(rejection, t.request.Updates))
 }

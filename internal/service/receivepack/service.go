@@ -11,8 +11,10 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/advertise"
 	"github.com/veltrane/packlog/internal/service/clientio"
@@ -116,11 +118,15 @@ func (s *Service) execute(ctx context.Context, repo *repository.Repository, push
 		return verdict, nil
 	}
 	push := ingest.Request{Actor: pusher.Actor, IsRefLimited: pusher.IsRefLimited, Format: request.format, Updates: request.updates, Options: request.options}
+	push.RequestID = pusher.getRequestID(request)
 	if request.hasPack() {
 		push.Pack = input
 	}
 	push.ConfirmAccess = pusher.confirmAccess
 	result, err := s.ingester.Push(ctx, repo, push)
+	if push.RequestID != 0 && errors.Is(err, objstore.ErrUnavailable) {
+		err = errors.Join(repolog.ErrOutcomeUnknown, err) // An earlier copy may have been applied.
+	}
 	if _, isPackError := errors.AsType[*ingest.PackError](err); isPackError || err == nil && !result.Verdict.IsAccepted() {
 		err = cmp.Or(pusher.confirmAccess(), err) // A rejection reveals refs, and which objects exist.
 	}

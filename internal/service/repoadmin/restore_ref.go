@@ -7,6 +7,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/refname"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
@@ -29,11 +30,11 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 	}
 	repo := s.openRepository(name)
 	state, err := LoadExisting(ctx, repo)
-	if err != nil {
-		return nil, err
+	if err == nil && (slot < state.CreatedSlot || slot > state.Slot) {
+		err = newRejection(name, repostate.Invalid, "slot %d is outside the repository's history, slots %d to %d", slot, state.CreatedSlot, state.Slot)
 	}
-	if slot < state.CreatedSlot || slot > state.Slot {
-		return nil, newRejection(name, repostate.Invalid, "slot %d is outside the repository's history, slots %d to %d", slot, state.CreatedSlot, state.Slot)
+	if err != nil {
+		return describeRestoration(s.ConfirmRejection(ctx, actor, name, nil, err))
 	}
 	current, err := repo.Log.GetRef(ctx, state, refName)
 	if err != nil {
@@ -46,9 +47,8 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 	if pastID.IsZero() {
 		return nil, newRejection(name, repostate.NotFound, "%s did not exist after slot %d", refName, slot)
 	}
-	restoration := &RefRestoration{Ref: refName, Old: state.Format.FormatID(current.ID), New: pastID.String(), Slot: state.Slot}
-	if pastID == current.ID {
-		return restoration, nil
+	if pastID == current.ID && s.requestID == 0 {
+		return &RefRestoration{Ref: refName, Old: pastID.String(), New: pastID.String(), Slot: state.Slot}, nil
 	}
 	result, err := s.ingester.Push(ctx, repo, ingest.Request{
 		Actor:              actor,
@@ -56,6 +56,7 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 		Updates:            []repostate.RefUpdate{{Name: refName, Old: current.ID, New: pastID}},
 		Options:            []string{fmt.Sprintf("restore-slot=%d", slot)},
 		RequiresRepository: true,
+		RequestID:          s.requestID,
 		ObservedSlot:       state.Slot,
 	})
 	if err != nil {
@@ -64,8 +65,16 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 	if result.Verdict.Code == repostate.Invalid { // The name was valid, and so were the objects.
 		return nil, newRejection(name, repostate.NotFound, "the value of %s after slot %d is past its retention period: %s", refName, slot, result.Verdict.Message)
 	}
-	restoration.Slot = result.Slot
-	return restoration, CheckVerdict(name, result.Verdict)
+	return describeRestoration(result, CheckVerdict(name, result.Verdict))
+}
+
+func describeRestoration(result repolog.Result, err error) (*RefRestoration, error) {
+	if err != nil {
+		return nil, err
+	}
+	push := result.GetOperation().Push
+	update := push.Updates[0]
+	return &RefRestoration{Ref: update.Name, Old: push.Format.FormatID(update.Old), New: update.New.String(), Slot: result.Slot}, nil
 }
 
 // findPastValue returns the old value of the ref's first update after slot. It

@@ -151,7 +151,7 @@ func parseRefValue(format object.Format, field string, text *string) (object.ID,
 
 // pushUpdates commits request, with encodedPack unless that is nil. state is the call's first fresh state.
 func (c *call) pushUpdates(state *repostate.State, request ingest.Request, encodedPack []byte) (repolog.Result, error) {
-	request.Actor, request.IsRefLimited = c.grant.Subject, len(c.grant.Refs) > 0
+	request.Actor, request.IsRefLimited, request.RequestID = c.grant.Subject, len(c.grant.Refs) > 0, c.getRequestID()
 	request.Format, request.ObservedSlot, request.RequiresRepository = state.Format, state.Slot, true
 	if encodedPack != nil {
 		spool := pack.NewRequestSpool(c.ctx, c.SpoolDirectory)
