@@ -94,7 +94,7 @@ func New(store objstore.Store, options Options) (*Node, error) {
 }
 
 func (n *Node) newLogClient(options repolog.Options, logger *slog.Logger) *repolog.Client {
-	options.Logger, options.OnPackRead = logger, n.Objects.Seed
+	options.Logger = logger
 	if options.ReadWallClock == nil {
 		options.ReadWallClock = n.Clock.ReadTime
 	}

@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	cryptorand "crypto/rand"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -43,9 +42,6 @@ type Options struct {
 	OnResult func(name reponame.Name, result Result)
 	// OnRaceLost is called when another writer took a slot that this client tried to create.
 	OnRaceLost func()
-	// ManifestInKey and OnPackRead have no effect, and are removed with their last callers.
-	ManifestInKey bool
-	OnPackRead    func(pack *repostate.Pack, storedPack io.ReaderAt)
 }
 
 // Client holds what the logs of one process share.
