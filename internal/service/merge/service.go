@@ -54,8 +54,8 @@ type Request struct {
 	Old object.ID
 	// IsRefLimited is that of the repostate.Operation.
 	IsRefLimited bool
-	// IdempotencyKey, unless empty, gives equal requests of one actor the answer to the first.
-	IdempotencyKey string
+	// ID, unless 0, gives the copies of a request the answer to the first.
+	ID repostate.RequestID
 }
 
 // Source is a revision of a repository that the caller may read.
@@ -82,8 +82,8 @@ func (s *Service) MergeSources(ctx context.Context, repo *repository.Repository,
 		return nil, err
 	}
 	own, err := s.resolveRequest(ctx, target, request)
-	if err == nil && request.IdempotencyKey != "" {
-		own, err = s.chooseFirstCopy(ctx, repo.Name, request, own)
+	if err == nil && request.ID != 0 {
+		own, err = s.chooseFirstCopy(ctx, repo.Name, request.ID, own)
 	}
 	if err != nil {
 		return nil, err

@@ -64,7 +64,7 @@ func (c *call) parseMergeRequest(body *mergeRequest) (request merge.Request, err
 	request = merge.Request{
 		Actor: c.grant.Subject, IsRefLimited: len(c.grant.Refs) > 0, Ref: refname.Qualify(body.Ref),
 		IsSquash: strings.EqualFold(body.Method, "squash"), Message: strings.TrimSpace(body.Message),
-		IdempotencyKey: c.request.Header.Get("Idempotency-Key"), Sources: make([]merge.Source, len(body.Sources)),
+		ID: c.getRequestID(), Sources: make([]merge.Source, len(body.Sources)),
 	}
 	if err := cmp.Or(body.checkFields(), c.grant.AuthorizeRef(request.Ref)); err != nil {
 		return request, err
