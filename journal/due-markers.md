@@ -28,3 +28,9 @@ a limit of 23: its marker was rounded up to the minute, missed the visit that th
 period; otherwise each visit would start its own chain of visits.
 
 A repository that settles often while a pruning is pending has one marker for each time. They are due in the same minute, and one visit deletes them.
+
+## Markers of writes in progress
+
+A writer stores a marker before an output that sweeps do not list. A purge deleted that marker too, so an output that arrived afterwards stayed if
+its writer then crashed. Such a marker now ends in `-guard`, and nobody else deletes it before it is due. A merge of uploads still relies on those
+uploads as its mark, which saves a PUT per settling; after a purge, a late PUT and a crash, its output stays until the next change or `gc NAME`.

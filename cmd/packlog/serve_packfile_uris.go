@@ -24,6 +24,8 @@ func (c *serveCommand) addClonePackOptions(ctx context.Context, options *node.Op
 	}
 	options.Clock = new(objstore.Clock)
 	signer, err := s3store.NewURLSigner(ctx, s3store.Options{URL: c.Store, Endpoint: cmp.Or(c.PackfileURIEndpoint, c.S3Endpoint), Clock: options.Clock})
-	options.ClonePacks = clonepack.Options{Signer: signer, MinRepositorySize: int64(c.PackfileURIMinSize), SpoolDirectory: c.SpoolDirectory}
+	options.ClonePacks = clonepack.Options{
+		Signer: signer, MinRepositorySize: int64(c.PackfileURIMinSize), SpoolDirectory: c.SpoolDirectory, Budget: options.Maintenance.Budget,
+	}
 	return withExitCode(exitcode.Usage, err)
 }
