@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -91,6 +92,7 @@ func (r FetchRequest) getArguments() []string {
 	if r.Filter != "" {
 		arguments = append(arguments, "filter "+r.Filter)
 	}
+	arguments = slices.Grow(arguments, len(r.Wants)+len(r.Haves)+1)
 	for _, id := range r.Wants {
 		arguments = append(arguments, "want "+id.String())
 	}

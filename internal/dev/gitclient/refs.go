@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 
@@ -37,6 +38,9 @@ func (c *Client) ListRefs(ctx context.Context, repository string, prefixes ...st
 	err := c.sendCommand(ctx, repository, "ls-refs", arguments, func(packets *pktline.Reader) error {
 		_, err := readSection(packets, func(line []byte) error {
 			ref, err := parseRef(string(line))
+			if len(refs) == cap(refs) {
+				refs = slices.Grow(refs, 3*len(refs)) // append would copy a long listing five times.
+			}
 			refs = append(refs, ref)
 			return err
 		})

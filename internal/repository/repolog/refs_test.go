@@ -62,6 +62,8 @@ func TestColdLogLoadsOnlyTheBlocksThatItReads(t *testing.T) {
 		requireBranch(t, log, state, 2000, newID(2000))
 		requireBranch(t, log, state, 2001, newID(2001))
 		require.Equal(t, 2*testLatency, time.Since(start))
+		time.Sleep(time.Minute)
+		syncLog(t, log) // It confirms the slot that created all refs.
 		require.Less(t, recorder.GetStats().BytesRead, int64(detachedBranchCount*object.SHA1.Size()/4))
 	})
 }

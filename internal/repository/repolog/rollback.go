@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -112,11 +113,11 @@ func (r *Reader) confirmSuspectSlots(ctx context.Context) error {
 
 // confirmSlot reads an applied slot again, and compares its stamp.
 func (r *Reader) confirmSlot(ctx context.Context, applied appliedSlot) error {
-	record, err := r.ReadRecord(ctx, applied.slot)
+	isStored, err := r.hasStoredStamp(ctx, applied)
 	if err != nil && !errors.Is(err, objstore.ErrNotFound) {
 		return err
 	}
-	if err == nil && record.Stamp == applied.stamp {
+	if isStored {
 		r.guard.removeSuspect(applied)
 		return nil
 	}
@@ -125,6 +126,16 @@ func (r *Reader) confirmSlot(ctx context.Context, applied appliedSlot) error {
 	r.guard.setError(err)
 	r.expireView()
 	return err
+}
+
+// hasStoredStamp reads only the start of a slot that matches, because that of a fork holds all its refs.
+func (r *Reader) hasStoredStamp(ctx context.Context, applied appliedSlot) (bool, error) {
+	prefix, err := r.store.Get(ctx, keys.GetSlotKey(r.name, applied.slot), objstore.Range{Length: repostate.RecordPrefixSize})
+	if err != nil || repostate.HasStamp(prefix, applied.slot, applied.stamp) {
+		return err == nil, err
+	}
+	record, err := r.ReadRecord(ctx, applied.slot)
+	return err == nil && record.Stamp == applied.stamp, err
 }
 
 // expireView makes the next caller that needs a recent state send a request.

@@ -1,6 +1,7 @@
 package repostate
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -57,6 +58,19 @@ func DecodeRecord(data []byte, slot uint64) (*Record, error) {
 			return !decision.Operation.isWellFormed() || decision.Verdict.Code >= verdictCodeCount
 		})
 	})
+}
+
+// RecordPrefixSize is enough of a stored record to hold its slot and its stamp.
+const RecordPrefixSize = 128
+
+// HasStamp reports whether prefix starts the record that this release would store for slot and stamp.
+func HasStamp(prefix []byte, slot uint64, stamp Stamp) bool {
+	const fieldsOffset = headerSize + 1 // The field count of the CBOR map precedes them.
+	expected := encodeFrame(recordMagic, struct {
+		Slot  uint64 `cbor:"1,keyasint"`
+		Stamp Stamp  `cbor:"2,keyasint"`
+	}{slot, stamp})
+	return len(prefix) > fieldsOffset && bytes.HasPrefix(prefix[fieldsOffset:], expected[fieldsOffset:len(expected)-crc32.Size])
 }
 
 // DecodeCheckpoint parses the stored form of the checkpoint of slot against baseSlot.
