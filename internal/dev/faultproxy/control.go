@@ -33,6 +33,7 @@ func (p *Proxy) NewControlHandler() http.Handler {
 	handleJSON("POST "+startTracePath, func() any { return p.recorder.resetTrace(true) })
 	handleJSON("POST "+stopTracePath, func() any { return p.recorder.resetTrace(false) })
 	mux.HandleFunc("PUT "+faultsPath, p.handleSetFaults)
+	mux.HandleFunc("POST "+quotaPath, p.serveQuotaExchange)
 	return mux
 }
 

@@ -32,6 +32,8 @@ type Faults struct {
 	Throttle bool `json:"throttle"`
 	// ThrottleBucket applies those rates to the whole bucket, as S3 does until sustained load has split it.
 	ThrottleBucket bool `json:"throttle_bucket"`
+	// QuotaOwner, unless empty, is the control URL of another proxy, whose quotas this one shares.
+	QuotaOwner string `json:"quota_owner"`
 	// Outage resets every request.
 	Outage bool `json:"outage"`
 	// CutOffClients get no reply, and their requests have no effect. A client's

@@ -42,9 +42,20 @@ func TestS3LatencyHasAMedianPerKindOfRequest(t *testing.T) {
 	}
 }
 
+func TestProxiesShareOneQuota(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		owner, other := newPrefixLimiter(), newPrefixLimiter()
+		for range maxReadsPerSecond / 2 {
+			require.True(t, owner.allowRequest(quota{}) && other.allowRequest(quota{}))
+		}
+		other.adoptBacklogs(owner.chargeUsage(other.takeUsage()))
+		assert.False(t, owner.allowRequest(quota{}) || other.allowRequest(quota{}))
+	})
+}
+
 func TestThrottleHasAQuotaPerPrefixAndDirection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var limiter prefixLimiter
+		limiter := newPrefixLimiter()
 		isBucketWide := false
 		countAllowed := func(method, key string) (count int) {
 			for limiter.allowRequest(getQuota(&storeRequest{head: &httprelay.Head{Method: method}, key: key}, isBucketWide)) {

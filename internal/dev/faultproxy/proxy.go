@@ -23,19 +23,20 @@ const (
 type Proxy struct {
 	store    httprelay.Pool
 	faults   atomic.Pointer[Faults]
-	limiter  prefixLimiter
+	limiter  *prefixLimiter
 	recorder *recorder
 }
 
 // New returns a proxy for the store that serves plain HTTP at storeAddress (HOST:PORT).
 func New(storeAddress string, faults Faults) *Proxy {
-	proxy := &Proxy{store: httprelay.Pool{Address: storeAddress}, recorder: newRecorder()}
+	proxy := &Proxy{store: httprelay.Pool{Address: storeAddress}, limiter: newPrefixLimiter(), recorder: newRecorder()}
 	proxy.faults.Store(&faults)
 	return proxy
 }
 
 // Serve forwards the requests of listener until ctx is canceled.
 func (p *Proxy) Serve(ctx context.Context, listener net.Listener) {
+	go p.shareQuotas(ctx)
 	httprelay.Serve(ctx, listener, p.handleRequest)
 }
 
@@ -48,7 +49,7 @@ func (p *Proxy) handleRequest(client *httprelay.Connection, head *httprelay.Head
 	faults := p.faults.Load()
 	entry := &TraceEntry{
 		Kind: request.kind, Key: request.key, Client: request.client, Start: start,
-		Fault: faults.drawFault(request, &p.limiter), BytesWritten: int64(len(request.body)),
+		Fault: faults.drawFault(request, p.limiter), BytesWritten: int64(len(request.body)),
 	}
 	p.recorder.recordArrival(entry)
 	defer p.recorder.recordCompletion(entry)

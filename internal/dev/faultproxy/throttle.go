@@ -23,23 +23,29 @@ type prefixLimiter struct {
 	// busyUntil holds when each quota will have paid for its admitted requests.
 	busyUntil map[quota]time.Time
 	prunedAt  time.Time
+	// unreported holds the admitted requests that takeUsage has not returned yet.
+	unreported map[quota]time.Duration
+}
+
+func newPrefixLimiter() *prefixLimiter {
+	return &prefixLimiter{busyUntil: map[quota]time.Time{}, unreported: map[quota]time.Duration{}}
 }
 
 type quota struct {
-	prefix  string
-	isWrite bool
+	Prefix  string
+	IsWrite bool
 }
 
 func getQuota(request *storeRequest, isBucketWide bool) quota {
 	if isBucketWide {
-		return quota{isWrite: request.isWrite()}
+		return quota{IsWrite: request.isWrite()}
 	}
-	return quota{prefix: getPrefix(request.key), isWrite: request.isWrite()}
+	return quota{Prefix: getPrefix(request.key), IsWrite: request.isWrite()}
 }
 
 func (l *prefixLimiter) allowRequest(key quota) bool {
 	interval := time.Second / maxReadsPerSecond
-	if key.isWrite {
+	if key.IsWrite {
 		interval = time.Second / maxWritesPerSecond
 	}
 	l.mutex.Lock()
@@ -48,12 +54,17 @@ func (l *prefixLimiter) allowRequest(key quota) bool {
 	if now.Sub(l.prunedAt) > maxBurst {
 		l.pruneIdleQuotas(now)
 	}
-	backlog := max(l.busyUntil[key].Sub(now), 0) + interval
+	backlog := l.getBacklog(key, now) + interval
 	if backlog > maxBurst {
 		return false
 	}
 	l.busyUntil[key] = now.Add(backlog)
+	l.unreported[key] += interval
 	return true
+}
+
+func (l *prefixLimiter) getBacklog(key quota, now time.Time) time.Duration {
+	return max(l.busyUntil[key].Sub(now), 0)
 }
 
 func (l *prefixLimiter) pruneIdleQuotas(now time.Time) {
