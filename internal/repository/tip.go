@@ -14,15 +14,8 @@ import (
 	"github.com/veltrane/packlog/internal/repository/tiphint"
 )
 
-// The limits are measured in journal/tip-hint.md.
-const (
-	// maxTipHintSize is the size above which the hint's two requests take longer than a round trip and many parallel ones.
-	maxTipHintSize = 16 << 20
-	// minPackToTipRatio bounds the bytes that the hint adds to an idle repository.
-	minPackToTipRatio = 7
-	// tipHintSplitOffset divides the hint into the ranges of its two requests.
-	tipHintSplitOffset = tiphint.HeaderSize + blockcache.ChunkSize
-)
+// tipHintSplitOffset divides the hint into the ranges of its two requests.
+const tipHintSplitOffset = tiphint.HeaderSize + blockcache.ChunkSize*3/4
 
 // tipLoad is the one read of the tip hint that a Repository makes, while it is cold.
 type tipLoad struct {
@@ -34,7 +27,7 @@ type tipLoad struct {
 func (r *Repository) FindTipBlocks(state *repostate.State) *odb.TipBlocks {
 	for _, pack := range state.Packs {
 		tip := r.objects.OpenTipBlocks(pack)
-		if tip != nil && !pack.Condemned && !state.IsInherited(pack) && tip.GetSize() <= min(maxTipHintSize, pack.Size/minPackToTipRatio) {
+		if tip != nil && !pack.Condemned && !state.IsInherited(pack) {
 			return tip
 		}
 	}

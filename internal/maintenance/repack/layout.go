@@ -2,6 +2,7 @@ package repack
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -27,7 +28,21 @@ var sectionIndexes = [...][object.TypeTag + 1]uint32{
 	tierHistory: {object.TypeCommit: 6, object.TypeTag: 7, object.TypeTree: 8, object.TypeBlob: 9},
 }
 
-const sectionCount = 10
+// The blobs of tierTip are ordered by descending size class. Any end of the prefix then holds
+// as many files as its bytes allow: see journal/tip-hint.md.
+const (
+	sizeClassCount      = 8
+	smallestClassLength = 1 << 10
+	sectionCount        = 10 * sizeClassCount
+)
+
+func getSection(current *node) uint32 {
+	section := sectionIndexes[current.tier][current.Type] * sizeClassCount
+	if current.tier == tierTip && current.Type == object.TypeBlob {
+		section += uint32(max(sizeClassCount-1-bits.Len64(uint64(current.Length/smallestClassLength)), 0))
+	}
+	return section
+}
 
 // listOutputOrder returns the nodes by section. Within a section the members of
 // a family stay together, and a commit is followed by its first parent.
@@ -50,7 +65,8 @@ func (c *catalog) listOutputOrder(ranks map[int32]commitRank, separateChains boo
 	sections, sortKeys := make([]uint32, len(c.nodes)), make([]uint64, len(unsorted))
 	for position, index := range unsorted {
 		current := &c.nodes[index]
-		if sections[index] = sectionIndexes[current.tier][current.Type]; separateChains {
+		sections[index] = getSection(current)
+		if separateChains {
 			sections[index] += uint32(ranks[current.owner].chain) * sectionCount
 		}
 		if current.base != noNode { // A base must precede its deltas.

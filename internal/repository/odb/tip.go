@@ -10,14 +10,23 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// TipBlocks is the blocks of an optimized pack that a push on top of the default branch, or a depth-1 clone, reads.
+// The limits are measured in journal/tip-hint.md.
+const (
+	// maxTipBytes is what two requests transfer in a fraction of a round trip.
+	maxTipBytes = 2 * blockcache.ChunkSize
+	// minPackToTipRatio bounds the bytes that a copy of the blocks adds to an idle repository.
+	minPackToTipRatio = 10
+)
+
+// TipBlocks is the blocks of an optimized pack that a push on top of the default branch most likely
+// reads: the index of the prefix, and its end, which holds the trees and the smaller files.
 type TipBlocks struct {
 	reader *blockcache.Reader
 	file   *blockcache.File
 	spans  []blockcache.Span
 }
 
-// OpenTipBlocks returns nil unless listed has a prefix with its own lookup table. It does no I/O.
+// OpenTipBlocks returns nil unless listed has a prefix with its own lookup table, and is large enough. It does no I/O.
 func (c *Cache) OpenTipBlocks(listed *repostate.Pack) *TipBlocks {
 	if !storedpack.HasPrefixLookup(listed.Summary) {
 		return nil
@@ -28,19 +37,25 @@ func (c *Cache) OpenTipBlocks(listed *repostate.Pack) *TipBlocks {
 		return nil // The next read of the pack reports it.
 	}
 	stored.PrefersPrefix.Store(true)
-	return &TipBlocks{reader, stored.File, stored.File.AlignSpans(readahead.ListFirstSpans(stored, readahead.ScopeCommit))}
+	spans := readahead.ListFirstSpans(stored, readahead.ScopeTree)
+	indexBytes := sumLengths(stored.File.AlignSpans(spans[1:]))
+	entryBytes := min(maxTipBytes, listed.Size/minPackToTipRatio) - indexBytes
+	if entryBytes < indexBytes { // That would not hold the trees.
+		return nil
+	}
+	spans[0] = spans[0].Slice(max(spans[0].Length-entryBytes, 0), entryBytes)
+	return &TipBlocks{reader, stored.File, stored.File.AlignSpans(spans)}
+}
+
+func sumLengths(spans []blockcache.Span) (length int64) {
+	for _, span := range spans {
+		length += span.Length
+	}
+	return length
 }
 
 // GetPackKey returns the key of the pack.
 func (t *TipBlocks) GetPackKey() string { return t.file.GetKey() }
-
-// GetSize returns the bytes of the blocks.
-func (t *TipBlocks) GetSize() (size int64) {
-	for _, span := range t.spans {
-		size += span.Length
-	}
-	return size
-}
 
 // ReadExtents returns the blocks in ascending order.
 func (t *TipBlocks) ReadExtents(ctx context.Context) ([]blockcache.Extent, error) {

@@ -43,7 +43,6 @@ type source struct {
 // it starts on cached state of any age, whose packs then load during the sync.
 func openSource(ctx context.Context, repo *repository.Repository, format object.Format, willRefresh bool) (*source, error) {
 	s := &source{repo: repo, format: format, cursor: repo.Log.NewCursor()}
-	repo.StartTipLoad(ctx)
 	if !willRefresh || s.cursor.State.AcceptsAnyFormat() {
 		if err := advanceToRepository(ctx, repo, s.cursor); err != nil {
 			return nil, err

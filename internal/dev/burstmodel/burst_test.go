@@ -1,0 +1,82 @@
+package burstmodel
+
+import (
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// maxRoundDuration is the longest round of parallel requests, with the delay of the tail's read, in round trips.
+const maxRoundDuration = 1.75
+
+func TestBurstAmongClonesPaysPerSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nodeCount, pushCount = 30, 400
+		c := newCluster(t, nodeCount)
+		results := c.runLoad(load{agentCount: pushCount, pushCount: pushCount, pushWindow: time.Second, cloneCount: 100, cloneWindow: 2 * time.Second})
+		assert.Less(t, results.getPercentile("advertisement", 75), maxRoundDuration)
+		assert.Less(t, results.getPercentile("validation", 100), maxRoundDuration)
+		// One merge reads each upload. Without the wait for merges, the clones add over 1,500 reads.
+		assert.Less(t, c.store.sumTraffic("get uploads/").requestCount, pushCount+30*nodeCount)
+	})
+}
+
+// pushWithoutMerges leaves pushCount live uploads, as after a crash of the owners of their merges.
+func (c *cluster) pushWithoutMerges(pushCount int) {
+	c.nodes = append(c.nodes[:0], c.newNode(c.memory, false))
+	c.runLoad(load{agentCount: pushCount, pushCount: pushCount, pushWindow: time.Second})
+	c.nodes[0] = c.newNode(c.store, true)
+}
+
+func TestShallowCloneReadsNoUploadAndAwaitsNoMerge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 0)
+		c.pushWithoutMerges(200)
+		startedAt := time.Now()
+		c.clone(true)
+		assert.Zero(t, c.store.sumTraffic("get uploads/").requestCount)
+		assert.Less(t, time.Since(startedAt), 6*maxLatency)
+	})
+}
+
+func TestFullCloneStopsWaitingForAnOverdueMerge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 0)
+		c.pushWithoutMerges(50)
+		measureClone := func() time.Duration {
+			startedAt := time.Now()
+			c.clone(false)
+			return time.Since(startedAt)
+		}
+		assert.InDelta(t, 3*time.Second, measureClone(), float64(time.Second))
+		assert.Equal(t, 50, c.store.sumTraffic("get uploads/").requestCount)
+		assert.Less(t, measureClone(), 4*maxLatency, "the same node")
+		c.nodes[0] = c.newNode(c.store, true)
+		assert.Less(t, measureClone(), time.Second, "a cold node, once the log is quiet")
+	})
+}
+
+func TestFullSizeLoads(t *testing.T) {
+	if os.Getenv("TEST_LONG") == "" {
+		t.Skip("set TEST_LONG=1 to run it")
+	}
+	for name, test := range map[string]struct {
+		load
+		nodeCount, maxGetCount int
+	}{
+		"burst":     {load{300, 300, 2 * time.Second, 2000, 10 * time.Second}, 200, 30_000},
+		"ten times": {load{3000, 3000, 2 * time.Second, 1000, 10 * time.Second}, 100, 50_000},
+		"sustained": {load{agentCount: 1000, pushCount: 9000, pushWindow: time.Minute}, 200, 320_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newCluster(t, test.nodeCount)
+				assert.Less(t, c.runLoad(test.load).getPercentile("push", 90), 7.0)
+				assert.Less(t, c.store.sumTraffic("get").requestCount, test.maxGetCount)
+			})
+		})
+	}
+}
