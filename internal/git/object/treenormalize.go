@@ -23,7 +23,6 @@ func NormalizeTree(format Format, content []byte) ([]byte, error) {
 	return EncodeTree(slices.CompactFunc(entries, func(a, b TreeEntry) bool { return bytes.Equal(a.Name, b.Name) })), nil
 }
 
-
 // FindTreeEntry returns the entry that NormalizeTree keeps for name, or the zero entry.
 // It parses only that one, so content must be well formed.
 func FindTreeEntry(format Format, content []byte, name string) TreeEntry {
