@@ -168,6 +168,7 @@ func waitForBlocks(ctx context.Context, blocks []Span) error {
 	for index, block := range blocks {
 		targets[index] = block.File.getChunk(block.Offset / ChunkSize)
 	}
+	bypassSlowLoads(ctx, blocks, targets)
 	for index, block := range blocks {
 		if _, err := block.File.waitInChunk(ctx, targets[index], int(block.Offset%ChunkSize/BlockSize)); err != nil {
 			return err

@@ -68,6 +68,7 @@ type Cache struct {
 	memoryBytes      int64
 	directory        string
 	chunks           *memcache.Cache[chunkKey, *chunk]
+	transient        transientQueue
 	disk             *diskCache
 	queue            *loadQueue
 	onForcedDeferral func()
@@ -121,13 +122,17 @@ func (c *Cache) Close() {
 }
 
 // getChunk returns the cached chunk, or a new one without blocks.
-func (c *Cache) getChunk(key chunkKey, blockCount int) *chunk {
+func (c *Cache) getChunk(key chunkKey, blockCount int, isTransientUse bool) *chunk {
 	if cached, isFound := c.chunks.Get(key); isFound {
 		c.memoryHits.Add(1)
 		cached.isReused.Store(true)
+		if !isTransientUse {
+			cached.isTransient.Store(false)
+		}
 		return cached
 	}
 	c.memoryMisses.Add(1)
 	created := newChunk(key, blockCount)
+	created.isTransient.Store(isTransientUse)
 	return c.chunks.SetIfAbsent(key, created, created.byteCount.Load())
 }

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/veltrane/packlog/internal/process/admission"
 )
@@ -30,6 +31,8 @@ type chunk struct {
 	isSeeded  atomic.Bool
 	// isReused is set when a second Reader uses the chunk.
 	isReused atomic.Bool
+	// isTransient is explained at transientQueue.
+	isTransient atomic.Bool
 
 	mutex sync.Mutex
 	// loads has, for each block, the load in flight that includes it.
@@ -45,6 +48,11 @@ type load struct {
 	promotion *admission.Promotion
 	done      chan struct{}
 	err       error
+	// success is closed with done, if err is nil.
+	success chan struct{}
+	// bypassedSuccess is nil, or the success channel of a larger load that includes the same blocks.
+	bypassedSuccess <-chan struct{}
+	claimedAt       time.Time
 }
 
 func (l *load) markUrgent() {
@@ -128,13 +136,20 @@ func (c *chunk) claimBlocks(requested blockMask) []*load {
 	absent := c.getAbsentMaskLocked()
 	var claimed []*load
 	for first, end := range fillGaps(requested&absent, absent).iterateRuns() {
-		created := &load{first: first, end: end, urgent: make(chan struct{}, 1), promotion: admission.NewPromotion(), done: make(chan struct{})}
-		for index := first; index < end; index++ {
-			c.loads[index] = created
-		}
-		claimed = append(claimed, created)
+		claimed = append(claimed, c.addLoadLocked(first, end))
 	}
 	return claimed
+}
+
+func (c *chunk) addLoadLocked(first, end int) *load {
+	created := &load{
+		first: first, end: end, promotion: admission.NewPromotion(), claimedAt: time.Now(),
+		urgent: make(chan struct{}, 1), done: make(chan struct{}), success: make(chan struct{}),
+	}
+	for index := first; index < end; index++ {
+		c.loads[index] = created
+	}
+	return created
 }
 
 // fillGaps adds to requested its short gaps that consist of absent blocks.
@@ -152,10 +167,17 @@ func fillGaps(requested, absent blockMask) blockMask {
 
 func (c *chunk) finishLoad(finished *load, err error) {
 	c.mutex.Lock()
-	clear(c.loads[finished.first:finished.end])
+	for index := finished.first; index < finished.end; index++ {
+		if c.loads[index] == finished { // Otherwise a load bypasses it.
+			c.loads[index] = nil
+		}
+	}
 	c.mutex.Unlock()
 	finished.err = err
 	close(finished.done)
+	if err == nil {
+		close(finished.success)
+	}
 }
 
 // getLoad returns nil if the block is not in flight.

@@ -73,7 +73,10 @@ func (s Span) IsLoaded() bool {
 
 // startChunkLoads returns the loads that it started.
 func (f *File) startChunkLoads(ctx context.Context, target *chunk, mask blockMask) []*load {
-	started := target.claimBlocks(mask)
+	return f.startClaimedLoads(ctx, target, target.claimBlocks(mask))
+}
+
+func (f *File) startClaimedLoads(ctx context.Context, target *chunk, started []*load) []*load {
 	for _, claimed := range started {
 		run := func() error { return f.runLoad(claimed.promotion.Attach(context.WithoutCancel(ctx)), target, claimed) }
 		go func() { target.finishLoad(claimed, f.reader.cache.queue.runLoad(claimed, run)) }()
@@ -128,7 +131,7 @@ func (f *File) getChunkSpan(target *chunk, first, end int) Span {
 // backwards, because the last blocks of a file hold the checksums of the others.
 func (f *File) addBlocks(ctx context.Context, target *chunk, first int, data []byte) (damageErr error) {
 	f.reader.addPinnedBytes(int64(len(data)))
-	defer func() { f.reader.cache.chunks.Set(target.key, target, target.byteCount.Load()) }()
+	defer f.reader.cache.storeChunk(target, int64(len(data)))
 	for len(data) > 0 {
 		start := (len(data) - 1) / BlockSize * BlockSize
 		index, block := first+start/BlockSize, data[start:len(data):len(data)]
@@ -175,6 +178,8 @@ func (f *File) waitInChunk(ctx context.Context, target *chunk, index int) ([]byt
 		pending.promotion.AddWaiter(ctx)
 		select {
 		case <-pending.done:
+		case <-pending.bypassedSuccess:
+			continue
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}

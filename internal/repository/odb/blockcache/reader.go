@@ -21,6 +21,8 @@ type Reader struct {
 
 	cache     *Cache
 	readAhead readAheadState
+	// exceedsCache makes the chunks that the Reader creates transient.
+	exceedsCache bool
 	// clock advances whenever the pinned bytes grow, and orders the pins by their last use.
 	clock atomic.Int64
 

@@ -22,8 +22,8 @@ func (p *packPlanner) addForwardDeltas(ctx context.Context) (*roaring.Bitmap, er
 		objects.Add(delta.Position)
 		bases.Add(delta.Base)
 	}
-	// This loads the rows in one round trip.
-	err := p.reader.VisitRanges(ctx, roaring.Or(objects, bases), func(packreader.RowRange) error { return nil })
+	// This loads the rows of the whole plan together.
+	err := p.reader.VisitRanges(ctx, roaring.Or(p.members, bases), func(packreader.RowRange) error { return nil })
 	p.forwardSteps = make(map[packlist.Location]int32, len(deltas))
 	for index := 0; err == nil && index < len(deltas); index++ {
 		err = p.addForwardDelta(deltas[index])

@@ -56,6 +56,7 @@ func (p *Plan) newWriter(stream *packStream) *packWriter {
 func (w *packWriter) openReader() {
 	w.snapshot = w.plan.source.OpenSnapshot()
 	w.reader, w.parts = w.snapshot.GetReader(), nil
+	w.reader.Blocks.SetExpectedBytes(w.plan.byteCount)
 	w.queue.reader, w.queue.permits = w.reader, w.snapshot.GetResources().EncodePermits
 }
 

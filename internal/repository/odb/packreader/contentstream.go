@@ -47,7 +47,7 @@ func (c *ContentReader) readLargeChain(ctx context.Context, chain deltaChain) ([
 	}
 	defer stream.Close()
 	row := &chain.links[0].row
-	content := bytes.NewBuffer(make([]byte, 0, row.Size))
+	content := bytes.NewBuffer(make([]byte, 0, min(row.Size, MaxBufferedEntryBytes))) // A damaged row may state any size.
 	size, err := admission.Copy(ctx, content, stream)
 	if err == nil && size != row.Size {
 		err = chain.stored.NewDamageError("object %s: %w", row.GetID(), errIndexMismatch)

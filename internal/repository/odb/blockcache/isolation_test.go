@@ -1,0 +1,83 @@
+package blockcache
+
+import (
+	"bytes"
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/admission"
+)
+
+// slowLinkStore takes blockTime for each block of a response.
+type slowLinkStore struct {
+	objstore.Store
+	blockTime time.Duration
+}
+
+func (s slowLinkStore) Get(ctx context.Context, key string, byteRange objstore.Range) ([]byte, error) {
+	time.Sleep(s.blockTime * time.Duration(byteRange.Length/BlockSize))
+	return s.Store.Get(ctx, key, byteRange)
+}
+
+func TestSmallReadBypassesOnlyASlowBulkLoad(t *testing.T) {
+	const slowBlockTime = 30 * time.Millisecond
+	for name, test := range map[string]struct {
+		blockTime, expectedDuration time.Duration
+		priority                    admission.Priority
+		expectedRequestCount        int
+	}{
+		"fast link":            {time.Millisecond, latency + blocksPerChunk*time.Millisecond, admission.High, 2},
+		"slow link":            {slowBlockTime, maxJoinedLoadAge + latency + slowBlockTime, admission.High, 4},
+		"bulk load ends first": {1200 * time.Microsecond, latency + blocksPerChunk*1200*time.Microsecond, admission.High, 4},
+		"low priority":         {slowBlockTime, latency + blocksPerChunk*slowBlockTime, admission.Low, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			// The checksum table is in a bulk load too.
+			runWithFile(t, 2*ChunkSize-1000, Options{MemoryBytes: 1 << 30}, func(t *testing.T, f *fixture) {
+				f.cache.store = slowLinkStore{f.recorder, test.blockTime}
+				file, startedAt := f.cache.NewReader(nil).OpenFile("key", f.checksums), time.Now()
+				StartLoads(admission.WithPriority(t.Context(), admission.Low), file.GetSpan(0, file.size))
+				data, err := f.read(admission.WithPriority(t.Context(), test.priority), 5*BlockSize, 100)
+				require.NoError(t, err)
+				require.Equal(t, f.data[5*BlockSize:][:100], data)
+				require.Equal(t, test.expectedDuration, time.Since(startedAt))
+				time.Sleep(10 * time.Second)
+				require.Len(t, f.recorder.GetStats().Requests, test.expectedRequestCount)
+				require.Zero(t, f.requireRead(0, int64(len(f.data))))
+			})
+		})
+	}
+}
+
+func TestResponseThatExceedsTheCacheEvictsNothing(t *testing.T) {
+	const size, hotSize = 24 * ChunkSize, 5 * ChunkSize
+	options := Options{MemoryBytes: 8 * ChunkSize, DiskBytes: size, DiskDirectory: t.TempDir()}
+	runWithFile(t, size, options, func(t *testing.T, f *fixture) {
+		streamFile := func() {
+			reader := f.cache.NewReader(nil)
+			reader.SetExpectedBytes(size)
+			file := reader.OpenFile("key", f.checksums)
+			for offset := int64(0); offset < size; offset += ChunkSize {
+				data, err := reader.NewAccess(t.Context()).Read(file.GetSpan(offset, ChunkSize))
+				require.NoError(t, err)
+				require.True(t, bytes.Equal(f.data[offset:][:ChunkSize], data))
+				synctest.Wait()
+			}
+		}
+		f.requireRead(0, hotSize)
+		streamFile()
+		require.Zero(t, f.cache.GetStats().DiskBytes)
+		require.Zero(t, f.requireRead(0, hotSize))
+
+		streamFile()
+		storeBytes := f.cache.GetStats().StoreBytesRead
+		streamFile()
+		require.Equal(t, storeBytes, f.cache.GetStats().StoreBytesRead)
+		require.Zero(t, f.requireRead(0, hotSize))
+	})
+}
