@@ -85,6 +85,7 @@ func TestInvalidAuthorizedKeysNameTheLine(t *testing.T) {
 	validLine := `repositories="*" ` + line
 	for text, expectedMessage := range map[string]string{
 		line:                                  "line 1: missing option repositories",
+		validLine + "\r" + line:               "line 2: missing option repositories",
 		`scope="read" ` + line:                "line 1: missing option repositories",
 		"\n" + line[:40]:                      "line 2: expected [OPTIONS]",
 		validLine + "\n" + validLine + " bob": "line 2: the key is listed twice",

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -19,6 +20,9 @@ import (
 
 // redundantOptions forbid features that the SSH server does not have.
 var redundantOptions = []string{"restrict", "no-pty", "no-port-forwarding", "no-agent-forwarding", "no-x11-forwarding", "no-user-rc"}
+
+// lineBreak includes a lone CR, after which ssh.ParseAuthorizedKey would ignore every key.
+var lineBreak = regexp.MustCompile(`\r\n?|\n`)
 
 // keyFile is a file in the authorized_keys format, parsed again when it changes.
 type keyFile struct {
@@ -58,8 +62,8 @@ func (f *keyFile) load() (map[string]*Grant, error) {
 		return nil, err
 	}
 	grants := map[string]*Grant{}
-	for index, line := range bytes.Split(text, []byte("\n")) {
-		if err := f.parseLine(bytes.TrimSpace(line), grants); err != nil {
+	for index, line := range lineBreak.Split(string(text), -1) {
+		if err := f.parseLine(bytes.TrimSpace([]byte(line)), grants); err != nil {
 			return nil, fmt.Errorf("%s, line %d: %w", f.path, index+1, err)
 		}
 	}
