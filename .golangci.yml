@@ -163,9 +163,10 @@ linters:
             - { pkg: os, desc: the package is pure }
         server:
           list-mode: lax
-          files: ["**/internal/**", "!**/internal/dev/**", "!**/internal/**/*test/**", "!$test"]
+          files: ["**/internal/**", "!**/internal/dev/**", "!**/internal/service/repoimport/**", "!**/internal/**/*test/**", "!$test"]
           deny:
             - { pkg: os/exec, desc: the server runs no subprocess }
+            - { pkg: github.com/veltrane/packlog/internal/service/repoimport, desc: "it runs git, so only its command may use it" }
   exclusions:
     presets: [std-error-handling]
     rules:

@@ -28,6 +28,9 @@ Three things that I had wrong at first:
   a deleted fork's sources reach is exempt.
 - Collecting and then searching misses a pack whose pin a sweep releases in between. The purge searches and then collects.
 
+A random test then compared the result with the bucket's bytes after forks, renames, deletions and restores, and failed for 72 of 1,000 seeds. The
+exemption for a deleted fork also covered the live repository that had reused its name. It now applies only to the deleted repositories' packs.
+
 ## Inherited packs
 
 | Option | Result |

@@ -73,7 +73,7 @@ func (c *repoImportCommand) Run(ctx context.Context, output *console) error {
 	if err != nil {
 		return withExitCode(exitcode.Usage, err)
 	}
-	progress := &importProgress{print: func(message string) { c.printProgress(output, c.Name, message) }, printedAt: time.Now()}
+	progress := &importProgress{printMessage: func(message string) { c.printProgress(output, c.Name, message) }, printedAt: time.Now()}
 	bucket, err := c.openNode(ctx, node.Options{
 		Ingest:      ingest.Options{Limits: ingest.Limits{Limits: importLimits}, SpoolDirectory: c.SpoolDirectory, OnPhase: progress.endPhase},
 		Maintenance: maintenance.Options{ThreadCount: runtime.GOMAXPROCS(0), SpoolDirectory: c.SpoolDirectory},
@@ -116,10 +116,10 @@ func (c *repoImportCommand) importSource(ctx context.Context, bucket *node.Node,
 
 // importProgress prints the steps of an import. As an io.Writer it counts the bytes of the pack.
 type importProgress struct {
-	mutex     sync.Mutex
-	print     func(message string)
-	byteCount uint64
-	printedAt time.Time
+	mutex        sync.Mutex
+	printMessage func(message string)
+	byteCount    uint64
+	printedAt    time.Time
 }
 
 func (p *importProgress) Write(data []byte) (int, error) {
@@ -141,5 +141,5 @@ func (p *importProgress) endPhase(phase trace.Phase, _ time.Duration) {
 func (p *importProgress) printLine(message string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.print(message)
+	p.printMessage(message)
 }

@@ -46,10 +46,6 @@ func (m *Maintainer) findHolders(ctx context.Context, network []syncedRepository
 
 // searchPacks reads the index of each protected pack once, however many forks share it.
 func (m *Maintainer) searchPacks(ctx context.Context, network []syncedRepository, ids objectIDs) (packMatches, error) {
-	type protectedPack struct {
-		*repostate.Pack
-		owner syncedRepository
-	}
 	var packs []protectedPack
 	matches := make(packMatches)
 	for _, member := range network {

@@ -24,33 +24,93 @@ func (ids objectIDs) contains(id object.ID) bool {
 	return found
 }
 
+// protectedPack is a pack, and a repository that protects it.
+type protectedPack struct {
+	*repostate.Pack
+	owner syncedRepository
+}
+
+// purgeScope divides the packs that a name protects, also under its former names.
+type purgeScope struct {
+	// currentPacks belong to the repository that holds the name or was renamed from it, and deletedPacks to deleted ones.
+	currentPacks, deletedPacks []protectedPack
+	// deletedAncestors holds the names from which the deleted repositories descend.
+	deletedAncestors []reponame.Name
+}
+
 // listPurgedObjects returns the unreachable objects in the protected packs of name and of its former names.
+// A deleted fork never owned what the refs of its sources reach, so that does not count.
 func (m *Maintainer) listPurgedObjects(ctx context.Context, name reponame.Name) (objectIDs, error) {
-	repo, err := m.syncRepository(ctx, name)
+	scope, err := m.loadPurgeScope(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	owners := []ancestor{{repo, repo.state.Sequence}}
+	deleted, err := m.listObjectsInPacks(ctx, scope.deletedPacks)
+	for index := 0; err == nil && index < len(scope.deletedAncestors); index++ {
+		deleted, err = m.excludeReachable(ctx, scope.deletedAncestors[index], deleted)
+	}
+	if err != nil {
+		return nil, err
+	}
+	current, err := m.listObjectsInPacks(ctx, scope.currentPacks)
+	if err != nil {
+		return nil, err
+	}
+	return m.excludeReachable(ctx, name, newObjectIDs(append(current, deleted...)))
+}
+
+func (m *Maintainer) loadPurgeScope(ctx context.Context, name reponame.Name) (scope purgeScope, err error) {
+	repo, err := m.syncRepository(ctx, name)
+	if err != nil {
+		return scope, err
+	}
+	successor, err := m.followRedirects(ctx, repo)
+	if err != nil {
+		return scope, err
+	}
+	for _, pack := range repo.state.GetProtectedPacks() {
+		scope.addPack(protectedPack{pack, repo}, successor.state.Exists() && pack.Slot >= repo.state.CreatedSlot)
+	}
+	isRenamed := successor.Name != name && successor.state.Exists()
 	for _, source := range repo.state.Sources {
 		ancestors, err := m.listAncestors(ctx, source)
 		if err != nil {
-			return nil, err
+			return scope, err
 		}
-		if index := slices.IndexFunc(ancestors, ancestor.exists); index >= 0 {
-			ancestors = ancestors[:index]
-		}
-		owners = append(owners, ancestors...)
+		scope.addAncestors(ancestors, isRenamed || isCurrentSource(repo.state, source))
 	}
-	var stored []object.ID
-	for _, owner := range owners {
-		packs, _ := splitPacks(owner.state.GetProtectedPacks(), func(pack *repostate.Pack) bool { return pack.AddedAt <= owner.pinID })
-		lists, err := mapConcurrently(ctx, m.options.CollectionConcurrency, packs, owner.listStoredObjectIDs)
-		if err != nil {
-			return nil, err
+	return scope, nil
+}
+
+// addAncestors adds the packs of the ancestors that precede the first existing one.
+func (s *purgeScope) addAncestors(ancestors []ancestor, isCurrent bool) {
+	isFormerName := true
+	for _, ancestor := range ancestors {
+		if !isCurrent {
+			s.deletedAncestors = append(s.deletedAncestors, ancestor.Name)
 		}
-		stored = append(stored, slices.Concat(lists...)...)
+		isFormerName = isFormerName && !ancestor.exists()
+		for _, retained := range ancestor.state.Retained {
+			if isFormerName && retained.Pack.AddedAt <= ancestor.pinID {
+				s.addPack(protectedPack{retained.Pack, ancestor.syncedRepository}, isCurrent)
+			}
+		}
 	}
-	return m.excludeReachable(ctx, name, newObjectIDs(stored))
+}
+
+func (s *purgeScope) addPack(pack protectedPack, isCurrent bool) {
+	if isCurrent {
+		s.currentPacks = append(s.currentPacks, pack)
+	} else {
+		s.deletedPacks = append(s.deletedPacks, pack)
+	}
+}
+
+func (m *Maintainer) listObjectsInPacks(ctx context.Context, packs []protectedPack) (objectIDs, error) {
+	lists, err := mapConcurrently(ctx, m.options.CollectionConcurrency, packs, func(ctx context.Context, pack protectedPack) ([]object.ID, error) {
+		return pack.owner.listStoredObjectIDs(ctx, pack.Pack)
+	})
+	return newObjectIDs(slices.Concat(lists...)), err
 }
 
 // listStoredObjectIDs returns the git objects in a pack or LFS prefix that r.state protects,
@@ -74,50 +134,20 @@ func (r syncedRepository) listStoredObjectIDs(ctx context.Context, pack *reposta
 	return ids, err
 }
 
-// excludeReachable returns those of ids that no ref of the repositories of listRefOwners reaches.
+// excludeReachable returns those of ids that no ref of name reaches, or of its new name after a rename.
 func (m *Maintainer) excludeReachable(ctx context.Context, name reponame.Name, ids objectIDs) (objectIDs, error) {
-	owners, err := m.listRefOwners(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	for _, owner := range owners {
-		if len(ids) == 0 || !owner.state.Exists() {
-			continue
-		}
-		reachable, err := owner.listReachableObjects(ctx)
-		if err != nil {
-			return nil, classifyReadError(ctx, owner.Repository, owner.state, owner.state.Packs, err)
-		}
-		ids = slices.DeleteFunc(slices.Clone(ids), reachable.contains)
-	}
-	return ids, nil
-}
-
-// listRefOwners returns the repositories whose refs exempt an object from the purge of name: the repository
-// itself, under its new name after a rename, and the sources of a deleted fork, which never owned their objects.
-func (m *Maintainer) listRefOwners(ctx context.Context, name reponame.Name) ([]syncedRepository, error) {
 	repo, err := m.syncRepository(ctx, name)
+	if err == nil {
+		repo, err = m.followRedirects(ctx, repo)
+	}
+	if err != nil || len(ids) == 0 || !repo.state.Exists() {
+		return ids, err
+	}
+	reachable, err := repo.listReachableObjects(ctx)
 	if err != nil {
-		return nil, err
+		return nil, classifyReadError(ctx, repo.Repository, repo.state, repo.state.Packs, err)
 	}
-	owner, err := m.followRedirects(ctx, repo)
-	owners := []syncedRepository{owner}
-	if err != nil || owner.Name != name && owner.state.Exists() {
-		return owners, err
-	}
-	for _, source := range repo.state.Sources {
-		if isCurrentSource(repo.state, source) {
-			continue
-		}
-		ancestors, err := m.listAncestors(ctx, source)
-		if err != nil {
-			return nil, err
-		}
-		for _, ancestor := range ancestors {
-			owners = append(owners, ancestor.syncedRepository)
-		}
-	}
-	return mapConcurrently(ctx, m.options.CollectionConcurrency, owners, m.followRedirects)
+	return slices.DeleteFunc(slices.Clone(ids), reachable.contains), nil
 }
 
 func (r syncedRepository) listReachableObjects(ctx context.Context) (objectIDs, error) {

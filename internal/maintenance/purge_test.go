@@ -3,9 +3,12 @@ package maintenance_test
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -15,6 +18,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
 const (
@@ -184,4 +188,55 @@ func TestPurgeOfForkRepeatedAfterCrashNamesItsSource(t *testing.T) {
 		runMeanwhile: func(c *cluster) { assert.Equal(c.t, []string{"team/project"}, c.purge(fork)) },
 		check:        func(t *testing.T, c *cluster) { assert.False(t, c.HasObject(fork, topicCommit.BlobID)) },
 	}.runAtEveryPause(t)
+}
+
+// After random forks, renames, deletions and restores, an operator removes the secret from one repository after another.
+func TestPurgeSucceedsExactlyWhenTheSecretIsGone(t *testing.T) {
+	const seedCount, stepCount = 40, 20
+	for seed := range uint64(seedCount) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			runOnCluster(t, func(t *testing.T, c *cluster) {
+				random, names := rand.New(rand.NewPCG(seed, 0)), []reponame.Name{project, fork, secondFork, renamed}
+				c.Push(project, "topic", noCommit, topicCommit)
+				for range stepCount {
+					changeLineage(c, random.IntN(6), names[random.IntN(len(names))], names[random.IntN(len(names))])
+				}
+				random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+				names = slices.DeleteFunc(names, func(name reponame.Name) bool { return c.Sync(name).Slot == 0 })
+				var rewritten []reponame.Name
+				for _, name := range names {
+					if c.Sync(name).Exists() {
+						c.Push(name, "topic", topicCommit, noCommit)
+						rewritten = append(rewritten, name)
+					} else {
+						c.purge(name)
+					}
+					for _, name := range slices.Backward(rewritten) {
+						holders := c.purge(name)
+						assert.Equal(t, len(c.listPacksWithSecret()) == 0, len(holders) == 0, "%s: holders %v", name, holders)
+						c.requireIntact(name)
+					}
+				}
+				assert.Empty(t, c.listPacksWithSecret())
+			})
+		})
+	}
+}
+
+func changeLineage(c *cluster, action int, name, target reponame.Name) {
+	switch exists, isTargetFree := c.Sync(name).Exists(), !c.Sync(target).Exists(); {
+	case !exists:
+		if action == 0 {
+			_, _ = c.Node.Admin.Restore(c.t.Context(), "tester", name, repoadmin.RestoreOptions{}) // The name may have no deletion.
+		}
+	case action < 2 && isTargetFree:
+		c.forkRepository(name, target)
+	case action < 4 && isTargetFree:
+		renameRepository(c, name, target)
+	case action == 4:
+		deleteRepository(c, name)
+	case action == 5:
+		c.runSweeps(3 * time.Hour)
+	}
 }
