@@ -93,6 +93,7 @@ func (i *instance) getLogOptions(random *rand.Rand) repolog.Options {
 	if options.Strategy == "" {
 		options.Strategy = drawElement(random, strategies...)
 	}
+	options.MaxInlineRefCount = int(i.simulation.seed % 2) // Odd seeds detach the refs of their checkpoints.
 	return options
 }
 

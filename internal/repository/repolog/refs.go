@@ -32,7 +32,7 @@ func (e *lostTableError) Error() string {
 func (e *lostTableError) Is(target error) bool { return target == objstore.ErrUnavailable }
 
 // ReadRefs calls read until it has run with all the refs that it needs: see State.ReadRefs.
-// If the refs of state are no longer stored, the last call is on a newer state.
+// If the refs of state are no longer stored, the last call is on a newer state of the same repository.
 func (r *Reader) ReadRefs(ctx context.Context, state *repostate.State, read func(repostate.RefView)) error {
 	err := r.readStoredRefs(ctx, state, read)
 	lost, isLost := errors.AsType[*lostTableError](err)
@@ -43,8 +43,12 @@ func (r *Reader) ReadRefs(ctx context.Context, state *repostate.State, read func
 	if _, err := r.Sync(ctx); err != nil {
 		return err
 	}
-	if state, err = r.replaceLostTable(ctx, lost.slot); err != nil {
+	newer, err := r.replaceLostTable(ctx, lost.slot)
+	if err != nil {
 		return err
+	}
+	if newer.Exists() && newer.CreatedSlot == state.CreatedSlot {
+		state = newer
 	}
 	_, err = r.readRefsAtSlot(ctx, state, read)
 	return err

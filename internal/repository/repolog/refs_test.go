@@ -101,6 +101,18 @@ func TestStateOutlivesItsTable(t *testing.T) {
 	})
 }
 
+func TestReadOfALostTableDoesNotMovePastADeletion(t *testing.T) {
+	runWithDetachedRefs(t, func(t *testing.T, store objstore.Store, writer *Log) {
+		log, _ := openRecordedLog(t, store)
+		old := syncLog(t, log)
+		commitOperation(t, writer, repostate.Operation{Delete: &repostate.Delete{}})
+		require.NoError(t, store.Delete(t.Context(), keys.GetRefTableKey(testRepository, 1)))
+		var ref repostate.Ref
+		require.NoError(t, log.ReadRefs(t.Context(), old, func(refs repostate.RefView) { ref, _ = refs.Get("refs/heads/2000") }))
+		require.Equal(t, newID(2000), ref.ID)
+	})
+}
+
 func TestCommitterDecidesOnUnloadedAndReplacedRefs(t *testing.T) {
 	runWithDetachedRefs(t, func(t *testing.T, store objstore.Store, writer *Log) {
 		log, _ := openRecordedLog(t, store)

@@ -25,8 +25,4 @@ func (r NameRange) StartAt(name string) NameRange { return NameRange{max(r.First
 // StartAfter returns the part of r that is after name.
 func (r NameRange) StartAfter(name string) NameRange { return r.StartAt(name + "\x00") }
 
-func (r NameRange) intersectWith(other NameRange) NameRange {
-	return NameRange{max(r.First, other.First), min(r.End, other.End)}
-}
-
 func (r NameRange) isEmpty() bool { return r.First >= r.End }

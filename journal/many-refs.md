@@ -1,0 +1,64 @@
+# A million branches: detached ref tables, narrowed advertisements and wants
+
+## Problem
+
+Agents leave their branches behind. With 100,000 of them the main job's push p99 was 2.6-10 s. Four costs grew with the ref count:
+
+- Every push first downloaded all refs: 3.2 MB compressed, and 0.7 s of git's CPU.
+- Every cold instance read and decoded a checkpoint of 59 bytes per ref, into 160 bytes per ref.
+- Two states of a million refs exceeded the state cache, and evicted each other on every request.
+- A clone sends one `want` per branch, and each was sorted, put in a set and looked up again.
+
+## Checkpoints
+
+| Option | Outcome |
+|---|---|
+| A denser encoding, still read whole | 39 bytes per ref, but 39 MB for each cold instance at a million. Kept for up to 16,384 refs, where a second round trip costs more than the bytes. |
+| Index and blocks in one object, whose first 256 KB are read | A busy repository's metadata alone can exceed any guess, which would cost ordinary repositories a round trip. `latest` would copy all blocks. Not built. |
+| Deltas in blocks too | A delta is deleted 16 slots later, under its readers. Deltas are capped at 8,192 refs instead, so a million refs cost 5 KB of table writes per changed ref. |
+| **Blocks under a key of their own, the index in the checkpoint** | One more round trip for the first read of a block, only above 16,384 refs |
+
+A state is the blocks, shared and searched in their stored form, under one persistent map of changes per block. Applying a
+creation or an update reads no block, because the update's old value tells whether the ref existed. The default branch is kept among the changes.
+
+### How code learns which blocks it needs
+
+| Option | Outcome |
+|---|---|
+| Lookups take a context and load | Puts I/O into the state machine, and under the reader's mutex |
+| Each operation declares its name ranges | A second copy of every rule: name conflicts, the choice of the default branch, preconditions. Two rules that read refs were added while I worked on this. |
+| **A dry run records its misses, and repeats after they have loaded** | Rules stay as they are, and all misses of a batch share a round trip. |
+
+Other packages reach refs only through a view. A miss outside a dry run panics, so "not loaded" cannot read as "absent". Odd
+seeds of the simulation detach every table.
+
+**A table can vanish under a state.** I first meant to move the state's changes onto the newer table. That fails for a state older than
+that table, and counts inherited request IDs twice. The reader instead loads its slot again from whatever checkpoint exists, and applies the records
+that arrived meanwhile. Writers keep one replaced table, so this is rare.
+
+A push is not checked against unloaded refs before its upload, because the log decides it anyway. Its blocks load beside the upload.
+
+## Advertisements
+
+`.have` lines must cover the branch that an agent started from, without reading all branches. All distinct tips would be as large as
+the listing. The changes that an instance happens to hold are empty after each full checkpoint. So the writer of a table stores the 64 newest
+branches and the 64 with the simplest names, and a reader ranks those together with its changes. Protected refs are read by range.
+
+## Wants
+
+CPU per warm clone with 101,000 wants, from profiles on a busy machine:
+
+| Step | Before, ms | After, ms | Change |
+|---|---:|---:|---|
+| Lookups | 78 | | Only the wants that the last clone lacked. A digest of the whole list would miss in a burst, in which every clone differs. |
+| A set against duplicates | 39 | | The list is already sorted. |
+| Sorting | 35 | | Distribution by the first 16 bits |
+| Those three together | 152 | 10 | |
+| Inflating and parsing the request | 81 | 81 | None: it is now two thirds of a clone. |
+
+## Faults found
+
+- A read whose table had vanished moved to the newest state, also past a deletion, and listed no refs for a repository that
+  it had just seen exist. The simulation found it. Such a read now stays at its slot.
+- The check for lost slots read the newest slot whole. After a fork that slot holds every ref: 59 MB on each instance. It now reads 128 bytes.
+- `packlog repo fork` could exit before its background checkpoint, which would leave all readers to load that slot. It now waits for a large table.
