@@ -1,0 +1,36 @@
+# Landing many branches on one ref
+
+## Problem
+
+An update of `main` depends on the previous one and takes at least three round trips. 100 one-file branches took 90 s with git, and 30 s by
+racing API commits. 300 calls arrive on different instances, so batching inside one instance gains almost nothing.
+
+## Options
+
+Only the last was built. The others failed on paper.
+
+| Option | Fault |
+|---|---|
+| A merge operation that the writer of a slot carries out | The state machine would read objects, and one large merge would delay every push |
+| Requests in the bucket, and a results object beside them | Two writes without atomicity: after a crash between them, a squash is applied twice |
+| "Merged" means "is an ancestor of the ref" | Not true of a squash, and a request that got `conflict` could be merged later |
+| Each request is valid for one value of the ref | Safe, but a call stores its request again after each batch, and a slow one can miss them all |
+| **Requests in the bucket, outcomes in the push** | |
+
+## What keeps a request from applying twice, or too late
+
+| Hazard | Rule |
+|---|---|
+| Two calls merge the same requests | Each has read every change of the ref since the request's slot, and its push requires that there is no newer one |
+| A batch of conflicts leaves the ref as it is, so that precondition does not order it | Such a push sets `EmptyMergeSlot`, which later merges check. Counting it as a change of the ref would reject a user's concurrent push. |
+| The ref is rolled back while the author is paused or dead | A request from before a deletion or a non-fast-forward update is obsolete |
+| Its source was purged | Other calls ignore a request from below the validation floor |
+| One request makes the batch fail | The call tries again with only its own |
+| The call with the oldest request is dead | The next waits 1.5 s, and then merges that request too |
+
+The tests pause a call before each of its store requests in turn, while other calls merge, conflict or roll back.
+
+Reads would dominate a batch: 300 sources in 300 packs, one round trip each. So each source is first merged by itself and concurrently, without
+comparing files, which fills the cache. A source in a fork is copied first by a push without a ref update, so that the merging instance reads one repository.
+
+A wrong assumption: the call's state would have those copied objects. Only the test with a real fork found that it had not.
