@@ -73,7 +73,7 @@ func (d treeDiffer) walkChanges(ctx context.Context, level []Change, visit func(
 		}
 		var nextLevel []Change
 		for _, directory := range level {
-			changes, err := d.compareTrees(ctx, directory)
+			changes, err := d.compareTrees(ctx, directory, func([]byte, bool) bool { return true })
 			if err != nil {
 				return err
 			}
@@ -100,8 +100,11 @@ func (d treeDiffer) prefetchDirectories(ctx context.Context, directories []Chang
 	return d.objects.Prefetch(ctx, slices.DeleteFunc(trees, object.ID.IsZero))
 }
 
-// compareTrees returns the direct children of directory that differ.
-func (d treeDiffer) compareTrees(ctx context.Context, directory Change) (changes []Change, _ error) {
+// childFilter selects among the differing children of a directory, which it receives in order.
+type childFilter func(name []byte, isTree bool) bool
+
+// compareTrees returns the direct children of directory that differ and pass keep.
+func (d treeDiffer) compareTrees(ctx context.Context, directory Change, keep childFilter) (changes []Change, _ error) {
 	oldTree, oldErr := d.readTree(ctx, directory.OldID)
 	newTree, newErr := d.readTree(ctx, directory.NewID)
 	if err := cmp.Or(oldErr, newErr); err != nil {
@@ -115,8 +118,10 @@ func (d treeDiffer) compareTrees(ctx context.Context, directory Change) (changes
 		if !newEntry.ID.IsZero() {
 			change.NewMode, name = newEntry.Mode.Canonicalize(), newEntry.Name
 		}
-		change.Path = joinPath(directory.Path, name)
-		changes = append(changes, change)
+		if keep(name, change.isTree()) {
+			change.Path = joinPath(directory.Path, name)
+			changes = append(changes, change)
+		}
 	})
 	return changes, err
 }

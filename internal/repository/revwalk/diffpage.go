@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
 )
@@ -41,11 +40,10 @@ func (p *diffPage) addDirectory(ctx context.Context, directory Change) error {
 	if p.directoryCount++; p.directoryCount > maxDirectoriesPerPage || len(directory.Path) > maxPathLength {
 		return fmt.Errorf("%w: the limits are %d directories per page and %d bytes per path", ErrTooManyChanges, maxDirectoriesPerPage, maxPathLength)
 	}
-	children, err := p.compareTrees(ctx, directory)
+	children, err := p.compareTrees(ctx, directory, p.newChildFilter(directory))
 	if err != nil {
 		return err
 	}
-	children = slices.DeleteFunc(children, p.precedesPage)
 	subdirectories := slices.DeleteFunc(slices.Clone(children), func(child Change) bool { return !child.isTree() })
 	visitedCount := 0
 	for _, child := range children {
@@ -69,16 +67,24 @@ func (p *diffPage) addDirectory(ctx context.Context, directory Change) error {
 	return nil
 }
 
-// precedesPage reports whether no path of change is greater than p.after.
-func (p *diffPage) precedesPage(change Change) bool {
-	key := change.getSortKey()
-	return key <= p.after && (!change.isTree() || !strings.HasPrefix(p.after, key))
-}
-
-// getSortKey orders siblings as the paths of the files below them are ordered.
-func (c *Change) getSortKey() string {
-	if c.isTree() {
-		return c.Path + "/"
+// newChildFilter drops the children of directory in which no path is greater
+// than p.after, and those that follow enough files to fill the page.
+func (p *diffPage) newChildFilter(directory Change) childFilter {
+	sortKey, remainingCount := []byte(joinPath(directory.Path, nil)), p.count-len(p.changes)
+	prefixLength := len(sortKey)
+	return func(name []byte, isTree bool) bool {
+		if remainingCount == 0 {
+			return false
+		}
+		sortKey = append(sortKey[:prefixLength], name...)
+		if isTree {
+			sortKey = append(sortKey, '/')
+			return string(sortKey) >= p.after[:min(len(sortKey), len(p.after))]
+		}
+		isInPage := string(sortKey) > p.after
+		if isInPage {
+			remainingCount--
+		}
+		return isInPage
 	}
-	return c.Path
 }
