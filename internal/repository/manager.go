@@ -70,7 +70,7 @@ func (m *Manager) Open(name reponame.Name) *Repository {
 	}
 	opened := m.entries[name]
 	if opened == nil || opened.repository.Log.IsRolledBack() {
-		opened = &entry{repository: &Repository{Name: name, Log: m.logs.Open(name), objects: m.objects, expectsMerges: m.options.ExpectsMerges}}
+		opened = &entry{repository: &Repository{Name: name, Log: m.logs.Open(name), objects: m.objects, openOther: m.Open, expectsMerges: m.options.ExpectsMerges}}
 		m.entries[name] = opened
 	}
 	opened.idleTrimCount = 0

@@ -26,6 +26,8 @@ type Repository struct {
 	Log     *repolog.Log
 	objects *odb.Cache
 	tip     tipLoad
+	// openOther is Manager.Open.
+	openOther func(reponame.Name) *Repository
 	// expectsMerges is Options.ExpectsMerges. The merges of the packs up to overdueSlot are no longer awaited.
 	expectsMerges func() bool
 	overdueSlot   atomic.Uint64

@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/service/clonepack"
 )
@@ -47,11 +48,11 @@ func (s *session) sleepWithoutMemory(ctx context.Context, duration time.Duration
 
 // removeOfferedObjects removes from objects those that the client downloads from the store.
 // They cannot be delta bases, because git indexes the response before it starts that download.
-func (f *fetch) removeOfferedObjects(ctx context.Context, objects *reach.Set) error {
+func (f *fetch) removeOfferedObjects(ctx context.Context, snapshot *odb.Snapshot, objects *reach.Set) error {
 	if len(f.request.offeredTips) == 0 {
 		return nil
 	}
-	offered := reach.NewSet(f.objects)
+	offered := reach.NewSet(snapshot)
 	err := offered.AddHistory(ctx, f.request.offeredTips)
 	objects.Subtract(offered)
 	return err

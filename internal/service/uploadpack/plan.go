@@ -7,39 +7,51 @@ import (
 	"fmt"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/repository/revwalk"
 )
 
 const tagsPrefix = "refs/tags/"
 
 // planPack selects the objects of the response and decides how to encode each.
 func (f *fetch) planPack(ctx context.Context) (plan *packgen.Plan, err error) {
-	makePlan := func() error {
+	err = f.retryAfterPruning(ctx, func() error {
 		candidateTags, err := f.loadCandidateTags(ctx)
 		if err != nil {
 			return err
 		}
-		selection, err := f.walker.SelectObjects(ctx, f.query)
-		if err != nil {
-			return err
+		objects, walker := f.objects, f.walker
+		// Every ID in f.query has been found in the repository's own packs.
+		if extended := f.repo.OpenObjectsWithSourcePack(ctx, f.state); extended != nil {
+			objects, walker = extended, revwalk.NewWalker(extended)
 		}
-		if err := f.addFollowingTags(ctx, selection.Objects, candidateTags); err != nil {
+		return objects.Retry(ctx, func() error {
+			plan, err = f.planOnSnapshot(ctx, objects, walker, candidateTags)
 			return err
-		}
-		if err := f.removeOfferedObjects(ctx, selection.Objects); err != nil {
-			return err
-		}
-		plan, err = packgen.PlanPack(ctx, selection.Objects, packgen.Options{
-			OffsetDeltas:  f.request.usesOffsetDeltas,
-			ClientObjects: selection.ClientObjects,
-			DeltaHints:    selection.DeltaHints,
 		})
-		return err
-	}
-	err = f.retryAfterPruning(ctx, func() error { return f.objects.Retry(ctx, makePlan) })
+	})
 	return plan, err
+}
+
+func (f *fetch) planOnSnapshot(ctx context.Context, objects *odb.Snapshot, walker *revwalk.Walker, candidateTags []repostate.Ref) (*packgen.Plan, error) {
+	selection, err := walker.SelectObjects(ctx, f.query)
+	if err != nil {
+		return nil, err
+	}
+	if err := addFollowingTags(ctx, walker, selection.Objects, candidateTags); err != nil {
+		return nil, err
+	}
+	if err := f.removeOfferedObjects(ctx, objects, selection.Objects); err != nil {
+		return nil, err
+	}
+	return packgen.PlanPack(ctx, selection.Objects, packgen.Options{
+		OffsetDeltas:  f.request.usesOffsetDeltas,
+		ClientObjects: selection.ClientObjects,
+		DeltaHints:    selection.DeltaHints,
+	})
 }
 
 // loadCandidateTags returns the annotated tags that include-tag may add.
@@ -61,7 +73,7 @@ func listAnnotatedTags(refs repostate.RefView) (tags []repostate.Ref) {
 
 // addFollowingTags adds each annotated tag that peels to a member of objects,
 // with the tags that it points through.
-func (f *fetch) addFollowingTags(ctx context.Context, objects *reach.Set, candidateTags []repostate.Ref) error {
+func addFollowingTags(ctx context.Context, walker *revwalk.Walker, objects *reach.Set, candidateTags []repostate.Ref) error {
 	var candidates, targets, tags []object.ID
 	for _, ref := range candidateTags {
 		candidates, targets = append(candidates, ref.ID), append(targets, ref.Peeled)
@@ -75,7 +87,7 @@ func (f *fetch) addFollowingTags(ctx context.Context, objects *reach.Set, candid
 			tags = append(tags, id)
 		}
 	}
-	roots, err := f.walker.ResolveRoots(ctx, tags)
+	roots, err := walker.ResolveRoots(ctx, tags)
 	if err != nil {
 		return err
 	}
