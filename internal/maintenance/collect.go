@@ -24,6 +24,8 @@ type collection struct {
 	obsoleteManifestKeys []string
 	// dueMarkers holds the markers that were listed before the run started, which it deletes last.
 	dueMarkers []string
+	// hasShards is visit.hasShards.
+	hasShards bool
 }
 
 // ErrNotFound reports a name under which the bucket holds nothing.
@@ -64,7 +66,7 @@ func (m *Maintainer) collectRepository(ctx context.Context, visit visit, policy 
 	report := Report{Repository: visit.name}
 	run := &collection{
 		Maintainer: m, repository: m.options.OpenRepository(visit.name), policy: policy, observer: observer, report: &report,
-		dueMarkers: slices.DeleteFunc(visit.dueMarkers, m.isPendingGuard),
+		dueMarkers: slices.DeleteFunc(visit.dueMarkers, m.isPendingGuard), hasShards: visit.hasShards,
 	}
 	err := run.runSteps(ctx)
 	if err == nil {

@@ -33,8 +33,9 @@ func (c *collection) collectGarbage(ctx context.Context) error {
 // It omits the announcements that this collection deletes regardless of their age.
 func (c *collection) listStoredObjects(ctx context.Context) (objects []storedObject, isTruncated bool, err error) {
 	isProtected := c.getState().GetProtectedKeys()
-	for _, root := range []string{keys.PacksRoot, keys.UploadsRoot} {
-		query, limit := objstore.ListQuery{Prefix: keys.GetPrefix(root, c.repository.Name)}, len(objects)+maxListedKeys/2
+	prefixes := c.listPackPrefixes()
+	for _, prefix := range prefixes {
+		query, limit := objstore.ListQuery{Prefix: prefix}, len(objects)+maxListedKeys/len(prefixes)
 		for page, err := range objstore.ListPages(ctx, c.options.Store, query) {
 			if err != nil {
 				return nil, false, err
@@ -55,6 +56,17 @@ func (c *collection) listStoredObjects(ctx context.Context) (objects []storedObj
 		}
 	}
 	return objects, isTruncated, nil
+}
+
+// listPackPrefixes returns the prefixes under which the repository stores packs: packs/, and its shards of uploads/.
+func (c *collection) listPackPrefixes() []string {
+	prefixes := []string{keys.GetPrefix(keys.PacksRoot, c.repository.Name)}
+	for shard := range keys.UploadShardCount {
+		if shard == 0 || c.hasShards || c.getState().HasUploadShards {
+			prefixes = append(prefixes, keys.GetUploadsPrefix(c.repository.Name, shard))
+		}
+	}
+	return prefixes
 }
 
 func isYoungUpload(stored storedObject) bool    { return stored.isUpload && !stored.isExpired }

@@ -25,6 +25,8 @@ type visit struct {
 	oldestUpload, newestUpload time.Time
 	// isTruncated means that the page ends with an upload of the repository, so it may have newer ones.
 	isTruncated bool
+	// hasShards reports a sharded upload, which the state of a restored log may not know of.
+	hasShards bool
 }
 
 // sweepPage is the unit of work that an instance claims.
@@ -77,11 +79,12 @@ func (p *sweepPage) addUploads(listing objstore.ListPage) {
 	for index, info := range listing.Objects {
 		p.nextCursor = max(p.nextCursor, info.Key)
 		name, _ := keys.ParseRepository(info.Key)
-		if _, ok := keys.ParseUploadKey(info.Key); ok {
+		if upload, ok := keys.ParseUploadKey(info.Key); ok {
 			visit := p.getVisit(name)
 			visit.addUpload(info.ModifiedAt)
+			visit.hasShards = visit.hasShards || upload.Shard > 0
 			visit.isTruncated = index == len(listing.Objects)-1 && listing.NextPageToken != ""
-			p.nextCursor = keys.GetPrefix(keys.UploadsRoot, name) + endCursor
+			p.nextCursor = keys.GetUploadsPrefix(name, upload.Shard) + endCursor
 		}
 	}
 	if listing.NextPageToken == "" {

@@ -55,7 +55,7 @@ type storeModel struct {
 	latency latencyModel
 	// slowFraction of the requests take 0.3-1 s.
 	slowFraction float64
-	// readQuota and writeQuota limit the requests per second under uploads/. S3 has 5,500 and 3,500.
+	// readQuota and writeQuota limit the requests per second under each prefix of uploads. S3 has 5,500 and 3,500.
 	readQuota, writeQuota int
 	// listingServiceTime is the time for which a listing of uploads keeps all others waiting, as on MinIO.
 	listingServiceTime time.Duration
@@ -87,8 +87,8 @@ type simulatedStore struct {
 	counts      requestCounts
 	// queueEndAt holds when each queue is empty: listingQueue, and the upload reads of each instance by its index.
 	queueEndAt map[int]time.Time
-	// quotaPaidAt holds, for reads and for writes, when the quota will have paid for the admitted requests.
-	quotaPaidAt map[bool]time.Time
+	// quotaPaidAt holds, for the reads and the writes of each prefix, when the quota will have paid for the admitted requests.
+	quotaPaidAt map[string]time.Time
 	// slowdowns holds the factor on the latency of the instances that have one.
 	slowdowns map[int]float64
 	// copyCounts counts the equal requests that were sent at lastSentAt.
@@ -102,7 +102,7 @@ func newSimulatedStore(model storeModel, seed uint64) *simulatedStore {
 	}
 	return &simulatedStore{
 		storeModel: model, memory: objstore.NewMemory(), seed: seed,
-		queueEndAt: map[int]time.Time{}, quotaPaidAt: map[bool]time.Time{}, slowdowns: map[int]float64{},
+		queueEndAt: map[int]time.Time{}, quotaPaidAt: map[string]time.Time{}, slowdowns: map[int]float64{},
 	}
 }
 
@@ -181,11 +181,12 @@ func (s *simulatedStore) admitRequest(request objstore.Request) error {
 	if quota == 0 || !strings.HasPrefix(request.Key, keys.UploadsRoot) {
 		return nil
 	}
-	debt := max(0, time.Until(s.quotaPaidAt[isWrite])) + time.Second/time.Duration(quota)
+	quotaName := fmt.Sprint(strings.Split(request.Key, "/")[2], isWrite)
+	debt := max(0, time.Until(s.quotaPaidAt[quotaName])) + time.Second/time.Duration(quota)
 	if debt > time.Second {
 		return objstore.ErrThrottled
 	}
-	s.quotaPaidAt[isWrite] = time.Now().Add(debt)
+	s.quotaPaidAt[quotaName] = time.Now().Add(debt)
 	return nil
 }
 

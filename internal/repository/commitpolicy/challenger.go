@@ -22,7 +22,10 @@ func (c *challenger) chooseAction(s *step) *Action {
 		return s.prober.chooseProbe(s)
 	}
 	extension := max(2*s.Log.Mark.TimeoutExtension, s.Latency.toTimeout(s.tuning.MinTimeoutExtension))
-	mark := Mark{IsCombining: true, IsTakeover: true, TimeoutExtension: min(extension, s.tuning.MaxTimeoutExtension)}
+	mark := Mark{
+		IsCombining: true, IsTakeover: true,
+		TimeoutExtension: min(extension, s.tuning.MaxTimeoutExtension), LastShardedSlot: s.getLastShardedSlot(),
+	}
 	return &Action{Kind: Write, Slot: c.slot, Mark: mark}
 }
 

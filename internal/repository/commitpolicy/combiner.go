@@ -74,7 +74,7 @@ func (c *combiner) chooseWrite(s *step) *Action {
 		return nil
 	}
 	mark := Mark{
-		IsCombining: true, SlotInterval: s.getSlotInterval(),
+		IsCombining: true, SlotInterval: s.getSlotInterval(), LastShardedSlot: s.getLastShardedSlot(),
 		ListingInterval: c.lister.getInterval(s), TimeoutExtension: c.getTimeoutExtension(s),
 	}
 	c.lastWriteAt, c.nextWriteAt = s.Now, s.Now.Add(mark.SlotInterval)
@@ -110,6 +110,18 @@ func (s *step) getSlotInterval() time.Duration {
 	load := min(1, RoundTrips(s.Queue.FoundCount)/RoundTrips(tuning.MaxPacedUploadCount))
 	interval := s.Latency.ToDuration(tuning.MinSlotInterval + load*(tuning.MaxSlotInterval-tuning.MinSlotInterval))
 	return min(interval, tuning.SlotIntervalLimit).Truncate(time.Millisecond)
+}
+
+// getLastShardedSlot returns the value for the next slot. It is 0 once the windows of sharded uploads have closed.
+func (s *step) getLastShardedSlot() uint64 {
+	switch {
+	case s.getSlotInterval() > 0 && s.countWindowUploads() >= s.tuning.MinShardedUploadCount:
+		return s.Log.Slot + 1
+	case s.Log.Slot < s.Log.Mark.LastShardedSlot+WindowLength:
+		return s.Log.Mark.LastShardedSlot
+	default:
+		return 0
+	}
 }
 
 // getTimeoutExtension halves the last slot's extension, unless the combiner's delays still need it.

@@ -30,6 +30,7 @@ func (l *lister) chooseListing(s *step) *Action {
 	}
 	interval := l.getInterval(s)
 	action := &Action{Kind: List, Slot: s.Log.Slot + 1, listingInterval: RoundTrips(interval) / RoundTrips(s.Latency.GetRoundTrip())}
+	action.IncludesShards = s.Log.Mark.LastShardedSlot > 0
 	action.coversWindow = l.startedCount%s.tuning.WindowListingPeriod == 0 ||
 		!isPaced && (s.countWindowUploads() <= 2*s.tuning.RankedCount || action.Slot >= l.listedSlot+s.tuning.WindowListingPeriod)
 	switch {

@@ -42,6 +42,8 @@ type Mark struct {
 	// TimeoutExtension is added to the followers' timeouts. Only a takeover raises it,
 	// so it adapts to a slow store, but a slow combiner cannot use it to keep its role.
 	TimeoutExtension time.Duration
+	// LastShardedSlot, unless 0, is the last slot that told pushers to spread their uploads over all shards.
+	LastShardedSlot uint64
 }
 
 // Backlog describes the instance's own uploads that have no verdict.

@@ -48,6 +48,8 @@ type Action struct {
 	// IsDuplicated makes Write send two equal requests at once.
 	IsDuplicated bool
 	Ranges       []ExpiryRange
+	// IncludesShards makes List cover every shard, and not only the first.
+	IncludesShards bool
 	// MaxCount limits the uploads of Rank or Write, unless it is 0.
 	MaxCount int
 

@@ -58,6 +58,8 @@ type Tuning struct {
 	PacedListingLead RoundTrips
 	// MinSplitUploadCount is the number of uploads in the window from which each expiry has its own listing.
 	MinSplitUploadCount int
+	// MinShardedUploadCount is the number of uploads in the window from which paced slots ask for shards.
+	MinShardedUploadCount int
 	// An unpaced slot is written by two requests from MinDuplicatedRate uploads per round trip
 	// on, if writes take MinDuplicatedLatencyRatio times as long as reads and so dominate a commit.
 	MinDuplicatedRate, MinDuplicatedLatencyRatio float64
@@ -80,7 +82,7 @@ func NewDefaultTuning() *Tuning {
 		WindowListingPeriod: 4, RecentSlotCount: 8, PacedRecentSlotCount: 3,
 		MaxUnlistedSlotCount: 8, ReservedSlotCount: 4,
 		MinPacedUploadCount: 400, MaxPacedUploadCount: 8000, MinSlotInterval: 2, MaxSlotInterval: 4,
-		SlotIntervalLimit: 300 * time.Millisecond, PacedListingLead: 1.5, MinSplitUploadCount: 1000,
+		SlotIntervalLimit: 300 * time.Millisecond, PacedListingLead: 1.5, MinSplitUploadCount: 1000, MinShardedUploadCount: 1600,
 		MinDuplicatedRate: 3, MinDuplicatedLatencyRatio: 1.7,
 
 		InitialBackoff: 100 * time.Millisecond, MaxBackoff: 5 * time.Second,

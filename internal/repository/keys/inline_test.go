@@ -17,6 +17,7 @@ func TestKeyWithManifestParsesAndFitsEveryStore(t *testing.T) {
 		name := reponame.Name(rapid.StringMatching(`a[a.]{0,99}/a[a.]{0,99}`).Draw(t, "name"))
 		manifest := bytes.Repeat([]byte{rapid.Byte().Draw(t, "byte")}, rapid.IntRange(0, 1000).Draw(t, "size"))
 		upload := Upload{Expiry: maxSlot, Base: rapid.Uint64Max(maxSlot).Draw(t, "base"), Hash: [32]byte{1}, HasPack: rapid.Bool().Draw(t, "has pack")}
+		upload.Shard = rapid.IntRange(0, UploadShardCount-1).Draw(t, "shard")
 		key := upload.GetKeyWithManifest(name, manifest)
 		require.LessOrEqual(t, len(key), MaxKeyLength)
 		for component := range strings.SplitSeq(key, "/") {
@@ -25,6 +26,8 @@ func TestKeyWithManifestParsesAndFitsEveryStore(t *testing.T) {
 		parsed, ok := ParseUploadKey(key)
 		require.True(t, ok)
 		require.Equal(t, upload, parsed)
+		parsedName, _ := ParseRepository(key)
+		require.Equal(t, name, parsedName)
 		shortKey, inlineManifest := CutManifest(key)
 		require.Equal(t, upload.GetKey(name), shortKey)
 		require.True(t, bytes.Equal(manifest, inlineManifest) || key == shortKey && len(manifest) > 360)

@@ -3,7 +3,7 @@
 //	log/<repository>/checkpoints/<inverted slot>-<base slot>
 //	log/<repository>/latest
 //	log/<repository>/slots/<inverted slot>
-//	uploads/<repository>/<expiry>/<base>-<sha256>[.<manifest>].pack or .manifest
+//	uploads/<repository>[~<shard>]/<expiry>/<base>-<sha256>[.<manifest>].pack or .manifest
 //	packs/<repository>/<base>-<sha256>.pack
 //	lfs/<repository>/<created slot>/<sha256>
 //	derived/<repository>/<kind>/<name>
@@ -51,17 +51,18 @@ func GetPrefix(root string, repository reponame.Name) string {
 
 // ParseRepository returns the repository of a key or prefix under any root but DueRoot.
 func ParseRepository(key string) (reponame.Name, bool) {
-	repository, _, ok := splitKey(key)
+	directory, _, ok := splitKey(key)
+	repository, _ := cutShard(directory)
 	return repository, ok
 }
 
-// splitKey returns the repository of key and the part of key after its prefix.
-func splitKey(key string) (repository reponame.Name, rest string, ok bool) {
+// splitKey returns the directory of the repository of key and the part of key after its prefix.
+func splitKey(key string) (directory, rest string, ok bool) {
 	parts := strings.SplitN(key, "/", 4)
 	if len(parts) < 4 {
 		return "", "", false
 	}
-	return reponame.Name(parts[1] + "/" + parts[2]), parts[3], true
+	return key[len(parts[0])+1 : len(key)-len(parts[3])-1], parts[3], true
 }
 
 // GetLFSPrefix returns the prefix of the Git LFS objects that are uploaded
@@ -85,7 +86,7 @@ func IsContentKey(key string) bool {
 	_, _, isDerived := ParseDerivedKey(key)
 	createdSlot, _ := ParseLFSKey(key)
 	hash, _ := hex.DecodeString(path.Base(rest))
-	isLargeObject := len(hash) == sha256.Size && key == GetLFSPrefix(repository, createdSlot)+hex.EncodeToString(hash)
+	isLargeObject := len(hash) == sha256.Size && key == GetLFSPrefix(reponame.Name(repository), createdSlot)+hex.EncodeToString(hash)
 	return isUpload || isPack || isDerived || isLargeObject
 }
 

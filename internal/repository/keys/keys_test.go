@@ -33,7 +33,7 @@ func TestKeysParseAndSortBySlot(t *testing.T) {
 		parsedUpload, ok := ParseUploadKey(upload.GetKey(repository))
 		require.True(t, ok)
 		require.Equal(t, upload, parsedUpload)
-		require.Equal(t, first >= second, upload.GetKey(repository) > GetUploadsStartKey(repository, second))
+		require.Equal(t, first >= second, upload.GetKey(repository) > GetUploadsStartKey(repository, 0, second))
 
 		base, ok := ParsePackKey(GetPackKey(repository, first, upload.Hash))
 		require.True(t, ok)

@@ -20,6 +20,7 @@ const (
 
 // Upload names an announcement, which may be decided in slots Base+1 through Expiry.
 type Upload struct {
+	Shard  int
 	Expiry uint64
 	Base   uint64
 	Hash   [sha256.Size]byte
@@ -28,9 +29,9 @@ type Upload struct {
 	HasPack bool
 }
 
-// GetUploadsStartKey returns a key that sorts right before the uploads whose Expiry is at least expiry.
-func GetUploadsStartKey(repository reponame.Name, expiry uint64) string {
-	return fmt.Sprintf("%s%07x/%02x/%x", GetPrefix(UploadsRoot, repository), expiry>>12, expiry>>4&0xff, expiry&0xf)
+// GetUploadsStartKey returns a key that sorts right before the uploads of shard whose Expiry is at least expiry.
+func GetUploadsStartKey(repository reponame.Name, shard int, expiry uint64) string {
+	return fmt.Sprintf("%s%07x/%02x/%x", GetUploadsPrefix(repository, shard), expiry>>12, expiry>>4&0xff, expiry&0xf)
 }
 
 // GetKey returns the key of the upload.
@@ -39,7 +40,7 @@ func (u Upload) GetKey(repository reponame.Name) string {
 	if u.HasPack {
 		extension = packExtension
 	}
-	return fmt.Sprintf("%s/%x-%x.%s", GetUploadsStartKey(repository, u.Expiry), u.Base, u.Hash, extension)
+	return fmt.Sprintf("%s/%x-%x.%s", GetUploadsStartKey(repository, u.Shard, u.Expiry), u.Base, u.Hash, extension)
 }
 
 // GetKeyWithManifest is GetKey, but the key holds manifest if that fits in MaxKeyLength.
@@ -53,13 +54,14 @@ func (u Upload) GetKeyWithManifest(repository reponame.Name, manifest []byte) st
 
 // ParseUploadKey is the inverse of Upload.GetKey and Upload.GetKeyWithManifest.
 func ParseUploadKey(key string) (Upload, bool) {
-	_, rest, _ := splitKey(key)
+	directory, rest, _ := splitKey(key)
 	if len(rest) <= expiryLength {
 		return Upload{}, false
 	}
 	expiry, expiryOK := parseNumber(rest[:expiryLength])
 	upload, nameOK := parseContentName(rest[expiryLength+1:])
 	upload.Expiry = expiry
+	_, upload.Shard = cutShard(directory)
 	return upload, strings.HasPrefix(key, UploadsRoot) && expiryOK && nameOK
 }
 

@@ -14,6 +14,13 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
+const (
+	// maxShardRequestAge keeps the last slot of a load that has ended from sharding the next burst.
+	maxShardRequestAge = 2 * time.Second
+	// maxShardedSize keeps multipart uploads in shard 0, where collection aborts the abandoned ones.
+	maxShardedSize = 1 << 20
+)
+
 // errExpired reports that every slot of an announcement's window was written without it.
 var errExpired = errors.New("announcement expired")
 
@@ -82,11 +89,21 @@ func (c *committer) registerAnnouncement(upload keys.Upload, operation *repostat
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		upload.Base, upload.Expiry = current.head, current.head+c.estimateUnseenSlots(current)+window
+		upload.Shard = chooseShard(current, upload, operation)
 		key := upload.GetKeyWithManifest(c.reader.name, inlineManifest)
 		announced = &announcement{key: key, proposal: newListedUpload(key, upload).newProposal(operation), done: make(chan struct{})}
 		c.announcements[announced.proposal.UploadWindow.ID] = announced
 	})
 	return announced
+}
+
+// chooseShard spreads small pushes over the shards if the last slot asks for that.
+func chooseShard(current view, upload keys.Upload, operation *repostate.Operation) int {
+	isRequested := current.state.HasUploadShards && current.state.LastShardedSlot == current.state.Slot && time.Since(current.writtenAt) < maxShardRequestAge
+	if !isRequested || !upload.HasPack || operation.Push == nil || operation.Pack.Size > maxShardedSize {
+		return 0
+	}
+	return int(upload.Hash[0]) % keys.UploadShardCount
 }
 
 // estimateUnseenSlots returns how many slots a combiner may have written after the head of current.

@@ -80,7 +80,7 @@ func (d *driver) startAction(ctx context.Context, action *commitpolicy.Action, s
 		case commitpolicy.Rank:
 			result.Ranking, err = d.rankUploads(ctx, action)
 		case commitpolicy.List:
-			err = d.listRanges(ctx, action.Ranges, func(count int) { result.FoundCount += count })
+			err = d.listRanges(ctx, action, func(count int) { result.FoundCount += count })
 		default:
 			err = d.reader.readNewerSlots(ctx)
 		}
@@ -110,7 +110,7 @@ func (d *driver) probeSlot(ctx context.Context, slot uint64) error {
 }
 
 func (d *driver) rankUploads(ctx context.Context, action *commitpolicy.Action) (commitpolicy.Ranking, error) {
-	query := newUploadsQuery(d.reader.name, action.Ranges[0])
+	query := newUploadsQueries(d.reader.name, action.Ranges, false)[0]
 	query.MaxKeys = action.MaxCount
 	page, err := d.reader.store.List(ctx, query)
 	if err != nil {
@@ -126,11 +126,11 @@ func (d *driver) rankUploads(ctx context.Context, action *commitpolicy.Action) (
 }
 
 // listRanges calls onFound, on the driver's goroutine, with the number of new uploads in each page.
-func (d *driver) listRanges(ctx context.Context, ranges []commitpolicy.ExpiryRange, onFound func(count int)) error {
+func (d *driver) listRanges(ctx context.Context, action *commitpolicy.Action, onFound func(count int)) error {
 	var group errgroup.Group
-	for _, expiries := range ranges {
+	for _, query := range newUploadsQueries(d.reader.name, action.Ranges, action.IncludesShards) {
 		group.Go(func() error {
-			for page, err := range objstore.ListPages(ctx, d.reader.store, newUploadsQuery(d.reader.name, expiries)) {
+			for page, err := range objstore.ListPages(ctx, d.reader.store, query) {
 				if err != nil {
 					return fmt.Errorf("list uploads of %s: %w", d.reader.name, err)
 				}

@@ -77,6 +77,7 @@ func (c *committer) newStamp(mark commitpolicy.Mark) repostate.Stamp {
 	return repostate.Stamp{
 		Time: repostate.NewTimestamp(c.client.options.ReadWallClock()), WriterID: c.writerID, Combining: mark.IsCombining, IsTakeover: mark.IsTakeover,
 		ListingIntervalMilliseconds: toMilliseconds(mark.ListingInterval), TimeoutExtensionMilliseconds: toMilliseconds(mark.TimeoutExtension),
+		LastShardedSlot: mark.LastShardedSlot,
 	}
 }
 
@@ -84,7 +85,7 @@ func (c *committer) newStamp(mark commitpolicy.Mark) repostate.Stamp {
 func getMark(current view) commitpolicy.Mark {
 	stamp := current.state.Stamp
 	return commitpolicy.Mark{
-		IsCombining: stamp.Combining, IsTakeover: stamp.IsTakeover, SlotInterval: current.slotInterval,
+		IsCombining: stamp.Combining, IsTakeover: stamp.IsTakeover, SlotInterval: current.slotInterval, LastShardedSlot: stamp.LastShardedSlot,
 		ListingInterval:  time.Duration(stamp.ListingIntervalMilliseconds) * time.Millisecond,
 		TimeoutExtension: time.Duration(stamp.TimeoutExtensionMilliseconds) * time.Millisecond,
 	}

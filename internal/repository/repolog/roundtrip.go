@@ -15,10 +15,10 @@ const (
 	initialLatency = 50 * time.Millisecond
 	// minLatency bounds the polling rate on a store that answers at once.
 	minLatency = 4 * time.Millisecond
-	// A sample counts as at most maxSampleRatio times the mean, or maxPlausibleLatency
-	// if that is more, so that a pause or a retry has little effect.
-	maxSampleRatio      = 3
-	maxPlausibleLatency = 400 * time.Millisecond
+	// A sample counts as at most maxSampleRatio times the mean at its start, so that a
+	// pause or a retry has little effect. That limit stays within these bounds.
+	maxSampleRatio                 = 3
+	minSampleLimit, maxSampleLimit = 400 * time.Millisecond, 2 * time.Second
 	// averagedSampleCount is the inverse of a sample's weight, once there are that many.
 	averagedSampleCount = 16
 	// maxSampledSize excludes the requests whose time depends on the bandwidth.
@@ -41,7 +41,6 @@ type movingAverage struct {
 }
 
 func (a *movingAverage) addSample(sample time.Duration) {
-	sample = min(sample, max(maxSampleRatio*a.mean, maxPlausibleLatency))
 	if a.sampleCount == 0 && sample < initialLatency { // A mean that is too low causes false timeouts.
 		a.mean, a.sampleCount = initialLatency, 1
 	}
@@ -55,26 +54,35 @@ func (a *movingAverage) addSample(sample time.Duration) {
 // wrapStore returns a store whose answered requests are samples.
 func (m *latencyMeter) wrapStore(store objstore.Store) objstore.Store {
 	return objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
-		sentAt := time.Now()
+		average := m.selectAverage(request.Kind)
+		if average == nil || request.Size > maxSampledSize {
+			return send(ctx)
+		}
+		m.mutex.Lock()
+		limit, sentAt := min(max(maxSampleRatio*average.mean, minSampleLimit), maxSampleLimit), time.Now()
+		m.mutex.Unlock()
 		response, err := send(ctx)
 		isAnswered := err == nil || errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrExists)
-		if isAnswered && request.Size <= maxSampledSize && len(response.Data) <= maxSampledSize {
-			m.addSample(request.Kind, time.Since(sentAt))
+		if isAnswered && len(response.Data) <= maxSampledSize {
+			m.mutex.Lock()
+			defer m.mutex.Unlock()
+			average.addSample(min(time.Since(sentAt), limit))
 		}
 		return response, err
 	})
 }
 
-func (m *latencyMeter) addSample(kind objstore.Kind, sample time.Duration) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+// selectAverage returns nil for the kinds that no commit waits for.
+func (m *latencyMeter) selectAverage(kind objstore.Kind) *movingAverage {
 	switch kind {
 	case objstore.KindGet:
-		m.read.addSample(sample)
+		return &m.read
 	case objstore.KindPut, objstore.KindCreate:
-		m.write.addSample(sample)
+		return &m.write
 	case objstore.KindList:
-		m.list.addSample(sample)
+		return &m.list
+	default:
+		return nil
 	}
 }
 

@@ -31,12 +31,18 @@ func newListedUpload(key string, upload keys.Upload) listedUpload {
 	return listedUpload{key: key, hasPack: upload.HasPack, window: window}
 }
 
-func newUploadsQuery(name reponame.Name, expiries commitpolicy.ExpiryRange) objstore.ListQuery {
-	startKey := keys.GetUploadsStartKey(name, expiries.Expiry)
-	if expiries.IncludesLater {
-		return objstore.ListQuery{Prefix: keys.GetPrefix(keys.UploadsRoot, name), StartAfter: startKey}
+// newUploadsQueries returns one query for each of ranges in shard 0 or, if includesShards, in every shard.
+func newUploadsQueries(name reponame.Name, ranges []commitpolicy.ExpiryRange, includesShards bool) (queries []objstore.ListQuery) {
+	for shard := 0; shard == 0 || includesShards && shard < keys.UploadShardCount; shard++ {
+		for _, expiries := range ranges {
+			query := objstore.ListQuery{Prefix: keys.GetUploadsStartKey(name, shard, expiries.Expiry)}
+			if expiries.IncludesLater {
+				query = objstore.ListQuery{Prefix: keys.GetUploadsPrefix(name, shard), StartAfter: query.Prefix}
+			}
+			queries = append(queries, query)
+		}
 	}
-	return objstore.ListQuery{Prefix: startKey}
+	return queries
 }
 
 // parseUndecidedUploads returns the uploads among objects that a slot after state may decide.
@@ -62,12 +68,13 @@ func (c *committer) selectCandidates(objects []objstore.ObjectInfo) []listedUplo
 // ReadProposals returns the stored uploads that a slot after state and up to lastSlot may decide, oldest first.
 func (l *Log) ReadProposals(ctx context.Context, state *repostate.State, lastSlot uint64) ([]repostate.Proposal, error) {
 	var listed []listedUpload
-	query := newUploadsQuery(l.name, commitpolicy.ExpiryRange{Expiry: state.Slot + 1, IncludesLater: true})
-	for page, err := range objstore.ListPages(ctx, l.store, query) {
-		if err != nil {
-			return nil, fmt.Errorf("list uploads of %s: %w", l.name, err)
+	for _, query := range newUploadsQueries(l.name, []commitpolicy.ExpiryRange{{Expiry: state.Slot + 1, IncludesLater: true}}, true) {
+		for page, err := range objstore.ListPages(ctx, l.store, query) {
+			if err != nil {
+				return nil, fmt.Errorf("list uploads of %s: %w", l.name, err)
+			}
+			listed = append(listed, parseUndecidedUploads(page.Objects, state)...)
 		}
-		listed = append(listed, parseUndecidedUploads(page.Objects, state)...)
 	}
 	listed = slices.DeleteFunc(listed, func(candidate listedUpload) bool { return candidate.window.Base >= lastSlot })
 	slices.SortStableFunc(listed, func(left, right listedUpload) int { return left.storedAt.Compare(right.storedAt) })

@@ -24,6 +24,7 @@ type Stamp struct {
 	IsTakeover                   bool   `cbor:"4,keyasint,omitempty"`
 	ListingIntervalMilliseconds  uint16 `cbor:"5,keyasint,omitempty"`
 	TimeoutExtensionMilliseconds uint16 `cbor:"6,keyasint,omitempty"`
+	LastShardedSlot              uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Record is the content of a slot.
@@ -68,6 +69,7 @@ func (s *State) Apply(record *Record) *State {
 func (s *State) beginSlot(slot uint64, stamp Stamp) *State {
 	next := *s
 	next.Slot, next.Stamp = slot, stamp
+	next.HasUploadShards = s.HasUploadShards || stamp.LastShardedSlot > 0
 	next.Packs, next.LFSPrefixes, next.Retained = slices.Clip(s.Packs), slices.Clip(s.LFSPrefixes), slices.Clip(s.Retained)
 	next.Pins, next.Sources, next.Tombstones = slices.Clip(s.Pins), slices.Clip(s.Sources), slices.Clip(s.Tombstones)
 	next.Receipts = s.Receipts.clip()

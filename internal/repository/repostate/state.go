@@ -100,6 +100,9 @@ type Metadata struct {
 	// RenameTargetSlot is the Freeze.TargetSlot of the last Freeze.
 	RenameTargetSlot uint64   `cbor:"24,keyasint,omitempty"`
 	Receipts         Receipts `cbor:"25,keyasint,omitempty"`
+
+	// HasUploadShards reports that some slot has asked for sharded uploads, so collection must list the shards.
+	HasUploadShards bool `cbor:"40,keyasint,omitempty"`
 	// EmptyMergeSlot is the last slot that decided merge requests without moving their ref.
 	EmptyMergeSlot uint64 `cbor:"40,keyasint,omitempty"`
 }
