@@ -60,5 +60,7 @@ CPU per warm clone with 101,000 wants, from profiles on a busy machine:
 
 - A read whose table had vanished moved to the newest state, also past a deletion, and listed no refs for a repository that
   it had just seen exist. The simulation found it. Such a read now stays at its slot.
+- A fork copies the state right after its pin, which may be inside a slot. Loading that state again by its slot number gave the fork a
+  wrong pin ID, and collection then deleted its packs. The simulation found this too. A state is now loaded again up to its operation.
 - The check for lost slots read the newest slot whole. After a fork that slot holds every ref: 59 MB on each instance. It now reads 128 bytes.
 - `packlog repo fork` could exit before its background checkpoint, which would leave all readers to load that slot. It now waits for a large table.

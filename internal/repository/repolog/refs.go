@@ -93,12 +93,12 @@ func (r *Reader) PrefetchRefs(blocks []*repostate.RefBlock) {
 	}
 }
 
-// readRefsAtSlot is ReadRefs, but stays at the slot of state. It returns the state that has the blocks.
+// readRefsAtSlot is ReadRefs, but stays at state. It returns the state that has the blocks.
 func (r *Reader) readRefsAtSlot(ctx context.Context, state *repostate.State, read func(repostate.RefView)) (*repostate.State, error) {
 	err := r.readStoredRefs(ctx, state, read)
 	if lost, isLost := errors.AsType[*lostTableError](err); isLost {
 		r.client.startTask(func(ctx context.Context) { _, _ = r.replaceLostTable(ctx, lost.slot) })
-		return r.loadStateAt(ctx, state.Slot, read, lost.slot)
+		return r.reloadState(ctx, state, read, lost.slot)
 	}
 	return state, err
 }

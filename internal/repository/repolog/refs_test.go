@@ -113,6 +113,24 @@ func TestReadOfALostTableDoesNotMovePastADeletion(t *testing.T) {
 	})
 }
 
+func TestStateInsideASlotOutlivesItsTable(t *testing.T) {
+	runWithDetachedRefs(t, func(t *testing.T, store objstore.Store, _ *Log) {
+		log, _ := openRecordedLog(t, store)
+		previous := syncLog(t, log)
+		push := &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate("later", object.ID{}, newID("later"))}}
+		record := &repostate.Record{Slot: 2, Decisions: repostate.DecisionList{
+			{Operation: &repostate.Operation{AddPin: &repostate.AddPin{Holder: "acme/fork"}}}, {Operation: &repostate.Operation{Push: push}},
+		}}
+		require.NoError(t, store.Create(t.Context(), keys.GetSlotKey(testRepository, 2), record.Encode()))
+		require.NoError(t, store.Delete(t.Context(), keys.GetRefTableKey(testRepository, 1)))
+		refs, err := log.LoadAllRefs(t.Context(), previous.ApplyThrough(record, 2))
+		require.NoError(t, err)
+		fork := refs.NewCopy(testRepository)
+		require.Equal(t, uint64(2), fork.Source.PinID)
+		require.Len(t, fork.Refs, detachedBranchCount)
+	})
+}
+
 func TestCommitterDecidesOnUnloadedAndReplacedRefs(t *testing.T) {
 	runWithDetachedRefs(t, func(t *testing.T, store objstore.Store, writer *Log) {
 		log, _ := openRecordedLog(t, store)

@@ -35,6 +35,26 @@ func (r *Reader) replaceLostTable(ctx context.Context, lostSlot uint64) (*repost
 	return reloaded, err
 }
 
+// reloadState returns an equal of state that does not use the table of lostSlot. The state
+// after an operation, from which a fork is made, may precede the end of its slot.
+func (r *Reader) reloadState(ctx context.Context, state *repostate.State, read func(repostate.RefView), lostSlot uint64) (*repostate.State, error) {
+	reloaded, err := r.loadStateAt(ctx, state.Slot, read, lostSlot)
+	if err != nil || reloaded.Sequence == state.Sequence {
+		return reloaded, err
+	}
+	record, err := r.ReadRecord(ctx, state.Slot)
+	if err != nil {
+		return nil, err
+	}
+	previous, err := r.loadStateAt(ctx, state.Slot-1, repostate.RefView.RequireAll, lostSlot)
+	if err != nil {
+		return nil, err
+	}
+	reloaded = previous.ApplyThrough(record, state.Sequence)
+	read(reloaded.MustViewRefs())
+	return reloaded, nil
+}
+
 // adoptReloadedStateLocked replaces the cached state, unless that has skipped slots during the reload.
 func (r *Reader) adoptReloadedStateLocked(state *repostate.State) {
 	for _, record := range r.recordsDuringReload {

@@ -65,6 +65,13 @@ func (s *State) Apply(record *Record) *State {
 	return next
 }
 
+// ApplyThrough is Apply, but stops after the operation that raises State.Sequence to sequence.
+func (s *State) ApplyThrough(record *Record, sequence uint64) *State {
+	prefix := *record
+	prefix.Decisions = copyWithout(record.Decisions, func(decision Decision) bool { return !decision.Verdict.IsAccepted() })[:sequence-s.Sequence]
+	return s.Apply(&prefix)
+}
+
 // beginSlot returns an unpublished copy of s whose appends cannot reach s.
 func (s *State) beginSlot(slot uint64, stamp Stamp) *State {
 	next := *s

@@ -92,11 +92,7 @@ func loadPastState(ctx context.Context, repo *repository.Repository, deletion re
 		return nil, err
 	}
 	// The pin's ID counts the accepted operations up to and including the deletion.
-	prefix := *record
-	prefix.Decisions = slices.DeleteFunc(slices.Clone(record.Decisions), func(decision repostate.Decision) bool {
-		return !decision.Verdict.IsAccepted()
-	})[:deletion.ID-previous.Sequence-1]
-	return previous.Apply(&prefix), nil
+	return previous.ApplyThrough(record, deletion.ID-1), nil
 }
 
 // checkRestorable requires packs to hold the ref values and the Git LFS prefixes
