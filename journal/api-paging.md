@@ -50,9 +50,24 @@ round trips, and cut each page out of it by offset. That is quadratic for a clie
 
 Recursive trees and changed paths now use the second. An archive needs every path, and keeps the first.
 
-## History keeps its offset
+## History
 
-A history cursor holds the tip and an offset, so each page walks the commit graph from the tip again. All 82 pages of
-1,000 commits take 15.2 s of CPU, and the last one 314 ms. A cursor that holds the walk's queue would be linear, but it
-lacks the set of visited commits, so it would repeat commits whose timestamps are equal or out of order. I chose the
-exact answer, and did not build the other. Deep pages of a history ten times longer would take seconds each.
+The first cursor held the tip and an offset, so each page walked from the tip again: 69 s for all pages of redis, against 0.18 s for `git log`.
+Part of that was the walk itself ([merge-histories.md](merge-histories.md), which has the method).
+
+| Option | Result |
+|---|---|
+| The cursor holds the walk's queue | Not built. Without the visited set it repeats commits whose times are out of order, and its length has no bound. |
+| **The cursor restarts from a commit** | Chosen. When the queue holds one commit and no root has been listed, every listed commit descends from it. So the rest is exactly its history. The format is unchanged, and any instance serves the page. |
+| **An instance caches the order from offset 512 on** | Chosen for histories where that seldom happens, such as git.git. An instance's first deep page of those still walks from the last restart, at about 2 µs per commit. |
+
+| CPU ms for all pages | 1,000 per page | 100 per page | `git log --format=raw` |
+|---|---:|---:|---:|
+| redis, 13,533 commits | 266 | 286 | 210-238 |
+| git.git, 83,404 | 1,362 | 1,708 | 1,495-1,587 |
+| Extras, 101,559 | 1,243 | 1,166 | 1,206-1,311 |
+
+Before, none of these ended within 10 s. What remains is inflating commits (35%), JSON (17%) and the walk (17%).
+
+The history of a path now drops a commit at the first directory that equals a parent's, and reads each level in one batch. All its pages cost
+0.07 to 0.87 times the CPU of `git log --full-history`.

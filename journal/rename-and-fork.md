@@ -70,7 +70,7 @@ the rename target, if the token may read it.
 Git LFS had a similar fault: git-lfs uses the remote's URL even after git was redirected, so a clone of the old name
 failed in its checkout. The batch request is now redirected too.
 
-## Open: a fork of packs that are not settled
+## A fork of packs that are not settled
 
 A fork keeps the packs that were live when it was made. If those are uploads, they stay under `uploads/`, where sweeps keep finding them, and the
 fork never gets the bitmaps of its source's later repack. Two repairs were considered, and neither was built:
@@ -80,4 +80,9 @@ fork never gets the bitmaps of its source's later repack. Two repairs were consi
 | The fork repacks what it inherited, and narrows its pin | A thousand forks of a fresh import store it a thousand times |
 | The fork takes a new pin on the source's repacked packs | Only if the source has had no push since. Otherwise the fork would gain objects that were pushed to the source later. |
 
-A complete answer needs both, and a new operation whose interleavings with collection the simulation must cover.
+What was built changes no state. A fetch from such a fork checks its wants and haves against the fork's own packs, and then selects and
+copies objects from those together with the source's optimized pack. Only what the wants reach is sent, so the source's later objects stay out
+of reach. That pack needs no pin: if it is deleted, the fetch continues on the fork's packs, as after any repack.
+
+It costs a read of the source's log at most every 10 s. For scale, a full clone of django takes 3.6 CPU seconds on the imported pack and 0.27 on
+the optimized one. Negotiation, pushes and API reads still use the fork's own packs. So does a repository that was renamed before its repack, or a fork of such a fork.
