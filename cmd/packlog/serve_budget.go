@@ -78,7 +78,7 @@ func (f *budgetFlags) newBudget(memory memoryPlan) *admission.Budget {
 		IsCPUSaturated: admission.HasRunnableGoroutines,
 		Pools: map[admission.Resource]admission.PoolOptions{
 			admission.Memory:       newQueue(memory.working, memory.working/8),
-			admission.Requests:     {Capacity: memory.waiting},
+			admission.Requests:     {Capacity: memory.waiting, Reserved: memory.waiting / 16},
 			admission.Disk:         {Capacity: int64(f.SpoolSize), Reserved: int64(f.SpoolSize / 8)},
 			admission.Pushes:       newQueue(f.MaxConcurrentPushes, f.MaxConcurrentPushes/4),
 			admission.Fetches:      newQueue(f.MaxFetchesPerCore*int64(runtime.GOMAXPROCS(0)), 0),

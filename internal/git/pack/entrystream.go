@@ -14,8 +14,8 @@ import (
 
 const entryBufferSize = 32 << 10
 
-// OpenEntry returns the header and the inflated payload of the entry at the start of encoded.
-func OpenEntry(format object.Format, encoded io.Reader) (EntryHeader, io.Reader, error) {
+// openEntry returns the header and the inflated payload of the entry at the start of encoded.
+func openEntry(format object.Format, encoded io.Reader) (EntryHeader, io.Reader, error) {
 	buffered := bufio.NewReaderSize(encoded, entryBufferSize)
 	start, err := buffered.Peek(MaxEntryHeaderSize)
 	if err != nil && err != io.EOF {

@@ -59,7 +59,7 @@ func (w *worker) readStream(ctx context.Context, depth int) ([]byte, error) {
 // openStream builds the content of chain[depth] from its entry.
 func (w *worker) openStream(ctx context.Context, depth int) (io.Reader, error) {
 	entry := &w.entries[w.chain[depth].index]
-	header, payload, err := OpenEntry(w.Format, io.NewSectionReader(w.spool, entry.Offset, entry.Length))
+	header, payload, err := openEntry(w.Format, io.NewSectionReader(w.spool, entry.Offset, entry.Length))
 	if err != nil || depth == 0 {
 		return payload, err
 	}

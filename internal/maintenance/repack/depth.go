@@ -58,7 +58,7 @@ func boundFamily(ctx context.Context, w *worker, members family) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if err := w.rebaseObject(index, candidates); err != nil {
+		if err := w.rebaseObject(ctx, index, candidates); err != nil {
 			return err
 		}
 	}
@@ -79,7 +79,10 @@ func (w *worker) listShallowAncestors(index int32) (ancestors []int32) {
 // costs the fewest bytes for each level of depth that it frees. Successive
 // pushes form one long chain, which thereby becomes a skip list instead of
 // holding a whole copy every maxDepth versions; see journal/repack.md.
-func (w *worker) rebaseObject(index int32, candidates []int32) error {
+func (w *worker) rebaseObject(ctx context.Context, index int32, candidates []int32) error {
+	if chain := w.listHugeChain(index); chain != nil {
+		return w.storeWhole(ctx, chain)
+	}
 	content, err := w.readContent(index)
 	if err != nil {
 		return err

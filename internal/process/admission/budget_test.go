@@ -39,6 +39,7 @@ func TestOnlyLowPriorityYieldsAndIsNeverStarved(t *testing.T) {
 		} {
 			ctx := NewBudget(BudgetOptions{IsCPUSaturated: func() bool { return test.isSaturated }}).NewContext(t.Context(), "a/app", test.priority)
 			time.Sleep(test.runTime)
+			getClass(ctx).account.cpu.ungatedSlices.AllowN(time.Now(), ungatedSliceCount)
 			start := time.Now()
 			Yield(ctx)
 			assert.Equal(t, test.expected, time.Since(start), "%+v", test)

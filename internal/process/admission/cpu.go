@@ -2,8 +2,11 @@ package admission
 
 import (
 	"context"
+	"runtime"
 	"runtime/metrics"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/veltrane/packlog/internal/process/trace"
 )
@@ -15,6 +18,10 @@ const (
 	// times in a row, so that priority Low is never starved.
 	cpuPollInterval = time.Millisecond
 	maxCPUPollCount = 10
+	// Work that uses less than 1/ungatedShare of the cores, in bursts of up to
+	// ungatedSliceCount, delays nobody, and is spared the cost of the gate.
+	ungatedShare      = 8
+	ungatedSliceCount = 32
 )
 
 // cpuGate keeps goroutines of priority Low out of the run queues of the Go
@@ -23,12 +30,17 @@ const (
 type cpuGate struct {
 	isSaturated func() bool
 	// turns admits the one goroutine that polls isSaturated.
-	turns *Pool
-	epoch time.Time
+	turns         *Pool
+	epoch         time.Time
+	ungatedSlices *rate.Limiter
 }
 
 func newCPUGate(isSaturated func() bool) cpuGate {
-	return cpuGate{isSaturated: isSaturated, turns: NewPool(PoolOptions{Capacity: 1}), epoch: time.Now()}
+	ungatedRate := rate.Every(timeSlice * ungatedShare / time.Duration(runtime.GOMAXPROCS(0)))
+	return cpuGate{
+		isSaturated: isSaturated, turns: NewPool(PoolOptions{Capacity: 1}), epoch: time.Now(),
+		ungatedSlices: rate.NewLimiter(ungatedRate, ungatedSliceCount),
+	}
 }
 
 // HasRunnableGoroutines reports whether a goroutine waits for a processor.
@@ -55,6 +67,9 @@ func Yield(ctx context.Context) {
 func (a *account) startTimeSlice() { a.timeSliceEnd.Store(int64(time.Since(a.cpu.epoch) + timeSlice)) }
 
 func (g *cpuGate) waitForIdleCPU(ctx context.Context) {
+	if g.ungatedSlices.Allow() {
+		return
+	}
 	turn, _ := g.turns.Acquire(ctx, 1) // The caller's next step reports a canceled ctx.
 	defer turn.Release()
 	for pollCount := 0; turn != nil && pollCount < maxCPUPollCount && g.isSaturated(); pollCount++ {

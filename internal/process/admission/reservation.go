@@ -40,6 +40,12 @@ func (r *Reservation) IsHeld() bool { return r.memory != nil }
 // ReleaseCount keeps only the Memory.
 func (r *Reservation) ReleaseCount() { r.count.Release() }
 
+// Shrink is ReleaseCount for a request that now needs only byteCount. It never waits.
+func (r *Reservation) Shrink(byteCount int64) {
+	r.count.Release()
+	r.memory.TryResize(byteCount)
+}
+
 // Release may be followed by Reserve.
 func (r *Reservation) Release() {
 	r.count.Release()

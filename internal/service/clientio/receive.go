@@ -15,9 +15,17 @@ import (
 // unmeteredSize is the input that the charge for a connection covers.
 const unmeteredSize = 16 << 10
 
+// receiverSize is what a client holds while it stalls inside its body.
+const receiverSize = 96 << 10
+
 // Receive returns all of body or, if that exceeds maxSize, its first maxSize+1 bytes. The caller closes the result.
 func Receive(ctx context.Context, spoolDirectory string, body io.Reader, maxSize int64) (*pack.Spool, error) {
 	defer trace.StartWait(ctx, trace.PhaseReceive)()
+	buffers := admission.NewRequestMeter(ctx)
+	defer buffers.Close()
+	if err := buffers.SetSize(receiverSize); err != nil {
+		return nil, err
+	}
 	spool := pack.NewRequestSpool(ctx, spoolDirectory)
 	if _, err := admission.Copy(ctx, spool, io.LimitReader(body, max(maxSize, maxSize+1))); err != nil {
 		_ = spool.Close() // The first error is the cause.

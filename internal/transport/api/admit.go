@@ -47,7 +47,7 @@ func (c *call) serveWithinBudget(serve func(*call) error) (err error) {
 
 func (c *call) receiveBody() (err error) {
 	c.body, err = clientio.Receive(c.ctx, c.SpoolDirectory, c.request.Body, c.MaxRequestSize)
-	if err == nil || errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, pack.ErrSpool) {
+	if err == nil || errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, pack.ErrSpool) || errors.Is(err, admission.ErrOverloaded) {
 		return err
 	}
 	return newBadRequest("read request body: %w", err)

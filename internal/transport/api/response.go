@@ -23,6 +23,7 @@ func (c *call) writeResult(status int, value any, err error) error {
 	if isRead && c.respondIfUnmodified(computeETag(body)) {
 		return nil
 	}
+	c.reservation.Shrink(int64(len(body)))
 	writeJSON(c.response, status, body)
 	return nil
 }

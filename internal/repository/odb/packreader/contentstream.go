@@ -11,7 +11,6 @@ import (
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
-	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 )
 
 // maxInflatedStreamBytes is the largest whole object that Open inflates at once.
@@ -55,49 +54,14 @@ func (c *ContentReader) readLargeChain(ctx context.Context, chain deltaChain) ([
 	return content.Bytes(), err
 }
 
-// chainStream is the content of one link of a deltaChain.
-type chainStream struct {
-	io.Reader
-	// base is nil unless the link is a delta.
-	base *pack.Spool
-}
-
-func (s *chainStream) Close() error {
-	if s.base == nil {
-		return nil
-	}
-	return s.base.Close()
-}
-
 func (c *ContentReader) openChain(ctx context.Context, chain deltaChain) (io.ReadCloser, error) {
-	stream := &chainStream{Reader: bytes.NewReader(chain.base)}
+	newSpool := func() *pack.Spool { return pack.NewRequestSpool(ctx, c.index.Blocks.GetTemporaryDirectory()) }
+	content := pack.NewChainReader(chain.stored.Format, chain.base, newSpool)
 	for _, link := range slices.Backward(chain.links) {
-		if err := stream.applyEntry(ctx, chain.stored, &link.row, c.index.Blocks.GetTemporaryDirectory()); err != nil {
-			_ = stream.Close() // The first error is the cause.
+		if err := content.AppendEntry(ctx, blockcache.NewStreamReader(ctx, chain.stored.GetEntrySpan(&link.row))); err != nil {
+			_ = content.Close() // The first error is the cause.
 			return nil, err
 		}
 	}
-	return stream, nil
-}
-
-// applyEntry advances s, which must be unread, to the entry of row.
-func (s *chainStream) applyEntry(ctx context.Context, stored *storedpack.Pack, row *storedpack.Row, directory string) error {
-	if row.Base != storedpack.NoBase {
-		previous := *s
-		defer previous.Close()
-		s.base = pack.NewRequestSpool(ctx, directory)
-		if _, err := admission.Copy(ctx, s.base, previous.Reader); err != nil {
-			return err
-		}
-	}
-	header, payload, err := pack.OpenEntry(stored.Format, blockcache.NewStreamReader(ctx, stored.GetEntrySpan(row)))
-	switch {
-	case err != nil:
-	case header.IsDelta() != (s.base != nil):
-		err = stored.NewDamageError("object %s: %w", row.GetID(), errIndexMismatch)
-	case header.IsDelta():
-		payload, err = pack.NewDeltaReader(s.base.NewReader(), payload)
-	}
-	s.Reader = payload
-	return err
+	return content, nil
 }
