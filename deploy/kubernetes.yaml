@@ -32,7 +32,6 @@ spec:
           image: registry.example.com/packlog:v0.1.0
           env:
             - { name: AWS_REGION, value: us-east-1 }
-            - { name: GOMEMLIMIT, value: 3500MiB }
             - { name: PACKLOG_STORE, value: "s3://BUCKET/PREFIX" }
             - { name: PACKLOG_VERIFICATION_KEY, value: /etc/packlog/token.key.pub }
             - { name: PACKLOG_CACHE_DIRECTORY, value: /tmp/cache }
@@ -49,9 +48,12 @@ spec:
           readinessProbe:
             httpGet: { path: /readyz, port: http }
             periodSeconds: 2
+          # packlog divides the memory limit: 2 GiB for working requests and maintenance, 800 MiB for caches, and the
+          # rest for waiting requests and garbage. The CPU limit sets GOMAXPROCS, within which pushes have priority.
+          # The disk holds --disk-cache-size (10 GiB), --spool-size (16 GiB) and the log.
           resources:
-            requests: { cpu: "2", memory: 4Gi, ephemeral-storage: 30Gi }
-            limits: { memory: 4Gi }
+            requests: { cpu: "4", memory: 4Gi, ephemeral-storage: 30Gi }
+            limits: { cpu: "4", memory: 4Gi }
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

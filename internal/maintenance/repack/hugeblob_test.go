@@ -19,6 +19,7 @@ func TestLongChainOfAHugeBlobRestartsWithAWholeCopy(t *testing.T) {
 		t.Skip("TEST_LONG is not set")
 	}
 	f, random := newFixture(t, object.SHA1), rand.New(rand.NewPCG(1, 1))
+	f.options.MemoryLimit = 8 << 20
 	file := bytes.Repeat([]byte("0123456789\n"), 3<<20)
 	var builder packtest.Builder
 	builder.AddObject(object.TypeBlob, file)
