@@ -31,6 +31,8 @@ type client struct {
 	fork       *fork
 	// changeDurations holds how long the last lifecycle change of each kind took.
 	changeDurations map[historycheck.Kind]time.Duration
+	// lastChangeURL is the instance that answered the last lifecycle change.
+	lastChangeURL string
 }
 
 // group is the refs that one push may update together.

@@ -50,14 +50,22 @@ func (c *client) generateName(prefix string) string {
 // applyChange repeats next until it has an answer. It abandons some first attempts at a random step.
 func (c *client) applyChange(ctx context.Context, name string, next change) {
 	c.lifecycleRepository.Store(&name)
-	attemptCount, startedAt := 0, time.Time{}
+	// The writer of the last slot does not look for other uploads. So an abandoned
+	// one stays undecided while the changes go to one instance, and until they move on.
+	if c.isDrawn(25) {
+		c.lastChangeURL = ""
+	}
+	attemptCount, startedAt, preferredURL := 0, time.Time{}, c.lastChangeURL
 	c.recordUntilAnswered(ctx, next.kind, name, func(ctx context.Context, url string) error {
 		attemptCount, startedAt = attemptCount+1, time.Now()
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
 		if attemptCount == 1 && c.isDrawn(40) {
-			defer time.AfterFunc(time.Duration(c.random.Float64()*float64(c.changeDurations[next.kind])), cancel).Stop()
+			var cancel context.CancelFunc
+			ctx, cancel = c.newAbandonedContext(ctx, name, c.changeDurations[next.kind])
+			defer cancel()
+		} else if preferredURL != "" {
+			url, preferredURL = preferredURL, ""
 		}
+		c.lastChangeURL = url
 		err := next.send(ctx, url)
 		if attemptCount > 1 && (hasStatus(err, next.repeatedStatus) || errors.Is(err, errPushRejected)) {
 			return nil // verifyModel requires that an earlier attempt applied.
@@ -161,5 +169,8 @@ func (c *client) prepareRefRestore(model *repositoryModel) change {
 }
 
 func (c *client) pickSnapshot(model *repositoryModel) snapshot {
+	if c.isDrawn(50) { // It undoes the last change.
+		return model.snapshots[max(0, len(model.snapshots)-2)]
+	}
 	return model.snapshots[c.random.IntN(len(model.snapshots))]
 }

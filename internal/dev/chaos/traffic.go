@@ -60,6 +60,8 @@ type Traffic struct {
 	startedAt time.Time
 	// inFlight counts the requests at each of options.URLs.
 	inFlight []atomic.Int64
+	// replyHolds has a receiver while an Injector can serve one.
+	replyHolds chan replyHold
 
 	mutex      sync.Mutex
 	operations []*historycheck.Operation
@@ -72,11 +74,12 @@ type Traffic struct {
 // NewTraffic starts the record's clock.
 func NewTraffic(options TrafficOptions) *Traffic {
 	return &Traffic{
-		options:   options,
-		git:       gitclient.New(gitclient.Options{URLs: options.URLs, Token: options.Token}),
-		transport: &http.Transport{MaxIdleConnsPerHost: options.ClientCount},
-		startedAt: time.Now(),
-		inFlight:  make([]atomic.Int64, len(options.URLs)),
+		options:    options,
+		git:        gitclient.New(gitclient.Options{URLs: options.URLs, Token: options.Token}),
+		transport:  &http.Transport{MaxIdleConnsPerHost: options.ClientCount},
+		replyHolds: make(chan replyHold),
+		startedAt:  time.Now(),
+		inFlight:   make([]atomic.Int64, len(options.URLs)),
 	}
 }
 

@@ -99,6 +99,9 @@ var mutations = []struct {
 		if !state.Exists() {
 			state, err = s.repo.SyncExisting(ctx)
 		}`}}},
+	{"copy of a request is decided again", []patch{{"repository/repostate/record.go", "FindRequest(proposal.Operation); slot != 0", "FindRequest(proposal.Operation); false"}}},
+	{"copy of an undone request succeeds", []patch{{"repository/repolog/idempotency.go", "if !isCurrent {", "if !isCurrent && false {"}}},
+	{"rejection of a copy is not recorded", []patch{{"repository/repolog/idempotency.go", "refusal.Verdict.Code == repostate.Invalid", "true"}}},
 	{"base-in-name", []patch{
 		{"repository/repolog/submit.go", "keys.GetPackKey(l.name, base, hash)", "keys.GetPackKey(l.name, 0, hash)"},
 		{"maintenance/garbage.go", "objects = append(objects, stored)", `if !stored.isUpload {

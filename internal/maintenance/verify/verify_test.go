@@ -71,7 +71,7 @@ func (f *fixture) flipBit(key string, offset int) {
 	f.writeKey(key, data)
 }
 
-// forgeSlot appends an accepted operation without judging it.
+// forgeSlot appends an accepted operation without evaluating it.
 func (f *fixture) forgeSlot(operation repostate.Operation) {
 	slot := f.Sync(project).Slot + 1
 	operation.ValidatedAt = slot - 1
