@@ -90,6 +90,9 @@ func decodeCheckpoint(data []byte, isExpected func(*Checkpoint) bool) (*Checkpoi
 	if err != nil {
 		return nil, err
 	}
+	if len(checkpoint.Version1Refs) > 0 {
+		return nil, fmt.Errorf("%w: a checkpoint of version %d has refs of version 1", ErrDamaged, FormatVersion)
+	}
 	_, headErr := checkpoint.parseHead()
 	if err := cmp.Or(headErr, checkpoint.Refs.openBlocks(checkpoint.Metadata.Slot)); err != nil {
 		return nil, fmt.Errorf("%w refs: %w", ErrDamaged, err)
@@ -100,7 +103,7 @@ func decodeCheckpoint(data []byte, isExpected func(*Checkpoint) bool) (*Checkpoi
 func (c *Checkpoint) isWellFormed() bool {
 	metadata := State{Metadata: c.Metadata}
 	return metadata.Status <= Redirected && !slices.Contains(metadata.GetProtectedPacks(), nil) &&
-		len(c.Version1Refs) == 0 && (c.BaseSlot == 0 || !c.Refs.IsDetached()) && !slices.Contains(c.LargeObjects, nil)
+		(c.BaseSlot == 0 || !c.Refs.IsDetached()) && !slices.Contains(c.LargeObjects, nil)
 }
 
 // DecodeManifest parses the stored form of a manifest.
