@@ -6,6 +6,7 @@ info:
     Every instance serves every request. A read reflects every change that was confirmed before it began,
     and a write is an operation in the repository's log, like a push. Responses to GET have an ETag and
     answer If-None-Match with status 304. Request bodies are JSON, and unknown fields are refused.
+    Equal writes with the same Idempotency-Key header apply at most once, and get the verdict of the first.
 servers:
   - url: /api/v1
 security:
