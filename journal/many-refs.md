@@ -56,6 +56,24 @@ CPU per warm clone with 101,000 wants, from profiles on a busy machine:
 | Those three together | 152 | 10 | |
 | Inflating and parsing the request | 81 | 81 | None: it is now two thirds of a clone. |
 
+## Results
+
+On a machine with other work, so CPU times and bytes say more than latencies.
+
+| Case | Before | After |
+|---|---|---|
+| Decoding and applying a checkpoint of 1,000 refs (`BenchmarkLoadCheckpoint`) | 0.66 ms, 2,040 allocations, 45 KB stored | 0.20 ms, 73, 30 KB |
+| 20 clones with 101,000 wants each on one instance, among 100 pushes | p50 262 ms, 5.7 s of CPU | 130 ms, 2.5 s |
+
+At a million branches, with stock git and 55 ms per store request:
+
+| Case | Result |
+|---|---|
+| A push to a cold instance with a ref-limited token | 0.5 s. It reads 0.6 MB, or 10 MB if it builds on an earlier push. |
+| A push with any other token | 6-7 s, nearly all git's CPU time for 31 MB of refs. To a local repository it takes 29-31 s. |
+| A depth-1 clone from a cold instance | 8.5 s, against 7.3 s from a local repository. Git asks for every branch, which costs the server 40 MB of reads and 1.3 s of CPU. |
+| Alternate requests for one ref of two such repositories | 0.07 s each. Both states together take 0.6 MB. |
+
 ## Faults found
 
 - A read whose table had vanished moved to the newest state, also past a deletion, and listed no refs for a repository that
