@@ -102,7 +102,7 @@ type Metadata struct {
 	Receipts         Receipts `cbor:"25,keyasint,omitempty"`
 
 	// HasUploadShards reports that some slot has asked for sharded uploads, so collection must list the shards.
-	HasUploadShards bool `cbor:"40,keyasint,omitempty"`
+	HasUploadShards bool `cbor:"39,keyasint,omitempty"`
 	// EmptyMergeSlot is the last slot that decided merge requests without moving their ref.
 	EmptyMergeSlot uint64 `cbor:"40,keyasint,omitempty"`
 }
