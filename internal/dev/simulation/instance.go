@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commitpolicy"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
@@ -90,6 +91,11 @@ func (i *instance) getLogOptions(random *rand.Rand) repolog.Options {
 		ReadWallClock: func() time.Time { return time.Now().Add(time.Duration(i.clockOffset.Load())) },
 	}
 	binary.BigEndian.PutUint64(options.RandomSeed[:], random.Uint64())
+	if options.RandomSeed[0]%4 == 0 { // Otherwise only thousands of pushes would reach these modes.
+		options.Tuning = commitpolicy.NewDefaultTuning()
+		options.Tuning.MinPacedUploadCount, options.Tuning.MinShardedUploadCount, options.Tuning.MinSplitUploadCount = 3, 3, 20
+		options.Tuning.MinDuplicatedRate, options.Tuning.MinDuplicatedLatencyRatio, options.Tuning.RankedCount = 0, 0, 4
+	}
 	if options.Strategy == "" {
 		options.Strategy = drawElement(random, strategies...)
 	}
