@@ -300,3 +300,16 @@ func TestStreamFailsOnlyIfItEndsWithoutAFlushPacket(t *testing.T) {
 	require.NoError(t, server.service.ServeStateful(t.Context(), server.repo, server.pusher, bytes.NewBufferString(pktline.FlushPacket)))
 	require.ErrorContains(t, server.service.ServeStateful(t.Context(), server.repo, server.pusher, new(bytes.Buffer)), "without a command list")
 }
+
+func TestIdempotencyKeyHoldsTheResponseUntilTheFirstKeepalive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startServer(t, storetest.NewRecorder(objstore.NewMemory(), protocol.DefaultKeepaliveInterval), ingest.Options{})
+		server.pusher.IdempotencyKey = "key"
+		var response responseRecorder
+		time.AfterFunc(protocol.DefaultKeepaliveInterval-time.Millisecond, func() { assert.False(t, response.hasStarted.Load()) })
+		time.AfterFunc(protocol.DefaultKeepaliveInterval+time.Millisecond, func() { assert.True(t, response.hasStarted.Load()) })
+		request := encodeRequest(t, createPrefix+"refs/tags/a\x00report-status side-band-64k", "")
+		require.NoError(t, server.service.ServeStateless(t.Context(), server.repo, server.pusher, bytes.NewReader(request), &response))
+		require.Contains(t, response.body.String(), "ok refs/tags/a")
+	})
+}

@@ -61,7 +61,8 @@ func (s *Service) Advertise(ctx context.Context, repo *repository.Repository, cl
 // The response starts after the body has ended, because a proxy stops
 // forwarding a request once it has a response. It starts before the push is
 // uploaded, because git resends a request whose connection closes without a
-// response, and would report the rejection of the copy.
+// response, and would report the rejection of the copy. With an idempotency key it
+// starts with the report or the first keepalive, until which a load balancer can retry.
 func (s *Service) ServeStateless(ctx context.Context, repo *repository.Repository, pusher Pusher, body io.Reader, response io.Writer) error {
 	input := acquireReader(body)
 	defer releaseReader(input)
@@ -83,7 +84,9 @@ func (s *Service) ServeStateless(ctx context.Context, repo *repository.Repositor
 	}
 	if err == nil {
 		defer received.Close()
-		_ = protocol.FlushOutput(response) // After a failure, writing the report fails too.
+		if pusher.IdempotencyKey == "" {
+			_ = protocol.FlushOutput(response) // After a failure, writing the report fails too.
+		}
 		reporter.startKeepalive()
 		verdict, err = s.execute(ctx, repo, pusher, request, received.NewReader())
 	}

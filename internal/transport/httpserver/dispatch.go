@@ -14,7 +14,9 @@ import (
 )
 
 const (
-	requestIDHeader = "X-Request-Id"
+	requestIDHeader         = "X-Request-Id"
+	idempotencyKeyHeader    = "Idempotency-Key"
+	maxIdempotencyKeyLength = 255
 	// operationOther labels health checks, metrics and unknown paths.
 	operationOther      = "other"
 	maxLoggedPathLength = 512
@@ -62,6 +64,10 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 }
 
 func (s *Server) routeRequest(current *exchange, request *http.Request) {
+	if keys := request.Header[idempotencyKeyHeader]; len(keys) > 1 || len(keys) == 1 && (keys[0] == "" || len(keys[0]) > maxIdempotencyKeyLength) {
+		http.Error(current, fmt.Sprintf("invalid %s: expected one header of 1 to %d bytes", idempotencyKeyHeader, maxIdempotencyKeyLength), http.StatusBadRequest)
+		return
+	}
 	// Repository paths come first, so that no namespace is reserved.
 	if repositoryPath, endpoint, found := splitRepositoryPath(request.URL.Path); found {
 		s.options.Git.serve(current, request, repositoryPath, endpoint)

@@ -196,6 +196,20 @@ func TestPanicBeforeTheResponseCountsAsAServerError(t *testing.T) {
 	assert.Equal(t, http.StatusInternalServerError, countedStatus)
 }
 
+func TestIdempotencyKeyIsValidated(t *testing.T) {
+	server := newTestServer(func(http.ResponseWriter, *http.Request) {})
+	getStatus := func(keys ...string) int {
+		request, response := httptest.NewRequest(http.MethodPost, "/api/", nil), httptest.NewRecorder()
+		request.Header[idempotencyKeyHeader] = keys
+		server.ServeHTTP(response, request)
+		return response.Code
+	}
+	assert.Equal(t, http.StatusOK, getStatus(strings.Repeat("k", 255)))
+	assert.Equal(t, http.StatusBadRequest, getStatus(strings.Repeat("k", 256)))
+	assert.Equal(t, http.StatusBadRequest, getStatus(""))
+	assert.Equal(t, http.StatusBadRequest, getStatus("a", "b"))
+}
+
 func TestAcceptsGzip(t *testing.T) {
 	for header, expected := range map[string]bool{
 		"": false, "deflate, gzip, br": true, "GZIP; q=0.5": true, "gzip;q=0": false, "gzip;q=0.0, br": false,

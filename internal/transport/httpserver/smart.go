@@ -96,7 +96,7 @@ func (h *GitHandler) servePush(response http.ResponseWriter, request gitRequest)
 		return err
 	}
 	pusher := receivepack.Pusher{Actor: request.grant.Subject, AuthorizeRef: request.grant.AuthorizeRef, ConfirmAccess: request.confirmAccess, IsRefLimited: len(request.grant.Refs) > 0}
-	pusher.IdempotencyKey = request.Header.Get("Idempotency-Key")
+	pusher.IdempotencyKey = request.Header.Get(idempotencyKeyHeader)
 	return h.ReceivePack.ServeStateless(request.Context(), request.repository, pusher, body, response)
 }
 
