@@ -49,10 +49,27 @@ type Commit struct {
 // revision is "" or "HEAD", a full object ID, a full ref name, a branch or a
 // tag. Unlike in git, a tag cannot shadow the branch of the same name.
 func (r *Reader) ResolveCommit(ctx context.Context, revision string) (*Commit, error) {
-	id, err := r.resolveRevision(ctx, revision)
+	ref, err := r.resolveRevision(ctx, revision)
 	if err != nil {
 		return nil, err
 	}
+	return r.peelToCommit(ctx, revision, cmp.Or(ref.Peeled, ref.ID))
+}
+
+// ResolveCommitID is ResolveCommit, but reads no object for a branch, which always names a commit.
+func (r *Reader) ResolveCommitID(ctx context.Context, revision string) (object.ID, error) {
+	ref, err := r.resolveRevision(ctx, revision)
+	if err != nil || strings.HasPrefix(ref.Name, "refs/heads/") {
+		return ref.ID, err
+	}
+	commit, err := r.peelToCommit(ctx, revision, ref.ID)
+	if err != nil {
+		return object.ID{}, err
+	}
+	return commit.ID, nil
+}
+
+func (r *Reader) peelToCommit(ctx context.Context, revision string, id object.ID) (*Commit, error) {
 	for range maxTagDepth {
 		infos, err := r.objects.Lookup(ctx, []object.ID{id})
 		if err != nil {
@@ -74,9 +91,10 @@ func (r *Reader) ResolveCommit(ctx context.Context, revision string) (*Commit, e
 	return nil, fmt.Errorf("%w: revision %q has more than %d nested tags", ErrWrongType, revision, maxTagDepth)
 }
 
-func (r *Reader) resolveRevision(ctx context.Context, revision string) (object.ID, error) {
+// resolveRevision returns a Ref without a name for an object ID.
+func (r *Reader) resolveRevision(ctx context.Context, revision string) (repostate.Ref, error) {
 	if id, err := r.state.Format.ParseID(revision); err == nil && !id.IsZero() {
-		return id, nil
+		return repostate.Ref{ID: id}, nil
 	}
 	if revision == "" || revision == "HEAD" {
 		revision = r.state.Head
@@ -86,9 +104,9 @@ func (r *Reader) resolveRevision(ctx context.Context, revision string) (object.I
 		names = slices.Insert(names, 0, revision)
 	}
 	if ref, err := r.log.GetRef(ctx, r.state, names...); err != nil || !ref.ID.IsZero() {
-		return cmp.Or(ref.Peeled, ref.ID), err
+		return ref, err
 	}
-	return object.ID{}, fmt.Errorf("revision %.200q %w: expected a branch, a tag, a full ref name or a full commit ID", revision, ErrNotFound)
+	return repostate.Ref{}, fmt.Errorf("revision %.200q %w: expected a branch, a tag, a full ref name or a full commit ID", revision, ErrNotFound)
 }
 
 func (r *Reader) readTagTarget(ctx context.Context, id object.ID) (object.ID, error) {

@@ -47,13 +47,13 @@ func resolveSource(ctx context.Context, target *target, source Source) (resolved
 		}
 	}
 	objects := source.Repository.OpenObjects(state)
-	commit, err := browse.NewReader(source.Repository.Log, state, objects).ResolveCommit(ctx, source.Revision)
+	id, err := browse.NewReader(source.Repository.Log, state, objects).ResolveCommitID(ctx, source.Revision)
 	if err != nil {
 		return resolved, err
 	}
 	if isLocal {
-		return repostate.MergeSource{Label: source.Revision, Commit: commit.ID}, nil
+		return repostate.MergeSource{Label: source.Revision, Commit: id}, nil
 	}
 	label := fmt.Sprintf("%s:%s", source.Repository.Name, source.Revision)
-	return repostate.MergeSource{Label: label, Commit: commit.ID}, target.copyObjects(ctx, objects, commit.ID)
+	return repostate.MergeSource{Label: label, Commit: id}, target.copyObjects(ctx, objects, id)
 }

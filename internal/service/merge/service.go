@@ -43,7 +43,7 @@ func NewService(store objstore.Store, clock *objstore.Clock, ingester *ingest.Se
 // Request merges Sources into Ref, in their order.
 type Request struct {
 	Actor string
-	// Ref is the full name of an existing ref.
+	// Ref is the full name of an existing branch.
 	Ref     string
 	Sources []Source
 	// IsSquash omits the source from the parents of each new commit.
@@ -108,7 +108,7 @@ func (s *Service) resolveRequest(ctx context.Context, target *target, request Re
 	if _, err := commitbuilder.NewCommitHeaders(describeCommit(resolved, target.refName, repostate.MergeSource{})); err != nil {
 		return nil, err
 	}
-	err := target.checkWritable(ctx, request.Old)
+	err := target.checkWritable(request.Old)
 	if err == nil {
 		resolved.Sources, err = resolveSources(ctx, target, request)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/process/admission"
@@ -47,22 +48,18 @@ func (t *target) newRejection(code repostate.VerdictCode, format string, argumen
 }
 
 // checkWritable rejects a request that cannot succeed. expectedID is zero if any value will do.
-func (t *target) checkWritable(ctx context.Context, expectedID object.ID) error {
+func (t *target) checkWritable(expectedID object.ID) error {
 	switch {
 	case t.state.Status == repostate.Frozen:
 		return t.newRejection(repostate.Renamed, "repository is being renamed to %s", t.state.RenameTarget)
+	case !strings.HasPrefix(t.refName, "refs/heads/"):
+		return t.newRejection(repostate.Invalid, "ref is not a branch")
 	case t.ref.ID.IsZero():
 		return t.newRejection(repostate.NotFound, "ref does not exist")
 	case !expectedID.IsZero() && expectedID != t.ref.ID:
 		return t.newRejection(repostate.Stale, "ref is at %s, expected %s", t.ref.ID, expectedID)
 	}
-	objects := t.repo.OpenObjects(t.state)
-	objects.ReadAhead(ctx, t.state.GetHeadID())
-	infos, err := objects.Lookup(ctx, []object.ID{t.ref.ID})
-	if err == nil && infos[0].Type != object.TypeCommit {
-		return t.newRejection(repostate.Invalid, "ref names a %s, expected a commit", infos[0].Type)
-	}
-	return err
+	return nil
 }
 
 // commitPush commits request if its refs have not changed since t.state, and returns the state after it.
@@ -92,7 +89,9 @@ func (t *target) commitRequests(ctx context.Context, requests []*repostate.Merge
 	var built *batch
 	var encodedPack []byte
 	err := t.runWithinBudget(ctx, func(ctx context.Context) (err error) {
-		if built, err = buildBatch(ctx, t.repo.OpenObjects(t.state), t.ref, requests); err == nil {
+		objects := t.repo.OpenObjects(t.state)
+		objects.ReadAhead(ctx, t.state.GetHeadID())
+		if built, err = buildBatch(ctx, objects, t.ref, requests); err == nil {
 			encodedPack, err = built.stage.EncodePack(built.tip)
 		}
 		return err

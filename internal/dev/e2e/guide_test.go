@@ -1,0 +1,34 @@
+package e2e
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/devcluster"
+)
+
+func TestCommandsOfTheGuideWork(t *testing.T) {
+	t.Parallel()
+	SkipUnlessInstalled(t, "curl", "jq")
+	guide, err := os.ReadFile("../../../docs/guide.md")
+	require.NoError(t, err)
+	var script strings.Builder
+	script.WriteString("PATH=$1:$PATH; git init -b main app; git -C app commit --allow-empty -m first\n")
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(guide, -1) {
+		script.Write(block[1])
+	}
+	description, err := json.Marshal(StartCluster(t, devcluster.Options{InstanceCount: 2}).Describe())
+	require.NoError(t, err)
+	user := NewWorkspace(t)
+	user.WriteFile("cluster.json", string(description))
+
+	output := user.Run("", "bash", "-o", "pipefail", "-ec", script.String(), "guide", filepath.Dir(GetBinary(t)))
+	require.Contains(t, output, "\n+notes of agent-1\n")
+	require.Contains(t, output, "agent-1/work: merged\nagent-2/work: merged\nagent-3/work: merged")
+}
