@@ -18,8 +18,8 @@ type deltaReader struct {
 // NewDeltaReader returns a reader of the object that delta derives from base.
 func NewDeltaReader(base *io.SectionReader, delta io.Reader) (io.Reader, error) {
 	r := &deltaReader{base: base, instructions: bufio.NewReader(delta)}
-	start, err := r.instructions.Peek(maxDeltaHeaderSize)
-	if err != nil && err != io.EOF {
+	start, err := peekAtMost(r.instructions, maxDeltaHeaderSize)
+	if err != nil {
 		return nil, err
 	}
 	resultSize, rest, err := parseDeltaHeader(start, base.Size())
@@ -50,10 +50,12 @@ func (r *deltaReader) Read(buffer []byte) (total int, err error) {
 }
 
 func (r *deltaReader) readInstruction() error {
-	encoded, err := r.instructions.Peek(maxInstructionSize)
+	encoded, err := peekAtMost(r.instructions, maxInstructionSize)
 	switch {
-	case err != nil && err != io.EOF, len(encoded) == 0 && r.remaining == 0:
+	case err != nil:
 		return err
+	case len(encoded) == 0 && r.remaining == 0:
+		return io.EOF
 	case len(encoded) == 0:
 		return newResultSizeError(r.resultSize)
 	}

@@ -17,8 +17,8 @@ const entryBufferSize = 32 << 10
 // openEntry returns the header and the inflated payload of the entry at the start of encoded.
 func openEntry(format object.Format, encoded io.Reader) (EntryHeader, io.Reader, error) {
 	buffered := bufio.NewReaderSize(encoded, entryBufferSize)
-	start, err := buffered.Peek(MaxEntryHeaderSize)
-	if err != nil && err != io.EOF {
+	start, err := peekAtMost(buffered, MaxEntryHeaderSize)
+	if err != nil {
 		return EntryHeader{}, nil, err
 	}
 	header, headerLength, err := ParseEntryHeader(format, start)
@@ -28,6 +28,15 @@ func openEntry(format object.Format, encoded io.Reader) (EntryHeader, io.Reader,
 	_, _ = buffered.Discard(headerLength) // Peek has buffered these bytes.
 	payload, err := zlib.NewReader(buffered)
 	return header, payload, err
+}
+
+// peekAtMost returns fewer than count bytes only at the end of source.
+func peekAtMost(source *bufio.Reader, count int) ([]byte, error) {
+	data, err := source.Peek(count)
+	if err == io.EOF { //nolint:errorlint // A store error may wrap io.EOF.
+		err = nil
+	}
+	return data, err
 }
 
 // DeflateStream writes the zlib stream of content to output, in constant memory.
