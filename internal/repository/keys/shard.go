@@ -22,6 +22,15 @@ func GetUploadsPrefix(repository reponame.Name, shard int) string {
 	return UploadsRoot + string(repository) + shardSeparator + strconv.Itoa(shard) + "/"
 }
 
+// getBasePrefix returns what precedes the base in the keys of shard. It makes format version 1 ignore a
+// sharded upload. Its sweeps would take the directory for an empty repository, and delete the live packs there.
+func getBasePrefix(shard int) string {
+	if shard == 0 {
+		return ""
+	}
+	return "s"
+}
+
 // cutShard splits the directory of a repository into its name and its shard.
 func cutShard(directory string) (repository reponame.Name, shard int) {
 	name, digits, _ := strings.Cut(directory, shardSeparator)

@@ -40,7 +40,7 @@ func (u Upload) GetKey(repository reponame.Name) string {
 	if u.HasPack {
 		extension = packExtension
 	}
-	return fmt.Sprintf("%s/%x-%x.%s", GetUploadsStartKey(repository, u.Shard, u.Expiry), u.Base, u.Hash, extension)
+	return fmt.Sprintf("%s/%s%x-%x.%s", GetUploadsStartKey(repository, u.Shard, u.Expiry), getBasePrefix(u.Shard), u.Base, u.Hash, extension)
 }
 
 // GetKeyWithManifest is GetKey, but the key holds manifest if that fits in MaxKeyLength.
@@ -59,9 +59,9 @@ func ParseUploadKey(key string) (Upload, bool) {
 		return Upload{}, false
 	}
 	expiry, expiryOK := parseNumber(rest[:expiryLength])
-	upload, nameOK := parseContentName(rest[expiryLength+1:])
-	upload.Expiry = expiry
-	_, upload.Shard = cutShard(directory)
+	_, shard := cutShard(directory)
+	upload, nameOK := parseContentName(strings.TrimPrefix(rest[expiryLength+1:], getBasePrefix(shard)))
+	upload.Shard, upload.Expiry = shard, expiry
 	return upload, strings.HasPrefix(key, UploadsRoot) && expiryOK && nameOK
 }
 
