@@ -43,5 +43,7 @@ request arrived, it submits again and names that slot as expired.
 
 - We added a marker for "the last update had no key", to know whether `ok` may be replayed. The preconditions already answer that: the
   effect holds if the operation's own preconditions hold at its slot. That also made one ref per push enough.
-- A rename was first to be recorded by its freeze. A rename that is canceled afterwards would then have found its own receipt, so the redirect records it.
+- A rename was first recorded only by its redirect. In 2 of 3,000 simulation seeds, another copy's rejection made that step a duplicate, and the
+  call succeeded with the source still frozen. Now the freeze records it too, and the redirect is never a duplicate.
+- A rejection was confirmed on the cached state. In 1 of 2,400 seeds the repository had been evicted meanwhile, and an applied deletion got 404.
 - The copies of an API commit differ in their time, and so in the commit ID. Their request ID comes from the body, and the replay reads the first one's commit.

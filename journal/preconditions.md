@@ -65,3 +65,21 @@ preconditions at its `validated_at`. That rejects old merges, which name no slot
 
 Ignoring ref-limited pushes was not enough: the next unrestricted push chose the first branch by name, which was `agent-7/work` and not
 `trunk`. Now only `main`, `master` and the branches of that push count.
+
+## Detection
+
+The simulation's clients now repeat a request that may be pending, and then undo it. Its model notes when each request first wrote, and
+reads no observed slot. With one fix removed at a time, these were the first failing seeds:
+
+| Removed | Seed |
+|---|---:|
+| Fresh state for the capabilities | 5 |
+| The fixed observed slot of a paused push | 6 |
+| The preconditions of a deletion; of settings | 10; 15 |
+| Those of a ref update; of a ref creation | 55; 63 |
+| The target's slot in a freeze | 1,261 |
+| The preconditions of a merge | 1,282 |
+
+The chaos run is much weaker here. Going on after lost replies and reusing names found nothing in 60 s, and neither did abandoning changes at a
+random time, which seldom falls between the upload and the slot. So the fault proxy now holds back the upload's reply. One run of 150 s for each
+mutation (4 instances, 12 clients) then found the unchecked deletion, but not the unchecked push or rename.

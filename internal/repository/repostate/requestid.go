@@ -92,7 +92,7 @@ func (r *Receipts) addDecision(slot uint64, decision Decision) {
 // The author of any other rejection goes on, or confirms it with a Refusal.
 func (d *Decision) EndsRequest() bool {
 	switch operation := d.Operation; {
-	case operation.RequestID == 0, operation.Freeze != nil, d.Verdict.Code == Duplicate:
+	case operation.RequestID == 0, d.Verdict.Code == Duplicate:
 		return false
 	case d.Verdict.IsAccepted(), operation.Refusal != nil:
 		return true
@@ -130,7 +130,8 @@ func findMarkedUpdate(updates []RefUpdate) RefUpdate {
 // FindRequest returns 0 unless the state remembers a verdict on a copy of operation after its ExpiredSlot. It then
 // returns the slot of that verdict or, if the request's ref has changed again, possibly that of a later change.
 func (s *State) FindRequest(operation *Operation) (slot uint64) {
-	if operation.RequestID == 0 {
+	// A rename whose Freeze was accepted must end, whatever its copies were told.
+	if operation.RequestID == 0 || operation.Delete != nil && operation.Delete.RedirectTo != "" {
 		return 0
 	}
 	for _, receipts := range [][]Receipt{s.Receipts.Pushes, s.Receipts.Others, s.Receipts.Rejections} {

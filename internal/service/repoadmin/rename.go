@@ -14,7 +14,7 @@ import (
 // rename is one call of Service.Rename.
 type rename struct {
 	repositoryPair
-	// requestID is that of the Freeze and of the redirect, which ends the request.
+	// requestID is that of the Freeze and of the redirect.
 	requestID repostate.RequestID
 	// frozen is the state of the source during the rename.
 	frozen *repostate.State
@@ -39,14 +39,18 @@ func (s *Service) Rename(ctx context.Context, actor string, source, target repon
 	if r.source.state.Status == repostate.Redirected && r.isResultOf(r.source.state, r.target.state.Settings) {
 		return describeResult(target, r.target.state, nil)
 	}
+	if r.source.state.Status == repostate.Frozen { // Joining submits no Freeze that could be a duplicate.
+		if err := s.checkEarlierCopy(ctx, actor, source); err != nil {
+			return nil, err
+		}
+	}
 	state, err := r.runRename(ctx)
-	if isRejection(err) {
-		result, confirmErr := s.ConfirmRejection(ctx, actor, source, nil, err)
+	if isRejection(err) && r.frozen == nil {
+		earlierCopy, confirmErr := s.ConfirmRejection(ctx, actor, source, nil, err)
 		if confirmErr != nil {
 			return nil, confirmErr
 		}
-		r.frozen = result.State // The redirect of an earlier copy keeps the fields of its freeze.
-		state, err = r.syncCreatedTarget(ctx)
+		state, err = r.finishRename(ctx, earlierCopy.State) // A redirect keeps the fields of its freeze.
 	}
 	if err != nil && r.frozen != nil && !isRejection(err) && !errors.Is(err, repolog.ErrOutcomeUnknown) {
 		err = fmt.Errorf("%w: rename is incomplete: %w", repolog.ErrOutcomeUnknown, err)
@@ -64,7 +68,7 @@ func (r *rename) freezeSource(ctx context.Context) (*repostate.State, error) {
 	rejection := cmp.Or(CheckVerdict(r.source.Name, r.source.state.EvaluateOperation(&operation)), r.checkTargetIsFree())
 	if rejection == nil {
 		frozen, err := r.source.commitOperation(ctx, operation)
-		if !isRejection(err) {
+		if !isRejection(err) && !errors.Is(err, repolog.ErrChangedAgain) {
 			return frozen, err
 		}
 		rejection = err
@@ -92,12 +96,16 @@ func (r *rename) joinConcurrentRename(ctx context.Context, rejection error) (*re
 	return nil, rejection
 }
 
-// runRename ends by redirecting the source if the target's name went to this rename, and by unfreezing it otherwise.
 func (r *rename) runRename(ctx context.Context) (*repostate.State, error) {
 	frozen, err := r.freezeSource(ctx)
 	if err != nil {
 		return nil, err
 	}
+	return r.finishRename(ctx, frozen)
+}
+
+// finishRename redirects the source if the target's name went to this rename, and unfreezes it otherwise.
+func (r *rename) finishRename(ctx context.Context, frozen *repostate.State) (_ *repostate.State, err error) {
 	r.frozen, r.source.state = frozen, frozen
 	created, outcome := r.createTarget(ctx)
 	lastStep := repostate.Operation{Actor: r.actor, RequestID: r.requestID, Delete: &repostate.Delete{RedirectTo: r.target.Name}}
@@ -129,10 +137,6 @@ func (r *rename) createTarget(ctx context.Context) (*repostate.State, error) {
 	if !isRejection(err) {
 		return created, err
 	}
-	return r.syncCreatedTarget(ctx)
-}
-
-func (r *rename) syncCreatedTarget(ctx context.Context) (*repostate.State, error) {
 	state, err := r.target.Log.Sync(ctx)
 	if err != nil {
 		return nil, err
