@@ -74,6 +74,17 @@ At a million branches, with stock git and 55 ms per store request:
 | A depth-1 clone from a cold instance | 8.5 s, against 7.3 s from a local repository. Git asks for every branch, which costs the server 40 MB of reads and 1.3 s of CPU. |
 | Alternate requests for one ref of two such repositories | 0.07 s each. Both states together take 0.6 MB. |
 
+`burst-clones --branches 100000 --clones 500 --ref-limited-tokens`, one run each on an otherwise idle machine with 32 cores:
+
+| Instances | Push p50, p99 | Depth 1 p50, p99 | CPU seconds: servers, generator | Read from packs, from ref tables |
+|---:|---|---|---|---|
+| 200 | 407, 648 ms | 8.1, 14.3 s | 384, 249 | 32 GB, 0.7 GB |
+| 25 | 455, 1,106 ms | 7.8, 15.0 s | 128, 401 | 9 GB, 0.1 GB |
+
+**The depth-1 clones did not improve.** Each generated branch has its own commits, so the repository has 1.76 million objects and 297 MB,
+and the 150 full and blobless clones saturate the machine: the run needs 700 CPU seconds, and its 10 s window has 320. The refs are a small
+part of the servers' share: encoding and compressing 100,000 takes about 75 ms, once per instance. This row needs separate machines.
+
 ## Faults found
 
 - A read whose table had vanished moved to the newest state, also past a deletion, and listed no refs for a repository that
