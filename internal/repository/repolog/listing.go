@@ -1,11 +1,11 @@
 package repolog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -87,19 +87,20 @@ func (g logListing) chooseCheckpoints(fromSlot, lastSlot uint64) []keys.Checkpoi
 // round trips. A cold Reader needs only the first if the latest checkpoint is at the head.
 func (r *Reader) catchUpByListing(ctx context.Context) error {
 	known, _ := r.watchView()
-	awaitConfirmation := r.startRollbackCheck(known.state)
+	awaitConfirmation := r.startRollbackCheck(known)
 	var latestRead <-chan *repostate.Checkpoint
 	if known.state.Slot == 0 {
 		latestRead = r.startLatestRead()
 	}
-	awaitTail := r.startTailRead(known)
+	tailRead := r.startTailRead(known)
 	for listingCount := 1; ; listingCount++ {
 		sentAt := time.Now()
 		listing, err := r.listLog(ctx)
 		if err != nil {
 			return err
 		}
-		if err := awaitConfirmation(); err != nil {
+		r.suspectAfterSlowRequest(known.state, sentAt)
+		if err := cmp.Or(awaitConfirmation(), r.confirmSuspectSlots(ctx)); err != nil {
 			return err
 		}
 		if listing.head < known.state.Slot {
@@ -116,10 +117,8 @@ func (r *Reader) catchUpByListing(ctx context.Context) error {
 			}
 		}
 		r.observeHead(listing.head, sentAt)
-		if listing.head > r.GetCachedState().Slot {
-			if err := r.publishTail(ctx, awaitTail(), listing); err != nil {
-				return err
-			}
+		if err := r.awaitTail(ctx, tailRead, listing); err != nil {
+			return err
 		}
 		if err := r.loadListing(ctx, listing); !errors.Is(err, errUnusableCheckpoint) {
 			return err
@@ -166,8 +165,7 @@ func (r *Reader) fetchExistingSlots(ctx context.Context, firstSlot, lastSlot uin
 	defer fail(nil)
 	for slot := firstSlot; slot <= lastSlot && failed.Err() == nil; slot++ {
 		group.Go(func() error {
-			_, err, _ := r.reads.Do(strconv.FormatUint(slot, 10), func() (any, error) { return nil, r.fetchSlot(ctx, slot) })
-			if err != nil {
+			if err := r.fetchExpectedSlot(ctx, slot); err != nil {
 				fail(reportGap(err))
 			}
 			return nil

@@ -5,6 +5,14 @@ import "time"
 const (
 	// busyAge is the age of the newest slot up to which a new slot is expected every round trip.
 	busyAge roundTrips = 4
+	// On a busy log that has a tail, a listing replaces the probes from minTailAge on. Probes take a
+	// second round less often, so a push uses them up to minUrgentTailAge. See journal/log-tail.md.
+	minTailAge       roundTrips = 3
+	minUrgentTailAge roundTrips = 6
+	// urgentProbeMargin covers the error of a round trip that was measured on few requests.
+	urgentProbeMargin = 1.25
+	// overdueAge is how long a slot has been due when every read in flight should find it.
+	overdueAge roundTrips = 1.5
 	// widenedProbeCount is the least number of slots to probe after every earlier probe found one.
 	widenedProbeCount = 6
 )
@@ -27,6 +35,12 @@ func (r *Reader) isBusy(current view) bool {
 
 func (r *Reader) isUrgent(current view) bool { return r.client.getAge(current.pushAt) < 1 }
 
+// isOverdue reports whether slot exists, or should by the recent rate.
+func (r *Reader) isOverdue(slot uint64) bool {
+	current, _ := r.watchView()
+	return slot <= current.head || !current.isPaced() && r.isBusy(current) && roundTrips(slot-current.head)+overdueAge < r.client.getAge(current.freshAt)
+}
+
 // planProbes returns the number of slots to probe in each attempt before a listing. For a push, the
 // first attempt covers every slot that may exist, also if a burst has begun since the last sync.
 func (r *Reader) planProbes(current view) []int {
@@ -37,10 +51,10 @@ func (r *Reader) planProbes(current view) []int {
 		return nil
 	case current.isPaced() && isBusy && current.countDueSlots() <= checkpointInterval:
 		return []int{1 + max(knownCount, current.countDueSlots()), 2, widenedProbeCount}
-	case age > maxProbeAge:
+	case age > maxProbeAge, isBusy && current.expectsTail() && (age > minUrgentTailAge || age > minTailAge && !isUrgent):
 		return nil
 	case isUrgent && r.listener.expectsSlotAfter(current.state):
-		return []int{3 + knownCount + int(age+0.5), widenedProbeCount}
+		return []int{3 + knownCount + int(urgentProbeMargin*age), widenedProbeCount}
 	case isBusy:
 		return []int{1 + knownCount + int(age), 3, widenedProbeCount}
 	default:

@@ -3,7 +3,6 @@ package repolog
 import (
 	"maps"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -24,8 +23,6 @@ type Reader struct {
 	listener slotListener
 	frames   frameCache
 	tail     tailWriter
-	// lacksTail is true if the last listing that found new slots came with no usable tail.
-	lacksTail atomic.Bool
 	// reads merges concurrent reads of objects that are known to exist.
 	reads singleflight.Group
 	// syncPermits bounds the sync rounds in flight.
@@ -94,6 +91,8 @@ type view struct {
 	slotInterval time.Duration
 	// readAt is when a caller last asked for a fresh state.
 	readAt time.Time
+	// decisionCount counts the applied decisions, and decays exponentially with the time constant tailRatePeriod.
+	decisionCount float64
 	// pushAt is when a request of a push last arrived.
 	pushAt time.Time
 	// floorRaisedAt is when a state with a higher floor last replaced another state.
@@ -220,6 +219,7 @@ func (r *Reader) applyRecordsAndUnlock() (missing []*repostate.RefBlock) {
 		if r.isReloading {
 			r.recordsDuringReload = append(r.recordsDuringReload, record)
 		}
+		r.view.decisionCount = r.countDecisions(r.view, record)
 		r.setStateLocked(state, time.Duration(record.IntervalMilliseconds)*time.Millisecond)
 		r.recentPushes.addRecord(record)
 		r.tail.handleRecord(record)

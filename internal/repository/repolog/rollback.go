@@ -92,9 +92,9 @@ func (r *Reader) suspectAfterSlowRequest(state *repostate.State, sentAt time.Tim
 	}
 }
 
-// startRollbackCheck confirms the slot of state in the background, and returns a function that waits for the outcome.
-func (r *Reader) startRollbackCheck(state *repostate.State) (awaitConfirmation func() error) {
-	r.guard.addSuspect(state)
+// startRollbackCheck confirms the slot of an old view in the background, and returns a function that waits for the outcome.
+func (r *Reader) startRollbackCheck(known view) (awaitConfirmation func() error) {
+	r.suspectAfterSlowRequest(known.state, known.freshAt)
 	result := make(chan error, 1)
 	r.client.startTask(func(ctx context.Context) { result <- r.confirmSuspectSlots(ctx) })
 	return sync.OnceValue(func() error { return <-result })

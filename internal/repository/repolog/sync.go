@@ -210,16 +210,24 @@ func (r *Reader) fetchExpectedSlot(ctx context.Context, slot uint64) error {
 	isOwnRead := false
 	_, err, _ := r.reads.Do("expected "+strconv.FormatUint(slot, 10), func() (any, error) {
 		isOwnRead = true
-		return nil, r.fetchSlot(ctx, slot)
+		return nil, r.requestSlot(ctx, slot)
 	})
 	if err != nil && !isOwnRead {
-		return r.fetchSlot(ctx, slot)
+		return r.requestSlot(ctx, slot)
 	}
 	return err
 }
 
 // fetchSlot publishes the record of slot, or returns objstore.ErrNotFound.
 func (r *Reader) fetchSlot(ctx context.Context, slot uint64) error {
+	if r.isOverdue(slot) {
+		return r.fetchExpectedSlot(ctx, slot)
+	}
+	return r.requestSlot(ctx, slot)
+}
+
+// requestSlot is fetchSlot with a request of its own.
+func (r *Reader) requestSlot(ctx context.Context, slot uint64) error {
 	if r.hasRecord(slot) {
 		return r.applyBlockedRecords(ctx)
 	}

@@ -3,7 +3,6 @@ package repolog
 import (
 	"bytes"
 	"context"
-	"sync"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
@@ -14,38 +13,57 @@ import (
 const (
 	// tailReadDelay lets the listing take effect before the read of the tail, which then nearly always holds the listed head.
 	tailReadDelay roundTrips = 0.2
+	// maxUnprovenSlotCount is the number of slots that are read directly, rather than risk a round trip on a failed comparison.
+	maxUnprovenSlotCount = 4
+	// maxEarlySlotCount is the number of slots that are read while the tail is in flight.
+	maxEarlySlotCount = 2
 	// minTailReadSize covers the growth of the slots at the start of a burst.
 	minTailReadSize = 48 << 10
+	tailReadMargin  = 1.25
 )
 
-// startTailRead returns a function that waits for the tail, which is empty after any failure.
-// Most logs have none, so it is requested only for a push or on a busy log.
-func (r *Reader) startTailRead(known view) (awaitTail func() logTail) {
+// startTailRead returns a channel that receives the tail, which is empty after any failure, and is then closed.
+// Most logs have none, so it is requested only for a push or on a busy log. Otherwise the channel is nil.
+func (r *Reader) startTailRead(known view) <-chan logTail {
 	if !r.isBusy(known) && !r.isUrgent(known) {
-		return func() logTail { return logTail{} }
+		return nil
 	}
 	result := make(chan logTail, 1)
 	r.client.startTask(func(ctx context.Context) {
-		if !r.lacksTail.Load() {
+		if !r.isBusy(known) || known.expectsTail() {
 			ctxtime.Sleep(ctx, r.client.toDuration(tailReadDelay))
 		}
 		data, _ := r.store.Get(ctx, keys.GetTailKey(r.name), objstore.Range{Length: r.estimateUnseenBytes(known)})
 		result <- decodeTail(data, r.name)
+		close(result)
 	})
-	return sync.OnceValue(func() logTail { return <-result })
+	return result
 }
 
-// estimateUnseenBytes bounds the size of the slots after known by the last ones before it, or returns 0 if those tell nothing.
+// estimateUnseenBytes predicts the size of the slots after known by the last ones before it, or returns 0 if those tell nothing.
 func (r *Reader) estimateUnseenBytes(known view) int64 {
 	frames := r.frames.listFramesBefore(known.state.Slot + 1)
 	if !r.isBusy(known) || len(frames) < checkpointInterval {
 		return 0
 	}
-	largestSize := 0
+	sampledSize := 0
 	for _, frame := range frames[:checkpointInterval] {
-		largestSize = max(largestSize, len(frame))
+		sampledSize += len(frame)
 	}
-	return minTailReadSize + int64(min(r.client.getAge(known.freshAt), maxTailSlotCount))*int64(largestSize)
+	slotCount := min(r.client.getAge(known.freshAt), maxTailSlotCount)
+	return minTailReadSize + int64(tailReadMargin*float64(slotCount)*float64(sampledSize)/checkpointInterval)
+}
+
+// awaitTail publishes the tail if listing shows new slots. A few slots are requested meanwhile, since the first ones of a burst have no tail.
+func (r *Reader) awaitTail(ctx context.Context, tailRead <-chan logTail, listing logListing) error {
+	knownSlot := r.GetCachedState().Slot
+	if tailRead == nil || listing.head <= knownSlot {
+		return nil
+	}
+	if len(tailRead) == 0 && listing.head-knownSlot <= maxEarlySlotCount {
+		r.client.startTask(func(ctx context.Context) { _ = r.fetchExistingSlots(ctx, knownSlot+1, listing.head) })
+	}
+	return r.publishTail(ctx, <-tailRead, listing)
 }
 
 // publishTail publishes the records of tail that are new and proven to be in the log.
@@ -53,12 +71,14 @@ func (r *Reader) publishTail(ctx context.Context, tail logTail, listing logListi
 	lastSlot, knownSlot := min(tail.lastSlot, listing.head), r.GetCachedState().Slot
 	lastFrame := tail.getFrame(lastSlot)
 	isUsable := lastFrame != nil && lastSlot > knownSlot && listing.head-lastSlot < checkpointInterval
-	r.lacksTail.Store(!isUsable)
 	if !isUsable {
 		return nil
 	}
 	if !listing.newestSlot.HasContent(lastFrame) {
 		// The tail is older than the head, the store's ETags are not digests, or the slot is another writer's.
+		if listing.head-knownSlot <= maxUnprovenSlotCount {
+			return nil
+		}
 		if err := r.fetchExistingSlots(ctx, lastSlot, listing.head); err != nil || !bytes.Equal(r.frames.getFrame(lastSlot), lastFrame) {
 			return err
 		}

@@ -116,7 +116,7 @@ func TestOnlyABusyCombinerWritesTails(t *testing.T) {
 						return send(ctx)
 					}))
 				for slot := range uint64(10) {
-					record := &repostate.Record{Slot: slot + 1, Stamp: repostate.Stamp{Combining: test.isCombining}, Decisions: make([]repostate.Decision, test.decisionCount)}
+					record := &repostate.Record{Slot: slot + 1, Stamp: repostate.Stamp{Combining: test.isCombining, Time: repostate.NewTimestamp(time.Now())}, Decisions: make([]repostate.Decision, test.decisionCount)}
 					log.tail.publishProposal(record, []byte("frame"))
 					time.Sleep(2 * testLatency)
 				}

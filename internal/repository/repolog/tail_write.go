@@ -16,6 +16,11 @@ const (
 	// lower rate the writes would cost more than the reads that they save.
 	minTailDecisionCount            = 5
 	tailRatePeriod       roundTrips = 4
+	// The first slots of a burst are small, and most of their readers are cold. So for its
+	// first onsetSlotCount slots after onsetPause, a combiner needs only minOnsetDecisionCount.
+	minOnsetDecisionCount = 1.5
+	onsetSlotCount        = 4
+	onsetPause            = 10 * time.Second
 	// A write that takes tailWriteTimeout ends the writes for tailFailurePause: some stores allow one write of a key per second.
 	tailWriteTimeout roundTrips = 16
 	tailFailurePause            = 10 * time.Second
@@ -30,24 +35,40 @@ type tailWriter struct {
 	// proposal is the last proposed record, and proposalFrame its encoding.
 	proposal      *repostate.Record
 	proposalFrame []byte
+	// proposalCount counts the proposals since the last onsetPause.
+	proposalCount int
 	proposedAt    time.Time
-	// decisionCount decays exponentially with the time constant tailRatePeriod.
-	decisionCount float64
 	writeCount    int
 	failedAt      time.Time
 }
 
+// countDecisions returns the decisionCount after record, which follows the state of current.
+func (r *Reader) countDecisions(current view, record *repostate.Record) float64 {
+	elapsed := r.client.toRoundTrips(max(record.Time.ToTime().Sub(current.state.Time.ToTime()), 0))
+	return current.decisionCount*math.Exp(-float64(elapsed/tailRatePeriod)) + float64(len(record.Decisions))
+}
+
+// expectsTail reports whether the writer of the last applied slot has stored a tail beside it.
+func (v *view) expectsTail() bool {
+	return v.state.Combining && v.decisionCount >= minTailDecisionCount
+}
+
 // publishProposal starts to store a tail that ends with record, whose encoding is frame, if the log is busy.
 func (w *tailWriter) publishProposal(record *repostate.Record, frame []byte) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	decay := math.Exp(-float64(w.reader.client.getAge(w.proposedAt) / tailRatePeriod))
-	w.decisionCount = w.decisionCount*decay + float64(len(record.Decisions))
 	if len(frame) > maxTailSize {
 		return
 	}
-	w.proposal, w.proposalFrame, w.proposedAt = record, frame, time.Now()
-	if record.Combining && w.decisionCount >= minTailDecisionCount && w.writeCount < maxTailWrites && time.Since(w.failedAt) > tailFailurePause {
+	current, _ := w.reader.watchView()
+	decisionCount := w.reader.countDecisions(current, record)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.proposal, w.proposalFrame = record, frame
+	if time.Since(w.proposedAt) > onsetPause {
+		w.proposalCount = 0
+	}
+	w.proposalCount, w.proposedAt = w.proposalCount+1, time.Now()
+	isBusy := decisionCount >= minTailDecisionCount || decisionCount >= minOnsetDecisionCount && w.proposalCount <= onsetSlotCount
+	if record.Combining && isBusy && w.writeCount < maxTailWrites && time.Since(w.failedAt) > tailFailurePause {
 		w.writeCount++
 		tail := logTail{lastSlot: record.Slot, frames: append([][]byte{frame}, w.reader.frames.listFramesBefore(record.Slot)...)}
 		w.reader.client.startTask(func(ctx context.Context) { w.writeTail(ctx, tail) })

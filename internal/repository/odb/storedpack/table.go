@@ -36,17 +36,39 @@ func (t *table) readPair(access *blockcache.Access, index int64) (key, value uin
 	return binary.BigEndian.Uint32(pair), binary.BigEndian.Uint32(pair[4:]), nil
 }
 
+// pairWindow holds the pairs of one block of a table, in which a search stays after its first step.
+type pairWindow struct {
+	firstIndex int64
+	pairs      []byte
+}
+
+func (w *pairWindow) readKey(access *blockcache.Access, t *table, index int64) (key uint32, err error) {
+	if index < w.firstIndex || index >= w.firstIndex+int64(len(w.pairs))/pairSize {
+		blockOffset := (t.pairs.Offset + index*pairSize) % blockcache.BlockSize
+		w.firstIndex = max(index-blockOffset/pairSize, 0)
+		endIndex := min(index+(blockcache.BlockSize-blockOffset)/pairSize, t.count)
+		if endIndex == index { // The pair spans two blocks, and is copied.
+			w.firstIndex, endIndex = index, index+1
+		}
+		if w.pairs, err = access.Read(t.pairs.File.GetSpan(t.pairs.Offset+w.firstIndex*pairSize, (endIndex-w.firstIndex)*pairSize)); err != nil {
+			return 0, err
+		}
+	}
+	return binary.BigEndian.Uint32(w.pairs[(index-w.firstIndex)*pairSize:]), nil
+}
+
 // findLowerBound returns the index of the first key that is not less than key.
 // It interpolates, so that it reads one block and not a dozen.
 func (t *table) findLowerBound(access *blockcache.Access, key uint32) (int64, error) {
 	low, high := int64(0), t.count
 	estimate := int64(uint64(key) * uint64(t.count) >> 32)
+	var window pairWindow
 	for step := 0; low < high; step++ {
 		index := (low + high) / 2
 		if step < maxInterpolationSteps {
 			index = min(max(estimate, low), high-1)
 		}
-		found, _, err := t.readPair(access, index)
+		found, err := window.readKey(access, t, index)
 		if err != nil {
 			return 0, err
 		}
