@@ -55,6 +55,7 @@ func (r *Repository) SyncExisting(ctx context.Context) (*repostate.State, error)
 	if err != nil {
 		return nil, err
 	}
+	r.prefetchTip(ctx, state)
 	return state, r.CheckExistence(state)
 }
 

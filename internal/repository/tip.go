@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -17,10 +18,15 @@ import (
 // tipHintSplitOffset divides the hint into the ranges of its two requests.
 const tipHintSplitOffset = tiphint.HeaderSize + blockcache.ChunkSize*3/4
 
+// tipLoadTimeout ends a read of the hint, which outlives the request that starts it.
+const tipLoadTimeout = 5 * time.Second
+
 // tipLoad is the one read of the tip hint that a Repository makes, while it is cold.
 type tipLoad struct {
 	// done is nil until the read starts, and closed once its blocks are cached or found useless.
 	done atomic.Pointer[chan struct{}]
+	// isPrefetched is set once prefetchTip has started its reads.
+	isPrefetched atomic.Bool
 }
 
 // FindTipBlocks returns what the tip hint of state should hold, or nil if there should be none.
@@ -44,8 +50,32 @@ func (r *Repository) StartTipLoad(ctx context.Context) {
 	if isFirst {
 		go func() {
 			defer close(done)
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), tipLoadTimeout)
+			defer cancel()
 			r.loadTip(ctx)
 		}()
+	}
+}
+
+// SyncForPush is SyncCreatable for the advertisement of a push, whose pack often comes to the same instance.
+func (r *Repository) SyncForPush(ctx context.Context) (*repostate.State, error) {
+	r.Log.ExpectPush()
+	r.StartTipLoad(ctx)
+	state, err := r.SyncCreatable(ctx)
+	if err == nil {
+		r.prefetchTip(ctx, state)
+	}
+	return state, err
+}
+
+// prefetchTip starts the reads of a push on top of the default branch if a burst is under way, so that one will soon arrive.
+func (r *Repository) prefetchTip(ctx context.Context, state *repostate.State) {
+	if r.tip.done.Load() != nil || !r.Log.HasBurst() {
+		return
+	}
+	wasPrefetched := r.tip.isPrefetched.Swap(true)
+	if !wasPrefetched {
+		r.OpenObjects(state).ReadAheadTree(ctx, state.GetHeadID())
 	}
 }
 

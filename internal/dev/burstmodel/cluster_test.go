@@ -80,7 +80,6 @@ func (c *cluster) pickNode() (*node.Node, *repository.Repository) {
 
 func (c *cluster) advertisePush() {
 	picked, repo := c.pickNode()
-	repo.Log.ExpectPush()
 	_, err := picked.ReceivePack.Advertise(c.t.Context(), repo, advertise.Client{}, nil)
 	assert.NoError(c.t, err)
 }

@@ -10,7 +10,8 @@ const (
 	minTailAge       roundTrips = 3
 	minUrgentTailAge roundTrips = 6
 	// urgentProbeMargin covers the error of a round trip that was measured on few requests.
-	urgentProbeMargin = 1.25
+	urgentProbeMargin   = 1.25
+	minUrgentProbeCount = 2.6
 	// overdueAge is how long a slot has been due when every read in flight should find it.
 	overdueAge roundTrips = 1.5
 	// widenedProbeCount is the least number of slots to probe after every earlier probe found one.
@@ -27,6 +28,12 @@ func (r *Reader) GetQuietTime() time.Duration {
 func (r *Reader) IsBusy() bool {
 	current, _ := r.watchView()
 	return r.isBusy(current)
+}
+
+// HasBurst reports whether the last sync found several decisions within a few round trips.
+func (r *Reader) HasBurst() bool {
+	current, _ := r.watchView()
+	return r.isBusy(current) && current.state.Combining && current.decisionCount >= minOnsetDecisionCount
 }
 
 func (r *Reader) isBusy(current view) bool {
@@ -54,7 +61,7 @@ func (r *Reader) planProbes(current view) []int {
 	case age > maxProbeAge, isBusy && current.expectsTail() && (age > minUrgentTailAge || age > minTailAge && !isUrgent):
 		return nil
 	case isUrgent && r.listener.expectsSlotAfter(current.state):
-		return []int{3 + knownCount + int(urgentProbeMargin*age), widenedProbeCount}
+		return []int{knownCount + int(minUrgentProbeCount+urgentProbeMargin*age), widenedProbeCount}
 	case isBusy:
 		return []int{1 + knownCount + int(age), 3, widenedProbeCount}
 	default:
