@@ -1,0 +1,48 @@
+# A fresh state in one round: the log tail
+
+## Problem
+
+An advertisement must hold every slot that existed when it was requested. During a burst a slot is written every round
+trip, and each of 200 instances is some slots behind. `packlog-bench --breakdown` and `internal/dev/burstmodel` (real nodes
+in virtual time) showed the advertisement at 2.5 R for the 90th percentile. Two cases took a second round: the probes
+fell one short of the head, or the instance was cold or over 12 R behind, listed the log, and then read what the listing named.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A fixed key with the last confirmed slots, read beside the listing | Rejected on paper. The copy of slot N can be sent only when N is confirmed, so it takes effect together with slot N+1. The listing is nearly always one ahead. |
+| Acknowledge a push only once the copy is stored | Rejected: it adds 1 R to every push. |
+| **The copy includes the slot that is being proposed** | Chosen. Both writes take effect at about the same time. The proposal may lose, so the reader needs proof, and the listing has it: a slot's ETag is the MD5 of its bytes. |
+| Wider probes only | Kept for pushes that are under 6 R behind, where it fails least often. It cannot help a cold instance, and costs a GET per slot and instance. |
+
+The tail is never trusted by itself. Trusting its confirmed part looked safe, as a checkpoint is trusted, and is not: after a store has lost
+slots, direct writers fill those numbers again and write no tail. So one slot is always compared with the log, by its ETag or else by its bytes,
+and vouches for those before it. Under SSE-KMS the ETag is no digest; the tail then saves requests but not the round trip.
+
+The listing and the read race with the two writes. With latencies of 30-80 ms, the listing is ahead in 10% of the cases by arithmetic. Sending
+the read 0.2 R later makes that 4%, and is free when the listing shows nothing new.
+
+## Measurements
+
+300 pushes in 2 s among 2,000 clones on 200 cold nodes: `TEST_LONG=1 go test -v ./internal/dev/burstmodel -run FullSize/burst`.
+One to four runs for each row, which includes those above it. The p99 of 300 samples varies by about 0.4 R.
+
+| Change | Advertisement p90 | p99 | GETs |
+|---|---:|---:|---:|
+| Before (with the [tip hint](tip-hint.md), and the earlier commit path) | 2.62 R | 2.83 R | 24,753 |
+| The tail from 12 R on, and wider probes for pushes (with the new commit path, which probes more) | 1.45 R | 2.83 R | 26,569 |
+| The tail from 3 R on (6 R for a push), and shared reads of overdue slots | 1.45 R | 2.5-2.6 R | 22,500-22,900 |
+| The same from 1.5 R on: dropped, since a LIST costs as much as 12 GETs | 1.5 R | 2.9-3.4 R | 21,200-22,200 |
+| Readers derive from the records whether a tail exists; tails for a combiner's first slots | 1.45-1.5 R | 2.5-2.8 R | 19,800-20,300 |
+
+A wrong guess: readers first remembered that their last listing had come with no tail. Nearly all instances listed in the first slots of
+the burst, before there was one, and then went on probing.
+
+## What remains
+
+- The first slot of a burst has no tail, because several instances race for it. About 4% of the pushes meet a cold instance
+  in that time, take two rounds, and make the p99.
+- A combiner writes no tail below about 20 decisions a second, where the PUT would cost more than it saves.
+- On the real cluster the burst among clones sends 22,000 GETs, against 26,000 before. 5,400 of them are the three syncs of each
+  clone and 3,900 the one copy of the pack per instance. Replacing more probes by listings would lower the count and raise the bill.
