@@ -164,6 +164,13 @@ func (r *Reader) ExpectPush() {
 	r.view.pushAt = time.Now()
 }
 
+// ExpectUpload is ExpectPush for the request with the pack, which needs no sync if the log is quiet and its head recent.
+func (r *Reader) ExpectUpload() {
+	if current, _ := r.watchView(); r.isBusy(current) || !current.hasRecentHead(r.client.toDuration(maxBaseAge)) {
+		r.ExpectPush()
+	}
+}
+
 func (r *Reader) hasRecord(slot uint64) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

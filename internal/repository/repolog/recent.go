@@ -10,7 +10,8 @@ import (
 
 const (
 	// maxRecentPushCount bounds the pushes that a Reader remembers, at about 400 bytes each.
-	maxRecentPushCount = 16 << 10
+	// A push needs the last ten of its branch; an older base costs a search of the merged packs.
+	maxRecentPushCount = 64 << 10
 	// maxRecentPushAge is well below the default grace period, so the packs are still stored.
 	maxRecentPushAge = 10 * time.Minute
 	// maxRecentPackCount is the number of packs at which ListRecentPacks stops searching.

@@ -164,7 +164,7 @@ func (r *Reader) catchUp(ctx context.Context) error {
 	for _, probeCount := range r.planProbes(current) {
 		sharedCount := 0
 		if current.isPaced() {
-			sharedCount = probeCount - 1
+			sharedCount = probeCount
 		}
 		if reachedHead, err := r.probeSlots(ctx, probeCount, sharedCount); reachedHead || err != nil {
 			return err
@@ -204,18 +204,19 @@ func (r *Reader) probeSlots(ctx context.Context, count, sharedCount int) (reache
 	return false, nil
 }
 
-// fetchExpectedSlot is fetchSlot, but joins a read in flight. Only a read that
-// it sent itself proves absence, because an earlier one may predate the slot.
+// fetchExpectedSlot is fetchSlot, but joins a read in flight. That read may predate the
+// slot, so only the next one, which is sent after this call, proves absence.
 func (r *Reader) fetchExpectedSlot(ctx context.Context, slot uint64) error {
-	isOwnRead := false
-	_, err, _ := r.reads.Do("expected "+strconv.FormatUint(slot, 10), func() (any, error) {
+	key, isOwnRead := "expected "+strconv.FormatUint(slot, 10), false
+	readSlot := func() (any, error) {
 		isOwnRead = true
-		return nil, r.requestSlot(ctx, slot)
-	})
-	if err != nil && !isOwnRead {
-		return r.requestSlot(ctx, slot)
+		return nil, r.requestSlot(r.client.ctx, slot)
 	}
-	return err
+	_, err, _ := r.reads.Do(key, readSlot)
+	if err != nil && !isOwnRead && ctx.Err() == nil {
+		_, err, _ = r.reads.Do(key, readSlot)
+	}
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 // fetchSlot publishes the record of slot, or returns objstore.ErrNotFound.

@@ -26,7 +26,7 @@ func startValidationBasis(ctx context.Context, repo *repository.Repository, requ
 	if len(request.Updates) > 0 {
 		b.firstUpdate = request.Updates[0]
 	}
-	repo.Log.ExpectPush()
+	repo.Log.ExpectUpload()
 	if request.Pack != nil {
 		repo.StartTipLoad(ctx)
 	}
