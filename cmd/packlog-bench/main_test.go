@@ -108,10 +108,10 @@ func TestGeneratorsShareOneWorkload(t *testing.T) {
 	require.NoError(t, e2e.StartCluster(t, devcluster.Options{InstanceCount: 3}).WriteFile(readyPath))
 	startAt := time.Now().Add(20 * time.Second).Format(time.RFC3339)
 	var generators sync.WaitGroup
-	for index, expected := range []struct{ pushCount, cloneCount int }{{4, 0}, {0, 10}, {0, 10}} {
+	for index, expected := range []struct{ pushCount, cloneCount int }{{2, 0}, {2, 0}, {0, 10}, {0, 10}} {
 		generators.Go(func() {
 			t.Run(strconv.Itoa(index), func(t *testing.T) {
-				output := runTinyWorkload(t, "burst-clones --pushes 4 --spread 20ms --clones 20 --clone-window 200ms --clone-generators 2 --json",
+				output := runTinyWorkload(t, "burst-clones --pushes 4 --spread 20ms --clones 20 --clone-window 200ms --push-generators 2 --clone-generators 2 --json",
 					"--generator", strconv.Itoa(index), "--start-at", startAt, "--ready-file", readyPath)
 				var results report.Report
 				require.NoError(t, json.Unmarshal([]byte(output), &results))

@@ -31,7 +31,7 @@ type BurstOptions struct {
 
 // prepareBurst creates the pushes of a burst over spread, and returns the function that sends them from start.
 func (o BurstOptions) prepareBurst(
-	ctx context.Context, h *Harness, f *fixture, spread time.Duration,
+	ctx context.Context, h *Harness, f *fixture, spread time.Duration, generator GeneratorOptions,
 ) (func(results *recorder, start time.Time), error) {
 	agents, err := o.addAgents(ctx, f)
 	if err != nil {
@@ -48,9 +48,17 @@ func (o BurstOptions) prepareBurst(
 			return nil, err
 		}
 	}
+	for index, agent := range agents {
+		if !generator.ownsAgent(index) {
+			agent.recordPushStart()
+		}
+	}
 	arrivals := drawArrivals(h.newRandom(pushStream), o.Pushes, spread)
 	return func(results *recorder, start time.Time) {
 		runOpenLoop(ctx, start, arrivals, func(index int, scheduledAt time.Time) {
+			if !generator.ownsAgent(index) {
+				return
+			}
 			operation := pushOperation
 			if agents[index].generator.AssetSize > 0 {
 				operation += ", large"
@@ -153,7 +161,7 @@ func (w *Burst) importCases(ctx context.Context, h *Harness, repository *repogen
 
 func (w *Burst) runCase(ctx context.Context, h *Harness, burst burstCase) (*report.Run, error) {
 	f := burst.fixture
-	sendPushes, err := w.prepareBurst(ctx, h, f, burst.spread)
+	sendPushes, err := w.prepareBurst(ctx, h, f, burst.spread, singleGenerator)
 	if err != nil {
 		return nil, err
 	}

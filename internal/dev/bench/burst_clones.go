@@ -39,20 +39,21 @@ func planClones(random *rand.Rand, count int) []plannedClone {
 type BurstClones struct {
 	BurstOptions
 	GeneratorOptions
-	Spread      time.Duration `help:"Window over which the pushes arrive." default:"2s"`
-	BurstDelay  time.Duration `help:"Time from the start of the clones to the start of the pushes." default:"0s"`
-	Clones      int           `help:"Number of clones: 70% depth 1, 20% blobless and 10% full." default:"2000"`
-	CloneWindow time.Duration `help:"Window over which the clones arrive." default:"10s"`
-	Warm        bool          `help:"Warm up the instances."`
+	Spread          time.Duration `help:"Window over which the pushes arrive." default:"2s"`
+	BurstDelay      time.Duration `help:"Time from the start of the clones to the start of the pushes." default:"0s"`
+	Clones          int           `help:"Number of clones: 70% depth 1, 20% blobless and 10% full." default:"2000"`
+	CloneWindow     time.Duration `help:"Window over which the clones arrive." default:"10s"`
+	Warm            bool          `help:"Warm up the instances."`
+	CloneGenerators int           `help:"Make the clones in this many other processes, with the same options and --start-at." placeholder:"N"`
 }
 
 // Run runs the workload.
 func (w *BurstClones) Run(ctx context.Context, h *Harness) error {
-	if err := w.validate(h.options); err != nil {
+	if err := w.validate(h.options, w.CloneGenerators); err != nil {
 		return err
 	}
 	if w.Generator > 0 {
-		return w.runCloneGenerator(ctx, h)
+		return w.runShare(ctx, h)
 	}
 	if err := h.runOnEachTarget(ctx, defaultInstanceCount, w.runOnFixture); err != nil {
 		return err
@@ -63,7 +64,7 @@ func (w *BurstClones) Run(ctx context.Context, h *Harness) error {
 }
 
 func (w *BurstClones) runOnFixture(ctx context.Context, h *Harness, f *fixture) error {
-	sendPushes, err := w.prepareBurst(ctx, h, f, w.Spread)
+	sendPushes, err := w.prepareBurst(ctx, h, f, w.Spread, w.GeneratorOptions)
 	if err != nil {
 		return err
 	}
@@ -73,20 +74,22 @@ func (w *BurstClones) runOnFixture(ctx context.Context, h *Harness, f *fixture) 
 	return w.measureLoad(ctx, h, f, sendPushes)
 }
 
-// runCloneGenerator makes a share of the clones while generator 0 pushes.
-func (w *BurstClones) runCloneGenerator(ctx context.Context, h *Harness) error {
+// runShare makes a share of the pushes or of the clones on the repository of generator 0.
+func (w *BurstClones) runShare(ctx context.Context, h *Harness) error {
 	f, err := h.openFixture(ctx)
 	if err != nil {
 		return err
 	}
-	agents, err := w.addAgents(ctx, f)
+	sendPushes, err := w.prepareBurst(ctx, h, f, w.Spread, w.GeneratorOptions)
 	if err != nil {
 		return err
 	}
-	for _, agent := range agents {
-		agent.recordPushStart()
-	}
-	return w.measureLoad(ctx, h, f, func(*recorder, time.Time) {})
+	return w.measureLoad(ctx, h, f, sendPushes)
+}
+
+// ownsClone reports whether this process makes the clone at index of the schedule.
+func (w *BurstClones) ownsClone(index int) bool {
+	return w.Generator == w.PushGenerators+index%max(w.CloneGenerators, 1) || w.CloneGenerators == 0 && w.Generator == 0
 }
 
 func (w *BurstClones) measureLoad(ctx context.Context, h *Harness, f *fixture, sendPushes func(*recorder, time.Time)) error {

@@ -13,28 +13,29 @@ import (
 // counterLeadTime is how long before --start-at a run reads its initial counters.
 const counterLeadTime = time.Second
 
-// GeneratorOptions spreads the clones of a workload over several processes, for
-// a load that exceeds one machine's link. The processes do not communicate: the
-// same options give them the same repository, schedule and expected answers.
+// GeneratorOptions spreads a workload over several processes, for a load that
+// exceeds one machine's link. The processes do not communicate: the same
+// options give them the same repository, schedule and expected answers.
 type GeneratorOptions struct {
-	Generator       int `help:"Index of this process. 0 imports and pushes, and each from 1 to --clone-generators makes a share of the clones." placeholder:"INDEX"`
-	CloneGenerators int `help:"Make the clones in this many other processes, with the same options and --start-at." placeholder:"N"`
+	Generator      int `help:"Index of this process. 0 imports the repository. The processes that push come before those that clone." placeholder:"INDEX"`
+	PushGenerators int `help:"Make the pushes in this many processes, with the same options and --start-at." default:"1" positive:"" placeholder:"N"`
 }
 
-func (o GeneratorOptions) validate(options Options) error {
-	switch {
-	case o.Generator > o.CloneGenerators:
-		return fmt.Errorf("--generator is %d, but --clone-generators is %d", o.Generator, o.CloneGenerators)
-	case o.CloneGenerators > 0 && (options.StartAt.IsZero() || !options.Cluster.IsRunning() || options.Peer):
-		return errors.New("--clone-generators needs --start-at and a running cluster, and excludes --peer")
+// singleGenerator runs a whole workload in one process.
+var singleGenerator = GeneratorOptions{PushGenerators: 1}
+
+func (o GeneratorOptions) validate(options Options, cloneGeneratorCount int) error {
+	switch count := o.PushGenerators + cloneGeneratorCount; {
+	case o.Generator >= count:
+		return fmt.Errorf("--generator is %d, but --push-generators and --clone-generators add up to %d", o.Generator, count)
+	case count > 1 && (options.StartAt.IsZero() || !options.Cluster.IsRunning() || options.Peer):
+		return errors.New("--push-generators or --clone-generators needs --start-at and a running cluster, and excludes --peer")
 	}
 	return nil
 }
 
-// ownsClone reports whether this process makes the clone at index of the schedule.
-func (o GeneratorOptions) ownsClone(index int) bool {
-	return o.CloneGenerators == 0 || o.Generator == 1+index%o.CloneGenerators
-}
+// ownsAgent reports whether this process makes the pushes of the agent at index.
+func (o GeneratorOptions) ownsAgent(index int) bool { return index%o.PushGenerators == o.Generator }
 
 // openFixture returns the fixture of the repository that generator 0 imports.
 // Only generator 0 reads the cluster's counters.

@@ -23,11 +23,12 @@ type Steady struct {
 
 // Run runs the workload.
 func (w *Steady) Run(ctx context.Context, h *Harness) error {
-	return (&Sustained{Agents: w.Agents, Duration: w.Duration, Rates: []float64{w.Rate}}).Run(ctx, h)
+	return (&Sustained{GeneratorOptions: singleGenerator, Agents: w.Agents, Duration: w.Duration, Rates: []float64{w.Rate}}).Run(ctx, h)
 }
 
 // Sustained measures the throughput of one repository, and whether its latency drifts.
 type Sustained struct {
+	GeneratorOptions
 	Agents   int           `help:"Number of agents." default:"1000" positive:""`
 	Duration time.Duration `help:"Length of each run." default:"5m" positive:""`
 	Windows  int           `help:"Number of intervals to report separately." default:"10"`
@@ -36,6 +37,9 @@ type Sustained struct {
 
 // Run runs the workload.
 func (w *Sustained) Run(ctx context.Context, h *Harness) error {
+	if err := w.validate(h.options, 0); err != nil {
+		return err
+	}
 	repository, err := h.setUp(ctx, defaultInstanceCount, "default")
 	if err != nil {
 		return err
@@ -52,15 +56,28 @@ func (w *Sustained) Run(ctx context.Context, h *Harness) error {
 	return nil
 }
 
-func (w *Sustained) runOnFixture(ctx context.Context, h *Harness, f *fixture, rate float64) error {
-	if err := h.importFixtures(ctx, f); err != nil {
-		return err
-	}
+// prepareAgents returns nil for each agent of another generator.
+func (w *Sustained) prepareAgents(ctx context.Context, h *Harness, f *fixture) ([]*agent, error) {
 	agents, err := f.addAgents(ctx, w.Agents)
-	if err != nil {
-		return err
+	for index, foreign := range agents {
+		if !w.ownsAgent(index) {
+			delete(f.agents, foreign.branch)
+			agents[index], f.hasForeignRefs = nil, true
+		}
 	}
-	if err := h.resetInstances(ctx, f, "", true); err != nil {
+	if err != nil || w.Generator > 0 {
+		f.server = unmeteredTarget{f.server}
+		return agents, err
+	}
+	if err := h.importFixtures(ctx, f); err != nil {
+		return nil, err
+	}
+	return agents, h.resetInstances(ctx, f, "", true)
+}
+
+func (w *Sustained) runOnFixture(ctx context.Context, h *Harness, f *fixture, rate float64) error {
+	agents, err := w.prepareAgents(ctx, h, f)
+	if err != nil {
 		return err
 	}
 	label := fmt.Sprintf("%d agents for %s", w.Agents, w.Duration)
@@ -73,6 +90,9 @@ func (w *Sustained) runOnFixture(ctx context.Context, h *Harness, f *fixture, ra
 		var sampler sync.WaitGroup
 		sampler.Go(func() { packCounts = w.sampleLivePacks(ctx, f, results) })
 		runConcurrently(len(agents), func(index int) {
+			if !w.ownsAgent(index) {
+				return
+			}
 			agents[index].pushRepeatedly(ctx, results, func(turn int) (time.Time, bool) {
 				return getDueTime(results.startedAt, turn*len(agents)+index)
 			})
