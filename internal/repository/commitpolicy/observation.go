@@ -25,6 +25,8 @@ type Log struct {
 	FreshAt time.Time
 	// ReadAt is when the instance last served a read of the repository.
 	ReadAt time.Time
+	// BatchSize is the number of decisions in Slot, or 0 if that is unknown.
+	BatchSize int
 	// DecidedCount is the number of decided uploads whose window is open. Listings include them.
 	DecidedCount int
 }

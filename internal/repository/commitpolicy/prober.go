@@ -12,7 +12,7 @@ type prober struct {
 func (p *prober) chooseProbe(s *step) *Action {
 	for {
 		for slot := max(p.nextSlot, s.Log.Slot+1); slot <= p.lastSlot; slot++ {
-			isRepeated := s.Log.Mark.SlotInterval == 0 && slot+s.tuning.RepeatedProbeCount > p.lastSlot
+			isRepeated := s.repeatsProbes() && slot+s.tuning.RepeatedProbeCount > p.lastSlot
 			if isRepeated || !s.inFlight.hasSlot(Probe, slot) {
 				p.nextSlot = slot + 1
 				return &Action{Kind: Probe, Slot: slot}
@@ -30,6 +30,16 @@ func (p *prober) chooseProbe(s *step) *Action {
 		}
 		p.roundAt, p.nextSlot, p.lastSlot = s.Now, 0, lastSlot
 	}
+}
+
+func (s *step) repeatsProbes() bool {
+	isEarly := s.isCombinerActive() && s.isWithin(s.tuning.EarlyWait, s.Backlog.Since)
+	return s.Log.Mark.SlotInterval == 0 && !s.isCrowded() && !isEarly
+}
+
+func (s *step) isCrowded() bool {
+	return s.Log.BatchSize >= s.tuning.CrowdedBatchSize && s.isCombinerActive() ||
+		s.Backlog.UploadingCount+s.Backlog.StoredCount >= s.tuning.CrowdedBacklogSize
 }
 
 func (s *step) chooseCatchUp() *Action {
@@ -63,6 +73,8 @@ func (s *step) estimateNextSlotTime() time.Time {
 	dueAt := s.Log.WrittenAt.Add(s.Latency.Write - s.Latency.ToDuration(s.tuning.ProbeLead))
 	if interval := s.Log.Mark.SlotInterval; interval > 0 {
 		dueAt = s.Log.WrittenAt.Add(min(interval, s.getTimeoutAllowance()) + s.Latency.Write/2)
+	} else if s.isCrowded() {
+		dueAt = s.Log.WrittenAt.Add(s.Latency.Write)
 	}
 	if s.Log.isBehind() && dueAt.After(s.Now) {
 		return s.Now

@@ -23,6 +23,11 @@ type Tuning struct {
 
 	// A follower probes as often as the combiner lists, within these bounds.
 	MinProbeInterval, MaxProbeInterval RoundTrips
+	// From CrowdedBatchSize decisions in a slot or CrowdedBacklogSize own uploads on, nearly all instances
+	// probe at once, which would exceed the store's rate. Each then has one probe of a slot in flight.
+	CrowdedBatchSize, CrowdedBacklogSize int
+	// A verdict is rare before EarlyWait after the upload, so no probe is repeated until then.
+	EarlyWait RoundTrips
 	// ProbeLead is how long before a slot's expected write it is first probed.
 	ProbeLead RoundTrips
 	// RepeatedProbeCount is the number of newest due slots that are probed again while a probe is in flight.
@@ -75,6 +80,7 @@ func NewDefaultTuning() *Tuning {
 		MaxLostRaceCount: 2, RankedCount: 24, LeadingCount: 3,
 
 		MinProbeInterval: 0.25, MaxProbeInterval: 0.5, ProbeLead: 0.6, RepeatedProbeCount: 2, MaxProbeCount: 12,
+		CrowdedBatchSize: 30, CrowdedBacklogSize: 3, EarlyWait: 0.5,
 		SlotTimeout: 3, PickupTimeout: 4, MinTimeoutExtension: 2, MaxTimeoutExtension: 20 * time.Second,
 
 		CombinerIdleTimeout: 10, FollowedAge: 7,

@@ -55,7 +55,7 @@ func (d *driver) newObservation(current view) *commitpolicy.Observation {
 	return &commitpolicy.Observation{
 		Now: time.Now(), Latency: d.client.latency.getMeans(), Backlog: d.describeBacklog(), Queue: d.queue.describe(),
 		Log: commitpolicy.Log{
-			Slot: state.Slot, Head: current.head, Mark: getMark(current), IsOwn: state.WriterID == d.writerID,
+			Slot: state.Slot, Head: current.head, Mark: getMark(current), IsOwn: state.WriterID == d.writerID, BatchSize: current.decisionCount,
 			WrittenAt: current.writtenAt, FreshAt: current.freshAt, ReadAt: current.readAt, DecidedCount: state.CountDecidedUploads(),
 		},
 	}
