@@ -3,6 +3,8 @@ package commitload
 import (
 	"testing"
 	"time"
+
+	"github.com/veltrane/packlog/internal/repository/repolog"
 )
 
 // newBurst returns the main job on store: 300 pushes in 2 s on 200 cold instances, among 200 clones a second.
@@ -16,45 +18,59 @@ func newSteadyLoad(pushCount int, spread time.Duration) scenario {
 
 func TestLatencyAndCostAtEachRate(t *testing.T) {
 	checkCases(t, 3, []testCase{
-		{"main job", newBurst(storeModel{}), limits{}},
-		{"300 in 2 s", newSteadyLoad(300, 2*time.Second), limits{}},
-		{"300 at once", newSteadyLoad(300, 0), limits{}},
-		{"second burst", scenario{instanceCount: 200, pushCount: 300, tailPushCount: 300, tail: interval{10 * time.Second, 12 * time.Second}}, limits{}},
-		{"0.2 a second", newSteadyLoad(100, 500*time.Second), limits{}},
-		{"2 a second", newSteadyLoad(200, 100*time.Second), limits{}},
-		{"10 a second", newSteadyLoad(300, 30*time.Second), limits{}},
-		{"40 a second", newSteadyLoad(300, 7500*time.Millisecond), limits{}},
+		{"main job", newBurst(storeModel{}), limits{commitP99: 4.4, reads: 42, uploadReads: 0.01, listedKeys: 45, cost: 33}},
+		{"300 in 2 s", newSteadyLoad(300, 2*time.Second), limits{commitP99: 4.5, cost: 28}},
+		{"300 at once", newSteadyLoad(300, 0), limits{commitP99: 6.8, slotCount: 20, cost: 23}},
+		{"second burst", scenario{instanceCount: 200, pushCount: 300, tailPushCount: 300, tail: interval{10 * time.Second, 12 * time.Second}}, limits{tailP99: 10.5, listedKeys: 90}},
+		{"0.2 a second", newSteadyLoad(100, 500*time.Second), limits{commitP99: 4.5, uploadListings: 0.3}},
+		{"2 a second", newSteadyLoad(200, 100*time.Second), limits{commitP99: 5.3, cost: 42}},
+		{"10 a second", newSteadyLoad(300, 30*time.Second), limits{commitP99: 5.4, cost: 39}},
+		{"40 a second", newSteadyLoad(300, 7500*time.Millisecond), limits{commitP99: 5, cost: 36}},
+		{"1,000 a second", scenario{instanceCount: 20, pushCount: 2000, spread: 2 * time.Second}, limits{commitP99: 7, slotCount: 32, listedKeys: 25}},
+	})
+}
+
+// Every scenario checks that each push is decided exactly once.
+func TestEveryStrategyAndManifestPlacement(t *testing.T) {
+	newCase := func(name string, options repolog.Options) testCase {
+		return testCase{name, scenario{options: options, instanceCount: 20, pushCount: 60, spread: 200 * time.Millisecond}, limits{}}
+	}
+	checkCases(t, 1, []testCase{
+		newCase("cooperative", repolog.Options{}),
+		newCase("manifest in body only", repolog.Options{ManifestInBodyOnly: true}),
+		newCase("group", repolog.Options{Strategy: repolog.Group}),
+		newCase("backoff", repolog.Options{Strategy: repolog.Backoff}),
 	})
 }
 
 func TestBurstOnAsymmetricStores(t *testing.T) {
 	checkCases(t, 1, []testCase{
-		{"s3", newBurst(storeModel{latency: drawS3Latency}), limits{}},
-		{"GET 2, PUT 2, LIST 2", newBurst(storeModel{latency: newUniformLatency(2, 2, 2)}), limits{}},
-		{"GET 15, PUT 100, LIST 50", newBurst(storeModel{latency: newUniformLatency(15, 100, 50)}), limits{}},
-		{"GET 2, PUT 300, LIST 2", newBurst(storeModel{latency: newUniformLatency(2, 300, 2)}), limits{}},
-		{"GET 2, PUT 2, LIST 300", newBurst(storeModel{latency: newUniformLatency(2, 2, 300)}), limits{}},
-		{"GET 300, PUT 2, LIST 2", newBurst(storeModel{latency: newUniformLatency(300, 2, 2)}), limits{}},
-		{"GET 300, PUT 300, LIST 300", newBurst(storeModel{latency: newUniformLatency(300, 300, 300)}), limits{}},
-		{"1% slow", newBurst(storeModel{slowFraction: 0.01}), limits{}},
+		{"s3", newBurst(storeModel{latency: drawS3Latency}), limits{commitP99: 6, cost: 32}},
+		{"GET 2, PUT 2, LIST 2", newBurst(storeModel{latency: newUniformLatency(2, 2, 2)}), limits{commitP99: 0.8}},
+		{"GET 15, PUT 100, LIST 50", newBurst(storeModel{latency: newUniformLatency(15, 100, 50)}), limits{commitP99: 6.5, cost: 30}},
+		{"GET 2, PUT 300, LIST 2", newBurst(storeModel{latency: newUniformLatency(2, 300, 2)}), limits{commitP99: 18, cost: 40}},
+		{"GET 2, PUT 2, LIST 300", newBurst(storeModel{latency: newUniformLatency(2, 2, 300)}), limits{commitP99: 12, cost: 40}},
+		{"GET 300, PUT 2, LIST 2", newBurst(storeModel{latency: newUniformLatency(300, 2, 2)}), limits{commitP99: 25}},
+		{"GET 300, PUT 300, LIST 300", newBurst(storeModel{latency: newUniformLatency(300, 300, 300)}), limits{commitP99: 27, cost: 50}},
+		{"1% slow", newBurst(storeModel{slowFraction: 0.01}), limits{commitP99: 6.5}},
 	})
 }
 
 func TestFailedOrSlowCombinerIsReplaced(t *testing.T) {
 	checkCases(t, 1, []testCase{
-		{"crash", scenario{instanceCount: 100, pushCount: 200, spread: 2 * time.Second, faultAt: time.Second}, limits{slotCount: 60}},
-		{"crash while pacing", scenario{instanceCount: 20, pushCount: 1500, spread: 1500 * time.Millisecond, faultAt: time.Second}, limits{listedKeys: 25}},
-		{"10 times slower", scenario{instanceCount: 100, pushCount: 500, spread: 5 * time.Second, faultAt: time.Second, slowdown: 10}, limits{}},
-		{"10 times slower while pacing", scenario{instanceCount: 20, pushCount: 3000, spread: 5 * time.Second, faultAt: time.Second, slowdown: 10}, limits{}},
+		{"crash", scenario{instanceCount: 100, pushCount: 200, spread: 2 * time.Second, faultAt: time.Second}, limits{slotCount: 60, commitP99: 11}},
+		{"crash while pacing", scenario{instanceCount: 20, pushCount: 1500, spread: 1500 * time.Millisecond, faultAt: time.Second}, limits{listedKeys: 25, commitP99: 16}},
+		{"10 times slower", scenario{instanceCount: 100, pushCount: 500, spread: 5 * time.Second, faultAt: time.Second, slowdown: 10}, limits{commitP99: 10}},
+		{"10 times slower while pacing", scenario{instanceCount: 20, pushCount: 3000, spread: 5 * time.Second, faultAt: time.Second, slowdown: 10}, limits{commitP99: 14}},
 	})
 }
 
 func TestSlowListingsAndManifestReads(t *testing.T) {
 	checkCases(t, 1, []testCase{
-		{"serial listings", scenario{instanceCount: 100, pushCount: 200, spread: 4 * time.Second, store: storeModel{listingServiceTime: 60 * time.Millisecond}}, limits{uploadListings: 1}},
-		{"serial keys, at once", scenario{instanceCount: 200, pushCount: 300, store: storeModel{keyServiceTime: 45 * time.Microsecond}}, limits{listedKeys: 100}},
-		{"serial keys, 400 a second", scenario{instanceCount: 20, pushCount: 2000, spread: 5 * time.Second, store: storeModel{keyServiceTime: 45 * time.Microsecond}}, limits{}},
-		{"listings take 2 s", scenario{instanceCount: 50, pushCount: 1000, spread: 20 * time.Second, store: storeModel{listingDelay: 2 * time.Second}}, limits{}},
-		{"manifest reads take 0.5 s", scenario{instanceCount: 100, pushCount: 300, spread: time.Second, hasLargeManifests: true, store: storeModel{uploadReadDelay: 500 * time.Millisecond}}, limits{uploadReads: 5}},
+		{"serial listings", scenario{instanceCount: 100, pushCount: 200, spread: 4 * time.Second, store: storeModel{listingServiceTime: 60 * time.Millisecond}}, limits{uploadListings: 1, commitP99: 35}},
+		{"serial keys, at once", scenario{instanceCount: 200, pushCount: 300, store: storeModel{keyServiceTime: 45 * time.Microsecond}}, limits{listedKeys: 100, commitP99: 8.5}},
+		{"serial keys, 400 a second", scenario{instanceCount: 20, pushCount: 2000, spread: 5 * time.Second, store: storeModel{keyServiceTime: 45 * time.Microsecond}}, limits{commitP99: 6}},
+		{"listings take 2 s", scenario{instanceCount: 50, pushCount: 1000, spread: 20 * time.Second, store: storeModel{listingDelay: 2 * time.Second}}, limits{commitP99: 100, writes: 1.6}},
+		{"manifest reads take 0.5 s", scenario{instanceCount: 100, pushCount: 300, spread: time.Second, hasLargeManifests: true, store: storeModel{uploadReadDelay: 500 * time.Millisecond}}, limits{uploadReads: 5, commitP99: 22}},
 	})
 }
