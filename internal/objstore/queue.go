@@ -40,6 +40,13 @@ func (q *Queue) Enter(ctx context.Context, key string, size int64) (_ context.Co
 	return context.WithValue(ctx, queueEntryKey{}, entry), turn.Release, err
 }
 
+// IsThrottled reports whether requests under the prefix of key have to wait for their turn.
+func (q *Queue) IsThrottled(key string) bool {
+	q.windows.mutex.Lock()
+	defer q.windows.mutex.Unlock()
+	return q.windows.byPrefix[getRatePrefix(key)] != nil
+}
+
 func getQueueEntry(ctx context.Context) *queueEntry {
 	entry, _ := ctx.Value(queueEntryKey{}).(*queueEntry)
 	return entry

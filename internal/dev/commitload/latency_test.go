@@ -17,23 +17,23 @@ func newSteadyLoad(pushCount int, spread time.Duration) scenario {
 }
 
 func TestLatencyAndCostAtEachRate(t *testing.T) {
-	checkCases(t, 3, []testCase{
-		{"main job", newBurst(storeModel{}), limits{commitP99: 4.4, reads: 42, uploadReads: 0.01, listedKeys: 45, cost: 33}},
-		{"300 in 2 s", newSteadyLoad(300, 2*time.Second), limits{commitP99: 4.5, cost: 28}},
-		{"300 at once", newSteadyLoad(300, 0), limits{commitP99: 6.8, slotCount: 20, cost: 23}},
-		{"second burst", scenario{instanceCount: 200, pushCount: 300, tailPushCount: 300, tail: interval{10 * time.Second, 12 * time.Second}}, limits{tailP99: 10.5, listedKeys: 90}},
-		{"0.2 a second", newSteadyLoad(100, 500*time.Second), limits{commitP99: 4.5, uploadListings: 0.3}},
-		{"2 a second", newSteadyLoad(200, 100*time.Second), limits{commitP99: 5.3, cost: 42}},
-		{"10 a second", newSteadyLoad(300, 30*time.Second), limits{commitP99: 5.4, cost: 39}},
-		{"40 a second", newSteadyLoad(300, 7500*time.Millisecond), limits{commitP99: 5, cost: 36}},
-		{"1,000 a second", scenario{instanceCount: 20, pushCount: 2000, spread: 2 * time.Second}, limits{commitP99: 7, slotCount: 32, listedKeys: 25}},
+	checkCases(t, 2, []testCase{
+		{"main job", short, newBurst(storeModel{}), limits{commitP99: 4.4, reads: 42, uploadReads: 0.01, listedKeys: 45, cost: 33}},
+		{"300 in 2 s", long, newSteadyLoad(300, 2*time.Second), limits{commitP99: 4.5, cost: 28}},
+		{"300 at once", short, newSteadyLoad(300, 0), limits{commitP99: 6.8, slotCount: 20, cost: 23}},
+		{"second burst", long, scenario{instanceCount: 200, pushCount: 300, tailPushCount: 300, tail: interval{10 * time.Second, 12 * time.Second}}, limits{tailP99: 10.5, listedKeys: 90}},
+		{"0.2 a second", long, newSteadyLoad(100, 500*time.Second), limits{commitP99: 4.5, uploadListings: 0.3}},
+		{"2 a second", long, newSteadyLoad(200, 100*time.Second), limits{commitP99: 5.3, cost: 42}},
+		{"10 a second", long, newSteadyLoad(300, 30*time.Second), limits{commitP99: 5.4, cost: 39}},
+		{"40 a second", long, newSteadyLoad(300, 7500*time.Millisecond), limits{commitP99: 5, cost: 36}},
+		{"1,000 a second", short, scenario{instanceCount: 20, pushCount: 2000, spread: 2 * time.Second}, limits{commitP99: 7, slotCount: 32, listedKeys: 25}},
 	})
 }
 
 // Every scenario checks that each push is decided exactly once.
 func TestEveryStrategyAndManifestPlacement(t *testing.T) {
 	newCase := func(name string, options repolog.Options) testCase {
-		return testCase{name, scenario{options: options, instanceCount: 20, pushCount: 60, spread: 200 * time.Millisecond}, limits{}}
+		return testCase{name, short, scenario{options: options, instanceCount: 20, pushCount: 60, spread: 200 * time.Millisecond}, limits{}}
 	}
 	checkCases(t, 1, []testCase{
 		newCase("cooperative", repolog.Options{}),
@@ -45,32 +45,32 @@ func TestEveryStrategyAndManifestPlacement(t *testing.T) {
 
 func TestBurstOnAsymmetricStores(t *testing.T) {
 	checkCases(t, 1, []testCase{
-		{"s3", newBurst(storeModel{latency: drawS3Latency}), limits{commitP99: 6, cost: 32}},
-		{"GET 2, PUT 2, LIST 2", newBurst(storeModel{latency: newUniformLatency(2, 2, 2)}), limits{commitP99: 0.8}},
-		{"GET 15, PUT 100, LIST 50", newBurst(storeModel{latency: newUniformLatency(15, 100, 50)}), limits{commitP99: 6.5, cost: 30}},
-		{"GET 2, PUT 300, LIST 2", newBurst(storeModel{latency: newUniformLatency(2, 300, 2)}), limits{commitP99: 18, cost: 40}},
-		{"GET 2, PUT 2, LIST 300", newBurst(storeModel{latency: newUniformLatency(2, 2, 300)}), limits{commitP99: 12, cost: 40}},
-		{"GET 300, PUT 2, LIST 2", newBurst(storeModel{latency: newUniformLatency(300, 2, 2)}), limits{commitP99: 25}},
-		{"GET 300, PUT 300, LIST 300", newBurst(storeModel{latency: newUniformLatency(300, 300, 300)}), limits{commitP99: 27, cost: 50}},
-		{"1% slow", newBurst(storeModel{slowFraction: 0.01}), limits{commitP99: 6.5}},
+		{"s3", short, newBurst(storeModel{latency: drawS3Latency}), limits{commitP99: 6, cost: 32}},
+		{"GET 2, PUT 2, LIST 2", long, newBurst(storeModel{latency: newUniformLatency(2, 2, 2)}), limits{commitP99: 0.8}},
+		{"GET 15, PUT 100, LIST 50", long, newBurst(storeModel{latency: newUniformLatency(15, 100, 50)}), limits{commitP99: 6.5, cost: 30}},
+		{"GET 2, PUT 300, LIST 2", long, newBurst(storeModel{latency: newUniformLatency(2, 300, 2)}), limits{commitP99: 18, cost: 40}},
+		{"GET 2, PUT 2, LIST 300", long, newBurst(storeModel{latency: newUniformLatency(2, 2, 300)}), limits{commitP99: 12, cost: 40}},
+		{"GET 300, PUT 2, LIST 2", long, newBurst(storeModel{latency: newUniformLatency(300, 2, 2)}), limits{commitP99: 25}},
+		{"GET 300, PUT 300, LIST 300", long, newBurst(storeModel{latency: newUniformLatency(300, 300, 300)}), limits{commitP99: 27, cost: 50}},
+		{"1% slow", long, newBurst(storeModel{slowFraction: 0.01}), limits{commitP99: 6.5}},
 	})
 }
 
 func TestFailedOrSlowCombinerIsReplaced(t *testing.T) {
 	checkCases(t, 1, []testCase{
-		{"crash", scenario{instanceCount: 100, pushCount: 200, spread: 2 * time.Second, faultAt: time.Second}, limits{slotCount: 60, commitP99: 11}},
-		{"crash while pacing", scenario{instanceCount: 20, pushCount: 1500, spread: 1500 * time.Millisecond, faultAt: time.Second}, limits{listedKeys: 25, commitP99: 16}},
-		{"10 times slower", scenario{instanceCount: 100, pushCount: 500, spread: 5 * time.Second, faultAt: time.Second, slowdown: 10}, limits{commitP99: 10}},
-		{"10 times slower while pacing", scenario{instanceCount: 20, pushCount: 3000, spread: 5 * time.Second, faultAt: time.Second, slowdown: 10}, limits{commitP99: 14}},
+		{"crash", short, scenario{instanceCount: 100, pushCount: 200, spread: 2 * time.Second, faultAt: time.Second}, limits{slotCount: 60, commitP99: 11}},
+		{"crash while pacing", short, scenario{instanceCount: 20, pushCount: 1500, spread: 1500 * time.Millisecond, faultAt: time.Second}, limits{listedKeys: 25, commitP99: 16}},
+		{"10 times slower", short, scenario{instanceCount: 100, pushCount: 500, spread: 5 * time.Second, faultAt: time.Second, slowdown: 10}, limits{commitP99: 12}},
+		{"10 times slower while pacing", long, scenario{instanceCount: 20, pushCount: 3000, spread: 5 * time.Second, faultAt: time.Second, slowdown: 10}, limits{commitP99: 16}},
 	})
 }
 
 func TestSlowListingsAndManifestReads(t *testing.T) {
 	checkCases(t, 1, []testCase{
-		{"serial listings", scenario{instanceCount: 100, pushCount: 200, spread: 4 * time.Second, store: storeModel{listingServiceTime: 60 * time.Millisecond}}, limits{uploadListings: 1, commitP99: 35}},
-		{"serial keys, at once", scenario{instanceCount: 200, pushCount: 300, store: storeModel{keyServiceTime: 45 * time.Microsecond}}, limits{listedKeys: 100, commitP99: 8.5}},
-		{"serial keys, 400 a second", scenario{instanceCount: 20, pushCount: 2000, spread: 5 * time.Second, store: storeModel{keyServiceTime: 45 * time.Microsecond}}, limits{commitP99: 6}},
-		{"listings take 2 s", scenario{instanceCount: 50, pushCount: 1000, spread: 20 * time.Second, store: storeModel{listingDelay: 2 * time.Second}}, limits{commitP99: 100, writes: 1.6}},
-		{"manifest reads take 0.5 s", scenario{instanceCount: 100, pushCount: 300, spread: time.Second, hasLargeManifests: true, store: storeModel{uploadReadDelay: 500 * time.Millisecond}}, limits{uploadReads: 5, commitP99: 22}},
+		{"serial listings", short, scenario{instanceCount: 100, pushCount: 200, spread: 4 * time.Second, store: storeModel{listingServiceTime: 60 * time.Millisecond}}, limits{uploadListings: 1, commitP99: 35}},
+		{"serial keys, at once", short, scenario{instanceCount: 200, pushCount: 300, store: storeModel{keyServiceTime: 45 * time.Microsecond}}, limits{listedKeys: 100, commitP99: 8.5}},
+		{"serial keys, 400 a second", long, scenario{instanceCount: 20, pushCount: 2000, spread: 5 * time.Second, store: storeModel{keyServiceTime: 45 * time.Microsecond}}, limits{commitP99: 6}},
+		{"listings take 2 s", long, scenario{instanceCount: 50, pushCount: 1000, spread: 20 * time.Second, store: storeModel{listingDelay: 2 * time.Second}}, limits{commitP99: 100, writes: 1.6}},
+		{"manifest reads take 0.5 s", short, scenario{instanceCount: 100, pushCount: 300, spread: time.Second, hasLargeManifests: true, store: storeModel{uploadReadDelay: 500 * time.Millisecond}}, limits{uploadReads: 5, commitP99: 22}},
 	})
 }

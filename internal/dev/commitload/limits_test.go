@@ -20,8 +20,12 @@ type limits struct {
 	slotCount float64
 }
 
+// The long cases run only with TEST_LONG=1.
+const short, long = false, true
+
 type testCase struct {
-	name string
+	name   string
+	isLong bool
 	scenario
 	limits
 }
@@ -37,6 +41,9 @@ func checkCases(t *testing.T, defaultSeedCount int, cases []testCase) {
 	t.Logf("%-34s%s", "", tableHeader)
 	for _, test := range cases {
 		t.Run(test.name, func(t *testing.T) {
+			if test.isLong && os.Getenv("TEST_LONG") == "" {
+				t.Skip("set TEST_LONG=1 to run it")
+			}
 			t.Parallel()
 			var sum result
 			seedCount := getSeedCount(defaultSeedCount)

@@ -128,5 +128,8 @@ func (s *step) getLastShardedSlot() uint64 {
 func (c *combiner) getTimeoutExtension(s *step) time.Duration {
 	delay := max(c.lister.lastDuration, s.Now.Sub(c.lastWriteAt)-s.Log.Mark.SlotInterval)
 	required, previous := 2*delay-s.Latency.toTimeout(s.tuning.SlotTimeout), s.Log.Mark.TimeoutExtension
+	if s.Queue.IsThrottled {
+		return min(max(previous, 2*required, s.Latency.toTimeout(s.tuning.ThrottledTimeoutExtension)), s.tuning.MaxTimeoutExtension)
+	}
 	return min(previous, max(required, previous/2))
 }

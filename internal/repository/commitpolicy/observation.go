@@ -41,7 +41,7 @@ type Mark struct {
 	SlotInterval time.Duration
 	// ListingInterval is the time between its listings. Followers need not probe more often.
 	ListingInterval time.Duration
-	// TimeoutExtension is added to the followers' timeouts. Only a takeover raises it,
+	// TimeoutExtension is added to the followers' timeouts. Only a takeover or throttling raises it,
 	// so it adapts to a slow store, but a slow combiner cannot use it to keep its role.
 	TimeoutExtension time.Duration
 	// LastShardedSlot, unless 0, is the last slot that told pushers to spread their uploads over all shards.
@@ -67,6 +67,8 @@ type Queue struct {
 	Unread []ExpiryCount
 	// CanRead reports that a read of a manifest has yet to start, and that the limit on concurrent reads admits it.
 	CanRead bool
+	// IsThrottled reports that the store limits the rate of those reads, which would slow any other combiner too.
+	IsThrottled bool
 }
 
 // ExpiryCount is the number of uploads with one expiry.

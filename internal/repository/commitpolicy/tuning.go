@@ -39,6 +39,8 @@ type Tuning struct {
 	// Each takeover doubles Mark.TimeoutExtension, within these bounds.
 	MinTimeoutExtension RoundTrips
 	MaxTimeoutExtension time.Duration
+	// ThrottledTimeoutExtension is the least that a combiner states while its reads are throttled.
+	ThrottledTimeoutExtension RoundTrips
 
 	// CombinerIdleTimeout is how long a combiner lists after its last slot. Followers rely on that for FollowedAge.
 	CombinerIdleTimeout, FollowedAge RoundTrips
@@ -81,13 +83,13 @@ func NewDefaultTuning() *Tuning {
 
 		MinProbeInterval: 0.25, MaxProbeInterval: 0.5, ProbeLead: 0.6, RepeatedProbeCount: 2, MaxProbeCount: 12,
 		CrowdedBatchSize: 30, CrowdedBacklogSize: 3, EarlyWait: 0.5,
-		SlotTimeout: 3, PickupTimeout: 4, MinTimeoutExtension: 2, MaxTimeoutExtension: 20 * time.Second,
+		SlotTimeout: 3, PickupTimeout: 4, MinTimeoutExtension: 2, MaxTimeoutExtension: 20 * time.Second, ThrottledTimeoutExtension: 16,
 
 		CombinerIdleTimeout: 10, FollowedAge: 7,
 		MinListingInterval: 0.25, MaxListingInterval: 1.8, MaxConcurrentListings: 6,
 		WindowListingPeriod: 4, RecentSlotCount: 8, PacedRecentSlotCount: 3,
 		MaxUnlistedSlotCount: 8, ReservedSlotCount: 4,
-		MinPacedUploadCount: 400, MaxPacedUploadCount: 8000, MinSlotInterval: 2, MaxSlotInterval: 4,
+		MinPacedUploadCount: 400, MaxPacedUploadCount: 16_000, MinSlotInterval: 2, MaxSlotInterval: 4,
 		SlotIntervalLimit: 300 * time.Millisecond, PacedListingLead: 1.5, MinSplitUploadCount: 1000, MinShardedUploadCount: 1600,
 		MinDuplicatedRate: 3, MinDuplicatedLatencyRatio: 1.7,
 

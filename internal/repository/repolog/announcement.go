@@ -136,6 +136,7 @@ func (c *committer) resolveLocked(announced *announcement, result Result, err er
 
 // deliverVerdicts resolves the announcements that record decides or outlives.
 func (c *committer) deliverVerdicts(previous *repostate.State, record *repostate.Record, state *repostate.State) {
+	c.lastBatchSize.Store(int64(len(record.Decisions)))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.announcements) == 0 {

@@ -24,7 +24,9 @@ type committer struct {
 	writerID uint64
 	// proposedSlot is the last slot that this committer tried to create. Only its record shows who won.
 	proposedSlot atomic.Uint64
-	events       *eventQueue
+	// lastBatchSize is the number of decisions in the last applied record.
+	lastBatchSize atomic.Int64
+	events        *eventQueue
 
 	// mutex is acquired after the reader's.
 	mutex         sync.Mutex

@@ -12,6 +12,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/commitpolicy"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -51,11 +52,12 @@ func (d *driver) runPolicy(ctx context.Context) error {
 }
 
 func (d *driver) newObservation(current view) *commitpolicy.Observation {
-	state := current.state
+	state, queue := current.state, d.queue.describe()
+	queue.IsThrottled = len(queue.Unread) > 0 && d.client.manifestReads.IsThrottled(keys.GetUploadsPrefix(d.reader.name, 0))
 	return &commitpolicy.Observation{
-		Now: time.Now(), Latency: d.client.latency.getMeans(), Backlog: d.describeBacklog(), Queue: d.queue.describe(),
+		Now: time.Now(), Latency: d.client.latency.getMeans(), Backlog: d.describeBacklog(), Queue: queue,
 		Log: commitpolicy.Log{
-			Slot: state.Slot, Head: current.head, Mark: getMark(current), IsOwn: state.WriterID == d.writerID, BatchSize: current.decisionCount,
+			Slot: state.Slot, Head: current.head, Mark: getMark(current), IsOwn: state.WriterID == d.writerID, BatchSize: int(d.lastBatchSize.Load()),
 			WrittenAt: current.writtenAt, FreshAt: current.freshAt, ReadAt: current.readAt, DecidedCount: state.CountDecidedUploads(),
 		},
 	}
