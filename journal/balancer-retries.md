@@ -31,3 +31,8 @@ listener while draining. Clones and large pushes are therefore kept out of the b
 
 The monitor sits below retries and hedging, and counts a throttled request as an answer. Above them, a throttled bucket would look like an outage.
 A check sends up to three GETs in its 500 ms, so that one slow answer does not remove an instance.
+
+## Measured
+
+One run of `burst-faults --haproxy` on 32 cores at a load average of 290, where R was 349 ms: checks failed 289 times for 30 real faults, and all
+300 pushes got `ok` without a client retry. Its p99 of 7.3 s and maximum of 38 s describe that machine, not a quiet one.
