@@ -59,6 +59,8 @@ func (s *step) getProbeInterval() time.Duration {
 	interval := s.Latency.ToDuration(s.tuning.MinProbeInterval)
 	if s.isCombinerActive() {
 		interval = min(max(interval, s.Log.Mark.ListingInterval), s.Latency.ToDuration(s.tuning.MaxProbeInterval))
+	} else if s.inFlight.countKind(Write) > 0 { // Most direct writes win.
+		interval = s.Latency.ToDuration(s.tuning.MaxProbeInterval)
 	}
 	return max(interval, (s.tuning.MinProbeInterval / s.tuning.PickupTimeout).multiply(s.Log.Mark.TimeoutExtension))
 }
