@@ -177,7 +177,7 @@ func (c *repoRestoreCommand) Run(ctx context.Context, output *console) error {
 		return withExitCode(exitcode.Usage, errors.New("--ref needs --slot"))
 	}
 	return c.runWithAdmin(ctx, func(admin *repoadmin.Service) error {
-		restored, err := admin.RestoreRef(ctx, c.Actor, c.Name, c.Ref, c.Slot)
+		restored, err := admin.RestoreRef(ctx, c.Actor, c.Name, repoadmin.RestoreRefOptions{Ref: c.Ref, Slot: c.Slot})
 		if err != nil {
 			return err
 		}

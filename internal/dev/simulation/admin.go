@@ -105,7 +105,7 @@ func (c *client) restoreRef(ctx context.Context) {
 	name, slot := drawElement(c.random, branchNames[:c.scenario.branchCount]...), c.drawSlot()
 	var restoration *repoadmin.RefRestoration
 	request := c.sendRequest(ctx, fmt.Sprintf("restore %s to slot %d", name, slot), func(ctx context.Context, server *instance) (err error) {
-		restoration, err = server.Admin.RestoreRef(ctx, c.actor, c.repository, name, slot)
+		restoration, err = server.Admin.RestoreRef(ctx, c.actor, c.repository, repoadmin.RestoreRefOptions{Ref: name, Slot: slot})
 		return err
 	})
 	var expected *version

@@ -259,7 +259,7 @@ func TestRestorePastRetentionIsRefused(t *testing.T) {
 		other.Push(sourceName, "main", firstCommit, maintenancetest.NewCommit("unrelated"))
 		time.Sleep(time.Second)
 		other.RequireCollect(sourceName, purgePolicy)
-		_, err := other.admin.RestoreRef(t.Context(), actor, sourceName, "main", 1)
+		_, err := other.admin.RestoreRef(t.Context(), actor, sourceName, repoadmin.RestoreRefOptions{Ref: "main", Slot: 1})
 		requireCode(t, repostate.NotFound, err)
 
 		_, err = other.admin.Delete(t.Context(), actor, sourceName)

@@ -21,10 +21,18 @@ type RefRestoration struct {
 	Slot uint64 `json:"slot"`
 }
 
-// RestoreRef sets a ref to the value that it had after slot. This is an ordinary
+// RestoreRefOptions selects the value to restore: that of Ref after Slot.
+type RestoreRefOptions struct {
+	Ref  string
+	Slot uint64
+	// IsRefLimited is that of the repostate.Operation.
+	IsRefLimited bool
+}
+
+// RestoreRef sets a ref to a value that it had before. This is an ordinary
 // push: it needs the objects, obeys protection, and can be undone in turn.
-func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Name, refName string, slot uint64) (*RefRestoration, error) {
-	refName = refname.Qualify(refName)
+func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Name, options RestoreRefOptions) (*RefRestoration, error) {
+	refName, slot := refname.Qualify(options.Ref), options.Slot
 	if err := refname.Validate(refName); err != nil {
 		return nil, newRejection(name, repostate.Invalid, "%v", err)
 	}
@@ -52,6 +60,7 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 	}
 	result, err := s.ingester.Push(ctx, repo, ingest.Request{
 		Actor:              actor,
+		IsRefLimited:       options.IsRefLimited,
 		Format:             state.Format,
 		Updates:            []repostate.RefUpdate{{Name: refName, Old: current.ID, New: pastID}},
 		Options:            []string{fmt.Sprintf("restore-slot=%d", slot)},

@@ -180,6 +180,7 @@ func restoreRef(c *call) error {
 	if err := c.grant.AuthorizeRef(refname.Qualify(body.Ref)); err != nil {
 		return err
 	}
-	restoration, err := c.getAdmin().RestoreRef(c.ctx, c.grant.Subject, c.repo.Name, body.Ref, body.Slot)
+	options := repoadmin.RestoreRefOptions{Ref: body.Ref, Slot: body.Slot, IsRefLimited: len(c.grant.Refs) > 0}
+	restoration, err := c.getAdmin().RestoreRef(c.ctx, c.grant.Subject, c.repo.Name, options)
 	return c.writeResult(http.StatusOK, restoration, err)
 }
