@@ -34,3 +34,6 @@ Reads would dominate a batch: 300 sources in 300 packs, one round trip each. So 
 comparing files, which fills the cache. A source in a fork is copied first by a push without a ref update, so that the merging instance reads one repository.
 
 A wrong assumption: the call's state would have those copied objects. Only the test with a real fork found that it had not.
+
+A model-labelled review found two faults in idempotent merges. A purge deleted the stored first copy, so a retry after a rollback and a purge was merged
+again; that key now has a fixed lifetime, and no message. And a copy was told `merged` after the repository had been deleted and its name reused.

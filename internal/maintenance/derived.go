@@ -37,7 +37,10 @@ func isDerivedKeyExpired(info objstore.ObjectInfo, policy Policy, now time.Time)
 	if file, isCloneFile := keys.ParseCloneKey(info.Key); isCloneFile && policy.getDeletionRetention() > 0 {
 		return !now.Before(file.ExpiresAt)
 	}
-	_, _, isDerived := keys.ParseDerivedKey(info.Key)
+	kind, _, isDerived := keys.ParseDerivedKey(info.Key)
+	if kind == keys.FirstMergeRequest { // Without it, a copy of the request would be merged again. It holds no git object.
+		policy.Grace = DefaultGrace
+	}
 	return isDerived && hasElapsed(policy.Grace, info.ModifiedAt, now)
 }
 

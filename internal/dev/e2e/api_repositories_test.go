@@ -260,3 +260,27 @@ func TestAPIResolvesShortNamesAndRefusesAmbiguousInput(t *testing.T) {
 	require.Contains(t, mismatch["message"], `field "slot" is a JSON string, expected a non-negative integer`)
 	require.Equal(t, http.StatusOK, sendHTTPRequest(t, "GET", cluster.InstanceURLs[0]+"/readyz/", "", "").status)
 }
+
+func TestRefLimitedTokenCannotChooseTheDefaultBranchByARestore(t *testing.T) {
+	t.Parallel()
+	cluster, name := GetSharedCluster(t), NewRepositoryName()
+	client := newAPIClient(t, cluster)
+	agent := client.withToken(cluster.CreateToken(t, "--repository", name, "--scope", "write", "--ref", "agent/*"))
+	client.call(http.StatusCreated, "POST ", jsonObject{"name": name})
+	first := agent.commitFile(name, "agent/work", "", "file", "1")
+	slot := client.get("/" + name + "/refs")["slot"]
+	agent.commitFile(name, "agent/work", first, "file", "2")
+	agent.call(http.StatusOK, "POST /"+name+"/restore-ref", jsonObject{"ref": "agent/work", "slot": slot})
+	require.Equal(t, "main", client.get("/" + name)["default_branch"])
+}
+
+func TestAPIMergeReportsAMissingRepository(t *testing.T) {
+	t.Parallel()
+	cluster, missing := GetSharedCluster(t), NewRepositoryName()
+	name, _ := pushNewRepository(t, cluster)
+	client := newAPIClient(t, cluster)
+	client.requireError(http.StatusNotFound, "not_found", "POST /"+missing+"/merges", jsonObject{"ref": "main", "sources": []string{"work"}})
+	client.requireError(http.StatusNotFound, "not_found", "POST /"+name+"/merges", jsonObject{"ref": "main", "sources": []string{missing + ":work"}})
+	client.call(http.StatusOK, "POST /"+name+"/rename", jsonObject{"name": missing})
+	client.requireError(http.StatusConflict, "renamed", "POST /"+name+"/merges", jsonObject{"ref": "main", "sources": []string{"work"}})
+}

@@ -26,12 +26,16 @@ const ClonePack DerivedKind = "clone"
 // MergeRequest is a request that waits to be merged into a ref.
 const MergeRequest DerivedKind = "merge"
 
+// FirstMergeRequest is the first copy of a merge request with an idempotency key, without its message.
+const FirstMergeRequest DerivedKind = "first-merge"
+
 // LogCopy is a copy of slots.
 const LogCopy DerivedKind = "log"
 
 // derivedKinds lists the kinds that collection deletes.
 var derivedKinds = []DerivedKind{
 	ClonePack,
+	FirstMergeRequest,
 	LogCopy,
 	MergeRequest,
 }

@@ -62,8 +62,8 @@ func (c *queuedCall) run(ctx context.Context) (repostate.MergeOutcome, error) {
 		err = c.waitForDecision(ctx)
 	}
 	if outcome, isDecided := c.history.outcomes[c.own.ID]; isDecided {
-		if c.history.rewindSlot > c.own.ObservedSlot {
-			return outcome, markOutcomeUnknown(errors.New("ref was rewound after the merge"))
+		if c.history.isObsolete(c.own.MergeRequestHeader) {
+			return outcome, markOutcomeUnknown(errors.New("ref was rewound or deleted after the merge"))
 		}
 		return outcome, nil
 	}

@@ -14,9 +14,16 @@ import (
 // chooseFirstCopy returns the request that was stored first for requestID, which
 // may be own. Its copies share its ID, so one push decides them all.
 func (s *Service) chooseFirstCopy(ctx context.Context, name reponame.Name, requestID repostate.RequestID, own *repostate.MergeRequest) (*repostate.MergeRequest, error) {
-	key := keys.GetDerivedKey(name, keys.MergeRequest, fmt.Sprintf("first/%016x", requestID))
-	if err := s.store.Create(ctx, key, own.Encode()); !errors.Is(err, objstore.ErrExists) {
+	key := keys.GetDerivedKey(name, keys.FirstMergeRequest, fmt.Sprintf("%016x", requestID))
+	stored := *own
+	stored.Message = "" // The key outlives a purge, and every copy has the message.
+	if err := s.store.Create(ctx, key, stored.Encode()); !errors.Is(err, objstore.ErrExists) {
 		return own, err
 	}
-	return readRequest(ctx, s.store, key)
+	first, err := readRequest(ctx, s.store, key)
+	if err != nil {
+		return nil, err
+	}
+	first.Message = own.Message
+	return first, nil
 }

@@ -73,7 +73,7 @@ type Result struct {
 // MergeSources returns one Result per source. After an error no ref has
 // changed, unless it wraps repolog.ErrOutcomeUnknown.
 func (s *Service) MergeSources(ctx context.Context, repo *repository.Repository, request Request) ([]Result, error) {
-	state, err := repo.SyncExisting(ctx)
+	state, err := repoadmin.LoadExisting(ctx, repo)
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +114,7 @@ func (s *Service) resolveRequest(ctx context.Context, target *target, request Re
 	}
 	if rejection, found := errors.AsType[*repoadmin.RejectionError](err); found {
 		resolved.Refusal, err = rejection.Verdict, nil
-	} else if errors.Is(err, browse.ErrNotFound) {
+	} else if errors.Is(err, browse.ErrNotFound) || errors.Is(err, repository.ErrNotFound) {
 		resolved.Refusal, err = repostate.Verdict{Code: repostate.NotFound, Message: err.Error()}, nil
 	}
 	return resolved, err

@@ -1,0 +1,81 @@
+package merge_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/merge"
+)
+
+const (
+	testFork     = "acme/fork"
+	keyedMessage = "confidential message"
+)
+
+func sendKeyedRequest(t *testing.T, instance *maintenancetest.Instance) ([]merge.Result, error) {
+	sources := []merge.Source{{Repository: instance.Open(testFork), Revision: "0"}}
+	request := merge.Request{Actor: "agent", Ref: mainRef, IsSquash: true, Message: keyedMessage, Sources: sources, ID: 1}
+	return instance.Node.Merger.MergeSources(t.Context(), instance.Open(testRepository), request)
+}
+
+// runAfterKeyedMerge calls test after sendKeyedRequest has moved main from base.
+func runAfterKeyedMerge(t *testing.T, test func(t *testing.T, instance *maintenancetest.Instance, base maintenancetest.Commit)) {
+	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
+	synctest.Test(t, func(t *testing.T) {
+		instance := maintenancetest.StartInstance(t, newStore(t))
+		instance.Fork(testRepository, testFork)
+		base := readMain(t, instance)
+		_, err := sendKeyedRequest(t, instance)
+		require.NoError(t, err)
+		test(t, instance, base)
+	})
+}
+
+func TestCopyIsNotMergedAfterRollbackAndPurge(t *testing.T) {
+	runAfterKeyedMerge(t, func(t *testing.T, instance *maintenancetest.Instance, base maintenancetest.Commit) {
+		instance.Push(testRepository, "main", readMain(t, instance), base)
+		instance.RequireCollect(testRepository, maintenance.Policy{Exhaustive: true})
+		for _, key := range maintenancetest.ListKeys(t, instance.Recorder, keys.DerivedRoot) {
+			data, err := instance.Recorder.Get(t.Context(), key, objstore.Range{})
+			require.NoError(t, err)
+			assert.NotContains(t, string(data), keyedMessage)
+		}
+
+		_, err := sendKeyedRequest(t, instance)
+		require.ErrorIs(t, err, repolog.ErrOutcomeUnknown)
+		assert.Equal(t, base, readMain(t, instance))
+
+		time.Sleep(maintenance.DefaultGrace)
+		instance.RequireCollect(testRepository, maintenance.Policy{})
+		assert.Empty(t, maintenancetest.ListKeys(t, instance.Recorder, keys.DerivedRoot))
+	})
+}
+
+func TestCopyDoesNotReportAMergeIntoTheFormerRepository(t *testing.T) {
+	runAfterKeyedMerge(t, func(t *testing.T, instance *maintenancetest.Instance, base maintenancetest.Commit) {
+		instance.Submit(testRepository, repostate.Operation{Delete: &repostate.Delete{}})
+		instance.Fork(testFork, testRepository)
+		_, err := sendKeyedRequest(t, instance)
+		require.ErrorIs(t, err, repolog.ErrOutcomeUnknown)
+		assert.Equal(t, base, readMain(t, instance))
+	})
+}
+
+func TestCopyGetsTheFirstAnswerAfterItsSourceIsDeleted(t *testing.T) {
+	runAfterKeyedMerge(t, func(t *testing.T, instance *maintenancetest.Instance, _ maintenancetest.Commit) {
+		instance.Submit(testFork, repostate.Operation{Delete: &repostate.Delete{}})
+		results, err := sendKeyedRequest(t, instance)
+		require.NoError(t, err)
+		assert.Equal(t, repostate.MergeResult{Status: repostate.Merged, Tip: readMain(t, instance).ID}, results[0].MergeResult)
+	})
+}
