@@ -91,7 +91,7 @@ func (c *repoImportCommand) Run(ctx context.Context, output *console) error {
 
 func (c *repoImportCommand) importSource(ctx context.Context, bucket *node.Node, source *repoimport.Source, progress *importProgress) (result importResult, err error) {
 	importer := repoimport.Importer{
-		Ingester: bucket.Ingester, Admin: bucket.Admin, Repository: bucket.Repositories.Open(c.Name),
+		Ingester: bucket.Ingester, Repository: bucket.Repositories.Open(c.Name),
 		Source: source, Actor: c.Actor, Force: c.Force, Progress: progress, SpoolDirectory: c.SpoolDirectory,
 	}
 	if c.AllowMalformedHistory {

@@ -17,7 +17,6 @@ import (
 // Importer describes one import. Force, OnMalformedObject and SpoolDirectory are optional.
 type Importer struct {
 	Ingester   *ingest.Service
-	Admin      *repoadmin.Service
 	Repository *repository.Repository
 	Source     *Source
 	Actor      string
@@ -42,22 +41,23 @@ func (i *Importer) Run(ctx context.Context) (updateCount int, err error) {
 	}
 	planned, err := planUpdates(ctx, i.Repository.Log, state, i.Source)
 	if err == nil && planned.deletesRef(state.Head) { // The log refuses to delete the default branch.
-		err = i.setDefaultBranch(ctx)
+		err = i.setDefaultBranch(ctx, state)
 	}
 	if err == nil && len(planned.updates) > 0 {
-		err = i.pushUpdates(ctx, planned)
+		state, err = i.pushUpdates(ctx, planned)
 	}
 	if err != nil {
 		return 0, err
 	}
-	return len(planned.updates), i.setDefaultBranch(ctx)
+	return len(planned.updates), i.setDefaultBranch(ctx, state)
 }
 
-func (i *Importer) pushUpdates(ctx context.Context, planned *plan) error {
+// pushUpdates returns the state after the push.
+func (i *Importer) pushUpdates(ctx context.Context, planned *plan) (*repostate.State, error) {
 	spool := pack.NewSpool(i.SpoolDirectory)
 	defer spool.Close()
 	if err := i.Source.writePack(ctx, planned.wants, planned.haves, io.MultiWriter(spool, i.Progress)); err != nil {
-		return err
+		return nil, err
 	}
 	result, err := i.Ingester.Push(ctx, i.Repository, ingest.Request{
 		Actor: i.Actor, Format: i.Source.format, Updates: planned.updates, Options: []string{importOption}, Pack: spool.NewReader(),
@@ -65,17 +65,19 @@ func (i *Importer) pushUpdates(ctx context.Context, planned *plan) error {
 		OnMalformedObject:   i.OnMalformedObject,
 		RequiresFastForward: func(refName string) bool { return planned.isPushed[refName] && !i.Force },
 	})
-	return cmp.Or(err, repoadmin.CheckVerdict(i.Repository.Name, result.Verdict))
+	return result.State, cmp.Or(err, repoadmin.CheckVerdict(i.Repository.Name, result.Verdict))
 }
 
-func (i *Importer) setDefaultBranch(ctx context.Context) (err error) {
+// setDefaultBranch applies only to the repository of state, and not to a later one with its name.
+func (i *Importer) setDefaultBranch(ctx context.Context, state *repostate.State) error {
 	if len(i.Source.headCandidates) == 0 {
 		return nil
 	}
-	state := i.Repository.Log.GetCachedState()
 	head := i.Source.headCandidates[max(slices.Index(i.Source.headCandidates, state.Head), 0)]
-	if head != state.Head || !state.HeadIsExplicit {
-		_, err = i.Admin.Configure(ctx, i.Actor, i.Repository.Name, repoadmin.Changes{DefaultBranch: head})
+	if head == state.Head && state.HeadIsExplicit {
+		return nil
 	}
-	return err
+	operation := repostate.Operation{Actor: i.Actor, ValidatedAt: state.Slot, Configure: &repostate.Configure{Head: head}}
+	result, err := i.Repository.Log.NewObservation(state.Slot).Submit(ctx, operation, nil)
+	return cmp.Or(err, repoadmin.CheckVerdict(i.Repository.Name, result.Verdict))
 }
