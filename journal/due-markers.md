@@ -33,4 +33,4 @@ A repository that settles often while a pruning is pending has one marker for ea
 
 A writer stores a marker before an output that sweeps do not list. A purge deleted that marker too, so an output that arrived afterwards stayed if
 its writer then crashed. Such a marker now ends in `-guard`, and nobody else deletes it before it is due. A merge of uploads still relies on those
-uploads as its mark, which saves a PUT per settling; after a purge, a late PUT and a crash, its output stays until the next change or `gc NAME`.
+uploads as its mark, which saves a PUT per settling. A purge deletes them, so it stores such a marker itself.

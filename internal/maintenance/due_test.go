@@ -55,14 +55,7 @@ func TestSweepsFindOutputThatIsStoredAfterAPurge(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		discardTopic(c)
 		c.RequireCollect(project, zeroGrace)
-		var lateKey string
-		writer := c.startInstance()
-		pause := writer.PauseBefore(func(request objstore.Request) bool {
-			lateKey = request.Key
-			return request.Kind == objstore.KindPut && strings.HasPrefix(request.Key, keys.PacksRoot)
-		})
-		startTask(t, func(ctx context.Context) { _, _ = writer.TryCollect(ctx, project, purgePolicy) })
-		<-pause.Reached
+		lateKey := pauseBeforeOutput(c, purgePolicy)
 		pushBranches(c, 1)
 		assert.Empty(t, c.purge(project))
 
@@ -70,4 +63,30 @@ func TestSweepsFindOutputThatIsStoredAfterAPurge(t *testing.T) {
 		c.runSweeps(4 * time.Hour)
 		c.assertSettled(project)
 	})
+}
+
+// Its writer stores no marker, because it relies on the uploads that it merges.
+func TestSweepsFindMergeOfUploadsThatIsStoredAfterAPurge(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.Push(project, "topic", noCommit, topicCommit)
+		lateKey := pauseBeforeOutput(c, zeroGrace)
+		c.Push(project, "topic", topicCommit, noCommit)
+		assert.Empty(t, c.purge(project))
+
+		c.putEmptyObject(lateKey)
+		c.runSweeps(4 * time.Hour)
+		c.assertSettled(project)
+	})
+}
+
+// pauseBeforeOutput stops a collection for good before it stores a pack under packs/, and returns the key of that pack.
+func pauseBeforeOutput(c *cluster, policy maintenance.Policy) (key string) {
+	writer := c.startInstance()
+	pause := writer.PauseBefore(func(request objstore.Request) bool {
+		key = request.Key
+		return request.Kind == objstore.KindPut && strings.HasPrefix(request.Key, keys.PacksRoot)
+	})
+	startTask(c.t, func(ctx context.Context) { _, _ = writer.TryCollect(ctx, project, policy) })
+	<-pause.Reached
+	return key
 }

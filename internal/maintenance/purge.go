@@ -88,8 +88,12 @@ func (m *Maintainer) searchThenCollect(ctx context.Context, name reponame.Name, 
 	return holders, err
 }
 
-// deleteCopies deletes every key of member that holds git objects and is not a protected pack.
+// deleteCopies deletes every key of member that holds git objects and is not a protected pack. A merge in
+// flight relies on the deleted uploads to lead a sweep to its output, so a marker takes their place.
 func (m *Maintainer) deleteCopies(ctx context.Context, member syncedRepository) (Usage, error) {
+	if _, err := m.putGuardMarker(ctx, member.Repository); err != nil {
+		return Usage{}, err
+	}
 	deleted, err := m.collectOnlyGarbage(ctx, member.Repository, 0, Observer{})
 	return deleted, errors.Join(err,
 		m.deleteDerivedKeys(ctx, keys.GetPrefix(keys.DerivedRoot, member.Name), purgePolicy),
