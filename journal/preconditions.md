@@ -39,6 +39,9 @@ slot stops at the first fresh head, or 16 R after the first upload. A later chan
 `ng`, since the change might have preceded the request. The timeout chooses between applying a request whose client still waits and
 applying nothing. Four of the first 200 simulation seeds had that error.
 
+Load alone could cause it too: nothing reads the log while an upload is queued or, on a paced log, while a large one is sent. So a request whose
+observed slot has not moved after 8 R starts a sync. Doing that for every request without a fresh head would add reads to sustained load.
+
 A request that is delayed before any instance has read the log for it looks like a new one. Only an [idempotency key](idempotency-keys.md) helps there.
 
 ## What the state has forgotten

@@ -14,6 +14,9 @@ import (
 // Only a request without a fresh head needs it, so that it does not renew its preconditions after a pause.
 const maxObservationDelay roundTrips = 16
 
+// observationSyncDelay exceeds the time of an ordinary upload, and leaves room for a sync within maxObservationDelay.
+const observationSyncDelay = maxObservationDelay / 2
+
 // ErrUnorderedChange reports a change that may be older than the request, and so does not justify a rejection.
 var ErrUnorderedChange = errors.New("the repository changed while the request was delayed, and nothing was applied")
 
@@ -80,6 +83,17 @@ func (o *Observation) fixSlot() (slot uint64, isFresh bool) {
 	return o.slot, o.isFresh
 }
 
+// syncIfStalledAt starts a sync if the observed slot is still slot and may advance. The Log reads
+// nothing while an upload waits in the queue or, on a paced log, while it is sent.
+func (o *Observation) syncIfStalledAt(slot uint64) {
+	o.mutex.Lock()
+	isStalled := !o.isFresh && o.slot == slot
+	o.mutex.Unlock()
+	if isStalled {
+		o.log.joinNextRound()
+	}
+}
+
 // Submit is Log.Submit with the request's preconditions. The verdict is never Unverified or Duplicate.
 func (o *Observation) Submit(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader) (Result, error) {
 	if _, err := o.log.getRecentHead(ctx); err != nil {
@@ -88,7 +102,9 @@ func (o *Observation) Submit(ctx context.Context, operation repostate.Operation,
 	for {
 		slot, _ := o.fixSlot()
 		operation.SetObservedSlot(slot)
+		syncTimer := time.AfterFunc(o.log.client.toDuration(observationSyncDelay), func() { o.syncIfStalledAt(slot) })
 		result, err := o.submitUntilVerified(ctx, operation, storedPack)
+		syncTimer.Stop()
 		if err != nil || result.Verdict.ChangedSlot == 0 || result.IsReplayed() {
 			return result, err
 		}
