@@ -1,5 +1,7 @@
 # The policy of cooperative batching
 
+This entry describes the first policy and its test table. [commit-redesign.md](commit-redesign.md) replaced both.
+
 The protocol is safe under any timing, so who writes when is free to tune. This entry records that tuning.
 
 ## Method

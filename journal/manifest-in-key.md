@@ -34,3 +34,21 @@ the noise. Its slowest pushes are the first ones, which upload before any conten
 object. The price is certain: 70% more PUTs, listings twice as long, and twice the keys to collect.
 
 Turn it on where bursts are long and the median matters more than $5 per million pushes.
+
+## Reversed: the upload's own key
+
+The first option was rejected for a cost that an encoding removes. A slot stores the key in binary and derives the operation from it, so a record grows by
+under 10 bytes per push. Only the merge's list of inputs repeats the manifest, about 190 bytes, and checkpoints hold longer keys for unmerged uploads.
+With no second PUT, every push can use it, also the first ones of a burst. A second PUT would also have halved the pushes that one prefix admits.
+
+| | Body only | Own key |
+|---|---:|---:|
+| Virtual time, main job, upload to verdict: p50 / p99 | 3.82 / 5.29 R | 2.79 / 4.07 R |
+| The same: $ per million | 34.0 | 31.4 |
+| `burst-clones`, one run each, with the [new policy](commit-redesign.md) against the former: p50 / p99 | 403 / 629 ms | 318 / 454 ms |
+| The same with `--store-latency s3` | 280 / 513 ms | 230 / 379 ms |
+
+It is now the default, and the second object is gone. A key has at most 800 bytes, which holds a push of about 90 objects; larger manifests are read from the body.
+A component has at most 227 bytes, because versitygw adds 28 for a temporary name, so most uploads get a directory of their own on a file-backed store.
+
+Keys now show ref names and actors, and keys appear in access logs and are not encrypted at rest. `--no-manifest-in-key` keeps the other design for that reason.

@@ -33,7 +33,7 @@ The control is proportional. With additive increase and decrease, each instance'
 over the instances is fed back. The average spans 8 s and ignores the first 5%, so that a burst or a store with 1% of errors causes no
 delay; the price is the higher p99 of the first seconds. These constants come from that reasoning and were not swept.
 
-## Still missed
+## What that left
 
 The run stays below 1,200 pushes a second and above a p99 of 1 s. Both need at most about 3.5 reads per push under one prefix.
 
@@ -42,4 +42,17 @@ The run stays below 1,200 pushes a second and above a p99 of 1 s. Both need at m
   for working sets as small as the benchmark's.
 - **A copy of each slot's uploads under `packs/`** moves the base reads to another prefix, for 21 KB more written per push.
 
-None of the three was built.
+## Several prefixes
+
+The first of the three was built later. [Manifests in keys](manifest-in-key.md) left 3.3 to 3.7 reads per push, or about 1,600 pushes a second on one prefix.
+With 1,600 uploads in the window, a pacing combiner's slots ask pushers to choose one of four prefixes by hash. The feared listings are paid only then: the combiner
+lists the shards until 16 slots after the last such request, and collection lists them only for a repository whose log has ever held one. On 25 machines, 20,113
+pushes took 462 listings, and no read of an upload was throttled at up to 8,600 a second. The limit moved to the log's prefix and to CPU.
+
+| Also considered | Verdict |
+|---|---|
+| Half of the packs under `packs/`, announced by a manifest alone | No new kind of key, but a second, sequential PUT |
+| Finding the shards by one delimited listing per collection | Built first. It cost every quiet repository two more requests to settle |
+
+The field that records the request at first had the same CBOR number as another new one, and the encoder silently dropped both from checkpoints. The simulation found
+the uncollected uploads once its thresholds were low enough to reach shards.

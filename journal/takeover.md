@@ -1,5 +1,7 @@
 # Choosing and replacing a combiner without long listings
 
+This entry describes the first policy and its test table. [commit-redesign.md](commit-redesign.md) replaced both.
+
 ## Problem
 
 On MinIO, 300 pushes at once had a p99 of 3.3-3.7 s, and `sustained` made 17-59 pushes a second. The proxy's trace showed why. MinIO reads a file for each listed key,
