@@ -44,6 +44,10 @@ A push is not checked against unloaded refs before its upload, because the log d
 the listing. The changes that an instance happens to hold are empty after each full checkpoint. So the writer of a table stores the 64 newest
 branches and the 64 with the simplest names, and a reader ranks those together with its changes. Protected refs are read by range.
 
+With 5,000 agents whose tokens have no patterns, every slot changes every run, and encoding advertisements was 13% of all CPU time. Half of that
+was merging the changes with their blocks, by one binary search each. A linear merge, and one search instead of two for each update, took
+`BenchmarkBusyRefs` from 3.0-4.7 ms to 1.4-1.7 ms. The other half is compression, which stays: without it the responses are nearly three times as large.
+
 ## Wants
 
 CPU per warm clone with 101,000 wants, from profiles on a busy machine:

@@ -89,17 +89,17 @@ func (m Map[T]) search(key string) (chunkIndex, entryIndex int, found bool) {
 	return chunkIndex, entryIndex, found
 }
 
-// set inserts or replaces entry in the unpublished state of slot.
-func (m *Map[T]) set(slot uint64, entry *T) {
+// set inserts or replaces entry in the unpublished state of slot. It returns the replaced entry, or nil.
+func (m *Map[T]) set(slot uint64, entry *T) (replaced *T) {
 	if m.length == 0 {
 		*m = Map[T]{chunks: []*mapChunk[T]{{entries: []*T{entry}, slot: slot}}, length: 1, slot: slot}
-		return
+		return nil
 	}
 	chunkIndex, entryIndex, found := m.search((*entry).getKey())
 	chunk := m.ownChunk(slot, chunkIndex)
 	if found {
-		chunk.entries[entryIndex] = entry
-		return
+		replaced, chunk.entries[entryIndex] = chunk.entries[entryIndex], entry
+		return replaced
 	}
 	m.length++
 	chunk.entries = slices.Insert(chunk.entries, entryIndex, entry)
@@ -108,6 +108,7 @@ func (m *Map[T]) set(slot uint64, entry *T) {
 		chunk.entries = chunk.entries[:maxChunkLength/2]
 		m.chunks = slices.Insert(m.chunks, chunkIndex+1, upperHalf)
 	}
+	return nil
 }
 
 // remove deletes key from the unpublished state of slot.

@@ -79,6 +79,29 @@ func (p *packedRefs) getSuffix(index int) []byte {
 	return reader.readBytes()
 }
 
+func (p *packedRefs) getRequestIDs(index int) string {
+	reader := fieldReader{data: p.data[p.offsets[index]:]}
+	reader.readBytes() // The name, the ID and the peeled ID.
+	reader.readBytes()
+	reader.readBytes()
+	reader.readInteger(math.MaxUint64)
+	return string(reader.readBytes())
+}
+
+// scanToName is searchName for a result that is at or shortly after index.
+func (p *packedRefs) scanToName(index int, name string) (_ int, found bool) {
+	suffix, hasPrefix := strings.CutPrefix(name, p.prefix)
+	if !hasPrefix {
+		return p.searchName(name)
+	}
+	for ; index < len(p.offsets); index++ {
+		if stored := p.getSuffix(index); string(stored) >= suffix {
+			return index, string(stored) == suffix
+		}
+	}
+	return index, false
+}
+
 // searchName returns the index of the first ref whose name is not less than name.
 func (p *packedRefs) searchName(name string) (index int, found bool) {
 	suffix, hasPrefix := strings.CutPrefix(name, p.prefix)

@@ -114,7 +114,8 @@ func (m *RefMap) get(name string) (Ref, bool) {
 	case !isStored:
 		return change, isChanged
 	case isChanged:
-		return change.inheritFrom(stored.getRef(index)), true
+		change.inheritRequestIDs(stored.getRequestIDs(index), false)
+		return change, true
 	default:
 		return stored.getRef(index), true
 	}
@@ -129,10 +130,10 @@ func (m *RefMap) add(slot uint64, ref Ref) {
 // update replaces an existing ref, whose request IDs ref inherits.
 func (m *RefMap) update(slot uint64, ref Ref) {
 	ref.isPartial = true
-	if previous, isChanged := m.ownPartition(slot, ref.Name).changes.Get(ref.Name); isChanged {
-		ref = ref.inheritFrom(previous)
+	previous := m.ownPartition(slot, ref.Name).changes.set(slot, &ref)
+	if previous != nil {
+		ref.inheritRequestIDs(previous.RequestIDs, previous.isPartial)
 	}
-	m.override(slot, ref)
 }
 
 // remove deletes an existing ref.
@@ -180,10 +181,9 @@ func (m *RefMap) listChangedAfter(slot uint64) (changed []Ref) {
 	return changed
 }
 
-// inheritFrom completes a partial ref with the value that it replaced.
-func (r Ref) inheritFrom(previous Ref) Ref {
+// inheritRequestIDs completes a partial ref with the RequestIDs of the value that it replaced.
+func (r *Ref) inheritRequestIDs(previousIDs string, isPreviousPartial bool) {
 	if r.isPartial {
-		r.RequestIDs, r.isPartial = joinRequestIDs(r.RequestIDs, previous.RequestIDs), previous.isPartial
+		r.RequestIDs, r.isPartial = joinRequestIDs(r.RequestIDs, previousIDs), isPreviousPartial
 	}
-	return r
 }

@@ -126,3 +126,17 @@ func BenchmarkLoadCheckpoint(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(data)), "stored-bytes")
 }
+
+// BenchmarkBusyRefs applies a slot that updates a tenth of 6,000 branches, and then reads all of them.
+func BenchmarkBusyRefs(b *testing.B) {
+	const branchCount, slotCount = 6000, 10
+	state := new(State).ApplyCheckpoint(newStateWithBranches(branchCount).NewCheckpoint(0))
+	var updates [slotCount][]RefUpdate
+	for index := range branchCount {
+		updates[index%slotCount] = append(updates[index%slotCount], newUpdate(fmt.Sprint("agent/", index), 1, 2))
+	}
+	for b.Loop() {
+		state = applyOperation(state, newPush(updates[state.Slot%slotCount]...))
+		state.MustViewRefs().All()(func(Ref) bool { return true })
+	}
+}

@@ -27,14 +27,15 @@ func (r RefRun) All() iter.Seq[Ref] {
 	return func(yield func(Ref) bool) {
 		index, endIndex := r.stored.searchRange(r.Names)
 		for _, change := range r.changes {
-			changeIndex, isStored := r.stored.searchName(change.Name)
+			changeIndex, isStored := r.stored.scanToName(index, change.Name)
 			if !r.yieldStoredRefs(index, changeIndex, yield) {
 				return
 			}
 			ref := *change
 			index = changeIndex
 			if isStored {
-				ref, index = ref.inheritFrom(r.stored.getRef(index)), index+1
+				ref.inheritRequestIDs(r.stored.getRequestIDs(index), false)
+				index++
 			}
 			if !ref.ID.IsZero() && !yield(ref) {
 				return
