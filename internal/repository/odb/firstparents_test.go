@@ -106,3 +106,17 @@ func TestChainThroughManyPacksCostsNoRoundTripPerLink(t *testing.T) {
 		require.LessOrEqual(t, f.recorder.GetStats().RoundTrips, 2*packCount)
 	})
 }
+
+// The last pack repeats half of its objects, which are enough for a scan of the lookup tables.
+func TestLargeSetHasOneCopyOfEachObject(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		tip := f.addRootCommit(3000, 8)
+		expected := f.listReachable([]object.ID{tip})
+		f.addMergedPack(expected[1500:2200], 5000)
+		f.addMergedPack(expected[2000:], 3000)
+		f.addMergedPack(expected, 0)
+		set := f.selectHistory(f.openColdSnapshot(), []object.ID{tip}, nil)
+		require.NoError(t, set.Add(f.ctx, expected...))
+		f.requireMembers(expected, set)
+	})
+}

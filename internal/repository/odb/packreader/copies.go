@@ -2,6 +2,7 @@ package packreader
 
 import (
 	"context"
+	"math/bits"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -16,6 +17,12 @@ const (
 	MaxPendingIDs = 1 << 17
 	// maxLookupPasses overrides that bound for a large set, whose plan needs more memory than its IDs.
 	maxLookupPasses = 8
+	// A scan of all lookup tables is cheaper than searches from minScannedCopies locations
+	// on, if those are at least 1/maxScanRatio of all objects: see journal/clone-isolation.md.
+	minScannedCopies = 2048
+	maxScanRatio     = 64
+	// keyFilterBits is the least number of bits per object of the scan's filter, and so the reciprocal of its error rate.
+	keyFilterBits = 32
 )
 
 // FindLowestLocations returns the lowest location of the object at each of
@@ -25,6 +32,9 @@ func (l *Locator) FindLowestLocations(ctx context.Context, copies *roaring.Bitma
 		return copies, nil
 	}
 	later := l.index.Packs.RemoveFirstPack(copies)
+	if err := l.removeFirstCopies(ctx, later); err != nil {
+		return nil, err
+	}
 	lowest := roaring.AndNot(copies, later)
 	batchSize := max(MaxPendingIDs, int(later.GetCardinality())/maxLookupPasses+1)
 	for locations := range slices.Chunk(later.ToArray(), batchSize) {
@@ -43,4 +53,44 @@ func (l *Locator) FindLowestLocations(ctx context.Context, copies *roaring.Bitma
 		lowest.Or(packlist.NewBitmap(resolved))
 	}
 	return lowest, nil
+}
+
+// removeFirstCopies removes from locations most of those whose key is in no earlier pack. Its cost
+// does not depend on the number of packs, in each of which a search would look for each object.
+func (l *Locator) removeFirstCopies(ctx context.Context, locations *roaring.Bitmap) error {
+	packs := l.index.Packs
+	objectCount, count := int64(packs.Starts[packs.CountUnfilteredPacks()]), int64(locations.GetCardinality())
+	if count < max(minScannedCopies, objectCount/maxScanRatio) || objectCount*storedpack.LookupBytesPerObject > l.index.Blocks.GetRoundBytes() {
+		return nil
+	}
+	access := l.index.Blocks.NewAccess(ctx)
+	scanned, err := l.loadLookupTables(access, packs.CountUnfilteredPacks())
+	// The upper bits of a key select its bit, so the sorted tables pass over the filter in order.
+	shift := 32 - min(bits.Len64(uint64(objectCount*keyFilterBits)), 32)
+	seenKeys := make([]uint64, 1<<(32-shift)/64+1)
+	var firstCopies packlist.DenseBitmap
+	for ordinal := 0; err == nil && ordinal < len(scanned); ordinal++ {
+		err = scanned[ordinal].VisitKeys(access, func(key, position uint32) {
+			word, bit := &seenKeys[key>>shift/64], uint64(1)<<(key>>shift%64)
+			if *word&bit == 0 {
+				firstCopies.Add(packs.Starts[ordinal] + position)
+			}
+			*word |= bit
+		})
+	}
+	locations.AndNot(roaring.FromDense(firstCopies, true))
+	return err
+}
+
+// loadLookupTables returns the first packCount packs, with their lookup tables in memory.
+func (l *Locator) loadLookupTables(access *blockcache.Access, packCount int) (packs []*storedpack.Pack, _ error) {
+	var spans []blockcache.Span
+	for ordinal := range packCount {
+		stored, err := l.index.OpenPack(ordinal)
+		if err != nil {
+			return nil, err
+		}
+		packs, spans = append(packs, stored), append(spans, stored.GetLookupSpan())
+	}
+	return packs, access.Require(spans...)
 }

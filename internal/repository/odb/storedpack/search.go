@@ -1,6 +1,8 @@
 package storedpack
 
 import (
+	"encoding/binary"
+
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 )
@@ -53,4 +55,17 @@ func (p *Pack) searchTable(access *blockcache.Access, searched *table, key uint3
 		}
 	}
 	return 0, false, err
+}
+
+// VisitKeys calls visit for the key and the position of every object.
+func (p *Pack) VisitKeys(access *blockcache.Access, visit func(key, position uint32)) error {
+	pairs, err := access.Read(p.lookup.pairs)
+	for ; len(pairs) >= pairSize; pairs = pairs[pairSize:] {
+		position := binary.BigEndian.Uint32(pairs[KeySize:])
+		if position >= p.ObjectCount {
+			return p.NewDamageError("position %d is out of range", position)
+		}
+		visit(binary.BigEndian.Uint32(pairs), position)
+	}
+	return err
 }
