@@ -28,7 +28,7 @@ type commandLine struct {
 
 	Single          bench.Single          `cmd:"" help:"Small pushes to a quiet repository, one at a time."`
 	Burst           bench.Burst           `cmd:"" help:"300 pushes to 300 branches in 2 s, and at once."`
-	BurstClones     bench.BurstClones     `cmd:"" help:"The main job: the burst on cold instances, among 2,000 clones in 10 s."`
+	BurstClones     bench.BurstClones     `cmd:"" help:"The burst on cold instances, among 2,000 clones in 10 s."`
 	BurstFaults     bench.BurstFaults     `cmd:"" help:"The burst during collection, with failing instances and a failing store."`
 	Steady          bench.Steady          `cmd:"" help:"10 pushes per second to one repository."`
 	Sustained       bench.Sustained       `cmd:"" help:"1,000 agents push to one repository for 5 minutes."`

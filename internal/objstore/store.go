@@ -39,7 +39,8 @@ type Store interface {
 	// object is truncated to it. Callers must not modify the result.
 	Get(ctx context.Context, key string, byteRange Range) ([]byte, error)
 	// Put writes key atomically, with a multipart upload if body is large.
-	// Concurrent and repeated writers of one key must write identical bytes.
+	// It replaces an existing object. Of several writes to one key any may take
+	// effect last, so they must be identical, or readers must accept each.
 	// Put reads body only through ReadAt.
 	Put(ctx context.Context, key string, body *io.SectionReader) error
 	// Create writes key if it is absent and returns ErrExists otherwise. Of

@@ -35,7 +35,7 @@ func planClones(random *rand.Rand, count int) []plannedClone {
 	return clones
 }
 
-// BurstClones is the main job: a burst on cold instances, among thousands of clones.
+// BurstClones measures a burst on cold instances, among thousands of clones.
 type BurstClones struct {
 	BurstOptions
 	GeneratorOptions
