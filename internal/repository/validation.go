@@ -25,6 +25,8 @@ type ValidationReader struct {
 	recent *recentPacks
 	// head is the default branch's commit if the push is expected to build on it, and otherwise the zero ID.
 	head object.ID
+	// hasRecentUploads means that the push probably builds on one of them.
+	hasRecentUploads bool
 	// isRecent holds the IDs that Lookup found in recent.
 	isRecent map[object.ID]bool
 }
@@ -36,6 +38,7 @@ func (r *Repository) NewValidationReader(state *repostate.State, update repostat
 	if recent := reader.recent; recent != nil && recent.hasBase {
 		reader.getBase = func() *odb.Snapshot { return recent.Snapshot }
 	}
+	reader.hasRecentUploads = reader.recent != nil && len(reader.recent.uploads) > 0
 	// A new branch usually starts from the default branch, while another may be much older.
 	if update.Old.IsZero() || update.Name == state.Head {
 		reader.head = state.GetHeadID()
@@ -53,9 +56,12 @@ func (r *ValidationReader) Close() {
 // ReadAhead starts to load the first pack for a push that builds on the stored commits. Any goroutine may call it.
 func (r *ValidationReader) ReadAhead(ctx context.Context, commits []object.ID) {
 	r.repo.AwaitTip(ctx, r.state)
-	if r.head.IsZero() || slices.ContainsFunc(commits, func(id object.ID) bool { return id != r.head }) {
+	switch {
+	case r.head.IsZero() && r.hasRecentUploads: // The rows and the graph would be 4 MB for each instance.
+		r.getBase().ReadAheadTree(ctx, object.ID{})
+	case r.head.IsZero() || slices.ContainsFunc(commits, func(id object.ID) bool { return id != r.head }):
 		r.getBase().ReadAhead(ctx, r.head)
-	} else {
+	default:
 		r.getBase().ReadAheadTree(ctx, r.head)
 	}
 }

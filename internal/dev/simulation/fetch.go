@@ -13,6 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
 )
 
@@ -34,7 +35,7 @@ func (c *client) sendCommand(ctx context.Context, command string, arguments []st
 // listRefs requires the listing to be that of a version that was current during the request.
 func (c *client) listRefs(ctx context.Context) (refs refMap, ok bool) {
 	request, packets := c.sendCommand(ctx, "ls-refs", nil)
-	if request.isLost || errors.Is(request.err, uploadpack.ErrRepositoryNotFound) && request.lacksRepository() {
+	if request.isLost || errors.Is(request.err, repository.ErrNotFound) && request.lacksRepository() {
 		return nil, false
 	}
 	if request.err != nil {

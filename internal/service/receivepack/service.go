@@ -39,8 +39,7 @@ func NewService(ingester *ingest.Service, advertisements *advertise.Cache) *Serv
 // Advertise returns the advertisement of fresh state. Git has no push in
 // protocol v2, so a client that asks for it gets v0. Empty writablePatterns stand for every ref.
 func (s *Service) Advertise(ctx context.Context, repo *repository.Repository, client advertise.Client, writablePatterns []string) (*advertise.Response, error) {
-	repo.Log.ExpectPush()
-	state, err := repo.Log.Sync(ctx)
+	state, err := repo.SyncForPush(ctx)
 	if err != nil {
 		return nil, err
 	}

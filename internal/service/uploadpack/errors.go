@@ -9,13 +9,9 @@ import (
 	"github.com/veltrane/packlog/internal/repository"
 )
 
-var (
-	// ErrRepositoryNotFound reports a repository that is absent, deleted or renamed.
-	ErrRepositoryNotFound = repository.ErrNotFound
-	// ErrInvalidRequest reports a request that is malformed, exceeds a limit,
-	// or names an object or ref that the repository lacks.
-	ErrInvalidRequest = errors.New("upload-pack")
-)
+// ErrInvalidRequest reports a request that is malformed, exceeds a limit,
+// or names an object or ref that the repository lacks.
+var ErrInvalidRequest = errors.New("upload-pack")
 
 func newRequestError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", ErrInvalidRequest, fmt.Errorf(format, arguments...))

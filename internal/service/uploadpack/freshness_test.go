@@ -14,6 +14,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/gittest"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/repotest"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
@@ -122,7 +123,7 @@ func TestCachedStateOfDeletedRepositoryExpires(t *testing.T) {
 
 		actual, err := sendRequest(t, service, history.repo, requestV2, history.encodeFetch("want <5>"))
 
-		assert.ErrorIs(t, err, uploadpack.ErrRepositoryNotFound)
+		assert.ErrorIs(t, err, repository.ErrNotFound)
 		assert.Equal(t, "ERR repository not found\n", actual.errorMessage)
 	})
 }

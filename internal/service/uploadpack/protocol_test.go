@@ -182,7 +182,7 @@ func TestAbsentRepositoryWritesNothing(t *testing.T) {
 		service.Advertise(t.Context(), repo, requestV2, &output),
 		service.ServeStateful(t.Context(), repo, requestV2, strings.NewReader(""), &output),
 	} {
-		assert.ErrorIs(t, err, uploadpack.ErrRepositoryNotFound)
+		assert.ErrorIs(t, err, repository.ErrNotFound)
 	}
 	assert.Zero(t, output.Len())
 }

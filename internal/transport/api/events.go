@@ -9,7 +9,6 @@ import (
 
 	"github.com/veltrane/packlog/internal/repository/logevent"
 	"github.com/veltrane/packlog/internal/repository/repostate"
-	"github.com/veltrane/packlog/internal/transport/httperror"
 )
 
 const (
@@ -33,7 +32,7 @@ func (c *call) openFeed(text string) (after logevent.Position, state *repostate.
 	case err != nil:
 		return after, nil, err
 	case state.Status == repostate.Absent:
-		return after, nil, httperror.NewMissingRepository(c.repo.Name, state)
+		return after, nil, c.repo.CheckExistence(state)
 	case text == "":
 		after = logevent.GetEndOfSlot(state.CreatedSlot - 1)
 	case text == "now":

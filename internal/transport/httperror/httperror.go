@@ -11,8 +11,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
-	"github.com/veltrane/packlog/internal/repository/reponame"
-	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
@@ -31,20 +30,14 @@ func Errorf(status int, format string, arguments ...any) error {
 	return statusError{error: fmt.Errorf(format, arguments...), status: status}
 }
 
-// NewMissingRepository returns the error for a name whose state holds no repository.
-func NewMissingRepository(name reponame.Name, state *repostate.State) error {
-	if state.Status == repostate.Redirected {
-		return Errorf(http.StatusNotFound, "repository %s was renamed to %s; update the remote's URL", name, state.RenameTarget)
-	}
-	return Errorf(http.StatusNotFound, "repository %s does not exist", name)
-}
-
 // Describe returns the status of err and a message that is safe to send.
 func Describe(err error) (status int, message string) {
 	if explicit, found := errors.AsType[statusError](err); found {
 		return explicit.status, err.Error()
 	}
 	switch {
+	case errors.Is(err, repository.ErrNotFound):
+		return http.StatusNotFound, err.Error()
 	case errors.Is(err, auth.ErrUnauthenticated):
 		return http.StatusUnauthorized, err.Error()
 	case errors.Is(err, auth.ErrForbidden):

@@ -7,7 +7,6 @@ import (
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
-	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/receivepack"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
 	"github.com/veltrane/packlog/internal/transport/auth"
@@ -162,11 +161,8 @@ func (h *GitHandler) serveAuthorized(current *exchange, selected *route, request
 // uses the remote's URL even after git has followed a redirect.
 func (h *GitHandler) serveLFS(response http.ResponseWriter, request gitRequest) error {
 	err := h.LFS.Serve(response, lfs.Request{Request: request.Request, Repository: request.repository, Grant: request.grant, Endpoint: request.endpoint})
-	if state := request.repository.Log.GetCachedState(); err != nil && state.Status == repostate.Redirected && request.endpoint == lfsBatchPath {
-		if status, _ := httperror.Describe(err); status == http.StatusNotFound {
-			redirectToRenameTarget(response, request, state.RenameTarget)
-			return nil
-		}
+	if request.endpoint == lfsBatchPath {
+		return redirectIfRenamed(response, request, err)
 	}
 	return err
 }

@@ -1,7 +1,6 @@
 package httpserver
 
 import (
-	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -14,7 +13,6 @@ import (
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
-	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/advertise"
 	"github.com/veltrane/packlog/internal/service/receivepack"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
@@ -25,19 +23,14 @@ import (
 func (h *GitHandler) advertiseFetch(response http.ResponseWriter, request gitRequest) error {
 	response.Header().Set("Content-Type", "application/x-git-upload-pack-advertisement")
 	err := h.UploadPack.Advertise(request.Context(), request.repository, describeFetch(response, request.Request), response)
-	if errors.Is(err, uploadpack.ErrRepositoryNotFound) {
-		return reportMissingRepository(response, request)
-	}
-	return err
+	return redirectIfRenamed(response, request, err)
 }
 
 func (h *GitHandler) advertisePush(response http.ResponseWriter, request gitRequest) error {
 	client := advertise.Client{Version: getVersion(request.Request), HTTP: true, AcceptsGzip: acceptsGzip(request.Request), UserAgent: request.UserAgent()}
 	advertisement, err := h.ReceivePack.Advertise(request.Context(), request.repository, client, request.grant.Refs)
-	if request.repository.Log.GetCachedState().Status == repostate.Redirected {
-		return reportMissingRepository(response, request)
-	} else if err != nil {
-		return err
+	if err != nil {
+		return redirectIfRenamed(response, request, err)
 	}
 	header := response.Header()
 	header.Set("Content-Type", "application/x-git-receive-pack-advertisement")
@@ -49,26 +42,21 @@ func (h *GitHandler) advertisePush(response http.ResponseWriter, request gitRequ
 	return err
 }
 
-// reportMissingRepository redirects the advertisement of a renamed repository.
-// Git then sends the rest of its requests to the new URL.
-func reportMissingRepository(response http.ResponseWriter, request gitRequest) error {
-	state := request.repository.Log.GetCachedState()
-	if state.Status != repostate.Redirected || request.endpoint != advertisementPath {
-		return httperror.NewMissingRepository(request.repository.Name, state)
+// redirectIfRenamed returns err unless that reports a renamed repository. Git sends the
+// rest of its requests to the new URL, which is relative, so that it keeps a proxy's
+// path prefix. The redirect is temporary, since the old name can be used again.
+func redirectIfRenamed(response http.ResponseWriter, request gitRequest, err error) error {
+	target, isRenamed := repository.GetRenameTarget(err)
+	if !isRenamed {
+		return err
 	}
-	redirectToRenameTarget(response, request, state.RenameTarget)
-	return nil
-}
-
-// redirectToRenameTarget sends a relative URL, which keeps a proxy's path prefix.
-// The redirect is temporary, since the old name can be used again.
-func redirectToRenameTarget(response http.ResponseWriter, request gitRequest, target reponame.Name) {
 	location := url.URL{
 		Path:     strings.Repeat("../", 2+strings.Count(request.endpoint, "/")) + string(target) + ".git/" + request.endpoint,
 		RawQuery: request.URL.RawQuery,
 	}
 	response.Header().Set("Location", location.String())
 	response.WriteHeader(http.StatusTemporaryRedirect)
+	return nil
 }
 
 func (h *GitHandler) serveFetch(response http.ResponseWriter, request gitRequest) error {

@@ -106,14 +106,10 @@ func readBatchRequest(response http.ResponseWriter, request *http.Request) (*bat
 // syncState returns the fresh state of the request's repository. An upload may
 // precede the push that creates the repository.
 func syncState(request Request, operation string) (*repostate.State, error) {
-	state, err := request.Repository.Log.Sync(request.Context())
-	switch {
-	case err != nil:
-		return nil, err
-	case state.Status == repostate.Redirected, !state.Exists() && operation == OperationDownload:
-		return nil, httperror.NewMissingRepository(request.Repository.Name, state)
+	if operation == OperationDownload {
+		return request.Repository.SyncExisting(request.Context())
 	}
-	return state, nil
+	return request.Repository.SyncCreatable(request.Context())
 }
 
 func (h *Handler) checkObject(state *repostate.State, operation string, requested pointer) (needsTransfer bool, err error) {

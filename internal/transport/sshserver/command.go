@@ -10,8 +10,8 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
-	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/advertise"
 	"github.com/veltrane/packlog/internal/service/receivepack"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
@@ -93,8 +93,8 @@ func (s *session) serveFetch(ctx context.Context, output io.Writer, name reponam
 	request := uploadpack.Request{Version: protocol.ParseVersion(s.gitProtocol)}
 	source := s.options.Repositories.Open(name)
 	err := s.options.UploadPack.ServeStateful(ctx, source, request, s, output)
-	if errors.Is(err, uploadpack.ErrRepositoryNotFound) {
-		return s.reportError(httperror.NewMissingRepository(name, source.Log.GetCachedState()))
+	if errors.Is(err, repository.ErrNotFound) {
+		return s.reportError(err)
 	}
 	return err
 }
@@ -103,9 +103,6 @@ func (s *session) servePush(ctx context.Context, output *confirmedOutput, name r
 	target := s.options.Repositories.Open(name)
 	client := advertise.Client{Version: protocol.ParseVersion(s.gitProtocol), UserAgent: s.clientVersion}
 	advertisement, err := s.options.ReceivePack.Advertise(ctx, target, client, grant.Refs)
-	if state := target.Log.GetCachedState(); state.Status == repostate.Redirected {
-		err = httperror.NewMissingRepository(name, state)
-	}
 	if err != nil {
 		return s.reportError(err)
 	}
