@@ -41,26 +41,26 @@ func (r *Repository) FindTipBlocks(state *repostate.State) *odb.TipBlocks {
 }
 
 // StartTipLoad reads the tip hint beside the first sync. With a cached state the pack itself is as near.
-func (r *Repository) StartTipLoad(ctx context.Context) {
+func (r *Repository) StartTipLoad() {
 	if r.Log.GetCachedState().Slot > 0 {
 		return
 	}
 	done := make(chan struct{})
 	isFirst := r.tip.done.CompareAndSwap(nil, &done)
 	if isFirst {
-		go func() {
+		r.Log.StartTask(func(ctx context.Context) {
 			defer close(done)
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), tipLoadTimeout)
+			ctx, cancel := context.WithTimeout(ctx, tipLoadTimeout)
 			defer cancel()
 			r.loadTip(ctx)
-		}()
+		})
 	}
 }
 
 // SyncForPush is SyncCreatable for the advertisement of a push, whose pack often comes to the same instance.
 func (r *Repository) SyncForPush(ctx context.Context) (*repostate.State, error) {
 	r.Log.ExpectPush()
-	r.StartTipLoad(ctx)
+	r.StartTipLoad()
 	state, err := r.SyncCreatable(ctx)
 	if err == nil {
 		r.prefetchTip(ctx, state)

@@ -2,11 +2,16 @@ package burstmodel
 
 import (
 	"os"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb"
 )
 
 // maxRoundDuration is the longest round of parallel requests, with the delay of the tail's read, in round trips.
@@ -19,7 +24,7 @@ func TestBurstAmongClonesPaysPerSlot(t *testing.T) {
 		results := c.runLoad(load{agentCount: pushCount, pushCount: pushCount, pushWindow: time.Second, cloneCount: 100, cloneWindow: 2 * time.Second})
 		assert.Less(t, results.getPercentile("advertisement", 75), maxRoundDuration)
 		assert.Less(t, results.getPercentile("validation", 100), maxRoundDuration)
-		// One merge reads each upload. Without the wait for merges, the clones add over 1,500 reads.
+		// One merge reads each upload. Each node reads only merged packs.
 		assert.Less(t, c.store.sumTraffic("get uploads/").requestCount, pushCount+30*nodeCount)
 	})
 }
@@ -56,6 +61,38 @@ func TestFullCloneStopsWaitingForAnOverdueMerge(t *testing.T) {
 		assert.Less(t, measureClone(), 4*maxLatency, "the same node")
 		c.nodes[0] = c.newNode(c.store, true)
 		assert.Less(t, measureClone(), time.Second, "a cold node, once the log is quiet")
+	})
+}
+
+func TestPushesStoreChangeListsAndMergesKeepThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pushCount = 12
+		c := newCluster(t, 0)
+		c.pushWithoutMerges(pushCount)
+		reader, repo := c.pickNode()
+		readChangeLists := func() (all odb.ChangeLists, packCount int) {
+			state, err := repo.SyncExisting(t.Context())
+			require.NoError(t, err)
+			all, objects := odb.ChangeLists{}, repo.OpenObjects(state)
+			for _, pack := range state.Packs[1:] {
+				entries, err := objects.ReadEntries(t.Context(), pack)
+				require.NoError(t, err)
+				lists, err := objects.ReadChangeLists(t.Context(), pack, entries)
+				require.NoError(t, err)
+				for commit, changes := range lists {
+					all[commit] = slices.SortedFunc(slices.Values(changes), object.ID.Compare)
+				}
+			}
+			return all, len(state.Packs) - 1
+		}
+		pushed, _ := readChangeLists()
+		require.Len(t, pushed, pushCount)
+
+		require.NoError(t, reader.Maintainer.Compact(t.Context(), repositoryName))
+
+		merged, packCount := readChangeLists()
+		assert.Less(t, packCount, pushCount/2)
+		assert.Equal(t, pushed, merged)
 	})
 }
 

@@ -30,6 +30,9 @@ func (c *Client) Open(name reponame.Name) *Log {
 	return log
 }
 
+// StartTask runs task in the background. Client.Close cancels its context, and waits for it.
+func (l *Log) StartTask(task func(ctx context.Context)) { l.client.startTask(task) }
+
 // Settle writes a checkpoint at the head and deletes the older ones, so that
 // an idle repository stores no old state and opens in one round trip.
 func (l *Log) Settle(ctx context.Context) error {

@@ -28,7 +28,7 @@ func startValidationBasis(ctx context.Context, repo *repository.Repository, requ
 	}
 	repo.Log.ExpectUpload()
 	if request.Pack != nil {
-		repo.StartTipLoad(ctx)
+		repo.StartTipLoad()
 	}
 	b.setState(b.cursor.State)
 	cachedState, objects := b.state, b.objects

@@ -56,15 +56,20 @@ func (p *spooledPack) appendTrailer(ctx context.Context, parents *odb.Snapshot) 
 		return nil
 	}
 	input := trailer.Input{Format: p.format, Pack: p.Spool.NewReader(), Entries: p.Entries}
-	if len(p.Entries) <= storedpack.MaxFilteredObjects {
-		input.Graph = &trailer.GraphInput{IsMerge: true, Objects: parents, UsesOnlyMemory: true}
+	if len(p.Entries) <= storedpack.MaxFilteredObjects && !slices.ContainsFunc(p.Entries, isCostlyToCompare) {
+		input.Graph = &trailer.GraphInput{IsMerge: true, Objects: parents, UsesOnlyMemory: true, MaxChangeCount: len(p.Entries)}
 	}
 	p.descriptor, err = trailer.Write(ctx, p.Spool, input)
-	if errors.Is(err, blockcache.ErrNotCached) {
+	if errors.Is(err, blockcache.ErrNotCached) || errors.Is(err, trailer.ErrTooManyChanges) {
 		input.Graph = nil
 		p.descriptor, err = trailer.Write(ctx, p.Spool, input)
 	}
 	return err
+}
+
+func isCostlyToCompare(entry pack.Entry) bool {
+	const maxComparedSize = 256 << 10
+	return entry.Type != object.TypeBlob && entry.Size > maxComparedSize
 }
 
 // visitReferences calls visit for the references of entry, which is not a delta.

@@ -68,7 +68,7 @@ func (b *graphBuilder) addSections(ctx context.Context, input *GraphInput) error
 	if err := b.addGenerations(ctx, commits); err != nil {
 		return err
 	}
-	if err := b.addChanges(ctx, commits, input.KnownChanges); err != nil {
+	if err := b.addChanges(ctx, commits, input); err != nil {
 		return err
 	}
 	if err := b.addBitmaps(ctx, input.Tips); err != nil || len(input.Tips) == 0 {
@@ -165,7 +165,7 @@ func computeGeneration(parents []storedpack.Reference, generations map[storedpac
 	return highest + 1
 }
 
-func (b *graphBuilder) addChanges(ctx context.Context, commits []packlist.Location, known odb.ChangeLists) error {
+func (b *graphBuilder) addChanges(ctx context.Context, commits []packlist.Location, input *GraphInput) error {
 	var mutex sync.Mutex
 	remainingCount := maxChangesPerObject * max(len(b.entries), 4096)
 	addChangeList := func(position packlist.Location, ids []object.ID) {
@@ -181,13 +181,16 @@ func (b *graphBuilder) addChanges(ctx context.Context, commits []packlist.Locati
 	}
 	var uncompared []packlist.Location
 	for _, position := range commits {
-		if ids, isKnown := known[b.entries[position].ID]; isKnown {
+		if ids, isKnown := input.KnownChanges[b.entries[position].ID]; isKnown {
 			addChangeList(position, ids)
 		} else {
 			uncompared = append(uncompared, position)
 		}
 	}
 	return reach.ComputeChanges(ctx, b.reader, uncompared, func(index int, changes reach.ChangeList) error {
+		if input.MaxChangeCount > 0 && len(changes.IDs) > input.MaxChangeCount {
+			return ErrTooManyChanges
+		}
 		if !changes.IsIncomplete {
 			addChangeList(uncompared[index], changes.IDs)
 		}

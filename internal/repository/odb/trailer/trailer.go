@@ -3,6 +3,7 @@ package trailer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -12,6 +13,9 @@ import (
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
+
+// ErrTooManyChanges reports a change list that exceeds GraphInput.MaxChangeCount.
+var ErrTooManyChanges = errors.New("a change list exceeds MaxChangeCount")
 
 // Input describes a git pack that is about to be stored.
 type Input struct {
@@ -34,6 +38,8 @@ type GraphInput struct {
 	Objects *odb.Snapshot
 	// UsesOnlyMemory makes a read of Objects that is not cached fail with blockcache.ErrNotCached.
 	UsesOnlyMemory bool
+	// MaxChangeCount, unless 0, is the length of a computed change list above which Write fails with ErrTooManyChanges.
+	MaxChangeCount int
 	// KnownChanges holds the change lists that need not be computed.
 	KnownChanges odb.ChangeLists
 	// MinPrefixCount extends the prefix past the default branch's tree.
