@@ -110,11 +110,6 @@ func (v *view) hasRecentHead(maxAge time.Duration) bool {
 	return time.Since(v.freshAt) < maxAge || v.isPaced() && time.Since(v.writtenAt) < maxAge
 }
 
-// hasForeignCombiner reports whether a combiner other than writerID wrote the last applied slot.
-func (v *view) hasForeignCombiner(writerID uint64) bool {
-	return v.state.Combining && v.state.WriterID != writerID
-}
-
 // GetCachedState returns the last applied state, which may be of any age.
 func (r *Reader) GetCachedState() *repostate.State {
 	current, _ := r.watchView()
