@@ -93,6 +93,9 @@ func (r *Reader) publishTail(ctx context.Context, tail logTail, listing logListi
 
 // publishFrame is publishRecord for the stored bytes of slot.
 func (r *Reader) publishFrame(slot uint64, frame []byte) error {
+	if r.hasRecord(slot) {
+		return nil
+	}
 	record, err := repostate.DecodeRecord(frame, slot)
 	if err == nil {
 		r.frames.addFrame(slot, frame)
