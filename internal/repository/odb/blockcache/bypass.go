@@ -7,7 +7,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/admission"
 )
 
-// The limits are measured in journal/clone-isolation.md.
+// The limits are explained in journal/clone-isolation.md.
 const (
 	// maxJoinedLoadAge is the age of a bulk load from which a push no longer only waits for it.
 	maxJoinedLoadAge = 120 * time.Millisecond
