@@ -39,10 +39,13 @@ One to four runs for each row, which includes those above it. The p99 of 300 sam
 A wrong guess: readers first remembered that their last listing had come with no tail. Nearly all instances listed in the first slots of
 the burst, before there was one, and then went on probing.
 
+Another: the request with the pack also probed widely. That cost a quiet push 7 GETs for a sync that it did not wait for.
+
 ## What remains
 
 - The first slot of a burst has no tail, because several instances race for it. About 4% of the pushes meet a cold instance
-  in that time, take two rounds, and make the p99.
+  in that time, take two rounds, and make the p99. Starting the second round at the first reply, of the listing or of the latest checkpoint,
+  lowered the advertisement's mean p99 from 2.58 to 2.38 R, and the push's from 6.63 to 6.54 R, which is within the noise (12 runs each). It costs each cold push a GET, and was dropped.
 - A combiner writes no tail below about 20 decisions a second, where the PUT would cost more than it saves.
 - On the real cluster the burst among clones sends 22,000 GETs, against 26,000 before. 5,400 of them are the three syncs of each
   clone and 3,900 the one copy of the pack per instance. Replacing more probes by listings would lower the count and raise the bill.
