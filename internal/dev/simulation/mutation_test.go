@@ -43,7 +43,7 @@ var mutations = []struct {
 	{"invariant 3 failed upload counts as no change", []patch{{"repository/repolog/announcement.go",
 		`fmt.Errorf("%w: store upload: %w", ErrOutcomeUnknown, err)`, "err"}}},
 	{"invariant 3 failed commit counts as no change", []patch{{"repository/repolog/committer.go",
-		`fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause)`, "cause"}}},
+		`fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause)`, `fmt.Errorf("%w", cause)`}}},
 	{"invariant 3 rejection on old state", []patch{{"repository/repolog/freshness.go", "c.Advance(ctx, Fresh)", "c.Advance(ctx, Recent)"}}},
 	{"invariant 4 decided uploads are forgotten", []patch{{"repository/repostate/record.go", " && !s.decided.contains(window.ID)", ""}}},
 	{"invariant 4 checkpoint omits decided uploads", []patch{{"repository/repostate/checkpoint.go", "s.decided.listUnexpired(s.Slot)", "nil"}}},
