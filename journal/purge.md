@@ -31,6 +31,10 @@ Three things that I had wrong at first:
 A random test then compared the result with the bucket's bytes after forks, renames, deletions and restores, and failed for 72 of 1,000 seeds. The
 exemption for a deleted fork also covered the live repository that had reused its name. It now applies only to the deleted repositories' packs.
 
+A model-labelled review then reproduced the gap in the table's last row: a renamed fork copies the secret, sweeps prune it from the source, and
+a purge of the source finds nothing to search for. Recording the IDs in every pruning would leave keys that nothing deletes. So a purge also takes the ref values
+with which each such fork was created, at the cost of one read of its log. That still misses a fork that kept the secret but has pruned that tip.
+
 ## Inherited packs
 
 | Option | Result |

@@ -30,29 +30,35 @@ type protectedPack struct {
 	owner syncedRepository
 }
 
-// purgeScope divides the packs that a name protects, also under its former names.
+// purgeCandidates names the objects that a purge removes unless they are reachable.
+type purgeCandidates struct {
+	packs []protectedPack
+	pins  []narrowedPin
+}
+
+// purgeScope divides the candidates of a name, also under its former names.
 type purgeScope struct {
-	// currentPacks belong to the repository that holds the name or was renamed from it, and deletedPacks to deleted ones.
-	currentPacks, deletedPacks []protectedPack
+	// current is of the repository that holds the name or was renamed from it, and deleted of deleted ones.
+	current, deleted purgeCandidates
 	// deletedAncestors holds the names from which the deleted repositories descend.
 	deletedAncestors []reponame.Name
 }
 
-// listPurgedObjects returns the unreachable objects in the protected packs of name and of its former names.
+// listPurgedObjects returns the unreachable objects among the candidates of name and of its former names.
 // A deleted fork never owned what the refs of its sources reach, so that does not count.
 func (m *Maintainer) listPurgedObjects(ctx context.Context, name reponame.Name) (objectIDs, error) {
 	scope, err := m.loadPurgeScope(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	deleted, err := m.listObjectsInPacks(ctx, scope.deletedPacks)
+	deleted, err := m.listCandidateObjects(ctx, scope.deleted)
 	for index := 0; err == nil && index < len(scope.deletedAncestors); index++ {
 		deleted, err = m.excludeReachable(ctx, scope.deletedAncestors[index], deleted)
 	}
 	if err != nil {
 		return nil, err
 	}
-	current, err := m.listObjectsInPacks(ctx, scope.currentPacks)
+	current, err := m.listCandidateObjects(ctx, scope.current)
 	if err != nil {
 		return nil, err
 	}
@@ -71,6 +77,9 @@ func (m *Maintainer) loadPurgeScope(ctx context.Context, name reponame.Name) (sc
 	for _, pack := range repo.state.GetProtectedPacks() {
 		scope.addPack(protectedPack{pack, repo}, successor.state.Exists() && pack.Slot >= repo.state.CreatedSlot)
 	}
+	for _, pin := range repo.state.Pins {
+		scope.addPin(narrowedPin{pin, name}, successor.state.Exists() && pin.Slot >= repo.state.CreatedSlot)
+	}
 	isRenamed := successor.Name != name && successor.state.Exists()
 	for _, source := range repo.state.Sources {
 		ancestors, err := m.listAncestors(ctx, source)
@@ -82,14 +91,20 @@ func (m *Maintainer) loadPurgeScope(ctx context.Context, name reponame.Name) (sc
 	return scope, nil
 }
 
-// addAncestors adds the packs of the ancestors that precede the first existing one.
+// addAncestors adds the packs and pins of the ancestors that precede the first existing one, and their pin in that one.
 func (s *purgeScope) addAncestors(ancestors []ancestor, isCurrent bool) {
 	isFormerName := true
 	for _, ancestor := range ancestors {
 		if !isCurrent {
 			s.deletedAncestors = append(s.deletedAncestors, ancestor.Name)
 		}
-		isFormerName = isFormerName && !ancestor.exists()
+		exists := ancestor.exists()
+		for _, pin := range ancestor.state.Pins {
+			if isFormerName && (pin.ID == ancestor.pinID || pin.ID < ancestor.pinID && !exists) {
+				s.addPin(narrowedPin{pin, ancestor.Name}, isCurrent)
+			}
+		}
+		isFormerName = isFormerName && !exists
 		for _, retained := range ancestor.state.Retained {
 			if isFormerName && retained.Pack.AddedAt <= ancestor.pinID {
 				s.addPack(protectedPack{retained.Pack, ancestor.syncedRepository}, isCurrent)
@@ -98,19 +113,34 @@ func (s *purgeScope) addAncestors(ancestors []ancestor, isCurrent bool) {
 	}
 }
 
-func (s *purgeScope) addPack(pack protectedPack, isCurrent bool) {
+func (s *purgeScope) getCandidates(isCurrent bool) *purgeCandidates {
 	if isCurrent {
-		s.currentPacks = append(s.currentPacks, pack)
-	} else {
-		s.deletedPacks = append(s.deletedPacks, pack)
+		return &s.current
+	}
+	return &s.deleted
+}
+
+func (s *purgeScope) addPack(pack protectedPack, isCurrent bool) {
+	candidates := s.getCandidates(isCurrent)
+	candidates.packs = append(candidates.packs, pack)
+}
+
+// addPin ignores a pin that still covers packs.
+func (s *purgeScope) addPin(pin narrowedPin, isCurrent bool) {
+	if candidates := s.getCandidates(isCurrent); pin.IsLFSOnly {
+		candidates.pins = append(candidates.pins, pin)
 	}
 }
 
-func (m *Maintainer) listObjectsInPacks(ctx context.Context, packs []protectedPack) (objectIDs, error) {
-	lists, err := mapConcurrently(ctx, m.options.CollectionConcurrency, packs, func(ctx context.Context, pack protectedPack) ([]object.ID, error) {
+func (m *Maintainer) listCandidateObjects(ctx context.Context, candidates purgeCandidates) (objectIDs, error) {
+	tips, err := mapConcurrently(ctx, m.options.CollectionConcurrency, candidates.pins, m.listInheritedTips)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := mapConcurrently(ctx, m.options.CollectionConcurrency, candidates.packs, func(ctx context.Context, pack protectedPack) ([]object.ID, error) {
 		return pack.owner.listStoredObjectIDs(ctx, pack.Pack)
 	})
-	return newObjectIDs(slices.Concat(lists...)), err
+	return newObjectIDs(slices.Concat(append(tips, stored...)...)), err
 }
 
 // listStoredObjectIDs returns the git objects in a pack or LFS prefix that r.state protects,

@@ -240,3 +240,37 @@ func changeLineage(c *cluster, action int, name, target reponame.Name) {
 		c.runSweeps(3 * time.Hour)
 	}
 }
+
+// By the first purge, no pack of the purged repository has the secret any more.
+func TestPurgeAfterSweepsNamesAForkThatCopiedTheObjects(t *testing.T) {
+	for _, purged := range []reponame.Name{project, renamed} {
+		runOnCluster(t, func(t *testing.T, c *cluster) {
+			c.Push(project, "topic", noCommit, topicCommit)
+			c.forkRepository(project, secondFork)
+			c.Push(secondFork, "own", noCommit, secondCommit)
+			renameRepository(c, secondFork, fork)
+			c.Push(fork, "own", secondCommit, noCommit)
+			c.Push(project, "topic", topicCommit, noCommit)
+			c.runSweeps(2 * maintenance.DefaultRetention)
+			if purged != project {
+				renameRepository(c, project, purged)
+			}
+			require.Len(t, c.listPacksWithSecret(), 1)
+			assert.Equal(t, []string{"team/fork"}, c.purge(purged))
+
+			c.Push(fork, "topic", topicCommit, noCommit)
+			assert.Empty(t, slices.Concat(c.purge(fork), c.purge(purged), c.listPacksWithSecret()))
+		})
+	}
+}
+
+func TestPurgeAfterSweepsNamesTheSourceOfAFork(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.Push(project, "topic", noCommit, topicCommit)
+		c.forkRepository(project, fork)
+		c.Push(fork, "topic", topicCommit, noCommit)
+		c.Push(fork, "main", baseCommit, maintenancetest.NewCommit("new root"))
+		c.runSweeps(2 * maintenance.DefaultRetention)
+		assert.Equal(t, []string{"team/project"}, c.purge(fork))
+	})
+}
