@@ -37,3 +37,4 @@ A wrong assumption: the call's state would have those copied objects. Only the t
 
 A model-labelled review found two faults in idempotent merges. A purge deleted the stored first copy, so a retry after a rollback and a purge was merged
 again; that key now has a fixed lifetime, and no message. And a copy was told `merged` after the repository had been deleted and its name reused.
+The commits that were copied from a fork also stayed for ever after a squash, so such a copy now makes a pruning due.

@@ -157,6 +157,9 @@ func (p *Push) apply(state *State, operation *Operation) {
 			state.EmptyMergeSlot = state.Slot
 		}
 	}
+	if len(p.Updates) == 0 && operation.Pack != nil && !operation.IsVersion1 {
+		state.recordDiscard() // No ref reaches the copied source of a merge after a squash or a conflict.
+	}
 	if !state.HeadIsExplicit {
 		state.setHead(state.chooseHead(p, operation))
 	}

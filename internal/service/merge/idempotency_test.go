@@ -79,3 +79,20 @@ func TestCopyGetsTheFirstAnswerAfterItsSourceIsDeleted(t *testing.T) {
 		assert.Equal(t, repostate.MergeResult{Status: repostate.Merged, Tip: readMain(t, instance).ID}, results[0].MergeResult)
 	})
 }
+
+func TestSquashedCommitsOfAForkArePruned(t *testing.T) {
+	runAfterKeyedMerge(t, func(t *testing.T, instance *maintenancetest.Instance, _ maintenancetest.Commit) {
+		source, _ := instance.Sync(testFork).MustViewRefs().Get("refs/heads/0")
+		parent := maintenancetest.Commit{ID: source.ID}
+		commit := maintenancetest.NewCommit("only in the fork", parent)
+		instance.Push(testFork, "0", parent, commit)
+		request := merge.Request{Actor: "agent", Ref: mainRef, IsSquash: true, Sources: []merge.Source{{Repository: instance.Open(testFork), Revision: "0"}}}
+		_, err := instance.Node.Merger.MergeSources(t.Context(), instance.Open(testRepository), request)
+		require.NoError(t, err)
+		require.True(t, instance.HasObject(testRepository, commit.ID))
+
+		time.Sleep(2 * maintenance.DefaultRetention)
+		instance.RequireCollect(testRepository, maintenance.Policy{Grace: maintenance.DefaultGrace, Retention: maintenance.DefaultRetention})
+		assert.False(t, instance.HasObject(testRepository, commit.ID))
+	})
+}
