@@ -55,5 +55,15 @@ That the quadratic walk was the whole problem. Without it, fetches still cost up
 
 ## What remains
 
+`packlog-bench reads --repository DIR` ran over HTTP on redis, melpa and pytest, and on pallets/flask and git-lfs/git-lfs, which had no part in
+the work above. 0 answers differed from git's. Of the 120 fetches, the median cost 0.24 times git's CPU on a warm instance. These cost more than git:
+
+| Request | Over git's CPU | Cause |
+|---|---:|---|
+| 30 behind an old commit, in 3 repositories | up to 2.2 | Most stored deltas have a base that is not sent, so they are encoded again. |
+| All pages of a history, 1,000 or 100 per page | 1.4-1.7, or 2.1-2.9 | Each page is a request with its own sync, about 2 ms. |
+| All pages of a recursive tree, on melpa | 3.9 | Each page inflates the wide tree again. |
+| Some archives, path histories and requests of a few ms | up to 1.5 | Not examined. |
+
 On a pack that has not been optimized, a fetch 1,000 behind costs 2 to 7 times git's CPU and a full clone 2 to 10 times, because every commit
 is parsed and compared. That lasts until the repack that the import itself starts.
