@@ -52,6 +52,20 @@ Virtual time at a tenth of S3's rates, as seconds to drain and PUT attempts per 
 
 Pushes that arrive 2 to 5 s after the backlog of the first row has drained have a p99 of 7.3 R, which is normal for their rate.
 
+Five seconds of load on 10 instances, against 350 writes a second. Goodput is the acknowledged pushes over the time to the last one; [the plot](../docs/images/goodput.svg) shows it.
+
+| Offered per second | Former policy: goodput, PUT attempts per push | Now |
+|---:|---|---|
+| 100 | 94, 1.24 | 96, 1.48 |
+| 200 | 189, 1.12 | 192, 1.22 |
+| 350 | 330, 1.07 | 330, 1.13 |
+| 700 | 238, 9.30 | 324, 1.20 |
+| 1,050 | 178, 20.03 | 332, 1.17 |
+| 1,400 | 153, 30.69 | 329, 1.17 |
+| 1,750 | 141, 37.28 | 344, 1.14 |
+
+The row with clones was measured with their reads at the priority of pushes. Once they back off first, as fetches now do, its p99 falls from 18-38 R to 5.6 R.
+
 ## What failed
 
 - **Dropping the empty slots alone made the third row four times worse.** A slot that waits for its share looks like a dead combiner. At first

@@ -7,7 +7,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repolog"
 )
 
-// newBurst returns the main job on store: 300 pushes in 2 s on 200 cold instances, among 200 clones a second.
+// newBurst returns a load on store of 300 pushes in 2 s on 200 cold instances, among 200 clones a second.
 func newBurst(store storeModel) scenario {
 	return scenario{store: store, instanceCount: 200, pushCount: 300, spread: 2 * time.Second, isCold: true, cloneRate: 200}
 }
@@ -18,7 +18,7 @@ func newSteadyLoad(pushCount int, spread time.Duration) scenario {
 
 func TestLatencyAndCostAtEachRate(t *testing.T) {
 	checkCases(t, 2, []testCase{
-		{"main job", short, newBurst(storeModel{}), limits{commitP99: 4.4, reads: 42, uploadReads: 0.01, listedKeys: 45, cost: 33}},
+		{"burst among clones", short, newBurst(storeModel{}), limits{commitP99: 4.4, reads: 42, uploadReads: 0.01, listedKeys: 45, cost: 33}},
 		{"300 in 2 s", long, newSteadyLoad(300, 2*time.Second), limits{commitP99: 4.5, cost: 28}},
 		{"300 at once", short, newSteadyLoad(300, 0), limits{commitP99: 6.8, slotCount: 20, cost: 23}},
 		{"second burst", long, scenario{instanceCount: 200, pushCount: 300, tailPushCount: 300, tail: interval{10 * time.Second, 12 * time.Second}}, limits{tailP99: 10.5, listedKeys: 90}},

@@ -21,6 +21,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -156,9 +157,9 @@ func (e *execution) runClients() {
 	group.Wait()
 }
 
-// runClone ignores errors: it is only load.
+// runClone ignores errors: it is only load. It has the priority of a fetch.
 func (e *execution) runClone(_ int, random *rand.Rand) {
-	ctx := e.t.Context()
+	ctx := admission.WithPriority(e.t.Context(), admission.Low)
 	_, _ = e.instances[random.IntN(e.instanceCount)].log.ReadState(ctx, repolog.Bounded)
 	server := e.instances[random.IntN(e.instanceCount)]
 	state, _ := server.log.Sync(ctx)
