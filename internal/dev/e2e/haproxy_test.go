@@ -1,17 +1,21 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/dev/devcluster"
 	"github.com/veltrane/packlog/internal/dev/faultproxy"
+	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
 func startClusterWithHAProxy(t *testing.T, environment ...string) (*Cluster, *devcluster.Process) {
@@ -29,6 +33,39 @@ func waitForProcessLog(t *testing.T, process *devcluster.Process, text string) {
 		log, err := os.ReadFile(process.LogPath)
 		return err == nil && strings.Contains(string(log), text)
 	})
+}
+
+// heldWrite is a write that is applied in slot 2 of acme/app, and whose instance cannot learn that.
+type heldWrite[T any] struct {
+	instance *devcluster.Instance
+	faults   faultproxy.Faults
+	results  chan T
+}
+
+func startHeldWrite[T any](t *testing.T, cluster *Cluster, sendWrite func() T) *heldWrite[T] {
+	workspace := cluster.NewWorkspace(t)
+	readLog := func() string { return workspace.RunPacklog("log", "acme/app", "--json") }
+	initialLog := readLog()
+	write := &heldWrite[T]{faults: faultproxy.Faults{HeldReplyPrefix: keys.GetSlotKey("acme/app", 2)}, results: make(chan T, 1)}
+	for _, instance := range cluster.Instances {
+		write.faults.HeldReadClients = append(write.faults.HeldReadClients, instance.Name)
+	}
+	cluster.SetFaults(t, write.faults)
+	require.NoError(t, cluster.Proxy.StartTrace(t.Context()))
+	go func() { write.results <- sendWrite() }()
+	waitUntil(t, "the write is applied", func() bool { return readLog() != initialLog })
+	write.instance = findUploader(t, cluster)
+	write.faults.HeldReadClients = []string{write.instance.Name}
+	require.Empty(t, write.results)
+	return write
+}
+
+func startHeldPush(t *testing.T, cluster *Cluster, haproxy *devcluster.Process) (push *heldWrite[Result], commitID string) {
+	workspace := pushInitialCommit(t, cluster.GetRemote("acme/app"))
+	commitID = workspace.CommitFile("large", generateRandomBytes(255<<10))
+	return startHeldWrite(t, cluster, func() Result {
+		return workspace.TryGit("push", FormatRemote(haproxy.URL, cluster.Token, "acme/app"), "main")
+	}), commitID
 }
 
 // findUploader ends the store's trace, and returns the instance that uploaded a push during it.
@@ -57,22 +94,53 @@ func TestHAProxyRetryGetsTheVerdictOfTheFirstCopy(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster, haproxy := startClusterWithHAProxy(t)
-			workspace := pushInitialCommit(t, cluster.GetRemote("acme/app"))
-			commit := workspace.CommitFile("large", generateRandomBytes(255<<10))
-			faults := faultproxy.Faults{HeldReplyPrefix: "log/acme/app/slots/"}
-			cluster.SetFaults(t, faults)
-			require.NoError(t, cluster.Proxy.StartTrace(t.Context()))
-			results := make(chan Result, 1)
-			go func() {
-				results <- workspace.TryGit("push", FormatRemote(haproxy.URL, cluster.Token, "acme/app"), "main")
-			}()
-			waitUntil(t, "the push is applied", func() bool { return workspace.ListRefs(cluster.GetRemote("acme/app"))["refs/heads/main"] == commit })
-
-			injectFault(findUploader(t, cluster), &faults)
-			cluster.SetFaults(t, faults)
-			result := <-results
+			push, commit := startHeldPush(t, cluster, haproxy)
+			injectFault(push.instance, &push.faults)
+			cluster.SetFaults(t, push.faults)
+			result := <-push.results
 			require.Zero(t, result.ExitCode, result.Stderr)
 			assert.Equal(t, 1, strings.Count(cluster.NewWorkspace(t).RunPacklog("log", "acme/app", "--json"), commit))
+		})
+	}
+}
+
+func TestHAProxyRetriesAPushAfterItsFirstKeepalive(t *testing.T) {
+	t.Parallel()
+	cluster, haproxy := startClusterWithHAProxy(t)
+	push, _ := startHeldPush(t, cluster, haproxy)
+	time.Sleep(protocol.DefaultKeepaliveInterval + time.Second)
+	require.Empty(t, push.results)
+	push.instance.Pause()
+	waitForProcessLog(t, haproxy, "abortable/"+push.instance.Name+" is DOWN")
+	push.instance.Resume()
+	cluster.SetFaults(t, faultproxy.Faults{})
+	result := <-push.results
+	assert.Zero(t, result.ExitCode, result.Stderr)
+}
+
+func TestHAProxyRetriesAnAPIWrite(t *testing.T) {
+	t.Parallel()
+	for endpoint, bodyFormat := range map[string]string{
+		"commits": `{"ref": "main", "old": %q, "message": "Empty"}`,
+		"merges":  `{"ref": "main", "old": %q, "sources": ["topic"], "method": "squash", "message": "Squash"}`,
+	} {
+		t.Run(endpoint, func(t *testing.T) {
+			t.Parallel()
+			cluster, haproxy := startClusterWithHAProxy(t)
+			workspace := InitRepository(t)
+			oldID := workspace.CommitFile("main", "content")
+			workspace.CommitFile("topic", "content")
+			workspace.RunGit("push", cluster.GetRemote("acme/app"), oldID+":refs/heads/main", "main:topic")
+			write := startHeldWrite(t, cluster, func() httpResponse {
+				return sendHTTPRequest(t, "POST", haproxy.URL+"/api/v1/repositories/acme/app/"+endpoint, cluster.Token, fmt.Sprintf(bodyFormat, oldID))
+			})
+			write.instance.Kill()
+			cluster.SetFaults(t, faultproxy.Faults{})
+			response := <-write.results
+			require.Less(t, response.status, http.StatusMultipleChoices, response.body)
+			clone := CloneRepository(t, cluster.GetRemote("acme/app"))
+			assert.Contains(t, response.body, clone.RunGit("rev-parse", "HEAD"))
+			assert.Equal(t, oldID, clone.RunGit("rev-parse", "HEAD~"))
 		})
 	}
 }

@@ -42,6 +42,8 @@ type Faults struct {
 	// HeldReplyPrefix, unless empty, holds back the replies to writes of keys
 	// with that prefix until it is changed. The writes take effect.
 	HeldReplyPrefix string `json:"held_reply_prefix"`
+	// HeldReadClients also wait for their successful reads of those keys, so they cannot learn the outcome of a write.
+	HeldReadClients []string `json:"held_read_clients"`
 }
 
 // Fault names what the proxy did to a request.
@@ -109,8 +111,9 @@ func (f *Faults) drawFault(request *storeRequest, limiter *prefixLimiter) Fault 
 	}
 }
 
-func (f *Faults) holdsReply(request *storeRequest) bool {
-	return f.HeldReplyPrefix != "" && request.isWrite() && strings.HasPrefix(request.key, f.HeldReplyPrefix)
+func (f *Faults) holdsReply(request *storeRequest, isSuccess bool) bool {
+	isHeldKind := request.isWrite() || isSuccess && slices.Contains(f.HeldReadClients, request.client)
+	return f.HeldReplyPrefix != "" && isHeldKind && strings.HasPrefix(request.key, f.HeldReplyPrefix)
 }
 
 func isDrawn(rate float64) bool { return rand.Float64() < rate }

@@ -80,7 +80,7 @@ func (p *Proxy) forwardRequest(client *httprelay.Connection, request *storeReque
 	time.Sleep(latency / 2)
 	upstream, response, err := p.sendToStore(request)
 	time.Sleep(latency / 2)
-	for p.faults.Load().holdsReply(request) {
+	for p.faults.Load().holdsReply(request, err == nil && response.Status < http.StatusMultipleChoices) {
 		time.Sleep(heldReplyPollInterval)
 	}
 	entry.End = time.Now()
