@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -22,8 +23,12 @@ func (c *Cluster) StartHAProxy(ctx context.Context) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
+	var instanceAddresses []string
+	for _, instance := range c.Instances {
+		instanceAddresses = append(instanceAddresses, strings.TrimPrefix(instance.URL, "http://"))
+	}
 	configPath := filepath.Join(c.directory, "haproxy.cfg")
-	if err := os.WriteFile(configPath, []byte(c.formatHAProxyConfig()), 0o600); err != nil {
+	if err := os.WriteFile(configPath, []byte(FormatHAProxyConfig(instanceAddresses)), 0o600); err != nil {
 		return nil, err
 	}
 	process := c.newProcess("haproxy", address, "/livez", "haproxy", "-f", configPath)
@@ -31,17 +36,16 @@ func (c *Cluster) StartHAProxy(ctx context.Context) (*Process, error) {
 	return process, process.Start(ctx)
 }
 
-// formatHAProxyConfig repeats each line of the example instance for every instance.
-func (c *Cluster) formatHAProxyConfig() string {
+// FormatHAProxyConfig returns deploy.HAProxyConfig with each line of the example instance repeated for every address.
+func FormatHAProxyConfig(addresses []string) string {
 	var config strings.Builder
 	for line := range strings.Lines(deploy.HAProxyConfig) {
 		if !strings.Contains(line, exampleInstanceAddress) {
 			config.WriteString(line)
 			continue
 		}
-		for _, instance := range c.Instances {
-			address := strings.TrimPrefix(instance.URL, "http://")
-			config.WriteString(strings.NewReplacer(exampleInstanceName, instance.Name, exampleInstanceAddress, address).Replace(line))
+		for index, address := range addresses {
+			config.WriteString(strings.NewReplacer(exampleInstanceName, fmt.Sprint("instance-", index), exampleInstanceAddress, address).Replace(line))
 		}
 	}
 	return config.String()

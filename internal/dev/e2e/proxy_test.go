@@ -26,16 +26,14 @@ var proxyCommands = [][]string{
 	{"traefik", "--configFile", "traefik.yaml"},
 }
 
-// startProxy returns the URL of a reverse proxy for server, which runs until the end of the test.
-func startProxy(t *testing.T, commandLine []string, server *Server) string {
+// startProxy returns the URL of a reverse proxy, which runs until the end of the test. It replaces PROXY_ADDRESS in config.
+func startProxy(t *testing.T, commandLine []string, config string) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	require.NoError(t, listener.Close())
 	address, configName := listener.Addr().String(), commandLine[len(commandLine)-1]
-	config, err := os.ReadFile(filepath.Join("testdata", "proxies", configName))
-	require.NoError(t, err)
 	workspace := NewWorkspace(t)
-	workspace.WriteFile(configName, strings.NewReplacer("PROXY_ADDRESS", address, "INSTANCE_URL", server.URL).Replace(string(config)))
+	workspace.WriteFile(configName, strings.ReplaceAll(config, "PROXY_ADDRESS", address))
 	command := workspace.NewCommand(t.Context(), commandLine[0], commandLine[1:]...)
 	command.Stdout, command.Stderr = t.Output(), t.Output()
 	require.NoError(t, command.Start())
@@ -61,7 +59,9 @@ func runBehindEachProxy(t *testing.T, test func(*testing.T, proxiedServer)) {
 			t.Parallel()
 			cluster := StartCluster(t, devcluster.Options{})
 			server := cluster.StartServer(t, "--max-concurrent-pushes", "1")
-			proxyURL := startProxy(t, commandLine, server)
+			config, err := os.ReadFile(filepath.Join("testdata", "proxies", commandLine[len(commandLine)-1]))
+			require.NoError(t, err)
+			proxyURL := startProxy(t, commandLine, strings.ReplaceAll(string(config), "INSTANCE_URL", server.URL))
 			test(t, proxiedServer{cluster, server, proxyURL, FormatRemote(proxyURL, cluster.Token, "acme/app")})
 		})
 	}

@@ -1,0 +1,112 @@
+package e2e
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/veltrane/packlog/internal/dev/devcluster"
+)
+
+// mockInstances serves every instance behind HAProxy, so that a test decides the result of each attempt.
+type mockInstances struct {
+	// attempts handle the first copies of a push. Later copies succeed.
+	attempts     []mockAttempt
+	attemptCount atomic.Int64
+	// failingAddress is the instance whose next check of /storez fails.
+	failingAddress atomic.Value
+}
+
+// mockAttempt handles one copy. failCheck fails one health check of its instance, and waits for the abort.
+type mockAttempt func(response http.ResponseWriter, request *http.Request, failCheck func())
+
+func (m *mockInstances) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	address := request.Context().Value(http.LocalAddrContextKey).(net.Addr).String()
+	if request.URL.Path == "/storez" && m.failingAddress.Load() == address {
+		m.failingAddress.Store("")
+		response.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
+	if request.Method == http.MethodPost {
+		_, _ = io.Copy(io.Discard, request.Body)
+		index := int(m.attemptCount.Add(1)) - 1
+		if index < len(m.attempts) {
+			m.attempts[index](response, request, func() {
+				m.failingAddress.Store(address)
+				<-request.Context().Done()
+			})
+			return
+		}
+	}
+	_, _ = io.WriteString(response, "ok")
+}
+
+func (m *mockInstances) startHAProxy(t *testing.T) (url string) {
+	addresses := make([]string, 20)
+	for index := range addresses {
+		server := httptest.NewServer(m)
+		t.Cleanup(server.Close)
+		addresses[index] = server.Listener.Addr().String()
+	}
+	config := strings.ReplaceAll(devcluster.FormatHAProxyConfig(addresses), "${PACKLOG_BIND}", "PROXY_ADDRESS")
+	return startProxy(t, []string{"haproxy", "-f", "haproxy.cfg"}, config)
+}
+
+func writeAndFlush(response http.ResponseWriter, text string) {
+	_, _ = io.WriteString(response, text)
+	_ = http.NewResponseController(response).Flush()
+}
+
+func TestHAProxyHidesFailedAttemptsFromTheClient(t *testing.T) {
+	t.Parallel()
+	SkipUnlessLong(t)
+	SkipUnlessInstalled(t, "haproxy")
+	const keepalivePacket = "0005\x01"
+	for name, attempts := range map[string][]mockAttempt{
+		"five aborts": slices.Repeat([]mockAttempt{func(_ http.ResponseWriter, _ *http.Request, failCheck func()) { failCheck() }}, 5),
+		"abort after a keepalive": {func(response http.ResponseWriter, _ *http.Request, failCheck func()) {
+			writeAndFlush(response, keepalivePacket)
+			failCheck()
+		}},
+		"abort within the body": {func(response http.ResponseWriter, _ *http.Request, failCheck func()) {
+			response.Header().Set("Content-Length", "200000")
+			writeAndFlush(response, strings.Repeat("x", 100_000))
+			failCheck()
+		}},
+		"crash after a keepalive": {func(response http.ResponseWriter, _ *http.Request, _ func()) {
+			writeAndFlush(response, keepalivePacket)
+			time.Sleep(100 * time.Millisecond)
+			panic(http.ErrAbortHandler)
+		}},
+		"overload": {func(response http.ResponseWriter, _ *http.Request, _ func()) {
+			response.WriteHeader(http.StatusServiceUnavailable)
+		}},
+		"slow push": {
+			func(response http.ResponseWriter, request *http.Request, _ func()) {
+				writeAndFlush(response, keepalivePacket)
+				<-request.Context().Done()
+			},
+			func(response http.ResponseWriter, _ *http.Request, _ func()) {
+				writeAndFlush(response, "o")
+				time.Sleep(16 * time.Second) // Above the timeout of wait-for-body.
+				writeAndFlush(response, "k")
+			},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			instances := &mockInstances{attempts: attempts}
+			response := sendHTTPRequest(t, "POST", instances.startHAProxy(t)+"/acme/app/git-receive-pack", "", strings.Repeat("x", 256<<10))
+			assert.Equal(t, "ok", response.body)
+			assert.GreaterOrEqual(t, int(instances.attemptCount.Load()), len(attempts))
+		})
+	}
+}
