@@ -1,5 +1,7 @@
 # Keeping CPU for pushes among clones
 
+[One budget per instance](instance-budget.md) has since replaced the yield and the timed release.
+
 ## Problem
 
 Clones must not take CPU from pushes. On 200 instances no instance is saturated, so the main job hides whether they

@@ -2,6 +2,8 @@
 
 ## Admission
 
+[One budget per instance](instance-budget.md) has since replaced these queues.
+
 A storm on one repository must not delay another, and contention must not refuse a push.
 
 | Option | Verdict |

@@ -1,0 +1,82 @@
+# One budget per instance
+
+## Problem
+
+200 instances serve 4 million repositories, so a burst always shares its instances with some other tenant's worst day. Version 0.1.0 had four
+queues that counted requests, a semaphore for large buffers, and a separate memory limit for maintenance. None of them counted bytes.
+A model's review measured this on one instance with default flags:
+
+| Load | Result in 0.1.0 | Cause |
+|---|---|---|
+| 400 clones of 20 repositories, read at 2 MB/s | over 4 GiB in 14 s | Admission ended after 1 s of writing; the 20 MB of a clone stayed |
+| 48 clients stalled inside their pack | a small push waits 118 s | Admission came before the body |
+| 300 clones of 100,000 branches | another repository's push p99 8-10 s | `want` lines were resolved before admission |
+| 48 pushes of 278 bytes that edit a 50 MB file | over 5 GiB | Base, compressed base and copies in memory |
+| 24 depth-1 clones of a 400 MB file; 32 API commits of 60 MB | 6.2 and 4.7 GiB | The same; a count of 32 is no limit on bytes |
+| 20 slow API reads each on a repository and its fork | another tenant's read takes 23 s | Two repositories could take every slot |
+
+`packlog-bench noisy` now runs these loads.
+
+## Design
+
+Every resource is an `admission.Pool`: a weighted semaphore with two priorities and two levels of tenants. Memory, temporary disk, store connections,
+turns at the CPU and the four older counts all use it. The context carries the priority, the repository and the budget. We first meant to inject
+the budget, but the code that allocates or computes (the spool, the block cache, the indexer) lies four layers below the request.
+
+**Fairness.** The namespace that holds least goes first. That alone makes a newcomer wait for a release, which can take minutes. A fixed cap of 3/4
+fails with two tenants. So a tenant may hold at most a multiple of what is *free*, as in the dynamic thresholds of shared-memory switches:
+one repository gets 3/4, one namespace 7/8, and each further tenant leaves a remainder. Capacity accumulates for a large reservation at the head
+of the queue, and only namespaces that hold less than 1/8 may pass it.
+
+**No deadlock.** A request has one memory reservation, and gives it up before it waits for a larger one. What grows while it is in use (a
+temporary file, a list of commands) never waits: it is refused. A push cannot know its need before it is indexed, so it starts as a small one with
+a limit of 16 MiB inflated, and starts again from its spool in the next class when it hits that.
+
+**Slow senders.** The body goes to a spool first, 64 KiB of it in memory. Over SSH nothing marks the end of a pack, so it is inflated once in
+constant memory to find it.
+
+**Slow readers.** These options were compared by reasoning; only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Keep the reservation | Safe, but 30 stalled clients of a tenant stop all its clones |
+| Write each response to disk, as nginx does | 60 GB for the storm, and two more copies for every fast clone |
+| Revoke the memory from a timer | A blocked write still pins a 2 MiB load, and the read-ahead is lost and read again |
+| A sending goroutine for every response | Two wake-ups per 256 KiB; one yield per 256 KiB cost a clone 10% ([clone-scheduling.md](clone-scheduling.md)) |
+| Write directly while under 1/4 of the memory is reserved; above that, after a wait of 20 ms, put what is loaded on disk and pause | Chosen: no cost without contention, and at most 16 MiB of disk for a usual clone |
+
+**CPU.** Go has no priorities. A semaphore of running goroutines needs a release around every wait for the store, a client or a lock, and
+deadlocks where one is missed. Instead, low-priority work stops every 2 ms at a gate, and passes in fair order when the runtime reports no runnable goroutine
+(`/sched/goroutines/runnable`). Nobody holds the gate while computing, so the call is safe under any lock. It replaces the `Gosched` of clones.
+Work that uses under 1/8 of the cores skips the gate.
+
+**Store.** Low priority shares 256 connections. Under a throttled prefix it also gets a window, with additive increase and multiplicative decrease.
+In the unit test 200 readers meet a quota of 20 requests per round trip: without the window 9 of 10 requests are throttled, and with it fewer than 1 of 10.
+
+**Large files.** A blob above 4 MiB (8 MiB for reads) is a stream, and a temporary file while it is a delta base. Mapping the file would have needed
+less code, but its pages count as resident. An edit still *writes* one copy of its base, 2.4 GB for the 48 pushes, until compaction removes the duplicates:
+a stored pack is self-contained, and pruning, forks and purges rely on that.
+
+## Results
+
+RESULTS
+
+## What failed
+
+- The first throttling window shrank for every rejection, so one burst took it to 1. It also expired with 199 requests waiting, which were
+  then sent at once. It passed 700 of 8,000 possible requests. It now shrinks once per round trip, and stays while anything waits.
+- Paused clones were charged for their plans (12 MB each) in the pool that admits connections. The storm filled it: 5,357 refusals. A plan is now
+  charged once, and only while a third of that pool stays free. A clone that cannot pause goes on to disk.
+- API commits kept the push p99 at 3.1 times the quiet one, with 1,796 MiB resident. Hashing and compressing in pieces gave 1.45 times. Our reading
+  is that a collection stops every goroutine until a 45 MB copy or SHA-1 call returns; we did not trace it. The memory was the built pack, which
+  stayed reachable while its push waited.
+- The streamed read allocated the size that the index stated. A fuzz seed with a damaged index took 68 GB.
+
+## Limits
+
+- Reservations are estimates, and a read reserves at most 48 MiB whatever it walks. Repository states in use may exceed their cache.
+- Small pushes are not gated at the CPU. A tenant's flood of them is limited only by its share of `--max-concurrent-pushes`.
+- `encoding/json` copies and scans a large body without a call of the gate.
+- A stalled client keeps its memory if it stalled while under 1/4 was reserved, or when its tenant's share of the disk is used up.
+- A fetch that waits 50 s for memory gets 503, which git does not retry. The protocol allows no keepalive before the pack.
+- The container's limit is read by a library. It was not tested in a container.
