@@ -13,7 +13,7 @@ import (
 func decodeContent(literal string) (string, error) {
 	var body struct{ Content string }
 	request := httptest.NewRequest(http.MethodPost, "/", strings.NewReader(`{"content": "`+literal+`"}`))
-	err := (&call{Options: &Options{MaxRequestSize: 1 << 10}, ctx: request.Context(), request: request}).serveWithinBudget(func(c *call) error {
+	err := (&call{Options: &Options{MaxRequestSize: 1 << 20}, ctx: request.Context(), request: request}).serveWithinBudget(func(c *call) error {
 		return c.decodeBody(&body)
 	})
 	return body.Content, err
@@ -30,5 +30,16 @@ func TestBodyTextIsDecodedExactlyOrRefused(t *testing.T) {
 	for _, literal := range []string{`a\udc80b`, `\ud83d`, `\ud83d\n`, `\ud83d\ud83d\ude00`, `\\\ude00\ud83d`, "\xff"} {
 		_, err := decodeContent(literal)
 		assert.ErrorContains(t, err, "content_base64", literal)
+	}
+}
+
+func TestLongStringsAreDecodedAsStrictlyAsShortOnes(t *testing.T) {
+	long := strings.Repeat(`a\"\\`, maxDecodedStringSize)
+	actual, err := decodeContent(long)
+	require.NoError(t, err)
+	require.Equal(t, strings.Repeat(`a"\`, maxDecodedStringSize), actual)
+	for suffix, expected := range map[string]string{`", "other": "`: "unknown field", `\x`: "invalid JSON", `\`: "invalid JSON", `\ud800`: "surrogate"} {
+		_, err := decodeContent(long + suffix)
+		require.ErrorContains(t, err, expected, suffix)
 	}
 }
