@@ -59,7 +59,39 @@ a stored pack is self-contained, and pruning, forks and purges rely on that.
 
 ## Results
 
-RESULTS
+`packlog-bench noisy --duration 10s --loads NAME`: one instance with 4 cores and 2 GiB, on a quiet machine of 32 cores. One run each, up to five
+side by side. A short run has about 100 pushes, so its p99 is nearly its maximum. "Before" is the commit that added the benchmark.
+
+| Load | Before | Peak MiB | Push p99, ms | Quiet p99, ms | Ratio | Refused and retried |
+|---|---|---:|---:|---:|---:|---:|
+| `clone-storm` | not run | 1,116 | 264 | 315 | 0.84 | 0 |
+| `stalled-pushes` | p99 362 ms; these clients no longer reached admission | 139 | 357 | 290 | 1.23 | 0 |
+| `many-refs-clones` | killed after 6.7 s | 267 | 540 | 344 | **1.57** | 0 |
+| `large-file-pushes` | killed after 4.0 s | 483 | 321 | 353 | 0.91 | 0 |
+| `large-file-clones` | killed after 2.5 s | 138 | 313 | 353 | 0.89 | 0 |
+| `api-commits` | killed after 4.9 s | 579 | 1,562 | 327 | **4.8** | 0 |
+| `slow-api-reads` | another tenant's read p99 10.5 s; now 154 ms | 159 | 382 | 290 | 1.32 | 0 |
+| `all` | not run | 1,073 | 346 | 315 | 1.10 | 302 |
+
+Every request succeeded in the end. Two loads missed the goal of 1.5, and two changes followed. They were measured only on a machine with a load average above 100:
+
+- `json.Decoder` copies its input, so long strings now bypass it. Side by side, the p99 beside `api-commits` fell from 1,363 to 852 ms. In the server's log,
+  that of the push request alone fell from 397 to 268 ms, against 210-238 ms when quiet.
+- The generator built the 100,000 `want` lines for each clone, in the process that also times the pushes. It once reported 10 s where the server's
+  slowest push took 0.5 s. It now encodes them once.
+
+With both, at a load average of 30, the ratio was 0.93 beside `many-refs-clones`, and still **2.0** (624 ms) beside `api-commits`.
+With a load average of 250, 34 clones of the storm exceeded the benchmark's timeout of 140 s.
+
+**Cost.** `burst-clones --seed 1` with the budget and the store's priorities switched off and on, alternately. The first run of each was disturbed (10,751 and 788 ms).
+
+| | Push p50, ms | Push p99, ms | Server CPU, s | Store CPU, s |
+|---|---|---|---|---|
+| Off | 308, 303 | 476, 459 | 53.2, 51.6 | 12.7, 11.9 |
+| On | 304, 307 | 478, 478 | 56.2, 55.7 | 13.3, 12.8 |
+
+The server's 7% may be drift, since the store moved by 6% too. Light work has skipped the CPU gate since then; that gain was not measured.
+`import` takes 0.36 of `git index-pack`, against 0.35 before.
 
 ## What failed
 

@@ -84,6 +84,17 @@ func (c *Client) Fetch(ctx context.Context, repository string, request FetchRequ
 	return result, err
 }
 
+// PrepareFetch returns a function that fetches wants. It encodes the request once, which is costly for many of them.
+func (c *Client) PrepareFetch(repository string, wants []object.ID) func(context.Context) (FetchResult, error) {
+	encoded := encodeCommand(repository, "fetch", append(FetchRequest{Wants: wants}.getArguments(), "done"))
+	return func(ctx context.Context) (result FetchResult, err error) {
+		request := encoded
+		request.parse = func(packets *pktline.Reader) error { return result.readResponse(packets, nil, c.hashes) }
+		err = c.sendRequest(ctx, request)
+		return result, err
+	}
+}
+
 func (r FetchRequest) getArguments() []string {
 	arguments := []string{"thin-pack", "no-progress", "ofs-delta"}
 	if r.Depth > 0 {

@@ -75,6 +75,12 @@ func parseRef(line string) (Ref, error) {
 func (c *Client) sendCommand(
 	ctx context.Context, repository, command string, arguments []string, parse func(*pktline.Reader) error,
 ) error {
+	request := encodeCommand(repository, command, arguments)
+	request.parse = parse
+	return c.sendRequest(ctx, request)
+}
+
+func encodeCommand(repository, command string, arguments []string) exchange {
 	body := pktline.AppendLine(nil, "command=", command)
 	body = pktline.AppendPacket(body, agentCapability)
 	body = pktline.AppendPacket(body, "object-format=sha1")
@@ -87,9 +93,7 @@ func (c *Client) sendCommand(
 	if compressed {
 		body = compressBody(body)
 	}
-	return c.sendRequest(ctx, exchange{
-		repository: repository, service: uploadPackService, body: [][]byte{body}, compressed: compressed, parse: parse,
-	})
+	return exchange{repository: repository, service: uploadPackService, body: [][]byte{body}, compressed: compressed}
 }
 
 var gzipWriters = sync.Pool{New: func() any {

@@ -1,6 +1,7 @@
 package noise
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -45,12 +46,14 @@ func prepareCloneStorm(ctx context.Context, t *Tenant) (Traffic, error) {
 // prepareManyRefsClones returns 300 clones of 100,000 branches, each with its own commit.
 func prepareManyRefsClones(ctx context.Context, t *Tenant) (Traffic, error) {
 	imported := newFileHistory(generateTable(t.Seed, 2048)).buildImport(t.applyScale(100_000))
-	var request gitclient.FetchRequest
+	var wants []object.ID
 	for _, update := range imported.Updates {
-		request.Wants = append(request.Wants, update.New)
+		wants = append(wants, update.New)
 	}
+	fetch := t.Client.PrepareFetch(t.getRepositoryName(0), wants)
 	return Traffic{t.applyScale(300), 5 * time.Second, func(ctx context.Context, _ int) error {
-		return t.checkFetch(ctx, 0, request, objectsPerCommit*len(request.Wants))
+		result, err := fetch(ctx)
+		return cmp.Or(err, checkObjectCount(result, objectsPerCommit*len(wants)))
 	}}, t.importRepository(ctx, 0, imported)
 }
 
@@ -66,8 +69,12 @@ func prepareLargeFileClones(ctx context.Context, t *Tenant) (Traffic, error) {
 
 func (t *Tenant) checkFetch(ctx context.Context, repositoryIndex int, request gitclient.FetchRequest, expectedCount int) error {
 	result, err := t.Client.Fetch(ctx, t.getRepositoryName(repositoryIndex), request)
-	if err == nil && result.ObjectCount != expectedCount {
+	return cmp.Or(err, checkObjectCount(result, expectedCount))
+}
+
+func checkObjectCount(result gitclient.FetchResult, expectedCount int) error {
+	if result.ObjectCount != expectedCount {
 		return fmt.Errorf("the pack has %d objects, expected %d", result.ObjectCount, expectedCount)
 	}
-	return err
+	return nil
 }
