@@ -81,6 +81,10 @@ Every request succeeded in the end. Two loads missed the goal of 1.5, and two ch
   slowest push took 0.5 s. It now encodes them once.
 
 With both, at a load average of 30, the ratio was 0.93 beside `many-refs-clones`, and still **2.0** (624 ms) beside `api-commits`.
+`GODEBUG=gctrace=1` shows the remaining cause: 12 of 111 collections marked for 66-325 ms, with one thread busy and almost no allocation meanwhile.
+Our reading is that a 60 MB allocation passes the heap goal, so every goroutine must assist, while the collector waits for one that it cannot stop.
+We did not find which. Decoding file contents straight into a spool would avoid those allocations; it was not tried.
+
 With a load average of 250, 34 clones of the storm exceeded the benchmark's timeout of 140 s.
 
 **Cost.** `burst-clones --seed 1` with the budget and the store's priorities switched off and on, alternately. The first run of each was disturbed (10,751 and 788 ms).
