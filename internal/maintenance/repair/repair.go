@@ -58,11 +58,14 @@ func NewPlan(ctx context.Context, store objstore.Store, logs *repolog.Client, na
 	return plan, nil
 }
 
-// Execute creates the slots, and then deletes the checkpoints, which may hold the lost slots in another order.
+// Execute deletes the tail, creates the slots, and then deletes the checkpoints. Both may hold the lost slots in another order.
 // After a crash the checkpoints still hide the same gaps, and a new Plan finds the slots that are still missing.
 func (p *Plan) Execute(ctx context.Context) error {
 	if len(p.Records) == 0 {
 		return nil
+	}
+	if err := p.store.Delete(ctx, keys.GetTailKey(p.name)); err != nil {
+		return fmt.Errorf("delete the tail of %s: %w", p.name, err)
 	}
 	for _, record := range p.Records {
 		if err := p.store.Create(ctx, keys.GetSlotKey(p.name, record.Slot), record.Encode()); err != nil {

@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -133,6 +134,35 @@ func TestRepairReportsConflictingPushesThatNothingDecides(t *testing.T) {
 		assert.Equal(t, []repostate.UploadID{decisions[1].ID}, plan.Ambiguous)
 
 		f.requireRepaired(1, f.commits[3].ID.String()[:7])
+	})
+}
+
+// storeTail stores the copy of the slots through lastSlot that a combiner would.
+func (f *fixture) storeTail(lastSlot uint64) {
+	tail := binary.AppendUvarint([]byte("PLTL\x01"+project+"\x00"), lastSlot)
+	for slot := lastSlot; slot > 0; slot-- {
+		frame, err := f.store.Get(f.t.Context(), keys.GetSlotKey(project, slot), objstore.Range{})
+		require.NoError(f.t, err)
+		tail = append(binary.AppendUvarint(tail, uint64(len(frame))), frame...)
+	}
+	require.NoError(f.t, f.store.Put(f.t.Context(), keys.GetTailKey(project), objstore.NewBody(tail)))
+}
+
+func TestPushersAndReadersAgreeAfterARepair(t *testing.T) {
+	runOnFixture(t, "the tail holds the lost slot", func(t *testing.T, f *fixture) {
+		f.pushCommits(2)
+		f.abandonPush("main", f.commits[2])
+		f.pushCommits(1)
+		f.Push(project, "topic", maintenancetest.Commit{}, maintenancetest.NewCommit("topic"))
+		f.storeTail(4)
+		f.loseSlots(3)
+		plan, err := f.planRepair()
+		require.NoError(t, err)
+		require.NoError(t, plan.Execute(t.Context()))
+
+		pusherState, err := maintenancetest.StartInstance(t, f.store).Open(project).SyncForPush(t.Context())
+		require.NoError(t, err)
+		assert.Equal(t, maintenancetest.StartInstance(t, f.store).Sync(project).GetHeadID().String(), pusherState.GetHeadID().String())
 	})
 }
 
