@@ -33,7 +33,7 @@ func TestColdPushValidatesInOneRoundTripUnlessTheHintIsUnusable(t *testing.T) {
 		}
 		for name, test := range map[string]struct {
 			hint           []byte
-			roundTripCount time.Duration
+			roundTripCount int
 		}{
 			"intact":         {hint, 1},
 			"empty":          {nil, 2},
@@ -46,7 +46,7 @@ func TestColdPushValidatesInOneRoundTripUnlessTheHintIsUnusable(t *testing.T) {
 			push, err := c.repository.NewAgent(1, name).CreateCommit(c.repository.GetHeadVersion())
 			require.NoError(t, err)
 			validation := c.sendPush(c.newNode(storetest.NewRecorder(c.memory, roundTrip), false), push.GetRequest("refs/heads/new", object.ID{}))
-			assert.Equal(t, test.roundTripCount*roundTrip, validation, name)
+			assert.Equal(t, time.Duration(test.roundTripCount)*roundTrip, validation, name)
 		}
 	})
 }

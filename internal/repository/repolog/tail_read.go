@@ -17,8 +17,10 @@ const (
 	maxUnprovenSlotCount = 4
 	// maxEarlySlotCount is the number of slots that are read while the tail is in flight.
 	maxEarlySlotCount = 2
+	// maxGapRatio limits the slots that are read before a tail, for each slot in it.
+	maxGapRatio = 3
 	// minTailReadSize covers the growth of the slots at the start of a burst.
-	minTailReadSize = 48 << 10
+	minTailReadSize = 32 << 10
 	tailReadMargin  = 1.25
 )
 
@@ -88,7 +90,16 @@ func (r *Reader) publishTail(ctx context.Context, tail logTail, listing logListi
 			_ = r.publishFrame(slot, bytes.Clone(tail.getFrame(slot))) // The slot itself replaces a damaged copy.
 		}
 	}
-	return nil
+	return r.fetchSlotsBeforeTail(ctx, tail, knownSlot)
+}
+
+// fetchSlotsBeforeTail closes a short gap after knownSlot. A checkpoint would skip those pushes, and each
+// later push to their branches would then search the merged packs instead of reading one upload.
+func (r *Reader) fetchSlotsBeforeTail(ctx context.Context, tail logTail, knownSlot uint64) error {
+	if r.CountRecentPushes() == 0 || tail.getFirstSlot() > knownSlot+uint64(min(maxGapRatio*len(tail.frames), maxTailSlotCount)) {
+		return nil
+	}
+	return r.fetchExistingSlots(ctx, knownSlot+1, tail.getFirstSlot()-1)
 }
 
 // publishFrame is publishRecord for the stored bytes of slot.

@@ -68,7 +68,7 @@ func TestTailSavesARoundTripAndNeverChangesTheState(t *testing.T) {
 				tail := readTrueTail(t, writer, tailHead)
 				test.editTail(&tail)
 				require.NoError(t, memory.Put(t.Context(), keys.GetTailKey(writer.name), objstore.NewBody(tail.encode(writer.name))))
-				store := objstore.Store(memory)
+				store := memory
 				if test.hidesETags {
 					store = withoutETags(memory)
 				}
@@ -87,7 +87,7 @@ func TestTailSavesARoundTripAndNeverChangesTheState(t *testing.T) {
 func TestEveryPrefixOfATailIsATail(t *testing.T) {
 	whole := logTail{lastSlot: 300, frames: [][]byte{[]byte("newest"), make([]byte, 200), []byte("oldest")}}
 	encoded := whole.encode("acme/web")
-	for length := range len(encoded) {
+	for length := range encoded {
 		frames := decodeTail(encoded[:length], "acme/web").frames
 		require.Less(t, len(frames), len(whole.frames))
 		require.True(t, slices.EqualFunc(frames, whole.frames[:len(frames)], slices.Equal))
