@@ -37,16 +37,19 @@ The 120 ms is about two round trips; it was not tuned.
 
 ## Results
 
-Single runs on one machine that other work kept 82-100% busy. R is the measured round trip, of which 55 ms are injected.
+Single runs on one machine that had other work. R is the measured round trip, of which 55 ms are injected.
 
-| Run | Push p99, ms | R, ms |
-|---|---:|---:|
-| django, 200 clones, before these two changes, with priorities and the tip hint | 543 | 59 |
-| django, 200 clones, after | 1,039; 2,443 | 75; 176 |
-| django, 1 clone, after | 463 | 59 |
-| `--shape large`, 200 clones, after | 1,312 | 105 |
+| Run | Machine busy | Push p99, ms | R, ms |
+|---|---:|---:|---:|
+| django, 200 clones, before these two changes, with priorities and the tip hint | 82% | 543 | 59 |
+| django, 200 clones, three runs after them | 89-100% | 1,039; 2,443; 4,603 | 75; 176; 292 |
+| **django, 200 clones**, with later work on the commit path | 59% | **447** | 58 |
+| django, 1 clone, the same commit | 51% | 432 | 57 |
+| `--shape large`, 200 clones, the same commit | 32% | 462 | 57 |
+| `--shape large`, 2,000 clones, the same commit | 100% | 6,747 | 304 |
 
-The p99 follows the machine's load, so these runs do not show what the two changes gain. Their tests do, in virtual time.
+The p99 follows the machine's load, so these runs do not show what the two changes gain. Their tests do, in virtual time. The last row needs 320 CPU
+seconds for 10 s of arrivals. Priorities act inside one process, and cannot protect a push from the other instances and the store on the same cores.
 
 ## Clones during a long burst
 
