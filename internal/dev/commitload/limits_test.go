@@ -18,6 +18,8 @@ type limits struct {
 	writes, reads, uploadListings, uploadReads, listedKeys, cost float64
 	// slotCount is per run.
 	slotCount float64
+	// unmeasuredCount is the pushes of one run that used a faulty instance.
+	unmeasuredCount float64
 }
 
 // The long cases run only with TEST_LONG=1.
@@ -74,5 +76,6 @@ func (l limits) checkResult(t *testing.T, sum *result, runCount int) {
 	checkLimit("reads of uploads", sum.getPerPush(sum.uploadReads), l.uploadReads)
 	checkLimit("listed uploads", sum.getPerPush(sum.listedKeys), l.listedKeys)
 	checkLimit("cost", sum.getCost(), l.cost)
+	checkLimit("pushes on faulty instances", float64(sum.pushCount-len(sum.latencies)-len(sum.tailLatencies))/float64(runCount), l.unmeasuredCount)
 	checkLimit("slots", float64(sum.slotCount)/float64(runCount), l.slotCount)
 }
