@@ -9,6 +9,8 @@ const (
 	MaxSmallRequestSize = 1 << 20
 	// connectionSize approximates the stacks and the buffers of one request.
 	connectionSize = 64 << 10
+	// spareDiskShare is the reciprocal of the share of Disk up to which HasSpareDisk is true.
+	spareDiskShare = 2
 )
 
 // Meter charges an amount that grows while it is in use. It never waits, so it
@@ -24,6 +26,9 @@ type Meter struct {
 func NewDiskMeter(ctx context.Context) *Meter {
 	return &Meter{ctx: ctx, resource: Disk, description: "temporary disk space"}
 }
+
+// HasSpareDisk reports whether a file that its request can do without may grow. A push is refused without disk space.
+func HasSpareDisk(ctx context.Context) bool { return !exceedsShare(ctx, Disk, spareDiskShare) }
 
 // NewRequestMeter returns a Meter of the resource Requests.
 func NewRequestMeter(ctx context.Context) *Meter {

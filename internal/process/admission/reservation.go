@@ -7,12 +7,17 @@ const contendedShare = 4
 
 // IsContended reports whether so much of resource is held that none should be kept while waiting for a client.
 func IsContended(ctx context.Context, resource Resource) bool {
+	return exceedsShare(ctx, resource, contendedShare)
+}
+
+// exceedsShare reports whether more than 1/reciprocal of resource is held.
+func exceedsShare(ctx context.Context, resource Resource, reciprocal int64) bool {
 	pool := getClass(ctx).getPool(resource)
 	if pool == nil {
 		return false
 	}
 	usage := pool.GetUsage()
-	return usage.Held > usage.Capacity/contendedShare
+	return usage.Held > usage.Capacity/reciprocal
 }
 
 // Reservation is the Memory of one request, whose need changes from phase to phase. The zero value holds nothing.

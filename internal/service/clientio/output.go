@@ -95,15 +95,24 @@ func (o *Output) enqueue(data []byte) error {
 		o.waitForSender(time.After(maxWriteWait))
 	}
 	if len(o.pending) > 0 && o.err == nil {
-		if o.backlog == nil {
-			o.backlog, o.backlogOffset = pack.NewRequestSpool(o.ctx, o.spoolDirectory), 0
-		}
-		if _, err := o.backlog.Write(o.pending); err != nil {
+		isStored := o.tryExtendBacklog(o.pending)
+		if !isStored {
 			o.waitForSender(nil) // Without disk space, the producer keeps its memory and waits.
 		}
 	}
 	o.pending = nil
 	return o.err
+}
+
+func (o *Output) tryExtendBacklog(data []byte) bool {
+	if !admission.HasSpareDisk(o.ctx) {
+		return false
+	}
+	if o.backlog == nil {
+		o.backlog, o.backlogOffset = pack.NewRequestSpool(o.ctx, o.spoolDirectory), 0
+	}
+	_, err := o.backlog.Write(data)
+	return err == nil
 }
 
 // waitForSender unlocks the mutex meanwhile.
