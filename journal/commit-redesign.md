@@ -81,3 +81,12 @@ times slower, gives a p99 of 8.7 and 10.9 R from the upload. The former policy h
 
 Probing two slots every R/4 suits 30 waiting instances. With 200 it made 36,700 GETs in one second against a quota of 5,500, which then delayed advertisements.
 Virtual time had missed it, because its quotas covered only uploads. An instance with three uploads, or that sees a slot of 30 decisions, now keeps one probe per slot in flight.
+
+## Slow listings and slow manifests
+
+On a store that serves 16 listings a second, one at a time, 50 pushes a second had a p99 of 36 R. The guess was the combiner's overlapping listings, but limiting
+them to two gave 33 R. The contenders were the cause: each waited for its listing, so no slot named a combiner, so every new push listed too. A contender now takes over
+after 1.5 R, and a takeover extends the timeouts by 8 R, not 2. That gave 19 R, against 35 R for the former policy.
+
+Manifests that fit no key remain the weak case, because a takeover repeats their reads. The tests' seed gives a p99 of 17 R with reads of 0.5 s, and drains five times the read quota in
+11 s. Six seeds give 24 R, and 16.6 s at worst. The former policy had 15 R and 12.9 s on one seed, with twice the PUTs in the second case.

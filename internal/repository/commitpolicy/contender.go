@@ -1,5 +1,7 @@
 package commitpolicy
 
+import "slices"
+
 // contender is the role of an instance that knows of no combiner. On a quiet log it writes its
 // own uploads directly. At any sign of contention it lists the first uploads, which shows
 // whether others wait and, since keys hold manifests, also gives it its first batch.
@@ -12,6 +14,9 @@ type contender struct {
 func (c *contender) chooseSuccessor(s *step) role {
 	if s.expectsCombiner() {
 		return &follower{}
+	}
+	if s.isRankingOverdue() {
+		return &challenger{slot: s.Log.Slot + 1}
 	}
 	if c.ranking == nil {
 		return nil
@@ -64,6 +69,13 @@ func (c *contender) handleResult(action *Action, result Result) {
 	case action.Kind == Write:
 		c.lostRaceCount++
 	}
+}
+
+// isRankingOverdue detects a store on which listings queue. Until a slot names a combiner, every new push would add one.
+func (s *step) isRankingOverdue() bool {
+	timeout := s.tuning.RankingTimeout.multiply(max(s.Latency.Read, s.Latency.Write))
+	return s.Backlog.StoredCount > 0 && s.canWrite() &&
+		slices.ContainsFunc(s.inFlight, func(action *Action) bool { return action.Kind == Rank && s.Log.FreshAt.Sub(action.startedAt) > timeout })
 }
 
 // suspectsContention reports whether the instance's own traffic justifies a listing beside a direct write.

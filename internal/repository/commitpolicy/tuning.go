@@ -20,6 +20,8 @@ type Tuning struct {
 	// RankedCount is the number of uploads that a contender lists. If there are
 	// more, only the authors of the first LeadingCount undecided ones combine.
 	RankedCount, LeadingCount int
+	// RankingTimeout is how long after the start of that listing a probe may find no slot before the contender takes over.
+	RankingTimeout RoundTrips
 
 	// A follower probes as often as the combiner lists, within these bounds.
 	MinProbeInterval, MaxProbeInterval RoundTrips
@@ -79,11 +81,11 @@ type Tuning struct {
 func NewDefaultTuning() *Tuning {
 	return &Tuning{
 		ContendedAge: 5, SharedUseAge: 16, BackToBackAge: 2.5, MaxViewAge: 8,
-		MaxLostRaceCount: 2, RankedCount: 24, LeadingCount: 3,
+		MaxLostRaceCount: 2, RankedCount: 24, LeadingCount: 3, RankingTimeout: 1.5,
 
 		MinProbeInterval: 0.25, MaxProbeInterval: 0.5, ProbeLead: 0.6, RepeatedProbeCount: 2, MaxProbeCount: 12,
 		CrowdedBatchSize: 30, CrowdedBacklogSize: 3, EarlyWait: 0.5,
-		SlotTimeout: 3, PickupTimeout: 4, MinTimeoutExtension: 2, MaxTimeoutExtension: 20 * time.Second, ThrottledTimeoutExtension: 16,
+		SlotTimeout: 3, PickupTimeout: 4, MinTimeoutExtension: 8, MaxTimeoutExtension: 20 * time.Second, ThrottledTimeoutExtension: 16,
 
 		CombinerIdleTimeout: 10, FollowedAge: 7,
 		MinListingInterval: 0.25, MaxListingInterval: 1.8, MaxConcurrentListings: 6,
