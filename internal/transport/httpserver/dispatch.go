@@ -38,6 +38,9 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 		idleTimeout:    s.options.IdleTimeout,
 		operation:      operationOther,
 	}
+	if request.Header.Get(idempotencyKeyHeader) != "" {
+		current.canceled = ctx.Done()
+	}
 	// net/http inspects the type of the original request's Body, so replace it in a copy.
 	request = request.WithContext(ctx)
 	body := &requestBody{ReadCloser: request.Body, exchange: current}

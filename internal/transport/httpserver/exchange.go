@@ -23,6 +23,9 @@ type exchange struct {
 	controller   *http.ResponseController
 	idleTimeout  time.Duration
 	isFullDuplex bool
+	// canceled is the Done channel of a request with an idempotency key, and otherwise nil.
+	canceled     <-chan struct{}
+	hasReadError atomic.Bool
 
 	operation  string
 	repository string
@@ -81,8 +84,22 @@ func (e *exchange) Flush() {
 	_ = e.controller.Flush()
 }
 
+// getWriteDeadline has expired once the sender of a complete request with an idempotency
+// key has closed its side of the connection. HAProxy aborts an attempt in that way,
+// and would forward the report of the cancellation instead of retrying.
+func (e *exchange) getWriteDeadline() time.Time {
+	select {
+	case <-e.canceled:
+		if !e.hasReadError.Load() {
+			return time.Unix(1, 0)
+		}
+	default:
+	}
+	return e.getDeadline()
+}
+
 // A deadline cannot be set on a closed connection, whose next use fails anyway.
-func (e *exchange) setWriteDeadline()   { _ = e.controller.SetWriteDeadline(e.getDeadline()) }
+func (e *exchange) setWriteDeadline()   { _ = e.controller.SetWriteDeadline(e.getWriteDeadline()) }
 func (e *exchange) clearWriteDeadline() { _ = e.controller.SetWriteDeadline(time.Time{}) }
 func (e *exchange) setReadDeadline()    { _ = e.controller.SetReadDeadline(e.getDeadline()) }
 func (e *exchange) clearReadDeadline()  { _ = e.controller.SetReadDeadline(time.Time{}) }
@@ -110,6 +127,7 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 		b.exchange.clearReadDeadline()
 	}
 	b.err = err
+	b.exchange.hasReadError.Store(err != nil && !errors.Is(err, io.EOF))
 	return count, err
 }
 

@@ -175,6 +175,30 @@ func TestConnectionAfterAnUnfinishedFullDuplexBody(t *testing.T) {
 	}
 }
 
+func TestHalfClosedRequestWithAKeyGetsNoResponse(t *testing.T) {
+	server := httptest.NewServer(newTestServer(func(response http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		<-request.Context().Done()
+		http.Error(response, "canceled", http.StatusGatewayTimeout)
+	}))
+	defer server.Close()
+	for headers, expectsResponse := range map[string]bool{
+		"Idempotency-Key: a\r\nContent-Length: 1": false,
+		"Idempotency-Key: a\r\nContent-Length: 2": true,
+		"Content-Length: 1":                       true,
+	} {
+		connection, err := net.Dial("tcp", server.Listener.Addr().String())
+		require.NoError(t, err)
+		_, err = io.WriteString(connection, "POST /api/ HTTP/1.1\r\nHost: server\r\n"+headers+"\r\n\r\nx")
+		require.NoError(t, err)
+		require.NoError(t, connection.(*net.TCPConn).CloseWrite())
+		response, err := io.ReadAll(connection)
+		require.NoError(t, err)
+		assert.Equal(t, expectsResponse, len(response) > 0, headers)
+		require.NoError(t, connection.Close())
+	}
+}
+
 func TestNoNamespaceIsReserved(t *testing.T) {
 	server := newTestServer(func(response http.ResponseWriter, _ *http.Request) { response.WriteHeader(http.StatusTeapot) })
 	for path, expected := range map[string]int{
