@@ -25,7 +25,7 @@ Only the last was built. The others failed on paper.
 | A batch of conflicts leaves the ref as it is, so that precondition does not order it | Such a push sets `EmptyMergeSlot`, which later merges check. Counting it as a change of the ref would reject a user's concurrent push. |
 | The ref is rolled back while the author is paused or dead | A request from before a deletion or a non-fast-forward update is obsolete |
 | Its source was purged | Other calls ignore a request from below the validation floor |
-| One request makes the batch fail | The call tries again with only its own |
+| One request makes the batch fail | The call tries again with only its own. If that is invalid too, it logs the refusal, since another call could have merged it on another tip. |
 | The call with the oldest request is dead | The next waits 1.5 s, and then merges that request too |
 
 The tests pause a call before each of its store requests in turn, while other calls merge, conflict or roll back.

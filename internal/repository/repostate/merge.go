@@ -32,6 +32,8 @@ type MergeOutcome struct {
 	Actor     string         `cbor:"2,keyasint,omitempty"`
 	// Results has one element per source.
 	Results []MergeResult `cbor:"3,keyasint"`
+	// Refusal, unless it accepts, says why no source was merged. Results is then empty.
+	Refusal Verdict `cbor:"4,keyasint,omitzero"`
 }
 
 // MergeResult is the answer for one source.

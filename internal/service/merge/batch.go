@@ -20,8 +20,7 @@ const (
 	maxRequestSize = 128 << 20
 )
 
-// ErrTooLarge reports a request whose new trees and files do not fit in memory.
-var ErrTooLarge = fmt.Errorf("merged trees and files exceed the limit of %d bytes; send fewer sources per request", maxRequestSize)
+var errTooLarge = fmt.Errorf("merged trees and files exceed the limit of %d bytes; send fewer sources per request", maxRequestSize)
 
 // batch is a chain of new commits on top of a ref, one for each merged source.
 type batch struct {
@@ -74,7 +73,7 @@ func (p blobPrefetcher) ReadBlob(ctx context.Context, id object.ID, _ int64) (co
 }
 
 func (b *batch) addRequest(ctx context.Context, request *repostate.MergeRequest) error {
-	outcome := repostate.MergeOutcome{RequestID: request.ID, Actor: request.Actor}
+	outcome := repostate.MergeOutcome{RequestID: request.ID, Actor: request.Actor, Refusal: request.Refusal}
 	for _, source := range request.Sources {
 		status, err := b.addSource(ctx, request, source)
 		if err != nil {
@@ -88,7 +87,7 @@ func (b *batch) addRequest(ctx context.Context, request *repostate.MergeRequest)
 
 func (b *batch) addSource(ctx context.Context, request *repostate.MergeRequest, source repostate.MergeSource) (repostate.MergeStatus, error) {
 	if b.stage.GetByteCount() > maxRequestSize {
-		return 0, ErrTooLarge
+		return 0, errTooLarge
 	}
 	admission.Yield(ctx)
 	merged, err := b.mergeIntoHead(ctx, b.head, source.Commit)

@@ -13,7 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/browse"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
@@ -65,22 +67,13 @@ func (c *queuedCall) run(ctx context.Context) (repostate.MergeOutcome, error) {
 		if c.history.isObsolete(c.own.MergeRequestHeader) {
 			return outcome, markOutcomeUnknown(errors.New("ref was rewound or deleted after the merge"))
 		}
-		return outcome, nil
+		return outcome, repoadmin.CheckVerdict(c.target.repo.Name, outcome.Refusal)
 	}
 	c.queue.deleteRequests(ctx, c.own)
-	if !c.isFinal(err) {
+	if getRefusal(err).Code != repostate.Stale { // Only that stops every other call too.
 		err = markOutcomeUnknown(err)
 	}
 	return repostate.MergeOutcome{}, err
-}
-
-// isFinal reports whether every other call would get err for the request too.
-func (c *queuedCall) isFinal(err error) bool {
-	if rejection, found := errors.AsType[*repoadmin.RejectionError](err); found {
-		return rejection.Verdict.Code != repostate.Renamed // A rename may be canceled.
-	}
-	_, isInvalidPack := errors.AsType[*ingest.PackError](err)
-	return isInvalidPack || errors.Is(err, ErrTooLarge)
 }
 
 func (c *queuedCall) waitForDecision(ctx context.Context) error {
@@ -177,14 +170,17 @@ func (c *queuedCall) mergePending(ctx context.Context) error {
 		return err
 	}
 	outcomes, err := c.target.commitRequests(ctx, requests)
-	switch {
+	switch refusal := getRefusal(err); {
 	case err == nil:
 		c.history.outcomes[c.own.ID] = outcomes[0]
 		c.queue.deleteRequests(ctx, requests[:len(outcomes)]...)
 		return nil
-	case isContention(err):
+	case refusal.Code == repostate.Stale || refusal.Code == repostate.Superseded:
 	case len(requests) > 1:
 		c.isAlone, c.others = true, nil
+	case refusal.Code == repostate.Invalid && c.own.Refusal.IsAccepted():
+		// Another call could succeed on another tip, so the log must decide the refusal too.
+		c.own.Sources, c.own.Refusal = nil, refusal
 	default:
 		c.failure = err
 	}
@@ -206,7 +202,18 @@ func (c *queuedCall) selectRequests(ctx context.Context) ([]*repostate.MergeRequ
 	return requests, nil
 }
 
-func isContention(err error) bool {
-	rejection, found := errors.AsType[*repoadmin.RejectionError](err)
-	return found && (rejection.Verdict.Code == repostate.Stale || rejection.Verdict.Code == repostate.Superseded)
+// getRefusal returns the rejection that err stands for, or the zero Verdict.
+func getRefusal(err error) repostate.Verdict {
+	if rejection, found := errors.AsType[*repoadmin.RejectionError](err); found {
+		return rejection.Verdict
+	}
+	_, isInvalidPack := errors.AsType[*ingest.PackError](err)
+	switch {
+	case isInvalidPack || errors.Is(err, errTooLarge):
+		return repostate.Verdict{Code: repostate.Invalid, Message: err.Error()}
+	case errors.Is(err, browse.ErrNotFound) || errors.Is(err, repository.ErrNotFound):
+		return repostate.Verdict{Code: repostate.NotFound, Message: err.Error()}
+	default:
+		return repostate.Verdict{}
+	}
 }

@@ -34,7 +34,7 @@ func runAfterKeyedMerge(t *testing.T, test func(t *testing.T, instance *maintena
 	synctest.Test(t, func(t *testing.T) {
 		instance := maintenancetest.StartInstance(t, newStore(t))
 		instance.Fork(testRepository, testFork)
-		base := readMain(t, instance)
+		base := readMain(instance)
 		_, err := sendKeyedRequest(t, instance)
 		require.NoError(t, err)
 		test(t, instance, base)
@@ -43,7 +43,7 @@ func runAfterKeyedMerge(t *testing.T, test func(t *testing.T, instance *maintena
 
 func TestCopyIsNotMergedAfterRollbackAndPurge(t *testing.T) {
 	runAfterKeyedMerge(t, func(t *testing.T, instance *maintenancetest.Instance, base maintenancetest.Commit) {
-		instance.Push(testRepository, "main", readMain(t, instance), base)
+		instance.Push(testRepository, "main", readMain(instance), base)
 		instance.RequireCollect(testRepository, maintenance.Policy{Exhaustive: true})
 		for _, key := range maintenancetest.ListKeys(t, instance.Recorder, keys.DerivedRoot) {
 			data, err := instance.Recorder.Get(t.Context(), key, objstore.Range{})
@@ -53,7 +53,7 @@ func TestCopyIsNotMergedAfterRollbackAndPurge(t *testing.T) {
 
 		_, err := sendKeyedRequest(t, instance)
 		require.ErrorIs(t, err, repolog.ErrOutcomeUnknown)
-		assert.Equal(t, base, readMain(t, instance))
+		assert.Equal(t, base, readMain(instance))
 
 		time.Sleep(maintenance.DefaultGrace)
 		instance.RequireCollect(testRepository, maintenance.Policy{})
@@ -67,7 +67,7 @@ func TestCopyDoesNotReportAMergeIntoTheFormerRepository(t *testing.T) {
 		instance.Fork(testFork, testRepository)
 		_, err := sendKeyedRequest(t, instance)
 		require.ErrorIs(t, err, repolog.ErrOutcomeUnknown)
-		assert.Equal(t, base, readMain(t, instance))
+		assert.Equal(t, base, readMain(instance))
 	})
 }
 
@@ -76,7 +76,7 @@ func TestCopyGetsTheFirstAnswerAfterItsSourceIsDeleted(t *testing.T) {
 		instance.Submit(testFork, repostate.Operation{Delete: &repostate.Delete{}})
 		results, err := sendKeyedRequest(t, instance)
 		require.NoError(t, err)
-		assert.Equal(t, repostate.MergeResult{Status: repostate.Merged, Tip: readMain(t, instance).ID}, results[0].MergeResult)
+		assert.Equal(t, repostate.MergeResult{Status: repostate.Merged, Tip: readMain(instance).ID}, results[0].MergeResult)
 	})
 }
 

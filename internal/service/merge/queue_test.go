@@ -16,6 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/merge"
 )
@@ -54,7 +55,7 @@ func readOutcomes(t *testing.T, store objstore.Store) (resultByActor map[string]
 				batchCount++
 				for _, outcome := range merges.Outcomes {
 					require.NotContains(t, resultByActor, outcome.Actor)
-					resultByActor[outcome.Actor] = outcome.Results[0]
+					resultByActor[outcome.Actor] = append(outcome.Results, repostate.MergeResult{})[0]
 				}
 			}
 		}
@@ -62,7 +63,7 @@ func readOutcomes(t *testing.T, store objstore.Store) (resultByActor map[string]
 	return resultByActor, batchCount
 }
 
-func readMain(t *testing.T, instance *maintenancetest.Instance) maintenancetest.Commit {
+func readMain(instance *maintenancetest.Instance) maintenancetest.Commit {
 	return maintenancetest.Commit{ID: instance.Sync(testRepository).GetHeadID()}
 }
 
@@ -160,28 +161,45 @@ func TestConflictIsDecidedOnceAlthoughTheRefDoesNotMove(t *testing.T) {
 	}, checkAnswerIsLogged)
 }
 
+func TestInvalidResultIsRefusedInTheLogAndDelaysNoOtherCall(t *testing.T) {
+	const settings = " \"a\"]\npath = a\nurl = "
+	history := newAgentHistory(0)
+	history.addCommit("base", files{".gitmodules": "[other" + settings + "x\n"})
+	history.addCommit("main", files{".gitmodules": "[submodule" + settings + "x\n"}, "base")
+	history.addCommit("0", files{".gitmodules": "[other" + settings + "-x\n"}, "base")
+	history.addCommit("1", files{".gitmodules": "[other" + settings + "x\n", "file": "1"}, "base")
+	runWithEachPause(t, history, "0", func(t *testing.T, other *maintenancetest.Instance) {
+		requireSquash(t, other, "1")
+	}, func(t *testing.T, store objstore.Store, _ merge.Result, err error) {
+		require.ErrorContains(t, err, "submodule url")
+		require.NotErrorIs(t, err, repolog.ErrOutcomeUnknown)
+		logged, _ := readOutcomes(t, store)
+		require.Contains(t, logged, "agent-0")
+	})
+}
+
 func TestRequestFromBeforeARollbackIsNotMergedAfterIt(t *testing.T) {
 	var base, expectedMain maintenancetest.Commit
 	var wasStored bool
 	rejectionCount := 0
 	runWithEachPause(t, newAgentHistory(3), "0", func(t *testing.T, other *maintenancetest.Instance) {
 		wasStored = len(maintenancetest.ListKeys(t, other.Recorder, keys.GetDerivedKey(testRepository, keys.MergeRequest, ""))) > 0
-		base.ID = cmp.Or(base.ID, readMain(t, other).ID)
+		base.ID = cmp.Or(base.ID, readMain(other).ID)
 		// The paused call's push may come first, so this one is repeated.
 		for isAccepted := false; !isAccepted; {
-			tip := readMain(t, other)
+			tip := readMain(other)
 			result, err := other.TryPush(t.Context(), testRepository, "main", tip, maintenancetest.NewCommit("mistake", tip))
 			require.NoError(t, err)
 			isAccepted = result.Verdict.IsAccepted()
 		}
-		other.Push(testRepository, "main", readMain(t, other), base)
+		other.Push(testRepository, "main", readMain(other), base)
 		requireSquash(t, other, "1")
-		expectedMain = readMain(t, other)
+		expectedMain = readMain(other)
 	}, func(t *testing.T, store objstore.Store, result merge.Result, err error) {
 		logged, _ := readOutcomes(t, store)
 		require.Equal(t, expectedMain.ID, logged["agent-1"].Tip, "the call after the rollback merged another request")
 		if wasStored {
-			require.Equal(t, expectedMain, readMain(t, maintenancetest.StartInstance(t, store)))
+			require.Equal(t, expectedMain, readMain(maintenancetest.StartInstance(t, store)))
 		}
 		if _, isDecided := logged["agent-0"]; isDecided {
 			checkAnswerIsLogged(t, store, result, err)

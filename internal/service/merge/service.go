@@ -8,7 +8,6 @@ package merge
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -16,7 +15,6 @@ import (
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
-	"github.com/veltrane/packlog/internal/service/browse"
 	"github.com/veltrane/packlog/internal/service/commitbuilder"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -112,10 +110,8 @@ func (s *Service) resolveRequest(ctx context.Context, target *target, request Re
 	if err == nil {
 		resolved.Sources, err = resolveSources(ctx, target, request)
 	}
-	if rejection, found := errors.AsType[*repoadmin.RejectionError](err); found {
-		resolved.Refusal, err = rejection.Verdict, nil
-	} else if errors.Is(err, browse.ErrNotFound) || errors.Is(err, repository.ErrNotFound) {
-		resolved.Refusal, err = repostate.Verdict{Code: repostate.NotFound, Message: err.Error()}, nil
+	if resolved.Refusal = getRefusal(err); !resolved.Refusal.IsAccepted() {
+		return resolved, nil
 	}
 	return resolved, err
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/veltrane/packlog/internal/service/browse"
 	"github.com/veltrane/packlog/internal/service/commitbuilder"
 	"github.com/veltrane/packlog/internal/service/ingest"
-	"github.com/veltrane/packlog/internal/service/merge"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 	"github.com/veltrane/packlog/internal/transport/httperror"
 )
@@ -75,7 +74,7 @@ func assignStatus(err error) error {
 	switch {
 	case errors.Is(err, browse.ErrNotFound):
 		return httperror.Errorf(http.StatusNotFound, "%w", err)
-	case exceedsLimit || errors.Is(err, merge.ErrTooLarge) || errors.Is(err, revwalk.ErrTooManyChanges):
+	case exceedsLimit || errors.Is(err, revwalk.ErrTooManyChanges):
 		return httperror.Errorf(http.StatusRequestEntityTooLarge, "%w", err)
 	case isInvalidPack || errors.Is(err, browse.ErrWrongType) || errors.Is(err, commitbuilder.ErrInvalidChange):
 		return newBadRequest("%w", err)
