@@ -75,5 +75,5 @@ A check sends up to three GETs in its 500 ms, so that one slow answer does not r
 The p99 of 300 pushes hid the defect, which hit one push in each run. In the run with 2,043 ms the median was 1,125 ms instead of 390 ms, and the
 cores waited 83 s for their host instead of 6-12 s.
 
-The 75 aborted attempts of the current configuration had lasted a median of 0.54 s, and 72 of them less than 1 s. That includes their time before
+The 76 aborted attempts of the current configuration had lasted a median of 0.54 s, and 73 of them less than 1 s. That includes their time before
 the fault. The floor for a push that meets one fault is its usual 0.4 s, plus up to 0.2 s until the next check and 0.5 s for that check: 1.1 s.
