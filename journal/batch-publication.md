@@ -36,6 +36,6 @@ Merges copy the lists of their inputs.
 | 300 pushes among 2,000 clones, virtual time: GETs under `uploads/`, these two changes alone | 6,876 | 3,373 |
 | The same: full clone p99 | 10.3 R | 14.4 R |
 | `burst-clones`, 32 cores, all changes of this release: full clone p99 | 640-660 ms | 940-960 ms |
-| `burst-clones --pushes 3000 --throttle --instances 100 --clones 1000`, likewise | 993,000 GETs; 91 timeouts | 35,561 GETs; none; full clone p99 2.0 s |
+| `burst-clones --pushes 3000 --throttle --instances 100 --clones 1000`, likewise | 993,000 GETs; 91 timeouts | 23,817 GETs; none; push p99 769 ms; full clone p99 1.4 s |
 
 The price is the wait: in a small burst, the slowest full clones take about 4 R longer.

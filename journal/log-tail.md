@@ -41,11 +41,38 @@ the burst, before there was one, and then went on probing.
 
 Another: the request with the pack also probed widely. That cost a quiet push 7 GETs for a sync that it did not wait for.
 
+## Bytes under sustained load
+
+`sustained --rates 150 --duration 60s` read 2.6 MB per push. An instance that skips slots by a checkpoint does not learn their uploads, so
+a later push to one of those branches searches the merged packs, and loads the index of the newest optimized pack.
+
+| Change | MB read per push |
+|---|---:|
+| The tail, which holds records and not a state; pushes on a recent upload load no rows of the optimized pack | 0.84 |
+| The slots before a short tail are read too. Only 303 reads of a checkpoint had caused half of the bytes. | 0.41 (on a machine with other work) |
+
+## The burst among clones on 32 idle cores
+
+`packlog-bench burst-clones --breakdown`, alternating with 0.1.0, with every change of this release. A first run on a new machine is omitted for 0.1.0 (796 and 971 ms).
+
+| | 0.1.0 | Now |
+|---|---|---|
+| Push p99 | 524, 540, 564 ms | 363, 388, 410 ms |
+| The slowest 5%: advertisement, validation, upload, verdict | | 87-118, 59-84, 61-66, 141-143 ms |
+| Server CPU | 55-58 s | 52-56 s |
+| Push p99 with the whole cluster on 16 and on 12 cores (`taskset`; one run each) | 680 and 1,824 ms | 458 and 1,117 ms |
+
+The floor on cold instances is about 6.6 R, or 363 ms. The CPU time hardly fell: tree comparisons and a sixth of the GETs are gone, but a
+clone now syncs once more, for its capabilities. `perf`, on a loaded machine, shows no large item: store reads 15%, pack planning 14%, page faults 12%, socket writes 9%,
+the runtime's monitor thread 8% and SHA-1 6%, some of which overlap. Huge pages made faults nine times cheaper in one trial and 3.5 times dearer in
+another, and were not used.
+
 ## What remains
 
 - The first slot of a burst has no tail, because several instances race for it. About 4% of the pushes meet a cold instance
   in that time, take two rounds, and make the p99. Starting the second round at the first reply, of the listing or of the latest checkpoint,
   lowered the advertisement's mean p99 from 2.58 to 2.38 R, and the push's from 6.63 to 6.54 R, which is within the noise (12 runs each). It costs each cold push a GET, and was dropped.
+- A push to a quiet repository pays one GET for the absent tail, and on a cold instance two for the tip hint: $0.40 and $0.80 per million.
 - A combiner writes no tail below about 20 decisions a second, where the PUT would cost more than it saves.
 - On the real cluster the burst among clones sends 22,000 GETs, against 26,000 before. 5,400 of them are the three syncs of each
   clone and 3,900 the one copy of the pack per instance. Replacing more probes by listings would lower the count and raise the bill.
