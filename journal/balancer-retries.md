@@ -72,8 +72,11 @@ A check sends up to three GETs in its 500 ms, so that one slow answer does not r
 | First | 1,299; 1,013; 1,195 | 3,062; 32,063; 31,469 | 1; 0; 0 |
 | Current | 1,177; 1,125; 2,043 | 1,324; 1,550; 2,197 | 0; 0; 0 |
 
-The p99 of 300 pushes hid the defect, which hit one push in each run. In the run with 2,043 ms the median was 1,125 ms instead of 390 ms, and the
-cores waited 83 s for their host instead of 6-12 s.
+The p99 of 300 pushes hid the defect, which hit one push in each run.
+
+Six more runs of the current configuration had a p99 of 1,084, 1,221, 1,263, 1,314, 2,325 and **2,712** ms, and no failure. So one of nine
+runs misses the target of 2.5 s. In the three runs above 2 s, the median was 1.0-1.7 s instead of 0.4 s, and the slowest attempts were not aborted:
+they waited on healthy instances. Contention for the host's cores was a wrong guess, since the slowest run had the least.
 
 The 76 aborted attempts of the current configuration had lasted a median of 0.54 s, and 73 of them less than 1 s. That includes their time before
 the fault. The floor for a push that meets one fault is its usual 0.4 s, plus up to 0.2 s until the next check and 0.5 s for that check: 1.1 s.
