@@ -57,7 +57,7 @@ func (c *serveCommand) Run(ctx context.Context, output *console) error {
 		runtime.MemProfileRate = 0 // The profile's table takes 2 MiB, and is never freed.
 	}
 	loaded, err := c.loadCredentials()
-	if err = errors.Join(err, c.checkPeriods()); err != nil {
+	if err = errors.Join(err, c.checkPeriods(), c.checkStorePrefix()); err != nil {
 		return withExitCode(exitcode.Usage, err)
 	}
 	running, err := c.newInstance(ctx, c.newLogger(output.Stderr))

@@ -3,6 +3,7 @@ package commitload
 import (
 	"cmp"
 	"os"
+	"runtime"
 	"strconv"
 	"testing"
 
@@ -32,6 +33,12 @@ type testCase struct {
 	limits
 }
 
+// TestMain uses one thread, because the order of simultaneous goroutines would otherwise keep a seed from replaying.
+func TestMain(m *testing.M) {
+	runtime.GOMAXPROCS(1)
+	os.Exit(m.Run())
+}
+
 // getSeedCount returns the number of runs whose results a test pools.
 func getSeedCount(defaultCount int) int {
 	count, _ := strconv.Atoi(os.Getenv("COMMITLOAD_SEEDS"))
@@ -46,7 +53,6 @@ func checkCases(t *testing.T, defaultSeedCount int, cases []testCase) {
 			if test.isLong && os.Getenv("TEST_LONG") == "" {
 				t.Skip("set TEST_LONG=1 to run it")
 			}
-			t.Parallel()
 			var sum result
 			seedCount := getSeedCount(defaultSeedCount)
 			for seed := range seedCount {
