@@ -77,6 +77,8 @@ The p99 of 300 pushes hid the defect, which hit one push in each run.
 Six more runs of the current configuration had a p99 of 1,084, 1,221, 1,263, 1,314, 2,325 and **2,712** ms, and no failure. So one of nine
 runs misses the target of 2.5 s. In the three runs above 2 s, the median was 1.0-1.7 s instead of 0.4 s, and the slowest attempts were not aborted:
 they waited on healthy instances. Contention for the host's cores was a wrong guess, since the slowest run had the least.
+The cause is not confirmed, and three runs with the slowest one's seed had 1,183-1,379 ms. The likely one is `Mark.TimeoutExtension`: each takeover
+doubles it, starting at 8 R, and the workload fails three combiners in 1 s. A combiner that fails right after its takeover then stalls every push for 0.7, 1.2 or 2.2 s.
 
 The 76 aborted attempts of the current configuration had lasted a median of 0.54 s, and 73 of them less than 1 s. That includes their time before
 the fault. The floor for a push that meets one fault is its usual 0.4 s, plus up to 0.2 s until the next check and 0.5 s for that check: 1.1 s.
