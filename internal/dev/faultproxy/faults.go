@@ -31,9 +31,9 @@ type Faults struct {
 	// Throttle answers 503 SlowDown above S3's request rates for one prefix.
 	Throttle bool `json:"throttle"`
 	// ThrottleBucket applies those rates to the whole bucket, as S3 does until sustained load has split it.
-	ThrottleBucket bool `json:"throttle_bucket"`
+	ThrottleBucket bool `json:"throttle_bucket,omitzero"`
 	// QuotaOwner, unless empty, is the control URL of another proxy, whose quotas this one shares.
-	QuotaOwner string `json:"quota_owner"`
+	QuotaOwner string `json:"quota_owner,omitzero"`
 	// Outage resets every request.
 	Outage bool `json:"outage"`
 	// CutOffClients get no reply, and their requests have no effect. A client's
@@ -43,7 +43,7 @@ type Faults struct {
 	// with that prefix until it is changed. The writes take effect.
 	HeldReplyPrefix string `json:"held_reply_prefix"`
 	// HeldReadClients also wait for their successful reads of those keys, so they cannot learn the outcome of a write.
-	HeldReadClients []string `json:"held_read_clients"`
+	HeldReadClients []string `json:"held_read_clients,omitzero"`
 }
 
 // Fault names what the proxy did to a request.
