@@ -1,6 +1,7 @@
 package noise
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/base64"
@@ -18,10 +19,11 @@ import (
 // prepareAPICommits returns 32 commits with a body of 60 MB, to two repositories.
 func prepareAPICommits(ctx context.Context, t *Tenant) (Traffic, error) {
 	imported := newFileHistory(generateTable(t.Seed, 2048)).buildImport(0)
-	content := base64.StdEncoding.EncodeToString(generateBinary(t.Seed, t.applyScale(45e6)))
+	// A string would be copied for each request, in the process that also times the pushes.
+	content := base64.StdEncoding.AppendEncode(nil, generateBinary(t.Seed, t.applyScale(45e6)))
 	return Traffic{t.applyScale(32), time.Second, func(ctx context.Context, index int) error {
 		start := fmt.Sprintf(`{"ref":%q,"old":"","message":"Edit","changes":[{"path":%q,"content_base64":"`, rand.Text(), fileName)
-		body := io.MultiReader(strings.NewReader(start), strings.NewReader(content), strings.NewReader(`"}]}`))
+		body := io.MultiReader(strings.NewReader(start), bytes.NewReader(content), strings.NewReader(`"}]}`))
 		return t.callAPI(ctx, http.MethodPost, index%2, "/commits", body, io.Discard)
 	}}, errors.Join(t.importRepository(ctx, 0, imported), t.importRepository(ctx, 1, imported))
 }
