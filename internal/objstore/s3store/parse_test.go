@@ -1,7 +1,10 @@
 package s3store
 
 import (
+	"fmt"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -81,10 +84,17 @@ func TestListingOmitsOnlyTemporaryFilesOfTheStore(t *testing.T) {
 }
 
 func TestIncompleteListingIsAnError(t *testing.T) {
-	for length := range len(strings.TrimSpace(listing)) {
-		require.False(t, hasRootElement([]byte(listing[:length]), "ListBucketResult"), "length %d", length)
+	var sentLength atomic.Int64
+	store := newTestClient(t, func(response http.ResponseWriter, _ *http.Request) { fmt.Fprint(response, listing[:sentLength.Load()]) })
+	listTruncated := func(length int) error {
+		sentLength.Store(int64(length))
+		_, err := store.List(t.Context(), objstore.ListQuery{})
+		return err
 	}
-	require.True(t, hasRootElement([]byte(listing), "ListBucketResult"))
+	for length := range len(strings.TrimSpace(listing)) {
+		require.ErrorIs(t, listTruncated(length), objstore.ErrTransient, "length %d", length)
+	}
+	require.NoError(t, listTruncated(len(listing)))
 	_, err := parseListing([]byte(strings.Replace(listing, ">token<", "><", 1)), "git/")
 	assert.ErrorContains(t, err, "no NextContinuationToken")
 }

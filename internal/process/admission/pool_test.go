@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -116,5 +117,37 @@ func TestPoolStaysWithinItsCapacityAndServesEveryLease(t *testing.T) {
 		}
 		require.Equal(t, Usage{Capacity: capacity}, pool.GetUsage())
 		require.Empty(t, pool.roots[Low].children)
+	})
+}
+
+// A request waits only if the capacity or its repository's share is exhausted, and no repository holds more than 3/4.
+func TestLimitsHoldUnderRandomArrivalsAndCancellations(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const capacity, maxRunningPerRepository = 4, 3
+		pool := NewPool(PoolOptions{Capacity: capacity})
+		leasesByRepository := map[string][]*Lease{}
+		for range 60 {
+			name := rapid.SampledFrom([]string{"a/app", "b/app", "c/app"}).Draw(t, "repository")
+			leases := leasesByRepository[name]
+			if index := rapid.IntRange(-3, len(leases)-1).Draw(t, "index"); index < 0 {
+				leasesByRepository[name] = append(leases, enqueueLeases(t, pool, name, Low, 1, 1)...)
+			} else {
+				leases[index].Release()
+				leases[index].Release()
+				leasesByRepository[name] = slices.Delete(leases, index, index+1)
+			}
+			allLeases := slices.Concat(slices.Collect(maps.Values(leasesByRepository))...)
+			runningCount := countGranted(allLeases)
+			require.LessOrEqual(t, runningCount, capacity)
+			require.Equal(t, runningCount, pool.GetUsage().RunningCount)
+			require.Equal(t, len(allLeases)-runningCount, pool.GetUsage().WaitingCount)
+			for _, leases := range leasesByRepository {
+				grantedCount, freeCount := countGranted(leases), capacity-runningCount
+				require.LessOrEqual(t, grantedCount, maxRunningPerRepository)
+				if freeCount > 0 && (grantedCount == 0 || grantedCount+1 <= 3*(freeCount-1)) {
+					require.Len(t, leases, grantedCount, "a lease waits within the share of its repository")
+				}
+			}
+		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/service/ingest"
@@ -42,5 +43,30 @@ func TestSmallEditOfALargeFileLosesItsPriority(t *testing.T) {
 		for resource, pool := range budget.GetPools() {
 			assert.Zero(t, pool.GetUsage().RunningCount, resource)
 		}
+	})
+}
+
+func TestPushOfAHugeCommitWaitsForTheMemoryOfItsCopies(t *testing.T) {
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		server := startInstance(t, store, ingest.Options{})
+		const capacity = 1 << 30
+		budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{admission.Memory: {Capacity: capacity}}})
+		freeSize := 3 * server.service.GetLimits().MaxParsedObjectSize
+		other, err := budget.GetPools()[admission.Memory].Acquire(budget.NewContext(t.Context(), "other/app", admission.Low), capacity-freeSize)
+		require.NoError(t, err)
+		pushCommit := func(messageSize int) error {
+			ctx, cancel := context.WithTimeout(budget.NewContext(t.Context(), "acme/app", admission.High), time.Minute)
+			defer cancel()
+			tree := newTree()
+			commit := newObject(object.TypeCommit, append(newCommit(tree).content, strings.Repeat("a", messageSize)...))
+			result, err := server.service.Push(ctx, server.repo, newRequest(t, "refs/tags/"+commit.id.String()[:8], zeroID, commit.id, commit, tree))
+			assert.True(t, result.Verdict.IsAccepted())
+			return err
+		}
+
+		require.NoError(t, pushCommit(3<<20))
+		require.ErrorIs(t, pushCommit(17<<20), context.DeadlineExceeded)
+		other.Release()
+		require.NoError(t, pushCommit(17<<20))
 	})
 }
