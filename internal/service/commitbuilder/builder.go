@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -26,6 +27,8 @@ type Change struct {
 	// Content is the new content, unless ID names an existing blob or a submodule's commit.
 	Content []byte
 	ID      object.ID
+	// Source, if not nil, replaces Content. It is read as a stream, until Result.WritePack returns.
+	Source *io.SectionReader
 }
 
 // Request describes a commit.
@@ -38,11 +41,16 @@ type Request struct {
 	Message           string
 }
 
-// Result is a commit and a self-contained pack of its new objects.
+// Result is a commit and its new objects.
 type Result struct {
 	ID     object.ID
 	Commit object.Commit
-	Pack   []byte
+	stage  *Stage
+}
+
+// WritePack writes a self-contained pack of the new objects to output.
+func (r *Result) WritePack(ctx context.Context, output io.Writer) error {
+	return r.stage.writePack(ctx, output, r.ID)
 }
 
 // Build reads from objects only the directories on the changed paths. The
@@ -60,14 +68,12 @@ func Build(ctx context.Context, objects *odb.Snapshot, request Request) (*Result
 	if err := stage.loadDirectories(ctx, root, request.BaseTree); err != nil {
 		return nil, err
 	}
-	entries, err := stage.applyEdits(root)
+	entries, err := stage.applyEdits(ctx, root)
 	if err != nil {
 		return nil, err
 	}
 	commit.Tree = stage.AddObject(object.TypeTree, object.EncodeTree(entries))
-	result := &Result{ID: stage.AddObject(object.TypeCommit, object.EncodeCommit(commit)), Commit: commit}
-	result.Pack, err = stage.EncodePack(result.ID)
-	return result, err
+	return &Result{ID: stage.AddObject(object.TypeCommit, object.EncodeCommit(commit)), Commit: commit, stage: stage}, nil
 }
 
 // NewCommitHeaders returns the commit of request without its tree.

@@ -96,7 +96,7 @@ func (s *Stage) loadDirectory(ctx context.Context, directory *edit, tree object.
 }
 
 // applyEdits returns the new entries of directory, in any order.
-func (s *Stage) applyEdits(directory *edit) ([]object.TreeEntry, error) {
+func (s *Stage) applyEdits(ctx context.Context, directory *edit) ([]object.TreeEntry, error) {
 	var entries []object.TreeEntry
 	for name, entry := range directory.entries {
 		if directory.children[name] != nil {
@@ -108,7 +108,7 @@ func (s *Stage) applyEdits(directory *edit) ([]object.TreeEntry, error) {
 		entries = append(entries, entry)
 	}
 	for _, name := range slices.Sorted(maps.Keys(directory.children)) {
-		entry, err := s.applyEdit(directory.children[name], directory.entries[name])
+		entry, err := s.applyEdit(ctx, directory.children[name], directory.entries[name])
 		if err != nil {
 			return nil, err
 		}
@@ -123,7 +123,7 @@ func (s *Stage) applyEdits(directory *edit) ([]object.TreeEntry, error) {
 }
 
 // applyEdit returns what replaces existing. A zero ID means that the path is absent.
-func (s *Stage) applyEdit(node *edit, existing object.TreeEntry) (object.TreeEntry, error) {
+func (s *Stage) applyEdit(ctx context.Context, node *edit, existing object.TreeEntry) (object.TreeEntry, error) {
 	change, exists := node.change, !existing.ID.IsZero()
 	switch {
 	case change == nil && exists && !isDirectory(existing):
@@ -131,17 +131,17 @@ func (s *Stage) applyEdit(node *edit, existing object.TreeEntry) (object.TreeEnt
 	case change != nil && change.IsDelete && !exists:
 		return existing, newChangeError(node.path, "does not exist")
 	case change != nil && !change.IsDelete:
-		return s.writeFile(node, existing)
+		return s.writeFile(ctx, node, existing)
 	}
-	entries, err := s.applyEdits(node)
+	entries, err := s.applyEdits(ctx, node)
 	if err != nil || len(entries) == 0 { // Git stores no empty directory.
 		return object.TreeEntry{}, err
 	}
 	return object.TreeEntry{Mode: object.ModeTree, ID: s.AddObject(object.TypeTree, object.EncodeTree(entries))}, nil
 }
 
-func (s *Stage) writeFile(node *edit, existing object.TreeEntry) (object.TreeEntry, error) {
-	remaining, err := s.applyEdits(node)
+func (s *Stage) writeFile(ctx context.Context, node *edit, existing object.TreeEntry) (object.TreeEntry, error) {
+	remaining, err := s.applyEdits(ctx, node)
 	if err != nil {
 		return existing, err
 	}
@@ -157,9 +157,9 @@ func (s *Stage) writeFile(node *edit, existing object.TreeEntry) (object.TreeEnt
 		if entry.Mode == object.ModeSubmodule {
 			return existing, newChangeError(node.path, "is a submodule, which needs a commit ID instead of content")
 		}
-		entry.ID = s.AddObject(object.TypeBlob, node.change.Content)
+		entry.ID, err = s.addFile(ctx, node.change)
 	}
-	return entry, nil
+	return entry, err
 }
 
 func isDirectory(entry object.TreeEntry) bool { return entry.Mode.GetType() == object.TypeTree }

@@ -3,9 +3,11 @@ package commitbuilder
 import (
 	"bytes"
 	"context"
+	"io"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/odb"
 )
 
@@ -19,6 +21,18 @@ type Stage struct {
 type stagedObject struct {
 	objectType object.Type
 	content    []byte
+	// source replaces content in a blob of Change.Source.
+	source *io.SectionReader
+}
+
+func (o stagedObject) writeEntry(ctx context.Context, writer *pack.Writer) error {
+	if o.source == nil {
+		return writer.WriteObject(o.objectType, o.content)
+	}
+	if err := writer.WriteEntry(pack.EntryHeader{Type: o.objectType, Size: o.source.Size()}, nil); err != nil {
+		return err
+	}
+	return pack.DeflateStream(ctx, writer, io.NewSectionReader(o.source.Outer()))
 }
 
 // NewStage returns a Stage without new objects.
@@ -33,8 +47,22 @@ func (s *Stage) GetByteCount() int { return s.byteCount }
 func (s *Stage) AddObject(objectType object.Type, content []byte) object.ID {
 	id := s.stored.GetFormat().HashObject(objectType, content)
 	s.byteCount += len(content) - len(s.added[id].content)
-	s.added[id] = stagedObject{objectType, content}
+	s.added[id] = stagedObject{objectType: objectType, content: content}
 	return id
+}
+
+func (s *Stage) addFile(ctx context.Context, change *Change) (object.ID, error) {
+	if change.Source == nil {
+		return s.AddObject(object.TypeBlob, change.Content), nil
+	}
+	hasher := object.NewHasher(s.stored.GetFormat())
+	hasher.BeginObject(object.TypeBlob, change.Source.Size())
+	if _, err := admission.Copy(ctx, hasher, io.NewSectionReader(change.Source.Outer())); err != nil {
+		return object.ID{}, err
+	}
+	id, err := hasher.ComputeID()
+	s.added[id] = stagedObject{objectType: object.TypeBlob, source: change.Source}
+	return id, err
 }
 
 // ReadTree returns the entries of a new or stored tree.
@@ -63,23 +91,29 @@ func (s *Stage) ReadBlob(ctx context.Context, id object.ID, maxSize int64) (cont
 
 // EncodePack returns a self-contained pack of the new objects that tip reaches.
 func (s *Stage) EncodePack(tip object.ID) ([]byte, error) {
-	reachable, err := s.listReachable(tip)
-	if err != nil {
-		return nil, err
-	}
 	var encoded bytes.Buffer
 	encoded.Grow(s.byteCount + s.byteCount/64) // Incompressible content grows slightly.
-	writer, err := pack.NewWriter(&encoded, s.stored.GetFormat(), uint32(len(reachable)))
+	err := s.writePack(context.Background(), &encoded, tip)
+	return encoded.Bytes(), err
+}
+
+func (s *Stage) writePack(ctx context.Context, output io.Writer, tip object.ID) error {
+	reachable, err := s.listReachable(tip)
 	if err != nil {
-		return nil, err
+		return err
+	}
+	writer, err := pack.NewWriter(output, s.stored.GetFormat(), uint32(len(reachable)))
+	if err != nil {
+		return err
 	}
 	for _, staged := range reachable {
-		if err := writer.WriteObject(staged.objectType, staged.content); err != nil {
-			return nil, err
+		admission.Yield(ctx)
+		if err := staged.writeEntry(ctx, writer); err != nil {
+			return err
 		}
 	}
 	_, err = writer.WriteTrailer()
-	return encoded.Bytes(), err
+	return err
 }
 
 func (s *Stage) listReachable(tip object.ID) (reachable []stagedObject, err error) {

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// memoryPerBodyByte covers a body, the decoder's copy of it, the decoded files and their pack.
+	// memoryPerBodyByte covers a body, the decoder's copy of it, and the decoded files, if all are too short for a fileSpool.
 	memoryPerBodyByte = 6
 	// maxSmallWriteMemory replaces the estimate for a read in a small write, which reads only the paths that it changes.
 	maxSmallWriteMemory = 8 << 20
@@ -64,6 +64,18 @@ func (c *call) readBody() ([]byte, error) {
 	_, err := admission.Copy(c.ctx, io.MultiWriter(body, hash), c.body.NewReader())
 	hash.Sum(c.bodyHash[:0])
 	return body.Bytes(), err
+}
+
+// decodeBodyWithFiles is decodeBody that decodes long files into files. It requires withAdmission.
+func (c *call) decodeBodyWithFiles(target any, files *fileSpool) error {
+	hash := sha256.New()
+	document, err := files.extractFiles(io.TeeReader(admission.NewYieldingReader(c.ctx, c.body.NewReader()), hash))
+	if err != nil {
+		return err
+	}
+	hash.Sum(c.bodyHash[:0])
+	_ = c.body.Close() // The pack of the files needs the disk space.
+	return decodeDocument(c.ctx, document, target)
 }
 
 // withAdmission queues a route whose cost depends on the size of the repository or of the request.

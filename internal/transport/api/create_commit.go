@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/git/refname"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -53,7 +54,9 @@ type commitResult struct {
 
 func createCommit(c *call) error {
 	var body commitRequest
-	if err := c.decodeBody(&body); err != nil {
+	files := newFileSpool(pack.NewRequestSpool(c.ctx, c.SpoolDirectory))
+	defer files.Close()
+	if err := c.decodeBodyWithFiles(&body, files); err != nil {
 		return err
 	}
 	update := repostate.RefUpdate{Name: refname.Qualify(body.Ref)}
@@ -68,14 +71,20 @@ func createCommit(c *call) error {
 		}
 		return c.writeReplayedCommit(result)
 	}
-	built, err := c.buildCommit(state, &body, update.Old)
+	built, err := c.buildCommit(state, &body, files, update.Old)
 	if err != nil {
 		return err
 	}
 	update.New = built.ID
-	// No use of built follows the push, so its pack is freed while the push waits.
+	encodedPack := pack.NewRequestSpool(c.ctx, c.SpoolDirectory)
+	defer encodedPack.Close()
+	if err := built.WritePack(c.ctx, encodedPack); err != nil {
+		return err
+	}
+	_ = files.Close() // The push needs the disk space.
+	// No use of built follows the push, so its objects are freed while the push waits.
 	commit := newCommitBody(&browse.Commit{ID: built.ID, Commit: built.Commit})
-	result, err := c.pushUpdates(state, ingest.Request{Updates: []repostate.RefUpdate{update}, Options: body.PushOptions}, built.Pack)
+	result, err := c.pushUpdates(state, ingest.Request{Updates: []repostate.RefUpdate{update}, Options: body.PushOptions, Pack: encodedPack.NewReader()})
 	if err == nil && result.IsReplayed() {
 		return c.writeReplayedCommit(result)
 	}
@@ -131,7 +140,7 @@ func (r *commitRequest) checkRequiredFields() error {
 	return nil
 }
 
-func (c *call) buildCommit(state *repostate.State, body *commitRequest, oldID object.ID) (*commitbuilder.Result, error) {
+func (c *call) buildCommit(state *repostate.State, body *commitRequest, files *fileSpool, oldID object.ID) (*commitbuilder.Result, error) {
 	now := time.Now().UTC()
 	request := commitbuilder.Request{Message: body.Message, Author: body.Author.applyDefaults(c.grant.Subject, now)}
 	request.Committer = request.Author
@@ -143,6 +152,7 @@ func (c *call) buildCommit(state *repostate.State, body *commitRequest, oldID ob
 		if err != nil {
 			return nil, newBadRequest("change of path %.200q: %w", change.Path, err)
 		}
+		parsed.Source = files.filesByPlaceholder[string(parsed.Content)]
 		request.Changes = append(request.Changes, parsed)
 	}
 	objects := c.repo.OpenObjects(state)

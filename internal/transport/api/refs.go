@@ -4,7 +4,6 @@ import (
 	"net/http"
 
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/git/refname"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -130,7 +129,7 @@ func updateRefs(c *call) error {
 			return err
 		}
 	}
-	result, err := c.pushUpdates(state, ingest.Request{Updates: updates, Options: body.PushOptions}, nil)
+	result, err := c.pushUpdates(state, ingest.Request{Updates: updates, Options: body.PushOptions})
 	return c.writeResult(http.StatusOK, slotBody{result.Slot}, err)
 }
 
@@ -150,18 +149,10 @@ func parseRefValue(format object.Format, field string, text *string) (object.ID,
 }
 
 // pushUpdates commits request, with encodedPack unless that is nil. state is the call's first fresh state.
-func (c *call) pushUpdates(state *repostate.State, request ingest.Request, encodedPack []byte) (repolog.Result, error) {
+func (c *call) pushUpdates(state *repostate.State, request ingest.Request) (repolog.Result, error) {
 	request.Actor, request.IsRefLimited, request.RequestID = c.grant.Subject, len(c.grant.Refs) > 0, c.getRequestID()
 	request.Format, request.ObservedSlot, request.RequiresRepository = state.Format, state.Slot, true
-	if encodedPack != nil {
-		spool := pack.NewRequestSpool(c.ctx, c.SpoolDirectory)
-		defer spool.Close()
-		if _, err := spool.Write(encodedPack); err != nil {
-			return repolog.Result{}, err
-		}
-		request.Pack = spool.NewReader()
-	}
-	c.reservation.Release() // The push waits for its own memory, and encodedPack is garbage by then.
+	c.reservation.Release() // The push waits for its own memory.
 	result, err := c.Ingester.Push(c.ctx, c.repo, request)
 	if err != nil {
 		return repolog.Result{}, err

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -13,24 +14,23 @@ import (
 	"github.com/veltrane/packlog/internal/process/admission"
 )
 
-const (
-	unicodeEscapeLength  = len(`\u0000`)
-	maxDecodedStringSize = 64 << 10
-)
+const unicodeEscapeLength = len(`\u0000`)
 
-// decodeBody parses the body as one JSON object, or as "{}" if it is empty. It
-// refuses unknown fields, since a misspelled guard must not be ignored.
 func (c *call) decodeBody(target any) error {
 	body, err := c.readBody()
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case !utf8.Valid(body): // The decoder would silently replace the invalid bytes.
-		return newBadRequest("request body is not valid UTF-8; send binary files as content_base64")
 	}
-	body = bytes.TrimPrefix(body, []byte("\ufeff"))
-	outline := omitLongStrings(body)
-	decoder := json.NewDecoder(admission.NewYieldingReader(c.ctx, bytes.NewReader(outline)))
+	return decodeDocument(c.ctx, body, target)
+}
+
+// decodeDocument parses document as one JSON object, or as "{}" if it is empty. It
+// refuses unknown fields, since a misspelled guard must not be ignored.
+func decodeDocument(ctx context.Context, document []byte, target any) error {
+	if err := checkUTF8(document); err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(admission.NewYieldingReader(ctx, bytes.NewReader(bytes.TrimPrefix(document, []byte("\ufeff")))))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(target); err != nil && !errors.Is(err, io.EOF) {
 		if mismatch, found := errors.AsType[*json.UnmarshalTypeError](err); found && mismatch.Field != "" {
@@ -41,39 +41,22 @@ func (c *call) decodeBody(target any) error {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return newBadRequest("invalid JSON body: data after the top-level value")
 	}
-	if len(outline) < len(body) {
-		if err := json.Unmarshal(body, target); err != nil {
-			return newBadRequest("invalid JSON body: %w", err)
-		}
-	}
-	if escape := findUnpairedSurrogate(body); escape != nil {
-		return newBadRequest("request body has the unpaired surrogate %s, which has no UTF-8 encoding; send binary files as content_base64", escape)
+	return checkSurrogates(document)
+}
+
+// checkUTF8 refuses the bytes that encoding/json would silently replace.
+func checkUTF8(document []byte) error {
+	if !utf8.Valid(document) {
+		return newBadRequest("request body is not valid UTF-8; send binary files as content_base64")
 	}
 	return nil
 }
 
-// omitLongStrings returns document with "" in place of each string above maxDecodedStringSize. Only a json.Decoder
-// refuses unknown fields, but it copies its input, and a garbage collection stops every goroutine until a large copy ends.
-func omitLongStrings(document []byte) (outline []byte) {
-	copiedLength := 0
-	for index := 0; index < len(document); index++ {
-		if document[index] != '"' {
-			continue
-		}
-		start := index + 1
-		for index = start; index < len(document) && document[index] != '"'; index++ {
-			if document[index] == '\\' {
-				index++
-			}
-		}
-		if index < len(document) && index-start > maxDecodedStringSize {
-			outline, copiedLength = append(outline, document[copiedLength:start]...), index
-		}
+func checkSurrogates(document []byte) error {
+	if escape := findUnpairedSurrogate(document); escape != nil {
+		return newBadRequest("request body has the unpaired surrogate %s, which has no UTF-8 encoding; send binary files as content_base64", escape)
 	}
-	if outline == nil {
-		return document
-	}
-	return append(outline, document[copiedLength:]...)
+	return nil
 }
 
 // findUnpairedSurrogate returns the first escape in the valid JSON document that

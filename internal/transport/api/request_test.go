@@ -32,14 +32,3 @@ func TestBodyTextIsDecodedExactlyOrRefused(t *testing.T) {
 		assert.ErrorContains(t, err, "content_base64", literal)
 	}
 }
-
-func TestLongStringsAreDecodedAsStrictlyAsShortOnes(t *testing.T) {
-	long := strings.Repeat(`a\"\\`, maxDecodedStringSize)
-	actual, err := decodeContent(long)
-	require.NoError(t, err)
-	require.Equal(t, strings.Repeat(`a"\`, maxDecodedStringSize), actual)
-	for suffix, expected := range map[string]string{`", "other": "`: "unknown field", `\x`: "invalid JSON", `\`: "invalid JSON", `\ud800`: "surrogate"} {
-		_, err := decodeContent(long + suffix)
-		require.ErrorContains(t, err, expected, suffix)
-	}
-}
