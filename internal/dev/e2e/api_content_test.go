@@ -110,6 +110,21 @@ func TestAPICommitsAndUpdatesRefs(t *testing.T) {
 	require.Equal(t, "100755", client.get("/" + name + "/tree?path=new/deep").getItems("entries")[0]["mode"])
 }
 
+func TestAPICommitStoresLongFilesExactly(t *testing.T) {
+	t.Parallel()
+	cluster, name, source := GetSharedCluster(t), NewRepositoryName(), InitRepository(t)
+	source.CommitFile("file", "1")
+	source.RunGit("push", cluster.GetRemote(name), "main")
+	text, binary := strings.Repeat("\"\\<\U0001f600\n", 50_000), strings.Repeat("\x00\xff", 200_000)
+	newAPIClient(t, cluster).call(http.StatusCreated, "POST /"+name+"/commits", jsonObject{"ref": "long", "old": "", "message": "Add", "changes": []jsonObject{
+		{"path": "text", "content": text}, {"path": "binary", "content_base64": []byte(binary)}, {"path": "copy", "content": text}, {"path": "file", "content": "2"},
+	}})
+	clone := CloneRepository(t, cluster.GetRemote(name), "--branch", "long")
+	for path, expected := range map[string]string{"text": text, "binary": binary, "copy": text, "file": "2"} {
+		require.Equal(t, expected, clone.ReadFile(path), path)
+	}
+}
+
 func TestAPICommitKeepsTheModeOfASubmodule(t *testing.T) {
 	t.Parallel()
 	cluster, name, source := GetSharedCluster(t), NewRepositoryName(), InitRepository(t)
