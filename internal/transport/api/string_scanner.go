@@ -33,7 +33,7 @@ func (s *stringScanner) readChunk() error {
 	s.chunk, s.isLastChunk = cutChunk(buffered)
 	if !s.isLastChunk {
 		buffered, err := s.input.Peek(stringChunkSize)
-		if err != nil && err != io.EOF { //nolint:errorlint // An error that wraps it is a failure.
+		if err != nil && err != io.EOF {
 			return err
 		} else if len(buffered) == 0 {
 			return newBadRequest("invalid JSON body: %w", io.ErrUnexpectedEOF)
