@@ -39,6 +39,25 @@ Git sends one configured header with every push, so without an expiry a client c
 The state machine reads no clock. The author of a duplicate reads the slot of the first copy, and if that was 10 minutes old when its own
 request arrived, it submits again and names that slot as expired.
 
+## Renames
+
+A rename takes several slots, and any call may finish one that another began. Such a call left no trace of its key before the redirect. In 3 of
+about 3,000 simulation seeds one copy was rejected while another finished a different client's rename, and a copy that only found the redirect could
+later rename the next repository with the name.
+
+| Option | Why not |
+|---|---|
+| Look for an earlier verdict before joining (the first design) | The rejection can be recorded right after the lookup. |
+| Never join with a key | A retry with a new key could not resume an interrupted rename. |
+| **Record a `join_rename` with the key** | It costs two round trips, only when joining. |
+
+The log now orders the freeze, the join and the refusal of one key, and the first decides. A call that only cancels a rename that has lost its
+target records no join, so that it can still start its own.
+
+The directed tests then found a fault that no seed had, and that needs no key. A call that had seen the target's former repository
+joined a later freeze, judged the creation on its old state, and canceled the rename. The first call still created the target and reported
+success, so both names held the repository. A joining call now reads the target's log up to the slot in the freeze.
+
 ## Wrong guesses
 
 - We added a marker for "the last update had no key", to know whether `ok` may be replayed. The preconditions already answer that: the

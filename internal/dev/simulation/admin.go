@@ -96,6 +96,8 @@ func (c *client) sendRename(ctx context.Context, target reponame.Name) {
 		c.checkWrite(request, "delete", rejection)
 	case request.err == nil && !slices.ContainsFunc(request.versions, isRedirected):
 		c.recorder.reportViolation(checkVerdictInLog, "%s succeeded without a redirect", request.description)
+	case request.err == nil && !request.isLost:
+		c.runLocked(func() { c.model.observeRenameSuccess(operationKey{c.actor, "delete"}) })
 	default:
 		c.checkError(request, checkErrorHasCause)
 	}

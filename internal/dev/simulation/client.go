@@ -147,7 +147,8 @@ func (c *client) checkWrite(request exchange, kind string, rejection repostate.V
 		}
 	default:
 		c.recorder.incrementCount("reply: refused")
-		if c.model.isRefused[key] = true; c.model.isAccepted(key) {
+		c.model.isRefused[key] = true
+		if c.model.isAccepted(key) || c.model.isRenamed[key] {
 			c.recorder.reportViolation(checkRejectionFinal, "%s was refused after the log accepted it: %v, %v", request.description, rejection, request.err)
 		}
 	}

@@ -36,6 +36,8 @@ type model struct {
 	// the operations whose client was told that nothing has changed.
 	verdicts  map[operationKey][]repostate.Verdict
 	isRefused map[operationKey]bool
+	// isRenamed holds the renames that succeeded, whose redirect may be that of another actor.
+	isRenamed map[operationKey]bool
 }
 
 // operationKey names one step of a client's request. Each request has its own actor.
@@ -60,7 +62,7 @@ func newModel(recorder *recorder, objects *objectTable, parameters *scenario) *m
 		logs: map[reponame.Name]*logModel{}, isStored: map[string]bool{}, packs: map[string]packContent{},
 		uploads: map[repostate.UploadID]keys.Upload{}, isDecided: map[repostate.UploadID]bool{},
 		storedAt: map[repostate.UploadID]time.Time{}, firstWriteAt: map[string]time.Time{},
-		verdicts: map[operationKey][]repostate.Verdict{}, isRefused: map[operationKey]bool{},
+		verdicts: map[operationKey][]repostate.Verdict{}, isRefused: map[operationKey]bool{}, isRenamed: map[operationKey]bool{},
 	}
 	for _, name := range repositoryNames {
 		initial := &version{}
@@ -115,6 +117,13 @@ func (m *model) observeDeletion(key string) {
 		if m.logs[name].getLatest().usesKey(key) {
 			m.reportViolation(checkLiveDataStored, "%s was deleted while it is live in %s", key, name)
 		}
+	}
+}
+
+func (m *model) observeRenameSuccess(key operationKey) {
+	m.isRenamed[key] = true
+	if m.isRefused[key] {
+		m.reportViolation(checkRejectionFinal, "a rename of %s succeeded after its copy was refused", key.actor)
 	}
 }
 

@@ -140,6 +140,15 @@ func (f *Freeze) apply(state *State, _ *Operation) {
 	}
 }
 
+// JoinRename changes nothing. It records that the outcome of a request is that of a rename which another request started.
+type JoinRename struct {
+	FrozenSlot uint64 `cbor:"1,keyasint"`
+}
+
+func (*JoinRename) evaluateOperation(*State, *Operation) Verdict { return Verdict{} }
+
+func (*JoinRename) apply(*State, *Operation) {}
+
 // checkSameFreeze stops a paused renamer from ending or canceling a later rename.
 func (s *State) checkSameFreeze(operation *Operation) Verdict {
 	if operation.ValidatedAt < s.FrozenSlot {

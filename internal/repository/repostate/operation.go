@@ -38,6 +38,7 @@ type Operation struct {
 	ReleaseSource   *ReleaseSource   `cbor:"15,keyasint,omitempty"`
 	AddLargeObjects *AddLargeObjects `cbor:"16,keyasint,omitempty"`
 	Refusal         *Refusal         `cbor:"22,keyasint,omitempty"`
+	JoinRename      *JoinRename      `cbor:"23,keyasint,omitempty"`
 }
 
 // change is the rule and the effect of one kind of operation.
@@ -79,6 +80,8 @@ func (o *Operation) getChange() (change, string) {
 		return o.AddLargeObjects, "add_large_objects"
 	case o.Refusal != nil:
 		return o.Refusal, "refusal"
+	case o.JoinRename != nil:
+		return o.JoinRename, "join_rename"
 	}
 	return nil, "unknown"
 }

@@ -27,8 +27,8 @@ func (s *State) checkPreconditions(operation *Operation) Verdict {
 	switch {
 	case operation.IsVersion1:
 		return Verdict{}
-	case operation.Fence != nil, operation.Unpin != nil, operation.ReleaseSource != nil:
-		return Verdict{} // Floors only rise, and the IDs of pins and sources are never reused.
+	case operation.Fence != nil, operation.Unpin != nil, operation.ReleaseSource != nil, operation.JoinRename != nil:
+		return Verdict{} // Floors only rise, and slots and the IDs of pins and sources are never reused.
 	case operation.Create != nil:
 		return s.checkNotCreated(observedSlot)
 	case operation.Push != nil: // Concurrent pushes to a free name all go to the repository that the first creates.
@@ -44,6 +44,12 @@ func (s *State) checkPreconditions(operation *Operation) Verdict {
 
 // KeepsEffect reports whether nothing that operation changed in slot can have changed again.
 func (s *State) KeepsEffect(operation *Operation, slot uint64) bool {
+	switch { // A redirect keeps the FrozenSlot of its rename.
+	case operation.Freeze != nil:
+		return s.FrozenSlot == slot
+	case operation.JoinRename != nil:
+		return s.FrozenSlot == operation.JoinRename.FrozenSlot
+	}
 	later := *operation
 	later.SetObservedSlot(slot)
 	return s.checkPreconditions(&later).IsAccepted() && (s.DeletedSlot < slot || operation.Delete != nil)

@@ -35,15 +35,6 @@ func (s *Service) ConfirmRejection(ctx context.Context, actor string, name repon
 	return result, CheckVerdict(rejection.Repository, result.Verdict)
 }
 
-// checkEarlierCopy returns the error with which an earlier copy of the write ended, if one did. It records nothing.
-func (s *Service) checkEarlierCopy(ctx context.Context, actor string, name reponame.Name) error {
-	_, err := s.ConfirmRejection(ctx, actor, name, nil, newRejection(name, repostate.Invalid, "request has no earlier copy"))
-	if hasCode(err, repostate.Invalid) {
-		return nil
-	}
-	return err
-}
-
 // describeWrite is describeResult for the outcome of a write whose request ID is in the log of name.
 func (s *Service) describeWrite(ctx context.Context, actor string, name reponame.Name, state *repostate.State, err error) (*Description, error) {
 	if err != nil {

@@ -14,8 +14,10 @@ import (
 // rename is one call of Service.Rename.
 type rename struct {
 	repositoryPair
-	// requestID is that of the Freeze and of the redirect.
+	// requestID is that of the Freeze or JoinRename, and of the redirect.
 	requestID repostate.RequestID
+	// isRecorded means that the source's log binds requestID to one freeze, whose outcome every copy gets.
+	isRecorded bool
 	// frozen is the state of the source during the rename.
 	frozen *repostate.State
 }
@@ -36,16 +38,8 @@ func (s *Service) Rename(ctx context.Context, actor string, source, target repon
 	if r.target, err = s.observeRepository(ctx, target); err != nil {
 		return nil, err
 	}
-	if r.source.state.Status == repostate.Redirected && r.isResultOf(r.source.state, r.target.state.Settings) {
-		return describeResult(target, r.target.state, nil)
-	}
-	if r.source.state.Status == repostate.Frozen { // Joining submits no Freeze that could be a duplicate.
-		if err := s.checkEarlierCopy(ctx, actor, source); err != nil {
-			return nil, err
-		}
-	}
 	state, err := r.runRename(ctx)
-	if isRejection(err) && r.frozen == nil {
+	if isRejection(err) && !r.isRecorded {
 		earlierCopy, confirmErr := s.ConfirmRejection(ctx, actor, source, nil, err)
 		if confirmErr != nil {
 			return nil, confirmErr
@@ -58,17 +52,19 @@ func (s *Service) Rename(ctx context.Context, actor string, source, target repon
 	return describeResult(target, state, err)
 }
 
-// freezeSource starts the rename, or joins the same one, and returns the frozen state.
+// freezeSource starts the rename, or joins the same one, and returns the frozen or redirected state.
 func (r *rename) freezeSource(ctx context.Context) (*repostate.State, error) {
-	if r.source.state.Status == repostate.Frozen && r.source.state.RenameTarget == r.target.Name {
-		return r.source.state, nil
+	if state := r.source.state; state.Status == repostate.Frozen && state.RenameTarget == r.target.Name ||
+		state.Status == repostate.Redirected && r.isResultOf(state, r.target.state.Settings) {
+		return r.joinRename(ctx, state)
 	}
 	freeze := &repostate.Freeze{Target: r.target.Name, TargetSlot: r.target.state.Slot}
 	operation := repostate.Operation{Actor: r.actor, RequestID: r.requestID, ValidatedAt: r.source.state.Slot, Freeze: freeze}
 	rejection := cmp.Or(CheckVerdict(r.source.Name, r.source.state.EvaluateOperation(&operation)), r.checkTargetIsFree())
 	if rejection == nil {
 		frozen, err := r.source.commitOperation(ctx, operation)
-		if !isRejection(err) && !errors.Is(err, repolog.ErrChangedAgain) {
+		if !isRejection(err) {
+			r.isRecorded = r.isRecorded || err == nil
 			return frozen, err
 		}
 		rejection = err
@@ -76,7 +72,32 @@ func (r *rename) freezeSource(ctx context.Context) (*repostate.State, error) {
 	return r.joinConcurrentRename(ctx, rejection)
 }
 
-// joinConcurrentRename returns the state after a concurrent call froze the observed repository for the same target, or else rejection.
+// joinRename binds the request to the rename that froze the source, and returns frozen.
+// If an earlier copy was decided, it returns the rejection of that copy or the state of its rename.
+func (r *rename) joinRename(ctx context.Context, frozen *repostate.State) (*repostate.State, error) {
+	if r.requestID == 0 {
+		return frozen, nil
+	}
+	if r.target.state.CreatedSlot > frozen.RenameTargetSlot {
+		if _, err := r.findCreatedTarget(ctx, frozen, r.target.state); isRejection(err) {
+			return frozen, nil // The request only cancels this rename, and then gets a verdict of its own.
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	join := repostate.Operation{Actor: r.actor, RequestID: r.requestID, ValidatedAt: frozen.Slot, JoinRename: &repostate.JoinRename{FrozenSlot: frozen.FrozenSlot}}
+	result, err := r.source.Log.NewObservation(frozen.Slot).Submit(ctx, join, nil)
+	if err := cmp.Or(err, CheckVerdict(r.source.Name, result.Verdict)); err != nil {
+		return nil, err
+	}
+	r.isRecorded = true
+	if result.IsReplayed() {
+		return result.State, nil
+	}
+	return frozen, nil
+}
+
+// joinConcurrentRename joins a concurrent call that froze the observed repository for the same target, or else returns rejection.
 func (r *rename) joinConcurrentRename(ctx context.Context, rejection error) (*repostate.State, error) {
 	if _, err := r.source.Log.Sync(ctx); err != nil {
 		return nil, err
@@ -90,7 +111,7 @@ func (r *rename) joinConcurrentRename(ctx context.Context, rejection error) (*re
 			return nil, err
 		}
 		if state.Status == repostate.Frozen && state.RenameTarget == r.target.Name && state.CreatedSlot == r.source.state.CreatedSlot {
-			return state, nil
+			return r.joinRename(ctx, state)
 		}
 	}
 	return nil, rejection
@@ -127,7 +148,12 @@ func (r *rename) finishRename(ctx context.Context, frozen *repostate.State) (_ *
 // createTarget returns a state of the renamed repository, or a rejection if that can never be created.
 func (r *rename) createTarget(ctx context.Context) (*repostate.State, error) {
 	if r.target.state.CreatedSlot > r.frozen.RenameTargetSlot {
-		return r.findCreatedTarget(ctx, r.target.state)
+		return r.findCreatedTarget(ctx, r.frozen, r.target.state)
+	}
+	if r.target.state.Slot < r.frozen.RenameTargetSlot { // An older state may hold a repository that was gone before the freeze.
+		if _, err := r.target.Log.Sync(ctx); err != nil {
+			return nil, err
+		}
 	}
 	created, err := r.createCopy(ctx, r.frozen.RenameTargetSlot, func(pinned *repostate.State) repostate.Settings {
 		settings := pinned.Settings
@@ -141,20 +167,20 @@ func (r *rename) createTarget(ctx context.Context) (*repostate.State, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.findCreatedTarget(ctx, state)
+	return r.findCreatedTarget(ctx, r.frozen, state)
 }
 
 // findCreatedTarget searches the target's log up to state for the renamed repository, which may have been deleted or renamed since.
-func (r *rename) findCreatedTarget(ctx context.Context, state *repostate.State) (*repostate.State, error) {
-	if r.isResultOf(r.frozen, state.Settings) {
+func (r *rename) findCreatedTarget(ctx context.Context, frozen, state *repostate.State) (*repostate.State, error) {
+	if r.isResultOf(frozen, state.Settings) {
 		return state, nil
 	}
-	for record, err := range r.target.Log.ReadRecords(ctx, r.frozen.RenameTargetSlot+1, state.CreatedSlot) {
+	for record, err := range r.target.Log.ReadRecords(ctx, frozen.RenameTargetSlot+1, state.CreatedSlot) {
 		if err != nil {
 			return nil, err
 		}
 		for _, decision := range record.Decisions {
-			if create := decision.Operation.Create; create != nil && decision.Verdict.IsAccepted() && r.isResultOf(r.frozen, create.Settings) {
+			if create := decision.Operation.Create; create != nil && decision.Verdict.IsAccepted() && r.isResultOf(frozen, create.Settings) {
 				// The operation holds the whole repository, so its description needs no earlier state.
 				return new(repostate.State).Apply(&repostate.Record{Slot: record.Slot, Stamp: record.Stamp, Decisions: repostate.DecisionList{decision}}), nil
 			}
