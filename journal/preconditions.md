@@ -49,13 +49,27 @@ A request that is delayed before any instance has read the log for it looks like
 The state keeps 512 ref deletions, and one slot for all settings. Treating the rest as a conflict would refuse unrelated pushes
 whenever somebody deletes 600 branches. Keeping every deletion grows checkpoints without a bound. Instead the verdict is
 `unverified`: the author reads the slots after its observed one and, if none conflicts, submits again with a later one. An abandoned
-upload has no author, so it ends there. A new branch is delayed for as long as more than 512 refs are deleted during each attempt.
+upload has no author, so it ends there. A new branch is delayed for as long as more than 512 refs are deleted during each attempt:
+a test with five such deletions takes six uploads. A limit on attempts would turn that delay into a refusal, so there is none.
 
 ## Renames
 
 The paused call was not the only cause. A new call that resumed the rename also saw "frozen, and the target is free". So the
 freeze now stores the target's slot, and every creation for that rename observes it. The first creation in the target's log after that
 slot decides: the rename's own leads to the redirect, and any other to the cancellation.
+
+## Fetches after a name is reused
+
+A fetch uses a state up to 10 s old. A token for a name's new repository thus got the former one's commit from a warm instance, given its ID.
+
+| Option | Why not |
+|---|---|
+| Always sync | A round trip and a store request for every warm fetch |
+| Use the cached state only for its advertised tips | The former tips reach everything. |
+| **Use it only if it was current while the token existed** | The token could have read that state anyway. |
+
+`iat` has whole seconds and is optional, so the token counts from the end of that second or from the instance's first verification, whichever is earlier.
+A clone whose listing reached the same instance pays nothing. On another instance whose state is younger than 10 s but older than the token, it pays one probe.
 
 ## Version 1
 

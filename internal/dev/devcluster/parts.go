@@ -124,7 +124,8 @@ func (c *Cluster) defineKey() error {
 	c.clientEnvironment["PACKLOG_SIGNING_KEY"] = signingKeyPath
 	c.clientEnvironment["PACKLOG_VERIFICATION_KEY"] = verificationKeyPath
 	c.token, err = auth.SignToken(key, &auth.Grant{
-		Subject: "dev", Scope: auth.ScopeAdmin, Repositories: []string{auth.AllRepositories}, ExpiresAt: time.Now().Add(tokenLifetime),
+		Subject: "dev", Scope: auth.ScopeAdmin, Repositories: []string{auth.AllRepositories},
+		IssuedAt: time.Now(), ExpiresAt: time.Now().Add(tokenLifetime),
 	})
 	return err
 }

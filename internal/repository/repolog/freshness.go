@@ -15,7 +15,7 @@ const (
 	Cached Freshness = iota
 	// Loaded is a state of any age that came from the store. A cold Reader may have one a round trip before the newest.
 	Loaded
-	// Bounded is a state that was the newest at most maxBoundedAge before the request.
+	// Bounded is a state that was the newest at most maxBoundedAge before the request, and not before Cursor.AuthorizedSince.
 	Bounded
 	// Recent is a state that was the newest within recentAge. It suits validation, which the log checks again.
 	Recent
@@ -29,6 +29,9 @@ const maxBoundedAge = 10 * time.Second
 // Cursor holds the state from which one request is served, and only moves forward. It is not safe for concurrent use.
 type Cursor struct {
 	State *repostate.State
+	// AuthorizedSince, unless zero, is a time before the request from which its client may read the name.
+	// An older state may be that of a former repository.
+	AuthorizedSince time.Time
 
 	reader    *Reader
 	startedAt time.Time
@@ -92,7 +95,7 @@ func (c *Cursor) readState(ctx context.Context, freshness Freshness) (*repostate
 		current, err := r.waitForView(ctx, func(current view) bool { return current.state.Slot > 0 || r.hasRecentState(current) })
 		return current.state, err
 	case Bounded:
-		return c.readStateSince(ctx, c.startedAt.Add(-maxBoundedAge))
+		return c.readStateSince(ctx, c.startedAt.Add(-min(maxBoundedAge, c.startedAt.Sub(c.AuthorizedSince))))
 	case Recent:
 		current, err := r.waitForView(ctx, r.hasRecentState)
 		return current.state, err

@@ -37,7 +37,7 @@ func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFre
 	if err := s.reserveReadMemory(ctx, s.input.byteCount); err != nil {
 		return nil, err
 	}
-	opened, err := openSource(ctx, s.repo, request.format, needsFreshState)
+	opened, err := openSource(ctx, s.repo, request.format, s.request.AuthorizedSince, needsFreshState)
 	if err != nil {
 		return nil, err
 	}

@@ -46,6 +46,8 @@ type Options struct {
 // Request holds what the transport knows about a client.
 type Request struct {
 	Version protocol.Version
+	// AuthorizedSince is that of repolog.Cursor.
+	AuthorizedSince time.Time
 	// EnableGzip is nil unless the client accepts a gzip response. It is called
 	// before the first byte of one.
 	EnableGzip func()

@@ -3,6 +3,7 @@ package uploadpack
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository"
@@ -41,8 +42,9 @@ type source struct {
 
 // openSource starts on recent state. If the caller will refresh the source anyway,
 // it starts on cached state of any age, whose packs then load during the sync.
-func openSource(ctx context.Context, repo *repository.Repository, format object.Format, willRefresh bool) (*source, error) {
+func openSource(ctx context.Context, repo *repository.Repository, format object.Format, authorizedSince time.Time, willRefresh bool) (*source, error) {
 	s := &source{repo: repo, format: format, cursor: repo.Log.NewCursor()}
+	s.cursor.AuthorizedSince = authorizedSince
 	if !willRefresh || s.cursor.State.AcceptsAnyFormat() {
 		if err := advanceToRepository(ctx, repo, s.cursor); err != nil {
 			return nil, err

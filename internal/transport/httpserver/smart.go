@@ -65,6 +65,7 @@ func (h *GitHandler) serveFetch(response http.ResponseWriter, request gitRequest
 		return err
 	}
 	fetch := describeFetch(response, request.Request)
+	fetch.AuthorizedSince = request.grant.HeldSince
 	fetch.OpenRenameTarget = func(target reponame.Name) *repository.Repository {
 		if !request.grant.Allows(target, auth.ScopeRead) {
 			return nil

@@ -25,7 +25,8 @@ func (c *Cluster) CreateToken(repository, refPattern string) (string, error) {
 		return "", err
 	}
 	return auth.SignToken(key, &auth.Grant{
-		Subject: "bench", Scope: auth.ScopeWrite, Repositories: []string{repository}, Refs: []string{refPattern}, ExpiresAt: time.Now().Add(tokenLifetime),
+		Subject: "bench", Scope: auth.ScopeWrite, Repositories: []string{repository}, Refs: []string{refPattern},
+		IssuedAt: time.Now(), ExpiresAt: time.Now().Add(tokenLifetime),
 	})
 }
 
