@@ -139,7 +139,7 @@ func (w *faultWorker) runCollector(ctx context.Context, repository Repository) e
 		return err
 	}
 	w.sleep(ctx, minFaultDuration)
-	return w.checkCollectorResult(command.Wait(), output.String())
+	return w.checkCollectorResult(repository, command.Wait(), output.String())
 }
 
 // collectLifecycleRepository runs a collector concurrently with deletions, restores and renames.
@@ -153,7 +153,8 @@ func (w *faultWorker) collectLifecycleRepository(ctx context.Context) error {
 
 // injectCollectorFault pauses or kills a collector that competes with those of runCollector.
 func (w *faultWorker) injectCollectorFault(ctx context.Context) error {
-	command, output, err := w.startCollector(ctx, w.Traffic.ListActiveRepositories()[w.random.IntN(activeRepositoryCount)])
+	repository := w.Traffic.ListActiveRepositories()[w.random.IntN(activeRepositoryCount)]
+	command, output, err := w.startCollector(ctx, repository)
 	if err != nil {
 		return err
 	}
@@ -167,19 +168,19 @@ func (w *faultWorker) injectCollectorFault(ctx context.Context) error {
 	} else {
 		_ = command.Process.Kill()
 	}
-	return w.checkCollectorResult(command.Wait(), output.String())
+	return w.checkCollectorResult(repository, command.Wait(), output.String())
 }
 
 // checkCollectorResult returns an error unless the collector succeeded, was killed, failed on an injected
 // fault, reported a fork that keeps purged objects, or repeatedly lost against other collectors.
-func (w *faultWorker) checkCollectorResult(err error, output string) error {
+func (w *faultWorker) checkCollectorResult(repository Repository, err error, output string) error {
 	exit, hasExited := errors.AsType[*exec.ExitError](err)
 	switch {
 	case err == nil:
 		w.countFault("collection completed")
 	case hasExited && !exit.Exited():
 		w.countFault("collector killed")
-	case strings.Contains(output, "other repositories hold its unreachable objects"):
+	case repository.IsPurged && hasExited && exit.ExitCode() == exitcode.Conflict && strings.Contains(output, "other repositories hold its unreachable objects"):
 		w.countFault("purge incomplete because of a fork")
 	case strings.Contains(output, "unavailable"), strings.Contains(output, "superseded by a concurrent operation"),
 		hasExited && exit.ExitCode() == exitcode.NotFound:

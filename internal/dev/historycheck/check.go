@@ -85,7 +85,17 @@ func (r *record) checkAnswers() {
 		if operation.Outcome == OutcomeInvalid {
 			r.report(RuleValidAnswer, "%s", operation)
 		}
+		if operation.Kind == KindProtect && operation.Outcome == OutcomeExcused && !r.hasConcurrentOpposite(operation) {
+			r.report(RuleValidAnswer, "no concurrent request contradicts %s", operation)
+		}
 	}
+}
+
+// hasConcurrentOpposite reports whether the opposite setting may have been applied during protection.
+func (r *record) hasConcurrentOpposite(protection *Operation) bool {
+	return slices.ContainsFunc(r.protectionsByGroup[protection.Prefix], func(other *Operation) bool {
+		return other.Protected != protection.Protected && other.Call <= protection.Return && (other.Outcome == OutcomeUnknown || other.Return >= protection.Call)
+	})
 }
 
 func (r *record) hasFinalListing() bool {

@@ -126,6 +126,10 @@ func TestCheck(t *testing.T) {
 			newPush(1, 20, OutcomeOK, Update{a, 0, 1}), newForcedPush(1, 21, OutcomeOK, Update{a, 0, 1}), newPush(2, 3, OutcomeOK, Update{a, 1, 0}),
 			newProtection(4, 5, OutcomeOK, true), newListing(6, 7, nil), newListing(22, 23, refs{a: 1}),
 		}, nil},
+		"protection superseded by a concurrent one": {[]*Operation{newProtection(1, 4, OutcomeOK, false), newProtection(3, 5, OutcomeExcused, true)}, nil},
+		"protection superseded without a cause": {[]*Operation{
+			newProtection(1, 2, OutcomeOK, false), newProtection(3, 5, OutcomeOK, true), newProtection(3, 5, OutcomeExcused, true),
+		}, []Rule{RuleValidAnswer}},
 		"commit never fetched": {[]*Operation{
 			newPush(1, 2, OutcomeOK, Update{a, 0, 3}), newListing(3, 4, refs{a: 3}), {Kind: KindFetch, Outcome: OutcomeUnknown, Wants: []Value{3}},
 		}, []Rule{RuleFetchable}},

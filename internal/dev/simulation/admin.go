@@ -110,6 +110,7 @@ func (c *client) restoreRef(ctx context.Context) {
 		restoration, err = server.Admin.RestoreRef(ctx, c.actor, c.repository, repoadmin.RestoreRefOptions{Ref: name, Slot: slot})
 		return err
 	})
+	request.hasUnseenConflict = c.hasConflictAfter(request.versions[0].sequence, repostate.RefUpdate{Name: name})
 	var expected *version
 	c.runLocked(func() { expected = c.getLog().slotVersions[slot] })
 	rejection := getRejection(request.err)

@@ -39,6 +39,7 @@ var workload = []struct {
 	{1, 0, (*client).deleteAndReuseName},
 	{1, 0, (*client).protectAndUnprotect},
 	{1, 0, (*client).renameAndRenameBack},
+	{1, 0, (*client).collectDuringRenames},
 }
 
 // client runs one operation on one repository. Each of its requests goes to a random instance.
@@ -78,6 +79,8 @@ type exchange struct {
 	isLost bool
 	// versions holds each version that the repository had during the request.
 	versions []*version
+	// hasUnseenConflict means that a push conflicts with a change that its instance had not cached when it arrived.
+	hasUnseenConflict bool
 }
 
 func (c *client) sendRequest(ctx context.Context, description string, serve func(context.Context, *instance) error) exchange {
@@ -121,7 +124,7 @@ func (c *client) getLatest() (latest *version) {
 // checkError requires a failure that is no rejection to come from an injected fault.
 func (c *client) checkError(request exchange, check string) {
 	switch {
-	case errors.Is(request.err, repolog.ErrUnorderedChange):
+	case errors.Is(request.err, repolog.ErrUnorderedChange) && request.hasUnseenConflict:
 		c.recorder.incrementCount("reply: delayed past a change")
 	case c.requestID != 0 && errors.Is(request.err, repolog.ErrChangedAgain):
 	case request.err != nil && !request.isLost && !hasInjectedCause(request.err.Error()):

@@ -80,6 +80,7 @@ func (i *instance) newStore(random *rand.Rand) objstore.Store {
 	// The runtime orders timers of the same instant at random, so concurrent calls get different instants.
 	return objstore.Intercept(store, func(ctx context.Context, call objstore.Request, send objstore.Sender) (objstore.Response, error) {
 		ctxtime.Sleep(i.ctx, time.Duration(i.newRandom(call.Key).IntN(100_000))) // After a crash, send fails.
+		runPackWriteHook(ctx, call)
 		return send(ctx)
 	})
 }

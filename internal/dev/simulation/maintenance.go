@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -26,6 +29,29 @@ func (c *client) collectWithPolicy(ctx context.Context, policy maintenance.Polic
 	isSuperseded := request.err != nil && strings.Contains(request.err.Error(), "superseded") && len(request.versions) > 1
 	if !isSuperseded && (!errors.Is(request.err, maintenance.ErrNotFound) || request.versions[0].status != repostate.Absent) {
 		c.checkError(request, checkErrorHasCause)
+	}
+}
+
+type packWriteHookKey struct{}
+
+// collectDuringRenames renames the repository and renames it back before the collection stores
+// its first pack. The inputs of that merge are then inherited. Random pauses seldom span both renames.
+func (c *client) collectDuringRenames(ctx context.Context) {
+	source, target := c.repository, c.drawTarget()
+	var hasRun atomic.Bool
+	hook := func() {
+		isFirst := hasRun.CompareAndSwap(false, true)
+		if isFirst {
+			c.newClient(source).sendRename(ctx, target)
+			c.newClient(target).sendRename(ctx, source)
+		}
+	}
+	c.collectRepository(context.WithValue(ctx, packWriteHookKey{}, hook))
+}
+
+func runPackWriteHook(ctx context.Context, call objstore.Request) {
+	if hook, exists := ctx.Value(packWriteHookKey{}).(func()); exists && call.Kind == objstore.KindPut && strings.HasPrefix(call.Key, keys.PacksRoot) {
+		hook()
 	}
 }
 

@@ -52,7 +52,7 @@ func (m *model) checkPreconditions(log *logModel, decision repostate.Decision) {
 // invalidates reports whether a changed something on which pending relies.
 func (a acceptedOperation) invalidates(pending *repostate.Operation) bool {
 	switch {
-	case pending.Fence != nil, pending.Unpin != nil, pending.ReleaseSource != nil:
+	case pending.Fence != nil, pending.Unpin != nil, pending.ReleaseSource != nil, pending.JoinRename != nil:
 		return false
 	case pending.Create != nil:
 		return a.isCreation
@@ -65,6 +65,15 @@ func (a acceptedOperation) invalidates(pending *repostate.Operation) bool {
 	default:
 		return a.Delete != nil
 	}
+}
+
+// hasConflictAfter reports whether an operation after sequence changed a ref of updates or deleted the repository.
+func (c *client) hasConflictAfter(sequence uint64, updates ...repostate.RefUpdate) (hasConflict bool) {
+	push := &repostate.Operation{Push: &repostate.Push{Updates: updates}}
+	c.runLocked(func() {
+		hasConflict = slices.ContainsFunc(c.getLog().operations[sequence:], func(change acceptedOperation) bool { return change.invalidates(push) })
+	})
+	return hasConflict
 }
 
 // checkRenamedOnce requires that no earlier repository under the name came from the same rename.

@@ -36,17 +36,21 @@ func (c *client) pushToOwnBranch(ctx context.Context) {
 func (c *client) sendPush(ctx context.Context, plan *pushPlan) {
 	data, required := plan.buildPack()
 	var verdict repostate.Verdict
+	var cachedSequence uint64
 	request := c.sendRequest(ctx, fmt.Sprintf("push %s", plan), func(ctx context.Context, server *instance) error {
 		push := ingest.Request{Actor: c.actor, RequestID: c.requestID, Updates: plan.updates}
 		if data != nil {
 			push.Pack = bytes.NewReader(data)
 		}
-		result, err := server.Ingester.Push(ctx, server.Repositories.Open(c.repository), push)
+		repo := server.Repositories.Open(c.repository)
+		cachedSequence = repo.Log.GetCachedState().Sequence
+		result, err := server.Ingester.Push(ctx, repo, push)
 		if verdict = result.Verdict; err != nil {
 			verdict = repostate.Verdict{}
 		}
 		return err
 	})
+	request.hasUnseenConflict = c.hasConflictAfter(cachedSequence, plan.updates...)
 	if packErr, found := errors.AsType[*ingest.PackError](request.err); found {
 		verdict = repostate.Verdict{Code: repostate.Invalid, Message: packErr.Error()}
 	}
