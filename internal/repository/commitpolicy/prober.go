@@ -1,6 +1,9 @@
 package commitpolicy
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // prober reads the slots that are due, in rounds that do not wait for replies.
 type prober struct {
@@ -21,7 +24,9 @@ func (p *prober) chooseProbe(s *step) *Action {
 		p.nextSlot = p.lastSlot + 1
 		dueAt := s.estimateNextSlotTime()
 		if roundAt := getLater(dueAt, p.roundAt.Add(s.getProbeInterval())); s.Now.Before(roundAt) {
-			s.wakeBy(roundAt)
+			if !s.awaitsStalledProbes() {
+				s.wakeBy(roundAt)
+			}
 			return nil
 		}
 		lastSlot := s.estimateHead(dueAt)
@@ -30,6 +35,18 @@ func (p *prober) chooseProbe(s *step) *Action {
 		}
 		p.roundAt, p.nextSlot, p.lastSlot = s.Now, 0, lastSlot
 	}
+}
+
+// awaitsStalledProbes reports whether every due slot has a probe older than SlotTimeout, and no round would send another.
+func (s *step) awaitsStalledProbes() bool {
+	for slot := s.Log.Slot + 1; slot <= s.Log.Head+1; slot++ {
+		if !slices.ContainsFunc(s.inFlight, func(action *Action) bool {
+			return action.Kind == Probe && action.Slot == slot && !s.isWithin(s.tuning.SlotTimeout, action.startedAt)
+		}) {
+			return false
+		}
+	}
+	return !s.isCombinerActive() && !s.repeatsProbes()
 }
 
 func (s *step) repeatsProbes() bool {
