@@ -59,31 +59,36 @@ a stored pack is self-contained, and pruning, forks and purges rely on that.
 
 ## Results
 
-`packlog-bench noisy --duration 10s --loads NAME`: one instance with 4 cores and 2 GiB, on a quiet machine of 32 cores. One run each, up to five
-side by side. A short run has about 100 pushes, so its p99 is nearly its maximum. "Before" is the commit that added the benchmark.
+`packlog-bench noisy --duration 10s --loads NAME`: one instance with 4 cores and 2 GiB, on a shared machine of 32 cores with a load average of 10-55.
+Up to three runs went side by side. A short run has about 100 pushes, so its p99 is nearly its maximum, and a ratio below 1 is noise.
+"Before" is the commit that added the benchmark.
 
-| Load | Before | Peak MiB | Push p99, ms | Quiet p99, ms | Ratio | Refused and retried |
-|---|---|---:|---:|---:|---:|---:|
-| `clone-storm` | not run | 1,116 | 264 | 315 | 0.84 | 0 |
-| `stalled-pushes` | p99 362 ms; these clients no longer reached admission | 139 | 357 | 290 | 1.23 | 0 |
-| `many-refs-clones` | killed after 6.7 s | 267 | 540 | 344 | **1.57** | 0 |
-| `large-file-pushes` | killed after 4.0 s | 483 | 321 | 353 | 0.91 | 0 |
-| `large-file-clones` | killed after 2.5 s | 138 | 313 | 353 | 0.89 | 0 |
-| `api-commits` | killed after 4.9 s | 579 | 1,562 | 327 | **4.8** | 0 |
-| `slow-api-reads` | another tenant's read p99 10.5 s; now 154 ms | 159 | 382 | 290 | 1.32 | 0 |
-| `all` | not run | 1,073 | 346 | 315 | 1.10 | 302 |
+| Load | Before | Runs | Peak MiB | Push p99, ms | Quiet p99, ms | Ratio | Refused and retried |
+|---|---|---:|---:|---:|---:|---:|---:|
+| `clone-storm` | not run | 3 | 1,123-1,155 | 340-349 | 300-332 | 1.02-1.13 | 102-122 |
+| `stalled-pushes` | p99 10.1 s in 0.1.0, 37 times the quiet one | 3 | 131-139 | 273-318 | 281-369 | 0.83-1.13 | 0 |
+| `many-refs-clones` | killed after 6.7 s | 3 | 263-275 | 327-391 | 281-369 | 1.06-1.19 | 0 |
+| `large-file-pushes` | killed after 4.0 s | 3 | 482-491 | 297-350 | 281-369 | 0.95-1.21 | 0 |
+| `large-file-clones` | killed after 2.5 s | 3 | 135-137 | 304-330 | 281-369 | 0.83-1.18 | 0 |
+| `api-commits` | killed after 4.9 s | 3 | 406-445 | 288-326 | 281-369 | 0.89-1.11 | 0 |
+| `slow-api-reads` | another tenant's read p99 10.5 s | 3 | 157-167 | 280-313 | 281-369 | 0.76-1.11 | 0 |
+| `all` | not run | 1 | 929 | 252 | 310 | 0.81 | 426 |
 
-Every request succeeded in the end. Two loads missed the goal of 1.5, and two changes followed. They were measured only on a machine with a load average above 100:
+Every request succeeded in the end. An earlier run of the storm had no refusals. It came before backlogs were limited to half of the disk, and
+on a quieter machine; we did not separate the two causes.
 
-- `json.Decoder` copies its input, so long strings now bypass it. Side by side, the p99 beside `api-commits` fell from 1,363 to 852 ms. In the server's log,
-  that of the push request alone fell from 397 to 268 ms, against 210-238 ms when quiet.
-- The generator built the 100,000 `want` lines for each clone, in the process that also times the pushes. It once reported 10 s where the server's
-  slowest push took 0.5 s. It now encodes them once.
+At first two loads missed the goal of 1.5: `many-refs-clones` with 1.57, and `api-commits` with 4.8. For the first, the generator built the 100,000
+`want` lines for each clone, in the process that also times the pushes. It now encodes them once. The second took three changes, with one run each:
 
-With both, at a load average of 30, the ratio was 0.93 beside `many-refs-clones`, and still **2.0** (624 ms) beside `api-commits`.
-`GODEBUG=gctrace=1` shows the remaining cause: 12 of 111 collections marked for 66-325 ms, with one thread busy and almost no allocation meanwhile.
-Our reading is that a 60 MB allocation passes the heap goal, so every goroutine must assist, while the collector waits for one that it cannot stop.
-We did not find which. Decoding file contents straight into a spool would avoid those allocations; it was not tried.
+| Change | Ratio | Server's collections above 60 ms |
+|---|---:|---|
+| Long strings bypass `json.Decoder`, which copies its input | 1.8 | 12 of 111, up to 325 ms (another run, with 2.0) |
+| The generator sends bytes, not a string | 1.22 | 9 of 93, up to 247 ms |
+| Files above 32 KiB are decoded in chunks into a spool, and hashed and packed from there | 0.93 | 0 of 109, up to 44 ms |
+
+We blamed the server's collector alone, and were half wrong. `strings.Reader.WriteTo` copied the 60 MB body for each request, and `GODEBUG=gctrace=1`
+showed collections of up to 230 ms in the generator too. The last change replaces the first. It removes three allocations of 45-60 MB (the body,
+the file and its pack), and lets decoding and compression stop at the CPU gate. Side by side it cost 2% more CPU, and the 32 commits took 24.3 s instead of 22.6.
 
 With a load average of 250, 34 clones of the storm exceeded the benchmark's timeout of 140 s.
 
@@ -112,7 +117,8 @@ The server's 7% may be drift, since the store moved by 6% too. Light work has sk
 
 - Reservations are estimates, and a read reserves at most 48 MiB whatever it walks. Repository states in use may exceed their cache.
 - Small pushes are not gated at the CPU. A tenant's flood of them is limited only by its share of `--max-concurrent-pushes`.
-- `encoding/json` copies and scans a large body without a call of the gate.
+- A large body of short files is still decoded in memory, so every API commit reserves six times its size.
+- A small push reserves 8 MiB, but may inflate one commit or tree of up to 16 MiB.
 - A stalled client keeps its memory if it stalled while under 1/4 was reserved, or when its tenant's share of the disk is used up.
 - A fetch that waits 50 s for memory gets 503, which git does not retry. The protocol allows no keepalive before the pack.
 - The container's limit is read by a library. It was not tested in a container.
