@@ -63,7 +63,7 @@ func (w *Noisy) Run(ctx context.Context, h *Harness) error {
 func (w *Noisy) newTenant(h *Harness, namespace string) *noise.Tenant {
 	endpoints := h.cluster.GetEndpoints()
 	return &noise.Tenant{
-		Client: endpoints.Client, URL: endpoints.InstanceURLs[0], Token: endpoints.Token, Namespace: namespace,
+		Client: endpoints.Client, URL: endpoints.InstanceURLs[0], Namespace: namespace,
 		Seed: h.options.Seed, Scale: w.Scale, SlowDuration: w.Duration, Settle: h.cluster.Settle,
 	}
 }

@@ -137,6 +137,6 @@ func (c readComparison) measureWarm(ctx context.Context, request readcase.Case, 
 
 func (c readComparison) sendCase(ctx context.Context, request readcase.Case) (answer []byte, serverCPU time.Duration, err error) {
 	endpoints, cpuBefore := c.cluster.GetEndpoints(), c.cluster.ReadInstanceCPU(0)
-	answer, err = request.Send(ctx, readcase.Server{URL: endpoints.InstanceURLs[0], Token: endpoints.Token, Repository: c.repositoryName})
+	answer, err = request.Send(ctx, readcase.Server{Client: endpoints.Client.WithURL(endpoints.InstanceURLs[0]), Repository: c.repositoryName})
 	return answer, c.cluster.ReadInstanceCPU(0) - cpuBefore, err
 }

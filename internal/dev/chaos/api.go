@@ -1,12 +1,8 @@
 package chaos
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
 	"net/http"
 	"strings"
 	"time"
@@ -19,37 +15,13 @@ import (
 // document is a JSON object of a request.
 type document = map[string]any
 
-// callAPI sends a request to path, which follows /api/v1/repositories/, and
-// decodes the response into result unless that is nil.
+// callAPI is gitclient.Client.CallAPI on the instance at url.
 func (c *client) callAPI(ctx context.Context, url, method, path string, body document, result any) error {
-	var encoded []byte
+	var content any // A nil document would be encoded as "null".
 	if body != nil {
-		encoded, _ = json.Marshal(body) // It holds only strings and integers.
+		content = body
 	}
-	data, err := c.sendRequest(ctx, method, strings.TrimRight(url, "/")+"/api/v1/repositories/"+path, encoded)
-	if err != nil || result == nil {
-		return err
-	}
-	return json.Unmarshal(data, result)
-}
-
-// sendRequest returns the response's body, or a *gitclient.StatusError unless the status is 2xx.
-func (c *client) sendRequest(ctx context.Context, method, url string, body []byte) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	request.Header = http.Header{"Authorization": {"Bearer " + c.options.Token}, "Content-Type": {"application/json"}}
-	response, err := c.transport.RoundTrip(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	data, err := io.ReadAll(response.Body)
-	if err == nil && response.StatusCode >= http.StatusMultipleChoices {
-		err = fmt.Errorf("%s %s: %w", method, request.URL.Path, &gitclient.StatusError{StatusCode: response.StatusCode, Body: string(bytes.TrimSpace(data))})
-	}
-	return data, err
+	return c.git.WithURL(url).CallAPI(ctx, method, path, content, result)
 }
 
 func hasStatus(err error, statusCode int) bool {

@@ -1,10 +1,12 @@
 package chaos
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -128,8 +130,7 @@ func (c *client) prepareLFSUpload(model *repositoryModel) change {
 	return change{
 		kind: historycheck.KindUploadLFS,
 		send: func(ctx context.Context, url string) error {
-			_, err := c.sendRequest(ctx, http.MethodPut, formatLFSURL(url, model.name, content), content)
-			return err
+			return c.git.WithURL(url).SendHTTP(ctx, http.MethodPut, formatLFSPath(model.name, content), nil, bytes.NewReader(content), io.Discard)
 		},
 		updateModel: func() { model.largeObjects = append(slices.Clip(model.largeObjects), content) },
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 
 	"github.com/veltrane/packlog/internal/dev/gitclient"
 	"github.com/veltrane/packlog/internal/dev/historycheck"
@@ -88,7 +87,9 @@ func (c *client) compareCommits(ctx context.Context, url string, model *reposito
 }
 
 func (c *client) compareLargeObject(ctx context.Context, url string, model *repositoryModel, expected []byte) error {
-	actual, err := c.sendRequest(ctx, http.MethodGet, formatLFSURL(url, model.name, expected), nil)
+	var output bytes.Buffer
+	err := c.git.WithURL(url).SendHTTP(ctx, http.MethodGet, formatLFSPath(model.name, expected), nil, nil, &output)
+	actual := output.Bytes()
 	if model.isDeleted {
 		return expectStatus(err, http.StatusNotFound)
 	}
@@ -98,8 +99,8 @@ func (c *client) compareLargeObject(ctx context.Context, url string, model *repo
 	return err
 }
 
-func formatLFSURL(baseURL, name string, content []byte) string {
-	return fmt.Sprintf("%s/%s.git/info/lfs/objects/%x", strings.TrimRight(baseURL, "/"), name, sha256.Sum256(content))
+func formatLFSPath(name string, content []byte) string {
+	return fmt.Sprintf("/%s.git/info/lfs/objects/%x", name, sha256.Sum256(content))
 }
 
 // expectStatus converts err, the result of a request that must fail with statusCode.

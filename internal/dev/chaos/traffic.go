@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -55,7 +54,6 @@ type Repository struct {
 type Traffic struct {
 	options   TrafficOptions
 	git       *gitclient.Client
-	transport *http.Transport
 	commits   commitTable
 	startedAt time.Time
 	// inFlight counts the requests at each of options.URLs.
@@ -76,7 +74,6 @@ func NewTraffic(options TrafficOptions) *Traffic {
 	return &Traffic{
 		options:    options,
 		git:        gitclient.New(gitclient.Options{URLs: options.URLs, Token: options.Token}),
-		transport:  &http.Transport{MaxIdleConnsPerHost: options.ClientCount},
 		replyHolds: make(chan replyHold),
 		startedAt:  time.Now(),
 		inFlight:   make([]atomic.Int64, len(options.URLs)),
@@ -100,7 +97,6 @@ func (t *Traffic) SendTraffic(ctx context.Context, stop <-chan struct{}) {
 // it repeats until they have an answer or ctx is canceled.
 func (t *Traffic) Finish(ctx context.Context) {
 	defer t.git.Close()
-	defer t.transport.CloseIdleConnections()
 	var clients errgroup.Group
 	clients.SetLimit(maxParallelVerifications)
 	for _, repository := range t.ListAllRepositories() {

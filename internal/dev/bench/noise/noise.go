@@ -39,9 +39,9 @@ var Loads = []Load{
 
 // Tenant is the namespace that sends one load to one instance.
 type Tenant struct {
-	Client                *gitclient.Client
-	URL, Token, Namespace string
-	Seed                  uint64
+	Client         *gitclient.Client
+	URL, Namespace string
+	Seed           uint64
 	// Scale multiplies every count and size.
 	Scale float64
 	// SlowDuration is how long a slow client stays slow. It then completes its request at full speed.
@@ -68,27 +68,12 @@ func (t *Tenant) importRepository(ctx context.Context, index int, request gitcli
 
 // sendRequest copies the body of a successful response to output.
 func (t *Tenant) sendRequest(ctx context.Context, method, path, contentType string, body io.Reader, output io.Writer) error {
-	request, err := http.NewRequestWithContext(ctx, method, t.URL+path, body)
-	if err != nil {
-		return err
-	}
-	request.Header = http.Header{"Authorization": {"Bearer " + t.Token}, "Content-Type": {contentType}}
-	request.Close = true // The instance restarts between runs.
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode/100 != 2 {
-		message, _ := io.ReadAll(response.Body)
-		return &gitclient.StatusError{StatusCode: response.StatusCode, Body: string(message)}
-	}
-	_, err = io.Copy(output, response.Body)
-	return err
+	header := http.Header{"Content-Type": {contentType}, "Connection": {"close"}} // The instance restarts between runs.
+	return t.Client.WithURL(t.URL).SendHTTP(ctx, method, path, header, body, output)
 }
 
 func (t *Tenant) callAPI(ctx context.Context, method string, repositoryIndex int, endpoint string, body io.Reader, output io.Writer) error {
-	return t.sendRequest(ctx, method, "/api/v1/repositories/"+t.getRepositoryName(repositoryIndex)+endpoint, "application/json", body, output)
+	return t.sendRequest(ctx, method, gitclient.RepositoriesPath+t.getRepositoryName(repositoryIndex)+endpoint, "application/json", body, output)
 }
 
 // slowWriter discards bytesPerSecond until it has slept for remaining.

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/veltrane/packlog/internal/dev/bench/stockgit"
+	"github.com/veltrane/packlog/internal/dev/gitclient"
 )
 
 // apiCase is one read of the JSON API.
@@ -65,7 +66,7 @@ func (c *apiCase) GetName() string { return c.name }
 // Send concatenates the pages.
 func (c *apiCase) Send(ctx context.Context, server Server) (answer []byte, _ error) {
 	for cursorParameter := ""; ; {
-		body, err := server.sendRequest(ctx, http.MethodGet, "/api/v1/repositories/"+server.Repository+"/"+c.path+cursorParameter, nil)
+		body, err := server.sendRequest(ctx, http.MethodGet, gitclient.RepositoriesPath+server.Repository+"/"+c.path+cursorParameter, nil)
 		answer = append(answer, body...)
 		if err != nil || !c.readsAllPages {
 			return answer, err

@@ -7,12 +7,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"net/http"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/dev/bench/stockgit"
+	"github.com/veltrane/packlog/internal/dev/gitclient"
 )
 
 // Case is one read request.
@@ -27,27 +26,16 @@ type Case interface {
 }
 
 // Server is a repository on one instance.
-type Server struct{ URL, Token, Repository string }
+type Server struct {
+	Client     *gitclient.Client
+	Repository string
+}
 
 func (s Server) sendRequest(ctx context.Context, method, path string, body []byte) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, method, s.URL+path, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	request.Header = http.Header{
-		"Authorization": {"Bearer " + s.Token}, "Accept-Encoding": {"identity"},
-		"Git-Protocol": {"version=2"}, "Content-Type": {"application/x-git-upload-pack-request"},
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	answer, err := io.ReadAll(response.Body)
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s %s: HTTP status %d: %.200s", method, path, response.StatusCode, answer)
-	}
-	return answer, err
+	header := http.Header{"Git-Protocol": {"version=2"}, "Content-Type": {"application/x-git-upload-pack-request"}}
+	var answer bytes.Buffer
+	err := s.Client.SendHTTP(ctx, method, path, header, bytes.NewReader(body), &answer)
+	return answer.Bytes(), err
 }
 
 // repository holds the names that the cases of one repository refer to.

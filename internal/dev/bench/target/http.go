@@ -4,17 +4,15 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 )
 
 // openURL returns the body of a GET that has status 200.
-func openURL(ctx context.Context, url string, header http.Header) (io.ReadCloser, error) {
+func openURL(ctx context.Context, url string) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}
-	maps.Copy(request.Header, header)
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return nil, err

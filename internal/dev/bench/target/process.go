@@ -50,7 +50,7 @@ func readRemoteUsage(ctx context.Context, instanceURL string) (processUsage, err
 func ScrapeMetrics(ctx context.Context, instanceURL string) (map[string]float64, error) {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
-	body, err := openURL(ctx, instanceURL+"/metrics", nil)
+	body, err := openURL(ctx, instanceURL+"/metrics")
 	if err != nil {
 		return nil, err
 	}
