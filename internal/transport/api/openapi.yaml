@@ -39,6 +39,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: createRepository
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }]
       summary: Create an empty repository
       description: Requires scope write on the name, without ref patterns.
       requestBody:
@@ -69,6 +70,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     patch:
       operationId: configureRepository
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }]
       summary: Change the default branch and the protected refs
       description: Requires scope admin. A protected ref refuses deletes and forced updates.
       requestBody:
@@ -86,6 +88,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: deleteRepository
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }]
       summary: Delete a repository
       description: >
         Requires scope admin. The repository can be restored during the retention period.
@@ -108,6 +111,7 @@ paths:
     parameters: *repository
     post:
       operationId: forkRepository
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }]
       summary: Fork a repository without copying its objects
       description: Requires scope read on the source, and scope write without ref patterns on the new name.
       requestBody: { $ref: "#/components/requestBodies/NewName" }
@@ -119,6 +123,7 @@ paths:
     parameters: *repository
     post:
       operationId: renameRepository
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }]
       summary: Rename a repository
       description: Requires scope admin on both names. Repeating the request resumes an interrupted rename.
       requestBody: { $ref: "#/components/requestBodies/NewName" }
@@ -130,6 +135,7 @@ paths:
     parameters: *repository
     post:
       operationId: restoreRepository
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }]
       summary: Restore a deleted repository
       description: Requires scope admin.
       requestBody:
@@ -147,6 +153,7 @@ paths:
     parameters: *repository
     post:
       operationId: restoreRef
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }]
       summary: Set a ref to the value that it had after a slot
       description: Requires scope write on the ref. The update obeys protection, like a push.
       requestBody:
@@ -201,6 +208,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: updateRefs
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }]
       summary: Create, move and delete refs atomically
       description: Requires scope write on every ref. Each new value must be an object of the repository.
       requestBody:
@@ -276,6 +284,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: createCommit
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }]
       summary: Create a commit from file changes and point a ref to it
       description: Requires scope write on the ref.
       requestBody:
@@ -418,6 +427,7 @@ paths:
     parameters: *repository
     post:
       operationId: mergeSources
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }]
       summary: Merge branches into a ref
       description: Requires scope write on the ref, and scope read on the repository of each source. A conflict skips only its source.
       requestBody:
@@ -530,6 +540,11 @@ components:
     cursor: { name: cursor, in: query, schema: { $ref: "#/components/schemas/Cursor" } }
     revision: { name: revision, in: query, schema: { $ref: "#/components/schemas/Revision" } }
     directory: { name: path, in: query, description: The default is the root directory., schema: { type: string } }
+    idempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: Requests with the same key, token subject, method, path and body apply at most once, and get the verdict of the first.
+      schema: { type: string, minLength: 1, maxLength: 255 }
     after:
       name: after
       in: query

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -19,6 +20,8 @@ func TestOpenAPIDescribesExactlyTheRoutes(t *testing.T) {
 	var described, served []string
 	for path, item := range description.Paths.Map() {
 		for method, operation := range item.Operations() {
+			hasKey := operation.Parameters.GetByInAndName(openapi3.ParameterInHeader, "Idempotency-Key") != nil
+			require.Equal(t, method != http.MethodGet, hasKey, "Idempotency-Key of %s %s", method, path)
 			var names []string
 			for _, parameter := range operation.Parameters {
 				if parameter.Value.In == openapi3.ParameterInQuery {
