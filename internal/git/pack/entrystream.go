@@ -33,7 +33,7 @@ func openEntry(format object.Format, encoded io.Reader) (EntryHeader, io.Reader,
 // peekAtMost returns fewer than count bytes only at the end of source.
 func peekAtMost(source *bufio.Reader, count int) ([]byte, error) {
 	data, err := source.Peek(count)
-	if err == io.EOF { //nolint:errorlint // A store error may wrap io.EOF.
+	if err == io.EOF { // A store error may wrap io.EOF.
 		err = nil
 	}
 	return data, err

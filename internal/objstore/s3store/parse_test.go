@@ -65,7 +65,7 @@ func TestParseListing(t *testing.T) {
 	page, err := parseListing([]byte(listing), "git/")
 	require.NoError(t, err)
 	assert.Equal(t, objstore.ListPage{
-		Objects:       []objstore.ObjectInfo{{Key: "a&Key>", Size: 7, ModifiedAt: time.Date(2026, 1, 2, 3, 4, 5, 0, time.UTC)}},
+		Objects:       []objstore.ObjectInfo{{Key: "a&Key>", Size: 7, ModifiedAt: time.Date(2026, 1, 2, 3, 4, 5, 0, time.UTC), ETag: "0"}},
 		Directories:   []string{"d/"},
 		NextPageToken: "token",
 	}, page)

@@ -35,7 +35,7 @@ func NewSSHAuthenticator(authoritiesPath, authorizedKeysPath string) (*SSHAuthen
 	return authenticator, errors.Join(authoritiesErr, keysErr)
 }
 
-// SetClock replaces the system clock as the judge of validity periods. It must precede every other call.
+// SetClock replaces the system clock in the check of validity periods. It must precede every other call.
 func (a *SSHAuthenticator) SetClock(getTime func() time.Time) { a.getTime = getTime }
 
 // Authenticate returns the grant of key. It does not prove that the client
