@@ -1,0 +1,129 @@
+# Journal
+
+One entry per design decision: the problem, the options with their numbers, and the wrong guesses. Figures date from their entry;
+[docs/performance.md](../docs/performance.md) has the current ones. *R* is one store round trip, about 55 ms. The *main job* is
+`packlog-bench burst-clones`: 300 pushes to one repository among 2,000 clones, on 200 cold instances.
+
+## Committing
+
+| Entry | Decision | Gain |
+|---|---|---|
+| [commit-strategies](commit-strategies.md) | One instance commits every instance's pushes | p99 12-20 times lower than with group commit |
+| [commit-redesign](commit-redesign.md) | A commit policy with no I/O | p99 from upload to verdict: 6.0 to 4.0 R |
+| [commit-collapse](commit-collapse.md) | Why the first policy collapsed under overload | Explains a fall from 1,000 to 27 pushes/s |
+| [commit-policy](commit-policy.md) | The tuning of the first policy, since replaced | Worst p99 of a ramp-up: 14.5 to 10.6 R |
+| [takeover](takeover.md) | Choose a combiner from short listings; since replaced | Burst p99 on MinIO: 3.5 s to 0.55 s |
+| [manifest-in-key](manifest-in-key.md) | An upload's key repeats its manifest | p99 from upload to verdict: 5.3 to 4.1 R |
+| [sustained](sustained.md) | Fewer reads per push under sustained load | p99 of 0.9-1.3 s with 1,000 agents |
+| [prefix-throttling](prefix-throttling.md) | Delay all reads of a throttled prefix evenly | p99: 3.0 to 1.2 s |
+| [record-encoding](record-encoding.md) | A fixed layout for accepted pushes | Slot reads per push: 130 to 64 KB |
+
+## State and its freshness
+
+| Entry | Decision | Gain |
+|---|---|---|
+| [state-machine](state-machine.md) | A pure state machine over persistent chunks of refs | A slot copies 3 KB and its chunks, not 4.5 MB |
+| [preconditions](preconditions.md) | Every operation names the slot that it observed | Ends five faults of late requests, for 0-3 bytes |
+| [idempotency-keys](idempotency-keys.md) | The state keeps the last 16 keys of each ref | Safe retries, for at most 64 bytes per ref |
+| [checkpoints](checkpoints.md) | Checkpoints, with a copy under a fixed key | A cold sync of 1,007 slots takes 2 R |
+| [log-tail](log-tail.md) | A copy of the newest slots under a fixed key | Advertisement p90: 2.6 to 1.45 R |
+| [many-refs](many-refs.md) | Ref tables read by block; narrowed advertisements | Clone with 101,000 wants: 262 to 130 ms |
+| [ref-advertisement](ref-advertisement.md) | Encode and compress refs per chunk | 50,000 refs: 29.9 to 0.53 ms |
+| [rename-and-fork](rename-and-fork.md) | A fork pins its source's packs | At most 7 R, and no pack is read |
+
+## Validating a push
+
+| Entry | Decision | Gain |
+|---|---|---|
+| [pack-indexing](pack-indexing.md) | Our own inflate; validate only changed tree entries | Indexing git.git: 6.2 s, against git's 9.7 s |
+| [push-validation](push-validation.md) | Validate on cached state while the sync runs | On a state 10 s old: 4 to 3 round trips |
+| [tip-hint](tip-hint.md) | A copy of the tip's blocks under a fixed key | Cold validation p99: 2.7 to 1.45 R |
+| [git-limits](git-limits.md) | Refuse what git's clone refuses | One branch can no longer break every clone |
+| [import](import.md) | Import as one push, and leave the repack to a sweep | django: 33-40 s, against 60 s for a local `git push` |
+
+## Fetching
+
+| Entry | Decision | Gain |
+|---|---|---|
+| [cold-reads](cold-reads.md) | The log holds each pack's offsets; rows are in pack order | No footer read; the tip takes one round trip |
+| [recent-history](recent-history.md) | The first read also covers the commits near the tip | Cold fetch of 3 commits: 8-11 to 2-3 sequential reads |
+| [reachability](reachability.md) | A change list per commit, and about ten bitmaps | Selects 100,000 objects in 2.8 ms |
+| [merge-histories](merge-histories.md) | A walk that is linear in the merges | git.git, 100 merges behind: over 10 s to 11 ms of CPU, with forward deltas |
+| [long-histories](long-histories.md) | Merged packs get a commit graph, and are ordered by branch | A branch is one range of a pack |
+| [pack-streaming](pack-streaming.md) | Copy stored entries, in one fixed order | No delta cycle, without a search |
+| [fetch-deltas](fetch-deltas.md) | Try deltas against the client's version of a path | git.git at depth 50: 5.2 to 1.2 times git's bytes |
+| [fetch-encoding](fetch-encoding.md) | Cheaper encoding of objects whose base is not sent | Repeated depth-50 clone of curl: 10.2 to 6.1 ms of CPU |
+| [forward-deltas](forward-deltas.md) | Store old-to-new deltas at repack time | django, 1,000 commits behind: 492 to 33 ms of CPU |
+| [clone-results](clone-results.md) | Identical clones share a plan | A repeated clone only copies bytes |
+| [batch-publication](batch-publication.md) | Clones wait for a burst's merged pack | GETs of uploads: 6,876 to 3,373, for 4 R more per full clone at p99 |
+| [clone-isolation](clone-isolation.md) | Large clones get a bounded share of the cache | Push p99 on django: 2-5 s to 447 ms, with other changes |
+| [packfile-uris](packfile-uris.md) | The store serves large clones by signed URL | Instance CPU for 24 clones of django: 27.7 to 6.9 s |
+
+## API, access and transports
+
+| Entry | Decision | Gain |
+|---|---|---|
+| [merge-queue](merge-queue.md) | Merge requests meet in the bucket, and land in one push | Replaces 90 s of racing for 100 branches |
+| [three-way-merge](three-way-merge.md) | Merge with git's diff and tie-breaks | 9,770 real merges: no wrong tree, 8 more conflicts |
+| [api-paging](api-paging.md) | A cursor restarts from a commit or a path | All pages of history cost 0.07-0.87 times git's CPU |
+| [malformed-trees](malformed-trees.md) | Normalize trees on reading | Right answers for unsorted and duplicate entries |
+| [access-tokens](access-tokens.md) | JWTs signed with Ed25519 | Instances hold no signing key |
+| [token-revocation](token-revocation.md) | Numbered revisions of one list | Effective in 10 s, for one GET per check |
+| [lfs](lfs.md) | Register each Git LFS object in the log | A batch of 100 needs one sync; forks copy nothing |
+| [response-timing](response-timing.md) | Send the header after the body, and before storing | No silent resend of an applied push |
+| [balancer-retries](balancer-retries.md) | A failed health check aborts and retries requests | Slowest push under faults: 32 s to 2.2 s |
+
+## Maintenance
+
+| Entry | Decision | Gain |
+|---|---|---|
+| [compaction-policy](compaction-policy.md) | Groups and owners are a function of the log | One merge instead of 200 equal ones |
+| [repack](repack.md) | Keep pushed deltas, and search by path | 33.3 MB, against git's 33.6 MB |
+| [collection-and-pruning](collection-and-pruning.md) | Fence and condemn in the log before deleting | Safe with zero grace |
+| [sweeps](sweeps.md) | Instances claim pages of one listing | $5 a month for 200 instances |
+| [due-markers](due-markers.md) | Overlapping collections keep a mark of pending work | Safe in all 63,515 states of a model |
+| [purge](purge.md) | Store the purged IDs, and search related repositories | Exit code 0 means that no fork holds the secret |
+| [lost-slots](lost-slots.md) | Read the newest slot again beside each listing | Notices a lost write with no added round trip |
+| [repair](repair.md) | Rebuild a lost slot in an order that fits later evidence | Reports ambiguity, where the first version lost changes |
+
+## The instance and its store
+
+| Entry | Decision | Gain |
+|---|---|---|
+| [instance-budget](instance-budget.md) | One budget for memory, disk, CPU and connections | Loads that took 4-6 GiB fit in 2 GiB |
+| [overload-and-timeouts](overload-and-timeouts.md) | Fair queues per repository, since replaced | No repository takes over 3/4 of a queue |
+| [clone-scheduling](clone-scheduling.md) | Clones yield the CPU to pushes; since replaced | Push p99 on a saturated core: 3-5 s to 0.5-0.8 s |
+| [cache-limits](cache-limits.md) | A pack writer unpins what it has sent | Peak resident size: 728 to 498 MiB |
+| [server-runtime](server-runtime.md) | Heap headroom follows the scanned heap | Peak resident size: 923 to 604 MiB |
+| [s3-client](s3-client.md) | A small client in place of the SDK's | CPU per GET: 234 to 126 µs; per LIST: 23.7 to 2.6 ms |
+| [store-hedging](store-hedging.md) | Repeat a request at 1.25 times the 90th percentile | p99 with a slow tail: 1,155 to 410 ms, for 1.2% more requests |
+| [congested-store](congested-store.md) | A timeout after a slow response is congestion | Failed pushes and clones: 286 to 0 |
+| [clock-skew](clock-skew.md) | Follow the store's `Date` header | An instance whose clock is hours off keeps serving |
+
+## Tests and reviews
+
+| Entry | Method | Result |
+|---|---|---|
+| [simulation](simulation.md) | The real server under seeded faults, in virtual time | A replayable run costs 44-63 ms |
+| [history-checker](history-checker.md) | A search for a linearization of the clients' record | Checks the guarantees without the server's code |
+| [differential-testing](differential-testing.md) | One script against packlog and `git http-backend` | Compares output, refs and objects after each command |
+| [independent-promise-check](independent-promise-check.md) | A second recorder and checker (model-labelled) | After its findings were fixed, all 32 verdicts held |
+| [platform-check](platform-check.md) | An agent platform's work, from the docs alone (model-labelled) | Findings and fixes |
+| [compatibility-review](compatibility-review.md) | Review against git's and S3's documents (model-labelled) | Findings and fixes |
+| [design-review-data-path](design-review-data-path.md) | Code review of the data path (model-labelled) | Findings and fixes |
+| [design-review-transports-and-tools](design-review-transports-and-tools.md) | The same, of transports, commands and tools | Findings and fixes |
+| [design-review-speed-work](design-review-speed-work.md) | The same, of the changes for speed and memory | Findings and fixes |
+
+## Measurements
+
+| Entry | Subject | Result |
+|---|---|---|
+| [baseline](baseline.md) | The first version that ran the main job | Later work cut its p99 by 24% and its CPU by 47% |
+| [change-gains](change-gains.md) | Each change for speed against its parent | Which gains were real |
+| [load-generator](load-generator.md) | A protocol-level client that checks every answer | Generator CPU: 18.9 to 13.5 s |
+| [development-cluster](development-cluster.md) | The CPU cost of the local store, proxy and balancer | LIST of 1,000 keys: 38 to 10.7 ms |
+| [separate-machines](separate-machines.md) | 200 instances on 25 or 50 machines | Exposed congestion, and MinIO's lost writes |
+| [fleet-scale](fleet-scale.md) | 50,000 against 520,000 repositories | Push p99 of 878 and 926 ms |
+| [ten-times-inputs](ten-times-inputs.md) | Ten times the objects, refs and file size | Trees are now visited in delta order |
+| [real-repositories](real-repositories.md) | Push, clone, collect and verify five public repositories | `gc` took 2-10 times the CPU of `git gc` |
+| [usage-survey](usage-survey.md) | Round trips of everyday requests | Led to [the wider first read](recent-history.md) |
