@@ -26,7 +26,9 @@ type committer struct {
 	proposedSlot atomic.Uint64
 	// lastBatchSize is the number of decisions in the last applied record.
 	lastBatchSize atomic.Int64
-	events        *eventQueue
+	// isPreempting is true during preemptVersion1Combiner.
+	isPreempting atomic.Bool
+	events       *eventQueue
 
 	// mutex is acquired after the reader's.
 	mutex         sync.Mutex

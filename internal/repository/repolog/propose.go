@@ -49,7 +49,7 @@ func (c *committer) proposeSlot(ctx context.Context, state *repostate.State, pro
 		return true, nil
 	case err == nil:
 		c.reader.observeHead(record.Slot, time.Time{})
-		return false, nil
+		return false, c.preemptVersion1Combiner(ctx)
 	default:
 		_, syncErr := c.reader.Sync(ctx)
 		return false, errors.Join(fmt.Errorf("create slot %d of %s: %w", record.Slot, c.reader.name, err), syncErr)
@@ -83,6 +83,9 @@ func (c *committer) newStamp(mark commitpolicy.Mark) repostate.Stamp {
 
 // getMark is the inverse of newStamp, for the last applied slot.
 func getMark(current view) commitpolicy.Mark {
+	if current.isVersion1() {
+		return commitpolicy.Mark{}
+	}
 	stamp := current.state.Stamp
 	return commitpolicy.Mark{
 		IsCombining: stamp.Combining, IsTakeover: stamp.IsTakeover, SlotInterval: current.slotInterval, LastShardedSlot: stamp.LastShardedSlot,

@@ -89,6 +89,8 @@ type view struct {
 	writtenAt time.Time
 	// slotInterval is the interval that the record of state.Slot states, if that was read.
 	slotInterval time.Duration
+	// lastVersion1Slot is the slot of the last applied record of format version 1.
+	lastVersion1Slot uint64
 	// readAt is when a caller last asked for a fresh state.
 	readAt time.Time
 	// decisionCount counts the applied decisions, and decays exponentially with the time constant tailRatePeriod.
@@ -220,6 +222,9 @@ func (r *Reader) applyRecordsAndUnlock() (missing []*repostate.RefBlock) {
 		delete(r.unapplied, record.Slot)
 		if r.isReloading {
 			r.recordsDuringReload = append(r.recordsDuringReload, record)
+		}
+		if record.IsVersion1 {
+			r.view.lastVersion1Slot = record.Slot
 		}
 		r.view.decisionCount = r.countDecisions(r.view, record)
 		r.setStateLocked(state, time.Duration(record.IntervalMilliseconds)*time.Millisecond)
