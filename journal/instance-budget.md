@@ -72,7 +72,7 @@ Up to three runs went side by side. A short run has about 100 pushes, so its p99
 | `large-file-clones` | killed after 2.5 s | 3 | 135-137 | 304-330 | 281-369 | 0.83-1.18 | 0 |
 | `api-commits` | killed after 4.9 s | 3 | 406-445 | 288-326 | 281-369 | 0.89-1.11 | 0 |
 | `slow-api-reads` | another tenant's read p99 10.5 s | 3 | 157-167 | 280-313 | 281-369 | 0.76-1.11 | 0 |
-| `all` | not run | 1 | 929 | 252 | 310 | 0.81 | 426 |
+| `all` | not run | 3 | 929-1,058 | 252-299 | 310-331 | 0.81-0.90 | 426-992 |
 
 Every request succeeded in the end. An earlier run of the storm had no refusals. It came before backlogs were limited to half of the disk, and
 on a quieter machine; we did not separate the two causes.
