@@ -59,7 +59,7 @@ a stored pack is self-contained, and pruning, forks and purges rely on that.
 
 ## Results
 
-`packlog-bench noisy --duration 10s --loads NAME`: one instance with 4 cores and 2 GiB, on a shared machine of 32 cores with a load average of 10-55.
+`packlog-bench noisy --duration 10s --loads NAME`: one instance with 4 cores and 2 GiB, on a shared machine of 32 cores with a load average near 15, and up to 210 during `clone-storm` and `all`.
 Up to three runs went side by side. A short run has about 100 pushes, so its p99 is nearly its maximum, and a ratio below 1 is noise.
 "Before" is the commit that added the benchmark.
 
@@ -74,6 +74,7 @@ Up to three runs went side by side. A short run has about 100 pushes, so its p99
 | `slow-api-reads` | another tenant's read p99 10.5 s | 3 | 157-167 | 280-313 | 281-369 | 0.76-1.11 | 0 |
 | `all` | not run | 3 | 929-1,058 | 252-299 | 310-331 | 0.81-0.90 | 426-992 |
 
+Two more runs of `all` were stopped by a limit of 240 s that included their preparation, with no failure until then.
 Every request succeeded in the end. An earlier run of the storm had no refusals. It came before backlogs were limited to half of the disk, and
 on a quieter machine; we did not separate the two causes.
 
