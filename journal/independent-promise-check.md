@@ -221,3 +221,46 @@ detected its tampering. `repair` rebuilt slot 4, and slots 7 and 8. No instance 
 
 The reviewer corrected both weaknesses after that run had started: the scenario without `repair` and verdict 32 now precede a single restart with `--grace 1h`.
 A model that wrote part of the server read that correction, and ran the whole check once with it on 71bbdfe, whose code differs from f8582c6 only in comments. All 32 verdicts held.
+
+## Release 0.2.0: the commit and read paths
+
+A model that wrote none of the code read the mechanisms that 0.2.0 added to these paths, and ran directed experiments on them. It checked the
+five [guarantees](../docs/guarantees.md), the ten [invariants](../docs/commit-protocol.md#invariants), and what the manual says of overload, repair and upgrades.
+It wrote the three fixes too, so those have had no independent review.
+
+### Findings
+
+Each has a test that failed before its fix. Neither the simulation nor the chaos run can reach them: they have no old release, no repair and no full spool directory.
+
+| # | Fault | Found by | Fix |
+|---|---|---|---|
+| 1 | In a rolling upgrade, a push on a new instance waited for as long as a combiner of 0.1.0 stayed busy. It followed that combiner, which cannot read its upload. | Reading the follower's timeouts | A slot of version 1 has no mark, and a lost race is followed by races with an empty slot |
+| 2 | The backlogs of slow clones filled the repository's share of `--spool-size`, and pushes above 1 MiB got status 503 | The server's log in the overload experiment | A backlog stops growing at half of `--spool-size` |
+| 3 | `repair` left the tail, which still held the lost slots. If a rebuilt slot differed, instances that served a push had other refs than the rest. | Reading | `repair` deletes the tail first |
+
+The first took three attempts. The table has the seconds for one commit on a new instance, beside three old ones, at 30-80 ms of store latency.
+A figure with ≥ ended only when the load did.
+
+| Clients of the old instances | 15 | 40 | 64 |
+|---|---|---|---|
+| Before | ≥ 22 | ≥ 22 | |
+| Ignore the marks of version 1 | 0.6 | 1.2, 6.9 | 15, ≥ 22 |
+| Also race with an empty slot, which needs no state | 0.6 | 0.9, 1.2 | 0.8, ≥ 12, ≥ 12 |
+| Also send it four times, and go on at the first reply | 0.8, 0.8 | 0.7, 1.6 | 0.8 to 4.2 in 6 runs |
+
+A combiner that writes back to back learns of its slot first. A rival that advances by one slot per request never closes that gap.
+
+### Changed tests
+
+| Change | Judgement |
+|---|---|
+| The simulation compared checkpoints after decoding them | Weaker: it would accept stored bytes that the decoder ignores. It compares the stored bytes again. |
+| Two fixtures of `git/object` gained a newline | As strict. Git cannot parse the old ones, and a new test requires the same answer as git on both forms. |
+| `commitload` replaced the contention tests of `repolog` | Their limits on slots and requests remain, and latency has limits too. The two crash cases had lost their least number of completed pushes, which is back. The test of version 1's manifests in keys went with that mechanism. |
+
+Seed 2307 fails on 3449501, where the redirect of a rename is decided as a duplicate, and passes with only 54e4ac5 applied. Other seeds later showed a second way to that failure, which 30c06a1 closed.
+
+### Left as it is
+
+- Pushes above 1 MiB queue for memory behind their repository's clones. Among 300 slow clones on 256 MiB, 12 completed in 25 s, beside 1,230 small ones.
+- `repair` could take a lost slot's exact bytes from the tail, and does not.

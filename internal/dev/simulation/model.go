@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"strings"
@@ -132,7 +133,7 @@ func (m *model) checkCheckpoint(log *logModel, name keys.Checkpoint, data []byte
 		m.incrementCount("checkpoint: delta")
 	}
 	checkpoint, err := repostate.DecodeCheckpoint(data, name.Slot, name.BaseSlot)
-	if err != nil || name.Slot >= uint64(len(log.states)) || !checkpoint.MatchesState(log.states[name.Slot]) {
+	if err != nil || name.Slot >= uint64(len(log.states)) || !checkpoint.MatchesState(log.states[name.Slot]) || !bytes.Equal(data, checkpoint.Encode()) {
 		m.reportViolation(checkCheckpoint, "checkpoint %+v of %s differs from the replay of its log", name, log.name)
 	}
 }
