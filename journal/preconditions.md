@@ -100,3 +100,17 @@ reads no observed slot. With one fix removed at a time, these were the first fai
 The chaos run is much weaker here. Going on after lost replies and reusing names found nothing in 60 s, and neither did abandoning changes at a
 random time, which seldom falls between the upload and the slot. So the fault proxy now holds back the upload's reply. One run of 150 s for each
 mutation (4 instances, 12 clients) then found the unchecked deletion, but not the unchecked push or rename.
+
+Later the simulation missed the unchecked merge in 2,000 seeds, because it needs one pause across two renames. One of its operations now runs both
+renames before a collection stores its pack, and seed 16 fails.
+
+| Fault | Directed test | Simulation | Chaos run |
+|---|---|---|---|
+| Unchecked deletion | yes | yes | yes |
+| Unchecked push; rename that creates its target again | yes | yes | missed |
+| Unchecked merge or settings; rejected copy that finishes a rename | yes | yes | not tried |
+| Rename canceled on an old state of its target | yes | missed | not tried |
+| Former repository served to a new token | yes | has no tokens | has one token |
+
+Three failures were excused without a cause. "Changed while the request was delayed" now needs a conflicting change that the instance had not cached.
+A `superseded` protection needs a concurrent opposite one. An incomplete purge needs `--retention 0s` and exit code 4, but the forks that it names are not checked.
