@@ -31,7 +31,7 @@ func TestWriteBucketFixture(t *testing.T) {
 	if path == "" {
 		t.Skip("set TEST_WRITE_BUCKET_FIXTURE to the path of a new fixture")
 	}
-	cluster, store := startFixtureCluster(t, "PACKLOG_MANIFEST_IN_KEY=true")
+	cluster, store := startFixtureCluster(t, "PACKLOG_RETENTION=15d")
 	writer := &fixtureWriter{t: t, cluster: cluster, operator: cluster.NewWorkspace(t), expected: bucketExpectation{
 		Refs: map[string]map[string]string{}, DeletedRefs: map[string]map[string]string{},
 		EventCounts: map[string]int{}, LargeObjects: map[string]string{},
@@ -39,6 +39,9 @@ func TestWriteBucketFixture(t *testing.T) {
 	writer.writeSourceAndForks()
 	writer.writeRenamedAndDeleted()
 	writer.writeLargeRepository(store)
+	writer.writeRequestsWithKeys()
+	writer.writeDetachedRefs()
+	writer.operator.RunPacklog("token", "revoke", "--subject", "revoked")
 	writer.writeSweepClaim(store)
 	require.NoError(t, cluster.RestartInstances(t.Context())) // It waits for background merges and checkpoints.
 
@@ -123,11 +126,49 @@ func (w *fixtureWriter) writeRenamedAndDeleted() {
 	delete(w.expected.Refs, deletedName)
 }
 
-// writeLargeRepository leaves an optimized pack with a prefix lookup table, a merged pack, and a heartbeat slot.
+// writeRequestsWithKeys leaves a merge batch, a joined rename, and receipts of each kind.
+func (w *fixtureWriter) writeRequestsWithKeys() {
+	const oldName, name = "fixture/old-keys", "fixture/keys"
+	source, client := InitRepository(w.t), newAPIClient(w.t, w.cluster)
+	sendWithKey := func(expectedStatus int, request, body string) {
+		response := client.sendRequest(request, body, "Idempotency-Key", "fixture")
+		require.Equal(w.t, expectedStatus, response.status, response.body)
+	}
+	source.CommitFile("file", "content")
+	source.RunGit("push", w.cluster.GetRemote(oldName), "main")
+	w.operator.RunPacklog("repo", "rename", oldName, name)
+	sendWithKey(200, "POST /"+oldName+"/rename", `{"name": "`+name+`"}`)
+	source.CommitFile("topic", "content")
+	source.RunGit("-c", "http.extraHeader=Idempotency-Key: fixture", "push", w.cluster.GetRemote(name), "main:topic")
+	sendWithKey(200, "POST /"+name+"/merges", `{"ref": "main", "sources": ["topic"]}`)
+	sendWithKey(200, "PATCH /"+name, `{"protect": ["main"]}`)
+	sendWithKey(409, "POST ", `{"name": "`+name+`"}`)
+	w.operator.RunPacklog("gc", name, "--grace", "0s")
+	w.expected.Refs[name] = CloneRepository(w.t, w.cluster.GetRemote(name), "--mirror").ListRefs(".")
+}
+
+func (w *fixtureWriter) writeDetachedRefs() {
+	const name, refCount = "fixture/many-refs", 16_400
+	source := InitRepository(w.t)
+	id := source.CommitFile("file", "content")
+	w.pushMirror(source, name)
+	updates := make([]jsonObject, refCount)
+	for index := range updates {
+		ref := fmt.Sprint("refs/heads/", index)
+		updates[index], w.expected.Refs[name][ref] = jsonObject{"ref": ref, "old": "", "new": id}, id
+	}
+	newAPIClient(w.t, w.cluster).call(200, "POST /"+name+"/refs", jsonObject{"updates": updates})
+	w.purge(name)
+}
+
+// writeLargeRepository leaves an optimized pack with a prefix lookup table, a tip hint, a merged pack, and a heartbeat slot.
 func (w *fixtureWriter) writeLargeRepository(store objstore.Store) {
 	const name = "fixture/large"
 	source := InitRepository(w.t)
-	source.CommitFile("file", "content")
+	content := generateRandomBytes(300 << 10)
+	for index := range 3 {
+		source.CommitFile("file", fmt.Sprint(content, index))
+	}
 	var stream strings.Builder
 	stream.WriteString("commit refs/heads/many-files\ncommitter Test <test@example.com> now\ndata 0\n")
 	for index := range 4200 {
@@ -205,10 +246,11 @@ func requireEveryStoredKind(t *testing.T, files fstest.MapFS) {
 			}
 		}
 	}
-	require.Subset(t, operationKinds, strings.Fields("push replace fence condemn retire create delete configure freeze pin unpin release_source add_large_objects"))
+	require.Subset(t, operationKinds, strings.Fields("push replace fence condemn retire create delete configure freeze pin unpin release_source add_large_objects refusal join_rename"))
 	for _, pattern := range []string{
-		`/latest$`, `/checkpoints/.*-0$`, `/checkpoints/.*-[1-9a-f]`, `^uploads/.*\.pack$`, `\.manifest$`, `\.inline/`, `^packs/`, `^lfs/`, `^due/`, `^sweeps/`,
+		`/latest$`, `/checkpoints/.*-0$`, `/checkpoints/.*-[1-9a-f]`, `^uploads/.*\.pack$`, `\.manifest$`, `^packs/`, `^lfs/`, `^due/`, `^sweeps/`,
+		`-[0-9a-f]{64}\..+\.pack$`, `\.refs$`, `/log/tail$`, `/first-merge/`, `^hints/.*/tip$`, `^periods/`, `^revocations/`,
 	} {
-		require.True(t, slices.ContainsFunc(storeKeys, regexp.MustCompile(pattern).MatchString), "no key matches %s", pattern)
+		assert.True(t, slices.ContainsFunc(storeKeys, regexp.MustCompile(pattern).MatchString), "no key matches %s", pattern)
 	}
 }
