@@ -62,7 +62,7 @@ func mergeSources(c *call) error {
 
 func (c *call) parseMergeRequest(body *mergeRequest) (request merge.Request, err error) {
 	request = merge.Request{
-		Actor: c.grant.Subject, IsRefLimited: len(c.grant.Refs) > 0, Ref: refname.Qualify(body.Ref),
+		Actor: c.grant.Subject, IsRefLimited: c.grant.IsRefLimited(), Ref: refname.Qualify(body.Ref),
 		IsSquash: strings.EqualFold(body.Method, "squash"), Message: strings.TrimSpace(body.Message),
 		ID: c.getRequestID(), Sources: make([]merge.Source, len(body.Sources)),
 	}

@@ -150,7 +150,7 @@ func parseRefValue(format object.Format, field string, text *string) (object.ID,
 
 // pushUpdates commits request, with encodedPack unless that is nil. state is the call's first fresh state.
 func (c *call) pushUpdates(state *repostate.State, request ingest.Request) (repolog.Result, error) {
-	request.Actor, request.IsRefLimited, request.RequestID = c.grant.Subject, len(c.grant.Refs) > 0, c.getRequestID()
+	request.Actor, request.IsRefLimited, request.RequestID = c.grant.Subject, c.grant.IsRefLimited(), c.getRequestID()
 	request.Format, request.ObservedSlot, request.RequiresRepository = state.Format, state.Slot, true
 	c.reservation.Release() // The push waits for its own memory.
 	result, err := c.Ingester.Push(c.ctx, c.repo, request)
@@ -171,7 +171,7 @@ func restoreRef(c *call) error {
 	if err := c.grant.AuthorizeRef(refname.Qualify(body.Ref)); err != nil {
 		return err
 	}
-	options := repoadmin.RestoreRefOptions{Ref: body.Ref, Slot: body.Slot, IsRefLimited: len(c.grant.Refs) > 0}
+	options := repoadmin.RestoreRefOptions{Ref: body.Ref, Slot: body.Slot, IsRefLimited: c.grant.IsRefLimited()}
 	restoration, err := c.getAdmin().RestoreRef(c.ctx, c.grant.Subject, c.repo.Name, options)
 	return c.writeResult(http.StatusOK, restoration, err)
 }

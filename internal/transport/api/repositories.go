@@ -82,7 +82,7 @@ func createRepository(c *call) error {
 // authorizeCreation requires what a push of arbitrary refs to the name would need.
 func (c *call) authorizeCreation(text string) (reponame.Name, error) {
 	name, err := c.authorizeName(text, auth.ScopeWrite)
-	if err == nil && len(c.grant.Refs) > 0 {
+	if err == nil && c.grant.IsRefLimited() {
 		err = fmt.Errorf("%w: creating a repository requires a credential without ref patterns", auth.ErrForbidden)
 	}
 	return name, err

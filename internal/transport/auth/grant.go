@@ -61,7 +61,7 @@ func (g *Grant) Normalize() (*Grant, error) {
 		return nil, errors.New("missing scope: expected read, write or admin")
 	case len(g.Repositories) == 0:
 		return nil, errors.New("missing repository pattern")
-	case len(g.Refs) > 0 && g.Scope != ScopeWrite:
+	case g.IsRefLimited() && g.Scope != ScopeWrite:
 		// Ref patterns do not restrict reads, and an administrator can delete the whole repository.
 		return nil, fmt.Errorf("ref patterns require scope write, got scope %s", g.Scope)
 	}
@@ -109,9 +109,12 @@ func (g *Grant) Authorize(name reponame.Name, scope Scope) error {
 	}
 }
 
+// IsRefLimited reports whether g may update only the refs that match its patterns.
+func (g *Grant) IsRefLimited() bool { return len(g.Refs) > 0 }
+
 // AuthorizeRef returns ErrForbidden if g's ref patterns exclude refName.
 func (g *Grant) AuthorizeRef(refName string) error {
-	if len(g.Refs) == 0 || matchAnyPattern(g.Refs, refName) {
+	if !g.IsRefLimited() || matchAnyPattern(g.Refs, refName) {
 		return nil
 	}
 	return fmt.Errorf("%w: the credential may update only %s", ErrForbidden, strings.Join(g.Refs, ", "))

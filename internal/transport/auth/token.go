@@ -68,7 +68,7 @@ func NewAuthenticator(keys []ed25519.PublicKey, anonymousScope Scope) *Authentic
 	return authenticator
 }
 
-// SetClock replaces the system clock as the judge of expiry times. It must precede every other call.
+// SetClock replaces the system clock in the check of expiry times. It must precede every other call.
 func (a *Authenticator) SetClock(getTime func() time.Time) { a.getTime = getTime }
 
 // GetRemainingTime returns the time until expiresAt.

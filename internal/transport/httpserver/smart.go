@@ -84,7 +84,7 @@ func (h *GitHandler) servePush(response http.ResponseWriter, request gitRequest)
 	if err := http.NewResponseController(response).EnableFullDuplex(); err != nil {
 		return err
 	}
-	pusher := receivepack.Pusher{Actor: request.grant.Subject, AuthorizeRef: request.grant.AuthorizeRef, ConfirmAccess: request.confirmAccess, IsRefLimited: len(request.grant.Refs) > 0}
+	pusher := receivepack.Pusher{Actor: request.grant.Subject, AuthorizeRef: request.grant.AuthorizeRef, ConfirmAccess: request.confirmAccess, IsRefLimited: request.grant.IsRefLimited()}
 	pusher.IdempotencyKey = request.Header.Get(idempotencyKeyHeader)
 	return h.ReceivePack.ServeStateless(request.Context(), request.repository, pusher, body, response)
 }

@@ -101,7 +101,7 @@ func (h *Handler) addObject(request Request, oid string, content *io.SectionRead
 // the registration of the object, which it stores first. A crash after that
 // leaves an unregistered object, which no request can read.
 func (h *Handler) prepareOperation(request Request, state *repostate.State, observedSlot uint64, oid string, content *io.SectionReader) (repostate.Operation, error) {
-	operation := repostate.Operation{Actor: request.Grant.Subject, IsRefLimited: len(request.Grant.Refs) > 0, ValidatedAt: state.Slot}
+	operation := repostate.Operation{Actor: request.Grant.Subject, IsRefLimited: request.Grant.IsRefLimited(), ValidatedAt: state.Slot}
 	operation.SetObservedSlot(observedSlot)
 	added := repostate.LargeObject{OID: oid, Size: content.Size(), LFSPrefix: keys.GetLFSPrefix(request.Repository.Name, state.CreatedSlot)}
 	if state.Status == repostate.Absent || state.Status == repostate.Deleted {

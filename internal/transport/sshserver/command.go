@@ -109,7 +109,7 @@ func (s *session) servePush(ctx context.Context, output *confirmedOutput, name r
 	if _, err := advertisement.WriteTo(output); err != nil {
 		return err
 	}
-	pusher := receivepack.Pusher{Actor: grant.Subject, AuthorizeRef: grant.AuthorizeRef, ConfirmAccess: output.confirmAccess, IsRefLimited: len(grant.Refs) > 0}
+	pusher := receivepack.Pusher{Actor: grant.Subject, AuthorizeRef: grant.AuthorizeRef, ConfirmAccess: output.confirmAccess, IsRefLimited: grant.IsRefLimited()}
 	return s.options.ReceivePack.ServeStateful(ctx, target, pusher, s)
 }
 
