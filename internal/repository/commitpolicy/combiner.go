@@ -23,10 +23,10 @@ func newCombiner(s *step, arrivalRate float64) *combiner {
 	}
 }
 
-// chooseSuccessor gives way to another combiner's batch. The last one that wrote a batch outlasts
-// takeovers: if the store is slow for all, it is furthest ahead, and its listings and reads stay useful.
+// chooseSuccessor gives way to another combiner's batch. One that wrote a batch or awaits its first listing outlasts
+// takeovers: if the store is slow for all, it is further ahead, and its listings and reads stay useful.
 func (c *combiner) chooseSuccessor(s *step) role {
-	if s.Log.Slot > c.startSlot && s.Log.hasForeignCombiner() && (!s.Log.Mark.IsTakeover || !c.hasWonBatch) {
+	if s.Log.Slot > c.startSlot && s.Log.hasForeignCombiner() && (!s.Log.Mark.IsTakeover || !c.hasWonBatch && !c.lister.lastEndAt.IsZero()) {
 		return &follower{}
 	}
 	return nil
