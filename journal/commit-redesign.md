@@ -88,5 +88,17 @@ On a store that serves 16 listings a second, one at a time, 50 pushes a second h
 them to two gave 33 R. The contenders were the cause: each waited for its listing, so no slot named a combiner, so every new push listed too. A contender now takes over
 after 1.5 R, and a takeover extends the timeouts by 8 R, not 2. That gave 19 R, against 35 R for the former policy.
 
+Listings that take 2 s each caused needless takeovers in two ways. At the start, each takeover discarded the previous winner's listing. Later, the combiner computed
+the followers' timeout from its own latencies, which included the slow listings, and so halved an extension that they still needed. They took over about every third slot,
+and each such race cost a PUT per waiting instance. With 50 pushes a second on 50 instances, and the tests' seed:
+
+| Variant | p99 R from the upload | PUTs per push | GETs per push |
+|---|---:|---:|---:|
+| Before | 103 | | |
+| A combiner outlasts takeovers until its first listing ends | 53 | 1.62 | 30.1 |
+| That, and it computes the followers' timeout from reads and writes only | 53 | 1.19 | 18.6 |
+
+Six seeds give the same 53 R and 1.19 PUTs. The second change moves the p99 with serial listings from 19 to 20 R.
+
 Manifests that fit no key remain the weak case, because a takeover repeats their reads. The tests' seed gives a p99 of 17 R with reads of 0.5 s, and drains five times the read quota in
 11 s. Six seeds give 24 R, and 16.6 s at worst. The former policy had 15 R and 12.9 s on one seed, with twice the PUTs in the second case.

@@ -26,7 +26,8 @@ func newCombiner(s *step, arrivalRate float64) *combiner {
 // chooseSuccessor gives way to another combiner's batch. One that wrote a batch or awaits its first listing outlasts
 // takeovers: if the store is slow for all, it is further ahead, and its listings and reads stay useful.
 func (c *combiner) chooseSuccessor(s *step) role {
-	if s.Log.Slot > c.startSlot && s.Log.hasForeignCombiner() && (!s.Log.Mark.IsTakeover || !c.hasWonBatch && !c.lister.lastEndAt.IsZero()) {
+	outlastsTakeover := c.hasWonBatch || c.lister.lastEndAt.IsZero()
+	if s.Log.Slot > c.startSlot && s.Log.hasForeignCombiner() && (!s.Log.Mark.IsTakeover || !outlastsTakeover) {
 		return &follower{}
 	}
 	return nil
@@ -124,10 +125,11 @@ func (s *step) getLastShardedSlot() uint64 {
 	}
 }
 
-// getTimeoutExtension halves the last slot's extension, unless the combiner's delays still need it.
+// getTimeoutExtension halves the last slot's extension, unless the combiner's delays still need it. Followers
+// rarely list, so their SlotTimeout is assumed not to include Latency.List.
 func (c *combiner) getTimeoutExtension(s *step) time.Duration {
 	delay := max(c.lister.lastDuration, s.Now.Sub(c.lastWriteAt)-s.Log.Mark.SlotInterval)
-	required, previous := 2*delay-s.Latency.toTimeout(s.tuning.SlotTimeout), s.Log.Mark.TimeoutExtension
+	required, previous := 2*delay-s.Latency.toTimeoutWithoutListings(s.tuning.SlotTimeout), s.Log.Mark.TimeoutExtension
 	if s.Queue.IsThrottled {
 		return min(max(previous, 2*required, s.Latency.toTimeout(s.tuning.ThrottledTimeoutExtension)), s.tuning.MaxTimeoutExtension)
 	}

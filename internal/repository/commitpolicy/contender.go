@@ -73,7 +73,7 @@ func (c *contender) handleResult(action *Action, result Result) {
 
 // isRankingOverdue detects a store on which listings queue. Until a slot names a combiner, every new push would add one.
 func (s *step) isRankingOverdue() bool {
-	timeout := s.tuning.RankingTimeout.multiply(max(s.Latency.Read, s.Latency.Write))
+	timeout := s.Latency.toTimeoutWithoutListings(s.tuning.RankingTimeout)
 	return s.Backlog.StoredCount > 0 && s.canWrite() &&
 		slices.ContainsFunc(s.inFlight, func(action *Action) bool { return action.Kind == Rank && s.Log.FreshAt.Sub(action.startedAt) > timeout })
 }

@@ -111,3 +111,8 @@ func (l Latency) ToDuration(count RoundTrips) time.Duration { return count.multi
 func (l Latency) toTimeout(count RoundTrips) time.Duration {
 	return count.multiply(max(l.Read, l.Write, l.List))
 }
+
+// toTimeoutWithoutListings converts count by the slower of Read and Write.
+func (l Latency) toTimeoutWithoutListings(count RoundTrips) time.Duration {
+	return count.multiply(max(l.Read, l.Write))
+}
