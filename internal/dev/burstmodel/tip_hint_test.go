@@ -52,7 +52,19 @@ func TestColdPushValidatesInOneRoundTripUnlessTheHintIsUnusable(t *testing.T) {
 }
 
 func TestHintThatIsStoredAfterADeletionIsRemoved(t *testing.T) {
-	for name, crashesAfterPut := range map[string]bool{"by its writer": false, "by the next collection": true} {
+	policy := maintenance.Policy{Grace: maintenance.DefaultGrace, Retention: maintenance.DefaultRetention}
+	for name, runRecovery := range map[string]func(context.Context, *maintenance.Maintainer) error{
+		"by its writer": nil,
+		"by the next collection": func(ctx context.Context, maintainer *maintenance.Maintainer) error {
+			_, err := maintainer.Collect(ctx, repositoryName, policy, maintenance.Observer{})
+			return err
+		},
+		"by a later sweep": func(ctx context.Context, maintainer *maintenance.Maintainer) error {
+			time.Sleep(policy.Grace + time.Minute)
+			return maintainer.Sweep(ctx, policy, time.Minute)
+		},
+	} {
+		crashesAfterPut := runRecovery != nil
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := newCluster(t, 0)
@@ -70,15 +82,15 @@ func TestHintThatIsStoredAfterADeletionIsRemoved(t *testing.T) {
 					}
 					return send(ctx)
 				}), false)
-				policy := maintenance.Policy{Grace: maintenance.DefaultGrace, Retention: maintenance.DefaultRetention}
 
 				_, err := writer.Maintainer.Collect(writerContext, repositoryName, policy, maintenance.Observer{})
 
 				require.True(t, wasStored)
 				require.Equal(t, crashesAfterPut, err != nil)
 				if crashesAfterPut {
-					_, err = c.newNode(c.memory, false).Maintainer.Collect(t.Context(), repositoryName, policy, maintenance.Observer{})
-					require.NoError(t, err)
+					_, err = c.memory.Get(t.Context(), tipHintKey, objstore.Range{})
+					require.NoError(t, err, "the hint must exist after the crash")
+					require.NoError(t, runRecovery(t.Context(), c.newNode(c.memory, false).Maintainer))
 				}
 				_, err = c.memory.Get(t.Context(), tipHintKey, objstore.Range{})
 				assert.ErrorIs(t, err, objstore.ErrNotFound)

@@ -112,6 +112,20 @@ func TestWarmInstanceSendsNoStoreRequest(t *testing.T) {
 	})
 }
 
+func TestWarmInstanceAdvertisesCapabilitiesAfterOneRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service, store := newService(uploadpack.Options{}), storetest.NewRecorder(storeLinearHistory(t, 5).store, storeLatency)
+		repo := repotest.OpenRepository(t, store)
+		require.NoError(t, service.Advertise(t.Context(), repo, requestV2, io.Discard))
+		time.Sleep(time.Second)
+		store.Reset()
+
+		require.NoError(t, service.Advertise(t.Context(), repo, requestV2, io.Discard))
+
+		assert.Equal(t, 1, store.GetStats().RoundTrips)
+	})
+}
+
 func TestCachedStateOfDeletedRepositoryExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service := newService(uploadpack.Options{})
