@@ -157,7 +157,8 @@ func (e *execution) runClients() {
 	group.Wait()
 }
 
-// runClone ignores errors: it is only load. It has the priority of a fetch.
+// runClone ignores errors: it is only load. As in a fetch, its pack reads have priority Low.
+// Sync rounds are shared, and have priority High whatever the priority of ctx.
 func (e *execution) runClone(_ int, random *rand.Rand) {
 	ctx := admission.WithPriority(e.t.Context(), admission.Low)
 	_, _ = e.instances[random.IntN(e.instanceCount)].log.ReadState(ctx, repolog.Bounded)
