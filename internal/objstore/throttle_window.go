@@ -13,6 +13,10 @@ const (
 	initialWindowSize = 32
 	windowDecrease    = 3.0 / 4
 	windowIncrease    = 1.0 / 32
+	// fastWindowIncrease applies once a window exceeds the last throttled size by
+	// fastIncreaseMargin, which shows that other instances have released their share of the rate.
+	fastWindowIncrease = 1.0 / 4
+	fastIncreaseMargin = 1
 	// windowLifetime counts from the last throttled request.
 	windowLifetime = 2 * time.Second
 )
@@ -29,11 +33,21 @@ type throttleWindow struct {
 	turns       *admission.Pool
 	expiry      *time.Timer
 	decreasedAt time.Time
+	// throttledSize is the size before the last decrease.
+	throttledSize float64
 }
 
 func (w *throttleWindow) resize(size float64) {
 	w.size = max(size, 1)
 	w.turns.SetCapacity(int64(w.size))
+}
+
+// getIncrease returns the growth of size per successful request.
+func (w *throttleWindow) getIncrease() float64 {
+	if w.size > w.throttledSize+fastIncreaseMargin {
+		return fastWindowIncrease
+	}
+	return windowIncrease
 }
 
 // acquireTurn returns nil at once if prefix has no window.
@@ -51,7 +65,7 @@ func (t *throttleWindows) growWindow(prefix string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if window := t.byPrefix[prefix]; window != nil {
-		window.resize(window.size + windowIncrease)
+		window.resize(window.size + window.getIncrease())
 	}
 }
 
@@ -70,6 +84,7 @@ func (t *throttleWindows) shrinkWindow(prefix string, sentAt time.Time) {
 	}
 	window.expiry.Reset(windowLifetime)
 	if !sentAt.Before(window.decreasedAt) {
+		window.throttledSize = window.size
 		window.resize(window.size * windowDecrease)
 		window.decreasedAt = time.Now()
 	}
