@@ -66,6 +66,17 @@ Five seconds of load on 10 instances, against 350 writes a second. Goodput is th
 
 The row with clones was measured with their reads at the priority of pushes. Once they back off first, as fetches now do, its p99 falls from 18-38 R to 5.6 R.
 
+With 10,000 pushes at once, the store throttled nothing after 1.3 s, but an instance whose window had shrunk to a few requests went on draining its queue for seconds.
+A window now grows faster once it exceeds its last throttled size by one. Runs of one seed differ here, because the pushes are simultaneous:
+
+| Growth per success above that size | Runs | Median seconds to drain | Maximum |
+|---|---:|---:|---:|
+| 1/32, as below it | 80 | 4.3 | 6.7 |
+| 1/8 | 40 | 4.0 | 5.0 |
+| **1/4** | 80 | 4.0 | 4.6 |
+
+At five times the write quota, PUT attempts per push go from 1.25 to 1.26, and the drain from 10.2 to 10.5 s. Five times the read quota drains in 10.5 s instead of 11.5.
+
 ## What failed
 
 - **Dropping the empty slots alone made the third row four times worse.** A slot that waits for its share looks like a dead combiner. At first
