@@ -71,6 +71,10 @@ from the upload, in ms; one seed each:
 | 300, 2, 2 | 8,296 | 1,316 |
 | 300, 300, 300 | 2,198 | 1,266 |
 
+With GETs of 300 ms and the rest at 2 ms, a combiner writes four slots per round trip, but pushers sized their windows for one, so uploads from an old view were decided
+at the end of their window or announced again. Where a read takes over twice as long as a listing, they now count unseen slots by the combiner's listing interval.
+The p99 of six seeds fell from 23.8 to 20.6 R. Repeated runs of the tests' seed gave 18.6-27.3 R before, and 19.0-20.5 R in 80 runs after.
+
 ## A slow combiner
 
 A combiner cannot be trusted to state its own timeouts: on a slow link it would state long ones. Followers grant at most 4 of their own round trips for the stated interval.

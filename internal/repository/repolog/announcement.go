@@ -21,6 +21,9 @@ const (
 	maxShardedSize = 1 << 20
 )
 
+// minSlotPeriod is the shortest time between two listings of a combiner, and so between its batches.
+const minSlotPeriod roundTrips = 0.25
+
 // errExpired reports that every slot of an announcement's window was written without it.
 var errExpired = errors.New("announcement expired")
 
@@ -111,7 +114,13 @@ func (c *committer) estimateUnseenSlots(current view) uint64 {
 	if current.isPaced() {
 		return uint64(min(current.countDueSlots(), int(maxBurstBaseAge)))
 	}
-	return uint64(min(max(0, c.client.getAge(current.freshAt)-recentAge), maxBurstBaseAge))
+	slotCount := c.client.getAge(current.freshAt)
+	// Where reads are much slower than listings, a combiner may write several slots per round trip.
+	if latency := c.client.latency.getMeans(); current.state.Combining && latency.Read > 2*latency.List {
+		listingInterval := time.Duration(current.state.ListingIntervalMilliseconds) * time.Millisecond
+		slotCount /= min(1, max(minSlotPeriod, c.client.toRoundTrips(listingInterval)))
+	}
+	return uint64(min(max(0, slotCount-recentAge), maxBurstBaseAge))
 }
 
 func (c *committer) awaitVerdict(ctx context.Context, announced *announcement) (Result, error) {
