@@ -37,9 +37,10 @@ func (p *prober) chooseProbe(s *step) *Action {
 	}
 }
 
-// awaitsStalledProbes reports whether every due slot has a probe older than SlotTimeout, and no round would send another.
+// awaitsStalledProbes reports whether the first and the last due slot have a probe older than SlotTimeout, and
+// no round would send another. Each slot between them has a probe too, or has been read and waits for the first.
 func (s *step) awaitsStalledProbes() bool {
-	for slot := s.Log.Slot + 1; slot <= s.Log.Head+1; slot++ {
+	for _, slot := range []uint64{s.Log.Slot + 1, s.Log.Head + 1} {
 		if !slices.ContainsFunc(s.inFlight, func(action *Action) bool {
 			return action.Kind == Probe && action.Slot == slot && !s.isWithin(s.tuning.SlotTimeout, action.startedAt)
 		}) {
