@@ -76,3 +76,13 @@ another, and were not used.
 - A combiner writes no tail below about 20 decisions a second, where the PUT would cost more than it saves.
 - On the real cluster the burst among clones sends 22,000 GETs, against 26,000 before. 5,400 of them are the three syncs of each
   clone and 3,900 the one copy of the pack per instance. Replacing more probes by listings would lower the count and raise the bill.
+
+## Failed: sharing the last probe of a paced log
+
+The last probe of a sync is expected to find no slot. A read in flight may predate the sync, so a probe that joins one must then send
+another, and meanwhile the next slot often appears. `TestFullSizeLoads/ten_times` (3,000 pushes in 2 s, 100 instances) caught it. Three runs each:
+
+| Last probe | Advertisement p90 | Push p90 | Push p99 | GETs |
+|---|---|---|---|---|
+| joins a read in flight | 2.7-3.0 R | 7.0-7.1 R | 9.2 R | 18,600-19,200 |
+| **sends its own read** | 1.4 R | 6.1-6.3 R | 6.9-7.1 R | 18,300-19,000 |

@@ -164,7 +164,8 @@ func (r *Reader) catchUp(ctx context.Context) error {
 	for _, probeCount := range r.planProbes(current) {
 		sharedCount := 0
 		if current.isPaced() {
-			sharedCount = probeCount
+			// The last slot is expected to be absent, which a read in flight cannot prove.
+			sharedCount = probeCount - 1
 		}
 		if reachedHead, err := r.probeSlots(ctx, probeCount, sharedCount); reachedHead || err != nil {
 			return err
