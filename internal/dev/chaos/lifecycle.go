@@ -60,7 +60,7 @@ func (c *client) applyChange(ctx context.Context, name string, next change) {
 	attemptCount, startedAt, preferredURL := 0, time.Time{}, c.lastChangeURL
 	c.recordUntilAnswered(ctx, next.kind, name, func(ctx context.Context, url string) error {
 		attemptCount, startedAt = attemptCount+1, time.Now()
-		if attemptCount == 1 && c.isDrawn(40) {
+		if attemptCount == 1 && !c.options.IsUpgrade && c.isDrawn(40) {
 			var cancel context.CancelFunc
 			ctx, cancel = c.newAbandonedContext(ctx, name, c.changeDurations[next.kind])
 			defer cancel()

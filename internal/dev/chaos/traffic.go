@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -42,7 +43,12 @@ type TrafficOptions struct {
 	// Purge tells the clients that one repository is collected with zero
 	// retention, where a request for an unreachable commit may fail cleanly.
 	Purge bool
+	// IsUpgrade means that some instances run 0.1.0. Clients then repeat a request after a server error, which is
+	// how those refuse a newer format, and abandon none, since those can apply it to a later state.
+	IsUpgrade bool
 }
+
+var serverErrorPattern = regexp.MustCompile("HTTP status 500|the server could not (read the repository|complete the push)")
 
 // Repository is a repository that gets traffic.
 type Repository struct {
@@ -160,6 +166,9 @@ func (t *Traffic) recordOperation(ctx context.Context, operation *historycheck.O
 	operation.Instance, operation.Call = t.options.URLs[instance], time.Since(t.startedAt)
 	send(ctx, operation.Instance)
 	operation.Return = time.Since(t.startedAt)
+	if t.options.IsUpgrade && operation.Outcome == historycheck.OutcomeInvalid && serverErrorPattern.MatchString(operation.Error) {
+		operation.Outcome = historycheck.OutcomeUnknown
+	}
 	t.mutex.Lock()
 	t.operations = append(t.operations, operation)
 	t.mutex.Unlock()
