@@ -226,7 +226,7 @@ A model that wrote part of the server read that correction, and ran the whole ch
 
 A model that wrote none of the code read the mechanisms that 0.2.0 added to these paths, and ran directed experiments on them. It checked the
 five [guarantees](../docs/guarantees.md), the ten [invariants](../docs/commit-protocol.md#invariants), and what the manual says of overload, repair and upgrades.
-It wrote the three fixes too, so those have had no independent review.
+It wrote the fixes too, so those have had no independent review.
 
 ### Findings
 
@@ -257,8 +257,39 @@ A combiner that writes back to back learns of its slot first. A rival that advan
 | The simulation compared checkpoints after decoding them | Weaker: it would accept stored bytes that the decoder ignores. It compares the stored bytes again. |
 | Two fixtures of `git/object` gained a newline | As strict. Git cannot parse the old ones, and a new test requires the same answer as git on both forms. |
 | `commitload` replaced the contention tests of `repolog` | Their limits on slots and requests remain, and latency has limits too. The two crash cases had lost their least number of completed pushes, which is back. The test of version 1's manifests in keys went with that mechanism. |
+| The simulation exempts `join_rename` from preconditions | Right: that operation changes nothing. The same commit added a check that no copy of a successful rename is refused. |
+| `TestEveryActiveKeyVerifiesTokens` copies `HeldSince` | As strict. The field is new, and has a test of its own. |
+| `TestHAProxyRetryGetsTheVerdictOfTheFirstCopy` | Stricter: it now requires that the push has no answer before the fault |
+| `TestLongStringsAreDecodedAsStrictlyAsShortOnes` moved | As strict. It compares with the plain decoder instead of a literal, and gained a case. |
 
-Seed 2307 fails on 3449501, where the redirect of a rename is decided as a duplicate, and passes with only 54e4ac5 applied. Other seeds later showed a second way to that failure, which 30c06a1 closed.
+Seed 2307 fails on 3449501, where the redirect of a rename is decided as a duplicate, and passes with only 54e4ac5 applied. Other seeds later showed a second way to that failure, which 33610e9 closed.
+
+### The final check
+
+| Check | Commit | Result |
+|---|---|---|
+| Simulation, seeds 50,001 to 52,000 | 84b6113 | **Seeds 50031 and 50391 exhausted the memory**, which ended two of the eight processes |
+| The same seeds | 6e696ef with the fix below | All pass |
+| `packlog-bench chaos --duration 3m` | 84b6113; 3b31867 | No violation in 71,761 and 86,785 operations |
+| 24 writers on cold and warm logs while ref tables are replaced, with pauses; half of the runs without digests as ETags | 84b6113 | 40 runs: each read was fresh, and each state equals the replay |
+| 54 requests and commands on 20,000 refs, each in a new process, with ref-limited tokens among them | 84b6113 | No panic, and no ref read as absent |
+| Stock git fetches across forward deltas, with merges, reverts, depths and filters | 84b6113 | 268 pass `fsck` |
+| 1,440 API commits through both releases at once, with zero grace | 84b6113 | All 935 acknowledged ones are in the clone. 0.1.0 answered 419 with 500, of which none was applied, and 86 with `outcome_unknown`. |
+| One commit beside a busy combiner of 0.1.0 | 84b6113 | 0.7 to 4.3 s in 4 runs |
+| 300 slow clones and 30 stalled pushes on 256 MiB | 84b6113 | All 307 other pushes were accepted, the small ones within 0.6 s. No lease remained. |
+
+In both seeds a probe was paused for days while the later slots had been read. The policy probed those again at each interval, which sends no
+request but allocates, and the simulation runs without garbage collection. 3b31867 sets no timer in that state.
+
+| Guarantee | Evidence in the second chaos run, with 30 kills of instances, 15 long pauses, 2 kills of the store and 2 outages |
+|---|---|
+| Durable and visible; ordered and atomic | 23,132 accepted pushes and 39,313 listings are linearizable, and 5,602 comparisons match the exact model |
+| Fetchable | 6,068 fetches were hashed whole |
+| Never refused for contention | 6,850 rejections have a cause. The checker excused 172 more, as it does for a purged parent or "nothing was changed". |
+| Collection is safe | All of that with zero grace, beside 14 killed and 10 paused collectors |
+
+This used the project's own recorder and checker. The independent recorder of 0.1.0 was not run again. The orders of events in the tip hint, the change lists
+and the sharded uploads were checked by reading, and by the existing tests.
 
 ### Left as it is
 
