@@ -238,3 +238,137 @@ One run each, the last on other machines of the same size. Nothing was repeated 
 | `3014c73`, faults on 50 machines | 718,381 operations, with the search timeout above; push p99 665 ms without a fault and 0.6-2.2 s under the faults |
 | `3014c73`, default MinIO | No violation with 60 clients on 50 instances (2 cuts, 20,091 operations) and on 30 (10 cuts, 8,141); the failures are above |
 | First release, `fleet` on one store machine | Push p99 878 ms (13.9 R) with 50,000 repositories and 926 ms (13.7 R) with 520,000; 53 and 45 MiB per instance |
+
+## Runs of format version 2
+
+One run per cell unless several are listed. The bursts ran on `c3a47f9` or `66f0857`, the faults and `sustained` on `66f0857`, and the large shape and the second upgrade shortly after it.
+All precede `3b9ac0e`, which removed a round trip from advertisements on a paced log, so the rows with high rates include that defect.
+
+| Workload | First build with the new commit path | Later |
+|---|---|---|
+| `burst-clones`, push p99 (0.1.0: 787 and 1,139 ms) | 587, 876 ms | 579, 647, 508 ms |
+| 3,000 pushes, throttled | 3,721 ms; 77,000 GETs | 724, 742, 809 ms; 34,000-37,000 GETs |
+| 20,000 pushes among 4,000 clones | 8,505 ms, from one generator at 84% CPU | 1,320, 1,441, 1,442 ms, from six |
+| 2,500 pushes/s, throttled | 1,300-1,850/s | 2,500/s at 4,922, 1,700, 2,417 ms |
+| Large shape | 1,949 ms at R 164 ms | 921, 1,813 (R 157 ms), 864 ms |
+
+- **Each proxy had its own quota,** which multiplied S3's rates by 16. With one shared quota, the first second of `sustained` sent 36,700 slot reads, of which 26,000 were throttled.
+- **One generator cannot offer the load:** an advertisement of 6,000 refs is 160 KB.
+- **On 25 machines `sustained` held 2,500/s for four minutes, and then fell to 700/s.** The first guess was a late merge. The logs showed normal latency on one machine, and 10-56 s on another, which
+  used twice the CPU for the same work. Clients choose instances at random, so all agents ended up waiting there. The later runs have 50 machines.
+- **On 50 machines p99 follows the live packs:** 6,350 after the best run, 36,669 after the worst. Merges that fall behind are the likely cause; it was not traced.
+- Four runs were discarded because the benchmark's token expired during them.
+- **The first rolling upgrade reported 27,385 violations.** 27,321 were server errors of old instances that refused version 2. The clients took those for confirmed changes, which fits most of the other 64.
+  Two came before any instance was upgraded, and look like the abandoned requests that 0.1.0 applies late. They were not all explained, so that run has no verdict, although `verify` passed on its 414 repositories.
+  `chaos --upgrade` repeats after a server error and abandons nothing. It excuses such errors from new instances too.
+
+## The report of 0.1.0
+
+Commit `1abb498`, with 4 shards and one generator of pushes.
+
+### Pushes
+
+Each burst ran three times, without a failed operation or a wrong answer. R was 59-65 ms, except where stated.
+
+| Workload | Figure | Result | Target |
+|---|---|---|---|
+| `burst` in 2 s | p99 | 553-594 ms, 9.3-9.8 R | 12 R: met |
+| `burst` at once | p99 | 524, 565 and 1,016 ms, 8.5-9.6 R | 12 R: met, but in the last run a shard had 33% steal time and R was 106 ms |
+| `burst-clones` | push p99 | 679-815 ms, 11.3-13.5 R | 18 R, 1 s: met |
+| | depth-1 clone p99 | 630-688 ms, 10.5-11.3 R | 18 R: met |
+| | blobless clone p99 | 1.0-1.3 s | |
+| | full clone p99 | 1.8-2.2 s | |
+
+`sustained` ran three times for 5 minutes. Its targets are 1,200 pushes/s, a p99 of 18 R, and no upward drift. Its 1,000 agents each wait for their answer,
+so latency sets the rate, and one slow shard delays every push.
+
+| Highest steal time of a shard | R | Pushes/s | p99 | p99 per 30 s window | Last window / second | Failed pushes |
+|---:|---:|---:|---|---|---:|---|
+| 43% | 92 ms | 1,242 | 2,611 ms, 28.2 R: **missed** | 706-3,223 ms | 1.16 | None |
+| 34% | 69 ms | 1,589 | 1,147 ms, 16.6 R | 884-1,494 ms | 0.72 | 526, after a shard and an instance machine were lost in the last seconds |
+| Under 12% | 62 ms | 1,815 | 812 ms, 13.1 R | 693-917 ms | 1.26 | None |
+
+The last run meets the targets for rate and p99, but **misses** that for drift: p99 rose by a quarter, while p50 stayed the same. Its instances held 163 MiB on average, and at most 620 MiB.
+
+CPU is the mean over the run, then the busiest half second (4 s in `sustained`) of the busiest machine in any run, steal time included.
+The link is that machine-wide peak in the busier direction.
+
+| Machines | `burst` | `burst-clones` | `sustained` |
+|---|---|---|---|
+| Instances | 8-11%, 69%; 40 MB/s | 22-23%, 84%; 202 MB/s | 29-36%, 95%; 107 MB/s |
+| Store shards | 6-18%, 82%; 26 MB/s | 7-8%, 44%; 59 MB/s | 35-46%, 83%; 158 MB/s |
+| Store front ends | 6-11%, 70%; 39 MB/s | 9-12%, 74%; 177 MB/s | 24-26%, 86%; 135 MB/s |
+| Generator of pushes | 6-15%, 20%; 54 MB/s | 3%, 13%; 15 MB/s | 42-51%, 58%; 141 MB/s |
+| Generators of clones | | 37-42%, 86%; 184 MB/s | |
+
+### Clone throughput
+
+`packlog-bench clone-throughput --kind depth-1 --start-at TIME`, with one warm instance and 24 concurrent clones per machine. Each of 40 generators
+has its own 20 MB repository, and a clone is about 3.5 MB. No clone failed.
+
+| Instance machines | Clones/s | Per machine | p50, p99 | Sent per machine | Instance CPU | Generator CPU |
+|---:|---:|---:|---|---:|---:|---:|
+| 5 | 492 | 98 | 197, 796 ms | 334 MB/s | 46% | 25% |
+| 15 | 1,495 | 100 | 200, 1,060 ms | 346 MB/s | 45% | 53% |
+| 25 | 2,147 | 86 | 219, 1,075 ms | 298 MB/s | 42% | 66% |
+
+Five times the machines served 4.4 times the clones. Each row is a lower bound: the clients wait for their answers and choose instances
+at random, so they accumulate on the slowest machine. In the last row one had 33% steal time.
+
+### Faults
+
+`packlog-bench chaos --clients 600 --duration 340s --window 10s --history FILE`, on instances with `--grace 0s --sweep-interval 30s`.
+**The checker found no violation of the [guarantees](../docs/guarantees.md) in 908,582 operations**, and `packlog verify` then passed on all 733 repositories.
+A row covers the pushes that started during its fault, which lasted about 20 s unless stated.
+
+| Fault | Pushes answered per second | p99 of answered pushes | Slowest | Without a verdict |
+|---|---:|---:|---:|---:|
+| None | 1,041 | 755 ms | 1.3 s | 0 |
+| 3 machines cut off from the store | 912 | 915 ms | 20.5 s | 20 |
+| 3 machines cannot send to the store | 952 | 681 ms | 21.3 s | 23 |
+| 3 machines get no packet from the store | 967 | 669 ms | 20.4 s | 39 |
+| 3 machines paused | 985 | 633 ms | 20.0 s | 0 |
+| 3 clocks 5 hours ahead and 3 clocks 5 hours back | 1,065 | 792 ms | 1.5 s | 0 |
+| At once: 3 cut off, 3 paused, 1 destroyed, and 6 clocks 30 hours off | 785 | 816 ms; **21.6 s** in its first 10 s | 22.8 s | 53 |
+| A second machine destroyed, and both replaced within 87 s | 1,013 | 843 ms | 2.1 s | 169 |
+
+In every other window of 10 s under load, p99 was 0.6-1.4 s. Like a load balancer, the clients prefer the instance with the fewest requests in flight, so few
+requests reach a failed machine. Those wait for the fault to end, or get an error after about 15 s from an instance that is cut off. An instance corrects a wrong
+clock from the store's answers and keeps serving. Mean CPU was 37% on the instances' machines, 44% on the shards, 30% on the front ends and 56% on the generator.
+
+#### Power loss of MinIO
+
+One MinIO 2025-01-20 with [`MINIO_FS_OSYNC=on`](../docs/stores.md#minio), on 8 cores and one ext4 disk, served 200 instances with `--grace 0s` on 5 machines. Each cut discarded
+unsynced writes, and MinIO was started again after about a second. **No run had a violation, every push got a verdict, and `packlog verify` passed on every repository.**
+
+| `chaos` clients | Sweep interval | Cuts | Operations | Pushes/s and p99 before the first cut | In the 5 s around each cut | Slowest push |
+|---:|---|---:|---:|---|---|---:|
+| 100 | 15 min, so no sweep | 7 | 74,379 | 175, 591 ms | 113, 2.6 s | 5.8 s |
+| 100, on commit `f8582c6` | 30 s | 7 | 75,674 | 178, 579 ms | 124, 2.0 s | 5.6 s |
+| 4 | 15 min, so no sweep | 12 | 2,584 | 7, 628 ms | 4, 2.2 s | 3.4 s |
+
+`f8582c6` adds the backoff after a lost sweep claim, without which sweeps every 30 s overload MinIO's listings. 100 clients keep MinIO's machine 64% busy.
+On an earlier commit, 200 clients got no more pushes through it, at a p99 of 4-6 s.
+
+### Half a million repositories
+
+Each repository was created by a push and settled with `packlog gc --grace 0s`, on commit `bc5917b`, in two stores on the same four shard machines.
+`packlog-bench fleet --seed 1 --existing N --repositories N` sends 250 pushes, 250 depth-1 clones and 250 creations a second for 10 s, with Zipf popularity, to 200 cold
+instances. The runs alternated between the stores, which were not settled in between. R was 60 ms, and no measured operation failed. The check of all refs after a run
+passed in the last run on each store; in the others, the next restart interrupted it.
+
+| | 52,000, 4 runs | 520,000, 3 runs | 4 million (**extrapolated**) |
+|---|---:|---:|---:|
+| Push p50 | 377-423 ms | 363-415 ms | the same |
+| Push p99 | 649-684 ms, 10.9-11.5 R | 634-655 ms, 10.6-11.0 R | the same |
+| Creation p99 | 327-350 ms | 331-332 ms | the same |
+| Depth-1 clone p99 | 561-583 ms | 561-585 ms | the same |
+| Store requests in a run | 85,000-100,000 | 83,000-94,000 | the same |
+| Mean resident size of an instance | 40-50 MiB | 43-48 MiB | the same |
+| Start-up to ready, with 20 requests and 30 MiB resident | 360-401 ms | 356-426 ms | the same |
+| A sweep with nothing due (`packlog gc`) | 3 LISTs, 0.2-0.3 s | 3 LISTs, 0.2-0.3 s | the same |
+| Objects in the bucket | 312,000, 0.34 GB | 3.1 million, 3.4 GB | 24 million, 26 GB |
+
+Push p99 is at the target of 11 R: it was met in the three runs on the large store and in two on the small one. The extrapolation rests on the layout: no request,
+start-up or sweep lists or reads anything of another, settled repository. Sweep cost follows the repositories that were written recently: one
+`packlog gc --concurrency 256` settled about 400 a second, without added latency.
