@@ -118,6 +118,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 
 | Entry | Subject | Result |
 |---|---|---|
+| [benchmark-runs](benchmark-runs.md) | Versions 0.1.0 and 0.2.0 on one machine, run by run | Push p99: 557 to 402 ms; full clone p99: 692 to 963 ms |
 | [baseline](baseline.md) | The first version that ran the main job | Later work cut its p99 by 24% and its CPU by 47% |
 | [change-gains](change-gains.md) | Each change for speed against its parent | Which gains were real |
 | [load-generator](load-generator.md) | A protocol-level client that checks every answer | Generator CPU: 18.9 to 13.5 s |
