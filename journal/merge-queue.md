@@ -38,3 +38,15 @@ A wrong assumption: the call's state would have those copied objects. Only the t
 A model-labelled review found two faults in idempotent merges. A purge deleted the stored first copy, so a retry after a rollback and a purge was merged
 again; that key now has a fixed lifetime, and no message. And a copy was told `merged` after the repository had been deleted and its name reused.
 The commits that were copied from a fork also stayed for ever after a squash, so such a copy now makes a pruning due.
+
+## Figures
+
+`packlog-bench land`: the time until all 300 calls have their answer, on 200 cold instances and a busy machine. The branches edit overlapping files, so about two thirds conflict.
+
+| Change | Seconds |
+|---|---|
+| First version | 4.8 |
+| A waiting call reads no objects | 2.8 and 3.4, but 15.9, 16.2 and 16.7 |
+| The search for merge bases preloads the sources of recent merges | 2.1, 2.2, 2.4, 2.4 |
+
+In the slow runs one batch had decided everything. A call with a conflict then repeated its merge for the paths, and read the 300 second parents, each in its own pack, one after another.
