@@ -63,7 +63,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 
 | Entry | Decision | Gain |
 |---|---|---|
-| [merge-queue](merge-queue.md) | Merge requests meet in the bucket, and land in one push | Replaces 90 s of racing for 100 branches |
+| [merge-queue](merge-queue.md) | Merge requests meet in the bucket, and land in one push | 300 calls in 2.3 s; racing took 90 s for 100 branches |
 | [three-way-merge](three-way-merge.md) | Merge with git's diff and tie-breaks | 9,770 real merges: no wrong tree, 8 more conflicts |
 | [api-paging](api-paging.md) | A cursor restarts from a commit or a path | All pages of history cost 0.07-0.87 times git's CPU |
 | [malformed-trees](malformed-trees.md) | Normalize trees on reading | Right answers for unsorted and duplicate entries |
