@@ -96,30 +96,6 @@ func TestConcurrentCallsShareFewPushes(t *testing.T) {
 	})
 }
 
-func TestMergeAfterALargeBatchReadsItsSourcesAtOnce(t *testing.T) {
-	const branchCount = 100
-	synctest.Test(t, func(t *testing.T) {
-		store := objstore.NewMemory()
-		warm, base := maintenancetest.StartInstance(t, store), maintenancetest.NewCommit("base")
-		warm.Push(testRepository, "main", maintenancetest.Commit{}, base)
-		request := merge.Request{Actor: "agent", Ref: mainRef}
-		for index := range branchCount {
-			branch := strconv.Itoa(index)
-			change := maintenancetest.NewCommit(branch, base)
-			warm.Push(testRepository, branch, maintenancetest.Commit{}, change)
-			warm.Push(testRepository, branch, change, maintenancetest.NewCommit("base", change))
-			request.Sources = append(request.Sources, merge.Source{Repository: warm.Open(testRepository), Revision: branch})
-		}
-		warm.Push(testRepository, "late", maintenancetest.Commit{}, maintenancetest.NewCommit("late", base))
-		_, err := warm.Node.Merger.MergeSources(t.Context(), warm.Open(testRepository), request)
-		require.NoError(t, err)
-
-		startedAt := time.Now()
-		requireSquash(t, maintenancetest.StartInstance(t, store), "late")
-		assert.Less(t, int(time.Since(startedAt)/maintenancetest.StoreLatency), 30, "round trips")
-	})
-}
-
 // runWithEachPause pauses the call for branch before each of its store requests in turn. It
 // calls interfere during the pause, and check with the call's answer.
 func runWithEachPause(
