@@ -17,6 +17,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/odbtest"
 	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
@@ -25,17 +26,17 @@ import (
 
 // benchmarkRepository is the clone at $TEST_REPOSITORY, or a generated repository of shape $TEST_SHAPE.
 type benchmarkRepository struct {
-	*fixture
+	*odbtest.Fixture
 	source *repogen.Repository
 	tips   []object.ID
 }
 
 func newBenchmarkRepository(b testing.TB, defaultShape string) *benchmarkRepository {
-	r := &benchmarkRepository{fixture: newFixture(b, object.SHA1, 1, 0)}
+	r := &benchmarkRepository{Fixture: odbtest.NewFixture(b, object.SHA1, 1, 0)}
 	shape, err := repogen.GetShape(cmp.Or(os.Getenv("TEST_SHAPE"), defaultShape))
 	require.NoError(b, err)
 	if directory := os.Getenv("TEST_REPOSITORY"); directory != "" {
-		r.source, err = repogen.Load(r.ctx, directory)
+		r.source, err = repogen.Load(r.Context, directory)
 	} else {
 		r.source, err = repogen.Generate(shape, 1)
 	}
@@ -43,7 +44,7 @@ func newBenchmarkRepository(b testing.TB, defaultShape string) *benchmarkReposit
 	for _, ref := range r.source.Refs {
 		r.tips = append(r.tips, ref.ID)
 	}
-	r.ingestPack(r.openColdSnapshot(), r.source.Pack)
+	r.ingestPack(r.OpenColdSnapshot(), r.source.Pack)
 	return r
 }
 
@@ -58,30 +59,30 @@ func (r *benchmarkRepository) indexPack(snapshot *odb.Snapshot, data []byte) *pa
 		}
 		return err
 	}
-	indexed, err := pack.Index(r.ctx, bytes.NewReader(data), pack.IndexOptions{ReadBases: readBases})
-	require.NoError(r.t, err)
+	indexed, err := pack.Index(r.Context, bytes.NewReader(data), pack.IndexOptions{ReadBases: readBases})
+	require.NoError(r.T, err)
 	return indexed
 }
 
 func (r *benchmarkRepository) ingestPack(snapshot *odb.Snapshot, data []byte) {
 	indexed := r.indexPack(snapshot, data)
 	defer indexed.Spool.Close()
-	stored, err := trailer.Write(r.ctx, indexed.Spool, trailer.Input{Pack: indexed.Spool.NewReader(), Entries: indexed.Entries})
-	require.NoError(r.t, err)
-	r.storePack(stored, indexed.Spool.NewReader())
+	stored, err := trailer.Write(r.Context, indexed.Spool, trailer.Input{Pack: indexed.Spool.NewReader(), Entries: indexed.Entries})
+	require.NoError(r.T, err)
+	r.StorePack(stored, indexed.Spool.NewReader())
 }
 
 func (r *benchmarkRepository) compact() {
-	result, err := repack.OptimizePacks(r.ctx, r.openColdSnapshot(), r.state.Packs, repack.Options{Tips: r.tips})
-	require.NoError(r.t, err)
+	result, err := repack.OptimizePacks(r.Context, r.OpenColdSnapshot(), r.State.Packs, repack.Options{Tips: r.tips})
+	require.NoError(r.T, err)
 	defer result.Close()
-	r.setPacks()
-	r.storePack(result.Pack, result.NewReader())
+	r.SetPacks()
+	r.StorePack(result.Pack, result.NewReader())
 }
 
 func (r *benchmarkRepository) createPush() repogen.Push {
-	push, err := r.source.NewAgent(r.random.Uint64(), "agent").CreateCommit(r.source.GetHeadVersion())
-	require.NoError(r.t, err)
+	push, err := r.source.NewAgent(r.Random.Uint64(), "agent").CreateCommit(r.source.GetHeadVersion())
+	require.NoError(r.T, err)
 	return push
 }
 
@@ -91,64 +92,64 @@ func (r *benchmarkRepository) measureOperations(b *testing.B) {
 	push := r.createPush()
 	var fullPlan *packgen.Plan
 	planSet := func(set *reach.Set) *packgen.Plan {
-		plan, err := packgen.PlanPack(r.ctx, set, packgen.Options{OffsetDeltas: true})
+		plan, err := packgen.PlanPack(r.Context, set, packgen.Options{OffsetDeltas: true})
 		require.NoError(b, err)
 		return plan
 	}
-	writeSet := func(set *reach.Set) { require.NoError(b, planSet(set).Write(r.ctx, io.Discard)) }
+	writeSet := func(set *reach.Set) { require.NoError(b, planSet(set).Write(r.Context, io.Discard)) }
 	for _, operation := range []struct {
 		name string
 		run  func(*odb.Snapshot)
 	}{
 		{"push", func(snapshot *odb.Snapshot) {
-			snapshot.ReadAheadTree(r.ctx, r.tips[0])
+			snapshot.ReadAheadTree(r.Context, r.tips[0])
 			require.NoError(b, r.indexPack(snapshot, push.Pack).Spool.Close())
 		}},
-		{"select", func(snapshot *odb.Snapshot) { r.selectHistory(snapshot, r.tips, nil) }},
+		{"select", func(snapshot *odb.Snapshot) { r.SelectHistory(snapshot, r.tips, nil) }},
 		{"depth-1", func(snapshot *odb.Snapshot) {
-			snapshot.ReadAheadCommit(r.ctx, r.tips[0])
-			writeSet(r.selectShallow(snapshot, r.tips[0]))
+			snapshot.ReadAheadCommit(r.Context, r.tips[0])
+			writeSet(r.SelectShallow(snapshot, r.tips[0]))
 		}},
-		{"full", func(snapshot *odb.Snapshot) { writeSet(r.selectHistory(snapshot, r.tips, nil)) }},
+		{"full", func(snapshot *odb.Snapshot) { writeSet(r.SelectHistory(snapshot, r.tips, nil)) }},
 		{"full-repeated", func(snapshot *odb.Snapshot) {
 			if fullPlan == nil {
-				fullPlan = planSet(r.selectHistory(snapshot, r.tips, nil))
+				fullPlan = planSet(r.SelectHistory(snapshot, r.tips, nil))
 			}
-			require.NoError(b, fullPlan.Write(r.ctx, io.Discard))
+			require.NoError(b, fullPlan.Write(r.Context, io.Discard))
 		}},
 		{"blobless", func(snapshot *odb.Snapshot) {
-			set := r.selectHistory(snapshot, r.tips, nil)
-			require.NoError(b, set.Filter(r.ctx, func(info odb.Info) bool { return info.Type != object.TypeBlob }))
+			set := r.SelectHistory(snapshot, r.tips, nil)
+			require.NoError(b, set.Filter(r.Context, func(info odb.Info) bool { return info.Type != object.TypeBlob }))
 			writeSet(set)
 		}},
 	} {
 		b.Run(operation.name, func(b *testing.B) {
-			r.recorder = storetest.NewRecorder(r.bucket, 200*time.Millisecond)
-			cache := r.newCache(odb.CacheOptions{})
+			r.Recorder = storetest.NewRecorder(r.Bucket, 200*time.Millisecond)
+			cache := r.NewCache(odb.CacheOptions{})
 			defer cache.Close()
-			operation.run(r.openSnapshot(cache))
-			stats := r.recorder.GetStats()
+			operation.run(r.OpenSnapshot(cache))
+			stats := r.Recorder.GetStats()
 			b.ReportAllocs()
 			for b.Loop() {
-				operation.run(r.openSnapshot(cache))
+				operation.run(r.OpenSnapshot(cache))
 			}
 			b.ReportMetric(float64(stats.RoundTrips), "cold-round-trips")
 			b.ReportMetric(float64(len(stats.Requests)), "cold-requests")
 			b.ReportMetric(float64(stats.BytesRead)/1e6, "cold-MB")
 		})
 	}
-	r.recorder = storetest.NewRecorder(r.bucket, 0)
+	r.Recorder = storetest.NewRecorder(r.Bucket, 0)
 }
 
 // measureGraph reports the time to build the trailer of the only live pack.
 func (r *benchmarkRepository) measureGraph(b *testing.B) {
-	snapshot, stored := r.openColdSnapshot(), r.state.Packs[0]
-	entries, err := snapshot.ReadEntries(r.ctx, stored)
+	snapshot, stored := r.OpenColdSnapshot(), r.State.Packs[0]
+	entries, err := snapshot.ReadEntries(r.Context, stored)
 	require.NoError(b, err)
-	source, err := snapshot.OpenPack(r.ctx, stored)
+	source, err := snapshot.OpenPack(r.Context, stored)
 	require.NoError(b, err)
 	for b.Loop() {
-		_, err := trailer.Write(r.ctx, io.Discard, trailer.Input{Pack: source, Entries: entries, Graph: &trailer.GraphInput{Tips: r.tips}})
+		_, err := trailer.Write(r.Context, io.Discard, trailer.Input{Pack: source, Entries: entries, Graph: &trailer.GraphInput{Tips: r.tips}})
 		require.NoError(b, err)
 	}
 }
@@ -157,12 +158,12 @@ func BenchmarkRepository(b *testing.B) {
 	r := newBenchmarkRepository(b, "default")
 	b.Run("imported", r.measureOperations)
 	r.compact()
-	summary, err := storedpack.ParseSummary(r.state.Packs[0].Summary)
+	summary, err := storedpack.ParseSummary(r.State.Packs[0].Summary)
 	require.NoError(b, err)
-	b.Logf("%s; pack %d bytes, stored %d bytes, %+v", r.source, summary.PackSize, r.state.Packs[0].Size, *summary.Graph)
+	b.Logf("%s; pack %d bytes, stored %d bytes, %+v", r.source, summary.PackSize, r.State.Packs[0].Size, *summary.Graph)
 	b.Run("graph", r.measureGraph)
 	b.Run("compacted", r.measureOperations)
-	for snapshot := r.openColdSnapshot(); len(r.state.Packs) <= 300; {
+	for snapshot := r.OpenColdSnapshot(); len(r.State.Packs) <= 300; {
 		push := r.createPush()
 		r.ingestPack(snapshot, push.Pack)
 		r.tips = append(r.tips, push.ID)
@@ -172,18 +173,18 @@ func BenchmarkRepository(b *testing.B) {
 
 // BenchmarkOpenSnapshot opens 5,000 small packs and looks up an absent object.
 func BenchmarkOpenSnapshot(b *testing.B) {
-	f := newFixture(b, object.SHA1, 1, 0)
+	f := odbtest.NewFixture(b, object.SHA1, 1, 0)
 	for range 5000 {
 		var ids []object.ID
 		for range 12 {
-			ids = append(ids, f.addObject(object.TypeBlob, "", f.generateBytes(10)))
+			ids = append(ids, f.AddObject(object.TypeBlob, "", f.GenerateBytes(10)))
 		}
-		f.addPack(ids, nil)
+		f.AddPack(ids, nil)
 	}
-	cache, absent := f.newCache(odb.CacheOptions{}), []object.ID{f.format.HashObject(object.TypeBlob, nil)}
+	cache, absent := f.NewCache(odb.CacheOptions{}), []object.ID{f.Format.HashObject(object.TypeBlob, nil)}
 	b.ReportAllocs()
 	for b.Loop() {
-		_, err := f.openSnapshot(cache).Lookup(f.ctx, absent)
+		_, err := f.OpenSnapshot(cache).Lookup(f.Context, absent)
 		require.NoError(b, err)
 	}
 }

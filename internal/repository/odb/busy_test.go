@@ -19,6 +19,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/odbtest"
 	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -34,13 +35,13 @@ func (r *benchmarkRepository) pushInterleaved(branchCount, commitCount int) (tip
 	for index := range agents {
 		agents[index], tips = r.source.NewAgent(1, fmt.Sprint("agent-", index)), append(tips, r.source.GetHeadVersion())
 	}
-	cache := r.newCache(odb.CacheOptions{})
+	cache := r.NewCache(odb.CacheOptions{})
 	defer cache.Close()
 	for number := range branchCount * commitCount {
 		push, err := agents[number%branchCount].CreateCommit(tips[number%branchCount])
-		require.NoError(r.t, err)
+		require.NoError(r.T, err)
 		tips[number%branchCount] = push.Version
-		r.ingestPack(r.openSnapshot(cache), push.Pack)
+		r.ingestPack(r.OpenSnapshot(cache), push.Pack)
 		for count := number + 1; count%mergeFanIn == 0; count /= mergeFanIn {
 			r.mergeLastPacks(cache)
 		}
@@ -49,54 +50,54 @@ func (r *benchmarkRepository) pushInterleaved(branchCount, commitCount int) (tip
 }
 
 func (r *benchmarkRepository) mergeLastPacks(cache *odb.Cache) {
-	packs := r.state.Packs
+	packs := r.State.Packs
 	kept, inputs := packs[:len(packs)-mergeFanIn], packs[len(packs)-mergeFanIn:]
-	result, err := repack.MergePacks(r.ctx, cache.OpenSnapshot(&repostate.State{}, nil), inputs, repack.Options{})
-	require.NoError(r.t, err)
+	result, err := repack.MergePacks(r.Context, cache.OpenSnapshot(&repostate.State{}, nil), inputs, repack.Options{})
+	require.NoError(r.T, err)
 	defer result.Close()
-	r.setPacks(kept...)
-	r.storePack(result.Pack, result.NewReader())
+	r.SetPacks(kept...)
+	r.StorePack(result.Pack, result.NewReader())
 	for _, input := range inputs {
-		require.NoError(r.t, r.bucket.Delete(r.ctx, input.Key))
+		require.NoError(r.T, r.Bucket.Delete(r.Context, input.Key))
 	}
 }
 
 // measureFetch runs query on an empty cache, and returns the object count of the answer and its cost.
 func (r *benchmarkRepository) measureFetch(query revwalk.Query, cacheBytes int64) (int, storetest.Stats) {
-	snapshot := r.openSnapshot(r.newCache(odb.CacheOptions{MemoryBytes: cacheBytes}))
-	snapshot.ReadAhead(r.ctx, object.ID{})
-	selection, err := revwalk.NewWalker(snapshot).SelectObjects(r.ctx, query)
-	require.NoError(r.t, err)
-	plan, err := packgen.PlanPack(r.ctx, selection.Objects, packgen.Options{OffsetDeltas: true, ClientObjects: selection.ClientObjects, DeltaHints: selection.DeltaHints})
-	require.NoError(r.t, err)
-	require.NoError(r.t, plan.Write(r.ctx, io.Discard))
+	snapshot := r.OpenSnapshot(r.NewCache(odb.CacheOptions{MemoryBytes: cacheBytes}))
+	snapshot.ReadAhead(r.Context, object.ID{})
+	selection, err := revwalk.NewWalker(snapshot).SelectObjects(r.Context, query)
+	require.NoError(r.T, err)
+	plan, err := packgen.PlanPack(r.Context, selection.Objects, packgen.Options{OffsetDeltas: true, ClientObjects: selection.ClientObjects, DeltaHints: selection.DeltaHints})
+	require.NoError(r.T, err)
+	require.NoError(r.T, plan.Write(r.Context, io.Discard))
 	time.Sleep(time.Second) // Count the loads that nothing has waited for.
-	stats := r.recorder.GetStats()
-	r.t.Logf("%d haves, cache of %d MiB: %d objects of %.1f MB for %d round trips, %d requests and %.1f MB", len(query.Haves), cacheBytes>>20,
+	stats := r.Recorder.GetStats()
+	r.T.Logf("%d haves, cache of %d MiB: %d objects of %.1f MB for %d round trips, %d requests and %.1f MB", len(query.Haves), cacheBytes>>20,
 		plan.GetObjectCount(), float64(plan.EstimateSize())/1e6, stats.RoundTrips, len(stats.Requests), float64(stats.BytesRead)/1e6)
 	return plan.GetObjectCount(), stats
 }
 
 func TestMergeStoresTheChangesOfACommitWhoseParentItCanRead(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		root := f.addRootCommit(20, 20)
-		f.addCompactedPack(root)
-		tip := f.addPush(root)
-		base, inputs := f.state.Packs[0], f.state.Packs[1:]
+	odbtest.RunWithFixture(t, func(t *testing.T, f *odbtest.Fixture) {
+		root := f.AddRootCommit(20, 20)
+		f.AddCompactedPack(root)
+		tip := f.AddPush(root)
+		base, inputs := f.State.Packs[0], f.State.Packs[1:]
 		var recordBytes []int64
 		for _, visible := range [][]*repostate.Pack{nil, {base}} {
-			f.setPacks(visible...)
-			result, err := repack.MergePacks(f.ctx, f.openColdSnapshot(), inputs, repack.Options{})
+			f.SetPacks(visible...)
+			result, err := repack.MergePacks(f.Context, f.OpenColdSnapshot(), inputs, repack.Options{})
 			require.NoError(t, err)
-			f.setPacks(base)
-			f.storePack(result.Pack, result.NewReader())
+			f.SetPacks(base)
+			f.StorePack(result.Pack, result.NewReader())
 			require.NoError(t, result.Close())
-			f.requireMembers(f.listReachable([]object.ID{tip}), f.selectHistory(f.openColdSnapshot(), []object.ID{tip}, nil))
+			f.RequireMembers(f.ListReachable([]object.ID{tip}), f.SelectHistory(f.OpenColdSnapshot(), []object.ID{tip}, nil))
 			summary, err := storedpack.ParseSummary(result.Pack.Summary)
 			require.NoError(t, err)
 			recordBytes = append(recordBytes, summary.Graph.CommitBytes)
 		}
-		changeCount := len(f.listReachable([]object.ID{tip}, root)) - 1
+		changeCount := len(f.ListReachable([]object.ID{tip}, root)) - 1
 		require.EqualValues(t, 1+changeCount, recordBytes[1]-recordBytes[0])
 	})
 }
@@ -115,7 +116,7 @@ func TestFetchFromMergedPacks(t *testing.T) {
 		for group := range slices.Chunk(r.pushInterleaved(branchCount, commitCount), (branchCount+3)/4) {
 			wants, expectedCount = append(wants, group[0].ID), expectedCount+group[0].Counts.Full
 		}
-		r.recorder = storetest.NewRecorder(r.bucket, 50*time.Millisecond)
+		r.Recorder = storetest.NewRecorder(r.Bucket, 50*time.Millisecond)
 		for _, cacheBytes := range []int64{1 << 20, 512 << 20} {
 			query := revwalk.Query{Wants: revwalk.Roots{Commits: wants}}
 			_, stats := r.measureFetch(query, cacheBytes)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/odbtest"
 )
 
 // callSiteSet collects the calls of RunBatch in which a read was deferred, as "file:line".
@@ -63,14 +64,14 @@ func listBatchCallSites(t *testing.T) (sites []string) {
 func TestEveryBatchIsSafeToRepeat(t *testing.T) {
 	t.Parallel()
 	var deferred callSiteSet
-	newDeferringFixture := func(seed uint64) *fixture {
-		f := newFixture(t, object.Format(seed%2), seed, 0)
-		f.onForcedDeferral = deferred.addCaller
+	newDeferringFixture := func(seed uint64) *odbtest.Fixture {
+		f := odbtest.NewFixture(t, object.Format(seed%2), seed, 0)
+		f.OnForcedDeferral = deferred.addCaller
 		return f
 	}
 	for seed := range uint64(8) {
 		f := newDeferringFixture(seed)
-		f.addRandomPacks()
+		f.AddRandomPacks()
 		checkRepository(f)
 	}
 	checkJoinedLookup(newDeferringFixture(0))
@@ -81,7 +82,7 @@ func TestEveryBatchIsSafeToRepeat(t *testing.T) {
 }
 
 // checkJoinedLookup needs lookup tables that are large enough to be joined.
-func checkJoinedLookup(f *fixture) {
+func checkJoinedLookup(f *odbtest.Fixture) {
 	const packCount, blobCount = 3, 70_000
 	var ids []object.ID
 	var expected []odb.Info
@@ -89,14 +90,14 @@ func checkJoinedLookup(f *fixture) {
 		blobs := make([]object.ID, blobCount)
 		for index := range blobs {
 			content := fmt.Append(nil, packIndex, index)
-			blobs[index] = f.addObject(object.TypeBlob, string(content), content)
+			blobs[index] = f.AddObject(object.TypeBlob, string(content), content)
 			if index%500 == 0 {
 				ids, expected = append(ids, blobs[index]), append(expected, odb.Info{Type: object.TypeBlob, Size: int64(len(content))})
 			}
 		}
-		f.addPack(blobs, nil)
+		f.AddPack(blobs, nil)
 	}
-	infos, err := f.openColdSnapshot().Lookup(f.ctx, ids)
-	require.NoError(f.t, err)
-	require.Equal(f.t, expected, infos)
+	infos, err := f.OpenColdSnapshot().Lookup(f.Context, ids)
+	require.NoError(f.T, err)
+	require.Equal(f.T, expected, infos)
 }

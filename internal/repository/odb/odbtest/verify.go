@@ -1,4 +1,4 @@
-package odb_test
+package odbtest
 
 import (
 	"bytes"
@@ -24,12 +24,12 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// verifyPack is the oracle of this package's tests. It checks a stored pack:
+// VerifyPack checks a stored pack:
 // its checksums and footer, that every object
 // hashes to its ID in the index, and that the commit graph and the bitmaps
 // agree with the objects. It returns ErrPackMissing if the pack has been
 // deleted. Use a new Cache to be sure that the store is what gets checked.
-func verifyPack(ctx context.Context, snapshot *odb.Snapshot, store objstore.Store, listed *repostate.Pack) error {
+func VerifyPack(ctx context.Context, snapshot *odb.Snapshot, store objstore.Store, listed *repostate.Pack) error {
 	blocks := blockcache.New(store, blockcache.Options{MemoryBytes: odb.DefaultMemoryBytes, IdleTimeout: odb.DefaultIdleTimeout})
 	defer blocks.Close()
 	reader := packreader.New(blocks, nil, packlist.New(snapshot.GetFormat(), []*repostate.Pack{listed}))

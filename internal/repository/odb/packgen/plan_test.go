@@ -1,0 +1,79 @@
+package packgen_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb/odbtest"
+	"github.com/veltrane/packlog/internal/repository/odb/packgen"
+	"github.com/veltrane/packlog/internal/repository/odb/trailer"
+	"github.com/veltrane/packlog/internal/repository/revwalk"
+)
+
+func TestCloneOfOnePackCopiesItsEntries(t *testing.T) {
+	odbtest.RunWithFixture(t, func(t *testing.T, f *odbtest.Fixture) {
+		tip := f.AddEdit(f.AddEdit(f.AddRootCommit(50, 1000), 30), 30)
+		stored := f.AddCompactedPack(tip)
+		snapshot := f.OpenColdSnapshot()
+		source, err := snapshot.OpenPack(f.Context, stored)
+		require.NoError(t, err)
+		sent := f.WritePack(f.SelectHistory(snapshot, []object.ID{tip}, nil), packgen.Options{OffsetDeltas: true})
+		require.LessOrEqual(t, int64(len(sent)), source.Size())
+	})
+}
+
+func TestClientVersionsShrinkAnIncrementalFetch(t *testing.T) {
+	odbtest.RunWithFixture(t, func(t *testing.T, f *odbtest.Fixture) {
+		parent := f.AddRootCommit(1, 100_000)
+		tip := f.AddEdit(parent, 1)
+		f.AddCompactedPack(tip)
+		snapshot := f.OpenColdSnapshot()
+		options := packgen.Options{ClientObjects: f.SelectHistory(snapshot, []object.ID{parent}, nil)}
+		set := f.SelectHistory(snapshot, []object.ID{tip}, options.ClientObjects)
+		require.Greater(t, len(f.WritePack(set, options)), 100_000)
+
+		const path = "d0/d0/d0/f0"
+		options.DeltaHints.ClientVersions = map[object.ID]object.ID{f.Files[tip][path]: f.Files[parent][path]}
+		options.DeltaHints.Paths = map[object.ID]string{f.Files[tip][path]: path}
+		require.Less(t, len(f.WritePack(set, options)), 1000)
+	})
+}
+
+func TestVersionsOfOnePathBecomeDeltas(t *testing.T) {
+	odbtest.RunWithFixture(t, func(t *testing.T, f *odbtest.Fixture) {
+		parent := f.AddRootCommit(1, 100_000)
+		f.AddCompactedPack(parent)
+		tips := []object.ID{f.AddPush(parent)}
+		set, options := f.SelectHistory(f.OpenColdSnapshot(), tips, nil), packgen.Options{OffsetDeltas: true}
+		require.Greater(t, len(f.WritePack(set, options)), 200_000)
+
+		const path = "d0/d0/d0/f0"
+		options.DeltaHints.Paths = map[object.ID]string{f.Files[tips[0]][path]: path, f.Files[parent][path]: path}
+		data := f.WritePack(set, options)
+		require.Less(t, len(data), 102_000)
+		f.RequirePack(f.ListReachable(tips), data)
+	})
+}
+
+// The newest versions are stored whole, and no budget is left for encoding them again.
+func TestFetchCopiesForwardDeltas(t *testing.T) {
+	const fileSize, commitCount = 20_000, 300
+	odbtest.RunWithFixture(t, func(t *testing.T, f *odbtest.Fixture) {
+		root := f.AddRootCommit(100, fileSize)
+		tip := root
+		for range commitCount {
+			tip = f.AddEdit(tip, 1)
+		}
+		f.AddPack(f.ListInCompactedOrder(tip), &trailer.GraphInput{Tips: []object.ID{tip}, MaxForwardBytes: 1 << 20})
+		for _, offsetDeltas := range []bool{false, true} {
+			query := revwalk.Query{Wants: revwalk.Roots{Commits: []object.ID{tip}}, Haves: []object.ID{root}, IsThin: true}
+			selection, err := revwalk.NewWalker(f.OpenColdSnapshot()).SelectObjects(f.Context, query)
+			require.NoError(t, err)
+			data := f.WritePack(selection.Objects, packgen.Options{OffsetDeltas: offsetDeltas, ClientObjects: selection.ClientObjects, DeltaHints: selection.DeltaHints})
+			f.RequirePack(f.ListReachable([]object.ID{tip}, root), data, f.ListReachable([]object.ID{root})...)
+			require.Less(t, len(data), commitCount*1000)
+		}
+	})
+}
