@@ -45,7 +45,7 @@ func (c *logCommand) Run(ctx context.Context, output *console) error {
 }
 
 func (c *logCommand) printLog(ctx context.Context, output *console, log *repolog.Log) error {
-	state, err := log.Sync(ctx)
+	state, err := log.ReadState(ctx, repolog.Fresh)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -83,7 +84,7 @@ func (m *Maintainer) collectRepository(ctx context.Context, visit visit, policy 
 // crash between any two writes leaves an object under uploads/ or due/, which
 // leads a later sweep to the remaining work.
 func (c *collection) runSteps(ctx context.Context) error {
-	state, err := c.repository.Log.Sync(ctx)
+	state, err := c.repository.Log.ReadState(ctx, repolog.Fresh)
 	if err != nil {
 		return err
 	}
@@ -103,7 +104,7 @@ func (c *collection) runSteps(ctx context.Context) error {
 }
 
 // getState returns the newest state that this process knows. Every step may start from a stale one.
-func (c *collection) getState() *repostate.State { return c.repository.Log.GetCachedState() }
+func (c *collection) getState() *repostate.State { return c.repository.Log.NewCursor().State }
 
 func (c *collection) reportProgress(format string, arguments ...any) {
 	if c.observer.OnProgress != nil {

@@ -64,7 +64,7 @@ func (m *Maintainer) runMerge(ctx context.Context, repo *repository.Repository, 
 // Compact runs the merges of every complete group in the repository, whoever owns it.
 func (m *Maintainer) Compact(ctx context.Context, name reponame.Name) error {
 	repo := m.options.OpenRepository(name)
-	state, err := repo.Log.Sync(ctx)
+	state, err := repo.Log.ReadState(ctx, repolog.Fresh)
 	if err != nil {
 		return err
 	}

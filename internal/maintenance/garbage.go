@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -75,7 +76,7 @@ func isNotYoungUpload(stored storedObject) bool { return !isYoungUpload(stored) 
 // collectListedObjects deletes an upload only after it has done or recorded the
 // work that the upload marks. That needs a state that is newer than the listing.
 func (c *collection) collectListedObjects(ctx context.Context, objects []storedObject) error {
-	state, err := c.repository.Log.Sync(ctx)
+	state, err := c.repository.Log.ReadState(ctx, repolog.Fresh)
 	if err != nil {
 		return err
 	}

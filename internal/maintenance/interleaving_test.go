@@ -19,6 +19,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -210,7 +211,7 @@ var pushesOnTopic = map[string]maintenancetest.Commit{"with a pack": secondCommi
 func pushOnTopic(ctx context.Context, c *cluster, pusher *maintenancetest.Instance, commit maintenancetest.Commit) {
 	result, err := pusher.TryPush(ctx, project, "revived", noCommit, commit)
 	assert.NoError(c.t, err)
-	state, err := pusher.Open(project).Log.Sync(ctx)
+	state, err := pusher.Open(project).Log.ReadState(ctx, repolog.Fresh)
 	assert.NoError(c.t, err)
 	_, exists := state.MustViewRefs().Get("refs/heads/revived")
 	assert.Equal(c.t, result.Verdict.IsAccepted(), exists)
@@ -303,7 +304,7 @@ func TestCloneWhosePacksAreDeleted(t *testing.T) {
 }
 
 func countClonedObjects(ctx context.Context, server *maintenancetest.Instance) (int, error) {
-	state, err := server.Open(project).Log.Sync(ctx)
+	state, err := server.Open(project).Log.ReadState(ctx, repolog.Fresh)
 	if err != nil {
 		return 0, err
 	}

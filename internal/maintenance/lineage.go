@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -21,7 +22,7 @@ type syncedRepository struct {
 
 func (m *Maintainer) syncRepository(ctx context.Context, name reponame.Name) (syncedRepository, error) {
 	repo := m.options.OpenRepository(name)
-	state, err := repo.Log.Sync(ctx)
+	state, err := repo.Log.ReadState(ctx, repolog.Fresh)
 	return syncedRepository{repo, state}, err
 }
 

@@ -66,11 +66,11 @@ func (m *Maintainer) submitMergedPack(ctx context.Context, repo *repository.Repo
 }
 
 func (m *Maintainer) buildMergedPack(ctx context.Context, repo *repository.Repository, group mergeGroup, queue *jobQueue) (*repack.Result, error) {
-	state := repo.Log.GetCachedState()
+	state := repo.Log.NewCursor().State
 	if state.Slot < group.getLastSlot() {
 		// The repository was evicted from memory while the merge was queued.
 		var err error
-		if state, err = repo.Log.Sync(ctx); err != nil {
+		if state, err = repo.Log.ReadState(ctx, repolog.Fresh); err != nil {
 			return nil, err
 		}
 	}
@@ -141,7 +141,7 @@ func listTips(ctx context.Context, repo *repository.Repository, state *repostate
 // classifyReadError returns errSuperseded in place of readErr if packs, which
 // are live in state, have since been replaced or pruned: their absence is then no damage.
 func classifyReadError(ctx context.Context, repo *repository.Repository, state *repostate.State, packs []*repostate.Pack, readErr error) error {
-	current, err := repo.Log.Sync(ctx)
+	current, err := repo.Log.ReadState(ctx, repolog.Fresh)
 	if err == nil && (current.ValidationFloor > state.Slot || !areLive(packs, current.Packs) ||
 		state.HasCondemnedPacks() && !current.HasCondemnedPacks()) {
 		return errSuperseded

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -52,7 +53,7 @@ func (c *collection) releaseOrphanPins(ctx context.Context, state *repostate.Sta
 func (c *collection) fenceUnlessHeld(ctx context.Context, pin repostate.Pin) (isOrphan bool, err error) {
 	holder := c.options.OpenRepository(pin.Holder)
 	isPin := func(source repostate.Source) bool { return source.Name == c.repository.Name && source.PinID == pin.ID }
-	state, err := holder.Log.Sync(ctx)
+	state, err := holder.Log.ReadState(ctx, repolog.Fresh)
 	if err != nil || slices.ContainsFunc(state.Sources, isPin) {
 		return false, err
 	}
@@ -62,7 +63,7 @@ func (c *collection) fenceUnlessHeld(ctx context.Context, pin repostate.Pin) (is
 	if err := c.submitFinal(ctx, holder, repostate.Operation{Fence: &repostate.Fence{ValidationFloor: pin.HolderSlot + 1}}); err != nil {
 		return false, err
 	}
-	state = holder.Log.GetCachedState()
+	state = holder.Log.NewCursor().State
 	return state.ValidationFloor > pin.HolderSlot && !slices.ContainsFunc(state.Sources, isPin), nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -157,7 +158,7 @@ func (r syncedRepository) listStoredObjectIDs(ctx context.Context, pack *reposta
 	visible.Format, visible.Packs = summary.Format, []*repostate.Pack{pack}
 	ids, err := listPackObjects(ctx, r.OpenObjects(&visible), pack)
 	if err != nil {
-		if current, syncErr := r.Log.Sync(ctx); syncErr == nil && !current.GetProtectedKeys()[pack.Key] {
+		if current, syncErr := r.Log.ReadState(ctx, repolog.Fresh); syncErr == nil && !current.GetProtectedKeys()[pack.Key] {
 			return nil, errSuperseded
 		}
 	}

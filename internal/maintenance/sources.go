@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -93,7 +94,7 @@ func (c *collection) listPacksOfFormerNames(ctx context.Context, state *repostat
 // isSoleUser reports whether the packs that came from source are stored for
 // this repository alone, as they are after a rename. Copying them then stores nothing twice.
 func (c *collection) isSoleUser(ctx context.Context, source repostate.Source) (bool, error) {
-	state, err := c.options.OpenRepository(source.Name).Log.Sync(ctx)
+	state, err := c.options.OpenRepository(source.Name).Log.ReadState(ctx, repolog.Fresh)
 	if err != nil {
 		return false, err
 	}

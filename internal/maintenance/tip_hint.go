@@ -9,6 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/tiphint"
 )
 
@@ -19,7 +20,7 @@ func (m *Maintainer) updateTipHint(ctx context.Context, repo *repository.Reposit
 	if err != nil && !errors.Is(err, objstore.ErrNotFound) {
 		return fmt.Errorf("read tip hint: %w", err)
 	}
-	state := repo.Log.GetCachedState()
+	state := repo.Log.NewCursor().State
 	header, err := tiphint.DecodeHeader(stored)
 	exists := err == nil
 	if exists && repo.MatchTipHint(state, header) != nil {
@@ -55,7 +56,7 @@ func (m *Maintainer) writeTipHint(ctx context.Context, repo *repository.Reposito
 	if err := m.options.Store.Put(ctx, key, objstore.NewBody(hint)); err != nil {
 		return fmt.Errorf("store tip hint: %w", err)
 	}
-	state, err := repo.Log.Sync(ctx)
+	state, err := repo.Log.ReadState(ctx, repolog.Fresh)
 	if err == nil && repo.MatchTipHint(state, header) == nil {
 		err = m.options.Store.Delete(ctx, key)
 	}

@@ -24,6 +24,6 @@ func (r *Repository) GetKnownCommits(state *repostate.State) []object.ID {
 func (r *Repository) SetKnownCommits(state *repostate.State, ids []object.ID) {
 	if !state.HasCondemnedPacks() {
 		// The snapshot may have moved to a newer state.
-		r.knownCommits.Store(&knownCommits{ids: ids, slot: r.Log.GetCachedState().Slot, validationFloor: state.ValidationFloor})
+		r.knownCommits.Store(&knownCommits{ids: ids, slot: r.Log.NewCursor().State.Slot, validationFloor: state.ValidationFloor})
 	}
 }

@@ -51,9 +51,9 @@ func TestOpenReplacesARepositoryWhoseLogWasRolledBack(t *testing.T) {
 		require.NoError(t, store.Delete(t.Context(), keys.GetSlotKey("acme/app", 1)))
 		time.Sleep(time.Second)
 
-		_, err = manager.Open("acme/app").Log.Sync(t.Context())
+		_, err = manager.Open("acme/app").Log.ReadState(t.Context(), repolog.Fresh)
 		require.ErrorIs(t, err, objstore.ErrUnavailable)
-		state, err := manager.Open("acme/app").Log.Sync(t.Context())
+		state, err := manager.Open("acme/app").Log.ReadState(t.Context(), repolog.Fresh)
 		require.NoError(t, err)
 		assert.Zero(t, state.Slot)
 	})
@@ -110,7 +110,7 @@ func TestRepositoriesWithManyRefsDoNotEvictEachOther(t *testing.T) {
 		opened := []*Repository{manager.Open(names[0]), manager.Open(names[1])}
 		for _, repo := range slices.Repeat(opened, 3) {
 			require.Same(t, repo, manager.Open(repo.Name))
-			state, err := repo.Log.Sync(t.Context())
+			state, err := repo.Log.ReadState(t.Context(), repolog.Fresh)
 			require.NoError(t, err)
 			ref, err := repo.Log.GetRef(t.Context(), state, "refs/heads/7")
 			require.NoError(t, err)

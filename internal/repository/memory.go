@@ -10,7 +10,7 @@ const (
 
 // EstimateReadMemory returns what a request should reserve to read the repository's objects. It sends no request.
 func (r *Repository) EstimateReadMemory() int64 {
-	state := r.Log.GetCachedState()
+	state := r.Log.NewCursor().State
 	if state.Slot == 0 {
 		return MaxReadMemory
 	}

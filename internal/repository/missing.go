@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -51,7 +52,7 @@ func (r *Repository) CheckExistence(state *repostate.State) error {
 
 // SyncExisting returns a fresh state, or a *MissingError if that holds no repository.
 func (r *Repository) SyncExisting(ctx context.Context) (*repostate.State, error) {
-	state, err := r.Log.Sync(ctx)
+	state, err := r.Log.ReadState(ctx, repolog.Fresh)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +62,7 @@ func (r *Repository) SyncExisting(ctx context.Context) (*repostate.State, error)
 
 // SyncCreatable is SyncExisting for a write that creates the repository if the name is free. A redirect occupies the name.
 func (r *Repository) SyncCreatable(ctx context.Context) (*repostate.State, error) {
-	state, err := r.Log.Sync(ctx)
+	state, err := r.Log.ReadState(ctx, repolog.Fresh)
 	if err == nil && state.Status == repostate.Redirected {
 		err = r.CheckExistence(state)
 	}

@@ -3,6 +3,7 @@
 package repository
 
 import (
+	"context"
 	"sync/atomic"
 
 	"github.com/veltrane/packlog/internal/repository/odb"
@@ -38,11 +39,15 @@ type Repository struct {
 
 // OpenObjects returns the objects of state, which must come from r.Log. It sends no request.
 func (r *Repository) OpenObjects(state *repostate.State) *odb.Snapshot {
-	return r.objects.OpenSnapshot(state, r.Log.Sync)
+	return r.objects.OpenSnapshot(state, r.readFreshState)
+}
+
+func (r *Repository) readFreshState(ctx context.Context) (*repostate.State, error) {
+	return r.Log.ReadState(ctx, repolog.Fresh)
 }
 
 func (r *Repository) estimateSize() int64 {
-	state := r.Log.GetCachedState()
+	state := r.Log.NewCursor().State
 	size := state.Refs.EstimateSize()
 	if known := r.knownCommits.Load(); known != nil {
 		size += int64(cap(known.ids) * bytesPerID)

@@ -35,7 +35,7 @@ func (r *Repository) OpenObjectsWithSourcePack(ctx context.Context, state *repos
 		return nil
 	}
 	combined := &repostate.State{Metadata: repostate.Metadata{Settings: state.Settings, Packs: append(optimized, state.Packs...)}}
-	return r.objects.OpenSnapshot(combined, r.Log.Sync)
+	return r.objects.OpenSnapshot(combined, r.readFreshState)
 }
 
 // inheritsUnoptimizedPack reports whether the largest pack of a fork is inherited, large and not optimized.

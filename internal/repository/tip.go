@@ -42,7 +42,7 @@ func (r *Repository) FindTipBlocks(state *repostate.State) *odb.TipBlocks {
 
 // StartTipLoad reads the tip hint beside the first sync. With a cached state the pack itself is as near.
 func (r *Repository) StartTipLoad() {
-	if r.Log.GetCachedState().Slot > 0 {
+	if r.Log.NewCursor().State.Slot > 0 {
 		return
 	}
 	done := make(chan struct{})

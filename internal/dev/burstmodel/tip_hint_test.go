@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/tiphint"
 )
@@ -103,7 +104,7 @@ func TestHintThatIsStoredAfterADeletionIsRemoved(t *testing.T) {
 func (c *cluster) deleteRepository() {
 	deleter := c.newNode(c.memory, false)
 	log := deleter.Repositories.Open(repositoryName).Log
-	state, err := log.Sync(c.t.Context())
+	state, err := log.ReadState(c.t.Context(), repolog.Fresh)
 	require.NoError(c.t, err)
 	result, err := log.Submit(c.t.Context(), repostate.Operation{ValidatedAt: state.Slot, Delete: &repostate.Delete{}}, nil)
 	require.NoError(c.t, err)

@@ -112,7 +112,7 @@ func (e *execution) newInstance(index int, store objstore.Store) *instance {
 func (e *execution) startInstances() {
 	creator := e.newInstance(-1, e.store.memory)
 	for branch := range initialSlotCount {
-		require.NoError(e.t, e.submitPush(e.t.Context(), creator, -1-branch, creator.log.GetCachedState()))
+		require.NoError(e.t, e.submitPush(e.t.Context(), creator, -1-branch, creator.log.NewCursor().State))
 	}
 	require.NoError(e.t, creator.log.Settle(e.t.Context()))
 	var group sync.WaitGroup
@@ -121,7 +121,7 @@ func (e *execution) startInstances() {
 		e.instances = append(e.instances, started)
 		group.Go(func() {
 			for count := 0; !e.isCold && count < 30; count++ {
-				_, err := started.log.Sync(e.t.Context())
+				_, err := started.log.ReadState(e.t.Context(), repolog.Fresh)
 				assert.NoError(e.t, err)
 			}
 		})
@@ -163,7 +163,7 @@ func (e *execution) runClone(_ int, random *rand.Rand) {
 	ctx := admission.WithPriority(e.t.Context(), admission.Low)
 	_, _ = e.instances[random.IntN(e.instanceCount)].log.ReadState(ctx, repolog.Bounded)
 	server := e.instances[random.IntN(e.instanceCount)]
-	state, _ := server.log.Sync(ctx)
+	state, _ := server.log.ReadState(ctx, repolog.Fresh)
 	var group sync.WaitGroup
 	for _, pack := range state.Packs[max(0, len(state.Packs)-e.cloneReadCount):] {
 		group.Go(func() { _, _ = server.store.Get(ctx, pack.Key, objstore.Range{}) })
@@ -204,7 +204,7 @@ func (e *execution) attemptPush(branch int, reader, writer *instance) (submitted
 	ctx, cancel := context.WithTimeout(e.t.Context(), cmp.Or(e.timeout, defaultTimeout))
 	defer cancel()
 	reader.log.ExpectPush()
-	state, err := reader.log.Sync(ctx)
+	state, err := reader.log.ReadState(ctx, repolog.Fresh)
 	if _, exists := state.MustViewRefs().Get(formatBranch(branch)); exists || err != nil {
 		return time.Now(), err
 	}
@@ -254,7 +254,7 @@ func (e *execution) recordPush(branch int, startAt, submittedAt time.Time) {
 // checkLog counts the slots, and requires that no push was accepted twice or, unless clients retry, decided twice.
 func (e *execution) checkLog() {
 	log := e.newInstance(-2, e.store.memory).log
-	state, err := log.Sync(e.t.Context())
+	state, err := log.ReadState(e.t.Context(), repolog.Fresh)
 	require.NoError(e.t, err)
 	isDecided := map[string]bool{}
 	for record, err := range log.ReadRecords(e.t.Context(), initialSlotCount+1, state.Slot) {

@@ -186,7 +186,7 @@ func (w *fixtureWriter) writeLargeRepository(store objstore.Store) {
 	defer logs.Close()
 	var state *repostate.State
 	waitUntil(w.t, "a merge", func() bool {
-		state, _ = logs.Open(name).Sync(w.t.Context())
+		state, _ = logs.Open(name).ReadState(w.t.Context(), repolog.Fresh)
 		return len(state.Packs) > 0 && len(state.Packs) < 9
 	})
 	heartbeat := state.Decide(nil, repostate.Stamp{Time: state.Time, WriterID: 1, Combining: true})

@@ -49,8 +49,8 @@ var mutations = []struct {
 	{"invariant 4 checkpoint omits decided uploads", []patch{{"repository/repostate/checkpoint.go", "s.decided.listUnexpired(s.Slot)", "nil"}}},
 	{"invariant 4 expiry is ignored", []patch{{"repository/repostate/record.go", "s.Slot < window.Expiry &&", ""}}},
 	{"invariant 4 checkpoint skips a verdict", []patch{{"repository/repolog/announcement.go", "max(window.Base, state.Slot) < target.Metadata.Slot &&", "false &&"}}},
-	{"invariant 5 read joins a probe in flight", []patch{{"repository/repolog/sync.go",
-		"return r.awaitRound(ctx, r.joinNextRound())", "return r.awaitRound(ctx, r.joinAnyRound())"}}},
+	{"invariant 5 read joins a probe in flight", []patch{{"repository/repolog/freshness.go",
+		"round = r.joinNextRound()", "round = r.joinAnyRound()"}}},
 	{"invariant 5 zero old value matches any", []patch{{"repository/repostate/push.go",
 		"case current.ID == update.Old:", "case current.ID == update.Old, update.Old.IsZero():"}}},
 	{"invariant 6 references are not checked", []patch{{"service/ingest/closure.go",
@@ -95,7 +95,7 @@ var mutations = []struct {
 			r.frozen.RenameTargetSlot = r.target.state.Slot
 		}`}}},
 	{"invariant 10 capabilities come from cached state", []patch{{"service/uploadpack/v2.go",
-		"state, err := s.repo.SyncExisting(ctx)", `state, err := s.repo.Log.GetCachedState(), error(nil)
+		"state, err := s.repo.SyncExisting(ctx)", `state, err := s.repo.Log.NewCursor().State, error(nil)
 		if !state.Exists() {
 			state, err = s.repo.SyncExisting(ctx)
 		}`}}},

@@ -43,7 +43,7 @@ func (c *client) sendPush(ctx context.Context, plan *pushPlan) {
 			push.Pack = bytes.NewReader(data)
 		}
 		repo := server.Repositories.Open(c.repository)
-		cachedSequence = repo.Log.GetCachedState().Sequence
+		cachedSequence = repo.Log.NewCursor().State.Sequence
 		result, err := server.Ingester.Push(ctx, repo, push)
 		if verdict = result.Verdict; err != nil {
 			verdict = repostate.Verdict{}

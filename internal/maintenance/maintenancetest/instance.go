@@ -58,7 +58,7 @@ func (i *Instance) Open(name reponame.Name) *repository.Repository {
 
 // Sync returns the current state of a repository.
 func (i *Instance) Sync(name reponame.Name) *repostate.State {
-	state, err := i.Open(name).Log.Sync(i.t.Context())
+	state, err := i.Open(name).Log.ReadState(i.t.Context(), repolog.Fresh)
 	require.NoError(i.t, err)
 	return state
 }

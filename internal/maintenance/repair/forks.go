@@ -29,7 +29,7 @@ func readForks(ctx context.Context, logs *repolog.Client, source reponame.Name, 
 		}
 		name := operation.AddPin.Holder
 		isRead[name] = true
-		state, err := logs.Open(name).Sync(ctx)
+		state, err := logs.Open(name).ReadState(ctx, repolog.Fresh)
 		if err != nil {
 			return nil, fmt.Errorf("read fork %s: %w", name, err)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -13,7 +14,7 @@ func (c *checker) checkSources(ctx context.Context) error {
 		if !c.state.NeedsSource(source) {
 			continue
 		}
-		origin, err := c.Logs.Open(source.Name).Sync(ctx)
+		origin, err := c.Logs.Open(source.Name).ReadState(ctx, repolog.Fresh)
 		if err != nil {
 			return err
 		}

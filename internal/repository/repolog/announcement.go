@@ -57,7 +57,7 @@ func (c *committer) announceOperation(ctx context.Context, operation repostate.O
 		return nil, err
 	}
 	announced := c.registerAnnouncement(keys.Upload{Hash: hash, HasPack: storedPack != nil}, &operation, window)
-	if current, _ := c.reader.watchView(); !current.isPaced() {
+	if current, _ := c.reader.watchPosition(); !current.isPaced() {
 		c.startLookAhead(current)
 	}
 	err = c.reader.store.Put(ctx, announced.key, body)
@@ -77,7 +77,7 @@ func (c *committer) announceOperation(ctx context.Context, operation repostate.O
 }
 
 // startLookAhead reads newer slots during an upload, so that the first slot attempt starts from a newer state.
-func (c *committer) startLookAhead(current view) {
+func (c *committer) startLookAhead(current position) {
 	if current.head > current.state.Slot { // The round in flight ends at that head.
 		c.client.startTask(func(ctx context.Context) { _ = c.reader.fetchSlot(ctx, current.head+1) })
 	}
@@ -88,7 +88,7 @@ func (c *committer) startLookAhead(current view) {
 // every slot that may hold the verdict, and skips none of them by a checkpoint.
 func (c *committer) registerAnnouncement(upload keys.Upload, operation *repostate.Operation, window uint64) (announced *announcement) {
 	inlineManifest := c.client.encodeInlineManifest(operation, upload.HasPack)
-	c.reader.withView(func(current view) {
+	c.reader.withPosition(func(current position) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		upload.Base, upload.Expiry = current.head, current.head+c.estimateUnseenSlots(current)+window
@@ -101,7 +101,7 @@ func (c *committer) registerAnnouncement(upload keys.Upload, operation *repostat
 }
 
 // chooseShard spreads small pushes over the shards if the last slot asks for that.
-func chooseShard(current view, upload keys.Upload, operation *repostate.Operation) int {
+func chooseShard(current position, upload keys.Upload, operation *repostate.Operation) int {
 	isRequested := current.state.HasUploadShards && current.state.LastShardedSlot == current.state.Slot && time.Since(current.writtenAt) < maxShardRequestAge
 	if !isRequested || !upload.HasPack || operation.Push == nil || operation.Pack.Size > maxShardedSize {
 		return 0
@@ -110,7 +110,7 @@ func chooseShard(current view, upload keys.Upload, operation *repostate.Operatio
 }
 
 // estimateUnseenSlots returns how many slots a combiner may have written after the head of current.
-func (c *committer) estimateUnseenSlots(current view) uint64 {
+func (c *committer) estimateUnseenSlots(current position) uint64 {
 	if current.isPaced() {
 		return uint64(min(current.countDueSlots(), int(maxBurstBaseAge)))
 	}

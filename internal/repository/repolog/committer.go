@@ -63,7 +63,7 @@ func (c *committer) runCommitter(ctx context.Context) {
 		if err == nil {
 			continue
 		}
-		if slot := c.reader.GetCachedState().Slot; slot != failedSlot {
+		if slot := c.reader.getState().Slot; slot != failedSlot {
 			failureCount, failedSlot = 0, slot
 		}
 		failureCount++

@@ -35,7 +35,7 @@ func (d *driver) runPolicy(ctx context.Context) error {
 		if d.failure != nil {
 			return d.failure
 		}
-		current, changed := d.reader.watchView()
+		current, changed := d.reader.watchPosition()
 		d.queue.advanceTo(current.state)
 		switch action := d.policy.ChooseAction(d.newObservation(current)); action.Kind {
 		case commitpolicy.Stop:
@@ -51,7 +51,7 @@ func (d *driver) runPolicy(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (d *driver) newObservation(current view) *commitpolicy.Observation {
+func (d *driver) newObservation(current position) *commitpolicy.Observation {
 	state, queue := current.state, d.queue.describe()
 	queue.IsThrottled = len(queue.Unread) > 0 && d.client.manifestReads.IsThrottled(keys.GetUploadsPrefix(d.reader.name, 0))
 	return &commitpolicy.Observation{
@@ -97,7 +97,7 @@ func (d *driver) startAction(ctx context.Context, action *commitpolicy.Action, s
 
 // probeSlot applies slot if it exists. Its absence shows the head only if the slot before it exists.
 func (d *driver) probeSlot(ctx context.Context, slot uint64) error {
-	known, _ := d.reader.watchView()
+	known, _ := d.reader.watchPosition()
 	fetchSlot, sentAt := d.reader.fetchSlot, time.Now()
 	if known.isPaced() {
 		fetchSlot = d.reader.fetchExpectedSlot
@@ -105,7 +105,7 @@ func (d *driver) probeSlot(ctx context.Context, slot uint64) error {
 	if err := fetchSlot(ctx, slot); !errors.Is(err, objstore.ErrNotFound) || slot <= known.head {
 		return reportGap(err)
 	}
-	if current, _ := d.reader.watchView(); slot <= current.head+1 {
+	if current, _ := d.reader.watchPosition(); slot <= current.head+1 {
 		d.reader.observeHead(slot-1, sentAt)
 	}
 	return nil

@@ -69,7 +69,7 @@ func createBranches(t *testing.T, log *Log, first, last int) {
 
 func syncLog(t *testing.T, log *Log) *repostate.State {
 	t.Helper()
-	state, err := log.Sync(t.Context())
+	state, err := log.ReadState(t.Context(), Fresh)
 	require.NoError(t, err)
 	return state
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -44,10 +45,10 @@ type Cursor struct {
 func (r *Reader) NewCursor() *Cursor {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return &Cursor{State: r.view.state, reader: r, startedAt: time.Now(), earlierRoundCount: r.startedRoundCount}
+	return &Cursor{State: r.position.state, reader: r, startedAt: time.Now(), earlierRoundCount: r.startedRoundCount}
 }
 
-// ReadState returns a state of the given freshness.
+// ReadState returns a state of the given freshness, for a request that needs only one.
 func (r *Reader) ReadState(ctx context.Context, freshness Freshness) (*repostate.State, error) {
 	cursor := r.NewCursor()
 	err := cursor.Advance(ctx, freshness)
@@ -92,19 +93,19 @@ func (c *Cursor) readState(ctx context.Context, freshness Freshness) (*repostate
 	r := c.reader
 	switch freshness {
 	case Loaded:
-		current, err := r.waitForView(ctx, func(current view) bool { return current.state.Slot > 0 || r.hasRecentState(current) })
+		current, err := r.waitForPosition(ctx, func(current position) bool { return current.state.Slot > 0 || r.hasRecentState(current) })
 		return current.state, err
 	case Bounded:
 		return c.readStateSince(ctx, c.startedAt.Add(-min(maxBoundedAge, c.startedAt.Sub(c.AuthorizedSince))))
 	case Recent:
-		current, err := r.waitForView(ctx, r.hasRecentState)
+		current, err := r.waitForPosition(ctx, r.hasRecentState)
 		return current.state, err
 	default:
 		return c.readStateSince(ctx, c.startedAt)
 	}
 }
 
-func (r *Reader) hasRecentState(current view) bool {
+func (r *Reader) hasRecentState(current position) bool {
 	return current.head == current.state.Slot && current.hasRecentHead(r.client.toDuration(recentAge))
 }
 
@@ -114,14 +115,14 @@ func (c *Cursor) readStateSince(ctx context.Context, instant time.Time) (*repost
 	r := c.reader
 	r.observeRead()
 	r.mutex.Lock()
-	current, running, isCompleted := r.view, r.runningRound, r.completedRoundNumber > c.earlierRoundCount
+	current, round, isCompleted := r.position, r.runningRound, r.completedRoundNumber > c.earlierRoundCount
 	r.mutex.Unlock()
-	switch {
-	case isCompleted, current.head == current.state.Slot && current.freshAt.After(instant):
+	if isCompleted || current.isCurrentSince(instant) {
 		return current.state, nil
-	case running != nil && running.number > c.earlierRoundCount:
-		return r.awaitRound(ctx, running)
-	default:
-		return r.Sync(ctx)
 	}
+	if round == nil || round.number <= c.earlierRoundCount {
+		round = r.joinNextRound()
+	}
+	defer trace.StartWait(ctx, trace.PhaseSync)()
+	return r.awaitRound(ctx, round)
 }

@@ -44,7 +44,7 @@ func (r Result) GetOperation() *repostate.Operation {
 // ID it returns that of an earlier copy, or else makes the rejection that of every later one.
 // An Invalid verdict is not recorded, because a copy may carry the objects that this one lacked.
 func (o *Observation) Refuse(ctx context.Context, actor string, id repostate.RequestID, refusal *repostate.Refusal) (Result, error) {
-	state := o.log.GetCachedState()
+	state := o.log.getState()
 	if id == 0 || state.Status == repostate.Absent {
 		return Result{Verdict: refusal.Verdict}, nil
 	}
@@ -89,7 +89,7 @@ func (o *Observation) replayRequest(ctx context.Context, id repostate.RequestID,
 	var readErr error
 	var read sync.WaitGroup
 	read.Go(func() { record, readErr = o.log.ReadRecord(ctx, slot) })
-	state, err := o.log.Sync(ctx)
+	state, err := o.log.ReadState(ctx, Fresh)
 	read.Wait()
 	if err := errors.Join(err, readErr); err != nil {
 		return Result{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)

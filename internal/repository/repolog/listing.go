@@ -86,7 +86,7 @@ func (g logListing) chooseCheckpoints(fromSlot, lastSlot uint64) []keys.Checkpoi
 // catchUpByListing lists the log, then reads checkpoints and tail at once: two
 // round trips. A cold Reader needs only the first if the latest checkpoint is at the head.
 func (r *Reader) catchUpByListing(ctx context.Context) error {
-	known, _ := r.watchView()
+	known, _ := r.watchPosition()
 	awaitConfirmation := r.startRollbackCheck(known)
 	var latestRead <-chan *repostate.Checkpoint
 	if known.state.Slot == 0 {
@@ -127,7 +127,7 @@ func (r *Reader) catchUpByListing(ctx context.Context) error {
 }
 
 func (r *Reader) loadListing(ctx context.Context, listing logListing) error {
-	tailStart := r.GetCachedState().Slot
+	tailStart := r.getState().Slot
 	var group errgroup.Group
 	if names := listing.chooseCheckpoints(tailStart, listing.head); len(names) > 0 {
 		tailStart = names[len(names)-1].Slot
@@ -136,7 +136,7 @@ func (r *Reader) loadListing(ctx context.Context, listing logListing) error {
 	group.Go(func() error { return r.fetchExistingSlots(ctx, tailStart+1, listing.head) })
 	err := group.Wait()
 	if err == nil && listing.head >= tailStart+longTailLength {
-		r.listener.handleLongTail(r.GetCachedState())
+		r.listener.handleLongTail(r.getState())
 	}
 	return err
 }
@@ -151,7 +151,7 @@ func (r *Reader) fetchCheckpoints(ctx context.Context, names []keys.Checkpoint) 
 		if lastRequiredSlot == 0 {
 			return nil
 		}
-		if err := r.fetchExistingSlots(ctx, r.GetCachedState().Slot+1, lastRequiredSlot); err != nil {
+		if err := r.fetchExistingSlots(ctx, r.getState().Slot+1, lastRequiredSlot); err != nil {
 			return err
 		}
 	}

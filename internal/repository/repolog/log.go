@@ -36,7 +36,7 @@ func (l *Log) StartTask(task func(ctx context.Context)) { l.client.startTask(tas
 // Settle writes a checkpoint at the head and deletes the older ones, so that
 // an idle repository stores no old state and opens in one round trip.
 func (l *Log) Settle(ctx context.Context) error {
-	state, err := l.Sync(ctx)
+	state, err := l.ReadState(ctx, Fresh)
 	if err != nil || state.Slot == 0 {
 		return err
 	}

@@ -46,7 +46,7 @@ func (l *Log) StartObservation(ctx context.Context) *Observation {
 	observation := &Observation{log: l, startedAt: time.Now()}
 	go func() {
 		for ctx.Err() == nil {
-			_, changed := l.watchView()
+			_, changed := l.watchPosition()
 			isFinal := observation.advanceSlot()
 			if isFinal {
 				return
@@ -62,7 +62,7 @@ func (l *Log) StartObservation(ctx context.Context) *Observation {
 
 // advanceSlot moves the observed slot to the head, unless it is final.
 func (o *Observation) advanceSlot() (isFinal bool) {
-	current, _ := o.log.watchView()
+	current, _ := o.log.watchPosition()
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.isFresh || !o.submittedAt.IsZero() && o.log.client.getAge(o.submittedAt) > maxObservationDelay {

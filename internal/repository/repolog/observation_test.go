@@ -25,7 +25,7 @@ func TestSlowUploadIsNotRefusedForAChangeBeforeItsRequest(t *testing.T) {
 		}))
 		syncLog(t, log)
 		synctest.Wait()
-		log.view.slotInterval = testLatency
+		log.position.slotInterval = testLatency
 		time.Sleep(time.Millisecond)
 
 		creation, deletion := newBranchUpdate("lock", object.ID{}, newID(1)), newBranchUpdate("lock", newID(1), object.ID{})

@@ -20,37 +20,37 @@ const (
 
 // GetQuietTime returns how long the newest slot had been the newest at the last sync.
 func (r *Reader) GetQuietTime() time.Duration {
-	current, _ := r.watchView()
+	current, _ := r.watchPosition()
 	return current.freshAt.Sub(current.writtenAt)
 }
 
 // IsBusy reports whether slots have probably followed the cached state.
 func (r *Reader) IsBusy() bool {
-	current, _ := r.watchView()
+	current, _ := r.watchPosition()
 	return r.isBusy(current)
 }
 
 // HasBurst reports whether the last sync found several decisions within a few round trips.
 func (r *Reader) HasBurst() bool {
-	current, _ := r.watchView()
+	current, _ := r.watchPosition()
 	return r.isBusy(current) && current.state.Combining && current.decisionCount >= minOnsetDecisionCount
 }
 
-func (r *Reader) isBusy(current view) bool {
+func (r *Reader) isBusy(current position) bool {
 	return current.state.Slot > 0 && r.listener.expectsSlotAfter(current.state) && r.client.toRoundTrips(current.freshAt.Sub(current.writtenAt)) < busyAge
 }
 
-func (r *Reader) isUrgent(current view) bool { return r.client.getAge(current.pushAt) < 1 }
+func (r *Reader) isUrgent(current position) bool { return r.client.getAge(current.pushAt) < 1 }
 
 // isOverdue reports whether slot exists, or should by the recent rate.
 func (r *Reader) isOverdue(slot uint64) bool {
-	current, _ := r.watchView()
+	current, _ := r.watchPosition()
 	return slot <= current.head || !current.isPaced() && r.isBusy(current) && roundTrips(slot-current.head)+overdueAge < r.client.getAge(current.freshAt)
 }
 
 // planProbes returns the number of slots to probe in each attempt before a listing. For a push, the
 // first attempt covers every slot that may exist, also if a burst has begun since the last sync.
-func (r *Reader) planProbes(current view) []int {
+func (r *Reader) planProbes(current position) []int {
 	age, knownCount := r.client.getAge(current.freshAt), int(current.head-current.state.Slot)
 	isBusy, isUrgent := r.isBusy(current), r.isUrgent(current)
 	switch {

@@ -51,7 +51,7 @@ func (c *committer) proposeSlot(ctx context.Context, state *repostate.State, pro
 		c.reader.observeHead(record.Slot, time.Time{})
 		return false, c.preemptVersion1Combiner(ctx)
 	default:
-		_, syncErr := c.reader.Sync(ctx)
+		_, syncErr := c.reader.ReadState(ctx, Fresh)
 		return false, errors.Join(fmt.Errorf("create slot %d of %s: %w", record.Slot, c.reader.name, err), syncErr)
 	}
 }
@@ -82,7 +82,7 @@ func (c *committer) newStamp(mark commitpolicy.Mark) repostate.Stamp {
 }
 
 // getMark is the inverse of newStamp, for the last applied slot.
-func getMark(current view) commitpolicy.Mark {
+func getMark(current position) commitpolicy.Mark {
 	if current.isVersion1() {
 		return commitpolicy.Mark{}
 	}
@@ -99,7 +99,7 @@ func toMilliseconds(duration time.Duration) uint16 {
 }
 
 // isPaced reports whether the last applied slot states an interval.
-func (v *view) isPaced() bool { return v.slotInterval > 0 }
+func (p *position) isPaced() bool { return p.slotInterval > 0 }
 
 // countDueSlots returns the number of slots that a pacing combiner may have written after the state's.
-func (v *view) countDueSlots() int { return int(time.Since(v.writtenAt) / v.slotInterval) }
+func (p *position) countDueSlots() int { return int(time.Since(p.writtenAt) / p.slotInterval) }

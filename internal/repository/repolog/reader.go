@@ -30,9 +30,9 @@ type Reader struct {
 	// reloadPermit admits one call of replaceLostTable at a time.
 	reloadPermit *semaphore.Weighted
 
-	mutex sync.Mutex
-	view  view
-	// changed is closed and replaced when view changes.
+	mutex    sync.Mutex
+	position position
+	// changed is closed and replaced when position changes.
 	changed chan struct{}
 	// unapplied holds the records that arrived before their predecessors.
 	unapplied    map[uint64]*repostate.Record
@@ -68,7 +68,7 @@ func newReader(client *Client, name reponame.Name, listener slotListener) *Reade
 		client: client, name: name, store: guard.wrapStore(client.store), guard: guard, listener: listener,
 		reloadPermit: semaphore.NewWeighted(1),
 		syncPermits:  make(chan struct{}, maxConcurrentRounds),
-		view:         view{state: &repostate.State{}},
+		position:     position{state: &repostate.State{}},
 		changed:      make(chan struct{}),
 		unapplied:    map[uint64]*repostate.Record{},
 	}
@@ -76,8 +76,8 @@ func newReader(client *Client, name reponame.Name, listener slotListener) *Reade
 	return r
 }
 
-// view is what a Reader knows at one instant.
-type view struct {
+// position is how far a Reader has read the log at one instant, and what it knows about the head.
+type position struct {
 	state *repostate.State
 	// head is the newest slot that is known to exist. It is not before state.Slot.
 	head uint64
@@ -101,35 +101,40 @@ type view struct {
 	floorRaisedAt time.Time
 }
 
-func (v *view) raiseHead(slot uint64) {
-	if slot > v.head {
-		v.head, v.headAbsentAt = slot, v.freshAt
+func (p *position) raiseHead(slot uint64) {
+	if slot > p.head {
+		p.head, p.headAbsentAt = slot, p.freshAt
 	}
 }
 
 // hasRecentHead reports whether head was the newest slot within maxAge. A paced slot was that when it was written.
-func (v *view) hasRecentHead(maxAge time.Duration) bool {
-	return time.Since(v.freshAt) < maxAge || v.isPaced() && time.Since(v.writtenAt) < maxAge
+func (p *position) hasRecentHead(maxAge time.Duration) bool {
+	return time.Since(p.freshAt) < maxAge || p.isPaced() && time.Since(p.writtenAt) < maxAge
 }
 
-// GetCachedState returns the last applied state, which may be of any age.
-func (r *Reader) GetCachedState() *repostate.State {
-	current, _ := r.watchView()
+// isCurrentSince reports whether state holds every slot that was created up to instant.
+func (p *position) isCurrentSince(instant time.Time) bool {
+	return p.head == p.state.Slot && p.freshAt.After(instant)
+}
+
+// getState returns the last applied state, which may be of any age.
+func (r *Reader) getState() *repostate.State {
+	current, _ := r.watchPosition()
 	return current.state
 }
 
-// watchView returns the view, and a channel that is closed at the next change.
-func (r *Reader) watchView() (view, <-chan struct{}) {
+// watchPosition returns the position, and a channel that is closed at the next change.
+func (r *Reader) watchPosition() (position, <-chan struct{}) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.view, r.changed
+	return r.position, r.changed
 }
 
-// withView calls use with the view, which does not change meanwhile.
-func (r *Reader) withView(use func(current view)) {
+// withPosition calls use with the position, which does not change meanwhile.
+func (r *Reader) withPosition(use func(current position)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	use(r.view)
+	use(r.position)
 }
 
 func (r *Reader) notifyLocked() {
@@ -141,9 +146,9 @@ func (r *Reader) notifyLocked() {
 func (r *Reader) observeHead(head uint64, freshAt time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.view.raiseHead(head)
-	if freshAt.After(r.view.freshAt) {
-		r.view.freshAt = freshAt
+	r.position.raiseHead(head)
+	if freshAt.After(r.position.freshAt) {
+		r.position.freshAt = freshAt
 	}
 	r.notifyLocked()
 }
@@ -151,19 +156,19 @@ func (r *Reader) observeHead(head uint64, freshAt time.Time) {
 func (r *Reader) observeRead() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.view.readAt = time.Now()
+	r.position.readAt = time.Now()
 }
 
 // ExpectPush makes the next syncs spend requests to save a round trip, because a push waits for them.
 func (r *Reader) ExpectPush() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.view.pushAt = time.Now()
+	r.position.pushAt = time.Now()
 }
 
 // ExpectUpload is ExpectPush for the request with the pack, which needs no sync if the log is quiet and its head recent.
 func (r *Reader) ExpectUpload() {
-	if current, _ := r.watchView(); r.isBusy(current) || !current.hasRecentHead(r.client.toDuration(maxBaseAge)) {
+	if current, _ := r.watchPosition(); r.isBusy(current) || !current.hasRecentHead(r.client.toDuration(maxBaseAge)) {
 		r.ExpectPush()
 	}
 }
@@ -171,15 +176,15 @@ func (r *Reader) ExpectUpload() {
 func (r *Reader) hasRecord(slot uint64) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return slot <= r.view.state.Slot || r.unapplied[slot] != nil
+	return slot <= r.position.state.Slot || r.unapplied[slot] != nil
 }
 
 // publishRecord applies a record of the log as soon as its predecessors are applied.
 func (r *Reader) publishRecord(record *repostate.Record) {
 	r.mutex.Lock()
-	if record.Slot > r.view.state.Slot {
+	if record.Slot > r.position.state.Slot {
 		r.unapplied[record.Slot] = record
-		r.view.raiseHead(record.Slot)
+		r.position.raiseHead(record.Slot)
 	}
 	r.applyRecordsAndUnlock()
 }
@@ -190,17 +195,17 @@ func (r *Reader) publishRecord(record *repostate.Record) {
 func (r *Reader) publishCheckpoint(checkpoints ...*repostate.Checkpoint) (lastRequiredSlot uint64) {
 	r.mutex.Lock()
 	defer r.applyRecordsAndUnlock()
-	lastRequiredSlot = r.listener.findLastRequiredSlot(r.view.state, checkpoints[len(checkpoints)-1])
+	lastRequiredSlot = r.listener.findLastRequiredSlot(r.position.state, checkpoints[len(checkpoints)-1])
 	for _, checkpoint := range checkpoints {
 		switch {
-		case lastRequiredSlot != 0 || checkpoint.Metadata.Slot <= r.view.state.Slot:
-		case checkpoint.CanApplyTo(r.view.state):
-			r.setStateLocked(r.view.state.ApplyCheckpoint(checkpoint), 0)
+		case lastRequiredSlot != 0 || checkpoint.Metadata.Slot <= r.position.state.Slot:
+		case checkpoint.CanApplyTo(r.position.state):
+			r.setStateLocked(r.position.state.ApplyCheckpoint(checkpoint), 0)
 		default:
 			lastRequiredSlot = checkpoint.Metadata.Slot
 		}
 	}
-	maps.DeleteFunc(r.unapplied, func(slot uint64, _ *repostate.Record) bool { return slot <= r.view.state.Slot })
+	maps.DeleteFunc(r.unapplied, func(slot uint64, _ *repostate.Record) bool { return slot <= r.position.state.Slot })
 	return lastRequiredSlot
 }
 
@@ -210,7 +215,7 @@ func (r *Reader) publishCheckpoint(checkpoints ...*repostate.Checkpoint) (lastRe
 func (r *Reader) applyRecordsAndUnlock() (missing []*repostate.RefBlock) {
 	var followUps []func()
 	for {
-		previous := r.view.state
+		previous := r.position.state
 		record := r.unapplied[previous.Slot+1]
 		if record == nil {
 			break
@@ -224,9 +229,9 @@ func (r *Reader) applyRecordsAndUnlock() (missing []*repostate.RefBlock) {
 			r.recordsDuringReload = append(r.recordsDuringReload, record)
 		}
 		if record.IsVersion1 {
-			r.view.lastVersion1Slot = record.Slot
+			r.position.lastVersion1Slot = record.Slot
 		}
-		r.view.decisionCount = r.countDecisions(r.view, record)
+		r.position.decisionCount = r.countDecisions(r.position, record)
 		r.setStateLocked(state, time.Duration(record.IntervalMilliseconds)*time.Millisecond)
 		r.recentPushes.addRecord(record)
 		r.tail.handleRecord(record)
@@ -244,11 +249,11 @@ func (r *Reader) applyRecordsAndUnlock() (missing []*repostate.RefBlock) {
 // setStateLocked advances the state. The slot's own timestamp is trusted only
 // inside the bounds that the local clock gives, so that clock skew costs little.
 func (r *Reader) setStateLocked(state *repostate.State, slotInterval time.Duration) {
-	r.view.raiseHead(state.Slot)
-	if r.view.state.Slot > 0 && state.Floor > r.view.state.Floor {
-		r.view.floorRaisedAt = time.Now()
+	r.position.raiseHead(state.Slot)
+	if r.position.state.Slot > 0 && state.Floor > r.position.state.Floor {
+		r.position.floorRaisedAt = time.Now()
 	}
-	age := max(0, min(r.client.options.ReadWallClock().Sub(state.Time.ToTime()), time.Since(r.view.headAbsentAt)))
-	r.view.state, r.view.writtenAt, r.view.slotInterval = state, time.Now().Add(-age), slotInterval
+	age := max(0, min(r.client.options.ReadWallClock().Sub(state.Time.ToTime()), time.Since(r.position.headAbsentAt)))
+	r.position.state, r.position.writtenAt, r.position.slotInterval = state, time.Now().Add(-age), slotInterval
 	r.notifyLocked()
 }

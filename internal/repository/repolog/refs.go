@@ -40,7 +40,7 @@ func (r *Reader) ReadRefs(ctx context.Context, state *repostate.State, read func
 		return err
 	}
 	// The checkpoint that replaced the table may be newer than the cached state.
-	if _, err := r.Sync(ctx); err != nil {
+	if _, err := r.ReadState(ctx, Fresh); err != nil {
 		return err
 	}
 	newer, err := r.replaceLostTable(ctx, lost.slot)
@@ -69,7 +69,7 @@ func (r *Reader) GetRef(ctx context.Context, state *repostate.State, names ...st
 	return ref, nil
 }
 
-// LoadAllRefs returns a view of all refs of state, which stays valid.
+// LoadAllRefs returns a RefView of all refs of state, which stays valid.
 func (r *Reader) LoadAllRefs(ctx context.Context, state *repostate.State) (repostate.RefView, error) {
 	state, err := r.readRefsAtSlot(ctx, state, repostate.RefView.RequireAll)
 	if err != nil {

@@ -15,7 +15,7 @@ func (r *Reader) replaceLostTable(ctx context.Context, lostSlot uint64) (*repost
 	}
 	defer r.reloadPermit.Release(1)
 	r.mutex.Lock()
-	cached := r.view.state
+	cached := r.position.state
 	r.isReloading = cached.Refs.GetTableSlot() == lostSlot
 	r.mutex.Unlock()
 	if cached.Refs.GetTableSlot() != lostSlot {
@@ -63,8 +63,8 @@ func (r *Reader) adoptReloadedStateLocked(state *repostate.State) {
 		}
 		state, _ = state.TryApply(record)
 	}
-	if state != nil && state.Slot == r.view.state.Slot && state.Stamp == r.view.state.Stamp {
-		r.view.state = state
+	if state != nil && state.Slot == r.position.state.Slot && state.Stamp == r.position.state.Stamp {
+		r.position.state = state
 	}
 }
 

@@ -92,8 +92,8 @@ func (r *Reader) suspectAfterSlowRequest(state *repostate.State, sentAt time.Tim
 	}
 }
 
-// startRollbackCheck confirms the slot of an old view in the background, and returns a function that waits for the outcome.
-func (r *Reader) startRollbackCheck(known view) (awaitConfirmation func() error) {
+// startRollbackCheck confirms the slot of an old position in the background, and returns a function that waits for the outcome.
+func (r *Reader) startRollbackCheck(known position) (awaitConfirmation func() error) {
 	r.suspectAfterSlowRequest(known.state, known.freshAt)
 	result := make(chan error, 1)
 	r.client.startTask(func(ctx context.Context) { result <- r.confirmSuspectSlots(ctx) })
@@ -124,7 +124,7 @@ func (r *Reader) confirmSlot(ctx context.Context, applied appliedSlot) error {
 	r.client.options.Logger.ErrorContext(ctx, "the store has lost an acknowledged slot", "repository", r.name, "slot", applied.slot)
 	err = fmt.Errorf("%w: it has lost slot %d of %s", objstore.ErrUnavailable, applied.slot, r.name)
 	r.guard.setError(err)
-	r.expireView()
+	r.expirePosition()
 	return err
 }
 
@@ -138,9 +138,9 @@ func (r *Reader) hasStoredStamp(ctx context.Context, applied appliedSlot) (bool,
 	return err == nil && record.Stamp == applied.stamp, err
 }
 
-// expireView makes the next caller that needs a recent state send a request.
-func (r *Reader) expireView() {
+// expirePosition makes the next caller that needs a recent state send a request.
+func (r *Reader) expirePosition() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.view.freshAt, r.view.writtenAt = time.Time{}, time.Time{}
+	r.position.freshAt, r.position.writtenAt = time.Time{}, time.Time{}
 }

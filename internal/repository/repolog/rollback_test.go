@@ -29,7 +29,7 @@ func TestLogFailsOnceTheStoreHasLostItsSlot(t *testing.T) {
 
 			_, err := submitPush(t.Context(), warm, newBranchUpdate(3, newID(3), newID("next")))
 			require.ErrorIs(t, err, objstore.ErrUnavailable)
-			_, err = warm.Sync(t.Context())
+			_, err = warm.ReadState(t.Context(), Fresh)
 			require.ErrorContains(t, err, "lost slot 3")
 			assert.True(t, warm.IsRolledBack())
 
@@ -49,7 +49,7 @@ func TestSyncFindsARestoredBackupAfterItsSlotWasConfirmed(t *testing.T) {
 		time.Sleep(time.Second)
 		assert.False(t, warm.IsRolledBack())
 		require.NoError(t, memory.Delete(t.Context(), keys.GetSlotKey(testRepository, 3), keys.GetSlotKey(testRepository, 2)))
-		_, err := warm.Sync(t.Context())
+		_, err := warm.ReadState(t.Context(), Fresh)
 		require.ErrorContains(t, err, "lost slot 3")
 	})
 }
@@ -89,11 +89,11 @@ func TestRollbackIsDetectedAfterAFailedCheck(t *testing.T) {
 		replaceThirdSlot(t, memory)
 
 		isFailing.Store(true)
-		_, err := warm.Sync(t.Context())
+		_, err := warm.ReadState(t.Context(), Fresh)
 		require.ErrorIs(t, err, errInjected)
 		require.ErrorIs(t, warm.Settle(t.Context()), errInjected)
 		isFailing.Store(false)
-		_, err = warm.Sync(t.Context())
+		_, err = warm.ReadState(t.Context(), Fresh)
 		require.ErrorContains(t, err, "lost slot 3")
 		_, err = warm.ReadState(t.Context(), Bounded)
 		require.ErrorContains(t, err, "lost slot 3")
@@ -115,7 +115,7 @@ func TestRollbackIsDetectedByAProbeThatSpansTheOutage(t *testing.T) {
 			return send(ctx)
 		}))
 		syncLog(t, warm)
-		_, err := warm.Sync(t.Context())
+		_, err := warm.ReadState(t.Context(), Fresh)
 		require.ErrorContains(t, err, "lost slot 3")
 	})
 }

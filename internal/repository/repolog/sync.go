@@ -9,7 +9,6 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
-	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -18,7 +17,7 @@ const (
 	maxConcurrentRounds            = 8
 	minRoundInterval    roundTrips = 0.125
 	pollInterval        roundTrips = 2
-	// recentAge is the age up to which a view is good enough to validate with.
+	// recentAge is the age up to which a position is good enough to validate with.
 	recentAge roundTrips = 4
 	// maxBaseAge is the age up to which a head may be the base of an upload. It covers a cold validation.
 	maxBaseAge roundTrips = cooperativeWindow / 2
@@ -36,14 +35,7 @@ type syncRound struct {
 	err    error
 }
 
-// Sync returns a Fresh state: one that holds every slot that was created before the call.
-func (r *Reader) Sync(ctx context.Context) (*repostate.State, error) {
-	defer trace.StartWait(ctx, trace.PhaseSync)()
-	r.observeRead()
-	return r.awaitRound(ctx, r.joinNextRound())
-}
-
-// readNewerSlots is Sync without the proof that the state is fresh.
+// readNewerSlots waits for a sync round, which may have begun before the call.
 func (r *Reader) readNewerSlots(ctx context.Context) error {
 	_, err := r.awaitRound(ctx, r.joinAnyRound())
 	return err
@@ -53,40 +45,42 @@ func (r *Reader) readNewerSlots(ctx context.Context) error {
 func (r *Reader) PollState(ctx context.Context) (*repostate.State, error) {
 	startedAt := time.Now()
 	ctxtime.Sleep(ctx, r.client.toDuration(pollInterval))
-	current, err := r.waitForView(ctx, func(current view) bool { return current.head == current.state.Slot && current.freshAt.After(startedAt) })
+	current, err := r.waitForPosition(ctx, func(current position) bool { return current.isCurrentSince(startedAt) })
 	return current.state, cmp.Or(err, context.Cause(ctx))
 }
 
 func (r *Reader) awaitRound(ctx context.Context, round *syncRound) (*repostate.State, error) {
 	select {
 	case <-round.done:
-		return r.GetCachedState(), round.err
+		return r.getState(), round.err
 	case <-ctx.Done():
-		return r.GetCachedState(), context.Cause(ctx)
+		return r.getState(), context.Cause(ctx)
 	}
 }
 
 // getRecentHead returns a slot that exists and was the newest moments ago. On
 // a stale Reader it returns with the listing, a round trip before the state is there.
 func (r *Reader) getRecentHead(ctx context.Context) (uint64, error) {
-	current, err := r.waitForView(ctx, func(current view) bool { return current.hasRecentHead(r.client.toDuration(current.getMaxBaseAge())) })
+	current, err := r.waitForPosition(ctx, func(current position) bool {
+		return current.hasRecentHead(r.client.toDuration(current.getMaxBaseAge()))
+	})
 	return current.head, err
 }
 
 // getMaxBaseAge allows an old base only in a burst that no collector has fenced, because
 // a fence is likely to pass such a base. See journal/commit-policy.md.
-func (v *view) getMaxBaseAge() roundTrips {
-	if v.state.Combining && time.Since(v.floorRaisedAt) > time.Minute {
+func (p *position) getMaxBaseAge() roundTrips {
+	if p.state.Combining && time.Since(p.floorRaisedAt) > time.Minute {
 		return maxBurstBaseAge
 	}
 	return maxBaseAge
 }
 
-// waitForView returns the first view that isSufficient accepts, or the view after one sync round.
-func (r *Reader) waitForView(ctx context.Context, isSufficient func(view) bool) (view, error) {
+// waitForPosition returns the first position that isSufficient accepts, or the position after one sync round.
+func (r *Reader) waitForPosition(ctx context.Context, isSufficient func(position) bool) (position, error) {
 	var round *syncRound
 	for {
-		current, changed := r.watchView()
+		current, changed := r.watchPosition()
 		if isSufficient(current) {
 			return current, nil
 		}
@@ -96,7 +90,7 @@ func (r *Reader) waitForView(ctx context.Context, isSufficient func(view) bool) 
 		select {
 		case <-changed:
 		case <-round.done:
-			current, _ = r.watchView()
+			current, _ = r.watchPosition()
 			return current, round.err
 		case <-ctx.Done():
 			return current, context.Cause(ctx)
@@ -158,9 +152,9 @@ func (r *Reader) runRound(ctx context.Context, round *syncRound, delay time.Dura
 }
 
 // catchUp applies every slot that exists now. It probes as many slots as the
-// recent rate predicts, and lists the log if the view is old or far behind.
+// recent rate predicts, and lists the log if the position is old or far behind.
 func (r *Reader) catchUp(ctx context.Context) error {
-	current, _ := r.watchView()
+	current, _ := r.watchPosition()
 	for _, probeCount := range r.planProbes(current) {
 		sharedCount := 0
 		if current.isPaced() {
@@ -178,7 +172,7 @@ func (r *Reader) catchUp(ctx context.Context) error {
 // It returns as soon as the first absent one is known. The first sharedCount
 // slots are expected to exist, so their reads join those in flight.
 func (r *Reader) probeSlots(ctx context.Context, count, sharedCount int) (reachedHead bool, err error) {
-	known, _ := r.watchView()
+	known, _ := r.watchPosition()
 	firstSlot, sentAt := known.state.Slot+1, time.Now()
 	results := make([]chan error, count)
 	for index := range results {
@@ -233,7 +227,7 @@ func (r *Reader) requestSlot(ctx context.Context, slot uint64) error {
 	if r.hasRecord(slot) {
 		return r.applyBlockedRecords(ctx)
 	}
-	known, sentAt := r.GetCachedState(), time.Now()
+	known, sentAt := r.getState(), time.Now()
 	frame, err := r.readFrame(ctx, slot)
 	r.suspectAfterSlowRequest(known, sentAt)
 	if err == nil {

@@ -38,7 +38,7 @@ func TestColdSyncTakesTwoRoundTripsWhateverTheHistory(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			memory, writer := newHistory(t, slotCount)
 			log, recorder := openRecordedLog(t, memory)
-			assert.Equal(t, slices.Collect(writer.GetCachedState().MustViewRefs().All()), slices.Collect(syncLog(t, log).MustViewRefs().All()))
+			assert.Equal(t, slices.Collect(writer.getState().MustViewRefs().All()), slices.Collect(syncLog(t, log).MustViewRefs().All()))
 			stats := recorder.GetStats()
 			assert.Equal(t, 2, stats.RoundTrips)
 			assert.LessOrEqual(t, len(stats.Requests), 2+2+checkpointInterval-1)
@@ -65,7 +65,7 @@ func TestColdSyncOfANewOrSettledLogTakesOneRoundTrip(t *testing.T) {
 func TestOutdatedLatestCheckpointGivesAnEarlyStateButNoStaleSync(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, writer := newHistory(t, 1)
-		outdated := writer.GetCachedState()
+		outdated := writer.getState()
 		createBranches(t, writer, 2, 40)
 		time.Sleep(time.Second)
 		require.NoError(t, writer.checkpointer.writeLatest(t.Context(), outdated))
@@ -99,8 +99,8 @@ func TestFreshCursorUsesOnlyALaterProbe(t *testing.T) {
 
 func TestOldHeadIsABaseOnlyInABurstWithoutFences(t *testing.T) {
 	burst := &repostate.State{Metadata: repostate.Metadata{Stamp: repostate.Stamp{Combining: true}}}
-	assert.InDelta(t, float64(maxBurstBaseAge), float64((&view{state: burst}).getMaxBaseAge()), 0)
-	for _, current := range []view{{state: &repostate.State{}}, {state: burst, floorRaisedAt: time.Now()}} {
+	assert.InDelta(t, float64(maxBurstBaseAge), float64((&position{state: burst}).getMaxBaseAge()), 0)
+	for _, current := range []position{{state: &repostate.State{}}, {state: burst, floorRaisedAt: time.Now()}} {
 		assert.InDelta(t, float64(maxBaseAge), float64(current.getMaxBaseAge()), 0)
 	}
 }
@@ -130,7 +130,7 @@ func TestSyncDoesNotJoinAProbeInFlight(t *testing.T) {
 		log, _ := openRecordedLog(t, memory)
 		syncLog(t, log)
 		var group sync.WaitGroup
-		group.Go(func() { _, _ = log.Sync(t.Context()) })
+		group.Go(func() { _, _ = log.ReadState(t.Context(), Fresh) })
 		time.Sleep(testLatency * 3 / 4) // The probe has taken effect, and its reply is under way.
 		createBranches(t, openLog(t, memory, Options{}), 2, 2)
 		assert.Equal(t, 2, syncLog(t, log).Refs.Len())
@@ -145,7 +145,7 @@ func TestConcurrentSyncsShareRequests(t *testing.T) {
 		var group sync.WaitGroup
 		for range 1000 {
 			group.Go(func() {
-				state, err := log.Sync(t.Context())
+				state, err := log.ReadState(t.Context(), Fresh)
 				assert.NoError(t, err)
 				assert.EqualValues(t, 12, state.Slot)
 			})
@@ -214,7 +214,7 @@ func TestDamagedOrMissingSlotIsAnError(t *testing.T) {
 			require.NoError(t, damage(memory))
 			log := openLog(t, memory, Options{})
 			for range 2 {
-				_, err := log.Sync(t.Context())
+				_, err := log.ReadState(t.Context(), Fresh)
 				require.ErrorIs(t, err, repostate.ErrDamaged, name)
 			}
 		})

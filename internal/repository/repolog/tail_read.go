@@ -26,7 +26,7 @@ const (
 
 // startTailRead returns a channel that receives the tail, which is empty after any failure, and is then closed.
 // Most logs have none, so it is requested only for a push or on a busy log. Otherwise the channel is nil.
-func (r *Reader) startTailRead(known view) <-chan logTail {
+func (r *Reader) startTailRead(known position) <-chan logTail {
 	if !r.isBusy(known) && !r.isUrgent(known) {
 		return nil
 	}
@@ -43,7 +43,7 @@ func (r *Reader) startTailRead(known view) <-chan logTail {
 }
 
 // estimateUnseenBytes predicts the size of the slots after known by the last ones before it, or returns 0 if those tell nothing.
-func (r *Reader) estimateUnseenBytes(known view) int64 {
+func (r *Reader) estimateUnseenBytes(known position) int64 {
 	frames := r.frames.listFramesBefore(known.state.Slot + 1)
 	if !r.isBusy(known) || len(frames) < checkpointInterval {
 		return 0
@@ -58,7 +58,7 @@ func (r *Reader) estimateUnseenBytes(known view) int64 {
 
 // awaitTail publishes the tail if listing shows new slots. A few slots are requested meanwhile, since the first ones of a burst have no tail.
 func (r *Reader) awaitTail(ctx context.Context, tailRead <-chan logTail, listing logListing) error {
-	knownSlot := r.GetCachedState().Slot
+	knownSlot := r.getState().Slot
 	if tailRead == nil || listing.head <= knownSlot {
 		return nil
 	}
@@ -70,7 +70,7 @@ func (r *Reader) awaitTail(ctx context.Context, tailRead <-chan logTail, listing
 
 // publishTail publishes the records of tail that are new and proven to be in the log.
 func (r *Reader) publishTail(ctx context.Context, tail logTail, listing logListing) error {
-	lastSlot, knownSlot := min(tail.lastSlot, listing.head), r.GetCachedState().Slot
+	lastSlot, knownSlot := min(tail.lastSlot, listing.head), r.getState().Slot
 	lastFrame := tail.getFrame(lastSlot)
 	isUsable := lastFrame != nil && lastSlot > knownSlot && listing.head-lastSlot < checkpointInterval
 	if !isUsable {

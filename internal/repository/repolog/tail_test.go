@@ -77,7 +77,7 @@ func TestTailSavesARoundTripAndNeverChangesTheState(t *testing.T) {
 				log.ExpectPush()
 				state := syncLog(t, log)
 
-				assert.Equal(t, writer.GetCachedState().NewCheckpoint(0).Encode(), state.NewCheckpoint(0).Encode())
+				assert.Equal(t, writer.getState().NewCheckpoint(0).Encode(), state.NewCheckpoint(0).Encode())
 				assert.Equal(t, test.roundTripCount, recorder.GetStats().RoundTrips)
 			})
 		})

@@ -43,14 +43,14 @@ type tailWriter struct {
 }
 
 // countDecisions returns the decisionCount after record, which follows the state of current.
-func (r *Reader) countDecisions(current view, record *repostate.Record) float64 {
+func (r *Reader) countDecisions(current position, record *repostate.Record) float64 {
 	elapsed := r.client.toRoundTrips(max(record.Time.ToTime().Sub(current.state.Time.ToTime()), 0))
 	return current.decisionCount*math.Exp(-float64(elapsed/tailRatePeriod)) + float64(len(record.Decisions))
 }
 
 // expectsTail reports whether the writer of the last applied slot has stored a tail beside it.
-func (v *view) expectsTail() bool {
-	return v.state.Combining && v.decisionCount >= minTailDecisionCount
+func (p *position) expectsTail() bool {
+	return p.state.Combining && p.decisionCount >= minTailDecisionCount
 }
 
 // publishProposal starts to store a tail that ends with record, whose encoding is frame, if the log is busy.
@@ -58,7 +58,7 @@ func (w *tailWriter) publishProposal(record *repostate.Record, frame []byte) {
 	if len(frame) > maxTailSize {
 		return
 	}
-	current, _ := w.reader.watchView()
+	current, _ := w.reader.watchPosition()
 	decisionCount := w.reader.countDecisions(current, record)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -60,7 +60,7 @@ func parseUndecidedUploads(objects []objstore.ObjectInfo, state *repostate.State
 // selectCandidates returns the uploads among objects that are not decided, expired or abandoned.
 func (c *committer) selectCandidates(objects []objstore.ObjectInfo) []listedUpload {
 	now := c.client.options.ReadWallClock()
-	return slices.DeleteFunc(parseUndecidedUploads(objects, c.reader.GetCachedState()), func(candidate listedUpload) bool {
+	return slices.DeleteFunc(parseUndecidedUploads(objects, c.reader.getState()), func(candidate listedUpload) bool {
 		return now.Sub(candidate.storedAt) > maxAnnouncementAge
 	})
 }

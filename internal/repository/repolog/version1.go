@@ -22,7 +22,7 @@ const (
 )
 
 // isVersion1 reports whether the last applied slot is known to have format version 1.
-func (v *view) isVersion1() bool { return v.state.Slot > 0 && v.lastVersion1Slot == v.state.Slot }
+func (p *position) isVersion1() bool { return p.state.Slot > 0 && p.lastVersion1Slot == p.state.Slot }
 
 // preemptVersion1Combiner races for the slot after the head with an empty record. Any other needs the state
 // at the head, which arrives a round trip after a busy combiner has sent its next slot.
@@ -33,7 +33,7 @@ func (c *committer) preemptVersion1Combiner(ctx context.Context) error {
 	}
 	defer c.isPreempting.Store(false)
 	for range maxPreemptionAttempts {
-		current, _ := c.reader.watchView()
+		current, _ := c.reader.watchPosition()
 		if !current.isVersion1() || !current.state.Combining {
 			return nil
 		}

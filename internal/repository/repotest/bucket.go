@@ -13,6 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
@@ -60,7 +61,7 @@ func StoreHistory(t testing.TB, history *History, compactedCount int) objstore.S
 // CreateRefs pushes new refs, with the thin pack that git would send from source.
 func CreateRefs(t testing.TB, repo *repository.Repository, source gittest.Git, refs map[string]object.ID) {
 	t.Helper()
-	state, err := repo.Log.Sync(t.Context())
+	state, err := repo.Log.ReadState(t.Context(), repolog.Fresh)
 	require.NoError(t, err)
 	request := ingest.Request{Format: source.Format}
 	var revisions strings.Builder
@@ -81,7 +82,7 @@ func CreateRefs(t testing.TB, repo *repository.Repository, source gittest.Git, r
 // CompactPacks replaces the live packs with one that has a commit graph and bitmaps.
 func CompactPacks(t testing.TB, repo *repository.Repository, head object.ID) {
 	t.Helper()
-	state, err := repo.Log.Sync(t.Context())
+	state, err := repo.Log.ReadState(t.Context(), repolog.Fresh)
 	require.NoError(t, err)
 	options := repack.Options{Format: state.Format, Tips: []object.ID{head}}
 	for ref := range state.MustViewRefs().All() {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repotest"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
 )
@@ -22,7 +23,7 @@ func storeHistory(t *testing.T, clock repotest.Clock) (*repotest.History, *odb.S
 	t.Helper()
 	history := repotest.GenerateHistory(t, repotest.HistoryOptions{Seed: 1, CommitCount: commitCount, Clock: clock})
 	repo := repotest.OpenRepository(t, repotest.StoreHistory(t, history, commitCount/2))
-	state, err := repo.Log.Sync(t.Context())
+	state, err := repo.Log.ReadState(t.Context(), repolog.Fresh)
 	require.NoError(t, err)
 	return history, repo.OpenObjects(state)
 }

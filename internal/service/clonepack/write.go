@@ -14,6 +14,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 )
 
 // minTipAge keeps work in progress out of a pack, which is useless once one of its branches is deleted or rewritten.
@@ -103,6 +104,6 @@ func (s *Service) publishPack(ctx context.Context, clone Clone, tips []object.ID
 
 // isCurrent reports whether the repository still has every object of c.State.
 func (c Clone) isCurrent(ctx context.Context) (bool, error) {
-	state, err := c.Repository.Log.Sync(ctx)
+	state, err := c.Repository.Log.ReadState(ctx, repolog.Fresh)
 	return err == nil && state.ValidationFloor <= c.State.Slot, err
 }

@@ -130,7 +130,7 @@ func (i *instance) updateRef(refName string, oldID, newID object.ID, objects ...
 }
 
 func (i *instance) submitOperation(operation repostate.Operation) {
-	state, err := i.repo.Log.Sync(i.t.Context())
+	state, err := i.repo.Log.ReadState(i.t.Context(), repolog.Fresh)
 	require.NoError(i.t, err)
 	operation.ValidatedAt = state.Slot
 	result, err := i.repo.Log.Submit(i.t.Context(), operation, nil)
@@ -141,7 +141,7 @@ func (i *instance) submitOperation(operation repostate.Operation) {
 // requireObjects requires a cold instance to read objects from the live packs.
 func requireObjects(t *testing.T, store objstore.Store, objects ...testObject) {
 	repo := startInstance(t, store, ingest.Options{}).repo
-	state, err := repo.Log.Sync(t.Context())
+	state, err := repo.Log.ReadState(t.Context(), repolog.Fresh)
 	require.NoError(t, err)
 	for _, expected := range objects {
 		_, content, err := repo.OpenObjects(state).ReadObject(t.Context(), expected.id)

@@ -13,13 +13,14 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
 // repackLivePacks replaces all live packs, and returns the key of the replacement.
 func (i *instance) repackLivePacks() string {
-	state, err := i.repo.Log.Sync(i.t.Context())
+	state, err := i.repo.Log.ReadState(i.t.Context(), repolog.Fresh)
 	require.NoError(i.t, err)
 	merged, err := repack.OptimizePacks(i.t.Context(), i.repo.OpenObjects(state), state.Packs, repack.Options{Tips: []object.ID{state.GetHeadID()}})
 	require.NoError(i.t, err)
@@ -45,7 +46,7 @@ func TestPushReadsBasesFromAReplacedUploadWhileItIsStored(t *testing.T) {
 				server.updateRef("refs/tags/first", zeroID, first.id, first) // A warm server reads slots, not a checkpoint.
 				uploadKey := other.updateRef(topicBranch, zeroID, parent[0].id, parent...).Pack.Key
 				deletedKey := other.repackLivePacks()
-				_, err := server.repo.Log.Sync(t.Context())
+				_, err := server.repo.Log.ReadState(t.Context(), repolog.Fresh)
 				require.NoError(t, err)
 				if isUploadDeleted {
 					deletedKey = uploadKey
@@ -64,7 +65,7 @@ func TestPushKeepsUsingAReplacedBaseUntilItIsPruned(t *testing.T) {
 	runWithStore(t, func(t *testing.T, store objstore.Store) {
 		server, other, root := startInstance(t, store, ingest.Options{}), startInstance(t, store, ingest.Options{}), newSnapshot("root")
 		pushChild := func(name string) repostate.Verdict {
-			_, err := server.repo.Log.Sync(t.Context())
+			_, err := server.repo.Log.ReadState(t.Context(), repolog.Fresh)
 			require.NoError(t, err)
 			child := newSnapshot(name, root[0])
 			return server.push(newRequest(t, "refs/tags/"+name, zeroID, child[0].id, child...)).Verdict
@@ -125,7 +126,7 @@ func importAndRepack(t *testing.T, store objstore.Store, source *repogen.Reposit
 func startSyncedInstance(t *testing.T, store objstore.Store) *instance {
 	time.Sleep(time.Minute)
 	server := startInstance(t, store, ingest.Options{})
-	_, err := server.repo.Log.Sync(t.Context())
+	_, err := server.repo.Log.ReadState(t.Context(), repolog.Fresh)
 	require.NoError(t, err)
 	server.resetRecorder()
 	return server

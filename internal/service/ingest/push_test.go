@@ -31,7 +31,7 @@ func TestPushAfterAdvertisementTakesTwoRoundTrips(t *testing.T) {
 		first := newSnapshot(strings.Repeat("line\n", 100))
 		server.updateRef(mainBranch, zeroID, first[0].id, first...)
 		time.Sleep(time.Second)
-		_, err := server.repo.Log.Sync(t.Context())
+		_, err := server.repo.Log.ReadState(t.Context(), repolog.Fresh)
 		require.NoError(t, err)
 
 		server.resetRecorder()
@@ -64,7 +64,7 @@ func TestValidationOnCachedStateOverlapsTheSync(t *testing.T) {
 	runWithStore(t, func(t *testing.T, store objstore.Store) {
 		first, server := newSnapshot("first"), startInstance(t, store, ingest.Options{})
 		startInstance(t, store, ingest.Options{}).updateRef(mainBranch, zeroID, first[0].id, first...)
-		_, err := server.repo.Log.Sync(t.Context())
+		_, err := server.repo.Log.ReadState(t.Context(), repolog.Fresh)
 		require.NoError(t, err)
 		time.Sleep(10 * time.Second)
 

@@ -17,6 +17,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/gittest"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/service/merge"
 )
 
@@ -30,7 +31,7 @@ type mergeComparison struct {
 
 func newMergeComparison(t *testing.T, git gittest.Git) *mergeComparison {
 	repo := startNode(t, exportBranches(t, git)(t)).Repositories.Open(testRepository)
-	state, err := repo.Log.Sync(t.Context())
+	state, err := repo.Log.ReadState(t.Context(), repolog.Fresh)
 	require.NoError(t, err)
 	return &mergeComparison{git: git, objects: func() *odb.Snapshot { return repo.OpenObjects(state) }}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -36,7 +37,7 @@ func (t *target) setState(ctx context.Context, state *repostate.State) error {
 }
 
 func (t *target) syncState(ctx context.Context) error {
-	state, err := t.repo.Log.Sync(ctx)
+	state, err := t.repo.Log.ReadState(ctx, repolog.Fresh)
 	if err != nil {
 		return err
 	}

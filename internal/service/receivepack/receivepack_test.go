@@ -212,7 +212,7 @@ func FuzzReceive(f *testing.F) {
 		}
 		require.Equal(t, io.EOF, err)
 		if receiveErr != nil || strings.Contains(response, "ng refs/") {
-			require.Zero(t, server.repo.Log.GetCachedState().Refs.Len())
+			require.Zero(t, server.repo.Log.NewCursor().State.Refs.Len())
 		}
 	})
 }
@@ -292,7 +292,7 @@ func TestBodyThatBreaksAfterItsPackChangesNothing(t *testing.T) {
 	server, request := startServer(t, objstore.NewMemory(), ingest.Options{}), encodeRequest(t, createPrefix+"refs/tags/a\x00report-status", "")
 	body := io.MultiReader(bytes.NewReader(request), iotest.ErrReader(errors.New("connection reset")))
 	require.Error(t, server.service.ServeStateless(t.Context(), server.repo, server.pusher, body, io.Discard))
-	require.Zero(t, server.repo.Log.GetCachedState().Refs.Len())
+	require.Zero(t, server.repo.Log.NewCursor().State.Refs.Len())
 }
 
 func TestStreamFailsOnlyIfItEndsWithoutAFlushPacket(t *testing.T) {

@@ -60,7 +60,7 @@ func (s *Service) Fork(ctx context.Context, actor string, source, target reponam
 // fenced the target. A paused call then gets Revalidate, and needs a new pin.
 func (p *repositoryPair) createCopy(ctx context.Context, freeSlot uint64, getSettings func(pinned *repostate.State) repostate.Settings) (*repostate.State, error) {
 	for {
-		targetState := p.target.Log.GetCachedState()
+		targetState := p.target.Log.NewCursor().State
 		addPin := &repostate.AddPin{Holder: p.target.Name, HolderSlot: targetState.Slot}
 		pinned, err := p.source.commitOperation(ctx, repostate.Operation{Actor: p.actor, AddPin: addPin})
 		if err != nil {
@@ -75,7 +75,7 @@ func (p *repositoryPair) createCopy(ctx context.Context, freeSlot uint64, getSet
 		operation := repostate.Operation{Actor: p.actor, RequestID: p.creationID, Create: create}
 		created, err := submitOperation(ctx, p.target.Repository, targetState, freeSlot, operation)
 		if err == nil {
-			p.target.Log.StoreRefTable(ctx, p.target.Log.GetCachedState())
+			p.target.Log.StoreRefTable(ctx, p.target.Log.NewCursor().State)
 		} else if isRejection(err) {
 			// If this fails, collection removes the pin.
 			_, _ = p.source.commitOperation(ctx, repostate.Operation{Actor: p.actor, Unpin: &repostate.Unpin{PinIDs: []uint64{pinned.Sequence}}})

@@ -24,7 +24,7 @@ func (s *Service) ConfirmRejection(ctx context.Context, actor string, name repon
 		return repolog.Result{}, writeErr
 	}
 	log := s.openRepository(name).Log
-	state, err := log.Sync(ctx) // The Log that the write read may have been evicted since.
+	state, err := log.ReadState(ctx, repolog.Fresh) // The Log that the write read may have been evicted since.
 	if err != nil {
 		return repolog.Result{}, err
 	}

@@ -99,11 +99,11 @@ func (r *rename) joinRename(ctx context.Context, frozen *repostate.State) (*repo
 
 // joinConcurrentRename joins a concurrent call that froze the observed repository for the same target, or else returns rejection.
 func (r *rename) joinConcurrentRename(ctx context.Context, rejection error) (*repostate.State, error) {
-	if _, err := r.source.Log.Sync(ctx); err != nil {
+	if _, err := r.source.Log.ReadState(ctx, repolog.Fresh); err != nil {
 		return nil, err
 	}
 	state := r.source.state
-	for record, err := range r.source.Log.ReadRecords(ctx, state.Slot+1, r.source.Log.GetCachedState().Slot) {
+	for record, err := range r.source.Log.ReadRecords(ctx, state.Slot+1, r.source.Log.NewCursor().State.Slot) {
 		if err == nil {
 			state, err = r.source.Log.ApplyRecord(ctx, state, record)
 		}
@@ -151,7 +151,7 @@ func (r *rename) createTarget(ctx context.Context) (*repostate.State, error) {
 		return r.findCreatedTarget(ctx, r.frozen, r.target.state)
 	}
 	if r.target.state.Slot < r.frozen.RenameTargetSlot { // An older state may hold a repository that was gone before the freeze.
-		if _, err := r.target.Log.Sync(ctx); err != nil {
+		if _, err := r.target.Log.ReadState(ctx, repolog.Fresh); err != nil {
 			return nil, err
 		}
 	}
@@ -163,7 +163,7 @@ func (r *rename) createTarget(ctx context.Context) (*repostate.State, error) {
 	if !isRejection(err) {
 		return created, err
 	}
-	state, err := r.target.Log.Sync(ctx)
+	state, err := r.target.Log.ReadState(ctx, repolog.Fresh)
 	if err != nil {
 		return nil, err
 	}

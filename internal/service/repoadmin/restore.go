@@ -8,6 +8,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -29,7 +30,7 @@ func (s *Service) Restore(ctx context.Context, actor string, name reponame.Name,
 
 func (s *Service) commitRestoration(ctx context.Context, actor string, name reponame.Name, options RestoreOptions) (*repostate.State, error) {
 	repo, slot := s.openRepository(name), options.Slot
-	state, err := repo.Log.Sync(ctx)
+	state, err := repo.Log.ReadState(ctx, repolog.Fresh)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
@@ -55,7 +56,7 @@ func CheckVerdict(name reponame.Name, verdict repostate.Verdict) error {
 // LoadExisting returns the fresh state of repo, or a *RejectionError with the
 // code NotFound or Renamed if the name holds no repository.
 func LoadExisting(ctx context.Context, repo *repository.Repository) (*repostate.State, error) {
-	state, err := repo.Log.Sync(ctx)
+	state, err := repo.Log.ReadState(ctx, repolog.Fresh)
 	switch {
 	case err != nil:
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -17,13 +18,13 @@ type observedRepository struct {
 
 func (s *Service) observeRepository(ctx context.Context, name reponame.Name) (observedRepository, error) {
 	repo := s.openRepository(name)
-	state, err := repo.Log.Sync(ctx)
+	state, err := repo.Log.ReadState(ctx, repolog.Fresh)
 	return observedRepository{Repository: repo, state: state}, err
 }
 
 // commitOperation submits an operation that relies on no object, and returns the state after it.
 func (r observedRepository) commitOperation(ctx context.Context, operation repostate.Operation) (*repostate.State, error) {
-	for state := r.state; ; state = r.Log.GetCachedState() {
+	for state := r.state; ; state = r.Log.NewCursor().State {
 		next, err := submitOperation(ctx, r.Repository, state, r.state.Slot, operation)
 		if !hasCode(err, repostate.Revalidate) {
 			return next, err

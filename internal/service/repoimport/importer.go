@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -35,7 +36,7 @@ func (i *Importer) Run(ctx context.Context) (updateCount int, err error) {
 	if len(i.Source.refs) == 0 {
 		return 0, repoadmin.CheckVerdict(i.Repository.Name, repostate.Verdict{Code: repostate.Invalid, Message: "the source has no refs"})
 	}
-	state, err := i.Repository.Log.Sync(ctx)
+	state, err := i.Repository.Log.ReadState(ctx, repolog.Fresh)
 	if err != nil {
 		return 0, err
 	}

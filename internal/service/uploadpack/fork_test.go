@@ -50,7 +50,7 @@ func TestForkIsServedFromTheLaterRepackOfItsSource(t *testing.T) {
 	later := commitFiles(t, git, shared, 100, "later")
 	repotest.CreateRefs(t, source, git, map[string]object.ID{"refs/heads/later": later})
 	repotest.CompactPacks(t, source, later)
-	repackedKey := source.Log.GetCachedState().Packs[0].Key
+	repackedKey := source.Log.NewCursor().State.Packs[0].Key
 
 	fetchFromFork := func(id object.ID) (response, error) {
 		recorder.Reset()

@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/repotest"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
@@ -65,7 +66,7 @@ func TestSyncForTagsOverlapsPackRead(t *testing.T) {
 		history := storeLinearHistory(t, 5)
 		store := storetest.NewRecorder(history.store, storeLatency)
 		repo := repotest.OpenRepository(t, store)
-		_, err := repo.Log.Sync(t.Context())
+		_, err := repo.Log.ReadState(t.Context(), repolog.Fresh)
 		require.NoError(t, err)
 		time.Sleep(time.Minute)
 		store.Reset()
@@ -130,7 +131,7 @@ func TestCachedStateOfDeletedRepositoryExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service := newService(uploadpack.Options{})
 		history := storeLinearHistory(t, 5)
-		result, err := repotest.OpenRepository(t, history.store).Log.Submit(t.Context(), repostate.Operation{ValidatedAt: history.repo.Log.GetCachedState().Slot, Delete: &repostate.Delete{}}, nil)
+		result, err := repotest.OpenRepository(t, history.store).Log.Submit(t.Context(), repostate.Operation{ValidatedAt: history.repo.Log.NewCursor().State.Slot, Delete: &repostate.Delete{}}, nil)
 		require.NoError(t, err)
 		require.True(t, result.Verdict.IsAccepted())
 		time.Sleep(11 * time.Second)
@@ -157,7 +158,7 @@ func TestFetchSurvivesPruningOfAcknowledgedHave(t *testing.T) {
 		}
 		// The stale instance has read the pack of <5>, but not that of its parent.
 		stale := repotest.OpenRepository(t, history.store)
-		state, err := stale.Log.Sync(t.Context())
+		state, err := stale.Log.ReadState(t.Context(), repolog.Fresh)
 		require.NoError(t, err)
 		_, err = stale.OpenObjects(state).ReadCommits(t.Context(), []object.ID{history.commits[1], history.commits[4]}, 0)
 		require.NoError(t, err)
@@ -188,7 +189,7 @@ func pruneToFirstPack(t *testing.T, history *linearHistory, state *repostate.Sta
 	for _, operation := range []repostate.Operation{
 		{Push: push}, {Condemn: &repostate.Condemn{Inputs: keys}}, {Retire: &repostate.Retire{Inputs: keys}},
 	} {
-		operation.ValidatedAt = history.repo.Log.GetCachedState().Slot
+		operation.ValidatedAt = history.repo.Log.NewCursor().State.Slot
 		result, err := history.repo.Log.Submit(t.Context(), operation, nil)
 		require.NoError(t, err)
 		require.True(t, result.Verdict.IsAccepted(), result.Verdict)

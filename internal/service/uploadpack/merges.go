@@ -15,7 +15,7 @@ func (s *source) awaitMerges(ctx context.Context, wants []object.ID) error {
 	if err := s.repo.AwaitMerges(ctx, s.state, wants); err != nil {
 		return err
 	}
-	s.cursor.State = s.repo.Log.GetCachedState()
+	s.cursor.State = s.repo.Log.NewCursor().State
 	return s.refreshState(ctx)
 }
 

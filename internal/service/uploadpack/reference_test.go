@@ -16,6 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repotest"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
 )
@@ -123,7 +124,7 @@ func (c *comparison) askGit(t *testing.T, arguments string) (response, error) {
 
 // listObjects returns the objects of a pack, whose external delta bases must be in clientObjects.
 func (c *comparison) listObjects(t *testing.T, data []byte, clientObjects map[object.ID]bool) map[object.ID]bool {
-	state, err := c.repo.Log.Sync(t.Context())
+	state, err := c.repo.Log.ReadState(t.Context(), repolog.Fresh)
 	require.NoError(t, err)
 	snapshot := c.repo.OpenObjects(state)
 	readBases := func(ctx context.Context, ids []object.ID, yield func(object.ID, object.Type, []byte) error) error {
@@ -188,7 +189,7 @@ func (c *comparison) compareFetch(t *testing.T) {
 }
 
 func (c *comparison) isFollowingTag(id object.ID, clientObjects map[object.ID]bool) bool {
-	for ref := range c.repo.Log.GetCachedState().MustViewRefs().WithPrefix("refs/tags/") {
+	for ref := range c.repo.Log.NewCursor().State.MustViewRefs().WithPrefix("refs/tags/") {
 		if ref.ID == id {
 			return clientObjects[ref.Peeled]
 		}

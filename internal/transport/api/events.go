@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/repository/logevent"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -27,7 +28,7 @@ func (c *call) openFeed(text string) (after logevent.Position, state *repostate.
 			return after, nil, newBadRequest("%w", err)
 		}
 	}
-	state, err = c.repo.Log.Sync(c.ctx)
+	state, err = c.repo.Log.ReadState(c.ctx, repolog.Fresh)
 	switch {
 	case err != nil:
 		return after, nil, err
@@ -112,7 +113,7 @@ func (s *eventStream) run(ctx context.Context, state *repostate.State) error {
 		}
 		// Opening it again keeps the repository in memory, shared with other requests.
 		s.repo = s.Repositories.Open(s.repo.Name)
-		if state, err = s.repo.Log.Sync(ctx); err != nil {
+		if state, err = s.repo.Log.ReadState(ctx, repolog.Fresh); err != nil {
 			return err
 		}
 	}
