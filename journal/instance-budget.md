@@ -30,7 +30,12 @@ of the queue, and only namespaces that hold less than 1/8 may pass it.
 
 **No deadlock.** A request has one memory reservation, and gives it up before it waits for a larger one. What grows while it is in use (a
 temporary file, a list of commands) never waits: it is refused. A push cannot know its need before it is indexed, so it starts as a small one with
-a limit of 16 MiB inflated, and starts again from its spool in the next class when it hits that.
+a limit of 3 MiB inflated, and starts again from its spool in the next class when it hits that. At first that class reserved 8 MiB and allowed 16 MiB.
+Lowering the limit alone would have taken the priority from an edit of a 2 MB lock file, and reserving 34 MiB always would have let a 2 GiB instance run
+three small pushes beside its clones. So there are two small classes.
+
+**Large writes** have the low priority, and at first waited behind every queued clone of their repository. A third priority would have let one tenant's
+imports starve all others' clones. They now go first only within their repository's queue.
 
 **Slow senders.** The body goes to a spool first, 64 KiB of it in memory. Over SSH nothing marks the end of a pack, so it is inflated once in
 constant memory to find it.
@@ -119,7 +124,6 @@ The server's 7% may be drift, since the store moved by 6% too. Light work has sk
 - Reservations are estimates, and a read reserves at most 48 MiB whatever it walks. Repository states in use may exceed their cache.
 - Small pushes are not gated at the CPU. A tenant's flood of them is limited only by its share of `--max-concurrent-pushes`.
 - A large body of short files is still decoded in memory, so every API commit reserves six times its size.
-- A small push reserves 8 MiB, but may inflate one commit or tree of up to 16 MiB.
 - A stalled client keeps its memory if it stalled while under 1/4 was reserved, or when its tenant's share of the disk is used up.
 - A fetch that waits 50 s for memory gets 503, which git does not retry. The protocol allows no keepalive before the pack.
 - The container's limit is read by a library. It was not tested in a container.

@@ -37,7 +37,7 @@ func (s *scanner) skipEntry(ctx context.Context) error {
 		return err
 	}
 	if s.inflatedSize.Load() > largeObjectSize && s.stream.ctx == ctx {
-		s.stream.ctx = admission.WithPriority(ctx, admission.Low)
+		s.stream.ctx = admission.Demote(ctx)
 	}
 	return s.stream.decodeChunks(header.Size, func([]byte) {})
 }

@@ -24,6 +24,8 @@ const (
 // class is what a context says about its work.
 type class struct {
 	priority Priority
+	// isDemoted is set by Demote.
+	isDemoted bool
 	// repository has the form NAMESPACE/NAME. It is empty for the process's own work.
 	repository string
 	// promoted is closed when work of priority High starts to wait for this work.
@@ -42,7 +44,15 @@ func getClass(ctx context.Context) class {
 // WithPriority returns a context for work of priority.
 func WithPriority(ctx context.Context, priority Priority) context.Context {
 	changed := getClass(ctx)
-	changed.priority = priority
+	changed.priority, changed.isDemoted = priority, false
+	return context.WithValue(ctx, classKey{}, changed)
+}
+
+// Demote returns the context of a write that is too large for priority High.
+// It has priority Low, and is served before the other such work of its repository.
+func Demote(ctx context.Context) context.Context {
+	changed := getClass(ctx)
+	changed.priority, changed.isDemoted = Low, true
 	return context.WithValue(ctx, classKey{}, changed)
 }
 

@@ -12,7 +12,8 @@ type Lease struct {
 	// The mutex of pool guards the other fields. repository is nil after Release.
 	repository *tenant
 	amount     int64
-	// position is in repository.waiting, and nil once the lease is granted.
+	queue      *list.List
+	// position is in queue, and nil once the lease is granted.
 	position *list.Element
 }
 

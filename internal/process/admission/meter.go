@@ -44,7 +44,7 @@ func (m *Meter) SetSize(byteCount int64) error {
 	if byteCount > MaxSmallRequestSize {
 		if getClass(m.ctx).priority == High {
 			m.lease.Release()
-			m.ctx, m.lease = WithPriority(m.ctx, Low), nil
+			m.ctx, m.lease = Demote(m.ctx), nil
 		}
 		Yield(m.ctx)
 	}

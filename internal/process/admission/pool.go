@@ -87,11 +87,12 @@ func (p *Pool) enqueue(owner class, amount int64) (*Lease, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	lease := p.openLease(owner, amount)
-	if p.maxWaiting > 0 && lease.repository.waiting.Len() >= p.maxWaiting {
+	lease.queue = lease.repository.getQueue(owner.isDemoted)
+	if p.maxWaiting > 0 && lease.queue.Len() >= p.maxWaiting {
 		lease.repository.close()
 		return nil, NewOverloadError("the limit of %d queued requests for this repository is reached", p.maxWaiting)
 	}
-	lease.position = lease.repository.waiting.PushBack(lease)
+	lease.position = lease.queue.PushBack(lease)
 	p.backlogged[lease.priority][lease.repository] = struct{}{}
 	p.usage.WaitingCount++
 	p.grantWaiting()
@@ -163,10 +164,10 @@ func (p *Pool) findFirstWaiter(priority Priority, isCandidate func(*Lease) bool)
 }
 
 func (p *Pool) dequeue(lease *Lease) {
-	lease.repository.waiting.Remove(lease.position)
+	lease.queue.Remove(lease.position)
 	lease.position = nil
 	p.usage.WaitingCount--
-	if lease.repository.waiting.Len() == 0 {
+	if lease.repository.getFirstWaiter() == nil {
 		delete(p.backlogged[lease.priority], lease.repository)
 	}
 }

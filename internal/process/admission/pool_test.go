@@ -78,6 +78,20 @@ func TestFullQueueRefusesOnlyItsRepository(t *testing.T) {
 	enqueueLeases(t, pool, "a/app", High, 1, 1)
 }
 
+func TestDemotedWorkOvertakesOnlyItsOwnRepository(t *testing.T) {
+	pool := NewPool(PoolOptions{Capacity: 1, MaxWaiting: 2})
+	clones, other := enqueueLeases(t, pool, "a/app", Low, 1, 3), enqueueLeases(t, pool, "b/app", Low, 1, 1)
+	demoted := getClass(Demote((*Budget)(nil).NewContext(t.Context(), "a/app", High)))
+	firstPush, err := pool.enqueue(demoted, 1)
+	require.NoError(t, err)
+	secondPush, err := pool.enqueue(demoted, 1)
+	require.NoError(t, err)
+	for index, lease := range []*Lease{clones[0], firstPush, other[0], secondPush, clones[1], clones[2]} {
+		require.True(t, isGranted(lease), "lease %d", index)
+		lease.Release()
+	}
+}
+
 func TestCanceledWaitHoldsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := NewPool(PoolOptions{Capacity: 1})

@@ -23,8 +23,8 @@ type tenant struct {
 	leaseCount int
 	// turn is the Pool's turnCount when the tenant arrived or was last served.
 	turn uint64
-	// waiting holds a repository's leases in arrival order.
-	waiting list.List
+	// A repository's leases wait in arrival order, those of demoted work first.
+	demotedQueue, defaultQueue list.List
 }
 
 func (t *tenant) openChild(name string, turn uint64) *tenant {
@@ -50,7 +50,20 @@ func (t *tenant) close() {
 	}
 }
 
-func (t *tenant) getFirstWaiter() *Lease { return t.waiting.Front().Value.(*Lease) }
+func (t *tenant) getQueue(isDemoted bool) *list.List {
+	if isDemoted {
+		return &t.demotedQueue
+	}
+	return &t.defaultQueue
+}
+
+// getFirstWaiter returns nil if no lease waits.
+func (t *tenant) getFirstWaiter() *Lease {
+	if first := cmp.Or(t.demotedQueue.Front(), t.defaultQueue.Front()); first != nil {
+		return first.Value.(*Lease)
+	}
+	return nil
+}
 
 // isWithinShare reports whether the repository t may take amount out of free.
 func (t *tenant) isWithinShare(amount, free int64) bool {

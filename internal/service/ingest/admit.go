@@ -15,7 +15,10 @@ const (
 	// within maxSmallItemCount objects and ref updates, and within maxSmallInflatedSize.
 	maxSmallItemCount    = 2000
 	maxSmallInflatedSize = 16 << 20
-	smallPushMemory      = 8 << 20
+	// A small push first reserves only the memory for maxUsualInflatedSize.
+	maxUsualInflatedSize = 3 << 20
+	// memoryPerInflatedByte covers an object of a small push, and its entry in the completed pack.
+	memoryPerInflatedByte = 2
 	// memoryPerItem covers the tables of the indexer, the object graph and the trailer.
 	memoryPerItem = 512
 	// indexMemoryPerByte times a pack's size, and at least minIndexMemory, holds its inflated objects.
@@ -36,7 +39,8 @@ type completePack interface {
 // sizeClass is what a push may use. How much a pack needs shows only while it is
 // indexed, so a push starts in the smallest class, and starts again in the next.
 type sizeClass struct {
-	priority admission.Priority
+	// isSmall selects priority High.
+	isSmall bool
 	// memory is reserved, and includes indexMemory.
 	memory, indexMemory int64
 	limits              pack.Limits
@@ -63,7 +67,10 @@ func (t *transaction) admitAndIndex(ctx context.Context) (context.Context, error
 		return nil, err
 	}
 	for _, class := range t.listSizeClasses(source) {
-		classContext := admission.WithPriority(ctx, class.priority)
+		classContext := admission.Demote(ctx)
+		if class.isSmall {
+			classContext = admission.WithPriority(ctx, admission.High)
+		}
 		t.startPhase(ctx, trace.PhaseQueue)
 		if err = t.reservation.Reserve(classContext, class.memory, admission.Pushes); err != nil {
 			return nil, err
@@ -82,10 +89,7 @@ func (t *transaction) listSizeClasses(source completePack) []sizeClass {
 	packSize, objectCount := measurePack(source)
 	itemCount := min(objectCount, limits.MaxObjectCount) + int64(len(t.request.Updates))
 
-	small := sizeClass{priority: admission.High, memory: smallPushMemory, limits: limits, overflow: pack.LimitInflatedSize}
-	small.limits.MaxInflatedSize = min(limits.MaxInflatedSize, maxSmallInflatedSize)
-
-	large := sizeClass{priority: admission.Low, limits: limits}
+	large := sizeClass{limits: limits}
 	large.indexMemory = min(max(indexMemoryPerByte*packSize, minIndexMemory), t.options.MaxIndexMemory)
 	large.memory = large.indexMemory + memoryPerItem*itemCount + t.repo.EstimateReadMemory()
 	withHugeTrees := large
@@ -95,7 +99,14 @@ func (t *transaction) listSizeClasses(source completePack) []sizeClass {
 	if packSize > admission.MaxSmallRequestSize || itemCount > maxSmallItemCount {
 		return []sizeClass{large, withHugeTrees}
 	}
-	return []sizeClass{small, large, withHugeTrees}
+	return []sizeClass{newSmallClass(limits, maxUsualInflatedSize), newSmallClass(limits, maxSmallInflatedSize), large, withHugeTrees}
+}
+
+// newSmallClass returns a class whose memory holds all of a push's objects at once.
+func newSmallClass(limits pack.Limits, maxInflatedSize int64) sizeClass {
+	limits.MaxInflatedSize = min(limits.MaxInflatedSize, maxInflatedSize)
+	memory := admission.MaxSmallRequestSize + memoryPerItem*maxSmallItemCount + memoryPerInflatedByte*maxInflatedSize
+	return sizeClass{isSmall: true, memory: memory, limits: limits, overflow: pack.LimitInflatedSize}
 }
 
 // measurePack returns an objectCount of 0 for a header that the indexer will refuse.

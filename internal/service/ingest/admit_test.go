@@ -2,8 +2,10 @@ package ingest_test
 
 import (
 	"context"
+	"crypto/rand"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -68,5 +70,52 @@ func TestPushOfAHugeCommitWaitsForTheMemoryOfItsCopies(t *testing.T) {
 		require.ErrorIs(t, pushCommit(17<<20), context.DeadlineExceeded)
 		other.Release()
 		require.NoError(t, pushCommit(17<<20))
+	})
+}
+
+// newMemoryBudget returns a Budget that limits only the memory, and that Pool.
+func newMemoryBudget(options admission.PoolOptions) (*admission.Budget, *admission.Pool) {
+	budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{admission.Memory: options}})
+	return budget, budget.GetPools()[admission.Memory]
+}
+
+func (i *instance) pushBlobWithinBudget(t *testing.T, budget *admission.Budget, content string) error {
+	ctx, cancel := context.WithTimeout(budget.NewContext(t.Context(), "acme/app", admission.High), time.Minute)
+	defer cancel()
+	blob := newBlob(content)
+	_, err := i.service.Push(ctx, i.repo, newRequest(t, "refs/tags/"+blob.id.String()[:8], zeroID, blob.id, blob))
+	return err
+}
+
+func TestSmallPushReservesWhatItInflates(t *testing.T) {
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		server := startInstance(t, store, ingest.Options{})
+		const capacity = 64 << 20
+		budget, memory := newMemoryBudget(admission.PoolOptions{Capacity: capacity})
+		other, err := memory.Acquire(budget.NewContext(t.Context(), "other/app", admission.High), capacity-8<<20)
+		require.NoError(t, err)
+
+		require.NoError(t, server.pushBlobWithinBudget(t, budget, strings.Repeat("a", 1<<20)))
+		require.ErrorIs(t, server.pushBlobWithinBudget(t, budget, strings.Repeat("a", 9<<20)), context.DeadlineExceeded)
+		other.Release()
+		require.NoError(t, server.pushBlobWithinBudget(t, budget, strings.Repeat("a", 9<<20)))
+	})
+}
+
+func TestLargePushOvertakesTheQueuedClonesOfItsRepository(t *testing.T) {
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		server := startInstance(t, store, ingest.Options{})
+		const capacity = 1 << 30
+		budget, memory := newMemoryBudget(admission.PoolOptions{Capacity: capacity})
+		cloneContext := budget.NewContext(t.Context(), "acme/app", admission.Low)
+		running, err := memory.Acquire(cloneContext, capacity)
+		require.NoError(t, err)
+		go func() { _, _ = memory.Acquire(cloneContext, capacity) }() // This clone never releases its memory.
+		synctest.Wait()
+		time.AfterFunc(30*time.Second, running.Release)
+		incompressible := make([]byte, 2*admission.MaxSmallRequestSize)
+		_, _ = rand.Read(incompressible)
+
+		require.NoError(t, server.pushBlobWithinBudget(t, budget, string(incompressible)))
 	})
 }

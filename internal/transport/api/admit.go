@@ -40,7 +40,7 @@ func (c *call) serveWithinBudget(serve func(*call) error) (err error) {
 		return httperror.Errorf(http.StatusRequestEntityTooLarge, "request size exceeds the limit of %d bytes", c.MaxRequestSize)
 	}
 	if c.body.Size() > admission.MaxSmallRequestSize {
-		c.ctx = admission.WithPriority(c.ctx, admission.Low)
+		c.ctx = admission.Demote(c.ctx)
 	}
 	return serve(c)
 }
