@@ -10,17 +10,11 @@ import (
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
 	"github.com/veltrane/packlog/internal/repository/odb/packreader"
+	"github.com/veltrane/packlog/internal/repository/odb/readahead"
 )
 
-const (
-	// ancestorReadAheadRatio is the number of ancestors that are read ahead for each commit that a walk has used.
-	ancestorReadAheadRatio = 4
-	// minAncestorBudget and maxAncestorBudget bound the limit on the ancestors of all commits of one batch.
-	minAncestorBudget = 1 << 10
-	maxAncestorBudget = 1 << 16
-	// commitsPerYield is the number of commits, a fraction of a millisecond, after which a walk checks its context.
-	commitsPerYield = 256
-)
+// commitsPerYield is the number of commits, a fraction of a millisecond, after which a walk checks its context.
+const commitsPerYield = 256
 
 // Commit is a node of the commit graph. A Walker returns one pointer per ID.
 type Commit struct {
@@ -94,21 +88,29 @@ func (g *commitGraph) readNode(ctx context.Context, node *Commit) error {
 	}
 	batch := append([]*Commit{node}, g.frontier...)
 	g.frontier = nil
-	return g.readNodes(ctx, batch)
+	return g.readNodes(ctx, batch, g.getAncestorLimit(1))
 }
 
-// readNodes reads nodes with overlapping store requests.
-func (g *commitGraph) readNodes(ctx context.Context, nodes []*Commit) error {
-	var ids []object.ID
-	for _, node := range nodes {
-		if !node.isRead && !g.tryReadNode(ctx, node) {
-			ids = append(ids, node.ID)
+func (g *commitGraph) getAncestorLimit(batchSize int) int {
+	return readahead.WalkProgress{UsedCount: g.usedCount, KnownCount: len(g.nodes)}.GetAncestorLimit(batchSize)
+}
+
+// readNodes reads nodes with overlapping store requests. maxExpandedCount is that of readahead.ListCommitMisses.
+func (g *commitGraph) readNodes(ctx context.Context, nodes []*Commit, maxExpandedCount int) error {
+	misses := readahead.ListCommitMisses(nodes, maxExpandedCount, func(node *Commit) ([]*Commit, bool) {
+		if node.isRead {
+			return nil, true
 		}
-	}
-	if len(ids) == 0 {
+		isRead := g.tryReadNode(ctx, node)
+		if node.hasGeneration() { // Its ancestors are in the same few packs.
+			return nil, true
+		}
+		return node.parents, isRead
+	})
+	if len(misses) == 0 {
 		return nil
 	}
-	return g.loadChains(ctx, removeSeenIDs(ids, idSet{}))
+	return g.loadChains(ctx, removeSeenIDs(getCommitIDs(misses), idSet{}))
 }
 
 // tryReadNode reports whether node was in memory.
@@ -138,11 +140,9 @@ func (g *commitGraph) setReader(ctx context.Context, reader *packreader.Reader) 
 
 // loadChains reads ids in one batch, with first-parent ancestors in proportion to the commits used so far.
 func (g *commitGraph) loadChains(ctx context.Context, ids []object.ID) error {
-	budget := min(max(ancestorReadAheadRatio*g.usedCount-len(g.nodes), minAncestorBudget), maxAncestorBudget)
-	ancestorCount := min(ancestorReadAheadRatio*max(g.usedCount-1, 0), budget/len(ids))
 	chains, err := odb.RetryWithResult(ctx, g.objects, func(reader *packreader.Reader) ([][]odb.Commit, error) {
 		g.setReader(ctx, reader)
-		return reader.Commits.ReadChains(ctx, ids, packreader.ChainLimits{MaxAncestorCount: ancestorCount, Excluded: g.readLocations})
+		return reader.Commits.ReadChains(ctx, ids, packreader.ChainLimits{MaxAncestorCount: g.getAncestorLimit(len(ids)), Excluded: g.readLocations})
 	})
 	for index, chain := range chains {
 		node := g.nodes[ids[index]]

@@ -22,9 +22,6 @@ func (w *Walker) FindMergeBases(ctx context.Context, ours []object.ID, theirs ob
 	search := &mergeBaseSearch{
 		walker: w, queue: commitQueue{compare: compareByGeneration}, flags: map[*Commit]reachFlags{}, isQueued: map[*Commit]bool{},
 	}
-	if err := w.preloadMergedCommits(ctx, ours[0]); err != nil {
-		return nil, err
-	}
 	if err := search.addFlags(ctx, ours, fromOurs); err != nil {
 		return nil, err
 	}
@@ -36,24 +33,6 @@ func (w *Walker) FindMergeBases(ctx context.Context, ours []object.ID, theirs ob
 		return nil, err
 	}
 	return w.removeAncestors(ctx, search.listCandidates())
-}
-
-// preloadMergedCommits reads at once the other parents of the consecutive merges at tip that no commit
-// graph has yet. Each may be in a pack of its own, and the search would read them one after another.
-func (w *Walker) preloadMergedCommits(ctx context.Context, tip object.ID) error {
-	const maxPreloadCount = 1000
-	var merged []object.ID
-	for len(merged) < maxPreloadCount {
-		commit, err := w.readCommit(ctx, tip)
-		if err != nil {
-			return err
-		}
-		if len(commit.Parents) < 2 || commit.hasGeneration() {
-			break
-		}
-		tip, merged = commit.Parents[0], append(merged, commit.Parents[1:]...)
-	}
-	return w.PreloadCommits(ctx, merged)
 }
 
 type mergeBaseSearch struct {

@@ -1,11 +1,13 @@
 package revwalk_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb/odbtest"
 	"github.com/veltrane/packlog/internal/repository/repotest"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
 )
@@ -67,4 +69,28 @@ func TestMergeOfAnOldBranchDoesNotWalkTheHistorySinceItsFork(t *testing.T) {
 		require.ElementsMatch(t, []object.ID{merge, branch}, ids)
 	})
 	require.Less(t, allocationCount, 2000.0)
+}
+
+// The newest merge has the oldest upload as its source, so reading older uploads ahead does not help.
+func TestSourcesOfConsecutiveMergesLoadTogether(t *testing.T) {
+	odbtest.RunWithFixture(t, func(t *testing.T, f *odbtest.Fixture) {
+		base := f.AddRootCommit(5, 10)
+		f.AddCompactedPack(base)
+		var sources []object.ID
+		for range 300 {
+			sources = append(sources, f.AddPush(base))
+		}
+		tip := base
+		for _, source := range slices.Backward(sources) {
+			tip = f.AddCommit(f.Files[source], tip, source)
+		}
+		f.AddPack(f.ListReachable([]object.ID{tip}, sources...), nil)
+		branch := f.AddPush(base)
+
+		bases, err := revwalk.NewWalker(f.OpenColdSnapshot()).FindMergeBases(f.Context, []object.ID{tip}, branch)
+
+		require.NoError(t, err)
+		require.Equal(t, []object.ID{base}, bases)
+		require.LessOrEqual(t, f.GetCost().RoundTrips, 8)
+	})
 }

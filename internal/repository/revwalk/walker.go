@@ -35,7 +35,7 @@ func (w *Walker) readCommits(ctx context.Context, ids []object.ID) ([]*Commit, e
 	for index, id := range ids {
 		commits[index] = w.graph.getOrAddNode(id)
 	}
-	return commits, w.graph.readNodes(ctx, commits)
+	return commits, w.graph.readNodes(ctx, commits, 0)
 }
 
 // PreloadCommits reads the commits ids into the Walker's memory.
