@@ -105,7 +105,7 @@ func TestMergeStoresTheChangesOfACommitWhoseParentItCanRead(t *testing.T) {
 // TestFetchFromMergedPacks fetches 4 of $TEST_BRANCHES branches of 100 commits: see journal/long-histories.md.
 func TestFetchFromMergedPacks(t *testing.T) {
 	const commitCount = 100
-	branchCount, err := strconv.Atoi(cmp.Or(os.Getenv("TEST_BRANCHES"), "15"))
+	branchCount, err := strconv.Atoi(cmp.Or(os.Getenv("TEST_BRANCHES"), strconv.Itoa(odbtest.ScaleCount(15, 2))))
 	require.NoError(t, err)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

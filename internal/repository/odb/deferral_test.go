@@ -1,3 +1,6 @@
+// The race detector would only slow this test: TestRandomRepositoriesMatchTheModel runs the same goroutines.
+//go:build !race
+
 package odb_test
 
 import (

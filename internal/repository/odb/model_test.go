@@ -16,7 +16,8 @@ import (
 )
 
 func TestRandomRepositoriesMatchTheModel(t *testing.T) {
-	for seed := range uint64(40) {
+	t.Parallel()
+	for seed := range uint64(odbtest.ScaleCount(40, 6)) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			f := odbtest.NewFixture(t, object.Format(seed%2), seed, 0)

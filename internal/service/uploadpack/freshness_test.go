@@ -200,7 +200,9 @@ func pruneToFirstPack(t *testing.T, history *linearHistory, state *repostate.Sta
 // The 60 commits of the uncompacted half are in 15 uploads. A walk that read
 // them one after another would need more than 15 round trips.
 func TestColdFetchOverlapsStoreReads(t *testing.T) {
+	t.Parallel()
 	history := repotest.GenerateHistory(t, repotest.HistoryOptions{Seed: 1, CommitCount: 120})
+	bucket := repotest.StoreHistory(t, history, 60)
 	wantTip := fmt.Sprintf("want %s\n", history.Commits[119])
 	for name, arguments := range map[string]string{
 		"full":        gittest.FormatLines("want ", history.Commits),
@@ -212,7 +214,7 @@ func TestColdFetchOverlapsStoreReads(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				service := newService(uploadpack.Options{})
-				store := storetest.NewRecorder(repotest.StoreHistory(t, history, 60), storeLatency)
+				store := storetest.NewRecorder(bucket, storeLatency)
 
 				_, err := sendRequest(t, service, repotest.OpenRepository(t, store), requestV2, encodeFetch(object.SHA1, arguments+"done\n"))
 

@@ -37,7 +37,7 @@ func TestRandomFetchesMatchGit(t *testing.T) {
 	const commitCount = 60
 	seedCount, requestCount := 9, 30
 	if os.Getenv("TEST_LONG") != "" {
-		seedCount, requestCount = 36, 100
+		seedCount, requestCount = 18, 100 // Each combination of compaction, clock and format.
 	}
 	for seed := range seedCount {
 		options := repotest.HistoryOptions{
@@ -101,12 +101,14 @@ func (c *comparison) pickHistoryLimit() string {
 }
 
 // createClient returns the have and shallow lines of a random clone, and its objects.
+// It saves two git processes by cloning from packlog, whose clones compareFetch checks too.
 func (c *comparison) createClient(t *testing.T) (lines string, objects map[object.ID]bool) {
 	if c.random.IntN(4) == 0 {
 		return "", nil
 	}
 	tips := c.pickCommits(2)
-	clone, err := c.askGit(t, gittest.FormatLines("want ", tips)+c.pickLine("", "", "deepen 1", "deepen 4"))
+	arguments := gittest.FormatLines("want ", tips) + c.pickLine("", "", "deepen 1", "deepen 4")
+	clone, err := sendRequest(t, c.service, c.repo, requestV2, encodeFetch(c.history.Format, arguments+"done\n"))
 	require.NoError(t, err)
 	lines = gittest.FormatLines("have ", tips)
 	for _, line := range clone.lines {

@@ -61,7 +61,7 @@ func (f *Fixture) RequireMembers(expected []object.ID, set *reach.Set) {
 	f.T.Helper()
 	actual, err := set.ListIDs(f.Context)
 	require.NoError(f.T, err)
-	require.Equal(f.T, SortIDs(expected), SortIDs(actual))
+	f.requireSameIDs(expected, actual)
 }
 
 // RequirePack checks that a client that has clientObjects gets exactly expected from data.
@@ -87,7 +87,7 @@ func (f *Fixture) RequirePack(expected []object.ID, data []byte, clientObjects .
 			actual = append(actual, entry.ID)
 		}
 	}
-	require.Equal(f.T, SortIDs(expected), SortIDs(actual))
+	f.requireSameIDs(expected, actual)
 }
 
 func (f *Fixture) RequireContent(snapshot *odb.Snapshot, ids ...object.ID) {
@@ -128,4 +128,13 @@ func (w *ReplacingWriter) Write(data []byte) (int, error) {
 // ReadFrom hides the method of bytes.Buffer, which would bypass Write.
 func (w *ReplacingWriter) ReadFrom(source io.Reader) (int64, error) {
 	return io.Copy(struct{ io.Writer }{w}, source)
+}
+
+// requireSameIDs uses reflection only to report a difference.
+func (f *Fixture) requireSameIDs(expected, actual []object.ID) {
+	f.T.Helper()
+	expected, actual = SortIDs(expected), SortIDs(actual)
+	if !slices.Equal(expected, actual) {
+		require.Equal(f.T, expected, actual)
+	}
 }

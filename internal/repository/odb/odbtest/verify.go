@@ -87,14 +87,13 @@ func verifyEntries(ctx context.Context, stored *storedpack.Pack, entries []pack.
 }
 
 func verifyLookup(ctx context.Context, reader *packreader.Reader, stored *storedpack.Pack, entries []pack.Entry) error {
-	var row storedpack.Row
-	return reader.Blocks.RunBatch(ctx, len(entries), func(access *blockcache.Access, position int) error {
-		at, err := reader.Locator.Locate(access, &entries[position].ID, &row)
-		if err == nil && int(at) != position {
-			return stored.NewDamageError("the lookup table or the filter lacks %s", entries[position].ID)
+	access := reader.Blocks.NewAccess(ctx)
+	for position := range entries {
+		if at, err := reader.Locator.Locate(access, &entries[position].ID, &storedpack.Row{}); int(at) != position {
+			return cmp.Or(err, stored.NewDamageError("the lookup table or the filter lacks %s", entries[position].ID))
 		}
-		return err
-	})
+	}
+	return nil
 }
 
 // verifyGraph compares the stored graph with the objects.

@@ -7,6 +7,9 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/odbtest"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 func TestLookupPrefersTrustedPacks(t *testing.T) {
@@ -32,4 +35,33 @@ func TestLookupAmongManyUploadsReadsOne(t *testing.T) {
 		f.RequireContent(f.OpenColdSnapshot(), blobs[1234])
 		require.Equal(t, odbtest.Cost{RoundTrips: 1, RequestCount: 1}, f.GetCost())
 	})
+}
+
+func TestSearchOrderAndLocations(t *testing.T) {
+	f := odbtest.NewFixture(t, object.SHA1, 1, 0)
+	addPlainPack := func(fileCount int) *repostate.Pack {
+		return f.AddPack(f.ListReachable([]object.ID{f.AddRootCommit(fileCount, 10)}), nil)
+	}
+	const largeCount = storedpack.MaxFilteredObjects
+	condemned, olderUpload, large, newerUpload, larger := addPlainPack(4*largeCount), addPlainPack(1), addPlainPack(2*largeCount), addPlainPack(2), addPlainPack(3*largeCount)
+	condemned.Condemned = true
+	optimized := f.AddCompactedPack(f.AddRootCommit(largeCount, 10))
+
+	packs := packlist.New(f.Format, f.State.Packs)
+
+	require.Equal(t, []*repostate.Pack{optimized, larger, large, olderUpload, newerUpload, condemned}, packs.Ordered)
+	require.Equal(t, 3, packs.CountUnfilteredPacks())
+	for ordinal, listed := range packs.Ordered {
+		for _, position := range []uint32{0, listed.ObjectCount - 1} {
+			at := packs.JoinLocation(ordinal, position, true)
+			actualOrdinal, actualPosition := packs.SplitLocation(at)
+			require.Equal(t, []any{ordinal, position, listed.Condemned}, []any{actualOrdinal, actualPosition, packs.IsCondemned(at)})
+		}
+	}
+	var candidates []int
+	packs.VisitCandidates(storedpack.GetKey(&f.Commits[3]), func(ordinal int, _ bool) bool {
+		candidates = append(candidates, ordinal)
+		return true
+	})
+	require.Equal(t, []int{0, 1, 2, 4, 5}, candidates)
 }
