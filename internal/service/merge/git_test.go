@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -26,7 +27,7 @@ type mergeComparison struct {
 	git     gittest.Git
 	objects func() *odb.Snapshot
 	// extraConflictCount counts the merges that only git finds clean.
-	mergeCount, gitCleanCount, extraConflictCount int
+	mergeCount, gitCleanCount, extraConflictCount atomic.Int64
 }
 
 func newMergeComparison(t *testing.T, git gittest.Git) *mergeComparison {
@@ -41,14 +42,14 @@ func (c *mergeComparison) compareMerge(t *testing.T, ours, theirs object.ID) mer
 	tree, conflict, err := merge.MergeCommits(t.Context(), c.objects(), ours, theirs)
 	require.NoError(t, err)
 	output, _, gitErr := c.git.TryRun(t, "", "merge-tree", "--write-tree", ours.String(), theirs.String())
-	c.mergeCount++
+	c.mergeCount.Add(1)
 	if gitErr == nil {
-		c.gitCleanCount++
+		c.gitCleanCount.Add(1)
 	}
 	if !tree.IsZero() {
 		assert.Equal(t, tree.String()+"\n", output, "merge of %s and %s", ours, theirs)
 	} else if gitErr == nil {
-		c.extraConflictCount++
+		c.extraConflictCount.Add(1)
 	}
 	return conflict
 }
@@ -59,8 +60,9 @@ func (c *mergeComparison) compareBranches(t *testing.T, prefix string) merge.Con
 }
 
 func (c *mergeComparison) checkExtraConflicts(t *testing.T, maxShare float64) {
-	t.Logf("%d merges, %d clean in git, of which %d conflict", c.mergeCount, c.gitCleanCount, c.extraConflictCount)
-	assert.Less(t, float64(c.extraConflictCount), maxShare*float64(c.gitCleanCount))
+	gitCleanCount, extraConflictCount := c.gitCleanCount.Load(), c.extraConflictCount.Load()
+	t.Logf("%d merges, %d clean in git, of which %d conflict", c.mergeCount.Load(), gitCleanCount, extraConflictCount)
+	assert.Less(t, float64(extraConflictCount), maxShare*float64(gitCleanCount))
 }
 
 func (w *historyWriter) addMerge(prefix string, base, ours, theirs files) {
@@ -104,7 +106,7 @@ func TestEachKindOfMergeAgreesWithGit(t *testing.T) {
 	}
 	assert.Zero(t, comparison.compareBranches(t, "criss-cross"))
 	assert.Equal(t, "the histories are unrelated", comparison.compareBranches(t, "unrelated").Reason)
-	assert.Zero(t, comparison.extraConflictCount)
+	assert.Zero(t, comparison.extraConflictCount.Load())
 }
 
 // drawLines draws from few distinct lines, so that most diffs are ambiguous.
@@ -150,9 +152,14 @@ func TestRandomMergesAgreeWithGit(t *testing.T) {
 		history.addMerge(strconv.Itoa(seed), base, drawChanges(random, base), drawChanges(random, base))
 	}
 	comparison := newMergeComparison(t, history.createRepository(t))
-	for seed := range mergeCount {
-		t.Run(strconv.Itoa(seed), func(t *testing.T) { comparison.compareBranches(t, strconv.Itoa(seed)) })
-	}
+	t.Run("seed", func(t *testing.T) {
+		for seed := range mergeCount {
+			t.Run(strconv.Itoa(seed), func(t *testing.T) {
+				t.Parallel()
+				comparison.compareBranches(t, strconv.Itoa(seed))
+			})
+		}
+	})
 	comparison.checkExtraConflicts(t, 0.35) // A quarter of these merges have a rename.
 }
 
