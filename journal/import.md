@@ -30,3 +30,9 @@ were live when it was made. Small repositories pay about 0.6 s for the store's r
 
 Validation skips the entries that a tree shares with its delta base, because stored trees were valid. After such an import, a thin push could inherit
 a `.git` entry. Each thin base that is a tree is now validated once, and a delta on an invalid one is checked whole.
+
+## Replacing the default branch
+
+The log refuses to delete the default branch, so an import whose source had renamed it first changed the setting. If the push was then rejected, the
+setting named a branch that did not exist. Changing it back fails in a crash, and two pushes around the change are not atomic. So a `push` may now carry
+a `configure`, with the preconditions of both.

@@ -126,8 +126,8 @@ func describeSettingsChange(operation *repostate.Operation) (change SettingsChan
 		} else if !change.Restored {
 			change.ForkedFrom = settings.ForkedFrom
 		}
-	case operation.Configure != nil:
-		configure := operation.Configure
+	case operation.GetConfigure() != nil:
+		configure := operation.GetConfigure()
 		change = SettingsChange{DefaultBranch: configure.Head, Protect: configure.Protect, Unprotect: configure.Unprotect}
 	case operation.Freeze != nil:
 		change.RenameTarget = operation.Freeze.Target

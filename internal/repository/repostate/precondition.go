@@ -31,6 +31,8 @@ func (s *State) checkPreconditions(operation *Operation) Verdict {
 		return Verdict{} // Floors only rise, and slots and the IDs of pins and sources are never reused.
 	case operation.Create != nil:
 		return s.checkNotCreated(observedSlot)
+	case operation.Push != nil && operation.Push.Configure != nil:
+		return getFirstRejection(s.checkSameRepository(observedSlot), s.checkRefsUnchanged(operation.Push, observedSlot), s.checkSettingsUnchanged(observedSlot))
 	case operation.Push != nil: // Concurrent pushes to a free name all go to the repository that the first creates.
 		return getFirstRejection(s.checkNotDeleted(observedSlot), s.checkMergesUnchanged(operation), s.checkRefsUnchanged(operation.Push, observedSlot))
 	case operation.AddLargeObjects != nil: // So do uploads of Git LFS objects.
@@ -120,12 +122,12 @@ func (o *Operation) CheckRecord(record *Record) Verdict {
 	for _, decision := range record.Decisions {
 		switch other := decision.Operation; {
 		case !decision.Verdict.IsAccepted():
+		case o.GetConfigure() != nil && other.GetConfigure() != nil && o.GetConfigure().contradicts(other.GetConfigure()):
+			return Verdict{Code: Superseded, ChangedSlot: record.Slot, Message: "a concurrent request gave the same setting another value"}
 		case o.Push != nil && other.Push != nil:
 			if name := o.Push.findRefChangedBy(other.Push); name != "" {
 				return rejectChangedRef(name, record.Slot)
 			}
-		case o.Configure != nil && other.Configure != nil && o.Configure.contradicts(other.Configure):
-			return Verdict{Code: Superseded, ChangedSlot: record.Slot, Message: "a concurrent request gave the same setting another value"}
 		case o.Freeze != nil && other.Freeze != nil:
 			return Verdict{Code: Superseded, ChangedSlot: record.Slot, Message: "a concurrent rename came first"}
 		}

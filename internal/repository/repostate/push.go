@@ -1,6 +1,7 @@
 package repostate
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -32,6 +33,16 @@ type Push struct {
 	Updates []RefUpdate   `cbor:"2,keyasint"`
 	// Options holds the client's push options.
 	Options []string `cbor:"3,keyasint,omitempty"`
+	// Configure, if not nil, applies together with Updates, which may then delete the former default branch.
+	Configure *Configure `cbor:"4,keyasint,omitempty"`
+}
+
+// GetConfigure returns the change of settings that the operation makes alone or as part of a Push, or nil.
+func (o *Operation) GetConfigure() *Configure {
+	if o.Push != nil {
+		return o.Push.Configure
+	}
+	return o.Configure
 }
 
 // RefUpdate sets Name from Old to New. A zero ID means that the ref is absent.
@@ -64,6 +75,13 @@ func (p *Push) evaluateOperation(state *State, operation *Operation) Verdict {
 			return reject(Invalid, "push uses object format %s, but the repository uses %s", p.Format, state.Format)
 		}
 	}
+	requiredHead := state.getRequiredHead()
+	if p.Configure != nil {
+		if verdict := p.Configure.evaluateOperation(state, operation); !verdict.IsAccepted() {
+			return verdict
+		}
+		requiredHead = cmp.Or(p.Configure.Head, requiredHead)
+	}
 	existsAfterPush := make(map[string]bool, len(p.Updates))
 	for _, update := range p.Updates {
 		if _, isDuplicate := existsAfterPush[update.Name]; isDuplicate {
@@ -73,7 +91,7 @@ func (p *Push) evaluateOperation(state *State, operation *Operation) Verdict {
 	}
 	for index := range p.Updates {
 		update := &p.Updates[index]
-		if verdict := state.evaluateUpdate(update, existsAfterPush); !verdict.IsAccepted() {
+		if verdict := state.evaluateUpdate(update, existsAfterPush, requiredHead); !verdict.IsAccepted() {
 			verdict.Ref = update.Name
 			return verdict
 		}
@@ -81,7 +99,15 @@ func (p *Push) evaluateOperation(state *State, operation *Operation) Verdict {
 	return state.checkValidation(operation)
 }
 
-func (s *State) evaluateUpdate(update *RefUpdate, existsAfterPush map[string]bool) Verdict {
+// getRequiredHead returns the default branch if pushes must not delete it, and otherwise "".
+func (s *State) getRequiredHead() string {
+	if s.HeadIsExplicit || slices.Contains(conventionalHeads, s.Head) {
+		return s.Head
+	}
+	return ""
+}
+
+func (s *State) evaluateUpdate(update *RefUpdate, existsAfterPush map[string]bool, requiredHead string) Verdict {
 	if err := refname.Validate(update.Name); err != nil {
 		return reject(Invalid, "%v", err)
 	}
@@ -100,7 +126,7 @@ func (s *State) evaluateUpdate(update *RefUpdate, existsAfterPush map[string]boo
 			return reject(NameConflict, "%s exists, and one ref name cannot be a directory of another", conflict)
 		}
 	}
-	return s.checkProtection(update)
+	return s.checkProtection(update, requiredHead)
 }
 
 // findNameConflict returns a ref that exists after the push and is a directory
@@ -123,12 +149,12 @@ func (s *State) findNameConflict(name string, existsAfterPush map[string]bool) s
 	return ""
 }
 
-func (s *State) checkProtection(update *RefUpdate) Verdict {
+func (s *State) checkProtection(update *RefUpdate, requiredHead string) Verdict {
 	isDelete := update.New.IsZero()
 	switch {
 	case !update.MayDiscardObjects():
 		return Verdict{}
-	case isDelete && update.Name == s.Head && (s.HeadIsExplicit || slices.Contains(conventionalHeads, s.Head)):
+	case isDelete && update.Name == requiredHead:
 		return reject(Protected, "deletion of the current branch prohibited; change the default branch first")
 	case !s.IsProtected(update.Name):
 		return Verdict{}
@@ -159,6 +185,9 @@ func (p *Push) apply(state *State, operation *Operation) {
 	}
 	if len(p.Updates) == 0 && operation.Pack != nil && !operation.IsVersion1 {
 		state.recordDiscard() // No ref reaches the copied source of a merge after a squash or a conflict.
+	}
+	if p.Configure != nil {
+		p.Configure.apply(state, operation)
 	}
 	if !state.HeadIsExplicit {
 		state.setHead(state.chooseHead(p, operation))

@@ -41,8 +41,8 @@ func (i *Importer) Run(ctx context.Context) (updateCount int, err error) {
 		return 0, err
 	}
 	planned, err := planUpdates(ctx, i.Repository.Log, state, i.Source)
-	if err == nil && planned.deletesRef(state.Head) { // The log refuses to delete the default branch.
-		err = i.setDefaultBranch(ctx, state)
+	if err == nil && planned.deletesRef(state.Head) { // Only a push that replaces the default branch may delete it.
+		planned.configure = i.planDefaultBranch(state)
 	}
 	if err == nil && len(planned.updates) > 0 {
 		state, err = i.pushUpdates(ctx, planned)
@@ -62,6 +62,7 @@ func (i *Importer) pushUpdates(ctx context.Context, planned *plan) (*repostate.S
 	}
 	result, err := i.Ingester.Push(ctx, i.Repository, ingest.Request{
 		Actor: i.Actor, Format: i.Source.format, Updates: planned.updates, Options: []string{importOption}, Pack: spool.NewReader(),
+		Configure:           planned.configure,
 		ObservedSlot:        planned.slot,
 		OnMalformedObject:   i.OnMalformedObject,
 		RequiresFastForward: func(refName string) bool { return planned.isPushed[refName] && !i.Force },
@@ -69,8 +70,8 @@ func (i *Importer) pushUpdates(ctx context.Context, planned *plan) (*repostate.S
 	return result.State, cmp.Or(err, repoadmin.CheckVerdict(i.Repository.Name, result.Verdict))
 }
 
-// setDefaultBranch applies only to the repository of state, and not to a later one with its name.
-func (i *Importer) setDefaultBranch(ctx context.Context, state *repostate.State) error {
+// planDefaultBranch returns the change that makes the default branch follow the source, or nil.
+func (i *Importer) planDefaultBranch(state *repostate.State) *repostate.Configure {
 	if len(i.Source.headCandidates) == 0 {
 		return nil
 	}
@@ -78,7 +79,15 @@ func (i *Importer) setDefaultBranch(ctx context.Context, state *repostate.State)
 	if head == state.Head && state.HeadIsExplicit {
 		return nil
 	}
-	operation := repostate.Operation{Actor: i.Actor, ValidatedAt: state.Slot, Configure: &repostate.Configure{Head: head}}
+	return &repostate.Configure{Head: head}
+}
+
+// setDefaultBranch applies only to the repository of state, and not to a later one with its name.
+func (i *Importer) setDefaultBranch(ctx context.Context, state *repostate.State) error {
+	operation := repostate.Operation{Actor: i.Actor, ValidatedAt: state.Slot, Configure: i.planDefaultBranch(state)}
+	if operation.Configure == nil {
+		return nil
+	}
 	result, err := i.Repository.Log.NewObservation(state.Slot).Submit(ctx, operation, nil)
 	return cmp.Or(err, repoadmin.CheckVerdict(i.Repository.Name, result.Verdict))
 }

@@ -3,6 +3,7 @@ package repoimport
 import (
 	"context"
 	"io"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -11,22 +12,30 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-func TestPausedImportDoesNotConfigureTheNextRepository(t *testing.T) {
-	const name, trunk = "acme/app", "refs/heads/trunk"
-	commit := maintenancetest.NewCommit("imported")
-	source := &Source{refs: map[string]object.ID{trunk: commit.ID}, headCandidates: []string{trunk}}
+const name, trunk = "acme/app", "refs/heads/trunk"
+
+var commit = maintenancetest.NewCommit("imported")
+
+// newImporter returns the import of a source whose only ref is head.
+func newImporter(instance *maintenancetest.Instance, head string) *Importer {
+	source := &Source{refs: map[string]object.ID{head: commit.ID}, headCandidates: []string{head}, hasAllRefs: true}
 	source.writePack = func(_ context.Context, _, _ []object.ID, output io.Writer) error {
 		_, err := output.Write(commit.Pack)
 		return err
 	}
+	return &Importer{Ingester: instance.Node.Ingester, Repository: instance.Open(name), Source: source, Progress: io.Discard}
+}
+
+func TestPausedImportDoesNotConfigureTheNextRepository(t *testing.T) {
 	for requestCount, wasPaused := 0, true; wasPaused; requestCount++ {
 		synctest.Test(t, func(t *testing.T) {
 			store := objstore.NewMemory()
 			paused, other := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store)
-			importer := Importer{Ingester: paused.Node.Ingester, Repository: paused.Open(name), Source: source, Progress: io.Discard}
+			importer := newImporter(paused, trunk)
 			pause, done := paused.PauseAfterRequests(requestCount), make(chan struct{})
 			go func() {
 				defer close(done)
@@ -48,4 +57,45 @@ func TestPausedImportDoesNotConfigureTheNextRepository(t *testing.T) {
 			require.Equal(t, expectedHead, other.Sync(name).Head, "pause after %d requests", requestCount)
 		})
 	}
+}
+
+func TestImportReplacesDefaultBranchOnlyTogetherWithRefs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		instance := maintenancetest.StartInstance(t, objstore.NewMemory())
+		_, err := newImporter(instance, repostate.DefaultHead).Run(t.Context())
+		require.NoError(t, err)
+
+		patterns := []string{repostate.DefaultHead}
+		instance.Submit(name, repostate.Operation{Configure: &repostate.Configure{Protect: patterns}})
+		_, err = newImporter(instance, trunk).Run(t.Context())
+		require.ErrorContains(t, err, "protected ref cannot be deleted")
+		require.Equal(t, repostate.DefaultHead, instance.Sync(name).Head)
+
+		instance.Submit(name, repostate.Operation{Configure: &repostate.Configure{Unprotect: patterns}})
+		slot := instance.Sync(name).Slot
+		updateCount, err := newImporter(instance, trunk).Run(t.Context())
+		require.NoError(t, err)
+		state := instance.Sync(name)
+		require.Equal(t, []any{2, slot + 1, trunk, commit.ID}, []any{updateCount, state.Slot, state.Head, state.GetHeadID()})
+	})
+}
+
+func TestPausedImportDoesNotOverrideNewerDefaultBranch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const newerHead = "refs/heads/newer"
+		store := objstore.NewMemory()
+		paused, other := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store)
+		_, err := newImporter(other, repostate.DefaultHead).Run(t.Context())
+		require.NoError(t, err)
+
+		pause := paused.PauseBefore(func(request objstore.Request) bool { return strings.HasPrefix(request.Key, keys.UploadsRoot) })
+		go func() {
+			<-pause.Reached
+			other.Submit(name, repostate.Operation{Configure: &repostate.Configure{Head: newerHead}})
+			pause.Resume()
+		}()
+		_, err = newImporter(paused, trunk).Run(t.Context())
+		require.ErrorContains(t, err, "gave the same setting another value")
+		require.Equal(t, newerHead, other.Sync(name).Head)
+	})
 }

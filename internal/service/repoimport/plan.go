@@ -22,6 +22,8 @@ type plan struct {
 	// slot is that of the state on which the plan relies.
 	slot    uint64
 	updates []repostate.RefUpdate
+	// configure is the repostate.Push.Configure of the import.
+	configure *repostate.Configure
 	// isPushed holds the updated refs whose value does not come from an import.
 	isPushed     map[string]bool
 	wants, haves []object.ID
