@@ -31,9 +31,27 @@ Three things that I had wrong at first:
 A random test then compared the result with the bucket's bytes after forks, renames, deletions and restores, and failed for 72 of 1,000 seeds. The
 exemption for a deleted fork also covered the live repository that had reused its name. It now applies only to the deleted repositories' packs.
 
-A model-labelled review then reproduced the gap in the table's last row: a renamed fork copies the secret, sweeps prune it from the source, and
-a purge of the source finds nothing to search for. Recording the IDs in every pruning would leave keys that nothing deletes. So a purge also takes the ref values
-with which each such fork was created, at the cost of one read of its log. That still misses a fork that kept the secret but has pruned that tip.
+## Objects that sweeps have already deleted
+
+A model-labelled review reproduced the gap in the table's last row: a fork copies the secret, sweeps prune it from the source, and a purge of the
+source finds nothing to search for. Five scenarios of that kind are now tests. All five exited with 0 under the first option, which was built first.
+
+| Evidence | Result |
+|---|---|
+| The ref values with which each fork was created | Misses a fork that pruned that tip, and a secret that was pushed to both |
+| The inherited IDs, stored when a fork stops sharing packs | On paper: still misses the secret that was pushed to both, which every fork that follows its upstream does |
+| None: after any pruning, demand the secret's ID | On paper: right, but it would apply to every active repository with a fork after 17 days |
+| **Every pruning stores the IDs that it drops, before its `condemn`** | One PUT per pruning, and 21 bytes per object |
+
+I had rejected the last option because nothing deletes those keys. But the log stays too, and a push's slot is larger than the IDs of its few objects.
+The expiry of a deleted repository stores its IDs only if it has forks, or every deleted fork would keep a list of its template's objects.
+The hash of a short secret can be guessed, so a purge removes the IDs that it has found gone. It rewrites the records and does not delete them,
+since an ID that one name exempts, because its refs reach it, may count for a purge under another.
+
+Version 1 stored no IDs, and removed the pin of a fork that had copied its objects. A purge reads the slots of that version to find such forks. If
+that version has pruned the repository, only the operator knows the secret, so the third option applies there: `--object`.
+
+One more member of the kind: a purge under an old name ignored the packs that were pushed under the new one.
 
 ## Inherited packs
 

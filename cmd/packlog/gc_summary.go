@@ -8,7 +8,9 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 // gcSummary is the JSON result of gc.
@@ -18,8 +20,10 @@ type gcSummary struct {
 	Reports            []maintenance.Report `json:"repositories"`
 	AbortedUploadCount int                  `json:"aborted_multipart_uploads"`
 	Errors             []string             `json:"errors"`
-	// Holders is set only by a purge.
-	Holders []maintenance.Holder `json:"holders,omitempty"`
+	// Holders, UnverifiedRelatives and statedIDs are set only by a purge.
+	Holders             []maintenance.Holder `json:"holders,omitempty"`
+	UnverifiedRelatives []reponame.Name      `json:"unverified,omitempty"`
+	statedIDs           []object.ID
 }
 
 func (s *gcSummary) addReport(report maintenance.Report, err error) {
@@ -41,8 +45,9 @@ func (s *gcSummary) formatText() string {
 		deleted.Add(report.Deleted)
 	}
 	for _, holder := range s.Holders {
-		text.WriteString(formatHolder(holder))
+		text.WriteString(s.formatHolder(holder))
 	}
+	text.WriteString(s.formatUnverifiedRelatives())
 	if s.DryRun {
 		fmt.Fprintf(&text, "Dry run of %d repositories: nothing changed. A real run would delete %s.\n", len(s.Reports), formatUsage(deleted))
 	} else {
@@ -69,13 +74,28 @@ func formatRemainder(report maintenance.Report) string {
 	return text
 }
 
-func formatHolder(holder maintenance.Holder) string {
+func (s *gcSummary) formatHolder(holder maintenance.Holder) string {
 	kind, remedy := "repository", "rewrite or delete its refs that reach them, then run"
 	if holder.IsDeleted {
 		kind, remedy = "deleted repository", "to delete it permanently, run"
 	}
-	return fmt.Sprintf("  kept by the %s %s: %d git objects, such as %s\n    %s: packlog gc %[2]s --grace 0s --retention 0s\n",
-		kind, holder.Repository, holder.ObjectCount, holder.ExampleID, remedy)
+	var objectFlags strings.Builder
+	for _, id := range s.statedIDs {
+		fmt.Fprintf(&objectFlags, " --object %s", id)
+	}
+	return fmt.Sprintf("  kept by the %s %s: %d git objects, such as %s\n    %s: packlog gc %[2]s --grace 0s --retention 0s%[6]s\n",
+		kind, holder.Repository, holder.ObjectCount, holder.ExampleID, remedy, objectFlags.String())
+}
+
+func (s *gcSummary) formatUnverifiedRelatives() string {
+	if len(s.UnverifiedRelatives) == 0 {
+		return ""
+	}
+	var text strings.Builder
+	for _, name := range s.UnverifiedRelatives {
+		fmt.Fprintf(&text, "  possibly kept by the repository %s: git objects that packlog 0.1 pruned without recording their IDs\n", name)
+	}
+	return text.String() + "    to search for a file, repeat this command with: --object $(git hash-object FILE)\n"
 }
 
 func formatUsage(usage maintenance.Usage) string {

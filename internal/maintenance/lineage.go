@@ -78,18 +78,24 @@ func (m *Maintainer) listAncestors(ctx context.Context, source repostate.Source)
 	return ancestors, nil
 }
 
-// followRedirects returns the name at the end of the renames that start at repo.
-func (m *Maintainer) followRedirects(ctx context.Context, repo syncedRepository) (_ syncedRepository, err error) {
+// listRenames returns name, followed by the names to which its redirects lead.
+func (m *Maintainer) listRenames(ctx context.Context, name reponame.Name) ([]syncedRepository, error) {
+	repo, err := m.syncRepository(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	renames := []syncedRepository{repo}
 	for isVisited := make(map[reponame.Name]bool); repo.state.Status == repostate.Redirected && !isVisited[repo.Name]; {
 		isVisited[repo.Name] = true
 		if repo, err = m.syncRepository(ctx, repo.state.RenameTarget); err != nil {
-			break
+			return nil, err
 		}
+		renames = append(renames, repo)
 	}
-	return repo, err
+	return renames, nil
 }
 
-// loadForkNetwork returns the given names, and every name that pins connect to them in either direction.
+// loadForkNetwork returns the given names, and every name that redirects, or pins in either direction, connect to them.
 func (m *Maintainer) loadForkNetwork(ctx context.Context, names []reponame.Name) ([]syncedRepository, error) {
 	members := make(map[reponame.Name]syncedRepository)
 	for len(names) > 0 {
@@ -108,6 +114,9 @@ func (m *Maintainer) loadForkNetwork(ctx context.Context, names []reponame.Name)
 }
 
 func listLinkedNames(state *repostate.State) (names []reponame.Name) {
+	if state.Status == repostate.Redirected {
+		names = append(names, state.RenameTarget)
+	}
 	for _, source := range state.Sources {
 		names = append(names, source.Name)
 	}

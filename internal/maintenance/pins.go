@@ -14,6 +14,9 @@ func (c *collection) releaseExpiredDeletions(ctx context.Context, state *reposta
 	for _, pin := range state.Pins {
 		if pin.Holder == "" && hasElapsed(c.policy.getDeletionRetention(), pin.Time.ToTime(), c.readTime()) {
 			c.reportProgress("releasing the repository that was deleted in slot %d", pin.Slot)
+			if err := c.recordDeletedObjects(ctx, state, pin); err != nil {
+				return err
+			}
 			pinIDs = append(pinIDs, pin.ID)
 		}
 	}

@@ -64,21 +64,24 @@ func (c *collection) pruneIfDue(ctx context.Context, state *repostate.State) err
 	}
 	c.report.InheritedObjectCount = plan.inheritedObjectCount
 	if len(plan.inputs) > 0 {
-		c.reportProgress("pruning %d objects from %d packs", plan.prunedObjectCount, len(plan.inputs))
+		c.reportProgress("pruning %d objects from %d packs", len(plan.prunedObjects), len(plan.inputs))
 	}
 	if !c.policy.DryRun {
 		if err := c.executePrune(ctx, state, plan); err != nil {
 			return err
 		}
-		c.stats.prunedObjectCount.Add(int64(plan.prunedObjectCount))
+		c.stats.prunedObjectCount.Add(int64(len(plan.prunedObjects)))
 	}
-	c.report.PrunedObjectCount += plan.prunedObjectCount
+	c.report.PrunedObjectCount += len(plan.prunedObjects)
 	return nil
 }
 
 func (c *collection) executePrune(ctx context.Context, state *repostate.State, plan prunePlan) error {
 	if len(plan.inputs) == 0 && min(plan.prunedThroughSlot, state.LastDiscardSlot) <= state.PrunedThroughSlot {
 		return nil
+	}
+	if err := c.recordDroppedObjects(ctx, state, state.Slot, plan.prunedObjects); err != nil {
+		return err
 	}
 	condemn := &repostate.Condemn{Inputs: listKeys(plan.inputs), PrunedThroughSlot: plan.prunedThroughSlot}
 	result, err := c.submitObjects(ctx, state, plan.keptObjects, repostate.Operation{Condemn: condemn})

@@ -15,7 +15,7 @@ type prunePlan struct {
 	inputs            []*repostate.Pack
 	keptObjects       []object.ID
 	prunedThroughSlot uint64
-	prunedObjectCount int
+	prunedObjects     []object.ID
 	// inheritedObjectCount counts the unreachable objects that stay in inherited packs.
 	inheritedObjectCount int
 }
@@ -120,7 +120,10 @@ func (p *prunePlan) divideObjects(ctx context.Context, state *repostate.State, s
 	}
 	kept.Subtract(pruned)
 	kept.Subtract(remaining)
-	p.prunedObjectCount, p.inheritedObjectCount = pruned.Len(), inherited.Len()
+	p.inheritedObjectCount = inherited.Len()
+	if p.prunedObjects, err = pruned.ListIDs(ctx); err != nil {
+		return err
+	}
 	p.keptObjects, err = kept.ListIDs(ctx)
 	return err
 }

@@ -4,26 +4,38 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 var purgePolicy = Policy{Exhaustive: true}
 
+// ErrReachable reports an object that a purge cannot remove.
+var ErrReachable = errors.New("a ref still reaches the object")
+
 // PurgeResult is the outcome of a purge that ran to its end.
 type PurgeResult struct {
 	AbortedUploadCount int
-	// Holders is empty if the purged objects are gone from the bucket.
+	// Holders and UnverifiedRelatives are empty if the purged objects are gone from the bucket.
 	Holders []Holder
+	// UnverifiedRelatives may hold objects that format version 1 pruned without recording their IDs.
+	UnverifiedRelatives []reponame.Name
 }
 
 // Purge removes the objects that no ref of the repository reaches, and then searches its
 // forks, sources and former names for them. It changes no ref, and prunes no other repository.
 // A record in the bucket makes a repeated call search for the same objects, until they are gone.
-func (m *Maintainer) Purge(ctx context.Context, name reponame.Name, observer Observer) (result PurgeResult, err error) {
-	record, recordKeys, err := m.preparePurge(ctx, name)
+// It also searches for statedIDs, which take the place of the objects that format version 1 has pruned.
+func (m *Maintainer) Purge(ctx context.Context, name reponame.Name, statedIDs []object.ID, observer Observer) (result PurgeResult, err error) {
+	histories, err := m.loadVersion1Histories(ctx, name)
+	if err != nil {
+		return result, err
+	}
+	record, recordKeys, err := m.preparePurge(ctx, name, statedIDs, slices.Sorted(maps.Keys(histories)))
 	if err != nil {
 		return result, err
 	}
@@ -39,42 +51,45 @@ func (m *Maintainer) Purge(ctx context.Context, name reponame.Name, observer Obs
 		return result, err
 	case slices.ContainsFunc(result.Holders, func(holder Holder) bool { return holder.Repository == name }):
 		return result, fmt.Errorf("the purge was %w, so unreachable objects remain; run it again", errSuperseded)
-	case len(result.Holders) > 0:
-		return result, nil
+	case len(statedIDs) == 0:
+		result.UnverifiedRelatives, err = m.listUnverifiedRelatives(ctx, name, histories)
+	}
+	if err != nil || len(result.Holders) > 0 {
+		return result, err
 	}
 	return result, m.options.Store.Delete(ctx, recordKeys...)
 }
 
 // preparePurge returns what this purge and the unfinished earlier ones must remove, and the keys that record it.
-func (m *Maintainer) preparePurge(ctx context.Context, name reponame.Name) (record purgeRecord, recordKeys []string, err error) {
-	if record.ObjectIDs, err = retrySuperseded(func() (objectIDs, error) { return m.listPurgedObjects(ctx, name) }); err != nil {
-		return record, nil, err
-	}
-	network, err := m.loadForkNetwork(ctx, []reponame.Name{name})
+func (m *Maintainer) preparePurge(ctx context.Context, name reponame.Name, statedIDs []object.ID, network []reponame.Name) (record purgeRecord, recordKeys []string, _ error) {
+	ids, err := retrySuperseded(func() (objectIDs, error) { return m.listPurgedObjects(ctx, name, statedIDs) })
 	if err != nil {
 		return record, nil, err
 	}
-	for _, member := range network {
-		record.Names = append(record.Names, member.Name)
+	for _, id := range statedIDs {
+		if !ids.contains(id) {
+			return record, nil, fmt.Errorf("%w %s; rewrite or delete that ref of %s first", ErrReachable, id, name)
+		}
 	}
+	record = purgeRecord{ObjectIDs: ids, Names: network}
 	if len(network) > 1 {
 		if err := m.storePurgeRecord(ctx, name, record); err != nil {
 			return record, nil, err
 		}
 	}
-	return m.addStoredPurgeRecords(ctx, name, record)
+	return m.addUnfinishedPurges(ctx, name, record)
 }
 
 // searchThenCollect returns the holders of the purged objects. It collects afterwards,
 // so every pack that had lost its protection before the search is deleted when it returns.
 func (m *Maintainer) searchThenCollect(ctx context.Context, name reponame.Name, record purgeRecord) ([]Holder, error) {
 	var network []syncedRepository
+	var ids objectIDs
 	holders, err := retrySuperseded(func() (_ []Holder, err error) {
 		if network, err = m.loadForkNetwork(ctx, record.Names); err != nil {
 			return nil, err
 		}
-		ids, err := m.excludeReachable(ctx, name, record.ObjectIDs)
-		if err != nil {
+		if ids, err = m.excludeReachable(ctx, name, record.ObjectIDs); err != nil {
 			return nil, err
 		}
 		return m.findHolders(ctx, network, ids)
@@ -84,7 +99,13 @@ func (m *Maintainer) searchThenCollect(ctx context.Context, name reponame.Name, 
 	}
 	// The garbage of a repository that was never pruned or deleted holds only objects that are also live there.
 	network = slices.DeleteFunc(network, func(member syncedRepository) bool { return member.state.ValidationFloor == 0 })
-	_, err = mapConcurrently(ctx, m.options.CollectionConcurrency, network, m.deleteCopies)
+	_, err = mapConcurrently(ctx, m.options.CollectionConcurrency, network, func(ctx context.Context, member syncedRepository) (Usage, error) {
+		deleted, err := m.deleteCopies(ctx, member)
+		if err == nil && len(holders) == 0 {
+			err = m.eraseFromRecords(ctx, member, ids)
+		}
+		return deleted, err
+	})
 	return holders, err
 }
 

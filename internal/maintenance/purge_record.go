@@ -11,8 +11,9 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// purgeRecord lists the objects that a purge must remove, and the names that may hold them.
-// Pruning destroys the only other evidence of both.
+// purgeRecord lists objects that a purge must search for, because pruning destroys the only other evidence of them.
+// With Slot 0 it belongs to an unfinished purge, and Names may hold the objects. Otherwise a collection
+// has dropped the objects from the repository of that slot, which descends from Names.
 type purgeRecord = repostate.ObjectList
 
 func (m *Maintainer) storePurgeRecord(ctx context.Context, name reponame.Name, record purgeRecord) error {
@@ -20,22 +21,37 @@ func (m *Maintainer) storePurgeRecord(ctx context.Context, name reponame.Name, r
 	return m.options.Store.Put(ctx, keys.GetPurgeKey(name, data), objstore.NewBody(data))
 }
 
-// addStoredPurgeRecords returns the union of record and the stored records of name, and the keys of those.
-func (m *Maintainer) addStoredPurgeRecords(ctx context.Context, name reponame.Name, record purgeRecord) (_ purgeRecord, recordKeys []string, _ error) {
-	for info, err := range objstore.ListAll(ctx, m.options.Store, objstore.ListQuery{Prefix: keys.GetPrefix(keys.PurgesRoot, name)}) {
-		if err != nil {
-			return record, nil, err
+// addUnfinishedPurges returns the union of record and the records of the unfinished purges of name, and the keys of those.
+func (m *Maintainer) addUnfinishedPurges(ctx context.Context, name reponame.Name, record purgeRecord) (_ purgeRecord, recordKeys []string, _ error) {
+	records, err := m.loadPurgeRecords(ctx, name)
+	for key, stored := range records {
+		if stored.Slot == 0 {
+			record.ObjectIDs, record.Names = newObjectIDs(append(record.ObjectIDs, stored.ObjectIDs...)), append(record.Names, stored.Names...)
+			recordKeys = append(recordKeys, key)
 		}
-		stored, err := m.loadPurgeRecord(ctx, info.Key)
-		if errors.Is(err, objstore.ErrNotFound) { // A concurrent purge has completed it.
-			continue
-		} else if err != nil {
-			return record, nil, fmt.Errorf("read purge record %s: %w", info.Key, err)
-		}
-		record.ObjectIDs, record.Names = newObjectIDs(append(record.ObjectIDs, stored.ObjectIDs...)), append(record.Names, stored.Names...)
-		recordKeys = append(recordKeys, info.Key)
 	}
-	return record, recordKeys, nil
+	return record, recordKeys, err
+}
+
+// loadPurgeRecords returns the records of name by their keys. It lists again if a concurrent purge deletes or replaces one.
+func (m *Maintainer) loadPurgeRecords(ctx context.Context, name reponame.Name) (map[string]purgeRecord, error) {
+	return retrySuperseded(func() (map[string]purgeRecord, error) {
+		records := make(map[string]purgeRecord)
+		for info, err := range objstore.ListAll(ctx, m.options.Store, objstore.ListQuery{Prefix: keys.GetPrefix(keys.PurgesRoot, name)}) {
+			if err != nil {
+				return nil, err
+			}
+			record, err := m.loadPurgeRecord(ctx, info.Key)
+			if errors.Is(err, objstore.ErrNotFound) {
+				err = errSuperseded
+			}
+			if err != nil {
+				return nil, fmt.Errorf("read purge record %s: %w", info.Key, err)
+			}
+			records[info.Key] = *record
+		}
+		return records, nil
+	})
 }
 
 func (m *Maintainer) loadPurgeRecord(ctx context.Context, key string) (*purgeRecord, error) {

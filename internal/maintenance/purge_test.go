@@ -3,7 +3,10 @@ package maintenance_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -13,11 +16,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
@@ -31,9 +36,9 @@ func (c *cluster) forkRepository(source, target reponame.Name) {
 	require.NoError(c.t, err)
 }
 
-// purge returns the holders' names, each with the suffix " (deleted)" if it is deleted.
-func (c *cluster) purge(name reponame.Name) (holderNames []string) {
-	result, err := c.startInstance().Purge(c.t.Context(), name, maintenance.Observer{})
+// purge returns the holders' names, each with the suffix " (deleted)" if it is deleted, and then the unverified relatives.
+func (c *cluster) purge(name reponame.Name, statedIDs ...object.ID) (holderNames []string) {
+	result, err := c.startInstance().Purge(c.t.Context(), name, statedIDs, maintenance.Observer{})
 	require.NoError(c.t, err)
 	for _, holder := range result.Holders {
 		holderName := string(holder.Repository)
@@ -42,15 +47,22 @@ func (c *cluster) purge(name reponame.Name) (holderNames []string) {
 		}
 		holderNames = append(holderNames, holderName)
 	}
+	for _, relative := range result.UnverifiedRelatives {
+		holderNames = append(holderNames, string(relative)+" (unverified)")
+	}
 	return holderNames
 }
 
-// listPacksWithSecret returns the keys of the packs whose index has the blob of topicCommit.
-func (c *cluster) listPacksWithSecret() []string {
+// listKeysWithSecretID returns the keys whose content has the ID of the blob of topicCommit.
+func (c *cluster) listKeysWithSecretID() []string {
 	return slices.DeleteFunc(c.listKeys(""), func(key string) bool {
 		data, _ := c.store.Get(c.t.Context(), key, objstore.Range{})
-		return !strings.HasSuffix(key, ".pack") || !bytes.Contains(data, topicCommit.BlobID.Bytes())
+		return !bytes.Contains(data, topicCommit.BlobID.Bytes())
 	})
+}
+
+func (c *cluster) listPacksWithSecret() []string {
+	return slices.DeleteFunc(c.listKeysWithSecretID(), func(key string) bool { return !strings.HasSuffix(key, ".pack") })
 }
 
 func TestPurgeNamesEveryHolderUntilTheObjectsAreGone(t *testing.T) {
@@ -159,7 +171,7 @@ func TestSweepsPruneRenamedRepositoryThatSharesPacks(t *testing.T) {
 
 func newPurger(name reponame.Name) func(context.Context, *cluster, *maintenancetest.Instance) {
 	return func(ctx context.Context, _ *cluster, paused *maintenancetest.Instance) {
-		_, _ = paused.Purge(ctx, name, maintenance.Observer{})
+		_, _ = paused.Purge(ctx, name, nil, maintenance.Observer{})
 	}
 }
 
@@ -272,5 +284,116 @@ func TestPurgeAfterSweepsNamesTheSourceOfAFork(t *testing.T) {
 		c.Push(fork, "main", baseCommit, maintenancetest.NewCommit("new root"))
 		c.runSweeps(2 * maintenance.DefaultRetention)
 		assert.Equal(t, []string{"team/project"}, c.purge(fork))
+	})
+}
+
+// leakCommit has the blob of topicCommit, and does not descend from it.
+var leakCommit = maintenancetest.NewCommit("topic")
+
+// sweptScenarios leave the secret on the branch leak of fork, and unreachable in project.
+var sweptScenarios = map[string]func(c *cluster){
+	"fork pruned its first tip": func(c *cluster) {
+		c.Push(project, "topic", noCommit, topicCommit)
+		c.forkRepository(project, secondFork)
+		c.Push(secondFork, "topic", topicCommit, secondCommit)
+		renameRepository(c, secondFork, fork)
+		c.Push(fork, "leak", noCommit, leakCommit)
+		c.Push(fork, "topic", secondCommit, noCommit)
+		c.Push(project, "topic", topicCommit, noCommit)
+	},
+	"secret was pushed to both": func(c *cluster) {
+		c.forkRepository(project, fork)
+		c.Push(project, "topic", noCommit, topicCommit)
+		c.Push(fork, "leak", noCommit, leakCommit)
+		c.Push(project, "topic", topicCommit, noCommit)
+	},
+	"source was deleted": func(c *cluster) {
+		c.Push(project, "topic", noCommit, topicCommit)
+		c.forkRepository(project, fork)
+		c.Push(fork, "leak", noCommit, leakCommit)
+		c.Push(fork, "topic", topicCommit, noCommit)
+		c.Push(fork, "main", baseCommit, maintenancetest.NewCommit("new root"))
+		deleteRepository(c, project)
+	},
+	"source pruned under a new name": func(c *cluster) {
+		c.forkRepository(project, fork)
+		c.Push(project, "topic", noCommit, topicCommit)
+		c.Push(fork, "leak", noCommit, leakCommit)
+		renameRepository(c, project, renamed)
+		c.Push(renamed, "topic", topicCommit, noCommit)
+	},
+	"source was deleted under a new name": func(c *cluster) {
+		c.forkRepository(project, fork)
+		c.Push(project, "topic", noCommit, topicCommit)
+		c.Push(fork, "leak", noCommit, leakCommit)
+		c.Push(fork, "main", baseCommit, maintenancetest.NewCommit("new root"))
+		renameRepository(c, project, renamed)
+		deleteRepository(c, renamed)
+	},
+}
+
+func TestPurgeSearchesForObjectsThatSweepsDeleted(t *testing.T) {
+	for name, prepare := range sweptScenarios {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runOnCluster(t, func(t *testing.T, c *cluster) {
+				prepare(c)
+				c.runSweeps(2 * maintenance.DefaultRetention)
+				require.Len(t, c.listPacksWithSecret(), 1)
+				for range 2 {
+					assert.Equal(t, []string{"team/fork"}, c.purge(project))
+				}
+
+				c.Push(fork, "leak", leakCommit, noCommit)
+				assert.Empty(t, slices.Concat(c.purge(fork), c.purge(project)))
+				assert.Empty(t, c.listKeysWithSecretID())
+			})
+		})
+	}
+}
+
+func TestPurgeOfOldNameNamesTheNewOne(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		renameRepository(c, project, renamed)
+		c.Push(renamed, "topic", noCommit, topicCommit)
+		c.Push(renamed, "topic", topicCommit, noCommit)
+		assert.Equal(t, []string{"team/renamed"}, c.purge(project))
+		assert.Empty(t, slices.Concat(c.purge(renamed), c.purge(project), c.listKeysWithSecretID()))
+	})
+}
+
+// convertToVersion1 marks every slot with format version 1, and deletes the keys that would contradict that.
+func (c *cluster) convertToVersion1() {
+	const versionOffset = 4
+	c.Stop()
+	for _, key := range slices.Concat(c.listKeys(keys.LogRoot), c.listKeys(keys.PurgesRoot), c.listKeys(keys.HintsRoot)) {
+		data, err := c.store.Get(c.t.Context(), key, objstore.Range{})
+		require.NoError(c.t, errors.Join(err, c.store.Delete(c.t.Context(), key)))
+		if strings.Contains(key, "/slots/") {
+			data = slices.Clone(data[:len(data)-crc32.Size])
+			data[versionOffset] = 1
+			data = binary.BigEndian.AppendUint32(data, crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)))
+			require.NoError(c.t, c.store.Put(c.t.Context(), key, objstore.NewBody(data)))
+		}
+	}
+	c.Instance = c.startInstance()
+}
+
+func TestPurgeAfterPruningByVersion1NeedsObjectIDs(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		sweptScenarios["fork pruned its first tip"](c)
+		c.runSweeps(2 * maintenance.DefaultRetention)
+		source := c.Sync(fork).Sources[0] // Version 1 removes a pin that covers nothing.
+		c.Submit(source.Name, repostate.Operation{Unpin: &repostate.Unpin{PinIDs: []uint64{source.PinID}}})
+		c.Submit(fork, repostate.Operation{ReleaseSource: &repostate.ReleaseSource{Source: source}})
+		c.convertToVersion1()
+
+		assert.Equal(t, []string{"team/fork (unverified)"}, c.purge(project))
+		assert.Equal(t, []string{"team/fork"}, c.purge(project, topicCommit.BlobID))
+		_, err := c.Purge(t.Context(), fork, []object.ID{topicCommit.BlobID}, maintenance.Observer{})
+		require.ErrorIs(t, err, maintenance.ErrReachable)
+
+		c.Push(fork, "leak", leakCommit, noCommit)
+		assert.Empty(t, slices.Concat(c.purge(fork, topicCommit.BlobID), c.purge(project, topicCommit.BlobID), c.listKeysWithSecretID()))
 	})
 }

@@ -12,6 +12,8 @@ type ObjectList struct {
 	ObjectIDs []object.ID `cbor:"1,keyasint"`
 	// Names holds the repositories that the list concerns, if its key does not say.
 	Names []reponame.Name `cbor:"2,keyasint,omitempty"`
+	// Slot, unless 0, is a slot in which the repository held the objects.
+	Slot uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // Encode returns the stored form of the list.

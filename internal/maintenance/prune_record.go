@@ -1,0 +1,69 @@
+package maintenance
+
+import (
+	"context"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// recordDroppedObjects stores the IDs of the objects that the repository had in slot and is about to drop.
+// A fork may keep them, and a later purge has no other way to learn what to search for.
+func (c *collection) recordDroppedObjects(ctx context.Context, state *repostate.State, slot uint64, ids []object.ID) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	record := purgeRecord{ObjectIDs: newObjectIDs(ids), Slot: slot}
+	for _, source := range state.Sources {
+		ancestors, err := c.listAncestors(ctx, source)
+		if err != nil {
+			return err
+		}
+		for _, ancestor := range ancestors {
+			record.Names = append(record.Names, ancestor.Name)
+		}
+	}
+	return c.storePurgeRecord(ctx, c.repository.Name, record)
+}
+
+// recordDeletedObjects records the objects that pin keeps restorable, if the repository has forks. It cannot gain one later.
+func (c *collection) recordDeletedObjects(ctx context.Context, state *repostate.State, pin repostate.Pin) error {
+	repo := syncedRepository{c.repository, state}
+	scope, err := c.loadPurgeScope(ctx, repo.Name)
+	if err != nil || !scope.hasForks || c.policy.DryRun {
+		return err
+	}
+	var ids []object.ID
+	for _, pack := range state.GetDeletedPacks(pin.ID) {
+		stored, err := repo.listStoredObjectIDs(ctx, pack)
+		if err != nil {
+			return ignoreSuperseded(err) // Another collection has recorded the objects and released pin.
+		}
+		ids = append(ids, stored...)
+	}
+	return c.recordDroppedObjects(ctx, state, pin.Slot-1, ids)
+}
+
+// eraseFromRecords removes ids, which no relative of member stores, from its records of dropped objects.
+func (m *Maintainer) eraseFromRecords(ctx context.Context, member syncedRepository, ids objectIDs) error {
+	records, err := m.loadPurgeRecords(ctx, member.Name)
+	if err != nil {
+		return err
+	}
+	var obsoleteKeys []string
+	for key, record := range records {
+		if record.Slot == 0 || !slices.ContainsFunc(record.ObjectIDs, ids.contains) {
+			continue
+		}
+		obsoleteKeys = append(obsoleteKeys, key)
+		record.ObjectIDs = slices.DeleteFunc(record.ObjectIDs, ids.contains)
+		if len(record.ObjectIDs) == 0 {
+			continue
+		}
+		if err := m.storePurgeRecord(ctx, member.Name, record); err != nil {
+			return err
+		}
+	}
+	return m.options.Store.Delete(ctx, obsoleteKeys...)
+}

@@ -1,0 +1,91 @@
+package maintenance
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// maxVersion1Window is the length of the longest upload window in format version 1.
+const maxVersion1Window = 4096
+
+// version1History is what a purge needs from the operations of format version 1. That
+// release removed the pin of a fork that had copied its objects, and recorded no dropped objects.
+type version1History struct {
+	linkedNames       []reponame.Name
+	hasDeletion       bool
+	hasDroppedObjects bool
+}
+
+func readVersion1History(ctx context.Context, repo syncedRepository) (history version1History, _ error) {
+	lastSlot := uint64(0)
+	for record, err := range repo.Log.ReadRecords(ctx, 1, repo.state.Slot) {
+		if err != nil {
+			return history, err
+		}
+		for _, decision := range record.Decisions {
+			if decision.Operation.IsVersion1 && decision.Verdict.IsAccepted() {
+				history.addOperation(decision.Operation)
+			}
+		}
+		if record.IsVersion1 {
+			lastSlot = record.Slot + maxVersion1Window
+		}
+		if record.Slot >= lastSlot {
+			break
+		}
+	}
+	return history, nil
+}
+
+func (h *version1History) addOperation(operation *repostate.Operation) {
+	switch {
+	case operation.AddPin != nil:
+		h.linkedNames = append(h.linkedNames, operation.AddPin.Holder)
+	case operation.Create != nil && operation.Create.Source != nil:
+		h.linkedNames = append(h.linkedNames, operation.Create.Source.Name)
+	case operation.Delete != nil:
+		h.hasDeletion = true
+	case operation.Condemn != nil && len(operation.Condemn.Inputs) > 0, operation.Unpin != nil && h.hasDeletion:
+		h.hasDroppedObjects = true
+	}
+}
+
+// loadVersion1Histories returns the history of name and of each relative, including those whose pins version 1 removed.
+func (m *Maintainer) loadVersion1Histories(ctx context.Context, name reponame.Name) (map[reponame.Name]version1History, error) {
+	histories := make(map[reponame.Name]version1History)
+	isLoaded := func(name reponame.Name) bool { _, found := histories[name]; return found }
+	for names := []reponame.Name{name}; len(names) > 0; names = slices.DeleteFunc(names, isLoaded) {
+		network, err := m.loadForkNetwork(ctx, names)
+		if err != nil {
+			return nil, err
+		}
+		network = slices.DeleteFunc(network, func(member syncedRepository) bool { return isLoaded(member.Name) })
+		loaded, err := mapConcurrently(ctx, m.options.CollectionConcurrency, network, readVersion1History)
+		if err != nil {
+			return nil, err
+		}
+		for index, member := range network {
+			histories[member.Name], names = loaded[index], append(names, loaded[index].linkedNames...)
+		}
+	}
+	return histories, nil
+}
+
+// listUnverifiedRelatives returns the relatives that store packs, if version 1 has dropped objects of name.
+func (m *Maintainer) listUnverifiedRelatives(ctx context.Context, name reponame.Name, histories map[reponame.Name]version1History) (relatives []reponame.Name, _ error) {
+	scope, err := m.loadPurgeScope(ctx, name)
+	if err != nil || !slices.ContainsFunc(scope.spans, func(span logSpan) bool { return histories[span.name].hasDroppedObjects }) {
+		return nil, err
+	}
+	network, err := m.loadForkNetwork(ctx, slices.Collect(maps.Keys(histories)))
+	for _, member := range network {
+		if member.Name != name && len(member.state.Packs)+len(listRestorablePacks(member.state)) > 0 {
+			relatives = append(relatives, member.Name)
+		}
+	}
+	return relatives, err
+}
