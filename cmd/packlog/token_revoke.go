@@ -15,8 +15,8 @@ import (
 	"github.com/veltrane/packlog/internal/transport/auth/revocation"
 )
 
-// expiredTokenMargin keeps a token's entry until no instance's clock can take the token for valid.
-const expiredTokenMargin = 10 * time.Minute
+// expiredTokenMargin keeps a token's entry until no instance's clock lets a request with the token continue.
+const expiredTokenMargin = auth.MaxTimeAfterExpiry + 10*time.Minute
 
 type tokenRevokeCommand struct {
 	Token         string        `arg:"" optional:"" help:"Token to revoke, or - to read it from standard input."`

@@ -39,6 +39,9 @@ func (c *call) serveWithinBudget(serve func(*call) error) (err error) {
 	if c.body.Size() > c.MaxRequestSize {
 		return httperror.Errorf(http.StatusRequestEntityTooLarge, "request size exceeds the limit of %d bytes", c.MaxRequestSize)
 	}
+	if err := c.confirmAccess(); err != nil { // The client decides how long the body takes.
+		return err
+	}
 	if c.body.Size() > admission.MaxSmallRequestSize {
 		c.ctx = admission.Demote(c.ctx)
 	}

@@ -40,6 +40,9 @@ func (c *call) getRequestID() repostate.RequestID {
 	return repostate.NewRequestID(c.grant.Subject, key, []byte(c.request.Method), []byte(strings.ToLower(c.request.URL.Path)), c.bodyHash[:])
 }
 
+// confirmAccess fails if the call's credential is revoked.
+func (c *call) confirmAccess() error { return c.Revocations.FinishCheck(c.ctx, c.grant) }
+
 // getAdmin returns the service for the call's write.
 func (c *call) getAdmin() *repoadmin.Service { return c.Admin.WithRequestID(c.getRequestID()) }
 

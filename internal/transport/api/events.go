@@ -122,7 +122,7 @@ func (s *eventStream) run(ctx context.Context, state *repostate.State) error {
 // sendPage sends the events of page, or a heartbeat if one is due. A heartbeat
 // has an ID and no data, so it only updates the client's Last-Event-ID.
 func (s *eventStream) sendPage(page logevent.Page) error {
-	if err := s.Revocations.FinishCheck(s.ctx, s.grant); err != nil {
+	if err := s.confirmAccess(); err != nil {
 		return err
 	}
 	s.position = page.Next

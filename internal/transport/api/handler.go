@@ -106,7 +106,7 @@ func (h *Handler) authorizeAndServe(c *call, route route) (err error) {
 	if err := route.checkParameters(c.query); err != nil {
 		return err
 	}
-	if err := c.Revocations.FinishCheck(c.ctx, c.grant); err != nil {
+	if err := c.confirmAccess(); err != nil {
 		return err
 	}
 	return c.serveWithinBudget(route.serve)

@@ -148,10 +148,11 @@ func parseRefValue(format object.Format, field string, text *string) (object.ID,
 	return id, nil
 }
 
-// pushUpdates commits request, with encodedPack unless that is nil. state is the call's first fresh state.
+// pushUpdates commits request. state is the call's first fresh state.
 func (c *call) pushUpdates(state *repostate.State, request ingest.Request) (repolog.Result, error) {
 	request.Actor, request.IsRefLimited, request.RequestID = c.grant.Subject, c.grant.IsRefLimited(), c.getRequestID()
 	request.Format, request.ObservedSlot, request.RequiresRepository = state.Format, state.Slot, true
+	request.ConfirmAccess = c.confirmAccess
 	c.reservation.Release() // The push waits for its own memory.
 	result, err := c.Ingester.Push(c.ctx, c.repo, request)
 	if err != nil {

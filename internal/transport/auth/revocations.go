@@ -9,6 +9,10 @@ import (
 	"github.com/veltrane/packlog/internal/transport/auth/revocation"
 )
 
+// MaxTimeAfterExpiry is how long a request may continue after its credential has expired.
+// Without a limit, a slow request would outlast the revocation entry of its token.
+const MaxTimeAfterExpiry = time.Hour
+
 // Revocations checks grants against the bucket's revocation list. A nil
 // *Revocations revokes nothing. It is safe for concurrent use.
 type Revocations struct {
@@ -34,7 +38,7 @@ func (r *Revocations) StartCheck(grant *Grant) error {
 }
 
 // FinishCheck returns ErrUnauthenticated if grant is revoked, or the store's
-// error. It must succeed before a request reveals or changes anything.
+// error. It must succeed after the body of a request has arrived, and before that reveals or changes anything.
 func (r *Revocations) FinishCheck(ctx context.Context, grant *Grant) error {
 	if r == nil || grant.isAnonymous {
 		return nil
@@ -47,6 +51,9 @@ func (r *Revocations) FinishCheck(ctx context.Context, grant *Grant) error {
 }
 
 func checkRevocation(list revocation.List, grant *Grant, now time.Time) error {
+	if !grant.ExpiresAt.IsZero() && now.Sub(grant.ExpiresAt) > MaxTimeAfterExpiry {
+		return fmt.Errorf("%w: the credential expired at %s", ErrUnauthenticated, grant.ExpiresAt.UTC().Format(time.RFC3339))
+	}
 	if entry, found := list.FindEntry(revocation.NewTokenTarget(grant.TokenID), now); found {
 		return fmt.Errorf("%w: the token was revoked at %s", ErrUnauthenticated, entry.RevokedAt.Format(time.RFC3339))
 	}

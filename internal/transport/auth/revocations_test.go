@@ -3,6 +3,7 @@ package auth_test
 import (
 	"crypto/ed25519"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -47,4 +48,17 @@ func TestRevocationOfASubjectSparesLaterCredentials(t *testing.T) {
 
 	expired := loadRevocations(t, target, revocation.Entry{RevokedAt: revokedAt, ExpiresAt: revokedAt.Add(time.Hour)})
 	require.NoError(t, expired.StartCheck(&auth.Grant{Subject: "agent-7"}))
+}
+
+func TestRequestEndsBeforeTheEntryOfItsTokenCanExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		revoked := &auth.Grant{TokenID: "revoked", ExpiresAt: time.Now().Add(time.Minute)}
+		other := &auth.Grant{TokenID: "other", ExpiresAt: revoked.ExpiresAt}
+		revocations := loadRevocations(t, revocation.NewTokenTarget(revoked.TokenID), revocation.Entry{ExpiresAt: revoked.ExpiresAt.Add(auth.MaxTimeAfterExpiry)})
+		time.Sleep(auth.MaxTimeAfterExpiry)
+		require.ErrorContains(t, revocations.FinishCheck(t.Context(), revoked), "revoked")
+		require.NoError(t, revocations.FinishCheck(t.Context(), other))
+		time.Sleep(2 * time.Minute)
+		require.ErrorIs(t, revocations.FinishCheck(t.Context(), revoked), auth.ErrUnauthenticated)
+	})
 }

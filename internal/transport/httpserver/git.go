@@ -160,7 +160,7 @@ func (h *GitHandler) serveAuthorized(current *exchange, selected *route, request
 // serveLFS redirects the batch request of a renamed repository, because git-lfs
 // uses the remote's URL even after git has followed a redirect.
 func (h *GitHandler) serveLFS(response http.ResponseWriter, request gitRequest) error {
-	err := h.LFS.Serve(response, lfs.Request{Request: request.Request, Repository: request.repository, Grant: request.grant, Endpoint: request.endpoint})
+	err := h.LFS.Serve(response, lfs.Request{Request: request.Request, Repository: request.repository, Grant: request.grant, Revocations: h.Revocations, Endpoint: request.endpoint})
 	if request.endpoint == lfsBatchPath {
 		return redirectIfRenamed(response, request, err)
 	}

@@ -103,9 +103,12 @@ func readBatchRequest(response http.ResponseWriter, request *http.Request) (*bat
 	return &batch, nil
 }
 
-// syncState returns the fresh state of the request's repository. An upload may
-// precede the push that creates the repository.
+// syncState returns the fresh state of the request's repository, unless its grant is revoked.
+// An upload may precede the push that creates the repository.
 func syncState(request Request, operation string) (*repostate.State, error) {
+	if err := request.Revocations.FinishCheck(request.Context(), request.Grant); err != nil {
+		return nil, err
+	}
 	if operation == OperationDownload {
 		return request.Repository.SyncExisting(request.Context())
 	}

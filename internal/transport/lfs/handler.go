@@ -49,6 +49,8 @@ type Request struct {
 	*http.Request
 	Repository *repository.Repository
 	Grant      *auth.Grant
+	// Revocations is checked again once the body has arrived.
+	Revocations *auth.Revocations
 	// Endpoint is the path relative to the repository's URL. It starts with PathPrefix.
 	Endpoint string
 }
