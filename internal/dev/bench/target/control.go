@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/veltrane/packlog/internal/dev/devcluster"
 	"github.com/veltrane/packlog/internal/dev/faultproxy"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -144,9 +145,13 @@ func (c *Cluster) GetStoredBytes(name string) (int64, error) {
 	if storeDirectory == "" {
 		return 0, ErrNotOwned
 	}
-	var size int64
-	addSize := func(_ string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+	return sumRepositoryBytes(os.DirFS(filepath.Join(storeDirectory, devcluster.Bucket)), name)
+}
+
+// sumRepositoryBytes returns the size of the keys of the repository name, under every root and shard.
+func sumRepositoryBytes(bucket fs.FS, name string) (size int64, err error) {
+	err = fs.WalkDir(bucket, ".", func(key string, entry fs.DirEntry, err error) error {
+		if owner, _ := keys.ParseRepository(key); err != nil || entry.IsDir() || string(owner) != name {
 			return err
 		}
 		info, err := entry.Info()
@@ -154,14 +159,6 @@ func (c *Cluster) GetStoredBytes(name string) (int64, error) {
 			size += info.Size()
 		}
 		return err
-	}
-	for _, root := range []string{keys.LogRoot, keys.UploadsRoot, keys.PacksRoot} {
-		directories, _ := filepath.Glob(filepath.Join(storeDirectory, "*", root, name))
-		for _, directory := range directories {
-			if err := filepath.WalkDir(directory, addSize); err != nil {
-				return 0, err
-			}
-		}
-	}
-	return size, nil
+	})
+	return size, err
 }
