@@ -3,6 +3,7 @@
 package gateway
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -73,12 +74,29 @@ func openRange(file *os.File, rangeHeader string) (*s3.GetObjectOutput, error) {
 // fileRange is a response body.
 type fileRange struct {
 	*io.SectionReader
-	io.Closer
+	file *os.File
 }
 
-// WriteTo implements io.WriterTo. It hides the ReadFrom of output, which allocates a buffer per call.
+func (r fileRange) Close() error { return r.file.Close() }
+
+// WriteTo implements io.WriterTo. For a small range it hides the ReadFrom of output, which allocates a buffer per call.
 func (r fileRange) WriteTo(output io.Writer) (int64, error) {
+	if buffered, isBuffered := output.(*bufio.Writer); isBuffered && r.Size() > ioBufferSize {
+		return r.sendFile(buffered)
+	}
 	buffer := bufferPool.Get().(*[ioBufferSize]byte)
 	defer bufferPool.Put(buffer)
 	return io.CopyBuffer(struct{ io.Writer }{output}, r.SectionReader, buffer[:])
+}
+
+// sendFile empties output, which then passes the file to its connection for sendfile(2).
+func (r fileRange) sendFile(output *bufio.Writer) (int64, error) {
+	_, offset, length := r.Outer()
+	if _, err := r.file.Seek(offset, io.SeekStart); err != nil {
+		return 0, err
+	}
+	if err := output.Flush(); err != nil {
+		return 0, err
+	}
+	return output.ReadFrom(io.LimitReader(r.file, length))
 }
