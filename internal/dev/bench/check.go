@@ -1,9 +1,9 @@
 package bench
 
 import (
-	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -33,28 +33,23 @@ func (f *fixture) clone(ctx context.Context, client *gitclient.Client, kind clon
 	return f.cloneAndSample(ctx, client, kind, false)
 }
 
-// cloneAndSample is clone that, if isSample is set, also keeps the pack in memory for verify.
+// cloneAndSample is clone that, if isSample is set, also keeps the pack for verify.
 func (f *fixture) cloneAndSample(ctx context.Context, client *gitclient.Client, kind cloneKind, isSample bool) error {
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
-	options := gitclient.FetchOptions{Depth: kind.depth, Filter: kind.filter}
-	var pack bytes.Buffer
-	if isSample {
-		pack.Grow(len(f.repository.Pack))
-		options.Output = &pack
-	}
-	startedAt := time.Now()
-	result, err := client.Clone(ctx, f.name, options)
-	if err != nil {
-		return err
-	}
-	if err := f.checkClone(result, kind, startedAt); err != nil {
-		return err
+	cloneTo := func(output io.Writer) (gitclient.CloneResult, error) {
+		startedAt := time.Now()
+		result, err := client.Clone(ctx, f.name, gitclient.FetchOptions{Depth: kind.depth, Filter: kind.filter, Output: output})
+		if err != nil {
+			return result, err
+		}
+		return result, f.checkClone(result, kind, startedAt)
 	}
 	if isSample {
-		f.addSample(packSample{kind: kind, wants: result.Wants, result: result.FetchResult, pack: pack.Bytes()})
+		return f.addSample(kind, cloneTo)
 	}
-	return nil
+	_, err := cloneTo(nil)
+	return err
 }
 
 func (f *fixture) checkClone(result gitclient.CloneResult, kind cloneKind, startedAt time.Time) error {
@@ -92,13 +87,17 @@ func (f *fixture) listRefs(ctx context.Context, client *gitclient.Client) ([]git
 	return refs, err
 }
 
-// checkRefs fails unless refs is a complete and fresh listing for a read that
+// checkRefs fails unless refs is a complete, sorted and fresh listing for a read that
 // started at startedAt. It returns the number of objects that refs reach.
 func (f *fixture) checkRefs(refs []gitclient.Ref, startedAt time.Time) (repogen.ObjectCounts, error) {
 	counts, importedCount := f.repository.Counts, 0
 	agentValues := make(map[string]object.ID, len(f.agents))
 	for _, ref := range refs {
-		switch expected, isImported := f.importedRefs[ref.Name]; {
+		var expected object.ID
+		if importedCount < len(f.importedRefs) && f.importedRefs[importedCount].Name == ref.Name {
+			expected = f.importedRefs[importedCount].ID
+		}
+		switch isImported := !expected.IsZero(); {
 		case isImported && ref.ID == expected:
 			importedCount++
 		case f.agents[ref.Name] != nil:

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,8 +24,8 @@ type fixture struct {
 	seed       uint64
 	timeout    time.Duration
 	pushTracer *pushTracer
-	// importedRefs maps HEAD and the refs of repository to their values.
-	importedRefs map[string]object.ID
+	// importedRefs holds HEAD and the refs of repository, sorted by name.
+	importedRefs []gitclient.Ref
 	// hasForeignRefs is set if an earlier benchmark may have pushed to the repository.
 	hasForeignRefs bool
 	// agents is keyed by branch. It must not change while operations run.
@@ -40,13 +42,20 @@ func (h *Harness) newFixture(server target.Target, repository *repogen.Repositor
 }
 
 func (h *Harness) newNamedFixture(server target.Target, repository *repogen.Repository, name string) *fixture {
-	importedRefs := map[string]object.ID{"HEAD": repository.GetHead().ID}
-	for _, ref := range repository.Refs {
-		importedRefs[ref.Name] = ref.ID
-	}
+	importedRefs := append([]gitclient.Ref{{Name: "HEAD", ID: repository.GetHead().ID}}, repository.Refs...)
+	slices.SortFunc(importedRefs, func(a, b gitclient.Ref) int { return strings.Compare(a.Name, b.Name) })
 	return &fixture{
 		name: name, repository: repository, server: server, client: server.GetEndpoints().Client,
 		seed: h.options.Seed, timeout: h.options.Timeout, pushTracer: h.pushTracer, importedRefs: importedRefs, agents: map[string]*agent{},
+	}
+}
+
+// setExpectedHead sets the value that later listings must have for HEAD and the default branch.
+func (f *fixture) setExpectedHead(tip object.ID) {
+	for index, ref := range f.importedRefs {
+		if ref.Name == "HEAD" || ref.Name == f.repository.GetHead().Name {
+			f.importedRefs[index].ID = tip
+		}
 	}
 }
 

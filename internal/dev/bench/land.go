@@ -112,7 +112,7 @@ func (f *fixture) fetchMerged(ctx context.Context, git stockgit.Directory, agent
 		return object.ID{}, err
 	}
 	tip := advertised[branch]
-	f.importedRefs["HEAD"], f.importedRefs[branch] = tip, tip
+	f.setExpectedHead(tip)
 	var pack bytes.Buffer
 	request := gitclient.FetchRequest{Wants: []object.ID{tip}, FetchOptions: gitclient.FetchOptions{Output: &pack}}
 	for _, pusher := range agents {

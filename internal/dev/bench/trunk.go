@@ -133,7 +133,7 @@ func (r *trunkRace) checkWinners(ctx context.Context) error {
 	for next, found := r.winners[tip]; found; next, found = r.winners[tip] {
 		tip, length = next, length+1
 	}
-	f.importedRefs["HEAD"], f.importedRefs[head.Name] = tip, tip
+	f.setExpectedHead(tip)
 	if length != len(r.winners) {
 		return fmt.Errorf("%d pushes were accepted, but only %d form a chain", len(r.winners), length)
 	}

@@ -1,9 +1,10 @@
 package bench
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -21,13 +22,27 @@ type packSample struct {
 	kind   cloneKind
 	wants  []object.ID
 	result gitclient.FetchResult
-	pack   []byte
+	// pack is an unlinked file. Large buffers would stall the other clones: see journal/load-generator.md.
+	pack *os.File
 }
 
-func (f *fixture) addSample(sample packSample) {
+// addSample keeps the pack that fetch writes to its argument.
+func (f *fixture) addSample(kind cloneKind, fetch func(io.Writer) (gitclient.CloneResult, error)) error {
+	file, err := os.CreateTemp("", "packlog-sample-")
+	if err != nil {
+		return err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	result, err := fetch(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
 	f.sampleMutex.Lock()
 	defer f.sampleMutex.Unlock()
-	f.samples = append(f.samples, sample)
+	f.samples = append(f.samples, packSample{kind: kind, wants: result.Wants, result: result.FetchResult, pack: file})
+	return nil
 }
 
 // verify checks a finished run and adds what is wrong to it: every acknowledged push
@@ -38,9 +53,9 @@ func (f *fixture) verify(ctx context.Context, run *report.Run) {
 	}
 	errs := make([]error, len(f.samples))
 	runConcurrently(len(errs), func(index int) { errs[index] = f.samples[index].verify(ctx) })
-	for index, err := range errs {
-		if err != nil {
-			run.AddFailure(fmt.Errorf("verify %s: %w", f.samples[index].kind.operation, err))
+	for index, sample := range f.samples {
+		if err := errors.Join(errs[index], sample.pack.Close()); err != nil {
+			run.AddFailure(fmt.Errorf("verify %s: %w", sample.kind.operation, err))
 		}
 	}
 	f.samples = nil
@@ -68,13 +83,10 @@ func (f *fixture) sampleFetch(ctx context.Context, wants []object.ID) error {
 	if len(wants) == 0 {
 		return nil
 	}
-	var pack bytes.Buffer
-	request := gitclient.FetchRequest{Wants: wants, FetchOptions: gitclient.FetchOptions{Output: &pack}}
-	result, err := f.client.Fetch(ctx, f.name, request)
-	if err == nil {
-		f.addSample(packSample{kind: cloneKind{operation: "fetch"}, wants: wants, result: result, pack: pack.Bytes()})
-	}
-	return err
+	return f.addSample(cloneKind{operation: "fetch"}, func(output io.Writer) (gitclient.CloneResult, error) {
+		result, err := f.client.Fetch(ctx, f.name, gitclient.FetchRequest{Wants: wants, FetchOptions: gitclient.FetchOptions{Output: output}})
+		return gitclient.CloneResult{Wants: wants, FetchResult: result}, err
+	})
 }
 
 // verify has stock git hash every object, and checks that the pack holds exactly the objects that were requested.
@@ -86,7 +98,7 @@ func (s packSample) verifyInRepository(ctx context.Context, git stockgit.Directo
 	if err := os.WriteFile(filepath.Join(string(git), "shallow"), formatIDs(s.result.Shallow), 0o600); err != nil {
 		return err
 	}
-	if err := git.AddPack(ctx, s.pack); err != nil {
+	if err := git.AddPackFrom(ctx, io.NewSectionReader(s.pack, 0, s.result.PackSize)); err != nil {
 		return err
 	}
 	var arguments []string

@@ -2,6 +2,7 @@ package gitclient
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -53,6 +54,9 @@ func (c *Client) Clone(ctx context.Context, repository string, options FetchOpti
 		return CloneResult{}, err
 	}
 	result := CloneResult{Refs: refs}
+	if options.Depth == 0 {
+		result.Wants = make([]object.ID, 0, len(refs))
+	}
 	for _, ref := range refs {
 		switch {
 		case ref.ID.IsZero():
@@ -63,9 +67,10 @@ func (c *Client) Clone(ctx context.Context, repository string, options FetchOpti
 			result.Wants = append(result.Wants, ref.ID, ref.ID)
 		}
 	}
-	if len(result.Wants) > 0 {
-		result.FetchResult, err = c.Fetch(ctx, repository, FetchRequest{Wants: result.Wants, FetchOptions: options})
+	if len(result.Wants) == 0 {
+		return CloneResult{Refs: refs}, nil
 	}
+	result.FetchResult, err = c.Fetch(ctx, repository, FetchRequest{Wants: result.Wants, FetchOptions: options})
 	return result, err
 }
 
@@ -74,19 +79,19 @@ func (c *Client) Clone(ctx context.Context, repository string, options FetchOpti
 func (c *Client) Fetch(ctx context.Context, repository string, request FetchRequest) (FetchResult, error) {
 	var result FetchResult
 	parse := func(packets *pktline.Reader) error { return result.readResponse(packets, request.Output, c.hashes) }
-	arguments := request.getArguments()
+	arguments := request.encodeArguments()
 	if len(request.Haves) > 0 {
 		if err := c.sendCommand(ctx, repository, "fetch", arguments, parse); !errors.Is(err, errNoPack) {
 			return result, err
 		}
 	}
-	err := c.sendCommand(ctx, repository, "fetch", append(arguments, "done"), parse)
+	err := c.sendCommand(ctx, repository, "fetch", appendLines(arguments, "done"), parse)
 	return result, err
 }
 
 // PrepareFetch returns a function that fetches wants. It encodes the request once, which is costly for many of them.
 func (c *Client) PrepareFetch(repository string, wants []object.ID) func(context.Context) (FetchResult, error) {
-	encoded := encodeCommand(repository, "fetch", append(FetchRequest{Wants: wants}.getArguments(), "done"))
+	encoded := encodeCommand(repository, "fetch", appendLines(FetchRequest{Wants: wants}.encodeArguments(), "done"))
 	return func(ctx context.Context) (result FetchResult, err error) {
 		request := encoded
 		request.parse = func(packets *pktline.Reader) error { return result.readResponse(packets, nil, c.hashes) }
@@ -95,22 +100,25 @@ func (c *Client) PrepareFetch(repository string, wants []object.ID) func(context
 	}
 }
 
-func (r FetchRequest) getArguments() []string {
-	arguments := []string{"thin-pack", "no-progress", "ofs-delta"}
+func (r FetchRequest) encodeArguments() []byte {
+	const idPacketSize = pktline.HeaderSize + len("want \n") + 40
+	arguments := appendLines(nil, "thin-pack", "no-progress", "ofs-delta")
 	if r.Depth > 0 {
-		arguments = append(arguments, "include-tag", "deepen "+strconv.Itoa(r.Depth))
+		arguments = appendLines(arguments, "include-tag", "deepen "+strconv.Itoa(r.Depth))
 	}
 	if r.Filter != "" {
-		arguments = append(arguments, "filter "+r.Filter)
+		arguments = appendLines(arguments, "filter "+r.Filter)
 	}
-	arguments = slices.Grow(arguments, len(r.Wants)+len(r.Haves)+1)
-	for _, id := range r.Wants {
-		arguments = append(arguments, "want "+id.String())
+	arguments = slices.Grow(arguments, (len(r.Wants)+len(r.Haves)+1)*idPacketSize)
+	return appendIDs(appendIDs(arguments, "want ", r.Wants), "have ", r.Haves)
+}
+
+func appendIDs(packets []byte, prefix string, ids []object.ID) []byte {
+	for _, id := range ids {
+		packets = pktline.AppendHeader(packets, len(prefix)+hex.EncodedLen(len(id.Bytes()))+len("\n"))
+		packets = append(hex.AppendEncode(append(packets, prefix...), id.Bytes()), '\n')
 	}
-	for _, id := range r.Haves {
-		arguments = append(arguments, "have "+id.String())
-	}
-	return arguments
+	return packets
 }
 
 var errNoPack = errors.New("fetch response has no packfile section")

@@ -30,23 +30,43 @@ func (c *Client) ListRefs(ctx context.Context, repository string, prefixes ...st
 	if err := c.requestAdvertisement(ctx, repository, uploadPackService, checkCapabilities); err != nil {
 		return nil, err
 	}
-	arguments := []string{"peel", "symrefs", "unborn"}
+	arguments := appendLines(nil, "peel", "symrefs", "unborn")
 	for _, prefix := range prefixes {
-		arguments = append(arguments, "ref-prefix "+prefix)
+		arguments = pktline.AppendLine(arguments, "ref-prefix ", prefix)
 	}
 	var refs []Ref
-	err := c.sendCommand(ctx, repository, "ls-refs", arguments, func(packets *pktline.Reader) error {
-		_, err := readSection(packets, func(line []byte) error {
-			ref, err := parseRef(string(line))
-			if len(refs) == cap(refs) {
-				refs = slices.Grow(refs, 3*len(refs)) // append would copy a long listing five times.
-			}
-			refs = append(refs, ref)
-			return err
-		})
+	err := c.sendCommand(ctx, repository, "ls-refs", arguments, func(packets *pktline.Reader) (err error) {
+		refs, err = readRefs(packets)
 		return err
 	})
 	return refs, err
+}
+
+var listingBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// readRefs makes two allocations of exact size for a listing of any length: the names share one string.
+func readRefs(packets *pktline.Reader) ([]Ref, error) {
+	lines := listingBuffers.Get().(*bytes.Buffer)
+	defer listingBuffers.Put(lines)
+	lines.Reset()
+	lineCount := 0
+	_, err := readSection(packets, func(line []byte) error {
+		lineCount++
+		lines.Write(line)
+		return lines.WriteByte('\n')
+	})
+	if err != nil {
+		return nil, err
+	}
+	refs := slices.Grow([]Ref(nil), lineCount)
+	for line := range strings.Lines(lines.String()) {
+		ref, err := parseRef(strings.TrimSuffix(line, "\n"))
+		if err != nil {
+			return nil, err
+		}
+		refs = append(refs, ref)
+	}
+	return refs, nil
 }
 
 func checkCapabilities(packets *pktline.Reader) error {
@@ -71,29 +91,33 @@ func parseRef(line string) (Ref, error) {
 	return Ref{Name: name, ID: id}, err
 }
 
-// sendCommand sends one protocol v2 command.
+func appendLines(packets []byte, lines ...string) []byte {
+	for _, line := range lines {
+		packets = pktline.AppendLine(packets, line)
+	}
+	return packets
+}
+
+// sendCommand sends one protocol v2 command with the packets in arguments.
 func (c *Client) sendCommand(
-	ctx context.Context, repository, command string, arguments []string, parse func(*pktline.Reader) error,
+	ctx context.Context, repository, command string, arguments []byte, parse func(*pktline.Reader) error,
 ) error {
 	request := encodeCommand(repository, command, arguments)
 	request.parse = parse
 	return c.sendRequest(ctx, request)
 }
 
-func encodeCommand(repository, command string, arguments []string) exchange {
-	body := pktline.AppendLine(nil, "command=", command)
-	body = pktline.AppendPacket(body, agentCapability)
-	body = pktline.AppendPacket(body, "object-format=sha1")
-	body = append(body, pktline.DelimiterPacket...)
-	for _, argument := range arguments {
-		body = pktline.AppendLine(body, argument)
-	}
-	body = append(body, pktline.FlushPacket...)
-	compressed := len(body) > maxUncompressedCommandSize
+func encodeCommand(repository, command string, arguments []byte) exchange {
+	header := pktline.AppendLine(nil, "command=", command)
+	header = pktline.AppendPacket(header, agentCapability)
+	header = pktline.AppendPacket(header, "object-format=sha1")
+	header = append(header, pktline.DelimiterPacket...)
+	body := [][]byte{header, arguments, []byte(pktline.FlushPacket)}
+	compressed := len(header)+len(arguments)+len(pktline.FlushPacket) > maxUncompressedCommandSize
 	if compressed {
-		body = compressBody(body)
+		body = [][]byte{compressBody(body)}
 	}
-	return exchange{repository: repository, service: uploadPackService, body: [][]byte{body}, compressed: compressed}
+	return exchange{repository: repository, service: uploadPackService, body: body, compressed: compressed}
 }
 
 var gzipWriters = sync.Pool{New: func() any {
@@ -101,13 +125,15 @@ var gzipWriters = sync.Pool{New: func() any {
 	return writer
 }}
 
-func compressBody(body []byte) []byte {
+func compressBody(body [][]byte) []byte {
 	var compressed bytes.Buffer
 	writer := gzipWriters.Get().(*gzip.Writer)
 	defer gzipWriters.Put(writer)
 	writer.Reset(&compressed)
 	// Writes to a bytes.Buffer do not fail.
-	_, _ = writer.Write(body)
+	for _, part := range body {
+		_, _ = writer.Write(part)
+	}
 	_ = writer.Close()
 	return compressed.Bytes()
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"strings"
@@ -32,28 +33,25 @@ type Directory string
 
 // Run runs git with arguments and returns its standard output without surrounding white space.
 func (d Directory) Run(ctx context.Context, arguments ...string) (string, error) {
-	output, err := d.RunWithInput(ctx, nil, arguments...)
+	output, err := d.runWithEnvironment(ctx, GetEnvironment(), nil, arguments...)
 	return strings.TrimSpace(string(output)), err
 }
 
 // RunWithInput runs git with input as its standard input and returns its standard output.
 func (d Directory) RunWithInput(ctx context.Context, input []byte, arguments ...string) ([]byte, error) {
-	return d.runWithEnvironment(ctx, GetEnvironment(), input, arguments...)
+	return d.runWithEnvironment(ctx, GetEnvironment(), bytes.NewReader(input), arguments...)
 }
 
 // ServeFetch returns the response of git upload-pack to one request of protocol version 2.
 func (d Directory) ServeFetch(ctx context.Context, request []byte) ([]byte, error) {
 	environment := append(GetEnvironment(), "GIT_PROTOCOL=version=2", "GIT_CONFIG_PARAMETERS='uploadpack.allowFilter=true'")
-	return d.runWithEnvironment(ctx, environment, request, "upload-pack", "--stateless-rpc", ".")
+	return d.runWithEnvironment(ctx, environment, bytes.NewReader(request), "upload-pack", "--stateless-rpc", ".")
 }
 
-func (d Directory) runWithEnvironment(ctx context.Context, environment []string, input []byte, arguments ...string) ([]byte, error) {
+func (d Directory) runWithEnvironment(ctx context.Context, environment []string, input io.Reader, arguments ...string) ([]byte, error) {
 	command := exec.CommandContext(ctx, "git", arguments...)
-	command.Dir, command.Env = string(d), environment
+	command.Dir, command.Env, command.Stdin = string(d), environment, input
 	command.WaitDelay = 30 * time.Second // It also bounds the copying of output on an overloaded machine.
-	if input != nil {
-		command.Stdin = bytes.NewReader(input)
-	}
 	var stderr bytes.Buffer
 	command.Stderr = &stderr
 	output, err := command.Output()
@@ -88,7 +86,12 @@ func RunInTemporaryRepository(ctx context.Context, work func(Directory) error) e
 
 // AddPack indexes a pack, which may be thin, into the repository.
 func (d Directory) AddPack(ctx context.Context, pack []byte, options ...string) error {
-	_, err := d.RunWithInput(ctx, pack, append([]string{"index-pack", "--stdin", "--fix-thin"}, options...)...)
+	return d.AddPackFrom(ctx, bytes.NewReader(pack), options...)
+}
+
+// AddPackFrom is AddPack for a pack that is not in memory.
+func (d Directory) AddPackFrom(ctx context.Context, pack io.Reader, options ...string) error {
+	_, err := d.runWithEnvironment(ctx, GetEnvironment(), pack, append([]string{"index-pack", "--stdin", "--fix-thin"}, options...)...)
 	return err
 }
 
