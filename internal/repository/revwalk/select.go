@@ -47,7 +47,11 @@ func (w *Walker) SelectObjects(ctx context.Context, query Query) (Selection, err
 	if err := objects.AddTrees(ctx, query.Wants.Trees, nil); err != nil {
 		return Selection{}, err
 	}
-	return Selection{Objects: objects}, applyFilter(ctx, objects, &query, query.Wants.Commits)
+	var omittedWants []object.ID // A clone wants every branch, and objects already has their commits.
+	if query.Filter.omitsType(object.TypeCommit) {
+		omittedWants = query.Wants.Commits
+	}
+	return Selection{Objects: objects}, applyFilter(ctx, objects, &query, omittedWants)
 }
 
 // needsLimitedWalk reports whether filtering all of the history would be wrong
