@@ -59,6 +59,7 @@ func TestBurstOnAsymmetricStores(t *testing.T) {
 func TestFailedOrSlowCombinerIsReplaced(t *testing.T) {
 	checkCases(t, 1, []testCase{
 		{"crash", short, scenario{instanceCount: 100, pushCount: 200, spread: 2 * time.Second, faultAt: time.Second}, limits{slotCount: 60, commitP99: 11, unmeasuredCount: 20}},
+		{"3 crashes in sequence", short, scenario{instanceCount: 100, pushCount: 200, spread: 2 * time.Second, faultAt: 500 * time.Millisecond, crashedSuccessorCount: 2}, limits{commitP99: 25}},
 		{"crash while pacing", short, scenario{instanceCount: 20, pushCount: 1500, spread: 1500 * time.Millisecond, faultAt: time.Second}, limits{listedKeys: 25, commitP99: 16, unmeasuredCount: 300}},
 		{"10 times slower", short, scenario{instanceCount: 100, pushCount: 500, spread: 5 * time.Second, faultAt: time.Second, slowdown: 10}, limits{commitP99: 10}},
 		{"10 times slower while pacing", long, scenario{instanceCount: 20, pushCount: 3000, spread: 5 * time.Second, faultAt: time.Second, slowdown: 10}, limits{commitP99: 16}},

@@ -2,12 +2,15 @@ package commitload
 
 import (
 	"cmp"
+	"fmt"
 	"os"
-	"runtime"
 	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/replay"
 )
 
 // limits holds what a scenario may not exceed. Zero means no limit.
@@ -33,40 +36,37 @@ type testCase struct {
 	limits
 }
 
-// TestMain uses one thread, because the order of simultaneous goroutines would otherwise keep a seed from replaying.
-func TestMain(m *testing.M) {
-	runtime.GOMAXPROCS(1)
-	os.Exit(m.Run())
-}
-
-// getSeedCount returns the number of runs whose results a test pools.
-func getSeedCount(defaultCount int) int {
-	count, _ := strconv.Atoi(os.Getenv("COMMITLOAD_SEEDS"))
-	return cmp.Or(count, defaultCount)
-}
-
-// checkCases runs each case with the seeds from 1, logs a row of figures, and checks the limits.
-func checkCases(t *testing.T, defaultSeedCount int, cases []testCase) {
-	t.Logf("%-34s%s", "", tableHeader)
+// checkCases checks the limits of each case on the pooled runs of seeds 1 to seedCount, and logs a row of
+// figures. COMMITLOAD_REPETITIONS=N repeats that N times, each on the next seedCount seeds.
+func checkCases(t *testing.T, seedCount int, cases []testCase) {
+	t.Parallel()
+	repetitionCount, err := strconv.Atoi(cmp.Or(os.Getenv("COMMITLOAD_REPETITIONS"), "1"))
+	require.NoError(t, err, "COMMITLOAD_REPETITIONS")
 	for _, test := range cases {
-		t.Run(test.name, func(t *testing.T) {
-			if test.isLong && os.Getenv("TEST_LONG") == "" {
-				t.Skip("set TEST_LONG=1 to run it")
-			}
-			var sum result
-			seedCount := getSeedCount(defaultSeedCount)
-			for seed := range seedCount {
-				sum.add(test.run(t, uint64(seed+1)))
-			}
-			t.Logf("%-34s%s", test.name, sum.formatRow(seedCount))
-			test.checkResult(t, &sum, seedCount)
-		})
+		for firstSeed := 1; firstSeed <= repetitionCount*seedCount; firstSeed += seedCount {
+			t.Run(fmt.Sprintf("%s/seed %d", test.name, firstSeed), func(t *testing.T) {
+				if test.isLong && os.Getenv("TEST_LONG") == "" {
+					t.Skip("set TEST_LONG=1 to run it")
+				}
+				replay.RunTest(t, func(t *testing.T) { test.checkSeeds(t, firstSeed, seedCount) })
+			})
+		}
 	}
+}
+
+func (c testCase) checkSeeds(t *testing.T, firstSeed, seedCount int) {
+	var sum result
+	for index := range seedCount {
+		sum.add(c.run(t, uint64(firstSeed+index)))
+	}
+	t.Logf("\n%s\n%s", tableHeader, sum.formatRow(seedCount))
+	c.checkResult(t, &sum, seedCount)
 }
 
 func (l limits) checkResult(t *testing.T, sum *result, runCount int) {
 	checkLimit := func(name string, actual, limit float64) {
 		if limit > 0 {
+			t.Logf("%s: %.4g, limit %g", name, actual, limit)
 			assert.Less(t, actual, limit, name)
 		}
 	}

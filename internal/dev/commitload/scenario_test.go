@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/replay"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
@@ -60,6 +61,8 @@ type scenario struct {
 	// At faultAt the writer of the newest slot crashes or, if slowdown is set, its requests take that many times as long.
 	faultAt  time.Duration
 	slowdown float64
+	// crashedSuccessorCount more instances crash, each as soon as it has taken over.
+	crashedSuccessorCount int64
 }
 
 type instance struct {
@@ -76,7 +79,8 @@ type execution struct {
 	store     *simulatedStore
 	instances []*instance
 	// newestWriter is the index of the instance that last won a slot.
-	newestWriter atomic.Int64
+	newestWriter  atomic.Int64
+	takeoverCount atomic.Int64
 
 	mutex  sync.Mutex
 	result result
@@ -85,6 +89,7 @@ type execution struct {
 func (s scenario) run(t *testing.T, seed uint64) (outcome result) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
+		replay.ControlGarbageCollection(t)
 		e := &execution{scenario: s, t: t, store: newSimulatedStore(s.store, seed)}
 		e.startInstances()
 		e.store.update(func() { e.store.counts, e.store.loadStartAt = requestCounts{}, time.Now() })
@@ -102,7 +107,9 @@ func (s scenario) run(t *testing.T, seed uint64) (outcome result) {
 func (e *execution) newInstance(index int, store objstore.Store) *instance {
 	options, seed := e.options, sha256.Sum256(fmt.Append(nil, e.store.seed, index))
 	options.Logger, options.RandomSeed = slog.New(slog.DiscardHandler), &seed
-	options.OnSlotWon = func(reponame.Name, *repostate.Record, *repostate.State) { e.newestWriter.Store(int64(index)) }
+	options.OnSlotWon = func(_ reponame.Name, record *repostate.Record, _ *repostate.State) {
+		e.handleSlotWon(index, record)
+	}
 	client := repolog.NewClient(store, options)
 	e.t.Cleanup(client.Close)
 	return &instance{client: client, log: client.Open(repositoryName), store: store}
@@ -130,6 +137,13 @@ func (e *execution) startInstances() {
 	time.Sleep(time.Minute)
 }
 
+func (e *execution) handleSlotWon(instanceIndex int, record *repostate.Record) {
+	e.newestWriter.Store(int64(instanceIndex))
+	if record.IsTakeover && e.takeoverCount.Add(1) <= e.crashedSuccessorCount {
+		go e.injectFault()
+	}
+}
+
 func (e *execution) injectFault() {
 	index := int(e.newestWriter.Load())
 	if e.slowdown > 0 {
@@ -146,7 +160,8 @@ func (e *execution) runClients() {
 		for index := range count {
 			group.Go(func() {
 				random := rand.New(rand.NewPCG(e.store.seed<<8+stream, xxhash.Sum64String(strconv.Itoa(index))))
-				time.Sleep(period.start + time.Duration(random.Int64N(int64(period.end-period.start)+1)))
+				// The runtime fires equal timers in random order, so simultaneous clients start 1 ns apart.
+				time.Sleep(period.start + time.Duration(random.Int64N(int64(period.end-period.start)+1)) + time.Duration(index))
 				run(index, random)
 			})
 		}

@@ -139,7 +139,15 @@ func (s *simulatedStore) connect(instanceIndex int) objstore.Store {
 	retrier := &objstore.Retrier{DrawJitter: func(limit time.Duration) time.Duration {
 		return time.Duration(s.newRandom(strconv.Itoa(instanceIndex)).Int64N(int64(limit)))
 	}}
-	return retrier.Wrap(objstore.WithThrottleDelay(objstore.WithPriorities(objstore.WithHedging(store))))
+	return s.separateRequests(instanceIndex, retrier.Wrap(objstore.WithThrottleDelay(objstore.WithPriorities(objstore.WithHedging(store)))))
+}
+
+// separateRequests delays each request by up to 50 µs, so that simultaneous ones set no equal timers, and reach the quotas in a fixed order.
+func (s *simulatedStore) separateRequests(instanceIndex int, store objstore.Store) objstore.Store {
+	return objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		ctxtime.Sleep(ctx, time.Duration(s.newRandom(fmt.Sprint("delay", instanceIndex, request.Kind, request.Key)).Int64N(int64(50*time.Microsecond))))
+		return send(ctx)
+	})
 }
 
 func isUploadRequest(request objstore.Request, kind objstore.Kind) bool {
