@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -72,7 +73,7 @@ func (h *hedger) sendHedged(ctx context.Context, send Sender) (Response, error) 
 		}
 		if response, err := h.sendTimed(context.WithValue(ctx, hedgedKey{}, true), send); isConclusive(err) {
 			hedgeAnswer <- &answer{response, err}
-			cancel()
+			h.cancelOtherAttempt(cancel, err)
 		}
 	})
 	response, err := h.sendTimed(ctx, send)
@@ -80,12 +81,22 @@ func (h *hedger) sendHedged(ctx context.Context, send Sender) (Response, error) 
 		return response, err
 	}
 	if isConclusive(err) {
-		cancel()
+		h.cancelOtherAttempt(cancel, err)
 	}
 	if hedge := <-hedgeAnswer; hedge != nil && err != nil {
 		return hedge.response, hedge.err
 	}
 	return response, err
+}
+
+// cancelOtherAttempt waits for one more delay after ErrExists, whose cause may be the other
+// attempt. Its success then saves the caller a read of the object.
+func (h *hedger) cancelOtherAttempt(cancel context.CancelFunc, err error) {
+	if errors.Is(err, ErrExists) {
+		time.AfterFunc(h.getDelay(), cancel)
+	} else {
+		cancel()
+	}
 }
 
 type answer struct {

@@ -105,6 +105,14 @@ func TestHedgedCreateReportsItsOwnWriteAsExisting(t *testing.T) {
 	})
 }
 
+func TestHedgedCreateReportsASuccessThatCloselyFollowsTheHedge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newHedgeFixture(t, attempt{latency: 3 * usualLatency})
+		require.NoError(t, store.Create(t.Context(), "slot", []byte("mine")))
+		assert.Equal(t, 1, store.hedgeCount)
+	})
+}
+
 func TestLargeRequestsAndDeletesAreNotHedged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := newHedgeFixture(t, attempt{latency: time.Second}, attempt{latency: time.Second})

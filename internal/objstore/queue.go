@@ -62,6 +62,9 @@ func (e *queueEntry) sendInTurn(ctx context.Context, send Sender) (response Resp
 		return Response{}, err
 	}
 	defer turn.Release()
+	if turn != nil { // The oldest request is the next to time out. Canceling it would use the store's rate and achieve nothing.
+		ctx = context.WithoutCancel(ctx)
+	}
 	sentAt := time.Now()
 	response, err = send(ctx)
 	if errors.Is(err, ErrThrottled) {

@@ -1,17 +1,24 @@
 package commitpolicy
 
+import "time"
+
 // challenger is the role of an instance that races for one slot, and combines if it wins. Unlike
 // a listing by every waiting instance, a race costs the store the same however long the queue is.
 type challenger struct {
 	slot uint64
+	// origin is the role to resume after a lost race.
+	origin follower
 }
 
 func (c *challenger) chooseSuccessor(s *step) role {
 	switch {
 	case s.Log.Slot >= c.slot && s.Log.IsOwn:
-		return newCombiner(s, float64(1/s.tuning.MinListingInterval))
+		return newCombiner(s, float64(1/s.tuning.MinListingInterval), 1)
 	case s.Log.Slot >= c.slot || s.Backlog.StoredCount == 0:
-		return &follower{deferredAt: s.Now}
+		if !s.Log.Mark.IsCombining {
+			c.origin.deferredAt = s.Now
+		}
+		return &c.origin
 	default:
 		return nil
 	}
@@ -21,7 +28,7 @@ func (c *challenger) chooseAction(s *step) *Action {
 	if !s.canWrite() {
 		return s.prober.chooseProbe(s)
 	}
-	extension := max(2*s.Log.Mark.TimeoutExtension, s.Latency.toTimeout(s.tuning.MinTimeoutExtension))
+	extension := max(time.Duration(s.tuning.TimeoutExtensionFactor)*s.Log.Mark.TimeoutExtension, s.Latency.toTimeout(s.tuning.MinTimeoutExtension))
 	mark := Mark{
 		IsCombining: true, IsTakeover: true,
 		TimeoutExtension: min(extension, s.tuning.MaxTimeoutExtension), LastShardedSlot: s.getLastShardedSlot(),

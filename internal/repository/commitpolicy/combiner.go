@@ -7,27 +7,26 @@ import "time"
 type combiner struct {
 	lister lister
 	// startSlot is the slot at which the role began.
-	startSlot   uint64
-	hasWonBatch bool
+	startSlot uint64
 	// activeAt is the last time at which an upload waited.
 	activeAt    time.Time
 	lastWriteAt time.Time
 	nextWriteAt time.Time
 }
 
-// newCombiner expects arrivalRate uploads per round trip.
-func newCombiner(s *step, arrivalRate float64) *combiner {
+// newCombiner expects arrivalRate uploads per round trip. A listingLimit of 1 suits a start at which
+// listings may be long or queued, because overlapping ones would then delay each other.
+func newCombiner(s *step, arrivalRate float64, listingLimit int) *combiner {
 	return &combiner{
-		lister:    lister{arrivalRate: arrivalRate, listedSlot: s.Log.Slot + 1},
+		lister:    lister{arrivalRate: arrivalRate, concurrencyLimit: listingLimit, listedSlot: s.Log.Slot + 1},
 		startSlot: s.Log.Slot, activeAt: s.Now, lastWriteAt: s.Now,
 	}
 }
 
-// chooseSuccessor gives way to another combiner's batch. One that wrote a batch or awaits its first listing outlasts
-// takeovers: if the store is slow for all, it is further ahead, and its listings and reads stay useful.
+// chooseSuccessor gives way to another combiner's batch. It outlasts takeovers: if the
+// store is slow for all, it is further ahead, and its listings and reads stay useful.
 func (c *combiner) chooseSuccessor(s *step) role {
-	outlastsTakeover := c.hasWonBatch || c.lister.lastEndAt.IsZero()
-	if s.Log.Slot > c.startSlot && s.Log.hasForeignCombiner() && (!s.Log.Mark.IsTakeover || !outlastsTakeover) {
+	if s.Log.Slot > c.startSlot && s.Log.isBatch() && !s.Log.IsOwn {
 		return &follower{}
 	}
 	return nil
@@ -37,7 +36,7 @@ func (c *combiner) chooseAction(s *step) *Action {
 	if s.Backlog.StoredCount > 0 || !s.Queue.isEmpty() {
 		c.activeAt = s.Now
 	}
-	if !s.isWithin(s.tuning.CombinerIdleTimeout, c.activeAt.Add(s.getTimeoutAllowance())) {
+	if s.Now.Sub(c.activeAt) >= max(s.Latency.ToDuration(s.tuning.CombinerIdleTimeout), s.tuning.MinCombinerIdleTimeout)+s.getTimeoutAllowance() {
 		if s.inFlight.countKind(List) > 0 {
 			return nil
 		}
@@ -60,14 +59,13 @@ func (c *combiner) chooseAction(s *step) *Action {
 }
 
 func (c *combiner) handleResult(action *Action, result Result) {
-	c.hasWonBatch = c.hasWonBatch || result.IsWon && action.Slot > c.startSlot
 	if action.Kind == List {
 		c.lister.handleResult(action, result)
 	}
 }
 
 func (c *combiner) chooseWrite(s *step) *Action {
-	if !s.canWrite() || s.Backlog.StoredCount+s.Queue.ReadyCount == 0 || !c.lister.permitsWrite(s, c.lastWriteAt) || !s.drainsInTime() {
+	if !s.canWrite() || s.Backlog.StoredCount+s.Queue.ReadyCount == 0 || !c.lister.permitsWrite(s, c.lastWriteAt) || !s.drainsInTime() && !s.mustClaimRole() {
 		return nil
 	}
 	if s.Now.Before(c.nextWriteAt) {
@@ -85,6 +83,12 @@ func (c *combiner) chooseWrite(s *step) *Action {
 	isDuplicated := mark.SlotInterval == 0 && c.lister.arrivalRate >= s.tuning.MinDuplicatedRate &&
 		float64(s.Latency.Write) >= s.tuning.MinDuplicatedLatencyRatio*float64(s.Latency.Read)
 	return &Action{Kind: Write, Slot: s.Log.Slot + 1, Mark: mark, IsDuplicated: isDuplicated}
+}
+
+// mustClaimRole reports whether other instances would read the same manifests unless a slot is written now.
+func (s *step) mustClaimRole() bool {
+	timeout := s.Latency.toTimeoutWithoutListings(s.tuning.SlotTimeout) + s.Log.Mark.TimeoutExtension
+	return !s.Log.IsOwn || !s.Log.Mark.IsCombining || s.Queue.IsThrottled && s.Now.Sub(s.Log.WrittenAt) > timeout/2
 }
 
 // drainsInTime reports whether slots as large as the next one would decide every unread upload before
@@ -129,6 +133,9 @@ func (s *step) getLastShardedSlot() uint64 {
 // rarely list, so their SlotTimeout is assumed not to include Latency.List.
 func (c *combiner) getTimeoutExtension(s *step) time.Duration {
 	delay := max(c.lister.lastDuration, s.Now.Sub(c.lastWriteAt)-s.Log.Mark.SlotInterval)
+	if len(s.Queue.Unread) > 0 {
+		delay = max(delay, s.Queue.ReadDuration)
+	}
 	required, previous := 2*delay-s.Latency.toTimeoutWithoutListings(s.tuning.SlotTimeout), s.Log.Mark.TimeoutExtension
 	if s.Queue.IsThrottled {
 		return min(max(previous, 2*required, s.Latency.toTimeout(s.tuning.ThrottledTimeoutExtension)), s.tuning.MaxTimeoutExtension)

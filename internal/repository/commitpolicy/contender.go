@@ -29,8 +29,10 @@ func (c *contender) chooseSuccessor(s *step) role {
 		return &follower{deferredAt: s.Now}
 	case isCrowded && !c.ranking.IsOwnListed: // The page holds only decided uploads, so every instance would lead.
 		return &challenger{slot: s.Log.Slot + 1}
-	case !s.Queue.isEmpty() || c.ranking.IsTruncated || c.lostRaceCount >= s.tuning.MaxLostRaceCount:
-		return newCombiner(s, float64(s.Queue.FoundCount))
+	case c.ranking.IsTruncated:
+		return newCombiner(s, float64(s.Queue.FoundCount), 1)
+	case !s.Queue.isEmpty() || c.lostRaceCount >= s.tuning.MaxLostRaceCount:
+		return newCombiner(s, float64(s.Queue.FoundCount), s.tuning.MaxConcurrentListings)
 	default:
 		return nil
 	}

@@ -8,6 +8,8 @@ type lister struct {
 	arrivalRate   float64
 	nextListingAt time.Time
 	startedCount  uint64
+	// concurrencyLimit grows by one with each completed listing, up to MaxConcurrentListings.
+	concurrencyLimit int
 	// listedSlot is the Action.Slot of the newest completed listing of the whole window.
 	listedSlot uint64
 	// lastEndAt and lastDuration describe the last listing that completed.
@@ -17,11 +19,11 @@ type lister struct {
 
 func (l *lister) chooseListing(s *step) *Action {
 	isPaced := s.getSlotInterval() > 0
-	if count := s.inFlight.countKind(List); count >= s.tuning.MaxConcurrentListings || isPaced && count >= 2 {
+	if count := s.inFlight.countKind(List); count >= min(l.concurrencyLimit, s.tuning.MaxConcurrentListings) || isPaced && count >= 2 {
 		return nil
 	}
 	// While the next slot waits for manifests, more listings would only compete with their reads.
-	if l.listedSlot > s.Log.Slot && l.startedCount > 0 && !s.drainsInTime() {
+	if l.listedSlot > s.Log.Slot && l.startedCount > 0 && s.Queue.IsThrottled && !s.drainsInTime() {
 		return nil
 	}
 	if s.Now.Before(l.nextListingAt) {
@@ -49,6 +51,7 @@ func (l *lister) chooseListing(s *step) *Action {
 func (l *lister) handleResult(action *Action, result Result) {
 	const sampleWeight = 0.25
 	l.arrivalRate += sampleWeight * (float64(result.FoundCount)/float64(action.listingInterval) - l.arrivalRate)
+	l.concurrencyLimit++
 	l.lastEndAt, l.lastDuration = result.EndedAt, result.EndedAt.Sub(action.startedAt)
 	if action.coversWindow {
 		l.listedSlot = max(l.listedSlot, action.Slot)
@@ -74,11 +77,12 @@ func (l *lister) permitsWrite(s *step, lastWriteAt time.Time) bool {
 func (s *step) countWindowUploads() int { return max(s.Log.DecidedCount, s.Queue.FoundCount) }
 
 // splitListing returns the ranges of the uploads whose base is among the newest slotCount
-// slots. Pages are sequential, so a long listing is split by expiry.
+// slots. Pages are sequential, so a long listing is split by expiry, unless that takes requests from the manifest reads.
 func (s *step) splitListing(slotCount uint64) (ranges []ExpiryRange) {
 	newestExpiry := s.Log.Slot + WindowLength
 	expiry := newestExpiry + 1 - slotCount
-	for ; expiry < newestExpiry && s.countWindowUploads() >= s.tuning.MinSplitUploadCount; expiry++ {
+	isSplit := s.countWindowUploads() >= s.tuning.MinSplitUploadCount && !s.Queue.IsThrottled
+	for ; isSplit && expiry < newestExpiry; expiry++ {
 		ranges = append(ranges, ExpiryRange{Expiry: expiry})
 	}
 	return append(ranges, ExpiryRange{Expiry: expiry, IncludesLater: true})

@@ -67,6 +67,8 @@ type Queue struct {
 	Unread []ExpiryCount
 	// CanRead reports that a read of a manifest has yet to start, and that the limit on concurrent reads admits it.
 	CanRead bool
+	// ReadDuration is how long the last of those reads took.
+	ReadDuration time.Duration
 	// IsThrottled reports that the store limits the rate of those reads, which would slow any other combiner too.
 	IsThrottled bool
 }
@@ -80,6 +82,8 @@ type ExpiryCount struct {
 func (q *Queue) isEmpty() bool { return q.ReadyCount == 0 && len(q.Unread) == 0 }
 
 func (l *Log) isBehind() bool { return l.Head > l.Slot }
+
+func (l *Log) isBatch() bool { return l.Mark.IsCombining && !l.Mark.IsTakeover }
 
 func (l *Log) hasForeignCombiner() bool { return l.Mark.IsCombining && !l.IsOwn }
 

@@ -80,7 +80,7 @@ func (s *step) getProbeInterval() time.Duration {
 	} else if s.inFlight.countKind(Write) > 0 { // Most direct writes win.
 		interval = s.Latency.ToDuration(s.tuning.MaxProbeInterval)
 	}
-	return max(interval, (s.tuning.MinProbeInterval / s.tuning.PickupTimeout).multiply(s.Log.Mark.TimeoutExtension))
+	return max(interval, (s.tuning.MinProbeInterval / s.tuning.getMaxPickupTime()).multiply(s.Log.Mark.TimeoutExtension))
 }
 
 // getSlotPeriod returns the expected time between two slots of a busy combiner.

@@ -36,16 +36,20 @@ type Tuning struct {
 	RepeatedProbeCount uint64
 	// MaxProbeCount is the number of due slots past which catching up is cheaper.
 	MaxProbeCount uint64
-	// A follower takes over once a probe finds no slot SlotTimeout after the last one and PickupTimeout after its own upload.
+	// A follower takes over once a probe finds no slot SlotTimeout after the last one was
+	// written or due, and PickupTimeout after the start of the listing that should have found its upload.
 	SlotTimeout, PickupTimeout RoundTrips
-	// Each takeover doubles Mark.TimeoutExtension, within these bounds.
-	MinTimeoutExtension RoundTrips
-	MaxTimeoutExtension time.Duration
+	// Each takeover multiplies Mark.TimeoutExtension by TimeoutExtensionFactor, within these bounds.
+	TimeoutExtensionFactor int
+	MinTimeoutExtension    RoundTrips
+	MaxTimeoutExtension    time.Duration
 	// ThrottledTimeoutExtension is the least that a combiner states while its reads are throttled.
 	ThrottledTimeoutExtension RoundTrips
 
 	// CombinerIdleTimeout is how long a combiner lists after its last slot. Followers rely on that for FollowedAge.
 	CombinerIdleTimeout, FollowedAge RoundTrips
+	// MinCombinerIdleTimeout covers cold followers, which overestimate the round trip of a fast store.
+	MinCombinerIdleTimeout time.Duration
 	// A combiner lists once per arriving upload, within these bounds.
 	MinListingInterval, MaxListingInterval RoundTrips
 	// MaxConcurrentListings bounds the requests to a store that has stopped answering.
@@ -85,9 +89,10 @@ func NewDefaultTuning() *Tuning {
 
 		MinProbeInterval: 0.25, MaxProbeInterval: 0.5, ProbeLead: 0.6, RepeatedProbeCount: 2, MaxProbeCount: 12,
 		CrowdedBatchSize: 30, CrowdedBacklogSize: 3, EarlyWait: 0.5,
-		SlotTimeout: 3, PickupTimeout: 4, MinTimeoutExtension: 8, MaxTimeoutExtension: 20 * time.Second, ThrottledTimeoutExtension: 16,
+		SlotTimeout: 3, PickupTimeout: 2.25,
+		TimeoutExtensionFactor: 3, MinTimeoutExtension: 1, MaxTimeoutExtension: 20 * time.Second, ThrottledTimeoutExtension: 16,
 
-		CombinerIdleTimeout: 10, FollowedAge: 7,
+		CombinerIdleTimeout: 10, FollowedAge: 7, MinCombinerIdleTimeout: 100 * time.Millisecond,
 		MinListingInterval: 0.25, MaxListingInterval: 1.8, MaxConcurrentListings: 6,
 		WindowListingPeriod: 4, RecentSlotCount: 8, PacedRecentSlotCount: 3,
 		MaxUnlistedSlotCount: 8, ReservedSlotCount: 4,
@@ -98,3 +103,6 @@ func NewDefaultTuning() *Tuning {
 		InitialBackoff: 100 * time.Millisecond, MaxBackoff: 5 * time.Second,
 	}
 }
+
+// getMaxPickupTime returns the time after an upload by which even a combiner that rarely lists has decided it.
+func (t *Tuning) getMaxPickupTime() RoundTrips { return t.MaxListingInterval + t.PickupTimeout }

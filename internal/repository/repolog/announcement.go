@@ -19,6 +19,8 @@ const (
 	maxShardRequestAge = 2 * time.Second
 	// maxShardedSize keeps multipart uploads in shard 0, where collection aborts the abandoned ones.
 	maxShardedSize = 1 << 20
+	// maxConcurrentUploads bounds the small uploads that already have a key when the store begins to throttle. Their windows close while they are retried.
+	maxConcurrentUploads = 64
 )
 
 // minSlotPeriod is the shortest time between two listings of a combiner, and so between its batches.
@@ -47,7 +49,13 @@ func (c *committer) announceOperation(ctx context.Context, operation repostate.O
 	if err != nil {
 		return nil, err
 	}
-	// The window opens after this wait, so a long queue does not use it up.
+	// The window opens after these waits, so a long queue does not use it up.
+	if body.Size() <= maxShardedSize {
+		if err := c.uploadPermits.Acquire(ctx, 1); err != nil {
+			return nil, context.Cause(ctx)
+		}
+		defer c.uploadPermits.Release(1)
+	}
 	ctx, leaveQueue, err := c.client.uploadWrites.Enter(ctx, keys.GetPrefix(keys.UploadsRoot, c.reader.name), body.Size())
 	if err != nil {
 		return nil, err

@@ -46,9 +46,10 @@ type Options struct {
 
 // Client holds what the logs of one process share.
 type Client struct {
-	store   objstore.Store
-	options Options
-	latency latencyMeter
+	// store is unmeteredStore behind latency. Manifest reads bypass that, because their delays are not those of the followers.
+	store, unmeteredStore objstore.Store
+	options               Options
+	latency               latencyMeter
 	// uploadWrites and manifestReads wait while the store throttles them.
 	uploadWrites, manifestReads objstore.Queue
 
@@ -74,7 +75,7 @@ func NewClient(store objstore.Store, options Options) *Client {
 		options.RandomSeed = new([32]byte)
 		_, _ = cryptorand.Read(options.RandomSeed[:]) // It never returns an error.
 	}
-	client := &Client{options: options, random: rand.NewChaCha8(*options.RandomSeed)}
+	client := &Client{unmeteredStore: store, options: options, random: rand.NewChaCha8(*options.RandomSeed)}
 	client.store = client.latency.wrapStore(store)
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	return client

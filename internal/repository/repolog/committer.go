@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -29,6 +31,8 @@ type committer struct {
 	// isPreempting is true during preemptVersion1Combiner.
 	isPreempting atomic.Bool
 	events       *eventQueue
+	// uploadPermits admits maxConcurrentUploads small uploads.
+	uploadPermits *semaphore.Weighted
 
 	// mutex is acquired after the reader's.
 	mutex         sync.Mutex
@@ -40,6 +44,7 @@ func newCommitter(reader *Reader) *committer {
 	return &committer{
 		client: reader.client, reader: reader, writerID: reader.client.drawRandom(),
 		events: newEventQueue(), announcements: map[repostate.UploadID]*announcement{},
+		uploadPermits: semaphore.NewWeighted(maxConcurrentUploads),
 	}
 }
 

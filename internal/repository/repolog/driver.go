@@ -152,11 +152,12 @@ func (d *driver) enqueueUploads(candidates []listedUpload, onFound func(count in
 func (d *driver) startManifestReads(ctx context.Context) {
 	for _, candidate := range d.queue.beginReads() {
 		d.client.startTask(func(context.Context) {
+			startedAt := time.Now()
 			proposal, err := d.client.readProposal(ctx, candidate)
 			if isUnreadable(err) {
 				d.client.options.Logger.WarnContext(ctx, "skipping unreadable upload", "error", err)
 			}
-			d.events.post(func() { d.queue.endRead(candidate, proposal, err) })
+			d.events.post(func() { d.queue.endRead(candidate, proposal, time.Since(startedAt), err) })
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/veltrane/packlog/internal/repository/commitpolicy"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -22,6 +23,8 @@ type uploadQueue struct {
 	// reading holds the uploads whose manifest read is in flight.
 	reading []repostate.UploadWindow
 	ready   []repostate.Proposal
+	// readDuration is how long the last manifest read took.
+	readDuration time.Duration
 }
 
 func newUploadQueue() uploadQueue {
@@ -68,7 +71,8 @@ func (q *uploadQueue) beginReads() []listedUpload {
 }
 
 // endRead lets a later listing add candidate again if err may be temporary.
-func (q *uploadQueue) endRead(candidate listedUpload, proposal repostate.Proposal, err error) {
+func (q *uploadQueue) endRead(candidate listedUpload, proposal repostate.Proposal, duration time.Duration, err error) {
+	q.readDuration = duration
 	q.reading = slices.DeleteFunc(q.reading, func(window repostate.UploadWindow) bool { return window == candidate.window })
 	if err == nil && q.state.NeedsDecision(candidate.window) {
 		q.ready = append(q.ready, proposal)
@@ -78,7 +82,7 @@ func (q *uploadQueue) endRead(candidate listedUpload, proposal repostate.Proposa
 }
 
 func (q *uploadQueue) describe() commitpolicy.Queue {
-	description := commitpolicy.Queue{FoundCount: len(q.found), CanRead: len(q.unread) > 0 && len(q.reading) < maxConcurrentManifestReads}
+	description := commitpolicy.Queue{FoundCount: len(q.found), ReadDuration: q.readDuration, CanRead: len(q.unread) > 0 && len(q.reading) < maxConcurrentManifestReads}
 	for _, proposal := range q.ready {
 		if proposal.UploadWindow.Base <= q.state.Slot {
 			description.ReadyCount++

@@ -89,9 +89,9 @@ func (c *Client) readProposal(ctx context.Context, listed listedUpload) (reposta
 		return repostate.Proposal{}, err
 	}
 	defer leaveQueue()
-	suffix, err := c.store.Get(ctx, listed.key, objstore.Range{Offset: -suffixReadSize})
+	suffix, err := c.unmeteredStore.Get(ctx, listed.key, objstore.Range{Offset: -suffixReadSize})
 	if length := getTrailerLength(suffix); err == nil && length > len(suffix) {
-		suffix, err = c.store.Get(ctx, listed.key, objstore.Range{Offset: -int64(length)})
+		suffix, err = c.unmeteredStore.Get(ctx, listed.key, objstore.Range{Offset: -int64(length)})
 	}
 	if err != nil {
 		return repostate.Proposal{}, err
