@@ -10,13 +10,27 @@ import (
 const (
 	// MaxTextSize is the size of the largest file that is compared by line.
 	MaxTextSize = 16 << 20
+	// maxLineCount lets the size of a text bound the memory of its comparison, which is memoryPerLine for each line.
+	maxLineCount  = 500_000
+	memoryPerLine = 64
+	// memoryPerByte covers a text, the copies of its distinct lines, and the output.
+	memoryPerByte = 3
 	// binaryProbeSize is the length of the prefix in which git looks for a NUL byte.
 	binaryProbeSize = 8000
 )
 
 // IsText reports whether content can be compared by line.
 func IsText(content []byte) bool {
-	return len(content) <= MaxTextSize && bytes.IndexByte(content[:min(len(content), binaryProbeSize)], 0) < 0
+	return len(content) <= MaxTextSize && bytes.IndexByte(content[:min(len(content), binaryProbeSize)], 0) < 0 &&
+		bytes.Count(content, []byte{'\n'}) <= maxLineCount
+}
+
+// EstimateMemory returns the most memory that a file of size bytes adds to a comparison.
+func EstimateMemory(size int64) int64 {
+	if size > MaxTextSize {
+		return 0
+	}
+	return memoryPerByte*size + memoryPerLine*min(size, maxLineCount)
 }
 
 // span is a half-open range of line indexes.

@@ -93,6 +93,14 @@ func (c class) getPool(resource Resource) *Pool {
 	return c.account.pools[resource]
 }
 
+// ClampMemory reduces an upper bound of a request's Memory to the most that Reserve accepts.
+func ClampMemory(ctx context.Context, byteCount int64) int64 {
+	if account := getClass(ctx).account; account != nil && account.maxRequestMemory > 0 {
+		return min(byteCount, account.maxRequestMemory)
+	}
+	return byteCount
+}
+
 // Reserve is Pool.Acquire in the Budget of ctx. An amount above a repository's
 // share is reduced to that, so such requests run one at a time.
 func Reserve(ctx context.Context, resource Resource, amount int64) (*Lease, error) {

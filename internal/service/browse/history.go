@@ -28,6 +28,9 @@ func (r *Reader) ListHistory(ctx context.Context, query HistoryQuery) (commits [
 	} else {
 		ids, next, err = revwalk.NewWalker(r.objects).ListHistory(ctx, query.Start, query.Limit)
 	}
+	if err == nil {
+		err = r.reserveForCommits(ctx, ids)
+	}
 	if err != nil {
 		return nil, next, err
 	}

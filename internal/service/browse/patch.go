@@ -42,7 +42,11 @@ func (r *Reader) WritePatch(ctx context.Context, output io.Writer, oldTree, newT
 		if err != nil {
 			return err
 		}
-		if err := r.objects.Prefetch(ctx, listBlobs(changes)); err != nil {
+		blobs := listBlobs(changes)
+		if err := r.reserveForComparisons(ctx, blobs); err != nil {
+			return err
+		}
+		if err := r.objects.Prefetch(ctx, blobs); err != nil {
 			return err
 		}
 		for _, change := range changes {

@@ -29,6 +29,9 @@ var (
 
 // Reader reads one state of a repository.
 type Reader struct {
+	// ReserveMemory, if not nil, is called before the Reader loads objects that need byteCount of memory.
+	ReserveMemory func(byteCount int64) error
+
 	log     *repolog.Log
 	state   *repostate.State
 	objects *odb.Snapshot
@@ -49,46 +52,42 @@ type Commit struct {
 // revision is "" or "HEAD", a full object ID, a full ref name, a branch or a
 // tag. Unlike in git, a tag cannot shadow the branch of the same name.
 func (r *Reader) ResolveCommit(ctx context.Context, revision string) (*Commit, error) {
-	ref, err := r.resolveRevision(ctx, revision)
+	id, err := r.ResolveCommitID(ctx, revision)
 	if err != nil {
 		return nil, err
 	}
-	return r.peelToCommit(ctx, revision, cmp.Or(ref.Peeled, ref.ID))
+	return r.readCommit(ctx, id)
 }
 
-// ResolveCommitID is ResolveCommit, but reads no object for a branch, which always names a commit.
+// ResolveCommitID is ResolveCommit without the content. A branch always names a commit.
 func (r *Reader) ResolveCommitID(ctx context.Context, revision string) (object.ID, error) {
 	ref, err := r.resolveRevision(ctx, revision)
 	if err != nil || strings.HasPrefix(ref.Name, "refs/heads/") {
 		return ref.ID, err
 	}
-	commit, err := r.peelToCommit(ctx, revision, ref.ID)
-	if err != nil {
-		return object.ID{}, err
-	}
-	return commit.ID, nil
+	return r.peelToCommit(ctx, revision, cmp.Or(ref.Peeled, ref.ID))
 }
 
-func (r *Reader) peelToCommit(ctx context.Context, revision string, id object.ID) (*Commit, error) {
+func (r *Reader) peelToCommit(ctx context.Context, revision string, id object.ID) (object.ID, error) {
 	for range maxTagDepth {
 		infos, err := r.objects.Lookup(ctx, []object.ID{id})
 		if err != nil {
-			return nil, err
+			return object.ID{}, err
 		}
 		switch objectType := infos[0].Type; objectType {
 		case object.TypeCommit:
-			return r.readCommit(ctx, id)
+			return id, nil
 		case object.TypeTag:
 			if id, err = r.readTagTarget(ctx, id); err != nil {
-				return nil, err
+				return object.ID{}, err
 			}
 		case object.TypeTree, object.TypeBlob:
-			return nil, fmt.Errorf("%w: revision %q is a %s, expected a commit", ErrWrongType, revision, objectType)
+			return object.ID{}, fmt.Errorf("%w: revision %q is a %s, expected a commit", ErrWrongType, revision, objectType)
 		default:
-			return nil, fmt.Errorf("commit %s %w", id, ErrNotFound)
+			return object.ID{}, fmt.Errorf("commit %s %w", id, ErrNotFound)
 		}
 	}
-	return nil, fmt.Errorf("%w: revision %q has more than %d nested tags", ErrWrongType, revision, maxTagDepth)
+	return object.ID{}, fmt.Errorf("%w: revision %q has more than %d nested tags", ErrWrongType, revision, maxTagDepth)
 }
 
 // resolveRevision returns a Ref without a name for an object ID.
@@ -119,6 +118,9 @@ func (r *Reader) readTagTarget(ctx context.Context, id object.ID) (object.ID, er
 }
 
 func (r *Reader) readCommit(ctx context.Context, id object.ID) (*Commit, error) {
+	if err := r.reserveForCommits(ctx, []object.ID{id}); err != nil {
+		return nil, err
+	}
 	_, content, err := r.objects.ReadObject(ctx, id)
 	if err != nil {
 		return nil, err

@@ -50,7 +50,7 @@ type Result struct {
 
 // WritePack writes a self-contained pack of the new objects to output.
 func (r *Result) WritePack(ctx context.Context, output io.Writer) error {
-	return r.stage.writePack(ctx, output, r.ID)
+	return r.stage.WritePack(ctx, output, r.ID)
 }
 
 // Build reads from objects only the directories on the changed paths. The

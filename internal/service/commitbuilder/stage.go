@@ -1,7 +1,6 @@
 package commitbuilder
 
 import (
-	"bytes"
 	"context"
 	"io"
 
@@ -76,28 +75,28 @@ func (s *Stage) ReadTree(ctx context.Context, id object.ID) (entries []object.Tr
 	return object.ParseTree(s.stored.GetFormat(), tree.content)
 }
 
-// ReadBlob returns a new or stored blob, unless that has more than maxSize bytes.
-func (s *Stage) ReadBlob(ctx context.Context, id object.ID, maxSize int64) (content []byte, isWithinLimit bool, err error) {
-	if blob, isAdded := s.added[id]; isAdded {
-		return blob.content, int64(len(blob.content)) <= maxSize, nil
+// ReadSize returns the size of a new or stored object.
+func (s *Stage) ReadSize(ctx context.Context, id object.ID) (int64, error) {
+	if staged, isAdded := s.added[id]; isAdded {
+		return int64(len(staged.content)), nil
 	}
 	infos, err := s.stored.Lookup(ctx, []object.ID{id})
-	if err != nil || infos[0].Size > maxSize {
-		return nil, false, err
+	if err != nil {
+		return 0, err
 	}
-	_, content, err = s.stored.ReadObject(ctx, id)
-	return content, true, err
+	return infos[0].Size, nil
 }
 
-// EncodePack returns a self-contained pack of the new objects that tip reaches.
-func (s *Stage) EncodePack(tip object.ID) ([]byte, error) {
-	var encoded bytes.Buffer
-	encoded.Grow(s.byteCount + s.byteCount/64) // Incompressible content grows slightly.
-	err := s.writePack(context.Background(), &encoded, tip)
-	return encoded.Bytes(), err
+// ReadBlob returns a new or stored blob.
+func (s *Stage) ReadBlob(ctx context.Context, id object.ID) ([]byte, error) {
+	if blob, isAdded := s.added[id]; isAdded {
+		return blob.content, nil
+	}
+	return s.stored.ReadTypedObject(ctx, id, object.TypeBlob)
 }
 
-func (s *Stage) writePack(ctx context.Context, output io.Writer, tip object.ID) error {
+// WritePack writes a self-contained pack of the new objects that tip reaches.
+func (s *Stage) WritePack(ctx context.Context, output io.Writer, tip object.ID) error {
 	reachable, err := s.listReachable(tip)
 	if err != nil {
 		return err

@@ -47,6 +47,11 @@ func NewService(options Options) *Service {
 // GetLimits returns the limits in effect, which a transport applies while it parses a request.
 func (s *Service) GetLimits() Limits { return s.options.Limits }
 
+// NewSpool returns an empty spool, in which the request of ctx can write its pack. The caller closes it.
+func (s *Service) NewSpool(ctx context.Context) *pack.Spool {
+	return pack.NewRequestSpool(ctx, s.options.SpoolDirectory)
+}
+
 // ReceivePack is for a transport on which the input ends after the pack. The caller closes the result.
 func (s *Service) ReceivePack(ctx context.Context, input io.Reader) (*pack.Spool, error) {
 	return clientio.Receive(ctx, s.options.SpoolDirectory, input, s.options.Limits.MaxPackSize)

@@ -16,7 +16,7 @@ import (
 const (
 	// maxBatchSize is the size of the new objects from which a batch takes no further request.
 	maxBatchSize = 32 << 20
-	// maxRequestSize is the size of the new objects at which a request fails.
+	// maxRequestSize is the size of the new objects, or of the trees that one source reads, at which a request fails.
 	maxRequestSize = 128 << 20
 )
 
@@ -32,9 +32,9 @@ type batch struct {
 }
 
 // buildBatch merges the first request into tip, and as many further ones as fit.
-func buildBatch(ctx context.Context, objects *odb.Snapshot, ref repostate.Ref, requests []*repostate.MergeRequest) (b *batch, err error) {
-	prefetchSources(ctx, objects, ref.ID, requests)
-	b = &batch{commitMerger: newCommitMerger(objects), refName: ref.Name, tip: ref.ID}
+func buildBatch(ctx context.Context, merger *commitMerger, ref repostate.Ref, requests []*repostate.MergeRequest) (b *batch, err error) {
+	merger.prefetchSources(ctx, ref.ID, requests)
+	b = &batch{commitMerger: merger, refName: ref.Name, tip: ref.ID}
 	if b.head, err = b.readHead(ctx, ref.ID); err != nil {
 		return nil, err
 	}
@@ -46,25 +46,26 @@ func buildBatch(ctx context.Context, objects *odb.Snapshot, ref repostate.Ref, r
 
 // prefetchSources merges each source by itself and at the same time. That loads
 // nearly all that the merges read, which then run one after another.
-func prefetchSources(ctx context.Context, objects *odb.Snapshot, tip object.ID, requests []*repostate.MergeRequest) {
+func (m *commitMerger) prefetchSources(ctx context.Context, tip object.ID, requests []*repostate.MergeRequest) {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentReads)
 	for _, request := range requests {
 		for _, source := range request.Sources {
 			group.Go(func() error {
-				merger := newCommitMerger(objects)
-				merger.trees = blobPrefetcher{merger.stage, objects}
+				merger := newCommitMerger(m.objects, m.stage.memory)
+				merger.trees = blobPrefetcher{merger.stage, m.objects}
 				_, err := merger.mergeIntoCommit(ctx, tip, source.Commit)
+				m.stage.memory.refundMemory(merger.stage.chargedBytes)
 				return err
 			})
 		}
 	}
-	_ = group.Wait() // The merge that needs a failed read repeats it.
+	_ = group.Wait() // The merge that needs a read which failed, or found no memory, repeats it.
 }
 
 // blobPrefetcher makes a merge load its blobs into the cache, and neither hold nor compare them.
 type blobPrefetcher struct {
-	*commitbuilder.Stage
+	*meteredStage
 	objects *odb.Snapshot
 }
 
@@ -86,9 +87,6 @@ func (b *batch) addRequest(ctx context.Context, request *repostate.MergeRequest)
 }
 
 func (b *batch) addSource(ctx context.Context, request *repostate.MergeRequest, source repostate.MergeSource) (repostate.MergeStatus, error) {
-	if b.stage.GetByteCount() > maxRequestSize {
-		return 0, errTooLarge
-	}
 	admission.Yield(ctx)
 	merged, err := b.mergeIntoHead(ctx, b.head, source.Commit)
 	if err != nil || merged.status != repostate.Merged {

@@ -180,7 +180,9 @@ func (c *queuedCall) mergePending(ctx context.Context) error {
 		c.isAlone, c.others = true, nil
 	case refusal.Code == repostate.Invalid && c.own.Refusal.IsAccepted():
 		// Another call could succeed on another tip, so the log must decide the refusal too.
-		c.own.Sources, c.own.Refusal = nil, refusal
+		refused := *c.own // The caller needs the sources if that other call wins.
+		refused.Sources, refused.Refusal = nil, refusal
+		c.own = &refused
 	default:
 		c.failure = err
 	}

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,13 +41,13 @@ type mergeHead struct {
 type commitMerger struct {
 	objects *odb.Snapshot
 	walker  *revwalk.Walker
-	stage   *commitbuilder.Stage
+	stage   *meteredStage
 	// trees is the access to stage that tree merges get.
 	trees treemerge.Objects
 }
 
-func newCommitMerger(objects *odb.Snapshot) *commitMerger {
-	stage := commitbuilder.NewStage(objects)
+func newCommitMerger(objects *odb.Snapshot, memory *memoryAccount) *commitMerger {
+	stage := &meteredStage{Stage: commitbuilder.NewStage(objects), memory: memory}
 	return &commitMerger{objects: objects, walker: revwalk.NewWalker(objects), stage: stage, trees: stage}
 }
 
@@ -70,9 +71,9 @@ func (m *commitMerger) mergeIntoCommit(ctx context.Context, ours, theirs object.
 func (m *commitMerger) mergeIntoHead(ctx context.Context, ours mergeHead, theirs object.ID) (mergedTree, error) {
 	merged, err := m.mergeRecursively(ctx, ours, theirs, new(maxMergeBaseCount))
 	if errors.Is(err, treemerge.ErrTooLarge) {
-		return newConflict(err.Error(), nil), nil
+		merged, err = newConflict(err.Error(), nil), nil
 	}
-	return merged, err
+	return merged, cmp.Or(err, m.stage.releaseReads())
 }
 
 // mergeRecursively merges several merge bases with each other first, as git does. Git

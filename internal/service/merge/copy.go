@@ -2,41 +2,64 @@ package merge
 
 import (
 	"context"
-	"io"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
-// copyObjects makes the commit id of source, and all that it reaches, live in the target's repository.
-// It changes no ref. So the instance that merges the commit needs no access to its origin.
-func (t *target) copyObjects(ctx context.Context, source *odb.Snapshot, id object.ID) error {
-	if source.GetFormat() != t.state.Format {
-		return t.newRejection(repostate.Invalid, "source has object format %s, expected %s", source.GetFormat(), t.state.Format)
+// memoryPerCopiedObject covers the tables of the walk and the plan of the pack.
+const memoryPerCopiedObject = 256
+
+// copyHistory makes tips, which are commits of source, and all that they reach live in the target's
+// repository. It changes no ref. So the instance that merges a commit needs no access to its origin.
+func (t *target) copyHistory(ctx context.Context, source *repository.Repository, state *repostate.State, tips []object.ID) error {
+	if state.Format != t.state.Format {
+		return t.newRejection(repostate.Invalid, "source has object format %s, expected %s", state.Format, t.state.Format)
 	}
-	missing, err := listMissingObjects(ctx, source, t.repo.OpenObjects(t.state), id)
-	if err != nil || len(missing) == 0 {
+	spool := t.ingester.NewSpool(ctx)
+	defer spool.Close()
+	var oids []string
+	err := runWithinBudget(ctx, source.EstimateReadMemory(), 0, func(ctx context.Context, memory *memoryAccount) error {
+		objects := source.OpenObjects(state)
+		missing, err := listMissingObjects(ctx, objects, t.repo.OpenObjects(t.state), tips, memory)
+		if err == nil && state.LargeObjects.Len() > 0 {
+			oids, err = listPointerOIDs(ctx, objects, missing)
+		}
+		if err != nil || len(missing) == 0 {
+			return err
+		}
+		plan, err := packgen.PlanObjects(ctx, objects, missing)
+		if err != nil {
+			return err
+		}
+		return plan.Write(ctx, spool)
+	})
+	if err != nil || spool.Size() == 0 {
 		return err
 	}
-	plan, err := packgen.PlanObjects(ctx, source, missing)
-	if err != nil {
+	// These go first, because a repeated call does not examine the pointers that are already copied.
+	if err := t.copyLargeObjects(ctx, state, oids); err != nil {
 		return err
 	}
-	reader, writer := io.Pipe()
-	defer reader.Close()
-	go func() { writer.CloseWithError(plan.Write(ctx, writer)) }()
-	_, err = t.commitPush(ctx, ingest.Request{Pack: reader})
+	_, err = t.commitPush(ctx, ingest.Request{Pack: spool.NewReader()})
 	return err
 }
 
-// listMissingObjects returns what tip reaches in source and destination lacks. Live
+// listMissingObjects returns what tips reach in source and destination lacks. Live
 // packs are closed, so the walk ends at each object that destination has.
-func listMissingObjects(ctx context.Context, source, destination *odb.Snapshot, tip object.ID) (missing []object.ID, err error) {
-	types := map[object.ID]object.Type{tip: object.TypeCommit}
-	for level := []object.ID{tip}; len(level) > 0; {
+func listMissingObjects(ctx context.Context, source, destination *odb.Snapshot, tips []object.ID, memory *memoryAccount) (missing []object.ID, err error) {
+	types := map[object.ID]object.Type{}
+	for _, tip := range tips {
+		types[tip] = object.TypeCommit
+	}
+	for level := object.SortIDs(tips); len(level) > 0; {
+		if err := memory.chargeMemory(memoryPerCopiedObject * int64(len(level))); err != nil {
+			return nil, err
+		}
 		infos, err := destination.Lookup(ctx, level)
 		if err != nil {
 			return nil, err

@@ -9,6 +9,6 @@ import (
 
 // MergeCommits returns the merged tree, or the zero ID and the conflict.
 func MergeCommits(ctx context.Context, objects *odb.Snapshot, ours, theirs object.ID) (object.ID, Conflict, error) {
-	merged, err := newCommitMerger(objects).mergeIntoCommit(ctx, ours, theirs)
+	merged, err := newCommitMerger(objects, &memoryAccount{}).mergeIntoCommit(ctx, ours, theirs)
 	return merged.tree, merged.Conflict, err
 }

@@ -96,3 +96,31 @@ func TestSquashedCommitsOfAForkArePruned(t *testing.T) {
 		assert.False(t, instance.HasObject(testRepository, commit.ID))
 	})
 }
+
+func TestCopyOfAnAppliedMergeIsNotRejectedAfterTheRepositoryIsGone(t *testing.T) {
+	runAfterKeyedMerge(t, func(t *testing.T, instance *maintenancetest.Instance, _ maintenancetest.Commit) {
+		_, err := instance.Node.Admin.Rename(t.Context(), "admin", testRepository, "acme/renamed")
+		require.NoError(t, err)
+		_, err = sendKeyedRequest(t, instance)
+		require.ErrorIs(t, err, repolog.ErrOutcomeUnknown)
+
+		instance.Submit(testRepository, repostate.Operation{Delete: &repostate.Delete{}})
+		_, err = sendKeyedRequest(t, instance)
+		require.ErrorIs(t, err, repolog.ErrOutcomeUnknown)
+	})
+}
+
+func TestCopyOfAMergeIntoADeletedRepositoryIsNotAppliedToTheNext(t *testing.T) {
+	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
+	synctest.Test(t, func(t *testing.T) {
+		instance := maintenancetest.StartInstance(t, newStore(t))
+		instance.Fork(testRepository, testFork)
+		instance.Submit(testRepository, repostate.Operation{Delete: &repostate.Delete{}})
+		_, firstErr := sendKeyedRequest(t, instance)
+		require.ErrorContains(t, firstErr, "repository does not exist")
+
+		instance.Fork(testFork, testRepository)
+		_, err := sendKeyedRequest(t, instance)
+		assert.Equal(t, firstErr, err)
+	})
+}

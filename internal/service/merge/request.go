@@ -9,6 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/browse"
 	"github.com/veltrane/packlog/internal/service/commitbuilder"
@@ -25,35 +27,52 @@ func describeCommit(request *repostate.MergeRequest, refName string, source repo
 	return commitbuilder.Request{Author: signature, Committer: signature, Message: message}
 }
 
-// resolveSources also copies the objects of each source in another repository into the target's.
-func resolveSources(ctx context.Context, target *target, request Request) ([]repostate.MergeSource, error) {
-	resolved := make([]repostate.MergeSource, len(request.Sources))
+// resolveSources also copies the history of the sources in other repositories into the target's, once per repository.
+func resolveSources(ctx context.Context, target *target, sources []Source) ([]repostate.MergeSource, error) {
+	resolved := make([]repostate.MergeSource, len(sources))
+	sourcesByName := map[reponame.Name][]*repostate.MergeSource{}
+	for index, source := range sources {
+		resolved[index].Label = source.Revision
+		sourcesByName[source.Repository.Name] = append(sourcesByName[source.Repository.Name], &resolved[index])
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentReads)
-	for index, source := range request.Sources {
-		group.Go(func() (err error) {
-			resolved[index], err = resolveSource(ctx, target, source)
-			return err
-		})
+	for index, source := range sources {
+		if members := sourcesByName[source.Repository.Name]; members[0] == &resolved[index] {
+			group.Go(func() error { return resolveRevisions(ctx, target, source.Repository, members) })
+		}
 	}
 	return resolved, group.Wait()
 }
 
-func resolveSource(ctx context.Context, target *target, source Source) (resolved repostate.MergeSource, err error) {
-	state, isLocal := target.state, source.Repository.Name == target.repo.Name
-	if !isLocal {
-		if state, err = source.Repository.SyncExisting(ctx); err != nil {
-			return resolved, err
-		}
+// resolveRevisions completes sources, whose labels are revisions of repo.
+func resolveRevisions(ctx context.Context, target *target, repo *repository.Repository, sources []*repostate.MergeSource) error {
+	if repo.Name == target.repo.Name {
+		return resolveCommits(ctx, repo, target.state, sources)
 	}
-	objects := source.Repository.OpenObjects(state)
-	id, err := browse.NewReader(source.Repository.Log, state, objects).ResolveCommitID(ctx, source.Revision)
+	state, err := repo.SyncExisting(ctx)
 	if err != nil {
-		return resolved, err
+		return err
 	}
-	if isLocal {
-		return repostate.MergeSource{Label: source.Revision, Commit: id}, nil
+	if err := resolveCommits(ctx, repo, state, sources); err != nil {
+		return err
 	}
-	label := fmt.Sprintf("%s:%s", source.Repository.Name, source.Revision)
-	return repostate.MergeSource{Label: label, Commit: id}, target.copyObjects(ctx, objects, id)
+	tips := make([]object.ID, len(sources))
+	for index, source := range sources {
+		tips[index], source.Label = source.Commit, fmt.Sprintf("%s:%s", repo.Name, source.Label)
+	}
+	return target.copyHistory(ctx, repo, state, tips)
+}
+
+func resolveCommits(ctx context.Context, repo *repository.Repository, state *repostate.State, sources []*repostate.MergeSource) error {
+	reader := browse.NewReader(repo.Log, state, repo.OpenObjects(state))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentReads)
+	for _, source := range sources {
+		group.Go(func() (err error) {
+			source.Commit, err = reader.ResolveCommitID(ctx, source.Label)
+			return err
+		})
+	}
+	return group.Wait()
 }

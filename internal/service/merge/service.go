@@ -71,16 +71,16 @@ type Result struct {
 // MergeSources returns one Result per source. After an error no ref has
 // changed, unless it wraps repolog.ErrOutcomeUnknown.
 func (s *Service) MergeSources(ctx context.Context, repo *repository.Repository, request Request) ([]Result, error) {
-	state, err := repoadmin.LoadExisting(ctx, repo)
+	state, err := repo.Log.ReadState(ctx, repolog.Fresh)
 	if err != nil {
 		return nil, err
 	}
-	target := &target{repo: repo, ingester: s.ingester, refName: request.Ref, actor: request.Actor, isRefLimited: request.IsRefLimited}
+	target := &target{repo: repo, store: s.store, ingester: s.ingester, refName: request.Ref, actor: request.Actor, isRefLimited: request.IsRefLimited}
 	if err := target.setState(ctx, state); err != nil {
 		return nil, err
 	}
 	own, err := s.resolveRequest(ctx, target, request)
-	if err == nil && request.ID != 0 {
+	if err == nil && request.ID != 0 && state.Status != repostate.Absent {
 		own, err = s.chooseFirstCopy(ctx, repo.Name, request.ID, own)
 	}
 	if err != nil {
@@ -108,7 +108,7 @@ func (s *Service) resolveRequest(ctx context.Context, target *target, request Re
 	}
 	err := target.checkWritable(request.Old)
 	if err == nil {
-		resolved.Sources, err = resolveSources(ctx, target, request)
+		resolved.Sources, err = resolveSources(ctx, target, request.Sources)
 	}
 	if resolved.Refusal = getRefusal(err); !resolved.Refusal.IsAccepted() {
 		return resolved, nil
@@ -125,8 +125,8 @@ func describeOutcome(ctx context.Context, target *target, request *repostate.Mer
 		if result.Status != repostate.Conflict {
 			continue
 		}
-		err := target.runWithinBudget(ctx, func(ctx context.Context) error {
-			merged, err := newCommitMerger(objects).mergeIntoCommit(ctx, result.Tip, request.Sources[index].Commit)
+		err := runWithinBudget(ctx, target.repo.EstimateReadMemory(), 0, func(ctx context.Context, memory *memoryAccount) error {
+			merged, err := newCommitMerger(objects, memory).mergeIntoCommit(ctx, result.Tip, request.Sources[index].Commit)
 			results[index].Conflict = merged.Conflict
 			return err
 		})

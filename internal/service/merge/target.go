@@ -1,13 +1,12 @@
 package merge
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -18,6 +17,7 @@ import (
 // target is the ref that a call merges into, in the newest state that the call has read.
 type target struct {
 	repo         *repository.Repository
+	store        objstore.Store
 	ingester     *ingest.Service
 	refName      string
 	actor        string
@@ -51,6 +51,8 @@ func (t *target) newRejection(code repostate.VerdictCode, format string, argumen
 // checkWritable rejects a request that cannot succeed. expectedID is zero if any value will do.
 func (t *target) checkWritable(expectedID object.ID) error {
 	switch {
+	case !t.state.Exists():
+		return repoadmin.CheckExisting(t.repo.Name, t.state)
 	case t.state.Status == repostate.Frozen:
 		return t.newRejection(repostate.Renamed, "repository is being renamed to %s", t.state.RenameTarget)
 	case !strings.HasPrefix(t.refName, "refs/heads/"):
@@ -74,37 +76,29 @@ func (t *target) commitPush(ctx context.Context, request ingest.Request) (*repos
 	return result.State, repoadmin.CheckVerdict(t.repo.Name, result.Verdict)
 }
 
-// runWithinBudget runs merges with memory reserved for them, and with a lower priority than pushes.
-func (t *target) runWithinBudget(ctx context.Context, runMerges func(context.Context) error) error {
-	ctx = admission.WithPriority(ctx, admission.Low)
-	lease, err := admission.Reserve(ctx, admission.Memory, t.repo.EstimateReadMemory()+maxBatchSize)
-	if err != nil {
-		return err
-	}
-	defer lease.Release()
-	return runMerges(ctx)
-}
-
 // commitRequests decides the first request, and as many further ones as fit in one push.
 func (t *target) commitRequests(ctx context.Context, requests []*repostate.MergeRequest) ([]repostate.MergeOutcome, error) {
-	var built *batch
-	var encodedPack []byte
-	err := t.runWithinBudget(ctx, func(ctx context.Context) (err error) {
+	update := repostate.RefUpdate{Name: t.refName, Old: t.ref.ID}
+	var outcomes []repostate.MergeOutcome
+	spool := t.ingester.NewSpool(ctx)
+	defer spool.Close()
+	err := runWithinBudget(ctx, t.repo.EstimateReadMemory(), maxBatchSize, func(ctx context.Context, memory *memoryAccount) error {
 		objects := t.repo.OpenObjects(t.state)
 		objects.ReadAhead(ctx, t.state.GetHeadID())
-		if built, err = buildBatch(ctx, objects, t.ref, requests); err == nil {
-			encodedPack, err = built.stage.EncodePack(built.tip)
+		built, err := buildBatch(ctx, newCommitMerger(objects, memory), t.ref, requests)
+		if err != nil {
+			return err
 		}
-		return err
+		update.New, outcomes = built.tip, built.outcomes
+		return built.stage.WritePack(ctx, spool, built.tip)
 	})
 	if err != nil {
 		return nil, err
 	}
-	update := repostate.RefUpdate{Name: t.refName, Old: t.ref.ID, New: built.tip}
-	state, err := t.commitPush(ctx, ingest.Request{Updates: []repostate.RefUpdate{update}, Merges: &repostate.MergeBatch{Outcomes: built.outcomes}, Pack: bytes.NewReader(encodedPack)})
+	state, err := t.commitPush(ctx, ingest.Request{Updates: []repostate.RefUpdate{update}, Merges: &repostate.MergeBatch{Outcomes: outcomes}, Pack: spool.NewReader()})
 	if err != nil {
 		return nil, err
 	}
 	t.state, t.ref = state, repostate.Ref{} // The call ends here, and reads only objects.
-	return built.outcomes, nil
+	return outcomes, nil
 }

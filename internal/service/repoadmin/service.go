@@ -53,19 +53,24 @@ func CheckVerdict(name reponame.Name, verdict repostate.Verdict) error {
 	return &RejectionError{Repository: name, Verdict: verdict}
 }
 
-// LoadExisting returns the fresh state of repo, or a *RejectionError with the
-// code NotFound or Renamed if the name holds no repository.
+// CheckExisting returns a *RejectionError with the code NotFound or Renamed unless state holds a repository.
+func CheckExisting(name reponame.Name, state *repostate.State) error {
+	switch {
+	case state.Status == repostate.Redirected:
+		return newRejection(name, repostate.Renamed, "repository was renamed to %s", state.RenameTarget)
+	case !state.Exists():
+		return newRejection(name, repostate.NotFound, "repository does not exist")
+	}
+	return nil
+}
+
+// LoadExisting returns the fresh state of repo, and the error of CheckExisting.
 func LoadExisting(ctx context.Context, repo *repository.Repository) (*repostate.State, error) {
 	state, err := repo.Log.ReadState(ctx, repolog.Fresh)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case state.Status == repostate.Redirected:
-		return nil, newRejection(repo.Name, repostate.Renamed, "repository was renamed to %s", state.RenameTarget)
-	case !state.Exists():
-		return nil, newRejection(repo.Name, repostate.NotFound, "repository does not exist")
 	}
-	return state, nil
+	return state, CheckExisting(repo.Name, state)
 }
 
 func isRejection(err error) bool {

@@ -91,9 +91,20 @@ func withAdmission(serve func(*call) error) func(*call) error {
 		if c.body != nil {
 			memory += memoryPerBodyByte * c.body.Size()
 		}
+		c.reservedMemory = memory
 		if err := c.reservation.Reserve(c.ctx, memory, admission.APIRequests); err != nil {
 			return err
 		}
 		return serve(c)
 	}
+}
+
+// raiseReservation waits until the call has at least byteCount of memory. It then no longer counts as small.
+func (c *call) raiseReservation(byteCount int64) error {
+	if byteCount <= c.reservedMemory {
+		return nil
+	}
+	c.reservedMemory = byteCount
+	c.reservation.Release()
+	return c.reservation.Reserve(admission.WithPriority(c.ctx, admission.Low), byteCount, admission.None)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/browse"
@@ -32,6 +33,8 @@ type call struct {
 	// body is nil for a read.
 	body        *pack.Spool
 	reservation admission.Reservation
+	// reservedMemory is the amount that withAdmission or raiseReservation has reserved.
+	reservedMemory int64
 }
 
 // getRequestID returns the ID that the copies of a write share, or 0 if it has no idempotency key.
@@ -54,7 +57,13 @@ func (c *call) openReader() (*browse.Reader, error) {
 	}
 	objects := c.repo.OpenObjects(state)
 	objects.ReadAhead(c.ctx, state.GetHeadID())
-	return browse.NewReader(c.repo.Log, state, objects), nil
+	return c.newReader(state, objects), nil
+}
+
+func (c *call) newReader(state *repostate.State, objects *odb.Snapshot) *browse.Reader {
+	reader := browse.NewReader(c.repo.Log, state, objects)
+	reader.ReserveMemory = c.raiseReservation
+	return reader
 }
 
 // openCommit returns a reader of fresh state and the commit that revision names in it.

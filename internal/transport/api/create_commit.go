@@ -158,7 +158,7 @@ func (c *call) buildCommit(state *repostate.State, body *commitRequest, files *f
 	objects := c.repo.OpenObjects(state)
 	objects.ReadAhead(c.ctx, state.GetHeadID())
 	for _, revision := range body.getParents(state, oldID) {
-		parent, err := browse.NewReader(c.repo.Log, state, objects).ResolveCommit(c.ctx, revision)
+		parent, err := c.newReader(state, objects).ResolveCommit(c.ctx, revision)
 		if err != nil {
 			return nil, err
 		}

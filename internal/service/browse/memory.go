@@ -1,0 +1,53 @@
+package browse
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/veltrane/packlog/internal/git/linediff"
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/process/admission"
+)
+
+const (
+	// memoryPerCommitByte covers a commit, the copy of its message, and the growing buffer of its encoding.
+	memoryPerCommitByte = 6
+	// maxUnreservedMemory is covered by the estimate for any read.
+	maxUnreservedMemory = 256 << 10
+)
+
+// reserveForCommits reserves the memory to hold and encode all of ids at once.
+func (r *Reader) reserveForCommits(ctx context.Context, ids []object.ID) error {
+	infos, err := r.objects.Lookup(ctx, ids)
+	if err != nil {
+		return err
+	}
+	var byteCount int64
+	for index, info := range infos {
+		if info.IsAbsent() {
+			return fmt.Errorf("commit %s %w", ids[index], ErrNotFound)
+		}
+		byteCount += memoryPerCommitByte * info.Size
+	}
+	return r.reserveIfLarge(byteCount)
+}
+
+// reserveForComparisons reserves the memory to compare any two of blobs.
+func (r *Reader) reserveForComparisons(ctx context.Context, blobs []object.ID) error {
+	infos, err := r.objects.Lookup(ctx, blobs)
+	if err != nil {
+		return err
+	}
+	var byteCount int64
+	for _, info := range infos {
+		byteCount = max(byteCount, 2*linediff.EstimateMemory(info.Size))
+	}
+	return r.reserveIfLarge(admission.ClampMemory(ctx, byteCount))
+}
+
+func (r *Reader) reserveIfLarge(byteCount int64) error {
+	if r.ReserveMemory == nil || byteCount <= maxUnreservedMemory {
+		return nil
+	}
+	return r.ReserveMemory(byteCount)
+}

@@ -1,0 +1,104 @@
+package merge
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
+)
+
+const (
+	// maxPointerSize is the limit of the Git LFS specification.
+	maxPointerSize = 1024
+	// copyChunkSize is the size of one read, and so the memory of one copy.
+	copyChunkSize       = 8 << 20
+	maxConcurrentCopies = 4
+)
+
+var pointerSyntax = regexp.MustCompile(`(?m)^oid sha256:([0-9a-f]{64})\r?$`)
+
+// listPointerOIDs returns the distinct Git LFS objects to which the blobs among ids point.
+func listPointerOIDs(ctx context.Context, objects *odb.Snapshot, ids []object.ID) ([]string, error) {
+	infos, err := objects.Lookup(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	var blobs []object.ID
+	for index, info := range infos {
+		if info.Type == object.TypeBlob && info.Size <= maxPointerSize {
+			blobs = append(blobs, ids[index])
+		}
+	}
+	oids := make([]string, len(blobs))
+	err = objects.VisitObjects(ctx, blobs, object.TypeBlob, func(index int, content []byte) error {
+		if match := pointerSyntax.FindSubmatch(content); match != nil {
+			oids[index] = string(match[1])
+		}
+		return nil
+	})
+	oids = slices.DeleteFunc(oids, func(oid string) bool { return oid == "" })
+	slices.Sort(oids)
+	return slices.Compact(oids), err
+}
+
+// copyLargeObjects adds to the target's repository those of oids that only source has.
+func (t *target) copyLargeObjects(ctx context.Context, source *repostate.State, oids []string) error {
+	var copies []repostate.LargeObject
+	group, groupContext := errgroup.WithContext(admission.WithPriority(ctx, admission.Low))
+	group.SetLimit(maxConcurrentCopies)
+	for _, oid := range oids {
+		original, exists := source.LargeObjects.Get(oid)
+		if _, isCopied := t.state.LargeObjects.Get(oid); exists && !isCopied {
+			copied := repostate.LargeObject{OID: oid, Size: original.Size, LFSPrefix: keys.GetLFSPrefix(t.repo.Name, t.state.CreatedSlot)}
+			copies = append(copies, copied)
+			group.Go(func() error { return t.copyContent(groupContext, original, copied.LFSPrefix+oid) })
+		}
+	}
+	if err := group.Wait(); err != nil || len(copies) == 0 {
+		return err
+	}
+	return t.registerLargeObjects(ctx, copies)
+}
+
+func (t *target) copyContent(ctx context.Context, original repostate.LargeObject, destinationKey string) error {
+	var reservation admission.Reservation
+	defer reservation.Release()
+	if err := reservation.Reserve(ctx, min(original.Size, copyChunkSize), admission.LFSTransfers); err != nil {
+		return err
+	}
+	spool := t.ingester.NewSpool(ctx)
+	defer spool.Close()
+	for offset := int64(0); offset < original.Size; offset += copyChunkSize {
+		chunk, err := t.store.Get(ctx, original.LFSPrefix+original.OID, objstore.Range{Offset: offset, Length: copyChunkSize})
+		if err == nil {
+			_, err = spool.Write(chunk)
+		}
+		if err != nil {
+			return fmt.Errorf("copy Git LFS object %s: %w", original.OID, err)
+		}
+	}
+	return t.store.Put(ctx, destinationKey, spool.NewReader())
+}
+
+// registerLargeObjects applies only to the repository of t.state, whose prefix holds copies.
+func (t *target) registerLargeObjects(ctx context.Context, copies []repostate.LargeObject) error {
+	operation := repostate.Operation{Actor: t.actor, ValidatedAt: t.state.Slot, AddLargeObjects: &repostate.AddLargeObjects{Objects: copies}}
+	for {
+		result, err := t.repo.Log.NewObservation(t.state.Slot).Submit(ctx, operation, nil)
+		if err != nil || result.Verdict.Code != repostate.Revalidate {
+			return cmp.Or(err, repoadmin.CheckVerdict(t.repo.Name, result.Verdict))
+		}
+		operation.ValidatedAt = result.Slot
+	}
+}

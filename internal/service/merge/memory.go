@@ -1,0 +1,121 @@
+package merge
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/veltrane/packlog/internal/git/linediff"
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/service/commitbuilder"
+)
+
+// memoryPerTreeByte covers a tree's content, its parsed entries and their join with the other sides.
+const memoryPerTreeByte = 6
+
+// errMemoryNotFree ends an attempt of runWithinBudget.
+var errMemoryNotFree = errors.New("the required memory is not free")
+
+// memoryAccount grows the lease of one attempt with its use. It is safe for concurrent use.
+type memoryAccount struct {
+	lease *admission.Lease
+
+	mutex                                  sync.Mutex
+	usedBytes, reservedBytes, refusedBytes int64
+}
+
+// runWithinBudget runs work with a lower priority than pushes, with readMemory reserved and spareMemory ready for
+// its charges. Waiting for more could deadlock, so work that needs memory which is not free starts again once it has that.
+func runWithinBudget(ctx context.Context, readMemory, spareMemory int64, work func(context.Context, *memoryAccount) error) error {
+	ctx = admission.WithPriority(ctx, admission.Low)
+	lease, err := admission.Reserve(ctx, admission.Memory, admission.ClampMemory(ctx, readMemory+spareMemory))
+	if err != nil {
+		return err
+	}
+	defer lease.Release()
+	account := &memoryAccount{lease: lease, usedBytes: readMemory, reservedBytes: readMemory + spareMemory}
+	if err := work(ctx, account); !errors.Is(err, errMemoryNotFree) {
+		return err
+	}
+	lease.Release()
+	return runWithinBudget(ctx, readMemory, 2*account.refusedBytes, work)
+}
+
+// chargeMemory adds byteCount to the memory in use, or returns errMemoryNotFree.
+func (a *memoryAccount) chargeMemory(byteCount int64) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	requiredBytes := a.usedBytes + byteCount
+	if requiredBytes > a.reservedBytes {
+		isResized := a.lease.TryResize(requiredBytes)
+		if !isResized {
+			a.refusedBytes = requiredBytes
+			return errMemoryNotFree
+		}
+		a.reservedBytes = requiredBytes
+	}
+	a.usedBytes = requiredBytes
+	return nil
+}
+
+func (a *memoryAccount) refundMemory(byteCount int64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.usedBytes -= byteCount
+}
+
+// meteredStage charges what a tree merge holds before it reads that. It is not safe for concurrent use.
+type meteredStage struct {
+	*commitbuilder.Stage
+	memory       *memoryAccount
+	chargedBytes int64
+	// treeBytes is the size of the trees that the current source has read, and maxTextSize that of its largest text.
+	treeBytes, maxTextSize int64
+}
+
+func (s *meteredStage) ReadTree(ctx context.Context, id object.ID) ([]object.TreeEntry, error) {
+	size, err := s.ReadSize(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	s.treeBytes += size
+	if err := s.updateCharge(); err != nil {
+		return nil, err
+	}
+	return s.Stage.ReadTree(ctx, id)
+}
+
+func (s *meteredStage) ReadBlob(ctx context.Context, id object.ID, maxSize int64) (content []byte, isWithinLimit bool, err error) {
+	size, err := s.ReadSize(ctx, id)
+	if err != nil || size > maxSize {
+		return nil, false, err
+	}
+	s.maxTextSize = max(s.maxTextSize, size)
+	if err := s.updateCharge(); err != nil {
+		return nil, false, err
+	}
+	admission.Yield(ctx)
+	content, err = s.Stage.ReadBlob(ctx, id)
+	return content, true, errors.Join(err, ctx.Err())
+}
+
+// releaseReads keeps only the charge for the new objects.
+func (s *meteredStage) releaseReads() error {
+	s.treeBytes, s.maxTextSize = 0, 0
+	return s.updateCharge()
+}
+
+func (s *meteredStage) updateCharge() error {
+	const sideCount = 3
+	stagedBytes := int64(s.GetByteCount())
+	if max(stagedBytes, s.treeBytes) > maxRequestSize {
+		return errTooLarge
+	}
+	requiredBytes := stagedBytes + memoryPerTreeByte*s.treeBytes + sideCount*linediff.EstimateMemory(s.maxTextSize)
+	err := s.memory.chargeMemory(requiredBytes - s.chargedBytes)
+	if err == nil {
+		s.chargedBytes = requiredBytes
+	}
+	return err
+}
