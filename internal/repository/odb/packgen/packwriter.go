@@ -35,15 +35,17 @@ type packWriter struct {
 	objectCount int
 	// nextLoadedStep is the first step whose load has not been started.
 	nextLoadedStep int
-	// parts backs the stepData.parts of one window.
+	// parts holds the stored bytes that one window copies.
 	parts        [][]byte
 	headerBuffer []byte
 }
 
-// stepData is a step's bytes: header, and then parts. The header is absent for stepCopy.
+// stepData is what a step needs of its stored entries.
 type stepData struct {
-	header pack.EntryHeader
-	parts  [][]byte
+	// deltaSize is from the header that the step replaces.
+	deltaSize int64
+	// The step copies packWriter.parts[firstPart:endPart].
+	firstPart, endPart int32
 }
 
 func (p *Plan) newWriter(stream *packStream) *packWriter {
@@ -138,7 +140,7 @@ func (w *packWriter) getStepSpan(step *packStep) (blockcache.Span, error) {
 
 func (w *packWriter) writeWindow(ctx context.Context, steps []packStep) error {
 	data := make([]stepData, len(steps))
-	w.parts = w.parts[:0]
+	w.parts = slices.Grow(w.parts[:0], len(steps)+int(min(w.plan.byteCount, windowBytes)/blockcache.BlockSize))
 	err := w.reader.Blocks.RunBatch(ctx, len(steps), func(access *blockcache.Access, index int) (err error) {
 		data[index], err = w.readStep(access, &steps[index])
 		return err
@@ -147,7 +149,7 @@ func (w *packWriter) writeWindow(ctx context.Context, steps []packStep) error {
 		if steps[index].kind == stepEncode {
 			err = w.writeEncodedEntry(ctx, &steps[index])
 		} else {
-			err = w.writeStep(&steps[index], data[index].header, data[index].parts...)
+			err = w.writeStep(&steps[index], pack.EntryHeader{Size: data[index].deltaSize}, w.parts[data[index].firstPart:data[index].endPart]...)
 		}
 	}
 	return err
@@ -173,16 +175,18 @@ func (w *packWriter) writeStep(step *packStep, header pack.EntryHeader, parts ..
 }
 
 // readStep returns the stored bytes that step copies.
-func (w *packWriter) readStep(access *blockcache.Access, step *packStep) (data stepData, err error) {
-	var body blockcache.Span
-	if data.header, body, err = w.splitStep(access, step); err != nil {
-		return data, err
+func (w *packWriter) readStep(access *blockcache.Access, step *packStep) (stepData, error) {
+	header, body, err := w.splitStep(access, step)
+	if err != nil {
+		return stepData{}, err
 	}
 	parts, err := access.AppendParts(w.parts, body)
-	if err == nil {
-		data.parts, w.parts = parts[len(w.parts):], parts
+	if err != nil {
+		return stepData{}, err
 	}
-	return data, err
+	data := stepData{deltaSize: header.Size, firstPart: int32(len(w.parts)), endPart: int32(len(parts))}
+	w.parts = parts
+	return data, nil
 }
 
 // splitStep returns the stored header that step replaces, and the bytes that it copies.

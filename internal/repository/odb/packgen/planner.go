@@ -16,8 +16,12 @@ import (
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 )
 
-// maxRunBytes limits the adjacent entries that one step copies.
-const maxRunBytes = 1 << 20
+const (
+	// maxRunBytes limits the adjacent entries that one step copies.
+	maxRunBytes = 1 << 20
+	// maxInitialSteps limits the steps that are allocated before their number is known.
+	maxInitialSteps = 8192
+)
 
 // PlanObjects plans a self-contained pack that holds each of ids once, and no other object.
 func PlanObjects(ctx context.Context, objects *odb.Snapshot, ids []object.ID) (*Plan, error) {
@@ -46,6 +50,8 @@ func PlanPack(ctx context.Context, set *reach.Set, options Options) (*Plan, erro
 		members: selection.Members, clientObjects: selection.Others,
 		Plan: &Plan{source: selection.Source, offsetDeltas: options.OffsetDeltas},
 	}
+	// The first pack is mostly copied in long runs, and the others entry by entry.
+	planner.steps = make([]packStep, 0, min(reader.Packs.RemoveFirstPack(selection.Members).GetCardinality(), maxInitialSteps))
 	if err := planner.locateBases(ctx); err != nil {
 		return nil, err
 	}

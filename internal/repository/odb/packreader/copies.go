@@ -23,6 +23,9 @@ const (
 	maxScanRatio     = 64
 	// keyFilterBits is the least number of bits per object of the scan's filter, and so the reciprocal of its error rate.
 	keyFilterBits = 32
+	// The scan takes keyRangeCount ranges of keys in turn, so that its filter stays in the CPU's cache.
+	keyRangeCount = 32
+	keyRangeSize  = 1 << 32 / keyRangeCount
 )
 
 // FindLowestLocations returns the lowest location of the object at each of
@@ -67,18 +70,23 @@ func (l *Locator) removeFirstCopies(ctx context.Context, locations *roaring.Bitm
 	scanned, err := l.loadLookupTables(access, packs.CountUnfilteredPacks())
 	// The upper bits of a key select its bit, so the sorted tables pass over the filter in order.
 	shift := 32 - min(bits.Len64(uint64(objectCount*keyFilterBits)), 32)
-	seenKeys := make([]uint64, 1<<(32-shift)/64+1)
-	var firstCopies packlist.DenseBitmap
-	for ordinal := 0; err == nil && ordinal < len(scanned); ordinal++ {
-		err = scanned[ordinal].VisitKeys(access, func(key, position uint32) {
-			word, bit := &seenKeys[key>>shift/64], uint64(1)<<(key>>shift%64)
-			if *word&bit == 0 {
-				firstCopies.Add(packs.Starts[ordinal] + position)
-			}
-			*word |= bit
-		})
+	seenKeys := make([]uint64, keyRangeSize>>shift/64+1)
+	firstCopies := make([]uint64, objectCount/64+1)
+	for keyRange := range uint32(keyRangeCount) {
+		clear(seenKeys)
+		for ordinal := 0; err == nil && ordinal < len(scanned); ordinal++ {
+			start, firstKey := packs.Starts[ordinal], keyRange*keyRangeSize
+			err = scanned[ordinal].VisitKeys(access, firstKey, firstKey+keyRangeSize-1, func(key, position uint32) {
+				index, at := key%keyRangeSize>>shift, start+position
+				word, bit := &seenKeys[index/64], uint64(1)<<(index%64)
+				if start > 0 && *word&bit == 0 {
+					firstCopies[at/64] |= 1 << (at % 64)
+				}
+				*word |= bit
+			})
+		}
 	}
-	locations.AndNot(roaring.FromDense(firstCopies, true))
+	locations.AndNot(roaring.FromDense(firstCopies, false))
 	return err
 }
 

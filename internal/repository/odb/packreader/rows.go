@@ -19,6 +19,8 @@ type RowRange struct {
 	Stored          *storedpack.Pack
 	first           packlist.Location
 	Position, Count uint32
+	// row is shared by the ranges of one VisitRanges.
+	row *storedpack.Row
 }
 
 // VisitRows calls visit for members in ascending order.
@@ -40,6 +42,8 @@ func (x *Index) ListIDs(ctx context.Context, members *roaring.Bitmap) ([]object.
 // VisitRanges calls visit for members in ascending order, with their rows loaded.
 func (x *Index) VisitRanges(ctx context.Context, members *roaring.Bitmap, visit func(RowRange) error) error {
 	var batch []RowRange
+	var batchBytes int64
+	var row storedpack.Row
 	var footprint blockcache.Footprint
 	for first, end := range members.Ranges() {
 		for uint64(first) < end {
@@ -48,13 +52,19 @@ func (x *Index) VisitRanges(ctx context.Context, members *roaring.Bitmap, visit 
 				return err
 			}
 			count := min(packlist.Location(end)-first, stored.ObjectCount-position, maxRangeRows)
-			added := RowRange{stored, first, position, count}
-			batch, first = append(batch, added), first+count
-			if footprint.AddSpan(added.GetSpan()) >= x.Blocks.GetRoundBytes() {
-				if err := x.visitRangeBatch(ctx, batch, visit); err != nil {
-					return err
-				}
-				batch, footprint = batch[:0], blockcache.Footprint{}
+			added := RowRange{stored, first, position, count, &row}
+			first += count
+			if len(batch) == 0 && added.GetSpan().IsLoaded() {
+				err = visit(added)
+			} else {
+				batch, batchBytes = append(batch, added), footprint.AddSpan(added.GetSpan())
+			}
+			if batchBytes >= x.Blocks.GetRoundBytes() {
+				err = x.visitRangeBatch(ctx, batch, visit)
+				batch, batchBytes, footprint = batch[:0], 0, blockcache.Footprint{}
+			}
+			if err != nil {
+				return err
 			}
 		}
 	}
@@ -74,7 +84,7 @@ func (x *Index) visitRangeBatch(ctx context.Context, batch []RowRange, visit fun
 func (r RowRange) GetSpan() blockcache.Span { return r.Stored.GetRowsSpan(r.Position, r.Count) }
 
 func (r RowRange) VisitRows(access *blockcache.Access, visit func(at packlist.Location, row *storedpack.Row) error) error {
-	return r.Stored.VisitRows(access, r.Position, r.Count, func(position uint32, row *storedpack.Row) error {
-		return visit(r.first+position-r.Position, row)
+	return r.Stored.VisitRows(access, r.Position, r.Count, r.row, func(position uint32) error {
+		return visit(r.first+position-r.Position, r.row)
 	})
 }

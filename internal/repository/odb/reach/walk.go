@@ -26,6 +26,9 @@ type objectList struct {
 
 // addReferences adds objects that the graph of stored names.
 func (w *walk) addReferences(access *blockcache.Access, list *objectList, stored *storedpack.Pack, references []storedpack.Reference) error {
+	if len(references) > cap(list.locations)-len(list.locations) { // append grows by only a quarter.
+		list.locations = slices.Grow(list.locations, len(list.locations)+2*len(references))
+	}
 	start := w.reader.Packs.Starts[stored.File.Tag]
 	for _, reference := range references {
 		if reference < stored.ObjectCount {

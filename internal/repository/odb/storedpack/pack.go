@@ -47,17 +47,16 @@ func (p *Pack) ReadRow(access *blockcache.Access, position uint32, row *Row) err
 	return p.decodeRow(encoded, position, row)
 }
 
-// VisitRows calls visit for count rows from position first on.
-func (p *Pack) VisitRows(access *blockcache.Access, first, count uint32, visit func(position uint32, row *Row) error) error {
-	var row Row
+// VisitRows calls visit for count rows from position first on, after it has set row to each.
+func (p *Pack) VisitRows(access *blockcache.Access, first, count uint32, row *Row, visit func(position uint32) error) error {
 	for position, end := first, first+count; position < end; {
 		// Read the rows that lie in one block, or one row that spans two.
 		blockRemainder := blockcache.BlockSize - p.GetRowsSpan(position, 0).Offset%blockcache.BlockSize
 		rowCount := min(uint32(max((blockRemainder-offsetSize)/p.rowSize, 1)), end-position)
 		encoded, err := access.Read(p.GetRowsSpan(position, rowCount))
 		for ; err == nil && len(encoded) > offsetSize; encoded, position = encoded[p.rowSize:], position+1 {
-			if err = p.decodeRow(encoded[:p.rowSize+offsetSize], position, &row); err == nil {
-				err = visit(position, &row)
+			if err = p.decodeRow(encoded[:p.rowSize+offsetSize], position, row); err == nil {
+				err = visit(position)
 			}
 		}
 		if err != nil {

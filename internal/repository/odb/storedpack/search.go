@@ -57,15 +57,23 @@ func (p *Pack) searchTable(access *blockcache.Access, searched *table, key uint3
 	return 0, false, err
 }
 
-// VisitKeys calls visit for the key and the position of every object.
-func (p *Pack) VisitKeys(access *blockcache.Access, visit func(key, position uint32)) error {
-	pairs, err := access.Read(p.lookup.pairs)
-	for ; len(pairs) >= pairSize; pairs = pairs[pairSize:] {
-		position := binary.BigEndian.Uint32(pairs[KeySize:])
-		if position >= p.ObjectCount {
-			return p.NewDamageError("position %d is out of range", position)
+// VisitKeys calls visit for the key and the position of every object whose key is from firstKey to lastKey.
+func (p *Pack) VisitKeys(access *blockcache.Access, firstKey, lastKey uint32, visit func(key, position uint32)) error {
+	var window pairWindow
+	index, err := p.lookup.findLowerBound(access, firstKey)
+	for err == nil && index < p.lookup.count {
+		if _, err := window.readKey(access, &p.lookup, index); err != nil {
+			return err
 		}
-		visit(binary.BigEndian.Uint32(pairs), position)
+		for pairs := window.pairs[(index-window.firstIndex)*pairSize:]; len(pairs) >= pairSize; pairs, index = pairs[pairSize:], index+1 {
+			key, position := binary.BigEndian.Uint32(pairs), binary.BigEndian.Uint32(pairs[KeySize:])
+			if key > lastKey {
+				return nil
+			} else if position >= p.ObjectCount {
+				return p.NewDamageError("position %d is out of range", position)
+			}
+			visit(key, position)
+		}
 	}
 	return err
 }
