@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/admission"
 )
 
 func getTestOptions(endpoint string) Options {
@@ -173,6 +174,24 @@ func TestMultipartUploadRetriesOnlyWhatFailed(t *testing.T) {
 		"POST uploads=": 1, "POST uploadId=id": 2,
 		"PUT partNumber=1&uploadId=id": 1, "PUT partNumber=2&uploadId=id": 2, "PUT partNumber=3&uploadId=id": 1,
 	}, counts)
+}
+
+func TestBackgroundUploadSendsFewPartsAtOnce(t *testing.T) {
+	var activeCount atomic.Int64
+	store := newTestClient(t, func(response http.ResponseWriter, request *http.Request) {
+		assert.LessOrEqual(t, activeCount.Add(1), int64(backgroundPartCount))
+		_, _ = io.Copy(io.Discard, request.Body)
+		activeCount.Add(-1)
+		switch request.URL.RawQuery {
+		case "uploads=":
+			fmt.Fprint(response, initiateResult)
+		case "uploadId=id":
+			fmt.Fprint(response, completeResult)
+		default:
+			response.Header().Set("ETag", "tag")
+		}
+	})
+	require.NoError(t, store.Put(admission.WithPriority(t.Context(), admission.Low), "key", objstore.NewBody(make([]byte, 4*minPartSize))))
 }
 
 func TestAbortedMultipartUploadIsRepeatedAsOnePut(t *testing.T) {

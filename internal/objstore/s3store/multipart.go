@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/admission"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	minPartSize        = 8 << 20
 	maxPartCount       = 10_000
 	parallelPartCount  = 8
+	// backgroundPartCount keeps the output of a large merge from filling a link that commits use. See journal/high-rates.md.
+	backgroundPartCount = 2
 	// assemblyBytesPerSecond is the slowest rate at which a store may join the parts.
 	assemblyBytesPerSecond = 4 << 20
 )
@@ -88,6 +91,9 @@ func (c *client) uploadParts(ctx context.Context, key, uploadID string, body *io
 	parts := make([]uploadedPart, (body.Size()+partSize-1)/partSize)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelPartCount)
+	if admission.IsBackground(ctx) {
+		group.SetLimit(backgroundPartCount)
+	}
 	for index := range parts {
 		group.Go(func() error {
 			if err := ctx.Err(); err != nil {

@@ -67,6 +67,11 @@ func GetPriority(ctx context.Context) Priority {
 	}
 }
 
+// IsBackground reports whether ctx is that of the process's own work of priority Low, for which no client waits.
+func IsBackground(ctx context.Context) bool {
+	return getClass(ctx).repository == "" && GetPriority(ctx) == Low
+}
+
 // Promotion prevents priority inversion in work that several requests share.
 type Promotion struct {
 	promoted chan struct{}
