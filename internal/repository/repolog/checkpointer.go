@@ -17,6 +17,10 @@ import (
 const (
 	// checkpointInterval is the distance between the slots whose winners write a checkpoint.
 	checkpointInterval = 8
+	// From minBusyPackCount live packs on, a checkpoint is larger than checkpointInterval slots, so
+	// busyCheckpointInterval applies. It is below longTailLength. See journal/high-rates.md.
+	minBusyPackCount       = 1024
+	busyCheckpointInterval = 3 * checkpointInterval
 	// A checkpoint is a delta if the state has at least minDeltaEntryCount entries
 	// and at most one in deltaRatio of them changed since the last full checkpoint.
 	minDeltaEntryCount = 256
@@ -60,9 +64,16 @@ func (c *checkpointer) handleSlotWon(previous, state *repostate.State) {
 	} else if isOutdated {
 		c.reader.client.startTask(func(ctx context.Context) { c.logCheckpointError(ctx, state, c.writeLatest(ctx, state)) })
 	}
-	if state.Slot%checkpointInterval == 0 || state.Refs.Len() > previous.Refs.Len()+maxDeltaRefCount {
+	if isCheckpointDue(state) || state.Refs.Len() > previous.Refs.Len()+maxDeltaRefCount {
 		c.startCheckpoint(state)
 	}
+}
+
+func isCheckpointDue(state *repostate.State) bool {
+	if len(state.Packs) >= minBusyPackCount {
+		return state.Slot%busyCheckpointInterval == 0
+	}
+	return state.Slot%checkpointInterval == 0
 }
 
 // startCheckpoint writes a checkpoint of state in the background, unless one is in progress.

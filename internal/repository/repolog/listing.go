@@ -129,7 +129,7 @@ func (r *Reader) catchUpByListing(ctx context.Context) error {
 func (r *Reader) loadListing(ctx context.Context, listing logListing) error {
 	tailStart := r.getState().Slot
 	var group errgroup.Group
-	if names := listing.chooseCheckpoints(tailStart, listing.head); len(names) > 0 {
+	if names := listing.chooseCheckpoints(tailStart, listing.head); len(names) > 0 && !r.prefersReplay(listing.head) {
 		tailStart = names[len(names)-1].Slot
 		group.Go(func() error { return r.fetchCheckpoints(ctx, names) })
 	}
@@ -139,6 +139,12 @@ func (r *Reader) loadListing(ctx context.Context, listing logListing) error {
 		r.listener.handleLongTail(r.getState())
 	}
 	return err
+}
+
+// prefersReplay reports whether the slots up to head are smaller than a checkpoint. They also name the recent pushes.
+func (r *Reader) prefersReplay(head uint64) bool {
+	state := r.getState()
+	return len(state.Packs) >= minBusyPackCount && head <= state.Slot+busyCheckpointInterval
 }
 
 func (r *Reader) fetchCheckpoints(ctx context.Context, names []keys.Checkpoint) error {

@@ -48,6 +48,14 @@ func (r *Reader) isOverdue(slot uint64) bool {
 	return slot <= current.head || !current.isPaced() && r.isBusy(current) && roundTrips(slot-current.head)+overdueAge < r.client.getAge(current.freshAt)
 }
 
+// countDueSlots returns the number of slots that a pacing combiner has probably written after the state's. Once
+// the next one is an interval late, it counts from the last sync, or the probes during a stall would exceed the store's rate.
+func (p *position) countDueSlots() int {
+	quietTime := p.freshAt.Sub(p.writtenAt)
+	excludedTime := max(0, min(2*(quietTime-p.slotInterval), quietTime))
+	return int((time.Since(p.writtenAt) - excludedTime) / p.slotInterval)
+}
+
 // planProbes returns the number of slots to probe in each attempt before a listing. For a push, the
 // first attempt covers every slot that may exist, also if a burst has begun since the last sync.
 func (r *Reader) planProbes(current position) []int {
@@ -56,7 +64,7 @@ func (r *Reader) planProbes(current position) []int {
 	switch {
 	case knownCount > checkpointInterval:
 		return nil
-	case current.isPaced() && isBusy && current.countDueSlots() <= checkpointInterval:
+	case current.isPaced() && (isBusy || isUrgent) && current.countDueSlots() <= checkpointInterval:
 		return []int{1 + max(knownCount, current.countDueSlots()), 2, widenedProbeCount}
 	case age > maxProbeAge, isBusy && current.expectsTail() && (age > minUrgentTailAge || age > minTailAge && !isUrgent):
 		return nil

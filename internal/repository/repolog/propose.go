@@ -100,6 +100,3 @@ func toMilliseconds(duration time.Duration) uint16 {
 
 // isPaced reports whether the last applied slot states an interval.
 func (p *position) isPaced() bool { return p.slotInterval > 0 }
-
-// countDueSlots returns the number of slots that a pacing combiner may have written after the state's.
-func (p *position) countDueSlots() int { return int(time.Since(p.writtenAt) / p.slotInterval) }
