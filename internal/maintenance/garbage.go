@@ -112,14 +112,14 @@ func (c *collection) planDeletions(ctx context.Context, objects []storedObject) 
 	unprotected := listUnprotected(objects, state)
 	retiredKeys, lowestBase := make(map[string]bool), state.Slot
 	for _, stored := range unprotected {
-		retiredKeys[stored.key] = false
+		retiredKeys[keys.GetIdentity(stored.key)] = false
 		if stored.isExpired && !stored.isManifest {
 			lowestBase = min(lowestBase, stored.base)
 		}
 	}
-	err := c.visitRecentRetirements(ctx, lowestBase+1, state.Slot, func(key string) {
-		if _, isListed := retiredKeys[key]; isListed {
-			retiredKeys[key] = true
+	err := c.visitRecentRetirements(ctx, lowestBase+1, state.Slot, func(identity string) {
+		if _, isListed := retiredKeys[identity]; isListed {
+			retiredKeys[identity] = true
 		}
 	})
 	return planGarbage(unprotected, state.Floor, retiredKeys), err

@@ -52,21 +52,21 @@ func listUnprotected(objects []storedObject, state *repostate.State) []storedObj
 	return unprotected
 }
 
-// planGarbage chooses among unprotected objects. retiredKeys holds the packs
+// planGarbage chooses among unprotected objects. retiredKeys holds, by keys.GetIdentity, the packs
 // that stopped being live within the grace period. The floor stays at or below
 // the base of every young pack that may yet be committed, so that its writer
 // need not upload it again.
 func planGarbage(unprotected []storedObject, currentFloor uint64, retiredKeys map[string]bool) garbagePlan {
 	maxFloor := uint64(math.MaxUint64)
 	for _, stored := range unprotected {
-		if !stored.isExpired && !stored.isManifest && !retiredKeys[stored.key] && stored.base >= currentFloor {
+		if !stored.isExpired && !stored.isManifest && !retiredKeys[keys.GetIdentity(stored.key)] && stored.base >= currentFloor {
 			maxFloor = min(maxFloor, stored.base)
 		}
 	}
 	var plan garbagePlan
 	for _, stored := range unprotected {
 		switch {
-		case !stored.isExpired, retiredKeys[stored.key], !stored.isManifest && stored.base >= maxFloor:
+		case !stored.isExpired, retiredKeys[keys.GetIdentity(stored.key)], !stored.isManifest && stored.base >= maxFloor:
 			plan.deferred.addKey(stored.size)
 		case stored.isManifest:
 			plan.deletions = append(plan.deletions, stored)

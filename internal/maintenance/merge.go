@@ -48,7 +48,7 @@ func (m *Maintainer) mergePacks(ctx context.Context, repo *repository.Repository
 func (m *Maintainer) submitMergedPack(ctx context.Context, repo *repository.Repository, group mergeGroup, output *repack.Result) error {
 	// The merge relies only on its inputs, which were all live after the slot of the newest.
 	newest := slices.MaxFunc(group.packs, func(left, right *repostate.Pack) int { return cmp.Compare(left.Slot, right.Slot) })
-	operation := repostate.Operation{ValidatedAt: newest.Slot, Replace: &repostate.Replace{Inputs: listKeys(group.packs)}}
+	operation := repostate.Operation{ValidatedAt: newest.Slot, Replace: repostate.NewReplace(group.packs)}
 	if group.isTemporary {
 		_, err := submitUpload(ctx, repo, operation, output)
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -42,20 +43,20 @@ func (c *collection) visitRecentOperations(
 	return nil
 }
 
-// visitRecentRetirements visits the keys of the packs that stopped being live in
+// visitRecentRetirements visits the keys.GetIdentity of each pack that stopped being live in
 // slots first through last, within the grace period. It can ignore Delete: a
 // pin covers a deleted repository's packs for at least that long.
-func (c *collection) visitRecentRetirements(ctx context.Context, first, last uint64, visit func(key string)) error {
+func (c *collection) visitRecentRetirements(ctx context.Context, first, last uint64, visit func(identity string)) error {
 	return c.visitRecentOperations(ctx, first, last, c.policy.Grace, func(_ uint64, operation *repostate.Operation) {
-		var keys []string
+		var inputs []string
 		switch {
 		case operation.Replace != nil:
-			keys = operation.Replace.Inputs
+			inputs = operation.Replace.Inputs
 		case operation.Retire != nil:
-			keys = operation.Retire.Inputs
+			inputs = operation.Retire.Inputs
 		}
-		for _, key := range keys {
-			visit(key)
+		for _, key := range inputs {
+			visit(keys.GetIdentity(key))
 		}
 	})
 }

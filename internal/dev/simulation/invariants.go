@@ -60,8 +60,9 @@ func (m *model) checkOperation(log *logModel, operation *repostate.Operation) {
 			m.reportViolation(checkLifecycle, "%s is redirected to %s, which never had its refs", log.name, operation.Delete.RedirectTo)
 		}
 	case operation.Replace != nil:
-		m.checkInputsAreOwn(log, operation.Replace)
-		for _, key := range operation.Replace.Inputs {
+		inputs := current.resolveInputs(operation.Replace)
+		m.checkInputsAreOwn(log, inputs)
+		for _, key := range inputs {
 			if !m.packs[operation.Pack.Key].objects.containsAll(m.packs[key].objects) {
 				m.reportViolation(checkSelfContained, "%s lacks objects of its input %s", operation.Pack.Key, key)
 			}

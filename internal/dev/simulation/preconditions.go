@@ -86,8 +86,8 @@ func (m *model) checkRenamedOnce(log *logModel, create *repostate.Create) {
 }
 
 // checkInputsAreOwn requires that a merge replaces no pack that the repository inherited.
-func (m *model) checkInputsAreOwn(log *logModel, replace *repostate.Replace) {
-	for _, key := range replace.Inputs {
+func (m *model) checkInputsAreOwn(log *logModel, inputs []string) {
+	for _, key := range inputs {
 		if _, isInherited := log.getLatest().inheritedPacks[key]; isInherited {
 			m.reportViolation(checkPrecondition, "a merge replaced %s, which %s inherited", key, log.name)
 		}

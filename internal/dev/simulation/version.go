@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -147,10 +148,27 @@ func (l *logModel) applyDelete(deletion *repostate.Delete) *version {
 	return next
 }
 
+// resolveInputs returns the inputs of replace, with the whole key of each one that is live.
+func (v *version) resolveInputs(replace *repostate.Replace) []string {
+	inputs := slices.Clone(replace.Inputs)
+	for key := range v.packs {
+		shortKey, _ := keys.CutManifest(key)
+		if index := slices.Index(inputs, shortKey); index >= 0 {
+			inputs[index] = key
+		}
+	}
+	return inputs
+}
+
 func (v *version) applyMaintenance(operation *repostate.Operation) {
+	if operation.Replace != nil {
+		for _, key := range v.resolveInputs(operation.Replace) {
+			delete(v.packs, key)
+		}
+	}
 	for key, isCondemned := range v.packs {
 		switch {
-		case operation.Replace != nil && slices.Contains(operation.Replace.Inputs, key), operation.Retire != nil && isCondemned:
+		case operation.Retire != nil && isCondemned:
 			delete(v.packs, key)
 		case operation.Condemn != nil && slices.Contains(operation.Condemn.Inputs, key):
 			v.packs[key] = true

@@ -53,3 +53,14 @@ func CutManifest(key string) (shortKey string, manifest []byte) {
 	}
 	return shortKey, manifest
 }
+
+// GetIdentity returns the key of a pack up to the end of its hash. The hash covers the manifest, so the
+// result identifies the pack, and is the same with and without the manifest. It does not allocate.
+func GetIdentity(key string) string {
+	name := key
+	for range 3 { // The root, the namespace and the name of the repository, which may hold dots.
+		_, name, _ = strings.Cut(name, "/")
+	}
+	stem, _, _ := strings.Cut(name, ".")
+	return key[:len(key)-len(name)+len(stem)]
+}

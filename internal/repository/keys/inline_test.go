@@ -2,6 +2,7 @@ package keys
 
 import (
 	"bytes"
+	"path"
 	"strings"
 	"testing"
 
@@ -30,6 +31,8 @@ func TestKeyWithManifestParsesAndFitsEveryStore(t *testing.T) {
 		require.Equal(t, name, parsedName)
 		shortKey, inlineManifest := CutManifest(key)
 		require.Equal(t, upload.GetKey(name), shortKey)
+		require.Equal(t, strings.TrimSuffix(shortKey, path.Ext(shortKey)), GetIdentity(key))
+		require.Equal(t, GetIdentity(key), GetIdentity(shortKey))
 		require.True(t, bytes.Equal(manifest, inlineManifest) || key == shortKey && len(manifest) > 360)
 	})
 }

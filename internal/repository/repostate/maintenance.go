@@ -1,11 +1,25 @@
 package repostate
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/veltrane/packlog/internal/repository/keys"
+)
 
 // Replace swaps Inputs for Operation.Pack, which holds all their objects.
 type Replace struct {
-	// Inputs holds the keys of packs that must be live and not condemned.
+	// Inputs holds the keys of packs that must be live and not condemned. A key
+	// may omit its manifest, so it must be compared by keys.GetIdentity.
 	Inputs KeyList `cbor:"1,keyasint"`
+}
+
+// NewReplace returns the replacement of inputs. It omits their manifests, which would double the size of a busy log.
+func NewReplace(inputs []*Pack) *Replace {
+	replace := &Replace{Inputs: make(KeyList, len(inputs))}
+	for index, pack := range inputs {
+		replace.Inputs[index], _ = keys.CutManifest(pack.Key)
+	}
+	return replace
 }
 
 func (r *Replace) evaluateOperation(state *State, operation *Operation) Verdict {

@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
 func newMachineWithPacks(t *testing.T, keys ...string) *machine {
@@ -122,4 +124,18 @@ func TestPinDoesNotCoverPacksThatWereRestoredLater(t *testing.T) {
 	machine.accept(Operation{Create: &Create{RestoredPinID: deletionPinID}}, "")
 	machine.accept(Operation{Replace: &Replace{Inputs: []string{"restored"}}}, "merged")
 	require.Equal(t, []string{"merged", "forked"}, listPackKeys(t, machine.state.GetProtectedPacks()))
+}
+
+func TestReplaceOmitsTheManifestsOfItsInputs(t *testing.T) {
+	state := &State{}
+	for index := range 100 {
+		upload := keys.Upload{Hash: [32]byte{byte(index)}, HasPack: true}
+		state.Packs = append(state.Packs, &Pack{Key: upload.GetKeyWithManifest("acme/app.js", make([]byte, 300))})
+	}
+	operation := &Operation{Replace: NewReplace(state.Packs[1:]), Pack: &Pack{Key: "merged"}}
+
+	record := state.Decide([]Proposal{{UploadWindow{Expiry: 1}, operation}}, Stamp{})
+
+	assert.Less(t, len(record.Encode()), 40*len(state.Packs))
+	assert.Equal(t, map[string]bool{state.Packs[0].Key: true, "merged": true}, NewKeySet(state.Apply(record).Packs))
 }

@@ -3,6 +3,8 @@ package repostate
 import (
 	"slices"
 	"strings"
+
+	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
 // Pack describes an immutable stored pack. A Pack in a State is never modified.
@@ -52,11 +54,11 @@ func (s *State) GetProtectedKeys() map[string]bool { return NewKeySet(s.GetProte
 
 // NewKeySet returns the set of the keys of packs.
 func NewKeySet(packs []*Pack) map[string]bool {
-	keys := make(map[string]bool, len(packs))
+	keySet := make(map[string]bool, len(packs))
 	for _, pack := range packs {
-		keys[pack.Key] = true
+		keySet[pack.Key] = true
 	}
-	return keys
+	return keySet
 }
 
 // addPack makes a copy of pack live, as a pack or as an LFS prefix.
@@ -91,11 +93,11 @@ func copyWithout[T any](elements []T, matches func(T) bool) []T {
 	return slices.DeleteFunc(slices.Clone(elements), matches)
 }
 
-// newKeyMatcher returns a predicate that is true of the packs named in keys.
-func newKeyMatcher(keys []string) func(*Pack) bool {
-	keySet := make(map[string]bool, len(keys))
-	for _, key := range keys {
-		keySet[key] = true
+// newKeyMatcher returns a predicate that is true of the packs named in packKeys, which may omit their manifests.
+func newKeyMatcher(packKeys []string) func(*Pack) bool {
+	isNamed := make(map[string]bool, len(packKeys))
+	for _, key := range packKeys {
+		isNamed[keys.GetIdentity(key)] = true
 	}
-	return func(pack *Pack) bool { return keySet[pack.Key] }
+	return func(pack *Pack) bool { return isNamed[keys.GetIdentity(pack.Key)] }
 }
