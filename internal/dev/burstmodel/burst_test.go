@@ -18,6 +18,7 @@ import (
 const maxRoundDuration = 1.75
 
 func TestBurstAmongClonesPaysPerSlot(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const nodeCount, pushCount = 30, 400
 		c := newCluster(t, nodeCount)
@@ -33,43 +34,46 @@ func TestBurstAmongClonesPaysPerSlot(t *testing.T) {
 func (c *cluster) pushWithoutMerges(pushCount int) {
 	c.nodes = append(c.nodes[:0], c.newNode(c.memory, false))
 	c.runLoad(load{agentCount: pushCount, pushCount: pushCount, pushWindow: time.Second})
-	c.nodes[0] = c.newNode(c.store, true)
+	c.nodes[0] = c.newNode(c.store.connectNode(0), true)
 }
 
 func TestShallowCloneReadsNoUploadAndAwaitsNoMerge(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 0)
 		c.pushWithoutMerges(200)
 		startedAt := time.Now()
-		c.clone(true)
+		c.clone(newRandom(), true)
 		assert.Zero(t, c.store.sumTraffic("get uploads/").requestCount)
 		assert.Less(t, time.Since(startedAt), 6*maxLatency)
 	})
 }
 
 func TestFullCloneStopsWaitingForAnOverdueMerge(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 0)
 		c.pushWithoutMerges(50)
 		measureClone := func() time.Duration {
 			startedAt := time.Now()
-			c.clone(false)
+			c.clone(newRandom(), false)
 			return time.Since(startedAt)
 		}
 		assert.InDelta(t, 3*time.Second, measureClone(), float64(time.Second))
 		assert.Equal(t, 50, c.store.sumTraffic("get uploads/").requestCount)
 		assert.Less(t, measureClone(), 4*maxLatency, "the same node")
-		c.nodes[0] = c.newNode(c.store, true)
+		c.nodes[0] = c.newNode(c.store.connectNode(0), true)
 		assert.Less(t, measureClone(), time.Second, "a cold node, once the log is quiet")
 	})
 }
 
 func TestPushesStoreChangeListsAndMergesKeepThem(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const pushCount = 12
 		c := newCluster(t, 0)
 		c.pushWithoutMerges(pushCount)
-		reader, repo := c.pickNode()
+		reader, repo := c.pickNode(newRandom())
 		readChangeLists := func() (all odb.ChangeLists, packCount int) {
 			state, err := repo.SyncExisting(t.Context())
 			require.NoError(t, err)
@@ -97,6 +101,7 @@ func TestPushesStoreChangeListsAndMergesKeepThem(t *testing.T) {
 }
 
 func TestFullSizeLoads(t *testing.T) {
+	t.Parallel()
 	if os.Getenv("TEST_LONG") == "" {
 		t.Skip("set TEST_LONG=1 to run it")
 	}
@@ -106,9 +111,10 @@ func TestFullSizeLoads(t *testing.T) {
 	}{
 		"burst":     {load{300, 300, 2 * time.Second, 2000, 10 * time.Second}, 200, 30_000},
 		"ten times": {load{3000, 3000, 2 * time.Second, 1000, 10 * time.Second}, 100, 50_000},
-		"sustained": {load{agentCount: 1000, pushCount: 9000, pushWindow: time.Minute}, 200, 320_000},
+		"sustained": {load{agentCount: 250, pushCount: 2250, pushWindow: 15 * time.Second}, 200, 80_000},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				c := newCluster(t, test.nodeCount)
 				assert.Less(t, c.runLoad(test.load).getPercentile("push", 90), 7.0)

@@ -39,10 +39,10 @@ func (l *latencies) getPercentile(operation string, percent int) float64 {
 	return sorted[(percent*len(sorted)+99)/100-1]
 }
 
-func drawArrivals(count int, window time.Duration) []time.Time {
+func drawArrivals(random *rand.Rand, count int, window time.Duration) []time.Time {
 	arrivals := make([]time.Time, count)
 	for index := range arrivals {
-		arrivals[index] = time.Now().Add(rand.N(window))
+		arrivals[index] = time.Now().Add(drawDuration(random, window))
 	}
 	slices.SortFunc(arrivals, time.Time.Compare)
 	return arrivals
@@ -52,20 +52,20 @@ func (c *cluster) runLoad(offered load) *latencies {
 	results := &latencies{samples: map[string][]float64{}}
 	var clients sync.WaitGroup
 	arrivalsByAgent := make([][]time.Time, offered.agentCount)
-	for index, arrival := range drawArrivals(offered.pushCount, offered.pushWindow) {
+	for index, arrival := range drawArrivals(newRandom("pushes"), offered.pushCount, offered.pushWindow) {
 		arrivalsByAgent[index%offered.agentCount] = append(arrivalsByAgent[index%offered.agentCount], arrival)
 	}
 	for index, arrivals := range arrivalsByAgent {
 		clients.Go(func() { c.runAgent(fmt.Sprint("agent-", index), arrivals, results) })
 	}
-	for index, arrival := range drawArrivals(offered.cloneCount, offered.cloneWindow) {
+	for index, arrival := range drawArrivals(newRandom("clones"), offered.cloneCount, offered.cloneWindow) {
 		clients.Go(func() {
 			operation := "depth 1"
 			if index%10 >= 7 {
 				operation = "full clone"
 			}
 			time.Sleep(time.Until(arrival))
-			c.clone(operation == "depth 1")
+			c.clone(newRandom("clone", index), operation == "depth 1")
 			results.addSample(operation, time.Since(arrival))
 		})
 	}
@@ -80,14 +80,15 @@ func (c *cluster) runLoad(offered load) *latencies {
 
 func (c *cluster) runAgent(name string, arrivals []time.Time, results *latencies) {
 	agent, version := c.repository.NewAgent(1, name), c.repository.GetHeadVersion()
+	random := newRandom(name)
 	var previousID object.ID
 	for _, arrival := range arrivals {
 		time.Sleep(time.Until(arrival))
 		push, err := agent.CreateCommit(version)
 		assert.NoError(c.t, err)
-		c.advertisePush()
+		c.advertisePush(random)
 		results.addSample("advertisement", time.Since(arrival))
-		receiver, _ := c.pickNode()
+		receiver, _ := c.pickNode(random)
 		postedAt := time.Now()
 		validation := c.sendPush(receiver, push.GetRequest(agent.GetBranch(), previousID))
 		results.addSample("validation", validation)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -24,24 +23,30 @@ const (
 
 // meteredStore delays requests, and counts them by method and kind of key.
 type meteredStore struct {
-	objstore.Store
+	memory  *objstore.Memory
 	mutex   sync.Mutex
 	traffic map[string]traffic
 }
 
 type traffic struct{ requestCount, notFoundCount, bytesRead int }
 
-func newMeteredStore(store objstore.Store) *meteredStore {
-	s := &meteredStore{traffic: map[string]traffic{}}
-	s.Store = objstore.Intercept(store, s.sendRequest)
-	return s
+func newMeteredStore(memory *objstore.Memory) *meteredStore {
+	return &meteredStore{memory: memory, traffic: map[string]traffic{}}
 }
 
-func (s *meteredStore) sendRequest(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
-	latency := minLatency + rand.N(maxLatency-minLatency)
-	ctxtime.Sleep(ctx, latency/2)
-	response, err := send(ctx)
-	ctxtime.Sleep(ctx, latency/2)
+// connectNode returns the store of the node with nodeIndex.
+func (s *meteredStore) connectNode(nodeIndex int) objstore.Store {
+	return objstore.Intercept(s.memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		latency := minLatency + drawDuration(newRandom(nodeIndex, request.Kind, request.Key, request.Size, time.Now().UnixNano()), maxLatency-minLatency)
+		ctxtime.Sleep(ctx, latency/2)
+		response, err := send(ctx)
+		ctxtime.Sleep(ctx, latency/2)
+		s.countRequest(request, response, err)
+		return response, err
+	})
+}
+
+func (s *meteredStore) countRequest(request objstore.Request, response objstore.Response, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	name := fmt.Sprint(request.Kind, " ", bench.GetKeyKind(request.Key))
@@ -51,7 +56,6 @@ func (s *meteredStore) sendRequest(ctx context.Context, request objstore.Request
 		counted.notFoundCount++
 	}
 	s.traffic[name] = counted
-	return response, err
 }
 
 // sumTraffic adds the requests whose method and kind of key start with prefix, such as "get uploads/".

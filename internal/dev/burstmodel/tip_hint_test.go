@@ -23,6 +23,7 @@ import (
 var tipHintKey = keys.GetHintKey(repositoryName, keys.TipHint)
 
 func TestColdPushValidatesInOneRoundTripUnlessTheHintIsUnusable(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		settled := newCluster(t, 0)
 		hint, err := settled.memory.Get(t.Context(), tipHintKey, objstore.Range{})
@@ -53,6 +54,7 @@ func TestColdPushValidatesInOneRoundTripUnlessTheHintIsUnusable(t *testing.T) {
 }
 
 func TestHintThatIsStoredAfterADeletionIsRemoved(t *testing.T) {
+	t.Parallel()
 	policy := maintenance.Policy{Grace: maintenance.DefaultGrace, Retention: maintenance.DefaultRetention}
 	for name, runRecovery := range map[string]func(context.Context, *maintenance.Maintainer) error{
 		"by its writer": nil,
