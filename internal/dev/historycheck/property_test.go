@@ -206,6 +206,7 @@ func TestLinearizableHistoriesPass(t *testing.T) {
 }
 
 func TestVerdictEqualsPorcupine(t *testing.T) {
+	t.Parallel()
 	checkProperty(t, func(t *rapid.T) {
 		refNames := []string{"g/a", "g/b", "g/c", "g/d"}[:drawFrom(t, "refCount", 1, 1, 2, MaxGroupSize)]
 		operations := drawHistory(t, refNames)

@@ -36,6 +36,7 @@ func TestDeltaSizeFollowsEdits(t *testing.T) {
 }
 
 func TestDeltaSplitsLongCopies(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{1 << 16, 1 << 24, 1<<24 + 1<<16} {
 		base := make([]byte, size)
 		require.Less(t, len(requireRoundTrip(t, base, slices.Concat(base, []byte("end"), base))), 50)

@@ -56,6 +56,7 @@ func TestIndexAcceptsBaseLaterInPack(t *testing.T) {
 }
 
 func TestIndexAcceptsGitsDeepestChain(t *testing.T) {
+	t.Parallel()
 	versions := generateVersions(4096, 100)
 	var builder packtest.Builder
 	addChain(&builder, versions)
@@ -63,6 +64,7 @@ func TestIndexAcceptsGitsDeepestChain(t *testing.T) {
 }
 
 func TestIndexStreamsLargeBlobsThroughUnnamedFile(t *testing.T) {
+	t.Parallel()
 	versions := generateVersions(3, 13<<20)
 	var builder packtest.Builder
 	addChain(&builder, versions)
@@ -163,6 +165,7 @@ func TestIndexReturnsErrorsOfItsCaller(t *testing.T) {
 // TestIndexResolvesRandomPacks mixes whole objects, both kinds of delta, thin
 // bases and duplicates, under memory limits that force eviction.
 func TestIndexResolvesRandomPacks(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		format := rapid.SampledFrom([]object.Format{object.SHA1, object.SHA256}).Draw(t, "format")
 		versions := generateVersions(rapid.IntRange(2, 60).Draw(t, "versionCount"), rapid.SampledFrom([]int{200, 30_000}).Draw(t, "size"))

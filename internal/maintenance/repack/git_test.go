@@ -32,6 +32,7 @@ func pushHistory(t *testing.T, format object.Format, packOptions ...string) (*fi
 }
 
 func TestGitReadsEveryOutput(t *testing.T) {
+	t.Parallel()
 	for _, format := range []object.Format{object.SHA1, object.SHA256} {
 		f, _ := pushHistory(t, format, "--thin")
 		inputs := f.packs
@@ -48,6 +49,7 @@ func TestGitReadsEveryOutput(t *testing.T) {
 }
 
 func TestOptimizedSizeIsCloseToGits(t *testing.T) {
+	t.Parallel()
 	for _, packOption := range []string{"--thin", "--window=0"} {
 		f, git := pushHistory(t, object.SHA1, packOption)
 		f.replacePacks(repack.OptimizePacks, 0)
@@ -98,6 +100,7 @@ func TestOutputIsIndependentOfConcurrency(t *testing.T) {
 }
 
 func TestPrefixOfALargePackHoldsTheRecentHistory(t *testing.T) {
+	t.Parallel()
 	f, git := pushHistory(t, object.SHA1, "--thin")
 	padding := make([]byte, 5<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(padding)

@@ -57,6 +57,7 @@ func TestOppositeDeltasFormNoCycle(t *testing.T) {
 }
 
 func TestLongChainKeepsOneWholeCopy(t *testing.T) {
+	t.Parallel()
 	for name, mode := range modes {
 		f, random := newFixture(t, object.SHA1), rand.New(rand.NewPCG(1, 1))
 		file := f.pushFiles(random, 1, 50_000)[0]
@@ -150,6 +151,7 @@ func TestFailureLeavesNoGoroutine(t *testing.T) {
 // TestRandomRepacksKeepEveryObject interleaves pushes, which repeat old objects
 // against other bases, with repacks of the newest packs.
 func TestRandomRepacksKeepEveryObject(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(choices *rapid.T) {
 		f := newFixture(t, object.SHA1)
 		f.options.Concurrency = rapid.IntRange(1, 3).Draw(choices, "concurrency")

@@ -98,6 +98,7 @@ func (o *branchOwner) runStep(step int) {
 
 // The simulation's tables have one block, and its store's ETags are digests.
 func TestConcurrentLogsAgreeWhileTablesAreReplaced(t *testing.T) {
+	t.Parallel()
 	runCount := 2
 	if os.Getenv("TEST_LONG") != "" {
 		runCount = 40

@@ -144,6 +144,7 @@ func TestCommitterDecidesOnUnloadedAndReplacedRefs(t *testing.T) {
 }
 
 func TestLostTableIsRebuiltFromTheLog(t *testing.T) {
+	t.Parallel()
 	for _, damage := range [][]byte{nil, []byte("truncated"), make([]byte, 1<<20)} {
 		runWithDetachedRefs(t, func(t *testing.T, store objstore.Store, writer *Log) {
 			key := keys.GetRefTableKey(testRepository, 1)

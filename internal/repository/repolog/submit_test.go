@@ -208,6 +208,7 @@ func TestAbandonedUploadIsNotCommittedMuchLater(t *testing.T) {
 }
 
 func TestCombinerReadsAManifestLargerThanItsFirstRead(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		log := openLog(t, objstore.NewMemory(), Options{})
 		updates := make([]repostate.RefUpdate, 5000)

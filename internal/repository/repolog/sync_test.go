@@ -34,6 +34,7 @@ func listCheckpointKeys(t *testing.T, store objstore.Store) []string {
 }
 
 func TestColdSyncTakesTwoRoundTripsWhateverTheHistory(t *testing.T) {
+	t.Parallel()
 	for _, slotCount := range []int{15, 1007} {
 		synctest.Test(t, func(t *testing.T) {
 			memory, writer := newHistory(t, slotCount)
@@ -48,6 +49,7 @@ func TestColdSyncTakesTwoRoundTripsWhateverTheHistory(t *testing.T) {
 }
 
 func TestColdSyncOfANewOrSettledLogTakesOneRoundTrip(t *testing.T) {
+	t.Parallel()
 	for _, slotCount := range []int{1, 1007, 1008} { // The last one has a delta checkpoint at its head.
 		synctest.Test(t, func(t *testing.T) {
 			memory, writer := newHistory(t, slotCount)
@@ -156,6 +158,7 @@ func TestConcurrentSyncsShareRequests(t *testing.T) {
 }
 
 func TestCheckpointCostFollowsTheChange(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		log, recorder := openRecordedLog(t, objstore.NewMemory())
 		updates := make([]repostate.RefUpdate, 50_000)

@@ -18,6 +18,7 @@ import (
 )
 
 func TestSmallEditOfALargeFileLosesItsPriority(t *testing.T) {
+	t.Parallel()
 	runWithStore(t, func(t *testing.T, store objstore.Store) {
 		server := startInstance(t, store, ingest.Options{})
 		large, small := newBlob(strings.Repeat("0123456789\n", 1<<20)), newBlob(strings.Repeat("0123456789\n", 100))
@@ -49,6 +50,7 @@ func TestSmallEditOfALargeFileLosesItsPriority(t *testing.T) {
 }
 
 func TestPushOfAHugeCommitWaitsForTheMemoryOfItsCopies(t *testing.T) {
+	t.Parallel()
 	runWithStore(t, func(t *testing.T, store objstore.Store) {
 		server := startInstance(t, store, ingest.Options{})
 		const capacity = 1 << 30

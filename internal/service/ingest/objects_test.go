@@ -133,6 +133,7 @@ func startSyncedInstance(t *testing.T, store objstore.Store) *instance {
 }
 
 func TestColdPushToANewBranchDoesNotReadTheWholeIndex(t *testing.T) {
+	t.Parallel()
 	source := generateLargeRepository(t)
 	push, err := source.NewAgent(1, "agent").CreateCommit(source.GetHeadVersion())
 	require.NoError(t, err)
@@ -146,6 +147,7 @@ func TestColdPushToANewBranchDoesNotReadTheWholeIndex(t *testing.T) {
 }
 
 func TestColdPushOnTopOfAnotherBranchReadsOnce(t *testing.T) {
+	t.Parallel()
 	source := generateLargeRepository(t)
 	agent := source.NewAgent(1, "agent")
 	parent, err := agent.CreateCommit(source.GetHeadVersion())
