@@ -7,9 +7,11 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/veltrane/packlog/internal/process/exitcode"
+	"github.com/veltrane/packlog/internal/process/timerslack"
 )
 
 // commandLine is the grammar of the program.
@@ -37,6 +39,12 @@ type commandLine struct {
 const description = `A leaderless git server on object storage.
 
 Try it with 'packlog dev', which starts a local cluster and prints a push command.`
+
+func init() {
+	if slices.Contains(os.Args, "serve") {
+		timerslack.Raise()
+	}
+}
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
