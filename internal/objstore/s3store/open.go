@@ -7,26 +7,16 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net"
-	"net/http"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
-	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
 )
 
-const (
-	defaultRegion = "us-east-1"
-	// maxIdleConnections covers the manifest reads of a combiner under sustained load.
-	maxIdleConnections = 1024
-	// idleConnectionTimeout is below the 20 s after which S3 closes an idle connection.
-	idleConnectionTimeout = 15 * time.Second
-)
+const defaultRegion = "us-east-1"
 
 // Options selects a bucket. Only URL is required.
 type Options struct {
@@ -96,32 +86,8 @@ func newClient(ctx context.Context, options Options) (*client, error) {
 		userAgent:    []string{userAgent},
 		credentials:  awsConfig.Credentials,
 		signer:       v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }),
-		transport:    priorityTransport{admission.High: newTransport(awsConfig), admission.Low: newTransport(awsConfig)},
+		transport:    priorityTransport{admission.High: newTransport(awsConfig, bucketURL), admission.Low: newTransport(awsConfig, bucketURL)},
 		stallTimeout: defaultStallTimeout,
 		clock:        cmp.Or(options.Clock, new(objstore.Clock)),
 	}, nil
-}
-
-// priorityTransport has a connection pool for each priority, so that clones
-// do not take the idle connections that spare a push its handshakes.
-type priorityTransport map[admission.Priority]*http.Transport
-
-func (t priorityTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	return t[admission.GetPriority(request.Context())].RoundTrip(request)
-}
-
-func newTransport(awsConfig aws.Config) *http.Transport {
-	transport := &http.Transport{
-		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         (&net.Dialer{Timeout: defaultStallTimeout}).DialContext,
-		TLSHandshakeTimeout: defaultStallTimeout,
-		MaxIdleConnsPerHost: maxIdleConnections,
-		IdleConnTimeout:     idleConnectionTimeout,
-		DisableCompression:  true,
-	}
-	if sdkClient, found := awsConfig.HTTPClient.(*awshttp.BuildableClient); found { // Honors AWS_CA_BUNDLE.
-		transport.TLSClientConfig = sdkClient.GetTransport().TLSClientConfig
-		transport.TLSClientConfig.NextProtos = nil // This transport speaks only HTTP/1.1.
-	}
-	return transport
 }

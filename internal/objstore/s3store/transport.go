@@ -1,0 +1,172 @@
+package s3store
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/process/connpool"
+)
+
+// maxIdleConnections covers the manifest reads of a combiner under sustained load.
+const maxIdleConnections = 1024
+
+// priorityTransport has a connection pool for each priority, so that clones
+// do not take the idle connections that spare a push its handshakes.
+type priorityTransport map[admission.Priority]http.RoundTripper
+
+func (t priorityTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	return t[admission.GetPriority(request.Context())].RoundTrip(request)
+}
+
+// directTransport writes a request and reads its response on the calling
+// goroutine. An http.Transport passes both through two more, and
+// wakes a thread for each handover. See journal/server-cpu.md.
+type directTransport struct {
+	address string
+	// tlsConfig is nil for plain HTTP.
+	tlsConfig *tls.Config
+	idle      connpool.Pool[*connection]
+	// standard sends the large bodies, because the store may reject one before it has read it.
+	standard *http.Transport
+}
+
+// newTransport returns the transport for requests to the host of bucketURL.
+func newTransport(awsConfig aws.Config, bucketURL *url.URL) http.RoundTripper {
+	tlsConfig := &tls.Config{}
+	if sdkClient, found := awsConfig.HTTPClient.(*awshttp.BuildableClient); found { // Honors AWS_CA_BUNDLE.
+		tlsConfig = sdkClient.GetTransport().TLSClientConfig.Clone()
+	}
+	tlsConfig.NextProtos = nil // Both transports speak only HTTP/1.1.
+	// The timeouts of requests and of idle connections are shorter than that of TCP's keepalive.
+	dialer := &net.Dialer{Timeout: defaultStallTimeout, KeepAlive: -1}
+	standard := &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         dialer.DialContext,
+		TLSClientConfig:     tlsConfig,
+		TLSHandshakeTimeout: defaultStallTimeout,
+		MaxIdleConnsPerHost: maxIdleConnections,
+		IdleConnTimeout:     connpool.MaxIdleTime,
+		DisableCompression:  true,
+	}
+	if proxyURL, err := standard.Proxy(&http.Request{URL: bucketURL}); proxyURL != nil || err != nil {
+		return standard
+	}
+	direct, defaultPort := &directTransport{standard: standard}, "80"
+	if bucketURL.Scheme == "https" {
+		direct.tlsConfig, defaultPort = tlsConfig.Clone(), "443"
+		direct.tlsConfig.ServerName = bucketURL.Hostname()
+	}
+	direct.address = net.JoinHostPort(bucketURL.Hostname(), cmp.Or(bucketURL.Port(), defaultPort))
+	return direct
+}
+
+// RoundTrip implements http.RoundTripper. Only the request's context limits its duration.
+func (t *directTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.ContentLength > maxBufferedBody {
+		return t.standard.RoundTrip(request)
+	}
+	ctx := request.Context()
+	used, err := t.acquireConnection(ctx)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	stopWatching := context.AfterFunc(ctx, used.Close)
+	response, err := used.exchangeMessages(request)
+	if err != nil {
+		stopWatching()
+		used.Close()
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	response.Body = &responseBody{ctx: ctx, source: response.Body, release: func(isComplete bool) {
+		if stopWatching() && isComplete && !response.Close {
+			t.idle.AddConnection(used)
+		} else {
+			used.Close()
+		}
+	}}
+	return response, nil
+}
+
+func (t *directTransport) acquireConnection(ctx context.Context) (*connection, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if idle, isFound := t.idle.TakeConnection(); isFound {
+		return idle, nil
+	}
+	socket, err := t.standard.DialContext(ctx, "tcp", t.address)
+	if err != nil {
+		return nil, err
+	}
+	stream := socket
+	if t.tlsConfig != nil {
+		encrypted := tls.Client(socket, t.tlsConfig)
+		if err := encrypted.HandshakeContext(ctx); err != nil {
+			_ = socket.Close()
+			return nil, err
+		}
+		stream = encrypted
+	}
+	return &connection{socket.(*net.TCPConn), bufio.NewReader(stream), bufio.NewWriter(stream)}, nil
+}
+
+// connection is a socket with its buffered streams, which may be encrypted.
+type connection struct {
+	socket *net.TCPConn
+	reader *bufio.Reader
+	writer *bufio.Writer
+}
+
+func (c *connection) exchangeMessages(request *http.Request) (*http.Response, error) {
+	writeErr := cmp.Or(request.Write(c.writer), c.writer.Flush())
+	// A store that rejects a request may close the connection before it has read the body.
+	response, err := http.ReadResponse(c.reader, request)
+	for err == nil && response.StatusCode < http.StatusOK { // The final response follows an informational one.
+		response, err = http.ReadResponse(c.reader, request)
+	}
+	if err != nil {
+		return nil, cmp.Or(writeErr, err)
+	}
+	response.Close = response.Close || writeErr != nil
+	return response, nil
+}
+
+// IsReusable implements connpool.Connection.
+func (c *connection) IsReusable() bool {
+	return c.reader.Buffered() == 0 && connpool.IsSocketIdle(c.socket)
+}
+
+// Close implements connpool.Connection. It interrupts a read or write in progress.
+func (c *connection) Close() { _ = c.socket.Close() }
+
+// responseBody releases its connection when it is closed, which must happen once.
+type responseBody struct {
+	ctx     context.Context
+	source  io.Reader
+	release func(isComplete bool)
+	// isComplete is set once source has returned io.EOF.
+	isComplete bool
+}
+
+func (b *responseBody) Read(buffer []byte) (int, error) {
+	length, err := b.source.Read(buffer)
+	if b.isComplete = err == io.EOF; err != nil && !b.isComplete { //nolint:errorlint // Readers return io.EOF itself.
+		err = cmp.Or(context.Cause(b.ctx), err)
+	}
+	return length, err
+}
+
+func (b *responseBody) Close() error {
+	b.release(b.isComplete || b.source == http.NoBody)
+	return nil
+}

@@ -1,0 +1,117 @@
+package s3store
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/pem"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/admission"
+)
+
+func withETag(handler http.HandlerFunc) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("ETag", `"0"`)
+		handler(response, request)
+	})
+}
+
+// startTLSStore returns a client that trusts a new server, and that server's connection count.
+func startTLSStore(t *testing.T, handler http.HandlerFunc) (*client, *atomic.Int64) {
+	server, connectionCount := httptest.NewUnstartedServer(withETag(handler)), new(atomic.Int64)
+	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			connectionCount.Add(1)
+		}
+	}
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	bundlePath := filepath.Join(t.TempDir(), "ca.pem")
+	require.NoError(t, os.WriteFile(bundlePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	t.Setenv("AWS_CA_BUNDLE", bundlePath)
+	store, err := newClient(t.Context(), getTestOptions(server.URL))
+	require.NoError(t, err)
+	return store, connectionCount
+}
+
+func TestCompleteResponsesShareOneConnection(t *testing.T) {
+	store, connectionCount := startTLSStore(t, func(response http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		switch filepath.Base(request.URL.Path) {
+		case "absent":
+			writeError(response, http.StatusNotFound, "NoSuchKey")
+		case "chunked":
+			_, _ = io.WriteString(response, strings.Repeat("x", 100<<10))
+		case "small":
+			response.WriteHeader(http.StatusContinue)
+			_, _ = io.WriteString(response, "x")
+		}
+	})
+	for range 2 {
+		require.NoError(t, store.Create(t.Context(), "empty", make([]byte, maxBufferedBody)))
+		_, err := store.Get(t.Context(), "absent", objstore.Range{})
+		require.ErrorIs(t, err, objstore.ErrNotFound)
+		for key, expectedLength := range map[string]int{"empty": 0, "small": 1, "chunked": 100 << 10} {
+			data, err := store.Get(t.Context(), key, objstore.Range{})
+			require.NoError(t, err)
+			require.Len(t, data, expectedLength)
+		}
+	}
+	require.EqualValues(t, 1, connectionCount.Load())
+}
+
+func TestResponseToACanceledRequestNeverReachesAnother(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	isCanceled := make(chan struct{})
+	store, _ := startTLSStore(t, func(response http.ResponseWriter, request *http.Request) {
+		if strings.HasSuffix(request.URL.Path, "first") {
+			cancel()
+			<-isCanceled
+		}
+		_, _ = io.WriteString(response, filepath.Base(request.URL.Path))
+	})
+	_, err := store.Get(ctx, "first", objstore.Range{})
+	close(isCanceled)
+	require.ErrorIs(t, err, context.Canceled)
+	data, err := store.Get(t.Context(), "second", objstore.Range{})
+	require.NoError(t, err)
+	require.Equal(t, "second", string(data))
+}
+
+func TestIdleConnectionThatTheStoreClosedIsNotUsed(t *testing.T) {
+	server := httptest.NewServer(withETag(func(http.ResponseWriter, *http.Request) {}))
+	defer server.Close()
+	store, err := newClient(t.Context(), getTestOptions(server.URL))
+	require.NoError(t, err)
+	require.NoError(t, store.Create(t.Context(), "first", nil))
+	idle := &store.transport.(priorityTransport)[admission.High].(*directTransport).idle
+	used, _ := idle.TakeConnection()
+	server.CloseClientConnections()
+	_, err = used.reader.Peek(1) // It waits until the closure has arrived.
+	require.Error(t, err)
+	idle.AddConnection(used)
+	require.NoError(t, store.Create(t.Context(), "second", nil))
+}
+
+func TestUntrustedCertificateIsNotRetried(t *testing.T) {
+	server := httptest.NewTLSServer(http.NotFoundHandler())
+	defer server.Close()
+	store, err := newClient(t.Context(), getTestOptions(server.URL))
+	require.NoError(t, err)
+	for _, bodySize := range []int{0, maxBufferedBody, maxBufferedBody + 1} {
+		err = store.Create(t.Context(), "key", make([]byte, bodySize))
+		require.ErrorAs(t, err, new(*tls.CertificateVerificationError), "body size %d", bodySize)
+		require.NotErrorIs(t, err, objstore.ErrTransient)
+	}
+}
