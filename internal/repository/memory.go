@@ -1,11 +1,21 @@
 package repository
 
+import (
+	"context"
+
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
 const (
 	minReadMemory = 1 << 20
 	// MaxReadMemory covers the blocks that one reader pins, most of which the cache holds too, and the objects that it inflates.
 	MaxReadMemory = 48 << 20
 	// readMemoryPerByte applies to a repository that a reader can hold whole.
 	readMemoryPerByte = 2
+	// memoryPerListedRef covers a decoded ref and its encodings. Up to maxUnreservedRefCount need no reservation.
+	memoryPerListedRef    = 768
+	maxUnreservedRefCount = 1000
 )
 
 // EstimateReadMemory returns what a request should reserve to read the repository's objects. It sends no request.
@@ -19,4 +29,12 @@ func (r *Repository) EstimateReadMemory() int64 {
 		estimate += readMemoryPerByte * state.Packs[index].Size
 	}
 	return min(estimate, MaxReadMemory)
+}
+
+// EstimateRefListMemory returns what a request should reserve for an operation or event that lists all refs of state, or 0.
+func EstimateRefListMemory(ctx context.Context, state *repostate.State) int64 {
+	if state.Refs.Len() <= maxUnreservedRefCount {
+		return 0
+	}
+	return admission.ClampMemory(ctx, memoryPerListedRef*int64(state.Refs.Len()))
 }

@@ -14,6 +14,9 @@ import (
 // maxSlotsPerPage bounds the store requests of a page whose slots hold few events.
 const maxSlotsPerPage = 1000
 
+// maxUpdatesPerPage is the number of ref updates after which a page takes no further event.
+const maxUpdatesPerPage = 10_000
+
 // endOfSlot is the Position.Index after every decision of a slot.
 const endOfSlot = math.MaxInt32
 
@@ -79,6 +82,7 @@ func ReadPage(ctx context.Context, log *repolog.Log, after Position, state *repo
 	}
 	lastSlot := min(state.Slot, after.Slot+maxSlotsPerPage)
 	page := Page{Events: []FeedEvent{}, Next: GetEndOfSlot(lastSlot), HasMore: lastSlot < state.Slot}
+	updateCount := 0
 	for record, err := range log.ReadRecords(ctx, firstSlot, lastSlot) {
 		if err != nil {
 			return Page{}, err
@@ -87,10 +91,11 @@ func ReadPage(ctx context.Context, log *repolog.Log, after Position, state *repo
 			if !event.IsUserChange() || event.Slot == after.Slot && event.Index <= after.Index {
 				continue
 			}
-			if len(page.Events) == limit {
-				page.Next, page.HasMore = page.Events[limit-1].ID, true
+			if len(page.Events) == limit || updateCount >= maxUpdatesPerPage {
+				page.Next, page.HasMore = page.Events[len(page.Events)-1].ID, true
 				return page, nil
 			}
+			updateCount += len(event.Updates)
 			event.Pack = "" // Store keys are for operators.
 			page.Events = append(page.Events, FeedEvent{ID: Position{Slot: event.Slot, Index: event.Index}, Event: event})
 		}

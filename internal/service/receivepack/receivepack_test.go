@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -312,4 +313,17 @@ func TestIdempotencyKeyHoldsTheResponseUntilTheFirstKeepalive(t *testing.T) {
 		require.NoError(t, server.service.ServeStateless(t.Context(), server.repo, server.pusher, bytes.NewReader(request), &response))
 		require.Contains(t, response.body.String(), "ok refs/tags/a")
 	})
+}
+
+func TestFailedCopyOfAnAppliedPushReportsAnUnknownOutcome(t *testing.T) {
+	store, request := objstore.NewMemory(), encodeLargeRequest(t, createPrefix+"refs/tags/a\x00report-status", "")
+	healthy := startServer(t, store, ingest.Options{})
+	failing := startServer(t, store, ingest.Options{SpoolDirectory: filepath.Join(t.TempDir(), "absent")})
+	healthy.pusher.IdempotencyKey, failing.pusher.IdempotencyKey = "key", "key"
+	response, err := healthy.receiveRequest(t, request)
+	require.NoError(t, err)
+	require.Contains(t, response, "ok refs/tags/a")
+	response, err = failing.receiveRequest(t, request)
+	require.ErrorIs(t, err, pack.ErrSpool)
+	require.Contains(t, response, "the outcome of this push is unknown")
 }

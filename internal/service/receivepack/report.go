@@ -24,12 +24,17 @@ import (
 const (
 	unknownOutcomeFormat = "the outcome of this push is unknown, because %s; " +
 		"it may still be applied; run the same push again, or compare the refs with 'git ls-remote'"
-	spoolFailureMessage = "the server has no temporary space for the pack; nothing was changed; retry the push"
-	failureFormat       = "%s; nothing was changed; retry the push"
+	failureFormat = "%s; nothing was changed; retry the push"
 )
 
 // describeFailure names only the causes on which a client can act.
 func describeFailure(err error) string {
+	if inputErr, found := errors.AsType[inputError](err); found {
+		return "receive pack: " + inputErr.Error()
+	}
+	if errors.Is(err, pack.ErrSpool) {
+		return "the server has no temporary space for the pack"
+	}
 	if errors.Is(err, objstore.ErrUnavailable) {
 		return "the object store is unavailable"
 	}
@@ -46,6 +51,8 @@ type reporter struct {
 	// sideband is nil unless the client asked for it.
 	sideband      *protocol.SidebandWriter
 	stopKeepalive func()
+	// mayBeCopy means that another request with the same idempotency key may apply the push.
+	mayBeCopy bool
 }
 
 func newReporter(output io.Writer, request *request) *reporter {
@@ -87,16 +94,13 @@ func (r *reporter) writeOutcome(verdict repostate.Verdict, err error) error {
 	if packErr, found := errors.AsType[*ingest.PackError](err); found {
 		return r.writeRejection(packErr.Error(), repostate.Verdict{Code: repostate.Invalid, Message: packErr.Error()})
 	}
-	if inputErr, found := errors.AsType[inputError](err); found {
-		return r.writeFatalError("receive pack: " + inputErr.Error() + "; nothing was changed")
-	}
 	switch {
 	case errors.Is(err, repolog.ErrOutcomeUnknown):
 		return r.writeFatalError(fmt.Sprintf(unknownOutcomeFormat, describeFailure(err)))
 	case admission.DescribeRefusal(err) != "":
 		return r.writeFatalError(admission.DescribeRefusal(err))
-	case errors.Is(err, pack.ErrSpool):
-		return r.writeFatalError(spoolFailureMessage)
+	case err != nil && r.mayBeCopy:
+		return r.writeFatalError(fmt.Sprintf(unknownOutcomeFormat, describeFailure(err)))
 	case err != nil:
 		return r.writeFatalError(fmt.Sprintf(failureFormat, describeFailure(err)))
 	case !verdict.IsAccepted():

@@ -11,10 +11,8 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/git/protocol"
-	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
-	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/advertise"
 	"github.com/veltrane/packlog/internal/service/clientio"
@@ -72,6 +70,7 @@ func (s *Service) ServeStateless(ctx context.Context, repo *repository.Repositor
 		return nil // The probe before a large request.
 	}
 	reporter := newReporter(response, request)
+	reporter.mayBeCopy = pusher.IdempotencyKey != ""
 	var verdict repostate.Verdict
 	var received *pack.Spool
 	if err == nil {
@@ -83,7 +82,7 @@ func (s *Service) ServeStateless(ctx context.Context, repo *repository.Repositor
 	}
 	if err == nil {
 		defer received.Close()
-		if pusher.IdempotencyKey == "" {
+		if !reporter.mayBeCopy {
 			_ = protocol.FlushOutput(response) // After a failure, writing the report fails too.
 		}
 		reporter.startKeepalive()
@@ -126,9 +125,6 @@ func (s *Service) execute(ctx context.Context, repo *repository.Repository, push
 	}
 	push.ConfirmAccess = pusher.confirmAccess
 	result, err := s.ingester.Push(ctx, repo, push)
-	if push.RequestID != 0 && errors.Is(err, objstore.ErrUnavailable) {
-		err = errors.Join(repolog.ErrOutcomeUnknown, err) // An earlier copy may have been applied.
-	}
 	if _, isPackError := errors.AsType[*ingest.PackError](err); isPackError || err == nil && !result.Verdict.IsAccepted() {
 		err = cmp.Or(pusher.confirmAccess(), err) // A rejection reveals refs, and which objects exist.
 	}

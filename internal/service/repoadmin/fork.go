@@ -5,6 +5,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -59,6 +61,13 @@ func (s *Service) Fork(ctx context.Context, actor string, source, target reponam
 // after freeSlot. A crash between the two leaves a pin, which collection removes after it has
 // fenced the target. A paused call then gets Revalidate, and needs a new pin.
 func (p *repositoryPair) createCopy(ctx context.Context, freeSlot uint64, getSettings func(pinned *repostate.State) repostate.Settings) (*repostate.State, error) {
+	if memory := repository.EstimateRefListMemory(ctx, p.source.state); memory > 0 {
+		lease, err := admission.Reserve(admission.Demote(ctx), admission.Memory, memory)
+		if err != nil {
+			return nil, err
+		}
+		defer lease.Release()
+	}
 	for {
 		targetState := p.target.Log.NewCursor().State
 		addPin := &repostate.AddPin{Holder: p.target.Name, HolderSlot: targetState.Slot}

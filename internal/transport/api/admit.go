@@ -56,17 +56,21 @@ func (c *call) receiveBody() (err error) {
 	return newBadRequest("read request body: %w", err)
 }
 
-// readBody also sets c.bodyHash. It waits for the memory of the body, unless withAdmission has.
-func (c *call) readBody() ([]byte, error) {
+// decodeBody also sets c.bodyHash. Without withAdmission it holds the memory of the
+// body only until it returns, so that a service can then wait for its own.
+func (c *call) decodeBody(target any) error {
 	if !c.reservation.IsHeld() {
+		defer c.reservation.Release()
 		if err := c.reservation.Reserve(c.ctx, memoryPerBodyByte*c.body.Size(), admission.None); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	body, hash := bytes.NewBuffer(make([]byte, 0, c.body.Size())), sha256.New()
-	_, err := admission.Copy(c.ctx, io.MultiWriter(body, hash), c.body.NewReader())
+	if _, err := admission.Copy(c.ctx, io.MultiWriter(body, hash), c.body.NewReader()); err != nil {
+		return err
+	}
 	hash.Sum(c.bodyHash[:0])
-	return body.Bytes(), err
+	return decodeDocument(c.ctx, body.Bytes(), target)
 }
 
 // decodeBodyWithFiles is decodeBody that decodes long files into files. It requires withAdmission.

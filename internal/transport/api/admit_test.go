@@ -17,6 +17,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/admission/admissiontest"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
@@ -32,7 +33,7 @@ func sendRequest(ctx context.Context, instance *maintenancetest.Instance, method
 	return response
 }
 
-func TestRequestWaitsForTheMemoryOfLargeObjects(t *testing.T) {
+func TestRequestWaitsForTheMemoryOfLargeInputs(t *testing.T) {
 	const capacity, busyTime = 1 << 30, time.Minute
 	synctest.Test(t, func(t *testing.T) {
 		instance, filler := maintenancetest.StartInstance(t, objstore.NewMemory()), "\n"+strings.Repeat("x", 1<<20)+"\n"
@@ -41,23 +42,31 @@ func TestRequestWaitsForTheMemoryOfLargeObjects(t *testing.T) {
 		instance.Push(testRepository, "ours", maintenancetest.Commit{}, maintenancetest.NewCommit("A"+filler+"z", base))
 		instance.Push(testRepository, "theirs", maintenancetest.Commit{}, maintenancetest.NewCommit("a"+filler+"Z", base))
 		sendRequest(t.Context(), instance, http.MethodPost, "/commits", fmt.Sprintf(`{"ref": "verbose", "old": "", "message": %q}`, filler))
+		var updates []repostate.RefUpdate
+		for index := range 3000 {
+			updates = append(updates, repostate.RefUpdate{Name: fmt.Sprint("refs/heads/", index), New: base.ID})
+		}
+		instance.Submit(testRepository, repostate.Operation{Push: &repostate.Push{Updates: updates}})
 
 		for _, test := range []struct {
 			method, path, body string
-			// freeMemory is enough for the same request on small objects.
+			// freeMemory is enough for the same request with small objects and few refs.
 			freeMemory int64
 		}{
 			{http.MethodGet, "/commits/verbose", "", 4 << 20},
 			{http.MethodGet, "/commits?revision=verbose", "", 4 << 20},
+			{http.MethodGet, "/events", "", 2 << 20},
+			{http.MethodPost, "/fork", `{"name": "acme/fork"}`, 2 << 20},
 			{http.MethodGet, "/diff?to=ours", "", 4 << 20},
 			{http.MethodPost, "/merges", `{"ref": "ours", "sources": ["theirs"]}`, 40 << 20},
+			{http.MethodPost, "/rename", `{"name": "acme/renamed"}`, 2 << 20},
 		} {
 			ctx, pool := admissiontest.NewContext(t, admission.Memory, capacity)
 			lease, err := pool.Acquire(t.Context(), capacity-test.freeMemory)
 			require.NoError(t, err)
 			startedAt := time.Now()
 			time.AfterFunc(busyTime, lease.Release)
-			assert.Equal(t, http.StatusOK, sendRequest(ctx, instance, test.method, test.path, test.body).Code, test.path)
+			assert.Less(t, sendRequest(ctx, instance, test.method, test.path, test.body).Code, http.StatusMultipleChoices, test.path)
 			assert.GreaterOrEqual(t, time.Since(startedAt), busyTime, test.path)
 			assert.Equal(t, admission.Usage{Capacity: capacity}, pool.GetUsage(), test.path)
 		}

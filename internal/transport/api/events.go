@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/logevent"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -44,6 +46,16 @@ func (c *call) openFeed(text string) (after logevent.Position, state *repostate.
 	return after, state, err
 }
 
+// readEventPage reserves memory first, because the event of a fork or an import lists every ref.
+func (c *call) readEventPage(ctx context.Context, after logevent.Position, state *repostate.State, limit int) (logevent.Page, error) {
+	if memory := repository.EstimateRefListMemory(ctx, state); memory > 0 && after != logevent.GetEndOfSlot(state.Slot) {
+		if err := c.reservation.Reserve(ctx, memory, admission.None); err != nil {
+			return logevent.Page{}, err
+		}
+	}
+	return logevent.ReadPage(ctx, c.repo.Log, after, state, limit)
+}
+
 func listEvents(c *call) error {
 	request, err := c.parsePageRequest()
 	if err != nil {
@@ -53,7 +65,7 @@ func listEvents(c *call) error {
 	if err != nil {
 		return err
 	}
-	page, err := logevent.ReadPage(c.ctx, c.repo.Log, after, state, request.limit)
+	page, err := c.readEventPage(c.ctx, after, state, request.limit)
 	return c.writeResult(http.StatusOK, page, err)
 }
 
@@ -93,7 +105,7 @@ func (s *eventStream) run(ctx context.Context, state *repostate.State) error {
 		return err
 	}
 	for {
-		page, err := logevent.ReadPage(ctx, s.repo.Log, s.position, state, maxPageSize)
+		page, err := s.readEventPage(ctx, s.position, state, maxPageSize)
 		if err == nil {
 			err = s.sendPage(page)
 		}
@@ -122,6 +134,7 @@ func (s *eventStream) run(ctx context.Context, state *repostate.State) error {
 // sendPage sends the events of page, or a heartbeat if one is due. A heartbeat
 // has an ID and no data, so it only updates the client's Last-Event-ID.
 func (s *eventStream) sendPage(page logevent.Page) error {
+	defer s.reservation.Release()
 	if err := s.confirmAccess(); err != nil {
 		return err
 	}
@@ -136,6 +149,7 @@ func (s *eventStream) sendPage(page logevent.Page) error {
 		}
 		message = fmt.Appendf(nil, "id: %s\n\n", s.position)
 	}
+	s.reservation.Shrink(int64(len(message)))
 	s.sentAt = time.Now()
 	if _, err := s.response.Write(message); err != nil {
 		return err

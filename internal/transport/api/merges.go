@@ -43,7 +43,6 @@ func mergeSources(c *call) error {
 	if err := c.decodeBody(&body); err != nil {
 		return err
 	}
-	c.reservation.Release()
 	request, err := c.parseMergeRequest(&body)
 	if err != nil {
 		return err

@@ -172,7 +172,6 @@ func restoreRef(c *call) error {
 	if err := c.grant.AuthorizeRef(refname.Qualify(body.Ref)); err != nil {
 		return err
 	}
-	c.reservation.Release() // The push waits for its own memory.
 	options := repoadmin.RestoreRefOptions{Ref: body.Ref, Slot: body.Slot, IsRefLimited: c.grant.IsRefLimited()}
 	restoration, err := c.getAdmin().RestoreRef(c.ctx, c.grant.Subject, c.repo.Name, options)
 	return c.writeResult(http.StatusOK, restoration, err)

@@ -16,14 +16,6 @@ import (
 
 const unicodeEscapeLength = len(`\u0000`)
 
-func (c *call) decodeBody(target any) error {
-	body, err := c.readBody()
-	if err != nil {
-		return err
-	}
-	return decodeDocument(c.ctx, body, target)
-}
-
 // decodeDocument parses document as one JSON object, or as "{}" if it is empty. It
 // refuses unknown fields, since a misspelled guard must not be ignored.
 func decodeDocument(ctx context.Context, document []byte, target any) error {

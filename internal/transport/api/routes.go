@@ -27,7 +27,7 @@ var routes = []route{
 	{http.MethodGet, repositoryPath, auth.ScopeRead, getRepository, ""},
 	{http.MethodPatch, repositoryPath, auth.ScopeAdmin, configureRepository, ""},
 	{http.MethodDelete, repositoryPath, auth.ScopeAdmin, deleteRepository, ""},
-	{http.MethodPost, repositoryPath + "/fork", auth.ScopeRead, withAdmission(forkRepository), ""},
+	{http.MethodPost, repositoryPath + "/fork", auth.ScopeRead, forkRepository, ""},
 	{http.MethodPost, repositoryPath + "/rename", auth.ScopeAdmin, renameRepository, ""},
 	{http.MethodPost, repositoryPath + "/restore", auth.ScopeAdmin, restoreRepository, ""},
 	{http.MethodPost, repositoryPath + "/restore-ref", auth.ScopeWrite, restoreRef, ""},
