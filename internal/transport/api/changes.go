@@ -4,35 +4,34 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"net/http"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
 	"github.com/veltrane/packlog/internal/service/browse"
 )
 
-type changeBody struct {
-	pathBody
-	Status string      `json:"status"`
-	Old    *objectBody `json:"old,omitempty"`
-	New    *objectBody `json:"new,omitempty"`
-}
-
-func newChangeBody(change revwalk.Change) changeBody {
-	body := changeBody{newPathBody(change.Path), "modified", newObjectBody(change.OldMode, change.OldID), newObjectBody(change.NewMode, change.NewID)}
-	if body.Old == nil {
-		body.Status = "added"
-	} else if body.New == nil {
-		body.Status = "deleted"
+func (w *jsonWriter) addChange(change *revwalk.Change) {
+	status := "modified"
+	if change.OldID.IsZero() {
+		status = "added"
+	} else if change.NewID.IsZero() {
+		status = "deleted"
 	}
-	return body
+	w.openContainer("", '{')
+	w.addPath(change.Path)
+	addString(w, "status", status)
+	w.addVersion("old", change.OldMode, change.OldID)
+	w.addVersion("new", change.NewMode, change.NewID)
+	w.closeContainer('}')
 }
 
-type changeList struct {
-	// From is empty if To is a root commit that was compared with the empty tree.
-	From    string       `json:"from,omitempty"`
-	To      string       `json:"to"`
-	Changes []changeBody `json:"changes"`
-	pageLink
+// addVersion adds nothing for the zero ID.
+func (w *jsonWriter) addVersion(name string, mode object.Mode, id object.ID) {
+	if !id.IsZero() {
+		w.openContainer(name, '{')
+		w.addObjectMembers(mode, id)
+		w.closeContainer('}')
+	}
 }
 
 // comparison is the two commits that the parameters "from", "to" and "merge_base" select.
@@ -48,7 +47,7 @@ func (c *call) openComparison(resolved cursor) (compared comparison, err error) 
 	if err != nil {
 		return compared, err
 	}
-	if compared.Reader, compared.to, err = c.openCommit(cmp.Or(resolved.To, c.query.Get("to"))); err != nil {
+	if compared.Reader, compared.to, err = c.openPage(resolved, c.query.Get("to")); err != nil {
 		return compared, err
 	}
 	revision := cmp.Or(resolved.From, c.query.Get("from"))
@@ -76,9 +75,23 @@ func listChanges(c *call) error {
 		return err
 	}
 	changes, err := compared.ListChanges(c.ctx, compared.from.Tree, compared.to.Tree, string(page.Key), page.limit+1)
+	if err != nil {
+		return err
+	}
 	page.From, page.To = compared.from.ID.String(), compared.to.ID.String()
 	changes, link := trimPage(changes, page, func(change revwalk.Change) string { return change.Path })
-	return c.writeResult(http.StatusOK, changeList{From: page.From, To: page.To, Changes: mapItems(changes, newChangeBody), pageLink: link}, err)
+	c.writePage(link, func(w *jsonWriter) {
+		if page.From != "" { // A root commit is compared with the empty tree.
+			addString(w, "from", page.From)
+		}
+		addString(w, "to", page.To)
+		w.openContainer("changes", '[')
+		for index := range changes {
+			w.addChange(&changes[index])
+		}
+		w.closeContainer(']')
+	})
+	return nil
 }
 
 func getDiff(c *call) error {

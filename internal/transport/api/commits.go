@@ -1,7 +1,7 @@
 package api
 
 import (
-	"cmp"
+	"encoding/json"
 	"net/http"
 	"time"
 
@@ -19,28 +19,40 @@ type signatureBody struct {
 	Time  time.Time `json:"time"`
 }
 
-func newSignatureBody(encoded []byte) signatureBody {
-	signature := signatureBody(object.ParseSignature(encoded))
-	if _, err := signature.Time.MarshalJSON(); err != nil || signature.Time.Unix() > maxJSONSeconds {
-		signature.Time = time.Unix(min(signature.Time.Unix(), maxJSONSeconds), 0).UTC()
+func (w *jsonWriter) addSignature(name string, encoded []byte) {
+	signature := object.ParseSignature(encoded)
+	if signature.Time.Unix() > maxJSONSeconds {
+		signature.Time = time.Unix(maxJSONSeconds, 0).UTC()
 	}
-	return signature
+	w.openContainer(name, '{')
+	addString(w, "name", signature.Name)
+	addString(w, "email", signature.Email)
+	w.startValue("time")
+	w.data = append(signature.Time.AppendFormat(append(w.data, '"'), time.RFC3339), '"')
+	w.closeContainer('}')
 }
 
-type commitBody struct {
-	ID        string        `json:"id"`
-	Tree      string        `json:"tree"`
-	Parents   []string      `json:"parents"`
-	Author    signatureBody `json:"author"`
-	Committer signatureBody `json:"committer"`
-	Message   string        `json:"message"`
+func (w *jsonWriter) addCommit(commit *browse.Commit) {
+	w.openContainer("", '{')
+	w.addID("id", commit.ID)
+	w.addID("tree", commit.Tree)
+	w.openContainer("parents", '[')
+	for _, parent := range commit.Parents {
+		w.addID("", parent)
+	}
+	w.closeContainer(']')
+	w.addSignature("author", commit.Author)
+	w.addSignature("committer", commit.Committer)
+	addString(w, "message", commit.Message)
+	w.closeContainer('}')
 }
+
+type commitBody = json.RawMessage
 
 func newCommitBody(commit *browse.Commit) commitBody {
-	return commitBody{
-		ID: commit.ID.String(), Tree: commit.Tree.String(), Parents: mapItems(commit.Parents, object.ID.String),
-		Author: newSignatureBody(commit.Author), Committer: newSignatureBody(commit.Committer), Message: string(commit.Message),
-	}
+	var w jsonWriter
+	w.addCommit(commit)
+	return w.data
 }
 
 func getCommit(c *call) error {
@@ -51,17 +63,12 @@ func getCommit(c *call) error {
 	return c.writeResult(http.StatusOK, newCommitBody(commit), nil)
 }
 
-type commitList struct {
-	Commits []commitBody `json:"commits"`
-	pageLink
-}
-
 func listCommits(c *call) error {
 	page, err := c.parsePageRequest()
 	if err != nil {
 		return err
 	}
-	reader, tip, err := c.openCommit(cmp.Or(page.To, c.query.Get("revision")))
+	reader, tip, err := c.openPage(page.cursor, c.query.Get("revision"))
 	if err != nil {
 		return err
 	}
@@ -70,9 +77,16 @@ func listCommits(c *call) error {
 	if err != nil {
 		return err
 	}
-	list := commitList{Commits: mapItems(commits, newCommitBody)}
+	var link pageLink
 	if !next.Tip.IsZero() {
-		list.pageLink = cursor{To: next.Tip.String(), Offset: uint32(next.Offset)}.toLink()
+		link = cursor{To: next.Tip.String(), Offset: uint32(next.Offset)}.toLink()
 	}
-	return c.writeResult(http.StatusOK, list, nil)
+	c.writePage(link, func(w *jsonWriter) {
+		w.openContainer("commits", '[')
+		for index := range commits {
+			w.addCommit(&commits[index])
+		}
+		w.closeContainer(']')
+	})
+	return nil
 }

@@ -5,6 +5,9 @@ import (
 	"strconv"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/service/browse"
 )
 
 const (
@@ -63,4 +66,28 @@ func trimPage[T any](items []T, page pageRequest, getKey func(T) string) ([]T, p
 	}
 	page.Key = []byte(getKey(items[page.limit-1]))
 	return items[:page.limit], page.toLink()
+}
+
+// openPage is openCommit for revision or, after the first page, for the commit of the cursor. Like a
+// fetch, a later page names its objects by ID, so it needs a fresh state only if a Bounded one lacks them.
+func (c *call) openPage(position cursor, revision string) (*browse.Reader, *browse.Commit, error) {
+	if position.To == "" {
+		return c.openCommit(revision)
+	}
+	cached := c.repo.Log.NewCursor()
+	cached.AuthorizedSince = c.grant.HeldSince
+	if err := cached.Advance(c.ctx, repolog.Bounded); err != nil {
+		return nil, nil, err
+	}
+	if cached.State.Exists() {
+		reader := browse.NewReader(c.repo.Log, cached.State, c.repo.OpenObjects(cached.State))
+		commit, err := reader.ResolveCommit(c.ctx, position.To)
+		if err == nil && position.From != "" {
+			_, err = reader.ResolveCommit(c.ctx, position.From)
+		}
+		if err == nil {
+			return reader, commit, nil
+		}
+	}
+	return c.openCommit(position.To)
 }

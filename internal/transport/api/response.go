@@ -13,19 +13,22 @@ import (
 )
 
 // writeResult returns err if it is not nil, and otherwise responds with value.
-// The response to a GET has the hash of its body as its ETag.
 func (c *call) writeResult(status int, value any, err error) error {
 	if err != nil {
 		return err
 	}
-	body := encodeJSON(value)
+	c.writeEncoded(status, encodeJSON(value))
+	return nil
+}
+
+// writeEncoded gives the response to a GET the hash of body as its ETag.
+func (c *call) writeEncoded(status int, body []byte) {
 	isRead := c.request.Method == http.MethodGet || c.request.Method == http.MethodHead
 	if isRead && c.respondIfUnmodified(computeETag(body)) {
-		return nil
+		return
 	}
-	c.reservation.Shrink(int64(len(body)))
+	c.reservation.Shrink(int64(cap(body)))
 	writeJSON(c.response, status, body)
-	return nil
 }
 
 func computeETag(content []byte) string {
@@ -70,13 +73,4 @@ func writeJSON(response http.ResponseWriter, status int, body []byte) {
 	response.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	response.WriteHeader(status)
 	_, _ = response.Write(body) // Only a disconnected client fails.
-}
-
-// mapItems never returns nil, which JSON would show as null.
-func mapItems[Input, Output any](inputs []Input, convert func(Input) Output) []Output {
-	outputs := make([]Output, len(inputs))
-	for index, input := range inputs {
-		outputs[index] = convert(input)
-	}
-	return outputs
 }

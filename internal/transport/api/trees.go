@@ -2,52 +2,42 @@ package api
 
 import (
 	"cmp"
-	"fmt"
-	"net/http"
+	"encoding/base64"
+	"strconv"
 	"unicode/utf8"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/service/browse"
 )
 
-type pathBody struct {
-	Path string `json:"path"`
-	// PathBase64 holds the exact bytes of a path that is not valid UTF-8.
-	PathBase64 []byte `json:"path_base64,omitempty"`
-}
-
-func newPathBody(path string) pathBody {
-	if utf8.ValidString(path) {
-		return pathBody{Path: path}
+// addPath also adds the exact bytes of a path that is not valid UTF-8.
+func (w *jsonWriter) addPath(path string) {
+	addString(w, "path", path)
+	if !utf8.ValidString(path) {
+		addString(w, "path_base64", base64.StdEncoding.EncodeToString([]byte(path)))
 	}
-	return pathBody{Path: path, PathBase64: []byte(path)}
 }
 
-type objectBody struct {
-	Type string `json:"type"`
-	Mode string `json:"mode"`
-	ID   string `json:"id"`
-}
-
-// newObjectBody returns nil for the zero ID.
-func newObjectBody(mode object.Mode, id object.ID) *objectBody {
-	if id.IsZero() {
-		return nil
+func (w *jsonWriter) addObjectMembers(mode object.Mode, id object.ID) {
+	addString(w, "type", mode.GetType().String())
+	w.startValue("mode")
+	w.data = append(w.data, '"')
+	for shift := 15; shift >= 0; shift -= 3 { // Six octal digits.
+		w.data = append(w.data, '0'+byte(mode>>shift&7))
 	}
-	return &objectBody{Type: mode.GetType().String(), Mode: fmt.Sprintf("%06o", uint16(mode)), ID: id.String()}
+	w.data = append(w.data, '"')
+	w.addID("id", id)
 }
 
-type entryBody struct {
-	pathBody
-	objectBody
-	// Size is set for blobs.
-	Size *int64 `json:"size,omitempty"`
-}
-
-type entryList struct {
-	Commit  string      `json:"commit"`
-	Entries []entryBody `json:"entries"`
-	pageLink
+func (w *jsonWriter) addEntry(entry *browse.Entry, size int64) {
+	w.openContainer("", '{')
+	w.addPath(entry.Path)
+	w.addObjectMembers(entry.Mode, entry.ID)
+	if entry.Mode.GetType() == object.TypeBlob {
+		w.startValue("size")
+		w.data = strconv.AppendInt(w.data, size, 10)
+	}
+	w.closeContainer('}')
 }
 
 func listTree(c *call) error {
@@ -56,7 +46,7 @@ func listTree(c *call) error {
 	if err := cmp.Or(pageErr, flagErr); err != nil {
 		return err
 	}
-	reader, commit, err := c.openCommit(cmp.Or(page.To, c.query.Get("revision")))
+	reader, commit, err := c.openPage(page.cursor, c.query.Get("revision"))
 	if err != nil {
 		return err
 	}
@@ -78,12 +68,13 @@ func listTree(c *call) error {
 	if err != nil {
 		return err
 	}
-	list := entryList{Commit: page.To, Entries: make([]entryBody, len(entries)), pageLink: link}
-	for index, entry := range entries {
-		list.Entries[index] = entryBody{pathBody: newPathBody(entry.Path), objectBody: *newObjectBody(entry.Mode, entry.ID)}
-		if entry.Mode.GetType() == object.TypeBlob {
-			list.Entries[index].Size = &sizes[index]
+	c.writePage(link, func(w *jsonWriter) {
+		w.addID("commit", commit.ID)
+		w.openContainer("entries", '[')
+		for index := range entries {
+			w.addEntry(&entries[index], sizes[index])
 		}
-	}
-	return c.writeResult(http.StatusOK, list, nil)
+		w.closeContainer(']')
+	})
+	return nil
 }
