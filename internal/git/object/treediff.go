@@ -29,12 +29,12 @@ func VisitChangedEntries(format Format, content, base []byte, visit func(entry T
 	}
 }
 
-// VisitTreeDifferences calls visit for each name whose entries in two trees differ. The side
+// VisitTreeDifferences calls visit, until it returns false, for each name whose entries in two trees differ. The side
 // that lacks the name has the zero entry, and a tree never replaces a file: that is two calls.
 // Unless both trees are results of NormalizeTree, it may report an unchanged entry as deleted and added.
-func VisitTreeDifferences(format Format, oldTree, newTree []byte, visit func(oldEntry, newEntry TreeEntry)) error {
+func VisitTreeDifferences(format Format, oldTree, newTree []byte, visit func(oldEntry, newEntry TreeEntry) bool) error {
 	before, after := NewTreeScanner(format, oldTree), NewTreeScanner(format, newTree)
-	for {
+	for continues := true; continues; {
 		skipCommonEntries(&before, &after)
 		oldRest, newRest := before.rest, after.rest
 		hasOld, hasNew := before.Scan(), after.Scan()
@@ -43,14 +43,15 @@ func VisitTreeDifferences(format Format, oldTree, newTree []byte, visit func(old
 			return cmp.Or(before.err, after.err)
 		case !hasNew || hasOld && order < 0:
 			after.rest = newRest
-			visit(before.Entry, TreeEntry{})
+			continues = visit(before.Entry, TreeEntry{})
 		case !hasOld || order > 0:
 			before.rest = oldRest
-			visit(TreeEntry{}, after.Entry)
+			continues = visit(TreeEntry{}, after.Entry)
 		case before.Entry.ID != after.Entry.ID || before.Entry.Mode.Canonicalize() != after.Entry.Mode.Canonicalize():
-			visit(before.Entry, after.Entry)
+			continues = visit(before.Entry, after.Entry)
 		}
 	}
+	return nil
 }
 
 // skipCommonEntries advances both scanners past the entries that they share byte for byte.

@@ -39,3 +39,14 @@ func FindTreeEntry(format Format, content []byte, name string) TreeEntry {
 		content = content[min(nameEnd+1+idSize, len(content)):]
 	}
 }
+
+// SkipTreeEntries returns the rest of a result of NormalizeTree, without the first
+// entries whose names, with "/" appended to that of a tree, are less than minName. It keeps a tree that contains the path minName.
+func SkipTreeEntries(format Format, content []byte, minName string) []byte {
+	for scanner, limit := NewTreeScanner(format, content), []byte(minName); scanner.Scan(); content = scanner.rest {
+		if compareEntryNames(scanner.Entry.Name, scanner.Entry.Mode, limit, ModeFile) >= 0 {
+			break
+		}
+	}
+	return content
+}

@@ -77,16 +77,46 @@ func (s *Snapshot) ReadTypedObject(ctx context.Context, id object.ID, expectedTy
 	return content, err
 }
 
+// minSharedDirectoryBytes is the size, about 1,000 entries, from which a directory spans several pages of a listing.
+const minSharedDirectoryBytes = 32 << 10
+
+// directoryVariant keys the result of ReadDirectory.
+type directoryVariant struct{}
+
 // ReadDirectory returns the tree id as object.NormalizeTree does. The zero ID stands for the empty tree.
-func (s *Snapshot) ReadDirectory(ctx context.Context, id object.ID) ([]byte, error) {
+func (s *Snapshot) ReadDirectory(ctx context.Context, id object.ID) (content []byte, err error) {
 	if id.IsZero() {
 		return nil, nil
 	}
-	content, err := s.ReadTypedObject(ctx, id, object.TypeTree)
+	err = s.runOne(ctx, func(reader *packreader.Reader, access *blockcache.Access) error {
+		content, err = readDirectory(reader, access, id)
+		return err
+	})
+	return content, err
+}
+
+func readDirectory(reader *packreader.Reader, access *blockcache.Access, id object.ID) ([]byte, error) {
+	var row storedpack.Row
+	at, err := reader.LocatePrefetched(access, id, &row)
 	if err != nil {
 		return nil, err
 	}
-	return object.NormalizeTree(s.GetFormat(), content)
+	var shared *packreader.DerivedCache
+	if row.Size >= minSharedDirectoryBytes {
+		shared = reader.Derived
+	}
+	key := packreader.NewDerivedKey(reader.Packs, at, directoryVariant{})
+	if content, isFound := packreader.GetDerived[[]byte](shared, key); isFound {
+		return content, nil
+	}
+	content, err := reader.Contents.ReadTyped(access, at, object.TypeTree)
+	if err == nil {
+		content, err = object.NormalizeTree(reader.Packs.Format, content)
+	}
+	if err == nil {
+		shared.Set(key, content, cap(content))
+	}
+	return content, err
 }
 
 // VisitObjects calls visit, in no fixed order, with the index and content of each of ids, which must

@@ -103,6 +103,8 @@ func (w *Walker) addFallbackVersions(ctx context.Context, hints packgen.DeltaHin
 type hintCollector struct {
 	packgen.DeltaHints
 	selected *reach.Set
+	// hasOldVersion has the new side of each change that was queued, and whether one of them had an old side of its type.
+	hasOldVersion map[object.ID]bool
 	// pending holds the changes that have not been tested against selected.
 	pending []Change
 	// directories holds the changed trees to compare next.
@@ -114,7 +116,7 @@ type hintCollector struct {
 func (w *Walker) findDeltaHints(ctx context.Context, history *missingHistory, baseTrees map[object.ID]object.ID, selected *reach.Set) (packgen.DeltaHints, error) {
 	collector := hintCollector{
 		DeltaHints: packgen.DeltaHints{ClientVersions: map[object.ID]object.ID{}, Paths: map[object.ID]string{}},
-		selected:   selected,
+		selected:   selected, hasOldVersion: map[object.ID]bool{},
 	}
 	pairs := history.listTreePairs(baseTrees)
 	// The comparison would otherwise wait for the store at each directory level.
@@ -123,12 +125,13 @@ func (w *Walker) findDeltaHints(ctx context.Context, history *missingHistory, ba
 			return packgen.DeltaHints{}, err
 		}
 	}
+	differ := treeDiffer{objects: w.objects, isApproximate: true, isSkipped: collector.isRedundant}
 	collector.pending = pairs
 	err := collector.addPendingChanges(ctx)
 	for err == nil && len(collector.directories) > 0 {
 		level := collector.directories
 		collector.directories = nil
-		err = treeDiffer{objects: w.objects, isApproximate: true}.walkChanges(ctx, level, func(change Change) (bool, error) { return false, collector.queueChange(ctx, change) })
+		err = differ.walkChanges(ctx, level, func(change Change) (bool, error) { return false, collector.queueChange(ctx, change) })
 		if err == nil {
 			err = collector.addPendingChanges(ctx)
 		}
@@ -147,11 +150,18 @@ func (h *missingHistory) listTreePairs(baseTrees map[object.ID]object.ID) (pairs
 	return pairs
 }
 
+// isRedundant reports whether change can add no hint. Every commit repeats the changes of its ancestors to the base tree.
+func (c *hintCollector) isRedundant(change Change) bool {
+	hasOldVersion, isQueued := c.hasOldVersion[change.NewID]
+	return change.NewID.IsZero() || change.NewMode.GetType() == object.TypeCommit || hasOldVersion || isQueued && change.OldID.IsZero()
+}
+
 func (c *hintCollector) queueChange(ctx context.Context, change Change) error {
-	if change.NewID.IsZero() || change.NewMode.GetType() == object.TypeCommit || len(change.Path) > maxPathLength {
+	if len(change.Path) > maxPathLength {
 		return nil
 	}
-	if c.pending = append(c.pending, change); len(c.pending) < maxPendingChanges {
+	c.pending, c.hasOldVersion[change.NewID] = appendChange(c.pending, change), change.OldMode.GetType() == change.NewMode.GetType()
+	if len(c.pending) < maxPendingChanges {
 		return nil
 	}
 	return c.addPendingChanges(ctx)

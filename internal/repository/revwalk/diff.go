@@ -46,7 +46,7 @@ func (w *Walker) DiffTrees(ctx context.Context, oldTree, newTree object.ID, maxC
 			return false, fmt.Errorf("%w: a path exceeds the limit of %d bytes", ErrTooManyChanges, maxPathLength)
 		}
 		if !change.isTree() {
-			changes = append(changes, change)
+			changes = appendChange(changes, change)
 		}
 		return true, nil
 	})
@@ -62,6 +62,8 @@ type treeDiffer struct {
 	objects *odb.Snapshot
 	// isApproximate saves parsing every entry. Malformed trees may then give additional changes.
 	isApproximate bool
+	// isSkipped, unless nil, selects the changes, without their paths, that walkChanges does not visit.
+	isSkipped func(Change) bool
 }
 
 // walkChanges compares the pairs of trees in level, breadth first, and visits
@@ -73,18 +75,21 @@ func (d treeDiffer) walkChanges(ctx context.Context, level []Change, visit func(
 		}
 		var nextLevel []Change
 		for _, directory := range level {
-			changes, err := d.compareTrees(ctx, directory, func([]byte, bool) bool { return true })
-			if err != nil {
-				return err
-			}
-			for _, change := range changes {
-				descend, err := visit(change)
-				if err != nil {
-					return err
+			var visitErr error
+			err := d.compareTrees(ctx, directory, "", func(change Change, name []byte) bool {
+				if d.isSkipped != nil && d.isSkipped(change) {
+					return true
 				}
+				change.Path = joinPath(directory.Path, name)
+				var descend bool
+				descend, visitErr = visit(change)
 				if descend && change.isTree() {
 					nextLevel = append(nextLevel, change)
 				}
+				return visitErr == nil
+			})
+			if err := cmp.Or(err, visitErr); err != nil {
+				return err
 			}
 		}
 		level = nextLevel
@@ -100,17 +105,17 @@ func (d treeDiffer) prefetchDirectories(ctx context.Context, directories []Chang
 	return d.objects.Prefetch(ctx, slices.DeleteFunc(trees, object.ID.IsZero))
 }
 
-// childFilter selects among the differing children of a directory, which it receives in order.
-type childFilter func(name []byte, isTree bool) bool
-
-// compareTrees returns the direct children of directory that differ and pass keep.
-func (d treeDiffer) compareTrees(ctx context.Context, directory Change, keep childFilter) (changes []Change, _ error) {
+// compareTrees calls visit, in order and until it returns false, for the direct children of directory that differ. They have no Path.
+// minName is that of object.SkipTreeEntries.
+func (d treeDiffer) compareTrees(ctx context.Context, directory Change, minName string, visit func(change Change, name []byte) bool) error {
 	oldTree, oldErr := d.readTree(ctx, directory.OldID)
 	newTree, newErr := d.readTree(ctx, directory.NewID)
 	if err := cmp.Or(oldErr, newErr); err != nil {
-		return nil, err
+		return err
 	}
-	err := object.VisitTreeDifferences(d.objects.GetFormat(), oldTree, newTree, func(oldEntry, newEntry object.TreeEntry) {
+	format := d.objects.GetFormat()
+	oldTree, newTree = object.SkipTreeEntries(format, oldTree, minName), object.SkipTreeEntries(format, newTree, minName)
+	return object.VisitTreeDifferences(format, oldTree, newTree, func(oldEntry, newEntry object.TreeEntry) bool {
 		change, name := Change{OldID: oldEntry.ID, NewID: newEntry.ID}, oldEntry.Name
 		if !oldEntry.ID.IsZero() {
 			change.OldMode = oldEntry.Mode.Canonicalize()
@@ -118,12 +123,8 @@ func (d treeDiffer) compareTrees(ctx context.Context, directory Change, keep chi
 		if !newEntry.ID.IsZero() {
 			change.NewMode, name = newEntry.Mode.Canonicalize(), newEntry.Name
 		}
-		if keep(name, change.isTree()) {
-			change.Path = joinPath(directory.Path, name)
-			changes = append(changes, change)
-		}
+		return visit(change, name)
 	})
-	return changes, err
 }
 
 func (d treeDiffer) readTree(ctx context.Context, id object.ID) ([]byte, error) {
@@ -138,4 +139,12 @@ func joinPath(directory string, name []byte) string {
 		return string(name)
 	}
 	return directory + "/" + string(name)
+}
+
+// appendChange doubles the capacity, where append would add a quarter and so allocate five times the final size.
+func appendChange(changes []Change, change Change) []Change {
+	if len(changes) == cap(changes) {
+		changes = slices.Grow(changes, len(changes)+1)
+	}
+	return append(changes, change)
 }

@@ -3,7 +3,7 @@ package revwalk
 import (
 	"context"
 	"fmt"
-	"slices"
+	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
 )
@@ -34,24 +34,32 @@ type diffPage struct {
 	count          int
 	changes        []Change
 	directoryCount int
+	// stack holds the children of the directories that are being added.
+	stack []Change
 }
 
 func (p *diffPage) addDirectory(ctx context.Context, directory Change) error {
 	if p.directoryCount++; p.directoryCount > maxDirectoriesPerPage || len(directory.Path) > maxPathLength {
 		return fmt.Errorf("%w: the limits are %d directories per page and %d bytes per path", ErrTooManyChanges, maxDirectoriesPerPage, maxPathLength)
 	}
-	children, err := p.compareTrees(ctx, directory, p.newChildFilter(directory))
+	children, err := p.listChildren(ctx, directory)
 	if err != nil {
 		return err
 	}
-	subdirectories := slices.DeleteFunc(slices.Clone(children), func(child Change) bool { return !child.isTree() })
+	defer func() { p.stack = p.stack[:len(p.stack)-len(children)] }()
+	var subdirectories []Change
+	for _, child := range children {
+		if child.isTree() {
+			subdirectories = append(subdirectories, child)
+		}
+	}
 	visitedCount := 0
 	for _, child := range children {
 		if len(p.changes) == p.count {
 			break
 		}
 		if !child.isTree() {
-			p.changes = append(p.changes, child)
+			p.changes = appendChange(p.changes, child)
 			continue
 		}
 		if visitedCount%siblingPrefetchCount == 0 {
@@ -67,24 +75,24 @@ func (p *diffPage) addDirectory(ctx context.Context, directory Change) error {
 	return nil
 }
 
-// newChildFilter drops the children of directory in which no path is greater
-// than p.after, and those that follow enough files to fill the page.
-func (p *diffPage) newChildFilter(directory Change) childFilter {
-	sortKey, remainingCount := []byte(joinPath(directory.Path, nil)), p.count-len(p.changes)
-	prefixLength := len(sortKey)
-	return func(name []byte, isTree bool) bool {
-		if remainingCount == 0 {
-			return false
-		}
-		sortKey = append(sortKey[:prefixLength], name...)
-		if isTree {
-			sortKey = append(sortKey, '/')
-			return string(sortKey) >= p.after[:min(len(sortKey), len(p.after))]
-		}
-		isInPage := string(sortKey) > p.after
-		if isInPage {
+// listChildren appends to p.stack the changed children of directory. It omits those in which
+// no path is greater than p.after, and those that follow enough files to fill the page.
+func (p *diffPage) listChildren(ctx context.Context, directory Change) ([]Change, error) {
+	var after string
+	if rest, isInside := strings.CutPrefix(p.after, joinPath(directory.Path, nil)); isInside {
+		after = rest
+	}
+	start, remainingCount := len(p.stack), p.count-len(p.changes)
+	err := p.compareTrees(ctx, directory, after, func(change Change, name []byte) bool {
+		if !change.isTree() {
+			if string(name) == after {
+				return true
+			}
 			remainingCount--
 		}
-		return isInPage
-	}
+		change.Path = joinPath(directory.Path, name)
+		p.stack = appendChange(p.stack, change)
+		return remainingCount > 0
+	})
+	return p.stack[start:], err
 }

@@ -16,6 +16,8 @@ import (
 // commitsPerYield is the number of commits, a fraction of a millisecond, after which a walk checks its context.
 const commitsPerYield = 256
 
+const maxNodesPerAllocation = 128
+
 // Commit is a node of the commit graph. A Walker returns one pointer per ID.
 type Commit struct {
 	ID object.ID
@@ -51,8 +53,9 @@ func (t *commitTable[T]) set(commit *Commit, value T) {
 // commitGraph reads each commit once. One that is in memory is read by itself. Only one that
 // needs the store starts a batch, which also reads ahead: see journal/merge-histories.md.
 type commitGraph struct {
-	objects *odb.Snapshot
-	nodes   map[object.ID]*Commit
+	objects     *odb.Snapshot
+	nodes       map[object.ID]*Commit
+	unusedNodes []Commit
 	// frontier includes the unread parents of all commits that have been read.
 	frontier []*Commit
 	// usedCount is the number of calls of readNode.
@@ -68,7 +71,11 @@ type commitGraph struct {
 func (g *commitGraph) getOrAddNode(id object.ID) *Commit {
 	node := g.nodes[id]
 	if node == nil {
-		node = &Commit{ID: id, index: int32(len(g.nodes)), location: packlist.NoLocation}
+		if len(g.unusedNodes) == 0 {
+			g.unusedNodes = make([]Commit, min(len(g.nodes)+1, maxNodesPerAllocation))
+		}
+		node, g.unusedNodes = &g.unusedNodes[0], g.unusedNodes[1:]
+		node.ID, node.index, node.location = id, int32(len(g.nodes)), packlist.NoLocation
 		g.nodes[id] = node
 	}
 	return node

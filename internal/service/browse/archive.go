@@ -2,6 +2,7 @@ package browse
 
 import (
 	"archive/tar"
+	"bufio"
 	"cmp"
 	"context"
 	"fmt"
@@ -22,6 +23,8 @@ const (
 	maxPathCount = 1_000_000
 	// maxPrefetchSize bounds the inflated bytes of the files that are loaded in parallel.
 	maxPrefetchSize = 16 << 20
+	// outputBufferSize joins the writes of the compressor, which have about 250 bytes.
+	outputBufferSize = 64 << 10
 	// maxLinkTargetSize is PATH_MAX.
 	maxLinkTargetSize = 4096
 )
@@ -59,7 +62,8 @@ func (r *Reader) PrepareArchive(ctx context.Context, commit *Commit, directory E
 
 // Write streams the archive to output.
 func (a *Archive) Write(ctx context.Context, output io.Writer) error {
-	compressor, _ := gzip.NewWriterLevel(output, gzip.BestSpeed) // Only an invalid level fails.
+	buffered := bufio.NewWriterSize(output, outputBufferSize)
+	compressor, _ := gzip.NewWriterLevel(buffered, gzip.BestSpeed) // Only an invalid level fails.
 	archive := tar.NewWriter(compressor)
 	a.buffer = make([]byte, 32<<10)
 	prefetchedCount := 0
@@ -77,7 +81,7 @@ func (a *Archive) Write(ctx context.Context, output io.Writer) error {
 			return fmt.Errorf("archive %q: %w", entry.Path, err)
 		}
 	}
-	return cmp.Or(archive.Close(), compressor.Close())
+	return cmp.Or(archive.Close(), compressor.Close(), buffered.Flush())
 }
 
 func (a *Archive) findBatchEnd(first int) int {

@@ -21,7 +21,7 @@ type HistoryQuery struct {
 
 // ListHistory returns one page, and the Start of the next one or zero. With a
 // Path, a short or empty page need not be the last.
-func (r *Reader) ListHistory(ctx context.Context, query HistoryQuery) (commits []*Commit, next revwalk.HistoryPosition, err error) {
+func (r *Reader) ListHistory(ctx context.Context, query HistoryQuery) (commits []Commit, next revwalk.HistoryPosition, err error) {
 	var ids []object.ID
 	if names := SplitPath(query.Path); len(names) > 0 {
 		ids, next, err = r.listPathHistory(ctx, query.Start, names, query.Limit)
@@ -34,10 +34,10 @@ func (r *Reader) ListHistory(ctx context.Context, query HistoryQuery) (commits [
 	if err != nil {
 		return nil, next, err
 	}
-	commits = make([]*Commit, len(ids))
+	commits = make([]Commit, len(ids))
 	return commits, next, r.objects.VisitObjects(ctx, ids, object.TypeCommit, func(index int, content []byte) error {
 		commit, err := object.ParseCommit(r.state.Format, content)
-		commits[index] = &Commit{ID: ids[index], Commit: commit}
+		commits[index] = Commit{ID: ids[index], Commit: commit}
 		return err
 	})
 }

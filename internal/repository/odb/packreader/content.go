@@ -3,6 +3,7 @@ package packreader
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
@@ -16,6 +17,13 @@ var errIndexMismatch = errors.New("the entry contradicts the index")
 // MaxBufferedEntryBytes is the largest entry that is loaded ahead of its use, or held in memory to be copied.
 const MaxBufferedEntryBytes = 8 << 20
 
+// minPooledBytes and maxPooledBytes bound the objects that are rebuilt in reused memory.
+// A smaller one costs less to allocate than to rebuild: see journal/read-cpu.md.
+const (
+	minPooledBytes = 4 << 10
+	maxPooledBytes = 2 << 20
+)
+
 // ContentReader inflates objects and applies their deltas.
 type ContentReader struct {
 	index *Index
@@ -24,9 +32,20 @@ type ContentReader struct {
 
 // Load loads the entries that Read needs for the same location.
 func (c *ContentReader) Load(access *blockcache.Access, at packlist.Location) error {
-	_, err := c.loadChain(access, at)
+	buffers := chainBufferPool.Get().(*chainBuffers)
+	defer chainBufferPool.Put(buffers)
+	_, err := c.loadChain(access, at, buffers)
 	return err
 }
+
+// chainBuffers is the memory that one read of a chain does not retain.
+type chainBuffers struct {
+	links   []chainLink
+	delta   []byte
+	objects [2][]byte
+}
+
+var chainBufferPool = sync.Pool{New: func() any { return new(chainBuffers) }}
 
 // deltaChain is the entries that an object is computed from.
 type deltaChain struct {
@@ -44,8 +63,9 @@ type chainLink struct {
 }
 
 // loadChain loads all entries of a chain at once, unless it has a large blob.
-func (c *ContentReader) loadChain(access *blockcache.Access, at packlist.Location) (deltaChain, error) {
-	chain, err := c.findChain(access, at)
+func (c *ContentReader) loadChain(access *blockcache.Access, at packlist.Location, buffers *chainBuffers) (deltaChain, error) {
+	chain, err := c.findChain(access, at, buffers.links)
+	buffers.links = chain.links
 	if err != nil || chain.hasLargeBlob() {
 		return chain, err
 	}
@@ -58,8 +78,9 @@ func (c *ContentReader) loadChain(access *blockcache.Access, at packlist.Locatio
 	return chain, access.Require(spans...)
 }
 
-// findChain follows the delta bases in the index.
-func (c *ContentReader) findChain(access *blockcache.Access, at packlist.Location) (chain deltaChain, err error) {
+// findChain follows the delta bases in the index. The result reuses the memory of links.
+func (c *ContentReader) findChain(access *blockcache.Access, at packlist.Location, links []chainLink) (chain deltaChain, err error) {
+	chain.links = links[:0]
 	var position uint32
 	if chain.stored, position, err = c.index.OpenLocation(at); err != nil {
 		return chain, err
@@ -82,7 +103,9 @@ func (c *ContentReader) findChain(access *blockcache.Access, at packlist.Locatio
 
 // Read returns an object's content, which callers must not modify.
 func (c *ContentReader) Read(access *blockcache.Access, at packlist.Location) ([]byte, error) {
-	chain, err := c.loadChain(access, at)
+	buffers := chainBufferPool.Get().(*chainBuffers)
+	defer chainBufferPool.Put(buffers)
+	chain, err := c.loadChain(access, at, buffers)
 	if err != nil {
 		return nil, err
 	}
@@ -96,18 +119,31 @@ func (c *ContentReader) Read(access *blockcache.Access, at packlist.Location) ([
 		if err != nil {
 			return nil, err
 		}
-		if content, err = decodeEntry(chain.stored.Format, entry, &link.row, content); err != nil {
+		output, isRetained := []byte{}, chain.isRetained(index)
+		if !isRetained {
+			output = buffers.objects[index%2][:0]
+		}
+		if content, err = buffers.decodeEntry(output, chain.stored.Format, entry, &link.row, content); err != nil {
 			return nil, chain.stored.NewDamageError("object %s: %w", link.row.GetID(), err)
 		}
-		if link.row.Type == object.TypeTree || index > 0 || link.row.Base != storedpack.NoBase {
+		if !isRetained {
+			buffers.objects[index%2] = content
+		} else if link.row.Type == object.TypeTree || index > 0 || link.row.Base != storedpack.NoBase {
 			c.cache.setContent(link.at, content)
 		}
 	}
 	return content, nil
 }
 
-// decodeEntry returns the object in entry, which is a delta against base if row says so.
-func decodeEntry(format object.Format, entry []byte, row *storedpack.Row, base []byte) ([]byte, error) {
+// isRetained reports whether the link at index gets memory of its own, and may be cached. Of large objects those are
+// the ends and the powers of two, so a later read of any link applies at most as many deltas as its index.
+func (c *deltaChain) isRetained(index int) bool {
+	size := c.links[index].row.Size
+	return index&(index-1) == 0 || index == len(c.links)-1 || size < minPooledBytes || size > maxPooledBytes
+}
+
+// decodeEntry appends to output the object in entry, which is a delta against base if row says so.
+func (b *chainBuffers) decodeEntry(output []byte, format object.Format, entry []byte, row *storedpack.Row, base []byte) ([]byte, error) {
 	header, headerLength, err := pack.ParseEntryHeader(format, entry)
 	if err != nil {
 		return nil, err
@@ -115,17 +151,29 @@ func decodeEntry(format object.Format, entry []byte, row *storedpack.Row, base [
 	if header.IsDelta() != (row.Base != storedpack.NoBase) {
 		return nil, errIndexMismatch
 	}
-	content, _, err := pack.Inflate([]byte{}, entry[headerLength:], header.Size)
-	if err == nil && header.IsDelta() {
-		if _, size, _, _ := pack.ParseDeltaSizes(content); size != row.Size {
-			return nil, errIndexMismatch
-		}
-		content, err = pack.ApplyDelta([]byte{}, base, content)
+	if header.IsDelta() {
+		output, err = b.applyDelta(output, base, entry[headerLength:], header.Size, row.Size)
+	} else {
+		output, _, err = pack.Inflate(output, entry[headerLength:], header.Size)
 	}
-	if err == nil && int64(len(content)) != row.Size {
+	if err == nil && int64(len(output)) != row.Size {
 		return nil, errIndexMismatch
 	}
-	return content, err
+	return output, err
+}
+
+func (b *chainBuffers) applyDelta(output, base, compressed []byte, deltaSize, resultSize int64) ([]byte, error) {
+	delta, _, err := pack.Inflate(b.delta[:0], compressed, deltaSize)
+	if err != nil {
+		return nil, err
+	}
+	if deltaSize <= maxPooledBytes {
+		b.delta = delta
+	}
+	if _, size, _, _ := pack.ParseDeltaSizes(delta); size != resultSize {
+		return nil, errIndexMismatch
+	}
+	return pack.ApplyDelta(output, base, delta)
 }
 
 func (c *ContentReader) ReadTyped(access *blockcache.Access, at packlist.Location, expected object.Type) ([]byte, error) {

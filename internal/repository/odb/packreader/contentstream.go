@@ -19,7 +19,7 @@ const maxInflatedStreamBytes = 1 << 20
 // Open returns a reader of an object's content, which needs little memory however large the object is.
 func (c *ContentReader) Open(ctx context.Context, at packlist.Location) (io.ReadCloser, error) {
 	access := c.index.Blocks.NewAccess(ctx)
-	chain, err := c.findChain(access, at)
+	chain, err := c.findChain(access, at, nil)
 	if err != nil {
 		return nil, err
 	}

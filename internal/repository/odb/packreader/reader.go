@@ -68,7 +68,7 @@ func (r *Reader) Prefetch(ctx context.Context, ids []object.ID) error {
 // ReadObject returns an object's content, which callers must not modify, or ErrNotFound.
 func (r *Reader) ReadObject(access *blockcache.Access, id object.ID) (object.Type, []byte, error) {
 	var row storedpack.Row
-	at, err := r.locatePrefetched(access, id, &row)
+	at, err := r.LocatePrefetched(access, id, &row)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -76,8 +76,8 @@ func (r *Reader) ReadObject(access *blockcache.Access, id object.ID) (object.Typ
 	return row.Type, content, err
 }
 
-// locatePrefetched is Locator.RequireLocation. It searches no lookup table for an ID of the last Prefetch.
-func (r *Reader) locatePrefetched(access *blockcache.Access, id object.ID, row *storedpack.Row) (packlist.Location, error) {
+// LocatePrefetched is Locator.RequireLocation. It searches no lookup table for an ID of the last Prefetch.
+func (r *Reader) LocatePrefetched(access *blockcache.Access, id object.ID, row *storedpack.Row) (packlist.Location, error) {
 	if locations := r.prefetched.Load(); locations != nil {
 		if at, isFound := (*locations)[id]; isFound {
 			return at, r.ReadRow(access, at, row)

@@ -27,16 +27,17 @@ func listChangedEntries(format object.Format, tree []byte, parents [][]byte) ([]
 
 // listAddedEntries returns the trees and blobs of tree that base lacks.
 func listAddedEntries(format object.Format, tree, base []byte) (added []changedEntry, err error) {
-	err = object.VisitTreeDifferences(format, base, tree, func(oldEntry, newEntry object.TreeEntry) {
+	err = object.VisitTreeDifferences(format, base, tree, func(oldEntry, newEntry object.TreeEntry) bool {
 		entryType := newEntry.Mode.GetType()
 		if newEntry.ID.IsZero() || entryType == object.TypeCommit {
-			return
+			return true
 		}
 		entry := changedEntry{id: newEntry.ID, isTree: entryType == object.TypeTree}
 		if oldEntry.Mode.GetType() == entryType {
 			entry.replaced = []object.ID{oldEntry.ID}
 		}
 		added = append(added, entry)
+		return true
 	})
 	return added, err
 }
