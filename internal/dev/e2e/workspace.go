@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -64,7 +65,7 @@ func (w *Workspace) WithEnv(variables ...string) *Workspace {
 // NewCommand returns a command that is killed when ctx is canceled.
 func (w *Workspace) NewCommand(ctx context.Context, program string, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, program, arguments...)
-	command.Dir, command.Env, command.WaitDelay = w.Directory, w.environment, 5*time.Second
+	command.Dir, command.Env, command.WaitDelay = w.Directory, w.environment, 30*time.Second
 	return command
 }
 
@@ -76,7 +77,9 @@ func (w *Workspace) TryRun(input, program string, arguments ...string) Result {
 	var stdout, stderr strings.Builder
 	command := w.NewCommand(ctx, program, arguments...)
 	command.Stdin, command.Stdout, command.Stderr = strings.NewReader(input), &stdout, &stderr
-	if err := errors.Join(command.Run(), ctx.Err()); command.ProcessState.ExitCode() < 0 {
+	err := errors.Join(command.Run(), ctx.Err())
+	assert.NotErrorIs(w.t, err, exec.ErrWaitDelay, "the output of %s may be truncated", program)
+	if command.ProcessState.ExitCode() < 0 {
 		stderr.WriteString(err.Error())
 	}
 	return Result{Stdout: stdout.String(), Stderr: stderr.String(), ExitCode: command.ProcessState.ExitCode()}
