@@ -99,19 +99,20 @@ func addFollowingTags(ctx context.Context, walker *revwalk.Walker, objects *reac
 // a cached result stays valid while pushes to other refs arrive.
 func (f *fetch) getResultKey(candidateTags []repostate.Ref) resultKey {
 	request, query := f.request, &f.query
-	data := fmt.Appendf(nil, "%s\x00%d %s %t %t\x00", f.repo.Name, f.state.CreatedSlot,
+	digest := sha256.New()
+	_, _ = fmt.Fprintf(digest, "%s\x00%d %s %t %t\x00", f.repo.Name, f.state.CreatedSlot,
 		query.Filter, request.isThin, request.usesOffsetDeltas)
 	for _, ids := range [][]object.ID{
 		query.Wants.Commits, query.Wants.Trees, query.Wants.Blobs, query.Wants.Tags, object.SortIDs(query.Haves),
 		query.ClientShallow, query.ShallowUpdate.Shallow, query.ShallowUpdate.Unshallow, request.offeredTips,
 	} {
-		data = binary.AppendUvarint(data, uint64(len(ids)))
-		for _, id := range ids {
-			data = append(data, id.Bytes()...)
+		digest.Write(binary.AppendUvarint(nil, uint64(len(ids))))
+		for index := range ids {
+			digest.Write(ids[index].Bytes())
 		}
 	}
-	for _, ref := range candidateTags {
-		data = append(data, ref.ID.Bytes()...)
+	for index := range candidateTags {
+		digest.Write(candidateTags[index].ID.Bytes())
 	}
-	return sha256.Sum256(data)
+	return resultKey(digest.Sum(nil))
 }

@@ -21,6 +21,8 @@ const (
 	maxRunBytes = 1 << 20
 	// maxInitialSteps limits the steps that are allocated before their number is known.
 	maxInitialSteps = 8192
+	// batchRowCount is the number of rows that extendRunByBatch tests at once.
+	batchRowCount = 32
 )
 
 // PlanObjects plans a self-contained pack that holds each of ids once, and no other object.
@@ -59,14 +61,7 @@ func PlanPack(ctx context.Context, set *reach.Set, options Options) (*Plan, erro
 	if err != nil {
 		return nil, err
 	}
-	addObject := planner.addObject
-	err = reader.VisitRanges(ctx, others, func(rows packreader.RowRange) error {
-		if err := planner.rows.appendRange(planner.access, rows); err != nil {
-			return err
-		}
-		return rows.VisitRows(planner.access, addObject)
-	})
-	if err != nil {
+	if err := reader.VisitRanges(ctx, others, planner.addRows); err != nil {
 		return nil, err
 	}
 	planner.rows.finish(reader.Packs.Format)
@@ -92,6 +87,37 @@ type packPlanner struct {
 	forwardSteps map[packlist.Location]int32
 	// verbatimCount is the number of last entries that are adjacent and unchanged.
 	verbatimCount uint32
+}
+
+func (p *packPlanner) addRows(rows packreader.RowRange) error {
+	err := p.rows.appendRange(p.access, rows)
+	for err == nil && rows.Count > 0 {
+		var batch packreader.RowRange
+		var isAdded bool
+		batch, rows = rows.Split(batchRowCount)
+		if isAdded, err = p.extendRunByBatch(batch); !isAdded && err == nil {
+			err = batch.VisitRows(p.access, p.addObject)
+		}
+	}
+	return err
+}
+
+// extendRunByBatch is extendRun for all of rows or for none. It decodes no row.
+func (p *packPlanner) extendRunByBatch(rows packreader.RowRange) (bool, error) {
+	if p.verbatimCount < batchRowCount || !p.offsetDeltas || len(p.hints.Paths) > 0 {
+		return false, nil
+	}
+	run := &p.steps[len(p.steps)-1]
+	if run.first+run.count != rows.First || rows.Position == 0 {
+		return false, nil
+	}
+	length, err := rows.Stored.MeasureVerbatimEntries(p.access, rows.Position, rows.Count, rows.Position-p.verbatimCount)
+	if length == 0 || run.length+length > maxRunBytes {
+		return false, err
+	}
+	run.count, run.length = run.count+rows.Count, run.length+length
+	p.verbatimCount, p.byteCount = p.verbatimCount+rows.Count, p.byteCount+length
+	return true, nil
 }
 
 func (p *packPlanner) addObject(at packlist.Location, row *storedpack.Row) error {

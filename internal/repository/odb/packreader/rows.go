@@ -17,7 +17,7 @@ const maxRangeRows = 4096
 // RowRange is Count consecutive entries of one pack.
 type RowRange struct {
 	Stored          *storedpack.Pack
-	first           packlist.Location
+	First           packlist.Location
 	Position, Count uint32
 	// row is shared by the ranges of one VisitRanges.
 	row *storedpack.Row
@@ -83,8 +83,14 @@ func (x *Index) visitRangeBatch(ctx context.Context, batch []RowRange, visit fun
 
 func (r RowRange) GetSpan() blockcache.Span { return r.Stored.GetRowsSpan(r.Position, r.Count) }
 
+// Split returns the first count rows of r, or all of them, and the rest.
+func (r RowRange) Split(count uint32) (head, rest RowRange) {
+	count = min(count, r.Count)
+	return RowRange{r.Stored, r.First, r.Position, count, r.row}, RowRange{r.Stored, r.First + count, r.Position + count, r.Count - count, r.row}
+}
+
 func (r RowRange) VisitRows(access *blockcache.Access, visit func(at packlist.Location, row *storedpack.Row) error) error {
 	return r.Stored.VisitRows(access, r.Position, r.Count, r.row, func(position uint32) error {
-		return visit(r.first+position-r.Position, r.row)
+		return visit(r.First+position-r.Position, r.row)
 	})
 }

@@ -1,6 +1,7 @@
 package storedpack
 
 import (
+	"encoding/binary"
 	"fmt"
 	"sync/atomic"
 
@@ -64,6 +65,23 @@ func (p *Pack) VisitRows(access *blockcache.Access, first, count uint32, row *Ro
 		}
 	}
 	return nil
+}
+
+// MeasureVerbatimEntries returns the length of count entries from position first on, if each
+// is whole or an offset delta against a position from minBase on. Otherwise it returns 0.
+func (p *Pack) MeasureVerbatimEntries(access *blockcache.Access, first, count, minBase uint32) (int64, error) {
+	encoded, err := access.Read(p.GetRowsSpan(first, count))
+	if err != nil {
+		return 0, err
+	}
+	const baseOffset = offsetSize + attributeSize
+	offset := decodeUint40(encoded)
+	for ; len(encoded) > offsetSize; encoded = encoded[p.rowSize:] {
+		if encoded[baseOffset-1]&refDeltaFlag != 0 || binary.BigEndian.Uint32(encoded[baseOffset:]) < minBase {
+			return 0, nil
+		}
+	}
+	return max(decodeUint40(encoded)-offset, 0), nil
 }
 
 func (p *Pack) decodeRow(encoded []byte, position uint32, row *Row) error {
