@@ -18,25 +18,25 @@ const (
 	SmallPackSize = 128 << 10
 	// MinAwaitedPackCount is the number of reads that cost as many requests as a wait.
 	MinAwaitedPackCount = 2 * MergeFanIn
-	// A wait ends after minMergeTimeout and mergeTimeoutPerPack for each wanted pack, up to maxMergeTimeout.
+	// A wait ends after minMergeTimeout and mergeTimeoutPerPack for each of up to maxCountedPacks wanted packs.
 	minMergeTimeout     = 2 * time.Second
 	mergeTimeoutPerPack = 10 * time.Millisecond
-	maxMergeTimeout     = 15 * time.Second
+	maxCountedPacks     = 1300
 )
 
 // ShouldAwaitMerges reports whether a fetch of wants may read fewer packs on a later state. It does no I/O.
 func (r *Repository) ShouldAwaitMerges(state *repostate.State, wants []object.ID) bool {
 	return len(wants) >= MinAwaitedPackCount && len(state.Packs) >= MinAwaitedPackCount && r.expectsMerges() &&
-		r.countWantedPacks(state, sortKeys(wants)) >= MinAwaitedPackCount
+		r.countWantedPacks(state, sortKeys(wants), MinAwaitedPackCount) >= MinAwaitedPackCount
 }
 
 // AwaitMerges follows the log from state until few small packs hold members of wants, or
 // until their merge is overdue, as after its owner's crash.
 func (r *Repository) AwaitMerges(ctx context.Context, state *repostate.State, wants []object.ID) (err error) {
 	wantedKeys, startedAt := sortKeys(wants), time.Now()
-	wantedCount, firstSlot := r.countWantedPacks(state, wantedKeys), state.Slot
-	timeout := min(minMergeTimeout+time.Duration(wantedCount)*mergeTimeoutPerPack, maxMergeTimeout)
-	for ; wantedCount >= MergeFanIn; wantedCount = r.countWantedPacks(state, wantedKeys) {
+	wantedCount, firstSlot := r.countWantedPacks(state, wantedKeys, maxCountedPacks), state.Slot
+	timeout := minMergeTimeout + time.Duration(wantedCount)*mergeTimeoutPerPack
+	for ; wantedCount >= MergeFanIn; wantedCount = r.countWantedPacks(state, wantedKeys, MergeFanIn) {
 		if state, err = r.Log.PollState(ctx); err != nil {
 			return err
 		}
@@ -58,10 +58,13 @@ func sortKeys(ids []object.ID) []uint32 {
 	return idKeys
 }
 
-// countWantedPacks counts the small packs that a merge should replace, and whose filter has one of wantedKeys.
-func (r *Repository) countWantedPacks(state *repostate.State, wantedKeys []uint32) (count int) {
+// countWantedPacks counts, up to limit, the small packs that a merge should replace, and whose filter has one of wantedKeys.
+func (r *Repository) countWantedPacks(state *repostate.State, wantedKeys []uint32, limit int) (count int) {
 	overdueSlot := r.overdueSlot.Load()
 	for _, pack := range state.Packs {
+		if count == limit {
+			break
+		}
 		if pack.Size >= SmallPackSize || pack.Slot <= overdueSlot || pack.Condemned || state.IsInherited(pack) {
 			continue
 		}
