@@ -106,6 +106,8 @@ func (c *client) sendRequest(ctx context.Context, description string, serve func
 	}
 	if result.isLost = ctx.Err() != nil || server.ctx.Err() != nil; result.isLost {
 		c.recorder.incrementCount("reply: lost")
+		// A crash cancels its requests in the order of a map, so their clients continue at different instants.
+		time.Sleep(drawLogUniform(c.newRandom(result.description), time.Microsecond, time.Millisecond))
 	} else {
 		c.recorder.addEvent("%s: returned %v", result.description, result.err)
 	}

@@ -1,29 +1,38 @@
-//go:build !race
-
-// The race detector randomizes the scheduler, so seeds do not replay under it.
-
 package simulation_test
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/replay"
 )
 
-const replayedSeedCount = 10
+const (
+	replayedSeedCount = 10
+	maxReplayCount    = 20
+)
 
-// The runtime preempts a goroutine if the operating system stalls the process
-// for 10 ms, which can reorder one run. A third run then decides.
+// The runtime reorders a run if the process stalls for 10 ms, or if several cases of a select
+// are ready. Each leaves a seed with a few traces. An unseeded source gives a new one in every run.
 func TestSeedGivesTheSameTraceTwice(t *testing.T) {
+	if replay.HasRandomScheduler {
+		t.Skip("the race detector randomizes the scheduler")
+	}
 	firstSeed, lastSeed := getSeedRange(t, replayedSeedCount)
 	for seed := firstSeed; seed <= lastSeed; seed++ {
-		first, second := runSeed(t, seed).Trace, runSeed(t, seed).Trace
-		if !slices.Equal(first, second) {
-			t.Logf("seed %d: the first two traces differ", seed)
-			if third := runSeed(t, seed).Trace; !slices.Equal(first, third) {
-				require.Equal(t, second, third, "seed %d", seed)
+		var traces [][]string
+		for {
+			trace := runSeed(t, seed).Trace
+			if slices.ContainsFunc(traces, func(earlier []string) bool { return slices.Equal(earlier, trace) }) {
+				break
 			}
+			traces = append(traces, trace)
+			require.Less(t, len(traces), maxReplayCount, "every run of seed %d gave another trace", seed)
+			runtime.GC()
 		}
+		t.Logf("seed %d repeated a trace in run %d", seed, len(traces)+1)
 	}
 }

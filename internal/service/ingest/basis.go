@@ -33,7 +33,7 @@ func startValidationBasis(ctx context.Context, repo *repository.Repository, requ
 	b.setState(b.cursor.State)
 	cachedState, objects := b.state, b.objects
 	go func() {
-		if state, err := repo.Log.ReadState(ctx, repolog.Recent); err == nil && request.Pack != nil {
+		if state, err := repo.Log.ReadState(ctx, repolog.Recent); err == nil && ctx.Err() == nil && request.Pack != nil {
 			if state != cachedState {
 				objects = repo.NewValidationReader(state, b.firstUpdate)
 			}

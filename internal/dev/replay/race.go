@@ -1,0 +1,6 @@
+//go:build race
+
+package replay
+
+// HasRandomScheduler is true under the race detector, where no seed replays.
+const HasRandomScheduler = true
