@@ -174,5 +174,8 @@ func (w *Burst) runCase(ctx context.Context, h *Harness, burst burstCase) (*repo
 	if err != nil {
 		return nil, err
 	}
+	if burst.spread > 0 {
+		run.OfferedRate = float64(w.Pushes) / burst.spread.Seconds()
+	}
 	return run, h.finishRun(ctx, f, run)
 }
