@@ -14,9 +14,11 @@ const (
 	windowDecrease    = 3.0 / 4
 	windowIncrease    = 1.0 / 32
 	// fastWindowIncrease applies once a window exceeds the last throttled size by
-	// fastIncreaseMargin, which shows that other instances have released their share of the rate.
+	// fastIncreaseMargin, or has not shrunk for fastIncreaseDelay. Either shows that other
+	// instances have released their share of the rate, or that this one has too small a share.
 	fastWindowIncrease = 1.0 / 4
 	fastIncreaseMargin = 1
+	fastIncreaseDelay  = time.Second
 	// windowLifetime counts from the last throttled request.
 	windowLifetime = 2 * time.Second
 )
@@ -44,7 +46,7 @@ func (w *throttleWindow) resize(size float64) {
 
 // getIncrease returns the growth of size per successful request.
 func (w *throttleWindow) getIncrease() float64 {
-	if w.size > w.throttledSize+fastIncreaseMargin {
+	if w.size > w.throttledSize+fastIncreaseMargin || time.Since(w.decreasedAt) > fastIncreaseDelay {
 		return fastWindowIncrease
 	}
 	return windowIncrease

@@ -23,5 +23,8 @@ func TestWindowGrowsFasterAboveTheLastThrottledSize(t *testing.T) {
 		assert.InDelta(t, 40, addSuccesses(7*4), 0.1, "from 33, by 1/4 per success")
 		windows.shrinkWindow(prefix, time.Now())
 		assert.InDelta(t, 40, addSuccesses(10*32), 0.1, "from 30, by 1/32 per success")
+		windows.shrinkWindow(prefix, time.Now())
+		time.Sleep(fastIncreaseDelay + 1)
+		assert.InDelta(t, 32, addSuccesses(2*4), 0.1, "from 30, by 1/4 per success after fastIncreaseDelay")
 	})
 }

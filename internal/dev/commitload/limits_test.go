@@ -18,6 +18,10 @@ type limits struct {
 	// Latencies are in round trips.
 	p99, commitP99, tailP99 float64
 	drainSeconds            float64
+	// peakRate is the most pushes a second that the store admits. Goodput must reach minGoodputShare of it.
+	peakRate float64
+	// memoryKiB is the peak of the heap and the stacks per push, the store's copy included.
+	memoryKiB float64
 	// Requests are per push, and cost is in dollars per million pushes.
 	writes, reads, uploadListings, uploadReads, listedKeys, cost float64
 	// slotCount is per run.
@@ -25,6 +29,8 @@ type limits struct {
 	// unmeasuredCount is the pushes of one run that used a faulty instance.
 	unmeasuredCount float64
 }
+
+const minGoodputShare = 0.8
 
 // The long cases run only with TEST_LONG=1.
 const short, long = false, true
@@ -72,10 +78,17 @@ func (l limits) checkResult(t *testing.T, sum *result, runCount int) {
 	}
 	assert.Zero(t, sum.failureCount, "failed pushes")
 	assert.Zero(t, sum.emptySlotCount, "empty slots")
+	if replay.HasRandomScheduler {
+		return // Each run would be a new sample. The run without the race detector checks the limits.
+	}
 	checkLimit("p99", getPercentile(sum.latencies, 99), l.p99)
 	checkLimit("p99 from the upload", getPercentile(sum.commitLatencies, 99), l.commitP99)
 	checkLimit("p99 of the tail", getPercentile(sum.tailLatencies, 99), l.tailP99)
 	checkLimit("seconds to drain", sum.drainTime.Seconds(), l.drainSeconds)
+	if l.peakRate > 0 {
+		checkLimit("peak rate over goodput", l.peakRate*sum.drainSeconds/float64(sum.drainedCount), 1/minGoodputShare)
+	}
+	checkLimit("KiB per push", sum.getPerPush(sum.peakMemorySize)/1024, l.memoryKiB)
 	checkLimit("writes", sum.getPerPush(sum.writes), l.writes)
 	checkLimit("reads", sum.getPerPush(sum.reads), l.reads)
 	checkLimit("listings of uploads", sum.getPerPush(sum.uploadListings), l.uploadListings)

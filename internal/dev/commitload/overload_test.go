@@ -30,3 +30,32 @@ func TestOverloadDoesNotLowerTheDrainRate(t *testing.T) {
 		{"30 s of outage", long, scenario{store: storeModel{readQuota: 550, writeQuota: 350, outage: interval{time.Second, 31 * time.Second}}, instanceCount: 10, pushCount: 3000, spread: 31 * time.Second, retryCount: 20}, limits{drainSeconds: 43, writes: 2}},
 	})
 }
+
+// Each case offers five times the rate of one prefix for 3 s, and adds one trigger of a collapse, which lasts through the recovery.
+func TestEveryTriggerKeepsGoodputAndRecovers(t *testing.T) {
+	newCase := func(name string, peakRate int, addTrigger func(c *testCase)) testCase {
+		test := testCase{
+			name, long, scenario{store: smallQuotas, instanceCount: 10, pushCount: 5 * peakRate * 3, spread: 3 * time.Second, measuresRecovery: true},
+			limits{peakRate: float64(peakRate), tailP99: 10, memoryKiB: 40},
+		}
+		addTrigger(&test)
+		return test
+	}
+	checkCases(t, 1, []testCase{
+		newCase("throttled writes", 350, func(*testCase) {}),
+		newCase("throttled reads", 200, func(c *testCase) { c.store.readQuota, c.hasLargeManifests = 200, true }),
+		newCase("30 s of outage", 350, func(c *testCase) { c.store.outage, c.retryCount = interval{time.Second, 31 * time.Second}, 20 }),
+		// Without a backlog the p99 is 55 R.
+		newCase("listings take 2 s", 350, func(c *testCase) { c.store.listingDelay, c.tailP99 = 2*time.Second, 80 }),
+		newCase("serial listings", 350, func(c *testCase) { c.store.listingServiceTime = 20 * time.Millisecond }),
+		newCase("serial keys", 350, func(c *testCase) { c.store.keyServiceTime = 200 * time.Microsecond }),
+		// Here the recovery takes longer than recoveryTime. See journal/commit-collapse.md.
+		newCase("serial keys at their capacity", 350, func(c *testCase) { c.store.keyServiceTime, c.tailP99 = 400*time.Microsecond, 0 }),
+		newCase("combiner on a slow link", 350, func(c *testCase) { c.faultAt, c.slowdown = time.Second, 10 }),
+		newCase("combiner short of CPU", 350, func(c *testCase) { c.faultAt, c.starvesCombiner = time.Second, true }),
+		newCase("clones saturate the instances", 350, func(c *testCase) {
+			c.store.uploadReadServiceTime, c.cloneRate, c.cloneReadCount = 20*time.Millisecond, 100, 20
+		}),
+		newCase("clients time out and retry", 350, func(c *testCase) { c.timeout, c.retryCount = 2*time.Second, 20 }),
+	})
+}

@@ -15,9 +15,14 @@ type result struct {
 	latencies, commitLatencies, tailLatencies []time.Duration
 	// drainTime is when the last push before the tail ended. In a sum it is the longest.
 	drainTime time.Duration
+	// drainedCount pushes ended in drainSeconds, which start at the end of the outage if there is one.
+	drainedCount   int
+	drainSeconds   float64
+	peakMemorySize int
 }
 
 func (r *result) add(other result) {
+	r.drainedCount, r.drainSeconds, r.peakMemorySize = r.drainedCount+other.drainedCount, r.drainSeconds+other.drainSeconds, r.peakMemorySize+other.peakMemorySize
 	r.writes, r.listings, r.reads = r.writes+other.writes, r.listings+other.listings, r.reads+other.reads
 	r.uploadListings, r.uploadReads, r.listedKeys = r.uploadListings+other.uploadListings, r.uploadReads+other.uploadReads, r.listedKeys+other.listedKeys
 	r.pushCount, r.failureCount = r.pushCount+other.pushCount, r.failureCount+other.failureCount

@@ -49,6 +49,9 @@ type scenario struct {
 	// tailPushCount more pushes arrive evenly in tail, and have their own latencies.
 	tailPushCount int
 	tail          interval
+	// measuresRecovery samples the memory, and adds recoveryRate pushes a second from the end of the
+	// backlog. Those that start after recoveryTime count as the tail.
+	measuresRecovery bool
 	// hasLargeManifests makes the combiner read every upload.
 	hasLargeManifests bool
 	// isCold starts with instances that have sent no request.
@@ -58,9 +61,11 @@ type scenario struct {
 	// timeout replaces defaultTimeout for one attempt. A client makes up to retryCount more.
 	timeout    time.Duration
 	retryCount int
-	// At faultAt the writer of the newest slot crashes or, if slowdown is set, its requests take that many times as long.
-	faultAt  time.Duration
-	slowdown float64
+	// At faultAt the writer of the newest slot crashes. If slowdown is set, its requests
+	// take that many times as long instead, and with starvesCombiner it is short of CPU time.
+	faultAt         time.Duration
+	slowdown        float64
+	starvesCombiner bool
 	// crashedSuccessorCount more instances crash, each as soon as it has taken over.
 	crashedSuccessorCount int64
 }
@@ -78,12 +83,16 @@ type execution struct {
 	t         *testing.T
 	store     *simulatedStore
 	instances []*instance
+	// recoveredAt is zero, or recoveryTime after the end of the backlog.
+	recoveredAt time.Time
 	// newestWriter is the index of the instance that last won a slot.
 	newestWriter  atomic.Int64
 	takeoverCount atomic.Int64
 
 	mutex  sync.Mutex
 	result result
+	// successCount counts the pushes that have ended since the outage, or the start.
+	successCount int
 }
 
 func (s scenario) run(t *testing.T, seed uint64) (outcome result) {
@@ -96,8 +105,13 @@ func (s scenario) run(t *testing.T, seed uint64) (outcome result) {
 		if s.faultAt > 0 {
 			time.AfterFunc(s.faultAt, e.injectFault)
 		}
+		stopSampling := e.startMemorySampling()
 		e.runClients()
+		stopSampling()
 		e.store.update(func() { e.result.requestCounts = e.store.counts })
+		if s.measuresRecovery {
+			e.runRecoveryClients()
+		}
 		e.checkLog()
 		outcome = e.result
 	})
@@ -144,10 +158,14 @@ func (e *execution) handleSlotWon(instanceIndex int, record *repostate.Record) {
 	}
 }
 
+func (s scenario) crashesCombiner() bool { return s.slowdown == 0 && !s.starvesCombiner }
+
 func (e *execution) injectFault() {
 	index := int(e.newestWriter.Load())
-	if e.slowdown > 0 {
-		e.store.update(func() { e.store.slowdowns[index] = e.slowdown })
+	if !e.crashesCombiner() {
+		e.store.update(func() {
+			e.store.slowdowns[index], e.store.starvedIndexes[index] = max(1, e.slowdown), e.starvesCombiner
+		})
 		return
 	}
 	e.instances[index].hasCrashed.Store(true)
@@ -191,8 +209,12 @@ func (e *execution) runPusher(branch int, random *rand.Rand) {
 	for range 1 + e.retryCount {
 		readerIndex, writerIndex := random.IntN(e.instanceCount), random.IntN(e.instanceCount)
 		submittedAt, err := e.attemptPush(branch, e.instances[readerIndex], e.instances[writerIndex])
-		if e.isFaulty(readerIndex) || e.isFaulty(writerIndex) {
-			assert.True(e.t, err == nil || e.slowdown == 0, "push on a slow instance: %v", err)
+		isFaulty := e.isFaulty(readerIndex) || e.isFaulty(writerIndex)
+		if err == nil && branch < e.pushCount {
+			e.recordGoodput(isFaulty)
+		}
+		if isFaulty {
+			assert.True(e.t, err == nil || e.crashesCombiner(), "push on a slow instance: %v", err)
 			return
 		}
 		if err == nil {
@@ -258,7 +280,9 @@ func (e *execution) recordPush(branch int, startAt, submittedAt time.Time) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if branch >= e.pushCount {
-		e.result.tailLatencies = append(e.result.tailLatencies, time.Since(startAt))
+		if startAt.After(e.recoveredAt) {
+			e.result.tailLatencies = append(e.result.tailLatencies, time.Since(startAt))
+		}
 		return
 	}
 	e.result.latencies = append(e.result.latencies, time.Since(startAt))

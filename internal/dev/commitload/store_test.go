@@ -85,12 +85,14 @@ type simulatedStore struct {
 	mutex       sync.Mutex
 	loadStartAt time.Time
 	counts      requestCounts
-	// queueEndAt holds when each queue is empty: listingQueue, and the upload reads of each instance by its index.
+	// queueEndAt holds when each queue is empty: listingQueue, and that of each instance by its index.
 	queueEndAt map[int]time.Time
 	// quotaPaidAt holds, for the reads and the writes of each prefix, when the quota will have paid for the admitted requests.
 	quotaPaidAt map[string]time.Time
 	// slowdowns holds the factor on the latency of the instances that have one.
 	slowdowns map[int]float64
+	// starvedIndexes holds the instances that are short of CPU time.
+	starvedIndexes map[int]bool
 	// copyCounts counts the equal requests that were sent at lastSentAt.
 	copyCounts map[string]uint64
 	lastSentAt time.Time
@@ -102,7 +104,7 @@ func newSimulatedStore(model storeModel, seed uint64) *simulatedStore {
 	}
 	return &simulatedStore{
 		storeModel: model, memory: objstore.NewMemory(), seed: seed,
-		queueEndAt: map[int]time.Time{}, quotaPaidAt: map[string]time.Time{}, slowdowns: map[int]float64{},
+		queueEndAt: map[int]time.Time{}, quotaPaidAt: map[string]time.Time{}, slowdowns: map[int]float64{}, starvedIndexes: map[int]bool{},
 	}
 }
 
@@ -134,6 +136,7 @@ func (s *simulatedStore) connect(instanceIndex int) objstore.Store {
 		ctxtime.Sleep(ctx, latency/2)
 		response, err := s.serveRequest(ctx, instanceIndex, request, send)
 		ctxtime.Sleep(ctx, latency/2)
+		s.occupyQueue(ctx, instanceIndex, s.getProcessingTime(instanceIndex, response))
 		return response, cmp.Or(ctx.Err(), err)
 	})
 	retrier := &objstore.Retrier{DrawJitter: func(limit time.Duration) time.Duration {
@@ -214,6 +217,19 @@ func (s *simulatedStore) serveRequest(ctx context.Context, instanceIndex int, re
 	})
 	s.occupyQueue(ctx, listingQueue, time.Duration(len(response.Page.Objects))*s.keyServiceTime)
 	return response, err
+}
+
+// An instance that is short of CPU time processes one response at a time, at this speed.
+const starvedResponseTime, starvedKeyTime = 10 * time.Millisecond, time.Millisecond
+
+// getProcessingTime returns the time for which response keeps the instance's others waiting.
+func (s *simulatedStore) getProcessingTime(instanceIndex int, response objstore.Response) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.starvedIndexes[instanceIndex] {
+		return 0
+	}
+	return starvedResponseTime + time.Duration(len(response.Page.Objects))*starvedKeyTime
 }
 
 const listingQueue = -1

@@ -1,6 +1,9 @@
 package commitpolicy
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // lister schedules the listings of a combiner.
 type lister struct {
@@ -15,10 +18,15 @@ type lister struct {
 	// lastEndAt and lastDuration describe the last listing that completed.
 	lastEndAt    time.Time
 	lastDuration time.Duration
+	// minDuration is that of the fastest listing.
+	minDuration time.Duration
 }
 
 func (l *lister) chooseListing(s *step) *Action {
 	isPaced := s.getSlotInterval() > 0
+	if l.isCongested(s) {
+		l.concurrencyLimit = 1
+	}
 	if count := s.inFlight.countKind(List); count >= min(l.concurrencyLimit, s.tuning.MaxConcurrentListings) || isPaced && count >= 2 {
 		return nil
 	}
@@ -51,11 +59,27 @@ func (l *lister) chooseListing(s *step) *Action {
 func (l *lister) handleResult(action *Action, result Result) {
 	const sampleWeight = 0.25
 	l.arrivalRate += sampleWeight * (float64(result.FoundCount)/float64(action.listingInterval) - l.arrivalRate)
-	l.concurrencyLimit++
 	l.lastEndAt, l.lastDuration = result.EndedAt, result.EndedAt.Sub(action.startedAt)
+	l.minDuration = min(cmp.Or(l.minDuration, l.lastDuration), l.lastDuration)
+	l.concurrencyLimit++
 	if action.coversWindow {
 		l.listedSlot = max(l.listedSlot, action.Slot)
 	}
+}
+
+// getDuration returns that of the last listing, or the age of the oldest in flight if that is greater.
+func (l *lister) getDuration(s *step) time.Duration {
+	for _, action := range s.inFlight {
+		if action.Kind == List {
+			return max(l.lastDuration, s.Now.Sub(action.startedAt))
+		}
+	}
+	return l.lastDuration
+}
+
+// isCongested reports whether listings queue in the store, where overlapping ones would delay each other to list the same keys.
+func (l *lister) isCongested(s *step) bool {
+	return l.minDuration > 0 && l.getDuration(s) > 2*l.minDuration+s.Latency.toTimeoutWithoutListings(1)
 }
 
 // getInterval returns the time in which about one upload arrives, which bounds the listings per push.
@@ -69,8 +93,9 @@ func (l *lister) getInterval(s *step) time.Duration {
 
 // permitsWrite keeps slots from running ahead of the listings, where they would close the windows of unlisted uploads.
 func (l *lister) permitsWrite(s *step, lastWriteAt time.Time) bool {
+	isLagging := s.Log.Mark.IsTakeover || l.getDuration(s) > s.Latency.toTimeoutWithoutListings(s.tuning.RankingTimeout)
 	needsListing := s.getSlotInterval() > 0 && s.Queue.ReadyCount < s.tuning.MinPacedUploadCount ||
-		s.Log.Mark.IsTakeover && s.Queue.ReadyCount == 0
+		isLagging && s.Queue.ReadyCount == 0
 	return s.Log.Slot+1 < l.listedSlot+s.tuning.MaxUnlistedSlotCount && (!needsListing || l.lastEndAt.After(lastWriteAt))
 }
 
