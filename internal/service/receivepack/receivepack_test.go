@@ -327,3 +327,17 @@ func TestFailedCopyOfAnAppliedPushReportsAnUnknownOutcome(t *testing.T) {
 	require.ErrorIs(t, err, pack.ErrSpool)
 	require.Contains(t, response, "the outcome of this push is unknown")
 }
+
+func TestCopyOfARevertedPushAdvisesANewKey(t *testing.T) {
+	server, creation := startServer(t, objstore.NewMemory(), ingest.Options{}), encodeRequest(t, createPrefix+"refs/tags/a\x00report-status", "")
+	server.pusher.IdempotencyKey = "key"
+	ids := strings.Fields(createPrefix)
+	for _, request := range [][]byte{creation, encodeRequest(t, ids[1]+" "+ids[0]+" refs/tags/a\x00report-status", "")} {
+		response, err := server.receiveRequest(t, request)
+		require.NoError(t, err)
+		require.Contains(t, response, "ok refs/tags/a")
+	}
+	response, _ := server.receiveRequest(t, creation)
+	require.Contains(t, response, "use a new key")
+	require.NotContains(t, response, "run the same push again")
+}

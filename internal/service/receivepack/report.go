@@ -24,6 +24,8 @@ import (
 const (
 	unknownOutcomeFormat = "the outcome of this push is unknown, because %s; " +
 		"it may still be applied; run the same push again, or compare the refs with 'git ls-remote'"
+	changedAgainMessage = "the outcome of this push is unknown, because it repeats an earlier push with the same Idempotency-Key, " +
+		"whose refs have changed since; this copy was not applied; to repeat the change, use a new key"
 	failureFormat = "%s; nothing was changed; retry the push"
 )
 
@@ -37,9 +39,6 @@ func describeFailure(err error) string {
 	}
 	if errors.Is(err, objstore.ErrUnavailable) {
 		return "the object store is unavailable"
-	}
-	if errors.Is(err, repolog.ErrChangedAgain) {
-		return "it repeats an earlier push with the same Idempotency-Key, whose refs have changed since"
 	}
 	return "the server could not complete the push"
 }
@@ -95,6 +94,8 @@ func (r *reporter) writeOutcome(verdict repostate.Verdict, err error) error {
 		return r.writeRejection(packErr.Error(), repostate.Verdict{Code: repostate.Invalid, Message: packErr.Error()})
 	}
 	switch {
+	case errors.Is(err, repolog.ErrChangedAgain):
+		return r.writeFatalError(changedAgainMessage)
 	case errors.Is(err, repolog.ErrOutcomeUnknown):
 		return r.writeFatalError(fmt.Sprintf(unknownOutcomeFormat, describeFailure(err)))
 	case admission.DescribeRefusal(err) != "":
