@@ -12,8 +12,12 @@ import (
 	"github.com/veltrane/packlog/internal/repository/odb"
 )
 
-// maxPathLength bounds the memory of a deep chain of trees, whose paths are quadratic in its depth.
-const maxPathLength = 4096
+const (
+	// maxPathLength bounds the memory of a deep chain of trees, whose paths are quadratic in its depth.
+	maxPathLength = 4096
+	// A path counts once more for each pathLengthUnit bytes, so that a count also bounds memory.
+	pathLengthUnit = 128
+)
 
 // ErrTooManyChanges reports that the changed paths of two trees are too many or too long.
 var ErrTooManyChanges = errors.New("too many changed paths")
@@ -34,12 +38,12 @@ func (c *Change) isTree() bool {
 
 // DiffTrees returns the files, symbolic links and submodules that differ
 // between two trees, sorted by path. The zero ID stands for the empty tree.
-// maxCount limits the changed paths, directories included.
+// maxCount limits the changed paths, directories included; a long one counts as several.
 func (w *Walker) DiffTrees(ctx context.Context, oldTree, newTree object.ID, maxCount int) ([]Change, error) {
 	var changes []Change
 	count := 0
 	err := treeDiffer{objects: w.objects}.walkChanges(ctx, []Change{{OldID: oldTree, NewID: newTree}}, func(change Change) (bool, error) {
-		if count++; count > maxCount {
+		if count += 1 + len(change.Path)/pathLengthUnit; count > maxCount {
 			return false, fmt.Errorf("%w: the limit is %d", ErrTooManyChanges, maxCount)
 		}
 		if len(change.Path) > maxPathLength {

@@ -15,7 +15,6 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/repository/revwalk"
 )
 
 const (
@@ -43,11 +42,15 @@ type Archive struct {
 // stores under prefix. It applies no .gitattributes rule, and omits the paths
 // that git refuses to check out, which only an import can bring in.
 func (r *Reader) PrepareArchive(ctx context.Context, commit *Commit, directory Entry, prefix string) (*Archive, error) {
-	changes, err := revwalk.NewWalker(r.objects).DiffTrees(ctx, object.ID{}, directory.ID, maxPathCount)
+	changes, err := r.listFilesWithinBudget(ctx, directory.ID)
 	if err != nil {
 		return nil, err
 	}
-	entries := slices.DeleteFunc(listNewEntries(directory, changes), isUnsafeToExtract)
+	if directory.Path != "" && isUnsafeToExtract(directory) {
+		changes = nil
+	}
+	// The entries are relative to directory, so that their memory does not depend on the length of its path.
+	entries, prefix := slices.DeleteFunc(listNewEntries(Entry{}, changes), isUnsafeToExtract), path.Join(prefix, directory.Path)
 	sizes, err := r.GetBlobSizes(ctx, entries)
 	if err != nil {
 		return nil, err

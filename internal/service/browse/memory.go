@@ -2,16 +2,22 @@ package browse
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/veltrane/packlog/internal/git/linediff"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository/revwalk"
 )
 
 const (
 	// memoryPerCommitByte covers a commit, the copy of its message, and the growing buffer of its encoding.
 	memoryPerCommitByte = 6
+	// memoryPerPath covers a path of an archive as a change, as an entry and in a lookup.
+	memoryPerPath = 512
+	// initialPathLimit is the first limit of listFilesWithinBudget.
+	initialPathLimit = 4096
 	// maxUnreservedMemory is covered by the estimate for any read.
 	maxUnreservedMemory = 256 << 10
 )
@@ -43,6 +49,20 @@ func (r *Reader) reserveForComparisons(ctx context.Context, blobs []object.ID) e
 		byteCount = max(byteCount, 2*linediff.EstimateMemory(info.Size))
 	}
 	return r.reserveIfLarge(admission.ClampMemory(ctx, byteCount))
+}
+
+// listFilesWithinBudget returns all files below tree. Only the walk reveals their number,
+// so it starts again with a larger reservation, and holds no list while it waits for that.
+func (r *Reader) listFilesWithinBudget(ctx context.Context, tree object.ID) ([]revwalk.Change, error) {
+	for limit := initialPathLimit; ; limit = min(4*limit, maxPathCount) {
+		if err := r.reserveIfLarge(admission.ClampMemory(ctx, int64(limit)*memoryPerPath)); err != nil {
+			return nil, err
+		}
+		changes, err := revwalk.NewWalker(r.objects).DiffTrees(ctx, object.ID{}, tree, limit)
+		if limit == maxPathCount || !errors.Is(err, revwalk.ErrTooManyChanges) {
+			return changes, err
+		}
+	}
 }
 
 func (r *Reader) reserveIfLarge(byteCount int64) error {

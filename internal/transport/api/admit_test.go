@@ -42,6 +42,11 @@ func TestRequestWaitsForTheMemoryOfLargeInputs(t *testing.T) {
 		instance.Push(testRepository, "ours", maintenancetest.Commit{}, maintenancetest.NewCommit("A"+filler+"z", base))
 		instance.Push(testRepository, "theirs", maintenancetest.Commit{}, maintenancetest.NewCommit("a"+filler+"Z", base))
 		sendRequest(t.Context(), instance, http.MethodPost, "/commits", fmt.Sprintf(`{"ref": "verbose", "old": "", "message": %q}`, filler))
+		var files []string
+		for index := range 1000 {
+			files = append(files, fmt.Sprintf(`{"path": "%s%d", "content": ""}`, strings.Repeat(strings.Repeat("d", 200)+"/", 5), index))
+		}
+		sendRequest(t.Context(), instance, http.MethodPost, "/commits", `{"ref": "wide", "old": "", "message": "m", "changes": [`+strings.Join(files, ",")+`]}`)
 		var updates []repostate.RefUpdate
 		for index := range 3000 {
 			updates = append(updates, repostate.RefUpdate{Name: fmt.Sprint("refs/heads/", index), New: base.ID})
@@ -55,6 +60,8 @@ func TestRequestWaitsForTheMemoryOfLargeInputs(t *testing.T) {
 		}{
 			{http.MethodGet, "/commits/verbose", "", 4 << 20},
 			{http.MethodGet, "/commits?revision=verbose", "", 4 << 20},
+			{http.MethodGet, "/commits?cursor=" + cursor{To: "verbose"}.toLink().NextCursor, "", 4 << 20},
+			{http.MethodHead, "/archive?revision=wide", "", 4 << 20},
 			{http.MethodGet, "/events", "", 2 << 20},
 			{http.MethodPost, "/fork", `{"name": "acme/fork"}`, 2 << 20},
 			{http.MethodGet, "/diff?to=ours", "", 4 << 20},

@@ -80,7 +80,7 @@ func (c *call) openPage(position cursor, revision string) (*browse.Reader, *brow
 		return nil, nil, err
 	}
 	if cached.State.Exists() {
-		reader := browse.NewReader(c.repo.Log, cached.State, c.repo.OpenObjects(cached.State))
+		reader := c.newReader(cached.State, c.repo.OpenObjects(cached.State))
 		commit, err := reader.ResolveCommit(c.ctx, position.To)
 		if err == nil && position.From != "" {
 			_, err = reader.ResolveCommit(c.ctx, position.From)
