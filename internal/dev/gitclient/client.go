@@ -45,6 +45,7 @@ type Options struct {
 type Client struct {
 	transport *http.Transport
 	hashes    *hashMemo
+	listings  *listingMemo
 	token     string
 	pickURL   func() string
 }
@@ -54,6 +55,7 @@ func New(options Options) *Client {
 	return &Client{
 		transport: &http.Transport{MaxIdleConnsPerHost: maxIdleConnections, DisableCompression: true},
 		hashes:    &hashMemo{},
+		listings:  &listingMemo{},
 		token:     options.Token,
 		pickURL:   func() string { return options.URLs[rand.IntN(len(options.URLs))] },
 	}
@@ -62,7 +64,9 @@ func New(options Options) *Client {
 // WithRouter returns a client that shares c's connections and calls pickURL for
 // the base URL of each HTTP request.
 func (c *Client) WithRouter(pickURL func() string) *Client {
-	return &Client{transport: c.transport, hashes: c.hashes, token: c.token, pickURL: pickURL}
+	client := *c
+	client.pickURL = pickURL
+	return &client
 }
 
 // WithURL returns a client that shares c's connections and sends every request to baseURL.
@@ -111,6 +115,13 @@ func (c *Client) requestAdvertisement(ctx context.Context, repository, service s
 }
 
 func (c *Client) sendRequest(ctx context.Context, request exchange) error {
+	return c.sendAndRead(ctx, request, func(body io.Reader, isGzip bool) error { return readPackets(body, isGzip, request.parse) })
+}
+
+// bodyReader consumes the body of a response with status 200.
+type bodyReader func(body io.Reader, isGzip bool) error
+
+func (c *Client) sendAndRead(ctx context.Context, request exchange, read bodyReader) error {
 	httpRequest, err := c.buildRequest(ctx, request)
 	if err != nil {
 		return err
@@ -118,7 +129,7 @@ func (c *Client) sendRequest(ctx context.Context, request exchange) error {
 	response, err := c.transport.RoundTrip(httpRequest)
 	if err == nil {
 		defer response.Body.Close()
-		err = readResponse(response, request.parse)
+		err = readResponse(response, read)
 	}
 	if err != nil {
 		return fmt.Errorf("%s %s: %w", httpRequest.Method, httpRequest.URL, err)
@@ -168,17 +179,21 @@ var responseDecoders = sync.Pool{New: func() any {
 	}
 }}
 
-// readResponse calls parse, then reads to the end so that the connection can be reused.
-func readResponse(response *http.Response, parse func(*pktline.Reader) error) error {
+func readResponse(response *http.Response, read bodyReader) error {
 	if response.StatusCode != http.StatusOK {
 		body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodySize))
 		return &StatusError{StatusCode: response.StatusCode, Body: strings.TrimSpace(string(body))}
 	}
+	return read(response.Body, response.Header.Get("Content-Encoding") == "gzip")
+}
+
+// readPackets calls parse, then reads to the end so that the connection can be reused.
+func readPackets(body io.Reader, isGzip bool, parse func(*pktline.Reader) error) error {
 	decoder := responseDecoders.Get().(*responseDecoder)
 	defer responseDecoders.Put(decoder)
 	source := decoder.body
-	source.Reset(response.Body)
-	if response.Header.Get("Content-Encoding") == "gzip" {
+	source.Reset(body)
+	if isGzip {
 		if err := decoder.gzip.Reset(source); err != nil {
 			return err
 		}

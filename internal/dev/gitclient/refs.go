@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -35,14 +36,12 @@ func (c *Client) ListRefs(ctx context.Context, repository string, prefixes ...st
 		arguments = pktline.AppendLine(arguments, "ref-prefix ", prefix)
 	}
 	var refs []Ref
-	err := c.sendCommand(ctx, repository, "ls-refs", arguments, func(packets *pktline.Reader) (err error) {
-		refs, err = readRefs(packets)
+	err := c.sendAndRead(ctx, encodeCommand(repository, "ls-refs", arguments), func(body io.Reader, isGzip bool) (err error) {
+		refs, err = c.listings.readListing(body, isGzip)
 		return err
 	})
 	return refs, err
 }
-
-var listingBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // readRefs makes two allocations of exact size for a listing of any length: the names share one string.
 func readRefs(packets *pktline.Reader) ([]Ref, error) {

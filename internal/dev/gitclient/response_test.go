@@ -120,3 +120,22 @@ func TestTokenFollowsTheChallenge(t *testing.T) {
 	assert.Equal(t, map[string]object.ID{"refs/heads/a": id}, values)
 	assert.Equal(t, []string{"", "secret"}, []string{<-passwords, <-passwords})
 }
+
+func TestListingIsReusedOnlyForIdenticalBytes(t *testing.T) {
+	names := make(chan string, 1)
+	client := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		line := "version 2\n"
+		if request.Method == http.MethodPost {
+			line = strings.Repeat("1", 40) + " " + <-names + "\n"
+		}
+		respondWith(encodePacket(line)+"0000")(writer, request)
+	})
+	for _, name := range []string{"refs/heads/a", "refs/heads/a", "refs/heads/b"} {
+		names <- name
+		refs, err := client.ListRefs(t.Context(), repositoryName)
+		require.NoError(t, err)
+		require.Len(t, refs, 1)
+		assert.Equal(t, name, refs[0].Name)
+		clear(refs)
+	}
+}
