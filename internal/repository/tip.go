@@ -15,8 +15,12 @@ import (
 	"github.com/veltrane/packlog/internal/repository/tiphint"
 )
 
-// tipHintSplitOffset divides the hint into the ranges of its two requests.
-const tipHintSplitOffset = tiphint.HeaderSize + blockcache.ChunkSize*3/4
+// tipHintSplitOffset divides the hint into the ranges of its two requests. The second
+// extends past the hint's end: without a length it would be hedged like a small request.
+const (
+	tipHintSplitOffset     = tiphint.HeaderSize + blockcache.ChunkSize*3/4
+	tipHintRemainderLength = 2 * blockcache.ChunkSize
+)
 
 // tipLoadTimeout ends a read of the hint, which outlives the request that starts it.
 const tipLoadTimeout = 5 * time.Second
@@ -105,7 +109,9 @@ func (r *Repository) loadTip(ctx context.Context) {
 	store, key := r.objects.GetStore(), keys.GetHintKey(r.Name, keys.TipHint)
 	var start, remainder []byte
 	var reads sync.WaitGroup
-	reads.Go(func() { remainder, _ = store.Get(ctx, key, objstore.Range{Offset: tipHintSplitOffset}) })
+	reads.Go(func() {
+		remainder, _ = store.Get(ctx, key, objstore.Range{Offset: tipHintSplitOffset, Length: tipHintRemainderLength})
+	})
 	start, _ = store.Get(ctx, key, objstore.Range{Length: tipHintSplitOffset})
 	reads.Wait()
 	header, err := tiphint.DecodeHeader(start)
