@@ -57,7 +57,7 @@ func TestCheckHistoryNamesTheProblem(t *testing.T) {
 
 func TestUnusableHistoryPathFailsBeforeTheRun(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "missing", "history.jsonl")
-	exitCode, _, stderr := runCommand(t, "chaos", "--history", path, "--binary", e2e.GetBinary(t))
+	exitCode, _, stderr := runCommand(t, "chaos", "--history", path)
 	assert.Equal(t, exitcode.Failure, exitCode)
 	assert.Equal(t, "packlog-bench: open "+path+": no such file or directory\n", stderr)
 }
