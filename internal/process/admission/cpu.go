@@ -33,13 +33,15 @@ type cpuGate struct {
 	turns         *Pool
 	epoch         time.Time
 	ungatedSlices *rate.Limiter
+	// readMachineLoad is the function of that name, except in tests.
+	readMachineLoad func() float64
 }
 
 func newCPUGate(isSaturated func() bool) cpuGate {
 	ungatedRate := rate.Every(timeSlice * ungatedShare / time.Duration(runtime.GOMAXPROCS(0)))
 	return cpuGate{
 		isSaturated: isSaturated, turns: NewPool(PoolOptions{Capacity: 1}), epoch: time.Now(),
-		ungatedSlices: rate.NewLimiter(ungatedRate, ungatedSliceCount),
+		ungatedSlices: rate.NewLimiter(ungatedRate, ungatedSliceCount), readMachineLoad: readMachineLoad,
 	}
 }
 
@@ -59,6 +61,9 @@ func Yield(ctx context.Context) {
 	}
 	gate := &owner.account.cpu
 	if gate.isSaturated != nil && int64(time.Since(gate.epoch)) >= owner.account.timeSliceEnd.Load() {
+		if _, isBulk := getBulk(ctx); isBulk {
+			gate.waitForIdleCores(ctx)
+		}
 		gate.waitForIdleCPU(ctx)
 		owner.account.startTimeSlice()
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
@@ -14,8 +15,9 @@ import (
 // fetch is a request whose objects have been looked up, and its negotiation so far.
 type fetch struct {
 	*source
-	request *fetchRequest
-	query   revwalk.Query
+	request   *fetchRequest
+	startedAt time.Time
+	query     revwalk.Query
 	// isCommon holds the haves that the repository has too, of any type.
 	isCommon map[object.ID]bool
 	// wasReady is the last result of isReady, for the first testedHaveCount haves.
@@ -41,6 +43,11 @@ func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFre
 	if err != nil {
 		return nil, err
 	}
+	fetch := &fetch{source: opened, request: request, startedAt: time.Now(), isCommon: map[object.ID]bool{}}
+	fetch.query.Filter, fetch.query.IsThin = request.filter, request.isThin
+	if len(request.wants) >= minRememberedWantCount {
+		ctx = fetch.markBulkIfClone(ctx)
+	}
 	if request.includesTags {
 		s.repo.Log.PrefetchRefs(opened.state.ListUnloadedBlocks(repostate.NewPrefixRange(tagsPrefix)))
 	}
@@ -52,8 +59,6 @@ func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFre
 			return nil, err
 		}
 	}
-	fetch := &fetch{source: opened, request: request, isCommon: map[object.ID]bool{}}
-	fetch.query.Filter, fetch.query.IsThin = request.filter, request.isThin
 	if err := fetch.resolveWants(ctx); err != nil {
 		return nil, err
 	}

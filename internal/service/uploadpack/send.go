@@ -25,6 +25,9 @@ func (s *session) sendPack(ctx context.Context, fetch *fetch) error {
 	if err := s.writePending(); err != nil {
 		return err
 	}
+	if len(fetch.query.Wants.Commits) > 0 { // Otherwise a partial clone fetches missing objects.
+		ctx = fetch.markBulkIfClone(ctx)
+	}
 	output := clientio.NewOutput(ctx, s.service.options.SpoolDirectory, s.output)
 	channel := openPackChannel(output, fetch.request.packOptions, s.service.options.KeepaliveInterval)
 	err := s.writePack(ctx, fetch, channel)
@@ -65,6 +68,9 @@ func (s *session) writePack(ctx context.Context, fetch *fetch, channel *packChan
 	defer pauser.close()
 	if err := pauser.reserveWriteMemory(ctx); err != nil {
 		return err
+	}
+	if plan.EstimateSize() >= minBulkResponseSize {
+		ctx = fetch.markBulk(ctx)
 	}
 	return channel.writePack(ctx, plan, pauser)
 }

@@ -3,6 +3,7 @@ package blockcache
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/process/admission"
 )
@@ -79,6 +80,7 @@ func (a *Access) AppendParts(parts [][]byte, span Span) ([][]byte, error) {
 	if err := span.checkBounds(); err != nil {
 		return nil, err
 	}
+	a.countRead()
 	if err := a.Require(span); err != nil {
 		return nil, err
 	}
@@ -134,12 +136,13 @@ func (a *Access) loadMisses() error {
 		return ErrNotCached
 	}
 	var inFlight, absent []Span
+	var joined []*load
 	for _, miss := range a.misses {
 		index := miss.Offset / BlockSize
 		pending := miss.File.getChunk(index / blocksPerChunk).getLoad(int(index % blocksPerChunk))
-		if pending != nil && len(inFlight) < maxUrgentLoads {
-			pending.markUrgent()
-			pending.promotion.AddWaiter(a.ctx)
+		if pending != nil && len(joined) < maxUrgentLoads && !slices.Contains(joined, pending) {
+			joined = append(joined, pending)
+			pending.addWaiter(a.ctx)
 		}
 		if pending != nil || miss.IsLoaded() {
 			inFlight = append(inFlight, miss)

@@ -121,11 +121,13 @@ func (c *Cache) Close() {
 	c.disk.close()
 }
 
-// getChunk returns the cached chunk, or a new one without blocks.
-func (c *Cache) getChunk(key chunkKey, blockCount int, isTransientUse bool) *chunk {
+// getChunk returns the cached chunk, or a new one without blocks. isFirstUse refers to the calling Reader.
+func (c *Cache) getChunk(key chunkKey, blockCount int, isTransientUse, isFirstUse bool) *chunk {
 	if cached, isFound := c.chunks.Get(key); isFound {
 		c.memoryHits.Add(1)
-		cached.isReused.Store(true)
+		if isFirstUse {
+			cached.isReused.Store(true)
+		}
 		if !isTransientUse {
 			cached.isTransient.Store(false)
 		}

@@ -44,6 +44,8 @@ type load struct {
 	first, end int
 	// urgent receives a value to let the load bypass the queue.
 	urgent chan struct{}
+	// pacedSlot, unless nil, replaces the slots of the queue.
+	pacedSlot chan struct{}
 	// promotion keeps a push from waiting for the store at the priority of the clone that started the load.
 	promotion *admission.Promotion
 	done      chan struct{}

@@ -81,9 +81,9 @@ func (d *diskCache) removeChunk(key chunkKey) {
 	delete(d.entries, d.hashKey(key))
 }
 
-// writeChunk skips a chunk that was stored and never read, so that new repositories displace nothing.
+// writeChunk skips a seeded or transient chunk until its second use, so that new repositories and large responses displace nothing.
 func (d *diskCache) writeChunk(key chunkKey, evicted *chunk) {
-	if evicted.isSeeded.Load() && !evicted.isReused.Load() {
+	if (evicted.isSeeded.Load() || evicted.isTransient.Load()) && !evicted.isReused.Load() {
 		return
 	}
 	select {

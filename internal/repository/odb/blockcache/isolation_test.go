@@ -3,6 +3,7 @@ package blockcache
 import (
 	"bytes"
 	"context"
+	"io"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -79,5 +80,57 @@ func TestResponseThatExceedsTheCacheEvictsNothing(t *testing.T) {
 		streamFile()
 		require.Equal(t, storeBytes, f.cache.GetStats().StoreBytesRead)
 		require.Zero(t, f.requireRead(0, hotSize))
+	})
+}
+
+func TestRepeatedPassOfOneLargeResponseWritesNothingToDisk(t *testing.T) {
+	const size = 16 * ChunkSize
+	runWithFile(t, size, Options{MemoryBytes: 4 * ChunkSize, DiskBytes: size, DiskDirectory: t.TempDir()}, func(t *testing.T, f *fixture) {
+		reader := f.cache.NewReader(nil)
+		reader.SetExpectedBytes(size)
+		span := reader.OpenFile("key", f.checksums).GetSpan(0, size)
+		for range 2 {
+			_, err := io.Copy(io.Discard, NewStreamReader(t.Context(), span))
+			require.NoError(t, err)
+		}
+		time.Sleep(2 * time.Minute) // The idle timeout evicts the rest.
+		require.Zero(t, f.cache.GetStats().DiskBytes)
+	})
+}
+
+func TestBulkWorkLoadsOneChunkAtATimeDuringABurst(t *testing.T) {
+	const chunkCount = 4
+	for name, test := range map[string]struct {
+		hasBurst, isJoined bool
+		expectedDuration   time.Duration
+	}{
+		"burst":                   {true, false, chunkCount * latency},
+		"no burst":                {false, false, latency},
+		"joined by a small fetch": {true, true, latency},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFile(t, chunkCount*ChunkSize, Options{MemoryBytes: 1 << 30}, func(t *testing.T, f *fixture) {
+				lowContext := admission.WithPriority(t.Context(), admission.Low)
+				ctx := admission.WithBulk(lowContext, admission.Bulk{StartedAt: time.Now(), HasBurst: func() bool { return test.hasBurst }})
+				span, startedAt := f.cache.NewReader(nil).OpenFile("key", f.checksums).GetSpan(0, chunkCount*ChunkSize), time.Now()
+				StartLoads(ctx, span)
+				if test.isJoined {
+					ctx = lowContext
+				}
+				_, err := f.read(ctx, span.Offset, span.Length)
+				require.NoError(t, err)
+				require.Equal(t, test.expectedDuration, time.Since(startedAt))
+			})
+		})
+	}
+}
+
+func TestPacedLoadDoesNotBlockTheLoadOfItsChecksums(t *testing.T) {
+	runWithFile(t, 2*ChunkSize-1000, Options{MemoryBytes: 1 << 30}, func(t *testing.T, f *fixture) {
+		ctx := admission.WithBulk(admission.WithPriority(t.Context(), admission.Low), admission.Bulk{StartedAt: time.Now(), HasBurst: func() bool { return true }})
+		startedAt := time.Now()
+		_, err := f.read(ctx, 0, int64(len(f.data))) // The checksum table is in a paced load too.
+		require.NoError(t, err)
+		require.LessOrEqual(t, time.Since(startedAt), 2*latency)
 	})
 }

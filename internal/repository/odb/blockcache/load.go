@@ -78,6 +78,9 @@ func (f *File) startChunkLoads(ctx context.Context, target *chunk, mask blockMas
 
 func (f *File) startClaimedLoads(ctx context.Context, target *chunk, started []*load) []*load {
 	for _, claimed := range started {
+		if claimed.isPacedFor(ctx) {
+			claimed.pacedSlot = f.reader.pacedSlot
+		}
 		run := func() error { return f.runLoad(claimed.promotion.Attach(context.WithoutCancel(ctx)), target, claimed) }
 		go func() { target.finishLoad(claimed, f.reader.cache.queue.runLoad(claimed, run)) }()
 	}
@@ -174,8 +177,7 @@ func (f *File) waitInChunk(ctx context.Context, target *chunk, index int) ([]byt
 		} else if pending == nil {
 			continue
 		}
-		pending.markUrgent()
-		pending.promotion.AddWaiter(ctx)
+		pending.addWaiter(ctx)
 		select {
 		case <-pending.done:
 		case <-pending.bypassedSuccess:

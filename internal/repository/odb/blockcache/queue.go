@@ -1,8 +1,11 @@
 package blockcache
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
+
+	"github.com/veltrane/packlog/internal/process/admission"
 )
 
 const (
@@ -31,17 +34,31 @@ func newLoadQueue() *loadQueue {
 
 func (l *load) isBulk() bool { return l.end-l.first >= minBulkLoadBlocks }
 
-// isThrottled reports whether claimed must wait for the single slot of a congested link.
+// isPacedFor reports whether the work of ctx must take turns for l.
+func (l *load) isPacedFor(ctx context.Context) bool { return l.isBulk() && admission.IsPaced(ctx) }
+
+// addWaiter starts l at the priority of ctx's work, and at once unless that work is paced.
+func (l *load) addWaiter(ctx context.Context) {
+	if !l.isPacedFor(ctx) {
+		l.markUrgent()
+	}
+	l.promotion.AddWaiter(ctx)
+}
+
+// isThrottled reports whether claimed must wait for a single slot: that of its Reader, or that of a congested link.
 func (q *loadQueue) isThrottled(claimed *load) bool {
-	return claimed.isBulk() && q.slowLoadCount.Load() > 0
+	return claimed.pacedSlot != nil || claimed.isBulk() && q.slowLoadCount.Load() > 0
 }
 
 // runLoad calls run once claimed has a slot or becomes urgent.
 func (q *loadQueue) runLoad(claimed *load, run func() error) error {
 	slots := q.smallSlots
-	if q.isThrottled(claimed) {
+	switch {
+	case claimed.pacedSlot != nil:
+		slots = claimed.pacedSlot
+	case q.isThrottled(claimed):
 		slots = q.congestedSlot
-	} else if claimed.isBulk() {
+	case claimed.isBulk():
 		slots = q.bulkSlots
 	}
 	if len(claimed.urgent) == 0 { // Otherwise select would choose at random whether it takes a slot.

@@ -21,8 +21,10 @@ type Reader struct {
 
 	cache     *Cache
 	readAhead readAheadState
-	// exceedsCache makes the chunks that the Reader creates transient.
-	exceedsCache bool
+	// expectedBytes is set by SetExpectedBytes.
+	expectedBytes atomic.Int64
+	// pacedSlot admits one paced load at a time.
+	pacedSlot chan struct{}
 	// clock advances whenever the pinned bytes grow, and orders the pins by their last use.
 	clock atomic.Int64
 
@@ -35,7 +37,7 @@ type Reader struct {
 // chunkSlot is one Reader's state of one chunk of a File.
 type chunkSlot struct {
 	pinned atomic.Pointer[chunk]
-	// usedAt is the Reader's clock at the last use.
+	// usedAt is the Reader's clock at the last use, or 0 before the first.
 	usedAt atomic.Int64
 	// readBlocks is the blockMask of the blocks that have been read. It outlasts the pin.
 	readBlocks atomic.Uint64
@@ -43,7 +45,7 @@ type chunkSlot struct {
 
 // NewReader returns a Reader. readAhead may be nil.
 func (c *Cache) NewReader(readAhead ReadAheadFunc) *Reader {
-	return &Reader{cache: c, readAhead: readAheadState{plan: readAhead}}
+	return &Reader{cache: c, readAhead: readAheadState{plan: readAhead}, pacedSlot: make(chan struct{}, 1)}
 }
 
 func (r *Reader) getPinLimit() int64 {

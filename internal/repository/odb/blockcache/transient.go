@@ -19,9 +19,12 @@ type transientLoad struct {
 	byteCount int64
 }
 
-// SetExpectedBytes says how much r is about to read. Call it before the first read.
-func (r *Reader) SetExpectedBytes(byteCount int64) {
-	r.exceedsCache = byteCount > r.cache.memoryBytes-r.cache.memoryBytes/transientShare
+// SetExpectedBytes says how much r is about to read in one pass.
+func (r *Reader) SetExpectedBytes(byteCount int64) { r.expectedBytes.Store(byteCount) }
+
+// exceedsCache reports whether the chunks that r creates are transient.
+func (r *Reader) exceedsCache() bool {
+	return r.expectedBytes.Load() > r.cache.memoryBytes-r.cache.memoryBytes/transientShare
 }
 
 // addLoad returns the loads that no longer fit in maxBytes.

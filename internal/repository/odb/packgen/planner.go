@@ -46,6 +46,7 @@ func PlanPack(ctx context.Context, set *reach.Set, options Options) (*Plan, erro
 		return nil, err
 	}
 	reader := selection.Reader
+	reader.Blocks.SetExpectedBytes(int64(set.Len()) * storedpack.GetRowSize(reader.Packs.Format))
 	planner := packPlanner{
 		reader: reader, access: reader.Blocks.NewAccess(ctx), hints: options.DeltaHints,
 		descendants: map[packlist.Location]object.ID{}, versions: map[string][]plannedVersion{}, knownObjects: map[object.ID]knownObject{},
