@@ -52,7 +52,8 @@ func (c *combiner) chooseAction(s *step) *Action {
 		return action
 	}
 	isStalled := c.activeAt.Sub(c.lastWriteAt) > s.Latency.toTimeout(s.tuning.SlotTimeout)+s.getSlotInterval()
-	if s.Log.isBehind() || isStalled {
+	isRacing := !s.Log.IsOwn && s.Backlog.StoredCount > 0
+	if s.Log.isBehind() || isStalled || isRacing {
 		return s.prober.chooseProbe(s)
 	}
 	return nil
@@ -80,8 +81,7 @@ func (c *combiner) chooseWrite(s *step) *Action {
 	if mark.SlotInterval > 0 {
 		c.lister.nextListingAt = c.nextWriteAt.Add(-s.tuning.PacedListingLead.multiply(s.Latency.List))
 	}
-	isDuplicated := mark.SlotInterval == 0 && c.lister.arrivalRate >= s.tuning.MinDuplicatedRate &&
-		float64(s.Latency.Write) >= s.tuning.MinDuplicatedLatencyRatio*float64(s.Latency.Read)
+	isDuplicated := mark.SlotInterval == 0 && c.lister.arrivalRate >= s.tuning.MinDuplicatedRate
 	return &Action{Kind: Write, Slot: s.Log.Slot + 1, Mark: mark, IsDuplicated: isDuplicated}
 }
 

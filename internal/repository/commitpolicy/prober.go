@@ -85,7 +85,7 @@ func (s *step) getProbeInterval() time.Duration {
 
 // getSlotPeriod returns the expected time between two slots of a busy combiner.
 func (s *step) getSlotPeriod() time.Duration {
-	return max(s.Log.Mark.SlotInterval, s.Log.Mark.ListingInterval, s.Latency.Write, s.Latency.ToDuration(s.tuning.MinListingInterval))
+	return max(s.Log.Mark.SlotInterval, s.Log.Mark.ListingInterval, s.tuning.DuplicatedWriteTime.multiply(s.Latency.Write), s.Latency.ToDuration(s.tuning.MinListingInterval))
 }
 
 // estimateNextSlotTime returns the time from which a probe may find the slot after the applied one.
@@ -104,10 +104,16 @@ func (s *step) estimateNextSlotTime() time.Time {
 
 // estimateHead returns the last slot that a probe may find, if the next one was due at dueAt.
 func (s *step) estimateHead(dueAt time.Time) uint64 {
-	if !s.isCombinerActive() {
+	dueSlot := s.Log.Slot + 1 + uint64(s.Now.Sub(dueAt)/s.getSlotPeriod())
+	switch {
+	case s.isCombinerActive():
+		return max(s.Log.Head, dueSlot)
+	case s.Log.isBehind() || s.Queue.FoundCount > 0 || s.Backlog.Since.Sub(s.Log.WrittenAt) < s.Latency.ToDuration(s.tuning.BackToBackAge):
+		// Other instances have uploads too, so one of them may have begun to combine.
+		return min(max(s.Log.Head+1, dueSlot), s.Log.Head+1+s.tuning.RepeatedProbeCount)
+	default:
 		return s.Log.Head + 1
 	}
-	return max(s.Log.Head, s.Log.Slot+1+uint64(s.Now.Sub(dueAt)/s.getSlotPeriod()))
 }
 
 func getLater(left, right time.Time) time.Time {

@@ -73,9 +73,10 @@ type Tuning struct {
 	MinSplitUploadCount int
 	// MinShardedUploadCount is the number of uploads in the window from which paced slots ask for shards.
 	MinShardedUploadCount int
-	// An unpaced slot is written by two requests from MinDuplicatedRate uploads per round trip
-	// on, if writes take MinDuplicatedLatencyRatio times as long as reads and so dominate a commit.
-	MinDuplicatedRate, MinDuplicatedLatencyRatio float64
+	// An unpaced slot is written by two requests from MinDuplicatedRate uploads per round trip on.
+	MinDuplicatedRate float64
+	// DuplicatedWriteTime is the expected time of the faster of the two, in write latencies.
+	DuplicatedWriteTime RoundTrips
 
 	// InitialBackoff and MaxBackoff bound the delay after a lost race of NewBackoff's policy.
 	InitialBackoff, MaxBackoff time.Duration
@@ -98,7 +99,7 @@ func NewDefaultTuning() *Tuning {
 		MaxUnlistedSlotCount: 8, ReservedSlotCount: 4,
 		MinPacedUploadCount: 400, MaxPacedUploadCount: 16_000, MinSlotInterval: 2, MaxSlotInterval: 4,
 		SlotIntervalLimit: 300 * time.Millisecond, PacedListingLead: 1.5, MinSplitUploadCount: 1000, MinShardedUploadCount: 1600,
-		MinDuplicatedRate: 3, MinDuplicatedLatencyRatio: 1.7,
+		MinDuplicatedRate: 3, DuplicatedWriteTime: 0.85,
 
 		InitialBackoff: 100 * time.Millisecond, MaxBackoff: 5 * time.Second,
 	}

@@ -88,8 +88,10 @@ func (c *committer) announceOperation(ctx context.Context, operation repostate.O
 func (c *committer) startLookAhead(current position) {
 	if current.head > current.state.Slot { // The round in flight ends at that head.
 		c.client.startTask(func(ctx context.Context) { _ = c.reader.fetchSlot(ctx, current.head+1) })
+		c.reader.joinAnyRound()
+	} else {
+		c.reader.startBackgroundSync()
 	}
-	c.reader.joinAnyRound()
 }
 
 // registerAnnouncement opens the window of upload at the head. From here on the Log reads

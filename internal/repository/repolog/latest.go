@@ -14,14 +14,16 @@ import (
 // it may be of any age: the listing alone names the head. See journal/checkpoints.md.
 
 // startLatestRead returns a channel that receives the latest checkpoint, or is closed if that is unusable.
-func (r *Reader) startLatestRead() <-chan *repostate.Checkpoint {
+func (r *Reader) startLatestRead(onRead func(slot uint64)) <-chan *repostate.Checkpoint {
 	result := make(chan *repostate.Checkpoint, 1)
 	r.client.startTask(func(ctx context.Context) {
 		defer close(result)
 		key := keys.GetLatestKey(r.name)
 		checkpoint, err, _ := r.reads.Do(key, func() (any, error) { return r.readLatestCheckpoint(ctx) })
 		if err == nil {
-			result <- checkpoint.(*repostate.Checkpoint)
+			latest := checkpoint.(*repostate.Checkpoint)
+			onRead(latest.Metadata.Slot)
+			result <- latest
 		} else if errors.Is(err, repostate.ErrDamaged) {
 			r.discardDamagedCheckpoint(ctx, key, err)
 		}

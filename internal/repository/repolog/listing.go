@@ -88,11 +88,12 @@ func (g logListing) chooseCheckpoints(fromSlot, lastSlot uint64) []keys.Checkpoi
 func (r *Reader) catchUpByListing(ctx context.Context) error {
 	known, _ := r.watchPosition()
 	awaitConfirmation := r.startRollbackCheck(known)
+	early := newEarlyReads(r, known)
 	var latestRead <-chan *repostate.Checkpoint
 	if known.state.Slot == 0 {
-		latestRead = r.startLatestRead()
+		latestRead = r.startLatestRead(early.handleCopy)
 	}
-	tailRead := r.startTailRead(known)
+	tailRead := r.startTailRead(known, early.handleCopy)
 	for listingCount := 1; ; listingCount++ {
 		sentAt := time.Now()
 		listing, err := r.listLog(ctx)
@@ -111,6 +112,7 @@ func (r *Reader) catchUpByListing(ctx context.Context) error {
 		if listingCount == maxListingCount {
 			listing.checkpoints = nil
 		}
+		early.handleListing(listing)
 		if latestRead != nil && listing.hasLatest {
 			if latest := <-latestRead; latest != nil {
 				r.publishCheckpoint(latest)
@@ -165,6 +167,15 @@ func (r *Reader) fetchCheckpoints(ctx context.Context, names []keys.Checkpoint) 
 
 // fetchExistingSlots publishes the slots firstSlot through lastSlot.
 func (r *Reader) fetchExistingSlots(ctx context.Context, firstSlot, lastSlot uint64) error {
+	if firstSlot > lastSlot {
+		return nil
+	}
+	result := make(chan error, 1)
+	r.client.startTask(func(context.Context) { result <- r.readExistingSlots(ctx, firstSlot, lastSlot) })
+	return r.awaitSlotRead(ctx, lastSlot, result)
+}
+
+func (r *Reader) readExistingSlots(ctx context.Context, firstSlot, lastSlot uint64) error {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentReads)
 	failed, fail := context.WithCancelCause(ctx)

@@ -1,17 +1,19 @@
 package repolog
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// busyAge is the age of the newest slot up to which a new slot is expected every round trip.
 	busyAge roundTrips = 4
-	// On a busy log that has a tail, a listing replaces the probes from minTailAge on. Probes take a
-	// second round less often, so a push uses them up to minUrgentTailAge. See journal/log-tail.md.
-	minTailAge       roundTrips = 3
-	minUrgentTailAge roundTrips = 6
-	// urgentProbeMargin covers the error of a round trip that was measured on few requests.
-	urgentProbeMargin   = 1.25
-	minUrgentProbeCount = 2.6
+	// On a busy log that has a tail, a listing replaces the probes from minTailAge on. See journal/log-tail.md.
+	minTailAge roundTrips = 3
+	// probeMargin covers the error of a round trip that was measured on few requests.
+	probeMargin = 1.25
+	// Each count includes the slot that is being written, and the absent one that proves the head.
+	minBusyProbeCount, minUrgentProbeCount = 2, 2.6
 	// overdueAge is how long a slot has been due when every read in flight should find it.
 	overdueAge roundTrips = 1.5
 	// widenedProbeCount is the least number of slots to probe after every earlier probe found one.
@@ -45,7 +47,7 @@ func (r *Reader) isUrgent(current position) bool { return r.client.getAge(curren
 // isOverdue reports whether slot exists, or should by the recent rate.
 func (r *Reader) isOverdue(slot uint64) bool {
 	current, _ := r.watchPosition()
-	return slot <= current.head || !current.isPaced() && r.isBusy(current) && roundTrips(slot-current.head)+overdueAge < r.client.getAge(current.freshAt)
+	return slot <= current.head || !current.isPaced() && r.isBusy(current) && roundTrips(slot-current.head)+overdueAge < r.getHeadAge(current)
 }
 
 // countDueSlots returns the number of slots that a pacing combiner has probably written after the state's. Once
@@ -59,20 +61,25 @@ func (p *position) countDueSlots() int {
 // planProbes returns the number of slots to probe in each attempt before a listing. For a push, the
 // first attempt covers every slot that may exist, also if a burst has begun since the last sync.
 func (r *Reader) planProbes(current position) []int {
-	age, knownCount := r.client.getAge(current.freshAt), int(current.head-current.state.Slot)
+	age, knownCount := r.getHeadAge(current), int(current.head-current.state.Slot)
 	isBusy, isUrgent := r.isBusy(current), r.isUrgent(current)
 	switch {
 	case knownCount > checkpointInterval:
 		return nil
 	case current.isPaced() && (isBusy || isUrgent) && current.countDueSlots() <= checkpointInterval:
 		return []int{1 + max(knownCount, current.countDueSlots()), 2, widenedProbeCount}
-	case age > maxProbeAge, isBusy && current.expectsTail() && (age > minUrgentTailAge || age > minTailAge && !isUrgent):
+	case r.client.getAge(current.freshAt) > maxProbeAge, isBusy && current.expectsTail() && age > minTailAge:
 		return nil
 	case isUrgent && r.listener.expectsSlotAfter(current.state):
-		return []int{knownCount + int(minUrgentProbeCount+urgentProbeMargin*age), widenedProbeCount}
+		return []int{knownCount + int(minUrgentProbeCount+probeMargin*age), widenedProbeCount}
 	case isBusy:
-		return []int{1 + knownCount + int(age), 3, widenedProbeCount}
+		return slices.Repeat([]int{knownCount + int(minBusyProbeCount+probeMargin*age)}, 3)
 	default:
-		return []int{1 + knownCount, max(widenedProbeCount, 2+int(age))}
+		return []int{1 + knownCount, widenedProbeCount}
 	}
+}
+
+// getHeadAge returns the time in which slots may have followed the head.
+func (r *Reader) getHeadAge(current position) roundTrips {
+	return min(r.client.getAge(current.freshAt), r.client.getAge(current.writtenAt))
 }

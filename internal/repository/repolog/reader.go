@@ -166,11 +166,12 @@ func (r *Reader) ExpectPush() {
 	r.position.pushAt = time.Now()
 }
 
-// ExpectUpload is ExpectPush for the request with the pack, which needs no sync if the log is quiet and its head recent.
+// ExpectUpload starts a sync for the request with the pack, which waits for it only if the head is too old for a base.
 func (r *Reader) ExpectUpload() {
-	if current, _ := r.watchPosition(); r.isBusy(current) || !current.hasRecentHead(r.client.toDuration(maxBaseAge)) {
+	if current, _ := r.watchPosition(); !current.hasRecentHead(r.client.toDuration(maxBaseAge)) {
 		r.ExpectPush()
 	}
+	r.startBackgroundSync()
 }
 
 func (r *Reader) hasRecord(slot uint64) bool {

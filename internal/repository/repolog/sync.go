@@ -17,6 +17,8 @@ const (
 	maxConcurrentRounds            = 8
 	minRoundInterval    roundTrips = 0.125
 	pollInterval        roundTrips = 2
+	// backgroundSyncInterval is the age of a round from which another is likely to find a newer slot.
+	backgroundSyncInterval roundTrips = 0.5
 	// recentAge is the age up to which a position is good enough to validate with.
 	recentAge roundTrips = 4
 	// maxBaseAge is the age up to which a head may be the base of an upload. It covers a cold validation.
@@ -110,6 +112,16 @@ func (r *Reader) joinAnyRound() *syncRound {
 	return r.joinNextRound()
 }
 
+// startBackgroundSync starts a round, unless one has started within backgroundSyncInterval.
+func (r *Reader) startBackgroundSync() {
+	r.mutex.Lock()
+	lastStartAt := r.lastRoundStartAt
+	r.mutex.Unlock()
+	if r.client.getAge(lastStartAt) > backgroundSyncInterval {
+		r.joinNextRound()
+	}
+}
+
 // joinNextRound returns a round that sends its first request after this call.
 // A round in flight would not do: its reply may predate a push that the caller knows of.
 func (r *Reader) joinNextRound() *syncRound {
@@ -154,9 +166,13 @@ func (r *Reader) runRound(ctx context.Context, round *syncRound, delay time.Dura
 // catchUp applies every slot that exists now. It probes as many slots as the
 // recent rate predicts, and lists the log if the position is old or far behind.
 func (r *Reader) catchUp(ctx context.Context) error {
-	current, _ := r.watchPosition()
-	for _, probeCount := range r.planProbes(current) {
-		sharedCount := 0
+	for attempt := 0; ; attempt++ {
+		current, _ := r.watchPosition()
+		plan := r.planProbes(current)
+		if attempt >= len(plan) {
+			return r.catchUpByListing(ctx)
+		}
+		probeCount, sharedCount := plan[attempt], 0
 		if current.isPaced() {
 			// The last slot is expected to be absent, which a read in flight cannot prove.
 			sharedCount = probeCount - 1
@@ -165,7 +181,6 @@ func (r *Reader) catchUp(ctx context.Context) error {
 			return err
 		}
 	}
-	return r.catchUpByListing(ctx)
 }
 
 // probeSlots reads the next count slots at once and applies those that exist.
@@ -197,6 +212,23 @@ func (r *Reader) probeSlots(ctx context.Context, count, sharedCount int) (reache
 		}
 	}
 	return false, nil
+}
+
+// awaitSlotRead returns the result of a read, or nil as soon as another one has supplied slot.
+func (r *Reader) awaitSlotRead(ctx context.Context, slot uint64, result <-chan error) error {
+	for {
+		current, changed := r.watchPosition()
+		if current.state.Slot >= slot {
+			return nil
+		}
+		select {
+		case err := <-result:
+			return err
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
 }
 
 // fetchExpectedSlot is fetchSlot, but joins a read in flight. That read may predate the

@@ -15,8 +15,6 @@ const (
 	tailReadDelay roundTrips = 0.2
 	// maxUnprovenSlotCount is the number of slots that are read directly, rather than risk a round trip on a failed comparison.
 	maxUnprovenSlotCount = 4
-	// maxEarlySlotCount is the number of slots that are read while the tail is in flight.
-	maxEarlySlotCount = 2
 	// maxGapRatio limits the slots that are read before a tail, for each slot in it.
 	maxGapRatio = 3
 	// minTailReadSize covers the growth of the slots at the start of a burst.
@@ -26,7 +24,7 @@ const (
 
 // startTailRead returns a channel that receives the tail, which is empty after any failure, and is then closed.
 // Most logs have none, so it is requested only for a push or on a busy log. Otherwise the channel is nil.
-func (r *Reader) startTailRead(known position) <-chan logTail {
+func (r *Reader) startTailRead(known position, onRead func(lastSlot uint64)) <-chan logTail {
 	if !r.isBusy(known) && !r.isUrgent(known) {
 		return nil
 	}
@@ -35,11 +33,17 @@ func (r *Reader) startTailRead(known position) <-chan logTail {
 		if !r.isBusy(known) || known.expectsTail() {
 			ctxtime.Sleep(ctx, r.client.toDuration(tailReadDelay))
 		}
-		data, _ := r.store.Get(ctx, keys.GetTailKey(r.name), objstore.Range{Length: r.estimateUnseenBytes(known)})
-		result <- decodeTail(data, r.name)
+		tail := r.readTail(ctx, known)
+		onRead(tail.lastSlot)
+		result <- tail
 		close(result)
 	})
 	return result
+}
+
+func (r *Reader) readTail(ctx context.Context, known position) logTail {
+	data, _ := r.store.Get(ctx, keys.GetTailKey(r.name), objstore.Range{Length: r.estimateUnseenBytes(known)})
+	return decodeTail(data, r.name)
 }
 
 // estimateUnseenBytes predicts the size of the slots after known by the last ones before it, or returns 0 if those tell nothing.
@@ -61,9 +65,6 @@ func (r *Reader) awaitTail(ctx context.Context, tailRead <-chan logTail, listing
 	knownSlot := r.getState().Slot
 	if tailRead == nil || listing.head <= knownSlot {
 		return nil
-	}
-	if len(tailRead) == 0 && listing.head-knownSlot <= maxEarlySlotCount {
-		r.client.startTask(func(ctx context.Context) { _ = r.fetchExistingSlots(ctx, knownSlot+1, listing.head) })
 	}
 	return r.publishTail(ctx, <-tailRead, listing)
 }

@@ -68,7 +68,9 @@ func (w *tailWriter) publishProposal(record *repostate.Record, frame []byte) {
 	}
 	w.proposalCount, w.proposedAt = w.proposalCount+1, time.Now()
 	isBusy := decisionCount >= minTailDecisionCount || decisionCount >= minOnsetDecisionCount && w.proposalCount <= onsetSlotCount
-	if record.Combining && isBusy && w.writeCount < maxTailWrites && time.Since(w.failedAt) > tailFailurePause {
+	// Any other proposer probably loses, and would overwrite the winner's tail.
+	wrotePreviousSlot := current.state.WriterID == record.WriterID
+	if record.Combining && isBusy && wrotePreviousSlot && w.writeCount < maxTailWrites && time.Since(w.failedAt) > tailFailurePause {
 		w.writeCount++
 		tail := logTail{lastSlot: record.Slot, frames: append([][]byte{frame}, w.reader.frames.listFramesBefore(record.Slot)...)}
 		w.reader.client.startTask(func(ctx context.Context) { w.writeTail(ctx, tail) })

@@ -1,0 +1,61 @@
+package repolog
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltrane/packlog/internal/process/ctxtime"
+)
+
+const (
+	// earlyProbeCount covers the first slots of a burst, which have no tail.
+	earlyProbeCount = 2
+	// earlyProbeDelay saves those probes if the listing arrives together with the copy.
+	earlyProbeDelay = 200 * time.Microsecond
+	// maxEarlySlotCount is the number of listed slots that are read while the tail is in flight.
+	maxEarlySlotCount = 3
+)
+
+// earlyReads starts the second round of a sync by listing at the first reply that names
+// a slot, instead of at the last. The sync repeats any read that fails. See journal/log-tail.md.
+type earlyReads struct {
+	reader *Reader
+	// known is the position at the start of the sync.
+	known position
+	// sendsProbes is set for a push, unless a slot could be applied on top of a lost one.
+	sendsProbes bool
+	isListed    atomic.Bool
+}
+
+func newEarlyReads(r *Reader, known position) *earlyReads {
+	return &earlyReads{reader: r, known: known, sendsProbes: r.isUrgent(known) && len(r.guard.listSuspects()) == 0}
+}
+
+// handleCopy receives the last slot of the latest checkpoint or of the tail, or 0.
+func (e *earlyReads) handleCopy(lastSlot uint64) {
+	r := e.reader
+	if lastSlot == 0 || !e.sendsProbes {
+		return
+	}
+	for slot := lastSlot + 1; slot <= lastSlot+earlyProbeCount; slot++ {
+		r.client.startTask(func(ctx context.Context) {
+			ctxtime.Sleep(ctx, earlyProbeDelay)
+			if !e.isListed.Load() {
+				_ = r.requestSlot(ctx, slot)
+			}
+		})
+	}
+}
+
+// handleListing reads the listed slots after the checkpoint, if they are few and may have no tail.
+func (e *earlyReads) handleListing(listing logListing) {
+	e.isListed.Store(true)
+	r, lastKnownSlot := e.reader, e.known.state.Slot
+	if names := listing.chooseCheckpoints(lastKnownSlot, listing.head); len(names) > 0 {
+		lastKnownSlot = names[len(names)-1].Slot
+	}
+	if !e.known.expectsTail() && listing.head <= lastKnownSlot+maxEarlySlotCount {
+		r.client.startTask(func(ctx context.Context) { _ = r.fetchExistingSlots(ctx, lastKnownSlot+1, listing.head) })
+	}
+}
