@@ -137,3 +137,23 @@ func (s *Snapshot) VisitObjects(ctx context.Context, ids []object.ID, expectedTy
 		})
 	})
 }
+
+// VisitInOrder is VisitObjects that visits each index once, in order. visit must not retain
+// content. All objects load before the first visit, so together they should fit the cache.
+func (s *Snapshot) VisitInOrder(ctx context.Context, ids []object.ID, expectedType object.Type, visit func(index int, content []byte) error) error {
+	nextIndex := 0
+	return s.retry(ctx, func(reader *packreader.Reader) error {
+		locations, err := reader.LoadAll(ctx, ids[nextIndex:], expectedType)
+		if err != nil {
+			return err
+		}
+		access := reader.Blocks.NewAccess(ctx)
+		for _, at := range locations {
+			if err := reader.Contents.Visit(access, at, func(content []byte) error { return visit(nextIndex, content) }); err != nil {
+				return err
+			}
+			nextIndex++
+		}
+		return nil
+	})
+}

@@ -26,8 +26,8 @@ const maxPendingChanges = 16 << 10
 const maxFallbackCommits = 10
 
 // maxEncodedBytes is DeltaHints.MaxEncodedBytes of a fetch with complete history. Git computes no
-// new delta for that, so more would cost more CPU time than git: see journal/forward-deltas.md.
-const maxEncodedBytes = 1 << 20
+// new delta for that, so more would cost more CPU time than git: see journal/read-cpu.md.
+const maxEncodedBytes = 128 << 10
 
 // chooseDeltaHints returns the hints for the objects of selection.
 func (w *Walker) chooseDeltaHints(ctx context.Context, query *Query, history *missingHistory, selection *Selection) (hints packgen.DeltaHints, err error) {
@@ -38,8 +38,12 @@ func (w *Walker) chooseDeltaHints(ctx context.Context, query *Query, history *mi
 			return hints, err
 		}
 	}
+	canGain := query.isShallow()
+	if !canGain && len(history.commits) <= maxDeltaBaseCommits { // Among more commits, most stored deltas have their bases.
+		canGain, err = packgen.CanGainFromHints(ctx, objects, selection.ClientObjects)
+	}
 	switch {
-	case !query.isShallow() && len(history.commits) > maxDeltaBaseCommits: // Most stored deltas have their bases among these commits.
+	case !canGain || err != nil:
 	case isThin:
 		hints, err = w.findThinDeltaHints(ctx, history, objects)
 	default:

@@ -42,7 +42,7 @@ func (p *diffPage) addDirectory(ctx context.Context, directory Change) error {
 	if p.directoryCount++; p.directoryCount > maxDirectoriesPerPage || len(directory.Path) > maxPathLength {
 		return fmt.Errorf("%w: the limits are %d directories per page and %d bytes per path", ErrTooManyChanges, maxDirectoriesPerPage, maxPathLength)
 	}
-	children, err := p.listChildren(ctx, directory)
+	children, err := p.pushChildren(ctx, directory)
 	if err != nil {
 		return err
 	}
@@ -75,9 +75,9 @@ func (p *diffPage) addDirectory(ctx context.Context, directory Change) error {
 	return nil
 }
 
-// listChildren appends to p.stack the changed children of directory. It omits those in which
-// no path is greater than p.after, and those that follow enough files to fill the page.
-func (p *diffPage) listChildren(ctx context.Context, directory Change) ([]Change, error) {
+// pushChildren adds the changed files that precede the first subdirectory, and pushes the other children on p.stack.
+// It omits those in which no path is greater than p.after, and those that follow enough files to fill the page.
+func (p *diffPage) pushChildren(ctx context.Context, directory Change) ([]Change, error) {
 	var after string
 	if rest, isInside := strings.CutPrefix(p.after, joinPath(directory.Path, nil)); isInside {
 		after = rest
@@ -91,7 +91,11 @@ func (p *diffPage) listChildren(ctx context.Context, directory Change) ([]Change
 			remainingCount--
 		}
 		change.Path = joinPath(directory.Path, name)
-		p.stack = appendChange(p.stack, change)
+		if len(p.stack) == start && !change.isTree() {
+			p.changes = appendChange(p.changes, change)
+		} else {
+			p.stack = appendChange(p.stack, change)
+		}
 		return remainingCount > 0
 	})
 	return p.stack[start:], err

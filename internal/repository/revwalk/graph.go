@@ -16,7 +16,10 @@ import (
 // commitsPerYield is the number of commits, a fraction of a millisecond, after which a walk checks its context.
 const commitsPerYield = 256
 
-const maxNodesPerAllocation = 128
+const (
+	maxNodesPerAllocation = 128
+	maxReservedNodes      = 2048
+)
 
 // Commit is a node of the commit graph. A Walker returns one pointer per ID.
 type Commit struct {
@@ -66,6 +69,13 @@ type commitGraph struct {
 	probe  *packreader.CommitProbe
 	// readLocations holds the commits at which reading ahead stops.
 	readLocations *roaring.Bitmap
+}
+
+// reserveNodes saves an empty graph from growing to count nodes step by step.
+func (g *commitGraph) reserveNodes(count int) {
+	if len(g.nodes) == 0 {
+		g.nodes = make(map[object.ID]*Commit, min(count, maxReservedNodes))
+	}
 }
 
 func (g *commitGraph) getOrAddNode(id object.ID) *Commit {

@@ -84,6 +84,7 @@ func (w *Walker) findHistoryOrder(ctx context.Context, start HistoryPosition, co
 }
 
 func (w *Walker) computeHistoryOrder(ctx context.Context, tipID object.ID, count int) (order historyOrder, _ error) {
+	w.graph.reserveNodes(count)
 	tip, err := w.readCommit(ctx, tipID)
 	if err != nil {
 		return order, err

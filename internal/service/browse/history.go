@@ -21,23 +21,22 @@ type HistoryQuery struct {
 
 // ListHistory returns one page, and the Start of the next one or zero. With a
 // Path, a short or empty page need not be the last.
-func (r *Reader) ListHistory(ctx context.Context, query HistoryQuery) (commits []Commit, next revwalk.HistoryPosition, err error) {
-	var ids []object.ID
+func (r *Reader) ListHistory(ctx context.Context, query HistoryQuery) (ids []object.ID, next revwalk.HistoryPosition, err error) {
 	if names := SplitPath(query.Path); len(names) > 0 {
-		ids, next, err = r.listPathHistory(ctx, query.Start, names, query.Limit)
-	} else {
-		ids, next, err = revwalk.NewWalker(r.objects).ListHistory(ctx, query.Start, query.Limit)
+		return r.listPathHistory(ctx, query.Start, names, query.Limit)
 	}
-	if err == nil {
-		err = r.reserveForCommits(ctx, ids)
-	}
-	if err != nil {
-		return nil, next, err
-	}
-	commits = make([]Commit, len(ids))
-	return commits, next, r.objects.VisitObjects(ctx, ids, object.TypeCommit, func(index int, content []byte) error {
-		commit, err := object.ParseCommit(r.state.Format, content)
-		commits[index] = Commit{ID: ids[index], Commit: commit}
+	return revwalk.NewWalker(r.objects).ListHistory(ctx, query.Start, query.Limit)
+}
+
+// VisitCommits calls visit, which must not retain its argument, for each of ids in order.
+func (r *Reader) VisitCommits(ctx context.Context, ids []object.ID, visit func(*Commit)) error {
+	var commit Commit
+	return r.objects.VisitInOrder(ctx, ids, object.TypeCommit, func(index int, content []byte) (err error) {
+		commit.ID = ids[index]
+		commit.Commit, err = object.ParseCommit(r.state.Format, content)
+		if err == nil {
+			visit(&commit)
+		}
 		return err
 	})
 }

@@ -97,9 +97,9 @@ func (r *Reader) ListFiles(ctx context.Context, directory Entry, after string, c
 }
 
 func listNewEntries(directory Entry, changes []revwalk.Change) []Entry {
-	entries := make([]Entry, len(changes))
+	entries, prefix := make([]Entry, len(changes)), strings.TrimPrefix(directory.Path+"/", "/")
 	for index, change := range changes {
-		entries[index] = Entry{Path: path.Join(directory.Path, change.Path), Mode: change.NewMode, ID: change.NewID}
+		entries[index] = Entry{Path: prefix + change.Path, Mode: change.NewMode, ID: change.NewID}
 	}
 	return entries
 }
@@ -125,7 +125,7 @@ func (r *Reader) GetBlobSizes(ctx context.Context, entries []Entry) ([]int64, er
 }
 
 func listBlobIDs(entries []Entry) []object.ID {
-	var ids []object.ID
+	ids := make([]object.ID, 0, len(entries))
 	for _, entry := range entries {
 		if entry.Mode.GetType() == object.TypeBlob {
 			ids = append(ids, entry.ID)

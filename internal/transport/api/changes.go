@@ -80,7 +80,7 @@ func listChanges(c *call) error {
 	}
 	page.From, page.To = compared.from.ID.String(), compared.to.ID.String()
 	changes, link := trimPage(changes, page, func(change revwalk.Change) string { return change.Path })
-	c.writePage(link, func(w *jsonWriter) {
+	return c.writePage(link, func(w *jsonWriter) error {
 		if page.From != "" { // A root commit is compared with the empty tree.
 			addString(w, "from", page.From)
 		}
@@ -90,8 +90,8 @@ func listChanges(c *call) error {
 			w.addChange(&changes[index])
 		}
 		w.closeContainer(']')
+		return nil
 	})
-	return nil
 }
 
 func getDiff(c *call) error {

@@ -73,7 +73,7 @@ func listCommits(c *call) error {
 		return err
 	}
 	query := browse.HistoryQuery{Start: revwalk.HistoryPosition{Tip: tip.ID, Offset: int(page.Offset)}, Path: c.query.Get("path"), Limit: page.limit}
-	commits, next, err := reader.ListHistory(c.ctx, query)
+	ids, next, err := reader.ListHistory(c.ctx, query)
 	if err != nil {
 		return err
 	}
@@ -81,12 +81,10 @@ func listCommits(c *call) error {
 	if !next.Tip.IsZero() {
 		link = cursor{To: next.Tip.String(), Offset: uint32(next.Offset)}.toLink()
 	}
-	c.writePage(link, func(w *jsonWriter) {
+	return c.writePage(link, func(w *jsonWriter) error {
 		w.openContainer("commits", '[')
-		for index := range commits {
-			w.addCommit(&commits[index])
-		}
+		err := reader.VisitCommits(c.ctx, ids, w.addCommit)
 		w.closeContainer(']')
+		return err
 	})
-	return nil
 }

@@ -21,10 +21,12 @@ type jsonWriter struct{ data []byte }
 var jsonWriters = sync.Pool{New: func() any { return new(jsonWriter) }}
 
 // writePage responds with an object that has the members of addMembers, and link.
-func (c *call) writePage(link pageLink, addMembers func(*jsonWriter)) {
+func (c *call) writePage(link pageLink, addMembers func(*jsonWriter) error) error {
 	w := jsonWriters.Get().(*jsonWriter)
 	w.data = append(w.data[:0], '{')
-	addMembers(w)
+	if err := addMembers(w); err != nil {
+		return err
+	}
 	if link.NextCursor != "" {
 		addString(w, "next_cursor", link.NextCursor)
 	}
@@ -33,6 +35,7 @@ func (c *call) writePage(link pageLink, addMembers func(*jsonWriter)) {
 	if cap(w.data) <= maxPooledBodyBytes {
 		jsonWriters.Put(w)
 	}
+	return nil
 }
 
 // startValue starts the member name, which must need no escaping, or for "" an element of an array.

@@ -68,13 +68,13 @@ func listTree(c *call) error {
 	if err != nil {
 		return err
 	}
-	c.writePage(link, func(w *jsonWriter) {
+	return c.writePage(link, func(w *jsonWriter) error {
 		w.addID("commit", commit.ID)
 		w.openContainer("entries", '[')
 		for index := range entries {
 			w.addEntry(&entries[index], sizes[index])
 		}
 		w.closeContainer(']')
+		return nil
 	})
-	return nil
 }

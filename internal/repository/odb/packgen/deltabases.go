@@ -57,10 +57,14 @@ func (p *packPlanner) getOfferedBase(row *storedpack.Row) object.ID {
 	case !p.mayEncodeAgain(row):
 	case row.Base == storedpack.NoBase:
 		return cmp.Or(p.hints.ClientVersions[row.GetID()], p.similarVersion)
-	case row.Length >= max(minLargeDeltaBytes, row.Size/largeDeltaRatio):
+	case isLargeDelta(row):
 		return p.hints.ClientVersions[row.GetID()]
 	}
 	return object.ID{}
+}
+
+func isLargeDelta(row *storedpack.Row) bool {
+	return row.Length >= max(minLargeDeltaBytes, row.Size/largeDeltaRatio)
 }
 
 // planEncoding returns the bases to try for an object: the client's version of

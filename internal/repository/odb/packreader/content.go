@@ -105,6 +105,22 @@ func (c *ContentReader) findChain(access *blockcache.Access, at packlist.Locatio
 func (c *ContentReader) Read(access *blockcache.Access, at packlist.Location) ([]byte, error) {
 	buffers := chainBufferPool.Get().(*chainBuffers)
 	defer chainBufferPool.Put(buffers)
+	return c.readChain(access, at, buffers, false)
+}
+
+// Visit is Read for a caller that does not retain the content.
+func (c *ContentReader) Visit(access *blockcache.Access, at packlist.Location, visit func(content []byte) error) error {
+	buffers := chainBufferPool.Get().(*chainBuffers)
+	defer chainBufferPool.Put(buffers)
+	content, err := c.readChain(access, at, buffers, true)
+	if err != nil {
+		return err
+	}
+	return visit(content)
+}
+
+// readChain may return memory of buffers if isTransient is set.
+func (c *ContentReader) readChain(access *blockcache.Access, at packlist.Location, buffers *chainBuffers, isTransient bool) ([]byte, error) {
 	chain, err := c.loadChain(access, at, buffers)
 	if err != nil {
 		return nil, err
@@ -119,7 +135,7 @@ func (c *ContentReader) Read(access *blockcache.Access, at packlist.Location) ([
 		if err != nil {
 			return nil, err
 		}
-		output, isRetained := []byte{}, chain.isRetained(index)
+		output, isRetained := []byte{}, chain.isRetained(index) && (index > 0 || !isTransient)
 		if !isRetained {
 			output = buffers.objects[index%2][:0]
 		}
@@ -181,8 +197,15 @@ func (c *ContentReader) ReadTyped(access *blockcache.Access, at packlist.Locatio
 	if err := c.index.ReadRow(access, at, &row); err != nil {
 		return nil, err
 	}
-	if row.Type != expected {
-		return nil, fmt.Errorf("object %s is a %s, not a %s", row.GetID(), row.Type, expected)
+	if err := checkType(&row, expected); err != nil {
+		return nil, err
 	}
 	return c.Read(access, at)
+}
+
+func checkType(row *storedpack.Row, expected object.Type) error {
+	if row.Type != expected {
+		return fmt.Errorf("object %s is a %s, not a %s", row.GetID(), row.Type, expected)
+	}
+	return nil
 }

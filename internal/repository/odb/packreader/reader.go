@@ -4,6 +4,7 @@ package packreader
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -62,6 +63,20 @@ func (r *Reader) Prefetch(ctx context.Context, ids []object.ID) error {
 			return nil
 		}
 		return r.Contents.Load(access, at)
+	})
+}
+
+// LoadAll is Prefetch for objects that must exist and have expectedType. It returns their locations.
+func (r *Reader) LoadAll(ctx context.Context, ids []object.ID, expectedType object.Type) ([]packlist.Location, error) {
+	return requireLocations(ctx, ids, func(ctx context.Context, ids []object.ID) ([]packlist.Location, error) {
+		locations := slices.Repeat([]packlist.Location{packlist.NoLocation}, len(ids))
+		return locations, r.Locator.VisitLocations(ctx, ids, func(access *blockcache.Access, index int, at packlist.Location, row *storedpack.Row) error {
+			locations[index] = at
+			if err := checkType(row, expectedType); err != nil {
+				return err
+			}
+			return r.Contents.Load(access, at)
+		})
 	})
 }
 
