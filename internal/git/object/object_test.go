@@ -58,7 +58,8 @@ func TestCommitRoundTrips(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 		require.Equal(t, signature.Time.Unix(), actual.GetCommitTime())
-		reencoded, err := object.EncodeSignature(object.ParseSignature(encoded))
+		name, email, signedAt := object.ParseSignature(encoded)
+		reencoded, err := object.EncodeSignature(object.Signature{Name: string(name), Email: string(email), Time: signedAt})
 		require.NoError(t, err)
 		require.Equal(t, encoded, reencoded)
 	})
@@ -93,7 +94,8 @@ func TestSignatureToleratesMalformedTime(t *testing.T) {
 	for encoded, expected := range map[string]int64{
 		"A <a> 5 +051800": 5, "A <a>7": 7, "A <a> -5 +0000": 0, "A <a>": 0, "": 0, "A <a> 99999999999999999999 +0000": 0,
 	} {
-		require.Equal(t, time.Unix(expected, 0).UTC(), object.ParseSignature([]byte(encoded)).Time, encoded)
+		_, _, signedAt := object.ParseSignature([]byte(encoded))
+		require.Equal(t, time.Unix(expected, 0).UTC(), signedAt, encoded)
 	}
 }
 

@@ -15,18 +15,14 @@ type Signature struct {
 	Time        time.Time
 }
 
-// ParseSignature parses "name <email> seconds zone". Real histories hold
-// malformed signatures, so it never fails: a malformed time gives the Unix
-// epoch, and a malformed zone gives UTC.
-func ParseSignature(encoded []byte) Signature {
+// ParseSignature parses "name <email> seconds zone" into parts of encoded. Real
+// histories hold malformed signatures, so it never fails: a malformed time gives
+// the Unix epoch, and a malformed zone gives UTC.
+func ParseSignature(encoded []byte) (name, email []byte, signedAt time.Time) {
 	name, rest, _ := bytes.Cut(encoded, []byte{'<'})
-	email, _, _ := bytes.Cut(rest, []byte{'>'})
+	email, _, _ = bytes.Cut(rest, []byte{'>'})
 	seconds, zone := parseSignatureTime(encoded)
-	return Signature{
-		Name:  string(bytes.TrimSpace(name)),
-		Email: string(email),
-		Time:  time.Unix(seconds, 0).In(parseZone(zone)),
-	}
+	return bytes.TrimSpace(name), email, time.Unix(seconds, 0).In(parseZone(zone))
 }
 
 // EncodeSignature returns the header value of signature. It refuses the

@@ -23,3 +23,26 @@ func TestEmptyRepositoryHasNoObjects(t *testing.T) {
 		require.Empty(t, f.Recorder.GetStats().Requests)
 	})
 }
+
+// The objects are large enough to be rebuilt in reused memory, which no earlier result may share.
+func TestVersionsOfALongChainStayIntact(t *testing.T) {
+	odbtest.RunWithFixture(t, func(t *testing.T, f *odbtest.Fixture) {
+		var ids []object.ID
+		for content := f.GenerateBytes(10_000); len(ids) < 60; content = append(f.GenerateBytes(20), content...) {
+			ids = append(ids, f.AddObject(object.TypeBlob, "file", content))
+		}
+		f.AddPack(ids, nil)
+		f.Random.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+		visiting, reading := f.OpenColdSnapshot(), f.OpenColdSnapshot()
+		var retained [][]byte
+		require.NoError(t, visiting.VisitInOrder(f.Context, ids, object.TypeBlob, func(index int, visited []byte) error {
+			_, content, err := reading.ReadObject(f.Context, ids[index])
+			retained = append(retained, content)
+			require.Equal(t, ids[index], f.Format.HashObject(object.TypeBlob, visited))
+			return err
+		}))
+		for index, id := range ids {
+			require.Equal(t, id, f.Format.HashObject(object.TypeBlob, retained[index]))
+		}
+	})
+}

@@ -19,16 +19,16 @@ type signatureBody struct {
 	Time  time.Time `json:"time"`
 }
 
-func (w *jsonWriter) addSignature(name string, encoded []byte) {
-	signature := object.ParseSignature(encoded)
-	if signature.Time.Unix() > maxJSONSeconds {
-		signature.Time = time.Unix(maxJSONSeconds, 0).UTC()
+func (w *jsonWriter) addSignature(role string, encoded []byte) {
+	name, email, signedAt := object.ParseSignature(encoded)
+	if signedAt.Unix() > maxJSONSeconds {
+		signedAt = time.Unix(maxJSONSeconds, 0).UTC()
 	}
-	w.openContainer(name, '{')
-	addString(w, "name", signature.Name)
-	addString(w, "email", signature.Email)
+	w.openContainer(role, '{')
+	addString(w, "name", name)
+	addString(w, "email", email)
 	w.startValue("time")
-	w.data = append(signature.Time.AppendFormat(append(w.data, '"'), time.RFC3339), '"')
+	w.data = append(signedAt.AppendFormat(append(w.data, '"'), time.RFC3339), '"')
 	w.closeContainer('}')
 }
 

@@ -1,6 +1,7 @@
 package packgen_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,6 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/odbtest"
 	"github.com/veltrane/packlog/internal/repository/odb/packgen"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/odb/trailer"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
 )
@@ -76,4 +78,25 @@ func TestFetchCopiesForwardDeltas(t *testing.T) {
 			require.Less(t, len(data), commitCount*1000)
 		}
 	})
+}
+
+func TestHintsAreSkippedOnlyIfTheStoredDeltasCanBeSent(t *testing.T) {
+	for _, isNewestWhole := range []bool{false, true} {
+		f := odbtest.NewFixture(t, object.SHA1, 1, 0)
+		parent := f.AddRootCommit(1, 100_000)
+		const path = "d0/d0/d0/f0"
+		oldBlob, newBlob := f.Files[parent][path], f.Files[f.AddEdit(parent, 1)][path]
+		stored := []object.ID{oldBlob, newBlob}
+		if isNewestWhole {
+			slices.Reverse(stored)
+		}
+		f.AddPack(stored, nil)
+		snapshot := f.OpenColdSnapshot()
+		sent := f.SelectHistory(snapshot, []object.ID{newBlob}, nil)
+		for clientObjects, expected := range map[*reach.Set]bool{nil: true, f.SelectHistory(snapshot, []object.ID{oldBlob}, nil): isNewestWhole} {
+			canGain, err := packgen.CanGainFromHints(f.Context, sent, clientObjects)
+			require.NoError(t, err)
+			require.Equal(t, expected, canGain)
+		}
+	}
 }
