@@ -295,3 +295,50 @@ and the sharded uploads were checked by reading, and by the existing tests.
 
 - Pushes above 1 MiB queue for memory behind their repository's clones. Among 300 slow clones on 256 MiB, 12 completed in 25 s, beside 1,230 small ones.
 - `repair` could take a lost slot's exact bytes from the tail, and does not.
+
+## Release 0.2.0: merges, revocation, idempotency and memory
+
+Another model that wrote none of the code read the changes since 0.1.0. Of each mechanism it asked what happens if its author stops, and resumes
+after a deletion, rename, fork, repack or purge. It wrote the fixes too, so those have had no independent review.
+
+### Findings
+
+Each has a Go test. The last column says where the fault was seen before its fix.
+
+| # | Fault | Fix | Seen in |
+|---|---|---|---|
+| 1 | A revoked token's API write or Git LFS upload was applied if its body was slow: status 201, 11 s after the revocation | Access is checked again after the body. A request ends at most 1 h after its token expires. | Test, cluster |
+| 2 | **Data loss.** Merging a fork's branch left its Git LFS objects behind, so a clone's checkout failed | The merge copies them | Cluster |
+| 3 | A keyed copy of an applied merge got 409 or 404 after a rename or deletion | It gets `outcome_unknown` | Cluster |
+| 4 | A keyed copy of an applied push that failed was told "nothing was changed" | Its outcome is unknown | Reading |
+| 5 | A keyed copy of a reverted push was told to run the same push again, which cannot succeed | It is told to use a new key | Test, cluster |
+| 6 | `restore-ref` held memory while its push waited for more, which can deadlock | It releases the first reservation | Reading |
+| 7 | Merges, diffs, commit pages, events, forks, renames and archives did not reserve their memory | See below | Cluster |
+| 8 | If a read of the tail spanned an outage and the listing failed, an early probe applied a slot on top of a lost one, which was then never detected | Suspect slots are looked for when the probe is sent | Test |
+
+The table has the peak resident memory (`VmHWM`) of `packlog serve --memory-limit 512MiB`, from one run each.
+
+| Concurrent requests | Before | After | Response now |
+|---|---:|---:|---|
+| 1 merge of 300 sources in a directory of 20,000 files | 1.78 GB | 400 MB | 400: the result exceeds 128 MiB |
+| 2 pages of 100 commits with messages of 3 MB | 1.55 GB | 41 MB | 413 |
+| 6 diffs of a file of 2 million lines | 872 MB | 102 MB | 200; above 500,000 lines a file is not compared by line |
+| 1 merge of that file | 330 MB | 145 MB | 200, with a conflict for the same reason |
+| 16 pages of events with 100,000 refs | 621 MB | 238 MB | 200 |
+| 16 forks of 100,000 refs | 748 MB | 288 MB | 201 |
+| 6 archives of 300,000 paths | 513 MB | 208 MB | 200 |
+
+Read without a finding: preconditions and forgotten deletions, the tip hint, sharded uploads, ref tables, narrowed advertisements,
+clone packs, import and the rolling upgrade. Those verdicts rest on reading and on the existing tests.
+
+These held with stock git and curl on a cluster of a5481c8: empty and misspelled claims are refused; `git apply` of a `diff` with
+binary files, type changes and a submodule gives the tree of `git merge-tree`, as does the merge; racing copies of a keyed push both get `ok`;
+an import keeps the default branch and catches up; a reused name exposes no former event or commit; a subject's revocation took 6 s; SIGHUP drains.
+
+### Left as it is
+
+- Over SSH, a negotiation of protocol v0 holds its reservation while it waits for the client.
+- A repository's restore reserves no memory. A page of events reserves by the current number of refs, which is too little after a mass deletion.
+- A warm instance may serve a purged commit by ID from its caches for up to 10 s. One attempt did not reproduce that.
+- Repeating a `PATCH` with more than 500 protection patterns gets 400, because the limit applies to the sum and not to the union.
+- A signed token that has the claim `refs` twice is accepted.

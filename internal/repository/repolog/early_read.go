@@ -23,13 +23,13 @@ type earlyReads struct {
 	reader *Reader
 	// known is the position at the start of the sync.
 	known position
-	// sendsProbes is set for a push, unless a slot could be applied on top of a lost one.
+	// sendsProbes is set for a push.
 	sendsProbes bool
 	isListed    atomic.Bool
 }
 
 func newEarlyReads(r *Reader, known position) *earlyReads {
-	return &earlyReads{reader: r, known: known, sendsProbes: r.isUrgent(known) && len(r.guard.listSuspects()) == 0}
+	return &earlyReads{reader: r, known: known, sendsProbes: r.isUrgent(known)}
 }
 
 // handleCopy receives the last slot of the latest checkpoint or of the tail, or 0.
@@ -41,7 +41,12 @@ func (e *earlyReads) handleCopy(lastSlot uint64) {
 	for slot := lastSlot + 1; slot <= lastSlot+earlyProbeCount; slot++ {
 		r.client.startTask(func(ctx context.Context) {
 			ctxtime.Sleep(ctx, earlyProbeDelay)
-			if !e.isListed.Load() {
+			if e.isListed.Load() {
+				return
+			}
+			// The read of the copy may have spanned an outage, and no slot must be applied on top of a lost one.
+			r.suspectAfterSlowRequest(e.known.state, e.known.freshAt)
+			if len(r.guard.listSuspects()) == 0 {
 				_ = r.requestSlot(ctx, slot)
 			}
 		})

@@ -119,3 +119,20 @@ func TestRollbackIsDetectedByAProbeThatSpansTheOutage(t *testing.T) {
 		require.ErrorContains(t, err, "lost slot 3")
 	})
 }
+
+func TestRollbackIsDetectedAfterATailReadThatSpansTheOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, _ := newHistory(t, 3)
+		warm, _ := openRecordedLog(t, memory)
+		syncLog(t, warm)
+		warm.ExpectPush()
+		known, _ := warm.watchPosition()
+		early := newEarlyReads(warm.Reader, known)
+		time.Sleep(5 * time.Second)
+		replaceThirdSlot(t, memory)
+		early.handleCopy(3) // The listing of the same sync has failed.
+		time.Sleep(time.Second)
+		_, err := warm.ReadState(t.Context(), Fresh)
+		require.ErrorContains(t, err, "lost slot 3")
+	})
+}
