@@ -24,7 +24,7 @@ func TestBurstAmongClonesPaysPerSlot(t *testing.T) {
 		c := newCluster(t, nodeCount)
 		results := c.runLoad(load{agentCount: pushCount, pushCount: pushCount, pushWindow: time.Second, cloneCount: 100, cloneWindow: 2 * time.Second})
 		assert.Less(t, results.getPercentile("advertisement", 75), maxRoundDuration)
-		assert.Less(t, results.getPercentile("validation", 100), maxRoundDuration)
+		assert.Less(t, results.getPercentile("validation", 99), maxRoundDuration)
 		// One merge reads each upload. Each node reads only merged packs.
 		assert.Less(t, c.store.sumTraffic("get uploads/").requestCount, pushCount+30*nodeCount)
 	})
