@@ -30,7 +30,7 @@ func (c *challenger) chooseAction(s *step) *Action {
 	}
 	extension := max(time.Duration(s.tuning.TimeoutExtensionFactor)*s.Log.Mark.TimeoutExtension, s.Latency.toTimeout(s.tuning.MinTimeoutExtension))
 	mark := Mark{
-		IsCombining: true, IsTakeover: true,
+		IsCombining: true, IsTakeover: true, SlotInterval: s.getSlotInterval(),
 		TimeoutExtension: min(extension, s.tuning.MaxTimeoutExtension), LastShardedSlot: s.getLastShardedSlot(),
 	}
 	return &Action{Kind: Write, Slot: c.slot, Mark: mark}

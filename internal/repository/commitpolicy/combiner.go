@@ -108,11 +108,15 @@ func (s *step) drainsInTime() bool {
 // getSlotInterval returns 0 unless slots are paced. Every waiting instance reads every
 // slot, so under sustained load fewer and larger ones are cheaper. See journal/sustained.md.
 func (s *step) getSlotInterval() time.Duration {
-	tuning := s.tuning
-	if s.Queue.FoundCount < tuning.MinPacedUploadCount {
+	tuning, uploadCount := s.tuning, s.Queue.FoundCount
+	// An instance that takes over has not listed yet. An unpaced slot would multiply the probes of all others.
+	if s.Log.Mark.SlotInterval > 0 && (!s.Log.IsOwn || s.Log.Mark.IsTakeover) && s.isWithin(WindowLength*tuning.MinSlotInterval, s.Log.WrittenAt) {
+		uploadCount = s.countWindowUploads()
+	}
+	if uploadCount < tuning.MinPacedUploadCount {
 		return 0
 	}
-	load := min(1, RoundTrips(s.Queue.FoundCount)/RoundTrips(tuning.MaxPacedUploadCount))
+	load := min(1, RoundTrips(uploadCount)/RoundTrips(tuning.MaxPacedUploadCount))
 	interval := s.Latency.ToDuration(tuning.MinSlotInterval + load*(tuning.MaxSlotInterval-tuning.MinSlotInterval))
 	return min(interval, tuning.SlotIntervalLimit).Truncate(time.Millisecond)
 }

@@ -65,7 +65,7 @@ type Tuning struct {
 	// grows with the uploads, and reaches MaxSlotInterval at MaxPacedUploadCount.
 	MinPacedUploadCount, MaxPacedUploadCount int
 	MinSlotInterval, MaxSlotInterval         RoundTrips
-	// SlotIntervalLimit bounds that interval, because overload inflates the round trip.
+	// SlotIntervalLimit bounds that interval, because overload inflates the round trip. See journal/high-rates.md.
 	SlotIntervalLimit time.Duration
 	// PacedListingLead is how many listing latencies before a paced slot its listing starts.
 	PacedListingLead RoundTrips
@@ -98,7 +98,7 @@ func NewDefaultTuning() *Tuning {
 		WindowListingPeriod: 4, RecentSlotCount: 8, PacedRecentSlotCount: 3,
 		MaxUnlistedSlotCount: 8, ReservedSlotCount: 4,
 		MinPacedUploadCount: 400, MaxPacedUploadCount: 16_000, MinSlotInterval: 2, MaxSlotInterval: 4,
-		SlotIntervalLimit: 300 * time.Millisecond, PacedListingLead: 1.5, MinSplitUploadCount: 1000, MinShardedUploadCount: 1600,
+		SlotIntervalLimit: 180 * time.Millisecond, PacedListingLead: 1.5, MinSplitUploadCount: 1000, MinShardedUploadCount: 1600,
 		MinDuplicatedRate: 3, DuplicatedWriteTime: 0.85,
 
 		InitialBackoff: 100 * time.Millisecond, MaxBackoff: 5 * time.Second,
