@@ -7,8 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// slack is half the resolution of the runtime's timers in an idle process.
-const slack = 500 * time.Microsecond
+// slack is the resolution of the runtime's timers in an idle process.
+const slack = time.Millisecond
 
 // Raise executes the program again with a larger timer slack, unless it has that already.
 // A thread can set only its own slack, and the monitor thread starts before main.

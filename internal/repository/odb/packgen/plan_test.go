@@ -1,6 +1,7 @@
 package packgen_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -23,6 +24,26 @@ func TestCloneOfOnePackCopiesItsEntries(t *testing.T) {
 		require.NoError(t, err)
 		sent := f.WritePack(f.SelectHistory(snapshot, []object.ID{tip}, nil), packgen.Options{OffsetDeltas: true})
 		require.LessOrEqual(t, int64(len(sent)), source.Size())
+	})
+}
+
+func TestDeltaInALongRunGetsANewDistanceToABaseBeforeTheRun(t *testing.T) {
+	const deltaCount, runLength = 4, 100
+	odbtest.RunWithFixture(t, func(t *testing.T, f *odbtest.Fixture) {
+		var bases, run []object.ID
+		for index := range deltaCount {
+			path, content := fmt.Sprint("edited", index), f.GenerateBytes(500)
+			bases = append(bases, f.AddObject(object.TypeBlob, path, content))
+			for range runLength {
+				run = append(run, f.AddObject(object.TypeBlob, fmt.Sprint("whole", len(run)), f.GenerateBytes(20)))
+			}
+			run = append(run, f.AddObject(object.TypeBlob, path, content[1:]))
+		}
+		unsent := f.AddObject(object.TypeBlob, "unsent", f.GenerateBytes(20))
+		f.AddPack(slices.Concat(bases, []object.ID{unsent}, run), nil)
+		set, sent := reach.NewSet(f.OpenColdSnapshot()), slices.Concat(bases, run)
+		require.NoError(t, set.Add(f.Context, sent...))
+		f.RequirePack(sent, f.WritePack(set, packgen.Options{OffsetDeltas: true}))
 	})
 }
 
