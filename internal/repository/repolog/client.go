@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/growstack"
 	"github.com/veltrane/packlog/internal/repository/commitpolicy"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -99,7 +100,10 @@ func (c *Client) startTask(task func(ctx context.Context)) {
 		go task(c.ctx)
 		return
 	}
-	c.tasks.Go(func() { task(c.ctx) })
+	c.tasks.Go(func() {
+		growstack.Grow()
+		task(c.ctx)
+	})
 }
 
 func (c *Client) readRandom(target []byte) {

@@ -47,9 +47,11 @@ func New[K comparable, V any](options Options[K, V]) *Cache[K, V] {
 	cache.entries = otter.Must(&otter.Options[K, *entry[V]]{
 		MaximumWeight: uint64(max(options.MaxBytes, 1)),
 		Weigher:       func(_ K, stored *entry[V]) uint32 { return stored.weight },
+		// The default executor starts a goroutine, and so wakes a thread, for each write.
+		Executor: func(task func()) { task() },
 		OnDeletion: func(event otter.DeletionEvent[K, *entry[V]]) {
-			if event.WasEvicted() {
-				cache.notifyEviction(event.Key, event.Value)
+			if event.WasEvicted() && options.OnEviction != nil {
+				go options.OnEviction(event.Key, event.Value.value)
 			}
 		},
 	})

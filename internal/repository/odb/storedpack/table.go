@@ -87,8 +87,9 @@ func (t *table) findLowerBound(access *blockcache.Access, key uint32) (int64, er
 func (t *table) findDistinctKey(access *blockcache.Access, key uint32) (index int64, isFound bool, err error) {
 	low, high := int64(0), min(t.count, int64(key)+1)
 	index = high - 1
+	var window pairWindow
 	for step := 0; low < high; step++ {
-		found, _, err := t.readPair(access, index)
+		found, err := window.readKey(access, t, index)
 		if err != nil || found == key {
 			return index, err == nil, err
 		}
