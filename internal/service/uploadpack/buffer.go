@@ -11,8 +11,8 @@ import (
 const (
 	// packetBufferSize joins small pack entries into one sideband packet.
 	packetBufferSize = 16 << 10
-	// outputBufferSize joins sideband packets into one system call.
-	outputBufferSize = 256 << 10
+	// outputBufferSize joins sideband packets into one system call, which fills two segments of 64 KiB.
+	outputBufferSize = 127 << 10
 )
 
 var (

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/veltrane/packlog/internal/process/growstack"
 	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/transport/httperror"
 )
@@ -26,6 +27,7 @@ var requestIDSyntax = regexp.MustCompile(`^[A-Za-z0-9_=-]{1,64}$`)
 
 // ServeHTTP routes one request, and then logs and counts it.
 func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	growstack.Grow()
 	requestID := getRequestID(request)
 	ctx, recorded := trace.Start(request.Context(), requestID)
 	response.Header().Set(requestIDHeader, requestID)
@@ -35,6 +37,7 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 	current := &exchange{
 		ResponseWriter: response,
 		controller:     http.NewResponseController(response),
+		connection:     getGatheringConnection(ctx),
 		idleTimeout:    s.options.IdleTimeout,
 		operation:      operationOther,
 	}

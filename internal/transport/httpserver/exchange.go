@@ -21,6 +21,7 @@ const maxWriteSize = 256 << 10
 type exchange struct {
 	http.ResponseWriter
 	controller   *http.ResponseController
+	connection   *gatheringConnection
 	idleTimeout  time.Duration
 	isFullDuplex bool
 	// canceled is the Done channel of a request with an idempotency key, and otherwise nil.
@@ -66,7 +67,7 @@ func (e *exchange) Write(data []byte) (int, error) {
 	total := 0
 	for total < len(data) {
 		e.setWriteDeadline()
-		count, err := e.ResponseWriter.Write(data[total:min(len(data), total+maxWriteSize)])
+		count, err := e.connection.writeGathered(e.ResponseWriter, data[total:min(len(data), total+maxWriteSize)])
 		total += count
 		e.bytesWritten += int64(count)
 		if err != nil {

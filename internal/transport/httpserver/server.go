@@ -73,6 +73,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{
 		Handler:           s,
 		BaseContext:       func(net.Listener) context.Context { return context.WithoutCancel(ctx) },
+		ConnContext:       withConnection,
 		TLSConfig:         s.options.TLS,
 		ReadHeaderTimeout: s.options.HeaderTimeout,
 		IdleTimeout:       s.options.IdleTimeout,
@@ -84,7 +85,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		if s.options.TLS != nil {
 			served <- server.ServeTLS(listener, "", "")
 		} else {
-			served <- server.Serve(listener)
+			served <- server.Serve(gatheringListener{listener})
 		}
 	}()
 	select {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/growstack"
 )
 
 const (
@@ -82,7 +83,10 @@ func (f *File) startClaimedLoads(ctx context.Context, target *chunk, started []*
 			claimed.pacedSlot = f.reader.pacedSlot
 		}
 		run := func() error { return f.runLoad(claimed.promotion.Attach(context.WithoutCancel(ctx)), target, claimed) }
-		go func() { target.finishLoad(claimed, f.reader.cache.queue.runLoad(claimed, run)) }()
+		go func() {
+			growstack.Grow()
+			target.finishLoad(claimed, f.reader.cache.queue.runLoad(claimed, run))
+		}()
 	}
 	return started
 }
