@@ -101,7 +101,7 @@ func (r *Reader) catchUpByListing(ctx context.Context) error {
 			return err
 		}
 		r.suspectAfterSlowRequest(known.state, sentAt)
-		if err := cmp.Or(awaitConfirmation(), r.confirmSuspectSlots(ctx)); err != nil {
+		if err := cmp.Or(awaitConfirmation(listing), r.confirmSuspectSlots(ctx)); err != nil {
 			return err
 		}
 		if listing.head < known.state.Slot {

@@ -91,8 +91,8 @@ type position struct {
 	slotInterval time.Duration
 	// lastVersion1Slot is the slot of the last applied record of format version 1.
 	lastVersion1Slot uint64
-	// readAt is when a caller last asked for a fresh state.
-	readAt time.Time
+	// pushReadAt is when a push last asked for a fresh state, and readAt when any other request did.
+	readAt, pushReadAt time.Time
 	// decisionCount counts the applied decisions, and decays exponentially with the time constant tailRatePeriod.
 	decisionCount float64
 	// pushAt is when a request of a push last arrived.
@@ -153,10 +153,17 @@ func (r *Reader) observeHead(head uint64, freshAt time.Time) {
 	r.notifyLocked()
 }
 
+// observeRead leaves the last read of a push out of readAt, because that push's upload probably follows.
 func (r *Reader) observeRead() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.position.readAt = time.Now()
+	readAt := time.Now()
+	if r.isUrgent(r.position) {
+		readAt, r.position.pushReadAt = r.position.pushReadAt, readAt
+	}
+	if readAt.After(r.position.readAt) {
+		r.position.readAt = readAt
+	}
 }
 
 // ExpectPush makes the next syncs spend requests to save a round trip, because a push waits for them.

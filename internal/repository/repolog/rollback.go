@@ -92,12 +92,21 @@ func (r *Reader) suspectAfterSlowRequest(state *repostate.State, sentAt time.Tim
 	}
 }
 
-// startRollbackCheck confirms the slot of an old position in the background, and returns a function that waits for the outcome.
-func (r *Reader) startRollbackCheck(known position) (awaitConfirmation func() error) {
+// startRollbackCheck confirms the slot of an old position in the background, and returns a function that waits
+// for the outcome, unless its listing already shows that slot's content.
+func (r *Reader) startRollbackCheck(known position) (awaitConfirmation func(logListing) error) {
 	r.suspectAfterSlowRequest(known.state, known.freshAt)
 	result := make(chan error, 1)
 	r.client.startTask(func(ctx context.Context) { result <- r.confirmSuspectSlots(ctx) })
-	return sync.OnceValue(func() error { return <-result })
+	awaitResult, applied := sync.OnceValue(func() error { return <-result }), getAppliedSlot(known.state)
+	return func(listing logListing) error {
+		frame := r.frames.getFrame(applied.slot)
+		if !repostate.HasStamp(frame, applied.slot, applied.stamp) || !listing.newestSlot.HasContent(frame) {
+			return awaitResult()
+		}
+		r.guard.removeSuspect(applied)
+		return r.guard.getError()
+	}
 }
 
 // confirmSuspectSlots returns nil only if the store still has every suspect slot.

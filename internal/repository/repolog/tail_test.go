@@ -100,11 +100,13 @@ func TestOnlyABusyCombinerWritesTails(t *testing.T) {
 	for name, test := range map[string]struct {
 		isCombining, isRefused       bool
 		decisionCount, expectedCount int
+		writerID                     uint64
 	}{
-		"busy":            {isCombining: true, decisionCount: minTailDecisionCount, expectedCount: 10},
-		"moderate rate":   {isCombining: true, decisionCount: 1},
-		"direct writes":   {decisionCount: minTailDecisionCount},
-		"the store fails": {isCombining: true, isRefused: true, decisionCount: minTailDecisionCount, expectedCount: 1},
+		"busy":                        {isCombining: true, decisionCount: minTailDecisionCount, expectedCount: 10},
+		"moderate rate":               {isCombining: true, decisionCount: 1},
+		"direct writes":               {decisionCount: minTailDecisionCount},
+		"after another writer's slot": {isCombining: true, decisionCount: minTailDecisionCount, writerID: 1},
+		"the store fails":             {isCombining: true, isRefused: true, decisionCount: minTailDecisionCount, expectedCount: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -117,6 +119,7 @@ func TestOnlyABusyCombinerWritesTails(t *testing.T) {
 					}))
 				for slot := range uint64(10) {
 					record := &repostate.Record{Slot: slot + 1, Stamp: repostate.Stamp{Combining: test.isCombining, Time: repostate.NewTimestamp(time.Now())}, Decisions: make([]repostate.Decision, test.decisionCount)}
+					record.WriterID = test.writerID
 					log.tail.publishProposal(record, []byte("frame"))
 					time.Sleep(2 * testLatency)
 				}
