@@ -30,13 +30,13 @@ func (r *Repository) ShouldAwaitMerges(state *repostate.State, wants []object.ID
 		r.countWantedPacks(state, sortKeys(wants), MinAwaitedPackCount) >= MinAwaitedPackCount
 }
 
-// AwaitMerges follows the log from state until few small packs hold members of wants, or
+// AwaitMerges follows the log from state until fewer than MinAwaitedPackCount small packs hold members of wants, or
 // until their merge is overdue, as after its owner's crash.
 func (r *Repository) AwaitMerges(ctx context.Context, state *repostate.State, wants []object.ID) (err error) {
 	wantedKeys, startedAt := sortKeys(wants), time.Now()
 	wantedCount, firstSlot := r.countWantedPacks(state, wantedKeys, maxCountedPacks), state.Slot
 	timeout := minMergeTimeout + time.Duration(wantedCount)*mergeTimeoutPerPack
-	for ; wantedCount >= MergeFanIn; wantedCount = r.countWantedPacks(state, wantedKeys, MergeFanIn) {
+	for ; wantedCount >= MinAwaitedPackCount; wantedCount = r.countWantedPacks(state, wantedKeys, MergeFanIn) {
 		if state, err = r.Log.PollState(ctx); err != nil {
 			return err
 		}
