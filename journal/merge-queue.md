@@ -50,4 +50,4 @@ The commits that were copied from a fork also stayed for ever after a squash, so
 | The search for merge bases preloads the sources of recent merges | 2.1, 2.2, 2.4, 2.4 |
 
 In the slow runs one batch had decided everything. A call with a conflict then repeated its merge for the paths, and read the 300 second parents, each in its own pack, one after another.
-Two tests in virtual time passed without the preload too, for an unknown reason, and were dropped. Only the benchmark guards it.
+The preload is now part of every walk's read-ahead, with a test of its round trips ([merge-histories.md](merge-histories.md#sources-of-recent-merges)).

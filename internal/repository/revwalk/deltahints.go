@@ -27,7 +27,7 @@ const maxFallbackCommits = 10
 
 // maxEncodedBytes is DeltaHints.MaxEncodedBytes of a fetch with complete history. Git computes no
 // new delta for that, so more would cost more CPU time than git: see journal/read-cpu.md.
-const maxEncodedBytes = 128 << 10
+const maxEncodedBytes = 1 << 20
 
 // chooseDeltaHints returns the hints for the objects of selection.
 func (w *Walker) chooseDeltaHints(ctx context.Context, query *Query, history *missingHistory, selection *Selection) (hints packgen.DeltaHints, err error) {

@@ -3,6 +3,7 @@ package browse
 import (
 	"archive/tar"
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -35,7 +36,6 @@ type Archive struct {
 	modifiedAt time.Time
 	entries    []Entry
 	sizes      []int64
-	buffer     []byte
 }
 
 // PrepareArchive lists the files below directory in commit, which the archive
@@ -68,20 +68,10 @@ func (a *Archive) Write(ctx context.Context, output io.Writer) error {
 	buffered := bufio.NewWriterSize(output, outputBufferSize)
 	compressor, _ := gzip.NewWriterLevel(buffered, gzip.BestSpeed) // Only an invalid level fails.
 	archive := tar.NewWriter(compressor)
-	a.buffer = make([]byte, 32<<10)
-	prefetchedCount := 0
-	for index, entry := range a.entries {
-		if index == prefetchedCount {
-			prefetchedCount = a.findBatchEnd(index)
-			// A large file is a batch by itself, and is streamed.
-			if batch := a.entries[index:prefetchedCount]; len(batch) > 1 {
-				if err := a.reader.objects.Prefetch(ctx, listBlobIDs(batch)); err != nil {
-					return err
-				}
-			}
-		}
-		if err := a.writeEntry(ctx, archive, entry); err != nil {
-			return fmt.Errorf("archive %q: %w", entry.Path, err)
+	for first, end := 0, 0; first < len(a.entries); first = end {
+		end = a.findBatchEnd(first)
+		if err := a.writeBatch(ctx, archive, a.entries[first:end]); err != nil {
+			return fmt.Errorf("archive %q to %q: %w", a.entries[first].Path, a.entries[end-1].Path, err)
 		}
 	}
 	return cmp.Or(archive.Close(), compressor.Close(), buffered.Flush())
@@ -95,17 +85,40 @@ func (a *Archive) findBatchEnd(first int) int {
 	return end
 }
 
-func (a *Archive) writeEntry(ctx context.Context, archive *tar.Writer, entry Entry) error {
+// writeBatch streams a file that is a batch by itself, which may be large.
+func (a *Archive) writeBatch(ctx context.Context, archive *tar.Writer, batch []Entry) error {
+	if len(batch) == 1 && batch[0].isBlob() {
+		size, content, err := a.reader.OpenBlob(ctx, batch[0].ID)
+		if err != nil {
+			return err
+		}
+		defer content.Close()
+		return a.writeEntry(archive, batch[0], size, content)
+	}
+	writeSubmodules := func() (err error) {
+		for ; err == nil && len(batch) > 0 && !batch[0].isBlob(); batch = batch[1:] {
+			err = a.writeEntry(archive, batch[0], 0, nil)
+		}
+		return err
+	}
+	if err := writeSubmodules(); err != nil {
+		return err
+	}
+	return a.reader.objects.VisitInOrder(ctx, listBlobIDs(batch), object.TypeBlob, func(_ int, content []byte) error {
+		if err := a.writeEntry(archive, batch[0], int64(len(content)), bytes.NewReader(content)); err != nil {
+			return err
+		}
+		batch = batch[1:]
+		return writeSubmodules()
+	})
+}
+
+func (a *Archive) writeEntry(archive *tar.Writer, entry Entry, size int64, content io.Reader) error {
 	header := &tar.Header{Name: path.Join(a.prefix, entry.Path), ModTime: a.modifiedAt, Mode: 0o755}
-	if entry.Mode.GetType() != object.TypeBlob { // As in git, a submodule is an empty directory.
+	if !entry.isBlob() { // As in git, a submodule is an empty directory.
 		header.Typeflag, header.Name = tar.TypeDir, header.Name+"/"
 		return archive.WriteHeader(header)
 	}
-	size, content, err := a.reader.OpenBlob(ctx, entry.ID)
-	if err != nil {
-		return err
-	}
-	defer content.Close()
 	if entry.Mode == object.ModeSymlink {
 		target, err := io.ReadAll(content)
 		header.Typeflag, header.Linkname, header.Mode = tar.TypeSymlink, string(target), 0o777
@@ -117,7 +130,7 @@ func (a *Archive) writeEntry(ctx context.Context, archive *tar.Writer, entry Ent
 	if err := archive.WriteHeader(header); err != nil {
 		return err
 	}
-	_, err = io.CopyBuffer(archive, content, a.buffer)
+	_, err := io.Copy(archive, content)
 	return err
 }
 

@@ -19,6 +19,8 @@ type Entry struct {
 	ID   object.ID
 }
 
+func (e *Entry) isBlob() bool { return e.Mode.GetType() == object.TypeBlob }
+
 // SplitPath returns the components of text. It ignores repeated, leading and
 // trailing slashes, and "." components.
 func SplitPath(text string) []string {
@@ -117,7 +119,7 @@ func (r *Reader) GetBlobSizes(ctx context.Context, entries []Entry) ([]int64, er
 	}
 	sizes := make([]int64, len(entries))
 	for index, entry := range entries {
-		if entry.Mode.GetType() == object.TypeBlob {
+		if entry.isBlob() {
 			sizes[index], infos = infos[0].Size, infos[1:]
 		}
 	}
@@ -127,7 +129,7 @@ func (r *Reader) GetBlobSizes(ctx context.Context, entries []Entry) ([]int64, er
 func listBlobIDs(entries []Entry) []object.ID {
 	ids := make([]object.ID, 0, len(entries))
 	for _, entry := range entries {
-		if entry.Mode.GetType() == object.TypeBlob {
+		if entry.isBlob() {
 			ids = append(ids, entry.ID)
 		}
 	}

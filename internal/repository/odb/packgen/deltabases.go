@@ -19,6 +19,8 @@ const (
 	// A stored delta is large if it has minLargeDeltaBytes and 1/largeDeltaRatio of its object's size.
 	minLargeDeltaBytes = 512
 	largeDeltaRatio    = 64
+	// A stored delta below 1/smallGainRatio of its object's size gets only that share of DeltaHints.MaxEncodedBytes.
+	smallGainRatio = 8
 )
 
 // plannedVersion is an object that precedes the current one in the output.
@@ -47,7 +49,11 @@ func (p *packPlanner) addVersion(at packlist.Location, row *storedpack.Row) (nea
 
 // mayEncodeAgain reports whether a smaller delta is worth its CPU time for an object whose stored entry can be sent.
 func (p *packPlanner) mayEncodeAgain(row *storedpack.Row) bool {
-	return row.Size <= maxDeltaObjectBytes && (p.hints.MaxEncodedBytes == 0 || p.encodedBytes < p.hints.MaxEncodedBytes)
+	limit := p.hints.MaxEncodedBytes
+	if row.Base != storedpack.NoBase && row.Length < row.Size/smallGainRatio {
+		limit /= smallGainRatio
+	}
+	return row.Size <= maxDeltaObjectBytes && (p.hints.MaxEncodedBytes == 0 || p.encodedBytes < limit)
 }
 
 // getOfferedBase returns a hinted base for an object that is stored whole or,
