@@ -3,8 +3,10 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"flag"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -20,7 +22,11 @@ import (
 	"github.com/veltrane/packlog/internal/process/exitcode"
 )
 
-func TestMain(m *testing.M) { e2e.Main(m) }
+func TestMain(m *testing.M) {
+	// TestGeneratorsShareOneWorkload sleeps for most of its time, which would leave one of two cores idle.
+	_ = flag.Set("test.parallel", strconv.Itoa(runtime.GOMAXPROCS(0)+1))
+	e2e.Main(m)
+}
 
 func runCommand(t *testing.T, arguments ...string) (exitCode int, stdout, stderr string) {
 	t.Helper()
@@ -32,9 +38,9 @@ func runCommand(t *testing.T, arguments ...string) (exitCode int, stdout, stderr
 // runTinyWorkload runs a workload, which must succeed, on a tiny repository and returns its output.
 func runTinyWorkload(t *testing.T, arguments string, extraArguments ...string) string {
 	t.Helper()
-	const tinyOptions = " --seed 1 --shape tiny --objects 100 --branches 3 --instances 3 --store-latency 1ms-3ms"
+	const tinyOptions = "--seed 1 --shape tiny --objects 100 --branches 3 --instances 3 --store-latency 1ms-3ms "
 	extraArguments = append(extraArguments, "--binary", e2e.GetBinary(t))
-	exitCode, stdout, stderr := runCommand(t, append(strings.Fields(arguments+tinyOptions), extraArguments...)...)
+	exitCode, stdout, stderr := runCommand(t, append(strings.Fields(tinyOptions+arguments), extraArguments...)...)
 	require.Equal(t, exitcode.Success, exitCode, "%s\n%s", stderr, stdout)
 	return stdout
 }
@@ -58,13 +64,13 @@ func TestEachWorkloadRuns(t *testing.T) {
 		{"land --agents 4", 1, "merge", 4},
 		{"history --pushes 20 --agent-branches 4 --samples 1", 1, "list refs", 1},
 		{"wake --samples 1", 1, "push", 1},
-		{"clone --requests 2", 8, "fetch, incremental", 2},
+		{"clone --instances 1 --requests 2 --agent-branches 6", 8, "fetch, incremental", 2},
 		{"clone-throughput --duration 100ms --concurrency 2 --kind full --instance-counts 1,3", 2, "clone, full", 1},
-		{"reads --match ^clone$|20|changes|all.pages$|file|archive", 10, "cold", 1},
-		{"import", 1, "import", 1},
+		{"reads --instances 1 --match ^clone$|20|changes|all.pages$|file|archive", 10, "cold", 1},
+		{"import --instances 1", 1, "import", 1},
 		{"fleet --repositories 2,20 --duration 100ms --push-rate 50 --clone-rate 50 --creation-rate 50", 2, "push, new repository", 5},
-		{"caches --repositories 2 --duration 200ms --concurrency 2", 1, "push", 1},
-		{"noisy --loads all --scale 0.001 --duration 300ms", 2, "large-file-clones", 1},
+		{"caches --instances 1 --repositories 2 --duration 200ms --concurrency 2", 1, "push", 1},
+		{"noisy --instances 1 --loads all --scale 0.001 --duration 300ms", 2, "large-file-clones", 1},
 		{"cost --repositories 3 --idle 10ms --cooldown 0s --pushes 4", 3, "", 0},
 	} {
 		t.Run(strings.Fields(test.arguments)[0], func(t *testing.T) {

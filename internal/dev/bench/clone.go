@@ -14,17 +14,17 @@ import (
 
 const (
 	incrementalOperation = "fetch, incremental"
-	// An incremental fetch asks for branchesPerFetch of incrementalBranchCount agents' branches.
-	incrementalBranchCount = 50
-	branchesPerFetch       = 5
-	commitsPerBranch       = 3
-	warmUpRequestCount     = 2
+	// An incremental fetch asks for branchesPerFetch of the agents' branches.
+	branchesPerFetch   = 5
+	commitsPerBranch   = 3
+	warmUpRequestCount = 2
 )
 
 // Clone measures the server CPU time of each kind of clone on a warm instance, against the peer.
 type Clone struct {
-	Requests    int `help:"Number of requests of each kind." default:"100" positive:""`
-	Concurrency int `help:"Concurrent requests." default:"1" positive:""`
+	Requests      int `help:"Number of requests of each kind." default:"100" positive:""`
+	Concurrency   int `help:"Concurrent requests." default:"1" positive:""`
+	AgentBranches int `help:"Number of agents' branches, from which the incremental fetches choose." default:"50" positive:""`
 }
 
 // Run runs the workload.
@@ -43,7 +43,7 @@ func getServerCPUPerRequest(run *report.Run) float64 {
 
 func (w *Clone) runOnFixture(ctx context.Context, h *Harness, f *fixture) error {
 	err := h.cluster.RunWithoutLatency(ctx, func() error {
-		err := h.pushHistory(ctx, f, commitsPerBranch*incrementalBranchCount, incrementalBranchCount, incrementalBranchCount)
+		err := h.pushHistory(ctx, f, commitsPerBranch*w.AgentBranches, w.AgentBranches, w.AgentBranches)
 		if err != nil {
 			return err
 		}
@@ -100,7 +100,7 @@ func (f *fixture) fetchAgentBranches(ctx context.Context, client *gitclient.Clie
 	}
 	refs = slices.DeleteFunc(refs, func(ref gitclient.Ref) bool { return f.agents[ref.Name] == nil })
 	request, expectedCount := gitclient.FetchRequest{Haves: []object.ID{f.repository.GetHead().ID}}, 0
-	for _, index := range random.Perm(len(refs))[:branchesPerFetch] {
+	for _, index := range random.Perm(len(refs))[:min(branchesPerFetch, len(refs))] {
 		request.Wants = append(request.Wants, refs[index].ID)
 		expectedCount += f.agents[refs[index].Name].next.Counts.Full
 	}
