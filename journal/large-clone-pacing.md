@@ -1,0 +1,52 @@
+# Large clones yield to other processes
+
+## Problem
+
+[Priorities](instance-budget.md) act inside one instance, but instances share cores and links. Two runs of `burst-clones` showed it:
+
+| Run | Result |
+|---|---|
+| `--branches 100000 --clones 500 --ref-limited-tokens`, on 32 cores | Depth-1 clone p99 14.3 s, although the server took 50-250 ms for each of its requests. Push p99 648 ms. |
+| `--shape large`, on 25 machines | Push p99 864-1,813 ms, against 508-647 on the default shape |
+
+## Decision
+
+In a repository with an optimized pack of 64 MiB, a clone of the whole history is *bulk* work, and so is sending 16 MiB. During its first 10 s it
+
+- keeps one large store read in flight while the instance sees pushes or a busy log;
+- pauses for up to 80 ms after each 2 ms while the machine has 3/4 as many runnable threads as cores.
+
+Git itself needs about 30 s of CPU time to index such a pack. The 10 s bound the loss if a burst never ends, or if the load is another program's.
+A request that is not bulk starts a paced read at once when it needs it.
+
+## The store's links
+
+The model is four network namespaces, with 24 instances, an MTU of 60,000, and HTB limits: 70 MB/s from the store to an instance, and 250 MB/s for each of
+two front ends and for each direction of three machines. It runs `--shape large --instances 24 --pushes 100 --clones 60 --clone-window 2500ms`, and
+reproduced the cluster's push latency. The machine was saturated by other work, so the p99 of 100 pushes is noisy. Each cell lists seeds 1, 2 and 3.
+
+| Large reads | Push p50, ms | Push p99, ms | Depth-1 p99, s |
+|---|---|---|---|
+| None: one clone | 358, 352 | 583, 623 | |
+| 16 MiB in flight per clone, as before | 507, 578, 462 | 890, 1,028, 805 | 3.4, 3.3, 2.9 |
+| The same, with a receive buffer of 64 KiB per connection | 472, 458 | 695, 714 | 3.2, 2.5 |
+| Always 4 MiB per instance | 442, 410 | 720, 673 | 4.1, 3.3 |
+| Always 4 MiB, with that buffer | 488, 455 | 753, 683 | 5.6, 5.8 |
+| Always 2 MiB per instance | 366, 372 | 549, 613 | 3.5, 4.2 |
+| 2 MiB per clone while the log is busy | 458, 371, 475 | 709, 587, 833 | 3.5, 2.6, 3.4 |
+| The same, and the tip hint is not hedged | 433, 403, 415 | 809, 641, 622 | 2.9, 3.0, 3.3 |
+| **The same, also after a push on the instance, and for the index** | 445, 413, 448 | 817, 611, 635 | 3.3, 2.7, 3.4 |
+
+The last three rows include the pauses for CPU, and do not differ beyond the noise.
+
+- **A fixed window** is best for pushes, but limits every instance to 40 MB/s at all times.
+- **A small receive buffer** keeps the queue in the store's sockets, and even helps the clones. It would cripple a distant store.
+- **A window that follows the delay** was not built. A round trip varies by 25 ms, a push has seven, and a cold instance has a few dozen samples when the burst ends.
+- The traces showed that nearly every instance read the second half of the [tip hint](tip-hint.md) twice. Its range had no length, so it was hedged like a small request.
+- Clones that start before the burst's first slot exists, on an instance without a push, are not paced.
+
+Fewer bytes were no option: a cold instance reads 30 MB for a depth-1 clone of 30 MB, and about 165 MB for a full one of 142 MB.
+
+**The links' limit for clones.** The large shape asks for 1,400 x 30 + 400 x 22 + 200 x 142 MB = 79 GB in 10 s. At 350 MB/s per machine, 25 machines need 9 s to send
+that, and 16 generators need 14 s to receive it. In the runs above the generators received about half of that rate, so their clones queued for 18-20 s.
+
