@@ -51,7 +51,9 @@ since an ID that one name exempts, because its refs reach it, may count for a pu
 Version 1 stored no IDs, and removed the pin of a fork that had copied its objects. A purge reads the slots of that version to find such forks. If
 that version has pruned the repository, only the operator knows the secret, so the third option applies there: `--object`.
 
-One more member of the kind: a purge under an old name ignored the packs that were pushed under the new one.
+Three more members of the kind, the last two from a model-labelled review: a purge under an old name ignored the packs that were pushed under the new one;
+it skipped the garbage of relatives that had never pruned, where a crashed push can leave the secret; and a `condemn` of version 1 that a new instance
+decides looks like a new one. So whoever resumes a pruning records the condemned packs' objects.
 
 ## Inherited packs
 

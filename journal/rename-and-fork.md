@@ -86,3 +86,10 @@ of reach. That pack needs no pin: if it is deleted, the fetch continues on the f
 
 It costs a read of the source's log at most every 10 s. For scale, a full clone of django takes 3.6 CPU seconds on the imported pack and 0.27 on
 the optimized one. Negotiation, pushes and API reads still use the fork's own packs. So does a repository that was renamed before its repack, or a fork of such a fork.
+
+## A rename before the first repack
+
+Merges leave inherited packs alone, and a rename makes every pack inherited. A repository that was imported under a temporary name and renamed thus never got
+a commit graph or bitmaps. A `replace` of some inherited packs is what broke closure in [the paused repack](preconditions.md). So settling replaces all of them
+through `condemn` and `retire`, keeping every object, if the unoptimized ones exceed an eighth of the optimized ones. A fork, renamed or not, still keeps the
+packs that its source had, optimized or not, because a copy for each of a thousand forks costs more than it saves.

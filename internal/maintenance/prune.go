@@ -21,7 +21,7 @@ const pruneDelayDivisor = 4
 // that another instance left between the two.
 func (c *collection) pruneObjects(ctx context.Context) error {
 	for range maxStepAttempts {
-		err := c.retireCondemnedPacks(ctx, c.getState(), nil)
+		err := c.resumePruning(ctx, c.getState())
 		if err == nil {
 			err = c.pruneIfDue(ctx, c.getState())
 		}
@@ -33,6 +33,16 @@ func (c *collection) pruneObjects(ctx context.Context) error {
 		return fmt.Errorf("pruning was %w in each of %d attempts, so unreachable objects may remain; run it again", errSuperseded, maxStepAttempts)
 	}
 	return nil
+}
+
+// resumePruning retires the packs that another instance has condemned. That may have run
+// format version 1 and recorded nothing, so it records all their objects.
+func (c *collection) resumePruning(ctx context.Context, state *repostate.State) error {
+	condemned, _ := splitPacks(state.Packs, isCondemned)
+	if err := c.recordObjectsOfPacks(ctx, state, state.Slot, condemned); err != nil {
+		return err
+	}
+	return c.retireCondemnedPacks(ctx, state, nil)
 }
 
 // getPruneTime returns when pruning is due, or the zero time if no ref update has discarded objects since the last one.

@@ -2,7 +2,6 @@ package maintenance
 
 import (
 	"context"
-	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
@@ -97,15 +96,15 @@ func (c *collection) shouldDropInherited(ctx context.Context, state *repostate.S
 	if err != nil || unreachable.Len() == 0 || unreachable.Len() == all.Len() || c.policy.IsPurge() {
 		return err == nil && unreachable.Len() > 0, err
 	}
-	index := slices.IndexFunc(state.Sources, func(source repostate.Source) bool { return source.AddedAt == inherited[0].AddedAt })
-	own, err := c.listPacksOfFormerNames(ctx, state, state.Sources[index])
+	source := findSourceOfPack(state, inherited[0])
+	own, err := c.listPacksOfFormerNames(ctx, state, source)
 	if err != nil {
 		return false, err
 	}
 	if _, unreachable, err = survey.readObjects(ctx, own...); err != nil || unreachable.Len() > 0 {
 		return err == nil, err
 	}
-	return c.isSoleUser(ctx, state.Sources[index])
+	return c.isSoleUser(ctx, source)
 }
 
 func (p *prunePlan) divideObjects(ctx context.Context, state *repostate.State, survey packSurvey) error {

@@ -29,20 +29,23 @@ func (c *collection) recordDroppedObjects(ctx context.Context, state *repostate.
 
 // recordDeletedObjects records the objects that pin keeps restorable, if the repository has forks. It cannot gain one later.
 func (c *collection) recordDeletedObjects(ctx context.Context, state *repostate.State, pin repostate.Pin) error {
-	repo := syncedRepository{c.repository, state}
-	scope, err := c.loadPurgeScope(ctx, repo.Name)
-	if err != nil || !scope.hasForks || c.policy.DryRun {
+	scope, err := c.loadPurgeScope(ctx, c.repository.Name)
+	if err != nil || !scope.hasForks {
 		return err
 	}
-	var ids []object.ID
-	for _, pack := range state.GetDeletedPacks(pin.ID) {
-		stored, err := repo.listStoredObjectIDs(ctx, pack)
-		if err != nil {
-			return ignoreSuperseded(err) // Another collection has recorded the objects and released pin.
-		}
-		ids = append(ids, stored...)
+	// After errSuperseded, another collection has recorded the objects and released pin.
+	return ignoreSuperseded(c.recordObjectsOfPacks(ctx, state, pin.Slot-1, state.GetDeletedPacks(pin.ID)))
+}
+
+func (c *collection) recordObjectsOfPacks(ctx context.Context, state *repostate.State, slot uint64, packs []*repostate.Pack) error {
+	if c.policy.DryRun {
+		return nil
 	}
-	return c.recordDroppedObjects(ctx, state, pin.Slot-1, ids)
+	ids, err := syncedRepository{c.repository, state}.listObjectsOfPacks(ctx, packs)
+	if err != nil {
+		return err
+	}
+	return c.recordDroppedObjects(ctx, state, slot, ids)
 }
 
 // eraseFromRecords removes ids, which no relative of member stores, from its records of dropped objects.

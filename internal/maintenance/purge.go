@@ -97,28 +97,30 @@ func (m *Maintainer) searchThenCollect(ctx context.Context, name reponame.Name, 
 	if err != nil {
 		return nil, err
 	}
-	// The garbage of a repository that was never pruned or deleted holds only objects that are also live there.
-	network = slices.DeleteFunc(network, func(member syncedRepository) bool { return member.state.ValidationFloor == 0 })
+	if len(holders) > 0 {
+		ids = nil
+	}
 	_, err = mapConcurrently(ctx, m.options.CollectionConcurrency, network, func(ctx context.Context, member syncedRepository) (Usage, error) {
-		deleted, err := m.deleteCopies(ctx, member)
-		if err == nil && len(holders) == 0 {
-			err = m.eraseFromRecords(ctx, member, ids)
-		}
-		return deleted, err
+		return m.deleteCopies(ctx, member, ids)
 	})
 	return holders, err
 }
 
-// deleteCopies deletes every key of member that holds git objects and is not a protected pack. A merge in
-// flight relies on the deleted uploads to lead a sweep to its output, so a marker takes their place.
-func (m *Maintainer) deleteCopies(ctx context.Context, member syncedRepository) (Usage, error) {
+// deleteCopies deletes every key of member that holds git objects and is not a protected pack, and then goneIDs from its
+// records. A merge in flight relies on the deleted uploads to lead a sweep to its output, so a marker takes their place.
+func (m *Maintainer) deleteCopies(ctx context.Context, member syncedRepository, goneIDs objectIDs) (Usage, error) {
 	if _, err := m.putGuardMarker(ctx, member.Repository); err != nil {
 		return Usage{}, err
 	}
 	deleted, err := m.collectOnlyGarbage(ctx, member.Repository, 0, Observer{})
-	return deleted, errors.Join(err,
+	// The other keys of a repository that was never pruned or deleted hold only objects that are also live there.
+	if err != nil || member.state.ValidationFloor == 0 {
+		return deleted, err
+	}
+	return deleted, errors.Join(
 		m.deleteDerivedKeys(ctx, keys.GetPrefix(keys.DerivedRoot, member.Name), purgePolicy),
-		m.options.Store.Delete(ctx, keys.ListHintKeys(member.Name)...))
+		m.options.Store.Delete(ctx, keys.ListHintKeys(member.Name)...),
+		m.eraseFromRecords(ctx, member, goneIDs))
 }
 
 // retrySuperseded repeats step while it returns errSuperseded, up to maxStepAttempts times.

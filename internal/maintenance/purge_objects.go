@@ -12,6 +12,8 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
+const indexReadConcurrency = 8
+
 // objectIDs is a sorted list without duplicates. A name's successive repositories can give it IDs of both formats.
 type objectIDs []object.ID
 
@@ -50,6 +52,11 @@ func (r syncedRepository) listStoredObjectIDs(ctx context.Context, pack *reposta
 		}
 	}
 	return ids, err
+}
+
+func (r syncedRepository) listObjectsOfPacks(ctx context.Context, packs []*repostate.Pack) (objectIDs, error) {
+	lists, err := mapConcurrently(ctx, indexReadConcurrency, packs, r.listStoredObjectIDs)
+	return newObjectIDs(slices.Concat(lists...)), err
 }
 
 // excludeReachable returns those of ids that no ref of name reaches, or of its new name after a rename.

@@ -397,3 +397,24 @@ func TestPurgeAfterPruningByVersion1NeedsObjectIDs(t *testing.T) {
 		assert.Empty(t, slices.Concat(c.purge(fork, topicCommit.BlobID), c.purge(project, topicCommit.BlobID), c.listKeysWithSecretID()))
 	})
 }
+
+func TestPurgeDeletesCrashedPushToTheSource(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.forkRepository(project, fork)
+		c.Push(fork, "topic", noCommit, topicCommit)
+		c.Push(fork, "topic", topicCommit, noCommit)
+		crashPush(c, topicCommit)
+		time.Sleep(10 * time.Minute) // No instance decides the upload any more.
+		assert.Empty(t, slices.Concat(c.purge(fork), c.listPacksWithSecret()))
+	})
+}
+
+func TestPurgeSearchesForObjectsOfACondemnWithoutRecord(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		sweptScenarios["secret was pushed to both"](c)
+		c.Submit(project, repostate.Operation{ValidatedAt: c.Sync(project).Slot, Condemn: &repostate.Condemn{Inputs: []string{c.Sync(project).Packs[1].Key}}})
+		c.RequireCollect(project, purgePolicy)
+		require.Len(t, c.listPacksWithSecret(), 1)
+		assert.Equal(t, []string{"team/fork"}, c.purge(project))
+	})
+}

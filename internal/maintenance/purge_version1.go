@@ -9,9 +9,6 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// maxVersion1Window is the length of the longest upload window in format version 1.
-const maxVersion1Window = 4096
-
 // version1History is what a purge needs from the operations of format version 1. That
 // release removed the pin of a fork that had copied its objects, and recorded no dropped objects.
 type version1History struct {
@@ -21,21 +18,14 @@ type version1History struct {
 }
 
 func readVersion1History(ctx context.Context, repo syncedRepository) (history version1History, _ error) {
-	lastSlot := uint64(0)
 	for record, err := range repo.Log.ReadRecords(ctx, 1, repo.state.Slot) {
-		if err != nil {
+		if err != nil || !record.IsVersion1 {
 			return history, err
 		}
 		for _, decision := range record.Decisions {
-			if decision.Operation.IsVersion1 && decision.Verdict.IsAccepted() {
+			if decision.Verdict.IsAccepted() {
 				history.addOperation(decision.Operation)
 			}
-		}
-		if record.IsVersion1 {
-			lastSlot = record.Slot + maxVersion1Window
-		}
-		if record.Slot >= lastSlot {
-			break
 		}
 	}
 	return history, nil

@@ -17,6 +17,9 @@ const maxStepAttempts = 8
 // Background merges may replace small inputs meanwhile, so a repeated attempt
 // takes only the inputs that are still live.
 func (c *collection) settlePacks(ctx context.Context) error {
+	if err := ignoreSuperseded(c.repackRenamed(ctx, c.getState())); err != nil {
+		return err
+	}
 	wasLive := newPackMatcher(c.getState().Packs)
 	for range maxStepAttempts {
 		packs, _ := splitPacks(listMergeablePacks(c.getState()), wasLive)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -122,4 +123,32 @@ func (c *collection) isSoleUser(ctx context.Context, source repostate.Source) (b
 		}
 	}
 	return true, nil
+}
+
+// repackRenamed optimizes the packs that the repository stored under former names, if too many of their
+// bytes are unoptimized. One pin covers them, so it replaces all or none, as a pruning that keeps every object.
+func (c *collection) repackRenamed(ctx context.Context, state *repostate.State) error {
+	inherited, _ := splitPacks(state.Packs, state.IsInherited)
+	optimized, unoptimized := splitPacks(inherited, odb.IsOptimized)
+	if state.RenamedFrom == "" || settledSizeRatio*sumSizes(unoptimized) <= sumSizes(optimized) || sumObjectCounts(inherited) > c.getMaxObjectCount() {
+		return nil
+	}
+	own, err := c.listPacksOfFormerNames(ctx, state, findSourceOfPack(state, inherited[0]))
+	if err != nil || len(own) < len(inherited) { // A renamed fork must not store its source again.
+		return err
+	}
+	c.reportProgress("repacking %d packs of former names", len(own))
+	c.report.MergedPackCount += len(own)
+	if c.policy.DryRun {
+		return nil
+	}
+	ids, err := syncedRepository{c.repository, state}.listObjectsOfPacks(ctx, own)
+	if err != nil {
+		return err
+	}
+	return c.executePrune(ctx, state, prunePlan{inputs: own, keptObjects: ids, prunedThroughSlot: state.PrunedThroughSlot})
+}
+
+func findSourceOfPack(state *repostate.State, inherited *repostate.Pack) repostate.Source {
+	return state.Sources[slices.IndexFunc(state.Sources, func(source repostate.Source) bool { return source.AddedAt == inherited.AddedAt })]
 }
