@@ -27,7 +27,7 @@ type Chaos struct {
 	Clients  int           `help:"Concurrent clients." default:"96"`
 	Window   time.Duration `help:"Report latencies for each window of this length. The default is a tenth of the duration."`
 	History  string        `help:"Write every operation to this file, as JSON lines, for check-history." type:"path" placeholder:"FILE"`
-	Upgrade  bool          `help:"Some instances run 0.1.0: repeat a request after a server error, and abandon none."`
+	Upgrade  bool          `help:"Some instances run 0.1.0: repeat a request after a server error of those, and abandon none. Each URL must be one instance."`
 }
 
 // Help is the command's detailed help.
@@ -66,7 +66,7 @@ func (c *Chaos) Run(ctx context.Context, h *Harness) error {
 	run := &report.Run{Label: "chaos", Server: endpoints.ServerName, Strategy: endpoints.Strategy, InstanceCount: len(endpoints.InstanceURLs)}
 	operations := c.recordTraffic(ctx, h, run, chaos.NewTraffic(chaos.TrafficOptions{
 		URLs: endpoints.RequestURLs, Token: endpoints.Token, Namespace: "chaos-" + h.runID,
-		ClientCount: c.Clients, Seed: h.options.Seed, Purge: h.cluster.Processes != nil, IsUpgrade: c.Upgrade,
+		ClientCount: c.Clients, Seed: h.options.Seed, Cluster: h.cluster.Processes, IsUpgrade: c.Upgrade,
 	}))
 	var writeErr error
 	if c.History != "" {
@@ -100,6 +100,7 @@ func (c *Chaos) recordTraffic(ctx context.Context, h *Harness, run *report.Run, 
 		// A cache could hide a pack that the bucket has lost.
 		run.AddFailure(cluster.RestartInstances(ctx))
 		run.AddFailure(chaos.VerifyBucket(ctx, cluster, traffic.ListAllRepositories()))
+		run.AddFailure(traffic.AuditLogs(ctx))
 	}
 	finishContext, cancelFinish := context.WithTimeout(ctx, h.options.Timeout)
 	defer cancelFinish()

@@ -33,6 +33,9 @@ type client struct {
 	changeDurations map[historycheck.Kind]time.Duration
 	// lastChangeURL is the instance that answered the last lifecycle change.
 	lastChangeURL string
+	// preferredURL, unless empty, is the instance for the next operation.
+	preferredURL string
+	stall        *stall
 }
 
 // group is the refs that one push may update together.

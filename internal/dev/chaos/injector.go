@@ -84,7 +84,7 @@ func (i *Injector) listFaultSequences() []func(*faultWorker, context.Context) er
 			return w.injectInstanceFault(ctx, instances[w.random.IntN(len(instances))])
 		})
 	}
-	return append(sequences, (*faultWorker).collectLifecycleRepository, (*faultWorker).holdUploadReplies)
+	return append(sequences, (*faultWorker).collectLifecycleRepository)
 }
 
 // addRequestFaults returns the faults that single requests get throughout a run.

@@ -7,6 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/dev/gitclient"
 	"github.com/veltrane/packlog/internal/dev/historycheck"
@@ -20,6 +25,8 @@ var errModelMismatch = errors.New("the answer contradicts the confirmed changes"
 // repositoryModel is the exact state of a repository that only one client changes.
 type repositoryModel struct {
 	contents
+	// namePrefix starts all names that the repository has had.
+	namePrefix       string
 	name, formerName string
 	isDeleted        bool
 	// snapshots holds the verified states since the last rename or repository restore.
@@ -27,8 +34,10 @@ type repositoryModel struct {
 }
 
 type contents struct {
-	tip          *commit
-	largeObjects [][]byte
+	tip              *commit
+	largeObjects     [][]byte
+	areTagsProtected bool
+	isSHA256         bool
 }
 
 type snapshot struct {
@@ -36,11 +45,18 @@ type snapshot struct {
 	slot uint64
 }
 
+// reset prepares the model for a new repository under the same name.
+func (m *repositoryModel) reset() { m.contents, m.isDeleted, m.snapshots = contents{}, false, nil }
+
 // verifyModel reads all of a repository, each part from any instance, and reports whether it matches model.
 func (c *client) verifyModel(ctx context.Context, model *repositoryModel) bool {
 	matches := true
 	compare := func(send func(ctx context.Context, url string) error) {
 		matches = matches && c.recordUntilAnswered(ctx, historycheck.KindCompareState, model.name, send)
+	}
+	if !model.isDeleted {
+		compare(func(ctx context.Context, _ string) error { return c.compareObjectFormats(ctx, model) })
+		compare(func(ctx context.Context, url string) error { return c.compareSettings(ctx, url, model) })
 	}
 	compare(func(ctx context.Context, url string) error { return c.compareRefs(ctx, url, model) })
 	for _, content := range model.largeObjects {
@@ -51,17 +67,54 @@ func (c *client) verifyModel(ctx context.Context, model *repositoryModel) bool {
 			return expectStatus(c.callAPI(ctx, url, http.MethodGet, model.formerName, nil, nil), http.StatusConflict)
 		})
 	}
-	if !model.isDeleted {
+	if !model.isDeleted && model.tip != nil {
 		compare(func(ctx context.Context, url string) error { return c.compareCommits(ctx, url, model) })
 	}
 	return matches
 }
 
+// compareObjectFormats sends the first request of a clone to several instances, and ignores those
+// that fail. It must be the first comparison, since any other request refreshes an instance's state.
+func (c *client) compareObjectFormats(ctx context.Context, model *repositoryModel) error {
+	const maxInstanceCount, timeout = 4, 500 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	path, header := "/"+model.name+".git/info/refs?service=git-upload-pack", http.Header{"Git-Protocol": {"version=2"}}
+	var requests errgroup.Group
+	for _, index := range c.random.Perm(len(c.options.URLs))[:min(len(c.options.URLs), maxInstanceCount)] {
+		requests.Go(func() error {
+			var capabilities strings.Builder
+			err := c.git.WithURL(c.options.URLs[index]).SendHTTP(ctx, http.MethodGet, path, header, nil, &capabilities)
+			if isSHA256 := strings.Contains(capabilities.String(), "object-format=sha256"); err == nil && isSHA256 != model.isSHA256 {
+				return fmt.Errorf("%w: %s advertises object-format=sha256: %t, expected %t", errModelMismatch, c.options.URLs[index], isSHA256, model.isSHA256)
+			}
+			return nil
+		})
+	}
+	return requests.Wait()
+}
+
+func (c *client) compareSettings(ctx context.Context, url string, model *repositoryModel) error {
+	var description struct {
+		ProtectedRefs []string `json:"protected_refs"`
+	}
+	err := c.callAPI(ctx, url, http.MethodGet, model.name, nil, &description)
+	if err == nil && (len(description.ProtectedRefs) > 0) != model.areTagsProtected {
+		return fmt.Errorf("%w: the protected refs are %q, expected protection: %t", errModelMismatch, description.ProtectedRefs, model.areTagsProtected)
+	}
+	return err
+}
+
 // compareRefs adds a snapshot to model if the refs match.
 func (c *client) compareRefs(ctx context.Context, url string, model *repositoryModel) error {
+	type ref struct{ Name, ID string }
 	var page struct {
-		Refs []struct{ Name, ID string }
+		Refs []ref
 		Slot uint64
+	}
+	var expected []ref
+	if model.tip != nil {
+		expected = []ref{{lifecycleRef, model.tip.id.String()}}
 	}
 	err := c.callAPI(ctx, url, http.MethodGet, model.name+"/refs", nil, &page)
 	switch {
@@ -69,8 +122,8 @@ func (c *client) compareRefs(ctx context.Context, url string, model *repositoryM
 		return expectStatus(err, http.StatusNotFound)
 	case err != nil:
 		return err
-	case len(page.Refs) != 1 || page.Refs[0].Name != lifecycleRef || page.Refs[0].ID != model.tip.id.String():
-		return fmt.Errorf("%w: slot %d has the refs %v, expected %s at %s", errModelMismatch, page.Slot, page.Refs, lifecycleRef, model.tip.id)
+	case !slices.Equal(page.Refs, expected):
+		return fmt.Errorf("%w: slot %d has the refs %v, expected %v", errModelMismatch, page.Slot, page.Refs, expected)
 	}
 	model.snapshots = append(model.snapshots, snapshot{model.contents, page.Slot})
 	return nil

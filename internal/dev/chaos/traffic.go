@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/veltrane/packlog/internal/dev/devcluster"
 	"github.com/veltrane/packlog/internal/dev/gitclient"
 	"github.com/veltrane/packlog/internal/dev/historycheck"
 )
@@ -27,7 +27,7 @@ const (
 	purgedRank   = 1
 	zipfExponent = 1.2
 	// One lifecycle client is added to each clientsPerLifecycleClient clients.
-	clientsPerLifecycleClient = 12
+	clientsPerLifecycleClient = 2
 	maxParallelVerifications  = 64
 )
 
@@ -40,15 +40,13 @@ type TrafficOptions struct {
 	Namespace   string
 	ClientCount int
 	Seed        uint64
-	// Purge tells the clients that one repository is collected with zero
-	// retention, where a request for an unreachable commit may fail cleanly.
-	Purge bool
-	// IsUpgrade means that some instances run 0.1.0. Clients then repeat a request after a server error, which is
-	// how those refuse a newer format, and abandon none, since those can apply it to a later state.
+	// Cluster is nil unless an Injector runs on it. Clients then stall store writes, and one repository
+	// is collected with zero retention, where a request for an unreachable commit may fail cleanly.
+	Cluster *devcluster.Cluster
+	// IsUpgrade means that some instances run 0.1.0. Clients then repeat a request after a server error of those, which is
+	// how they refuse a newer format, and abandon none, since those can apply it to a later state.
 	IsUpgrade bool
 }
-
-var serverErrorPattern = regexp.MustCompile("HTTP status 500|the server could not (read the repository|complete the push)")
 
 // Repository is a repository that gets traffic.
 type Repository struct {
@@ -64,8 +62,6 @@ type Traffic struct {
 	startedAt time.Time
 	// inFlight counts the requests at each of options.URLs.
 	inFlight []atomic.Int64
-	// replyHolds has a receiver while an Injector can serve one.
-	replyHolds chan replyHold
 
 	mutex      sync.Mutex
 	operations []*historycheck.Operation
@@ -78,11 +74,10 @@ type Traffic struct {
 // NewTraffic starts the record's clock.
 func NewTraffic(options TrafficOptions) *Traffic {
 	return &Traffic{
-		options:    options,
-		git:        gitclient.New(gitclient.Options{URLs: options.URLs, Token: options.Token}),
-		replyHolds: make(chan replyHold),
-		startedAt:  time.Now(),
-		inFlight:   make([]atomic.Int64, len(options.URLs)),
+		options:   options,
+		git:       gitclient.New(gitclient.Options{URLs: options.URLs, Token: options.Token}),
+		startedAt: time.Now(),
+		inFlight:  make([]atomic.Int64, len(options.URLs)),
 	}
 }
 
@@ -145,40 +140,46 @@ func (t *Traffic) listRepositories(generation int) []Repository {
 	for rank := range repositories {
 		repositories[rank] = Repository{
 			Name:     fmt.Sprintf("%s/generation-%d-rank-%d", t.options.Namespace, generation, rank),
-			IsPurged: t.options.Purge && rank == purgedRank,
+			IsPurged: t.options.Cluster != nil && rank == purgedRank,
 		}
 	}
 	return repositories
 }
 
 // recordOperation times send, which must set the outcome of operation.
-func (t *Traffic) recordOperation(ctx context.Context, operation *historycheck.Operation, send func(ctx context.Context, url string)) {
+func (c *client) recordOperation(ctx context.Context, operation *historycheck.Operation, send func(ctx context.Context, url string)) {
 	const (
 		operationTimeout = 45 * time.Second
 		failureDelay     = 200 * time.Millisecond
 	)
-	instance := t.pickInstance()
-	t.inFlight[instance].Add(1)
-	defer t.inFlight[instance].Add(-1)
+	instance := c.pickInstance()
+	c.preferredURL = ""
+	c.inFlight[instance].Add(1)
+	defer c.inFlight[instance].Add(-1)
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 
-	operation.Instance, operation.Call = t.options.URLs[instance], time.Since(t.startedAt)
-	send(ctx, operation.Instance)
-	operation.Return = time.Since(t.startedAt)
-	if t.options.IsUpgrade && operation.Outcome == historycheck.OutcomeInvalid && serverErrorPattern.MatchString(operation.Error) {
-		operation.Outcome = historycheck.OutcomeUnknown
+	operation.Instance, operation.Call = c.options.URLs[instance], time.Since(c.startedAt)
+	if c.options.IsUpgrade {
+		c.sendDuringUpgrade(ctx, operation, send)
+	} else {
+		send(ctx, operation.Instance)
 	}
-	t.mutex.Lock()
-	t.operations = append(t.operations, operation)
-	t.mutex.Unlock()
+	operation.Return = time.Since(c.startedAt)
+	c.mutex.Lock()
+	c.operations = append(c.operations, operation)
+	c.mutex.Unlock()
 	if operation.Outcome == historycheck.OutcomeUnknown {
 		time.Sleep(failureDelay) // An instance that fails at once must not look idle.
 	}
 }
 
-// pickInstance returns an instance with the fewest requests in flight. Random
-// routing would soon leave every client waiting for one paused instance.
-func (t *Traffic) pickInstance() int {
-	return slices.MinFunc(rand.Perm(len(t.inFlight)), func(a, b int) int { return int(t.inFlight[a].Load() - t.inFlight[b].Load()) })
+// pickInstance returns that of preferredURL, or one with the fewest requests in flight, but not a stalled
+// one. Random routing would soon leave every client waiting for one paused instance.
+func (c *client) pickInstance() int {
+	if index := slices.Index(c.options.URLs, c.preferredURL); index >= 0 && !c.isStalled(c.preferredURL) {
+		return index
+	}
+	indexes := slices.DeleteFunc(rand.Perm(len(c.inFlight)), func(index int) bool { return c.isStalled(c.options.URLs[index]) })
+	return slices.MinFunc(indexes, func(a, b int) int { return int(c.inFlight[a].Load() - c.inFlight[b].Load()) })
 }

@@ -18,7 +18,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/dev/faultproxy"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/exitcode"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/repolog"
@@ -31,7 +33,7 @@ func TestWriteBucketFixture(t *testing.T) {
 	if path == "" {
 		t.Skip("set TEST_WRITE_BUCKET_FIXTURE to the path of a new fixture")
 	}
-	cluster, store := startFixtureCluster(t, "PACKLOG_RETENTION=15d")
+	cluster, store := startFixtureCluster(t, "PACKLOG_RETENTION=15d", "PACKLOG_PACKFILE_URI_MIN_SIZE=1")
 	writer := &fixtureWriter{t: t, cluster: cluster, operator: cluster.NewWorkspace(t), expected: bucketExpectation{
 		Refs: map[string]map[string]string{}, DeletedRefs: map[string]map[string]string{},
 		EventCounts: map[string]int{}, LargeObjects: map[string]string{},
@@ -41,8 +43,12 @@ func TestWriteBucketFixture(t *testing.T) {
 	writer.writeLargeRepository(store)
 	writer.writeRequestsWithKeys()
 	writer.writeDetachedRefs()
+	writer.writeUnfinishedPurge()
+	writer.writeImports()
+	writer.writeShardedUpload(store)
 	writer.operator.RunPacklog("token", "revoke", "--subject", "revoked")
 	writer.writeSweepClaim(store)
+	writer.writeClonePack(store)
 	require.NoError(t, cluster.RestartInstances(t.Context())) // It waits for background merges and checkpoints.
 
 	files := writer.readBucket(store)
@@ -161,7 +167,7 @@ func (w *fixtureWriter) writeDetachedRefs() {
 	w.purge(name)
 }
 
-// writeLargeRepository leaves an optimized pack with a prefix lookup table, a tip hint, a merged pack, and a heartbeat slot.
+// writeLargeRepository leaves an optimized pack with a prefix lookup table and forward deltas, a tip hint, a merged pack, and a heartbeat slot.
 func (w *fixtureWriter) writeLargeRepository(store objstore.Store) {
 	const name = "fixture/large"
 	source := InitRepository(w.t)
@@ -203,14 +209,71 @@ func (w *fixtureWriter) writeLargeRepository(store objstore.Store) {
 	}
 	require.True(w.t, slices.ContainsFunc(graphs, func(graph storedpack.GraphSummary) bool { return graph.HasPrefixLookup && graph.BitmapCount > 0 }))
 	require.True(w.t, slices.ContainsFunc(graphs, func(graph storedpack.GraphSummary) bool { return graph.IsMerge }))
+	// Forward deltas may take a small share of a pack, which has room for none in the other repositories.
+	require.True(w.t, slices.ContainsFunc(graphs, func(graph storedpack.GraphSummary) bool { return graph.ForwardBytes > 0 }))
+}
+
+// writeUnfinishedPurge leaves the records of a pruning and of a purge.
+func (w *fixtureWriter) writeUnfinishedPurge() {
+	const name, fork = "fixture/purged", "fixture/holder"
+	source := InitRepository(w.t)
+	source.CommitFile("file", "content")
+	source.CommitFile("secret", "purged content")
+	w.pushMirror(source, name)
+	w.operator.RunPacklog("repo", "fork", name, fork)
+	w.expected.Refs[fork] = w.expected.Refs[name]
+	source.RunGit("reset", "--hard", "HEAD~")
+	w.pushMirror(source, name)
+	require.Equal(w.t, exitcode.Conflict, w.operator.TryPacklog("gc", name, "--grace", "0s", "--retention", "0s").ExitCode)
+}
+
+// writeImports leaves a push that changes the default branch.
+func (w *fixtureWriter) writeImports() {
+	const name = "fixture/imported"
+	source := InitRepository(w.t)
+	source.CommitFile("file", "content")
+	w.operator.RunPacklog("repo", "import", name, source.Directory)
+	source.RunGit("branch", "--move", "trunk")
+	w.operator.RunPacklog("repo", "import", name, source.Directory)
+	w.expected.Refs[name] = source.ListRefs(".")
+}
+
+// writeShardedUpload pushes after slots that ask for shards, as those of a combiner under sustained load do.
+func (w *fixtureWriter) writeShardedUpload(store objstore.Store) {
+	const name = "fixture/sharded"
+	source := InitRepository(w.t)
+	source.CommitFile("file", "content")
+	w.pushMirror(source, name)
+	logs := repolog.NewClient(store, repolog.Options{})
+	defer logs.Close()
+	waitUntil(w.t, "a sharded upload", func() bool {
+		state, err := logs.Open(name).ReadState(w.t.Context(), repolog.Fresh)
+		require.NoError(w.t, err)
+		source.CommitFile("file", fmt.Sprint(state.Slot))
+		request := state.Decide(nil, repostate.Stamp{Time: repostate.NewTimestamp(time.Now()), WriterID: 1, Combining: true, LastShardedSlot: state.Slot + 1})
+		if store.Create(w.t.Context(), keys.GetSlotKey(name, request.Slot), request.Encode()) != nil {
+			return false // The last combiner has written another slot.
+		}
+		w.pushMirror(source, name)
+		return w.hasKey(store, "^uploads/"+name+"~")
+	})
+}
+
+func (w *fixtureWriter) writeClonePack(store objstore.Store) {
+	header := "--config=http." + w.cluster.URL + "/.extraHeader=Authorization: Bearer " + w.cluster.Token
+	waitUntil(w.t, "a clone pack", func() bool {
+		CloneRepository(w.t, w.cluster.URL+"/fixture/keys", header, "--config=fetch.uriProtocols=http")
+		return w.hasKey(store, `/clone/.*\.tips$`)
+	})
+}
+
+func (w *fixtureWriter) hasKey(store objstore.Store, pattern string) bool {
+	return slices.ContainsFunc(maintenancetest.ListKeys(w.t, store, ""), regexp.MustCompile(pattern).MatchString)
 }
 
 func (w *fixtureWriter) writeSweepClaim(store objstore.Store) {
 	sweeper := w.cluster.StartServer(w.t, "--sweep-interval=1s")
-	waitUntil(w.t, "a sweep claim", func() bool {
-		page, err := store.List(w.t.Context(), objstore.ListQuery{Prefix: keys.SweepsRoot})
-		return err == nil && len(page.Objects) > 0
-	})
+	waitUntil(w.t, "a sweep claim", func() bool { return w.hasKey(store, "^"+keys.SweepsRoot) })
 	sweeper.StartDraining()
 	sweeper.Wait()
 }
@@ -250,6 +313,7 @@ func requireEveryStoredKind(t *testing.T, files fstest.MapFS) {
 	for _, pattern := range []string{
 		`/latest$`, `/checkpoints/.*-0$`, `/checkpoints/.*-[1-9a-f]`, `^uploads/.*\.pack$`, `\.manifest$`, `^packs/`, `^lfs/`, `^due/`, `^sweeps/`,
 		`-[0-9a-f]{64}\..+\.pack$`, `\.refs$`, `/log/tail$`, `/first-merge/`, `^hints/.*/tip$`, `^periods/`, `^revocations/`,
+		`^uploads/.*~[1-3]/`, `/clone/.*\.pack$`, `/clone/.*\.tips$`, `/clone/.*\.demand$`, `/clone/.*\.claim$`, `^purges/`,
 	} {
 		assert.True(t, slices.ContainsFunc(storeKeys, regexp.MustCompile(pattern).MatchString), "no key matches %s", pattern)
 	}

@@ -34,6 +34,7 @@ func (p *Proxy) NewControlHandler() http.Handler {
 	handleJSON("POST "+stopTracePath, func() any { return p.recorder.resetTrace(false) })
 	mux.HandleFunc("PUT "+faultsPath, p.handleSetFaults)
 	mux.HandleFunc("POST "+quotaPath, p.serveQuotaExchange)
+	mux.HandleFunc("POST "+stallPath, p.serveStall)
 	return mux
 }
 
@@ -93,21 +94,31 @@ func (c *Client) StopTrace(ctx context.Context) (trace []TraceEntry, err error) 
 }
 
 func (c *Client) sendRequest(ctx context.Context, method, path string, body []byte, result any) error {
-	request, err := http.NewRequestWithContext(ctx, method, c.controlURL+path, bytes.NewReader(body))
+	response, err := c.startRequest(ctx, method, path, body)
 	if err != nil {
 		return err
 	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return fmt.Errorf("fault proxy: %w", err)
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		message, _ := io.ReadAll(response.Body)
-		return fmt.Errorf("fault proxy: %s %s: %s: %s", method, path, response.Status, bytes.TrimSpace(message))
-	}
+	defer response.Close()
 	if result == nil {
 		return nil
 	}
-	return json.NewDecoder(response.Body).Decode(result)
+	return json.NewDecoder(response).Decode(result)
+}
+
+// startRequest returns the body of a successful response.
+func (c *Client) startRequest(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.controlURL+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, fmt.Errorf("fault proxy: %w", err)
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		message, _ := io.ReadAll(response.Body)
+		return nil, fmt.Errorf("fault proxy: %s %s: %s: %s", method, path, response.Status, bytes.TrimSpace(message))
+	}
+	return response.Body, nil
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,8 @@ type Proxy struct {
 	faults   atomic.Pointer[Faults]
 	limiter  *prefixLimiter
 	recorder *recorder
+	// stalls has a key for each *activeStall.
+	stalls sync.Map
 }
 
 // New returns a proxy for the store that serves plain HTTP at storeAddress (HOST:PORT).
@@ -78,7 +81,10 @@ func receiveRequest(client *httprelay.Connection, head *httprelay.Head) (*storeR
 
 func (p *Proxy) forwardRequest(client *httprelay.Connection, request *storeRequest, latency time.Duration, entry *TraceEntry) bool {
 	time.Sleep(latency / 2)
-	upstream, response, err := p.sendToStore(request)
+	var upstream *httprelay.Connection
+	var response *httprelay.Head
+	var err error
+	p.runWithStall(request, func() { upstream, response, err = p.sendToStore(request) })
 	time.Sleep(latency / 2)
 	for p.faults.Load().holdsReply(request, err == nil && response.Status < http.StatusMultipleChoices) {
 		time.Sleep(heldReplyPollInterval)

@@ -39,12 +39,14 @@ const (
 	KindDelete         Kind = "delete"
 	KindRestore        Kind = "restore"
 	KindRestoreRef     Kind = "ref restore"
+	KindCreate         Kind = "create"
+	KindConfigure      Kind = "configure"
 	KindCompareState   Kind = "state comparison"
 )
 
 var kinds = []Kind{
 	KindList, KindPush, KindFetch, KindProtect,
-	KindSequentialPush, KindUploadLFS, KindRename, KindDelete, KindRestore, KindRestoreRef, KindCompareState,
+	KindSequentialPush, KindUploadLFS, KindRename, KindDelete, KindRestore, KindRestoreRef, KindCreate, KindConfigure, KindCompareState,
 }
 
 // Outcome is what the client learned.
