@@ -38,14 +38,14 @@ func TestWriteBucketFixture(t *testing.T) {
 		Refs: map[string]map[string]string{}, DeletedRefs: map[string]map[string]string{},
 		EventCounts: map[string]int{}, LargeObjects: map[string]string{},
 	}}
+	writer.writeUnfinishedPurge()
+	writer.writeImports()
+	writer.writeShardedUpload(store)
 	writer.writeSourceAndForks()
 	writer.writeRenamedAndDeleted()
 	writer.writeLargeRepository(store)
 	writer.writeRequestsWithKeys()
 	writer.writeDetachedRefs()
-	writer.writeUnfinishedPurge()
-	writer.writeImports()
-	writer.writeShardedUpload(store)
 	writer.operator.RunPacklog("token", "revoke", "--subject", "revoked")
 	writer.writeSweepClaim(store)
 	writer.writeClonePack(store)
@@ -181,6 +181,8 @@ func (w *fixtureWriter) writeLargeRepository(store objstore.Store) {
 		fmt.Fprintf(&stream, "M 644 inline %d\ndata 4\n%04d\n", index, index)
 	}
 	source.Run(stream.String(), "git", "fast-import", "--quiet", "--date-format=now")
+	// A repack writes forward deltas only if the default branch reaches enough objects for a bitmap.
+	source.RunGit("merge", "--strategy=ours", "--allow-unrelated-histories", "--no-edit", "many-files")
 	w.pushMirror(source, name)
 	w.purge(name)
 	for index := range 9 {
@@ -209,7 +211,6 @@ func (w *fixtureWriter) writeLargeRepository(store objstore.Store) {
 	}
 	require.True(w.t, slices.ContainsFunc(graphs, func(graph storedpack.GraphSummary) bool { return graph.HasPrefixLookup && graph.BitmapCount > 0 }))
 	require.True(w.t, slices.ContainsFunc(graphs, func(graph storedpack.GraphSummary) bool { return graph.IsMerge }))
-	// Forward deltas may take a small share of a pack, which has room for none in the other repositories.
 	require.True(w.t, slices.ContainsFunc(graphs, func(graph storedpack.GraphSummary) bool { return graph.ForwardBytes > 0 }))
 }
 
