@@ -97,18 +97,37 @@ reads no observed slot. With one fix removed at a time, these were the first fai
 | The target's slot in a freeze | 1,261 |
 | The preconditions of a merge | 1,282 |
 
-The chaos run is much weaker here. Going on after lost replies and reusing names found nothing in 60 s, and neither did abandoning changes at a
-random time, which seldom falls between the upload and the slot. So the fault proxy now holds back the upload's reply. One run of 150 s for each
+The chaos run was much weaker at first. Going on after lost replies and reusing names found nothing in 60 s, and neither did abandoning changes at a
+random time, which seldom falls between the upload and the slot. So the fault proxy held back the upload's reply. One run of 150 s for each
 mutation (4 instances, 12 clients) then found the unchecked deletion, but not the unchecked push or rename.
 
 Later the simulation missed the unchecked merge in 2,000 seeds, because it needs one pause across two renames. One of its operations now runs both
 renames before a collection stores its pack, and seed 16 fails.
 
+The chaos run now stalls one instance's writes to one repository's names, before or after any write of a change or of the repack that follows it. The client
+repeats the change elsewhere, often undoes it, and then lets the stalled work resume. Each addition was needed for one fault:
+
+| Addition | Found |
+|---|---|
+| The stall, with 300 KiB pushes, and a check of the logs afterwards | The merge. No client sees it: the damage also needs a fork and a pruning. |
+| A stall on most changes, also before the first write; going on once a rename's target exists, and repeating the rename later | The deletion and the rename |
+| SHA-256 repositories under reused names, with the capabilities read from four instances before any other request. One instance found nothing. | The object format |
+| Settings in the model | The settings |
+| Resuming a stalled push. While each was canceled, four runs found nothing, presumably because the next push to the ref was decided first. | The push |
+
+A push may resume only after its instance has read a fresh state, or it could rightly apply to a later one. The last column counts the failed runs of
+`chaos --instances 4 --store-latency 2ms-10ms` since the addition that finds the fault, with 24 clients for 60 to 75 s or 48 for 120 s, on an overloaded machine.
+Unmodified code passed all 8 runs, which span these additions.
+
 | Fault | Directed test | Simulation | Chaos run |
 |---|---|---|---|
-| Unchecked deletion | yes | yes | yes |
-| Unchecked push; rename that creates its target again | yes | yes | missed |
-| Unchecked merge or settings; rejected copy that finishes a rename | yes | yes | not tried |
+| Unchecked deletion | yes | yes | 2 of 2 |
+| Unchecked push | yes | yes | 3 of 3 |
+| Rename that creates its target again | yes | yes | 3 of 3 |
+| Unchecked settings | yes | yes | 3 of 3 |
+| Unchecked merge | yes | yes | 6 of 6 with 24 clients; 0 of 5 with 48, for an unknown reason |
+| Object format of a cached state | yes | yes | 2 of 2 |
+| Rejected copy that finishes a rename | yes | yes | sends no idempotency keys |
 | Rename canceled on an old state of its target | yes | missed | not tried |
 | Former repository served to a new token | yes | has no tokens | has one token |
 
