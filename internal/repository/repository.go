@@ -17,7 +17,7 @@ const (
 	bytesPerRepository  = 2 << 10
 	bytesPerLargeObject = 160
 	bytesPerID          = 33
-	bytesPerPack        = 400
+	bytesPerPack        = 900
 )
 
 // Repository is a name in the bucket, which need not hold a repository yet.

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// maxRecentPushCount bounds the pushes that a Reader remembers, at about 400 bytes each.
-	// A push needs the last ten of its branch; an older base costs a search of the merged packs.
-	maxRecentPushCount = 64 << 10
+	// maxRecentPushCount bounds the pushes that a Reader remembers, at about 900 bytes each.
+	// A push needs the last 20 of its branch; an older base costs a search of the merged packs.
+	maxRecentPushCount = 112 << 10
 	// maxRecentPushAge is well below the default grace period, so the packs are still stored.
 	maxRecentPushAge = 10 * time.Minute
 	// maxRecentPackCount is the number of packs at which ListRecentPacks stops searching.
