@@ -328,6 +328,8 @@ The table has the peak resident memory (`VmHWM`) of `packlog serve --memory-limi
 | 16 forks of 100,000 refs | 748 MB | 288 MB | 201 |
 | 6 archives of 300,000 paths | 513 MB | 208 MB | 200 |
 
+Two later optimizations each dropped the reservation of commit pages. The test now covers a later page, and a page whose tip is small.
+
 Read without a finding: preconditions and forgotten deletions, the tip hint, sharded uploads, ref tables, narrowed advertisements,
 clone packs, import and the rolling upgrade. Those verdicts rest on reading and on the existing tests.
 

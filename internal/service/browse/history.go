@@ -30,6 +30,9 @@ func (r *Reader) ListHistory(ctx context.Context, query HistoryQuery) (ids []obj
 
 // VisitCommits calls visit, which must not retain its argument, for each of ids in order.
 func (r *Reader) VisitCommits(ctx context.Context, ids []object.ID, visit func(*Commit)) error {
+	if err := r.reserveForCommits(ctx, ids); err != nil {
+		return err
+	}
 	var commit Commit
 	return r.objects.VisitInOrder(ctx, ids, object.TypeCommit, func(index int, content []byte) (err error) {
 		commit.ID = ids[index]

@@ -42,6 +42,8 @@ func TestRequestWaitsForTheMemoryOfLargeInputs(t *testing.T) {
 		instance.Push(testRepository, "ours", maintenancetest.Commit{}, maintenancetest.NewCommit("A"+filler+"z", base))
 		instance.Push(testRepository, "theirs", maintenancetest.Commit{}, maintenancetest.NewCommit("a"+filler+"Z", base))
 		sendRequest(t.Context(), instance, http.MethodPost, "/commits", fmt.Sprintf(`{"ref": "verbose", "old": "", "message": %q}`, filler))
+		// The tip of a page is small, because resolving it makes a reservation of its own.
+		sendRequest(t.Context(), instance, http.MethodPost, "/commits", `{"ref": "brief", "old": "", "parents": ["verbose"], "message": "m"}`)
 		var files []string
 		for index := range 1000 {
 			files = append(files, fmt.Sprintf(`{"path": "%s%d", "content": ""}`, strings.Repeat(strings.Repeat("d", 200)+"/", 5), index))
@@ -59,8 +61,8 @@ func TestRequestWaitsForTheMemoryOfLargeInputs(t *testing.T) {
 			freeMemory int64
 		}{
 			{http.MethodGet, "/commits/verbose", "", 4 << 20},
-			{http.MethodGet, "/commits?revision=verbose", "", 4 << 20},
-			{http.MethodGet, "/commits?cursor=" + cursor{To: "verbose"}.toLink().NextCursor, "", 4 << 20},
+			{http.MethodGet, "/commits?revision=brief", "", 4 << 20},
+			{http.MethodGet, "/commits?cursor=" + cursor{To: "brief"}.toLink().NextCursor, "", 4 << 20},
 			{http.MethodHead, "/archive?revision=wide", "", 4 << 20},
 			{http.MethodGet, "/events", "", 2 << 20},
 			{http.MethodPost, "/fork", `{"name": "acme/fork"}`, 2 << 20},
