@@ -15,8 +15,8 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// newBusyStore returns a store with one paced slot, which adds minBusyPackCount packs.
-func newBusyStore(t *testing.T) objstore.Store {
+// newBusyRecord returns a paced slot 1, which adds minBusyPackCount packs.
+func newBusyRecord() *repostate.Record {
 	record := &repostate.Record{Slot: 1, Stamp: repostate.Stamp{Time: repostate.NewTimestamp(time.Now())}, IntervalMilliseconds: 150}
 	for index := range minBusyPackCount {
 		record.Decisions = append(record.Decisions, repostate.Decision{Operation: &repostate.Operation{
@@ -24,8 +24,12 @@ func newBusyStore(t *testing.T) objstore.Store {
 			Push: &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate(-index, object.ID{}, newID(index))}},
 		}})
 	}
+	return record
+}
+
+func newBusyStore(t *testing.T) objstore.Store {
 	store := objstore.NewMemory()
-	require.NoError(t, store.Create(t.Context(), keys.GetSlotKey(testRepository, 1), record.Encode()))
+	require.NoError(t, store.Create(t.Context(), keys.GetSlotKey(testRepository, 1), newBusyRecord().Encode()))
 	return store
 }
 
@@ -60,4 +64,15 @@ func TestLogWithManyPacksWritesAndReadsFewCheckpoints(t *testing.T) {
 		state := syncLog(t, reader)
 		assert.Len(t, state.Packs, reader.CountRecentPushes(), "the reader must apply every slot")
 	})
+}
+
+func TestRecentPushCountFollowsTheRefCount(t *testing.T) {
+	record := newBusyRecord()
+	for refCount, expectedCount := range map[int]int{1: minRecentPushCount, 5000: 100_000, 1_000_000: maxRecentPushCount} {
+		var recent recentPushes
+		for range 2 * maxRecentPushCount / len(record.Decisions) {
+			recent.addRecord(record, refCount)
+		}
+		assert.InDelta(t, expectedCount, recent.pushCount, float64(len(record.Decisions)), "%d refs", refCount)
+	}
 }

@@ -241,7 +241,7 @@ func (r *Reader) applyRecordsAndUnlock() (missing []*repostate.RefBlock) {
 		}
 		r.position.decisionCount = r.countDecisions(r.position, record)
 		r.setStateLocked(state, time.Duration(record.IntervalMilliseconds)*time.Millisecond)
-		r.recentPushes.addRecord(record)
+		r.recentPushes.addRecord(record, state.Refs.Len())
 		r.tail.handleRecord(record)
 		if followUp := r.listener.handleRecord(previous, record, state); followUp != nil {
 			followUps = append(followUps, followUp)

@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// maxRecentPushCount bounds the pushes that a Reader remembers, at about 900 bytes each.
-	// A push needs the last 20 of its branch; an older base costs a search of the merged packs.
-	maxRecentPushCount = 112 << 10
+	// A Reader remembers recentPushesPerRef for each ref, within these bounds, at about 900 bytes
+	// each. An older base costs a search of the merged packs. See journal/high-rates.md.
+	recentPushesPerRef                     = 20
+	minRecentPushCount, maxRecentPushCount = 16 << 10, 112 << 10
 	// maxRecentPushAge is well below the default grace period, so the packs are still stored.
 	maxRecentPushAge = 10 * time.Minute
 	// maxRecentPackCount is the number of packs at which ListRecentPacks stops searching.
@@ -53,11 +54,12 @@ func newRecentSlot(record *repostate.Record) recentSlot {
 	return recent
 }
 
-func (r *recentPushes) addRecord(record *repostate.Record) {
+func (r *recentPushes) addRecord(record *repostate.Record, refCount int) {
 	if added := newRecentSlot(record); len(added.packs) > 0 {
 		r.slots, r.pushCount = append(r.slots, added), r.pushCount+len(added.packs)
 	}
-	for r.pushCount > maxRecentPushCount || len(r.slots) > 0 && record.Time.ToTime().Sub(r.slots[0].time.ToTime()) > maxRecentPushAge {
+	limit := min(max(recentPushesPerRef*refCount, minRecentPushCount), maxRecentPushCount)
+	for r.pushCount > limit || len(r.slots) > 0 && record.Time.ToTime().Sub(r.slots[0].time.ToTime()) > maxRecentPushAge {
 		r.slots, r.pushCount = r.slots[1:], r.pushCount-len(r.slots[0].packs)
 	}
 }
