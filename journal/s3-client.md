@@ -78,7 +78,8 @@ Instance CPU in ms per push, from three runs of `sustained` in which the executa
 | 7.98, 7.75, 8.06 | 7.33, 7.55, 7.41 | 7.46, 7.10, 7.42 |
 
 The transport saves 3-8%. The signer is within the range, although the SDK's takes 3.6% in the profile. Both were reverted: the targets are met without
-them, and connection handling and signatures are better left to libraries that are used against S3 every day.
+them, and connection handling and signatures are better left to libraries that are used against S3 every day. The transport came back when the main job got a
+target for CPU time: see [server-cpu.md](server-cpu.md).
 
 The idle pool holds 1,024 connections, because a combiner reads 200-400 manifests at once. With 256, 5% of the requests on separate machines opened a new
 connection. The effect of the larger pool was not measured.

@@ -60,6 +60,11 @@ func (c *serveCommand) Run(ctx context.Context, output *console) error {
 	if err = errors.Join(err, c.checkPeriods(), c.checkStorePrefix()); err != nil {
 		return withExitCode(exitcode.Usage, err)
 	}
+	if c.HugePages {
+		if err := heaptuner.EnableHugePages(); err != nil {
+			return fmt.Errorf("--huge-pages needs Linux with transparent huge pages: %w", err)
+		}
+	}
 	running, err := c.newInstance(ctx, c.newLogger(output.Stderr))
 	if err != nil {
 		return err

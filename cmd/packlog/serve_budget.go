@@ -26,6 +26,9 @@ type budgetFlags struct {
 	MaxConcurrentLFS    int64    `name:"max-concurrent-lfs-transfers" default:"32" positive:"" help:"Git LFS transfers to or from the store. Others queue."`
 	MaxConcurrentAPI    int64    `name:"max-concurrent-api-requests" default:"32" positive:"" help:"API requests that read or write objects. Others queue."`
 	MaxQueuedRequests   int      `default:"10000" positive:"" help:"Requests of one repository in one queue."`
+	// HugePages saves a seventh of the CPU time of a burst on cold instances. It is off because a huge page takes
+	// milliseconds where the hypervisor reclaims free memory. Turn it on elsewhere. See journal/server-cpu.md.
+	HugePages bool `help:"Use transparent huge pages for 128 MiB of the heap. Faster, unless the hypervisor reclaims free memory."`
 }
 
 // memoryPlan is the part of --memory-limit that is neither a cache nor left for garbage.

@@ -1,0 +1,93 @@
+# Server CPU in the main job
+
+## Problem
+
+`packlog-bench burst-clones` cost 51 s of CPU over its 200 cold instances, against 57 s in version 0.1.0. The goal is two thirds of the latter.
+That is 255 ms per process, for about 45 HTTP requests and 125 store requests. Where 8 instances share 4 cores, this time also decides the push p99.
+
+## Method
+
+Go's profiler sees neither the kernel nor the runtime's monitor thread, so the profiles are `perf record -a -g -e cpu-clock` over all instances.
+The machine was a virtual one with other work, on which the same run costs between 60 and 100 s. Variants were therefore compared inside one run:
+each instance executed one of two or three programs, chosen by its port. The instances' loads differ too, so a total is good to about 5%, and a single row
+is more exact.
+
+## Roofline
+
+An instance must read 24 MB from the store, send 56 MB, and hash the 33 MB of the packs that it sends for the first time.
+
+| Item | Share at the start | Avoidable |
+|---|---:|---|
+| Socket writes, which on loopback include the receiver's TCP | 8.7% | little |
+| SHA-1 of the responses | 5.6% | no: the object count is in the header, so two packs share no prefix |
+| Page faults of the cached blocks | 5.5% | only with huge pages |
+| Socket reads and CRC-32C | 5.9% | no |
+| Framing the responses | 3.6% | partly |
+| **The bytes** | **29%, or 15 s** | |
+| Page faults of 20 MB of garbage | 8.6% | yes |
+| The runtime's monitor thread | 8.1% | mostly |
+| Go's scheduler | 7.3% | with fewer wake-ups |
+| Allocation, stack growth and collection | 6.3% | partly |
+| Other code: planning, the log, the store's client, HTTP | 31.6% | partly |
+| Other system calls, and interrupts | 8.7% | |
+
+We had suspected token verification, logging, compression and the collector. Each is below 1%.
+A cold instance never reaches its first collection, so every byte that it allocates is a new page: a megabyte of garbage costs 0.4% of the job.
+
+## Changes
+
+The gain is each change's own, as a share of the CPU time at the start. It comes from the profile's rows, unless the text says otherwise.
+
+| Change | Gain |
+|---|---:|
+| Small store requests run on the calling goroutine | 5% |
+| A timer slack of 1 ms | 4% |
+| Planning and writing a clone allocate 6 MB less per instance | 3% |
+| A copied run grows by 32 rows at a time, without decoding them | 2% |
+| One system call for each chunk of a response, through a buffer of 127 KiB | 1.5% |
+| A goroutine's stack grows once, at its start | 1% |
+| The memory caches do their bookkeeping on the caller, and not on two new goroutines per write | at least 0.3% |
+
+**The transport.** net/http hands each request to a writing goroutine, and gets the response from a reading one. In an idle process each handover wakes a thread,
+which spins and sleeps again. We had [built a direct transport and reverted it](s3-client.md#rejected-our-own-transport-and-signer), since no target needed it.
+It still uses net/http to format and parse, and net/http's transport for large bodies and proxies. The signer, at 1%, stays the SDK's.
+
+**The monitor thread.** Whenever an idle Go process makes a system call, the runtime's monitor starts to poll every 20 µs. It slept 2,000 times per instance,
+at 17 µs each. The runtime has no setting for that, but Linux's timer slack stretches each sleep. A thread can set only its own slack without a capability, and the
+monitor starts before `main`, so `serve` sets it and executes itself again. At 0.5 ms the monitor fell from 39 to 21 ms per instance, and in another run from 31 to 16.
+Most of the rest is its one wake-up per event. The price is that a timer may fire 1 ms late.
+
+**Chunks.** net/http fills its 4 KiB buffer behind a chunk's header, sends that, and then sends the rest. CPU in µs per MiB of a bare server, which sent
+uncached memory in each way in turn, in two runs:
+
+| Method | 63 KiB | 127 KiB | 255 or 256 KiB |
+|---|---|---|---|
+| As net/http does | 980, 823 | 982, 809 | 986, 884 |
+| `TCP_CORK` around the write | | 946, 803 | |
+| **Both parts in one `writev`** | 887, 804 | **870, 758** | 920, 804 |
+| The same, without the copy into the buffer | | 908, 665 | |
+
+The last row would need six layers of `io.Writer` to keep their arguments, and was not built.
+
+## Huge pages
+
+Page faults are the largest item that remains, and `MADV_HUGEPAGE` on the heap removes nearly all of them. It is a real trade-off:
+
+| Machine | Without | With |
+|---|---|---|
+| Dedicated, and keeps its memory | 44.8 and 42.7 s | 37.6 s |
+| Returns free 2 MiB blocks to its host | 504 ms per instance, 72 of them faults | 631 ms, 240 of them faults |
+
+On the second machine small pages come from fragments that the host still backs, and huge ones do not. One fault then stops a request for about 9 ms.
+A process cannot tell which kind of machine it is on, so `--huge-pages` is off. The results below are without it.
+
+## Rejected
+
+CPU in ms per instance, beside other variants in the same run.
+
+| Option | Result |
+|---|---|
+| `MADV_POPULATE_WRITE` before each large store read | Faults 53 ms and the call 23, against 72 |
+| A heap headroom of 12 MiB in place of 64, so that garbage is reused | Faults 56 ms, but collection 33 in place of 1.5 |
+| Growing the stack in the store's client | None: ten frames down, two of the three copies have been made |
+| Sharing the checksums of identical clones through the store | Not built: at most 6%, for a new kind of key and a GET per clone |
