@@ -68,11 +68,12 @@ func (a *Archive) Write(ctx context.Context, output io.Writer) error {
 	buffered := bufio.NewWriterSize(output, outputBufferSize)
 	compressor, _ := gzip.NewWriterLevel(buffered, gzip.BestSpeed) // Only an invalid level fails.
 	archive := tar.NewWriter(compressor)
-	for first, end := 0, 0; first < len(a.entries); first = end {
-		end = a.findBatchEnd(first)
+	for first := 0; first < len(a.entries); {
+		end := a.findBatchEnd(first)
 		if err := a.writeBatch(ctx, archive, a.entries[first:end]); err != nil {
 			return fmt.Errorf("archive %q to %q: %w", a.entries[first].Path, a.entries[end-1].Path, err)
 		}
+		first = end
 	}
 	return cmp.Or(archive.Close(), compressor.Close(), buffered.Flush())
 }

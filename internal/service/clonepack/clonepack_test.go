@@ -89,7 +89,7 @@ func (s *server) listClonePacks() []string {
 
 func (s *server) purgeSecret() {
 	s.Push(project, "main", secretCommit, baseCommit)
-	_, err := s.Purge(s.t.Context(), project, maintenance.Observer{})
+	_, err := s.Purge(s.t.Context(), project, nil, maintenance.Observer{})
 	require.NoError(s.t, err)
 }
 
