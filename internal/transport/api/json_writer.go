@@ -15,7 +15,7 @@ import (
 const maxPooledBodyBytes = 4 << 20
 
 // jsonWriter encodes the items of long pages, for which reflection and a string
-// for each field would cost more CPU time than git: see journal/api-paging.md.
+// for each field would cost more CPU time than git: see journal/read-cpu.md.
 type jsonWriter struct{ data []byte }
 
 var jsonWriters = sync.Pool{New: func() any { return new(jsonWriter) }}
