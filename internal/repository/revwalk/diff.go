@@ -106,7 +106,11 @@ func (d treeDiffer) prefetchDirectories(ctx context.Context, directories []Chang
 	for _, directory := range directories {
 		trees = append(trees, directory.OldID, directory.NewID)
 	}
-	return d.objects.Prefetch(ctx, slices.DeleteFunc(trees, object.ID.IsZero))
+	trees = slices.DeleteFunc(trees, object.ID.IsZero)
+	if len(trees) < 2 {
+		return nil
+	}
+	return d.objects.Prefetch(ctx, trees)
 }
 
 // compareTrees calls visit, in order and until it returns false, for the direct children of directory that differ. They have no Path.

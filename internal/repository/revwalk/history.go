@@ -13,6 +13,9 @@ import (
 // minCachedOffset is the offset from which the order of a history is cached.
 const minCachedOffset = 512
 
+// orderGrowth is the factor by which a cached order grows. Each extension walks from the tip again.
+const orderGrowth = 4
+
 // HistoryPosition is the commit that follows the first Offset commits of the history of Tip.
 type HistoryPosition struct {
 	Tip    object.ID
@@ -75,7 +78,7 @@ func (w *Walker) findHistoryOrder(ctx context.Context, start HistoryPosition, co
 		if order.isComplete || len(order.entries) >= count {
 			return order, nil
 		}
-		order, err = w.computeHistoryOrder(ctx, start.Tip, 2*count)
+		order, err = w.computeHistoryOrder(ctx, start.Tip, orderGrowth*count)
 		if err == nil {
 			reader.Derived.Set(key, order, cap(order.entries)*int(unsafe.Sizeof(historyEntry{})))
 		}
