@@ -52,5 +52,4 @@ its delta, and a response that continues from a replacement pack could encode th
 
 ## Open
 
-A cold depth-1 clone of an old commit takes 11 to 15 round trips and reads 50 to 140 MB, because every file is rebuilt from its newest version
-and a request pins at most 64 MiB. Only a second copy of such a snapshot would change that.
+A cold depth-1 clone of an old commit rebuilds every file from its newest version: [read-cpu.md](read-cpu.md#a-cold-clone-of-an-old-commit) has its round trips.

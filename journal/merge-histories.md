@@ -53,7 +53,17 @@ Each column includes those before it. The first also replaced the walks' maps by
 
 That the quadratic walk was the whole problem. Without it, fetches still cost up to 16 times git's CPU, all of it in computing deltas.
 
-## What remains
+## Sources of recent merges
+
+After one batch of 300 merges, each second parent is in a pack of its own. The merges are in memory, but the frontier held only the next one's
+source, so a walk missed every other merge. A preload in the search for merge bases hid that, for that search alone.
+
+Now a miss first follows the commits that are in memory and have no generation, up to four times as many as the walk has used, and loads all
+their missing parents. `TestSourcesOfConsecutiveMergesLoadTogether` takes 7 round trips, and 152 without it. Its merges are in the reverse order
+of the uploads, so that reading older uploads ahead does not help. `packlog-bench land` takes 2.1 s, as with the preload.
+Loading all sources at the first miss was not built: a fetch one merge behind would read 300 packs.
+
+## What remained
 
 `packlog-bench reads --repository DIR` ran over HTTP on redis, melpa and pytest, and on pallets/flask and git-lfs/git-lfs, which had no part in
 the work above. 0 answers differed from git's. Of the 120 fetches, the median cost 0.24 times git's CPU on a warm instance. These cost more than git:
@@ -67,3 +77,5 @@ the work above. 0 answers differed from git's. Of the 120 fetches, the median co
 
 On a pack that has not been optimized, a fetch 1,000 behind costs 2 to 7 times git's CPU and a full clone 2 to 10 times, because every commit
 is parsed and compared. That lasts until the repack that the import itself starts.
+
+[read-cpu.md](read-cpu.md) continues from here.
