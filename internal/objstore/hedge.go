@@ -41,8 +41,12 @@ func WithHedging(store Store) Store {
 	})
 }
 
-// unhedgedKey marks the context of requests that must not be hedged.
 type unhedgedKey struct{}
+
+// DisableHedging returns a context whose requests are sent only once per attempt.
+func DisableHedging(ctx context.Context) context.Context {
+	return context.WithValue(ctx, unhedgedKey{}, true)
+}
 
 // hedger holds the latency estimate and the budget of one class of requests.
 type hedger struct {

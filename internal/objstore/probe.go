@@ -29,7 +29,7 @@ const (
 // about twenty requests, and deletes what it wrote.
 func Probe(ctx context.Context, store Store) error {
 	// A hedge could create a key again after its deletion.
-	ctx = context.WithValue(ctx, unhedgedKey{}, true)
+	ctx = DisableHedging(ctx)
 	prefix := NewProbeKeyPrefix()
 	keys := []string{prefix + "a", prefix + "b", prefix + "c"}
 	if err := checkAbsentKey(ctx, store, keys[0]); err != nil {

@@ -12,7 +12,7 @@ type challenger struct {
 
 func (c *challenger) chooseSuccessor(s *step) role {
 	switch {
-	case s.Log.Slot >= c.slot && s.Log.IsOwn:
+	case s.Log.Slot >= c.slot && s.Log.IsOwn, c.hasLostToLateBatch(s):
 		return newCombiner(s, float64(1/s.tuning.MinListingInterval), 1)
 	case s.Log.Slot >= c.slot || s.Backlog.StoredCount == 0:
 		if !s.Log.Mark.IsCombining {
@@ -22,6 +22,13 @@ func (c *challenger) chooseSuccessor(s *step) role {
 	default:
 		return nil
 	}
+}
+
+// hasLostToLateBatch reports whether the combiner that timed out has won the slot, without this instance's upload. Combining at
+// once then overlaps the next race with a listing. In a crowd or on a slow store, too many instances would list.
+func (c *challenger) hasLostToLateBatch(s *step) bool {
+	return s.Log.Slot == c.slot && s.Log.isBatch() && c.origin.lastBatch.Slot > 0 && s.Log.Mark.TimeoutExtension == 0 &&
+		s.Backlog.StoredCount > 0 && !s.isWithin(s.tuning.PickupTimeout, s.Backlog.Since) && s.Log.Mark.SlotInterval == 0 && !s.isCrowded()
 }
 
 func (c *challenger) chooseAction(s *step) *Action {

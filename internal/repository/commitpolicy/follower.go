@@ -51,7 +51,11 @@ func (f *follower) getSlotTimeoutStart(s *step) time.Time {
 		return s.Log.WrittenAt
 	}
 	period := max(s.Latency.toTimeout(1), previous.Mark.SlotInterval) + previous.Mark.TimeoutExtension
-	dueAt := getLater(previous.WrittenAt, s.Backlog.Since).Add(time.Duration(s.Log.Slot-previous.Slot) * period)
+	busySince := previous.WrittenAt
+	if previous.Mark.SlotInterval == 0 { // The combiner may have been idle until the upload.
+		busySince = getLater(busySince, s.Backlog.Since)
+	}
+	dueAt := busySince.Add(time.Duration(s.Log.Slot-previous.Slot) * period)
 	return s.Log.WrittenAt.Add(min(0, dueAt.Sub(s.Log.WrittenAt)))
 }
 

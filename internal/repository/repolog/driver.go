@@ -114,7 +114,8 @@ func (d *driver) probeSlot(ctx context.Context, slot uint64) error {
 func (d *driver) rankUploads(ctx context.Context, action *commitpolicy.Action) (commitpolicy.Ranking, error) {
 	query := newUploadsQueries(d.reader.name, action.Ranges, false)[0]
 	query.MaxKeys = action.MaxCount
-	page, err := d.reader.store.List(ctx, query)
+	// Many instances rank at once, so hedges would double a queue of listings. Tuning.RankingTimeout covers a slow one.
+	page, err := d.reader.store.List(objstore.DisableHedging(ctx), query)
 	if err != nil {
 		return commitpolicy.Ranking{}, fmt.Errorf("list first uploads of %s: %w", d.reader.name, err)
 	}
