@@ -17,16 +17,16 @@ func newSteadyLoad(pushCount int, spread time.Duration) scenario {
 }
 
 func TestLatencyAndCostAtEachRate(t *testing.T) {
-	checkCases(t, 2, []testCase{
-		{"burst among clones", short, newBurst(storeModel{}), limits{commitP99: 4.4, reads: 42, uploadReads: 0.01, listedKeys: 45, cost: 33}},
-		{"300 in 2 s", long, newSteadyLoad(300, 2*time.Second), limits{commitP99: 4.5, cost: 28}},
-		{"300 at once", short, newSteadyLoad(300, 0), limits{commitP99: 6.8, slotCount: 20, cost: 23}},
-		{"second burst", long, scenario{instanceCount: 200, pushCount: 300, tailPushCount: 300, tail: interval{10 * time.Second, 12 * time.Second}}, limits{tailP99: 10.5, listedKeys: 90}},
-		{"0.2 a second", long, newSteadyLoad(100, 500*time.Second), limits{commitP99: 4.5, uploadListings: 0.3}},
-		{"2 a second", long, newSteadyLoad(200, 100*time.Second), limits{commitP99: 5.3, cost: 42}},
-		{"10 a second", long, newSteadyLoad(300, 30*time.Second), limits{commitP99: 5.4, cost: 39}},
-		{"40 a second", long, newSteadyLoad(300, 7500*time.Millisecond), limits{commitP99: 5, cost: 36}},
-		{"1,000 a second", short, scenario{instanceCount: 20, pushCount: 2000, spread: 2 * time.Second}, limits{commitP99: 7, slotCount: 32, listedKeys: 25}},
+	checkCases(t, []testCase{
+		{"burst among clones", short, newBurst(storeModel{}), limits{commitP99: 4.4, reads: 42, uploadReads: 0.01, listedKeys: 45, cost: 33, seedCount: 6}},
+		{"300 in 2 s", long, newSteadyLoad(300, 2*time.Second), limits{commitP99: 4.5, cost: 28, seedCount: 2}},
+		{"300 at once", short, newSteadyLoad(300, 0), limits{commitP99: 6.8, slotCount: 20, cost: 23, seedCount: 2}},
+		{"second burst", long, scenario{instanceCount: 200, pushCount: 300, tailPushCount: 300, tail: interval{10 * time.Second, 12 * time.Second}}, limits{tailP99: 10.5, listedKeys: 90, seedCount: 2}},
+		{"0.2 a second", long, newSteadyLoad(100, 500*time.Second), limits{commitP99: 4.5, uploadListings: 0.3, seedCount: 14}},
+		{"2 a second", long, newSteadyLoad(200, 100*time.Second), limits{commitP99: 5.3, cost: 42, seedCount: 12}},
+		{"10 a second", long, newSteadyLoad(300, 30*time.Second), limits{commitP99: 5.4, cost: 39, seedCount: 16}},
+		{"40 a second", long, newSteadyLoad(300, 7500*time.Millisecond), limits{commitP99: 5, cost: 36, seedCount: 3}},
+		{"1,000 a second", short, scenario{instanceCount: 20, pushCount: 2000, spread: 2 * time.Second}, limits{commitP99: 7, slotCount: 32, listedKeys: 25, seedCount: 3}},
 	})
 }
 
@@ -35,7 +35,7 @@ func TestEveryStrategyAndManifestPlacement(t *testing.T) {
 	newCase := func(name string, options repolog.Options) testCase {
 		return testCase{name, short, scenario{options: options, instanceCount: 20, pushCount: 60, spread: 200 * time.Millisecond}, limits{}}
 	}
-	checkCases(t, 1, []testCase{
+	checkCases(t, []testCase{
 		newCase("cooperative", repolog.Options{}),
 		newCase("manifest in body only", repolog.Options{ManifestInBodyOnly: true}),
 		newCase("group", repolog.Options{Strategy: repolog.Group}),
@@ -44,20 +44,20 @@ func TestEveryStrategyAndManifestPlacement(t *testing.T) {
 }
 
 func TestBurstOnAsymmetricStores(t *testing.T) {
-	checkCases(t, 1, []testCase{
-		{"s3", short, newBurst(storeModel{latency: drawS3Latency}), limits{commitP99: 6, cost: 32}},
+	checkCases(t, []testCase{
+		{"s3", short, newBurst(storeModel{latency: drawS3Latency}), limits{commitP99: 6, cost: 32, seedCount: 3}},
 		{"GET 2, PUT 2, LIST 2", long, newBurst(storeModel{latency: newUniformLatency(2, 2, 2)}), limits{commitP99: 0.8}},
-		{"GET 15, PUT 100, LIST 50", long, newBurst(storeModel{latency: newUniformLatency(15, 100, 50)}), limits{commitP99: 6.5, cost: 30}},
+		{"GET 15, PUT 100, LIST 50", long, newBurst(storeModel{latency: newUniformLatency(15, 100, 50)}), limits{commitP99: 6.5, cost: 30, seedCount: 2}},
 		{"GET 2, PUT 300, LIST 2", long, newBurst(storeModel{latency: newUniformLatency(2, 300, 2)}), limits{commitP99: 18, cost: 40}},
-		{"GET 2, PUT 2, LIST 300", long, newBurst(storeModel{latency: newUniformLatency(2, 2, 300)}), limits{commitP99: 12, cost: 40}},
-		{"GET 300, PUT 2, LIST 2", long, newBurst(storeModel{latency: newUniformLatency(300, 2, 2)}), limits{commitP99: 25}},
-		{"GET 300, PUT 300, LIST 300", long, newBurst(storeModel{latency: newUniformLatency(300, 300, 300)}), limits{commitP99: 27, cost: 50}},
-		{"1% slow", long, newBurst(storeModel{slowFraction: 0.01}), limits{commitP99: 6.5}},
+		{"GET 2, PUT 2, LIST 300", long, newBurst(storeModel{latency: newUniformLatency(2, 2, 300)}), limits{commitP99: 12, cost: 40, seedCount: 4}},
+		{"GET 300, PUT 2, LIST 2", long, newBurst(storeModel{latency: newUniformLatency(300, 2, 2)}), limits{commitP99: 25, seedCount: 2}},
+		{"GET 300, PUT 300, LIST 300", long, newBurst(storeModel{latency: newUniformLatency(300, 300, 300)}), limits{commitP99: 27, cost: 50, seedCount: 8}},
+		{"1% slow", long, newBurst(storeModel{slowFraction: 0.01}), limits{commitP99: 6.5, seedCount: 14}},
 	})
 }
 
 func TestFailedOrSlowCombinerIsReplaced(t *testing.T) {
-	checkCases(t, 1, []testCase{
+	checkCases(t, []testCase{
 		{"crash", short, scenario{instanceCount: 100, pushCount: 200, spread: 2 * time.Second, faultAt: time.Second}, limits{slotCount: 60, commitP99: 11, unmeasuredCount: 20}},
 		{"3 crashes in sequence", short, scenario{instanceCount: 100, pushCount: 200, spread: 2 * time.Second, faultAt: 500 * time.Millisecond, crashedSuccessorCount: 2}, limits{commitP99: 25}},
 		{"crash while pacing", short, scenario{instanceCount: 20, pushCount: 1500, spread: 1500 * time.Millisecond, faultAt: time.Second}, limits{listedKeys: 25, commitP99: 16, unmeasuredCount: 300}},
@@ -67,7 +67,7 @@ func TestFailedOrSlowCombinerIsReplaced(t *testing.T) {
 }
 
 func TestSlowListingsAndManifestReads(t *testing.T) {
-	checkCases(t, 1, []testCase{
+	checkCases(t, []testCase{
 		{"serial listings", short, scenario{instanceCount: 100, pushCount: 200, spread: 4 * time.Second, store: storeModel{listingServiceTime: 60 * time.Millisecond}}, limits{uploadListings: 1, commitP99: 35}},
 		{"serial keys, at once", short, scenario{instanceCount: 200, pushCount: 300, store: storeModel{keyServiceTime: 45 * time.Microsecond}}, limits{listedKeys: 100, commitP99: 8.5}},
 		{"serial keys, 400 a second", long, scenario{instanceCount: 20, pushCount: 2000, spread: 5 * time.Second, store: storeModel{keyServiceTime: 45 * time.Microsecond}}, limits{commitP99: 6}},

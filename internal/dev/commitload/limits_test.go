@@ -28,6 +28,8 @@ type limits struct {
 	slotCount float64
 	// unmeasuredCount is the pushes of one run that used a faulty instance.
 	unmeasuredCount float64
+	// seedCount runs are pooled, or one if it is 0. It puts each limit 4 standard deviations or more above its figure.
+	seedCount int
 }
 
 const minGoodputShare = 0.8
@@ -42,34 +44,56 @@ type testCase struct {
 	limits
 }
 
-// checkCases checks the limits of each case on the pooled runs of seeds 1 to seedCount, and logs a row of
-// figures. COMMITLOAD_REPETITIONS=N repeats that N times, each on the next seedCount seeds.
-func checkCases(t *testing.T, seedCount int, cases []testCase) {
+func getCountVariable(t *testing.T, name string, defaultCount int) int {
+	count, err := strconv.Atoi(cmp.Or(os.Getenv(name), strconv.Itoa(defaultCount)))
+	require.NoError(t, err, name)
+	require.Positive(t, count, name)
+	return count
+}
+
+// checkCases checks the limits of each case on the pooled runs of its seeds, and logs a row of figures.
+// COMMITLOAD_SEEDS replaces the number of those, and COMMITLOAD_REPETITIONS repeats the check on the following seeds.
+func checkCases(t *testing.T, cases []testCase) {
 	t.Parallel()
-	repetitionCount, err := strconv.Atoi(cmp.Or(os.Getenv("COMMITLOAD_REPETITIONS"), "1"))
-	require.NoError(t, err, "COMMITLOAD_REPETITIONS")
 	for _, test := range cases {
-		for firstSeed := 1; firstSeed <= repetitionCount*seedCount; firstSeed += seedCount {
-			t.Run(fmt.Sprintf("%s/seed %d", test.name, firstSeed), func(t *testing.T) {
-				if test.isLong && os.Getenv("TEST_LONG") == "" {
-					t.Skip("set TEST_LONG=1 to run it")
-				}
-				replay.RunTest(t, func(t *testing.T) { test.checkSeeds(t, firstSeed, seedCount) })
-			})
+		seedCount := getCountVariable(t, "COMMITLOAD_SEEDS", max(1, test.seedCount))
+		if replay.HasRandomScheduler { // No limit is checked, so more seeds would only take time.
+			seedCount = min(seedCount, 2)
+		}
+		for repetition := range getCountVariable(t, "COMMITLOAD_REPETITIONS", 1) {
+			firstSeed := 1 + repetition*seedCount
+			t.Run(fmt.Sprintf("%s/seed %d", test.name, firstSeed), func(t *testing.T) { test.checkSeeds(t, firstSeed, seedCount) })
 		}
 	}
 }
 
+// checkSeeds runs a single seed in a process of its own, where it replays. Pooled figures are stable without that.
 func (c testCase) checkSeeds(t *testing.T, firstSeed, seedCount int) {
-	var sum result
-	for index := range seedCount {
-		sum.add(c.run(t, uint64(firstSeed+index)))
+	if c.isLong && os.Getenv("TEST_LONG") == "" {
+		t.Skip("set TEST_LONG=1 to run it")
 	}
-	t.Logf("\n%s\n%s", tableHeader, sum.formatRow(seedCount))
-	c.checkResult(t, &sum, seedCount)
+	if seedCount == 1 {
+		c.controlsGarbageCollection = true
+		replay.RunTest(t, func(t *testing.T) { c.checkResults(t, c.run(t, uint64(firstSeed))) })
+		return
+	}
+	t.Parallel()
+	results := make([]result, seedCount)
+	t.Cleanup(func() { c.checkResults(t, results...) }) // It runs after the parallel subtests.
+	for index := range results {
+		t.Run(strconv.Itoa(firstSeed+index), func(t *testing.T) {
+			t.Parallel()
+			results[index] = c.run(t, uint64(firstSeed+index))
+		})
+	}
 }
 
-func (l limits) checkResult(t *testing.T, sum *result, runCount int) {
+func (l limits) checkResults(t *testing.T, results ...result) {
+	sum, runCount := result{}, len(results)
+	for _, other := range results {
+		sum.add(other)
+	}
+	t.Logf("\n%s\n%s", tableHeader, sum.formatRow(runCount))
 	checkLimit := func(name string, actual, limit float64) {
 		if limit > 0 {
 			t.Logf("%s: %.4g, limit %g", name, actual, limit)

@@ -8,7 +8,7 @@ import (
 var s3Quotas = storeModel{readQuota: 5500, writeQuota: 3500}
 
 func TestOverloadAtFullSize(t *testing.T) {
-	checkCases(t, 1, []testCase{
+	checkCases(t, []testCase{
 		{"10,000 at once", long, scenario{store: s3Quotas, instanceCount: 50, pushCount: 10_000}, limits{drainSeconds: 5, writes: 2.5}},
 		{"10,000 large at once", long, scenario{store: s3Quotas, instanceCount: 50, pushCount: 10_000, hasLargeManifests: true}, limits{drainSeconds: 10, writes: 2.5}},
 		{"2,500 a second", long, scenario{store: s3Quotas, instanceCount: 20, pushCount: 15_000, spread: 6 * time.Second}, limits{p99: 12, writes: 1.1}},
@@ -20,7 +20,7 @@ func TestOverloadAtFullSize(t *testing.T) {
 var smallQuotas = storeModel{readQuota: 550, writeQuota: 350}
 
 func TestOverloadDoesNotLowerTheDrainRate(t *testing.T) {
-	checkCases(t, 1, []testCase{
+	checkCases(t, []testCase{
 		{"5 times the write quota", short, scenario{store: smallQuotas, instanceCount: 10, pushCount: 3500, spread: 2 * time.Second, tailPushCount: 100, tail: interval{12 * time.Second, 15 * time.Second}}, limits{drainSeconds: 12.5, writes: 1.4, tailP99: 10}},
 		{"5 times the read quota", short, scenario{store: storeModel{readQuota: 200}, instanceCount: 10, pushCount: 2000, spread: 2 * time.Second, hasLargeManifests: true}, limits{drainSeconds: 12.5, writes: 1.1}},
 		{"5 times a combiner's read rate", long, scenario{store: storeModel{uploadReadServiceTime: 5 * time.Millisecond}, instanceCount: 10, pushCount: 4000, spread: 4 * time.Second, hasLargeManifests: true}, limits{drainSeconds: 25, writes: 1.1}},
@@ -41,7 +41,7 @@ func TestEveryTriggerKeepsGoodputAndRecovers(t *testing.T) {
 		addTrigger(&test)
 		return test
 	}
-	checkCases(t, 1, []testCase{
+	checkCases(t, []testCase{
 		newCase("throttled writes", 350, func(*testCase) {}),
 		newCase("throttled reads", 200, func(c *testCase) { c.store.readQuota, c.hasLargeManifests = 200, true }),
 		newCase("30 s of outage", 350, func(c *testCase) { c.store.outage, c.retryCount = interval{time.Second, 31 * time.Second}, 20 }),

@@ -68,6 +68,8 @@ type scenario struct {
 	starvesCombiner bool
 	// crashedSuccessorCount more instances crash, each as soon as it has taken over.
 	crashedSuccessorCount int64
+	// controlsGarbageCollection requires that the process runs no other scenario.
+	controlsGarbageCollection bool
 }
 
 type instance struct {
@@ -98,7 +100,9 @@ type execution struct {
 func (s scenario) run(t *testing.T, seed uint64) (outcome result) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		replay.ControlGarbageCollection(t)
+		if s.controlsGarbageCollection {
+			replay.ControlGarbageCollection(t)
+		}
 		e := &execution{scenario: s, t: t, store: newSimulatedStore(s.store, seed)}
 		e.startInstances()
 		e.store.update(func() { e.store.counts, e.store.loadStartAt = requestCounts{}, time.Now() })
