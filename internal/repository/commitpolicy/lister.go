@@ -15,8 +15,9 @@ type lister struct {
 	concurrencyLimit int
 	// listedSlot is the Action.Slot of the newest completed listing of the whole window.
 	listedSlot uint64
-	// lastEndAt and lastDuration describe the last listing that completed.
-	lastEndAt    time.Time
+	lastEndAt  time.Time
+	// lastStartAt and lastDuration describe the newest completed listing. An older one that it has overtaken is an outlier.
+	lastStartAt  time.Time
 	lastDuration time.Duration
 	// minDuration is that of the fastest listing.
 	minDuration time.Duration
@@ -40,6 +41,7 @@ func (l *lister) chooseListing(s *step) *Action {
 	}
 	interval := l.getInterval(s)
 	action := &Action{Kind: List, Slot: s.Log.Slot + 1, listingInterval: RoundTrips(interval) / RoundTrips(s.Latency.GetRoundTrip())}
+	action.IsOverlapping = !isPaced && s.inFlight.countKind(List) > 0
 	action.IncludesShards = s.Log.Mark.LastShardedSlot > 0
 	action.coversWindow = l.startedCount%s.tuning.WindowListingPeriod == 0 ||
 		!isPaced && (s.countWindowUploads() <= 2*s.tuning.RankedCount || action.Slot >= l.listedSlot+s.tuning.WindowListingPeriod)
@@ -59,7 +61,10 @@ func (l *lister) chooseListing(s *step) *Action {
 func (l *lister) handleResult(action *Action, result Result) {
 	const sampleWeight = 0.25
 	l.arrivalRate += sampleWeight * (float64(result.FoundCount)/float64(action.listingInterval) - l.arrivalRate)
-	l.lastEndAt, l.lastDuration = result.EndedAt, result.EndedAt.Sub(action.startedAt)
+	l.lastEndAt = result.EndedAt
+	if action.startedAt.After(l.lastStartAt) {
+		l.lastStartAt, l.lastDuration = action.startedAt, result.EndedAt.Sub(action.startedAt)
+	}
 	l.minDuration = min(cmp.Or(l.minDuration, l.lastDuration), l.lastDuration)
 	l.concurrencyLimit++
 	if action.coversWindow {
@@ -67,10 +72,10 @@ func (l *lister) handleResult(action *Action, result Result) {
 	}
 }
 
-// getDuration returns that of the last listing, or the age of the oldest in flight if that is greater.
+// getDuration returns lastDuration, or the age of the next listing if that is greater.
 func (l *lister) getDuration(s *step) time.Duration {
 	for _, action := range s.inFlight {
-		if action.Kind == List {
+		if action.Kind == List && action.startedAt.After(l.lastStartAt) {
 			return max(l.lastDuration, s.Now.Sub(action.startedAt))
 		}
 	}

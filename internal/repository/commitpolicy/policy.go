@@ -50,6 +50,8 @@ type Action struct {
 	Ranges       []ExpiryRange
 	// IncludesShards makes List cover every shard, and not only the first.
 	IncludesShards bool
+	// IsOverlapping is true of a List beside an earlier one. Each covers for a slow other, so it needs no hedge.
+	IsOverlapping bool
 	// MaxCount limits the uploads of Rank or Write, unless it is 0.
 	MaxCount int
 

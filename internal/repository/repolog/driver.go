@@ -130,6 +130,9 @@ func (d *driver) rankUploads(ctx context.Context, action *commitpolicy.Action) (
 
 // listRanges calls onFound, on the driver's goroutine, with the number of new uploads in each page.
 func (d *driver) listRanges(ctx context.Context, action *commitpolicy.Action, onFound func(count int)) error {
+	if action.IsOverlapping {
+		ctx = objstore.DisableHedging(ctx)
+	}
 	var group errgroup.Group
 	for _, query := range newUploadsQueries(d.reader.name, action.Ranges, action.IncludesShards) {
 		group.Go(func() error {
