@@ -80,5 +80,8 @@ they waited on healthy instances. Contention for the host's cores was a wrong gu
 The cause is not confirmed, and three runs with the slowest one's seed had 1,183-1,379 ms. The likely one is `Mark.TimeoutExtension`: each takeover
 doubles it, starting at 8 R, and the workload fails three combiners in 1 s. A combiner that fails right after its takeover then stalls every push for 0.7, 1.2 or 2.2 s.
 
+With [extensions of 1, 3 and 9 R](takeover-timing.md), ten runs had a p99 of 1,164, 1,165, 1,176, 1,183, 1,197, 1,240, 1,247, 1,299, 1,352 and 1,424 ms,
+a median of at most 0.53 s, and no failure. In virtual time, three combiners that crash in sequence now cost 20 R, or 1.1 s.
+
 The 76 aborted attempts of the current configuration had lasted a median of 0.54 s, and 73 of them less than 1 s. That includes their time before
 the fault. The floor for a push that meets one fault is its usual 0.4 s, plus up to 0.2 s until the next check and 0.5 s for that check: 1.1 s.

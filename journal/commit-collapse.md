@@ -77,6 +77,41 @@ A window now grows faster once it exceeds its last throttled size by one. Runs o
 
 At five times the write quota, PUT attempts per push go from 1.25 to 1.26, and the drain from 10.2 to 10.5 s. Five times the read quota drains in 10.5 s instead of 11.5.
 
+## Every trigger at five times the load
+
+`TestEveryTriggerKeepsGoodputAndRecovers` offers five times the store's rate for 3 s beside one trigger. It requires 80% of that rate as goodput, a
+normal p99 from 5 s after the backlog's end, and less than 40 KiB of heap and stacks per push; the cases take 13-26 KiB. It and further seeds of the older cases found four more losses.
+
+| Loss | Change | Before | After |
+|---|---|---|---|
+| With clients that time out, the head of the queue is the next to give up. Its PUT used the quota and was canceled. | A PUT that has its turn is not canceled | 12.3-15.0 s, 1.92 PUTs per push | 11.2-11.4 s, 1.26 |
+| After an outage all waiting uploads got their keys at once, and expired while they were retried | At most 64 small uploads per instance and repository have a key and are not stored | 40.2-42.9 s, 1.70 | 39.1-41.2 s, 1.41 |
+| While listings were slow, the combiner spent the window on slots of its own few uploads, and its overlapping listings queued behind each other | One such slot per listing, and one listing at a time once they take over twice the fastest | 43% of the rate in one of two seeds | 88-109% in five |
+| An instance on a slow link kept a window of about two requests | The window grows fast after 1 s without throttling | its queue drained in 29-31 s | 23-24 s |
+
+Goodput can exceed 100%, because the quota allows a burst of 1 s, and shards have their own. With a faulty instance it is measured up to the last push on
+healthy ones.
+
+**Not solved.** A listing of the whole window repeats the decided uploads. On a store that lists 2,500 keys a second in all, a ninth of MinIO's rate, a backlog
+of 5,250 pushes keeps its goodput, but the p99 is still 40-71 R instead of 7 R five seconds after its end. At 5,000 keys a second it is normal by then. Listing the window half as often
+made that worse, 23-152 R, because the slots that age those uploads wait for it.
+
+## Real processes
+
+`packlog-bench burst --pushes 20000 --instances 50 --timeout 60s --spread D`, one run each, on a dedicated machine with 32 virtual cores. No push failed.
+
+| Offered per second | Goodput | p99, s | PUTs per push | Server CPU, s | Generator CPU, s | Mean MiB per instance |
+|---:|---:|---:|---:|---:|---:|---:|
+| 1,500 | 1,438 | 0.6 | 1.03 | 133 | 131 | 130 |
+| 2,000 | 1,766 | 1.8 | 1.04 | 102 | 129 | 131 |
+| 2,500 | 2,007 | 2.6 | 1.06 | 97 | 120 | 135 |
+| 5,000 | 2,108 | 6.5 | 1.13 | 104 | 103 | 140 |
+| 8,000 | 2,237 | 7.4 | 1.08 | 100 | 100 | 141 |
+| 12,500 | 2,451 | 7.5 | 1.06 | 95 | 81 | 144 |
+
+Goodput rises with the load, and the servers' work per push does not. The limit is the machine's CPU, of which the servers get 35-43%. An earlier
+run at 12,500 a second had made 759, on a host with other work. Such a host gave 866 at 2,500 and 1,083 at 13,300, so that was the host and no collapse.
+
 ## What failed
 
 - **Dropping the empty slots alone made the third row four times worse.** A slot that waits for its share looks like a dead combiner. At first

@@ -77,6 +77,8 @@ The p99 of six seeds fell from 23.8 to 20.6 R. Repeated runs of the tests' seed 
 
 ## A slow combiner
 
+[takeover-timing.md](takeover-timing.md) has the later changes to this section and the last one.
+
 A combiner cannot be trusted to state its own timeouts: on a slow link it would state long ones. Followers grant at most 4 of their own round trips for the stated interval.
 Only a takeover, or throttling, raises the timeouts, and a fast combiner halves them again with each slot. A combiner that crashes, or becomes ten
 times slower, gives a p99 of 8.7 and 10.9 R from the upload. The former policy had 12.0 and 10.0 R.

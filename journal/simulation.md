@@ -29,7 +29,7 @@ All on one processor with the garbage collector off, on an overloaded machine.
 | No cache fills up; an urgent pack read never takes a queue slot, which a `select` had decided at random | 0 of 150 (2 of 114 before the second change) |
 
 The runtime can still preempt a goroutine when the process stalls for 10 ms. I first blamed that for the last three causes, wrongly.
-The replay test accepts two equal traces out of three.
+[deterministic-replay.md](deterministic-replay.md) has two later causes, and the present test.
 
 ## Faults found
 

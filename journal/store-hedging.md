@@ -33,6 +33,7 @@ These were reasoned, not measured against each other.
 - **Budget: one hedge per ten answers, at most 16 in a row.** When a machine is overloaded every request is late, and
   hedging all of them would add to the overload.
 - **Put-if-absent is hedged too.** The copy may get 412 for the caller's own write. The caller already has to read the slot
-  after any answer but 200, and one more round trip is shorter than the tail.
+  after any answer but 200, and one more round trip is shorter than the tail. After a 412 the other attempt
+  gets one more hedge delay, because its 200 [saves that read](takeover-timing.md).
 - **Deletes are not hedged.** No client waits for them.
 - **The first attempt runs on the caller's goroutine**, so a request that needs no hedge costs only a timer.

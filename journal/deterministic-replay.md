@@ -1,0 +1,37 @@
+# Seeded tests that do not fail by chance
+
+## Problem
+
+"10 times slower" in `internal/dev/commitload` failed in CI with a p99 of 11.6 R against a limit of 10. The same seed had given 6.5 R elsewhere.
+`testing/synctest` fixes the time of each event, but not the order of goroutines within one instant. One reordering changes a request, and from
+there the run is a new sample. The limits had been set from one seed: over 10 to 16 seeds, 13 figures passed theirs at least once.
+
+## Options
+
+| Option | Result | Kept |
+|---|---|---|
+| Run the tests as WebAssembly, in wazero | One thread and a seeded runtime by construction. The main job took 24 s instead of about 4. | no |
+| An overlay on the Go runtime: one run queue, no preemption, fixed order of `select` and maps | Nine cases repeated exactly on an overloaded machine, but its own test still diverged under the race detector. It rebuilds the standard library, breaks with Go releases, is refused for a downloaded toolchain, and tests a scheduler that does not ship. | no |
+| One process and one thread per case, garbage collection only between two instants, and no equal timers | At a load average of 250-480 on 32 cores, 28 of 53 cases gave equal figures in three runs. The others were mostly the longest. | yes |
+| Margins that hold for any draw | See below. | yes |
+
+Equal timers came from simultaneous requests, whose hedges expire together. A keyed delay of up to 50 µs before each store call removes them.
+
+Two sources remain. The runtime preempts a goroutine when the process has stalled for 10 ms, and the race detector shuffles the run queues.
+So replay serves debugging, and the tests do not rely on it. Under the race detector the cases check only what holds for every schedule: no failed
+push, no empty slot, and one decision per push.
+
+## Margins
+
+No limit was raised. The fault cases got their margin from [changes to the policy](takeover-timing.md). The cases without a failing instance pool up to 16 seeds,
+as many as a bootstrap over 24 seeds needed to put the limit 4 standard deviations above the figure.
+
+```sh
+COMMITLOAD_REPETITIONS=30 TEST_LONG=1 go test ./internal/dev/commitload -v -run Failed | grep limit
+```
+
+## The simulation
+
+2 of 60 seeds gave two different traces. Preemption was the wrong guess again: both diverged in half of their runs. A crash canceled its
+requests in the order of a map, and their clients continued in that order. And the read-ahead of a finished push started or not, as a `select` chose. With both fixed,
+60 of 60 seeds repeated. The test had required two equal traces of three, which two such choices in one seed can defeat. It now runs a seed until a trace repeats, at most 20 times.
