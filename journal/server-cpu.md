@@ -69,6 +69,10 @@ uncached memory in each way in turn, in two runs:
 
 The last row would need six layers of `io.Writer` to keep their arguments, and was not built.
 
+**Large reads.** A body arrives in segments, and each woke its reader. `SO_RCVLOWAT` now batches up to 512 KiB while more than that is outstanding.
+A deadline of 200 ms ends a batch, so a slow link still shows progress. Against a mock store that sent 32 KiB at a time, at 50 MB/s, a MiB cost 2.2, 1.7 and 1.9 ms of CPU,
+and 4.4, 3.3 and 3.7 with net/http's transport, at the same speed. The local store sends faster, so the main job gains less; we did not measure that alone.
+
 ## Huge pages
 
 Page faults are the largest item that remains, and `MADV_HUGEPAGE` on the heap removes nearly all of them. It is a real trade-off:

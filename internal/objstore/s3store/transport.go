@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -87,7 +88,8 @@ func (t *directTransport) RoundTrip(request *http.Request) (*http.Response, erro
 		used.Close()
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
-	response.Body = &responseBody{ctx: ctx, source: response.Body, release: func(isComplete bool) {
+	used.socket.unreadBodySize = response.ContentLength
+	response.Body = &responseBody{ctx: ctx, source: response.Body, socket: used.socket, release: func(isComplete bool) {
 		if stopWatching() && isComplete && !response.Close {
 			t.idle.AddConnection(used)
 		} else {
@@ -104,11 +106,12 @@ func (t *directTransport) acquireConnection(ctx context.Context) (*connection, e
 	if idle, isFound := t.idle.TakeConnection(); isFound {
 		return idle, nil
 	}
-	socket, err := t.standard.DialContext(ctx, "tcp", t.address)
+	dialed, err := t.standard.DialContext(ctx, "tcp", t.address)
 	if err != nil {
 		return nil, err
 	}
-	stream := socket
+	socket := &batchingSocket{TCPConn: dialed.(*net.TCPConn)}
+	var stream net.Conn = socket
 	if t.tlsConfig != nil {
 		encrypted := tls.Client(socket, t.tlsConfig)
 		if err := encrypted.HandshakeContext(ctx); err != nil {
@@ -117,12 +120,12 @@ func (t *directTransport) acquireConnection(ctx context.Context) (*connection, e
 		}
 		stream = encrypted
 	}
-	return &connection{socket.(*net.TCPConn), bufio.NewReader(stream), bufio.NewWriter(stream)}, nil
+	return &connection{socket, bufio.NewReader(stream), bufio.NewWriter(stream)}, nil
 }
 
 // connection is a socket with its buffered streams, which may be encrypted.
 type connection struct {
-	socket *net.TCPConn
+	socket *batchingSocket
 	reader *bufio.Reader
 	writer *bufio.Writer
 }
@@ -153,6 +156,7 @@ func (c *connection) Close() { _ = c.socket.Close() }
 type responseBody struct {
 	ctx     context.Context
 	source  io.Reader
+	socket  *batchingSocket
 	release func(isComplete bool)
 	// isComplete is set once source has returned io.EOF.
 	isComplete bool
@@ -160,7 +164,9 @@ type responseBody struct {
 
 func (b *responseBody) Read(buffer []byte) (int, error) {
 	length, err := b.source.Read(buffer)
-	if b.isComplete = err == io.EOF; err != nil && !b.isComplete { //nolint:errorlint // Readers return io.EOF itself.
+	b.socket.unreadBodySize -= int64(length)
+	b.isComplete = errors.Is(err, io.EOF)
+	if err != nil && !b.isComplete {
 		err = cmp.Or(context.Cause(b.ctx), err)
 	}
 	return length, err

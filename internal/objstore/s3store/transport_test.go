@@ -10,9 +10,11 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -102,6 +104,36 @@ func TestIdleConnectionThatTheStoreClosedIsNotUsed(t *testing.T) {
 	require.Error(t, err)
 	idle.AddConnection(used)
 	require.NoError(t, store.Create(t.Context(), "second", nil))
+}
+
+func TestPartOfABatchReachesTheReaderOfALargeBody(t *testing.T) {
+	const bodySize, partSize, partCount = 4 * maxBatchSize, 100, 3
+	requested := make(chan struct{}, partCount+1)
+	store, _ := startTLSStore(t, func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Content-Length", strconv.Itoa(bodySize))
+		for range partCount {
+			response.(http.Flusher).Flush()
+			<-requested
+			_, _ = response.Write(make([]byte, partSize))
+		}
+		_, _ = response.Write(make([]byte, bodySize-partCount*partSize))
+	})
+	defer close(requested)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	signed, err := store.buildSignedRequest(ctx, request{method: http.MethodGet, key: "large"})
+	require.NoError(t, err)
+	response, err := store.transport.RoundTrip(signed)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	for range partCount {
+		requested <- struct{}{}
+		_, err := io.ReadFull(response.Body, make([]byte, partSize))
+		require.NoError(t, err)
+	}
+	rest, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Len(t, rest, bodySize-partCount*partSize)
 }
 
 func TestUntrustedCertificateIsNotRetried(t *testing.T) {
