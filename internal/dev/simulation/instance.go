@@ -95,7 +95,7 @@ func (i *instance) getLogOptions(random *rand.Rand) repolog.Options {
 	if options.RandomSeed[0]%4 == 0 { // Otherwise only thousands of pushes would reach these modes.
 		options.Tuning = commitpolicy.NewDefaultTuning()
 		options.Tuning.MinPacedUploadCount, options.Tuning.MinShardedUploadCount, options.Tuning.MinSplitUploadCount = 3, 3, 20
-		options.Tuning.MinDuplicatedRate, options.Tuning.RankedCount = 0, 4
+		options.Tuning.MinDuplicatedRate, options.Tuning.MinDuplicatedLatencyRatio, options.Tuning.RankedCount = 0, 0, 4
 	}
 	if options.Strategy == "" {
 		options.Strategy = drawElement(random, strategies...)

@@ -48,7 +48,7 @@ func (c *combiner) chooseAction(s *step) *Action {
 	if s.Queue.CanRead {
 		return &Action{Kind: ReadManifests}
 	}
-	if action := c.lister.chooseListing(s); action != nil {
+	if action := c.lister.chooseListing(s, c.isAtOnset(s)); action != nil {
 		return action
 	}
 	isStalled := c.activeAt.Sub(c.lastWriteAt) > s.Latency.toTimeout(s.tuning.SlotTimeout)+s.getSlotInterval()
@@ -57,6 +57,13 @@ func (c *combiner) chooseAction(s *step) *Action {
 		return s.prober.chooseProbe(s)
 	}
 	return nil
+}
+
+// isAtOnset reports whether a burst has just begun. Its first pushes lose time on cold instances and make
+// its p99, so the combiner doubles its listings and writes for them. See journal/burst-onset.md.
+func (c *combiner) isAtOnset(s *step) bool {
+	return s.Log.Slot < c.startSlot+WindowLength && c.lister.arrivalRate >= s.tuning.MinDuplicatedRate &&
+		s.getSlotInterval() == 0 && s.Log.Mark.TimeoutExtension == 0
 }
 
 func (c *combiner) handleResult(action *Action, result Result) {
@@ -81,7 +88,8 @@ func (c *combiner) chooseWrite(s *step) *Action {
 	if mark.SlotInterval > 0 {
 		c.lister.nextListingAt = c.nextWriteAt.Add(-s.tuning.PacedListingLead.multiply(s.Latency.List))
 	}
-	isDuplicated := mark.SlotInterval == 0 && c.lister.arrivalRate >= s.tuning.MinDuplicatedRate
+	isDuplicated := mark.SlotInterval == 0 && c.lister.arrivalRate >= s.tuning.MinDuplicatedRate &&
+		(c.isAtOnset(s) || float64(s.Latency.Write) >= s.tuning.MinDuplicatedLatencyRatio*float64(s.Latency.Read))
 	return &Action{Kind: Write, Slot: s.Log.Slot + 1, Mark: mark, IsDuplicated: isDuplicated}
 }
 

@@ -23,7 +23,7 @@ type lister struct {
 	minDuration time.Duration
 }
 
-func (l *lister) chooseListing(s *step) *Action {
+func (l *lister) chooseListing(s *step, isAtOnset bool) *Action {
 	isPaced := s.getSlotInterval() > 0
 	if l.isCongested(s) {
 		l.concurrencyLimit = 1
@@ -40,6 +40,9 @@ func (l *lister) chooseListing(s *step) *Action {
 		return nil
 	}
 	interval := l.getInterval(s)
+	if isAtOnset {
+		interval /= 2
+	}
 	action := &Action{Kind: List, Slot: s.Log.Slot + 1, listingInterval: RoundTrips(interval) / RoundTrips(s.Latency.GetRoundTrip())}
 	action.IsOverlapping = !isPaced && s.inFlight.countKind(List) > 0
 	action.IncludesShards = s.Log.Mark.LastShardedSlot > 0

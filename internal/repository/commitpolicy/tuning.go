@@ -73,8 +73,9 @@ type Tuning struct {
 	MinSplitUploadCount int
 	// MinShardedUploadCount is the number of uploads in the window from which paced slots ask for shards.
 	MinShardedUploadCount int
-	// An unpaced slot is written by two requests from MinDuplicatedRate uploads per round trip on.
-	MinDuplicatedRate float64
+	// An unpaced slot is written by two requests from MinDuplicatedRate uploads per round trip on: at the onset
+	// of a burst, or if writes take MinDuplicatedLatencyRatio times as long as reads and so dominate a commit.
+	MinDuplicatedRate, MinDuplicatedLatencyRatio float64
 	// DuplicatedWriteTime is the expected time of the faster of the two, in write latencies.
 	DuplicatedWriteTime RoundTrips
 
@@ -99,7 +100,7 @@ func NewDefaultTuning() *Tuning {
 		MaxUnlistedSlotCount: 8, ReservedSlotCount: 4,
 		MinPacedUploadCount: 400, MaxPacedUploadCount: 16_000, MinSlotInterval: 2, MaxSlotInterval: 4,
 		SlotIntervalLimit: 180 * time.Millisecond, PacedListingLead: 1.5, MinSplitUploadCount: 1000, MinShardedUploadCount: 1600,
-		MinDuplicatedRate: 3, DuplicatedWriteTime: 0.85,
+		MinDuplicatedRate: 3, MinDuplicatedLatencyRatio: 1.7, DuplicatedWriteTime: 0.85,
 
 		InitialBackoff: 100 * time.Millisecond, MaxBackoff: 5 * time.Second,
 	}
