@@ -12,12 +12,14 @@ there the run is a new sample. The limits had been set from one seed: over 10 to
 |---|---|---|
 | Run the tests as WebAssembly, in wazero | One thread and a seeded runtime by construction. The main job took 24 s instead of about 4. | no |
 | An overlay on the Go runtime: one run queue, no preemption, fixed order of `select` and maps | Nine cases repeated exactly on an overloaded machine, but its own test still diverged under the race detector. It rebuilds the standard library, breaks with Go releases, is refused for a downloaded toolchain, and tests a scheduler that does not ship. | no |
-| One process and one thread per case, garbage collection only between two instants, and no equal timers | At a load average of 250-480 on 32 cores, 28 of 53 cases gave equal figures in three runs. The others were mostly the longest. | yes |
+| One process and one thread per case, garbage collection only between two instants, and no equal timers | At a load average of 250-480 on 32 cores, 28 of 53 cases gave equal figures in three runs, and 47 with CPU priority. The others were the largest, and those with an outage. | yes |
 | Margins that hold for any draw | See below. | yes |
 
 Equal timers came from simultaneous requests, whose hedges expire together. A keyed delay of up to 50 µs before each store call removes them.
 
-Two sources remain. The runtime preempts a goroutine when the process has stalled for 10 ms, and the race detector shuffles the run queues.
+The package takes 22 s with `TEST_LONG=1` and 20 s under the race detector on 32 cores, against 333 and 165 s in sequence.
+
+At least two sources remain. The runtime preempts a goroutine when the process has stalled for 10 ms, and the race detector shuffles the run queues.
 So replay serves debugging, and the tests do not rely on it. Under the race detector the cases check only what holds for every schedule: no failed
 push, no empty slot, and one decision per push.
 

@@ -20,6 +20,7 @@ Figures are from virtual time, as the range over 12 to 40 seeds. The changes of 
 | Each late slot of a slow combiner restarted the timeout, and a challenger that lost to it waited again | The timeout counts from when the slot was due | 10 times slower, p99 | 8.3-11.6 R | 6.1-9.9 R |
 | After such a loss, race and listing followed in sequence | The loser writes and lists at once | The same | 6.1-9.9 R | 5.8-8.9 R |
 | Takeovers extended the timeouts by 8, 16 and 32 R, even if their winners had only crashed | By 1, 3 and 9 R | `burst-faults --haproxy`, p99, real processes | 1.08-2.71 s in 9 runs | 1.16-1.42 s in 10 runs |
+| The same | The same | Three crashes in sequence, p99 | 38-45 R | 18-21 R |
 | Contenders that waited for manifests wrote no slot, so all of them read the same ones. Those reads also inflated the combiner's round trip, so it halved an extension that the followers needed. | A combiner claims its role with a slot at once, and outlasts every takeover. Manifest reads are not samples. | Reads take 0.5 s: p99; reads per push | 17-31 R; 2.0-8.0 | 15-19 R; 2.3-4.1 |
 | The same, and a listing in 16 ranges used the read quota | One range while throttled | 5 times the read quota, drain | 10.6-16.3 s | 9.7-11.8 s |
 | A new combiner sent six long listings at once | One, and one more for each that completes | Serial keys at once: p99; keys per push | 5.6-10.4 R; 34-62 | 5.5-7.8 R; 23-30 |
@@ -35,4 +36,5 @@ Paced slots give the followers up to 4 R more, which a combiner with thousands o
 ## What failed
 
 - **Letting the winner of a takeover claim its role with a batch too.** It deposed a combiner whose manifest reads were about to end: 25 R in 2 of 12 seeds.
+- **Letting the followers with the oldest uploads list beside their first takeover.** Over 50 seeds, the worst slow combiner went from 8.9 to 8.5 R, but serial listings from 26 to 33 R.
 - **Judging lateness by the slot's timestamp** was ruled out on paper. A follower whose clock is 200 ms ahead would challenge every slot.
