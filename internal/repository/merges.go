@@ -36,7 +36,7 @@ func (r *Repository) AwaitMerges(ctx context.Context, state *repostate.State, wa
 	wantedKeys, startedAt := sortKeys(wants), time.Now()
 	wantedCount, firstSlot := r.countWantedPacks(state, wantedKeys, maxCountedPacks), state.Slot
 	timeout := minMergeTimeout + time.Duration(wantedCount)*mergeTimeoutPerPack
-	for ; wantedCount >= MinAwaitedPackCount; wantedCount = r.countWantedPacks(state, wantedKeys, MergeFanIn) {
+	for ; wantedCount >= MinAwaitedPackCount; wantedCount = r.countWantedPacks(state, wantedKeys, MinAwaitedPackCount) {
 		if state, err = r.Log.PollState(ctx); err != nil {
 			return err
 		}
