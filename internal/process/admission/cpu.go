@@ -33,15 +33,14 @@ type cpuGate struct {
 	turns         *Pool
 	epoch         time.Time
 	ungatedSlices *rate.Limiter
-	// readMachineLoad is the function of that name, except in tests.
-	readMachineLoad func() float64
+	machine       *loadMeter
 }
 
 func newCPUGate(isSaturated func() bool) cpuGate {
 	ungatedRate := rate.Every(timeSlice * ungatedShare / time.Duration(runtime.GOMAXPROCS(0)))
 	return cpuGate{
 		isSaturated: isSaturated, turns: NewPool(PoolOptions{Capacity: 1}), epoch: time.Now(),
-		ungatedSlices: rate.NewLimiter(ungatedRate, ungatedSliceCount), readMachineLoad: readMachineLoad,
+		ungatedSlices: rate.NewLimiter(ungatedRate, ungatedSliceCount), machine: &loadMeter{readIdleTime: readIdleTime},
 	}
 }
 
@@ -62,7 +61,7 @@ func Yield(ctx context.Context) {
 	gate := &owner.account.cpu
 	if gate.isSaturated != nil && int64(time.Since(gate.epoch)) >= owner.account.timeSliceEnd.Load() {
 		if _, isBulk := getBulk(ctx); isBulk {
-			gate.waitForIdleCores(ctx)
+			gate.machine.pauseUnderLoad(ctx)
 		}
 		gate.waitForIdleCPU(ctx)
 		owner.account.startTimeSlice()
