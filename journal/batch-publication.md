@@ -12,7 +12,7 @@ on 100 instances under S3's rates, that was 993,000 GETs, and 91 clones timed ou
 | A new object per slot under a predictable key, with the batch's entries and graph | Not built. A reader would get it about 3 R sooner than a merged pack. It would store each push a third time, and need its own rules of deletion. |
 | **Wait for the merge** | Chosen. Compaction already turns a slot's uploads into one pack, on one instance, within about 8 R. Readers only had to stop overtaking it. |
 
-A fetch whose wants match the filters of 16 or more small packs follows the log until fewer than 8 do: any 8 of them form a merge group. It gives up after 2 s
+A fetch whose wants match the filters of 16 or more small packs follows the log until fewer do. It gives up after 2 s
 plus 10 ms per pack, and the instance then stops waiting for those packs. Fetches of a few refs and depth-1 clones never wait.
 
 The submitter of a slot's last pack now owns its merge. The combiner used to own small ones, because it had read them with their manifests; it no longer reads uploads.
@@ -39,3 +39,18 @@ Merges copy the lists of their inputs.
 | `burst-clones --pushes 3000 --throttle --instances 100 --clones 1000`, likewise | 993,000 GETs; 91 timeouts | 23,817 GETs; none; push p99 769 ms; full clone p99 1.4 s |
 
 The price is the wait: in a small burst, the slowest full clones take about 4 R longer.
+
+## The end of the wait
+
+The wait first lasted until fewer than 8 small packs were wanted, since any 8 form a merge group. But the merge of one slot's pushes is often small itself, so
+a clone waited for merges of merges. Virtual time, the clones of the burst's 2.4 s, two runs each:
+
+| Ends below | Pause between syncs | p99 of blobless and full clones, ms | GETs |
+|---:|---:|---|---:|
+| 8 packs | 2 R | 878, 872 | 13,736 |
+| **16** | **2 R** | 679, 710 | 14,270 |
+| 16 | 3 R | 759, 827 | 14,095 |
+| 16 | 0.5 R | 606, 674 | 15,876 |
+| 24 | 2.5 R | 706, 825 | 14,938 |
+
+A faulty version counted only up to 8 packs, so every wait ended after one sync. It looked good on the small burst, with 694-813 ms on 32 idle cores. With 20,000 pushes in 20 s on separate machines it sent 1.47 million GETs.

@@ -72,6 +72,7 @@ another, and were not used.
 - The first slot of a burst has no tail, because several instances race for it. About 4% of the pushes meet a cold instance
   in that time, take two rounds, and make the p99. Starting the second round at the first reply, of the listing or of the latest checkpoint,
   lowered the advertisement's mean p99 from 2.58 to 2.38 R, and the push's from 6.63 to 6.54 R, which is within the noise (12 runs each). It costs each cold push a GET, and was dropped.
+  [burst-onset.md](burst-onset.md) found a larger cause, and took it up again.
 - A push to a quiet repository pays one GET for the absent tail, and on a cold instance two for the tip hint: $0.40 and $0.80 per million.
 - A combiner writes no tail below about 20 decisions a second, where the PUT would cost more than it saves.
 - On the real cluster the burst among clones sends 22,000 GETs, against 26,000 before. 5,400 of them are the three syncs of each

@@ -39,4 +39,5 @@ every later check confirmed one of those. The instance then wrote its diverged s
 retried across the outage applied a slot with no check, a check could join the one in flight for an older slot, and of the places that had to test the error, three did not.
 
 Now a slot stays *suspect* until a read has confirmed it, and a slow request makes one suspect as a listing does. A sync and a checkpoint both wait for the
-confirmation. The error is tested in one place, a wrapper around the store, so a new request cannot forget it. The price is that a listing now takes as long as the slower of two requests.
+confirmation. The error is tested in one place, a wrapper around the store, so a new request cannot forget it. The price is that a listing now takes as long as the slower of two requests, unless
+it lists the suspect slot as the newest, with the ETag of the applied bytes.
