@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/golang-jwt/jwt/v5"
 )
 
@@ -69,16 +70,21 @@ func (c *tokenClaims) buildGrant(token *jwt.Token) *Grant {
 // parsedClaims is a tokenClaims that knows which names the token has.
 type parsedClaims struct {
 	tokenClaims
-	valuesByName map[string]json.RawMessage
+	valuesByName   map[string]json.RawMessage
+	hasUniqueNames bool
 }
 
 func (c *parsedClaims) UnmarshalJSON(payload []byte) error {
+	c.hasUniqueNames = jsontext.Value(payload).IsValid(jsontext.AllowInvalidUTF8(true))
 	return errors.Join(json.Unmarshal(payload, &c.tokenClaims), json.Unmarshal(payload, &c.valuesByName))
 }
 
 // Validate refuses the claims that an issuer may have meant as a restriction, and
 // that would restrict nothing. The parser calls it after it has verified the signature.
 func (c *parsedClaims) Validate() error {
+	if !c.hasUniqueNames {
+		return errors.New("a claim occurs more than once")
+	}
 	for _, name := range slices.Sorted(maps.Keys(c.valuesByName)) {
 		if !slices.Contains(supportedClaims, name) {
 			return fmt.Errorf("unsupported claim %.40q: expected only %s", name, strings.Join(supportedClaims, ", "))

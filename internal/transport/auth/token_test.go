@@ -2,6 +2,8 @@ package auth_test
 
 import (
 	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -117,6 +119,29 @@ func TestClaimThatWouldRestrictNothingIsRefused(t *testing.T) {
 	require.ErrorContains(t, authenticateWithClaim("refs", []string{""}), "invalid ref pattern")
 	for _, name := range []string{"ref", "Refs", "branches"} {
 		require.ErrorContains(t, authenticateWithClaim(name, patterns), `unsupported claim "`+name)
+	}
+}
+
+// encodedClaims is a payload that no map can express.
+type encodedClaims struct {
+	jwt.RegisteredClaims
+	json.RawMessage
+}
+
+func TestDuplicateClaimIsRefused(t *testing.T) {
+	publicKey, key := generateKey(t)
+	authenticator := auth.NewAuthenticator([]ed25519.PublicKey{publicKey}, auth.ScopeNone)
+	authenticateWithMember := func(member string) error {
+		const format = `{"sub":"s","aud":"packlog","exp":%d,"scope":"write","repositories":["a/b"],"refs":["refs/heads/a"],%s}`
+		claims := encodedClaims{RawMessage: fmt.Appendf(nil, format, time.Now().Unix()+3600, member)}
+		token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(key)
+		require.NoError(t, err)
+		_, err = authenticator.Authenticate(token)
+		return err
+	}
+	require.NoError(t, authenticateWithMember(`"iss":"issuer"`))
+	for _, member := range []string{`"refs":["refs/*"]`, `"r\u0065fs":["refs/*"]`, `"repositories":["*"]`} {
+		require.ErrorContains(t, authenticateWithMember(member), "occurs more than once", member)
 	}
 }
 
