@@ -11,6 +11,9 @@ import (
 
 const branchPrefix = "refs/heads/"
 
+// ImportOption marks the Push of an import. The next import may overwrite or delete its refs, so no client may send it.
+const ImportOption = "packlog-import"
+
 // conventionalHeads are the preferred default branches, best first.
 var conventionalHeads = []string{DefaultHead, "refs/heads/master"}
 

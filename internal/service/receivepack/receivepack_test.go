@@ -163,6 +163,12 @@ func TestMalformedOrOversizedRequestIsAFatalError(t *testing.T) {
 	}
 }
 
+func TestImportOptionIsRefused(t *testing.T) {
+	request := encodeRequest(t, createPrefix+"refs/tags/a\x00report-status push-options", "", "packlog-import", "")
+	_, err := startServer(t, objstore.NewMemory(), ingest.Options{}).receiveRequest(t, request)
+	require.ErrorContains(t, err, `push option "packlog-import" is reserved`)
+}
+
 func TestUnknownOutcomeHasNoRefStatus(t *testing.T) {
 	store := objstore.Intercept(objstore.NewMemory(), func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
 		response, err := send(ctx)

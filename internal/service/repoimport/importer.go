@@ -61,7 +61,7 @@ func (i *Importer) pushUpdates(ctx context.Context, planned *plan) (*repostate.S
 		return nil, err
 	}
 	result, err := i.Ingester.Push(ctx, i.Repository, ingest.Request{
-		Actor: i.Actor, Format: i.Source.format, Updates: planned.updates, Options: []string{importOption}, Pack: spool.NewReader(),
+		Actor: i.Actor, Format: i.Source.format, Updates: planned.updates, Options: []string{repostate.ImportOption}, Pack: spool.NewReader(),
 		Configure:           planned.configure,
 		ObservedSlot:        planned.slot,
 		OnMalformedObject:   i.OnMalformedObject,

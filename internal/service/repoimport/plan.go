@@ -12,9 +12,6 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// importOption is the push option that marks an import in the log.
-const importOption = "packlog-import"
-
 const slotReadConcurrency = 64
 
 // plan holds the ref updates that bring a repository up to date with a source.
@@ -84,7 +81,7 @@ func findImportedRefs(ctx context.Context, log *repolog.Log, refs []repostate.Re
 		group.Go(func() error {
 			return visitAcceptedUpdates(ctx, log, slot, func(name string, push *repostate.Push) {
 				if index, found := indexByName[name]; found && refs[index].Slot == slot {
-					isImported[index] = slices.Contains(push.Options, importOption)
+					isImported[index] = slices.Contains(push.Options, repostate.ImportOption)
 				}
 			})
 		})
