@@ -95,3 +95,28 @@ CPU in ms per instance, beside other variants in the same run.
 | A heap headroom of 12 MiB in place of 64, so that garbage is reused | Faults 56 ms, but collection 33 in place of 1.5 |
 | Growing the stack in the store's client | None: ten frames down, two of the three copies have been made |
 | Sharing the checksums of identical clones through the store | Not built: at most 6%, for a new kind of key and a GET per clone |
+
+## Results
+
+On a dedicated machine of 32 cores, alternating. "Old" is `6d53ec1`. "New" is `4766a3a`, which has other work on the main job too. No operation failed.
+
+| Version | Server CPU, s | Push p99, ms | GETs |
+|---|---|---|---|
+| Old | 53.8, 55.2 | 530, 543 | 26,406, 26,615 |
+| New | 38.7, 38.1, 39.7 | 364, 371, 368 | 24,123, 23,800, 22,814 |
+
+The ratio is 0.71, so **the goal of two thirds is missed**, by 2.4 s. In the last profile on that machine, at 43 s, the bytes were 40% of the samples: sockets, SHA-1, copies and the
+cache's page faults. The log's requests were 14%, the scheduler and the monitor 14%, and planning with the lookup of the wants 12%. A small GET costs roughly 0.4 ms with its
+wake-ups, so 6,000 fewer would close the gap. Half is out of reach without huge pages.
+
+The same job with only the instances pinned to some cores, one run each:
+
+| Cores | 5 | 6 | 7 | 8 | 9 |
+|---|---:|---:|---:|---:|---:|
+| Old, push p99 in ms | | | 2,956 | **635** | 616 |
+| New | 1,110 | **822** | 380 | | |
+
+A p99 under 1 s needed 8 cores, and now needs 6. Below that both versions send twice the GETs, 47,000 to 50,000, which adds to the shortage.
+
+`packlog-bench clone --seed 1 --requests 30`, CPU over the peer's: 1/17 for a full clone, 1/18 blobless, 1/30 at depth 1 and 1/5.4 for an incremental fetch, which was 1/3.9.
+`packlog-bench cost` leaves 37 MiB resident when idle.
