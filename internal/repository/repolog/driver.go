@@ -141,11 +141,20 @@ func (d *driver) listRanges(ctx context.Context, action *commitpolicy.Action, on
 					return fmt.Errorf("list uploads of %s: %w", d.reader.name, err)
 				}
 				d.enqueueUploads(d.selectCandidates(page.Objects), onFound)
+				if d.hasForeignBatchFrom(action.Slot) { // Further pages would only delay the listings of its writer.
+					break
+				}
 			}
 			return nil
 		})
 	}
 	return group.Wait()
+}
+
+// hasForeignBatchFrom reports whether the last slot is another combiner's batch, and not before firstSlot.
+func (d *driver) hasForeignBatchFrom(firstSlot uint64) bool {
+	state := d.reader.getState()
+	return state.Slot >= firstSlot && state.Combining && !state.IsTakeover && state.WriterID != d.writerID
 }
 
 func (d *driver) enqueueUploads(candidates []listedUpload, onFound func(count int)) {
