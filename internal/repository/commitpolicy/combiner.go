@@ -144,7 +144,7 @@ func (s *step) getLastShardedSlot() uint64 {
 // getTimeoutExtension halves the last slot's extension, unless the combiner's delays still need it. Followers
 // rarely list, so their SlotTimeout is assumed not to include Latency.List.
 func (c *combiner) getTimeoutExtension(s *step) time.Duration {
-	delay := max(c.lister.lastDuration, s.Now.Sub(c.lastWriteAt)-s.Log.Mark.SlotInterval)
+	delay := max(c.lister.getDuration(s), s.Now.Sub(c.lastWriteAt)-s.Log.Mark.SlotInterval)
 	if len(s.Queue.Unread) > 0 {
 		delay = max(delay, s.Queue.ReadDuration)
 	}
