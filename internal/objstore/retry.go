@@ -39,6 +39,14 @@ type Retrier struct {
 	lastAnswerAt        time.Time
 }
 
+type retryConditionKey struct{}
+
+// WithRetryCondition returns a context whose requests are repeated only if
+// shouldRetry accepts their last error. It is called after each backoff.
+func WithRetryCondition(ctx context.Context, shouldRetry func(error) bool) context.Context {
+	return context.WithValue(ctx, retryConditionKey{}, shouldRetry)
+}
+
 // Wrap returns a Store that retries the requests of store.
 func (r *Retrier) Wrap(store Store) Store {
 	return Intercept(store, func(ctx context.Context, _ Request, send Sender) (response Response, err error) {
@@ -62,6 +70,9 @@ func (r *Retrier) Run(ctx context.Context, attempt func(context.Context) error) 
 	for backoff := initialBackoff; r.isInRetryPeriod(firstFailureAt); backoff = min(2*backoff, maxBackoff) {
 		if !ctxtime.Sleep(ctx, backoff/2+r.drawJitter(backoff/2)) {
 			return fmt.Errorf("%w; last attempt: %s", ctx.Err(), err.Error())
+		}
+		if shouldRetry, isSet := ctx.Value(retryConditionKey{}).(func(error) bool); isSet && !shouldRetry(err) {
+			return err
 		}
 		if !r.admitRetry() {
 			continue

@@ -66,6 +66,8 @@ func (r *Reader) planProbes(current position) []int {
 	switch {
 	case knownCount > checkpointInterval:
 		return nil
+	case current.isPaced() && r.isThrottled() && current.countDueSlots() <= busyCheckpointInterval:
+		return slices.Repeat([]int{1 + max(knownCount, current.countDueSlots())}, throttledAttemptCount)
 	case current.isPaced() && (isBusy || isUrgent) && current.countDueSlots() <= checkpointInterval:
 		return []int{1 + max(knownCount, current.countDueSlots()), 2, widenedProbeCount}
 	case r.client.getAge(current.freshAt) > maxProbeAge, isBusy && current.expectsTail() && age > minTailAge:

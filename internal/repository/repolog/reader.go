@@ -3,6 +3,7 @@ package repolog
 import (
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -25,6 +26,8 @@ type Reader struct {
 	tail     tailWriter
 	// reads merges concurrent reads of objects that are known to exist.
 	reads singleflight.Group
+	// throttledAt is nil until the store has throttled a probe.
+	throttledAt atomic.Pointer[time.Time]
 	// syncPermits bounds the sync rounds in flight.
 	syncPermits chan struct{}
 	// reloadPermit admits one call of replaceLostTable at a time.

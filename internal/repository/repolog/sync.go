@@ -248,7 +248,7 @@ func (r *Reader) fetchExpectedSlot(ctx context.Context, slot uint64) error {
 
 // fetchSlot publishes the record of slot, or returns objstore.ErrNotFound.
 func (r *Reader) fetchSlot(ctx context.Context, slot uint64) error {
-	if r.isOverdue(slot) {
+	if r.isOverdue(slot) || r.isThrottled() {
 		return r.fetchExpectedSlot(ctx, slot)
 	}
 	return r.requestSlot(ctx, slot)
@@ -260,7 +260,7 @@ func (r *Reader) requestSlot(ctx context.Context, slot uint64) error {
 		return r.applyBlockedRecords(ctx)
 	}
 	known, sentAt := r.getState(), time.Now()
-	frame, err := r.readFrame(ctx, slot)
+	frame, err := r.probeFrame(ctx, slot)
 	r.suspectAfterSlowRequest(known, sentAt)
 	if err == nil {
 		err = r.publishFrame(slot, frame)

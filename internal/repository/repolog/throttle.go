@@ -1,0 +1,46 @@
+package repolog
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/veltrane/packlog/internal/objstore"
+)
+
+// All instances share the rate of the log's prefix. See journal/high-rates.md.
+const (
+	// For throttledPeriod after a throttled probe, a Reader has one read of each slot
+	// in flight. That costs a sync a round trip or more, so the period is short.
+	throttledPeriod roundTrips = 8
+	// throttledAttemptCount narrow attempts of a sync then replace the wide ones.
+	throttledAttemptCount = 8
+	// For unhedgedPeriod, it hedges no read of a paced slot. Those are large, so many would be hedged.
+	unhedgedPeriod = time.Minute
+)
+
+func (r *Reader) wasThrottledWithin(period time.Duration) bool {
+	throttledAt := r.throttledAt.Load()
+	return throttledAt != nil && time.Since(*throttledAt) < period
+}
+
+func (r *Reader) isThrottled() bool {
+	return r.wasThrottledWithin(r.client.toDuration(throttledPeriod))
+}
+
+// probeFrame is readFrame, but returns no frame instead of retrying once another read has supplied slot.
+func (r *Reader) probeFrame(ctx context.Context, slot uint64) ([]byte, error) {
+	if current, _ := r.watchPosition(); current.isPaced() && r.wasThrottledWithin(unhedgedPeriod) {
+		ctx = objstore.DisableHedging(ctx)
+	}
+	frame, err := r.readFrame(objstore.WithRetryCondition(ctx, func(err error) bool {
+		if errors.Is(err, objstore.ErrThrottled) {
+			r.throttledAt.Store(new(time.Now()))
+		}
+		return !r.hasRecord(slot)
+	}), slot)
+	if errors.Is(err, objstore.ErrTransient) && r.hasRecord(slot) {
+		return nil, nil
+	}
+	return frame, err
+}
