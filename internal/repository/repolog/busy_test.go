@@ -76,3 +76,15 @@ func TestRecentPushCountFollowsTheRefCount(t *testing.T) {
 		assert.InDelta(t, expectedCount, recent.pushCount, float64(len(record.Decisions)), "%d refs", refCount)
 	}
 }
+
+func TestUploadOnPacedLogSendsNoProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, recorder := openRecordedLog(t, newBusyStore(t))
+		syncLog(t, log)
+		time.Sleep(2 * testLatency)
+		recorder.Reset()
+		log.ExpectUpload()
+		time.Sleep(time.Second)
+		assert.Empty(t, recorder.GetStats().Requests)
+	})
+}

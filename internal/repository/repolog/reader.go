@@ -180,6 +180,8 @@ func (r *Reader) ExpectPush() {
 func (r *Reader) ExpectUpload() {
 	if current, _ := r.watchPosition(); !current.hasRecentHead(r.client.toDuration(maxBaseAge)) {
 		r.ExpectPush()
+	} else if current.isPaced() { // The log's rate has no room for a second probe per push.
+		return
 	}
 	r.startBackgroundSync()
 }
