@@ -14,6 +14,9 @@ import (
 	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 )
 
+// maxPackBytes holds 400 files of 100 KB. Growing a buffer to it step by step is slow with the race detector.
+const maxPackBytes = 41 << 20
+
 // planOldSnapshot plans the tree of a commit whose files are stored as deltas of
 // later versions, so that editCount of them must be encoded again.
 func planOldSnapshot(t *testing.T, f *odbtest.Fixture, cache *odb.Cache, fileCount, editCount int) (*packgen.Plan, []object.ID) {
@@ -30,7 +33,7 @@ func planOldSnapshot(t *testing.T, f *odbtest.Fixture, cache *odb.Cache, fileCou
 
 func TestEncodingOverlapsStoreReads(t *testing.T) {
 	odbtest.RunWithFixture(t, func(t *testing.T, f *odbtest.Fixture) {
-		plan, ids := planOldSnapshot(t, f, f.NewCache(odb.CacheOptions{}), 300, 300)
+		plan, ids := planOldSnapshot(t, f, f.NewCache(odb.CacheOptions{}), odbtest.ScaleCount(300, 60), odbtest.ScaleCount(300, 60))
 		f.Recorder.Reset()
 		var output bytes.Buffer
 
@@ -42,16 +45,18 @@ func TestEncodingOverlapsStoreReads(t *testing.T) {
 }
 
 func TestEncodedEntriesSurviveReplacement(t *testing.T) {
-	for name, editCount := range map[string]int{"recorded": 5, "encoded again": 400} {
+	for name, editCount := range map[string]int{"recorded": 5, "encoded again": odbtest.ScaleCount(400, 40)} {
 		t.Run(name, func(t *testing.T) {
 			odbtest.RunWithFixture(t, func(t *testing.T, f *odbtest.Fixture) {
 				plan, ids := planOldSnapshot(t, f, f.NewCache(odb.CacheOptions{MemoryBytes: 1}), 400, editCount)
 				require.NoError(t, plan.Write(f.Context, io.Discard))
 				var repeated bytes.Buffer
+				repeated.Grow(maxPackBytes)
 				require.NoError(t, plan.Write(f.Context, &repeated))
 				f.RequirePack(ids, repeated.Bytes())
 
 				output := &odbtest.ReplacingWriter{Fixture: f, IDs: f.ListReachable(f.Commits), Interval: 21 << 20}
+				output.Grow(maxPackBytes)
 				require.NoError(t, plan.Write(f.Context, output))
 				f.RequirePack(ids, output.Bytes())
 			})
@@ -68,6 +73,7 @@ func TestCloneSurvivesReplacementsInTheMiddle(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, plan.Write(f.Context, io.Discard))
 		output := &odbtest.ReplacingWriter{Fixture: f, IDs: f.ListReachable(f.Commits), Interval: 21 << 20}
+		output.Grow(maxPackBytes)
 		require.NoError(t, plan.Write(f.Context, output))
 		f.RequirePack(output.IDs, output.Bytes())
 		keys := map[string]bool{}
