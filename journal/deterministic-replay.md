@@ -25,7 +25,7 @@ push, no empty slot, and one decision per push.
 
 ## Margins
 
-No limit was raised. The fault cases got their margin from [changes to the policy](takeover-timing.md). The cases without a failing instance pool up to 16 seeds,
+No limit was raised. The fault cases got their margin from [changes to the policy](takeover-timing.md). The cases without a failing instance pool up to 24 seeds,
 as many as a bootstrap over 24 seeds needed to put the limit 4 standard deviations above the figure.
 
 ```sh
