@@ -79,3 +79,8 @@ so a key must parse as one of packlog's. Two more places deleted what they had n
 `gc --grace 0s` twice a second aborted a 20 MiB push in each of its retries. A minimum age would leave a crashed push's parts behind
 in a purge. The uploader now repeats an aborted upload as one PUT, which nobody can abort. With `NoSuchUpload` as the only sign, 1 of 10 pushes
 still failed: a completion that races the abort gets `InvalidPart`. With both, 0 of 30.
+
+## Warm instances
+
+A fetch by object ID uses a state that is up to 10 s old, so a warm instance served a purged commit after the purge had exited with 0.
+A fresh state for every fetch would add a round trip to each clone. The purge waits those 10 s instead, which costs only its operator.

@@ -8,9 +8,14 @@ import (
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
+
+// CacheWaitMessage is the progress of a purge that has sent its last store request.
+const CacheWaitMessage = "waiting until no instance serves the objects from its cache"
 
 var purgePolicy = Policy{Exhaustive: true}
 
@@ -57,7 +62,19 @@ func (m *Maintainer) Purge(ctx context.Context, name reponame.Name, statedIDs []
 	if err != nil || len(result.Holders) > 0 {
 		return result, err
 	}
-	return result, m.options.Store.Delete(ctx, recordKeys...)
+	if err := m.options.Store.Delete(ctx, recordKeys...); err != nil {
+		return result, err
+	}
+	return result, awaitCachedStates(ctx, name, observer)
+}
+
+// awaitCachedStates returns when no instance starts a request on a state from before the call.
+func awaitCachedStates(ctx context.Context, name reponame.Name, observer Observer) error {
+	if observer.OnProgress != nil {
+		observer.OnProgress(name, CacheWaitMessage)
+	}
+	ctxtime.Sleep(ctx, repolog.MaxBoundedAge)
+	return context.Cause(ctx)
 }
 
 // preparePurge returns what this purge and the unfinished earlier ones must remove, and the keys that record it.

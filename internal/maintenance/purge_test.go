@@ -21,6 +21,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -63,6 +64,25 @@ func (c *cluster) listKeysWithSecretID() []string {
 
 func (c *cluster) listPacksWithSecret() []string {
 	return slices.DeleteFunc(c.listKeysWithSecretID(), func(key string) bool { return !strings.HasSuffix(key, ".pack") })
+}
+
+func TestWarmInstanceServesNoObjectAfterItsPurge(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.Push(project, "topic", noCommit, topicCommit)
+		c.Push(project, "topic", topicCommit, noCommit)
+		warm := c.Node.Repositories.Open(project)
+		isServed := func() bool {
+			state, err := warm.Log.ReadState(t.Context(), repolog.Bounded)
+			require.NoError(t, err)
+			_, _, err = warm.OpenObjects(state).ReadObject(t.Context(), topicCommit.BlobID)
+			return err == nil
+		}
+		require.True(t, isServed())
+
+		require.Empty(t, c.purge(project))
+
+		assert.False(t, isServed())
+	})
 }
 
 func TestPurgeNamesEveryHolderUntilTheObjectsAreGone(t *testing.T) {

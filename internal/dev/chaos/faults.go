@@ -13,6 +13,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/dev/devcluster"
 	"github.com/veltrane/packlog/internal/dev/faultproxy"
+	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/process/exitcode"
 )
 
@@ -120,17 +121,32 @@ func (w *faultWorker) injectStoreFault(ctx context.Context) error {
 }
 
 // startCollector starts packlog gc with zero grace on repository.
-func (w *faultWorker) startCollector(ctx context.Context, repository Repository) (*exec.Cmd, *bytes.Buffer, error) {
+func (w *faultWorker) startCollector(ctx context.Context, repository Repository) (*exec.Cmd, *collectorOutput, error) {
 	arguments := []string{"gc", repository.Name, "--grace=0s"}
 	if repository.IsPurged {
 		arguments = append(arguments, "--retention=0s")
 	}
-	var output bytes.Buffer
-	command, err := w.Cluster.StartCommand(ctx, &output, arguments...)
-	if err == nil { // On a busy repository a collector can take minutes, which must not prolong the run.
-		time.AfterFunc(time.Until(w.deadline), func() { _ = command.Process.Kill() })
+	// On a busy repository a collector can take minutes, which must not prolong the run.
+	running, stop := context.WithDeadline(ctx, w.deadline)
+	output := &collectorOutput{stopCollector: stop}
+	command, err := w.Cluster.StartCommand(ctx, output, arguments...)
+	if err == nil {
+		context.AfterFunc(running, func() { _ = command.Process.Kill() })
 	}
-	return command, &output, err
+	return command, output, err
+}
+
+// collectorOutput stops a purge at its final wait, so that the next one starts at once.
+type collectorOutput struct {
+	strings.Builder
+	stopCollector func()
+}
+
+func (o *collectorOutput) Write(data []byte) (int, error) {
+	if bytes.Contains(data, []byte(maintenance.CacheWaitMessage)) {
+		o.stopCollector()
+	}
+	return o.Builder.Write(data)
 }
 
 func (w *faultWorker) runCollector(ctx context.Context, repository Repository) error {
@@ -176,7 +192,7 @@ func (w *faultWorker) injectCollectorFault(ctx context.Context) error {
 func (w *faultWorker) checkCollectorResult(repository Repository, err error, output string) error {
 	exit, hasExited := errors.AsType[*exec.ExitError](err)
 	switch {
-	case err == nil:
+	case err == nil, strings.Contains(output, maintenance.CacheWaitMessage):
 		w.countFault("collection completed")
 	case hasExited && !exit.Exited():
 		w.countFault("collector killed")

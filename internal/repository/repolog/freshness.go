@@ -16,7 +16,7 @@ const (
 	Cached Freshness = iota
 	// Loaded is a state of any age that came from the store. A cold Reader may have one a round trip before the newest.
 	Loaded
-	// Bounded is a state that was the newest at most maxBoundedAge before the request, and not before Cursor.AuthorizedSince.
+	// Bounded is a state that was the newest at most MaxBoundedAge before the request, and not before Cursor.AuthorizedSince.
 	Bounded
 	// Recent is a state that was the newest within recentAge. It suits validation, which the log checks again.
 	Recent
@@ -24,8 +24,8 @@ const (
 	Fresh
 )
 
-// maxBoundedAge limits how long an instance that lists no refs still serves the objects of a deleted repository.
-const maxBoundedAge = 10 * time.Second
+// MaxBoundedAge limits how long an instance that lists no refs still serves the objects of a deleted repository.
+const MaxBoundedAge = 10 * time.Second
 
 // Cursor holds the state from which one request is served, and only moves forward. It is not safe for concurrent use.
 type Cursor struct {
@@ -96,7 +96,7 @@ func (c *Cursor) readState(ctx context.Context, freshness Freshness) (*repostate
 		current, err := r.waitForPosition(ctx, func(current position) bool { return current.state.Slot > 0 || r.hasRecentState(current) })
 		return current.state, err
 	case Bounded:
-		return c.readStateSince(ctx, c.startedAt.Add(-min(maxBoundedAge, c.startedAt.Sub(c.AuthorizedSince))))
+		return c.readStateSince(ctx, c.startedAt.Add(-min(MaxBoundedAge, c.startedAt.Sub(c.AuthorizedSince))))
 	case Recent:
 		current, err := r.waitForPosition(ctx, r.hasRecentState)
 		return current.state, err
