@@ -99,6 +99,7 @@ CPU in ms per instance, beside other variants in the same run.
 ## Results
 
 On a dedicated machine of 32 cores, alternating. "Old" is `6d53ec1`. "New" is `4766a3a`, which has other work on the main job too. No operation failed.
+In that commit a clone did not wait for merges, which added GETs. The runs were not repeated after that was fixed.
 
 | Version | Server CPU, s | Push p99, ms | GETs |
 |---|---|---|---|
@@ -119,4 +120,5 @@ The same job with only the instances pinned to some cores, one run each:
 A p99 under 1 s needed 8 cores, and now needs 6. Below that both versions send twice the GETs, 47,000 to 50,000, which adds to the shortage.
 
 `packlog-bench clone --seed 1 --requests 30`, CPU over the peer's: 1/17 for a full clone, 1/18 blobless, 1/30 at depth 1 and 1/5.4 for an incremental fetch, which was 1/3.9.
-`packlog-bench cost` leaves 37 MiB resident when idle.
+`packlog-bench cost` leaves 37 MiB resident when idle. Side by side with the commit before this work, `import` took 7.5 s against 7.7, and
+`noisy --scale 0.25 --loads all` kept its ratio of 1.2, so the timer slack cost them nothing.
