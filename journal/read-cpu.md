@@ -49,7 +49,7 @@ The flat cut looked free against git with bitmaps, which sends large files whole
 
 The earlier "2 to 10 times git" compared a pack as it was pushed with git after `git gc`. Git has no bitmaps and no commit graph after a push either.
 `--unrepacked` leaves both as they are: on flask, git-lfs and melpa, 70 of 72 fetches then cost less than git, in one sample each. The other two are on melpa: 1 behind
-(40 ms against 29), and a depth-1 update (37 against 37). Against git after `git gc`, fetches 100 to 5,000 behind still cost up to 4.3 times as much on flask and git-lfs, and a
+(40 ms against 29), and a depth-1 update (37 against 37). That run had the flat budget of 128 KiB. Against git after `git gc`, fetches 100 to 5,000 behind still cost up to 4.3 times as much on flask and git-lfs, and a
 single-branch clone of melpa 19 times, until the repack that the push starts has ended. Computing change lists during the push would remove that, but
 moves the same work in front of the `ok`. It was not built.
 
@@ -66,3 +66,24 @@ Round trips of a depth-1 clone of the middle commit, after the refs, in virtual 
 
 Wrong guess: that rebuilding the files takes the round trips. It is the directory levels, each of which names the next. Only a stored bitmap of
 that tree, or reading every tree of the history, would save them. Nothing was changed.
+
+## Result
+
+`packlog-bench reads --repository DIR --skip-cold --repeats 3` on those five repositories, and on rust-lang/cargo (many merges) and simple-icons (one wide directory),
+which were first run when nearly all of this was done. No answer differed from git's.
+
+| | Cases | At most git's CPU | Median |
+|---|---:|---:|---:|
+| Fetches | 168 | 160 | 0.26 |
+| API reads | 91 | 74 | 0.62 |
+
+| Still above git | Ratio | Cause |
+|---|---:|---|
+| All pages of 100 commits | 1.4-1.9 | The cost of each HTTP request |
+| All pages of 1,000, in five repositories | 1.0-1.4 | Both inflate every commit; JSON and its ETag come on top |
+| The recursive trees of melpa and cargo | 1.6, 2.2 | On melpa, seven requests and a lookup of each size. cargo was not profiled; an earlier run gave 1.6 |
+| 30 behind an old commit, on flask and pytest | 1.3 | New deltas, for 0.74-0.91 of git's bytes. Repeated with no cached result, flask takes 14 ms against 22 |
+| One path history, one list of changes, one archive | 1.1-1.2 | Within the noise |
+| Six large fetches on redis, cargo and simple-icons | 1.0-1.4 | That build polled the machine's load while it paused a large clone. With the next one, the four on redis and simple-icons took 0.5-0.7; cargo's had taken 0.4 and 0.8 before |
+
+On git.git, a warm fetch three months behind (1,097 commits) takes 62 ms against git's 201, for 0.22 of its bytes.
