@@ -25,12 +25,13 @@ Figures are from virtual time, as the range over 12 to 40 seeds. The changes of 
 | The same, and a listing in 16 ranges used the read quota | One range while throttled | 5 times the read quota, drain | 10.6-16.3 s | 9.7-11.8 s |
 | A new combiner sent six long listings at once | One, and one more for each that completes | Serial keys at once: p99; keys per push | 5.6-10.4 R; 34-62 | 5.5-7.8 R; 23-30 |
 | Hedges doubled a queue of rankings, and of listings that overlap anyway | Neither is hedged | Serial listings, p99 | 8.8-30.8 R, median 16 | 4.4-26.2 R, median 9 |
+| Followers granted a paced combiner twice its interval. The first paced listings missed uploads on older unpaced slots, and a successor read its first listing page by page. | 1.5 times; 8 slots in those listings; the successor lists each expiry at once, and waits for all | Crash while pacing, p99 | 13.1-18.9 R | 11.6-13.6 R |
 | Cold followers took a round trip of 2 ms for 25 ms, and waited for a combiner that had left | It stays for at least 100 ms | 2 ms store, p99 | 0.35-1.99 R | 0.35-0.38 R |
 | The hedge of a slot write got 412 from the first attempt, and canceled it | It waits one more hedge delay for that reply | 300 ms store, p99 | 24.2-29.2 R | 23.8-26.4 R |
 
 The slower start of listings has a price: with listings of 300 ms and all else at 2 ms, the p99 rose from 6.0 to about 8 R.
 
-A combiner that is paced and ten times slower has two outcomes: about 8 R if the first takeover wins, and 13-14 R if its late slot does.
+A combiner that is paced and ten times slower has two outcomes: about 8 R if the first takeover wins, and 12-13 R if its late slot does.
 Paced slots give the followers up to 4 R more, which a combiner with thousands of decisions per slot needs.
 
 ## What failed

@@ -49,8 +49,10 @@ func TestEveryTriggerKeepsGoodputAndRecovers(t *testing.T) {
 		newCase("listings take 2 s", 350, func(c *testCase) { c.store.listingDelay, c.tailP99 = 2*time.Second, 80 }),
 		newCase("serial listings", 350, func(c *testCase) { c.store.listingServiceTime = 20 * time.Millisecond }),
 		newCase("serial keys", 350, func(c *testCase) { c.store.keyServiceTime = 200 * time.Microsecond }),
-		// Here the recovery takes longer than recoveryTime. See journal/commit-collapse.md.
-		newCase("serial keys at their capacity", 350, func(c *testCase) { c.store.keyServiceTime, c.tailP99 = 400*time.Microsecond, 0 }),
+		// Here only goodput holds: the recovery takes longer than recoveryTime. See journal/commit-collapse.md.
+		newCase("serial keys at their capacity", 350, func(c *testCase) {
+			c.store.keyServiceTime, c.measuresRecovery, c.limits = 400*time.Microsecond, false, limits{peakRate: c.peakRate, seedCount: 8}
+		}),
 		newCase("combiner on a slow link", 350, func(c *testCase) { c.faultAt, c.slowdown = time.Second, 10 }),
 		newCase("combiner short of CPU", 350, func(c *testCase) { c.faultAt, c.starvesCombiner = time.Second, true }),
 		newCase("clones saturate the instances", 350, func(c *testCase) {

@@ -18,7 +18,7 @@ func (s *step) expectsCombiner() bool {
 // getTimeoutAllowance returns what the last slot adds to the timeouts. The follower's own
 // latency limits the stated interval, or a slow combiner would be given more time.
 func (s *step) getTimeoutAllowance() time.Duration {
-	return min(2*s.Log.Mark.SlotInterval, s.Latency.toTimeout(s.tuning.MaxSlotInterval)) + s.Log.Mark.TimeoutExtension
+	return min(s.Log.Mark.SlotInterval*3/2, s.Latency.toTimeout(s.tuning.MaxSlotInterval)) + s.Log.Mark.TimeoutExtension
 }
 
 func (f *follower) chooseSuccessor(s *step) role {

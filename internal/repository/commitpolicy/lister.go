@@ -11,6 +11,8 @@ type lister struct {
 	arrivalRate   float64
 	nextListingAt time.Time
 	startedCount  uint64
+	// minPacedCount is the startedCount from which the newest PacedRecentSlotCount slots are paced ones, and so span enough time.
+	minPacedCount uint64
 	// concurrencyLimit grows by one with each completed listing, up to MaxConcurrentListings.
 	concurrencyLimit int
 	// listedSlot is the Action.Slot of the newest completed listing of the whole window.
@@ -51,12 +53,15 @@ func (l *lister) chooseListing(s *step, isAtOnset bool) *Action {
 	switch {
 	case action.coversWindow:
 		action.Ranges = s.splitListing(WindowLength)
-	case isPaced:
+	case isPaced && l.startedCount >= l.minPacedCount:
 		action.Ranges = s.splitListing(s.tuning.PacedRecentSlotCount)
 	default:
 		action.Ranges = s.splitListing(s.tuning.RecentSlotCount)
 	}
 	l.startedCount++
+	if !isPaced {
+		l.minPacedCount = l.startedCount + s.tuning.PacedRecentSlotCount
+	}
 	l.nextListingAt = s.Now.Add(interval)
 	return action
 }
@@ -102,7 +107,7 @@ func (l *lister) getInterval(s *step) time.Duration {
 // permitsWrite keeps slots from running ahead of the listings, where they would close the windows of unlisted uploads.
 func (l *lister) permitsWrite(s *step, lastWriteAt time.Time) bool {
 	isLagging := s.Log.Mark.IsTakeover || l.getDuration(s) > s.Latency.toTimeoutWithoutListings(s.tuning.RankingTimeout)
-	needsListing := s.getSlotInterval() > 0 && s.Queue.ReadyCount < s.tuning.MinPacedUploadCount ||
+	needsListing := s.getSlotInterval() > 0 && (s.Queue.ReadyCount < s.tuning.MinPacedUploadCount || s.Log.Mark.IsTakeover) ||
 		isLagging && s.Queue.ReadyCount == 0
 	return s.Log.Slot+1 < l.listedSlot+s.tuning.MaxUnlistedSlotCount && (!needsListing || l.lastEndAt.After(lastWriteAt))
 }
@@ -114,7 +119,8 @@ func (s *step) countWindowUploads() int { return max(s.Log.DecidedCount, s.Queue
 func (s *step) splitListing(slotCount uint64) (ranges []ExpiryRange) {
 	newestExpiry := s.Log.Slot + WindowLength
 	expiry := newestExpiry + 1 - slotCount
-	isSplit := s.countWindowUploads() >= s.tuning.MinSplitUploadCount && !s.Queue.IsThrottled
+	hasUncountedBacklog := s.Log.Mark.IsTakeover && s.Log.Mark.SlotInterval > 0
+	isSplit := (s.countWindowUploads() >= s.tuning.MinSplitUploadCount || hasUncountedBacklog) && !s.Queue.IsThrottled
 	for ; isSplit && expiry < newestExpiry; expiry++ {
 		ranges = append(ranges, ExpiryRange{Expiry: expiry})
 	}
