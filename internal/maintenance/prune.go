@@ -87,6 +87,10 @@ func (c *collection) pruneIfDue(ctx context.Context, state *repostate.State) err
 }
 
 func (c *collection) executePrune(ctx context.Context, state *repostate.State, plan prunePlan) error {
+	// A Retire does not raise the validation floor, so the log would accept this plan after it, with the objects that it dropped.
+	if state.HasCondemnedPacks() {
+		return errSuperseded
+	}
 	if len(plan.inputs) == 0 && min(plan.prunedThroughSlot, state.LastDiscardSlot) <= state.PrunedThroughSlot {
 		return nil
 	}
