@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/replay"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
 )
@@ -25,6 +26,9 @@ func TestBurstAmongClonesPaysPerSlot(t *testing.T) {
 		results := c.runLoad(load{agentCount: pushCount, pushCount: pushCount, pushWindow: time.Second, cloneCount: 100, cloneWindow: 2 * time.Second})
 		assert.Less(t, results.getPercentile("advertisement", 75), maxRoundDuration)
 		assert.Less(t, results.getPercentile("validation", 99), maxRoundDuration)
+		if !replay.HasRandomScheduler { // Otherwise each run has other latencies.
+			assert.Less(t, results.getPercentile("validation", 100), maxRoundDuration)
+		}
 		// One merge reads each upload. Each node reads only merged packs.
 		assert.Less(t, c.store.sumTraffic("get uploads/").requestCount, pushCount+30*nodeCount)
 	})

@@ -12,7 +12,8 @@ import (
 
 const (
 	replayedSeedCount = 10
-	maxReplayCount    = 20
+	// Every seed must repeat a trace within maxReplayCount runs, and half of them within usualReplayCount.
+	maxReplayCount, usualReplayCount = 20, 3
 )
 
 // The runtime reorders a run if the process stalls for 10 ms, or if several cases of a select
@@ -22,6 +23,7 @@ func TestSeedGivesTheSameTraceTwice(t *testing.T) {
 		t.Skip("the race detector randomizes the scheduler")
 	}
 	firstSeed, lastSeed := getSeedRange(t, replayedSeedCount)
+	lateSeedCount := 0
 	for seed := firstSeed; seed <= lastSeed; seed++ {
 		var traces [][]string
 		for {
@@ -34,5 +36,9 @@ func TestSeedGivesTheSameTraceTwice(t *testing.T) {
 			runtime.GC()
 		}
 		t.Logf("seed %d repeated a trace in run %d", seed, len(traces)+1)
+		if len(traces) >= usualReplayCount {
+			lateSeedCount++
+		}
 	}
+	require.LessOrEqual(t, lateSeedCount, int(lastSeed-firstSeed)/2+1, "seeds whose first %d traces differ", usualReplayCount)
 }
