@@ -61,6 +61,20 @@ store's peak rate over the goodput in `TestEveryTriggerKeepsGoodputAndRecovers/s
 | Stop paging at another combiner's batch | 0.77-1.38 |
 | **That, and a listing in flight keeps the followers' timeouts extended** | 0.77-0.97 |
 
+## The second trial
+
+One run each, on 25 machines, with the other changes of that day.
+
+| Workload | Push p50 | Push p99 |
+|---|---:|---|
+| 2,500 pushes a second for 30 s | 579 ms | 981 ms; 757-839 ms per 5 s after the first, on one generator |
+| 20,000 pushes among 4,000 clones | 439 ms | 1,151 ms, against 1,320-1,442 before |
+
+In the first, the log had 3,800-4,900 reads a second, none was throttled after the first second, and at most 5,308 packs were live.
+
 ## What remains
 
-The first second of a cold load is unpaced, and exceeds the quota. Each upload is listed about six times.
+- The first second of a cold load is unpaced, and exceeds the quota.
+- The second workload misses its aim in its seconds 15 to 18, where slots came up to 390 ms apart although the store answered in time. The combiner's
+  machine was presumably short of CPU, which 8 instances share with their clones. Followers took over only after 2 s, since few slots were late enough.
+- Each upload is listed about six times, and many listings of the whole window are hedged.
