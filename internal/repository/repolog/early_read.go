@@ -23,13 +23,13 @@ type earlyReads struct {
 	reader *Reader
 	// known is the position at the start of the sync.
 	known position
-	// sendsProbes is set for a push.
+	// sendsProbes is set for a push, unless its Reader was idle: at moderate rates the tail is then usually far behind the head.
 	sendsProbes bool
 	isListed    atomic.Bool
 }
 
 func newEarlyReads(r *Reader, known position) *earlyReads {
-	return &earlyReads{reader: r, known: known, sendsProbes: r.isUrgent(known)}
+	return &earlyReads{reader: r, known: known, sendsProbes: r.isUrgent(known) && (known.state.Slot == 0 || r.client.getAge(known.freshAt) <= maxProbeAge)}
 }
 
 // handleCopy receives the last slot of the latest checkpoint or of the tail, or 0.
