@@ -53,4 +53,6 @@ a clone waited for merges of merges. Virtual time, the clones of the burst's 2.4
 | 16 | 0.5 R | 606, 674 | 15,876 |
 | 24 | 2.5 R | 706, 825 | 14,938 |
 
+On 32 idle cores the p99 fell from 871-914 to 736-801 ms for blobless clones, and from 879-932 to 797-845 ms for full ones.
+
 A faulty version counted only up to 8 packs, so every wait ended after one sync. It looked good on the small burst, with 694-813 ms on 32 idle cores. With 20,000 pushes in 20 s on separate machines it sent 1.47 million GETs.

@@ -47,6 +47,12 @@ A wrong guess: the missing tail of the first slot looked like the cause. That sl
 |---|---|---|
 | Before | 439, 414, 417 | 421-461 |
 | Without the listings every R/8, and with a [faulty wait for merges](batch-publication.md#the-end-of-the-wait) | 378, 408, 377, 355 | 388-400 |
+| With those listings and that fault, alternating with 0.1.0 (530, 543) | 364, 371, 368 | |
+| **Final**, not alternating | 370, 365, 398 | 378-397 |
+| The same with `--stock-git` | 480, 455 | 371-417 |
+| The same with `--store-latency s3` | 390 | 271 |
+
+So two of those ten runs with default options exceed 385 ms. The final ones sent 21,900-22,800 GETs and 2,200 LISTs.
 
 ## Roofline
 
@@ -97,4 +103,7 @@ so no sync can vouch for another. Capabilities from a cached state would be righ
 | Fault | Change | Gain |
 |---|---|---|
 | An instance took the push's own advertisement for another client's read, and listed the uploads beside its direct write | The last advertisement of a push does not count | `single --rotate` in virtual time: $27.6 to $21.9 per million |
-| A sync waited for both the listing and the [rollback check](lost-slots.md) | A listed ETag that matches the applied slot ends the check | 57 ms in place of 65 |
+| A sync waited for both the listing and the [rollback check](lost-slots.md) | A listed ETag that matches the applied slot ends the check | `single` p50: 183-200 to 171-181 ms, four runs each |
+
+Real `single --rotate` costs $23.5. But `steady` rose from $42.1-43.5 to $43.6-45.2 in three runs each, with the other changes of the same period, and its limit is $45. Early probes on idle
+instances were removed for it; one run with them gave $45.4. Not tried: sizing a sync's probes by the stated listing interval, which should save about $0.7.
