@@ -50,3 +50,34 @@ Fewer bytes were no option: a cold instance reads 30 MB for a depth-1 clone of 3
 **The links' limit for clones.** The large shape asks for 1,400 x 30 + 400 x 22 + 200 x 142 MB = 79 GB in 10 s. At 350 MB/s per machine, 25 machines need 9 s to send
 that, and 16 generators need 14 s to receive it. In the runs above the generators received about half of that rate, so their clones queued for 18-20 s.
 
+One later run on 25 machines had a push p99 of 935 ms, and p99s of 12 s for depth-1 and 22 s for full clones. Its front ends had failed to load the pack beforehand, so their first
+large reads took 340 ms. Its slowest 5% of pushes spent 460 ms on validation, and 259 ms on the commit, which had taken 308-444.
+
+## The machine's cores
+
+The 100,000 branches have their own commits, so a full clone has 199 MB of blobs, 57 of trees and 42 of commits. `git pack-objects` sends the same 299 MB from that pack, and
+the same 100 MB without blobs. A cold instance reads 350 MB for the former and about 170 for the latter, uses about 1.1 s of CPU time for either, and grows to over 200 MiB.
+The 150 large clones thus need most of 32 cores for the run's 10 s. Three causes made that a collapse:
+
+- **The generator** had [stalls and needless work](load-generator.md#large-repositories). On a saturated machine its one process gets few cores, so the depth-1 clones queued there.
+- **New memory** costs this virtual machine about 1 s of CPU time per GB, and 4.5 s more if the host has to supply the pages. So each first run below needs 90-150 s more.
+- **The instances** looked each want up three times, and wrote the clones' blocks to the disk cache. It is now twice, and only on their second use.
+
+Each cell lists seeds 1, 2 and 3, on otherwise idle machines. The runs started from a copy of one imported store, and skipped the final check by stock git.
+
+| Large clones pause | Push p99, ms | Depth-1 p99, ms | Full clone p50, s | Machine busy |
+|---|---|---|---|---|
+| 0.1.0, with the same generator | 2,619, 3,387, 2,148 | 4,497, 4,697, 2,595 | 10.4, 9.4, 7.1 | 86-91% |
+| Never, and the generator parses every listing | 486, 497, 467 | 6,188, 1,198, 903 | 11.3, 4.8, 4.2 | 73-86% |
+| By `/proc/pressure/cpu`, with that generator | 488, 500, 473 | 1,682, 1,414, 1,142 | 6.8, 5.3, 5.1 | 66-73% |
+| While the runnable threads are 3/4 of the cores | 445, 453, 450 | 758, 798, 735 | 12.8, 11.5, 11.5 | 41-56% |
+| By idle time, from 65% to 95% busy | 475, 535, 443 | 2,406, 972, 789 | 14.0, 6.8, 5.0 | 62-82% |
+LASTROW
+
+- **Pressure stall information** read 70% with one reader, and 3% when 100 instances polled it. Presumably the kernel rounds their short intervals to zero.
+- **The runnable threads** overstate the load. That rule met the target only by postponing the large clones until the small ones had ended, with half of the cores idle.
+
+## Limits
+
+- Large clones pause even if the load is their own, or another program's. In their first 10 s they leave about a third of the cores idle.
+- A paused clone keeps its memory and its turn for planning.

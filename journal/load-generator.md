@@ -75,3 +75,14 @@ others had a p99 of 1.1 s. One p99 over both would report only the pause's lengt
 are separate rows. A push whose instance was killed is repeated and stays in the main row, timed from its first attempt.
 At first the repeat picked among all instances again, and the workload's test, with one instance in three killed, failed.
 It now avoids killed instances after the first, as a balancer does.
+
+## Large repositories
+
+With 100,000 branches and 297 MB, the generator used 249 s of CPU time in a run of 10 s, and [its clones queued in it](large-clone-pacing.md#the-machines-cores).
+
+| Change | Generator CPU |
+|---|---:|
+| Sampled packs go to files. Each had cleared a buffer as large as the repository, and a full clone then doubled it: 3 GB of new memory. Also, refs and wants need no allocation each, and a listing is compared in order, not through a map. | 76-137 s |
+| A listing whose bytes equal the last one's is not inflated and parsed again. Each is still downloaded, and each of its refs checked. | 46-69 s |
+
+The second row also had a less busy machine. Against 0.1.0, which saturates it, the same generator uses 103-126 s.
