@@ -49,7 +49,7 @@ Single runs on one machine that had other work. R is the measured round trip, of
 | `--shape large`, 2,000 clones, the same commit | 100% | 6,747 | 304 |
 
 The p99 follows the machine's load, so these runs do not show what the two changes gain. Their tests do, in virtual time. The last row needs 320 CPU
-seconds for 10 s of arrivals. Priorities act inside one process, and cannot protect a push from the other instances and the store on the same cores.
+seconds for 10 s of arrivals. Priorities act inside one process, and cannot protect a push from the other instances and the store on the same cores. [Large clones now yield](large-clone-pacing.md) to those too.
 
 ## Clones during a long burst
 

@@ -87,7 +87,7 @@ At a million branches, with stock git and 55 ms per store request:
 
 **The depth-1 clones did not improve.** Each generated branch has its own commits, so the repository has 1.76 million objects and 297 MB,
 and the 150 full and blobless clones saturate the machine: the run needs 700 CPU seconds, and its 10 s window has 320. The refs are a small
-part of the servers' share: encoding and compressing 100,000 takes about 75 ms, once per instance. This row needs separate machines.
+part of the servers' share: encoding and compressing 100,000 takes about 75 ms, once per instance. [Large clones now yield](large-clone-pacing.md#the-machines-cores) to the others.
 
 ## Faults found
 

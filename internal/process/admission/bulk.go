@@ -24,13 +24,8 @@ func WithBulk(ctx context.Context, bulk Bulk) context.Context {
 	return context.WithValue(ctx, bulkKey{}, bulk)
 }
 
-func getBulk(ctx context.Context) (bulk Bulk, isActive bool) {
-	bulk, isFound := ctx.Value(bulkKey{}).(Bulk)
-	return bulk, isFound && getClass(ctx).promoted == nil && time.Since(bulk.StartedAt) < maxBulkAge
-}
-
-// IsPaced reports whether ctx's work should make its large store reads one at a time.
+// IsPaced reports whether ctx's work should make its large store reads one at a time, and pause on a busy machine.
 func IsPaced(ctx context.Context) bool {
-	bulk, isActive := getBulk(ctx)
-	return isActive && bulk.HasBurst()
+	bulk, isFound := ctx.Value(bulkKey{}).(Bulk)
+	return isFound && getClass(ctx).promoted == nil && time.Since(bulk.StartedAt) < maxBulkAge && bulk.HasBurst()
 }

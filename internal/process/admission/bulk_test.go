@@ -10,16 +10,17 @@ import (
 
 func TestOnlyRecentBulkWorkYieldsToOtherProcesses(t *testing.T) {
 	for name, test := range map[string]struct {
-		isBulk, isShared bool
-		age              time.Duration
-		idleShare        float64
-		expectedWait     time.Duration
-		isPaced          bool
+		isBulk, isShared, isQuiet bool
+		age                       time.Duration
+		idleShare                 float64
+		expectedWait              time.Duration
+		isPaced                   bool
 	}{
 		"saturated machine": {isBulk: true, idleShare: 0.01, expectedWait: maxPause, isPaced: true},
 		"busy machine":      {isBulk: true, idleShare: 0.35, expectedWait: maxPause / 4, isPaced: true},
 		"idle cores":        {isBulk: true, idleShare: 0.6, isPaced: true},
 		"unknown idle time": {isBulk: true, isPaced: true},
+		"no pushes":         {isBulk: true, isQuiet: true, idleShare: 0.01},
 		"small fetch":       {idleShare: 0.01},
 		"shared load":       {isBulk: true, isShared: true, idleShare: 0.01},
 		"old request":       {isBulk: true, age: maxBulkAge, idleShare: 0.01},
@@ -30,7 +31,7 @@ func TestOnlyRecentBulkWorkYieldsToOtherProcesses(t *testing.T) {
 			budget.cpu.machine.readIdleTime = func() time.Duration { return time.Duration(test.idleShare * float64(time.Since(bootedAt))) }
 			ctx := budget.NewContext(t.Context(), "a/app", Low)
 			if test.isBulk {
-				ctx = WithBulk(ctx, Bulk{StartedAt: time.Now(), HasBurst: func() bool { return true }})
+				ctx = WithBulk(ctx, Bulk{StartedAt: time.Now(), HasBurst: func() bool { return !test.isQuiet }})
 			}
 			if test.isShared {
 				ctx = NewPromotion().Attach(ctx)

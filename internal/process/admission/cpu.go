@@ -60,7 +60,7 @@ func Yield(ctx context.Context) {
 	}
 	gate := &owner.account.cpu
 	if gate.isSaturated != nil && int64(time.Since(gate.epoch)) >= owner.account.timeSliceEnd.Load() {
-		if _, isBulk := getBulk(ctx); isBulk {
+		if IsPaced(ctx) {
 			gate.machine.pauseUnderLoad(ctx)
 		}
 		gate.waitForIdleCPU(ctx)
