@@ -45,8 +45,10 @@ func TestEveryTriggerKeepsGoodputAndRecovers(t *testing.T) {
 		newCase("throttled writes", 350, func(*testCase) {}),
 		newCase("throttled reads", 200, func(c *testCase) { c.store.readQuota, c.hasLargeManifests = 200, true }),
 		newCase("30 s of outage", 350, func(c *testCase) { c.store.outage, c.retryCount = interval{time.Second, 31 * time.Second}, 20 }),
-		// Without a backlog the p99 is 55 R.
-		newCase("listings take 2 s", 350, func(c *testCase) { c.store.listingDelay, c.tailP99 = 2*time.Second, 80 }),
+		// Without a backlog the p99 is 55 R. The load lasts twice as long, so that this latency is a small part of the drain.
+		newCase("listings take 2 s", 350, func(c *testCase) {
+			c.store.listingDelay, c.tailP99, c.pushCount, c.spread = 2*time.Second, 80, 2*c.pushCount, 2*c.spread
+		}),
 		newCase("serial listings", 350, func(c *testCase) { c.store.listingServiceTime = 20 * time.Millisecond }),
 		newCase("serial keys", 350, func(c *testCase) { c.store.keyServiceTime = 200 * time.Microsecond }),
 		// Here only goodput holds: the recovery takes longer than recoveryTime. See journal/commit-collapse.md.
