@@ -106,4 +106,4 @@ so no sync can vouch for another. Capabilities from a cached state would be righ
 | A sync waited for both the listing and the [rollback check](lost-slots.md) | A listed ETag that matches the applied slot ends the check | `single` p50: 183-200 to 171-181 ms, four runs each |
 
 Real `single --rotate` costs $23.5. But `steady` rose from $42.1-43.5 to $43.6-45.2 in three runs each, with the other changes of the same period, and its limit is $45. Early probes on idle
-instances were removed for it; one run with them gave $45.4. Not tried: sizing a sync's probes by the stated listing interval, which should save about $0.7.
+instances were removed for it; one run with them gave $45.4. Sizing a sync's probes by the stated listing interval gained nothing in virtual time ($37.7 against $37.2).
