@@ -29,6 +29,9 @@ Figures are from virtual time, as the range over 12 to 40 seeds. The changes of 
 | Cold followers took a round trip of 2 ms for 25 ms, and waited for a combiner that had left | It stays for at least 100 ms | 2 ms store, p99 | 0.35-1.99 R | 0.35-0.38 R |
 | The hedge of a slot write got 412 from the first attempt, and canceled it | It waits one more hedge delay for that reply | 300 ms store, p99 | 24.2-29.2 R | 23.8-26.4 R |
 
+Over 200 seeds, "10 times slower" has a median of 7.1 R, and its two worst runs take 9.1 and 9.9 R. That is the narrowest margin: in the
+worst, the late slot still came before the takeover.
+
 The slower start of listings has a price: with listings of 300 ms and all else at 2 ms, the p99 rose from 6.0 to about 8 R.
 
 A combiner that is paced and ten times slower has two outcomes: about 8 R if the first takeover wins, and 12-13 R if its late slot does.
