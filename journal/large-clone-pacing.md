@@ -11,9 +11,10 @@
 
 ## Decision
 
-In a repository with an optimized pack of 64 MiB, a clone of the whole history is *bulk* work, and so is sending 16 MiB. During its first 10 s it
+In a repository with an optimized pack of 64 MiB, a clone of the whole history is *bulk* work, and so is sending 16 MiB. During its first 10 s, and
+while the instance sees pushes or a busy log, it
 
-- keeps one large store read in flight while the instance sees pushes or a busy log;
+- keeps one large store read in flight;
 - pauses for up to 80 ms after each 2 ms while more than half of the machine's cores are busy.
 
 Git itself needs about 30 s of CPU time to index such a pack. The 10 s bound the loss if a burst never ends, or if the load is another program's.
@@ -72,16 +73,18 @@ Each cell lists seeds 1, 2 and 3, on otherwise idle machines. The runs started f
 | By `/proc/pressure/cpu`, with that generator | 488, 500, 473 | 1,682, 1,414, 1,142 | 6.8, 5.3, 5.1 | 66-73% |
 | While the runnable threads are 3/4 of the cores | 445, 453, 450 | 758, 798, 735 | 12.8, 11.5, 11.5 | 41-56% |
 | By idle time, from 65% to 95% busy | 475, 535, 443 | 2,406, 972, 789 | 14.0, 6.8, 5.0 | 62-82% |
-| **By idle time, from 50% to 80% busy, and until the first sample** | Not measured there | | | |
+| **By idle time, from 50% to 80% busy, only during pushes** | Not measured there | | | |
 
 - **Pressure stall information** read 70% with one reader, and 3% when 100 instances polled it. Presumably the kernel rounds their short intervals to zero.
 - **The runnable threads** overstate the load. That rule met the target only by postponing the large clones until the small ones had ended, with half of the cores idle.
 
-With other programs that kept the machine 95% busy, the last rule gave a push p99 of 975 and 3,232 ms, and a depth-1 p99 of 2.3 and 4.7 s.
+The other rules also paused after the pushes had ended, which protects the later depth-1 clones. But on a machine that other programs saturated, one clone of an idle repository
+then waited for 9.7 of its 10.7 s. On such a machine, pausing at all times from 50% gave this run a push p99 of 975 and 3,232 ms, and a depth-1 p99 of 2.3 and 4.7 s.
 
 ## django
 
 Push p99 in ms of `burst-clones --repository DJANGO`, seeds 1, 2 and 3 in alternation. Other programs kept the machine about 90% busy, at a lower priority.
+In the first two series large clones still paused after the pushes.
 
 | Series | `--clones 200` | R | `--clones 0` | R |
 |---|---|---|---|---|
@@ -92,6 +95,6 @@ An earlier series, with 36% steal time, had 2.9-4.4 s with clones and 0.5-2.5 s 
 
 ## Limits
 
-- Large clones pause even if the load is their own, or another program's. In their first 10 s they leave about a third of the cores idle.
+- During pushes, large clones pause even if the load is their own, or another program's. Without pushes, nothing protects small clones from the large ones of other instances.
 - The first pause of 80 ms also happens on an idle machine, because the load is not known yet.
 - A paused clone keeps its memory and its turn for planning.
