@@ -72,6 +72,9 @@ One run each, on 25 machines, with the other changes of that day.
 
 In the first, the log had 3,800-4,900 reads a second, none was throttled after the first second, and at most 5,308 packs were live.
 
+On one 32-core machine, `burst-clones --pushes 3000 --throttle --instances 100 --clones 1000` had a push p99 of 448, 433 and 427 ms, against 2,456, 583 and 927
+at `bcbe6e0`, in alternating runs. The two slowest also waited longest for the host's cores.
+
 ## What remains
 
 - The first second of a cold load is unpaced, and exceeds the quota.
