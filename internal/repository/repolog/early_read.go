@@ -56,6 +56,9 @@ func (e *earlyReads) handleCopy(lastSlot uint64) {
 // handleListing reads the listed slots after the checkpoint, if they are few and may have no tail.
 func (e *earlyReads) handleListing(listing logListing) {
 	e.isListed.Store(true)
+	if e.known.state.Slot == 0 && !e.sendsProbes { // The latest checkpoint may cover them.
+		return
+	}
 	r, lastKnownSlot := e.reader, e.known.state.Slot
 	if names := listing.chooseCheckpoints(lastKnownSlot, listing.head); len(names) > 0 {
 		lastKnownSlot = names[len(names)-1].Slot

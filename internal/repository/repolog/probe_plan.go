@@ -74,6 +74,8 @@ func (r *Reader) planProbes(current position) []int {
 		return nil
 	case isUrgent && r.listener.expectsSlotAfter(current.state):
 		return []int{knownCount + int(minUrgentProbeCount+probeMargin*age), widenedProbeCount}
+	case isBusy && !current.state.Combining && r.client.getAge(current.pushAt) > maxPushAge: // The slots may be those of maintenance.
+		return []int{1 + knownCount + int(age), widenedProbeCount}
 	case isBusy:
 		return slices.Repeat([]int{knownCount + int(minBusyProbeCount+probeMargin*age)}, 3)
 	default:
