@@ -73,10 +73,10 @@ Each cell lists seeds 1, 2 and 3, on otherwise idle machines. The runs started f
 | By `/proc/pressure/cpu`, with that generator | 488, 500, 473 | 1,682, 1,414, 1,142 | 6.8, 5.3, 5.1 | 66-73% |
 | While the runnable threads are 3/4 of the cores | 445, 453, 450 | 758, 798, 735 | 12.8, 11.5, 11.5 | 41-56% |
 | By idle time, from 65% to 95% busy | 475, 535, 443 | 2,406, 972, 789 | 14.0, 6.8, 5.0 | 62-82% |
-| **By idle time, from 50% to 80% busy, only during pushes** | Not measured there | | | |
+| **By idle time, from 50% to 80% busy, only during pushes** | 473, 457, 475 | 3,065, 1,000, 940 | 9.9, 3.5, 3.9 | 63-80% |
 
 - **Pressure stall information** read 70% with one reader, and 3% when 100 instances polled it. Presumably the kernel rounds their short intervals to zero.
-- **The runnable threads** overstate the load. That rule met the target only by postponing the large clones until the small ones had ended, with half of the cores idle.
+- **The runnable threads** overstate the load. That rule has the best depth-1 p99 only by postponing the large clones until the small ones had ended, with half of the cores idle.
 
 The other rules also paused after the pushes had ended, which protects the later depth-1 clones. But on a machine that other programs saturated, one clone of an idle repository
 then waited for 9.7 of its 10.7 s. On such a machine, pausing at all times from 50% gave this run a push p99 of 975 and 3,232 ms, and a depth-1 p99 of 2.3 and 4.7 s.
@@ -90,6 +90,7 @@ In the first two series large clones still paused after the pushes.
 |---|---|---|---|---|
 | First | 879, 712, 945 | 67-90 | 470, 629, 483 | 60-68 |
 | Ten minutes later, with the same executable and fewer programs | 519, 497, 523 | 61-62 | 518, 479, 502 | 60-61 |
+| **Pauses only during pushes** | 505, 476, 473 | 60-61 | 461, 467, 479 | 60-61 |
 
 An earlier series, with 36% steal time, had 2.9-4.4 s with clones and 0.5-2.5 s without.
 
