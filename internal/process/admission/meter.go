@@ -9,7 +9,7 @@ const (
 	MaxSmallRequestSize = 1 << 20
 	// connectionSize approximates the stacks and the buffers of one request.
 	connectionSize = 64 << 10
-	// spareDiskShare is the reciprocal of the share of Disk up to which HasSpareDisk is true.
+	// spareDiskShare is the reciprocal of the share of Disk up to which UseSpareDisk grants it.
 	spareDiskShare = 2
 )
 
@@ -27,8 +27,13 @@ func NewDiskMeter(ctx context.Context) *Meter {
 	return &Meter{ctx: ctx, resource: Disk, description: "temporary disk space"}
 }
 
-// HasSpareDisk reports whether a file that its request can do without may grow. A push is refused without disk space.
-func HasSpareDisk(ctx context.Context) bool { return !exceedsShare(ctx, Disk, spareDiskShare) }
+// UseSpareDisk calls grow if a file that its request can do without may grow by byteCount. A push is
+// refused without disk space. byteCount is charged meanwhile, so concurrent calls cannot pass the limit together.
+func UseSpareDisk(ctx context.Context, byteCount int64, grow func() error) (hasGrown bool) {
+	meter := NewDiskMeter(ctx)
+	defer meter.Close()
+	return meter.SetSize(byteCount) == nil && !exceedsShare(ctx, Disk, spareDiskShare) && grow() == nil
+}
 
 // NewRequestMeter returns a Meter of the resource Requests.
 func NewRequestMeter(ctx context.Context) *Meter {

@@ -105,14 +105,13 @@ func (o *Output) enqueue(data []byte) error {
 }
 
 func (o *Output) tryExtendBacklog(data []byte) bool {
-	if !admission.HasSpareDisk(o.ctx) {
-		return false
-	}
-	if o.backlog == nil {
-		o.backlog, o.backlogOffset = pack.NewRequestSpool(o.ctx, o.spoolDirectory), 0
-	}
-	_, err := o.backlog.Write(data)
-	return err == nil
+	return admission.UseSpareDisk(o.ctx, int64(len(data)), func() error {
+		if o.backlog == nil {
+			o.backlog, o.backlogOffset = pack.NewRequestSpool(o.ctx, o.spoolDirectory), 0
+		}
+		_, err := o.backlog.Write(data)
+		return err
+	})
 }
 
 // waitForSender unlocks the mutex meanwhile.
