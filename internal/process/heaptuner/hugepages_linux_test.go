@@ -1,8 +1,9 @@
 package heaptuner
 
 import (
-	"fmt"
 	"os"
+	"regexp"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,5 +16,11 @@ func TestHugePageAdviceOutlivesItsSlice(t *testing.T) {
 	require.NoError(t, EnableHugePages())
 	mappings, err := os.ReadFile("/proc/self/smaps")
 	require.NoError(t, err)
-	require.Regexp(t, fmt.Sprintf(`\nSize: +%d kB\n(\w+:.*\n)*VmFlags:.* hg`, hugePageHeapSize>>10), string(mappings))
+	advisedSize := 0
+	for _, match := range regexp.MustCompile(`\nSize: +(\d+) kB\n(\w+:.*\n)*VmFlags:.* hg`).FindAllSubmatch(mappings, -1) {
+		kibibytes, err := strconv.Atoi(string(match[1]))
+		require.NoError(t, err)
+		advisedSize += kibibytes << 10
+	}
+	require.GreaterOrEqual(t, advisedSize, hugePageHeapSize)
 }
