@@ -11,8 +11,8 @@ import (
 const (
 	// earlyProbeCount covers the first slots of a burst, which have no tail.
 	earlyProbeCount = 2
-	// earlyProbeDelay saves those probes if the listing arrives together with the copy.
-	earlyProbeDelay = 200 * time.Microsecond
+	// earlyReadDelay saves the early reads if the listing and the copy arrive together.
+	earlyReadDelay = 200 * time.Microsecond
 	// maxEarlySlotCount is the number of listed slots that are read while the tail is in flight.
 	maxEarlySlotCount = 3
 )
@@ -40,7 +40,7 @@ func (e *earlyReads) handleCopy(lastSlot uint64) {
 	}
 	for slot := lastSlot + 1; slot <= lastSlot+earlyProbeCount; slot++ {
 		r.client.startTask(func(ctx context.Context) {
-			ctxtime.Sleep(ctx, earlyProbeDelay)
+			ctxtime.Sleep(ctx, earlyReadDelay)
 			if e.isListed.Load() {
 				return
 			}
@@ -64,6 +64,9 @@ func (e *earlyReads) handleListing(listing logListing) {
 		lastKnownSlot = names[len(names)-1].Slot
 	}
 	if !e.known.expectsTail() && listing.head <= lastKnownSlot+maxEarlySlotCount {
-		r.client.startTask(func(ctx context.Context) { _ = r.fetchExistingSlots(ctx, lastKnownSlot+1, listing.head) })
+		r.client.startTask(func(ctx context.Context) {
+			ctxtime.Sleep(ctx, earlyReadDelay)
+			_ = r.fetchExistingSlots(ctx, lastKnownSlot+1, listing.head)
+		})
 	}
 }
