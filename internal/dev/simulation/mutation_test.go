@@ -48,7 +48,9 @@ var mutations = []struct {
 	{"invariant 4 decided uploads are forgotten", []patch{{"repository/repostate/record.go", " && !s.decided.contains(window.ID)", ""}}},
 	{"invariant 4 checkpoint omits decided uploads", []patch{{"repository/repostate/checkpoint.go", "s.decided.listUnexpired(s.Slot)", "nil"}}},
 	{"invariant 4 expiry is ignored", []patch{{"repository/repostate/record.go", "s.Slot < window.Expiry &&", ""}}},
-	{"invariant 4 checkpoint skips a verdict", []patch{{"repository/repolog/announcement.go", "max(window.Base, state.Slot) < target.Metadata.Slot &&", "false &&"}}},
+	{"invariant 4 checkpoint skips a verdict", []patch{{"repository/repolog/announcement.go", "max(window.Base, state.Slot) < target.Metadata.Slot &&", "false &&"},
+		// The committer then repeats an empty proposal without a store request, which would stop virtual time.
+		{"repository/repolog/propose.go", "if len(record.Decisions) == 0 {", "if len(record.Decisions) == 0 {\ntime.Sleep(time.Second)"}}},
 	{"invariant 5 read joins a probe in flight", []patch{{"repository/repolog/freshness.go",
 		"round = r.joinNextRound()", "round = r.joinAnyRound()"}}},
 	{"invariant 5 zero old value matches any", []patch{{"repository/repostate/push.go",
