@@ -37,3 +37,4 @@ COMMITLOAD_REPETITIONS=30 TEST_LONG=1 go test ./internal/dev/commitload -v -run 
 2 of 60 seeds gave two different traces. Preemption was the wrong guess again: both diverged in half of their runs. A crash canceled its
 requests in the order of a map, and their clients continued in that order. And the read-ahead of a finished push started or not, as a `select` chose. With both fixed,
 60 of 60 seeds repeated. The test had required two equal traces of three, which two such choices in one seed can defeat. It now runs a seed until a trace repeats, at most 20 times.
+That alone would pass a source with 50 outcomes, so half of the seeds must still repeat within three runs. At a load average of 100, 78 of 80 did.

@@ -343,4 +343,64 @@ an import keeps the default branch and catches up; a reused name exposes no form
 - A repository's restore reserves no memory. A page of events reserves by the current number of refs, which is too little after a mass deletion.
 - A warm instance may serve a purged commit by ID from its caches for up to 10 s. One attempt did not reproduce that.
 - Repeating a `PATCH` with more than 500 protection patterns gets 400, because the limit applies to the sum and not to the union.
-- A signed token that has the claim `refs` twice is accepted.
+
+## Release 0.2.0: the final code (model-labelled)
+
+A model that wrote none of the code read the server's changes from bcbe6e0 to 36731de, and then ran 36731de under faults. **No run violated a guarantee.**
+It wrote the four fixes too, so those have had no independent review. Each has a Go test that failed before it.
+
+| # | Fault | Fix |
+|---|---|---|
+| 1 | **Leak.** The repack of a renamed repository keeps every object. If it was planned between a purge's `Condemn` and `Retire`, and submitted afterwards, the purged objects were live again. | No `Condemn` is submitted for a state with condemned packs |
+| 2 | Any pusher could send the option that marks an import. The next import would overwrite that ref without `--force`, or fail to delete it if it is protected. | A push with that option is refused |
+| 3 | A signed token with a duplicate claim was accepted, with the last value | It is refused |
+| 4 | Two speculative reads for the onset of a burst raised a pruning from 26 GETs to 28 | They need a push or a combiner |
+
+### Random load
+
+Three runs of `packlog-bench chaos` recorded 173,091 operations: seeds 8101 and 8102 for 150 and 120 s, and 8103 for 90 s on MinIO. Instances were killed 53 times,
+paused 28 times for long and cut off 27 times. The store had 4 kills and 3 outages.
+
+| Guarantee | Evidence |
+|---|---|
+| Durable and visible; ordered and atomic | 30,766 accepted pushes and 52,858 listings are linearizable |
+| Fetchable | 7,924 fetches were hashed whole. One more got `not our ref` in the repository with zero retention. |
+| Never refused for contention; a rejection is final | 9,072 rejections have a cause, and none was applied. 205 more named a missing object, all in the repository with zero retention. |
+| Collection is safe | All of that with zero grace, beside 29 killed and 17 paused collectors |
+| An abandoned attempt undoes nothing | 44,737 comparisons match the exact model |
+
+`burst-faults --haproxy` accepted and verified 300 of 300 pushes on 200 instances, of which 30 failed. The simulation passed 1,000 seeds from each of 710,000, 720,000
+and 730,000. It detected 45 of its 46 mutations. With "checkpoint skips a verdict", the committer repeated an empty proposal without a store request, so virtual time
+stopped and no check ran. That mutation now also sleeps after an empty proposal, and is detected. The sleep alone fails no check in 100 seeds.
+
+### Directed experiments
+
+These used stock git, the API and real processes. Each interruption came after a store write and before its reply. `verify`, a clone and `fsck` checked the repositories.
+
+| Experiment | Cases | Result |
+|---|---:|---|
+| An import that replaces the default branch is paused or killed; meanwhile that branch or the setting changes, also back, or the name is reused | 10 | It applied wholly in the 2 cases without a change, and otherwise not at all |
+| A merge of a fork with a Git LFS object is paused; meanwhile the target is renamed or created again | 6 | It applied only without a change. The name's next repository has neither the commit nor the object. |
+| A purge of a renamed repository with a fork is paused or killed at four kinds of writes, and repeated | 8 | It named the fork, and exited with 0 once no key held the secret |
+| The repack of a renamed repository is paused across a purge | 3 | No key holds the secret |
+| A push is paused for 125 s beside `gc --grace 0s` | 1 | Accepted |
+| An instance is paused during an advertisement while another accepts a push | 195 | Its next listing has the push |
+| Three clones of 70 MiB among API commits, with resets and pauses, and then a restart of the store's endpoint | 1 | Whole clones; 34 of 34 commits |
+| SIGTERM during a push, to a process that has executed itself again | 1 | `ok`, and exit code 0 |
+| A bucket of 0.1.0 with a fork, a rename, a deletion, SHA-256 and Git LFS | 5 | Equal refs; intact after further pushes and a collection |
+
+### Replaced tests
+
+| Test | Verdict |
+|---|---|
+| `commitload` | As strict: no limit rose, and more seeds are pooled. Only the run under the race detector checks no limit. |
+| `burstmodel` | Was weaker: p99 had replaced the maximum, which is at most 1.46 R over 15 seeds. Its limit of 1.75 R is back. The sustained case keeps its rate and limit per push, for 15 s instead of 60. |
+| `TestSeedGivesTheSameTraceTwice` | Was weaker. Half of the seeds must again [repeat within three runs](deterministic-replay.md). |
+| Stalls in the chaos run | Stricter: they include the held reply, and reach later writes |
+| `odb` | As strict without the race detector, which runs 6 of 40 seeds |
+| `uploadpack` | The same comparisons. The long run has 18 seeds instead of 36, and a client's earlier clone comes from packlog instead of git. |
+| `packlog-bench` | The same assertions; five workloads run on one instance instead of three |
+
+### Not checked
+
+The independent recorder of 0.1.0 was not run again. No run with real processes was aimed at paced slots or a throttled log, or used a store with TLS.
