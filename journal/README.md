@@ -11,6 +11,9 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [commit-strategies](commit-strategies.md) | One instance commits every instance's pushes | p99 12-20 times lower than with group commit |
 | [commit-redesign](commit-redesign.md) | A commit policy with no I/O | p99 from upload to verdict: 6.0 to 4.0 R |
 | [commit-collapse](commit-collapse.md) | Why the first policy collapsed under overload | Explains a fall from 1,000 to 27 pushes/s |
+| [burst-onset](burst-onset.md) | Only a winner writes the tail; cold syncs start their second round early | Main job p99: 417 to 370 ms, over a floor of 345 |
+| [takeover-timing](takeover-timing.md) | Replace a slow or failed combiner sooner | Worst p99 under faults: 2.7 to 1.4 s |
+| [high-rates](high-rates.md) | Bound the probes of a paced log, also under throttling | p99 at 2,500 pushes/s: 1.7-4.9 s to about 1 s |
 | [commit-policy](commit-policy.md) | The tuning of the first policy, since replaced | Worst p99 of a ramp-up: 14.5 to 10.6 R |
 | [takeover](takeover.md) | Choose a combiner from short listings; since replaced | Burst p99 on MinIO: 3.5 s to 0.55 s |
 | [manifest-in-key](manifest-in-key.md) | An upload's key repeats its manifest | p99 from upload to verdict: 5.3 to 4.1 R |
@@ -57,6 +60,8 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [clone-results](clone-results.md) | Identical clones share a plan | A repeated clone only copies bytes |
 | [batch-publication](batch-publication.md) | Clones wait for a burst's merged pack | GETs of uploads: 6,876 to 3,373, for 4 R more per full clone at p99 |
 | [clone-isolation](clone-isolation.md) | Large clones get a bounded share of the cache | Push p99 on django: 2-5 s to 447 ms, with other changes |
+| [large-clone-pacing](large-clone-pacing.md) | Large clones yield links and cores during pushes | Push p99 in a model of the links: 805-1,028 to 611-817 ms |
+| [read-cpu](read-cpu.md) | Cheaper pages, archives and delta hints | Median API read: 1.03 to 0.62 times git's CPU |
 | [packfile-uris](packfile-uris.md) | The store serves large clones by signed URL | Instance CPU for 24 clones of django: 27.7 to 6.9 s |
 
 ## API, access and transports
@@ -95,6 +100,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [clone-scheduling](clone-scheduling.md) | Clones yield the CPU to pushes; since replaced | Push p99 on a saturated core: 3-5 s to 0.5-0.8 s |
 | [cache-limits](cache-limits.md) | A pack writer unpins what it has sent | Peak resident size: 728 to 498 MiB |
 | [server-runtime](server-runtime.md) | Heap headroom follows the scanned heap | Peak resident size: 923 to 604 MiB |
+| [server-cpu](server-cpu.md) | Fewer wake-ups, allocations and system calls | Main job: 51 to 40 s of CPU |
 | [s3-client](s3-client.md) | A small client in place of the SDK's | CPU per GET: 234 to 126 µs; per LIST: 23.7 to 2.6 ms |
 | [store-hedging](store-hedging.md) | Repeat a request at 1.25 times the 90th percentile | p99 with a slow tail: 1,155 to 410 ms, for 1.2% more requests |
 | [congested-store](congested-store.md) | A timeout after a slow response is congestion | Failed pushes and clones: 286 to 0 |
@@ -105,6 +111,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | Entry | Method | Result |
 |---|---|---|
 | [simulation](simulation.md) | The real server under seeded faults, in virtual time | A replayable run costs 44-63 ms |
+| [deterministic-replay](deterministic-replay.md) | One process per case, and margins over many seeds | Replay is partial, so no limit relies on it |
 | [history-checker](history-checker.md) | A search for a linearization of the clients' record | Checks the guarantees without the server's code |
 | [differential-testing](differential-testing.md) | One script against packlog and `git http-backend` | Compares output, refs and objects after each command |
 | [independent-promise-check](independent-promise-check.md) | A second recorder and checker (model-labelled) | After its findings were fixed, all 32 verdicts held |
@@ -118,12 +125,12 @@ One entry per design decision: the problem, the options with their numbers, and 
 
 | Entry | Subject | Result |
 |---|---|---|
-| [benchmark-runs](benchmark-runs.md) | Versions 0.1.0 and 0.2.0 on one machine, run by run | Push p99: 557 to 402 ms; full clone p99: 692 to 963 ms |
+| [benchmark-runs](benchmark-runs.md) | Versions 0.1.0 and 0.2.0 on one machine, run by run | Push p99: 548 to 374 ms; full clone p99: 698 to 842 ms |
 | [baseline](baseline.md) | The first version that ran the main job | Later work cut its p99 by 24% and its CPU by 47% |
 | [change-gains](change-gains.md) | Each change for speed against its parent | Which gains were real |
 | [load-generator](load-generator.md) | A protocol-level client that checks every answer | Generator CPU: 18.9 to 13.5 s |
 | [development-cluster](development-cluster.md) | The CPU cost of the local store, proxy and balancer | LIST of 1,000 keys: 38 to 10.7 ms |
-| [separate-machines](separate-machines.md) | 200 instances on 25 or 50 machines | Exposed congestion, and MinIO's lost writes |
+| [separate-machines](separate-machines.md) | 200 instances on 25 to 50 machines | Exposed congestion, and MinIO's lost writes |
 | [fleet-scale](fleet-scale.md) | 50,000 against 520,000 repositories | Push p99 of 878 and 926 ms |
 | [ten-times-inputs](ten-times-inputs.md) | Ten times the objects, refs and file size | Trees are now visited in delta order |
 | [real-repositories](real-repositories.md) | Push, clone, collect and verify five public repositories | `gc` took 2-10 times the CPU of `git gc` |

@@ -3,6 +3,33 @@
 The runs behind [docs/performance.md](../docs/performance.md), which has the setup, and the report of version 0.1.0. "New" is commit `a276eed`, and "old" is
 `6d53ec1`, the release 0.1.0. Each ran its own `packlog-bench`. Latencies are in milliseconds. No operation failed unless a row says so.
 
+## The final runs of 0.2.0
+
+`burst-clones` on a dedicated machine, alternating, after one run each that is not counted (772 and 350 ms).
+
+| | `6d53ec1` | `30e62ab` |
+|---|---|---|
+| Push p99, ms | 539, 543, 624, 559, 548 | 362, 846, 351, 393, 374 |
+| Depth-1 p99, ms | 389, 385, 401, 374, 370 | 386, 790, 405, 413, 389 |
+| Depth-1 p50, ms | 135-139 | 190-197 |
+| Blobless p99, ms | 590, 610, 712, 574, 614 | 749, 1,258, 782, 758, 800 |
+| Full p99, ms | 638, 745, 806, 631, 698 | 840, 1,303, 842, 837, 857 |
+| Server CPU, s | 53.7, 58.6, 61.3, 56.0, 56.2 | 37.7, 42.3, 39.8, 41.1, 37.5 |
+| GETs | 25,678-28,511 | 21,979-23,560 |
+| LISTs | 1,333-1,444 | 1,805-2,316 |
+| Wait for the host's cores, s | 2, 41, 49, 15, 15 | 8, 49, 14, 11, 3 |
+
+The run with 846 ms waited longest for the host, but so did one of 0.1.0 with 624 ms. It was not traced.
+
+On `178718f`, not alternating:
+
+| Workload | Runs |
+|---|---|
+| `burst-clones --stock-git`, push p99 | 758 ms as the first run on a new machine; 487, 509 |
+| `burst-clones --store-latency s3`, push p99 | 355, 373, 370 ms |
+| `single`, p50 | 175, 180, 174 ms |
+| `steady` | p99 713, 690, 657 ms; $43.6, $43.1, $43.8 |
+
 ## `burst-clones`, alternating on a dedicated machine
 
 | Version | Push p50 | Push p99 | Depth 1 p50, p99 | Blobless p99 | Full p99 | Server CPU, s | GET | LIST | R |

@@ -262,6 +262,25 @@ All precede `3b9ac0e`, which removed a round trip from advertisements on a paced
   Two came before any instance was upgraded, and look like the abandoned requests that 0.1.0 applies late. They were not all explained, so that run has no verdict, although `verify` passed on its 414 repositories.
   `chaos --upgrade` repeats after a server error and abandons nothing. It excuses such errors from new instances too.
 
+## The final runs of 0.2.0
+
+Commit `36731de`. The generators of clones had 4 cores instead of 3, and the front ends also read the tip hint beforehand.
+
+| Workload | Push p99, ms | GETs |
+|---|---|---|
+| `burst-clones` | 446, 485, 479 | 23,600-25,200 |
+| 3,000 pushes, throttled | 1,118, 930, 968 | 40,000-42,000 |
+| 20,000 pushes among 4,000 clones | 730, 880, 864 | 144,000-149,000 |
+| Large shape | 567, 634, 632 | 36,000-39,000 |
+| 2,500 pushes/s for 5 minutes, throttled, on 41 machines | 912, none, 984 | 4.1 million |
+
+- **3,000 pushes got slower,** from 724-809 ms. The cause was not traced. The earlier probes at the onset of a burst may exceed the log's quota.
+- **The provider lost an instance machine** in the fourth minute of the second `sustained`. The clients choose instances at random and have a timeout of 2 minutes, so all agents soon waited on it. Its p99 per 30 s had been 758-819 ms, and 4,813 pushes failed afterwards.
+- **`sustained` still drifts.** Its p99 per 30 s stayed at 730-920 ms from the second window to the eighth. The last two had 882 and 1,054 ms in one run, and 2,289 and 4,107 in the other, with 8,171 and 11,208 live packs at the end against the usual 4,500. The cause was not traced.
+- **The next run reset the store while `verify` was still checking the fault run.** The first 853 repositories passed. From then on none did: 8 in progress were reported as damaged, and the rest as absent.
+- The chaos workload now writes slots in many repositories, so the fault that was aimed at the combiners hit two thirds of the instances.
+- A trial before these runs found two faults: [a wait for merges that ended at once](batch-publication.md#the-end-of-the-wait), and [probes that stayed at the quota](high-rates.md).
+
 ## The report of 0.1.0
 
 Commit `1abb498`, with 4 shards and one generator of pushes.
