@@ -92,7 +92,7 @@ reads no observed slot. With one fix removed at a time, these were the first fai
 |---|---:|
 | Fresh state for the capabilities | 5 |
 | The fixed observed slot of a paused push | 6 |
-| The preconditions of a deletion; of settings | 10; 15 |
+| The preconditions of a deletion; of settings; of a rename | 10; 15; 76 |
 | Those of a ref update; of a ref creation | 55; 63 |
 | The target's slot in a freeze | 1,261 |
 | The preconditions of a merge | 1,282 |
@@ -124,6 +124,7 @@ Unmodified code passed all 8 runs, which span these additions.
 | Unchecked deletion | yes | yes | 2 of 2 |
 | Unchecked push | yes | yes | 3 of 3 |
 | Rename that creates its target again | yes | yes | 3 of 3 |
+| Unchecked start of a rename | yes | yes | 2 of 2, in 90 s |
 | Unchecked settings | yes | yes | 3 of 3 |
 | Unchecked merge | yes | yes | 6 of 6 with 24 clients; 0 of 5 with 48, for an unknown reason |
 | Object format of a cached state | yes | yes | 2 of 2 |

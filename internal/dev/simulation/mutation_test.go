@@ -84,6 +84,8 @@ var mutations = []struct {
 	{"invariant 9 frozen repository accepts pushes", []patch{{"repository/repostate/push.go", "state.Status != Deleted", "state.Status != Deleted && state.Status != Frozen"}}},
 	{"invariant 10 deletion applies to the next repository", []patch{{"repository/repostate/precondition.go",
 		"case operation.IsVersion1:", "case operation.IsVersion1, operation.Delete != nil:"}}},
+	{"invariant 10 rename applies to the next repository", []patch{{"repository/repostate/precondition.go",
+		"case operation.IsVersion1:", "case operation.IsVersion1, operation.Freeze != nil:"}}},
 	{"invariant 10 push compares only values", []patch{{"repository/repostate/precondition.go", "ref.Slot > observedSlot", "false"}}},
 	{"invariant 10 push ignores ref deletions", []patch{{"repository/repostate/precondition.go", "tombstone.Name == name", "false"}}},
 	{"invariant 10 settings are not checked", []patch{{"repository/repostate/precondition.go", "s.ConfiguredSlot > observedSlot", "false"}}},
