@@ -184,6 +184,13 @@ func waitForBlocks(ctx context.Context, blocks []Span) error {
 }
 
 func (a *Access) visitBlocks(span Span, visit func(part []byte)) error {
+	if local := span.File.local; local != nil {
+		part, err := local.read(span)
+		if err == nil {
+			visit(part)
+		}
+		return err
+	}
 	for index, end := span.getBlockRange(); index < end; index++ {
 		block, err := span.File.waitForBlock(a.ctx, index)
 		if err != nil {

@@ -11,8 +11,8 @@ type localSource struct {
 	tail []byte
 }
 
-// NewLocalFile returns the concatenation of head and tail as a File that
-// supports only Access.Read, of spans inside one of the two. It uses no cache.
+// NewLocalFile returns the concatenation of head and tail as a File. Each
+// span that is read must lie inside one of the two. It uses no cache.
 func NewLocalFile(head *io.SectionReader, tail []byte) *File {
 	return &File{key: "new pack", size: head.Size() + int64(len(tail)), local: &localSource{head, tail}}
 }

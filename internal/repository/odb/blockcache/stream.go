@@ -1,6 +1,7 @@
 package blockcache
 
 import (
+	"cmp"
 	"context"
 	"io"
 )
@@ -38,10 +39,11 @@ func (r spanReader) ReadAt(buffer []byte, offset int64) (length int, err error) 
 // readPart fills a buffer that is small enough for its blocks to stay pinned.
 func (r spanReader) readPart(buffer []byte, offset int64) (int, error) {
 	requested := r.span.Slice(offset, int64(len(buffer)))
-	if err := requested.checkBounds(); err != nil {
+	if err := cmp.Or(context.Cause(r.ctx), requested.checkBounds()); err != nil {
 		return 0, err
 	}
-	if startsChunk := requested.Offset/ChunkSize != requested.GetEnd()/ChunkSize; startsChunk || !requested.IsLoaded() {
+	startsChunk := requested.Offset/ChunkSize != requested.GetEnd()/ChunkSize
+	if r.span.File.local == nil && (startsChunk || !requested.IsLoaded()) {
 		if r.isSinglePass {
 			requested.UnpinPrecedingChunks()
 		}
