@@ -22,7 +22,11 @@ type mixedFleet struct {
 }
 
 func startMixedFleet(t *testing.T) *mixedFleet {
-	oldBinary := GetVariableOrSkip(t, PreviousReleaseVariable)
+	return startFleetWithRelease(t, PreviousReleaseVariable)
+}
+
+func startFleetWithRelease(t *testing.T, binaryVariable string) *mixedFleet {
+	oldBinary := GetVariableOrSkip(t, binaryVariable)
 	t.Parallel()
 	cluster, store := startFixtureCluster(t)
 	name := NewRepositoryName()
