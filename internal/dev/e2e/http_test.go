@@ -73,9 +73,7 @@ func TestNegotiationLimitAppliesToTheDecompressedBody(t *testing.T) {
 	assert.Contains(t, response.body, "65536")
 }
 
-func TestPushAndCloneOverTLS(t *testing.T) {
-	t.Parallel()
-	cluster := GetSharedCluster(t)
+func startTLSServer(t *testing.T, cluster *Cluster) (server *Server, certificatePath string) {
 	// httptest supplies a self-signed certificate for 127.0.0.1.
 	certificateSource := httptest.NewTLSServer(nil)
 	certificateSource.Close()
@@ -84,9 +82,14 @@ func TestPushAndCloneOverTLS(t *testing.T) {
 	files := NewWorkspace(t)
 	files.WriteFile("key", string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})))
 	files.WriteFile("certificate", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateSource.Certificate().Raw})))
-	certificatePath := filepath.Join(files.Directory, "certificate")
-	server := cluster.StartServer(t, "--tls-certificate", certificatePath, "--tls-key", filepath.Join(files.Directory, "key"))
+	certificatePath = filepath.Join(files.Directory, "certificate")
+	return cluster.StartServer(t, "--tls-certificate", certificatePath, "--tls-key", filepath.Join(files.Directory, "key")), certificatePath
+}
 
+func TestPushAndCloneOverTLS(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	server, certificatePath := startTLSServer(t, cluster)
 	for _, version := range []string{"HTTP/1.1", "HTTP/2"} {
 		remote := FormatRemote("https://"+server.Address, cluster.Token, NewRepositoryName())
 		workspace := InitRepository(t).WithEnv("GIT_SSL_CAINFO=" + certificatePath)

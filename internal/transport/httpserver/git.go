@@ -94,6 +94,9 @@ func (h *GitHandler) serve(current *exchange, request *http.Request, repositoryP
 	selected := selectRoute(request, endpoint)
 	current.operation = selected.operation
 	current.Header().Set("Cache-Control", "no-store")
+	if selected == &pushRoute && (isProbe(request) || request.Header.Get("Authorization") == "") {
+		preventResend(current)
+	}
 	current.err = h.authorizeAndServe(current, request, selected, repositoryPath, endpoint)
 	if current.err == nil || current.hasResponded() {
 		return

@@ -32,6 +32,7 @@ func (h *GitHandler) advertisePush(response http.ResponseWriter, request gitRequ
 	if err != nil {
 		return redirectIfRenamed(response, request, err)
 	}
+	preventResend(response)
 	header := response.Header()
 	header.Set("Content-Type", "application/x-git-receive-pack-advertisement")
 	header.Set("Content-Length", strconv.FormatInt(advertisement.Size, 10))
@@ -41,6 +42,10 @@ func (h *GitHandler) advertisePush(response http.ResponseWriter, request gitRequ
 	_, err = advertisement.WriteTo(response)
 	return err
 }
+
+// preventResend closes the connection, with GOAWAY in HTTP/2, after a response that precedes a push.
+// libcurl silently resends a request that gets no response, but only on a reused connection.
+func preventResend(response http.ResponseWriter) { response.Header().Set("Connection", "close") }
 
 // redirectIfRenamed returns err unless that reports a renamed repository. Git sends the
 // rest of its requests to the new URL, which is relative, so that it keeps a proxy's
@@ -89,11 +94,13 @@ func (h *GitHandler) servePush(response http.ResponseWriter, request gitRequest)
 	return h.ReceivePack.ServeStateless(request.Context(), request.repository, pusher, body, response)
 }
 
-// isAnonymousProbe reports whether a POST has no credential and only room for the flush
-// packet that git sends before a large request. Git 2.49 omits a helper's Bearer
-// token from it, and fails on status 401. The empty answer reveals nothing.
+// isProbe reports whether a POST has only room for the flush packet that git sends before a large request.
+func isProbe(request *http.Request) bool { return request.ContentLength == pktline.HeaderSize }
+
+// isAnonymousProbe reports whether a probe has no credential. Git 2.49 omits a helper's
+// Bearer token from it, and fails on status 401. The empty answer reveals nothing.
 func isAnonymousProbe(request *http.Request) bool {
-	return request.ContentLength == pktline.HeaderSize && request.Header.Get("Authorization") == ""
+	return isProbe(request) && request.Header.Get("Authorization") == ""
 }
 
 func getVersion(request *http.Request) protocol.Version {

@@ -6,6 +6,8 @@ entryPoints:
   git:
     address: PROXY_ADDRESS
     transport:
+      # Git silently resends a push that gets no response on a reused connection.
+      keepAliveMaxRequests: 1
       respondingTimeouts:
         readTimeout: 0s
 providers:
