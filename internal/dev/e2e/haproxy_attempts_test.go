@@ -50,13 +50,20 @@ func (m *mockInstances) ServeHTTP(response http.ResponseWriter, request *http.Re
 }
 
 func (m *mockInstances) startHAProxy(t *testing.T) (url string) {
-	addresses := make([]string, 20)
-	for index := range addresses {
-		server := httptest.NewServer(m)
+	return startHAProxyWithHandlers(t, slices.Repeat([]http.Handler{m}, 20))
+}
+
+// startHAProxyWithHandlers runs the shipped configuration with one instance per handler. replacements holds pairs of its old and new text.
+func startHAProxyWithHandlers(t *testing.T, handlers []http.Handler, replacements ...string) (url string) {
+	SkipUnlessLong(t)
+	SkipUnlessInstalled(t, "haproxy")
+	addresses := make([]string, len(handlers))
+	for index, handler := range handlers {
+		server := httptest.NewServer(handler)
 		t.Cleanup(server.Close)
 		addresses[index] = server.Listener.Addr().String()
 	}
-	config := strings.ReplaceAll(devcluster.FormatHAProxyConfig(addresses), "${PACKLOG_BIND}", "PROXY_ADDRESS")
+	config := strings.NewReplacer(append(replacements, "${PACKLOG_BIND}", "PROXY_ADDRESS")...).Replace(devcluster.FormatHAProxyConfig(addresses))
 	return startProxy(t, []string{"haproxy", "-f", "haproxy.cfg"}, config)
 }
 
