@@ -12,21 +12,41 @@ const whitespace = " \t\r"
 // input, or a crafted file could hide a value from the check.
 type parser struct {
 	rest string
+	// lengthAtEOF is the length of rest before the first byte that git takes for EOF, or 0.
+	lengthAtEOF int
 }
+
+var signedCharReplacer = strings.NewReplacer("\r\n", "\n", "\r\xff", "\r")
+
+// newParsers returns a parser for each way in which git reads the blob text. Where char is
+// signed, git takes the byte 0xFF for EOF: it drops one that follows a carriage return, and
+// otherwise reads a line feed and sets a flag, which only some states of its parser test.
+func newParsers(text string) []parser {
+	parsers := []parser{{rest: strings.ReplaceAll(strings.TrimPrefix(text, "\ufeff"), "\r\n", "\n")}}
+	if !strings.Contains(text, "\xff") {
+		return parsers
+	}
+	text = signedCharReplacer.Replace(text)
+	beforeEOF, _, _ := strings.Cut(text, "\xff")
+	return append(parsers, parser{rest: strings.ReplaceAll(text, "\xff", "\n"), lengthAtEOF: len(text) - len(beforeEOF)})
+}
+
+// isPastEOF reports whether git now accepts only variables with a key of one letter.
+func (p *parser) isPastEOF() bool { return len(p.rest) < p.lengthAtEOF }
 
 // parseVariables yields the full name ("section.subsection.key") and value of
 // each variable. Like git, it ends at the first syntax error.
-func parseVariables(text string) iter.Seq2[string, string] {
+func parseVariables(p parser) iter.Seq2[string, string] {
 	return func(yield func(name, value string) bool) {
-		p := parser{strings.ReplaceAll(strings.TrimPrefix(text, "\ufeff"), "\r\n", "\n")}
 		section, isValid := "", true
 		for isValid {
-			switch p.rest = strings.TrimLeft(p.rest, whitespace+"\n"); {
+			switch p.rest = strings.TrimLeft(p.rest, whitespace); {
 			case p.rest == "":
 				return
-			case p.skipByte('#') || p.skipByte(';'):
+			case strings.IndexByte("\n#;", p.rest[0]) >= 0:
 				p.skipLine()
-			case p.skipByte('['):
+				isValid = !p.isPastEOF()
+			case !p.isPastEOF() && p.skipByte('['):
 				section, isValid = p.readSection()
 			default:
 				var key, value string
@@ -90,7 +110,7 @@ func (p *parser) readSection() (section string, isValid bool) {
 }
 
 func (p *parser) readVariable() (key, value string, isValid bool) {
-	if key = p.readName("-"); key == "" || !isLetter(rune(key[0])) {
+	if key = p.readName("-"); key == "" || !isLetter(rune(key[0])) || p.isPastEOF() && len(key) > 1 {
 		return "", "", false
 	}
 	p.rest = strings.TrimLeft(p.rest, " \t")

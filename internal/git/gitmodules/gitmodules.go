@@ -23,15 +23,21 @@ var (
 	lineFeed   = regexp.MustCompile(`\n|%0[aA]`)
 	// hostReplacingURL matches a relative URL that overwrites the host of the superproject's URL.
 	hostReplacingURL = regexp.MustCompile(`^(\.[/\\])*\.\.[/\\](\.\.?[/\\])*[:/]`)
-	// curlURL captures the URL that git would pass to curl.
-	curlURL     = regexp.MustCompile(`(?s)^(?:(?:https?|ftps?)::(.*)|((?:https?|ftps?)://.*))`)
-	urlWithHost = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]*://(?:[^@/?#]*@)?([^:/?#]*)`)
 )
 
 // Validate returns an error that names the first dangerous setting of content.
 // A syntax error is accepted: it occurs in real histories, and git reads no further.
 func Validate(content []byte) error {
-	for variable, value := range parseVariables(string(content)) {
+	for _, p := range newParsers(string(content)) {
+		if err := validateVariables(p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func validateVariables(p parser) error {
+	for variable, value := range parseVariables(p) {
 		if len(variable) > maxVariableLength {
 			return fmt.Errorf("variable name %.80q exceeds the limit of %d bytes", variable, maxVariableLength)
 		}
@@ -61,20 +67,11 @@ func isDangerousValue(key, value string) bool {
 	switch key {
 	case "url":
 		return strings.HasPrefix(value, "-") || decodedURL.MatchString(value) && lineFeed.MatchString(value) ||
-			hostReplacingURL.MatchString(value) || isCurlURLWithoutHost(value)
+			hostReplacingURL.MatchString(value) || isInvalidCurlURL(value)
 	case "path":
 		return strings.HasPrefix(value, "-")
 	case "update":
 		return strings.HasPrefix(value, "!")
 	}
 	return false
-}
-
-func isCurlURLWithoutHost(url string) bool {
-	match := curlURL.FindStringSubmatch(url)
-	if match == nil {
-		return false
-	}
-	match = urlWithHost.FindStringSubmatch(match[1] + match[2])
-	return match == nil || match[1] == ""
 }

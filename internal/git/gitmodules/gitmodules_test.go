@@ -54,25 +54,80 @@ func generateFile(random *rand.Rand) string {
 	return file.String()
 }
 
-func TestRandomFilesGetTheVerdictOfGitFsck(t *testing.T) {
-	random, files := rand.New(rand.NewPCG(1, 1)), make([]string, 5000)
+// runFsck reports for each of files whether git fsck refuses it.
+func runFsck(t *testing.T, files []string) map[string]bool {
+	t.Helper()
 	var stream strings.Builder
-	for index := range files {
-		files[index] = generateFile(random)
-		fmt.Fprintf(&stream, "commit refs/heads/main\ncommitter C <c@example.com> 0 +0000\ndata 0\nM 644 inline .gitmodules\ndata %d\n%s\n", len(files[index]), files[index])
+	filesByID := map[string]string{}
+	for _, file := range files {
+		filesByID[object.SHA1.HashObject(object.TypeBlob, []byte(file)).String()] = file
+		fmt.Fprintf(&stream, "commit refs/heads/main\ncommitter C <c@example.com> 0 +0000\ndata 0\nM 644 inline .gitmodules\ndata %d\n%s\n", len(file), file)
 	}
 	git := gittest.InitGit(t, object.SHA1)
 	git.Run(t, stream.String(), "fast-import", "--quiet")
 	_, report, _ := git.TryRun(t, "", "fsck")
 	isRefused := map[string]bool{}
 	for _, match := range regexp.MustCompile(`error in blob (\w+): gitmodules`).FindAllStringSubmatch(report, -1) {
-		isRefused[match[1]] = true
+		isRefused[filesByID[match[1]]] = true
 	}
 	require.Greater(t, len(isRefused), 100)
+	return isRefused
+}
+
+func TestRandomFilesGetTheVerdictOfGitFsck(t *testing.T) {
+	random, files := rand.New(rand.NewPCG(1, 1)), make([]string, 5000)
+	for index := range files {
+		files[index] = generateFile(random)
+	}
+	isRefused := runFsck(t, files)
 
 	for _, file := range files {
-		id := object.SHA1.HashObject(object.TypeBlob, []byte(file))
-		require.Equal(t, isRefused[id.String()], gitmodules.Validate([]byte(file)) != nil, "%q", file)
+		require.Equal(t, isRefused[file], gitmodules.Validate([]byte(file)) != nil, "%q", file)
+	}
+}
+
+// The verdict of git depends on its version and on whether char is signed, so Validate may refuse more.
+func TestByte0xFFHidesNoSetting(t *testing.T) {
+	for _, file := range []string{
+		"\r\xff" + section + "url = -x", section + "url = \\\xff-x", "[submodule \"a.url\x00\"] k=x\xffk=-x", "# \xff\n" + section + "url = -x",
+	} {
+		assert.ErrorContains(t, gitmodules.Validate([]byte(file)), "submodule url", "%q", file)
+	}
+	assert.NoError(t, gitmodules.Validate([]byte("# \xff\n"+section+"path = \xff-a\nurl = ../a.git")))
+
+	random, files := rand.New(rand.NewPCG(2, 2)), make([]string, 5000)
+	for index := range files {
+		files[index] = generateFile(random)
+		for range 1 + random.IntN(2) {
+			offset := random.IntN(len(files[index]))
+			files[index] = files[index][:offset] + []string{"\xff", "\r\xff", "\\\xff"}[random.IntN(3)] + files[index][offset:]
+		}
+	}
+	for file := range runFsck(t, files) {
+		require.Error(t, gitmodules.Validate([]byte(file)), "%q", file)
+	}
+}
+
+func TestRandomURLsGetTheVerdictOfGitFsck(t *testing.T) {
+	const invalidPortFile = section + "url = https://example.com:acme/a.git"
+	assert.ErrorContains(t, gitmodules.Validate([]byte(invalidPortFile)), "submodule url")
+
+	schemes := []string{"https://", "https://host", "ftp://host/", "http::", "http::x+y://host"}
+	fragments := []string{"a", "_", ":", ":", "@", "/", "/", "/..", "/.", "%2e", "%2F", "%", "%0", "0", "80", "65535", "65536", "[", "]", "?", "#", " ", "~", "+", "é"}
+	random, files := rand.New(rand.NewPCG(3, 3)), []string{invalidPortFile}
+	for range 5000 {
+		parts := []string{schemes[random.IntN(len(schemes))]}
+		for range random.IntN(6) {
+			parts = append(parts, fragments[random.IntN(len(fragments))])
+		}
+		files = append(files, section+`url = "`+strings.Join(parts, "")+`"`)
+	}
+	isRefused := runFsck(t, files)
+
+	for _, file := range files {
+		if gitNormalizesURLs := isRefused[invalidPortFile]; gitNormalizesURLs || isRefused[file] {
+			require.Equal(t, isRefused[file], gitmodules.Validate([]byte(file)) != nil, "%q", file)
+		}
 	}
 }
 
