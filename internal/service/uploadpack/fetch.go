@@ -26,11 +26,11 @@ type fetch struct {
 }
 
 // needsFreshTags reports whether cached state may lack a tag that the client
-// expects in the pack. "git clone --single-branch" silently drops a listed tag
-// that the pack lacks, while "git fetch" asks again. Only a session that has
+// expects in the pack. "git clone --single-branch", libgit2 and go-git silently
+// drop a listed tag that the pack lacks. Only a session that has
 // itself listed the refs knows that its state has them: see journal/clone-results.md.
-func (s *session) needsFreshTags(request *fetchRequest, haveCount int) bool {
-	return request.includesTags && haveCount == 0 && !s.hasListedRefs
+func (s *session) needsFreshTags(request *fetchRequest) bool {
+	return request.includesTags && !s.hasListedRefs
 }
 
 // openFetch resolves the wants and shallow commits of request. Any object of

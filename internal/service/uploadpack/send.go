@@ -17,7 +17,7 @@ const maxClaimHoldTime = time.Second
 
 // sendPack ends a response with the pack of fetch.
 func (s *session) sendPack(ctx context.Context, fetch *fetch) error {
-	if s.needsFreshTags(fetch.request, len(fetch.query.Haves)) {
+	if s.needsFreshTags(fetch.request) {
 		if err := fetch.refreshState(ctx); err != nil {
 			return err
 		}
