@@ -11,6 +11,8 @@ const (
 	maxClockSkew = 30 * time.Second
 	// maxClockSampleAge discards the answers that a slow link or a pause has delayed.
 	maxClockSampleAge = 10 * time.Second
+	// maxSampleLag is how far a Date header may lag the store's clock: it has whole seconds, and servers cache it for one.
+	maxSampleLag = 2 * time.Second
 )
 
 // Clock is a wall clock that follows the store's, so that a machine with a wrong
@@ -18,19 +20,22 @@ const (
 // on expiry times. The zero value reads the system clock until the first sample.
 // See journal/clock-skew.md.
 type Clock struct {
-	sample atomic.Pointer[clockSample]
+	sample, firstSample atomic.Pointer[clockSample]
 }
 
 type clockSample struct {
 	storeTime time.Time
 	// takenAt has a monotonic reading, so a step of the system clock does not move the estimate.
 	takenAt time.Time
+	sentAt  time.Time
 }
 
 // AddSample records the storeTime in an answer to a request that was sent at sentAt.
 func (c *Clock) AddSample(storeTime, sentAt time.Time) {
 	if time.Since(sentAt) <= maxClockSampleAge {
-		c.sample.Store(&clockSample{storeTime: storeTime, takenAt: time.Now()})
+		sample := &clockSample{storeTime: storeTime, takenAt: time.Now(), sentAt: sentAt}
+		c.firstSample.CompareAndSwap(nil, sample)
+		c.sample.Store(sample)
 	}
 }
 
@@ -50,3 +55,17 @@ func (c *Clock) GetSkew() time.Duration {
 
 // ReadTime returns the system time, corrected by GetSkew.
 func (c *Clock) ReadTime() time.Time { return time.Now().Round(0).Add(-c.GetSkew()) }
+
+// GetStartTime returns the store's time at the first sampled request, or the zero time before that.
+// It uses the system clock only if that agrees with the last sample, and is otherwise an upper bound.
+func (c *Clock) GetStartTime() time.Time {
+	sample := c.sample.Load()
+	if sample == nil {
+		return time.Time{}
+	}
+	storeTimeAtSend := sample.storeTime.Add(maxSampleLag)
+	if sample.sentAt.Before(storeTimeAtSend) && !sample.takenAt.Before(sample.storeTime) {
+		storeTimeAtSend = sample.sentAt.Round(0)
+	}
+	return storeTimeAtSend.Add(-sample.sentAt.Sub(c.firstSample.Load().sentAt))
+}

@@ -26,3 +26,19 @@ func TestClockCorrectsOnlyALargeSkew(t *testing.T) {
 		})
 	}
 }
+
+func TestStartTimeIsNotBeforeTheFirstRequestOnTheStoreClock(t *testing.T) {
+	for _, skew := range []time.Duration{0, 20 * time.Second, -20 * time.Second, time.Hour, -time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			var clock objstore.Clock
+			assert.Zero(t, clock.GetStartTime())
+			time.Sleep(700 * time.Millisecond)
+			expected := time.Now().Add(-skew)
+			for range 3 {
+				clock.AddSample(time.Now().Add(-skew).Truncate(time.Second), time.Now())
+				assert.WithinRange(t, clock.GetStartTime(), expected, expected.Add(min(skew.Abs(), 2*time.Second)))
+				time.Sleep(time.Minute + 400*time.Millisecond)
+			}
+		})
+	}
+}

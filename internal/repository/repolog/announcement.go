@@ -44,6 +44,8 @@ type announcement struct {
 // announceOperation stores an upload, after which any instance may decide it. A crash
 // before the PUT leaves nothing; after it, an upload that is decided or collected.
 func (c *committer) announceOperation(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader, window uint64) (*announcement, error) {
+	applied := c.reader.getState()
+	operation.Anchor = new(repostate.NewAnchor(applied.Slot, applied.Stamp))
 	body := newUploadBody(storedPack, c.client.encodeManifest(&operation))
 	hash, err := hashContent(body)
 	if err != nil {

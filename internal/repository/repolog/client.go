@@ -37,6 +37,9 @@ type Options struct {
 	RandomSeed *[32]byte
 	// ReadWallClock gives the timestamps of slots and the age of uploads, so it should follow the store's clock. Nil selects time.Now.
 	ReadWallClock func() time.Time
+	// GetStartTime gives the start of the process on the store's clock. Older uploads may come
+	// from a backup, so the client leaves them to their authors. Nil selects the zero time.
+	GetStartTime func() time.Time
 	// OnSlotWon is called for each slot that this client wrote, with the state after it.
 	OnSlotWon func(name reponame.Name, record *repostate.Record, state *repostate.State)
 	// OnResult is called with the result of each operation that this client submitted, whoever wrote its slot.
@@ -71,6 +74,9 @@ func NewClient(store objstore.Store, options Options) *Client {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.ReadWallClock == nil {
 		options.ReadWallClock = time.Now
+	}
+	if options.GetStartTime == nil {
+		options.GetStartTime = func() time.Time { return time.Time{} }
 	}
 	if options.RandomSeed == nil {
 		options.RandomSeed = new([32]byte)

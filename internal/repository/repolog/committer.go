@@ -61,7 +61,7 @@ func (c *committer) startCommitterLocked() {
 func (c *committer) runCommitter(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	driver := &driver{committer: c, queue: newUploadQueue()}
+	driver := &driver{committer: c, queue: newUploadQueue(c.reader)}
 	failureCount, failedSlot := 0, uint64(0)
 	for c.continueCommitting() {
 		err := driver.runPolicy(ctx)

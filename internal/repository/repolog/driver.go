@@ -166,7 +166,7 @@ func (d *driver) startManifestReads(ctx context.Context) {
 	for _, candidate := range d.queue.beginReads() {
 		d.client.startTask(func(context.Context) {
 			startedAt := time.Now()
-			proposal, err := d.client.readProposal(ctx, candidate)
+			proposal, err := d.reader.adoptUpload(ctx, candidate)
 			if isUnreadable(err) {
 				d.client.options.Logger.WarnContext(ctx, "skipping unreadable upload", "error", err)
 			}

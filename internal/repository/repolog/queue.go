@@ -2,6 +2,7 @@ package repolog
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -15,7 +16,9 @@ const maxConcurrentManifestReads = 256
 
 // uploadQueue holds the uploads of other instances, from their listing to their verdict.
 type uploadQueue struct {
-	state *repostate.State
+	// adoptFromKey returns false for an upload that needs a read.
+	adoptFromKey func(listedUpload) (repostate.Proposal, bool)
+	state        *repostate.State
 	// found holds the expiry of each upload that was added, until its window closes.
 	found map[repostate.UploadID]uint64
 	// unread is ordered by expiry. Its reads have not begun.
@@ -27,8 +30,8 @@ type uploadQueue struct {
 	readDuration time.Duration
 }
 
-func newUploadQueue() uploadQueue {
-	return uploadQueue{state: &repostate.State{}, found: map[repostate.UploadID]uint64{}}
+func newUploadQueue(reader *Reader) uploadQueue {
+	return uploadQueue{adoptFromKey: reader.adoptFromKey, state: &repostate.State{}, found: map[repostate.UploadID]uint64{}}
 }
 
 // advanceTo removes the uploads that state has decided or expired.
@@ -50,7 +53,7 @@ func (q *uploadQueue) addUploads(candidates []listedUpload) (count int) {
 		}
 		count++
 		q.found[candidate.window.ID] = candidate.window.Expiry
-		if proposal, err := candidate.decodeInlineProposal(); err == nil {
+		if proposal, isAdopted := q.adoptFromKey(candidate); isAdopted {
 			q.ready = append(q.ready, proposal)
 		} else {
 			q.unread = append(q.unread, candidate)
@@ -76,7 +79,7 @@ func (q *uploadQueue) endRead(candidate listedUpload, proposal repostate.Proposa
 	q.reading = slices.DeleteFunc(q.reading, func(window repostate.UploadWindow) bool { return window == candidate.window })
 	if err == nil && q.state.NeedsDecision(candidate.window) {
 		q.ready = append(q.ready, proposal)
-	} else if err != nil && !isUnreadable(err) {
+	} else if err != nil && !isUnreadable(err) && !errors.Is(err, errForeignHistory) {
 		delete(q.found, candidate.window.ID)
 	}
 }

@@ -40,6 +40,7 @@ type Reader struct {
 	// unapplied holds the records that arrived before their predecessors.
 	unapplied    map[uint64]*repostate.Record
 	recentPushes recentPushes
+	anchors      anchorCache
 	// recordsDuringReload holds the records that were applied while isReloading.
 	recordsDuringReload []*repostate.Record
 	isReloading         bool
@@ -74,6 +75,7 @@ func newReader(client *Client, name reponame.Name, listener slotListener) *Reade
 		position:     position{state: &repostate.State{}},
 		changed:      make(chan struct{}),
 		unapplied:    map[uint64]*repostate.Record{},
+		anchors:      anchorCache{},
 	}
 	r.tail.reader = r
 	return r
@@ -263,6 +265,7 @@ func (r *Reader) applyRecordsAndUnlock() (missing []*repostate.RefBlock) {
 // inside the bounds that the local clock gives, so that clock skew costs little.
 func (r *Reader) setStateLocked(state *repostate.State, slotInterval time.Duration) {
 	r.position.raiseHead(state.Slot)
+	r.anchors.addAnchor(repostate.NewAnchor(state.Slot, state.Stamp))
 	if r.position.state.Slot > 0 && state.Floor > r.position.state.Floor {
 		r.position.floorRaisedAt = time.Now()
 	}

@@ -218,7 +218,7 @@ func TestCombinerReadsAManifestLargerThanItsFirstRead(t *testing.T) {
 		result, err := submitPush(t.Context(), log, updates...)
 		require.NoError(t, err)
 		upload, _ := keys.ParseUploadKey(result.UploadKey)
-		proposal, err := log.client.readProposal(t.Context(), newListedUpload(result.UploadKey, upload))
+		proposal, err := log.adoptUpload(t.Context(), newListedUpload(result.UploadKey, upload))
 		require.NoError(t, err)
 		assert.Equal(t, updates, proposal.Operation.Push.Updates)
 		assert.Equal(t, result.Pack, proposal.Operation.Pack)

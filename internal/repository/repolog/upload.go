@@ -64,29 +64,31 @@ func (c *Client) encodeInlineManifest(operation *repostate.Operation, hasPack bo
 
 // newProposal returns what every instance proposes for the upload, whose manifest holds operation.
 func (u listedUpload) newProposal(operation *repostate.Operation) repostate.Proposal {
+	proposed := new(*operation)
 	if u.hasPack {
-		operation = withPackKey(*operation, u.key, u.window.Base)
+		proposed = withPackKey(*operation, u.key, u.window.Base)
 	}
-	return repostate.Proposal{UploadWindow: u.window, Operation: operation}
+	proposed.Anchor = nil
+	return repostate.Proposal{UploadWindow: u.window, Operation: proposed}
 }
 
 var errUndescribedPack = fmt.Errorf("%w: manifest does not describe the upload's pack", repostate.ErrDamaged)
 
-// decodeInlineProposal fails unless the upload's key holds its manifest.
-func (u listedUpload) decodeInlineProposal() (repostate.Proposal, error) {
+// decodeInlineOperation fails unless the upload's key holds its manifest.
+func (u listedUpload) decodeInlineOperation() (*repostate.Operation, error) {
 	_, manifest := keys.CutManifest(u.key)
 	operation, err := repostate.DecodeInlineManifest(manifest)
 	if err != nil || u.hasPack && operation.Pack == nil {
-		return repostate.Proposal{}, cmp.Or(err, errUndescribedPack)
+		return nil, cmp.Or(err, errUndescribedPack)
 	}
-	return u.newProposal(operation), nil
+	return operation, nil
 }
 
-// readProposal reads the manifest of another instance's upload.
-func (c *Client) readProposal(ctx context.Context, listed listedUpload) (repostate.Proposal, error) {
+// readOperation reads the manifest of another instance's upload.
+func (c *Client) readOperation(ctx context.Context, listed listedUpload) (*repostate.Operation, error) {
 	ctx, leaveQueue, err := c.manifestReads.Enter(ctx, listed.key, suffixReadSize)
 	if err != nil {
-		return repostate.Proposal{}, err
+		return nil, err
 	}
 	defer leaveQueue()
 	suffix, err := c.unmeteredStore.Get(ctx, listed.key, objstore.Range{Offset: -suffixReadSize})
@@ -94,16 +96,16 @@ func (c *Client) readProposal(ctx context.Context, listed listedUpload) (reposta
 		suffix, err = c.unmeteredStore.Get(ctx, listed.key, objstore.Range{Offset: -int64(length)})
 	}
 	if err != nil {
-		return repostate.Proposal{}, err
+		return nil, err
 	}
 	manifest, err := parseUploadSuffix(suffix, listed.hasPack)
 	if err != nil {
-		return repostate.Proposal{}, fmt.Errorf("read manifest of %s: %w", listed.key, err)
+		return nil, fmt.Errorf("read manifest of %s: %w", listed.key, err)
 	}
-	return listed.newProposal(manifest.Operation), nil
+	return manifest.Operation, nil
 }
 
-// isUnreadable reports whether readProposal will always fail with err.
+// isUnreadable reports whether readOperation will always fail with err.
 func isUnreadable(err error) bool {
 	return errors.Is(err, repostate.ErrDamaged) || errors.Is(err, repostate.ErrUnknownVersion)
 }

@@ -57,11 +57,11 @@ func parseUndecidedUploads(objects []objstore.ObjectInfo, state *repostate.State
 	return listed
 }
 
-// selectCandidates returns the uploads among objects that are not decided, expired or abandoned.
+// selectCandidates returns the uploads among objects that are not decided, expired, abandoned or older than the process.
 func (c *committer) selectCandidates(objects []objstore.ObjectInfo) []listedUpload {
-	now := c.client.options.ReadWallClock()
+	now, startSecond := c.client.options.ReadWallClock(), c.client.getStartSecond()
 	return slices.DeleteFunc(parseUndecidedUploads(objects, c.reader.getState()), func(candidate listedUpload) bool {
-		return now.Sub(candidate.storedAt) > maxAnnouncementAge
+		return now.Sub(candidate.storedAt) > maxAnnouncementAge || candidate.storedAt.Before(startSecond)
 	})
 }
 
@@ -82,8 +82,11 @@ func (l *Log) ReadProposals(ctx context.Context, state *repostate.State, lastSlo
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentReads)
 	for index, candidate := range listed {
-		group.Go(func() (err error) {
-			proposals[index], err = l.client.readProposal(ctx, candidate)
+		group.Go(func() error {
+			operation, err := l.client.readOperation(ctx, candidate)
+			if err == nil {
+				proposals[index] = candidate.newProposal(operation)
+			}
 			return err
 		})
 	}

@@ -54,7 +54,12 @@ func DecodeInlineManifest(data []byte) (*Operation, error) {
 // isInPackKey reports whether the key of the operation's pack holds the operation.
 func (o *Operation) isInPackKey() bool {
 	_, _, manifest := splitKey(o.Pack.Key)
-	return manifest != nil && bytes.Equal(manifest, EncodeInlineManifest(o, true))
+	inline, err := DecodeInlineManifest(manifest)
+	if err != nil {
+		return false
+	}
+	inline.Anchor = nil
+	return bytes.Equal(EncodeInlineManifest(inline, true), EncodeInlineManifest(o, true))
 }
 
 func (w *fieldWriter) writeInlinePush(decision *Decision) {
@@ -72,5 +77,5 @@ func (r *fieldReader) readInlinePush(decision *Decision) {
 		return
 	}
 	operation.Pack.Key, operation.Pack.Base = keys.InsertManifest(shortKey, manifest), r.readInteger(math.MaxUint64)
-	decision.Operation = operation
+	decision.Operation, operation.Anchor = operation, nil
 }

@@ -23,6 +23,8 @@ type Operation struct {
 	IsVersion1 bool `cbor:"17,keyasint,omitempty"`
 	// Merges is set on a Push of one ref that decides merge requests.
 	Merges *MergeBatch `cbor:"40,keyasint,omitempty"`
+	// Anchor names the last slot that the uploader had applied. Only manifests have one, and no rule reads it.
+	Anchor *Anchor `cbor:"0,keyasint,omitempty"`
 
 	Push            *Push            `cbor:"4,keyasint,omitempty"`
 	Replace         *Replace         `cbor:"5,keyasint,omitempty"`

@@ -1,0 +1,105 @@
+package repolog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// A combiner adopts the uploads of other instances: it proposes them. A restored bucket, or one that has lost
+// slots, also holds uploads that rely on slots, packs or other logs which it lacks, and those must never
+// be adopted. Refusing an upload is always safe: a live author commits it itself.
+// See journal/bug-restore-commits-dependent-push.md.
+
+// anchorCacheSize covers the validation of a push on a busy log. An older anchor costs a slot read.
+const anchorCacheSize = 128
+
+var errForeignHistory = errors.New("the upload belongs to another history of the log")
+
+// anchorCache holds the anchors of recent slots by their number modulo its size.
+type anchorCache map[uint64]repostate.Anchor
+
+func (c anchorCache) addAnchor(anchor repostate.Anchor) { c[anchor.Slot%anchorCacheSize] = anchor }
+
+// findAnchor returns the anchor of slot if it is cached.
+func (r *Reader) findAnchor(slot uint64) (anchor repostate.Anchor, isCached bool) {
+	if slot == 0 {
+		return repostate.NewAnchor(0, repostate.Stamp{}), true
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	anchor = r.anchors[slot%anchorCacheSize]
+	return anchor, anchor.Slot == slot
+}
+
+// loadAnchor returns the anchor of slot, or objstore.ErrNotFound.
+func (r *Reader) loadAnchor(slot uint64) (repostate.Anchor, error) {
+	if anchor, isCached := r.findAnchor(slot); isCached {
+		return anchor, nil
+	}
+	record, err, _ := r.reads.Do(fmt.Sprint("anchor ", slot), func() (any, error) { return r.ReadRecord(r.client.ctx, slot) })
+	if err != nil {
+		return repostate.Anchor{}, err
+	}
+	anchor := repostate.NewAnchor(slot, record.(*repostate.Record).Stamp)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.anchors.addAnchor(anchor)
+	return anchor, nil
+}
+
+// adoptFromKey returns the proposal for listed if that is adoptable, and no store request is needed to show it.
+func (r *Reader) adoptFromKey(listed listedUpload) (repostate.Proposal, bool) {
+	operation, err := listed.decodeInlineOperation()
+	if err != nil || r.client.mayBeRestored(listed, operation) {
+		return repostate.Proposal{}, false
+	}
+	if operation.Anchor != nil {
+		if anchor, _ := r.findAnchor(operation.Anchor.Slot); anchor != *operation.Anchor {
+			return repostate.Proposal{}, false
+		}
+	}
+	return listed.newProposal(operation), true
+}
+
+// adoptUpload returns the proposal for listed, or errForeignHistory.
+func (r *Reader) adoptUpload(ctx context.Context, listed listedUpload) (repostate.Proposal, error) {
+	operation, err := listed.decodeInlineOperation()
+	if err != nil {
+		if operation, err = r.client.readOperation(ctx, listed); err != nil {
+			return repostate.Proposal{}, err
+		}
+	}
+	if r.client.mayBeRestored(listed, operation) {
+		return repostate.Proposal{}, errForeignHistory
+	}
+	return listed.newProposal(operation), r.checkAnchor(operation.Anchor)
+}
+
+// checkAnchor returns errForeignHistory unless the log has the slot of expected. Earlier releases wrote no anchor.
+func (r *Reader) checkAnchor(expected *repostate.Anchor) error {
+	if expected == nil {
+		return nil
+	}
+	actual, err := r.loadAnchor(expected.Slot)
+	if errors.Is(err, objstore.ErrNotFound) || err == nil && actual != *expected {
+		return errForeignHistory
+	}
+	return err
+}
+
+// getStartSecond returns Options.GetStartTime at the precision of S3's listings.
+func (c *Client) getStartSecond() time.Time { return c.options.GetStartTime().Truncate(time.Second) }
+
+// mayBeRestored reports whether listed may have been stored before the process started, as every upload of a backup is.
+// Within the start second, it exempts the pushes that rely on nothing but their upload and their anchor.
+func (c *Client) mayBeRestored(listed listedUpload, operation *repostate.Operation) bool {
+	if operation.Anchor != nil && operation.Push != nil && listed.hasPack == (operation.Pack != nil) {
+		return listed.storedAt.Before(c.getStartSecond())
+	}
+	return listed.storedAt.Before(c.options.GetStartTime())
+}
