@@ -114,6 +114,7 @@ func (h *hedger) sendTimed(ctx context.Context, send Sender) (Response, error) {
 	if isConclusive(err) {
 		h.recordLatency(time.Since(start))
 	}
+	reportFailure(ctx, err)
 	return response, err
 }
 

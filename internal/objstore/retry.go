@@ -47,6 +47,20 @@ func WithRetryCondition(ctx context.Context, shouldRetry func(error) bool) conte
 	return context.WithValue(ctx, retryConditionKey{}, shouldRetry)
 }
 
+type failureHookKey struct{}
+
+// WithFailureHook returns a context whose requests pass the ErrTransient of
+// each attempt to onFailure at least once, even if a retry or a hedge succeeds.
+func WithFailureHook(ctx context.Context, onFailure func(error)) context.Context {
+	return context.WithValue(ctx, failureHookKey{}, onFailure)
+}
+
+func reportFailure(ctx context.Context, err error) {
+	if onFailure, isSet := ctx.Value(failureHookKey{}).(func(error)); isSet && errors.Is(err, ErrTransient) {
+		onFailure(err)
+	}
+}
+
 // Wrap returns a Store that retries the requests of store.
 func (r *Retrier) Wrap(store Store) Store {
 	return Intercept(store, func(ctx context.Context, _ Request, send Sender) (response Response, err error) {
@@ -62,7 +76,7 @@ func (r *Retrier) Wrap(store Store) Store {
 // ErrUnavailable once the retry period has ended.
 func (r *Retrier) Run(ctx context.Context, attempt func(context.Context) error) error {
 	err := attempt(ctx)
-	if !r.recordResult(err) {
+	if !r.recordResult(ctx, err) {
 		return err
 	}
 	firstFailureAt := time.Now()
@@ -77,7 +91,7 @@ func (r *Retrier) Run(ctx context.Context, attempt func(context.Context) error) 
 		if !r.admitRetry() {
 			continue
 		}
-		if err = attempt(retryContext); !r.recordResult(err) {
+		if err = attempt(retryContext); !r.recordResult(ctx, err) {
 			return err
 		}
 	}
@@ -100,8 +114,9 @@ func (r *Retrier) drawJitter(limit time.Duration) time.Duration {
 }
 
 // recordResult updates the outage detector and reports whether err is transient.
-func (r *Retrier) recordResult(err error) bool {
+func (r *Retrier) recordResult(ctx context.Context, err error) bool {
 	transient := errors.Is(err, ErrTransient)
+	reportFailure(ctx, err)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if isConclusive(err) || errors.Is(err, ErrCongested) {

@@ -143,7 +143,14 @@ func (c *committer) awaitVerdict(ctx context.Context, announced *announcement) (
 		c.resolveLocked(announced, Result{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, context.Cause(ctx)))
 		c.mutex.Unlock()
 	}
-	return announced.result, announced.err
+	if announced.err != nil {
+		return Result{}, announced.err
+	}
+	// A verdict that follows a lost slot is not in the log.
+	if err := c.reader.confirmSuspectSlots(ctx); err != nil {
+		return Result{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+	return announced.result, nil
 }
 
 // resolveLocked ends the wait of announced, unless it has ended.

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -54,6 +55,8 @@ type Client struct {
 	store, unmeteredStore objstore.Store
 	options               Options
 	latency               latencyMeter
+	// interruptionCount only rises. See countInterruptions.
+	interruptionCount atomic.Uint64
 	// uploadWrites and manifestReads wait while the store throttles them.
 	uploadWrites, manifestReads objstore.Queue
 
@@ -82,8 +85,9 @@ func NewClient(store objstore.Store, options Options) *Client {
 		options.RandomSeed = new([32]byte)
 		_, _ = cryptorand.Read(options.RandomSeed[:]) // It never returns an error.
 	}
-	client := &Client{unmeteredStore: store, options: options, random: rand.NewChaCha8(*options.RandomSeed)}
-	client.store = client.latency.wrapStore(store)
+	client := &Client{options: options, random: rand.NewChaCha8(*options.RandomSeed)}
+	client.unmeteredStore = client.countInterruptions(store)
+	client.store = client.latency.wrapStore(client.unmeteredStore)
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	return client
 }

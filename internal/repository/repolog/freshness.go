@@ -101,7 +101,11 @@ func (c *Cursor) readState(ctx context.Context, freshness Freshness) (*repostate
 		current, err := r.waitForPosition(ctx, r.hasRecentState)
 		return current.state, err
 	default:
-		return c.readStateSince(ctx, c.startedAt)
+		state, err := c.readStateSince(ctx, c.startedAt)
+		if err != nil {
+			return state, err
+		}
+		return state, r.confirmSuspectSlots(ctx)
 	}
 }
 

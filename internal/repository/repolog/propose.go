@@ -58,8 +58,12 @@ func (c *committer) proposeSlot(ctx context.Context, state *repostate.State, pro
 
 // createSlot sends one request, and applies record if that succeeds. It returns false and nil if the slot exists.
 func (c *committer) createSlot(ctx context.Context, state *repostate.State, record *repostate.Record, encoded []byte) (isWon bool, err error) {
+	known, _ := c.reader.watchPosition()
+	c.reader.suspectAfterSlowRequest(state, known.getLastContactTime())
 	sentAt := time.Now()
-	err = c.reader.store.Create(ctx, keys.GetSlotKey(c.reader.name, record.Slot), encoded)
+	err = c.reader.writeOnConfirmedSlots(ctx, func(ctx context.Context) error {
+		return c.reader.store.Create(ctx, keys.GetSlotKey(c.reader.name, record.Slot), encoded)
+	})
 	c.reader.suspectAfterSlowRequest(state, sentAt)
 	switch {
 	case err == nil:

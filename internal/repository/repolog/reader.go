@@ -67,9 +67,8 @@ type slotListener interface {
 }
 
 func newReader(client *Client, name reponame.Name, listener slotListener) *Reader {
-	guard := &rollbackGuard{}
 	r := &Reader{
-		client: client, name: name, store: guard.wrapStore(client.store), guard: guard, listener: listener,
+		client: client, name: name, guard: &rollbackGuard{}, listener: listener,
 		reloadPermit: semaphore.NewWeighted(1),
 		syncPermits:  make(chan struct{}, maxConcurrentRounds),
 		position:     position{state: &repostate.State{}},
@@ -77,7 +76,8 @@ func newReader(client *Client, name reponame.Name, listener slotListener) *Reade
 		unapplied:    map[uint64]*repostate.Record{},
 		anchors:      anchorCache{},
 	}
-	r.tail.reader = r
+	r.tail.reader, r.store = r, r.guardStore(client.store)
+	r.guard.confirmedCount.Store(client.interruptionCount.Load())
 	return r
 }
 
@@ -115,6 +115,14 @@ func (p *position) raiseHead(slot uint64) {
 // hasRecentHead reports whether head was the newest slot within maxAge. A paced slot was that when it was written.
 func (p *position) hasRecentHead(maxAge time.Duration) bool {
 	return time.Since(p.freshAt) < maxAge || p.isPaced() && time.Since(p.writtenAt) < maxAge
+}
+
+// getLastContactTime returns an instant after which the store has answered a request on the log.
+func (p *position) getLastContactTime() time.Time {
+	if p.writtenAt.After(p.freshAt) {
+		return p.writtenAt
+	}
+	return p.freshAt
 }
 
 // isCurrentSince reports whether state holds every slot that was created up to instant.

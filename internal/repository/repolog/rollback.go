@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -15,16 +16,20 @@ import (
 )
 
 // A store that loses acknowledged writes, or is restored from a backup, rolls the log back under
-// a warm Reader, which would then serve refs that the bucket lacks. Such a store was unreachable
-// for longer than maxProbeAge. So the last slot that was applied before each gap of that
-// length is suspect until it has been read again. See journal/lost-slots.md.
+// a warm Reader, which would then serve refs that the bucket lacks. Such a store has failed a request,
+// or got none for longer than maxProbeAge. So the last slot that was applied before each interruption
+// or gap of that length is suspect until it has been read again. See journal/lost-slots.md.
 
 // rollbackGuard tracks the suspect slots of a Reader, and fails all its requests once one is lost.
 type rollbackGuard struct {
+	// interruptionCount is the Client's count when it last made a slot suspect, and
+	// confirmedCount its count at the start of the last complete confirmation.
+	interruptionCount, confirmedCount atomic.Uint64
+
 	mutex sync.Mutex
 	// suspects is ordered oldest first. Only a confirmation removes an entry.
-	suspects []appliedSlot
-	// lastSuspectSlot keeps a slot from being checked twice.
+	suspects []suspectSlot
+	// lastSuspectSlot keeps a slot from being checked after every gap.
 	lastSuspectSlot uint64
 	err             error
 }
@@ -35,18 +40,25 @@ type appliedSlot struct {
 	stamp repostate.Stamp
 }
 
+// suspectSlot needs a read that is sent after interruptionCount interruptions.
+type suspectSlot struct {
+	appliedSlot
+	interruptionCount uint64
+}
+
 func getAppliedSlot(state *repostate.State) appliedSlot {
 	return appliedSlot{slot: state.Slot, stamp: state.Stamp}
 }
 
-// wrapStore returns a store that sends no request and passes no reply after a rollback was detected.
-func (g *rollbackGuard) wrapStore(store objstore.Store) objstore.Store {
+// guardStore returns a store that sends no request and passes no reply after a rollback was detected.
+func (r *Reader) guardStore(store objstore.Store) objstore.Store {
 	return objstore.Intercept(store, func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
-		if err := g.getError(); err != nil {
+		if err := r.guard.getError(); err != nil {
 			return objstore.Response{}, err
 		}
 		response, err := send(ctx)
-		return response, cmp.Or(g.getError(), err)
+		r.suspectAfterInterruption() // The reply may be a slot of another history.
+		return response, cmp.Or(r.guard.getError(), err)
 	})
 }
 
@@ -66,17 +78,31 @@ func (g *rollbackGuard) addSuspect(state *repostate.State) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if state.Slot > g.lastSuspectSlot {
-		g.suspects, g.lastSuspectSlot = append(g.suspects, getAppliedSlot(state)), state.Slot
+		g.appendSuspectLocked(state, 0)
 	}
 }
 
-func (g *rollbackGuard) removeSuspect(confirmed appliedSlot) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.suspects = slices.DeleteFunc(g.suspects, func(suspect appliedSlot) bool { return suspect == confirmed })
+func (g *rollbackGuard) appendSuspectLocked(state *repostate.State, interruptionCount uint64) {
+	if state.Slot == 0 {
+		return
+	}
+	added := suspectSlot{getAppliedSlot(state), interruptionCount}
+	g.suspects = append(slices.DeleteFunc(g.suspects, added.supersedes), added)
+	g.lastSuspectSlot = max(g.lastSuspectSlot, state.Slot)
 }
 
-func (g *rollbackGuard) listSuspects() []appliedSlot {
+// supersedes reports whether a confirmation of s also confirms other.
+func (s suspectSlot) supersedes(other suspectSlot) bool {
+	return s.appliedSlot == other.appliedSlot && s.interruptionCount >= other.interruptionCount
+}
+
+func (g *rollbackGuard) removeSuspect(confirmed suspectSlot) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.suspects = slices.DeleteFunc(g.suspects, confirmed.supersedes)
+}
+
+func (g *rollbackGuard) listSuspects() []suspectSlot {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return slices.Clone(g.suspects)
@@ -96,7 +122,7 @@ func (r *Reader) suspectAfterSlowRequest(state *repostate.State, sentAt time.Tim
 // for the outcome, unless its listing already shows that slot's content.
 func (r *Reader) startRollbackCheck(known position) (awaitConfirmation func(logListing) error) {
 	r.suspectAfterSlowRequest(known.state, known.freshAt)
-	result := make(chan error, 1)
+	result, interruptionCount := make(chan error, 1), r.client.interruptionCount.Load()
 	r.client.startTask(func(ctx context.Context) { result <- r.confirmSuspectSlots(ctx) })
 	awaitResult, applied := sync.OnceValue(func() error { return <-result }), getAppliedSlot(known.state)
 	return func(listing logListing) error {
@@ -104,20 +130,49 @@ func (r *Reader) startRollbackCheck(known position) (awaitConfirmation func(logL
 		if !repostate.HasStamp(frame, applied.slot, applied.stamp) || !listing.newestSlot.HasContent(frame) {
 			return awaitResult()
 		}
-		r.guard.removeSuspect(applied)
+		r.guard.removeSuspect(suspectSlot{applied, interruptionCount})
 		return r.guard.getError()
 	}
 }
 
 // confirmSuspectSlots returns nil only if the store still has every suspect slot.
 func (r *Reader) confirmSuspectSlots(ctx context.Context) error {
-	for _, suspect := range r.guard.listSuspects() {
-		_, err, _ := r.reads.Do(fmt.Sprint("confirm ", suspect.slot), func() (any, error) { return nil, r.confirmSlot(r.client.ctx, suspect) })
-		if err != nil {
+	interruptionCount := r.client.interruptionCount.Load()
+	r.suspectAfterInterruption()
+	suspects := r.guard.listSuspects()
+	for _, suspect := range suspects {
+		if err := r.confirmSuspect(ctx, suspect); err != nil {
 			return err
 		}
 	}
-	return ctx.Err()
+	if interruptionCount > r.guard.confirmedCount.Load() {
+		// A reply from before the interruption may have been applied after it.
+		newest := suspectSlot{getAppliedSlot(r.getState()), interruptionCount}
+		if newest.slot > 0 && !slices.Contains(suspects, newest) {
+			if err := r.confirmSuspect(ctx, newest); err != nil {
+				return err
+			}
+		}
+		r.guard.confirmedCount.Store(interruptionCount)
+	}
+	return r.guard.getError()
+}
+
+// confirmSuspect is confirmSlot, but concurrent callers share its request.
+func (r *Reader) confirmSuspect(ctx context.Context, suspect suspectSlot) error {
+	results := r.reads.DoChan(fmt.Sprint("confirm ", suspect.slot, suspect.interruptionCount), func() (any, error) {
+		err := r.confirmSlot(r.client.ctx, suspect.appliedSlot)
+		if err == nil {
+			r.guard.removeSuspect(suspect)
+		}
+		return nil, err
+	})
+	select {
+	case result := <-results:
+		return result.Err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 // confirmSlot reads an applied slot again, and compares its stamp.
@@ -127,7 +182,6 @@ func (r *Reader) confirmSlot(ctx context.Context, applied appliedSlot) error {
 		return err
 	}
 	if isStored {
-		r.guard.removeSuspect(applied)
 		return nil
 	}
 	r.client.options.Logger.ErrorContext(ctx, "the store has lost an acknowledged slot", "repository", r.name, "slot", applied.slot)

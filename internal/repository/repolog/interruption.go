@@ -1,0 +1,53 @@
+package repolog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/veltrane/packlog/internal/objstore"
+)
+
+// An interruption is a failed attempt of a store request of any log of the Client. The store may have
+// restarted then, however briefly. See journal/bug-lost-slot-then-retried-write.md.
+
+// countInterruptions returns a store whose failed attempts raise interruptionCount. A store that throttles is running.
+func (c *Client) countInterruptions(store objstore.Store) objstore.Store {
+	handleFailure := func(err error) {
+		if errors.Is(err, objstore.ErrTransient) && !errors.Is(err, objstore.ErrThrottled) {
+			c.interruptionCount.Add(1)
+		}
+	}
+	return objstore.Intercept(store, func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		return send(objstore.WithFailureHook(ctx, handleFailure))
+	})
+}
+
+// suspectAfterInterruption makes the last applied slot suspect, once for each value of interruptionCount.
+func (r *Reader) suspectAfterInterruption() {
+	count, g := r.client.interruptionCount.Load(), r.guard
+	if count == g.interruptionCount.Load() {
+		return
+	}
+	state := r.getState()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if count > g.interruptionCount.Load() {
+		g.appendSuspectLocked(state, count)
+		g.interruptionCount.Store(count)
+	}
+}
+
+// writeOnConfirmedSlots calls write, which stores an object that follows from the applied slots, and returns its
+// error. Before each attempt it confirms the suspect slots: the object would turn their loss into a gap, or hide it.
+func (r *Reader) writeOnConfirmedSlots(ctx context.Context, write func(context.Context) error) error {
+	confirmErr := r.confirmSuspectSlots(ctx)
+	if confirmErr != nil {
+		return confirmErr
+	}
+	err := write(objstore.WithRetryCondition(ctx, func(error) bool {
+		confirmErr = r.confirmSuspectSlots(ctx)
+		return confirmErr == nil
+	}))
+	return cmp.Or(confirmErr, err)
+}

@@ -1,0 +1,103 @@
+package repolog
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/objstore/storetest"
+	"github.com/veltrane/packlog/internal/repository/keys"
+)
+
+// newRestartingStore returns a store with retries. In place of the first attempt that isTrigger selects, it calls restartStore and fails.
+func newRestartingStore(memory objstore.Store, isTrigger func(objstore.Request) bool, restartStore func()) objstore.Store {
+	var hasRestarted atomic.Bool
+	restarting := objstore.Intercept(memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		if !isTrigger(request) || hasRestarted.Swap(true) {
+			return send(ctx)
+		}
+		restartStore()
+		return objstore.Response{}, objstore.ErrTransient
+	})
+	return new(objstore.Retrier).Wrap(storetest.NewRecorder(restarting, testLatency))
+}
+
+func TestPushAcrossABriefRestartConfirmsThePrecedingSlot(t *testing.T) {
+	for _, kind := range []objstore.Kind{objstore.KindPut, objstore.KindCreate} {
+		for _, outcome := range []string{"kept", "lost", "replaced"} {
+			t.Run(fmt.Sprint(kind, " ", outcome), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					memory := objstore.NewMemory()
+					var isArmed atomic.Bool
+					log := openLog(t, newRestartingStore(memory, func(request objstore.Request) bool { return isArmed.Load() && request.Kind == kind }, func() {
+						if outcome != "kept" {
+							assert.NoError(t, memory.Delete(t.Context(), keys.GetSlotKey(testRepository, 3)))
+						}
+						if outcome == "replaced" {
+							createBranches(t, openLog(t, memory, Options{Strategy: Group}), 4, 4)
+						}
+					}), Options{})
+					createBranches(t, log, 1, 3)
+					isArmed.Store(true)
+
+					_, err := submitPush(t.Context(), log, newBranchUpdate(4, object.ID{}, newID("conflicting")))
+					if outcome == "kept" {
+						require.NoError(t, err)
+						return
+					}
+					require.ErrorIs(t, err, ErrOutcomeUnknown)
+					require.ErrorContains(t, err, "lost slot 3")
+					assert.NotContains(t, listKeys(t, memory, keys.LogRoot), keys.GetSlotKey(testRepository, 4))
+				})
+			})
+		}
+	}
+}
+
+func TestVerdictOfASlowSlotWriteWaitsForThePrecedingSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, _ := newHistory(t, 3)
+		log, _ := openRecordedLog(t, interceptOnce(memory, objstore.KindCreate, func(send func() error) error {
+			time.Sleep(3 * time.Second)
+			assert.NoError(t, memory.Delete(t.Context(), keys.GetSlotKey(testRepository, 3)))
+			return send()
+		}))
+		_, err := submitPush(t.Context(), log, newBranchUpdate(4, object.ID{}, newID(4)))
+		require.ErrorIs(t, err, ErrOutcomeUnknown)
+	})
+}
+
+func TestProbeAcrossABriefRestartDetectsTheRollback(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, _ := newHistory(t, 3)
+		isProbe := func(request objstore.Request) bool { return request.Key == keys.GetSlotKey(testRepository, 4) }
+		log := openLog(t, newRestartingStore(memory, isProbe, func() { replaceThirdSlot(t, memory) }), Options{})
+		syncLog(t, log)
+		_, err := log.ReadState(t.Context(), Fresh)
+		require.ErrorContains(t, err, "lost slot 3")
+	})
+}
+
+func TestRetriedCheckpointDoesNotHideLostSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := objstore.NewMemory()
+		log := openLog(t, newRestartingStore(memory, func(request objstore.Request) bool {
+			return strings.HasPrefix(request.Key, keys.GetCheckpointsPrefix(testRepository))
+		}, func() {
+			assert.NoError(t, memory.Delete(t.Context(), keys.GetSlotKey(testRepository, checkpointInterval)))
+		}), Options{})
+		createBranches(t, log, 1, checkpointInterval)
+		time.Sleep(time.Second)
+		assert.True(t, log.IsRolledBack())
+		assert.Empty(t, listCheckpointKeys(t, memory))
+	})
+}
