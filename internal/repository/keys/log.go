@@ -24,6 +24,12 @@ func GetLatestKey(repository reponame.Name) string {
 	return GetPrefix(LogRoot, repository) + latestName
 }
 
+// IsLatestKey reports whether key, which is under LogRoot, is a result of GetLatestKey.
+func IsLatestKey(key string) bool {
+	_, rest, _ := splitKey(key)
+	return rest == latestName
+}
+
 // GetTailKey returns the key of the copy of the last slots, which a reader can request before it has listed the log.
 func GetTailKey(repository reponame.Name) string { return GetDerivedKey(repository, LogCopy, "tail") }
 
@@ -43,7 +49,7 @@ func ParseSlotKey(key string) (slot uint64, ok bool) {
 	_, rest, _ := splitKey(key)
 	digits, isSlot := strings.CutPrefix(rest, slotsDirectory)
 	inverted, ok := parseNumber(digits)
-	return maxSlot - inverted, isSlot && ok && inverted <= maxSlot
+	return maxSlot - inverted, isSlot && ok && len(digits) == len("ffffffff/ff") && inverted <= maxSlot
 }
 
 // Checkpoint names the state at Slot, as a difference from BaseSlot unless that is 0.

@@ -32,6 +32,9 @@ type logListing struct {
 	// the latter and it were written again, the checkpoint would hide the new content.
 	head      uint64
 	hasLatest bool
+	// isComplete is false if the listing may omit slots, and so does not prove that none follows head. It is then
+	// empty, or contradicts itself. A file-backed store omits the files that it fails to open.
+	isComplete bool
 	// isLatestCurrent reports that the latest checkpoint was not stored before the first of checkpoints.
 	isLatestCurrent bool
 	// newestSlot describes the newest listed slot.
@@ -44,12 +47,24 @@ type logListing struct {
 
 func (r *Reader) listLog(ctx context.Context) (listing logListing, err error) {
 	query := objstore.ListQuery{Prefix: keys.GetPrefix(keys.LogRoot, r.name), MaxKeys: logPageSize}
-	var newestStoredAt time.Time
-	for info, err := range objstore.ListAll(ctx, r.store, query) {
+	var objects []objstore.ObjectInfo
+	for page, err := range objstore.ListPages(ctx, r.store, query) {
 		if err != nil {
 			return listing, fmt.Errorf("list log of %s: %w", r.name, err)
 		}
-		if info.Key == keys.GetLatestKey(r.name) {
+		objects = append(objects, page.Objects...)
+		if listing = parseLogListing(objects, page.NextPageToken != ""); listing.newestSlot.Key != "" {
+			break
+		}
+	}
+	return listing, nil
+}
+
+func parseLogListing(objects []objstore.ObjectInfo, isTruncated bool) (listing logListing) {
+	var newestStoredAt time.Time
+	var slots []uint64
+	for _, info := range objects {
+		if keys.IsLatestKey(info.Key) {
 			listing.hasLatest, listing.isLatestCurrent = true, !info.ModifiedAt.Before(newestStoredAt)
 		} else if checkpoint, ok := keys.ParseCheckpointKey(info.Key); ok {
 			if listing.checkpoints = append(listing.checkpoints, checkpoint); len(listing.checkpoints) == 1 {
@@ -58,11 +73,16 @@ func (r *Reader) listLog(ctx context.Context) (listing logListing, err error) {
 		} else if slot, ok := keys.ParseRefTableKey(info.Key); ok {
 			listing.tableSlots = append(listing.tableSlots, slot)
 		} else if slot, ok := keys.ParseSlotKey(info.Key); ok {
-			listing.head, listing.newestSlot = max(listing.head, slot), info
-			break
+			if slots = append(slots, slot); len(slots) == 1 {
+				listing.head, listing.newestSlot = max(listing.head, slot), info
+			}
 		}
 	}
-	return listing, nil
+	if len(slots) > 0 {
+		oldestSlot := slots[len(slots)-1]
+		listing.isComplete = oldestSlot+uint64(len(slots)) == listing.head+1 && (isTruncated || oldestSlot == 1)
+	}
+	return listing
 }
 
 // chooseCheckpoints returns the checkpoints, oldest first, that lead from
@@ -113,16 +133,31 @@ func (r *Reader) catchUpByListing(ctx context.Context) error {
 			listing.checkpoints = nil
 		}
 		early.handleListing(listing)
-		if latestRead != nil && listing.hasLatest {
+		provesHead := listing.isComplete && listing.head >= known.head
+		if latestRead != nil && (listing.hasLatest || !provesHead) {
 			if latest := <-latestRead; latest != nil {
 				r.publishCheckpoint(latest)
 			}
+		}
+		if !provesHead {
+			sentAt = time.Time{}
 		}
 		r.observeHead(listing.head, sentAt)
 		if err := r.awaitTail(ctx, tailRead, listing); err != nil {
 			return err
 		}
-		if err := r.loadListing(ctx, listing); !errors.Is(err, errUnusableCheckpoint) {
+		if err := r.loadListing(ctx, listing); err == nil && !provesHead {
+			return r.probeUntilHead(ctx)
+		} else if !errors.Is(err, errUnusableCheckpoint) {
+			return err
+		}
+	}
+}
+
+// probeUntilHead applies the slots after the state until one is absent.
+func (r *Reader) probeUntilHead(ctx context.Context) error {
+	for count := 1; ; count = min(count*widenedProbeCount, maxConcurrentReads) {
+		if reachedHead, err := r.probeSlots(ctx, count, 0); reachedHead || err != nil {
 			return err
 		}
 	}

@@ -160,19 +160,14 @@ func (r *Reader) confirmSuspectSlots(ctx context.Context) error {
 
 // confirmSuspect is confirmSlot, but concurrent callers share its request.
 func (r *Reader) confirmSuspect(ctx context.Context, suspect suspectSlot) error {
-	results := r.reads.DoChan(fmt.Sprint("confirm ", suspect.slot, suspect.interruptionCount), func() (any, error) {
+	_, err, _ := r.reads.Do(fmt.Sprint("confirm ", suspect.slot, suspect.interruptionCount), func() (any, error) {
 		err := r.confirmSlot(r.client.ctx, suspect.appliedSlot)
 		if err == nil {
 			r.guard.removeSuspect(suspect)
 		}
 		return nil, err
 	})
-	select {
-	case result := <-results:
-		return result.Err
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	return cmp.Or(err, context.Cause(ctx))
 }
 
 // confirmSlot reads an applied slot again, and compares its stamp.
