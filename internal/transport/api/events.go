@@ -35,7 +35,7 @@ func (c *call) openFeed(text string) (after logevent.Position, state *repostate.
 	case err != nil:
 		return after, nil, err
 	case state.Status == repostate.Absent:
-		return after, nil, c.repo.CheckExistence(state)
+		return after, nil, &repository.MissingError{Name: c.repo.Name}
 	case text == "":
 		after = logevent.GetEndOfSlot(state.CreatedSlot - 1)
 	case text == "now":
