@@ -108,7 +108,7 @@ func TestLFSVerifiesContentAndIsolatesRepositories(t *testing.T) {
 	}{
 		{"PUT", objects + oid, "", content, 401, "token"},
 		{"PUT", objects + oid, reader, content, 403, "scope write"},
-		{"PUT", objects + oid, admin, content[1:], 422, "expected " + oid},
+		{"PUT", objects + oid, admin, content[1:], 400, "expected " + oid},
 		{"PUT", objects + oid, admin, content + "x", 413, "max-lfs-object-size"},
 		{"PUT", objects + "not-an-oid", admin, content, 404, "SHA-256"},
 		{"GET", objects + oid, reader, "", 404, "does not exist"},
@@ -119,7 +119,7 @@ func TestLFSVerifiesContentAndIsolatesRepositories(t *testing.T) {
 		{"POST", objects + "verify", admin, `{"oid":"` + oid + `","size":1024}`, 404, "did not complete"},
 		{"PUT", objects + oid, admin, content, 200, ""},
 		{"POST", objects + "verify", admin, `{"oid":"` + oid + `","size":1024}`, 200, ""},
-		{"POST", objects + "verify", admin, `{"oid":"` + oid + `","size":1}`, 422, "has size 1024"},
+		{"POST", objects + "verify", admin, `{"oid":"` + oid + `","size":1}`, 400, "has size 1024"},
 		{"PUT", objects + oid, admin, content, 200, ""},
 		{"GET", objects + oid, reader, "", 200, content},
 		{"POST", objects + "batch", admin, formatBatch("upload", oid, 1024), 200, `"size":1024}]`},
@@ -220,4 +220,17 @@ func TestLFSOverPlainHTTPWithAHostName(t *testing.T) {
 	workspace.RunGit("remote", "add", "origin", remote)
 	workspace.RunGit("push", "origin", "main")
 	requireLFSClone(t, workspace, remote, "content")
+}
+
+func TestPushOfADamagedLFSObjectFails(t *testing.T) {
+	t.Parallel()
+	cluster, name, content := GetSharedCluster(t), NewRepositoryName(), "intact"
+	workspace := initLFSRepository(t, content)
+	cluster.NewWorkspace(t).RunPacklog("repo", "create", name)
+	oid := fmt.Sprintf("%x", sha256.Sum256([]byte(content)))
+	workspace.WriteFile(filepath.Join(".git/lfs/objects", oid[:2], oid[2:4], oid), "broken")
+	workspace.RunGit("remote", "add", "origin", cluster.GetRemote(name))
+	workspace.RunGit("config", "lfs.transfer.maxretries", "1")
+	requireFailure(t, workspace.TryGit("push", "origin", "main"), "expected "+oid)
+	assert.Empty(t, workspace.RunGit("ls-remote", "origin"))
 }

@@ -57,7 +57,8 @@ func (h *Handler) copyVerified(spool io.Writer, body io.Reader, oid string) erro
 		return err
 	}
 	if actual := hex.EncodeToString(hash.Sum(nil)); actual != oid {
-		return httperror.Errorf(http.StatusUnprocessableEntity, "the content has SHA-256 %s, expected %s", actual, oid)
+		// After status 422, git-lfs neither repeats an upload nor fails the push.
+		return httperror.Errorf(http.StatusBadRequest, "the content has SHA-256 %s, expected %s", actual, oid)
 	}
 	return nil
 }

@@ -41,7 +41,7 @@ func runWithKeepalive(response http.ResponseWriter, work func() error) error {
 func (h *Handler) serveVerify(response http.ResponseWriter, request Request) error {
 	var uploaded pointer
 	if err := json.NewDecoder(http.MaxBytesReader(response, request.Body, maxBatchBytes)).Decode(&uploaded); err != nil {
-		return httperror.Errorf(http.StatusUnprocessableEntity, "invalid verify request: %w", err)
+		return httperror.Errorf(http.StatusBadRequest, "invalid verify request: %w", err)
 	}
 	state, err := syncState(request, OperationUpload)
 	if err != nil {
@@ -51,5 +51,8 @@ func (h *Handler) serveVerify(response http.ResponseWriter, request Request) err
 	if needsUpload {
 		return httperror.Errorf(http.StatusNotFound, "the upload of object %s did not complete; push again", uploaded.OID)
 	}
-	return err
+	if err != nil { // git-lfs would take status 422 for success.
+		return httperror.Errorf(http.StatusBadRequest, "invalid verify request: %s", err.Error())
+	}
+	return nil
 }
