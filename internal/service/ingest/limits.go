@@ -24,6 +24,8 @@ type Limits struct {
 	MaxRefNameLength int
 	// MaxOptionsSize limits the bytes of all push options, which the log keeps.
 	MaxOptionsSize int
+
+	allowsImportOption bool
 }
 
 // DefaultLimits is above what real repositories need.
@@ -72,7 +74,7 @@ func (l *Limits) checkRequest(request *Request) repostate.Verdict {
 	if len(request.Updates) == 0 && request.Pack == nil {
 		return newInvalidVerdict("", "push has no ref update")
 	}
-	if err := cmp.Or(l.CheckCommandCount(len(request.Updates)), l.CheckOptions(request.Options)); err != nil {
+	if err := cmp.Or(l.CheckCommandCount(len(request.Updates)), l.CheckOptions(request.Options), l.CheckReservedOptions(request.Options...)); err != nil {
 		return newInvalidVerdict("", "%v", err)
 	}
 	for _, update := range request.Updates {

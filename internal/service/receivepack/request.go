@@ -81,8 +81,8 @@ func readSection(packets *pktline.Reader, consume func(line string) error) error
 func (r *request) readOptions(packets *pktline.Reader, limits ingest.Limits) error {
 	size := 0
 	return readSection(packets, func(line string) error {
-		if line == repostate.ImportOption {
-			return fmt.Errorf("push option %q is reserved for 'packlog repo import'", line)
+		if err := limits.CheckReservedOptions(line); err != nil {
+			return err
 		}
 		r.options = append(r.options, line)
 		if size += len(line) + 1; size <= limits.MaxOptionsSize {

@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/repository"
@@ -42,7 +44,7 @@ func (i *Importer) Run(ctx context.Context) (updateCount int, err error) {
 	}
 	planned, err := planUpdates(ctx, i.Repository.Log, state, i.Source)
 	if err == nil && planned.deletesRef(state.Head) { // Only a push that replaces the default branch may delete it.
-		planned.configure = i.planDefaultBranch(state)
+		planned.configure = cmp.Or(i.planDefaultBranch(state), i.planFallbackBranch())
 	}
 	if err == nil && len(planned.updates) > 0 {
 		state, err = i.pushUpdates(ctx, planned)
@@ -60,7 +62,7 @@ func (i *Importer) pushUpdates(ctx context.Context, planned *plan) (*repostate.S
 	if err := i.Source.writePack(ctx, planned.wants, planned.haves, io.MultiWriter(spool, i.Progress)); err != nil {
 		return nil, err
 	}
-	result, err := i.Ingester.Push(ctx, i.Repository, ingest.Request{
+	result, err := i.Ingester.AllowImports().Push(ctx, i.Repository, ingest.Request{
 		Actor: i.Actor, Format: i.Source.format, Updates: planned.updates, Options: []string{repostate.ImportOption}, Pack: spool.NewReader(),
 		Configure:           planned.configure,
 		ObservedSlot:        planned.slot,
@@ -80,6 +82,16 @@ func (i *Importer) planDefaultBranch(state *repostate.State) *repostate.Configur
 		return nil
 	}
 	return &repostate.Configure{Head: head}
+}
+
+// planFallbackBranch chooses a default branch as a first push does. It returns nil if the source has no branch.
+func (i *Importer) planFallbackBranch() *repostate.Configure {
+	for _, name := range slices.Concat([]string{repostate.DefaultHead, "refs/heads/master"}, slices.Sorted(maps.Keys(i.Source.refs))) {
+		if _, exists := i.Source.refs[name]; exists && strings.HasPrefix(name, "refs/heads/") {
+			return &repostate.Configure{Head: name}
+		}
+	}
+	return nil
 }
 
 // setDefaultBranch applies only to the repository of state, and not to a later one with its name.
