@@ -28,18 +28,27 @@ func openDirectory(ctx context.Context, path string) (*Source, error) {
 	}
 	local := localRepository(path)
 	source := &Source{refs: make(map[string]object.ID), hasAllRefs: true, writePack: local.writePack}
+	if err := local.checkIsRepository(ctx); err != nil {
+		return nil, err
+	}
 	if source.format, err = local.readFormat(ctx); err != nil {
 		return nil, err
 	}
-	// %(HEAD) is "*" for the current branch, and otherwise a space.
-	listing, err := local.readOutput(ctx, "", "for-each-ref", "--format=%(HEAD)%(objectname) %(refname)")
-	for line := range strings.Lines(listing) {
-		if err = errors.Join(err, source.addRef(line[1:])); line[0] == '*' {
-			_, name, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " ")
-			source.headCandidates = []string{name}
+	return source, local.readRefs(ctx, source)
+}
+
+// checkIsRepository fails if git would search the parents of r, and use an enclosing repository.
+// GIT_CEILING_DIRECTORIES cannot prevent that for a path with a colon.
+func (r localRepository) checkIsRepository(ctx context.Context) (err error) {
+	for _, candidate := range []string{".git", "."} {
+		if _, err = r.readOutput(ctx, "", "rev-parse", "--resolve-git-dir", candidate); err == nil {
+			return nil
 		}
 	}
-	return source, err
+	if _, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
+		return fmt.Errorf("%s is not a git repository: %w", r, err)
+	}
+	return err
 }
 
 func (r localRepository) readFormat(ctx context.Context) (object.Format, error) {
@@ -63,7 +72,8 @@ func (r localRepository) writePack(ctx context.Context, wants, haves []object.ID
 	exclusions := slices.DeleteFunc(slices.Collect(strings.Lines(lookups)), func(line string) bool { return line[0] != '^' })
 	revisions := formatIDs(wants) + strings.Join(exclusions, "")
 	// Stored deltas are reused. The search for new ones is left to packlog's repack.
-	return r.runGit(ctx, revisions, output, "pack-objects", "--revs", "--thin", "--stdout", "--delta-base-offset", "--window=0", "--quiet")
+	_, err = r.runGit(ctx, revisions, output, "pack-objects", "--revs", "--thin", "--stdout", "--delta-base-offset", "--window=0", "--quiet")
+	return err
 }
 
 func formatIDs(ids []object.ID) string {
@@ -76,21 +86,22 @@ func formatIDs(ids []object.ID) string {
 
 func (r localRepository) readOutput(ctx context.Context, input string, arguments ...string) (string, error) {
 	var output strings.Builder
-	err := r.runGit(ctx, input, &output, arguments...)
+	_, err := r.runGit(ctx, input, &output, arguments...)
 	return output.String(), err
 }
 
-func (r localRepository) runGit(ctx context.Context, input string, output io.Writer, arguments ...string) error {
+func (r localRepository) runGit(ctx context.Context, input string, output io.Writer, arguments ...string) (warnings string, err error) {
 	var diagnostics strings.Builder
 	command := exec.CommandContext(ctx, "git", arguments...)
 	command.Dir, command.Stdin, command.Stdout, command.Stderr = string(r), strings.NewReader(input), output, &diagnostics
-	// Neither an enclosing repository nor that of a calling hook may take the place of r.
+	// The repository of a calling hook must not take the place of r.
 	inherited := slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		return strings.HasPrefix(variable, "GIT_") && !strings.HasPrefix(variable, "GIT_CONFIG")
 	})
-	command.Env = slices.Concat(inherited, []string{"GIT_CEILING_DIRECTORIES=" + filepath.Dir(string(r)), "GIT_NO_LAZY_FETCH=1"})
+	// Grafts would hide parents that the pack needs, and readRefs needs untranslated warnings.
+	command.Env = slices.Concat(inherited, []string{"GIT_NO_LAZY_FETCH=1", "GIT_GRAFT_FILE=", "LC_ALL=C"})
 	if err := command.Run(); err != nil {
-		return fmt.Errorf("git %s in %s: %w: %s", arguments[0], r, err, strings.TrimSpace(diagnostics.String()))
+		return "", fmt.Errorf("git %s in %s: %w: %s", arguments[0], r, err, strings.TrimSpace(diagnostics.String()))
 	}
-	return nil
+	return diagnostics.String(), nil
 }

@@ -2,6 +2,7 @@ package repoimport
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -47,6 +48,9 @@ func planUpdates(ctx context.Context, log *repolog.Log, state *repostate.State, 
 	}
 	for index, ref := range outdated {
 		if id, exists := source.refs[ref.Name]; exists || isImported[index] {
+			if !exists && source.deletionError != nil {
+				return nil, fmt.Errorf("the source lacks %s, but %w", ref.Name, source.deletionError)
+			}
 			planned.isPushed[ref.Name] = !isImported[index]
 			planned.addUpdate(repostate.RefUpdate{Name: ref.Name, Old: ref.ID, New: id})
 		}

@@ -20,6 +20,8 @@ type Source struct {
 	headCandidates []string
 	// hasAllRefs means that a ref which is absent from refs does not exist.
 	hasAllRefs bool
+	// deletionError, if not nil, refuses an import that would delete a ref.
+	deletionError error
 	// writePack writes a pack that completes the history of wants for a repository that has that of haves.
 	writePack func(ctx context.Context, wants, haves []object.ID, output io.Writer) error
 }
