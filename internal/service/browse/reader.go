@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/refname"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -95,12 +96,10 @@ func (r *Reader) resolveRevision(ctx context.Context, revision string) (repostat
 	if id, err := r.state.Format.ParseID(revision); err == nil && !id.IsZero() {
 		return repostate.Ref{ID: id}, nil
 	}
+	// The ref that a write to revision would update comes first.
+	names := slices.Compact([]string{refname.Qualify(revision), "refs/heads/" + revision, "refs/tags/" + revision, "refs/" + revision})
 	if revision == "" || revision == "HEAD" {
-		revision = r.state.Head
-	}
-	names := []string{"refs/heads/" + revision, "refs/tags/" + revision, "refs/" + revision}
-	if strings.HasPrefix(revision, "refs/") {
-		names = slices.Insert(names, 0, revision)
+		revision, names = r.state.Head, []string{r.state.Head}
 	}
 	if ref, err := r.log.GetRef(ctx, r.state, names...); err != nil || !ref.ID.IsZero() {
 		return ref, err
