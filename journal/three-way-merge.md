@@ -18,7 +18,8 @@ Git falls back to its own Myers variant where every common line of a region occu
 approximate: a patch uses it, and a merge reports a conflict. The same happens once the search has taken 20 million steps plus 100 per line,
 since it is quadratic if every second line changes.
 
-Newer versions of git compare a group again after sliding it. packlog does not. No merge below showed a difference, but that is not a proof.
+Newer versions of git compare a group again after sliding it. Where that can change the diff, packlog reports a conflict: see [the bug](bug-merge-differs-from-git.md).
+It also reports one if both sides add a path with different content, although git merges that if one of the files is empty.
 
 ## Renames
 
@@ -27,7 +28,7 @@ Merging by path gives git's result unless git finds a rename. A rename matters i
 | Case | By path | Git | packlog |
 |---|---|---|---|
 | Renamed on one side, changed on the other | conflict | often clean | conflict |
-| Deleted on both sides, and renamed by one or to two names | clean | conflict | conflict if one side alone added any file |
+| Deleted on both sides, and renamed by one or to two names | clean | conflict | conflict if one side alone added any file, or if both added one and one alone deleted one |
 | A file is added to a directory that the other side renamed | clean | conflict | conflict if that side added any file |
 
 The guess was that following renames would be needed to stay under 5% of additional conflicts. It is not.

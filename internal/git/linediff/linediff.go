@@ -92,8 +92,8 @@ func compareTexts(before, after []byte) *comparison {
 	symbolByLine := map[string]rune{}
 	c := &comparison{before: splitText(before, symbolByLine), after: splitText(after, symbolByLine)}
 	newMatcher(c, len(symbolByLine)).markChanges()
-	alignGroups(c.before, c.after)
-	alignGroups(c.after, c.before)
+	c.isApproximate = alignGroups(c.before, c.after) || c.isApproximate
+	c.isApproximate = alignGroups(c.after, c.before) || c.isApproximate
 	for removed, added := getFirstGroup(c.before), getFirstGroup(c.after); ; {
 		if !removed.isEmpty() || !added.isEmpty() {
 			c.hunks = append(c.hunks, hunk{removed.span, added.span})

@@ -26,7 +26,11 @@ func (h *renameHazards) addIfDirectoryIsRemoved(directoryPath, name string, dire
 }
 
 // additions says which sides have added files. Each could be the destination of a rename.
-type additions struct{ byOursAlone, byTheirsAlone, byBoth bool }
+type additions struct {
+	byOursAlone, byTheirsAlone, byBoth bool
+	// sourcesDiffer means that only one side has deleted some file, so that the sides may pair one destination with different sources.
+	sourcesDiffer bool
+}
 
 // checkRenameHazards makes a conflict of each hazard for which a side has added a possible destination.
 func (m *merger) checkRenameHazards(ctx context.Context, roots versions) error {
@@ -38,7 +42,7 @@ func (m *merger) checkRenameHazards(ctx context.Context, roots versions) error {
 	if err := m.findAdditions(ctx, roots, &added); err != nil {
 		return err
 	}
-	if added.byOursAlone || added.byTheirsAlone {
+	if added.byOursAlone || added.byTheirsAlone || added.byBoth && added.sourcesDiffer {
 		m.conflicts = append(m.conflicts, hazards.deletedByBoth...)
 	}
 	if added.byOursAlone || added.byBoth {
@@ -56,6 +60,8 @@ func (m *merger) findAdditions(ctx context.Context, sides versions, added *addit
 		added.byBoth = added.byBoth || files.ours.isFile() && files.theirs.isFile()
 		added.byOursAlone = added.byOursAlone || files.ours.isFile() && files.theirs.isAbsent()
 		added.byTheirsAlone = added.byTheirsAlone || files.theirs.isFile() && files.ours.isAbsent()
+	} else if files.ours.isAbsent() != files.theirs.isAbsent() {
+		added.sourcesDiffer = true
 	}
 	if directories.ours == directories.base && directories.theirs == directories.base {
 		return nil
