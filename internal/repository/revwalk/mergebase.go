@@ -16,63 +16,95 @@ const (
 	fromCommonAncestor
 )
 
-// FindMergeBases returns, sorted by ID, the common ancestors of theirs and of
-// any of ours that are not ancestors of another. The answer does not depend on commit times.
-func (w *Walker) FindMergeBases(ctx context.Context, ours []object.ID, theirs object.ID) ([]object.ID, error) {
-	search := &mergeBaseSearch{
-		walker: w, queue: commitQueue{compare: compareByGeneration}, flags: map[*Commit]reachFlags{}, isQueued: map[*Commit]bool{},
-	}
-	if err := search.addFlags(ctx, ours, fromOurs); err != nil {
+// FindMergeBases returns the common ancestors of ours and theirs that are not ancestors of another,
+// in the order of "git merge-base --all". Only that order depends on commit times.
+func (w *Walker) FindMergeBases(ctx context.Context, ours CommitChain, theirs object.ID) ([]object.ID, error) {
+	search := w.newMergeBaseSearch()
+	if err := search.markCommits(ctx, w.getNodes(ours.listStoredIDs()...), w.getNodes(theirs)); err != nil {
 		return nil, err
 	}
-	err := search.addFlags(ctx, []object.ID{theirs}, fromTheirs)
-	for err == nil && search.pendingCount > 0 {
-		err = search.visitNextCommit(ctx)
+	bases, err := w.removeAncestors(ctx, search.listCommits(fromOurs|fromTheirs))
+	if err != nil || len(bases) < 2 {
+		return bases, err
 	}
-	if err != nil {
-		return nil, err
+	return bases, w.sortMergeBases(ctx, bases, ours, theirs)
+}
+
+// ListUnmergedCommits returns the commits that theirs reach and ours does not. With wrong commit times it may return more.
+func (w *Walker) ListUnmergedCommits(ctx context.Context, ours object.ID, theirs []object.ID) ([]object.ID, error) {
+	search := w.newMergeBaseSearch()
+	err := search.markCommits(ctx, w.getNodes(ours), w.getNodes(theirs...))
+	return search.listCommits(fromTheirs), err
+}
+
+func (w *Walker) getNodes(ids ...object.ID) []*Commit {
+	nodes := make([]*Commit, len(ids))
+	for index, id := range ids {
+		nodes[index] = w.graph.getOrAddNode(id)
 	}
-	return w.removeAncestors(ctx, search.listCandidates())
+	return nodes
 }
 
 type mergeBaseSearch struct {
-	walker   *Walker
-	queue    commitQueue
-	flags    map[*Commit]reachFlags
-	isQueued map[*Commit]bool
+	walker *Walker
+	queue  commitQueue
+	flags  map[*Commit]reachFlags
+	// arrivalNumbers says when each commit in queue was added to it, counting from 1.
+	arrivalNumbers map[*Commit]int
+	arrivalCount   int
+	// candidates holds the commits that were visited as common ancestors, in that order.
+	candidates []*Commit
 	// pendingCount is the number of commits in queue that lack fromCommonAncestor.
 	pendingCount int
 }
 
+func (w *Walker) newMergeBaseSearch() *mergeBaseSearch {
+	return &mergeBaseSearch{walker: w, queue: commitQueue{compare: compareByGeneration}, flags: map[*Commit]reachFlags{}, arrivalNumbers: map[*Commit]int{}}
+}
+
+// markCommits sets the flags of the history of both sides, down to their common ancestors.
+func (s *mergeBaseSearch) markCommits(ctx context.Context, ours, theirs []*Commit) error {
+	if err := s.addFlags(ctx, ours, fromOurs); err != nil {
+		return err
+	}
+	err := s.addFlags(ctx, theirs, fromTheirs)
+	for err == nil && s.pendingCount > 0 {
+		err = s.visitNextCommit(ctx)
+	}
+	return err
+}
+
 func (s *mergeBaseSearch) visitNextCommit(ctx context.Context) error {
 	commit := s.queue.popCommit()
-	s.isQueued[commit] = false
+	delete(s.arrivalNumbers, commit)
 	flags := s.flags[commit]
 	if flags&fromCommonAncestor == 0 {
 		s.pendingCount--
 	}
 	if flags == fromOurs|fromTheirs {
+		s.candidates = append(s.candidates, commit)
 		flags |= fromCommonAncestor
 	}
-	return s.addFlags(ctx, commit.Parents, flags)
+	return s.addFlags(ctx, commit.parents, flags)
 }
 
 // addFlags queues each commit that gains a flag, also one that was visited too early.
-func (s *mergeBaseSearch) addFlags(ctx context.Context, ids []object.ID, flags reachFlags) error {
-	for _, id := range ids {
-		commit, err := s.walker.readCommit(ctx, id)
-		if err != nil {
+func (s *mergeBaseSearch) addFlags(ctx context.Context, commits []*Commit, flags reachFlags) error {
+	for _, commit := range commits {
+		if err := s.walker.graph.readNode(ctx, commit); err != nil {
 			return err
 		}
 		if s.flags[commit]&flags == flags {
 			continue
 		}
-		if !s.isQueued[commit] {
+		if s.arrivalNumbers[commit] == 0 {
+			s.arrivalCount++
+			s.arrivalNumbers[commit] = s.arrivalCount
 			s.queue.pushCommit(commit)
 		} else if s.flags[commit]&fromCommonAncestor == 0 {
 			s.pendingCount--
 		}
-		s.isQueued[commit], s.flags[commit] = true, s.flags[commit]|flags
+		s.flags[commit] |= flags
 		if s.flags[commit]&fromCommonAncestor == 0 {
 			s.pendingCount++
 		}
@@ -80,9 +112,9 @@ func (s *mergeBaseSearch) addFlags(ctx context.Context, ids []object.ID, flags r
 	return nil
 }
 
-func (s *mergeBaseSearch) listCandidates() (ids []object.ID) {
+func (s *mergeBaseSearch) listCommits(expectedFlags reachFlags) (ids []object.ID) {
 	for commit, flags := range s.flags {
-		if flags == fromOurs|fromTheirs {
+		if flags == expectedFlags {
 			ids = append(ids, commit.ID)
 		}
 	}

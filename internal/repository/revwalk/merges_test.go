@@ -87,7 +87,7 @@ func TestSourcesOfConsecutiveMergesLoadTogether(t *testing.T) {
 		f.AddPack(f.ListReachable([]object.ID{tip}, sources...), nil)
 		branch := f.AddPush(base)
 
-		bases, err := revwalk.NewWalker(f.OpenColdSnapshot()).FindMergeBases(f.Context, []object.ID{tip}, branch)
+		bases, err := revwalk.NewWalker(f.OpenColdSnapshot()).FindMergeBases(f.Context, revwalk.CommitChain{Base: tip}, branch)
 
 		require.NoError(t, err)
 		require.Equal(t, []object.ID{base}, bases)

@@ -14,21 +14,15 @@ import (
 const patchPageSize = 512
 
 // FindMergeBase returns the common ancestor that "git diff A...B" compares with: the newest of the best ones.
-func (r *Reader) FindMergeBase(ctx context.Context, first, second object.ID) (newest *Commit, err error) {
-	ids, err := revwalk.NewWalker(r.objects).FindMergeBases(ctx, []object.ID{first}, second)
-	if err == nil && len(ids) == 0 {
-		err = fmt.Errorf("merge base of %s and %s %w: the histories are unrelated", first, second, ErrNotFound)
+func (r *Reader) FindMergeBase(ctx context.Context, first, second object.ID) (*Commit, error) {
+	ids, err := revwalk.NewWalker(r.objects).FindMergeBases(ctx, revwalk.CommitChain{Base: first}, second)
+	if err != nil {
+		return nil, err
 	}
-	for _, id := range ids {
-		base, err := r.readCommit(ctx, id)
-		if err != nil {
-			return nil, err
-		}
-		if newest == nil || base.GetCommitTime() > newest.GetCommitTime() {
-			newest = base
-		}
+	if len(ids) == 0 {
+		return nil, fmt.Errorf("merge base of %s and %s %w: the histories are unrelated", first, second, ErrNotFound)
 	}
-	return newest, err
+	return r.readCommit(ctx, ids[0])
 }
 
 // WritePatch writes the changes from oldTree to newTree as a patch.

@@ -10,6 +10,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/repository/revwalk"
 	"github.com/veltrane/packlog/internal/service/commitbuilder"
 )
 
@@ -100,9 +101,11 @@ func (b *batch) addSource(ctx context.Context, request *repostate.MergeRequest, 
 		return 0, err
 	}
 	commit.Tree, commit.Parents = merged.tree, []object.ID{b.tip}
+	unstored := revwalk.UnstoredCommit{Time: commit.GetCommitTime()}
 	if !request.IsSquash {
-		commit.Parents, b.head.ancestors = append(commit.Parents, source.Commit), append(b.head.ancestors, source.Commit)
+		commit.Parents, unstored.SecondParent = append(commit.Parents, source.Commit), source.Commit
 	}
-	b.tip, b.head.tree = b.stage.AddObject(object.TypeCommit, object.EncodeCommit(commit)), merged.tree
+	b.tip = b.stage.AddObject(object.TypeCommit, object.EncodeCommit(commit))
+	b.head.addCommit(merged.tree, unstored)
 	return repostate.Merged, nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/treemerge"
@@ -31,10 +32,14 @@ type mergedTree struct {
 	tree   object.ID
 }
 
-// mergeHead is a commit that need not be stored: its tree, and stored commits that together have its stored ancestors.
+// mergeHead is a commit that need not be stored.
 type mergeHead struct {
-	tree      object.ID
-	ancestors []object.ID
+	tree  object.ID
+	chain revwalk.CommitChain
+}
+
+func (h *mergeHead) addCommit(tree object.ID, commit revwalk.UnstoredCommit) {
+	h.tree, h.chain.Unstored = tree, append(h.chain.Unstored, commit)
 }
 
 // commitMerger merges stored commits. It is not safe for concurrent use.
@@ -57,7 +62,7 @@ func (m *commitMerger) readHead(ctx context.Context, id object.ID) (mergeHead, e
 	if err != nil {
 		return mergeHead{}, err
 	}
-	return mergeHead{tree: chains[0][0].Tree, ancestors: ids}, nil
+	return mergeHead{tree: chains[0][0].Tree, chain: revwalk.CommitChain{Base: id}}, nil
 }
 
 func (m *commitMerger) mergeIntoCommit(ctx context.Context, ours, theirs object.ID) (mergedTree, error) {
@@ -79,7 +84,7 @@ func (m *commitMerger) mergeIntoHead(ctx context.Context, ours mergeHead, theirs
 // mergeRecursively merges several merge bases with each other first, as git does. Git
 // continues with conflict markers if that fails, and this reports a conflict.
 func (m *commitMerger) mergeRecursively(ctx context.Context, ours mergeHead, theirs object.ID, remainingBaseCount *int) (mergedTree, error) {
-	bases, err := m.walker.FindMergeBases(ctx, ours.ancestors, theirs)
+	bases, err := m.walker.FindMergeBases(ctx, ours.chain, theirs)
 	*remainingBaseCount -= len(bases)
 	switch {
 	case err != nil:
@@ -91,6 +96,7 @@ func (m *commitMerger) mergeRecursively(ctx context.Context, ours mergeHead, the
 	case *remainingBaseCount < 0:
 		return newConflict(fmt.Sprintf("the histories have more than %d merge bases", maxMergeBaseCount), nil), nil
 	}
+	slices.Reverse(bases) // Merging is not associative, and git starts with the oldest.
 	base, err := m.readHead(ctx, bases[0])
 	if err != nil {
 		return mergedTree{}, err
@@ -100,7 +106,7 @@ func (m *commitMerger) mergeRecursively(ctx context.Context, ours mergeHead, the
 		if err != nil || merged.status == repostate.Conflict {
 			return newConflict("the merge bases conflict with each other", merged.Paths), err
 		}
-		base = mergeHead{tree: merged.tree, ancestors: append(base.ancestors, other)}
+		base.addCommit(merged.tree, revwalk.UnstoredCommit{SecondParent: other}) // Git's virtual commit has time 0.
 	}
 	return m.mergeTrees(ctx, base.tree, ours.tree, theirs)
 }

@@ -23,11 +23,15 @@ const testRepository = "acme/app"
 type files map[string]string
 
 // historyWriter describes commits to "git fast-import".
-type historyWriter struct{ script strings.Builder }
+type historyWriter struct {
+	script strings.Builder
+	// timeOffset is added to the time of the next commits, in seconds.
+	timeOffset int
+}
 
 // addCommit points branch to a commit whose tree holds exactly content.
 func (w *historyWriter) addCommit(branch string, content files, parents ...string) {
-	fmt.Fprintf(&w.script, "commit refs/heads/%s\ncommitter Test <> 1700000000 +0000\ndata %d\n%[1]s\n", branch, len(branch))
+	fmt.Fprintf(&w.script, "commit refs/heads/%s\ncommitter Test <> %d +0000\ndata %d\n%[1]s\n", branch, 1700000000+w.timeOffset, len(branch))
 	for _, parent := range parents {
 		fmt.Fprintf(&w.script, "merge refs/heads/%s\n", parent)
 	}
