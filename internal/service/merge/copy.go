@@ -2,6 +2,7 @@ package merge
 
 import (
 	"context"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository"
@@ -25,9 +26,9 @@ func (t *target) copyHistory(ctx context.Context, source *repository.Repository,
 	var oids []string
 	err := runWithinBudget(ctx, source.EstimateReadMemory(), 0, func(ctx context.Context, memory *memoryAccount) error {
 		objects := source.OpenObjects(state)
-		missing, err := listMissingObjects(ctx, objects, t.repo.OpenObjects(t.state), tips, memory)
-		if err == nil && state.LargeObjects.Len() > 0 {
-			oids, err = listPointerOIDs(ctx, objects, missing)
+		missing, types, err := listMissingObjects(ctx, objects, t.repo.OpenObjects(t.state), tips, memory)
+		if err == nil {
+			oids, err = t.listMissingOIDs(ctx, state, sourceHistory{objects: objects, tips: tips, missing: missing, types: types}, memory)
 		}
 		if err != nil || len(missing) == 0 {
 			return err
@@ -38,21 +39,43 @@ func (t *target) copyHistory(ctx context.Context, source *repository.Repository,
 		}
 		return plan.Write(ctx, spool)
 	})
-	if err != nil || spool.Size() == 0 {
+	if err != nil {
 		return err
 	}
-	// These go first, because a repeated call does not examine the pointers that are already copied.
-	if err := t.copyLargeObjects(ctx, state, oids); err != nil {
+	if err := t.copyLargeObjects(ctx, state, oids); err != nil || spool.Size() == 0 {
 		return err
 	}
 	_, err = t.commitPush(ctx, ingest.Request{Pack: spool.NewReader()})
 	return err
 }
 
-// listMissingObjects returns what tips reach in source and destination lacks. Live
-// packs are closed, so the walk ends at each object that destination has.
-func listMissingObjects(ctx context.Context, source, destination *odb.Snapshot, tips []object.ID, memory *memoryAccount) (missing []object.ID, err error) {
-	types := map[object.ID]object.Type{}
+// listMissingObjects returns what tips reach in source and destination lacks. Live packs are closed, so
+// the walk ends at each object that destination has. types also has those objects.
+func listMissingObjects(
+	ctx context.Context, source, destination *odb.Snapshot, tips []object.ID, memory *memoryAccount,
+) (missing []object.ID, types map[object.ID]object.Type, err error) {
+	types = map[object.ID]object.Type{}
+	missing, err = walkObjects(ctx, source, tips, types, memory, func(level []object.ID) (selected []object.ID, err error) {
+		infos, err := destination.Lookup(ctx, level)
+		if err != nil {
+			return nil, err
+		}
+		for index, id := range level {
+			if infos[index].Type != types[id] {
+				selected = append(selected, id)
+			}
+		}
+		return selected, nil
+	})
+	return missing, types, err
+}
+
+// walkObjects walks breadth first from the commits tips, and adds what it reaches to types.
+// It returns, and continues from, only the objects that selectObjects returns for each level.
+func walkObjects(
+	ctx context.Context, objects *odb.Snapshot, tips []object.ID, types map[object.ID]object.Type, memory *memoryAccount,
+	selectObjects func(level []object.ID) ([]object.ID, error),
+) (selected []object.ID, err error) {
 	for _, tip := range tips {
 		types[tip] = object.TypeCommit
 	}
@@ -60,25 +83,16 @@ func listMissingObjects(ctx context.Context, source, destination *odb.Snapshot, 
 		if err := memory.chargeMemory(memoryPerCopiedObject * int64(len(level))); err != nil {
 			return nil, err
 		}
-		infos, err := destination.Lookup(ctx, level)
-		if err != nil {
+		if level, err = selectObjects(level); err != nil {
 			return nil, err
 		}
-		var referrers []object.ID
-		for index, id := range level {
-			if infos[index].Type == types[id] {
-				continue
-			}
-			missing = append(missing, id)
-			if types[id] != object.TypeBlob {
-				referrers = append(referrers, id)
-			}
-		}
-		if level, err = listNewReferences(ctx, source, referrers, types); err != nil {
+		selected = append(selected, level...)
+		referrers := slices.DeleteFunc(level, func(id object.ID) bool { return types[id] == object.TypeBlob })
+		if level, err = listNewReferences(ctx, objects, referrers, types); err != nil {
 			return nil, err
 		}
 	}
-	return missing, nil
+	return selected, nil
 }
 
 // listNewReferences returns the objects that referrers name and types lacks, and adds them to types.

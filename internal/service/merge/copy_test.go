@@ -25,14 +25,17 @@ func uploadToFork(t *testing.T, instance *maintenancetest.Instance, content stri
 	return added.OID
 }
 
+func formatPointer(content string) string {
+	return fmt.Sprintf("version https://git-lfs.github.com/spec/v1\noid sha256:%x\nsize %d\n", sha256.Sum256([]byte(content)), len(content))
+}
+
 // forkWithPointer creates testFork, whose branch 0 adds a pointer to a Git LFS object with content.
 func forkWithPointer(t *testing.T, instance *maintenancetest.Instance, content string) (oid string) {
 	base := maintenancetest.NewCommit("base")
 	instance.Push(testRepository, "main", maintenancetest.Commit{}, base)
 	instance.Fork(testRepository, testFork)
 	oid = uploadToFork(t, instance, content)
-	pointer := fmt.Sprintf("version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", oid, len(content))
-	instance.Push(testFork, "0", maintenancetest.Commit{}, maintenancetest.NewCommit(pointer, base))
+	instance.Push(testFork, "0", maintenancetest.Commit{}, maintenancetest.NewCommit(formatPointer(content), base))
 	return oid
 }
 
@@ -85,4 +88,40 @@ func TestSourcesOfOneForkAreCopiedOnce(t *testing.T) {
 		require.NoError(t, err)
 		assert.Len(t, instance.Sync(testRepository).Packs, 3, "the first push, the copy and the merge")
 	})
+}
+
+func TestMergeCopiesLargeObjectWhosePointerTheTargetStores(t *testing.T) {
+	base := maintenancetest.NewCommit("base")
+	added := maintenancetest.NewCommit(formatPointer("model"), base)
+	replaced := maintenancetest.NewCommit("replaced", added)
+	for name, test := range map[string]struct {
+		targetBranch string
+		// laterCommits follow added in the fork. The target stores targetCommits.
+		laterCommits, targetCommits []maintenancetest.Commit
+	}{
+		"the source on another branch":    {"review", nil, []maintenancetest.Commit{added}},
+		"the source on the merged branch": {"main", nil, []maintenancetest.Commit{added}},
+		"a parent of the source":          {"review", []maintenancetest.Commit{replaced}, []maintenancetest.Commit{added}},
+		"an ancestor of a stored commit":  {"review", []maintenancetest.Commit{replaced}, []maintenancetest.Commit{added, replaced}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			instance := maintenancetest.StartInstance(t, objstore.NewMemory())
+			oid := forkWithPointer(t, instance, "model")
+			uploadToFork(t, instance, "of another branch")
+			for _, commit := range test.laterCommits {
+				instance.Push(testFork, "0", added, commit)
+			}
+			tip := map[string]maintenancetest.Commit{"main": base}[test.targetBranch]
+			for _, commit := range test.targetCommits {
+				instance.Push(testRepository, test.targetBranch, tip, commit)
+				tip = commit
+			}
+			_, err := sendKeyedRequest(t, instance)
+			require.NoError(t, err, name)
+			largeObjects := instance.Sync(testRepository).LargeObjects
+			_, isCopied := largeObjects.Get(oid)
+			assert.True(t, isCopied, name)
+			assert.Equal(t, 1, largeObjects.Len(), name)
+		})
+	}
 }

@@ -4,53 +4,21 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"regexp"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/keys"
-	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
 const (
-	// maxPointerSize is the limit of the Git LFS specification.
-	maxPointerSize = 1024
 	// copyChunkSize is the size of one read, and so the memory of one copy.
 	copyChunkSize       = 8 << 20
 	maxConcurrentCopies = 4
 )
-
-var pointerSyntax = regexp.MustCompile(`(?m)^oid sha256:([0-9a-f]{64})\r?$`)
-
-// listPointerOIDs returns the distinct Git LFS objects to which the blobs among ids point.
-func listPointerOIDs(ctx context.Context, objects *odb.Snapshot, ids []object.ID) ([]string, error) {
-	infos, err := objects.Lookup(ctx, ids)
-	if err != nil {
-		return nil, err
-	}
-	var blobs []object.ID
-	for index, info := range infos {
-		if info.Type == object.TypeBlob && info.Size <= maxPointerSize {
-			blobs = append(blobs, ids[index])
-		}
-	}
-	oids := make([]string, len(blobs))
-	err = objects.VisitObjects(ctx, blobs, object.TypeBlob, func(index int, content []byte) error {
-		if match := pointerSyntax.FindSubmatch(content); match != nil {
-			oids[index] = string(match[1])
-		}
-		return nil
-	})
-	oids = slices.DeleteFunc(oids, func(oid string) bool { return oid == "" })
-	slices.Sort(oids)
-	return slices.Compact(oids), err
-}
 
 // copyLargeObjects adds to the target's repository those of oids that only source has.
 func (t *target) copyLargeObjects(ctx context.Context, source *repostate.State, oids []string) error {
