@@ -20,12 +20,13 @@ const (
 	// commitsPerDiffGroup is the number of commits of the first pack that one goroutine compares.
 	commitsPerDiffGroup = 512
 	maxDiffGoroutines   = 4
+	// maxComparedParents bounds the time and memory for one commit. Ignoring a parent only lengthens the change list.
+	maxComparedParents = 16
 )
 
 // ChangeList covers the objects of a commit's tree that no parent's tree has.
-// It is the objects that no parent has at the same path, so it is a function
-// of the commit alone, and the change lists of a history add up to all of its
-// trees and blobs.
+// It is the distinct objects that none of the first maxComparedParents parents has at the
+// same path, so the change lists of a history add up to all of its trees and blobs.
 type ChangeList struct {
 	IDs []object.ID
 	// Replaced has for each of IDs a parent's object at its path, or the zero ID.
@@ -33,10 +34,6 @@ type ChangeList struct {
 	// IsIncomplete reports that the comparison needs the object absentID, which no pack has.
 	IsIncomplete bool
 	absentID     object.ID
-}
-
-func (l *ChangeList) addObject(id object.ID, replaced []object.ID) {
-	l.IDs, l.Replaced = append(l.IDs, id), append(l.Replaced, cmp.Or(replaced...))
 }
 
 func (l *ChangeList) markAbsent(id object.ID) { l.IsIncomplete, l.absentID = true, id }
@@ -72,7 +69,7 @@ func ComputeChanges(ctx context.Context, reader *packreader.Reader, commits []pa
 	return group.Wait()
 }
 
-// rootTrees is a commit and its parents' trees. That of an absent parent is the zero ID.
+// rootTrees is a commit with its compared parents and their trees. That of an absent parent is the zero ID.
 type rootTrees struct {
 	packreader.Commit
 	parentTrees []object.ID
@@ -85,7 +82,9 @@ func readRootTrees(ctx context.Context, reader *packreader.Reader, commits []pac
 		return nil, err
 	}
 	var parentIDs []object.ID
-	for _, child := range children {
+	for index := range children {
+		child := &children[index]
+		child.Parents = child.Parents[:min(len(child.Parents), maxComparedParents)]
 		parentIDs = append(parentIDs, child.Parents...)
 	}
 	locations, err := reader.Commits.LocateAll(ctx, parentIDs)
@@ -115,13 +114,13 @@ type commitComparison struct {
 	ordinal int
 	// pending holds, for each path to compare, the commit's tree and then the parents' trees.
 	pending [][]object.ID
-	// isQueued keeps a tree that occurs at many paths from being read at each.
-	isQueued map[object.ID]bool
+	// isListed keeps an object that occurs at many paths from being listed or read at each.
+	isListed map[object.ID]bool
 }
 
 func newCommitComparison(reader *packreader.Reader, at packlist.Location, roots *rootTrees) *commitComparison {
 	ordinal, _ := reader.Packs.SplitLocation(at)
-	c := &commitComparison{reader: reader, ordinal: ordinal, isQueued: map[object.ID]bool{}}
+	c := &commitComparison{reader: reader, ordinal: ordinal, isListed: map[object.ID]bool{}}
 	if absent := slices.Index(roots.parentTrees, object.ID{}); absent >= 0 {
 		c.markAbsent(roots.Parents[absent])
 	} else if !slices.Contains(roots.parentTrees, roots.Tree) {
@@ -130,11 +129,18 @@ func newCommitComparison(reader *packreader.Reader, at packlist.Location, roots 
 	return c
 }
 
+func (c *commitComparison) addObject(id object.ID, replaced []object.ID) (isNew bool) {
+	if c.isListed[id] {
+		return false
+	}
+	c.isListed[id] = true
+	c.IDs, c.Replaced = append(c.IDs, id), append(c.Replaced, cmp.Or(replaced...))
+	return true
+}
+
 func (c *commitComparison) queueTree(tree object.ID, parentTrees []object.ID) {
-	if !c.isQueued[tree] {
-		c.isQueued[tree] = true
+	if c.addObject(tree, parentTrees) {
 		c.pending = append(c.pending, append([]object.ID{tree}, parentTrees...))
-		c.addObject(tree, parentTrees)
 	}
 }
 
@@ -144,7 +150,7 @@ func (c *commitComparison) comparePending(access *blockcache.Access) error {
 	for ; len(c.pending) > 0; c.pending = c.pending[1:] {
 		if err := c.compareTrees(access, c.pending[0]); errors.Is(err, blockcache.ErrDeferred) {
 			deferred = append(deferred, c.pending[0])
-		} else if err != nil {
+		} else if err := cmp.Or(err, access.GetContext().Err()); err != nil {
 			return err
 		}
 	}
@@ -154,17 +160,21 @@ func (c *commitComparison) comparePending(access *blockcache.Access) error {
 	return nil
 }
 
+// compareTrees holds the content of two trees at a time.
 func (c *commitComparison) compareTrees(access *blockcache.Access, trees []object.ID) error {
-	contents, err := readTrees(c.reader, access, trees, c.ordinal)
+	locations, err := loadTrees(c.reader, access, trees, c.ordinal)
+	if err != nil {
+		return err
+	}
+	if absent := slices.Index(locations, packlist.NoLocation); absent >= 0 {
+		c.markAbsent(trees[absent])
+		return nil
+	}
+	changed, err := listChangedEntries(c.reader, access, locations[0], locations[1:])
 	if err != nil {
 		return err
 	}
 	access.MarkProgress()
-	if absent := slices.IndexFunc(contents, func(content []byte) bool { return content == nil }); absent >= 0 {
-		c.markAbsent(trees[absent])
-		return nil
-	}
-	changed, err := listChangedEntries(c.reader.Packs.Format, contents[0], contents[1:])
 	for _, entry := range changed {
 		if entry.isTree {
 			c.queueTree(entry.id, entry.replaced)
@@ -172,26 +182,26 @@ func (c *commitComparison) compareTrees(access *blockcache.Access, trees []objec
 			c.addObject(entry.id, entry.replaced)
 		}
 	}
-	return err
+	return nil
 }
 
-// readTrees returns nil for an absent tree. It searches the pack at ordinal first: a push holds
+// loadTrees returns NoLocation for an absent tree. It searches the pack at ordinal first: a push holds
 // its trees and, as thin bases, the previous ones. It tries every tree before it returns ErrDeferred.
-func readTrees(reader *packreader.Reader, access *blockcache.Access, ids []object.ID, ordinal int) (contents [][]byte, resultErr error) {
+func loadTrees(reader *packreader.Reader, access *blockcache.Access, ids []object.ID, ordinal int) (locations []packlist.Location, resultErr error) {
 	var row storedpack.Row
-	contents = make([][]byte, len(ids))
+	locations = make([]packlist.Location, len(ids))
 	for index := range ids {
 		at, err := reader.Locator.LocateInPack(access, ordinal, &ids[index], &row)
 		if err == nil && at == packlist.NoLocation {
 			at, err = reader.Locator.Locate(access, &ids[index], &row)
 		}
 		if err == nil && at != packlist.NoLocation {
-			contents[index], err = reader.Contents.ReadTyped(access, at, object.TypeTree)
+			err = reader.Contents.Load(access, at)
 		}
 		if err != nil && !errors.Is(err, blockcache.ErrDeferred) {
 			return nil, err
 		}
-		resultErr = cmp.Or(resultErr, err)
+		locations[index], resultErr = at, cmp.Or(resultErr, err)
 	}
-	return contents, resultErr
+	return locations, resultErr
 }

@@ -136,9 +136,9 @@ func (w *walk) visitTreeEntries(access *blockcache.Access, at packlist.Location)
 
 func (w *walk) addEntry(entry *object.TreeEntry) {
 	if entryType := entry.Mode.GetType(); entryType == object.TypeTree {
-		w.next.ids = append(w.next.ids, entry.ID)
+		w.next.addIDs(entry.ID)
 	} else if entryType == object.TypeBlob {
-		w.leaves.ids = append(w.leaves.ids, entry.ID)
+		w.leaves.addIDs(entry.ID)
 	}
 }
 
@@ -194,12 +194,12 @@ func (w *walk) visitCommit(access *blockcache.Access, at packlist.Location, pare
 		return err
 	}
 	if !isFound {
-		parents.ids = append(parents.ids, commit.Parents...)
+		parents.addIDs(commit.Parents...)
 	} else if err := w.addReferences(access, parents, stored, w.record.Parents); err != nil {
 		return err
 	}
 	if changes, isCached := packreader.GetDerived[[]object.ID](w.reader.Derived, packreader.NewDerivedKey(w.reader.Packs, at, changesVariant{})); isCached {
-		w.leaves.ids = append(w.leaves.ids, changes...)
+		w.leaves.addIDs(changes...)
 	} else {
 		w.uncompared, w.uncomparedTrees = append(w.uncompared, at), append(w.uncomparedTrees, commit.Tree)
 	}

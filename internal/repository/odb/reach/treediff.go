@@ -1,6 +1,11 @@
 package reach
 
-import "github.com/veltrane/packlog/internal/git/object"
+import (
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/packreader"
+)
 
 // changedEntry is a tree or blob that no parent tree has under the same name.
 type changedEntry struct {
@@ -12,26 +17,40 @@ type changedEntry struct {
 
 // listChangedEntries compares tree with the parents' trees at its path. Entries
 // in the wrong order only cause additional results.
-func listChangedEntries(format object.Format, tree []byte, parents [][]byte) ([]changedEntry, error) {
+func listChangedEntries(reader *packreader.Reader, access *blockcache.Access, tree packlist.Location, parents []packlist.Location) (changed []changedEntry, err error) {
+	content, err := reader.Contents.ReadTyped(access, tree, object.TypeTree)
+	if err != nil {
+		return nil, err
+	}
 	if len(parents) == 0 {
-		parents = [][]byte{nil}
+		return listAddedEntries(reader.Packs.Format, content, nil)
 	}
-	changed, err := listAddedEntries(format, tree, parents[0])
-	for index := 1; err == nil && index < len(parents); index++ {
-		var added []changedEntry
-		added, err = listAddedEntries(format, tree, parents[index])
-		changed = intersectEntries(changed, added)
+	for index, parent := range parents {
+		base, err := reader.Contents.ReadTyped(access, parent, object.TypeTree)
+		if err != nil {
+			return nil, err
+		}
+		added, err := listAddedEntries(reader.Packs.Format, content, base)
+		if err != nil {
+			return nil, err
+		}
+		if index > 0 {
+			added = intersectEntries(changed, added)
+		}
+		changed = added
 	}
-	return changed, err
+	return changed, nil
 }
 
-// listAddedEntries returns the trees and blobs of tree that base lacks.
+// listAddedEntries returns the distinct trees and blobs of tree that base lacks.
 func listAddedEntries(format object.Format, tree, base []byte) (added []changedEntry, err error) {
+	isAdded := map[object.ID]bool{}
 	err = object.VisitTreeDifferences(format, base, tree, func(oldEntry, newEntry object.TreeEntry) bool {
 		entryType := newEntry.Mode.GetType()
-		if newEntry.ID.IsZero() || entryType == object.TypeCommit {
+		if newEntry.ID.IsZero() || entryType == object.TypeCommit || isAdded[newEntry.ID] {
 			return true
 		}
+		isAdded[newEntry.ID] = true
 		entry := changedEntry{id: newEntry.ID, isTree: entryType == object.TypeTree}
 		if oldEntry.Mode.GetType() == entryType {
 			entry.replaced = []object.ID{oldEntry.ID}

@@ -24,11 +24,29 @@ type objectList struct {
 	ids       []object.ID
 }
 
+// minCompactedLocations is about as many bytes as packreader.MaxPendingIDs IDs.
+const minCompactedLocations = 8 * packreader.MaxPendingIDs
+
+// growList returns values with capacity for addedCount more. Before it grows a list of minCompactedCount values, it
+// removes their duplicates, so the capacity follows the number of distinct objects and not that of references to them.
+func growList[T comparable](values []T, addedCount, minCompactedCount int, compare func(a, b T) int) []T {
+	if addedCount <= cap(values)-len(values) {
+		return values
+	}
+	if len(values) >= minCompactedCount {
+		slices.SortFunc(values, compare)
+		values = slices.Compact(values)
+	}
+	return slices.Grow(values, len(values)+2*addedCount) // append grows by only a quarter.
+}
+
+func (l *objectList) addIDs(ids ...object.ID) {
+	l.ids = append(growList(l.ids, len(ids), packreader.MaxPendingIDs, object.ID.Compare), ids...)
+}
+
 // addReferences adds objects that the graph of stored names.
 func (w *walk) addReferences(access *blockcache.Access, list *objectList, stored *storedpack.Pack, references []storedpack.Reference) error {
-	if len(references) > cap(list.locations)-len(list.locations) { // append grows by only a quarter.
-		list.locations = slices.Grow(list.locations, len(list.locations)+2*len(references))
-	}
+	list.locations = growList(list.locations, len(references), minCompactedLocations, cmp.Compare[packlist.Location])
 	start := w.reader.Packs.Starts[stored.File.Tag]
 	for _, reference := range references {
 		if reference < stored.ObjectCount {
@@ -39,7 +57,7 @@ func (w *walk) addReferences(access *blockcache.Access, list *objectList, stored
 		if err != nil {
 			return err
 		}
-		list.ids = append(list.ids, id)
+		list.addIDs(id)
 	}
 	return nil
 }
@@ -145,7 +163,7 @@ func (w *walk) finish(ctx context.Context, walkErr error) error {
 		w.reader.Derived.Set(packreader.NewDerivedKey(w.reader.Packs, w.uncompared[index], changesVariant{}), changes.IDs, cap(changes.IDs)*packreader.IDBytes)
 		mutex.Lock()
 		defer mutex.Unlock()
-		w.leaves.ids = append(w.leaves.ids, changes.IDs...)
+		w.leaves.addIDs(changes.IDs...)
 		return nil
 	})
 	if err != nil {

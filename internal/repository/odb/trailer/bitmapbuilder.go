@@ -1,6 +1,7 @@
 package trailer
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -107,18 +108,19 @@ func (b *treeClosureBuilder) computeClosure(tree uint32, depth int) (*roaring.Bi
 	if closure, isDone := b.closures[tree]; isDone || b.isExternal(tree) || depth > maxBitmapTreeDepth {
 		return closure, nil
 	}
-	content, err := b.reader.Contents.ReadTyped(b.access, tree, object.TypeTree)
+	closure, subtrees := roaring.BitmapOf(tree), roaring.New()
+	isClosed, err := b.addEntries(tree, closure, subtrees)
 	if err != nil {
 		return nil, err
 	}
-	closure, isClosed := roaring.BitmapOf(tree), true
-	scanner := object.NewTreeScanner(b.reader.Packs.Format, content)
-	for scanner.Scan() {
-		isEntryClosed, err := b.addEntry(closure, &scanner.Entry, depth)
+	for position := range roaring.Values(subtrees) {
+		subtree, err := b.computeClosure(position, depth+1)
 		if err != nil {
 			return nil, err
 		}
-		isClosed = isClosed && isEntryClosed
+		if isClosed = isClosed && subtree != nil; subtree != nil {
+			closure.Or(subtree)
+		}
 	}
 	b.positionLimit = max(b.positionLimit, closure.Maximum()+1)
 	if !isClosed {
@@ -126,24 +128,27 @@ func (b *treeClosureBuilder) computeClosure(tree uint32, depth int) (*roaring.Bi
 	}
 	b.closures[tree] = closure
 	b.addBitmap(tree, closure)
-	return closure, scanner.Err()
+	return closure, nil
 }
 
-func (b *treeClosureBuilder) addEntry(closure *roaring.Bitmap, entry *object.TreeEntry, depth int) (isClosed bool, err error) {
-	if entry.Mode.GetType() == object.TypeCommit {
-		return true, nil
+// addEntries adds the entries of tree to blobs and subtrees, so that the recursion holds no
+// tree's content. It reports whether the pack has all of them.
+func (b *treeClosureBuilder) addEntries(tree uint32, blobs, subtrees *roaring.Bitmap) (isClosed bool, err error) {
+	content, err := b.reader.Contents.ReadTyped(b.access, tree, object.TypeTree)
+	if err = cmp.Or(err, b.access.GetContext().Err()); err != nil {
+		return false, err
 	}
-	position, isFound := b.findPosition(&entry.ID)
-	if !isFound {
-		return false, nil
+	scanner := object.NewTreeScanner(b.reader.Packs.Format, content)
+	for isClosed = true; scanner.Scan(); {
+		switch position, isFound := b.findPosition(&scanner.Entry.ID); {
+		case scanner.Entry.Mode.GetType() == object.TypeCommit:
+		case !isFound:
+			isClosed = false
+		case scanner.Entry.Mode.GetType() == object.TypeBlob:
+			blobs.Add(position)
+		default:
+			subtrees.Add(position)
+		}
 	}
-	if entry.Mode.GetType() == object.TypeBlob {
-		closure.Add(position)
-		return true, nil
-	}
-	subtree, err := b.computeClosure(position, depth+1)
-	if subtree != nil {
-		closure.Or(subtree)
-	}
-	return subtree != nil, err
+	return isClosed, scanner.Err()
 }

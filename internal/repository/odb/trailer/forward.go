@@ -83,21 +83,31 @@ func (e *forwardEncoder) isFull() bool {
 }
 
 func (e *forwardEncoder) addCommits(ctx context.Context, commits []uint32) error {
-	lists := make([]reach.ChangeList, len(commits))
+	lists := make([][]replacement, len(commits))
 	err := reach.ComputeChanges(ctx, e.reader, commits, func(index int, changes reach.ChangeList) error {
-		lists[index] = changes
+		lists[index] = e.listReplacements(changes)
 		return nil
 	})
-	for commitIndex, changes := range lists {
-		for index := 0; err == nil && index < len(changes.IDs) && !e.isFull(); index++ {
+	for commitIndex, replacements := range lists {
+		for index := 0; err == nil && index < len(replacements) && !e.isFull(); index++ {
 			admission.Yield(ctx)
-			position, _ := e.findPosition(&changes.IDs[index])
-			if base, isFound := e.findPosition(&changes.Replaced[index]); isFound && base != position {
-				err = e.addDelta(position, base, e.graph.Commits[commits[commitIndex]].Generation)
-			}
+			err = cmp.Or(ctx.Err(), e.addDelta(replacements[index].position, replacements[index].base, e.graph.Commits[commits[commitIndex]].Generation))
 		}
 	}
 	return err
+}
+
+// replacement is the positions of an object and of the previous version of its path.
+type replacement struct{ position, base uint32 }
+
+func (e *forwardEncoder) listReplacements(changes reach.ChangeList) (replacements []replacement) {
+	for index := 0; index < len(changes.IDs) && len(replacements) < maxForwardCount; index++ {
+		position, _ := e.findPosition(&changes.IDs[index])
+		if base, isFound := e.findPosition(&changes.Replaced[index]); isFound && base != position {
+			replacements = append(replacements, replacement{position, base})
+		}
+	}
+	return replacements
 }
 
 // addDelta adds nothing if the delta is large. The later versions of that path then use their stored entries.

@@ -140,6 +140,10 @@ func (b *graphBuilder) addGenerations(ctx context.Context, commits []packlist.Lo
 	}
 	for stack := slices.Clone(commits); len(stack) > 0; {
 		position, depth := stack[len(stack)-1], len(stack)
+		if _, isDone := generations[position]; isDone { // A commit is on the stack once for each reference to it.
+			stack = stack[:depth-1]
+			continue
+		}
 		commit := b.graph.Commits[position]
 		for _, parent := range commit.Parents {
 			if _, isDone := generations[parent]; !isDone && b.graph.Commits[parent] != nil {
