@@ -12,18 +12,14 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-const (
-	// RequestLifetime is the time after a verdict from which a request with the same ID is a new one.
-	RequestLifetime = 10 * time.Minute
-	// maxSearchedSlotCount bounds the search for a request that a busy ref has forgotten.
-	maxSearchedSlotCount = 512
-)
+// RequestLifetime is the time after a verdict from which a request with the same ID is a new one.
+const RequestLifetime = 10 * time.Minute
 
 var (
 	// ErrChangedAgain reports a copy of an accepted request whose effect may no longer hold.
 	ErrChangedAgain = fmt.Errorf("%w: a request with this idempotency key was decided, and the repository has changed since", ErrOutcomeUnknown)
 
-	errRequestExpired = errors.New("request has expired")
+	errNoEarlierCopy = errors.New("request has no unexpired copy")
 )
 
 // IsReplayed reports whether r is the result of an earlier copy of the request. It then
@@ -49,42 +45,81 @@ func (o *Observation) Refuse(ctx context.Context, actor string, id repostate.Req
 		return Result{Verdict: refusal.Verdict}, nil
 	}
 	operation := repostate.Operation{Actor: actor, RequestID: id, Refusal: refusal}
-	var slot uint64
-	if err := o.log.ReadRefs(ctx, state, func(refs repostate.RefView) { slot = refs.FindRequest(&operation) }); err != nil {
-		return Result{}, err
-	}
-	if slot == 0 {
-		if err := o.checkNotForgotten(ctx, state, id, refusal); err != nil {
-			return Result{}, err
-		}
-	} else if result, err := o.replayRequest(ctx, id, slot); !errors.Is(err, errRequestExpired) {
-		return result, err
-	}
 	if refusal.Verdict.Code == repostate.Invalid {
+		if result, err := o.replayEarlierCopy(ctx, state, &operation); !errors.Is(err, errNoEarlierCopy) {
+			return result, err
+		}
 		return Result{Verdict: refusal.Verdict}, nil
 	}
-	operation.ExpiredSlot = slot
 	return o.submitUnlessDuplicate(ctx, operation, nil)
 }
 
-// submitUnlessDuplicate is Log.Submit, but returns the result of an earlier copy in place of a Duplicate verdict.
+// submitUnlessDuplicate is Log.Submit, but returns the result of an earlier copy if there is one. The writer of the slot
+// may have forgotten that copy. If it precedes the cached state, it is found before the upload. Otherwise it
+// violates the preconditions, which must not be fixed after that state, and is found after the rejection.
 func (o *Observation) submitUnlessDuplicate(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader) (Result, error) {
+	if !operation.MayBeDuplicate() {
+		return o.log.Submit(ctx, operation, storedPack)
+	}
+	if result, err := o.replayEarlierCopy(ctx, o.log.getState(), &operation); !errors.Is(err, errNoEarlierCopy) {
+		return result, err
+	}
 	for {
 		result, err := o.log.Submit(ctx, operation, storedPack)
-		if err != nil || result.Verdict.Code != repostate.Duplicate {
+		if err != nil || result.Verdict.IsAccepted() || result.Verdict.Code != repostate.Duplicate && !result.EndsRequest() {
 			return result, err
 		}
-		slot := result.Verdict.ChangedSlot
-		if result, err := o.replayRequest(ctx, operation.RequestID, slot); !errors.Is(err, errRequestExpired) {
-			return result, err
+		state, duplicateSlot := result.State, result.Verdict.ChangedSlot
+		if result.Verdict.Code == repostate.Duplicate {
+			result, err = o.replayRequest(ctx, operation.RequestID, duplicateSlot)
 		}
-		operation.ExpiredSlot = slot
+		if !errors.Is(err, errNoEarlierCopy) {
+			return o.preferAcceptedCopy(ctx, state, &operation, result, err)
+		}
+		operation.ExpiredSlot = duplicateSlot
 	}
 }
 
-// replayRequest returns the result of the request for which State.FindRequest returned slot.
-// Its age counts until this copy arrived, so that a pause does not make the copy a new request.
+// replayEarlierCopy returns the result of a copy of operation that was decided up to state. Without
+// one it returns errNoEarlierCopy, and sets the ExpiredSlot of operation.
+func (o *Observation) replayEarlierCopy(ctx context.Context, state *repostate.State, operation *repostate.Operation) (Result, error) {
+	var slot uint64
+	if err := o.log.ReadRefs(ctx, state, func(refs repostate.RefView) { slot = refs.FindRequest(operation) }); err != nil {
+		return Result{}, markOutcomeUnknown(err)
+	}
+	result, err := o.replayRequest(ctx, operation.RequestID, slot)
+	if !errors.Is(err, errNoEarlierCopy) {
+		return o.preferAcceptedCopy(ctx, state, operation, result, err)
+	}
+	operation.ExpiredSlot = slot
+	return o.replayDisplacedCopy(ctx, state, operation, operation.Refusal != nil)
+}
+
+// preferAcceptedCopy returns result and err, unless result is a rejection by a writer that had forgotten an accepted copy.
+func (o *Observation) preferAcceptedCopy(ctx context.Context, state *repostate.State, operation *repostate.Operation, result Result, err error) (Result, error) {
+	if err != nil || result.Verdict.IsAccepted() {
+		return result, err
+	}
+	if accepted, err := o.replayDisplacedCopy(ctx, state, operation, true); !errors.Is(err, errNoEarlierCopy) {
+		return accepted, err
+	}
+	return result, nil
+}
+
+func (o *Observation) replayDisplacedCopy(ctx context.Context, state *repostate.State, operation *repostate.Operation, isRejected bool) (Result, error) {
+	slot, err := o.findDisplacedCopy(ctx, state, operation, isRejected)
+	if err != nil {
+		return Result{}, markOutcomeUnknown(err)
+	}
+	return o.replayRequest(ctx, operation.RequestID, slot)
+}
+
+// replayRequest returns the result of the request that was decided in slot or, for a result
+// of State.FindRequest, before it. It returns errNoEarlierCopy if slot is 0 or has expired.
 func (o *Observation) replayRequest(ctx context.Context, id repostate.RequestID, slot uint64) (Result, error) {
+	if slot == 0 {
+		return Result{}, errNoEarlierCopy
+	}
 	var record *repostate.Record
 	var readErr error
 	var read sync.WaitGroup
@@ -92,10 +127,10 @@ func (o *Observation) replayRequest(ctx context.Context, id repostate.RequestID,
 	state, err := o.log.ReadState(ctx, Fresh)
 	read.Wait()
 	if err := errors.Join(err, readErr); err != nil {
-		return Result{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+		return Result{}, markOutcomeUnknown(err)
 	}
 	if o.isExpired(record) {
-		return Result{}, errRequestExpired
+		return Result{}, errNoEarlierCopy
 	}
 	index := slices.IndexFunc(record.Decisions, func(decision repostate.Decision) bool {
 		return decision.Operation.RequestID == id && decision.EndsRequest()
@@ -105,10 +140,10 @@ func (o *Observation) replayRequest(ctx context.Context, id repostate.RequestID,
 	}
 	decision, isCurrent := record.Decisions[index], true
 	if decision.Verdict.IsAccepted() {
-		err = o.log.ReadRefs(ctx, state, func(refs repostate.RefView) { isCurrent = refs.KeepsEffect(decision.Operation, slot) })
+		isCurrent, err = o.log.keepsEffect(ctx, state, decision.Operation, slot)
 	}
 	if err != nil {
-		return Result{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+		return Result{}, markOutcomeUnknown(err)
 	}
 	if !isCurrent {
 		return Result{}, ErrChangedAgain
@@ -116,35 +151,18 @@ func (o *Observation) replayRequest(ctx context.Context, id repostate.RequestID,
 	return Result{Verdict: decision.Verdict, Slot: slot, State: state, record: record, decisionIndex: index}, nil
 }
 
-func (o *Observation) isExpired(record *repostate.Record) bool {
-	return o.log.client.options.ReadWallClock().Sub(record.Time.ToTime())-time.Since(o.startedAt) > RequestLifetime
+// keepsEffect reports whether nothing that operation changed in slot has changed again up to state.
+func (l *Log) keepsEffect(ctx context.Context, state *repostate.State, operation *repostate.Operation, slot uint64) (bool, error) {
+	var verdict repostate.Verdict
+	err := l.ReadRefs(ctx, state, func(refs repostate.RefView) { verdict = refs.CheckEffect(operation, slot) })
+	if err == nil && verdict.Code == repostate.Unverified {
+		verdict, err = l.checkRecords(ctx, operation, slot, state)
+	}
+	return verdict.IsAccepted(), err
 }
 
-// checkNotForgotten returns ErrChangedAgain if a copy of the refused push was the last to move its ref from the expected value.
-func (o *Observation) checkNotForgotten(ctx context.Context, state *repostate.State, id repostate.RequestID, refusal *repostate.Refusal) error {
-	if refusal.Old.IsZero() {
-		return nil
-	}
-	ref, err := o.log.GetRef(ctx, state, refusal.Ref)
-	if err != nil || ref.ID == refusal.Old || !ref.MayHaveForgottenRequests() {
-		return err
-	}
-	isCompeting := func(update repostate.RefUpdate) bool {
-		return update.Name == refusal.Ref && update.Old == refusal.Old && update.Old != update.New
-	}
-	for record, err := range o.log.ReadRecordsBackward(ctx, ref.Slot-min(ref.Slot, maxSearchedSlotCount), ref.Slot) {
-		if err != nil || o.isExpired(record) {
-			return err
-		}
-		for _, decision := range record.Decisions {
-			switch push := decision.Operation.Push; {
-			case push == nil || !decision.Verdict.IsAccepted() || !slices.ContainsFunc(push.Updates, isCompeting):
-			case decision.Operation.RequestID == id:
-				return ErrChangedAgain
-			default:
-				return nil
-			}
-		}
-	}
-	return nil
+func (o *Observation) isExpired(record *repostate.Record) bool {
+	return o.getArrivalTime().Sub(record.Time.ToTime()) > RequestLifetime
 }
+
+func markOutcomeUnknown(err error) error { return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err) }

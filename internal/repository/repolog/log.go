@@ -20,6 +20,7 @@ type Log struct {
 	*Reader
 	committer    *committer
 	checkpointer *checkpointer
+	requests     *requestIndex
 }
 
 // Open returns a cold Log for the repository. It sends no request.
@@ -27,6 +28,7 @@ func (c *Client) Open(name reponame.Name) *Log {
 	log := &Log{}
 	log.Reader = newReader(c, name, log)
 	log.committer, log.checkpointer = newCommitter(log.Reader), &checkpointer{reader: log.Reader, tablePermit: semaphore.NewWeighted(1)}
+	log.requests = newRequestIndex(log.Reader)
 	return log
 }
 
@@ -52,6 +54,8 @@ func (l *Log) StoreRefTable(ctx context.Context, state *repostate.State) {
 }
 
 func (l *Log) handleRecord(previous *repostate.State, record *repostate.Record, state *repostate.State) (followUp func()) {
+	l.requests.addRecord(record)
+	l.requests.evictEntries(record.Time.ToTime().Add(-maxSearchedAge))
 	l.committer.deliverVerdicts(previous, record, state)
 	switch {
 	case record.WriterID == l.committer.writerID:

@@ -24,6 +24,9 @@ var ErrUnorderedChange = errors.New("the repository changed while the request wa
 // the Log reads after the request arrived. A sync before the upload would cost a round trip, so the request
 // is submitted with an older head, which can only reject more, and again if that caused its rejection.
 type Observation struct {
+	// CopyHints may be set before the first Submit or Refuse.
+	CopyHints CopyHints
+
 	log       *Log
 	startedAt time.Time
 
@@ -102,6 +105,9 @@ func (o *Observation) Submit(ctx context.Context, operation repostate.Operation,
 	for {
 		slot, _ := o.fixSlot()
 		operation.SetObservedSlot(slot)
+		if operation.MayBeDuplicate() { // See submitUnlessDuplicate.
+			operation.SetObservedSlot(min(slot, o.log.getState().Slot))
+		}
 		syncTimer := time.AfterFunc(o.log.client.toDuration(observationSyncDelay), func() { o.syncIfStalledAt(slot) })
 		result, err := o.submitUntilVerified(ctx, operation, storedPack)
 		syncTimer.Stop()
@@ -127,15 +133,25 @@ func (o *Observation) submitUntilVerified(ctx context.Context, operation reposta
 		if err != nil || result.Verdict.Code != repostate.Unverified {
 			return result, err
 		}
-		for record, err := range o.log.ReadRecords(ctx, operation.GetObservedSlot()+1, result.Slot) {
-			if err != nil {
-				return Result{}, err
-			}
-			result.Verdict = operation.CheckRecord(record)
-			if !result.Verdict.IsAccepted() {
-				return result, nil
-			}
+		if result.Verdict, err = o.log.checkRecords(ctx, &operation, operation.GetObservedSlot(), result.State); err != nil {
+			return Result{}, err
+		}
+		if !result.Verdict.IsAccepted() {
+			return result, nil
 		}
 		operation.SetObservedSlot(result.Slot)
 	}
+}
+
+// checkRecords resolves an Unverified verdict on operation with the slots after afterSlot, up to that of state.
+func (l *Log) checkRecords(ctx context.Context, operation *repostate.Operation, afterSlot uint64, state *repostate.State) (repostate.Verdict, error) {
+	for record, err := range l.ReadRecords(ctx, afterSlot+1, state.Slot) {
+		if err != nil {
+			return repostate.Verdict{}, err
+		}
+		if verdict := operation.CheckRecord(record); !verdict.IsAccepted() {
+			return verdict, nil
+		}
+	}
+	return repostate.Verdict{}, nil
 }

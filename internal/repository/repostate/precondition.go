@@ -44,17 +44,23 @@ func (s *State) checkPreconditions(operation *Operation) Verdict {
 	}
 }
 
-// KeepsEffect reports whether nothing that operation changed in slot can have changed again.
-func (s *State) KeepsEffect(operation *Operation, slot uint64) bool {
-	switch { // A redirect keeps the FrozenSlot of its rename.
-	case operation.Freeze != nil:
-		return s.FrozenSlot == slot
-	case operation.JoinRename != nil:
-		return s.FrozenSlot == operation.JoinRename.FrozenSlot
+// CheckEffect accepts if nothing that operation changed in slot can have changed again. The verdict may be Unverified.
+func (s *State) CheckEffect(operation *Operation, slot uint64) Verdict {
+	if operation.Freeze != nil || operation.JoinRename != nil {
+		if operation.JoinRename != nil {
+			slot = operation.JoinRename.FrozenSlot
+		}
+		if s.FrozenSlot != slot { // A redirect keeps the FrozenSlot of its rename.
+			return reject(Superseded, "the rename of slot %d is no longer in effect", slot)
+		}
+		return Verdict{}
+	}
+	if s.DeletedSlot >= slot && operation.Delete == nil {
+		return s.checkNotDeleted(slot - 1)
 	}
 	later := *operation
 	later.SetObservedSlot(slot)
-	return s.checkPreconditions(&later).IsAccepted() && (s.DeletedSlot < slot || operation.Delete != nil)
+	return s.checkPreconditions(&later)
 }
 
 func (s *State) checkSameRepository(observedSlot uint64) Verdict {

@@ -130,8 +130,7 @@ func findMarkedUpdate(updates []RefUpdate) RefUpdate {
 // FindRequest returns 0 unless the state remembers a verdict on a copy of operation after its ExpiredSlot. It then
 // returns the slot of that verdict or, if the request's ref has changed again, possibly that of a later change.
 func (s *State) FindRequest(operation *Operation) (slot uint64) {
-	// A rename whose Freeze was accepted must end, whatever its copies were told.
-	if operation.RequestID == 0 || operation.Delete != nil && operation.Delete.RedirectTo != "" {
+	if !operation.MayBeDuplicate() {
 		return 0
 	}
 	for _, receipts := range [][]Receipt{s.Receipts.Pushes, s.Receipts.Others, s.Receipts.Rejections} {

@@ -84,6 +84,7 @@ type Request struct {
 	IsRefLimited bool
 	// RequestID, unless 0, makes the push apply at most once, and get the verdict of its first copy.
 	RequestID repostate.RequestID
+	CopyKind  CopyKind
 	// ObservedSlot, unless 0, is the slot of the first fresh state that the caller read for this request.
 	ObservedSlot uint64
 }
@@ -103,6 +104,9 @@ func (s *Service) Push(ctx context.Context, repo *repository.Repository, request
 	result, err = transaction.run(ctx)
 	if rejection, found := errors.AsType[*rejectionError](err); found {
 		result, err = repolog.Result{Verdict: rejection.verdict}, nil
+	}
+	if packErr, found := errors.AsType[*PackError](err); found && request.RequestID != 0 {
+		return transaction.refusePack(ctx, packErr)
 	}
 	if err != nil || request.RequestID == 0 || result.EndsRequest() {
 		return result, err

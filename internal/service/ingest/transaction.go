@@ -56,11 +56,16 @@ func (s *Service) newTransaction(ctx context.Context, repo *repository.Repositor
 	}
 }
 
-func startObservation(ctx context.Context, repo *repository.Repository, request Request) *repolog.Observation {
+func startObservation(ctx context.Context, repo *repository.Repository, request Request) (observation *repolog.Observation) {
 	if request.ObservedSlot != 0 {
-		return repo.Log.NewObservation(request.ObservedSlot)
+		observation = repo.Log.NewObservation(request.ObservedSlot)
+	} else {
+		observation = repo.Log.StartObservation(ctx)
 	}
-	return repo.Log.StartObservation(ctx)
+	if request.RequestID != 0 {
+		observation.CopyHints = newCopyHints(repo, request)
+	}
+	return observation
 }
 
 // run leaves nothing in the bucket if it stops before Submit. After that the
@@ -181,12 +186,4 @@ func (t *transaction) setUpload(upload *spooledPack) {
 		t.upload.close()
 	}
 	t.upload = upload
-}
-
-// refusePush returns the result of an earlier copy, or else makes rejection that of every later one.
-func (t *transaction) refusePush(ctx context.Context, rejection repostate.Verdict) (repolog.Result, error) {
-	if err := t.request.ConfirmAccess(); err != nil {
-		return repolog.Result{}, err
-	}
-	return t.observation.Refuse(ctx, t.request.Actor, t.request.RequestID, repostate.NewRefusal(rejection, t.request.Updates))
 }

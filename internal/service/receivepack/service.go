@@ -119,7 +119,7 @@ func (s *Service) execute(ctx context.Context, repo *repository.Repository, push
 		return verdict, nil
 	}
 	push := ingest.Request{Actor: pusher.Actor, IsRefLimited: pusher.IsRefLimited, Format: request.format, Updates: request.updates, Options: request.options}
-	push.RequestID = pusher.getRequestID(request)
+	push.RequestID, push.CopyKind = pusher.getRequestID(request), ingest.SameUpdates
 	if request.hasPack() {
 		push.Pack = input
 	}

@@ -22,7 +22,7 @@ import (
 
 func newKeyedPushRequest(key, branch string, from, to maintenancetest.Commit) request {
 	return func(ctx context.Context, i instance) error {
-		push := ingest.Request{RequestID: repostate.NewRequestID(actor, key), Updates: []repostate.RefUpdate{{Name: "refs/heads/" + branch, Old: from.ID, New: to.ID}}}
+		push := ingest.Request{RequestID: repostate.NewRequestID(actor, key), CopyKind: ingest.SameUpdates, Updates: []repostate.RefUpdate{{Name: "refs/heads/" + branch, Old: from.ID, New: to.ID}}}
 		if to.Pack != nil {
 			push.Pack = bytes.NewReader(to.Pack)
 		}

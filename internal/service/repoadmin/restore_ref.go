@@ -53,7 +53,7 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 		return nil, err
 	}
 	if pastID.IsZero() {
-		return nil, newRejection(name, repostate.NotFound, "%s did not exist after slot %d", refName, slot)
+		return describeRestoration(s.ConfirmRejection(ctx, actor, name, nil, newRejection(name, repostate.NotFound, "%s did not exist after slot %d", refName, slot)))
 	}
 	if pastID == current.ID && s.requestID == 0 {
 		return &RefRestoration{Ref: refName, Old: pastID.String(), New: pastID.String(), Slot: state.Slot}, nil
@@ -66,6 +66,7 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 		Options:            []string{fmt.Sprintf("restore-slot=%d", slot)},
 		RequiresRepository: true,
 		RequestID:          s.requestID,
+		CopyKind:           ingest.SameNames,
 		ObservedSlot:       state.Slot,
 	})
 	if err != nil {

@@ -1,0 +1,54 @@
+package repolog
+
+import (
+	"context"
+	"time"
+
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// CopyHints describes the copies of a push, and so bounds the slots that may hold an accepted one.
+// The zero value suits a push whose copies all move the same ref from the same old value.
+type CopyHints struct {
+	// MayLackFingerprint means that an accepted copy may have moved no ref, or have had another old value.
+	MayLackFingerprint bool
+	// LacksNewValue, if not nil, reports whether state lacks an object that every accepted copy adds.
+	LacksNewValue func(ctx context.Context, state *repostate.State) (bool, error)
+}
+
+// findDisplacedCopy returns the slot of an accepted copy of operation that state has forgotten, or 0. For a
+// push that has no verdict yet, it finds only a copy after which the old values can hold again.
+func (o *Observation) findDisplacedCopy(ctx context.Context, state *repostate.State, operation *repostate.Operation, isRejected bool) (uint64, error) {
+	cutoff := o.getArrivalTime().Add(-maxSearchedAge)
+	if state.Time.ToTime().Before(cutoff) {
+		return 0, nil
+	}
+	horizon := state.GetPushHorizon()
+	if !o.CopyHints.MayLackFingerprint {
+		if err := o.log.ReadRefs(ctx, state, func(refs repostate.RefView) { horizon = refs.GetRequestHorizon(operation) }); err != nil {
+			return 0, err
+		}
+		if operation.Push != nil && !isRejected { // Fast-forward updates never return to a value.
+			horizon = min(horizon, max(state.LastDiscardSlot, state.DeletedSlot))
+		}
+	}
+	acceptedSlot, missingSlot := o.log.requests.scanEntries(operation.RequestID, horizon, cutoff)
+	if missingSlot == 0 {
+		return acceptedSlot, nil
+	}
+	if o.CopyHints.LacksNewValue != nil && missingSlot > state.ValidationFloor {
+		lacksNewValue, err := o.CopyHints.LacksNewValue(ctx, state)
+		if err != nil {
+			return 0, err
+		}
+		if lacksNewValue { // Whatever drops objects raises the validation floor.
+			missingSlot = state.ValidationFloor
+		}
+	}
+	return o.log.requests.findAcceptedSlot(ctx, operation.RequestID, missingSlot, cutoff)
+}
+
+// getArrivalTime returns the time up to which the age of an earlier copy counts, so that a pause does not make this copy a new request.
+func (o *Observation) getArrivalTime() time.Time {
+	return o.log.client.options.ReadWallClock().Add(-time.Since(o.startedAt))
+}
