@@ -144,6 +144,7 @@ func (c *serveCommand) newHTTPServer(running *instance, loaded credentials, stop
 		StoreMonitor:    &running.storeMonitor,
 		EnableProfiling: c.Pprof,
 		TLS:             loaded.tls,
+		MemoryLimit:     int64(c.MemoryLimit),
 		HeaderTimeout:   c.HeaderTimeout,
 		IdleTimeout:     c.IdleTimeout,
 		DrainDelay:      c.DrainDelay,
@@ -155,6 +156,7 @@ func (c *serveCommand) newHTTPServer(running *instance, loaded credentials, stop
 
 func (c *serveCommand) newSSHServer(running *instance, options sshserver.Options) *sshserver.Server {
 	options.Repositories, options.UploadPack, options.ReceivePack = running.Repositories, running.UploadPack, running.ReceivePack
+	options.MemoryLimit = int64(c.MemoryLimit)
 	options.HandshakeTimeout, options.DrainDelay, options.DrainTimeout = c.HeaderTimeout, c.DrainDelay, c.DrainTimeout
 	options.Logger, options.OnCommand = running.logger, running.metrics.ObserveSSHCommand
 	return sshserver.New(options)

@@ -68,6 +68,10 @@ func withConnection(ctx context.Context, connection net.Conn) context.Context {
 
 // getGatheringConnection returns nil for a request over TLS.
 func getGatheringConnection(ctx context.Context) *gatheringConnection {
-	connection, _ := ctx.Value(connectionKey{}).(*gatheringConnection)
+	accepted := ctx.Value(connectionKey{})
+	if limited := getLimitedConnection(accepted); limited != nil {
+		accepted = limited.Conn
+	}
+	connection, _ := accepted.(*gatheringConnection)
 	return connection
 }

@@ -61,7 +61,7 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 		s.options.OnRequest(current.operation, current.status, summary.GetDuration())
 		s.logRequest(current, request, summary)
 	}()
-	s.routeRequest(current, request)
+	s.routeLimitedRequest(current, request)
 	current.status = cmp.Or(current.status, http.StatusOK)
 	if current.isFullDuplex && !body.finish() {
 		// net/http would parse the rest of this body as the connection's next request.

@@ -38,6 +38,9 @@ type Options struct {
 	// TLS, if not nil, enables HTTPS and HTTP/2.
 	TLS *tls.Config
 
+	// MemoryLimit is that of the process, and bounds the connections without a running request. 0 means no limit.
+	MemoryLimit int64
+
 	// HeaderTimeout limits the TLS handshake and the receipt of a request's header.
 	HeaderTimeout time.Duration
 	// IdleTimeout limits each wait for the client to send or accept bytes.
@@ -74,18 +77,21 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		Handler:           s,
 		BaseContext:       func(net.Listener) context.Context { return context.WithoutCancel(ctx) },
 		ConnContext:       withConnection,
+		ConnState:         trackConnectionState,
 		TLSConfig:         s.options.TLS,
 		ReadHeaderTimeout: s.options.HeaderTimeout,
 		IdleTimeout:       s.options.IdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelWarn),
+		// The write deadline of a stream only queues a reset behind the blocked write to the socket.
+		HTTP2: &http.HTTP2Config{WriteByteTimeout: s.options.IdleTimeout, MaxReadFrameSize: maxHTTP2FrameBytes},
 	}
 	served := make(chan error, 1)
 	go func() {
 		if s.options.TLS != nil {
-			served <- server.ServeTLS(listener, "", "")
+			served <- server.ServeTLS(s.limitConnections(listener), "", "")
 		} else {
-			served <- server.Serve(gatheringListener{listener})
+			served <- server.Serve(s.limitConnections(gatheringListener{listener}))
 		}
 	}()
 	select {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/crypto/ssh"
+
+	"github.com/veltrane/packlog/internal/transport/connlimit"
 )
 
 const (
@@ -42,6 +44,9 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn, draining 
 			level = slog.LevelInfo
 		}
 		s.options.Logger.Log(ctx, level, "SSH handshake failed", "remote_address", socket.RemoteAddr().String(), "error", err)
+		return
+	}
+	if limited, _ := socket.(*connlimit.Connection); limited.StartRequest() != nil {
 		return
 	}
 	go ssh.DiscardRequests(globalRequests)

@@ -18,6 +18,7 @@ import (
 	"github.com/veltrane/packlog/internal/service/receivepack"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
 	"github.com/veltrane/packlog/internal/transport/auth"
+	"github.com/veltrane/packlog/internal/transport/connlimit"
 )
 
 // acceptRetryDelay follows a failed accept, for example at the limit of open files.
@@ -35,6 +36,8 @@ type Options struct {
 	// LFS, if not nil, enables git-lfs-authenticate.
 	LFS *LFSOptions
 
+	// MemoryLimit is that of the process, and bounds the unauthenticated connections. 0 means no limit.
+	MemoryLimit int64
 	// HandshakeTimeout limits key exchange and authentication.
 	HandshakeTimeout time.Duration
 	// IdleTimeout limits each wait for the client to send or accept bytes.
@@ -100,6 +103,7 @@ func (s *Server) checkPublicKey(_ ssh.ConnMetadata, key ssh.PublicKey) (*ssh.Per
 // Serve answers connections on listener until ctx is canceled, and then
 // drains: it returns nil once every command in flight has finished.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	listener = connlimit.NewListener(listener, s.options.MemoryLimit, s.options.HandshakeTimeout)
 	context.AfterFunc(ctx, func() {
 		time.Sleep(s.options.DrainDelay)
 		_ = listener.Close()

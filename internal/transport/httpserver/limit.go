@@ -1,0 +1,44 @@
+package httpserver
+
+import (
+	"crypto/tls"
+	"net"
+	"net/http"
+
+	"github.com/veltrane/packlog/internal/transport/connlimit"
+)
+
+// maxHTTP2FrameBytes is the protocol's default. net/http allocates a whole frame when its header arrives.
+const maxHTTP2FrameBytes = 16 << 10
+
+func (s *Server) limitConnections(listener net.Listener) net.Listener {
+	return connlimit.NewListener(listener, s.options.MemoryLimit, s.options.HeaderTimeout)
+}
+
+// getLimitedConnection returns nil unless connection is a net.Conn from a connlimit.Listener.
+func getLimitedConnection(connection any) *connlimit.Connection {
+	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
+		connection = encrypted.NetConn()
+	}
+	limited, _ := connection.(*connlimit.Connection)
+	return limited
+}
+
+func trackConnectionState(connection net.Conn, state http.ConnState) {
+	if state == http.StateIdle {
+		getLimitedConnection(connection).MarkIdle()
+	}
+}
+
+// routeLimitedRequest is routeRequest outside the pending state. Any client can get an error or an operational
+// response, and then make net/http keep the header while it waits for the body, so those responses are not protected.
+func (s *Server) routeLimitedRequest(current *exchange, request *http.Request) {
+	connection := getLimitedConnection(request.Context().Value(connectionKey{}))
+	defer func() {
+		connection.EndRequest(current.operation != operationOther && current.status < http.StatusBadRequest)
+	}()
+	if connection.StartRequest() != nil { // The client may repeat this request on another connection.
+		panic(http.ErrAbortHandler)
+	}
+	s.routeRequest(current, request)
+}
