@@ -42,3 +42,24 @@ a fork's uncovered pack twice, with a move to just before the conflicting push, 
 
 Rebuilding five slots of a burst of 400 commits took 0.4 s. The search is local, so it can refuse a log that has a valid order. Each step replays the log from
 the gap on, so an old gap that cannot be rebuilt takes long to refuse; that was not measured.
+
+## Evidence and ambiguity
+
+The second repair still lost acknowledged pushes with exit code 0 ([one](bug-repair-rejects-successive-push.md), [two](bug-repair-drops-acknowledged-push.md),
+[three](bug-repair-applies-rejected-push.md)). It took the failure of a local search to find another order as proof that there was none. The third separates three steps.
+
+| Step | May it err? | Method |
+|---|---|---|
+| Evidence | No | Narrows the slots that can have accepted each upload, from checkpoints, the packs that merges and forks saw, and the values of each ref |
+| Search | It may find no order | Starts from that evidence, and is bounded |
+| Ambiguity | Only towards a refusal | Lists each verdict that neither the evidence nor a checkpoint proves, if another operation could have changed it |
+
+`TestRepairOfRandomLogsAgreesWithTheOriginalSlots` loses 1 to 6 slots of racing pushes, rollbacks, copies, protections, fences, merges and forks.
+
+| Repair | Logs | Rebuilt | Of those, wrong | Ambiguous | Refused |
+|---|---:|---:|---:|---:|---:|
+| second | 400 | 367 | 3 | 27 | 6 |
+| third | 400 | 360 | 0 | 40 | 0 |
+| third | 10,000 | 9,054 | 0 | 942 | 4 |
+
+The third was developed on those 10,000. An exact enumeration per ref was considered, and dropped because fences and pins couple all refs.

@@ -22,17 +22,19 @@ type repairCommand struct {
 	outputFlags
 	Name   reponame.Name `arg:"" placeholder:"NAMESPACE/NAME" help:"Repository."`
 	Prefer []string      `placeholder:"COMMIT" help:"Among conflicting pushes, accept the one with this new value (7 or more digits). Repeatable."`
-	Force  bool          `help:"Among conflicting operations that no evidence decides, accept the oldest."`
+	Force  bool          `help:"Apply the printed verdicts even where they are ambiguous."`
 	DryRun bool          `help:"Print the operations of the rebuilt slots, and change nothing."`
 }
 
 func (*repairCommand) Help() string {
 	return `A store that loses acknowledged writes can leave a gap in a log, and instances then refuse the repository.
-This command decides the missing slots again from the uploads that remain, and prints their operations.
-Run it before collection deletes those, then restart the instances and run 'packlog verify'.
+This command copies the missing slots from the tail, or decides them again from the uploads that remain,
+and prints their operations. Run it before collection deletes those, then restart the instances
+and run 'packlog verify'.
 
 The exit code is 0 if the slots can be rebuilt, and 3 if the repository does not exist. It is 5, and nothing is
-changed, if the uploads do not explain the later slots, or nothing shows which of two conflicting operations won.
+changed, if the uploads do not explain the later slots, a slot's upload is lost, or nothing shows which of two
+conflicting operations won.
 
 Examples:
 
@@ -66,7 +68,7 @@ func (c *repairCommand) Run(ctx context.Context, output *console) error {
 	case err != nil:
 		return err
 	}
-	isAmbiguous := len(plan.Ambiguous) > 0 && !c.Force
+	isAmbiguous := plan.IsAmbiguous() && !c.Force
 	report := newRepairReport(c.Name, plan, c.DryRun || isAmbiguous)
 	if !report.DryRun {
 		if err := plan.Execute(ctx); err != nil {
@@ -76,7 +78,7 @@ func (c *repairCommand) Run(ctx context.Context, output *console) error {
 	if err := c.printResult(output, report, "%s", report.formatText()); err != nil || !isAmbiguous {
 		return err
 	}
-	return withExitCode(exitcode.CheckFailed, errors.New("nothing was changed, because the lost slots may have accepted the ambiguous operations; "+
+	return withExitCode(exitcode.CheckFailed, errors.New("nothing was changed, because the lost slots may have differed where the output says \"ambiguous\"; "+
 		"name each push that was acknowledged with --prefer COMMIT, or accept the printed verdicts with --force"))
 }
 
@@ -88,10 +90,12 @@ type repairReport struct {
 	EmptySlots []uint64         `json:"empty_slots,omitempty"`
 	Events     []logevent.Event `json:"events"`
 	Ambiguous  []logevent.Event `json:"ambiguous,omitempty"`
+	// AmbiguousSlots may have held an operation that Events lacks.
+	AmbiguousSlots []uint64 `json:"ambiguous_slots,omitempty"`
 }
 
 func newRepairReport(name reponame.Name, plan *repair.Plan, isDryRun bool) repairReport {
-	report := repairReport{Repository: name, DryRun: isDryRun, Slots: []uint64{}, Events: []logevent.Event{}}
+	report := repairReport{Repository: name, DryRun: isDryRun, Slots: []uint64{}, Events: []logevent.Event{}, AmbiguousSlots: plan.UnexplainedSlots}
 	for _, record := range plan.Records {
 		report.Slots = append(report.Slots, record.Slot)
 		if len(record.Decisions) == 0 {
@@ -117,6 +121,9 @@ func (r repairReport) formatText() string {
 	}
 	for _, event := range r.Ambiguous {
 		text.WriteString("ambiguous: " + event.FormatText())
+	}
+	if len(r.AmbiguousSlots) > 0 {
+		fmt.Fprintf(&text, "ambiguous: slots %v may have held operations that are not listed, such as one whose upload is lost\n", r.AmbiguousSlots)
 	}
 	if len(r.EmptySlots) > 0 {
 		fmt.Fprintf(&text, "slots %v are rebuilt without operations; any that they held is listed above, or its upload is lost\n", r.EmptySlots)

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -18,6 +19,10 @@ type fork struct {
 	name          reponame.Name
 	pinID         uint64
 	inheritedKeys map[string]bool
+	// holderSlot is the slot at which the fork's Create was validated, and copiedPacks all that it copied.
+	// The latter is nil if that operation was not found.
+	holderSlot  uint64
+	copiedPacks []*repostate.Pack
 }
 
 // readForks returns the forks of source that use a pin which one of operations placed after start.
@@ -35,12 +40,38 @@ func readForks(ctx context.Context, logs *repolog.Client, source reponame.Name, 
 		}
 		for _, held := range state.Sources {
 			if held.Name == source && held.PinID > start.Sequence {
-				inherited := slices.DeleteFunc(state.GetProtectedPacks(), func(pack *repostate.Pack) bool { return pack.AddedAt != held.AddedAt })
-				forks = append(forks, fork{name: name, pinID: held.PinID, inheritedKeys: repostate.NewKeySet(inherited)})
+				holder, err := readFork(ctx, logs, name, state, held)
+				if err != nil {
+					return nil, fmt.Errorf("read fork %s: %w", name, err)
+				}
+				forks = append(forks, holder)
 			}
 		}
 	}
+	slices.SortFunc(forks, func(left, right fork) int { return cmp.Compare(left.pinID, right.pinID) })
 	return forks, nil
+}
+
+func readFork(ctx context.Context, logs *repolog.Client, name reponame.Name, state *repostate.State, held repostate.Source) (fork, error) {
+	inherited := slices.DeleteFunc(state.GetProtectedPacks(), func(pack *repostate.Pack) bool { return pack.AddedAt != held.AddedAt })
+	holder := fork{name: name, pinID: held.PinID, inheritedKeys: repostate.NewKeySet(inherited)}
+	for record, err := range logs.Open(name).ReadRecords(ctx, state.FirstSlot, state.FirstSlot) {
+		if err != nil {
+			return holder, err
+		}
+		for _, decision := range record.Decisions {
+			create := decision.Operation.Create
+			if decision.Verdict.IsAccepted() && create != nil && create.Source != nil && create.Source.Name == held.Name && create.Source.PinID == held.PinID {
+				holder.holderSlot, holder.copiedPacks = decision.Operation.ValidatedAt, create.Packs
+			}
+		}
+	}
+	return holder, nil
+}
+
+// isPlacedBy reports whether operation may have placed the fork's pin.
+func (f fork) isPlacedBy(operation *repostate.Operation) bool {
+	return operation.AddPin != nil && operation.AddPin.Holder == f.name && (f.copiedPacks == nil || operation.AddPin.HolderSlot == f.holderSlot)
 }
 
 // countContradictions adds, for the best pin of the fork in state, the error of its ID and the inherited keys that it does not cover.
@@ -49,7 +80,7 @@ func (f fork) countContradictions(state *repostate.State) int {
 	count := math.MaxInt32
 	for _, pin := range state.Pins {
 		if pin.Holder == f.name {
-			count = min(count, int(max(pin.ID, f.pinID)-min(pin.ID, f.pinID))+2*f.countUncoveredKeys(state, pin))
+			count = min(count, getDistance(pin.ID, f.pinID)+2*f.countUncoveredKeys(state, pin))
 		}
 	}
 	if count == math.MaxInt32 && len(f.inheritedKeys) == 0 { // The fork was releasing its pin.

@@ -1,8 +1,10 @@
 package repair
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -24,7 +26,7 @@ type inventory struct {
 
 // checkpointSummary is what every replay needs of a checkpoint.
 type checkpointSummary struct {
-	time repostate.Timestamp
+	state *repostate.State
 	// content is the result of describeContent.
 	content map[string]bool
 }
@@ -79,10 +81,44 @@ func (i *inventory) readCheckpoints(ctx context.Context, store objstore.Store, l
 // addCheckpoint takes the result of reading a checkpoint, and ignores an absent or damaged one.
 func (i *inventory) addCheckpoint(state *repostate.State, readErr error) error {
 	if readErr == nil {
-		i.checkpoints[state.Slot] = &checkpointSummary{time: state.Time, content: describeContent(state)}
+		i.checkpoints[state.Slot] = &checkpointSummary{state: state, content: describeContent(state)}
 		i.head = max(i.head, state.Slot)
 	} else if !errors.Is(readErr, repostate.ErrDamaged) && !errors.Is(readErr, objstore.ErrNotFound) {
 		return readErr
 	}
 	return nil
+}
+
+// readSlotCopies returns the missing slots that the tail holds. It returns none if the tail
+// differs from a slot beside a gap: its writer then had a history that the store lost earlier.
+func (i *inventory) readSlotCopies(ctx context.Context, store objstore.Store, log *repolog.Log, name reponame.Name) (map[uint64][]byte, error) {
+	copies, err := log.ReadSlotCopies(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for slot, content := range copies {
+		if i.isMissing(slot) {
+			continue
+		}
+		delete(copies, slot)
+		if slot <= i.head && (i.isMissing(slot-1) || i.isMissing(slot+1)) {
+			if stored, err := store.Get(ctx, keys.GetSlotKey(name, slot), objstore.Range{}); err != nil || !bytes.Equal(stored, content) {
+				return nil, err
+			}
+		}
+	}
+	return copies, nil
+}
+
+func (i *inventory) isMissing(slot uint64) bool {
+	_, found := slices.BinarySearch(i.missingSlots, slot)
+	return found
+}
+
+// getLastCheckpointSlot returns 0 if no checkpoint is readable.
+func (i *inventory) getLastCheckpointSlot() (lastSlot uint64) {
+	for slot := range i.checkpoints {
+		lastSlot = max(lastSlot, slot)
+	}
+	return lastSlot
 }

@@ -1,13 +1,16 @@
-// Package repair rebuilds log slots that the store lost after it had
-// acknowledged them. Their operations are still in the bucket, as uploads,
-// but their order is not. See journal/repair.md.
+// Package repair rebuilds log slots that the store lost after it had acknowledged
+// them. The tail may have a copy of them. Otherwise their operations are still
+// in the bucket, as uploads, but their order is not. See journal/repair.md.
 package repair
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
+	"github.com/veltrane/packlog/internal/maintenance/verify"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
@@ -22,14 +25,21 @@ var ErrUnrepairable = errors.New("cannot rebuild the missing slots")
 type Plan struct {
 	// Records holds the rebuilt slots, oldest first. It is empty if the log has no gap.
 	Records []*repostate.Record
-	// Ambiguous holds the operations that Records rejects, although the lost slots may have accepted them.
+	// Ambiguous holds the operations whose verdict in the lost slots may have differed from that in Records.
 	Ambiguous []repostate.UploadID
+	// UnexplainedSlots holds the slots that may have held an operation which Records lacks.
+	UnexplainedSlots []uint64
 
 	store objstore.Store
 	name  reponame.Name
+	// copies holds the original bytes of those Records that come from the tail.
+	copies map[uint64][]byte
 	// checkpointKeys holds the keys that Execute deletes.
 	checkpointKeys []string
 }
+
+// IsAmbiguous reports whether Execute may lose an acknowledged operation, or apply a rejected one.
+func (p *Plan) IsAmbiguous() bool { return len(p.Ambiguous)+len(p.UnexplainedSlots) > 0 }
 
 // NewPlan rebuilds the missing slots of the log in memory. Where the bucket does not show which of several conflicting
 // pushes was accepted, it chooses one whose new value starts with an element of preferredIDs, or else the oldest.
@@ -38,42 +48,80 @@ func NewPlan(ctx context.Context, store objstore.Store, logs *repolog.Client, na
 	if err != nil {
 		return nil, err
 	}
-	plan := &Plan{store: store, name: name, checkpointKeys: stored.checkpointKeys}
-	if len(stored.missingSlots) == 0 {
-		return plan, nil
+	plan := &Plan{store: store, name: name, checkpointKeys: append(stored.checkpointKeys, keys.GetLatestKey(name))}
+	if len(stored.missingSlots) == 0 { // An earlier repair may have ended before its last step.
+		plan.checkpointKeys, err = verify.ListInvalidCheckpoints(ctx, name, verify.Options{Store: store, Logs: logs})
+		return plan, err
 	}
-	tail, err := loadTail(ctx, logs, name, stored)
+	if plan.copies, err = stored.readSlotCopies(ctx, store, logs.Open(name), name); err != nil {
+		return nil, err
+	}
+	err = plan.rebuildSlots(ctx, logs, stored, preferredIDs)
+	if errors.Is(err, ErrUnrepairable) && len(plan.copies) > 0 { // A copy may name a pack that is lost too.
+		plan.UnexplainedSlots, plan.copies = slices.Collect(maps.Keys(plan.copies)), nil
+		err = plan.rebuildSlots(ctx, logs, stored, preferredIDs)
+	}
 	if err != nil {
 		return nil, err
 	}
-	search := newSearch(tail, preferredIDs)
-	if err := search.removeContradictions(ctx); err != nil {
-		return nil, err
-	}
-	if search.best.contradictionCount > 0 {
-		return nil, fmt.Errorf("%w %v of %s: the uploads that remain do not explain the later slots, checkpoints and forks; nothing was changed",
-			ErrUnrepairable, stored.missingSlots, name)
-	}
-	plan.Records, plan.Ambiguous = search.best.rebuilt, search.listAmbiguousUploads()
 	return plan, nil
 }
 
-// Execute deletes the tail, creates the slots, and then deletes the checkpoints. Both may hold the lost slots in another order.
-// After a crash the checkpoints still hide the same gaps, and a new Plan finds the slots that are still missing.
+func (p *Plan) rebuildSlots(ctx context.Context, logs *repolog.Client, stored *inventory, preferredIDs []string) error {
+	tail, err := loadTail(ctx, p.store, logs, p.name, stored, p.copies)
+	if err != nil {
+		return err
+	}
+	if err := tail.applyEvidence(ctx, preferredIDs); err != nil {
+		return err
+	}
+	search := newSearch(tail)
+	if err := search.removeContradictions(ctx); err != nil {
+		return err
+	}
+	if search.best.contradictionCount > 0 {
+		return fmt.Errorf("%w %v of %s: the uploads that remain do not explain the later slots, checkpoints and forks; nothing was changed",
+			ErrUnrepairable, stored.missingSlots, p.name)
+	}
+	p.Records = search.best.rebuilt
+	ambiguous, unexplainedSlots := tail.findAmbiguity(search.best)
+	p.Ambiguous, p.UnexplainedSlots = ambiguous, slices.Compact(slices.Sorted(slices.Values(append(unexplainedSlots, p.UnexplainedSlots...))))
+	return nil
+}
+
+// Execute creates the slots, and then deletes the checkpoints, which may hold the lost slots in another order. So may the
+// tail, which is deleted once its copies are stored. After a crash the checkpoints still hide the same gaps, and a new Plan finishes the work.
 func (p *Plan) Execute(ctx context.Context) error {
-	if len(p.Records) == 0 {
-		return nil
-	}
-	if err := p.store.Delete(ctx, keys.GetTailKey(p.name)); err != nil {
-		return fmt.Errorf("delete the tail of %s: %w", p.name, err)
-	}
-	for _, record := range p.Records {
-		if err := p.store.Create(ctx, keys.GetSlotKey(p.name, record.Slot), record.Encode()); err != nil {
-			return fmt.Errorf("create slot %d of %s: %w", record.Slot, p.name, err)
+	for _, slot := range slices.Sorted(maps.Keys(p.copies)) {
+		if err := p.createSlot(ctx, slot, p.copies[slot]); err != nil {
+			return err
 		}
 	}
-	if err := p.store.Delete(ctx, append(p.checkpointKeys, keys.GetLatestKey(p.name))...); err != nil {
+	if len(p.Records) > 0 {
+		if err := p.store.Delete(ctx, keys.GetTailKey(p.name)); err != nil {
+			return fmt.Errorf("delete the tail of %s: %w", p.name, err)
+		}
+	}
+	for _, record := range p.Records {
+		if p.copies[record.Slot] != nil {
+			continue
+		}
+		if err := p.createSlot(ctx, record.Slot, record.Encode()); err != nil {
+			return err
+		}
+	}
+	if len(p.checkpointKeys) == 0 {
+		return nil
+	}
+	if err := p.store.Delete(ctx, p.checkpointKeys...); err != nil {
 		return fmt.Errorf("delete checkpoints of %s: %w", p.name, err)
+	}
+	return nil
+}
+
+func (p *Plan) createSlot(ctx context.Context, slot uint64, content []byte) error {
+	if err := p.store.Create(ctx, keys.GetSlotKey(p.name, slot), content); err != nil {
+		return fmt.Errorf("create slot %d of %s: %w", slot, p.name, err)
 	}
 	return nil
 }

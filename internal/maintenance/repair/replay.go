@@ -7,81 +7,135 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// outcome is the result of rebuilding the missing slots from proposals.
-type outcome struct {
-	proposals  []repostate.Proposal
-	rebuilt    []*repostate.Record
-	isAccepted map[repostate.UploadID]bool
-	// contradictionCount measures the disagreement with the later slots, checkpoints and forks.
-	contradictionCount int
+// placement lets the slots from firstSlot on accept a candidate.
+type placement struct {
+	candidate *candidate
+	firstSlot uint64
 }
 
-// replay applies the tail, and fills each missing slot from proposals. Of two that conflict, it accepts the earlier.
-func (t *tail) replay(proposals []repostate.Proposal) outcome {
-	result, state := outcome{proposals: proposals, isAccepted: map[repostate.UploadID]bool{}}, t.start
+// outcome is the result of rebuilding the missing slots from placements.
+type outcome struct {
+	placements []placement
+	rebuilt    []*repostate.Record
+	// acceptedSlots holds the slot of each accepted candidate.
+	acceptedSlots map[*candidate]uint64
+	// contradictionCount measures the disagreement with the later slots, checkpoints and forks.
+	contradictionCount int
+	// stepCount measures the work of the replay.
+	stepCount int
+}
+
+// replay applies the tail, and fills each unknown slot from placements. Of two that conflict, it accepts
+// the earlier. It returns an incomplete outcome once that has maxContradictionCount contradictions.
+func (t *tail) replay(placements []placement, maxContradictionCount int) outcome {
+	result, state := outcome{placements: placements, acceptedSlots: map[*candidate]uint64{}}, t.start
 	for slot := t.start.Slot + 1; slot <= t.head; slot++ {
 		record := t.records[slot]
 		if record == nil {
-			record = t.decideMissingSlot(state, proposals)
-			result.addRebuilt(record)
+			record = result.decideSlot(state, repostate.Stamp{Time: t.getLatestTime(slot)})
 		} else {
 			result.contradictionCount += state.CountContradictions(record)
 		}
+		if t.isMissing(slot) {
+			result.rebuilt = append(result.rebuilt, record)
+		}
 		state = state.Apply(record)
+		result.stepCount += 1 + len(record.Decisions) + len(state.Packs)/16
 		if checkpoint := t.checkpoints[slot]; checkpoint != nil {
-			result.contradictionCount += countDifferences(checkpoint.content, describeContent(state))
+			result.contradictionCount += countDifferences(checkpoint.content, describeContent(state)) + getDistance(checkpoint.state.Sequence, state.Sequence)
+			result.stepCount += len(checkpoint.content)
+		}
+		if result.contradictionCount >= maxContradictionCount {
+			return result
 		}
 	}
-	for _, holder := range t.forks {
-		result.contradictionCount += holder.countContradictions(state)
-	}
+	result.contradictionCount += t.countFinalContradictions(state, result)
 	return result
 }
 
-func (o *outcome) addRebuilt(record *repostate.Record) {
-	o.rebuilt = append(o.rebuilt, record)
-	for _, decision := range record.Decisions {
-		o.isAccepted[decision.ID] = decision.Verdict.IsAccepted()
+func (t *tail) countFinalContradictions(state *repostate.State, result outcome) (count int) {
+	for _, holder := range t.forks {
+		count += holder.countContradictions(state)
 	}
-}
-
-// decideMissingSlot accepts each proposal in the first slot that can, and rejects it only in the last slot of its window.
-func (t *tail) decideMissingSlot(state *repostate.State, proposals []repostate.Proposal) *repostate.Record {
-	slot := state.Slot + 1
-	accepted, rejected := orderByDependency(state, slices.DeleteFunc(slices.Clone(proposals), func(proposal repostate.Proposal) bool {
-		return state.Slot < proposal.UploadWindow.Base || !state.NeedsDecision(proposal.UploadWindow)
-	}))
-	rejected = slices.DeleteFunc(rejected, func(proposal repostate.Proposal) bool { return slices.Max(t.listWindow(proposal.UploadWindow)) > slot })
-	return state.DecideAgain(append(accepted, rejected...), repostate.Stamp{Time: t.getLatestTime(slot)})
-}
-
-// orderByDependency repeatedly takes the first of proposals that is acceptable after those already taken.
-// Listings give times in seconds, so a push may precede the one that wrote its old value.
-func orderByDependency(state *repostate.State, proposals []repostate.Proposal) (accepted, rejected []repostate.Proposal) {
-	for {
-		index := slices.IndexFunc(proposals, func(proposal repostate.Proposal) bool {
-			return state.EvaluateOperation(proposal.Operation).IsAccepted()
-		})
-		if index < 0 {
-			return accepted, proposals
+	isProtected := state.GetProtectedKeys()
+	for _, key := range t.absentPackKeys {
+		if isProtected[key] {
+			count++
 		}
-		state = state.Apply(&repostate.Record{Slot: state.Slot + 1, Decisions: repostate.DecisionList{{Operation: proposals[index].Operation}}})
-		accepted = append(accepted, proposals[index])
-		proposals = slices.Delete(proposals, index, index+1)
 	}
+	for _, c := range t.candidates {
+		if c.isConfirmed() && !slices.ContainsFunc(c.confirmedGroup, result.isAccepted) {
+			count++
+		}
+	}
+	return count
+}
+
+func (o *outcome) isAccepted(c *candidate) bool { return o.acceptedSlots[c] != 0 }
+
+// decideSlot accepts each candidate in the first slot that can, and rejects it only in the last slot of its window.
+func (o *outcome) decideSlot(state *repostate.State, stamp repostate.Stamp) *repostate.Record {
+	slot := state.Slot + 1
+	var pending, expiring []*candidate
+	for _, placed := range o.placements {
+		if c := placed.candidate; !o.isAccepted(c) {
+			if placed.firstSlot <= slot && slot <= c.lastSlot {
+				pending = append(pending, c)
+			}
+			if c.slots[len(c.slots)-1] == slot {
+				expiring = append(expiring, c)
+			}
+		}
+	}
+	var accepted []repostate.Proposal
+	for previousCount := -1; len(accepted) != previousCount; { // An operation may enable an earlier one.
+		previousCount = len(accepted)
+		verdicts := o.evaluateAfter(state, accepted, pending)
+		pending = slices.DeleteFunc(pending, func(c *candidate) bool {
+			if verdicts[c].IsAccepted() {
+				accepted, o.acceptedSlots[c] = append(accepted, c.Proposal), slot
+			}
+			return o.isAccepted(c)
+		})
+	}
+	next := state.Apply(state.DecideAgain(accepted, stamp))
+	for _, c := range expiring {
+		if !o.isAccepted(c) && !next.EvaluateOperation(c.Operation).IsAccepted() {
+			accepted = append(accepted, c.Proposal)
+		}
+	}
+	return state.DecideAgain(accepted, stamp)
+}
+
+// evaluateAfter returns the verdicts of pending in a slot that starts with accepted.
+func (o *outcome) evaluateAfter(state *repostate.State, accepted []repostate.Proposal, pending []*candidate) map[*candidate]repostate.Verdict {
+	proposals, verdicts := slices.Clone(accepted), map[*candidate]repostate.Verdict{}
+	if len(pending) == 0 {
+		return verdicts
+	}
+	for _, c := range pending {
+		proposals = append(proposals, c.Proposal)
+	}
+	o.stepCount += len(proposals)
+	for index, decision := range state.DecideAgain(proposals, repostate.Stamp{}).Decisions[len(accepted):] {
+		verdicts[pending[index]] = decision.Verdict
+	}
+	return verdicts
 }
 
 // describeContent returns the facts about state that a repair must keep. Of the order of the
 // operations only the pin IDs matter, because forks have stored them.
 func describeContent(state *repostate.State) map[string]bool {
 	facts := state.GetProtectedKeys()
-	facts[fmt.Sprint("sequence ", state.Sequence)] = true
 	facts[fmt.Sprint("settings ", state.Status, state.Settings)] = true
 	for _, pin := range state.Pins {
 		facts[fmt.Sprint("pin ", pin.ID, " ", pin.Holder)] = true
 	}
 	for ref := range state.MustViewRefs().All() {
 		facts[ref.Name+" "+ref.ID.String()] = true
+	}
+	for largeObject := range state.LargeObjects.All() {
+		facts["lfs "+largeObject.OID] = true
 	}
 	return facts
 }
@@ -96,3 +150,5 @@ func countDifferences(left, right map[string]bool) int {
 	}
 	return count
 }
+
+func getDistance(left, right uint64) int { return int(max(left, right) - min(left, right)) }

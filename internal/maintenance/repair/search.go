@@ -3,116 +3,202 @@ package repair
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
 	"slices"
 
-	"github.com/veltrane/packlog/internal/repository/logevent"
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
+
+// maxStepCount bounds the sum of outcome.stepCount over a search, to about 10 s of CPU time.
+const maxStepCount = 1_000_000
 
 // search is a local search for an order of the candidates that nothing in the bucket contradicts.
 type search struct {
 	*tail
-	priorities map[repostate.UploadID]priority
-	best       outcome
+	best      outcome
+	stepCount int
 }
 
-func newSearch(t *tail, preferredIDs []string) *search {
-	s := &search{tail: t, priorities: computePriorities(t, preferredIDs)}
-	s.best = t.replay(slices.SortedStableFunc(slices.Values(t.candidates), func(left, right repostate.Proposal) int {
-		return cmp.Compare(s.priorities[right.UploadWindow.ID], s.priorities[left.UploadWindow.ID])
-	}))
-	return s
+// newSearch starts from the order that the evidence suggests, which is usually the result.
+func newSearch(t *tail) *search {
+	pinRanks := t.computePinRanks()
+	placements := make([]placement, len(t.candidates))
+	for index, c := range t.candidates {
+		placements[index] = placement{candidate: c, firstSlot: c.firstSlot}
+	}
+	slices.SortStableFunc(placements, func(left, right placement) int {
+		return cmp.Or(cmp.Compare(pinRanks[left.candidate], pinRanks[right.candidate]), cmp.Compare(getKindRank(left.candidate), getKindRank(right.candidate)))
+	})
+	return &search{tail: t, best: t.replay(placements, math.MaxInt)}
+}
+
+// computePinRanks orders each fork's pin after the packs that it copied, and before the other packs.
+func (t *tail) computePinRanks() map[*candidate]int {
+	ranks, packs := map[*candidate]int{}, newPackEvidence(t)
+	for index, holder := range t.forks {
+		origins := packs.listOrigins(holder.copiedPacks)
+		for _, c := range t.candidates {
+			if identity := getPackIdentity(c.Operation); holder.isPlacedBy(c.Operation) {
+				ranks[c] = 2*index + 1
+			} else if c.Operation.Delete != nil || identity != "" && holder.copiedPacks != nil && !origins[identity] {
+				ranks[c] = 2*index + 2
+			}
+		}
+	}
+	return ranks
+}
+
+// getKindRank orders an operation after those that it could make a slot reject.
+func getKindRank(c *candidate) int {
+	switch operation := c.Operation; {
+	case operation.Create != nil:
+		return 0
+	case operation.Delete != nil, operation.Freeze != nil:
+		return 4
+	case operation.Fence != nil, operation.Condemn != nil, operation.Configure != nil:
+		return 3
+	case c.isConfirmed():
+		return 1
+	default:
+		return 2
+	}
 }
 
 // removeContradictions moves one candidate at a time, while that lowers the number of contradictions.
+// The confirmed ones, which are nearly all of a burst, are moved only if the others do not suffice.
 func (s *search) removeContradictions(ctx context.Context) error {
 	for previousCount := -1; s.best.contradictionCount != previousCount; {
 		previousCount = s.best.contradictionCount
-		for _, tryMove := range []func(repostate.Proposal){s.tryEarlier, s.tryLater, s.tryLaterWithConflicts} {
-			for _, candidate := range s.candidates {
-				if s.best.contradictionCount == 0 || ctx.Err() != nil {
-					return ctx.Err()
-				}
-				tryMove(candidate)
+		s.moveCandidates(ctx, false)
+		if s.best.contradictionCount == previousCount {
+			s.addFences(ctx)
+		}
+		if s.best.contradictionCount == previousCount {
+			s.moveCandidates(ctx, true)
+		}
+		if s.best.contradictionCount == previousCount {
+			s.moveRandomly(ctx)
+		}
+	}
+	return ctx.Err()
+}
+
+// moveRandomly leaves a local minimum through orders that are equally good. Its seed is fixed, so that a dry run predicts the repair.
+func (s *search) moveRandomly(ctx context.Context) {
+	const movesPerCandidate = 200
+	random := rand.New(rand.NewPCG(0, 0))
+	for range movesPerCandidate * len(s.candidates) {
+		if s.isFinished(ctx) {
+			return
+		}
+		index := random.IntN(len(s.best.placements))
+		c := s.best.placements[index].candidate
+		moved := placement{candidate: c, firstSlot: max(c.firstSlot, c.slots[random.IntN(len(c.slots))])}
+		others := slices.Delete(slices.Clone(s.best.placements), index, index+1)
+		result := s.replay(slices.Insert(others, random.IntN(len(others)+1), moved), s.best.contradictionCount+1)
+		s.stepCount += result.stepCount
+		if cmp.Or(result.contradictionCount-s.best.contradictionCount, len(s.best.acceptedSlots)-len(result.acceptedSlots)) <= 0 {
+			s.best = result
+		}
+	}
+}
+
+func (s *search) isFinished(ctx context.Context) bool {
+	return s.best.contradictionCount == 0 || s.stepCount > maxStepCount || ctx.Err() != nil
+}
+
+func (s *search) moveCandidates(ctx context.Context, isConfirmed bool) {
+	for _, c := range s.candidates {
+		if c.isExcluded() || c.isConfirmed() != isConfirmed || s.isFinished(ctx) {
+			continue
+		}
+		s.tryEarlier(ctx, c)
+		s.tryLaterSlots(ctx, c, func(other *candidate) bool { return other == c })
+		// Another candidate may be accepted in place of a postponed one.
+		isRival := func(other *candidate) bool {
+			return !other.isExcluded() && (other.effect == c.effect || haveConflict(c.Proposal, other.Proposal))
+		}
+		if slices.ContainsFunc(s.candidates, func(other *candidate) bool { return other != c && isRival(other) }) {
+			s.tryLaterSlots(ctx, c, isRival)
+			s.tryLaterSlots(ctx, c, func(other *candidate) bool { return other != c && isRival(other) })
+		}
+	}
+}
+
+// tryLaterSlots moves the candidates that match to the end of each slot of c, and past the head, which omits them.
+func (s *search) tryLaterSlots(ctx context.Context, c *candidate, matches func(*candidate) bool) {
+	for _, slot := range slices.Concat(c.slots, []uint64{s.head + 1}) {
+		placements := slices.DeleteFunc(slices.Clone(s.best.placements), func(other placement) bool { return matches(other.candidate) })
+		for _, moved := range s.best.placements {
+			if matches(moved.candidate) {
+				placements = append(placements, placement{candidate: moved.candidate, firstSlot: max(moved.candidate.firstSlot, slot)})
+			}
+		}
+		s.keepIfBetter(ctx, placements)
+	}
+}
+
+// tryEarlier moves c to the start, and to just before the first push that conflicts with it, which keeps the IDs of pins.
+func (s *search) tryEarlier(ctx context.Context, c *candidate) {
+	others := slices.DeleteFunc(slices.Clone(s.best.placements), func(other placement) bool { return other.candidate == c })
+	conflictIndex := slices.IndexFunc(others, func(other placement) bool { return haveConflict(c.Proposal, other.candidate.Proposal) })
+	for _, index := range slices.Compact([]int{0, max(0, conflictIndex)}) {
+		s.keepIfBetter(ctx, slices.Insert(slices.Clone(others), index, placement{candidate: c, firstSlot: c.firstSlot}))
+	}
+}
+
+// addFences tries a Fence in each unknown slot. Collection deletes the announcement of its own
+// fence at once, and yet that operation counts towards the IDs of later pins.
+func (s *search) addFences(ctx context.Context) {
+	for _, slot := range slices.Backward(s.unknownSlots) {
+		window := repostate.UploadWindow{Base: slot - 1, Expiry: slot}
+		binary.BigEndian.PutUint64(window.ID[:], uint64(len(s.best.placements)))
+		for _, floor := range slices.Compact([]uint64{s.getFloorAfter(slot), 0}) {
+			operation := &repostate.Operation{Actor: repairActor, Fence: &repostate.Fence{Floor: floor}}
+			fence := newCandidate(repostate.Proposal{UploadWindow: window, Operation: operation}, []uint64{slot})
+			if s.keepIfBetter(ctx, slices.Insert(slices.Clone(s.best.placements), 0, placement{candidate: fence, firstSlot: slot})) {
+				break
 			}
 		}
 	}
-	return nil
 }
 
-func (s *search) tryEarlier(candidate repostate.Proposal) {
-	for _, result := range s.replayEarlier(candidate) {
-		s.keepIfBetter(result)
-	}
-}
+// repairActor is the Operation.Actor of the fences that a search adds.
+const repairActor = "repair"
 
-func (s *search) tryLater(candidate repostate.Proposal) {
-	s.tryLaterSlots(candidate.UploadWindow, func(other repostate.Proposal) bool { return other.UploadWindow.ID == candidate.UploadWindow.ID })
-}
-
-// tryLaterWithConflicts also moves the pushes that would be accepted instead of candidate.
-func (s *search) tryLaterWithConflicts(candidate repostate.Proposal) {
-	s.tryLaterSlots(candidate.UploadWindow, func(other repostate.Proposal) bool { return haveConflict(candidate, other) })
-}
-
-// tryLaterSlots moves the proposals that match to the end of each missing slot in window, and past the head, which omits them.
-func (s *search) tryLaterSlots(window repostate.UploadWindow, matches func(repostate.Proposal) bool) {
-	for _, slot := range slices.Concat(s.listWindow(window), []uint64{s.head + 1}) {
-		proposals := slices.DeleteFunc(slices.Clone(s.best.proposals), matches)
-		for _, moved := range s.best.proposals {
-			if matches(moved) {
-				moved.UploadWindow.Base = max(moved.UploadWindow.Base, slot-1)
-				proposals = append(proposals, moved)
-			}
+// getFloorAfter returns the highest floor of a later checkpoint that a Fence in slot can have set.
+func (s *search) getFloorAfter(slot uint64) (floor uint64) {
+	for _, checkpoint := range s.checkpoints {
+		if checkpoint.state.Slot >= slot && checkpoint.state.Floor <= slot {
+			floor = max(floor, checkpoint.state.Floor)
 		}
-		s.keepIfBetter(s.replay(proposals))
 	}
+	return floor
 }
 
-func (s *search) keepIfBetter(result outcome) {
-	if result.contradictionCount < s.best.contradictionCount {
+func (s *search) keepIfBetter(ctx context.Context, placements []placement) (isBetter bool) {
+	if s.isFinished(ctx) {
+		return false
+	}
+	result := s.replay(placements, s.best.contradictionCount)
+	s.stepCount += result.stepCount
+	if isBetter = result.contradictionCount < s.best.contradictionCount; isBetter {
 		s.best = result
 	}
-}
-
-// replayEarlier moves candidate to the start, and to just before the first push that conflicts with it, which keeps the IDs of pins.
-func (s *search) replayEarlier(candidate repostate.Proposal) []outcome {
-	others := slices.DeleteFunc(slices.Clone(s.best.proposals), func(other repostate.Proposal) bool { return other.UploadWindow.ID == candidate.UploadWindow.ID })
-	replayAt := func(index int) outcome { return s.replay(slices.Insert(slices.Clone(others), index, candidate)) }
-	results := []outcome{replayAt(0)}
-	if index := slices.IndexFunc(others, func(other repostate.Proposal) bool { return haveConflict(candidate, other) }); index > 0 {
-		results = append(results, replayAt(index))
-	}
-	return results
+	return isBetter
 }
 
 // haveConflict reports whether two pushes expect the same old value of a ref.
 func haveConflict(left, right repostate.Proposal) bool {
-	return slices.ContainsFunc(listUpdates(left.Operation), func(update repostate.RefUpdate) bool {
-		return slices.ContainsFunc(listUpdates(right.Operation), func(other repostate.RefUpdate) bool { return update.Name == other.Name && update.Old == other.Old })
-	})
-}
-
-// listAmbiguousUploads returns the users' operations that the best order rejects and an equally good order accepts.
-func (s *search) listAmbiguousUploads() (uploadIDs []repostate.UploadID) {
-	for _, candidate := range s.candidates {
-		isAccepted, isDecided := s.best.isAccepted[candidate.UploadWindow.ID]
-		if isDecided && !isAccepted && logevent.IsUserKind(candidate.Operation.GetKind()) &&
-			slices.ContainsFunc(s.replayEarlier(candidate), func(alternative outcome) bool { return s.isPlausible(alternative, candidate) }) {
-			uploadIDs = append(uploadIDs, candidate.UploadWindow.ID)
-		}
+	oldIDs := map[string]object.ID{}
+	for _, update := range listUpdates(left.Operation) {
+		oldIDs[update.Name] = update.Old
 	}
-	return uploadIDs
-}
-
-// isPlausible reports whether alternative accepts candidate, contradicts nothing, and rejects no upload with a
-// higher priority. A retry of an accepted push has the same updates, and so would change nothing.
-func (s *search) isPlausible(alternative outcome, candidate repostate.Proposal) bool {
-	updates := listUpdates(candidate.Operation)
-	return alternative.contradictionCount == 0 && alternative.isAccepted[candidate.UploadWindow.ID] &&
-		!slices.ContainsFunc(s.candidates, func(other repostate.Proposal) bool {
-			isDisplaced := s.best.isAccepted[other.UploadWindow.ID] && !alternative.isAccepted[other.UploadWindow.ID]
-			isRetry := len(updates) > 0 && slices.Equal(updates, listUpdates(other.Operation))
-			return isDisplaced && (isRetry || s.priorities[other.UploadWindow.ID] > s.priorities[candidate.UploadWindow.ID])
-		})
+	return slices.ContainsFunc(listUpdates(right.Operation), func(update repostate.RefUpdate) bool {
+		oldID, found := oldIDs[update.Name]
+		return found && oldID == update.Old
+	})
 }

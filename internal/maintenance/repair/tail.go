@@ -2,8 +2,15 @@ package repair
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"maps"
 	"slices"
+	"sync"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -14,27 +21,41 @@ type tail struct {
 	*inventory
 	// start is the state before that slot.
 	start *repostate.State
-	// records holds the later slots that remain.
+	// records holds the later slots that remain, and the missing ones that have a copy.
 	records map[uint64]*repostate.Record
-	// candidates are the uploads that a missing slot may have held, oldest first.
-	candidates []repostate.Proposal
-	// forks holds the forks whose pins were placed after start.
+	// unknownSlots holds the other missing slots, oldest first.
+	unknownSlots []uint64
+	// candidates are the uploads that an unknown slot may have held, oldest first.
+	candidates []*candidate
+	// recorded holds the accepted operations of records, in their order.
+	recorded []*candidate
+	// forks holds the forks whose pins were placed after start, by pin ID.
 	forks []fork
+	// absentPackKeys holds the packs that the store lacks, of candidates and of copied slots.
+	absentPackKeys []string
 }
 
 // loadTail reads every slot, because the log must be readable without its checkpoints after the repair.
-func loadTail(ctx context.Context, logs *repolog.Client, name reponame.Name, stored *inventory) (*tail, error) {
+func loadTail(ctx context.Context, store objstore.Store, logs *repolog.Client, name reponame.Name, stored *inventory, copies map[uint64][]byte) (t *tail, err error) {
 	log := logs.Open(name)
-	t := &tail{inventory: stored, start: &repostate.State{}, records: map[uint64]*repostate.Record{}}
+	t = &tail{inventory: stored, start: &repostate.State{}, records: map[uint64]*repostate.Record{}}
 	if err := t.readRecords(ctx, log); err != nil {
 		return nil, err
+	}
+	for _, slot := range t.missingSlots {
+		if copies[slot] == nil {
+			t.unknownSlots = append(t.unknownSlots, slot)
+		} else if t.records[slot], err = repostate.DecodeRecord(copies[slot], slot); err != nil {
+			return nil, fmt.Errorf("%w: decode the copy of slot %d: %w", ErrUnrepairable, slot, err)
+		}
 	}
 	if err := t.readCandidates(ctx, log); err != nil {
 		return nil, err
 	}
-	var err error
-	t.forks, err = readForks(ctx, logs, name, t.start, t.listOperations())
-	return t, err
+	if t.forks, err = readForks(ctx, logs, name, t.start, t.listOperations()); err != nil {
+		return nil, err
+	}
+	return t, t.findAbsentPacks(ctx, store)
 }
 
 func (t *tail) readRecords(ctx context.Context, log *repolog.Log) error {
@@ -57,14 +78,46 @@ func (t *tail) readRecords(ctx context.Context, log *repolog.Log) error {
 
 func (t *tail) readCandidates(ctx context.Context, log *repolog.Log) error {
 	isDecided := map[repostate.UploadID]bool{}
-	for _, record := range t.records {
-		for _, decision := range record.Decisions {
-			isDecided[decision.ID] = true
+	for _, slot := range slices.Sorted(maps.Keys(t.records)) {
+		for _, decision := range t.records[slot].Decisions {
+			if isDecided[decision.ID] = true; decision.Verdict.IsAccepted() {
+				t.recorded = append(t.recorded, newAcceptedCandidate(decision.Operation, slot))
+			}
 		}
 	}
-	proposals, err := log.ReadProposals(ctx, t.start, slices.Max(t.missingSlots))
-	t.candidates = slices.DeleteFunc(proposals, func(candidate repostate.Proposal) bool { return isDecided[candidate.UploadWindow.ID] })
+	if len(t.unknownSlots) == 0 {
+		return nil
+	}
+	proposals, err := log.ReadProposals(ctx, t.start, slices.Max(t.unknownSlots))
+	for _, proposal := range proposals {
+		if slots := t.listWindow(proposal.UploadWindow); len(slots) > 0 && !isDecided[proposal.UploadWindow.ID] {
+			t.candidates = append(t.candidates, newCandidate(proposal, slots))
+		}
+	}
 	return err
+}
+
+// findAbsentPacks sets absentPackKeys. A manifest or a copy can outlive the pack that it names.
+func (t *tail) findAbsentPacks(ctx context.Context, store objstore.Store) error {
+	const maxConcurrentReads = 32
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentReads)
+	for _, c := range slices.Concat(t.candidates, t.recorded) {
+		if c.Operation.Pack == nil || !t.isMissing(c.firstSlot) {
+			continue
+		}
+		group.Go(func() error {
+			if _, err := store.Get(ctx, c.Operation.Pack.Key, objstore.Range{Length: 1}); !errors.Is(err, objstore.ErrNotFound) {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			t.absentPackKeys = append(t.absentPackKeys, c.Operation.Pack.Key)
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 // listOperations returns the operations of the candidates and records, in no particular order.
@@ -80,11 +133,20 @@ func (t *tail) listOperations() (operations []*repostate.Operation) {
 	return operations
 }
 
-// listWindow returns the missing slots that may hold window, oldest first.
+// listWindow returns the unknown slots that may hold window, oldest first.
+// A checkpoint within the window shows on which side of it the decision lies.
 func (t *tail) listWindow(window repostate.UploadWindow) []uint64 {
-	start, _ := slices.BinarySearch(t.missingSlots, window.Base+1)
-	end, _ := slices.BinarySearch(t.missingSlots, window.Expiry+1)
-	return t.missingSlots[start:max(start, end)]
+	base, expiry := window.Base, window.Expiry
+	for slot, checkpoint := range t.checkpoints {
+		if checkpoint.state.NeedsDecision(window) {
+			base = max(base, slot)
+		} else {
+			expiry = min(expiry, slot)
+		}
+	}
+	start, _ := slices.BinarySearch(t.unknownSlots, base+1)
+	end, _ := slices.BinarySearch(t.unknownSlots, expiry+1)
+	return t.unknownSlots[start:max(start, end)]
 }
 
 // getLatestTime returns the time of the first record or checkpoint from slot on. Retention and
@@ -94,7 +156,7 @@ func (t *tail) getLatestTime(slot uint64) repostate.Timestamp {
 		if record := t.records[slot]; record != nil {
 			return record.Time
 		} else if checkpoint := t.checkpoints[slot]; checkpoint != nil {
-			return checkpoint.time
+			return checkpoint.state.Time
 		}
 	}
 }

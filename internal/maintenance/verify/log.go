@@ -3,10 +3,12 @@ package verify
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -107,7 +109,9 @@ func (c *checker) replayNewSlots(ctx context.Context, checkpoints []storedCheckp
 		if c.state.CountContradictions(record) > 0 {
 			c.addProblem("slot", keys.GetSlotKey(c.name, record.Slot), "the verdicts of slot %d do not follow from the earlier slots", record.Slot)
 		}
-		c.state = c.state.Apply(record)
+		previous := c.state
+		c.state = previous.Apply(record)
+		c.trackDeletions(previous, record)
 		c.compareCheckpoints(checkpoints)
 	}
 	return true, nil
@@ -119,4 +123,20 @@ func (c *checker) compareCheckpoints(checkpoints []storedCheckpoint) {
 			c.addProblem("checkpoint", stored.key, "differs from the replay of slots 1 through %d; deleting it is safe", stored.Metadata.Slot)
 		}
 	}
+}
+
+// ListInvalidCheckpoints returns the keys of the checkpoints that are damaged or differ from the replay of an intact log.
+// It needs no Options.Objects.
+func ListInvalidCheckpoints(ctx context.Context, name reponame.Name, options Options) (checkpointKeys []string, err error) {
+	c := newChecker(name, options)
+	if _, err := c.checkLog(ctx); err != nil {
+		return nil, err
+	}
+	for _, problem := range c.report.Problems {
+		if problem.Kind != "checkpoint" {
+			return nil, fmt.Errorf("%w: %s: %s", repostate.ErrDamaged, problem.Subject, problem.Message)
+		}
+		checkpointKeys = append(checkpointKeys, problem.Subject)
+	}
+	return checkpointKeys, nil
 }

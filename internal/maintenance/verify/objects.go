@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -86,7 +87,7 @@ func (c *checker) checkRefs(ctx context.Context, objects *odb.Snapshot, graph *o
 	case err != nil:
 		return err
 	case served.Len() != c.report.ReachableObjectCount:
-		c.addProblem("pack", string(c.name), "commit graph and bitmaps reach %d objects, expected %d", served.Len(), c.report.ReachableObjectCount)
+		c.addProblem("pack", keys.GetPrefix(keys.PacksRoot, c.name), "commit graph and bitmaps reach %d objects, expected %d", served.Len(), c.report.ReachableObjectCount)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -65,15 +66,23 @@ type checker struct {
 	log    *repolog.Log
 	state  *repostate.State
 	report Report
+	// deletedStates holds, by the ID of a deletion's pin, the state just before that deletion.
+	deletedStates map[uint64]*repostate.State
 	// problemsMutex guards report.Problems in the parallel steps.
 	problemsMutex sync.Mutex
+}
+
+func newChecker(name reponame.Name, options Options) *checker {
+	return &checker{
+		Options: options, name: name, log: options.Logs.Open(name), state: &repostate.State{}, deletedStates: map[uint64]*repostate.State{},
+		report: Report{Repository: name, Problems: []Problem{}},
+	}
 }
 
 // Check reads the whole repository. An error means that the check could not
 // finish, for example because the store failed, and says nothing about damage.
 func Check(ctx context.Context, name reponame.Name, options Options) (Report, error) {
-	c := &checker{Options: options, name: name, log: options.Logs.Open(name), state: &repostate.State{}}
-	c.report = Report{Repository: name, Problems: []Problem{}}
+	c := newChecker(name, options)
 	isReplayed, err := c.checkLog(ctx)
 	// The stages of the content check stop at a new problem, which a full report would hide.
 	if err == nil && isReplayed && len(c.report.Problems) < maxProblemCount {
@@ -84,8 +93,8 @@ func Check(ctx context.Context, name reponame.Name, options Options) (Report, er
 	return c.report, err
 }
 
-// checkCurrentContent believes a problem only if the state that it was found in
-// still stands: otherwise collection may have deleted what was missing.
+// checkCurrentContent starts again if all problems concern what maintenance
+// has released meanwhile: collection may have deleted what was missing.
 func (c *checker) checkCurrentContent(ctx context.Context) error {
 	for range maxContentAttempts {
 		checked, logProblemCount := c.state, len(c.report.Problems)
@@ -96,10 +105,14 @@ func (c *checker) checkCurrentContent(ctx context.Context) error {
 		if isReplayed, replayErr := c.replayNewSlots(ctx, nil); replayErr != nil || !isReplayed {
 			return replayErr
 		}
-		if !c.hasReleasedPack(checked) {
+		isReleased := c.findReleasedDependencies(checked)
+		if len(isReleased) == 0 {
 			return err
 		}
-		c.report.Problems = c.report.Problems[:logProblemCount]
+		c.report.Problems = slices.DeleteFunc(c.report.Problems, func(problem Problem) bool { return isReleased[problem.getDependency()] })
+		if len(c.report.Problems) > logProblemCount {
+			return nil
+		}
 	}
 	return fmt.Errorf("maintenance deleted packs of %s during each of %d attempts to check them", c.name, maxContentAttempts)
 }
@@ -111,13 +124,41 @@ func (c *checker) checkContent(ctx context.Context) error {
 	if err := c.checkLargeObjects(ctx); err != nil {
 		return err
 	}
+	if err := c.checkDeletedLargeObjects(ctx); err != nil {
+		return err
+	}
 	return c.checkObjects(ctx)
 }
 
-// hasReleasedPack reports whether a pack or LFS prefix of earlier is no longer protected.
-func (c *checker) hasReleasedPack(earlier *repostate.State) bool {
-	isProtected := c.state.GetProtectedKeys()
-	return slices.ContainsFunc(earlier.GetProtectedPacks(), func(pack *repostate.Pack) bool { return !isProtected[pack.Key] })
+// findReleasedDependencies returns the packs, LFS prefixes and sources that earlier needs and the current state
+// does not. If there is one, the set also has the repository's name, which is the subject of the checks that read all packs.
+func (c *checker) findReleasedDependencies(earlier *repostate.State) map[string]bool {
+	isReleased := listDependencies(earlier)
+	for dependency := range listDependencies(c.state) {
+		delete(isReleased, dependency)
+	}
+	if len(isReleased) > 0 {
+		isReleased[string(c.name)] = true
+	}
+	return isReleased
+}
+
+func listDependencies(state *repostate.State) map[string]bool {
+	dependencies := state.GetProtectedKeys()
+	for _, source := range state.Sources {
+		if state.NeedsSource(source) {
+			dependencies[string(source.Name)] = true
+		}
+	}
+	return dependencies
+}
+
+// getDependency returns the element of listDependencies whose release would explain the problem.
+func (p Problem) getDependency() string {
+	if p.Kind == "lfs" {
+		return p.Subject[:strings.LastIndexByte(p.Subject, '/')+1]
+	}
+	return p.Subject
 }
 
 func (c *checker) addProblem(kind, subject, format string, arguments ...any) {

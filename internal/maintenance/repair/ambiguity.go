@@ -1,0 +1,119 @@
+package repair
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// findAmbiguity returns what the evidence does not prove about result: the operations whose verdict may have been
+// another, and the slots that may have held an operation which result lacks. It is no search, since a search
+// that finds no other order proves nothing. Up to the last checkpoint, result is known to give the right state.
+func (t *tail) findAmbiguity(result outcome) (uploadIDs []repostate.UploadID, slots []uint64) {
+	checkedSlot, isDecided := t.getLastCheckpointSlot(), map[repostate.UploadID]bool{}
+	for _, record := range result.rebuilt {
+		for _, decision := range record.Decisions {
+			if isDecided[decision.ID] = true; decision.Operation.Actor == repairActor && decision.Operation.Fence != nil {
+				slots = append(slots, record.Slot)
+			}
+		}
+	}
+	effective := slices.DeleteFunc(slices.Concat(t.candidates, t.recorded), func(c *candidate) bool {
+		return !c.isRecorded() && !result.isAccepted(c) && c.Operation.Refusal == nil
+	})
+	for _, c := range t.candidates {
+		switch {
+		case !c.changesUserData() || c.isExcluded() || cmp.Or(result.acceptedSlots[c], c.lastSlot) <= checkedSlot:
+		case result.isAccepted(c) && !canHaveFailed(c, effective), !result.isAccepted(c) && result.hasAcceptedCopy(c, effective):
+		case isDecided[c.UploadWindow.ID]:
+			uploadIDs = append(uploadIDs, c.UploadWindow.ID)
+		default:
+			slots = append(slots, c.lastSlot)
+		}
+	}
+	return uploadIDs, slices.DeleteFunc(append(slots, t.listSlotsWithoutUpload()...), func(slot uint64) bool { return slot <= checkedSlot })
+}
+
+// listSlotsWithoutUpload assigns a candidate to as many unknown slots as possible, and returns the others. Each slot held some operation.
+func (t *tail) listSlotsWithoutUpload() (slots []uint64) {
+	unassigned := slices.SortedStableFunc(slices.Values(t.candidates), func(left, right *candidate) int {
+		return cmp.Compare(slices.Max(left.slots), slices.Max(right.slots))
+	})
+	for _, slot := range t.unknownSlots {
+		if index := slices.IndexFunc(unassigned, func(c *candidate) bool { return slices.Contains(c.slots, slot) }); index >= 0 {
+			unassigned = slices.Delete(unassigned, index, index+1)
+		} else {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
+// canHaveFailed reports whether one of effective can have preceded c and made a slot reject it.
+func canHaveFailed(c *candidate, effective []*candidate) bool {
+	return !c.isConfirmed() && slices.ContainsFunc(effective, func(other *candidate) bool {
+		if c.Operation.Delete != nil && c.Operation.Delete.RedirectTo == "" && other.Operation.Push != nil && other.lastSlot >= c.firstSlot {
+			return true // A push is accepted on either side of a deletion, with different results.
+		}
+		return other != c && other.firstSlot <= c.lastSlot && (other.lastSlot > c.getCheckedSlot() || other.Operation.Refusal != nil) && canReject(other, c)
+	})
+}
+
+// hasAcceptedCopy reports whether a copy of c is accepted after c was checked, and no operation that c may have followed is placed after c's observed slot.
+func (o *outcome) hasAcceptedCopy(c *candidate, effective []*candidate) bool {
+	observedSlot := c.Operation.GetObservedSlot()
+	return slices.ContainsFunc(effective, func(other *candidate) bool {
+		return other.effect == c.effect && cmp.Or(o.acceptedSlots[other], other.lastSlot) > c.getCheckedSlot()
+	}) && !slices.ContainsFunc(effective, func(other *candidate) bool {
+		return other.effect != c.effect && other.firstSlot <= observedSlot && observedSlot < o.acceptedSlots[other] && canReject(other, c)
+	})
+}
+
+// canReject reports whether earlier can be the reason for a rejection of later. It errs towards true.
+func canReject(earlier, later *candidate) bool {
+	cause, operation := earlier.Operation, later.Operation
+	switch {
+	case cause.Refusal != nil:
+		return cause.RequestID == operation.RequestID
+	case operation.Create != nil: // Any other operation has seen the repository that it creates.
+		return cause.GetObservedSlot() < later.firstSlot && (cause.Create != nil || cause.Push != nil || cause.Fence != nil)
+	case cause.Delete != nil:
+		return cause.Delete.RedirectTo == "" // A rename rejects operations from its Freeze on.
+	case cause.Freeze != nil:
+		return operation.Delete == nil || operation.Delete.RedirectTo == "" || cause.Freeze.Target == ""
+	case cause.Condemn != nil && len(cause.Condemn.Inputs) > 0:
+		return operation.Push != nil
+	}
+	return conflictsWithPush(cause, operation) ||
+		!operation.CheckRecord(&repostate.Record{Decisions: repostate.DecisionList{{Operation: cause}}}).IsAccepted()
+}
+
+// conflictsWithPush reports whether cause protects a ref of operation, or creates one whose name conflicts with it.
+func conflictsWithPush(cause, operation *repostate.Operation) bool {
+	configure := cmp.Or(cause.GetConfigure(), &repostate.Configure{})
+	settings := repostate.Settings{Protected: configure.Protect}
+	if slices.ContainsFunc(listUpdates(operation), func(update repostate.RefUpdate) bool {
+		return update.MayDiscardObjects() && (settings.IsProtected(update.Name) || update.Name == configure.Head)
+	}) {
+		return true
+	}
+	return hasRefBelow(cause, operation) || hasRefBelow(operation, cause)
+}
+
+// hasRefBelow reports whether the name of a ref that outer updates is a directory of one that inner updates.
+func hasRefBelow(inner, outer *repostate.Operation) bool {
+	isUpdated := map[string]bool{}
+	for _, update := range listUpdates(outer) {
+		isUpdated[update.Name] = true
+	}
+	return slices.ContainsFunc(listUpdates(inner), func(update repostate.RefUpdate) bool {
+		for end := strings.LastIndexByte(update.Name, '/'); end > 0; end = strings.LastIndexByte(update.Name[:end], '/') {
+			if isUpdated[update.Name[:end]] {
+				return true
+			}
+		}
+		return false
+	})
+}

@@ -1,0 +1,173 @@
+package repair_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/maintenance/repair"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// randomLog is a log of racing operations, each of which waits for a random number of slots.
+type randomLog struct {
+	*generatedLog
+	random *rand.Rand
+	// states holds the state after each slot, from slot 0 on.
+	states  []*repostate.State
+	pending []repostate.Proposal
+}
+
+func (r *randomLog) generateOperation() repostate.Operation {
+	state := r.states[max(0, len(r.states)-1-r.random.IntN(5)/4)]
+	branch := []string{"main", "main", "topic", "topic/x", "a", "b", "c", "d"}[r.random.IntN(8)]
+	operation := repostate.Operation{ValidatedAt: state.Slot}
+	switch kind := r.random.IntN(40); {
+	case kind < 4:
+		former, _ := r.states[r.random.IntN(len(r.states))].MustViewRefs().Get("refs/heads/" + branch)
+		return newUpdate(state, branch, former.ID)
+	case kind < 6:
+		operation = r.newCommit(state, branch)
+		operation.Push.Updates = append(operation.Push.Updates, r.newCommit(state, "second").Push.Updates...)
+	case kind == 6:
+		operation.Configure = &repostate.Configure{Protect: []string{"refs/heads/" + branch}}
+	case kind == 7:
+		operation.Configure = &repostate.Configure{Unprotect: []string{"refs/heads/" + branch}}
+	case kind == 8:
+		operation.Fence = &repostate.Fence{Floor: state.Slot}
+	case kind == 9:
+		operation.AddPin = &repostate.AddPin{Holder: reponame.Name(fmt.Sprint("team/fork-", len(r.uploadKeys)))}
+	case kind < 13 && len(state.Packs) > 3:
+		operation.Replace, operation.Pack = repostate.NewReplace(state.Packs[:2+r.random.IntN(2)]), &repostate.Pack{ObjectCount: 1}
+	default:
+		return r.newCommit(state, branch)
+	}
+	return operation
+}
+
+func (r *randomLog) generateSlot(maxArrivalCount int) {
+	r.pending = slices.DeleteFunc(r.pending, func(proposal repostate.Proposal) bool { return !r.state.NeedsDecision(proposal.UploadWindow) })
+	for count := r.random.IntN(maxArrivalCount + 1); count > 0 || len(r.pending) == 0; count-- {
+		if operation := r.generateOperation(); r.states[operation.ValidatedAt].EvaluateOperation(&operation).IsAccepted() {
+			if r.random.IntN(2) == 0 {
+				operation.SetObservedSlot(r.state.Slot)
+			}
+			r.pending = append(r.pending, r.storeUpload(operation))
+			if operation.Push != nil && r.random.IntN(15) == 0 {
+				r.pending = append(r.pending, r.storeUpload(operation))
+			}
+		}
+	}
+	r.random.Shuffle(len(r.pending), func(left, right int) { r.pending[left], r.pending[right] = r.pending[right], r.pending[left] })
+	r.writeSlot(r.pending[:max(1, len(r.pending)-r.random.IntN(3))]...)
+	r.states = append(r.states, r.state)
+}
+
+// countEffects returns how often records accept each change of refs or settings, and whether they reject it for good.
+func countEffects(records []*repostate.Record) (acceptedCounts map[string]int, isRejected map[string]bool) {
+	acceptedCounts, isRejected = map[string]int{}, map[string]bool{}
+	for _, record := range records {
+		for _, decision := range record.Decisions {
+			switch effect := formatEffect(decision.Operation); {
+			case effect == "", decision.Verdict.Code == repostate.Fenced, decision.Verdict.Code == repostate.Unverified:
+			case decision.Verdict.IsAccepted():
+				acceptedCounts[effect]++
+			default:
+				isRejected[effect] = true
+			}
+		}
+	}
+	return acceptedCounts, isRejected
+}
+
+func formatEffect(operation *repostate.Operation) string {
+	if push := operation.Push; operation.Configure == nil && (push == nil || push.Updates[0].Old == push.Updates[0].New) {
+		return ""
+	}
+	return fmt.Sprint(operation.Push, operation.Configure)
+}
+
+// checkVerdicts compares a plan without ambiguity with the original slots.
+func (r *randomLog) checkVerdicts(plan *repair.Plan, checkpointSlot uint64) {
+	var original, rebuilt []*repostate.Record
+	for _, record := range plan.Records {
+		if record.Slot > checkpointSlot {
+			original, rebuilt = append(original, r.records[record.Slot-1]), append(rebuilt, record)
+		}
+	}
+	expectedCounts, wasRejected := countEffects(original)
+	actualCounts, _ := countEffects(rebuilt)
+	hasUnansweredOperation := false
+	laterCounts, _ := countEffects(r.records[plan.Records[len(plan.Records)-1].Slot:])
+	for effect := range expectedCounts { // A later copy cannot be told from a second attempt of the same request.
+		assert.NotZero(r.t, actualCounts[effect]+laterCounts[effect], "the acknowledged %s is lost", effect)
+	}
+	for effect, count := range actualCounts {
+		isPending := slices.ContainsFunc(r.pending, func(proposal repostate.Proposal) bool { return formatEffect(proposal.Operation) == effect })
+		assert.False(r.t, wasRejected[effect] && expectedCounts[effect] == 0 && !isPending, "the rejected %s is applied", effect)
+		hasUnansweredOperation = hasUnansweredOperation || count > expectedCounts[effect]
+	}
+	if state := r.applyPlan(plan); !hasUnansweredOperation {
+		assert.Equal(r.t, describeRefsAndSettings(r.state), describeRefsAndSettings(state))
+	}
+}
+
+func repairRandomLog(t *testing.T, seed uint64) (result string) {
+	r := &randomLog{generatedLog: newGeneratedLog(t), random: rand.New(rand.NewPCG(seed, 0)), states: []*repostate.State{{}}}
+	firstLostSlot, maxArrivalCount := 1+r.random.Uint64N(10), 1+r.random.IntN(5)
+	lastLostSlot := firstLostSlot + r.random.Uint64N(6)
+	head := lastLostSlot + 1 + r.random.Uint64N(8)
+	checkpointSlot := r.random.Uint64N(2) * r.random.Uint64N(head+1)
+	for r.state.Slot < head {
+		if r.generateSlot(maxArrivalCount); r.state.Slot == checkpointSlot {
+			r.writeCheckpoint()
+		}
+	}
+	r.loseSlotRange(firstLostSlot, lastLostSlot)
+	plan, err := r.planRepair()
+	if err != nil {
+		require.ErrorIs(t, err, repair.ErrUnrepairable)
+		return "refused"
+	}
+	if r.applyPlan(plan); plan.IsAmbiguous() {
+		return "ambiguous"
+	}
+	r.checkVerdicts(plan, checkpointSlot)
+	return "rebuilt"
+}
+
+func TestRepairOfRandomLogsAgreesWithTheOriginalSlots(t *testing.T) {
+	seedCount, seedsByResult := 400, map[string][]uint64{}
+	if os.Getenv("TEST_LONG") != "" {
+		seedCount = 10_000
+	}
+	for seed := range uint64(seedCount) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				result := repairRandomLog(t, seed)
+				seedsByResult[result] = append(seedsByResult[result], seed)
+			})
+		})
+	}
+	t.Logf("%d rebuilt, %d ambiguous, %d refused: %v", len(seedsByResult["rebuilt"]), len(seedsByResult["ambiguous"]), len(seedsByResult["refused"]), seedsByResult["refused"])
+	assert.Greater(t, len(seedsByResult["rebuilt"]), seedCount*3/4)
+}
+
+func TestRepairFindsTheOrderOfTwoPinsAmongPushesWithoutPacks(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		if repairRandomLog(t, 1654) == "refused" {
+			violation = errors.New("a log with intact uploads is refused")
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "intact uploads is refused")
+}

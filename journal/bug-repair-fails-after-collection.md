@@ -1,0 +1,15 @@
+# `repair` refused a log whose lost slot held a fence
+
+**Found by.** The operator tester (a model).
+
+**How it showed.** The store lost the slot of a collection's fence and the next one. `repair --force` exited with 5, although no upload was lost.
+
+**Cause.** Collection deletes the announcement of its fence at once, and a later checkpoint counted one more operation than the uploads explained.
+
+**Fix.** The search may add a fence to a lost slot, with the floor of the next checkpoint. Unless a checkpoint confirms the result, that slot is
+ambiguous, since the missing operation may have been another.
+
+**Test.** `TestRepairReplacesAFenceWhoseAnnouncementWasCollected`.
+
+**Notes.** Keeping the announcement for a grace period was not chosen: it costs each repository another visit, and does not help existing buckets. An
+`unpin` whose announcement is gone is not rebuilt; if a checkpoint follows it, `repair` refuses, and that checkpoint still serves the repository.

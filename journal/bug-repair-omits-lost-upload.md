@@ -1,0 +1,20 @@
+# `repair` ignored the tail, refused intact logs and omitted lost uploads
+
+**Found by.** Known from the manual's caveats; the operator tester (a model) measured 43 refusals in 1,020 logs.
+
+**How it showed.** `repair` decided slots again although the tail held their bytes, refused logs whose uploads were intact, exited with 0 without a
+push whose upload was lost, and left outdated checkpoints after a crash in its last step.
+
+**Cause.** It used only the uploads, a local search, and the contradictions that this search happened to meet.
+
+**Fix.** Slots are copied from the tail if it agrees with their neighbors. A slot to which no upload can be assigned, and a push whose old value
+nothing explains, are ambiguous. The search leaves local minima by seeded random moves. On a log without a gap, `repair` deletes the checkpoints that
+differ from the replay.
+
+**Test.** `TestRepairCopiesSlotsFromTheTail`, `TestRepairReportsALostUpload` and `TestSecondRepairDeletesTheCheckpointsOfTheLostOrder`.
+
+**Notes.** Two parts remain. (1) Suppose that a slot held pushes A and B, that the slot and B's upload are lost, and that nothing later refers to B.
+Every remaining key is then the same as if B had never been sent, in which case exit code 0 is right, so no program can tell the two apart:
+`TestRepairReportsALostUploadThatNothingRefersTo`. (2) 4 of 10,000 random logs with intact uploads are still refused, down from 18 before the random
+moves. The one that was examined has two forks and pushes without packs in its lost slots: `TestRepairFindsTheOrderOfTwoPinsAmongPushesWithoutPacks`.
+The refs that a fork copied would be further evidence.
