@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,11 @@ type collection struct {
 	dueMarkers []string
 	// hasShards is visit.hasShards.
 	hasShards bool
+	// initialState is the first fresh state of the run. The policy applies only to the repository
+	// and the deletions in it, and not to those that the name gains while the run is paused.
+	initialState *repostate.State
+	// blockedRenameErr reports a rename whose lost target cannot be created again. The other steps still run.
+	blockedRenameErr error
 }
 
 // ErrNotFound reports a name under which the bucket holds nothing.
@@ -37,6 +43,16 @@ var ErrNotFound = errors.New("repository does not exist")
 // retention, one call does the whole job. It lists all of due/ to find the
 // repository's markers.
 func (m *Maintainer) Collect(ctx context.Context, name reponame.Name, policy Policy, observer Observer) (abortedUploadCount int, err error) {
+	repo, err := m.syncRepository(ctx, name)
+	if err != nil {
+		return 0, err
+	}
+	return m.collectFromState(ctx, repo, policy, observer)
+}
+
+// collectFromState is Collect for the repository and the deletions of repo.state.
+func (m *Maintainer) collectFromState(ctx context.Context, repo syncedRepository, policy Policy, observer Observer) (abortedUploadCount int, err error) {
+	name := repo.Name
 	if policy, err = m.resolvePolicy(ctx, policy); err != nil {
 		return 0, err
 	}
@@ -44,7 +60,7 @@ func (m *Maintainer) Collect(ctx context.Context, name reponame.Name, policy Pol
 	if err != nil {
 		return 0, err
 	}
-	report, err := m.collectRepository(ctx, visit{name: name, dueMarkers: markers}, policy, observer)
+	report, err := m.collectRepository(ctx, visit{name: name, dueMarkers: markers, initialState: repo.state}, policy, observer)
 	if err != nil {
 		return 0, err
 	}
@@ -67,7 +83,7 @@ func (m *Maintainer) collectRepository(ctx context.Context, visit visit, policy 
 	report := Report{Repository: visit.name}
 	run := &collection{
 		Maintainer: m, repository: m.options.OpenRepository(visit.name), policy: policy, observer: observer, report: &report,
-		dueMarkers: slices.DeleteFunc(visit.dueMarkers, m.isPendingGuard), hasShards: visit.hasShards,
+		dueMarkers: slices.DeleteFunc(visit.dueMarkers, m.isPendingGuard), hasShards: visit.hasShards, initialState: visit.initialState,
 	}
 	err := run.runSteps(ctx)
 	if err == nil {
@@ -88,7 +104,13 @@ func (c *collection) runSteps(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.initialState = cmp.Or(c.initialState, state)
 	isQuiet := hasElapsed(c.policy.Grace, state.Time.ToTime(), c.readTime())
+	if state.Status == repostate.Frozen {
+		if err := c.finishRename(ctx, repository.GetRename(c.repository.Name, state)); err != nil {
+			return err
+		}
+	}
 	if err := c.releaseExpiredDeletions(ctx, state); err != nil {
 		return err
 	}
@@ -97,7 +119,8 @@ func (c *collection) runSteps(ctx context.Context) error {
 	if rewriteErr == nil && (isQuiet || c.policy.Exhaustive || c.isFirstRepackRequested()) {
 		rewriteErr = c.settlePacks(ctx)
 	}
-	if err := errors.Join(rewriteErr, c.collectGarbage(ctx)); err != nil || c.policy.DryRun {
+	garbageErr := c.collectGarbage(ctx)
+	if err := errors.Join(rewriteErr, garbageErr, c.blockedRenameErr); err != nil || c.policy.DryRun {
 		return err
 	}
 	return c.updateTipHint(ctx, c.repository)

@@ -73,7 +73,7 @@ func (c *collection) listDueTimes(ctx context.Context, state *repostate.State) (
 	var dueTimes []time.Time
 	hasUnusedSource := len(listUnusedSources(state)) > 0
 	isUnsettled := len(planSettlement(listMergeablePacks(state), false, c.getMaxObjectCount())) > 0
-	if c.report.Deferred.KeyCount > 0 || hasUnusedSource || isUnsettled || state.HasCondemnedPacks() {
+	if c.report.Deferred.KeyCount > 0 || hasUnusedSource || isUnsettled || state.HasCondemnedPacks() || state.Status == repostate.Frozen || c.blockedRenameErr != nil {
 		dueTimes = append(dueTimes, c.readTime().Add(c.policy.Grace))
 	}
 	for _, pin := range state.Pins {

@@ -80,6 +80,9 @@ func (c *collection) collectListedObjects(ctx context.Context, objects []storedO
 	if err != nil {
 		return err
 	}
+	if err := c.copyUnpinnedInheritance(ctx, state, objects); err != nil {
+		return err
+	}
 	if err := c.releaseOrphanPins(ctx, state, objects); err != nil {
 		return err
 	}

@@ -54,26 +54,40 @@ func mayHoldCopies(state *repostate.State, source repostate.Source) bool {
 // ancestor is a name from which a repository descends by forks and renames.
 type ancestor struct {
 	syncedRepository
-	// pinID identifies the pin of the next descendant.
-	pinID uint64
+	// pin is that of the next descendant, or zero if the log lacks it.
+	pin repostate.Pin
 }
+
+func (a ancestor) hasPin() bool { return a.pin.ID != 0 }
 
 // exists reports whether the name still holds the repository that was pinned.
 func (a ancestor) exists() bool {
-	pin, found := a.state.GetPin(a.pinID)
-	return found && a.state.Exists() && a.state.CreatedSlot <= pin.Slot
+	return a.hasPin() && a.state.Exists() && a.state.CreatedSlot <= a.pin.Slot
 }
 
-// listAncestors returns source, the source of that, and so on.
-func (m *Maintainer) listAncestors(ctx context.Context, source repostate.Source) ([]ancestor, error) {
+// loadAncestor returns the ancestor in which the name holder holds the pin of source.
+func (m *Maintainer) loadAncestor(ctx context.Context, holder reponame.Name, source repostate.Source) (ancestor, error) {
+	synced, err := m.syncRepository(ctx, source.Name)
+	if err != nil {
+		return ancestor{}, err
+	}
+	pin, _ := synced.state.GetPin(source.PinID)
+	if pin.Holder != holder { // A log that was restored from a backup assigns the ID of a lost pin again.
+		pin = repostate.Pin{}
+	}
+	return ancestor{synced, pin}, nil
+}
+
+// listAncestors returns source of the name holder, the source of that, and so on. Only the last may lack its pin.
+func (m *Maintainer) listAncestors(ctx context.Context, holder reponame.Name, source repostate.Source) ([]ancestor, error) {
 	var ancestors []ancestor
 	for found := true; found; {
-		synced, err := m.syncRepository(ctx, source.Name)
+		next, err := m.loadAncestor(ctx, holder, source)
 		if err != nil {
 			return nil, err
 		}
-		ancestors = append(ancestors, ancestor{synced, source.PinID})
-		source, found = findSourceOfPin(synced.state, source.PinID)
+		ancestors, holder = append(ancestors, next), next.Name
+		source, found = findSourceOfPin(next.state, next.pin.ID)
 	}
 	return ancestors, nil
 }

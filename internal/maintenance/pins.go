@@ -2,8 +2,10 @@ package maintenance
 
 import (
 	"context"
+	"errors"
 	"slices"
 
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -12,7 +14,7 @@ import (
 func (c *collection) releaseExpiredDeletions(ctx context.Context, state *repostate.State) error {
 	var pinIDs []uint64
 	for _, pin := range state.Pins {
-		if pin.Holder == "" && hasElapsed(c.policy.getDeletionRetention(), pin.Time.ToTime(), c.readTime()) {
+		if pin.Holder == "" && pin.Slot <= c.initialState.Slot && hasElapsed(c.policy.getDeletionRetention(), pin.Time.ToTime(), c.readTime()) {
 			c.reportProgress("releasing the repository that was deleted in slot %d", pin.Slot)
 			if err := c.recordDeletedObjects(ctx, state, pin); err != nil {
 				return err
@@ -27,16 +29,28 @@ func (c *collection) releaseExpiredDeletions(ctx context.Context, state *reposta
 // created. A pin is checked when its announcement is about to be deleted, so a
 // template with many forks does not pay for all of them in every collection.
 func (c *collection) releaseOrphanPins(ctx context.Context, state *repostate.State, objects []storedObject) error {
-	lowestBase := state.Slot
+	lowestBase, lowestExpiredBase := state.Slot, state.Slot
 	for _, stored := range objects {
-		if stored.isManifest && stored.isExpired {
+		if stored.isManifest {
 			lowestBase = min(lowestBase, stored.base)
+		}
+		if stored.isManifest && stored.isExpired {
+			lowestExpiredBase = min(lowestExpiredBase, stored.base)
 		}
 	}
 	var pinIDs []uint64
 	for _, pin := range state.Pins {
+		if pin.Holder == "" || pin.Slot <= lowestBase && pin.Holder != state.RenameTarget && !c.policy.Exhaustive {
+			continue
+		}
+		if err := c.recoverRenameTarget(ctx, state, pin); errors.Is(err, repository.ErrRenameTargetTaken) {
+			c.blockedRenameErr = err
+			continue
+		} else if err != nil {
+			return err
+		}
 		// A pin is slightly younger than its announcement, hence half the grace period.
-		if pin.Holder == "" || pin.Slot <= lowestBase && !c.policy.Exhaustive || !hasElapsed(c.policy.Grace/2, pin.Time.ToTime(), c.readTime()) {
+		if pin.Slot <= lowestExpiredBase && !c.policy.Exhaustive || !hasElapsed(c.policy.Grace/2, pin.Time.ToTime(), c.readTime()) {
 			continue
 		}
 		isOrphan, err := c.fenceUnlessHeld(ctx, pin)
@@ -55,9 +69,8 @@ func (c *collection) releaseOrphanPins(ctx context.Context, state *repostate.Sta
 // The fence makes the Create of a fork that is only paused fail and start again.
 func (c *collection) fenceUnlessHeld(ctx context.Context, pin repostate.Pin) (isOrphan bool, err error) {
 	holder := c.options.OpenRepository(pin.Holder)
-	isPin := func(source repostate.Source) bool { return source.Name == c.repository.Name && source.PinID == pin.ID }
 	state, err := holder.Log.ReadState(ctx, repolog.Fresh)
-	if err != nil || slices.ContainsFunc(state.Sources, isPin) {
+	if err != nil || c.isPinHeld(state, pin) {
 		return false, err
 	}
 	if c.policy.DryRun || state.ValidationFloor > pin.HolderSlot {
@@ -67,7 +80,11 @@ func (c *collection) fenceUnlessHeld(ctx context.Context, pin repostate.Pin) (is
 		return false, err
 	}
 	state = holder.Log.NewCursor().State
-	return state.ValidationFloor > pin.HolderSlot && !slices.ContainsFunc(state.Sources, isPin), nil
+	return state.ValidationFloor > pin.HolderSlot && !c.isPinHeld(state, pin), nil
+}
+
+func (c *collection) isPinHeld(holderState *repostate.State, pin repostate.Pin) bool {
+	return slices.ContainsFunc(holderState.Sources, func(source repostate.Source) bool { return source.Name == c.repository.Name && source.PinID == pin.ID })
 }
 
 func (c *collection) releasePins(ctx context.Context, pinIDs []uint64) error {

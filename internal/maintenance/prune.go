@@ -38,6 +38,9 @@ func (c *collection) pruneObjects(ctx context.Context) error {
 // resumePruning retires the packs that another instance has condemned. That may have run
 // format version 1 and recorded nothing, so it records all their objects.
 func (c *collection) resumePruning(ctx context.Context, state *repostate.State) error {
+	if state.CreatedSlot != c.initialState.CreatedSlot {
+		return nil
+	}
 	condemned, _ := splitPacks(state.Packs, isCondemned)
 	if err := c.recordObjectsOfPacks(ctx, state, state.Slot, condemned); err != nil {
 		return err
@@ -58,6 +61,9 @@ func (c *collection) getPruneTime(ctx context.Context, state *repostate.State) (
 }
 
 func (c *collection) pruneIfDue(ctx context.Context, state *repostate.State) error {
+	if state.CreatedSlot != c.initialState.CreatedSlot {
+		return nil
+	}
 	// A fork or a restore inherits objects of ref values that no push in this log discards, so listRoots lacks them.
 	if !hasElapsed(c.policy.Retention, state.CreatedAt.ToTime(), c.readTime()) {
 		return nil

@@ -16,7 +16,7 @@ func (c *collection) recordDroppedObjects(ctx context.Context, state *repostate.
 	}
 	record := purgeRecord{ObjectIDs: newObjectIDs(ids), Slot: slot}
 	for _, source := range state.Sources {
-		ancestors, err := c.listAncestors(ctx, source)
+		ancestors, err := c.listAncestors(ctx, c.repository.Name, source)
 		if err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // CacheWaitMessage is the progress of a purge that has sent its last store request.
@@ -21,6 +22,9 @@ var purgePolicy = Policy{Exhaustive: true}
 
 // ErrReachable reports an object that a purge cannot remove.
 var ErrReachable = errors.New("a ref still reaches the object")
+
+// ErrRepositoryChanged reports a creation, restore or deletion during a purge, which does not apply to its result.
+var ErrRepositoryChanged = errors.New("a repository of that name was created, restored or deleted")
 
 // PurgeResult is the outcome of a purge that ran to its end.
 type PurgeResult struct {
@@ -36,6 +40,10 @@ type PurgeResult struct {
 // A record in the bucket makes a repeated call search for the same objects, until they are gone.
 // It also searches for statedIDs, which take the place of the objects that format version 1 has pruned.
 func (m *Maintainer) Purge(ctx context.Context, name reponame.Name, statedIDs []object.ID, observer Observer) (result PurgeResult, err error) {
+	initial, err := m.syncRepository(ctx, name)
+	if err != nil {
+		return result, err
+	}
 	histories, err := m.loadVersion1Histories(ctx, name)
 	if err != nil {
 		return result, err
@@ -44,12 +52,15 @@ func (m *Maintainer) Purge(ctx context.Context, name reponame.Name, statedIDs []
 	if err != nil {
 		return result, err
 	}
-	if result.AbortedUploadCount, err = m.Collect(ctx, name, purgePolicy, observer); err != nil {
+	if result.AbortedUploadCount, err = m.collectFromState(ctx, initial, purgePolicy, observer); err != nil {
 		return result, err
 	}
 	if result.Holders, err = m.searchThenCollect(ctx, name, record); err == nil && len(result.Holders) > 0 {
 		// The collection may have released the pins that the search found.
 		result.Holders, err = m.searchThenCollect(ctx, name, record)
+	}
+	if err == nil {
+		err = m.checkSameRepository(ctx, initial)
 	}
 	switch {
 	case err != nil:
@@ -66,6 +77,20 @@ func (m *Maintainer) Purge(ctx context.Context, name reponame.Name, statedIDs []
 		return result, err
 	}
 	return result, awaitCachedStates(ctx, name, observer)
+}
+
+// checkSameRepository returns ErrRepositoryChanged if the name has gained a repository or a deletion since initial.
+func (m *Maintainer) checkSameRepository(ctx context.Context, initial syncedRepository) error {
+	current, err := m.syncRepository(ctx, initial.Name)
+	if err != nil {
+		return err
+	}
+	isLaterDeletion := func(pin repostate.Pin) bool { return pin.Holder == "" && pin.Slot > initial.state.Slot }
+	if current.state.CreatedSlot != initial.state.CreatedSlot || slices.ContainsFunc(current.state.Pins, isLaterDeletion) {
+		return fmt.Errorf("%w after slot %d, so the purge is incomplete; see: packlog log %s --from-slot %d",
+			ErrRepositoryChanged, initial.state.Slot, initial.Name, initial.state.Slot+1)
+	}
+	return nil
 }
 
 // awaitCachedStates returns when no instance starts a request on a state from before the call.

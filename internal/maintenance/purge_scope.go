@@ -73,7 +73,7 @@ func (m *Maintainer) loadPurgeScope(ctx context.Context, name reponame.Name) (sc
 	scope.hasForks = hasForkBefore(repo.state, repo.state.Sequence+1)
 	isRenamed := successor.Name != repo.Name && successor.state.Exists()
 	for _, source := range repo.state.Sources {
-		ancestors, err := m.listAncestors(ctx, source)
+		ancestors, err := m.listAncestors(ctx, name, source)
 		if err != nil {
 			return scope, err
 		}
@@ -97,11 +97,10 @@ func (s *purgeScope) addAncestors(ancestors []ancestor, isCurrent bool) {
 		if ancestor.exists() {
 			return
 		}
-		pin, _ := ancestor.state.GetPin(ancestor.pinID)
-		s.addSpan(ancestor.Name, 0, pin.Slot, isCurrent)
-		s.hasForks = s.hasForks || hasForkBefore(ancestor.state, ancestor.pinID)
+		s.addSpan(ancestor.Name, 0, ancestor.pin.Slot, isCurrent)
+		s.hasForks = s.hasForks || hasForkBefore(ancestor.state, ancestor.pin.ID)
 		for _, retained := range ancestor.state.Retained {
-			if retained.Pack.AddedAt <= ancestor.pinID {
+			if retained.Pack.AddedAt <= ancestor.pin.ID {
 				s.addPack(protectedPack{retained.Pack, ancestor.syncedRepository}, isCurrent)
 			}
 		}

@@ -49,10 +49,13 @@ func (c *collection) releaseSource(ctx context.Context, source repostate.Source,
 	if c.policy.DryRun {
 		return nil
 	}
-	// The announcement of the Unpin stays, and leads a sweep to the source's garbage.
-	origin := c.options.OpenRepository(source.Name)
-	unpin := &repostate.Unpin{PinIDs: []uint64{source.PinID}, KeepsLFSPrefixes: keepsLFSPrefixes}
-	if _, err := submitUpload(ctx, origin, repostate.Operation{Unpin: unpin}, nil); err != nil {
+	origin, err := c.loadAncestor(ctx, c.repository.Name, source)
+	if err == nil && origin.hasPin() {
+		// The announcement of the Unpin stays, and leads a sweep to the source's garbage.
+		unpin := &repostate.Unpin{PinIDs: []uint64{source.PinID}, KeepsLFSPrefixes: keepsLFSPrefixes}
+		_, err = submitUpload(ctx, origin.Repository, repostate.Operation{Unpin: unpin}, nil)
+	}
+	if err != nil {
 		return err
 	}
 	release := &repostate.ReleaseSource{Source: source, KeepsLFSPrefixes: keepsLFSPrefixes}
@@ -62,7 +65,7 @@ func (c *collection) releaseSource(ctx context.Context, source repostate.Source,
 	if !c.policy.Exhaustive {
 		return nil
 	}
-	deleted, err := c.collectOnlyGarbage(ctx, origin, c.policy.Grace, c.observer)
+	deleted, err := c.collectOnlyGarbage(ctx, origin.Repository, c.policy.Grace, c.observer)
 	c.report.Deleted.Add(deleted)
 	return err
 }
@@ -81,7 +84,7 @@ func (c *collection) listPacksOfFormerNames(ctx context.Context, state *repostat
 	if state.RenamedFrom == "" {
 		return nil, nil
 	}
-	ancestors, err := c.listAncestors(ctx, source)
+	ancestors, err := c.listAncestors(ctx, c.repository.Name, source)
 	if index := slices.IndexFunc(ancestors, func(a ancestor) bool { return a.Name == state.ForkedFrom }); index > 0 {
 		ancestors = ancestors[:index]
 	}
@@ -142,11 +145,16 @@ func (c *collection) repackRenamed(ctx context.Context, state *repostate.State) 
 	if c.policy.DryRun {
 		return nil
 	}
-	ids, err := syncedRepository{c.repository, state}.listObjectsOfPacks(ctx, own)
+	return c.copyInheritedPacks(ctx, state, own)
+}
+
+// copyInheritedPacks replaces inherited with a pack of the repository's own that holds all their objects.
+func (c *collection) copyInheritedPacks(ctx context.Context, state *repostate.State, inherited []*repostate.Pack) error {
+	ids, err := syncedRepository{c.repository, state}.listObjectsOfPacks(ctx, inherited)
 	if err != nil {
 		return err
 	}
-	return c.executePrune(ctx, state, prunePlan{inputs: own, keptObjects: ids, prunedThroughSlot: state.PrunedThroughSlot})
+	return c.executePrune(ctx, state, prunePlan{inputs: inherited, keptObjects: ids, prunedThroughSlot: state.PrunedThroughSlot})
 }
 
 func findSourceOfPack(state *repostate.State, inherited *repostate.Pack) repostate.Source {

@@ -9,6 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // A cursor is the key after which a sweep continues. It passes through due/ and then uploads/.
@@ -27,6 +28,8 @@ type visit struct {
 	isTruncated bool
 	// hasShards reports a sharded upload, which the state of a restored log may not know of.
 	hasShards bool
+	// initialState, unless nil, is collection.initialState.
+	initialState *repostate.State
 }
 
 // sweepPage is the unit of work that an instance claims.

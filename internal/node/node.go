@@ -4,6 +4,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"sync/atomic"
 
@@ -77,6 +78,7 @@ func New(store objstore.Store, options Options) (*Node, error) {
 	n.CompactsInBackground.Store(options.Compaction)
 	n.Logs = n.newLogClient(options.Logs, logger)
 	options.Repositories.ExpectsMerges = n.CompactsInBackground.Load
+	options.Repositories.FinishRename = func(ctx context.Context, rename repository.Rename) error { return n.Admin.FinishRename(ctx, rename) }
 	n.Repositories = repository.NewManager(n.Logs, objects, options.Repositories)
 	n.Maintainer = n.newMaintainer(options.Maintenance, logger)
 	n.Advertisements = advertise.NewCache(cmp.Or(options.AdvertisementCacheSize, defaultAdvertisementCacheSize))

@@ -2,6 +2,7 @@ package repository
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -28,6 +29,8 @@ type Options struct {
 	MemoryLimit int64
 	// ExpectsMerges reports whether the instances merge small packs in the background. Nil means that they do not.
 	ExpectsMerges func() bool
+	// FinishRename takes the remaining steps of an interrupted rename. Nil takes none.
+	FinishRename func(context.Context, Rename) error
 }
 
 // Manager gives concurrent requests for a repository the same Log, so that
@@ -57,6 +60,9 @@ func NewManager(logs *repolog.Client, objects *odb.Cache, options Options) *Mana
 	if options.ExpectsMerges == nil {
 		options.ExpectsMerges = func() bool { return false }
 	}
+	if options.FinishRename == nil {
+		options.FinishRename = func(context.Context, Rename) error { return nil }
+	}
 	return &Manager{logs: logs, objects: objects, options: options}
 }
 
@@ -70,7 +76,10 @@ func (m *Manager) Open(name reponame.Name) *Repository {
 	}
 	opened := m.entries[name]
 	if opened == nil || opened.repository.Log.IsRolledBack() {
-		opened = &entry{repository: &Repository{Name: name, Log: m.logs.Open(name), objects: m.objects, openOther: m.Open, expectsMerges: m.options.ExpectsMerges}}
+		opened = &entry{repository: &Repository{
+			Name: name, Log: m.logs.Open(name), objects: m.objects, openOther: m.Open, expectsMerges: m.options.ExpectsMerges,
+			finishRename: m.options.FinishRename, renameSemaphore: make(chan struct{}, 1),
+		}}
 		m.entries[name] = opened
 	}
 	opened.idleTrimCount = 0

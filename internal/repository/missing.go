@@ -16,11 +16,16 @@ var ErrNotFound = errors.New("repository not found")
 // MissingError reports a name that holds no repository.
 type MissingError struct {
 	Name reponame.Name
-	// RenameTarget is empty unless the repository was renamed.
+	// RenameTarget is the current name of a renamed repository, and otherwise empty.
 	RenameTarget reponame.Name
+	// HasDanglingRedirect means that Name holds the redirect of a repository that no name holds.
+	HasDanglingRedirect bool
 }
 
 func (e *MissingError) Error() string {
+	if e.HasDanglingRedirect {
+		return fmt.Sprintf("repository %s does not exist: it was renamed, and no longer has its new name; create or delete %s to remove the redirect", e.Name, e.Name)
+	}
 	if e.RenameTarget == "" {
 		return fmt.Sprintf("repository %s does not exist", e.Name)
 	}
@@ -38,15 +43,26 @@ func GetRenameTarget(err error) (target reponame.Name, isRenamed bool) {
 	return target, target != ""
 }
 
-// CheckExistence returns a *MissingError unless state holds a repository.
-func (r *Repository) CheckExistence(state *repostate.State) error {
+// CheckExistence returns a *MissingError unless the fresh state holds a repository that has not moved to another name.
+func (r *Repository) CheckExistence(ctx context.Context, state *repostate.State) error {
+	if state.Status == repostate.Active {
+		return nil
+	}
+	successor, err := r.FindSuccessor(ctx, state)
+	if lost := successor.unfinished; !state.Exists() && successor.Repository == nil && lost.Target != "" {
+		if err = r.openOther(lost.Source).FinishRename(ctx, lost); err == nil || errors.Is(err, ErrRenameTargetTaken) {
+			successor, err = r.FindSuccessor(ctx, state)
+		}
+	}
 	switch {
+	case err != nil:
+		return err
+	case successor.Repository != nil:
+		return &MissingError{Name: r.Name, RenameTarget: successor.Repository.Name}
 	case state.Exists():
 		return nil
-	case state.Status == repostate.Redirected:
-		return &MissingError{Name: r.Name, RenameTarget: state.RenameTarget}
 	default:
-		return &MissingError{Name: r.Name}
+		return &MissingError{Name: r.Name, HasDanglingRedirect: state.Status == repostate.Redirected}
 	}
 }
 
@@ -57,14 +73,31 @@ func (r *Repository) SyncExisting(ctx context.Context) (*repostate.State, error)
 		return nil, err
 	}
 	r.prefetchTip(ctx, state)
-	return state, r.CheckExistence(state)
+	return state, r.CheckExistence(ctx, state)
 }
 
 // SyncCreatable is SyncExisting for a write that creates the repository if the name is free. A redirect occupies the name.
+// A frozen repository refuses writes, so it first finishes that rename, whose instance may have crashed.
 func (r *Repository) SyncCreatable(ctx context.Context) (*repostate.State, error) {
-	state, err := r.Log.ReadState(ctx, repolog.Fresh)
-	if err == nil && state.Status == repostate.Redirected {
-		err = r.CheckExistence(state)
+	state, err := r.readFreshState(ctx)
+	if err == nil && state.Status == repostate.Frozen {
+		state, err = r.unfreezeState(ctx, state)
+	}
+	if err == nil && state.RenameTarget != "" {
+		err = r.CheckExistence(ctx, state)
+	}
+	return state, err
+}
+
+// unfreezeState finishes the rename of frozen, and returns the state after it. If the name has been deleted
+// or reused since, it returns frozen, because the request must not continue on a later repository.
+func (r *Repository) unfreezeState(ctx context.Context, frozen *repostate.State) (*repostate.State, error) {
+	if err := r.FinishRename(ctx, GetRename(r.Name, frozen)); err != nil {
+		return nil, err
+	}
+	state, err := r.readFreshState(ctx)
+	if err == nil && (state.CreatedSlot != frozen.CreatedSlot || state.Status == repostate.Deleted) {
+		return frozen, nil
 	}
 	return state, err
 }

@@ -35,6 +35,10 @@ type Repository struct {
 	knownCommits  atomic.Pointer[knownCommits]
 	// knownBase is nil until a push has used an optimized pack.
 	knownBase atomic.Pointer[basePack]
+	// finishRename is Options.FinishRename.
+	finishRename        func(context.Context, Rename) error
+	renameSemaphore     chan struct{}
+	scannedIncarnations atomic.Pointer[incarnationScan]
 }
 
 // OpenObjects returns the objects of state, which must come from r.Log. It sends no request.

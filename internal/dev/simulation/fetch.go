@@ -14,6 +14,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
 )
 
@@ -34,8 +35,10 @@ func (c *client) sendCommand(ctx context.Context, command string, arguments []st
 
 // listRefs requires the listing to be that of a version that was current during the request.
 func (c *client) listRefs(ctx context.Context) (refs refMap, ok bool) {
+	initial := c.getLatest()
+	hadMoved := c.hasRenamedCopy(initial)
 	request, packets := c.sendCommand(ctx, "ls-refs", nil)
-	if request.isLost || errors.Is(request.err, repository.ErrNotFound) && request.lacksRepository() {
+	if request.isLost || errors.Is(request.err, repository.ErrNotFound) && request.lacksRepository() || c.reportsCreatedTarget(request) {
 		return nil, false
 	}
 	if request.err != nil {
@@ -49,11 +52,34 @@ func (c *client) listRefs(ctx context.Context) (refs refMap, ok bool) {
 		}
 	}
 	c.recorder.incrementCount("reply: listing")
-	if !slices.ContainsFunc(request.versions, func(v *version) bool { return v.exists() && maps.Equal(v.refs, refs) }) {
+	if !slices.ContainsFunc(request.versions, func(v *version) bool {
+		isOutdated := hadMoved && v.status == repostate.Frozen && v.frozenSlot == initial.frozenSlot
+		return v.exists() && !isOutdated && maps.Equal(v.refs, refs)
+	}) {
 		c.recorder.reportViolation(checkFreshRead, "%s returned refs that were not current during the request: %v", request.description, refs)
 		return nil, false
 	}
 	return refs, true
+}
+
+// reportsCreatedTarget reports whether request got the new name of a frozen repository, and that name was created.
+func (c *client) reportsCreatedTarget(request exchange) bool {
+	_, isRenamed := repository.GetRenameTarget(request.err)
+	return isRenamed && slices.ContainsFunc(request.versions, c.hasRenamedCopy)
+}
+
+// hasRenamedCopy reports whether source is frozen by a rename that has created its target, which may have newer refs.
+func (c *client) hasRenamedCopy(source *version) (hasCopy bool) {
+	if source.status != repostate.Frozen {
+		return false
+	}
+	c.runLocked(func() {
+		hasCopy = slices.ContainsFunc(c.model.logs[source.renameTarget].operations, func(operation acceptedOperation) bool {
+			create := operation.Create
+			return create != nil && create.Settings.RenamedFrom == c.repository && create.Settings.OriginSlot == source.frozenSlot
+		})
+	})
+	return hasCopy
 }
 
 // readCapabilities requires the capabilities, which state the object format, to be those of a repository that existed during the request.
@@ -86,7 +112,7 @@ func (c *client) fetchInto(ctx context.Context, localRefs refMap) {
 	arguments := slices.Concat([]string{"thin-pack", "ofs-delta", "no-progress"}, formatIDs("want ", refs), formatIDs("have ", localRefs), []string{"done"})
 	request, packets := c.sendCommand(ctx, "fetch", arguments)
 	if request.isLost || request.err != nil {
-		if !request.lacksObjects(expected) {
+		if !request.lacksObjects(expected) && !c.reportsCreatedTarget(request) {
 			c.checkError(request, checkFetchable)
 		}
 		return

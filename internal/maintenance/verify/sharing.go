@@ -2,8 +2,10 @@ package verify
 
 import (
 	"context"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -11,7 +13,7 @@ import (
 // checkSources checks that collection in each source of a fork respects what the fork inherited.
 func (c *checker) checkSources(ctx context.Context) error {
 	for _, source := range c.state.Sources {
-		if !c.state.NeedsSource(source) {
+		if !usesSource(c.state, source) {
 			continue
 		}
 		origin, err := c.Logs.Open(source.Name).ReadState(ctx, repolog.Fresh)
@@ -19,10 +21,34 @@ func (c *checker) checkSources(ctx context.Context) error {
 			return err
 		}
 		if pin, found := origin.GetPin(source.PinID); !found || pin.Holder != c.name {
-			c.addProblem("pin", string(source.Name), "has no pin %d for this repository, so it may delete the inherited packs", source.PinID)
+			c.addProblem("pin", string(source.Name), "has no pin %d for this repository, so it may delete the inherited packs; to copy them, run: packlog gc %s", source.PinID, c.name)
 		}
 	}
-	return nil
+	return c.checkRenameTarget(ctx)
+}
+
+// usesSource is State.NeedsSource, except that a live LFS prefix does not count once all its objects have been copied.
+func usesSource(state *repostate.State, source repostate.Source) bool {
+	isUsed := make(map[string]bool)
+	for largeObject := range state.LargeObjects.All() {
+		isUsed[largeObject.LFSPrefix] = true
+	}
+	used := *state
+	used.LFSPrefixes = slices.DeleteFunc(slices.Clone(state.LFSPrefixes), func(lfsPrefix *repostate.Pack) bool { return !isUsed[lfsPrefix.Key] })
+	return used.NeedsSource(source)
+}
+
+// checkRenameTarget checks that the log to which a redirect leads holds the creation of the renamed repository.
+func (c *checker) checkRenameTarget(ctx context.Context) error {
+	if c.state.Status != repostate.Redirected {
+		return nil
+	}
+	rename := repository.GetRename(c.name, c.state)
+	isLost, err := rename.IsTargetLost(ctx, c.state, c.Logs.Open(rename.Target))
+	if isLost {
+		c.addProblem("pin", string(rename.Target), "lacks the repository that was renamed to it; to create it again, run: packlog gc %s", c.name)
+	}
+	return err
 }
 
 // checkLargeObjects checks that each Git LFS object is stored with its size.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -33,6 +34,28 @@ type Description struct {
 func (s *Service) Describe(ctx context.Context, name reponame.Name) (*Description, error) {
 	state, err := LoadExisting(ctx, s.openRepository(name))
 	return describeResult(name, state, err)
+}
+
+// describeListedName returns the repository that name holds, or nil. It writes nothing, so
+// the source of a rename whose target is lost appears as frozen.
+func (s *Service) describeListedName(ctx context.Context, name reponame.Name) (*Description, error) {
+	repo, err := s.observeRepository(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	if repo.state.Status == repostate.Redirected {
+		ended := repository.GetRename(name, repo.state)
+		if isLost, err := ended.IsTargetLost(ctx, repo.state, s.openRepository(ended.Target).Log); !isLost {
+			return nil, err
+		}
+		pin, _ := ended.FindPin(repo.state)
+		pinned, err := loadStateAtSequence(ctx, repo.Repository, pin.Slot, pin.ID)
+		return describeResult(name, pinned, err)
+	}
+	if successor, err := repo.FindSuccessor(ctx, repo.state); err != nil || successor.Repository != nil || !repo.state.Exists() {
+		return nil, err
+	}
+	return describeResult(name, repo.state, nil)
 }
 
 // describeResult passes err on, or describes state.

@@ -48,6 +48,9 @@ func (s *Service) Fork(ctx context.Context, actor string, source, target reponam
 	if err := pair.checkTargetIsFree(); err != nil {
 		return s.describeWrite(ctx, actor, target, nil, err)
 	}
+	if err := CheckExistence(ctx, pair.source.Repository, pair.source.state); err != nil {
+		return s.describeWrite(ctx, actor, target, nil, err)
+	}
 	state, err := pair.createCopy(ctx, pair.target.state.Slot, func(pinned *repostate.State) repostate.Settings {
 		return repostate.Settings{
 			Format: pinned.Format, FormatIsUndecided: pinned.FormatIsUndecided,

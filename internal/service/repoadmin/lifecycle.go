@@ -73,7 +73,14 @@ type Deletion struct {
 // Delete deletes a repository, which stays restorable for the retention period.
 // On the old name of a renamed repository it removes only the redirect.
 func (s *Service) Delete(ctx context.Context, actor string, name reponame.Name) (*Deletion, error) {
-	state, err := s.commitOperation(ctx, name, repostate.Operation{Actor: actor, Delete: &repostate.Delete{}})
+	repo, err := s.observeRepository(ctx, name)
+	if err == nil {
+		err = s.finishIncomingRename(ctx, repo)
+	}
+	if err != nil {
+		return nil, err
+	}
+	state, err := repo.commitOperation(ctx, repostate.Operation{Actor: actor, RequestID: s.requestID, Delete: &repostate.Delete{}})
 	if err != nil {
 		result, err := s.ConfirmRejection(ctx, actor, name, nil, err)
 		if err != nil {

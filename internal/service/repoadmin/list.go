@@ -55,13 +55,7 @@ func (s *Service) List(ctx context.Context, query ListQuery) (page ListPage, err
 		}
 		names = append(names, name)
 	}
-	page.Repositories, err = mapConcurrently(ctx, names, func(ctx context.Context, name reponame.Name) (*Description, error) {
-		description, err := s.Describe(ctx, name)
-		if isRejection(err) {
-			err = nil
-		}
-		return description, err
-	})
+	page.Repositories, err = mapConcurrently(ctx, names, s.describeListedName)
 	page.Repositories = slices.DeleteFunc(page.Repositories, func(description *Description) bool { return description == nil })
 	return page, err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -38,6 +39,9 @@ func (s *Service) Rename(ctx context.Context, actor string, source, target repon
 	if r.target, err = s.observeRepository(ctx, target); err != nil {
 		return nil, err
 	}
+	if err := s.finishIncomingRename(ctx, r.source); err != nil {
+		return nil, err
+	}
 	state, err := r.runRename(ctx)
 	if isRejection(err) && !r.isRecorded {
 		earlierCopy, confirmErr := s.ConfirmRejection(ctx, actor, source, nil, err)
@@ -54,8 +58,8 @@ func (s *Service) Rename(ctx context.Context, actor string, source, target repon
 
 // freezeSource starts the rename, or joins the same one, and returns the frozen or redirected state.
 func (r *rename) freezeSource(ctx context.Context) (*repostate.State, error) {
-	if state := r.source.state; state.Status == repostate.Frozen && state.RenameTarget == r.target.Name ||
-		state.Status == repostate.Redirected && r.isResultOf(state, r.target.state.Settings) {
+	if state := r.source.state; state.RenameTarget == r.target.Name &&
+		(state.Status == repostate.Frozen || repository.GetRename(r.source.Name, state).IsOriginOf(r.target.state.Settings)) {
 		return r.joinRename(ctx, state)
 	}
 	freeze := &repostate.Freeze{Target: r.target.Name, TargetSlot: r.target.state.Slot}
@@ -125,8 +129,18 @@ func (r *rename) runRename(ctx context.Context) (*repostate.State, error) {
 	return r.finishRename(ctx, frozen)
 }
 
-// finishRename redirects the source if the target's name went to this rename, and unfreezes it otherwise.
-func (r *rename) finishRename(ctx context.Context, frozen *repostate.State) (_ *repostate.State, err error) {
+// finishRename ends the rename of frozen, and replaces it if it lost a name that was free again before this call.
+func (r *rename) finishRename(ctx context.Context, frozen *repostate.State) (*repostate.State, error) {
+	created, err := r.endRename(ctx, frozen)
+	if isRejection(err) && r.source.state != nil && !r.target.state.Exists() && r.target.state.CreatedSlot > frozen.RenameTargetSlot {
+		return r.runRename(ctx)
+	}
+	return created, err
+}
+
+// endRename redirects the source if the target's name went to this rename, and unfreezes it otherwise.
+// It sets r.source.state to the state after that step, or to nil if another call took it.
+func (r *rename) endRename(ctx context.Context, frozen *repostate.State) (_ *repostate.State, err error) {
 	r.frozen, r.source.state = frozen, frozen
 	created, outcome := r.createTarget(ctx)
 	lastStep := repostate.Operation{Actor: r.actor, RequestID: r.requestID, Delete: &repostate.Delete{RedirectTo: r.target.Name}}
@@ -135,12 +149,8 @@ func (r *rename) finishRename(ctx context.Context, frozen *repostate.State) (_ *
 	} else if outcome != nil {
 		return nil, outcome
 	}
-	switch r.source.state, err = r.source.commitOperation(ctx, lastStep); {
-	case isRejection(err): // A concurrent call took the same step.
-	case err != nil:
+	if r.source.state, err = r.source.commitOperation(ctx, lastStep); err != nil && !isRejection(err) {
 		return nil, err
-	case outcome != nil && !r.target.state.Exists() && r.target.state.CreatedSlot > frozen.RenameTargetSlot:
-		return r.runRename(ctx) // An interrupted rename lost the name, which was free again before this call.
 	}
 	return created, outcome
 }
@@ -156,9 +166,7 @@ func (r *rename) createTarget(ctx context.Context) (*repostate.State, error) {
 		}
 	}
 	created, err := r.createCopy(ctx, r.frozen.RenameTargetSlot, func(pinned *repostate.State) repostate.Settings {
-		settings := pinned.Settings
-		settings.RenamedFrom, settings.OriginSlot = r.source.Name, r.frozen.FrozenSlot
-		return settings
+		return getRenamedSettings(pinned, repository.GetRename(r.source.Name, r.frozen))
 	})
 	if !isRejection(err) {
 		return created, err
@@ -170,26 +178,36 @@ func (r *rename) createTarget(ctx context.Context) (*repostate.State, error) {
 	return r.findCreatedTarget(ctx, r.frozen, state)
 }
 
-// findCreatedTarget searches the target's log up to state for the renamed repository, which may have been deleted or renamed since.
-func (r *rename) findCreatedTarget(ctx context.Context, frozen, state *repostate.State) (*repostate.State, error) {
-	if r.isResultOf(frozen, state.Settings) {
-		return state, nil
-	}
-	for record, err := range r.target.Log.ReadRecords(ctx, frozen.RenameTargetSlot+1, state.CreatedSlot) {
-		if err != nil {
-			return nil, err
-		}
-		for _, decision := range record.Decisions {
-			if create := decision.Operation.Create; create != nil && decision.Verdict.IsAccepted() && r.isResultOf(frozen, create.Settings) {
-				// The operation holds the whole repository, so its description needs no earlier state.
-				return new(repostate.State).Apply(&repostate.Record{Slot: record.Slot, Stamp: record.Stamp, Decisions: repostate.DecisionList{decision}}), nil
-			}
-		}
-	}
-	return nil, r.newTargetTakenError()
+func getRenamedSettings(pinned *repostate.State, origin repository.Rename) repostate.Settings {
+	settings := pinned.Settings
+	settings.RenamedFrom, settings.OriginSlot = origin.Source, origin.FrozenSlot
+	return settings
 }
 
-// isResultOf reports whether a repository with settings was created by the latest freeze of source.
-func (r *rename) isResultOf(source *repostate.State, settings repostate.Settings) bool {
-	return source.RenameTarget == r.target.Name && settings.RenamedFrom == r.source.Name && settings.OriginSlot == source.FrozenSlot
+// findCreatedTarget searches the target's log up to state for the renamed repository, which may have been deleted or renamed since.
+func (r *rename) findCreatedTarget(ctx context.Context, frozen, state *repostate.State) (*repostate.State, error) {
+	created, err := repository.GetRename(r.source.Name, frozen).FindCreation(ctx, r.target.Log, state)
+	if err != nil || created == nil {
+		return nil, cmp.Or(err, r.newTargetTakenError())
+	}
+	if isLastCopy, err := r.isSourceLastCopy(ctx, frozen); err != nil || isLastCopy {
+		return nil, cmp.Or(err, r.newTargetTakenError())
+	}
+	return created, nil
+}
+
+// isSourceLastCopy reports whether the source is still frozen although its created target is deleted or lacks a pin.
+func (r *rename) isSourceLastCopy(ctx context.Context, frozen *repostate.State) (bool, error) {
+	isStillFrozen := func(state *repostate.State) bool {
+		return state.Status == repostate.Frozen && state.FrozenSlot == frozen.FrozenSlot
+	}
+	state, err := r.source.Log.ReadState(ctx, repolog.Fresh)
+	if err != nil || !isStillFrozen(state) {
+		return false, err
+	}
+	if successor, err := r.source.FindSuccessor(ctx, state); err != nil || successor.Repository != nil {
+		return false, err
+	}
+	state, err = r.source.Log.ReadState(ctx, repolog.Fresh) // A deletion of the target redirects the source first.
+	return err == nil && isStillFrozen(state), err
 }

@@ -1,7 +1,6 @@
 package repoadmin
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -37,11 +36,16 @@ func (s *Service) commitRestoration(ctx context.Context, actor string, name repo
 	if state.Exists() {
 		return nil, newRejection(name, repostate.AlreadyExists, "repository exists; restore one of its refs, or delete it first")
 	}
-	pin, found := findDeletion(state, slot)
-	if !found || cmp.Or(slot, pin.Slot) < state.FirstSlot && !options.IncludesFormerRepositories {
-		return nil, newRejection(name, repostate.NotFound, "no deleted repository to restore: none existed, or its retention period has ended")
+	pin, err := findDeletion(ctx, repo, state, options)
+	if err != nil {
+		return nil, err
 	}
-	past, err := loadPastState(ctx, repo, pin, slot)
+	// The pin's ID counts the accepted operations up to and including the deletion.
+	deleted, err := loadStateAtSequence(ctx, repo, pin.Slot, pin.ID-1)
+	past := deleted
+	if err == nil && slot != 0 {
+		past, err = repo.Log.LoadStateAt(ctx, slot)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -54,46 +58,68 @@ func (s *Service) commitRestoration(ctx context.Context, actor string, name repo
 	create := &repostate.Create{
 		Settings:      past.Settings,
 		Refs:          slices.Collect(past.MustViewRefs().All()),
-		LargeObjects:  slices.Collect(past.LargeObjects.All()),
+		LargeObjects:  listLargeObjects(deleted, past),
 		RestoredPinID: pin.ID,
 	}
 	if slot != 0 && past.Refs.Len() == 0 {
 		// The restored packs have the format at the deletion, which a push after slot may have chosen.
-		deleted, err := loadPastState(ctx, repo, pin, 0)
-		if err != nil {
-			return nil, err
-		}
 		create.Settings.Format, create.Settings.FormatIsUndecided = deleted.Format, deleted.FormatIsUndecided
 	}
 	// The log checks again that the pin exists, and the pinned packs never change.
 	return observedRepository{repo, state}.commitOperation(ctx, repostate.Operation{Actor: actor, RequestID: s.requestID, Create: create})
 }
 
-// findDeletion returns the pin of the first deletion after slot, or of the latest one if slot is 0.
-func findDeletion(state *repostate.State, slot uint64) (deletion repostate.Pin, found bool) {
-	for _, pin := range state.Pins {
-		if pin.Holder == "" && pin.Slot > slot && (!found || slot == 0) {
-			deletion, found = pin, true
+// findDeletion returns the pin that keeps the repository of options.Slot restorable, or the latest such pin if that is 0.
+func findDeletion(ctx context.Context, repo *repository.Repository, state *repostate.State, options RestoreOptions) (repostate.Pin, error) {
+	isSelected := func(pin repostate.Pin) bool { return pin.Slot == state.DeletedSlot || pin.Slot > state.CreatedSlot }
+	switch isFormer := options.Slot != 0 && options.Slot < state.FirstSlot; {
+	case isFormer && options.IncludesFormerRepositories:
+		incarnations, err := repo.LoadIncarnations(ctx, state)
+		if err != nil {
+			return repostate.Pin{}, err
+		}
+		selected, found := incarnations.FindBySlot(options.Slot)
+		if !found {
+			return repostate.Pin{}, newRejection(repo.Name, repostate.NotFound, "repository did not exist after slot %d", options.Slot)
+		}
+		latest, _ := incarnations.FindLatest(selected.RepositoryID)
+		isSelected = func(pin repostate.Pin) bool { return pin.ID == latest.DeletedSequence }
+	case isFormer:
+		isSelected = func(repostate.Pin) bool { return false }
+	case options.Slot == 0 && options.IncludesFormerRepositories:
+		isSelected = func(repostate.Pin) bool { return true }
+	}
+	for _, pin := range slices.Backward(state.Pins) {
+		if pin.Holder == "" && pin.Slot > options.Slot && isSelected(pin) {
+			return pin, nil
 		}
 	}
-	return deletion, found
+	return repostate.Pin{}, newRejection(repo.Name, repostate.NotFound, "no deleted repository to restore: none existed, or its retention period has ended")
 }
 
-// loadPastState returns the state after slot or, if slot is 0, the state that the deletion emptied.
-func loadPastState(ctx context.Context, repo *repository.Repository, deletion repostate.Pin, slot uint64) (*repostate.State, error) {
-	if slot != 0 {
-		return repo.Log.LoadStateAt(ctx, slot)
-	}
-	previous, err := repo.Log.LoadStateAt(ctx, deletion.Slot-1)
+// loadStateAtSequence returns the state after the operation that raised State.Sequence to sequence, in or right before slot.
+func loadStateAtSequence(ctx context.Context, repo *repository.Repository, slot, sequence uint64) (*repostate.State, error) {
+	previous, err := repo.Log.LoadStateAt(ctx, slot-1)
 	if err != nil {
 		return nil, err
 	}
-	record, err := repo.Log.ReadRecord(ctx, deletion.Slot)
+	record, err := repo.Log.ReadRecord(ctx, slot)
 	if err != nil {
 		return nil, err
 	}
-	// The pin's ID counts the accepted operations up to and including the deletion.
-	return previous.ApplyThrough(record, deletion.ID-1), nil
+	return previous.ApplyThrough(record, sequence), nil
+}
+
+// listLargeObjects returns the Git LFS objects of both states. Those that were uploaded after past
+// stay registered, because git-lfs does not upload them again when a clone pushes their commits back.
+func listLargeObjects(deleted, past *repostate.State) []repostate.LargeObject {
+	largeObjects := slices.Collect(deleted.LargeObjects.All())
+	for largeObject := range past.LargeObjects.All() {
+		if _, found := deleted.LargeObjects.Get(largeObject.OID); !found {
+			largeObjects = append(largeObjects, largeObject)
+		}
+	}
+	return largeObjects
 }
 
 // checkRestorable requires packs to hold the ref values and the Git LFS prefixes

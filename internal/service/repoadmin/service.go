@@ -64,13 +64,25 @@ func CheckExisting(name reponame.Name, state *repostate.State) error {
 	return nil
 }
 
-// LoadExisting returns the fresh state of repo, and the error of CheckExisting.
+// CheckExistence is Repository.CheckExistence, with a *RejectionError of the code NotFound or Renamed.
+func CheckExistence(ctx context.Context, repo *repository.Repository, state *repostate.State) error {
+	err := repo.CheckExistence(ctx, state)
+	if target, isRenamed := repository.GetRenameTarget(err); isRenamed {
+		return newRejection(repo.Name, repostate.Renamed, "repository was renamed to %s", target)
+	}
+	if errors.Is(err, repository.ErrNotFound) {
+		return newRejection(repo.Name, repostate.NotFound, "repository does not exist")
+	}
+	return err
+}
+
+// LoadExisting returns the fresh state of repo, and the error of CheckExistence.
 func LoadExisting(ctx context.Context, repo *repository.Repository) (*repostate.State, error) {
 	state, err := repo.Log.ReadState(ctx, repolog.Fresh)
 	if err != nil {
 		return nil, err
 	}
-	return state, CheckExisting(repo.Name, state)
+	return state, CheckExistence(ctx, repo, state)
 }
 
 func isRejection(err error) bool {

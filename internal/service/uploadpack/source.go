@@ -22,7 +22,7 @@ func advanceToRepository(ctx context.Context, repo *repository.Repository, curso
 	if err := cursor.Advance(ctx, repolog.Fresh); err != nil {
 		return err
 	}
-	return repo.CheckExistence(cursor.State)
+	return repo.CheckExistence(ctx, cursor.State)
 }
 
 func newFormatError(server, client object.Format) error {
@@ -70,7 +70,7 @@ func (s *source) refreshState(ctx context.Context) error {
 	if err := s.cursor.Advance(ctx, repolog.Fresh); err != nil {
 		return err
 	}
-	if err := s.repo.CheckExistence(s.cursor.State); err != nil {
+	if err := s.repo.CheckExistence(ctx, s.cursor.State); err != nil {
 		return err
 	}
 	if s.cursor.State.Slot > s.state.Slot {

@@ -1,0 +1,129 @@
+package maintenance_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
+)
+
+// truncateLogs leaves the bucket of a backup that copied each of the logs when it ended with the given slot.
+func (c *cluster) truncateLogs(lastSlots map[reponame.Name]uint64) {
+	time.Sleep(10 * time.Minute) // No instance decides the remaining announcements any more.
+	omittedKeys := append(c.listKeys(keys.HintsRoot), c.listKeys(keys.DerivedRoot)...)
+	for name, lastSlot := range lastSlots {
+		for slot := c.Sync(name).Slot; slot > lastSlot; slot-- {
+			omittedKeys = append(omittedKeys, keys.GetSlotKey(name, slot))
+		}
+	}
+	c.Stop()
+	for _, key := range c.listKeys(keys.LogRoot) {
+		if !strings.Contains(key, "/slots/") {
+			omittedKeys = append(omittedKeys, key)
+		}
+	}
+	require.NoError(c.t, c.store.Delete(c.t.Context(), omittedKeys...))
+	c.Instance = c.startInstance()
+}
+
+// collectActive runs `packlog gc`, and returns the errors of the repositories.
+func (c *cluster) collectActive() (messages []string) {
+	failures := make(chan error, 100)
+	_, err := c.CollectActive(c.t.Context(), defaultPolicy, maintenance.Observer{OnReport: func(_ maintenance.Report, err error) { failures <- err }})
+	require.NoError(c.t, err)
+	for len(failures) > 0 {
+		if err := <-failures; err != nil {
+			messages = append(messages, err.Error())
+		}
+	}
+	return messages
+}
+
+func TestBackupThatOverlapsARenameKeepsTheRepository(t *testing.T) {
+	// The source's slots are a push, a Git LFS upload, the freeze, the pin, the redirect, and the creation of another repository.
+	for sourceSlot := uint64(2); sourceSlot <= 6; sourceSlot++ {
+		for targetSlot := range uint64(2) {
+			t.Run(fmt.Sprintf("source slot %d, target slot %d", sourceSlot, targetSlot), func(t *testing.T) {
+				runOnCluster(t, func(t *testing.T, c *cluster) {
+					addLargeObject(c, project)
+					renameRepository(c, project, renamed)
+					_, err := c.Node.Admin.Create(t.Context(), "tester", project, repoadmin.CreateOptions{})
+					require.NoError(t, err)
+					c.truncateLogs(map[reponame.Name]uint64{project: sourceSlot, renamed: targetSlot})
+
+					require.Empty(t, c.collectActive())
+
+					expectedName := renamed
+					if sourceSlot == 2 && targetSlot == 0 {
+						expectedName = project
+					} else if c.Sync(project).Exists() {
+						deleteRepository(c, project)
+					}
+					c.RequireCollect(project, purgePolicy)
+					report := maintenancetest.RequireIntact(t, c.store, expectedName)
+					assert.Equal(t, []int{1, 3, 1}, []int{report.RefCount, report.ObjectCount, report.LargeObjectCount})
+				})
+			})
+		}
+	}
+}
+
+func TestLostRenameTargetIsListedReportedAndRecreatedByARead(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		renameRepository(c, project, renamed)
+		c.truncateLogs(map[reponame.Name]uint64{renamed: 0})
+
+		page, err := c.Node.Admin.List(t.Context(), repoadmin.ListQuery{Prefixes: []string{""}, Limit: 10})
+		require.NoError(t, err)
+		require.Len(t, page.Repositories, 1)
+		assert.Equal(t, "frozen", page.Repositories[0].Status)
+		report, err := c.Verify(project)
+		require.NoError(t, err)
+		require.Len(t, report.Problems, 1)
+		assert.Equal(t, "pin", report.Problems[0].Kind)
+
+		_, err = c.Open(project).SyncExisting(t.Context())
+		target, _ := repository.GetRenameTarget(err)
+		assert.Equal(t, renamed, target)
+		assert.True(t, c.HasObject(renamed, baseCommit.ID))
+		c.requireIntact(project)
+	})
+}
+
+func TestLostRenameTargetIsKeptWhileItsNameIsTaken(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		renameRepository(c, project, renamed)
+		c.truncateLogs(map[reponame.Name]uint64{renamed: 0})
+		c.Push(renamed, "main", noCommit, maintenancetest.NewCommit("unrelated"))
+		for range 3 {
+			assert.Contains(t, strings.Join(c.collectActive(), "\n"), "another repository holds the new name")
+			time.Sleep(maintenance.DefaultRetention)
+		}
+		renameRepository(c, renamed, fork)
+		require.Empty(t, c.collectActive())
+		assert.True(t, c.HasObject(renamed, baseCommit.ID))
+		c.requireIntact(renamed)
+	})
+}
+
+func TestForkWithoutAPinDoesNotReleaseAnotherPinWithItsID(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.forkRepository(project, fork)
+		c.truncateLogs(map[reponame.Name]uint64{project: 1})
+		deleteRepository(c, project)
+		require.Equal(t, c.Sync(fork).Sources[0].PinID, c.Sync(project).Pins[0].ID)
+		deleteRepository(c, fork)
+		c.RequireCollect(fork, purgePolicy)
+		assert.Len(t, c.Sync(project).Pins, 1)
+	})
+}

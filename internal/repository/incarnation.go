@@ -1,0 +1,106 @@
+package repository
+
+import (
+	"context"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// Incarnation is the part of a name's log from a creation or restore to the next deletion or rename.
+type Incarnation struct {
+	// RepositoryID identifies the repository within the log. It is the State.Sequence of its
+	// creation, and so the AddedAt of its Source. A restore keeps it.
+	RepositoryID                 uint64
+	CreatedSlot, CreatedSequence uint64
+	// DeletedSlot and DeletedSequence are 0 while the repository exists. DeletedSequence is the ID of a deletion's pin.
+	DeletedSlot, DeletedSequence uint64
+	// Rename is zero unless a rename ended the incarnation.
+	Rename Rename
+}
+
+// Incarnations holds the incarnations of one name, oldest first.
+type Incarnations []Incarnation
+
+// FindBySlot returns the incarnation that existed after slot.
+func (list Incarnations) FindBySlot(slot uint64) (Incarnation, bool) {
+	return list.findLast(func(i Incarnation) bool { return i.CreatedSlot <= slot && (i.DeletedSlot == 0 || slot < i.DeletedSlot) })
+}
+
+// FindBySequence returns the latest incarnation that began at or before sequence, such as the ID of a pin.
+func (list Incarnations) FindBySequence(sequence uint64) (Incarnation, bool) {
+	return list.findLast(func(i Incarnation) bool { return i.CreatedSequence <= sequence })
+}
+
+// FindLatest returns the latest incarnation of the repository with repositoryID.
+func (list Incarnations) FindLatest(repositoryID uint64) (Incarnation, bool) {
+	return list.findLast(func(i Incarnation) bool { return i.RepositoryID == repositoryID })
+}
+
+func (list Incarnations) findLast(matches func(Incarnation) bool) (Incarnation, bool) {
+	for _, incarnation := range slices.Backward(list) {
+		if matches(incarnation) {
+			return incarnation, true
+		}
+	}
+	return Incarnation{}, false
+}
+
+// incarnationScan is the result of reading a log through slot.
+type incarnationScan struct {
+	slot, sequence uint64
+	incarnations   Incarnations
+	lastRename     Rename
+}
+
+// LoadIncarnations returns the incarnations up to state, and possibly later ones. It reads every slot up to the
+// last creation or deletion that no earlier call has read, so callers first try to answer from state alone.
+func (r *Repository) LoadIncarnations(ctx context.Context, state *repostate.State) (Incarnations, error) {
+	lastSlot := state.CreatedSlot
+	if !state.Exists() {
+		lastSlot = state.DeletedSlot
+	}
+	var scan incarnationScan
+	cached := r.scannedIncarnations.Load()
+	if cached != nil {
+		scan = *cached
+		scan.incarnations = slices.Clone(scan.incarnations)
+	}
+	defer r.scannedIncarnations.CompareAndSwap(cached, &scan)
+	for record, err := range r.Log.ReadRecords(ctx, scan.slot+1, lastSlot) {
+		if err != nil {
+			return nil, err
+		}
+		scan.slot = record.Slot
+		for _, decision := range record.Decisions {
+			if decision.Verdict.IsAccepted() {
+				scan.addOperation(r.Name, decision.Operation)
+			}
+		}
+	}
+	return scan.incarnations, nil
+}
+
+func (s *incarnationScan) addOperation(name reponame.Name, operation *repostate.Operation) {
+	s.sequence++
+	lastIndex := len(s.incarnations) - 1
+	exists := lastIndex >= 0 && s.incarnations[lastIndex].DeletedSlot == 0
+	switch {
+	case !exists && (operation.Create != nil || operation.Push != nil):
+		created := Incarnation{RepositoryID: s.sequence, CreatedSlot: s.slot, CreatedSequence: s.sequence}
+		if create := operation.Create; create != nil && create.RestoredPinID != 0 {
+			restored, _ := s.incarnations.FindBySequence(create.RestoredPinID)
+			created.RepositoryID = restored.RepositoryID
+		}
+		s.incarnations = append(s.incarnations, created)
+	case operation.Freeze != nil:
+		s.lastRename = Rename{Source: name, Target: operation.Freeze.Target, FrozenSlot: s.slot, TargetSlot: operation.Freeze.TargetSlot}
+	case exists && operation.Delete != nil:
+		deleted := &s.incarnations[lastIndex]
+		deleted.DeletedSlot, deleted.DeletedSequence = s.slot, s.sequence
+		if operation.Delete.RedirectTo != "" {
+			deleted.Rename = s.lastRename
+		}
+	}
+}
