@@ -14,6 +14,8 @@ import (
 type storeFlags struct {
 	Store      string `required:"" placeholder:"s3://BUCKET/PREFIX" help:"Bucket and key prefix that hold all state."`
 	S3Endpoint string `name:"s3-endpoint" placeholder:"URL" help:"Endpoint of an S3-compatible store. The default is AWS."`
+	// isReadOnly makes openNode refuse every write, also the checkpoints that a reader of a log would store or delete.
+	isReadOnly bool
 }
 
 // openNode returns a node on the bucket. It sends no request. observers may be nil.
@@ -25,6 +27,9 @@ func (f *storeFlags) openNode(ctx context.Context, options node.Options, observe
 	store, err := s3store.Open(ctx, storeOptions)
 	if err != nil {
 		return nil, withExitCode(exitcode.Usage, err)
+	}
+	if f.isReadOnly {
+		store = objstore.WithoutWrites(store)
 	}
 	return node.New(store, options)
 }

@@ -56,6 +56,7 @@ func (c *gcCommand) Run(ctx context.Context, output *console) error {
 	if err := c.createSpoolDirectory(); err != nil {
 		return err
 	}
+	c.isReadOnly = c.DryRun
 	bucket, err := c.openNode(ctx, node.Options{
 		Objects: odb.CacheOptions{MemoryBytes: min(odb.DefaultMemoryBytes, cmp.Or(int64(c.MaintenanceMemory), maintenance.DefaultMemoryLimit)/gcCacheShare)},
 		Maintenance: maintenance.Options{

@@ -36,6 +36,7 @@ func (c *logCommand) Run(ctx context.Context, output *console) error {
 	if err := refname.ValidatePattern(c.Ref); c.Ref != "" && err != nil {
 		return withExitCode(exitcode.Usage, err)
 	}
+	c.isReadOnly = true
 	bucket, err := c.openNode(ctx, node.Options{}, nil)
 	if err != nil {
 		return err

@@ -69,6 +69,7 @@ func (c *repoCreateCommand) Run(ctx context.Context, output *console) error {
 type repoShowCommand struct{ nameArgument }
 
 func (c *repoShowCommand) Run(ctx context.Context, output *console) error {
+	c.isReadOnly = true
 	return c.runAndDescribe(ctx, output, func(admin *repoadmin.Service) (*repoadmin.Description, error) {
 		return admin.Describe(ctx, c.Name)
 	})
@@ -80,6 +81,7 @@ type repoListCommand struct {
 }
 
 func (c *repoListCommand) Run(ctx context.Context, output *console) error {
+	c.isReadOnly = true
 	prefix, err := repoadmin.ParsePrefix(c.Prefix)
 	if err != nil {
 		return withExitCode(exitcode.Usage, err)

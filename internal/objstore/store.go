@@ -25,6 +25,8 @@ var (
 	ErrCongested = fmt.Errorf("%w on a congested link", ErrTransient)
 	// ErrThrottled is an ErrTransient from a store that limits the request rate.
 	ErrThrottled = fmt.Errorf("%w above the request rate limit", ErrTransient)
+	// ErrServerFailure is an ErrTransient from a store that answered with an error of its own.
+	ErrServerFailure = fmt.Errorf("%w on the server", ErrTransient)
 	// ErrUnavailable reports that a Retrier has stopped repeating a request.
 	ErrUnavailable = errors.New("object store unavailable")
 )
@@ -110,6 +112,8 @@ type ListPage struct {
 	Directories []string
 	// NextPageToken is empty on the last page.
 	NextPageToken string
+	// MayOmitKeys reports a store that skips the keys which it fails to read, and returns no error.
+	MayOmitKeys bool
 }
 
 // ObjectInfo describes a stored object.

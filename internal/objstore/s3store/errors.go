@@ -69,6 +69,8 @@ func (c *client) classifyResponse(method string, result response) error {
 		err.class = objstore.ErrTransient
 	case err.code == "SlowDown" || err.status == http.StatusTooManyRequests:
 		err.class = objstore.ErrThrottled
+	case isTransient(method, err) && err.status >= http.StatusInternalServerError:
+		err.class = objstore.ErrServerFailure
 	case isTransient(method, err):
 		err.class = objstore.ErrTransient
 	}

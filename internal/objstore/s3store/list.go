@@ -42,6 +42,7 @@ func (c *client) List(ctx context.Context, query objstore.ListQuery) (objstore.L
 	if err != nil {
 		return objstore.ListPage{}, fmt.Errorf("list %s: %w: %w", query.Prefix, objstore.ErrTransient, err)
 	}
+	page.MayOmitKeys = strings.HasPrefix(result.header.Get("Server"), "MinIO")
 	return page, nil
 }
 

@@ -74,7 +74,13 @@ type Page struct {
 // state.Slot. It skips the slots of former repositories, which may belong to somebody else.
 func ReadPage(ctx context.Context, log *repolog.Log, after Position, state *repostate.State, limit int) (Page, error) {
 	if after.Slot < state.FirstSlot {
-		after = GetEndOfSlot(state.FirstSlot - 1)
+		createdSlot, err := log.FindFirstSlot(ctx, state)
+		if err != nil {
+			return Page{}, err
+		}
+		if after.Slot < createdSlot {
+			after = GetEndOfSlot(createdSlot - 1)
+		}
 	}
 	firstSlot := after.Slot
 	if after.Index == endOfSlot {

@@ -35,6 +35,9 @@ type announcement struct {
 	proposal repostate.Proposal
 	// storedAt is zero until the upload is stored. Only then may this Log propose it.
 	storedAt time.Time
+	// body is the content of key, and interruptionCount the Client's count before it was stored.
+	body              *io.SectionReader
+	interruptionCount uint64
 
 	done   chan struct{}
 	result Result
@@ -70,6 +73,7 @@ func (c *committer) announceOperation(ctx context.Context, operation repostate.O
 	if current, _ := c.reader.watchPosition(); !current.isPaced() {
 		c.startLookAhead(current)
 	}
+	announced.body, announced.interruptionCount = body, c.client.interruptionCount.Load()
 	err = c.reader.store.Put(ctx, announced.key, body)
 
 	c.mutex.Lock()
@@ -146,8 +150,7 @@ func (c *committer) awaitVerdict(ctx context.Context, announced *announcement) (
 	if announced.err != nil {
 		return Result{}, announced.err
 	}
-	// A verdict that follows a lost slot is not in the log.
-	if err := c.reader.confirmSuspectSlots(ctx); err != nil {
+	if err := c.confirmVerdict(ctx, announced); err != nil {
 		return Result{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	}
 	return announced.result, nil

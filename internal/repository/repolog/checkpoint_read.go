@@ -37,7 +37,7 @@ func (r *Reader) readCheckpoints(ctx context.Context, names []keys.Checkpoint) (
 func (r *Reader) readCheckpoint(ctx context.Context, name keys.Checkpoint) (*repostate.Checkpoint, error) {
 	key := name.GetKey(r.name)
 	var checkpoint *repostate.Checkpoint
-	data, err := r.store.Get(ctx, key, objstore.Range{})
+	data, err := r.ReadDerivedObject(ctx, key, objstore.Range{})
 	if err == nil {
 		checkpoint, err = repostate.DecodeCheckpoint(data, name.Slot, name.BaseSlot)
 	}

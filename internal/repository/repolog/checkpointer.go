@@ -110,6 +110,9 @@ func (c *checkpointer) writeCheckpoint(ctx context.Context, state *repostate.Sta
 		defer c.tablePermit.Release(1)
 	}
 	listing, err := c.reader.listLog(ctx)
+	if err == nil {
+		err = c.reader.confirmListedSlots(ctx, listing, state.Slot)
+	}
 	if err != nil {
 		return err
 	}

@@ -38,7 +38,7 @@ func (e *earlyReads) handleCopy(lastSlot uint64) {
 	if lastSlot == 0 || !e.sendsProbes {
 		return
 	}
-	for slot := lastSlot + 1; slot <= lastSlot+earlyProbeCount; slot++ {
+	for offset := range uint64(earlyProbeCount) {
 		r.client.startTask(func(ctx context.Context) {
 			ctxtime.Sleep(ctx, earlyReadDelay)
 			if e.isListed.Load() {
@@ -47,7 +47,7 @@ func (e *earlyReads) handleCopy(lastSlot uint64) {
 			// The read of the copy may have spanned an outage, and no slot must be applied on top of a lost one.
 			r.suspectAfterSlowRequest(e.known.state, e.known.freshAt)
 			if len(r.guard.listSuspects()) == 0 {
-				_ = r.requestSlot(ctx, slot)
+				_ = r.requestSlot(ctx, lastSlot+1+offset)
 			}
 		})
 	}

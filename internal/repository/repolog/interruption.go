@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/veltrane/packlog/internal/objstore"
 )
@@ -50,4 +51,29 @@ func (r *Reader) writeOnConfirmedSlots(ctx context.Context, write func(context.C
 		return confirmErr == nil
 	}))
 	return cmp.Or(confirmErr, err)
+}
+
+// confirmVerdict returns nil only if no interruption has cost the store a slot up to the verdict on announced, or its pack.
+// It stores a lost upload again.
+func (c *committer) confirmVerdict(ctx context.Context, announced *announcement) error {
+	r, pack := c.reader, announced.result.Pack
+	if err := r.confirmSuspectSlots(ctx); err != nil || pack == nil {
+		return err
+	}
+	// A pack under another key was stored at an unknown count.
+	if count := c.client.interruptionCount.Load(); count == 0 || count == announced.interruptionCount && pack.Key == announced.key {
+		return nil
+	}
+	if isLost, err := r.isPackLost(ctx, pack); err != nil || !isLost {
+		return err
+	}
+	// Collection deletes a pack only after a slot has replaced it.
+	if state, err := r.ReadState(ctx, Fresh); err != nil || !isPackLive(state, pack) {
+		return err
+	}
+	c.client.options.Logger.ErrorContext(ctx, "the store has lost an acknowledged pack", "key", pack.Key)
+	if pack.Key != announced.key {
+		return fmt.Errorf("%w: it has lost the pack %s", objstore.ErrUnavailable, pack.Key)
+	}
+	return r.store.Put(ctx, announced.key, announced.body)
 }

@@ -65,10 +65,10 @@ func TestPushAcrossABriefRestartConfirmsThePrecedingSlot(t *testing.T) {
 
 func TestVerdictOfASlowSlotWriteWaitsForThePrecedingSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		memory, _ := newHistory(t, 3)
+		memory, writer := newHistory(t, 3)
 		log, _ := openRecordedLog(t, interceptOnce(memory, objstore.KindCreate, func(send func() error) error {
 			time.Sleep(3 * time.Second)
-			assert.NoError(t, memory.Delete(t.Context(), keys.GetSlotKey(testRepository, 3)))
+			assert.NoError(t, memory.Delete(t.Context(), keys.GetSlotKey(testRepository, 3), writer.getState().Packs[2].Key))
 			return send()
 		}))
 		_, err := submitPush(t.Context(), log, newBranchUpdate(4, object.ID{}, newID(4)))
@@ -99,5 +99,16 @@ func TestRetriedCheckpointDoesNotHideLostSlots(t *testing.T) {
 		time.Sleep(time.Second)
 		assert.True(t, log.IsRolledBack())
 		assert.Empty(t, listCheckpointKeys(t, memory))
+	})
+}
+
+func TestUploadThatARestartLostIsStoredAgainBeforeTheVerdict(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := objstore.NewMemory()
+		log := openLog(t, newRestartingStore(memory, func(request objstore.Request) bool { return request.Kind == objstore.KindCreate }, func() {
+			assert.NoError(t, memory.Delete(t.Context(), listKeys(t, memory, keys.UploadsRoot)...))
+		}), Options{})
+		createBranches(t, log, 1, 1)
+		assert.Equal(t, []string{log.getState().Packs[0].Key}, listKeys(t, memory, keys.UploadsRoot))
 	})
 }

@@ -45,7 +45,7 @@ func (r *Reader) AttachRefs(ctx context.Context, checkpoint *repostate.Checkpoin
 	if !checkpoint.Refs.IsDetached() {
 		return nil
 	}
-	table, err := r.store.Get(ctx, keys.GetRefTableKey(r.name, checkpoint.Metadata.Slot), objstore.Range{})
+	table, err := r.ReadDerivedObject(ctx, keys.GetRefTableKey(r.name, checkpoint.Metadata.Slot), objstore.Range{})
 	if err != nil {
 		return err
 	}
@@ -53,7 +53,7 @@ func (r *Reader) AttachRefs(ctx context.Context, checkpoint *repostate.Checkpoin
 }
 
 func (r *Reader) readLatestCheckpoint(ctx context.Context) (*repostate.Checkpoint, error) {
-	data, err := r.store.Get(ctx, keys.GetLatestKey(r.name), objstore.Range{})
+	data, err := r.ReadDerivedObject(ctx, keys.GetLatestKey(r.name), objstore.Range{})
 	if err != nil {
 		return nil, err
 	}

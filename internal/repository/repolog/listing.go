@@ -39,6 +39,9 @@ type logListing struct {
 	isLatestCurrent bool
 	// newestSlot describes the newest listed slot.
 	newestSlot objstore.ObjectInfo
+	// slots describes the listed slots by their number. The listing covers those from oldestSlot on.
+	slots      map[uint64]objstore.ObjectInfo
+	oldestSlot uint64
 	// checkpoints is ordered newest first.
 	checkpoints []keys.Checkpoint
 	// tableSlots holds the slots of the detached ref tables, newest first.
@@ -52,6 +55,9 @@ func (r *Reader) listLog(ctx context.Context) (listing logListing, err error) {
 		if err != nil {
 			return listing, fmt.Errorf("list log of %s: %w", r.name, err)
 		}
+		if page.MayOmitKeys {
+			r.client.mayOmitListedKeys.Store(true)
+		}
 		objects = append(objects, page.Objects...)
 		if listing = parseLogListing(objects, page.NextPageToken != ""); listing.newestSlot.Key != "" {
 			break
@@ -62,7 +68,7 @@ func (r *Reader) listLog(ctx context.Context) (listing logListing, err error) {
 
 func parseLogListing(objects []objstore.ObjectInfo, isTruncated bool) (listing logListing) {
 	var newestStoredAt time.Time
-	var slots []uint64
+	listing.slots = map[uint64]objstore.ObjectInfo{}
 	for _, info := range objects {
 		if keys.IsLatestKey(info.Key) {
 			listing.hasLatest, listing.isLatestCurrent = true, !info.ModifiedAt.Before(newestStoredAt)
@@ -73,15 +79,15 @@ func parseLogListing(objects []objstore.ObjectInfo, isTruncated bool) (listing l
 		} else if slot, ok := keys.ParseRefTableKey(info.Key); ok {
 			listing.tableSlots = append(listing.tableSlots, slot)
 		} else if slot, ok := keys.ParseSlotKey(info.Key); ok {
-			if slots = append(slots, slot); len(slots) == 1 {
+			if listing.slots[slot], listing.oldestSlot = info, slot; len(listing.slots) == 1 {
 				listing.head, listing.newestSlot = max(listing.head, slot), info
 			}
 		}
 	}
-	if len(slots) > 0 {
-		oldestSlot := slots[len(slots)-1]
-		listing.isComplete = oldestSlot+uint64(len(slots)) == listing.head+1 && (isTruncated || oldestSlot == 1)
+	if !isTruncated {
+		listing.oldestSlot = 1
 	}
+	listing.isComplete = len(listing.slots) > 0 && listing.oldestSlot+uint64(len(listing.slots)) == listing.head+1
 	return listing
 }
 
@@ -114,6 +120,7 @@ func (r *Reader) catchUpByListing(ctx context.Context) error {
 		latestRead = r.startLatestRead(early.handleCopy)
 	}
 	tailRead := r.startTailRead(known, early.handleCopy)
+	awaitProbe := r.startHeadProbe(known)
 	for listingCount := 1; ; listingCount++ {
 		sentAt := time.Now()
 		listing, err := r.listLog(ctx)
@@ -133,7 +140,7 @@ func (r *Reader) catchUpByListing(ctx context.Context) error {
 			listing.checkpoints = nil
 		}
 		early.handleListing(listing)
-		provesHead := listing.isComplete && listing.head >= known.head
+		provesHead := listing.isComplete && listing.head >= known.head && !r.client.mayOmitListedKeys.Load()
 		if latestRead != nil && (listing.hasLatest || !provesHead) {
 			if latest := <-latestRead; latest != nil {
 				r.publishCheckpoint(latest)
@@ -146,11 +153,31 @@ func (r *Reader) catchUpByListing(ctx context.Context) error {
 		if err := r.awaitTail(ctx, tailRead, listing); err != nil {
 			return err
 		}
-		if err := r.loadListing(ctx, listing); err == nil && !provesHead {
+		if err := r.loadListing(ctx, listing); err == nil && !provesHead && !awaitProbe() {
 			return r.probeUntilHead(ctx)
 		} else if !errors.Is(err, errUnusableCheckpoint) {
 			return err
 		}
+	}
+}
+
+// startHeadProbe saves a warm Reader a round trip on a store whose listings never prove the head. The
+// returned function waits, and reports whether the slot after known was absent. It then records that.
+func (r *Reader) startHeadProbe(known position) (awaitProbe func() (isHeadUnchanged bool)) {
+	if known.state.Slot == 0 || !r.client.mayOmitListedKeys.Load() {
+		return func() bool { return false }
+	}
+	result, sentAt := make(chan error, 1), time.Now()
+	r.client.startTask(func(ctx context.Context) {
+		_, err := r.store.Get(ctx, keys.GetSlotKey(r.name, known.head+1), objstore.Range{Length: 1})
+		result <- err
+	})
+	return func() bool {
+		isHeadUnchanged := r.getState().Slot == known.head && errors.Is(<-result, objstore.ErrNotFound)
+		if isHeadUnchanged {
+			r.observeHead(known.head, sentAt)
+		}
+		return isHeadUnchanged
 	}
 }
 

@@ -54,3 +54,25 @@ func TestIncompleteListingDoesNotProveTheHead(t *testing.T) {
 		}
 	}
 }
+
+func TestListingOfAStoreThatOmitsKeysNeverProvesTheHead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, writer := newHistory(t, 3)
+		store := objstore.Intercept(omitFromListings(memory, selectSlotKeys(4)), func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			response, err := send(ctx)
+			response.Page.MayOmitKeys = true
+			return response, err
+		})
+		warm, recorder := openRecordedLog(t, store)
+		syncLog(t, warm)
+		time.Sleep(time.Minute)
+		recorder.Reset()
+		syncLog(t, warm)
+		assert.Equal(t, 1, recorder.GetStats().RoundTrips)
+
+		createBranches(t, writer, 4, 4)
+		time.Sleep(time.Minute)
+		assert.EqualValues(t, 4, syncLog(t, warm).Slot)
+		assert.EqualValues(t, 4, syncLog(t, openLog(t, store, Options{})).Slot)
+	})
+}

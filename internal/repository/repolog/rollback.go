@@ -173,11 +173,11 @@ func (r *Reader) confirmSuspect(ctx context.Context, suspect suspectSlot) error 
 // confirmSlot reads an applied slot again, and compares its stamp.
 func (r *Reader) confirmSlot(ctx context.Context, applied appliedSlot) error {
 	isStored, err := r.hasStoredStamp(ctx, applied)
-	if err != nil && !errors.Is(err, objstore.ErrNotFound) {
-		return err
+	if errors.Is(err, objstore.ErrNotFound) {
+		isStored, err = r.refillGap(ctx, applied.slot)
 	}
-	if isStored {
-		return nil
+	if err != nil || isStored {
+		return err
 	}
 	r.client.options.Logger.ErrorContext(ctx, "the store has lost an acknowledged slot", "repository", r.name, "slot", applied.slot)
 	err = fmt.Errorf("%w: it has lost slot %d of %s", objstore.ErrUnavailable, applied.slot, r.name)

@@ -1,0 +1,181 @@
+package e2e
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"os"
+	"regexp"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/devcluster"
+	"github.com/veltrane/packlog/internal/dev/faultproxy"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+func TestReadingCommandsWriteNothing(t *testing.T) {
+	t.Parallel()
+	cluster, store := startFixtureCluster(t)
+	name, operator := NewRepositoryName(), cluster.NewWorkspace(t)
+	operator.RunPacklog("repo", "create", name)
+	// A restored log has many slots and no checkpoint.
+	for slot := uint64(2); slot <= 40; slot++ {
+		require.NoError(t, store.Create(t.Context(), keys.GetSlotKey(reponame.Name(name), slot), (&repostate.Record{Slot: slot}).Encode()))
+	}
+	require.NoError(t, store.Put(t.Context(), keys.GetLatestKey(reponame.Name(name)), objstore.NewBody([]byte("damaged"))))
+	query := objstore.ListQuery{Prefix: keys.LogRoot}
+	expected, err := store.List(t.Context(), query)
+	require.NoError(t, err)
+	for _, command := range []string{"gc --dry-run", "gc --dry-run --grace=0s --retention=0s", "log", "repo show", "repo list"} {
+		operator.RunPacklog(append(strings.Fields(command), name)...)
+		actual, err := store.List(t.Context(), query)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual, command)
+	}
+}
+
+// runManualSection runs the first shell block under a heading of the manual's page on backups.
+func runManualSection(t *testing.T, operator *Workspace, heading string) {
+	t.Helper()
+	page, err := os.ReadFile("../../../docs/backup-and-upgrade.md")
+	require.NoError(t, err)
+	match := regexp.MustCompile("(?s)\n## " + heading + "\n.*?```sh\n(.*?)```").FindSubmatch(page)
+	require.NotNil(t, match, heading)
+	script := strings.NewReplacer("BUCKET", devcluster.Bucket, "NEW_PREFIX", "restored", "PREFIX", "live", "packlog ", GetBinary(t)+" ").Replace(string(match[1]))
+	operator.Run("", "bash", "-euo", "pipefail", "-c", script)
+}
+
+// backupLoad pushes, forks and renames, and records what was acknowledged.
+type backupLoad struct {
+	t        *testing.T
+	token    string
+	servers  []*Server
+	operator *Workspace
+
+	mutex sync.Mutex
+	// acknowledged holds the refs of each repository. No ref changes after its creation.
+	acknowledged map[string]map[string]string
+	branchCount  atomic.Int64
+}
+
+func (l *backupLoad) startServers(cluster *Cluster, prefix string) {
+	storeURL := "s3://" + devcluster.Bucket + "/" + prefix
+	l.servers, l.operator = nil, l.operator.WithEnv("PACKLOG_STORE="+storeURL)
+	for range 3 {
+		l.servers = append(l.servers, cluster.StartServer(l.t, "--store="+storeURL))
+	}
+}
+
+func (l *backupLoad) getRemote(serverIndex int64, name string) string {
+	return FormatRemote(l.servers[serverIndex%int64(len(l.servers))].URL, l.token, name)
+}
+
+// pushBranch pushes a child of the agent's last commit to a new branch. Every eighth is large enough to cause a repack.
+func (l *backupLoad) pushBranch(agent *Workspace, name string) {
+	number := l.branchCount.Add(1)
+	ref, content := fmt.Sprint("refs/heads/agent-", number), make([]byte, 100+number%8/7*300<<10)
+	_, _ = rand.Read(content)
+	result := agent.TryRun(string(content), "bash", "-ec", `cat > file; git add file; git commit -qm change; git push -q "$0" "HEAD:$1"; git rev-parse HEAD`,
+		l.getRemote(number, name), ref)
+	if assert.Zero(l.t, result.ExitCode, result.Stderr) {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.acknowledged[name][ref] = strings.TrimSpace(result.Stdout)
+	}
+}
+
+// runLifecycle forks name, renames the fork and collects name.
+func (l *backupLoad) runLifecycle(name string) {
+	forkName, inherited := NewRepositoryName(), l.copyAcknowledged()[name]
+	for _, arguments := range [][]string{{"repo", "fork", name, forkName}, {"repo", "rename", forkName, NewRepositoryName()}, {"gc", name}} {
+		result := l.operator.TryPacklog(arguments...)
+		assert.Zero(l.t, result.ExitCode, "%v: %s", arguments, result.Stderr)
+		l.mutex.Lock()
+		l.acknowledged[forkName] = inherited
+		l.mutex.Unlock()
+	}
+}
+
+func (l *backupLoad) copyAcknowledged() map[string]map[string]string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	copied := map[string]map[string]string{}
+	for name, refs := range l.acknowledged {
+		copied[name] = maps.Clone(refs)
+	}
+	return copied
+}
+
+// runDuring calls action once every client has completed a step, and keeps them running until it returns.
+func (l *backupLoad) runDuring(names []string, action func()) {
+	const agentCount, minStepCount, maxStepCount = 3, 3, 25
+	var steps []func()
+	for _, name := range names {
+		steps = append(steps, func() { l.runLifecycle(name) })
+		for range agentCount {
+			agent := CloneRepository(l.t, l.getRemote(0, name))
+			steps = append(steps, func() { l.pushBranch(agent, name) })
+		}
+	}
+	var clients, firstSteps sync.WaitGroup
+	defer clients.Wait()
+	ctx, cancel := context.WithCancel(l.t.Context())
+	defer cancel()
+	firstSteps.Add(len(steps))
+	for _, step := range steps {
+		clients.Go(func() {
+			step()
+			firstSteps.Done()
+			for count := 1; count < minStepCount || count < maxStepCount && ctx.Err() == nil; count++ {
+				step()
+			}
+		})
+	}
+	firstSteps.Wait()
+	action()
+}
+
+func TestManualBackupUnderLoadRestoresEveryEarlierPush(t *testing.T) {
+	SkipUnlessLong(t)
+	SkipUnlessInstalled(t, "rclone", "jq")
+	t.Parallel()
+	cluster := StartCluster(t, devcluster.Options{Faults: faultproxy.Faults{Latency: TestLatency}})
+	load := &backupLoad{t: t, token: cluster.Token, acknowledged: map[string]map[string]string{}, operator: cluster.NewWorkspace(t).WithEnv(
+		"RCLONE_CONFIG="+os.DevNull, "RCLONE_CONFIG_STORE_TYPE=s3", "RCLONE_CONFIG_STORE_PROVIDER=Other",
+		"RCLONE_CONFIG_STORE_ENDPOINT="+cluster.Env["PACKLOG_S3_ENDPOINT"], "RCLONE_CONFIG_STORE_REGION=us-east-1",
+		"RCLONE_CONFIG_STORE_ACCESS_KEY_ID="+devcluster.AccessKey, "RCLONE_CONFIG_STORE_SECRET_ACCESS_KEY="+devcluster.SecretKey,
+	)}
+	load.startServers(cluster, "live")
+	names := []string{NewRepositoryName(), NewRepositoryName()}
+	for _, name := range names {
+		load.acknowledged[name] = pushInitialCommit(t, load.getRemote(0, name)).ListRefs(".")
+	}
+	var expected map[string]map[string]string
+	load.runDuring(names, func() {
+		expected = load.copyAcknowledged()
+		runManualSection(t, load.operator, "Backup")
+	})
+
+	runManualSection(t, load.operator, "Restore")
+	load.acknowledged = expected
+	load.startServers(cluster, "restored")
+	load.runDuring(names, func() {})
+	for name := range load.acknowledged {
+		load.operator.RunPacklog("gc", name, "--grace=0s")
+	}
+	load.startServers(cluster, "restored") // Their caches are empty.
+	for name, refs := range load.acknowledged {
+		load.operator.RunPacklog("verify", name)
+		assert.Subset(t, CloneRepository(t, load.getRemote(0, name), "--mirror").ListRefs("."), refs, name)
+	}
+}

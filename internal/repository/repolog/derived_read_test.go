@@ -1,0 +1,54 @@
+package repolog
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+)
+
+// failReads returns a store with retries that answers the reads which isFailing selects with a server error.
+func failReads(store objstore.Store, isFailing func(key string) bool) objstore.Store {
+	return new(objstore.Retrier).Wrap(objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		response, err := send(ctx)
+		if err == nil && request.Kind == objstore.KindGet && isFailing(request.Key) {
+			return objstore.Response{}, objstore.ErrServerFailure
+		}
+		return response, err
+	}))
+}
+
+func TestUnreadableDerivedObjectsCountAsDamaged(t *testing.T) {
+	for _, keySuffix := range []string{"", "latest", ".refs"} {
+		synctest.Test(t, func(t *testing.T) {
+			memory, options := objstore.NewMemory(), Options{MaxInlineRefCount: 4}
+			createBranches(t, openLog(t, memory, options), 1, checkpointInterval+1)
+			time.Sleep(time.Second)
+			derivedKeys := append(listCheckpointKeys(t, memory), keys.GetLatestKey(testRepository))
+			log := openLog(t, failReads(memory, func(key string) bool { return slices.Contains(derivedKeys, key) && strings.HasSuffix(key, keySuffix) }), options)
+
+			start := time.Now()
+			refs, err := log.LoadAllRefs(t.Context(), syncLog(t, log))
+			require.NoError(t, err, keySuffix)
+			assert.Len(t, slices.Collect(refs.All()), checkpointInterval+1)
+			assert.Less(t, time.Since(start), 3*time.Second, keySuffix)
+		})
+	}
+}
+
+func TestFailureOfAllReadsDeletesNoCheckpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, _ := newHistory(t, checkpointInterval)
+		expectedKeys, start := listKeys(t, memory, keys.LogRoot), time.Now()
+		syncLog(t, openLog(t, failReads(memory, func(string) bool { return time.Since(start) < 8*time.Second }), Options{}))
+		assert.Equal(t, expectedKeys, listKeys(t, memory, keys.LogRoot))
+	})
+}
