@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -29,9 +30,34 @@ func getConfigurableFlags(application *kong.Application) []*kong.Flag {
 // kong.DefaultEnvars, which maps --s3-endpoint to PACKLOG_S_3_ENDPOINT.
 func assignEnvironmentVariables(parser *kong.Kong) error {
 	for _, flag := range getConfigurableFlags(parser.Model) {
-		flag.Envs = []string{"PACKLOG_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))}
+		flag.Envs = []string{getVariableName(flag.Name)}
 		flag.Tag.Envs = flag.Envs
 	}
+	return nil
+}
+
+func getVariableName(flagName string) string {
+	return "PACKLOG_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
+}
+
+// addNegationResolver applies PACKLOG_NO_<FLAG> to each flag that has the form --no-FLAG. It must be the last resolver, so that it overrides the file.
+func addNegationResolver(command *kong.Context) error {
+	command.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+		variable := getVariableName("no-" + flag.Name)
+		text, isSet := os.LookupEnv(variable)
+		if !isSet || flag.Tag.Negatable == "" {
+			return nil, nil
+		}
+		var isNegated bool
+		scanner := kong.ScanFromTokens(kong.Token{Type: kong.FlagValueToken, Value: text})
+		if err := flag.Parse(scanner, reflect.ValueOf(&isNegated).Elem()); err != nil {
+			return nil, fmt.Errorf("%s: %w", variable, err)
+		}
+		if _, isAlsoSet := os.LookupEnv(flag.Envs[0]); isAlsoSet && flag.Target.Bool() == isNegated {
+			return nil, fmt.Errorf("%s contradicts %s", variable, flag.Envs[0])
+		}
+		return !isNegated, nil
+	}))
 	return nil
 }
 

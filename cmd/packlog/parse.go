@@ -28,6 +28,10 @@ func newParser(output *console) *kong.Kong {
 		kong.Writers(output.Stdout, output.Stderr),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 120}),
 		kong.PostBuild(assignEnvironmentVariables),
+		kong.KindMapper(reflect.String, kong.MapperFunc(decodeString)),
+		withParser("number", parseDecimal[int]),
+		withParser("number", parseDecimal[int64]),
+		withParser("number", parseDecimal[uint64]),
 		withParser("duration", parseDuration),
 		withParser("repository name", reponame.Parse),
 	)
@@ -50,7 +54,7 @@ func parseCommand(parser *kong.Kong, arguments []string) (command, error) {
 		return commandFunc(func(output *console) error { return output.printf("packlog %s\n", getVersion()) }), nil
 	}
 	for _, step := range []func(*kong.Context) error{
-		(*kong.Context).Reset, addConfigResolver, (*kong.Context).Resolve, applyValues, (*kong.Context).Validate, checkPositiveFlags,
+		(*kong.Context).Reset, addConfigResolver, addNegationResolver, (*kong.Context).Resolve, applyValues, (*kong.Context).Validate, checkPositiveFlags,
 	} {
 		if err := step(parsed); err != nil {
 			return nil, err

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os/signal"
 	"runtime"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -60,6 +62,7 @@ func (c *serveCommand) Run(ctx context.Context, output *console) error {
 	if err = errors.Join(err, c.checkPeriods(), c.checkStorePrefix()); err != nil {
 		return withExitCode(exitcode.Usage, err)
 	}
+	signal.Ignore(syscall.SIGPIPE) // Otherwise the exit of the log's reader would end the process at its next line.
 	if c.HugePages {
 		if err := heaptuner.EnableHugePages(); err != nil {
 			return fmt.Errorf("--huge-pages needs Linux with transparent huge pages: %w", err)
@@ -70,7 +73,6 @@ func (c *serveCommand) Run(ctx context.Context, output *console) error {
 		return err
 	}
 	defer running.Close()
-	loaded.setClock(running.Clock)
 	if err := objstore.Probe(ctx, running.Store); errors.Is(err, objstore.ErrUnsuitable) {
 		return withExitCode(exitcode.CheckFailed, err)
 	} else if err != nil {

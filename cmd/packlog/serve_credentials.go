@@ -7,7 +7,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/transport/auth"
 	"github.com/veltrane/packlog/internal/transport/httpserver"
 	"github.com/veltrane/packlog/internal/transport/sshserver"
@@ -23,23 +22,21 @@ type credentials struct {
 	ssh *sshserver.Options
 }
 
-func (c *credentials) setClock(clock *objstore.Clock) {
-	c.authenticator.SetClock(clock.ReadTime)
-	if c.ssh == nil {
-		return
-	}
-	c.ssh.Authenticator.SetClock(clock.ReadTime)
-	if c.ssh.LFS != nil {
-		c.ssh.LFS.Clock = clock
-	}
-}
-
+// loadRevocations also makes every credential expire by the store's clock.
 func (c *credentials) loadRevocations(ctx context.Context, running *instance) (err error) {
-	c.revocations, err = auth.LoadRevocations(ctx, running.Store, running.Clock)
-	if c.ssh != nil {
-		c.ssh.Revocations = c.revocations
+	if c.revocations, err = auth.LoadRevocations(ctx, running.Store, running.Clock); err != nil {
+		return err
 	}
-	return err
+	c.authenticator.SetClock(c.revocations.ReadTime)
+	if c.ssh == nil {
+		return nil
+	}
+	c.ssh.Revocations = c.revocations
+	c.ssh.Authenticator.SetClock(c.revocations.ReadTime)
+	if c.ssh.LFS != nil {
+		c.ssh.LFS.Clock = running.Clock
+	}
+	return nil
 }
 
 func (c *serveCommand) loadCredentials() (loaded credentials, err error) {

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"io"
 	"os"
 	"strings"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/process/exitcode"
+	"github.com/veltrane/packlog/internal/process/textfile"
 	"github.com/veltrane/packlog/internal/transport/auth"
 	"github.com/veltrane/packlog/internal/transport/auth/revocation"
 )
@@ -18,10 +18,14 @@ import (
 // expiredTokenMargin keeps a token's entry until no instance's clock lets a request with the token continue.
 const expiredTokenMargin = auth.MaxTimeAfterExpiry + 10*time.Minute
 
+// maxEntryExpiry keeps an entry's time within RFC 3339. A token that expires later is revoked forever.
+var maxEntryExpiry = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
+
 type tokenRevokeCommand struct {
 	Token         string        `arg:"" optional:"" help:"Token to revoke, or - to read it from standard input."`
 	Subject       string        `help:"Revoke every token and SSH credential that this subject has now."`
 	RevocationTTL time.Duration `name:"revocation-ttl" help:"With --subject, time until the revocation ends. By default it never does."`
+	Replace       bool          `help:"With --subject, end its earlier revocations, even those that would last longer."`
 	storeFlags
 	outputFlags
 }
@@ -49,16 +53,20 @@ func (c *tokenRevokeCommand) Run(ctx context.Context, output *console) error {
 	if _, err := auth.LoadRevocations(ctx, opened.Store, opened.Clock); err != nil {
 		return err
 	}
-	// Issue times are whole seconds, so the revocation covers all of the current second.
-	entry.RevokedAt = opened.Clock.ReadTime().Truncate(time.Second).Add(time.Second).UTC()
+	// 'token create' dates a token by the system clock, so the revocation covers the later of the two clocks.
+	skew := opened.Clock.GetSkew()
+	readLaterClock := func() time.Time { return time.Now().Round(0).Add(-min(0, skew)) }
+	entry.ClockLead, entry.ReplacesEarlier = max(0, skew), c.Replace
+	// Issue times are whole seconds, so it also covers all of the current second.
+	entry.RevokedAt = readLaterClock().Truncate(time.Second).Add(time.Second).UTC()
 	if c.RevocationTTL > 0 {
-		entry.ExpiresAt = entry.RevokedAt.Add(c.RevocationTTL)
+		entry.ExpiresAt = entry.RevokedAt.Add(-entry.ClockLead.Truncate(time.Second)).Add(c.RevocationTTL)
 	}
 	if err := revocation.AddEntry(ctx, opened.Store, target, entry); err != nil {
 		return err
 	}
 	if c.Subject != "" { // A token that the caller creates next must be valid.
-		ctxtime.Sleep(ctx, entry.RevokedAt.Sub(opened.Clock.ReadTime()))
+		ctxtime.Sleep(ctx, entry.RevokedAt.Sub(readLaterClock()))
 	}
 	result := struct {
 		Target revocation.Target `json:"revoked"`
@@ -74,12 +82,14 @@ func (c *tokenRevokeCommand) parseTarget() (revocation.Target, revocation.Entry,
 		return "", revocation.Entry{}, errors.New("expected either a token or --subject")
 	case c.Subject != "":
 		return revocation.NewSubjectTarget(c.Subject), revocation.Entry{}, auth.ValidateSubject(c.Subject)
+	case c.Replace:
+		return "", revocation.Entry{}, errors.New("--replace needs --subject")
 	case c.RevocationTTL > 0:
 		return "", revocation.Entry{}, errors.New("--revocation-ttl needs --subject: a token stays revoked until it expires")
 	}
 	token := c.Token
 	if token == "-" {
-		input, err := io.ReadAll(os.Stdin)
+		input, err := textfile.Decode(os.Stdin)
 		if err != nil {
 			return "", revocation.Entry{}, err
 		}
@@ -90,5 +100,9 @@ func (c *tokenRevokeCommand) parseTarget() (revocation.Target, revocation.Entry,
 	if err != nil {
 		return "", revocation.Entry{}, err
 	}
-	return revocation.NewTokenTarget(grant.TokenID), revocation.Entry{ExpiresAt: grant.ExpiresAt.Add(expiredTokenMargin).UTC()}, nil
+	var entry revocation.Entry
+	if grant.ExpiresAt.Before(maxEntryExpiry) {
+		entry.ExpiresAt = grant.ExpiresAt.Add(expiredTokenMargin).UTC()
+	}
+	return revocation.NewTokenTarget(grant.TokenID), entry, nil
 }

@@ -26,11 +26,18 @@ func (s *byteSize) UnmarshalText(text []byte) error {
 	return nil
 }
 
-var leadingDays = regexp.MustCompile(`^[0-9.]+d`)
+var (
+	leadingDays = regexp.MustCompile(`^[0-9.]+d`)
+	// leadingMonths is months in systemd, rclone and ISO 8601. After a larger unit, M can only be minutes.
+	leadingMonths = regexp.MustCompile(`^[ +]*[0-9. ]+M([^sS]|$)`)
+)
 
 // parseDuration extends time.ParseDuration with the unit "d" (24 hours), and
 // refuses negative values.
 func parseDuration(text string) (time.Duration, error) {
+	if leadingMonths.MatchString(text) {
+		return 0, fmt.Errorf("ambiguous duration %q: write minutes as in 30m, and months in days, as in 90d", text)
+	}
 	compact := strings.ToLower(strings.ReplaceAll(text, " ", ""))
 	compact = leadingDays.ReplaceAllStringFunc(compact, func(days string) string {
 		return strings.Repeat(strings.TrimSuffix(days, "d")+"h", 24)
@@ -53,6 +60,21 @@ func withParser[T any](kind string, parse func(string) (T, error)) kong.Option {
 		target.Set(reflect.ValueOf(value))
 		return err
 	}))
+}
+
+// decodeString keeps bytes that are not UTF-8, which kong's own decoder replaces.
+func decodeString(decoding *kong.DecodeContext, target reflect.Value) error {
+	token, err := decoding.Scan.PopValue("string")
+	target.SetString(fmt.Sprint(token.Value))
+	return err
+}
+
+// parseDecimal differs from kong's own decoder, which reads a leading zero as octal.
+func parseDecimal[T int | int64 | uint64](text string) (value T, err error) {
+	if _, err := fmt.Sscanf(text+"\n", "%d\n", &value); err != nil {
+		return 0, fmt.Errorf("invalid number %q: %w", text, err)
+	}
+	return value, nil
 }
 
 // checkPositiveFlags enforces the tag positive:"" on integer, size and duration

@@ -2,7 +2,9 @@
 package textfile
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"os"
 	"strings"
 
@@ -21,6 +23,10 @@ func Read(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
-	return text, err
+	return Decode(bytes.NewReader(data))
+}
+
+// Decode is Read for the content of reader.
+func Decode(reader io.Reader) ([]byte, error) {
+	return io.ReadAll(transform.NewReader(reader, unicode.BOMOverride(transform.Nop)))
 }

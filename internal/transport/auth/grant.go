@@ -31,6 +31,10 @@ type Grant struct {
 	Repositories []string
 	// Refs holds the patterns of the writable refs. Empty allows every ref.
 	Refs []string
+	// IsLFSOnly limits a token to the Git LFS endpoints.
+	IsLFSOnly bool
+	// SourceAddress, unless empty, lists the addresses and CIDR blocks of the allowed peers, separated by commas.
+	SourceAddress string
 	// ExpiresAt is zero for a credential that does not expire.
 	ExpiresAt time.Time
 	// IssuedAt is zero if it is unknown. Every revocation of Subject then applies.

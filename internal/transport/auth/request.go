@@ -1,16 +1,43 @@
 package auth
 
 import (
+	"fmt"
 	"net/http"
+	"net/netip"
+	"slices"
 	"strings"
 )
 
 // Challenge is the WWW-Authenticate header of a response with status 401.
 const Challenge = `Basic realm="packlog"`
 
-// AuthenticateRequest returns the grant of the token in request.
+// AuthenticateRequest returns the grant of the token in request. It refuses one that is only for Git LFS.
 func (a *Authenticator) AuthenticateRequest(request *http.Request) (*Grant, error) {
-	return a.Authenticate(extractToken(request))
+	grant, err := a.AuthenticateLFSRequest(request)
+	if err == nil && grant.IsLFSOnly {
+		return nil, fmt.Errorf("%w: the token is limited to Git LFS", ErrForbidden)
+	}
+	return grant, err
+}
+
+// AuthenticateLFSRequest is AuthenticateRequest for a Git LFS endpoint.
+func (a *Authenticator) AuthenticateLFSRequest(request *http.Request) (*Grant, error) {
+	grant, err := a.Authenticate(extractToken(request))
+	if err == nil && grant.SourceAddress != "" && !matchSourceAddress(grant.SourceAddress, request.RemoteAddr) {
+		return nil, fmt.Errorf("%w: the credential is limited to the source addresses %s, and the connection is from %s", ErrForbidden, grant.SourceAddress, request.RemoteAddr)
+	}
+	return grant, err
+}
+
+func matchSourceAddress(allowed, remoteAddress string) bool {
+	peer, err := netip.ParseAddrPort(remoteAddress)
+	peerAddress := peer.Addr().Unmap().WithZone("")
+	return err == nil && slices.ContainsFunc(strings.Split(allowed, ","), func(element string) bool {
+		// A value that fails to parse is zero, and matches no address.
+		address, _ := netip.ParseAddr(element)
+		block, _ := netip.ParsePrefix(element)
+		return address.Unmap() == peerAddress || block.Contains(peerAddress)
+	})
 }
 
 // extractToken returns the Bearer token or the Basic password of request. It

@@ -27,6 +27,15 @@ func LoadRevocations(ctx context.Context, store objstore.Store, clock *objstore.
 	return &Revocations{cache: cache, clock: clock}, err
 }
 
+// ReadTime returns the time by which credentials expire. If that differs from the system's, it also
+// starts any read that is due: a refused credential causes no other request that could correct a wrong sample.
+func (r *Revocations) ReadTime() time.Time {
+	if r.clock.GetSkew() != 0 {
+		r.cache.Prefetch()
+	}
+	return r.clock.ReadTime()
+}
+
 // StartCheck refuses a grant that is known to be revoked, and starts the read
 // that FinishCheck may need. It does not wait, so a request can overlap that read with its own.
 func (r *Revocations) StartCheck(grant *Grant) error {
@@ -50,6 +59,13 @@ func (r *Revocations) FinishCheck(ctx context.Context, grant *Grant) error {
 	return checkRevocation(list, grant, r.clock.ReadTime())
 }
 
+// mayPrecede reports whether g may have been issued before revokedAt.
+// An issue time far after now, such as one in milliseconds, counts as unknown.
+func (g *Grant) mayPrecede(revokedAt, now time.Time) bool {
+	const maxIssuerClockLead = 24 * time.Hour
+	return g.IssuedAt.Before(revokedAt) || g.IssuedAt.Sub(now) > maxIssuerClockLead
+}
+
 func checkRevocation(list revocation.List, grant *Grant, now time.Time) error {
 	if !grant.ExpiresAt.IsZero() && now.Sub(grant.ExpiresAt) > MaxTimeAfterExpiry {
 		return fmt.Errorf("%w: the credential expired at %s", ErrUnauthenticated, grant.ExpiresAt.UTC().Format(time.RFC3339))
@@ -57,7 +73,7 @@ func checkRevocation(list revocation.List, grant *Grant, now time.Time) error {
 	if entry, found := list.FindEntry(revocation.NewTokenTarget(grant.TokenID), now); found {
 		return fmt.Errorf("%w: the token was revoked at %s", ErrUnauthenticated, entry.RevokedAt.Format(time.RFC3339))
 	}
-	if entry, found := list.FindEntry(revocation.NewSubjectTarget(grant.Subject), now); found && grant.IssuedAt.Before(entry.RevokedAt) {
+	if entry, found := list.FindEntry(revocation.NewSubjectTarget(grant.Subject), now); found && grant.mayPrecede(entry.RevokedAt, now) {
 		return fmt.Errorf("%w: the credentials of subject %q were revoked at %s", ErrUnauthenticated, grant.Subject, entry.RevokedAt.Format(time.RFC3339))
 	}
 	return nil

@@ -4,14 +4,19 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/crypto/ssh"
+
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
 // extensionSuffix ends the name of each certificate extension that is an attribute of a Grant.
 const extensionSuffix = "@packlog"
+
+const sourceAddressOption = "source-address"
 
 // SSHAuthenticator maps SSH keys and certificates to grants. It reads its files
 // again when they change, so that removing a key needs no restart.
@@ -56,6 +61,23 @@ func (a *SSHAuthenticator) Authenticate(key ssh.PublicKey) (*Grant, error) {
 	return grant, nil
 }
 
+// ConfirmKey returns an error unless the files still give key, which had grant, scope on the repository name and
+// the same refs. It ignores a certificate's expiry, which a request that has begun may outlast.
+func (a *SSHAuthenticator) ConfirmKey(key ssh.PublicKey, grant *Grant, name reponame.Name, scope Scope) error {
+	if certificate, isCertificate := key.(*ssh.Certificate); isCertificate {
+		_, err := a.authorities.findKey(certificate.SignatureKey)
+		return err
+	}
+	current, err := a.authorizedKeys.findKey(key)
+	if err != nil {
+		return err
+	}
+	if scope > ScopeRead && current.IsRefLimited() && !slices.Equal(current.Refs, grant.Refs) {
+		return fmt.Errorf("%w: the key's ref patterns changed during the command", ErrForbidden)
+	}
+	return current.Authorize(name, scope)
+}
+
 // verifyCertificate requires explicit extensions, so that an authority which
 // also issues login certificates gives their holders no access.
 func (a *SSHAuthenticator) verifyCertificate(certificate *ssh.Certificate) (*Grant, error) {
@@ -67,11 +89,11 @@ func (a *SSHAuthenticator) verifyCertificate(certificate *ssh.Certificate) (*Gra
 	}
 	// The SSH user name has no meaning, so any of the certificate's principals will do.
 	principal := certificate.ValidPrincipals[0]
-	checker := ssh.CertChecker{SupportedCriticalOptions: []string{"source-address"}, Clock: a.getTime}
+	checker := ssh.CertChecker{SupportedCriticalOptions: []string{sourceAddressOption}, Clock: a.getTime}
 	if err := checker.CheckCert(principal, certificate); err != nil {
 		return nil, err
 	}
-	grant := Grant{Subject: certificate.KeyId, IssuedAt: time.Unix(int64(certificate.ValidAfter), 0)}
+	grant := Grant{Subject: certificate.KeyId, SourceAddress: certificate.CriticalOptions[sourceAddressOption], IssuedAt: time.Unix(int64(certificate.ValidAfter), 0)}
 	if certificate.ValidBefore <= math.MaxUint32 {
 		grant.ExpiresAt = time.Unix(int64(certificate.ValidBefore), 0)
 	}

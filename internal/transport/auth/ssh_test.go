@@ -84,16 +84,17 @@ func TestInvalidAuthorizedKeysNameTheLine(t *testing.T) {
 	_, line := generateSSHKey(t)
 	validLine := `repositories="*" ` + line
 	for text, expectedMessage := range map[string]string{
-		line:                                  "line 1: missing option repositories",
-		validLine + "\r" + line:               "line 2: missing option repositories",
-		`scope="read" ` + line:                "line 1: missing option repositories",
-		"\n" + line[:40]:                      "line 2: expected [OPTIONS]",
-		validLine + "\n" + validLine + " bob": "line 2: the key is listed twice",
-		`from="10.0.0.1" ` + line:             `line 1: unsupported attribute "from"`,
-		`cert-authority ` + line:              `line 1: unsupported attribute "cert-authority"`,
-		`refs="",` + validLine:                "line 1: invalid ref pattern",
-		`repositories="" ` + line:             "line 1: invalid repository pattern",
-		`scope="everything" ` + line:          "line 1: invalid scope",
+		line:                                   "line 1: missing option repositories",
+		validLine + "\r" + line:                "line 2: missing option repositories",
+		`scope="read" ` + line:                 "line 1: missing option repositories",
+		"\n" + line[:40]:                       "line 2: expected [OPTIONS]",
+		validLine + "\n" + validLine + " bob":  "line 2: the key is listed twice",
+		`from="10.0.0.1" ` + line:              `line 1: unsupported attribute "from"`,
+		`repositories="acme/app",` + validLine: "line 1: option repositories is set twice",
+		`cert-authority ` + line:               `line 1: unsupported attribute "cert-authority"`,
+		`refs="",` + validLine:                 "line 1: invalid ref pattern",
+		`repositories="" ` + line:              "line 1: invalid repository pattern",
+		`scope="everything" ` + line:           "line 1: invalid scope",
 	} {
 		_, err := auth.NewSSHAuthenticator("", writeFile(t, text))
 		assert.ErrorContains(t, err, expectedMessage)

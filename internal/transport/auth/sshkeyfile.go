@@ -93,7 +93,7 @@ func (f *keyFile) parseLine(line []byte, grants map[string]*Grant) error {
 
 // parseUserEntry has no default for the repositories, so that a pasted key does not reach all of them.
 func parseUserEntry(subject string, options []string) (*Grant, error) {
-	grant := Grant{Subject: subject, Scope: ScopeWrite}
+	grant, isSet := Grant{Subject: subject, Scope: ScopeWrite}, map[string]bool{}
 	for _, option := range options {
 		name, value, _ := strings.Cut(option, "=")
 		if name = strings.ToLower(name); slices.Contains(redundantOptions, name) {
@@ -102,6 +102,10 @@ func parseUserEntry(subject string, options []string) (*Grant, error) {
 		if err := grant.setAttribute(name, strings.Trim(value, `"`)); err != nil {
 			return nil, err
 		}
+		if isSet[name] {
+			return nil, fmt.Errorf("option %s is set twice: separate several patterns with commas inside one pair of quotes", name)
+		}
+		isSet[name] = true
 	}
 	if len(grant.Repositories) == 0 {
 		return nil, errors.New(`missing option repositories: start the line with repositories="NAMESPACE/*", or with repositories="*" for every repository`)

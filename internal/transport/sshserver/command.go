@@ -78,7 +78,7 @@ func (s *session) runCommand(ctx context.Context, line string) error {
 	if err := s.options.Revocations.StartCheck(grant); err != nil {
 		return s.reportError(err)
 	}
-	output := &confirmedOutput{session: s, confirmAccess: func() error { return s.options.Revocations.FinishCheck(ctx, grant) }}
+	output := &confirmedOutput{session: s, confirmAccess: s.newAccessCheck(ctx, grant, parsed)}
 	switch parsed.operation {
 	case operationFetch:
 		return s.serveFetch(ctx, output, parsed.repository)

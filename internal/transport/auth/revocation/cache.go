@@ -82,7 +82,7 @@ func (c *Cache) LoadRecentList(ctx context.Context) (List, error) {
 func (c *Cache) startRefresh() <-chan singleflight.Result {
 	return c.refreshes.DoChan("", func() (any, error) {
 		readAt := time.Now()
-		list, err := readNewestList(context.Background(), c.store, c.current.Load().list)
+		list, err := refreshList(context.Background(), c.store, c.current.Load().list)
 		if err == nil {
 			c.current.Store(&snapshot{list: list, readAt: readAt})
 		}

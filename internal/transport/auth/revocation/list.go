@@ -8,7 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
@@ -16,6 +17,8 @@ import (
 
 const (
 	formatVersion = 2
+	// trailerSize covers the CRC-32 and the length that end a gzip stream.
+	trailerSize = 8
 	// MaxEntryCount limits a list, since every revision repeats all entries.
 	MaxEntryCount = 10_000
 )
@@ -27,41 +30,86 @@ type Target string
 func NewTokenTarget(tokenID string) Target { return Target("token " + tokenID) }
 
 // NewSubjectTarget returns the Target of every credential of subject.
-func NewSubjectTarget(subject string) Target { return Target("subject " + subject) }
+// Each byte that is not UTF-8 becomes U+FFFD, as it does in the JSON of a list or a token.
+func NewSubjectTarget(subject string) Target { return Target("subject " + string([]rune(subject))) }
 
 // Entry is one revocation.
 type Entry struct {
 	RevokedAt time.Time `json:"revoked_at"`
 	// ExpiresAt is zero for an entry that applies forever.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
+
+	// ClockLead is how far RevokedAt is ahead of the store's clock. Only AddEntry reads it.
+	ClockLead time.Duration `json:"-"`
+	// ReplacesEarlier makes AddEntry end the target's earlier entries, even those that would last longer.
+	ReplacesEarlier bool `json:"-"`
 }
 
 func (e Entry) hasExpired(now time.Time) bool { return !e.ExpiresAt.IsZero() && now.After(e.ExpiresAt) }
+
+func (e Entry) expiresAfter(other Entry) bool {
+	return !other.ExpiresAt.IsZero() && (e.ExpiresAt.IsZero() || e.ExpiresAt.After(other.ExpiresAt))
+}
+
+// earlierEntrySuffix, which no Target has, is appended once for each later entry of the same target.
+// Release 0.2.0 thus applies the newest entry, and copies the others to the revisions that it writes.
+const earlierEntrySuffix = "\n"
 
 // List is one revision, and is immutable. The zero value is the empty revision 0, which is not stored.
 type List struct {
 	Version  int              `json:"version"`
 	Revision uint32           `json:"revision"`
 	Entries  map[Target]Entry `json:"entries"`
+
+	// storedEntries is the result of groupEntries, and lostEntries that of revisions which the store no longer has.
+	storedEntries, lostEntries map[Target][]Entry
+	// trailer is the end of the stored bytes, with their checksum.
+	trailer []byte
 }
 
-// FindEntry returns the entry of target, unless it has expired at now.
-func (l List) FindEntry(target Target, now time.Time) (Entry, bool) {
-	entry, found := l.Entries[target]
-	return entry, found && !entry.hasExpired(now)
+func (l List) groupEntries() map[Target][]Entry {
+	groups := make(map[Target][]Entry, len(l.Entries))
+	for key, entry := range l.Entries {
+		target := Target(strings.TrimRight(string(key), earlierEntrySuffix))
+		groups[target] = append(groups[target], entry)
+	}
+	return groups
 }
 
-// buildSuccessor returns the next revision, with entry and without expired
-// entries. RevokedAt never decreases, whatever the order of concurrent writers.
+// FindEntry returns the newest entry of target that has not expired at now.
+func (l List) FindEntry(target Target, now time.Time) (newest Entry, found bool) {
+	for _, entry := range slices.Concat(l.storedEntries[target], l.lostEntries[target]) {
+		if !entry.hasExpired(now) && (!found || entry.RevokedAt.After(newest.RevokedAt)) {
+			newest, found = entry, true
+		}
+	}
+	return newest, found
+}
+
+// buildSuccessor returns the next revision, with entry. It omits the entries
+// that have expired, and those that a newer one covers for at least as long.
 func (l List) buildSuccessor(target Target, entry Entry) (List, error) {
-	entries := map[Target]Entry{}
-	maps.Copy(entries, l.Entries)
-	maps.DeleteFunc(entries, func(_ Target, earlier Entry) bool { return earlier.hasExpired(entry.RevokedAt) })
-	if !entries[target].RevokedAt.After(entry.RevokedAt) {
-		entries[target] = entry
+	groups, entries := l.groupEntries(), map[Target]Entry{}
+	for other, group := range groups {
+		groups[other] = slices.DeleteFunc(group, func(earlier Entry) bool {
+			return earlier.hasExpired(entry.RevokedAt.Add(-entry.ClockLead)) || entry.ReplacesEarlier && other == target
+		})
+	}
+	groups[target] = append(groups[target], entry)
+	for key, group := range groups {
+		slices.Reverse(group) // Of two in the same second, the added one is newer.
+		slices.SortStableFunc(group, func(left, right Entry) int { return right.RevokedAt.Compare(left.RevokedAt) })
+		for _, member := range group {
+			if newer, hasNewer := entries[key]; !hasNewer {
+				entries[key] = member
+			} else if member.expiresAfter(newer) {
+				key += earlierEntrySuffix
+				entries[key] = member
+			}
+		}
 	}
 	if len(entries) > MaxEntryCount {
-		return List{}, fmt.Errorf("the revocation list is at its limit of %d entries: revoke listed subjects again with an expiry, or rotate the signing key", MaxEntryCount)
+		return List{}, fmt.Errorf("the revocation list is at its limit of %d entries: revoke listed subjects again with --replace and --revocation-ttl, or rotate the signing key", MaxEntryCount)
 	}
 	return List{Version: formatVersion, Revision: l.Revision + 1, Entries: entries}, nil
 }
@@ -90,5 +138,6 @@ func decodeList(data []byte, expectedRevision uint32) (List, error) {
 	if list.Version != formatVersion || list.Revision != expectedRevision {
 		return List{}, fmt.Errorf("found version %d and revision %d, expected %d and %d", list.Version, list.Revision, formatVersion, expectedRevision)
 	}
+	list.storedEntries, list.trailer = list.groupEntries(), bytes.Clone(data[len(data)-trailerSize:])
 	return list, nil
 }

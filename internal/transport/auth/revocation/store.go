@@ -1,9 +1,13 @@
 package revocation
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -32,8 +36,33 @@ func AddEntry(ctx context.Context, store objstore.Store, target Target, entry En
 	}
 }
 
-// readNewestList costs one GET if known is the newest revision. Revisions are
-// never deleted, so the absence of its successor proves that.
+// refreshList is readNewestList for a known list that the store may have lost, or an operator deleted.
+// Another one may then have its number. The result still applies the entries of the lost list.
+func refreshList(ctx context.Context, store objstore.Store, known List) (List, error) {
+	var group errgroup.Group
+	var trailer []byte
+	if known.Revision > 0 {
+		group.Go(func() (err error) {
+			if trailer, err = store.Get(ctx, keys.GetRevocationKey(known.Revision), objstore.Range{Offset: -trailerSize}); err != nil && !errors.Is(err, objstore.ErrNotFound) {
+				return fmt.Errorf("read the revocation list: %w", err)
+			}
+			return nil
+		})
+	}
+	list, err := readNewestList(ctx, store, known)
+	if err := cmp.Or(group.Wait(), err); err != nil || bytes.Equal(trailer, known.trailer) {
+		list.lostEntries = known.lostEntries
+		return list, err
+	}
+	list, err = readNewestList(ctx, store, List{})
+	list.lostEntries = known.groupEntries()
+	for target, entries := range known.lostEntries {
+		list.lostEntries[target] = append(list.lostEntries[target], entries...)
+	}
+	return list, err
+}
+
+// readNewestList costs one GET if known is the newest revision: the absence of its successor proves that.
 func readNewestList(ctx context.Context, store objstore.Store, known List) (List, error) {
 	revision := known.Revision + 1
 	data, err := store.Get(ctx, keys.GetRevocationKey(revision), objstore.Range{})
@@ -41,7 +70,7 @@ func readNewestList(ctx context.Context, store objstore.Store, known List) (List
 		return known, nil
 	}
 	if err == nil {
-		revision, err = findNewestRevision(ctx, store)
+		revision, err = findNewestRevision(ctx, store, revision)
 	}
 	if err == nil && revision != known.Revision+1 {
 		data, err = store.Get(ctx, keys.GetRevocationKey(revision), objstore.Range{})
@@ -51,16 +80,17 @@ func readNewestList(ctx context.Context, store objstore.Store, known List) (List
 	}
 	list, err := decodeList(data, revision)
 	if err != nil {
-		return List{}, fmt.Errorf("revocation list %s is damaged: %w; delete that key, and repeat the last 'packlog token revoke'", keys.GetRevocationKey(revision), err)
+		return List{}, fmt.Errorf("revocation list %s is damaged: %w; delete that key, and repeat the last successful 'packlog token revoke' and every later one", keys.GetRevocationKey(revision), err)
 	}
-	return list, nil
+	return readNewestList(ctx, store, list)
 }
 
-func findNewestRevision(ctx context.Context, store objstore.Store) (uint32, error) {
+// findNewestRevision returns at least storedRevision. It is a lower bound, since a listing may omit keys.
+func findNewestRevision(ctx context.Context, store objstore.Store, storedRevision uint32) (uint32, error) {
 	for info, err := range objstore.ListAll(ctx, store, objstore.ListQuery{Prefix: keys.RevocationsRoot, MaxKeys: 1}) {
 		if revision, ok := keys.ParseRevocationKey(info.Key); ok || err != nil {
-			return revision, err
+			return max(revision, storedRevision), err
 		}
 	}
-	return 0, fmt.Errorf("the listing of %s has no revision", keys.RevocationsRoot)
+	return storedRevision, nil
 }

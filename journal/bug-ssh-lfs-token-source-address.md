@@ -1,0 +1,14 @@
+# The token for Git LFS allowed more than its SSH certificate
+
+**Found by.** The push tester (a model).
+
+**How it showed.** The token of a certificate with `source-address` updated refs over HTTP from another address.
+
+**Cause.** It was an ordinary token.
+
+**Fix.** It has the claims `lfs_only` and `source_address`. The address is compared with the connection's peer, since no header of a proxy is trusted.
+
+**Test.** `TestLFSTokenAllowsNoMoreThanItsCertificate`. `TestRevocationReachesEveryTransportWithinTenSeconds` used the token for `ls-remote`; it now
+sends it to the batch endpoint too.
+
+**Notes.** Instances of 0.2.0 refuse the new claims, so Git LFS over SSH can get 401 during a rolling upgrade.
