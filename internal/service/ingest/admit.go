@@ -43,7 +43,9 @@ type sizeClass struct {
 	isSmall bool
 	// memory is reserved, and includes indexMemory.
 	memory, indexMemory int64
-	limits              pack.Limits
+	// extraGraphMemory is reserved besides memory, for a pack that refers to many more objects than it holds.
+	extraGraphMemory int64
+	limits           pack.Limits
 	// overflow names the one of limits that leads to the next class.
 	overflow pack.LimitName
 }
@@ -61,27 +63,38 @@ func (t *transaction) receivePack(ctx context.Context) (_ completePack, closePac
 
 // admitAndIndex returns ctx with the priority of the push's class.
 func (t *transaction) admitAndIndex(ctx context.Context) (context.Context, error) {
-	source, closeSource, err := t.receivePack(ctx)
-	defer closeSource() //nolint:errcheck // The content is no longer needed.
+	received, closePack, err := t.receivePack(ctx)
+	source := &sourcePack{received, closePack}
 	if err != nil {
+		source.close()
 		return nil, err
 	}
-	for _, class := range t.listSizeClasses(source) {
-		classContext := admission.Demote(ctx)
-		if class.isSmall {
+	return t.indexSource(ctx, source)
+}
+
+// indexWithAdmission indexes source in the smallest class that suffices.
+func (t *transaction) indexWithAdmission(ctx context.Context, source completePack) (context.Context, error) {
+	for classes := t.listSizeClasses(source); ; {
+		class, classContext := &classes[0], admission.Demote(ctx)
+		if class.isSmall && class.extraGraphMemory <= maxSmallGraphMemory {
 			classContext = admission.WithPriority(ctx, admission.High)
 		}
+		t.graph = nil // A waiting push has no memory for it.
 		t.startPhase(ctx, trace.PhaseQueue)
-		if err = t.reservation.Reserve(classContext, class.memory, admission.Pushes); err != nil {
+		if err := t.reservation.Reserve(classContext, class.memory+class.extraGraphMemory, admission.Pushes); err != nil {
 			return nil, err
 		}
 		t.startPhase(ctx, trace.PhaseIndex)
-		err = t.indexPack(classContext, source, class)
-		if exceeded, found := errors.AsType[*pack.LimitError](err); !found || exceeded.Name != class.overflow {
+		err := t.indexPack(classContext, source, *class)
+		switch exceeded, exceedsLimit := errors.AsType[*pack.LimitError](err); {
+		case errors.Is(err, errGraphMemoryExceeded):
+			class.extraGraphMemory = class.growGraphMemory(ctx)
+		case exceedsLimit && exceeded.Name == class.overflow: // The last class has no overflow.
+			classes = classes[1:]
+		default:
 			return classContext, err
 		}
 	}
-	return nil, err
 }
 
 func (t *transaction) listSizeClasses(source completePack) []sizeClass {

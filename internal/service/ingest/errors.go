@@ -27,10 +27,11 @@ func classifyIndexError(err error) error {
 	if readErr, found := errors.AsType[*baseReadError](err); found {
 		return readErr.error
 	}
+	if missing, found := errors.AsType[*pack.MissingBaseError](err); found {
+		return newRejection("", "missing necessary objects: %v; fetch, then push again", missing)
+	}
 	_, exceedsLimit := errors.AsType[*pack.LimitError](err)
-	_, lacksBase := errors.AsType[*pack.MissingBaseError](err)
-	if exceedsLimit || lacksBase ||
-		errors.Is(err, pack.ErrCorrupt) || errors.Is(err, object.ErrInvalid) || errors.Is(err, object.ErrCollision) {
+	if exceedsLimit || errors.Is(err, pack.ErrCorrupt) || errors.Is(err, object.ErrInvalid) || errors.Is(err, object.ErrCollision) {
 		return &PackError{Cause: err}
 	}
 	return err

@@ -15,6 +15,10 @@ const (
 	// referencesPerObject bounds the distinct references, and so their memory,
 	// by a multiple of the object count limit.
 	referencesPerObject = 2
+	// The commits of a pack may together have parentsPerObject parents for each of its objects, and maxExtraParentCount
+	// more. A delta repeats any number of parents in a few bytes, and every later walk would hold them all.
+	parentsPerObject    = 4
+	maxExtraParentCount = 50_000
 )
 
 // objectGraph collects, while a pack is indexed, what its objects refer to.
@@ -22,11 +26,16 @@ type objectGraph struct {
 	format            object.Format
 	maxReferenceCount int64
 	referenceCount    atomic.Int64
+	maxParentCount    int64
+	parentCount       atomic.Int64
+	remainingMemory   atomic.Int64
 	shards            [shardCount]referenceShard
 	trees             *treeGraph
 	// malformedTrees holds the IDs of the invalid trees that may be delta bases.
 	malformedTrees    sync.Map
 	onMalformedObject func(error)
+	// indexErr is not nil if the graph is incomplete, so that a repeated validation must fail again.
+	indexErr error
 
 	mutex sync.Mutex
 	// parents and tagTargets describe the received commits and tags.
@@ -67,6 +76,9 @@ func (g *objectGraph) addObject(parsed pack.ParsedObject) error {
 	var lastReference typedID
 	err := g.validateObject(parsed, func(id object.ID, expectedType object.Type) error {
 		if lastReference = (typedID{id, expectedType}); expectedType == object.TypeCommit {
+			if g.parentCount.Add(1) > g.maxParentCount {
+				return &PackError{fmt.Errorf("total count of commit parents exceeds the limit of %d for this pack", g.maxParentCount)}
+			}
 			parents = append(parents, id)
 		}
 		return g.addReference(id, expectedType)
@@ -75,8 +87,7 @@ func (g *objectGraph) addObject(parsed pack.ParsedObject) error {
 		return err
 	}
 	if parsed.Type == object.TypeTree {
-		g.trees.addTree(originReceived, parsed.ID, parsed.Content, parsed.BaseID, parsed.BaseContent)
-		return nil
+		return g.chargeMemory(g.trees.addTree(originReceived, parsed.ID, parsed.Content, parsed.BaseID, parsed.BaseContent))
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -115,7 +126,7 @@ func (g *objectGraph) addReference(id object.ID, expectedType object.Type) error
 		shard.types = map[object.ID]object.Type{}
 	}
 	shard.types[id] = expectedType
-	return nil
+	return g.chargeMemory(memoryPerReference)
 }
 
 // listExternalParents returns the parents of the commits so far that are not among them. It may repeat an ID.

@@ -34,11 +34,11 @@ func (g *objectGraph) validateObject(parsed pack.ParsedObject, visit object.Refe
 
 // addThinBase records a stored tree on which received trees are deltas. If an
 // import brought it in, the entries that they share with it need validation too.
-func (g *objectGraph) addThinBase(id object.ID, content []byte) {
-	g.trees.addStoredTree(id, content)
+func (g *objectGraph) addThinBase(id object.ID, content []byte) error {
 	if isMalformedTree(g.format, content) {
 		g.malformedTrees.Store(id, true)
 	}
+	return g.chargeMemory(g.trees.addStoredTree(id, content))
 }
 
 // isMalformedTree reports whether validation refuses a tree that git can still traverse and transfer.

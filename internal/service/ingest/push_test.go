@@ -148,7 +148,6 @@ func TestBadPackGivesPackError(t *testing.T) {
 		"unexpected end of data":              valid[:len(valid)-1],
 		"checksum":                            append(bytes.Clone(valid[:len(valid)-1]), ^valid[len(valid)-1]),
 		"checked out as .git":                 encodePack(t, dotGit, snapshot[2]),
-		"delta base":                          encodePack(t, snapshot[2].withDeltaBase(newBlob("absent"))),
 		"referenced as a blob, but is a tree": encodePack(t, newTree(snapshot[1]), snapshot[1], snapshot[2]),
 		"object size exceeds the limit":       encodePack(t, newBlob(strings.Repeat("x", 1001))),
 	} {

@@ -18,7 +18,13 @@ const maxPrefetchSize = 16 << 20
 // indexPack indexes the request's pack, completes it if it is thin, and
 // records what the closure check has to find in the repository.
 func (t *transaction) indexPack(ctx context.Context, source completePack, class sizeClass) error {
-	t.graph, t.baseIDs = newObjectGraph(&t.request, t.options.Limits.MaxObjectCount), nil
+	t.setUpload(nil)
+	t.received.close()
+	t.received, t.baseIDs, t.baseSlot = nil, nil, 0
+	_, objectCount := measurePack(source)
+	t.graph = newObjectGraph(&t.request, t.options.Limits.MaxObjectCount)
+	t.graph.maxParentCount = maxExtraParentCount + parentsPerObject*objectCount
+	t.graph.remainingMemory.Store(minGraphMemory + memoryPerItem*objectCount + class.extraGraphMemory)
 	if source == nil {
 		return nil
 	}
@@ -37,17 +43,21 @@ func (t *transaction) indexPack(ctx context.Context, source completePack, class 
 					referringBaseIDs = append(referringBaseIDs, id)
 				}
 				if objectType == object.TypeTree {
-					t.graph.addThinBase(id, content)
+					if err := t.graph.addThinBase(id, content); err != nil {
+						return err
+					}
 				}
 				return yield(id, objectType, content)
 			})
 		},
 	})
 	if err != nil {
-		return classifyIndexError(err)
+		t.graph.indexErr = classifyIndexError(err)
+		return t.graph.indexErr
 	}
 	t.received = newSpooledPack(t.request.Format, indexed)
-	t.thinBases = selectEntries(indexed.Entries, referringBaseIDs)
+	// An entry that is a delta was received and validated, although the repository has it too.
+	t.thinBases = slices.DeleteFunc(selectEntries(indexed.Entries, referringBaseIDs), func(entry pack.Entry) bool { return entry.BaseOffset != 0 })
 	t.externalReferences, err = t.graph.takeExternalReferences(indexed.Entries)
 	return err
 }
@@ -141,19 +151,6 @@ func (t *transaction) lookUpBases(ctx context.Context, ids []object.ID) (infos [
 		err = nil
 	}
 	return infos, err
-}
-
-// checkBasesExist rejects a push whose thin bases came from a state before a deletion or a
-// purge that removed them. Its upload would bring their content into the current repository.
-func (t *transaction) checkBasesExist(ctx context.Context) error {
-	if len(t.baseIDs) == 0 || t.baseSlot >= t.basis.state.ValidationFloor {
-		return nil
-	}
-	infos, err := t.basis.objects.Lookup(ctx, t.baseIDs)
-	if index := slices.IndexFunc(infos, odb.Info.IsAbsent); err == nil && index >= 0 {
-		return newRejection("", "missing necessary objects: delta base %s is no longer in the repository; fetch, then push again", t.baseIDs[index])
-	}
-	return err
 }
 
 var errAbsentBase = newRejection("", "a delta base is absent")

@@ -22,6 +22,8 @@ type spooledPack struct {
 	// size is the length of the git pack. The trailer follows it once descriptor is set.
 	size       int64
 	descriptor *repostate.Pack
+	// source is nil, or the thin pack that this one completes.
+	source *sourcePack
 }
 
 // newSpooledPack takes ownership of indexed, and returns nil if it is empty.
@@ -119,5 +121,6 @@ func (p *spooledPack) readDeltaChain(chain []pack.Entry) (content []byte, err er
 func (p *spooledPack) close() {
 	if p != nil {
 		_ = p.Spool.Close() // The file has no name, and nothing reads it again.
+		p.source.close()
 	}
 }

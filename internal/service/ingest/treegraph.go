@@ -48,8 +48,12 @@ func newTreeGraph(format object.Format) *treeGraph {
 	return &treeGraph{format: format, indexes: map[object.ID]int32{}}
 }
 
-// addTree records a well-formed tree. baseID is zero, or names a tree that was added before. It is safe for concurrent use.
-func (g *treeGraph) addTree(origin treeOrigin, id object.ID, content []byte, baseID object.ID, baseContent []byte) {
+// addTree records a well-formed tree, and returns the memory that this takes.
+// baseID is zero, or names a tree that was added before. It is safe for concurrent use.
+func (g *treeGraph) addTree(origin treeOrigin, id object.ID, content []byte, baseID object.ID, baseContent []byte) (byteCount int64) {
+	if len(baseContent) > 2*len(content) { // The difference would be larger than the tree.
+		baseID, baseContent = object.ID{}, nil
+	}
 	var changes []subtreeChange
 	subtrees := make([]object.ID, 0, 8)
 	object.VisitSubtreeChanges(g.format, content, baseContent, func(subtree object.ID, countChange int) {
@@ -57,19 +61,21 @@ func (g *treeGraph) addTree(origin treeOrigin, id object.ID, content []byte, bas
 	})
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	oldNodeCount := len(g.nodes)
 	node := g.internTree(id)
 	if g.nodes[node].origin != originUnread {
-		return
+		return 0
 	}
 	g.nodes[node].origin = origin
 	for index, subtree := range subtrees {
 		changes[index].subtree = g.internTree(subtree)
 	}
 	g.definitions = append(g.definitions, treeDefinition{node: node, base: g.internTree(baseID), changes: changes})
+	return int64(memoryPerSubtreeChange*cap(changes) + memoryPerTreeNode*(len(g.nodes)-oldNodeCount))
 }
 
-func (g *treeGraph) addStoredTree(id object.ID, content []byte) {
-	g.addTree(originStored, id, content, object.ID{}, nil)
+func (g *treeGraph) addStoredTree(id object.ID, content []byte) (byteCount int64) {
+	return g.addTree(originStored, id, content, object.ID{}, nil)
 }
 
 func (g *treeGraph) internTree(id object.ID) int32 {

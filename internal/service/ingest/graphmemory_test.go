@@ -1,0 +1,91 @@
+package ingest_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository/odb/odbtest"
+	"github.com/veltrane/packlog/internal/service/ingest"
+)
+
+func newWideTree(mode object.Mode, children []testObject) testObject {
+	entries := make([]object.TreeEntry, len(children))
+	for index, child := range children {
+		entries[index] = object.TreeEntry{Name: fmt.Appendf(nil, "%06d", index), Mode: mode, ID: child.id}
+	}
+	return newObject(object.TypeTree, object.EncodeTree(entries))
+}
+
+func TestPushReservesMemoryForItsReferences(t *testing.T) {
+	t.Parallel()
+	blobs := make([]testObject, 36_000)
+	for index := range blobs {
+		blobs[index] = newBlob(fmt.Sprint(index))
+	}
+	tree := newWideTree(object.ModeFile, blobs)
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		server := startInstance(t, store, ingest.Options{})
+		pushWithLimit := func(memoryLimit int64) (string, error) {
+			budget := admission.NewBudget(admission.BudgetOptions{
+				Pools: map[admission.Resource]admission.PoolOptions{admission.Memory: {Capacity: 1 << 30}}, MaxRequestMemory: memoryLimit,
+			})
+			result, err := server.service.Push(budget.NewContext(t.Context(), "acme/app", admission.High), server.repo, newRequest(t, "refs/tags/tree", zeroID, tree.id, tree))
+			return result.Verdict.Message, err
+		}
+
+		_, err := pushWithLimit(12 << 20)
+		require.ErrorIs(t, err, admission.ErrTooLarge)
+		message, err := pushWithLimit(24 << 20)
+		require.NoError(t, err)
+		require.Contains(t, message, "missing necessary objects")
+	})
+}
+
+func TestPushWithManyStoredReferencesIsAccepted(t *testing.T) {
+	t.Parallel()
+	blobs := make([]testObject, 10_000)
+	for index := range blobs {
+		blobs[index] = newBlob(fmt.Sprint(index))
+	}
+	first, second := newWideTree(object.ModeFile, blobs), newWideTree(object.ModeFile, blobs[1:])
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		server := startInstance(t, store, ingest.Options{})
+		server.updateRef("refs/tags/first", zeroID, first.id, append([]testObject{first}, blobs...)...)
+		server.updateRef("refs/tags/second", zeroID, second.id, second)
+		requireObjects(t, store, second)
+	})
+}
+
+func TestSmallDeltasOnWideTreeNeedLittleMemory(t *testing.T) {
+	subtrees := slices.Repeat([]testObject{newTree()}, 10_000)
+	wide := newWideTree(object.ModeTree, subtrees)
+	objects := []testObject{wide, subtrees[0]}
+	for count := range 100 {
+		objects = append(objects, newWideTree(object.ModeTree, subtrees[:count+1]).withDeltaBase(wide))
+	}
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		server, request := startInstance(t, store, ingest.Options{}), newRequest(t, "refs/tags/tree", zeroID, wide.id, objects...)
+
+		allocatedBytes := odbtest.MeasureAllocation(func() { require.True(t, server.push(request).Verdict.IsAccepted()) })
+
+		require.Less(t, allocatedBytes, int64(32<<20))
+	})
+}
+
+func TestParentCountOfPushIsLimited(t *testing.T) {
+	t.Parallel()
+	root := newSnapshot("content")
+	merge := newCommit(root[1], slices.Repeat(root[:1], 60_000)...)
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		server := startInstance(t, store, ingest.Options{})
+		_, err := server.service.Push(t.Context(), server.repo, newRequest(t, mainBranch, zeroID, merge.id, append(root, merge)...))
+		require.ErrorContains(t, err, "total count of commit parents exceeds the limit of 50016")
+		require.ErrorAs(t, err, new(*ingest.PackError))
+	})
+}
