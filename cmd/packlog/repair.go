@@ -54,6 +54,7 @@ func (c *repairCommand) Validate() error {
 }
 
 func (c *repairCommand) Run(ctx context.Context, output *console) error {
+	c.isReadOnly = c.DryRun
 	bucket, err := c.openNode(ctx, node.Options{}, nil)
 	if err != nil {
 		return err

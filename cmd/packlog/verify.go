@@ -33,6 +33,7 @@ Examples:
 }
 
 func (c *verifyCommand) Run(ctx context.Context, output *console) error {
+	c.isReadOnly = true
 	bucket, err := c.openNode(ctx, node.Options{}, nil)
 	if err != nil {
 		return err

@@ -60,7 +60,7 @@ func (c *checker) readCheckpoints(ctx context.Context) ([]storedCheckpoint, erro
 }
 
 func (c *checker) readCheckpoint(ctx context.Context, name keys.Checkpoint) (*repostate.Checkpoint, error) {
-	data, err := c.Store.Get(ctx, name.GetKey(c.name), objstore.Range{})
+	data, err := c.log.ReadDerivedObject(ctx, name.GetKey(c.name), objstore.Range{})
 	if err != nil {
 		return nil, err
 	}
