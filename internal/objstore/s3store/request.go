@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -39,6 +40,8 @@ type client struct {
 	clock        *objstore.Clock
 	congestion   congestionDetector
 	retrier      objstore.Retrier
+	// hadCredentials means that a failure of the provider is no error of configuration.
+	hadCredentials atomic.Bool
 }
 
 type request struct {
@@ -63,6 +66,11 @@ type response struct {
 
 // send makes one attempt of r. A response is an error unless its status is 2xx and r.confirm accepts it.
 func (c *client) send(ctx context.Context, r request) (response, error) {
+	connection, err := objstore.AcquirePartConnection(ctx)
+	if err != nil {
+		return response{}, c.describeError(r, err)
+	}
+	defer connection.Release()
 	attemptContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	httpRequest, err := c.buildSignedRequest(attemptContext, r)
@@ -149,13 +157,24 @@ func (c *client) buildSignedRequest(ctx context.Context, r request) (*http.Reque
 	if err != nil {
 		return nil, fmt.Errorf("read the request body: %w", err)
 	}
-	credentials, err := c.credentials.Retrieve(ctx)
+	credentials, err := c.retrieveCredentials(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("get AWS credentials: %w", err)
 	}
 	header["X-Amz-Content-Sha256"] = []string{bodyHash}
 	header["User-Agent"] = c.userAgent
 	return httpRequest, c.signer.SignHTTP(ctx, credentials, httpRequest, bodyHash, "s3", c.region, c.clock.ReadTime())
+}
+
+// retrieveCredentials marks a failed renewal as transient, as in an outage of STS.
+func (c *client) retrieveCredentials(ctx context.Context) (aws.Credentials, error) {
+	credentials, err := c.credentials.Retrieve(ctx)
+	if err == nil {
+		c.hadCredentials.Store(true)
+	} else if ctx.Err() == nil && c.hadCredentials.Load() {
+		err = fmt.Errorf("%w: %w", objstore.ErrTransient, err)
+	}
+	return credentials, err
 }
 
 // attachBody returns the SHA-256 of body, which the store verifies: a slot that
