@@ -15,6 +15,9 @@ type Lease struct {
 	queue      *list.List
 	// position is in queue, and nil once the lease is granted.
 	position *list.Element
+	// overtakingAmount is the part of amount that was taken from the capacity of overtakenClaim.
+	overtakenClaim   *claim
+	overtakingAmount int64
 }
 
 // Release returns the amount. Further calls have no effect.
@@ -31,6 +34,7 @@ func (l *Lease) Release() {
 	case l.position != nil:
 		p.dequeue(l)
 	default:
+		l.addOvertakingAmount(-l.amount)
 		p.addHeld(l.repository, -l.amount)
 		p.usage.RunningCount--
 	}
@@ -39,8 +43,12 @@ func (l *Lease) Release() {
 	p.grantWaiting()
 }
 
-// TryResize changes the amount without waiting, and reports whether it could. A smaller amount always succeeds.
-func (l *Lease) TryResize(amount int64) bool {
+// TryResize changes the amount without waiting, and reports whether it could. A smaller amount
+// always succeeds. A larger one fails if it would delay a large lease that waits.
+func (l *Lease) TryResize(amount int64) bool { return l.tryResize(amount, true) }
+
+// tryResize ignores waiting leases unless respectsClaim is set.
+func (l *Lease) tryResize(amount int64, respectsClaim bool) bool {
 	if l == nil {
 		return true
 	}
@@ -48,8 +56,19 @@ func (l *Lease) TryResize(amount int64) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	increase, free := amount-l.amount, p.getFree(l.priority)
-	if l.repository == nil || increase > 0 && (increase > free || !l.repository.isWithinShare(increase, free)) {
+	switch {
+	case l.repository == nil:
 		return false
+	case increase <= 0:
+		l.addOvertakingAmount(increase)
+	case increase > free || !l.repository.isWithinShare(increase, free, nil):
+		return false
+	case respectsClaim:
+		current := p.claims[l.priority]
+		if !current.admits(l.repository, increase, free) {
+			return false
+		}
+		current.recordGrant(l, increase, free)
 	}
 	l.amount = amount
 	p.addHeld(l.repository, increase)

@@ -56,7 +56,7 @@ func (m *Meter) SetSize(byteCount int64) error {
 	if owner := getClass(m.ctx); m.lease == nil && owner.getPool(m.resource) != nil {
 		m.lease = owner.getPool(m.resource).openEmptyLease(owner)
 	}
-	if !m.lease.TryResize(byteCount) {
+	if !m.lease.tryResize(byteCount, false) { // A job that can wait must not make a request fail.
 		return NewOverloadError("this repository's share of the %s is in use", m.description)
 	}
 	return nil

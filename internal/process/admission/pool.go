@@ -8,10 +8,6 @@ import (
 	"github.com/veltrane/packlog/internal/process/trace"
 )
 
-// overtakingShare is the reciprocal of the share of a Pool up to which a
-// namespace may overtake a lease that waits for more than is free.
-const overtakingShare = 8
-
 // PoolOptions configures a Pool.
 type PoolOptions struct {
 	Capacity int64
@@ -37,6 +33,7 @@ type Pool struct {
 	roots      [priorityCount]tenant
 	// backlogged holds the repositories that have a waiting lease.
 	backlogged [priorityCount]map[*tenant]struct{}
+	claims     [priorityCount]*claim
 }
 
 // NewPool returns a Pool of which nothing is held.
@@ -117,6 +114,14 @@ func (p *Pool) openLease(owner class, amount int64) *Lease {
 	return &Lease{pool: p, priority: owner.priority, repository: repository, amount: amount}
 }
 
+// getCapacity returns the most that the leases of priority can hold together.
+func (p *Pool) getCapacity(priority Priority) int64 {
+	if priority == High {
+		return p.usage.Capacity
+	}
+	return p.usage.Capacity - p.reserved
+}
+
 func (p *Pool) getFree(priority Priority) int64 {
 	if priority == High {
 		return p.usage.Capacity - p.usage.Held
@@ -128,6 +133,7 @@ func (p *Pool) grantWaiting() {
 	for priority := range priorityCount {
 		for lease := p.selectLease(priority); lease != nil; lease = p.selectLease(priority) {
 			p.dequeue(lease)
+			p.claims[priority].recordGrant(lease, lease.amount, p.getFree(priority))
 			p.addHeld(lease.repository, lease.amount)
 			p.usage.RunningCount++
 			p.turnCount++
@@ -139,24 +145,21 @@ func (p *Pool) grantWaiting() {
 	}
 }
 
-// selectLease returns the waiting lease to grant now, or nil. If the first in
-// order does not fit, capacity is left to accumulate for it.
-func (p *Pool) selectLease(priority Priority) *Lease {
-	free := p.getFree(priority)
-	first := p.findFirstWaiter(priority, func(*Lease) bool { return true })
-	if first == nil || first.amount <= free {
-		return first
+// selectLease returns the waiting lease to grant now, or nil.
+func (p *Pool) selectLease(priority Priority) (first *Lease) {
+	free, current := p.getFree(priority), p.updateClaim(priority)
+	var claimant *Lease
+	if current != nil {
+		if claimant = current.lease; current.isSatisfied(free) {
+			return claimant
+		}
 	}
-	return p.findFirstWaiter(priority, func(lease *Lease) bool {
-		return lease.amount <= free && lease.repository.parent.held+lease.amount <= p.usage.Capacity/overtakingShare
-	})
-}
-
-func (p *Pool) findFirstWaiter(priority Priority, isCandidate func(*Lease) bool) (first *Lease) {
-	free := p.getFree(priority)
 	for repository := range p.backlogged[priority] {
-		lease := repository.getFirstWaiter()
-		if isCandidate(lease) && repository.isWithinShare(lease.amount, free) && (first == nil || compareRepositories(repository, first.repository) < 0) {
+		lease := repository.getFirstWaiter(claimant)
+		if lease == nil || first != nil && compareRepositories(repository, first.repository) >= 0 {
+			continue
+		}
+		if lease.amount <= free && repository.isWithinShare(lease.amount, free, nil) && current.admits(repository, lease.amount, free) {
 			first = lease
 		}
 	}
@@ -167,7 +170,10 @@ func (p *Pool) dequeue(lease *Lease) {
 	lease.queue.Remove(lease.position)
 	lease.position = nil
 	p.usage.WaitingCount--
-	if lease.repository.getFirstWaiter() == nil {
+	if current := p.claims[lease.priority]; current != nil && current.lease == lease {
+		p.claims[lease.priority], current.lease = nil, nil
+	}
+	if lease.repository.getFirstWaiter(nil) == nil {
 		delete(p.backlogged[lease.priority], lease.repository)
 	}
 }

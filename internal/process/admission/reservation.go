@@ -5,9 +5,19 @@ import "context"
 // contendedShare is the reciprocal of the share of a Pool above which it is contended.
 const contendedShare = 4
 
-// IsContended reports whether so much of resource is held that none should be kept while waiting for a client.
+// IsContended reports whether a lease waits for resource, or so much is held that none should be kept while waiting for a client.
 func IsContended(ctx context.Context, resource Resource) bool {
-	return exceedsShare(ctx, resource, contendedShare)
+	return hasWaiters(ctx, resource) || exceedsShare(ctx, resource, contendedShare)
+}
+
+// IsNearlyIdle reports whether so little of resource is held that it delays no lease, even if it is never released.
+func IsNearlyIdle(ctx context.Context, resource Resource) bool {
+	return !hasWaiters(ctx, resource) && !exceedsShare(ctx, resource, negligibleShare)
+}
+
+func hasWaiters(ctx context.Context, resource Resource) bool {
+	pool := getClass(ctx).getPool(resource)
+	return pool != nil && pool.GetUsage().WaitingCount > 0
 }
 
 // exceedsShare reports whether more than 1/reciprocal of resource is held.

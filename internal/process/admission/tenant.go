@@ -23,6 +23,8 @@ type tenant struct {
 	leaseCount int
 	// turn is the Pool's turnCount when the tenant arrived or was last served.
 	turn uint64
+	// claimTurn is the Pool's turnCount when the namespace arrived or last got the claim.
+	claimTurn uint64
 	// A repository's leases wait in arrival order, those of demoted work first.
 	demotedQueue, defaultQueue list.List
 }
@@ -33,7 +35,7 @@ func (t *tenant) openChild(name string, turn uint64) *tenant {
 		if t.children == nil {
 			t.children = map[string]*tenant{}
 		}
-		child = &tenant{name: name, parent: t, turn: turn}
+		child = &tenant{name: name, parent: t, turn: turn, claimTurn: turn}
 		t.children[name] = child
 	}
 	child.leaseCount++
@@ -57,19 +59,36 @@ func (t *tenant) getQueue(isDemoted bool) *list.List {
 	return &t.defaultQueue
 }
 
-// getFirstWaiter returns nil if no lease waits.
-func (t *tenant) getFirstWaiter() *Lease {
-	if first := cmp.Or(t.demotedQueue.Front(), t.defaultQueue.Front()); first != nil {
-		return first.Value.(*Lease)
+// getFirstWaiter returns nil if no lease other than excluded waits.
+func (t *tenant) getFirstWaiter(excluded *Lease) *Lease {
+	for _, queue := range [...]*list.List{&t.demotedQueue, &t.defaultQueue} {
+		for element := queue.Front(); element != nil; element = element.Next() {
+			if lease := element.Value.(*Lease); lease != excluded {
+				return lease
+			}
+		}
 	}
 	return nil
 }
 
-// isWithinShare reports whether the repository t may take amount out of free.
-func (t *tenant) isWithinShare(amount, free int64) bool {
-	return (t.held == 0 || t.held+amount <= repositoryShareRatio*(free-amount)) &&
-		(t.parent.held == 0 || t.parent.held+amount <= namespaceShareRatio*(free-amount))
+// isWithinShare reports whether the repository t may take amount out of free. assumed, unless nil, counts as granted.
+func (t *tenant) isWithinShare(amount, free int64, assumed *Lease) bool {
+	repositoryHeld, namespaceHeld := t.held, t.parent.held
+	if assumed != nil && assumed.repository.parent == t.parent {
+		namespaceHeld += assumed.amount
+		if assumed.repository == t {
+			repositoryHeld += assumed.amount
+		}
+	}
+	return isWithinRatio(repositoryHeld, amount, free, repositoryShareRatio) && isWithinRatio(namespaceHeld, amount, free, namespaceShareRatio)
 }
+
+func isWithinRatio(held, amount, free, ratio int64) bool {
+	return held == 0 || held+amount <= ratio*(free-amount)
+}
+
+// getMaxShare returns what the only tenant of capacity may hold.
+func getMaxShare(capacity, ratio int64) int64 { return capacity - capacity/(ratio+1) }
 
 // compareRepositories orders repositories by who is served first.
 func compareRepositories(a, b *tenant) int {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/process/admission/admissiontest"
 	"github.com/veltrane/packlog/internal/service/clientio"
 )
 
@@ -48,5 +49,29 @@ func TestBacklogsOfSlowClientsLeaveDiskSpaceForAPush(t *testing.T) {
 		received, err := clientio.Receive(ctx, directory, bytes.NewReader(make([]byte, pushSize)), pushSize)
 		require.NoError(t, err)
 		require.NoError(t, received.Close())
+	})
+}
+
+// The client stalls while a tenth of the memory is held, and a large request arrives later.
+func TestWaitingRequestUnblocksProducerOfStalledClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, _ := admissiontest.NewContext(t, admission.Memory, 100)
+		response, err := admission.Reserve(ctx, admission.Memory, 10)
+		require.NoError(t, err)
+		client, connection := io.Pipe()
+		time.AfterFunc(time.Hour, func() { _ = client.Close() })
+		output := clientio.NewOutput(ctx, t.TempDir(), connection)
+		go func() {
+			_, _ = output.Write(make([]byte, 1<<20)) // Drain returns the error.
+			response.Release()
+		}()
+		time.Sleep(time.Minute)
+		assert.False(t, output.HasBacklog())
+
+		startedAt := time.Now()
+		_, err = admission.Reserve(ctx, admission.Memory, 75)
+		require.NoError(t, err)
+		assert.Less(t, time.Since(startedAt), time.Second)
+		require.ErrorIs(t, output.Drain(), io.ErrClosedPipe)
 	})
 }

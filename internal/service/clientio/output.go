@@ -13,14 +13,16 @@ import (
 
 const (
 	// maxWriteWait is how long one write waits for the client while memory is contended.
-	maxWriteWait   = 20 * time.Millisecond
-	sendBufferSize = 64 << 10
+	maxWriteWait = 20 * time.Millisecond
+	// contentionPollInterval is how often a write that waits for the client checks whether memory has become contended.
+	contentionPollInterval = 100 * time.Millisecond
+	sendBufferSize         = 64 << 10
 )
 
 var sendBuffers = sync.Pool{New: func() any { return new([sendBufferSize]byte) }}
 
-// Output writes straight to a client while admission.Memory is plentiful.
-// Otherwise it never waits long: what the client has not accepted goes to a
+// Output writes straight to a client while admission.Memory is nearly idle. Otherwise it waits for the client
+// only until that memory is contended. Then what the client has not accepted goes to a
 // backlog on disk, so that the producer can finish, or pause, and free its memory.
 // One goroutine at a time may call Write and Flush, beside any other method.
 type Output struct {
@@ -81,7 +83,7 @@ func (o *Output) Drain() error {
 func (o *Output) mayWaitForClient() bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return o.senderDone == nil && o.err == nil && !admission.IsContended(o.ctx, admission.Memory)
+	return o.senderDone == nil && o.err == nil && admission.IsNearlyIdle(o.ctx, admission.Memory)
 }
 
 // enqueue does not retain data.
@@ -93,6 +95,9 @@ func (o *Output) enqueue(data []byte) error {
 		o.senderDone = make(chan struct{})
 		go o.runSender()
 		o.waitForSender(time.After(maxWriteWait))
+		for o.senderDone != nil && !admission.IsContended(o.ctx, admission.Memory) {
+			o.waitForSender(time.After(contentionPollInterval))
+		}
 	}
 	if len(o.pending) > 0 && o.err == nil {
 		isStored := o.tryExtendBacklog(o.pending)
