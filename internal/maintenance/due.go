@@ -71,9 +71,12 @@ func (c *collection) writeDueMarker(ctx context.Context, roundTime func(time.Tim
 
 func (c *collection) listDueTimes(ctx context.Context, state *repostate.State) ([]time.Time, error) {
 	var dueTimes []time.Time
-	hasUnusedSource := len(listUnusedSources(state)) > 0
+	unusedSources, err := syncedRepository{c.repository, state}.listUnusedSources(ctx)
+	if err != nil {
+		return nil, err
+	}
 	isUnsettled := len(planSettlement(listMergeablePacks(state), false, c.getMaxObjectCount())) > 0
-	if c.report.Deferred.KeyCount > 0 || hasUnusedSource || isUnsettled || state.HasCondemnedPacks() || state.Status == repostate.Frozen || c.blockedRenameErr != nil {
+	if c.report.Deferred.KeyCount > 0 || len(unusedSources) > 0 || isUnsettled || state.HasCondemnedPacks() || state.Status == repostate.Frozen || c.blockedRenameErr != nil {
 		dueTimes = append(dueTimes, c.readTime().Add(c.policy.Grace))
 	}
 	for _, pin := range state.Pins {

@@ -26,29 +26,52 @@ func (m *Maintainer) syncRepository(ctx context.Context, name reponame.Name) (sy
 	return syncedRepository{repo, state}, err
 }
 
-// isCurrentSource reports whether the repository that holds the name now was forked or renamed from source.
-func isCurrentSource(state *repostate.State, source repostate.Source) bool {
-	isNewer := func(other repostate.Source) bool { return other.Name == source.Name && other.AddedAt > source.AddedAt }
-	return source.Name == cmp.Or(state.RenamedFrom, state.ForkedFrom) && !slices.ContainsFunc(state.Sources, isNewer)
-}
-
-// findSourceOfPin returns the latest source that precedes the pin with the given ID.
-func findSourceOfPin(state *repostate.State, pinID uint64) (repostate.Source, bool) {
-	for _, source := range slices.Backward(state.Sources) {
-		if source.AddedAt <= pinID {
-			return source, true
+// findSourceAt returns the source of the repository that held the name at sequence, such as the ID of a pin.
+func (r syncedRepository) findSourceAt(ctx context.Context, sequence uint64) (repostate.Source, bool, error) {
+	if !slices.ContainsFunc(r.state.Sources, func(source repostate.Source) bool { return source.AddedAt <= sequence }) {
+		return repostate.Source{}, false, nil
+	}
+	incarnations, err := r.LoadRepositoryIDs(ctx, r.state)
+	incarnation, _ := incarnations.FindBySequence(sequence)
+	for _, source := range r.state.Sources {
+		if source.AddedAt == incarnation.RepositoryID {
+			return source, true, nil
 		}
 	}
-	return repostate.Source{}, false
+	return repostate.Source{}, false, err
+}
+
+// findCurrentSource is findSourceAt for the existing repository. It reads the log only if its settings leave a choice.
+func (r syncedRepository) findCurrentSource(ctx context.Context) (repostate.Source, bool, error) {
+	candidates := slices.DeleteFunc(slices.Clone(r.state.Sources), func(source repostate.Source) bool {
+		return source.Name != cmp.Or(r.state.RenamedFrom, r.state.ForkedFrom)
+	})
+	switch len(candidates) {
+	case 0:
+		return repostate.Source{}, false, nil
+	case 1:
+		return candidates[0], true, nil
+	default:
+		return r.findSourceAt(ctx, r.state.Sequence)
+	}
+}
+
+// findSourceOfPin returns the source of the repository that pin protects.
+func (r syncedRepository) findSourceOfPin(ctx context.Context, pin repostate.Pin) (repostate.Source, bool, error) {
+	if r.state.Exists() && pin.Slot > r.state.FirstSlot {
+		return r.findCurrentSource(ctx)
+	}
+	return r.findSourceAt(ctx, pin.ID)
 }
 
 // mayHoldCopies reports whether the repository that came from source exists, can be restored, or has forks.
 // Its pin then stays even if it covers nothing, so that a purge finds the objects that it has copied.
-func mayHoldCopies(state *repostate.State, source repostate.Source) bool {
-	return isCurrentSource(state, source) || slices.ContainsFunc(state.Pins, func(pin repostate.Pin) bool {
-		pinSource, _ := findSourceOfPin(state, pin.ID)
-		return pinSource == source && (!state.Exists() || pin.Slot <= state.CreatedSlot)
-	})
+func (r syncedRepository) mayHoldCopies(ctx context.Context, source repostate.Source) (bool, error) {
+	found, _, err := r.findCurrentSource(ctx)
+	for index := 0; err == nil && found != source && index < len(r.state.Pins); index++ {
+		found, _, err = r.findSourceOfPin(ctx, r.state.Pins[index])
+	}
+	return found == source, err
 }
 
 // ancestor is a name from which a repository descends by forks and renames.
@@ -87,26 +110,11 @@ func (m *Maintainer) listAncestors(ctx context.Context, holder reponame.Name, so
 			return nil, err
 		}
 		ancestors, holder = append(ancestors, next), next.Name
-		source, found = findSourceOfPin(next.state, next.pin.ID)
-	}
-	return ancestors, nil
-}
-
-// listRenames returns name, followed by the names to which its redirects lead.
-func (m *Maintainer) listRenames(ctx context.Context, name reponame.Name) ([]syncedRepository, error) {
-	repo, err := m.syncRepository(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	renames := []syncedRepository{repo}
-	for isVisited := make(map[reponame.Name]bool); repo.state.Status == repostate.Redirected && !isVisited[repo.Name]; {
-		isVisited[repo.Name] = true
-		if repo, err = m.syncRepository(ctx, repo.state.RenameTarget); err != nil {
+		if source, found, err = next.findSourceOfPin(ctx, next.pin); err != nil {
 			return nil, err
 		}
-		renames = append(renames, repo)
 	}
-	return renames, nil
+	return ancestors, nil
 }
 
 // loadForkNetwork returns the given names, and every name that redirects, or pins in either direction, connect to them.

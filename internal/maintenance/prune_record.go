@@ -29,23 +29,41 @@ func (c *collection) recordDroppedObjects(ctx context.Context, state *repostate.
 
 // recordDeletedObjects records the objects that pin keeps restorable, if the repository has forks. It cannot gain one later.
 func (c *collection) recordDeletedObjects(ctx context.Context, state *repostate.State, pin repostate.Pin) error {
-	scope, err := c.loadPurgeScope(ctx, c.repository.Name)
-	if err != nil || !scope.hasForks {
+	if hasForks, err := c.hasForks(ctx, state); err != nil || !hasForks {
 		return err
 	}
 	// After errSuperseded, another collection has recorded the objects and released pin.
 	return ignoreSuperseded(c.recordObjectsOfPacks(ctx, state, pin.Slot-1, state.GetDeletedPacks(pin.ID)))
 }
 
+// hasForks reports whether a repository of the name has a fork, which may be of a former name.
+func (c *collection) hasForks(ctx context.Context, state *repostate.State) (bool, error) {
+	hasForks := hasForkBefore(state, state.Sequence+1)
+	for _, source := range state.Sources {
+		ancestors, err := c.listAncestors(ctx, c.repository.Name, source)
+		if err != nil {
+			return false, err
+		}
+		for index := 0; index < len(ancestors) && !ancestors[index].exists(); index++ {
+			hasForks = hasForks || hasForkBefore(ancestors[index].state, ancestors[index].pin.ID)
+		}
+	}
+	return hasForks, nil
+}
+
+func hasForkBefore(state *repostate.State, pinID uint64) bool {
+	return slices.ContainsFunc(state.Pins, func(pin repostate.Pin) bool { return pin.Holder != "" && pin.ID < pinID })
+}
+
 func (c *collection) recordObjectsOfPacks(ctx context.Context, state *repostate.State, slot uint64, packs []*repostate.Pack) error {
 	if c.policy.DryRun {
 		return nil
 	}
-	ids, err := syncedRepository{c.repository, state}.listObjectsOfPacks(ctx, packs)
+	lists, err := mapConcurrently(ctx, indexReadConcurrency, packs, syncedRepository{c.repository, state}.listReadableObjectIDs)
 	if err != nil {
 		return err
 	}
-	return c.recordDroppedObjects(ctx, state, slot, ids)
+	return c.recordDroppedObjects(ctx, state, slot, slices.Concat(lists...))
 }
 
 // eraseFromRecords removes ids, which no relative of member stores, from its records of dropped objects.

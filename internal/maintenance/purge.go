@@ -104,17 +104,17 @@ func awaitCachedStates(ctx context.Context, name reponame.Name, observer Observe
 
 // preparePurge returns what this purge and the unfinished earlier ones must remove, and the keys that record it.
 func (m *Maintainer) preparePurge(ctx context.Context, name reponame.Name, statedIDs []object.ID, network []reponame.Name) (record purgeRecord, recordKeys []string, _ error) {
-	ids, err := retrySuperseded(func() (objectIDs, error) { return m.listPurgedObjects(ctx, name, statedIDs) })
+	record, err := retrySuperseded(func() (purgeRecord, error) { return m.planPurge(ctx, name, statedIDs) })
 	if err != nil {
 		return record, nil, err
 	}
 	for _, id := range statedIDs {
-		if !ids.contains(id) {
+		if !objectIDs(record.ObjectIDs).contains(id) {
 			return record, nil, fmt.Errorf("%w %s; rewrite or delete that ref of %s first", ErrReachable, id, name)
 		}
 	}
-	record = purgeRecord{ObjectIDs: ids, Names: network}
-	if len(network) > 1 {
+	record.Names = slices.Compact(slices.Sorted(slices.Values(append(record.Names, network...))))
+	if len(record.Names) > 1 {
 		if err := m.storePurgeRecord(ctx, name, record); err != nil {
 			return record, nil, err
 		}
@@ -131,7 +131,11 @@ func (m *Maintainer) searchThenCollect(ctx context.Context, name reponame.Name, 
 		if network, err = m.loadForkNetwork(ctx, record.Names); err != nil {
 			return nil, err
 		}
-		if ids, err = m.excludeReachable(ctx, name, record.ObjectIDs); err != nil {
+		purged, err := m.locateLastRepository(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		if ids, err = purged.excludeReachable(ctx, record.ObjectIDs); err != nil {
 			return nil, err
 		}
 		return m.findHolders(ctx, network, ids)

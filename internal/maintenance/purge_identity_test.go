@@ -2,8 +2,10 @@ package maintenance_test
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -11,6 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
@@ -59,5 +62,93 @@ func TestPausedPurgeDoesNotApplyToALaterRepository(t *testing.T) {
 				assert.True(t, c.HasObject(project, laterCommit.ID))
 			})
 		}
+	}
+}
+
+// Each scenario leaves the secret on a branch of fork, and unreachable in the name that it returns.
+func TestPurgeFindsForkAcrossReusedNames(t *testing.T) {
+	for name, prepare := range map[string]func(c *cluster) reponame.Name{
+		"fork of the former name of an expired repository": func(c *cluster) reponame.Name {
+			c.forkRepository(project, fork)
+			renameRepository(c, project, renamed)
+			deleteRepository(c, renamed)
+			c.runSweeps(maintenance.DefaultRetention + 48*time.Hour)
+			return renamed
+		},
+		"fork under a former name": func(c *cluster) reponame.Name {
+			renameRepository(c, project, fork)
+			renameRepository(c, fork, renamed)
+			c.forkRepository(renamed, fork)
+			deleteRepository(c, renamed)
+			return renamed
+		},
+		"fork that is the source of a later deleted repository": func(c *cluster) reponame.Name {
+			c.forkRepository(project, fork)
+			deleteRepository(c, project)
+			c.forkRepository(fork, project)
+			deleteRepository(c, project)
+			return project
+		},
+		"restored after another fork had its name": func(c *cluster) reponame.Name {
+			c.forkRepository(project, fork)
+			renameRepository(c, project, secondFork)
+			c.runSweeps(8 * time.Hour)
+			deleteRepository(c, secondFork)
+			c.Push("team/template", "main", noCommit, baseCommit)
+			c.forkRepository("team/template", secondFork)
+			deleteRepository(c, secondFork)
+			_, err := c.Node.Admin.Restore(c.t.Context(), "tester", secondFork, repoadmin.RestoreOptions{Slot: 1, IncludesFormerRepositories: true})
+			require.NoError(c.t, err)
+			renameRepository(c, secondFork, renamed)
+			c.runSweeps(8 * time.Hour)
+			require.Len(c.t, c.Sync(secondFork).Sources, 2)
+			c.Push(renamed, "topic", topicCommit, noCommit)
+			return renamed
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, c *cluster) {
+				c.Push(project, "topic", noCommit, topicCommit)
+				purgedName := prepare(c)
+				assert.Equal(t, []string{"team/fork"}, c.purge(purgedName))
+				deleteRepository(c, fork)
+				assert.Empty(t, slices.Concat(c.purge(fork), c.purge(purgedName), c.listPacksWithSecret()))
+			})
+		})
+	}
+}
+
+func TestPurgeOfAReusedNameIgnoresTheRenamedRepository(t *testing.T) {
+	for _, isReused := range []bool{false, true} {
+		runOnCluster(t, func(t *testing.T, c *cluster) {
+			renameRepository(c, project, renamed)
+			deleteRepository(c, project) // This removes the redirect.
+			if isReused {
+				c.Push(project, "leak", noCommit, leakCommit)
+				c.Push(project, "leak", leakCommit, noCommit)
+			}
+			assert.Empty(t, slices.Concat(c.purge(project), c.listPacksWithSecret()))
+			c.requireIntact(renamed)
+		})
+	}
+}
+
+func TestLostPackDoesNotKeepADeletedRepository(t *testing.T) {
+	for name, removeRepository := range map[string]func(c *cluster){
+		"sweeps": func(c *cluster) { c.runSweeps(maintenance.DefaultRetention + 24*time.Hour) },
+		"purge":  func(c *cluster) { c.purge(project) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, c *cluster) {
+				c.forkRepository(project, fork)
+				lostKey := c.Push(project, "lost", noCommit, maintenancetest.NewCommit("lost")).Pack.Key
+				c.Push(project, "topic", noCommit, topicCommit)
+				require.NoError(t, c.store.Delete(t.Context(), lostKey))
+				deleteRepository(c, project)
+				removeRepository(c)
+				assert.Empty(t, c.listPacksWithSecret())
+				c.requireIntact(fork)
+			})
+		})
 	}
 }

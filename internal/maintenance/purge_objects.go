@@ -2,9 +2,11 @@ package maintenance
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/repolog"
@@ -59,19 +61,33 @@ func (r syncedRepository) listObjectsOfPacks(ctx context.Context, packs []*repos
 	return newObjectIDs(slices.Concat(lists...)), err
 }
 
-// excludeReachable returns those of ids that no ref of name reaches, or of its new name after a rename.
-func (m *Maintainer) excludeReachable(ctx context.Context, name reponame.Name, ids objectIDs) (objectIDs, error) {
-	renames, err := m.listRenames(ctx, name)
-	if err != nil {
-		return nil, err
+// listReadableObjectIDs is listStoredObjectIDs, but a lost or damaged pack has no objects. It must not keep the other packs in the bucket.
+func (r syncedRepository) listReadableObjectIDs(ctx context.Context, pack *repostate.Pack) ([]object.ID, error) {
+	ids, err := r.listStoredObjectIDs(ctx, pack)
+	if errors.Is(err, odb.ErrPackMissing) || errors.Is(err, odb.ErrDamaged) {
+		return nil, nil
 	}
-	repo := renames[len(renames)-1]
-	if len(ids) == 0 || !repo.state.Exists() {
+	return ids, err
+}
+
+// locateLastRepository returns the repository that name holds or held last, under its current name, or the zero value.
+func (m *Maintainer) locateLastRepository(ctx context.Context, name reponame.Name) (syncedRepository, error) {
+	repo, err := m.syncRepository(ctx, name)
+	if err != nil {
+		return syncedRepository{}, err
+	}
+	successor, err := repo.LocateRepository(ctx, repo.state, repo.state.FirstSlot)
+	return syncedRepository{successor.Repository, successor.State}, err
+}
+
+// excludeReachable returns those of ids that no ref of r reaches. The zero value has no refs.
+func (r syncedRepository) excludeReachable(ctx context.Context, ids objectIDs) (objectIDs, error) {
+	if len(ids) == 0 || r.Repository == nil {
 		return ids, nil
 	}
-	reachable, err := repo.listReachableObjects(ctx)
+	reachable, err := r.listReachableObjects(ctx)
 	if err != nil {
-		return nil, classifyReadError(ctx, repo.Repository, repo.state, repo.state.Packs, err)
+		return nil, classifyReadError(ctx, r.Repository, r.state, r.state.Packs, err)
 	}
 	return slices.DeleteFunc(slices.Clone(ids), reachable.contains), nil
 }

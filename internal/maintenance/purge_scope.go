@@ -5,152 +5,130 @@ import (
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
-	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// purgeCandidates names the objects that a purge removes unless they are reachable.
-type purgeCandidates struct {
-	packs      []protectedPack
-	droppedIDs []object.ID
+// purgedRepository is one repository that a purge covers.
+type purgedRepository struct {
+	// segments holds the repository under each of its names, and sources the repositories from which it descends by a fork.
+	segments, sources []logSegment
+	isDeleted         bool
 }
 
-// logSpan is the part of a name's log, up to lastSlot, that a purge covers.
-type logSpan struct {
-	name reponame.Name
-	// Slots before firstCurrentSlot belong to deleted repositories.
-	firstCurrentSlot, lastSlot uint64
-}
-
-// purgeScope divides the candidates of a name, also under its former and later names.
-type purgeScope struct {
-	// current is of the repository that holds the name or was renamed from it, and deleted of deleted ones.
-	current, deleted purgeCandidates
-	// deletedAncestors holds the names from which the deleted repositories descend.
-	deletedAncestors []reponame.Name
-	spans            []logSpan
-	hasForks         bool
-}
-
-// listPurgedObjects returns the unreachable objects among statedIDs and the candidates of name.
-// A deleted fork never owned what the refs of its sources reach, so that does not count.
-func (m *Maintainer) listPurgedObjects(ctx context.Context, name reponame.Name, statedIDs []object.ID) (objectIDs, error) {
-	scope, err := m.loadPurgeScope(ctx, name)
-	if err == nil {
-		// A pruning writes its record before it changes the state, so the records are read after the states.
-		err = m.addDroppedObjects(ctx, &scope)
-	}
+// loadPurgeScope returns the last repository of name, wherever that is now, and the earlier ones that were deleted under name.
+func (m *Maintainer) loadPurgeScope(ctx context.Context, name reponame.Name) (scope []purgedRepository, _ error) {
+	repo, err := m.syncRepository(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	deleted, err := m.listCandidateObjects(ctx, scope.deleted)
-	ancestors := slices.Compact(slices.Sorted(slices.Values(scope.deletedAncestors)))
-	for index := 0; err == nil && index < len(ancestors); index++ {
-		deleted, err = m.excludeReachable(ctx, ancestors[index], deleted)
-	}
+	incarnations, err := repo.LoadRepositoryIDs(ctx, repo.state)
 	if err != nil {
 		return nil, err
 	}
-	current, err := m.listCandidateObjects(ctx, scope.current)
-	if err != nil {
-		return nil, err
-	}
-	return m.excludeReachable(ctx, name, newObjectIDs(slices.Concat(current, deleted, statedIDs)))
-}
-
-func (m *Maintainer) loadPurgeScope(ctx context.Context, name reponame.Name) (scope purgeScope, err error) {
-	renames, err := m.listRenames(ctx, name)
-	if err != nil {
-		return scope, err
-	}
-	repo, successor := renames[0], renames[len(renames)-1]
-	for _, member := range renames {
-		scope.addSpan(member.Name, member.state.FirstSlot, member.state.Slot, successor.state.Exists())
-		for _, pack := range member.state.GetProtectedPacks() {
-			scope.addPack(protectedPack{pack, member}, successor.state.Exists() && pack.Slot >= member.state.CreatedSlot)
+	last, _ := incarnations.FindByCreation(repo.state.FirstSlot)
+	for _, incarnation := range incarnations {
+		latest, _ := incarnations.FindLatest(incarnation.RepositoryID)
+		isRestore := incarnation.RepositoryID != incarnation.CreatedSequence
+		if isRestore || incarnation.CreatedSlot > repo.state.Slot || incarnation.RepositoryID != last.RepositoryID && latest.Rename.Target != "" {
+			continue
 		}
-	}
-	scope.hasForks = hasForkBefore(repo.state, repo.state.Sequence+1)
-	isRenamed := successor.Name != repo.Name && successor.state.Exists()
-	for _, source := range repo.state.Sources {
-		ancestors, err := m.listAncestors(ctx, name, source)
+		purged, err := m.loadPurgedRepository(ctx, logSegment{repo, incarnation, incarnations})
 		if err != nil {
-			return scope, err
+			return nil, err
 		}
-		scope.addAncestors(ancestors, isRenamed || isCurrentSource(repo.state, source))
+		scope = append(scope, purged)
 	}
 	return scope, nil
 }
 
-func hasForkBefore(state *repostate.State, pinID uint64) bool {
-	return slices.ContainsFunc(state.Pins, func(pin repostate.Pin) bool { return pin.Holder != "" && pin.ID < pinID })
+func (m *Maintainer) loadPurgedRepository(ctx context.Context, segment logSegment) (purged purgedRepository, err error) {
+	if purged.segments, purged.sources, err = m.loadAncestry(ctx, segment.incarnation); err != nil {
+		return purged, err
+	}
+	successor, err := segment.locateRepository(ctx)
+	if err != nil {
+		return purged, err
+	}
+	purged.segments, purged.isDeleted = append(purged.segments, segment), successor.Repository == nil
+	for _, target := range successor.Targets {
+		incarnations, err := target.Repository.LoadRepositoryIDs(ctx, target.State)
+		if err != nil {
+			return purged, err
+		}
+		incarnation, _ := incarnations.FindByCreation(target.CreatedSlot)
+		purged.segments = append(purged.segments, logSegment{syncedRepository{target.Repository, target.State}, incarnation, incarnations})
+	}
+	return purged, nil
 }
 
-// addAncestors adds the former names, which are the ancestors that precede the first existing one.
-func (s *purgeScope) addAncestors(ancestors []ancestor, isCurrent bool) {
-	for _, ancestor := range ancestors {
-		if !isCurrent {
-			s.deletedAncestors = append(s.deletedAncestors, ancestor.Name)
+// planPurge returns the unreachable objects among statedIDs and those of the scope of name, and the names that may hold them.
+func (m *Maintainer) planPurge(ctx context.Context, name reponame.Name, statedIDs []object.ID) (plan purgeRecord, _ error) {
+	scope, err := m.loadPurgeScope(ctx, name)
+	if err != nil {
+		return plan, err
+	}
+	candidateIDs := slices.Clone(statedIDs)
+	for _, purged := range scope {
+		ids, err := m.listCandidateObjects(ctx, purged.segments)
+		if err == nil && purged.isDeleted {
+			ids, err = excludeObjectsOfSources(ctx, purged.sources, ids)
+		}
+		if err != nil {
+			return plan, err
+		}
+		candidateIDs = append(candidateIDs, ids...)
+		for _, segment := range slices.Concat(purged.segments, purged.sources) {
+			plan.Names = append(plan.Names, segment.Name)
 		}
 	}
-	for _, ancestor := range ancestors {
-		if ancestor.exists() {
-			return
+	current, err := m.locateLastRepository(ctx, name)
+	if err == nil {
+		plan.ObjectIDs, err = current.excludeReachable(ctx, newObjectIDs(candidateIDs))
+	}
+	return plan, err
+}
+
+// excludeObjectsOfSources returns those of ids that no ref of sources reaches. A deleted fork never owned the others.
+func excludeObjectsOfSources(ctx context.Context, sources []logSegment, ids objectIDs) (objectIDs, error) {
+	var previous *repository.Repository
+	for _, source := range sources {
+		successor, err := source.locateRepository(ctx)
+		if err == nil && successor.Repository != previous { // A source has a segment for each of its former names.
+			ids, err = syncedRepository{successor.Repository, successor.State}.excludeReachable(ctx, ids)
 		}
-		s.addSpan(ancestor.Name, 0, ancestor.pin.Slot, isCurrent)
-		s.hasForks = s.hasForks || hasForkBefore(ancestor.state, ancestor.pin.ID)
-		for _, retained := range ancestor.state.Retained {
-			if retained.Pack.AddedAt <= ancestor.pin.ID {
-				s.addPack(protectedPack{retained.Pack, ancestor.syncedRepository}, isCurrent)
+		if err != nil {
+			return nil, err
+		}
+		previous = successor.Repository
+	}
+	return ids, nil
+}
+
+// listCandidateObjects returns the objects in the packs of segments, and those that collections have dropped from them.
+// A pruning writes its record before it changes the state, so the records are read after the states.
+func (m *Maintainer) listCandidateObjects(ctx context.Context, segments []logSegment) (objectIDs, error) {
+	var packs []protectedPack
+	var droppedIDs []object.ID
+	isListed := make(map[string]bool)
+	for _, segment := range segments {
+		for _, pack := range segment.listProtectedPacks() {
+			if !isListed[pack.Key] {
+				isListed[pack.Key], packs = true, append(packs, protectedPack{pack, segment.syncedRepository})
 			}
 		}
-	}
-}
-
-func (s *purgeScope) getCandidates(isCurrent bool) *purgeCandidates {
-	if isCurrent {
-		return &s.current
-	}
-	return &s.deleted
-}
-
-func (s *purgeScope) addPack(pack protectedPack, isCurrent bool) {
-	candidates := s.getCandidates(isCurrent)
-	candidates.packs = append(candidates.packs, pack)
-}
-
-func (s *purgeScope) addSpan(name reponame.Name, firstSlot, lastSlot uint64, isCurrent bool) {
-	if !isCurrent {
-		firstSlot = lastSlot + 1
-	}
-	s.spans = append(s.spans, logSpan{name, firstSlot, lastSlot})
-}
-
-// addDroppedObjects adds the objects that collections have recorded within the spans of scope.
-func (m *Maintainer) addDroppedObjects(ctx context.Context, scope *purgeScope) error {
-	for _, span := range scope.spans {
-		records, err := m.loadPurgeRecords(ctx, span.name)
+		records, err := m.loadPurgeRecords(ctx, segment.Name)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, record := range records {
-			if record.Slot == 0 || record.Slot > span.lastSlot {
-				continue
-			}
-			isCurrent := record.Slot >= span.firstCurrentSlot
-			candidates := scope.getCandidates(isCurrent)
-			candidates.droppedIDs = append(candidates.droppedIDs, record.ObjectIDs...)
-			if !isCurrent {
-				scope.deletedAncestors = append(scope.deletedAncestors, record.Names...)
+			if record.Slot != 0 && segment.containsSlot(record.Slot) {
+				droppedIDs = append(droppedIDs, record.ObjectIDs...)
 			}
 		}
 	}
-	return nil
-}
-
-func (m *Maintainer) listCandidateObjects(ctx context.Context, candidates purgeCandidates) (objectIDs, error) {
-	stored, err := mapConcurrently(ctx, m.options.CollectionConcurrency, candidates.packs, func(ctx context.Context, pack protectedPack) ([]object.ID, error) {
-		return pack.owner.listStoredObjectIDs(ctx, pack.Pack)
+	stored, err := mapConcurrently(ctx, m.options.CollectionConcurrency, packs, func(ctx context.Context, pack protectedPack) ([]object.ID, error) {
+		return pack.owner.listReadableObjectIDs(ctx, pack.Pack)
 	})
-	return newObjectIDs(slices.Concat(append(stored, candidates.droppedIDs)...)), err
+	return newObjectIDs(slices.Concat(append(stored, droppedIDs)...)), err
 }

@@ -67,8 +67,11 @@ func (m *Maintainer) loadVersion1Histories(ctx context.Context, name reponame.Na
 
 // listUnverifiedRelatives returns the relatives that store packs, if version 1 has dropped objects of name.
 func (m *Maintainer) listUnverifiedRelatives(ctx context.Context, name reponame.Name, histories map[reponame.Name]version1History) (relatives []reponame.Name, _ error) {
+	hasDroppedObjects := func(purged purgedRepository) bool {
+		return slices.ContainsFunc(purged.segments, func(segment logSegment) bool { return histories[segment.Name].hasDroppedObjects })
+	}
 	scope, err := m.loadPurgeScope(ctx, name)
-	if err != nil || !slices.ContainsFunc(scope.spans, func(span logSpan) bool { return histories[span.name].hasDroppedObjects }) {
+	if err != nil || !slices.ContainsFunc(scope, hasDroppedObjects) {
 		return nil, err
 	}
 	network, err := m.loadForkNetwork(ctx, slices.Collect(maps.Keys(histories)))

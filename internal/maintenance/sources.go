@@ -16,33 +16,44 @@ import (
 // sources whose packs it stopped using at least a grace period ago.
 func (c *collection) releaseUnusedSources(ctx context.Context) error {
 	state := c.getState()
-	unused := listUnusedSources(state)
-	if len(unused) == 0 {
-		return nil
+	repo := syncedRepository{c.repository, state}
+	unused, err := repo.listUnusedSources(ctx)
+	if err != nil || len(unused) == 0 {
+		return err
 	}
 	isWithinGrace := false
-	err := c.visitRecentRetirements(ctx, 1, state.Slot, func(key string) {
+	err = c.visitRecentRetirements(ctx, 1, state.Slot, func(key string) {
 		owner, _ := keys.ParseRepository(key)
 		isWithinGrace = isWithinGrace || owner != c.repository.Name
 	})
 	if err != nil || isWithinGrace {
 		return err
 	}
-	for _, source := range unused {
-		c.reportProgress("releasing the pin in %s", source.Name)
+	for _, release := range unused {
+		c.reportProgress("releasing the pin in %s", release.Source.Name)
 		c.report.ReleasedPinCount++
-		if err := c.releaseSource(ctx, source, state.NeedsSource(source) || mayHoldCopies(state, source)); err != nil {
+		if err := c.releaseSource(ctx, release.Source, release.KeepsLFSPrefixes); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// listUnusedSources returns the sources whose pin can be removed, or narrowed to the Git LFS objects.
-func listUnusedSources(state *repostate.State) []repostate.Source {
-	return slices.DeleteFunc(slices.Clone(state.Sources), func(source repostate.Source) bool {
-		return !state.CanReleaseSource(source) || source.IsLFSOnly && mayHoldCopies(state, source)
-	})
+// listUnusedSources returns a release for each source whose pin can be removed, or narrowed to the Git LFS objects.
+func (r syncedRepository) listUnusedSources(ctx context.Context) (releases []repostate.ReleaseSource, _ error) {
+	for _, source := range r.state.Sources {
+		if !r.state.CanReleaseSource(source) {
+			continue
+		}
+		mayHoldCopies, err := r.mayHoldCopies(ctx, source)
+		if err != nil {
+			return nil, err
+		}
+		if !source.IsLFSOnly || !mayHoldCopies {
+			releases = append(releases, repostate.ReleaseSource{Source: source, KeepsLFSPrefixes: mayHoldCopies || r.state.NeedsSource(source)})
+		}
+	}
+	return releases, nil
 }
 
 func (c *collection) releaseSource(ctx context.Context, source repostate.Source, keepsLFSPrefixes bool) error {
@@ -84,14 +95,14 @@ func (c *collection) listPacksOfFormerNames(ctx context.Context, state *repostat
 	if state.RenamedFrom == "" {
 		return nil, nil
 	}
-	ancestors, err := c.listAncestors(ctx, c.repository.Name, source)
-	if index := slices.IndexFunc(ancestors, func(a ancestor) bool { return a.Name == state.ForkedFrom }); index > 0 {
-		ancestors = ancestors[:index]
+	formerNames, _, err := c.loadAncestry(ctx, repository.Incarnation{Source: source, IsRenameTarget: true})
+	isOwn := make(map[string]bool)
+	for _, former := range formerNames {
+		for _, pack := range former.listProtectedPacks() {
+			isOwn[pack.Key] = isOwn[pack.Key] || !former.state.IsInherited(pack)
+		}
 	}
-	packs, _ := splitPacks(state.Packs, func(pack *repostate.Pack) bool {
-		owner, _ := keys.ParseRepository(pack.Key)
-		return state.IsInherited(pack) && slices.ContainsFunc(ancestors, func(a ancestor) bool { return a.Name == owner })
-	})
+	packs, _ := splitPacks(state.Packs, func(pack *repostate.Pack) bool { return state.IsInherited(pack) && isOwn[pack.Key] })
 	return packs, err
 }
 

@@ -16,6 +16,9 @@ type Incarnation struct {
 	CreatedSlot, CreatedSequence uint64
 	// DeletedSlot and DeletedSequence are 0 while the repository exists. DeletedSequence is the ID of a deletion's pin.
 	DeletedSlot, DeletedSequence uint64
+	// Source is zero unless a fork or rename created the repository. IsRenameTarget tells which.
+	Source         repostate.Source
+	IsRenameTarget bool
 	// Rename is zero unless a rename ended the incarnation.
 	Rename Rename
 }
@@ -26,6 +29,11 @@ type Incarnations []Incarnation
 // FindBySlot returns the incarnation that existed after slot.
 func (list Incarnations) FindBySlot(slot uint64) (Incarnation, bool) {
 	return list.findLast(func(i Incarnation) bool { return i.CreatedSlot <= slot && (i.DeletedSlot == 0 || slot < i.DeletedSlot) })
+}
+
+// FindByCreation returns the latest incarnation that began in or before slot.
+func (list Incarnations) FindByCreation(slot uint64) (Incarnation, bool) {
+	return list.findLast(func(i Incarnation) bool { return i.CreatedSlot <= slot })
 }
 
 // FindBySequence returns the latest incarnation that began at or before sequence, such as the ID of a pin.
@@ -57,10 +65,19 @@ type incarnationScan struct {
 // LoadIncarnations returns the incarnations up to state, and possibly later ones. It reads every slot up to the
 // last creation or deletion that no earlier call has read, so callers first try to answer from state alone.
 func (r *Repository) LoadIncarnations(ctx context.Context, state *repostate.State) (Incarnations, error) {
-	lastSlot := state.CreatedSlot
-	if !state.Exists() {
-		lastSlot = state.DeletedSlot
+	if state.Exists() {
+		return r.scanIncarnations(ctx, state.CreatedSlot)
 	}
+	return r.scanIncarnations(ctx, state.DeletedSlot)
+}
+
+// LoadRepositoryIDs is LoadIncarnations for a caller that only attributes slots and sequence numbers to
+// repositories. It stops at the first slot of the last repository, whose deletions it may therefore omit.
+func (r *Repository) LoadRepositoryIDs(ctx context.Context, state *repostate.State) (Incarnations, error) {
+	return r.scanIncarnations(ctx, state.FirstSlot)
+}
+
+func (r *Repository) scanIncarnations(ctx context.Context, lastSlot uint64) (Incarnations, error) {
 	var scan incarnationScan
 	cached := r.scannedIncarnations.Load()
 	if cached != nil {
@@ -91,7 +108,9 @@ func (s *incarnationScan) addOperation(name reponame.Name, operation *repostate.
 		created := Incarnation{RepositoryID: s.sequence, CreatedSlot: s.slot, CreatedSequence: s.sequence}
 		if create := operation.Create; create != nil && create.RestoredPinID != 0 {
 			restored, _ := s.incarnations.FindBySequence(create.RestoredPinID)
-			created.RepositoryID = restored.RepositoryID
+			created.RepositoryID, created.Source, created.IsRenameTarget = restored.RepositoryID, restored.Source, restored.IsRenameTarget
+		} else if create != nil && create.Source != nil {
+			created.Source, created.IsRenameTarget = *create.Source, create.Settings.RenamedFrom != ""
 		}
 		s.incarnations = append(s.incarnations, created)
 	case operation.Freeze != nil:

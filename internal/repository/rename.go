@@ -74,13 +74,21 @@ func (r Rename) IsTargetLost(ctx context.Context, sourceState *repostate.State, 
 	return created == nil && err == nil, err
 }
 
+// RenameTarget is a name to which a repository was renamed, and which may hold another one now.
+type RenameTarget struct {
+	Repository *Repository
+	State      *repostate.State
+	// CreatedSlot is a slot in which that repository was created or restored.
+	CreatedSlot uint64
+}
+
 // Successor is a renamed repository under its current name.
 type Successor struct {
 	// Repository and State are nil if no name holds the repository. State is fresh.
 	Repository *Repository
 	State      *repostate.State
-	// Names holds each name to which the repository was renamed, in order.
-	Names []reponame.Name
+	// Targets holds each name to which the repository was renamed, in order.
+	Targets []RenameTarget
 	// unfinished, unless zero, is the last rename of the chain, whose target is not created.
 	unfinished Rename
 }
@@ -89,6 +97,30 @@ type Successor struct {
 // identity of the repository under each name. A frozen repository has moved once a later name holds it.
 func (r *Repository) FindSuccessor(ctx context.Context, state *repostate.State) (Successor, error) {
 	return r.followRename(ctx, getPinnedRename(r.Name, state))
+}
+
+// LocateRepository is FindSuccessor for the repository that was created or restored
+// in createdSlot, whatever the fresh state holds now. The result may be r itself.
+func (r *Repository) LocateRepository(ctx context.Context, state *repostate.State, createdSlot uint64) (Successor, error) {
+	if createdSlot < state.FirstSlot {
+		incarnations, err := r.LoadRepositoryIDs(ctx, state)
+		if err != nil {
+			return Successor{}, err
+		}
+		located, _ := incarnations.FindByCreation(createdSlot)
+		if last, _ := incarnations.FindByCreation(state.FirstSlot); last.RepositoryID == located.RepositoryID {
+			createdSlot = state.FirstSlot
+		}
+	}
+	rename, err := r.findNextRename(ctx, state, createdSlot)
+	if err != nil {
+		return Successor{}, err
+	}
+	successor, err := r.followRename(ctx, rename)
+	if successor.Repository == nil && state.Exists() && createdSlot >= state.FirstSlot {
+		successor.Repository, successor.State = r, state
+	}
+	return successor, err
 }
 
 // getPinnedRename returns the rename of state, or zero if there is none that can have created its target.
@@ -118,7 +150,7 @@ func (r *Repository) followRename(ctx context.Context, rename Rename) (successor
 			successor.unfinished = rename
 			break
 		}
-		successor.Names = append(successor.Names, target.Name)
+		successor.Targets = append(successor.Targets, RenameTarget{target, state, created.CreatedSlot})
 		if created == state {
 			successor.Repository, successor.State = target, state
 		}
@@ -131,7 +163,7 @@ func (r *Repository) followRename(ctx context.Context, rename Rename) (successor
 
 // findNextRename returns the rename, if any, that moved the repository that was created or restored in createdSlot.
 func (r *Repository) findNextRename(ctx context.Context, state *repostate.State, createdSlot uint64) (Rename, error) {
-	if state.CreatedSlot == createdSlot && state.Status != repostate.Deleted {
+	if state.FirstSlot <= createdSlot && state.Status != repostate.Deleted {
 		return getPinnedRename(r.Name, state), nil
 	}
 	// The pin of a rename stays for as long as the repository exists under any name.
@@ -142,7 +174,7 @@ func (r *Repository) findNextRename(ctx context.Context, state *repostate.State,
 		return Rename{}, nil
 	}
 	incarnations, err := r.LoadIncarnations(ctx, state)
-	first, _ := incarnations.findLast(func(i Incarnation) bool { return i.CreatedSlot == createdSlot })
+	first, _ := incarnations.FindByCreation(createdSlot)
 	latest, _ := incarnations.FindLatest(first.RepositoryID)
 	return latest.Rename, err
 }

@@ -3,6 +3,7 @@
 package repository
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 
@@ -43,7 +44,21 @@ type Repository struct {
 
 // OpenObjects returns the objects of state, which must come from r.Log. It sends no request.
 func (r *Repository) OpenObjects(state *repostate.State) *odb.Snapshot {
-	return r.objects.OpenSnapshot(state, r.readFreshState)
+	return r.objects.OpenSnapshot(state, r.newRefreshFunc(state))
+}
+
+// newRefreshFunc returns the function that finds the replacements of the packs of opened, also after a rename.
+// It never returns the state of another repository that has taken the name.
+func (r *Repository) newRefreshFunc(opened *repostate.State) odb.RefreshFunc {
+	createdSlot, format, existed := opened.CreatedSlot, opened.Format, opened.Exists()
+	return func(ctx context.Context) (*repostate.State, error) {
+		state, err := r.readFreshState(ctx)
+		if err != nil || !existed || state.Exists() && state.CreatedSlot == createdSlot {
+			return state, err
+		}
+		successor, err := r.LocateRepository(ctx, state, createdSlot)
+		return cmp.Or(successor.State, &repostate.State{Metadata: repostate.Metadata{Settings: repostate.Settings{Format: format}}}), err
+	}
 }
 
 func (r *Repository) readFreshState(ctx context.Context) (*repostate.State, error) {

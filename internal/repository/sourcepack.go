@@ -21,7 +21,8 @@ const minUnoptimizedObjects = 4096
 // reachable from objects that OpenObjects has. If the pack is deleted, the result continues
 // with the fork's own packs. See journal/rename-and-fork.md.
 func (r *Repository) OpenObjectsWithSourcePack(ctx context.Context, state *repostate.State) *odb.Snapshot {
-	if !inheritsUnoptimizedPack(state) {
+	// After a rename, OriginSlot is a slot of the former name's log, and no longer identifies the source.
+	if state.RenamedFrom != "" || !inheritsUnoptimizedPack(state) {
 		return nil
 	}
 	source, err := r.openOther(state.ForkedFrom).Log.ReadState(ctx, repolog.Bounded)
@@ -35,7 +36,7 @@ func (r *Repository) OpenObjectsWithSourcePack(ctx context.Context, state *repos
 		return nil
 	}
 	combined := &repostate.State{Metadata: repostate.Metadata{Settings: state.Settings, Packs: append(optimized, state.Packs...)}}
-	return r.objects.OpenSnapshot(combined, r.readFreshState)
+	return r.objects.OpenSnapshot(combined, r.newRefreshFunc(state))
 }
 
 // inheritsUnoptimizedPack reports whether the largest pack of a fork is inherited, large and not optimized.

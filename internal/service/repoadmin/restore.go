@@ -70,9 +70,15 @@ func (s *Service) commitRestoration(ctx context.Context, actor string, name repo
 }
 
 // findDeletion returns the pin that keeps the repository of options.Slot restorable, or the latest such pin if that is 0.
-func findDeletion(ctx context.Context, repo *repository.Repository, state *repostate.State, options RestoreOptions) (repostate.Pin, error) {
+func findDeletion(ctx context.Context, repo *repository.Repository, state *repostate.State, options RestoreOptions) (_ repostate.Pin, err error) {
+	firstSlot := state.FirstSlot
+	if options.Slot != 0 {
+		if firstSlot, err = repo.Log.FindFirstSlot(ctx, state); err != nil {
+			return repostate.Pin{}, err
+		}
+	}
 	isSelected := func(pin repostate.Pin) bool { return pin.Slot == state.DeletedSlot || pin.Slot > state.CreatedSlot }
-	switch isFormer := options.Slot != 0 && options.Slot < state.FirstSlot; {
+	switch isFormer := options.Slot != 0 && options.Slot < firstSlot; {
 	case isFormer && options.IncludesFormerRepositories:
 		incarnations, err := repo.LoadIncarnations(ctx, state)
 		if err != nil {
