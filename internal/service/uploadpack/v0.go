@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pktline"
@@ -70,60 +71,87 @@ func (s *session) serveV0(ctx context.Context) error {
 	if err := s.input.readUntilFlush(request.parseLine); err != nil || len(request.wants) == 0 {
 		return err
 	}
-	fetch, err := s.openFetch(ctx, &request.fetchRequest, false)
+	readRound := func() (haveRound, error) { return s.readHaves(&request.fetchRequest) }
+	if s.isStateless { // Its only round is answered again after a rename.
+		readRound = sync.OnceValues(readRound)
+	}
+	var negotiated *fetch
+	err := s.followRenames(func() (err error) {
+		negotiated, err = s.prepareFetchV0(ctx, &request, readRound)
+		return err
+	})
 	if err != nil {
 		return err
 	}
+	if negotiated == nil {
+		return s.endResponse()
+	}
+	return s.sendPack(ctx, negotiated)
+}
+
+// prepareFetchV0 adds the lines that precede the pack. It returns nil if the client expects no pack yet.
+func (s *session) prepareFetchV0(ctx context.Context, request *requestV0, readRound func() (haveRound, error)) (*fetch, error) {
+	fetch, err := s.openFetch(ctx, &request.fetchRequest, false)
+	if err != nil {
+		return nil, err
+	}
 	if request.limitsHistory() {
 		if err := s.addShallowUpdate(ctx, fetch); err != nil {
-			return err
+			return nil, err
 		}
 		s.addControlPacket(pktline.FlushPacket)
 	}
-	if isComplete, err := s.negotiateV0(ctx, fetch, &request); err != nil {
-		return err
-	} else if !isComplete {
-		return s.endResponse()
+	if isComplete, err := s.negotiateV0(ctx, newAcknowledger(s, fetch, request.capabilities), readRound); err != nil || !isComplete {
+		return nil, err
 	}
-	return s.sendPack(ctx, fetch)
+	if s.needsFreshTags(&request.fetchRequest) { // A rename must be found before the first packet is written.
+		err = fetch.refreshState(ctx)
+	}
+	return fetch, err
 }
 
 // negotiateV0 answers rounds of have lines, and reports whether the client now expects the pack.
-func (s *session) negotiateV0(ctx context.Context, fetch *fetch, request *requestV0) (bool, error) {
-	acknowledger := newAcknowledger(s, fetch, request.capabilities)
+func (s *session) negotiateV0(ctx context.Context, acknowledger *acknowledger, readRound func() (haveRound, error)) (bool, error) {
 	for {
 		if !s.isStateless {
 			if err := s.endResponse(); err != nil {
 				return false, err
 			}
 		}
-		if s.input.isAtEnd() {
-			return false, nil
-		}
-		haves, isDone, err := s.readHaves(&request.fetchRequest)
-		if err != nil {
+		round, err := readRound()
+		if err != nil || round.isEndOfInput {
 			return false, err
 		}
-		isComplete, err := acknowledger.answerRound(ctx, haves, isDone)
+		isComplete, err := acknowledger.answerRound(ctx, round.haves, round.isDone)
 		if err != nil || isComplete || s.isStateless {
 			return isComplete, err
 		}
 	}
 }
 
+// haveRound is one round of negotiation, or the end of the input in its place.
+type haveRound struct {
+	haves                []object.ID
+	isDone, isEndOfInput bool
+}
+
 // readHaves reads have lines up to a flush packet or "done".
-func (s *session) readHaves(request *fetchRequest) (haves []object.ID, isDone bool, err error) {
+func (s *session) readHaves(request *fetchRequest) (round haveRound, _ error) {
+	if s.input.isAtEnd() {
+		return haveRound{isEndOfInput: true}, nil
+	}
 	for {
 		kind, line, err := s.input.readLine()
 		if err != nil || kind == pktline.Flush || line == "done" {
-			return haves, line == "done", err
+			round.isDone = line == "done"
+			return round, err
 		}
 		id, isHave := strings.CutPrefix(line, "have ")
 		if !isHave {
-			return nil, false, newUnexpectedLineError(line)
+			return round, newUnexpectedLineError(line)
 		}
-		if haves, err = request.appendID(haves, id); err != nil {
-			return nil, false, err
+		if round.haves, err = request.appendID(round.haves, id); err != nil {
+			return round, err
 		}
 	}
 }
