@@ -18,10 +18,10 @@ type storeFlags struct {
 	isReadOnly bool
 }
 
-// openNode returns a node on the bucket. It sends no request. observers may be nil.
+// openNode returns a node on the bucket. It sends no request. Only a server has observers.
 func (f *storeFlags) openNode(ctx context.Context, options node.Options, observers *s3store.Options) (*node.Node, error) {
 	options.Clock = cmp.Or(options.Clock, new(objstore.Clock))
-	options.Logs.GetStartTime = options.Clock.GetStartTime
+	options.Logs.GetStartTime, options.Logs.IsShortLived = options.Clock.GetStartTime, observers == nil
 	storeOptions := *cmp.Or(observers, new(s3store.Options))
 	storeOptions.URL, storeOptions.Endpoint, storeOptions.Clock = f.Store, f.S3Endpoint, options.Clock
 	store, err := s3store.Open(ctx, storeOptions)

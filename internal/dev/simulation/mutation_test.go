@@ -50,7 +50,7 @@ var mutations = []struct {
 	{"invariant 4 expiry is ignored", []patch{{"repository/repostate/record.go", "s.Slot < window.Expiry &&", ""}}},
 	{"invariant 4 checkpoint skips a verdict", []patch{{"repository/repolog/announcement.go", "max(window.Base, state.Slot) < target.Metadata.Slot &&", "false &&"},
 		// The committer then repeats an empty proposal without a store request, which would stop virtual time.
-		{"repository/repolog/propose.go", "if len(record.Decisions) == 0 {", "if len(record.Decisions) == 0 {\ntime.Sleep(time.Second)"}}},
+		{"repository/repolog/propose.go", "!planned.precedesSlowSlot {", "!planned.precedesSlowSlot {\ntime.Sleep(time.Second)"}}},
 	{"invariant 5 read joins a probe in flight", []patch{{"repository/repolog/freshness.go",
 		"round = r.joinNextRound()", "round = r.joinAnyRound()"}}},
 	{"invariant 5 zero old value matches any", []patch{{"repository/repostate/push.go",

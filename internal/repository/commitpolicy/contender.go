@@ -86,6 +86,8 @@ func (s *step) suspectsContention() bool {
 	switch {
 	case s.Backlog.UploadingCount+s.Backlog.StoredCount > 1:
 		return true
+	case (s.Log.Slot+1)%WindowLength == 0 && s.Now.Sub(s.Log.WrittenAt) < s.tuning.MaxTimeoutExtension:
+		return true // A slower instance loses every race, even to slots that are far apart. Its doubled window is in the listed range.
 	case s.Log.IsOwn:
 		return s.isWithin(s.tuning.BackToBackAge, s.Log.WrittenAt)
 	default:

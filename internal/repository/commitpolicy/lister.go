@@ -106,6 +106,9 @@ func (l *lister) getInterval(s *step) time.Duration {
 
 // permitsWrite keeps slots from running ahead of the listings, where they would close the windows of unlisted uploads.
 func (l *lister) permitsWrite(s *step, lastWriteAt time.Time) bool {
+	if !s.Log.IsOwn && !s.Log.Mark.IsCombining && s.Log.Slot+1 >= l.listedSlot+s.tuning.MaxUnlistedSlotCount {
+		return true // A writer that does not list closes those windows anyway.
+	}
 	isLagging := s.Log.Mark.IsTakeover || l.getDuration(s) > s.Latency.toTimeoutWithoutListings(s.tuning.RankingTimeout)
 	needsListing := s.getSlotInterval() > 0 && (s.Queue.ReadyCount < s.tuning.MinPacedUploadCount || s.Log.Mark.IsTakeover) ||
 		isLagging && s.Queue.ReadyCount == 0

@@ -31,8 +31,9 @@ var errExpired = errors.New("announcement expired")
 
 // announcement is an upload of this Log that waits for its verdict.
 type announcement struct {
-	key      string
-	proposal repostate.Proposal
+	key          string
+	proposal     repostate.Proposal
+	manifestSize int
 	// storedAt is zero until the upload is stored. Only then may this Log propose it.
 	storedAt time.Time
 	// body is the content of key, and interruptionCount the Client's count before it was stored.
@@ -49,7 +50,8 @@ type announcement struct {
 func (c *committer) announceOperation(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader, window uint64) (*announcement, error) {
 	applied := c.reader.getState()
 	operation.Anchor = new(repostate.NewAnchor(applied.Slot, applied.Stamp))
-	body := newUploadBody(storedPack, c.client.encodeManifest(&operation))
+	manifest := c.client.encodeManifest(&operation)
+	body := newUploadBody(storedPack, manifest)
 	hash, err := hashContent(body)
 	if err != nil {
 		return nil, err
@@ -69,7 +71,7 @@ func (c *committer) announceOperation(ctx context.Context, operation repostate.O
 	if _, err := c.reader.getRecentHead(ctx); err != nil {
 		return nil, err
 	}
-	announced := c.registerAnnouncement(keys.Upload{Hash: hash, HasPack: storedPack != nil}, &operation, window)
+	announced := c.registerAnnouncement(keys.Upload{Hash: hash, HasPack: storedPack != nil}, &operation, len(manifest), window)
 	if current, _ := c.reader.watchPosition(); !current.isPaced() {
 		c.startLookAhead(current)
 	}
@@ -102,8 +104,13 @@ func (c *committer) startLookAhead(current position) {
 
 // registerAnnouncement opens the window of upload at the head. From here on the Log reads
 // every slot that may hold the verdict, and skips none of them by a checkpoint.
-func (c *committer) registerAnnouncement(upload keys.Upload, operation *repostate.Operation, window uint64) (announced *announcement) {
-	inlineManifest := c.client.encodeInlineManifest(operation, upload.HasPack)
+func (c *committer) registerAnnouncement(upload keys.Upload, operation *repostate.Operation, manifestSize int, window uint64) (announced *announcement) {
+	var inlineManifest []byte
+	if manifestSize <= keys.MaxKeyLength {
+		inlineManifest = c.client.encodeInlineManifest(operation, upload.HasPack)
+	}
+	// Slots pass while a large manifest is stored and read.
+	window = min(window*uint64(1+manifestSize/minSlowSlotSize), maxWindow)
 	c.reader.withPosition(func(current position) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -111,6 +118,7 @@ func (c *committer) registerAnnouncement(upload keys.Upload, operation *repostat
 		upload.Shard = chooseShard(current, upload, operation)
 		key := upload.GetKeyWithManifest(c.reader.name, inlineManifest)
 		announced = &announcement{key: key, proposal: newListedUpload(key, upload).newProposal(operation), done: make(chan struct{})}
+		announced.manifestSize = manifestSize
 		c.announcements[announced.proposal.UploadWindow.ID] = announced
 	})
 	return announced
@@ -224,11 +232,11 @@ func (c *committer) describeBacklog() (backlog commitpolicy.Backlog) {
 }
 
 // listBacklog returns the stored announcements that have no verdict, oldest first.
-func (c *committer) listBacklog() (proposals []repostate.Proposal) {
+func (c *committer) listBacklog() (proposals []sizedProposal) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, announced := range c.listStoredLocked() {
-		proposals = append(proposals, announced.proposal)
+		proposals = append(proposals, sizedProposal{announced.proposal, announced.manifestSize})
 	}
 	return proposals
 }

@@ -30,6 +30,8 @@ type Options struct {
 	// per contended push. Turn it on if keys are less protected than objects, as
 	// in access logs, or if the store limits their length. See journal/manifest-in-key.md.
 	ManifestInBodyOnly bool
+	// IsShortLived is for a process that may exit with its last verdict. Its slots do not ask others to wait for it.
+	IsShortLived bool
 	// MaxInlineRefCount is the most refs that a checkpoint holds itself. Zero selects defaultMaxInlineRefCount.
 	MaxInlineRefCount int
 	Logger            *slog.Logger

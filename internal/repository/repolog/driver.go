@@ -25,6 +25,10 @@ type driver struct {
 	policy commitpolicy.Policy
 	// failure is the first error of an action of policy.
 	failure error
+	// extendingSlot is the last slot that was proposed with batch.precedesSlowSlot.
+	extendingSlot uint64
+	// lostSlowSlotDuration is how long the last slow slot took if it lost its race, and otherwise 0.
+	lostSlowSlotDuration time.Duration
 }
 
 // runPolicy runs a new policy until it stops or one of its actions fails.
@@ -64,19 +68,18 @@ func (d *driver) newObservation(current position) *commitpolicy.Observation {
 }
 
 func (d *driver) startAction(ctx context.Context, action *commitpolicy.Action, state *repostate.State) {
-	var proposals []repostate.Proposal
+	var planned batch
 	if action.Kind == commitpolicy.Write {
-		proposals = slices.Concat(d.listBacklog(), d.queue.ready)
-		proposals = proposals[:min(len(proposals), cmp.Or(action.MaxCount, len(proposals)))]
+		planned = d.planBatch(action, state)
 	}
-	policy := d.policy
+	policy, startedAt := d.policy, time.Now()
 	// Others wait for writes and reads of slots, so those do not end with ctx.
 	d.client.startTask(func(clientContext context.Context) {
 		var result commitpolicy.Result
 		var err error
 		switch action.Kind {
 		case commitpolicy.Write:
-			result.IsWon, err = d.proposeSlot(clientContext, state, proposals, action)
+			result.IsWon, err = d.proposeSlot(clientContext, state, planned)
 		case commitpolicy.Probe:
 			err = d.probeSlot(clientContext, action.Slot)
 		case commitpolicy.Rank:
@@ -87,6 +90,7 @@ func (d *driver) startAction(ctx context.Context, action *commitpolicy.Action, s
 			err = d.reader.readNewerSlots(ctx)
 		}
 		d.events.post(func() {
+			d.handleBatchResult(planned, result.IsWon, time.Since(startedAt))
 			if policy == d.policy {
 				result.EndedAt, d.failure = time.Now(), cmp.Or(d.failure, err)
 				policy.HandleResult(action, result)

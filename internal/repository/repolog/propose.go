@@ -15,28 +15,28 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// proposeSlot is the commit step of every strategy. It decides proposals on
+// proposeSlot is the commit step of every strategy. It decides planned on
 // state and tries to create the next slot with the verdicts.
 //
 // Only a success proves what the slot holds. After any other reply the slot
 // may be another writer's, this attempt's, or still empty, so the caller reads
 // the log, and verdicts come only from there. A crash at any point leaves the
 // slot whole or absent.
-func (c *committer) proposeSlot(ctx context.Context, state *repostate.State, proposals []repostate.Proposal, action *commitpolicy.Action) (isWon bool, err error) {
+func (c *committer) proposeSlot(ctx context.Context, state *repostate.State, planned batch) (isWon bool, err error) {
 	var record *repostate.Record
-	if err := c.reader.ReadRefs(ctx, state, func(refs repostate.RefView) { record = refs.Decide(proposals, c.newStamp(action.Mark)) }); err != nil {
+	if err := c.reader.ReadRefs(ctx, state, func(refs repostate.RefView) { record = refs.Decide(planned.listProposals(), c.newStamp(planned.mark)) }); err != nil {
 		return false, err
 	}
-	if len(record.Decisions) == 0 {
+	if len(record.Decisions) == 0 && !planned.precedesSlowSlot {
 		return false, nil
 	}
-	record.IntervalMilliseconds = toMilliseconds(action.Mark.SlotInterval)
+	record.IntervalMilliseconds = toMilliseconds(planned.mark.SlotInterval)
 	c.proposedSlot.Store(record.Slot)
 	encoded := record.Encode()
 	c.reader.tail.publishProposal(record, encoded)
 	var duplicate errgroup.Group
 	var isDuplicateWon bool
-	if action.IsDuplicated {
+	if planned.isDuplicated {
 		duplicate.Go(func() (err error) {
 			isDuplicateWon, err = c.createSlot(ctx, state, record, encoded)
 			return err

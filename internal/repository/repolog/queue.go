@@ -25,7 +25,11 @@ type uploadQueue struct {
 	unread []listedUpload
 	// reading holds the uploads whose manifest read is in flight.
 	reading []repostate.UploadWindow
-	ready   []repostate.Proposal
+	// deferred holds the uploads whose first read has found a large manifest, until the limit admits it.
+	deferred []listedUpload
+	// readingByteCount is the size of the large manifests in reading.
+	readingByteCount int
+	ready            []sizedProposal
 	// readDuration is how long the last manifest read took.
 	readDuration time.Duration
 }
@@ -40,8 +44,9 @@ func (q *uploadQueue) advanceTo(state *repostate.State) {
 		return
 	}
 	q.state = state
-	q.unread = slices.DeleteFunc(q.unread, func(candidate listedUpload) bool { return !state.NeedsDecision(candidate.window) })
-	q.ready = slices.DeleteFunc(q.ready, func(proposal repostate.Proposal) bool { return !state.NeedsDecision(proposal.UploadWindow) })
+	isClosed := func(candidate listedUpload) bool { return !state.NeedsDecision(candidate.window) }
+	q.unread, q.deferred = slices.DeleteFunc(q.unread, isClosed), slices.DeleteFunc(q.deferred, isClosed)
+	q.ready = slices.DeleteFunc(q.ready, func(proposal sizedProposal) bool { return !state.NeedsDecision(proposal.UploadWindow) })
 	maps.DeleteFunc(q.found, func(_ repostate.UploadID, expiry uint64) bool { return expiry <= state.Slot })
 }
 
@@ -54,8 +59,9 @@ func (q *uploadQueue) addUploads(candidates []listedUpload) (count int) {
 		count++
 		q.found[candidate.window.ID] = candidate.window.Expiry
 		if proposal, isAdopted := q.adoptFromKey(candidate); isAdopted {
-			q.ready = append(q.ready, proposal)
+			q.ready = append(q.ready, sizedProposal{Proposal: proposal})
 		} else {
+			candidate.maxManifestSize = maxSmallManifestSize
 			q.unread = append(q.unread, candidate)
 		}
 	}
@@ -65,27 +71,52 @@ func (q *uploadQueue) addUploads(candidates []listedUpload) (count int) {
 
 // beginReads returns the oldest unread uploads that the limit admits. The caller calls endRead for each.
 func (q *uploadQueue) beginReads() []listedUpload {
-	begun := q.unread[:min(len(q.unread), maxConcurrentManifestReads-len(q.reading))]
+	begun := slices.Clip(q.unread[:min(len(q.unread), max(0, maxConcurrentManifestReads-len(q.reading)))])
 	q.unread = q.unread[len(begun):]
+	for ; q.canReadDeferred(); q.deferred = q.deferred[1:] {
+		begun, q.readingByteCount = append(begun, q.deferred[0]), q.readingByteCount+q.deferred[0].maxManifestSize
+	}
 	for _, candidate := range begun {
 		q.reading = append(q.reading, candidate.window)
 	}
 	return begun
 }
 
+// canReadDeferred reports whether the limit admits the first of deferred.
+func (q *uploadQueue) canReadDeferred() bool {
+	if len(q.deferred) == 0 {
+		return false
+	}
+	heldByteCount := q.readingByteCount
+	for _, proposal := range q.ready {
+		heldByteCount += proposal.manifestSize
+	}
+	return fitsLargeManifestLimit(heldByteCount, q.deferred[0].maxManifestSize)
+}
+
 // endRead lets a later listing add candidate again if err may be temporary.
 func (q *uploadQueue) endRead(candidate listedUpload, proposal repostate.Proposal, duration time.Duration, err error) {
 	q.readDuration = duration
 	q.reading = slices.DeleteFunc(q.reading, func(window repostate.UploadWindow) bool { return window == candidate.window })
-	if err == nil && q.state.NeedsDecision(candidate.window) {
-		q.ready = append(q.ready, proposal)
-	} else if err != nil && !isUnreadable(err) && !errors.Is(err, errForeignHistory) {
+	manifestSize := 0
+	if candidate.maxManifestSize > maxSmallManifestSize {
+		manifestSize = candidate.maxManifestSize
+	}
+	q.readingByteCount -= manifestSize
+	switch large, isLarge := errors.AsType[*largeManifestError](err); {
+	case !q.state.NeedsDecision(candidate.window):
+	case err == nil:
+		q.ready = append(q.ready, sizedProposal{proposal, manifestSize})
+	case isLarge:
+		candidate.maxManifestSize = large.size
+		q.deferred = append(q.deferred, candidate)
+	case !isUnreadable(err) && !errors.Is(err, errForeignHistory):
 		delete(q.found, candidate.window.ID)
 	}
 }
 
 func (q *uploadQueue) describe() commitpolicy.Queue {
-	description := commitpolicy.Queue{FoundCount: len(q.found), ReadDuration: q.readDuration, CanRead: len(q.unread) > 0 && len(q.reading) < maxConcurrentManifestReads}
+	description := commitpolicy.Queue{FoundCount: len(q.found), ReadDuration: q.readDuration, CanRead: len(q.unread) > 0 && len(q.reading) < maxConcurrentManifestReads || q.canReadDeferred()}
 	for _, proposal := range q.ready {
 		if proposal.UploadWindow.Base <= q.state.Slot {
 			description.ReadyCount++

@@ -84,6 +84,11 @@ func (u listedUpload) decodeInlineOperation() (*repostate.Operation, error) {
 	return operation, nil
 }
 
+// largeManifestError reports a manifest that exceeds listedUpload.maxManifestSize.
+type largeManifestError struct{ size int }
+
+func (e *largeManifestError) Error() string { return fmt.Sprintf("the manifest has %d bytes", e.size) }
+
 // readOperation reads the manifest of another instance's upload.
 func (c *Client) readOperation(ctx context.Context, listed listedUpload) (*repostate.Operation, error) {
 	ctx, leaveQueue, err := c.manifestReads.Enter(ctx, listed.key, suffixReadSize)
@@ -93,6 +98,9 @@ func (c *Client) readOperation(ctx context.Context, listed listedUpload) (*repos
 	defer leaveQueue()
 	suffix, err := c.unmeteredStore.Get(ctx, listed.key, objstore.Range{Offset: -suffixReadSize})
 	if length := getTrailerLength(suffix); err == nil && length > len(suffix) {
+		if listed.maxManifestSize > 0 && length > listed.maxManifestSize {
+			return nil, &largeManifestError{length}
+		}
 		suffix, err = c.unmeteredStore.Get(ctx, listed.key, objstore.Range{Offset: -int64(length)})
 	}
 	if err != nil {

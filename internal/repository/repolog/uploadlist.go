@@ -24,6 +24,8 @@ type listedUpload struct {
 	hasPack  bool
 	window   repostate.UploadWindow
 	storedAt time.Time
+	// maxManifestSize, unless 0, limits a read of the manifest.
+	maxManifestSize int
 }
 
 func newListedUpload(key string, upload keys.Upload) listedUpload {

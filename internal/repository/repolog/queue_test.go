@@ -1,0 +1,30 @@
+package repolog
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+func TestQueueHoldsOneManifestAboveTheLimitAtATime(t *testing.T) {
+	queue := newUploadQueue(openLog(t, objstore.NewMemory(), Options{}).Reader)
+	for expiry := range uint64(3) {
+		queue.addUploads([]listedUpload{{window: repostate.UploadWindow{ID: repostate.UploadID{byte(expiry)}, Expiry: expiry + 1}}})
+	}
+	for _, candidate := range queue.beginReads() {
+		require.Equal(t, maxSmallManifestSize, candidate.maxManifestSize)
+		queue.endRead(candidate, repostate.Proposal{}, 0, &largeManifestError{2 * maxLargeManifestBytes})
+	}
+	for slot := range uint64(3) {
+		require.True(t, queue.describe().CanRead)
+		begun := queue.beginReads()
+		require.Len(t, begun, 1)
+		queue.endRead(begun[0], repostate.Proposal{UploadWindow: begun[0].window}, 0, nil)
+		assert.Empty(t, queue.beginReads())
+		queue.advanceTo(&repostate.State{Metadata: repostate.Metadata{Slot: slot + 1}})
+	}
+}
