@@ -12,8 +12,9 @@ import (
 
 // storeFlags is embedded by the commands that use the bucket.
 type storeFlags struct {
-	Store      string `required:"" placeholder:"s3://BUCKET/PREFIX" help:"Bucket and key prefix that hold all state."`
-	S3Endpoint string `name:"s3-endpoint" placeholder:"URL" help:"Endpoint of an S3-compatible store. The default is AWS."`
+	Store         string `required:"" placeholder:"s3://BUCKET/PREFIX" help:"Bucket and key prefix that hold all state."`
+	S3Endpoint    string `name:"s3-endpoint" placeholder:"URL" help:"Endpoint of an S3-compatible store. The default is AWS."`
+	ManifestInKey bool   `default:"true" negatable:"" help:"Repeat a push's manifest, with its ref names and actor, in the key of its upload. That saves a contended push one round trip."`
 	// isReadOnly makes openNode refuse every write, also the checkpoints that a reader of a log would store or delete.
 	isReadOnly bool
 }
@@ -22,6 +23,7 @@ type storeFlags struct {
 func (f *storeFlags) openNode(ctx context.Context, options node.Options, observers *s3store.Options) (*node.Node, error) {
 	options.Clock = cmp.Or(options.Clock, new(objstore.Clock))
 	options.Logs.GetStartTime, options.Logs.IsShortLived = options.Clock.GetStartTime, observers == nil
+	options.Logs.ManifestInBodyOnly = !f.ManifestInKey
 	storeOptions := *cmp.Or(observers, new(s3store.Options))
 	storeOptions.URL, storeOptions.Endpoint, storeOptions.Clock = f.Store, f.S3Endpoint, options.Clock
 	store, err := s3store.Open(ctx, storeOptions)

@@ -25,7 +25,6 @@ import (
 type serveCommand struct {
 	storeFlags
 	CommitStrategy repolog.Strategy `default:"cooperative" enum:"cooperative,group,backoff" help:"How contending pushes share slots: cooperative, or for comparison group or backoff."`
-	ManifestInKey  bool             `default:"true" negatable:"" help:"Repeat a push's manifest, with its ref names and actor, in the key of its upload. That saves a contended push one round trip."`
 
 	httpFlags        `group:"HTTP"`
 	accessFlags      `group:"Access"`

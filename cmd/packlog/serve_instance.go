@@ -70,7 +70,7 @@ func (c *serveCommand) buildNodeOptions(running *instance, memory memoryPlan) no
 		AdvertisementCacheSize: int64(c.AdvertisementCacheSize),
 		Objects:                odb.CacheOptions{MemoryBytes: int64(c.MemoryCacheSize), DiskBytes: int64(c.DiskCacheSize), Directory: c.CacheDirectory, SpoolDirectory: c.SpoolDirectory},
 		Logs: repolog.Options{
-			Strategy: c.CommitStrategy, ManifestInBodyOnly: !c.ManifestInKey, OnRaceLost: running.metrics.ObserveRaceLost,
+			Strategy: c.CommitStrategy, OnRaceLost: running.metrics.ObserveRaceLost,
 			OnSlotWon: func(_ reponame.Name, record *repostate.Record, _ *repostate.State) {
 				running.metrics.ObserveSlotWon(record)
 			},

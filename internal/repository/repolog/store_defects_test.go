@@ -34,6 +34,19 @@ func TestPushSurvivesAStoreThatOverwritesItsSlot(t *testing.T) {
 	knownbug.ExpectFailure(t, violation, "refs/heads/2 is not in the log")
 }
 
+// By default, MinIO and versitygw acknowledge a write before it is synced.
+func TestPushSurvivesAStoreThatLosesItsSlot(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		memory, _ := newHistory(t, 2)
+		require.NoError(t, memory.Delete(t.Context(), keys.GetSlotKey(testRepository, 2)))
+		if refCount := syncLog(t, openLog(t, memory, Options{})).Refs.Len(); refCount != 2 {
+			violation = fmt.Errorf("the log has %d of 2 acknowledged refs", refCount)
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "has 1 of 2 acknowledged refs")
+}
+
 // MinIO locks a key from the header of a conditional PUT until its idle timeout.
 func TestPushIsNotDelayedByAPartialSlotWrite(t *testing.T) {
 	const lockDuration, maxDuration = 30 * time.Second, 10 * time.Second

@@ -99,6 +99,8 @@ func (w *tailWriter) handleRecord(record *repostate.Record) {
 	defer w.mutex.Unlock()
 	if record == w.proposal {
 		w.reader.frames.addFrame(record.Slot, w.proposalFrame)
+	}
+	if w.proposal != nil && record.Slot >= w.proposal.Slot {
 		w.proposal, w.proposalFrame = nil, nil
 	}
 }

@@ -1,0 +1,34 @@
+package repolog
+
+const (
+	// bytesPerEntry covers an element of a list or a map, without its strings.
+	bytesPerEntry = 80
+	// bytesPerRetainedPack includes its key and its summary.
+	bytesPerRetainedPack = 900
+)
+
+// EstimateAuxiliarySize returns the bytes that the Reader retains besides refs, live packs, Git LFS objects and recent pushes.
+func (r *Reader) EstimateAuxiliarySize() int64 {
+	r.mutex.Lock()
+	state, anchorCount := r.position.state, len(r.anchors)
+	r.mutex.Unlock()
+	receipts := state.Receipts
+	size := r.frames.getByteCount() + len(state.Retained)*bytesPerRetainedPack +
+		(anchorCount+len(receipts.Pushes)+len(receipts.Others)+len(receipts.Rejections))*bytesPerEntry
+	for _, tombstone := range state.Tombstones {
+		size += bytesPerEntry + len(tombstone.Name) + len(tombstone.RequestIDs)
+	}
+	for _, pin := range state.Pins {
+		size += bytesPerEntry + len(pin.Holder)
+	}
+	for _, pattern := range state.Protected {
+		size += bytesPerEntry + len(pattern)
+	}
+	return int64(size)
+}
+
+func (c *frameCache) getByteCount() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.byteCount
+}
