@@ -1,0 +1,14 @@
+# A restore made a collected deletion committable again
+
+**Found by** the operator tester (a model). The manifest of a killed `repo delete` stayed in the backup directory after collection. The
+restored fleet committed it over later pushes.
+
+**Cause.** The 5-minute limit on orphans uses the modification time, which a restore renews.
+
+**Fix.** Combiners skip [uploads from before their process](bug-restore-commits-missing-repack.md).
+
+**Test.** `TestCombinerSkipsUploadsFromBeforeItsProcess`.
+
+**Wrong guesses and alternatives.** An anchor does not help: the orphan's slot is in the backup.
+
+**Cost.** None.
