@@ -8,7 +8,7 @@ import (
 )
 
 func TestLongStorePrefixRequiresManifestsInBodies(t *testing.T) {
-	command := serveCommand{ManifestInKey: true}
+	command := serveCommand{storeFlags: storeFlags{ManifestInKey: true}}
 	command.Store = "s3://bucket/" + strings.Repeat("a", maxStorePrefixLength-1)
 	assert.NoError(t, command.checkStorePrefix())
 	command.Store += "a"
