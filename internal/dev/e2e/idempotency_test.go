@@ -62,3 +62,39 @@ func TestGitSendsOneKeyWithManyPushes(t *testing.T) {
 	workspace.RunGit("config", "http.extraHeader", "Idempotency-Key: other")
 	workspace.RunGit("push", remote, "main")
 }
+
+func TestCopyOfAnAppliedCommitIsNotInvalid(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	client := newAPIClient(t, cluster)
+	for _, fields := range []string{`"changes": [{"path": "name", "delete": true}]`, `"parents": ["base"]`} {
+		name, workspace := pushNewRepository(t, cluster)
+		workspace.RunGit("push", cluster.GetRemote(name), "main:base")
+		sendCopy := func(key string) int {
+			return client.sendRequest("POST /"+name+"/commits", `{"ref": "work", "old": "", "message": "Change", `+fields+`}`, "Idempotency-Key", key).status
+		}
+		require.Equal(t, http.StatusCreated, sendCopy("first"))
+		workspace.RunGit("rm", "name")
+		workspace.CommitFile("other", "content")
+		workspace.RunGit("push", cluster.GetRemote(name), "main", ":work", ":base")
+		assert.Equal(t, http.StatusGatewayTimeout, sendCopy("first"), fields)
+		assert.Contains(t, []int{http.StatusBadRequest, http.StatusNotFound}, sendCopy("second"), fields)
+	}
+}
+
+func TestCopyOfAnAppliedThinPushIsNotRejectedWithoutItsBase(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	name, workspace, content := NewRepositoryName(), InitRepository(t), generateRandomBytes(10<<10)
+	workspace.CommitFile("file", content)
+	workspace.RunGit("push", cluster.GetRemote(name), "main")
+	body := formatCreateCommand("refs/heads/topic", workspace.CommitFile("file", content+"suffix")) +
+		workspace.TryRun("HEAD\n^HEAD~\n", "git", "pack-objects", "--revs", "--thin", "--stdout").Stdout
+	sendCopy := func(key string) string {
+		return sendHTTPRequest(t, "POST", cluster.GetInstanceRemote(0, name)+"/git-receive-pack", "", body, "Content-Type", pushRequestType, "Idempotency-Key", key).body
+	}
+	require.Contains(t, sendCopy("first"), "ok refs/heads/topic")
+	require.Equal(t, http.StatusOK, sendHTTPRequest(t, "DELETE", cluster.InstanceURLs[0]+"/api/v1/repositories/"+name, cluster.Token, "").status)
+	assert.Contains(t, sendCopy("first"), "the outcome of this push is unknown")
+	assert.Contains(t, sendCopy("second"), "ng refs/heads/topic")
+}

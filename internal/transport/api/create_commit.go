@@ -65,15 +65,11 @@ func createCommit(c *call) error {
 	}
 	state, err := c.loadGuardedState(&update, body.Old)
 	if err != nil {
-		result, err := c.getAdmin().ConfirmRejection(c.ctx, c.grant.Subject, c.repo.Name, []repostate.RefUpdate{update}, err)
-		if err != nil {
-			return err
-		}
-		return c.writeReplayedCommit(result)
+		return c.refuseCommit(update, err)
 	}
 	built, err := c.buildCommit(state, &body, files, update.Old)
 	if err != nil {
-		return err
+		return c.refuseCommit(update, err)
 	}
 	update.New = built.ID
 	encodedPack := pack.NewRequestSpool(c.ctx, c.SpoolDirectory)
@@ -89,6 +85,26 @@ func createCommit(c *call) error {
 		return c.writeReplayedCommit(result)
 	}
 	return c.writeResult(http.StatusCreated, commitResult{Commit: commit, Ref: update.Name, Slot: result.Slot}, err)
+}
+
+// refuseCommit returns commitErr, unless an earlier copy of the request has a verdict.
+// The parents and paths on which that copy relied may be gone.
+func (c *call) refuseCommit(update repostate.RefUpdate, commitErr error) error {
+	if status, _ := describeError(commitErr); status >= http.StatusInternalServerError {
+		return commitErr
+	}
+	refusal := commitErr
+	if _, isRejection := errors.AsType[*repoadmin.RejectionError](commitErr); !isRejection {
+		refusal = repoadmin.CheckVerdict(c.repo.Name, repostate.Verdict{Code: repostate.Invalid})
+	}
+	result, err := c.getAdmin().ConfirmRejection(c.ctx, c.grant.Subject, c.repo.Name, []repostate.RefUpdate{update}, refusal)
+	if rejection, found := errors.AsType[*repoadmin.RejectionError](err); found && rejection.Verdict.Code == repostate.Invalid {
+		return commitErr // The log records no such verdict.
+	}
+	if err != nil {
+		return err
+	}
+	return c.writeReplayedCommit(result)
 }
 
 // writeReplayedCommit sends the commit of an earlier copy, whose time, and so whose ID, is its own.
