@@ -143,12 +143,12 @@ func (o *Operation) CheckRecord(record *Record) Verdict {
 
 // findRefChangedBy returns the name of a ref of p that other changes, or "".
 func (p *Push) findRefChangedBy(other *Push) string {
-	isChanged := make(map[string]bool, len(other.Updates))
-	for _, update := range other.Updates {
-		isChanged[update.Name] = update.Old != update.New
-	}
+	isOwn := make(map[string]bool, len(p.Updates))
 	for _, update := range p.Updates {
-		if isChanged[update.Name] {
+		isOwn[update.Name] = true
+	}
+	for _, update := range other.Updates {
+		if update.Old != update.New && isOwn[update.Name] {
 			return update.Name
 		}
 	}

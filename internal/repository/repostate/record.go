@@ -59,6 +59,7 @@ func (s *State) Apply(record *Record) *State {
 		next.applyDecision(decision)
 	}
 	next.decided = s.decided.add(record.Slot, record.Decisions)
+	next.recent = s.recent.addRecord(record)
 	if record.IsVersion1 {
 		next.upgradeFromVersion1()
 	}
@@ -118,7 +119,7 @@ func (s *State) CountContradictions(record *Record) int {
 		wasAccepted[decision.ID] = decision.Verdict.IsAccepted()
 	}
 	count := len(record.Decisions)
-	for _, decision := range s.DecideAgain(proposals, record.Stamp).Decisions {
+	for _, decision := range s.decideProposals(proposals, record.Stamp, false).Decisions {
 		if decision.Verdict.IsAccepted() == wasAccepted[decision.ID] {
 			count--
 		}
@@ -143,6 +144,12 @@ func (s *State) Decide(proposals []Proposal, stamp Stamp) *Record {
 
 // DecideAgain is Decide for a slot that was written before. Each operation gets the rules of its own version.
 func (s *State) DecideAgain(proposals []Proposal, stamp Stamp) *Record {
+	return s.decideProposals(proposals, stamp, true)
+}
+
+// decideProposals with resolvesUnverified moves the observed slot of an Unverified operation to the
+// record's, if its preconditions are known to hold. The stored operation then gets its verdict from the rules alone.
+func (s *State) decideProposals(proposals []Proposal, stamp Stamp, resolvesUnverified bool) *Record {
 	record := &Record{Slot: s.Slot + 1, Stamp: stamp}
 	scratch := s.beginSlot(record.Slot, stamp)
 	isIncluded := make(map[UploadID]bool, len(proposals))
@@ -154,6 +161,11 @@ func (s *State) DecideAgain(proposals []Proposal, stamp Stamp) *Record {
 		isIncluded[window.ID] = true
 		decision := Decision{ID: window.ID, Expiry: window.Expiry, Operation: proposal.Operation}
 		decision.Verdict = scratch.EvaluateOperation(proposal.Operation)
+		if resolvesUnverified && decision.Verdict.Code == Unverified && s.provesPreconditions(proposal.Operation) && proposal.Operation.CheckRecord(record).IsAccepted() {
+			decision.Operation = new(*proposal.Operation)
+			decision.Operation.SetObservedSlot(record.Slot)
+			decision.Verdict = scratch.EvaluateOperation(decision.Operation)
+		}
 		if slot := scratch.FindRequest(proposal.Operation); slot != 0 {
 			decision.Verdict = Verdict{Code: Duplicate, ChangedSlot: slot, Message: "a copy of the request has a verdict"}
 		}

@@ -44,6 +44,7 @@ type State struct {
 	// LargeObjects holds the Git LFS objects by their hexadecimal SHA-256.
 	LargeObjects Map[LargeObject]
 	decided      decidedSet
+	recent       recentChanges
 }
 
 // GetHeadID returns the value of the default branch, or the zero ID if it does not exist.

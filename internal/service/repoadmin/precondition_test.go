@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/maintenance"
@@ -160,24 +159,6 @@ func TestPausedRequestIsAppliedAfterUnrelatedChanges(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestNewBranchIsAcceptedByItsFirstAttemptWithoutAMassDeletion(t *testing.T) {
-	runWithSource(t, func(t *testing.T, store objstore.Store, other instance) {
-		const massDeletionCount = 5
-		packUploadCount := 0
-		deletingStore := objstore.Intercept(store, func(ctx context.Context, call objstore.Request, send objstore.Sender) (objstore.Response, error) {
-			if upload, _ := keys.ParseUploadKey(call.Key); upload.HasPack && call.Kind == objstore.KindPut {
-				packUploadCount++
-				if packUploadCount <= massDeletionCount {
-					assert.NoError(t, overflowTombstones(ctx, other))
-				}
-			}
-			return send(ctx)
-		})
-		sendRequests(t, startInstance(t, deletingStore), newPushRequest("topic", noCommit, secondCommit))
-		require.Equal(t, massDeletionCount+1, packUploadCount)
-	})
 }
 
 // The second instance does not sync before its upload, so it first submits with a slot from before the two changes.

@@ -1,0 +1,107 @@
+package repostate
+
+import (
+	"hash/maphash"
+	"slices"
+)
+
+// The bounds of recentChanges. The size covers the deletions of the largest push.
+const (
+	maxChangedSlotCount  = 1024
+	maxRecentChangesSize = 4 << 20
+)
+
+// recentChanges holds what the last slots changed and a checkpoint forgets: the deleted refs and the settings. With it, the
+// writer of a slot resolves an Unverified verdict itself. An author that does so can lose to a new change in every attempt.
+// It exists only in memory, and is immutable.
+type recentChanges struct {
+	// slots holds those from horizon+1 through lastSlot that have such a change, oldest first.
+	slots             []*slotChanges
+	horizon, lastSlot uint64
+	size              int
+}
+
+type slotChanges struct {
+	// settings has only the decisions that changed settings or started a rename.
+	settings Record
+	// deletedNameHashes is sorted.
+	deletedNameHashes []uint64
+	size              int
+}
+
+var refNameSeed = maphash.MakeSeed()
+
+func hashRefName(name string) uint64 { return maphash.String(refNameSeed, name) }
+
+func listSlotChanges(record *Record) *slotChanges {
+	const bytesPerHash, bytesPerOperation = 8, 512
+	changes := &slotChanges{settings: Record{Slot: record.Slot}}
+	for _, decision := range record.Decisions {
+		operation := decision.Operation
+		if !decision.Verdict.IsAccepted() {
+			continue
+		}
+		if configure := operation.GetConfigure(); configure != nil || operation.Freeze != nil {
+			changes.settings.Decisions = append(changes.settings.Decisions, Decision{Operation: &Operation{Configure: configure, Freeze: operation.Freeze}})
+			changes.size += bytesPerOperation + configure.getPatternSize()
+		}
+		for index := 0; operation.Push != nil && index < len(operation.Push.Updates); index++ {
+			if update := &operation.Push.Updates[index]; update.New.IsZero() && !update.Old.IsZero() {
+				changes.deletedNameHashes = append(changes.deletedNameHashes, hashRefName(update.Name))
+				changes.size += bytesPerHash
+			}
+		}
+	}
+	slices.Sort(changes.deletedNameHashes)
+	return changes
+}
+
+func (c *Configure) getPatternSize() (size int) {
+	if c != nil {
+		for _, pattern := range slices.Concat(c.Protect, c.Unprotect) {
+			size += len(pattern)
+		}
+	}
+	return size
+}
+
+// alignTo returns r if it ends at slot. Otherwise a checkpoint has skipped slots, and it returns an empty range.
+func (r recentChanges) alignTo(slot uint64) recentChanges {
+	if r.lastSlot != slot {
+		return recentChanges{horizon: slot, lastSlot: slot}
+	}
+	return r
+}
+
+// addRecord returns the changes up to record.
+func (r recentChanges) addRecord(record *Record) recentChanges {
+	r = r.alignTo(record.Slot - 1)
+	r.lastSlot = record.Slot
+	if changes := listSlotChanges(record); changes.size > 0 {
+		r.size += changes.size
+		for len(r.slots) > 0 && (r.size > maxRecentChangesSize || len(r.slots) >= maxChangedSlotCount) {
+			r.horizon, r.size, r.slots = r.slots[0].settings.Slot, r.size-r.slots[0].size, r.slots[1:]
+		}
+		r.slots = append(slices.Clip(r.slots), changes)
+	}
+	return r
+}
+
+// provesPreconditions reports whether no slot after the observed slot of an Unverified operation, up to
+// that of s, conflicts with it. A ref that is absent can only have changed if it was deleted.
+func (s *State) provesPreconditions(operation *Operation) bool {
+	recent, observedSlot := s.recent.alignTo(s.Slot), operation.GetObservedSlot()
+	for _, changes := range slices.Backward(recent.slots) {
+		if changes.settings.Slot <= observedSlot {
+			break
+		}
+		mayBeDeleted := func(update RefUpdate) bool {
+			_, found := slices.BinarySearch(changes.deletedNameHashes, hashRefName(update.Name))
+			return found
+		}
+		if operation.Push != nil && slices.ContainsFunc(operation.Push.Updates, mayBeDeleted) || !operation.CheckRecord(&changes.settings).IsAccepted() {
+			return false
+		}
+	}
+	return observedSlot >= recent.horizon
+}
