@@ -44,7 +44,7 @@ func (r Result) GetStateAfterOperation() *repostate.State {
 // Fenced. storedPack holds the bytes of operation.Pack, and is nil if that is.
 // They are stored under uploads/, in one object with the manifest.
 func (l *Log) Submit(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader) (Result, error) {
-	return l.submitUntilUnfenced(func() (Result, error) { return l.submitOnce(ctx, operation, storedPack) })
+	return l.submitUntilUnfenced(ctx, func() (Result, error) { return l.submitOnce(ctx, operation, storedPack) })
 }
 
 // SubmitDurable is Submit, but stores the pack under packs/, where it may stay for good.
@@ -56,7 +56,7 @@ func (l *Log) SubmitDurable(ctx context.Context, operation repostate.Operation, 
 	if err != nil {
 		return Result{}, err
 	}
-	return l.submitUntilUnfenced(func() (Result, error) {
+	return l.submitUntilUnfenced(ctx, func() (Result, error) {
 		base, err := l.getRecentHead(ctx)
 		if err != nil {
 			return Result{}, err
@@ -70,9 +70,14 @@ func (l *Log) SubmitDurable(ctx context.Context, operation repostate.Operation, 
 }
 
 // submitUntilUnfenced repeats submit, which stores the pack under a new key, while collection fences it.
-func (l *Log) submitUntilUnfenced(submit func() (Result, error)) (Result, error) {
-	for {
+func (l *Log) submitUntilUnfenced(ctx context.Context, submit func() (Result, error)) (Result, error) {
+	for fencedCount := 0; ; fencedCount++ {
+		stopMarker := func() {}
+		if fencedCount >= unmarkedUploadCount {
+			stopMarker = l.startUploadMarker(ctx)
+		}
 		result, err := submit()
+		stopMarker()
 		if err == nil && result.Verdict.Code == repostate.Fenced {
 			continue
 		}
