@@ -1,11 +1,21 @@
 package e2e
 
 import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"regexp"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 )
 
 var tracedRequestLine = regexp.MustCompile(`Send header: (GET|POST) `)
@@ -47,4 +57,60 @@ func TestPushThroughHAProxyUsesANewConnection(t *testing.T) {
 	t.Parallel()
 	cluster, haproxy := startClusterWithHAProxy(t)
 	assertPushesUseNewConnections(t, InitRepository(t), FormatRemote(haproxy.URL, cluster.Token, "acme/app"))
+}
+
+// pushWithLostResponse pushes main through a proxy that keeps its client's connection open,
+// and that runs beforeClose and closes the connection in place of the first response to a POST.
+func pushWithLostResponse(t *testing.T, cluster *Cluster, workspace *Workspace, name string, beforeClose func()) Result {
+	upstream, err := url.Parse(cluster.InstanceURLs[0])
+	require.NoError(t, err)
+	var postCount atomic.Int64
+	forwarder := httputil.NewSingleHostReverseProxy(upstream)
+	proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		body, err := io.ReadAll(request.Body)
+		assert.NoError(t, err)
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		if request.Method == http.MethodPost && postCount.Add(1) == 1 {
+			forwarder.ServeHTTP(httptest.NewRecorder(), request)
+			beforeClose()
+			panic(http.ErrAbortHandler)
+		}
+		forwarder.ServeHTTP(response, request)
+	}))
+	defer proxy.Close()
+	result := workspace.TryGit("push", FormatRemote(proxy.URL, cluster.Token, name), "main")
+	require.EqualValues(t, 2, postCount.Load(), result.Stderr)
+	return result
+}
+
+func TestResentPushIsNotToldThatItWasRejected(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	for _, isFollowedByCommit := range []bool{false, true} {
+		name, workspace := pushNewRepository(t, cluster)
+		pushedID := workspace.CommitFile("file", "content")
+		result := pushWithLostResponse(t, cluster, workspace, name, func() {
+			if isFollowedByCommit {
+				newAPIClient(t, cluster).commitFile(name, "main", pushedID, "file", "later")
+			}
+		})
+		requireFailure(t, result, "the outcome of this push is unknown")
+		assert.NotContains(t, result.Stderr, "rejected]")
+	}
+}
+
+func TestPushThatIsResentThroughAKeepAliveProxyAppliesOnce(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	name, workspace := pushNewRepository(t, cluster)
+	expectedID := workspace.RunGit("rev-parse", "HEAD")
+	pushedID := workspace.CommitFile("file", "rolled back")
+	pushWithLostResponse(t, cluster, workspace, name, func() {
+		assert.Zero(t, workspace.TryGit("push", cluster.GetRemote(name), "+main~:main").ExitCode)
+	})
+	var violation error
+	if actualID := workspace.ListRefs(cluster.GetRemote(name))["refs/heads/main"]; actualID != expectedID {
+		violation = fmt.Errorf("main is at %s, expected the rollback target %s", actualID, expectedID)
+	}
+	knownbug.ExpectFailure(t, violation, "main is at "+pushedID)
 }

@@ -2,7 +2,6 @@ package repolog
 
 import (
 	"context"
-	"time"
 
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -36,19 +35,21 @@ func (o *Observation) findDisplacedCopy(ctx context.Context, state *repostate.St
 	if missingSlot == 0 {
 		return acceptedSlot, nil
 	}
-	if o.CopyHints.LacksNewValue != nil && missingSlot > state.ValidationFloor {
-		lacksNewValue, err := o.CopyHints.LacksNewValue(ctx, state)
-		if err != nil {
-			return 0, err
-		}
-		if lacksNewValue { // Whatever drops objects raises the validation floor.
-			missingSlot = state.ValidationFloor
-		}
+	horizon, err := o.CopyHints.limitHorizon(ctx, state, missingSlot)
+	if err != nil {
+		return 0, err
 	}
-	return o.log.requests.findAcceptedSlot(ctx, operation.RequestID, missingSlot, cutoff)
+	return o.log.requests.findAcceptedSlot(ctx, operation.RequestID, horizon, cutoff)
 }
 
-// getArrivalTime returns the time up to which the age of an earlier copy counts, so that a pause does not make this copy a new request.
-func (o *Observation) getArrivalTime() time.Time {
-	return o.log.client.options.ReadWallClock().Add(-time.Since(o.startedAt))
+// limitHorizon returns the last slot up to horizon in which a copy may have added its objects.
+func (h CopyHints) limitHorizon(ctx context.Context, state *repostate.State, horizon uint64) (uint64, error) {
+	if h.LacksNewValue == nil || horizon <= state.ValidationFloor {
+		return horizon, nil
+	}
+	lacksNewValue, err := h.LacksNewValue(ctx, state)
+	if lacksNewValue { // Whatever drops objects raises the validation floor.
+		horizon = state.ValidationFloor
+	}
+	return horizon, err
 }

@@ -102,7 +102,7 @@ func (o *Observation) Submit(ctx context.Context, operation repostate.Operation,
 	if _, err := o.log.getRecentHead(ctx); err != nil {
 		return Result{}, err
 	}
-	for {
+	for inconclusiveCount := 0; inconclusiveCount < maxInconclusiveCount; {
 		slot, _ := o.fixSlot()
 		operation.SetObservedSlot(slot)
 		if operation.MayBeDuplicate() { // See submitUnlessDuplicate.
@@ -115,14 +115,30 @@ func (o *Observation) Submit(ctx context.Context, operation repostate.Operation,
 			return result, err
 		}
 		slot, isFresh := o.fixSlot()
-		switch {
-		case result.Verdict.ChangedSlot <= slot:
-		case isFresh:
+		if result.Verdict.ChangedSlot <= slot {
+			continue
+		}
+		if isFresh {
 			return result, nil
-		default:
+		}
+		switch order, err := o.orderChange(ctx, result); {
+		case err != nil:
+			return Result{}, err
+		case order == afterArrival:
 			return Result{}, ErrUnorderedChange
+		case order == beforeArrival:
+			o.raiseSlot(result.Verdict.ChangedSlot)
+		default:
+			inconclusiveCount++
 		}
 	}
+	return Result{}, ErrUnorderedChange
+}
+
+func (o *Observation) raiseSlot(slot uint64) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.slot = max(o.slot, slot)
 }
 
 // submitUntilVerified checks in the log the preconditions that the state cannot. If they hold through

@@ -57,3 +57,10 @@ func (t *transaction) refusePack(ctx context.Context, packErr *PackError) (repol
 	}
 	return result, err
 }
+
+func (t *transaction) checkNotResent(ctx context.Context) error {
+	if err := t.request.ConfirmAccess(); err != nil {
+		return err
+	}
+	return t.observation.CheckNotResent(ctx, t.request.Actor, t.request.Updates)
+}

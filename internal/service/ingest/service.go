@@ -85,6 +85,8 @@ type Request struct {
 	// RequestID, unless 0, makes the push apply at most once, and get the verdict of its first copy.
 	RequestID repostate.RequestID
 	CopyKind  CopyKind
+	// MayBeResent means that the client's HTTP library may have sent an earlier copy, also without a RequestID.
+	MayBeResent bool
 	// ObservedSlot, unless 0, is the slot of the first fresh state that the caller read for this request.
 	ObservedSlot uint64
 }
@@ -107,6 +109,11 @@ func (s *Service) Push(ctx context.Context, repo *repository.Repository, request
 	}
 	if packErr, found := errors.AsType[*PackError](err); found && request.RequestID != 0 {
 		return transaction.refusePack(ctx, packErr)
+	}
+	if err == nil && request.RequestID == 0 && request.MayBeResent && result.Verdict.Code == repostate.Stale {
+		if err := transaction.checkNotResent(ctx); err != nil {
+			return repolog.Result{}, err
+		}
 	}
 	if err != nil || request.RequestID == 0 || result.EndsRequest() {
 		return result, err

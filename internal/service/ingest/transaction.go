@@ -62,7 +62,7 @@ func startObservation(ctx context.Context, repo *repository.Repository, request 
 	} else {
 		observation = repo.Log.StartObservation(ctx)
 	}
-	if request.RequestID != 0 {
+	if request.RequestID != 0 || request.MayBeResent {
 		observation.CopyHints = newCopyHints(repo, request)
 	}
 	return observation

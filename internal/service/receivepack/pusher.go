@@ -21,6 +21,8 @@ type Pusher struct {
 	IsRefLimited bool
 	// IdempotencyKey, unless empty, marks the pushes of Actor with equal commands as copies.
 	IdempotencyKey string
+	// MayResend means that the client repeats a request without a response, and does not tell its user.
+	MayResend bool
 }
 
 func (p Pusher) getRequestID(request *request) repostate.RequestID {

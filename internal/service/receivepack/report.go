@@ -26,6 +26,8 @@ const (
 		"it may still be applied; run the same push again, or compare the refs with 'git ls-remote'"
 	changedAgainMessage = "the outcome of this push is unknown, because it repeats an earlier push with the same Idempotency-Key, " +
 		"whose refs have changed since; this copy was not applied; to repeat the change, use a new key"
+	possibleResendMessage = "the outcome of this push is unknown, because the same updates by the same user were just applied, " +
+		"and git may have sent them twice; compare the refs with 'git ls-remote'"
 	failureFormat = "%s; nothing was changed; retry the push"
 )
 
@@ -96,6 +98,8 @@ func (r *reporter) writeOutcome(verdict repostate.Verdict, err error) error {
 	switch {
 	case errors.Is(err, repolog.ErrChangedAgain):
 		return r.writeFatalError(changedAgainMessage)
+	case errors.Is(err, repolog.ErrPossibleResend):
+		return r.writeFatalError(possibleResendMessage)
 	case errors.Is(err, repolog.ErrOutcomeUnknown):
 		return r.writeFatalError(fmt.Sprintf(unknownOutcomeFormat, describeFailure(err)))
 	case admission.DescribeRefusal(err) != "":

@@ -119,7 +119,7 @@ func (s *Service) execute(ctx context.Context, repo *repository.Repository, push
 		return verdict, nil
 	}
 	push := ingest.Request{Actor: pusher.Actor, IsRefLimited: pusher.IsRefLimited, Format: request.format, Updates: request.updates, Options: request.options}
-	push.RequestID, push.CopyKind = pusher.getRequestID(request), ingest.SameUpdates
+	push.RequestID, push.CopyKind, push.MayBeResent = pusher.getRequestID(request), ingest.SameUpdates, pusher.MayResend
 	if request.hasPack() {
 		push.Pack = input
 	}

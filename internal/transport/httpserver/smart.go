@@ -91,7 +91,13 @@ func (h *GitHandler) servePush(response http.ResponseWriter, request gitRequest)
 	}
 	pusher := receivepack.Pusher{Actor: request.grant.Subject, AuthorizeRef: request.grant.AuthorizeRef, ConfirmAccess: request.confirmAccess, IsRefLimited: request.grant.IsRefLimited()}
 	pusher.IdempotencyKey = request.Header.Get(idempotencyKeyHeader)
+	pusher.MayResend = isGitWithLibcurl(request.Request) // A proxy may defeat preventResend.
 	return h.ReceivePack.ServeStateless(request.Context(), request.repository, pusher, body, response)
+}
+
+// isGitWithLibcurl tells git from the libraries that also send its User-Agent, by libcurl's order of encodings.
+func isGitWithLibcurl(request *http.Request) bool {
+	return strings.HasPrefix(request.UserAgent(), "git/") && strings.HasPrefix(request.Header.Get("Accept-Encoding"), "deflate")
 }
 
 // isProbe reports whether a POST has only room for the flush packet that git sends before a large request.
