@@ -126,7 +126,11 @@ func (h *GitHandler) authorizeAndServe(current *exchange, request *http.Request,
 		_, err := startServiceRequest(current, request, endpoint)
 		return err
 	}
-	grant, err := h.Authenticator.AuthenticateRequest(request)
+	authenticate := h.Authenticator.AuthenticateRequest
+	if selected == &lfsRoute {
+		authenticate = h.Authenticator.AuthenticateLFSRequest
+	}
+	grant, err := authenticate(request)
 	if err != nil {
 		return err
 	}
