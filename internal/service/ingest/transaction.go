@@ -83,7 +83,7 @@ func (t *transaction) run(ctx context.Context) (repolog.Result, error) {
 		if err := t.basis.runCheck(ctx, func() error { return t.validatePush(ctx) }); err != nil {
 			return repolog.Result{}, err
 		}
-		if t.upload == nil || t.upload.size <= maxUnadmittedSize {
+		if (t.upload == nil || t.upload.size <= maxUnadmittedSize) && len(t.request.Updates) <= maxSmallItemCount {
 			t.reservation.Release()
 		}
 		t.startPhase(ctx, trace.PhaseCommit)
