@@ -118,6 +118,10 @@ func (c *Client) SendPush(ctx context.Context, repository string, request PushRe
 			return err
 		},
 	})
+	// The server sends this in place of the rejection of a stale push. This client has git's headers, but never resends.
+	if remote, found := errors.AsType[*protocol.RemoteError](err); found && strings.Contains(remote.Message, "git may have sent them twice") {
+		return PushResult{Outcome: OutcomeRejected, Err: errors.New("stale info: " + remote.Message)}
+	}
 	if err != nil {
 		return PushResult{Outcome: OutcomeUnknown, Err: err}
 	}
