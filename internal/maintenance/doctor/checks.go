@@ -63,7 +63,7 @@ func (e *examination) checkWrite(ctx context.Context) (string, error) {
 
 func (e *examination) checkRead(ctx context.Context) (string, error) {
 	for _, byteRange := range []objstore.Range{{}, {Offset: 2, Length: 3}, {Offset: -4}} {
-		if err := e.verifyRange(ctx, "sample", []byte(sampleContent), byteRange); err != nil {
+		if err := e.verifyRange(objstore.RequireRangeSupport(ctx), "sample", []byte(sampleContent), byteRange); err != nil {
 			return "", err
 		}
 	}
