@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -17,6 +19,8 @@ type Pusher struct {
 	// runs before the push changes or reveals anything. The client sees the text of
 	// its error, unless that is objstore.ErrUnavailable.
 	ConfirmAccess func() error
+	// OpenRenameTarget, if set, returns the repository that a renamed one has become, or nil if the sender may not write to it.
+	OpenRenameTarget func(reponame.Name) *repository.Repository
 	// IsRefLimited means that AuthorizeRef refuses some refs.
 	IsRefLimited bool
 	// IdempotencyKey, unless empty, marks the pushes of Actor with equal commands as copies.

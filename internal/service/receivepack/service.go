@@ -86,7 +86,7 @@ func (s *Service) ServeStateless(ctx context.Context, repo *repository.Repositor
 			_ = protocol.FlushOutput(response) // After a failure, writing the report fails too.
 		}
 		reporter.startKeepalive()
-		verdict, err = s.execute(ctx, repo, pusher, request, received.NewReader())
+		verdict, err = s.executeFollowingRename(ctx, repo, pusher, request, received)
 	}
 	return reporter.finishPush(ctx, input, verdict, err)
 }

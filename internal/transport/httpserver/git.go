@@ -169,7 +169,7 @@ func (h *GitHandler) serveAuthorized(current *exchange, selected *route, request
 func (h *GitHandler) serveLFS(response http.ResponseWriter, request gitRequest) error {
 	err := h.LFS.Serve(response, lfs.Request{Request: request.Request, Repository: request.repository, Grant: request.grant, Revocations: h.Revocations, Endpoint: request.endpoint})
 	if request.endpoint == lfsBatchPath {
-		return redirectIfRenamed(response, request, err)
+		return h.redirectIfRenamed(response, request, err)
 	}
 	return err
 }

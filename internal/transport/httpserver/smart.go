@@ -23,14 +23,14 @@ import (
 func (h *GitHandler) advertiseFetch(response http.ResponseWriter, request gitRequest) error {
 	response.Header().Set("Content-Type", "application/x-git-upload-pack-advertisement")
 	err := h.UploadPack.Advertise(request.Context(), request.repository, describeFetch(response, request.Request), response)
-	return redirectIfRenamed(response, request, err)
+	return h.redirectIfRenamed(response, request, err)
 }
 
 func (h *GitHandler) advertisePush(response http.ResponseWriter, request gitRequest) error {
 	client := advertise.Client{Version: getVersion(request.Request), HTTP: true, AcceptsGzip: acceptsGzip(request.Request), UserAgent: request.UserAgent()}
 	advertisement, err := h.ReceivePack.Advertise(request.Context(), request.repository, client, request.grant.Refs)
 	if err != nil {
-		return redirectIfRenamed(response, request, err)
+		return h.redirectIfRenamed(response, request, err)
 	}
 	preventResend(response)
 	header := response.Header()
@@ -47,21 +47,30 @@ func (h *GitHandler) advertisePush(response http.ResponseWriter, request gitRequ
 // libcurl silently resends a request that gets no response, but only on a reused connection.
 func preventResend(response http.ResponseWriter) { response.Header().Set("Connection", "close") }
 
-// redirectIfRenamed returns err unless that reports a renamed repository. Git sends the
-// rest of its requests to the new URL, which is relative, so that it keeps a proxy's
-// path prefix. The redirect is temporary, since the old name can be used again.
-func redirectIfRenamed(response http.ResponseWriter, request gitRequest, err error) error {
+// redirectIfRenamed returns err unless that reports a renamed repository. The new URL is an absolute path, since libgit2
+// and isomorphic-git resolve no relative one. The redirect is temporary, since the old name can be used again.
+func (h *GitHandler) redirectIfRenamed(response http.ResponseWriter, request gitRequest, err error) error {
 	target, isRenamed := repository.GetRenameTarget(err)
 	if !isRenamed {
 		return err
 	}
 	location := url.URL{
-		Path:     strings.Repeat("../", 2+strings.Count(request.endpoint, "/")) + string(target) + ".git/" + request.endpoint,
+		Path:     h.LFS.GetPublicPath() + "/" + string(target) + ".git/" + request.endpoint,
 		RawQuery: request.URL.RawQuery,
 	}
 	response.Header().Set("Location", location.String())
 	response.WriteHeader(http.StatusTemporaryRedirect)
 	return nil
+}
+
+// newAuthorizedOpener returns a function that opens a repository, or returns nil unless grant has scope for it.
+func (h *GitHandler) newAuthorizedOpener(grant *auth.Grant, scope auth.Scope) func(reponame.Name) *repository.Repository {
+	return func(name reponame.Name) *repository.Repository {
+		if !grant.Allows(name, scope) {
+			return nil
+		}
+		return h.Repositories.Open(name)
+	}
 }
 
 func (h *GitHandler) serveFetch(response http.ResponseWriter, request gitRequest) error {
@@ -71,12 +80,7 @@ func (h *GitHandler) serveFetch(response http.ResponseWriter, request gitRequest
 	}
 	fetch := describeFetch(response, request.Request)
 	fetch.AuthorizedSince = request.grant.HeldSince
-	fetch.OpenRenameTarget = func(target reponame.Name) *repository.Repository {
-		if !request.grant.Allows(target, auth.ScopeRead) {
-			return nil
-		}
-		return h.Repositories.Open(target)
-	}
+	fetch.OpenRenameTarget = h.newAuthorizedOpener(request.grant, auth.ScopeRead)
 	return h.UploadPack.ServeStateless(request.Context(), request.repository, fetch, body, response)
 }
 
@@ -92,6 +96,7 @@ func (h *GitHandler) servePush(response http.ResponseWriter, request gitRequest)
 	pusher := receivepack.Pusher{Actor: request.grant.Subject, AuthorizeRef: request.grant.AuthorizeRef, ConfirmAccess: request.confirmAccess, IsRefLimited: request.grant.IsRefLimited()}
 	pusher.IdempotencyKey = request.Header.Get(idempotencyKeyHeader)
 	pusher.MayResend = isGitWithLibcurl(request.Request) // A proxy may defeat preventResend.
+	pusher.OpenRenameTarget = h.newAuthorizedOpener(request.grant, auth.ScopeWrite)
 	return h.ReceivePack.ServeStateless(request.Context(), request.repository, pusher, body, response)
 }
 

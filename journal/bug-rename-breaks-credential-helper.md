@@ -1,0 +1,21 @@
+# Pushes to an old URL failed with a credential helper
+
+**Found by** the tester of users' reports (a model).
+
+**Symptom.** After a rename, every push and every protocol v0 clone on the old URL failed if the token came from a credential
+helper.
+
+**Cause.** Git adopts a redirect only from its first request, which gets 401. So it sends its POST to the old name, and a push did
+not follow a rename.
+
+**Fix.** The old name decides the push first. If it answers `renamed` and the token covers the new name, the push runs there. It
+does so only if the instance knew of the rename within 5 s of the push's arrival, so a paused push does not renew its
+preconditions. For fetches, see [protocol v0](bug-rename-during-v0-fetch.md).
+
+**Test.** `TestOldURLWorksWithACredentialHelper`.
+
+**What failed.** Syncing before every push would cost each one a round trip. Skipping the old name would hide the verdict of an
+earlier copy with the same idempotency key.
+
+**Cost.** Such a push is indexed twice. A push of 1 MiB or more waits for a recent state before it is indexed, at most one round
+trip on a warm instance.
