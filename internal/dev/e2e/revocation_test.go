@@ -66,9 +66,12 @@ func TestRevocationReachesEveryTransportWithinTenSeconds(t *testing.T) {
 	requireFailure(t, fixture.useKey(workspace, "agent-2").TryGit("ls-remote", formatSSHRemote(sshServers[0], name)), subjectMessage)
 	requireFailure(t, fixture.useKey(workspace, "agent-2").TryGit("push", formatSSHRemote(sshServers[1], name), "main:new"), subjectMessage)
 	requireFailure(t, workspace.TryRun("", "sh", "-c", authenticateLFS), subjectMessage)
-	for _, token := range []string{earlier, strings.TrimPrefix(lfsAction.Header["Authorization"], "Bearer ")} {
-		requireFailure(t, workspace.TryGit("ls-remote", FormatRemote(cluster.URL, token, name)), subjectMessage)
-	}
+	requireFailure(t, workspace.TryGit("ls-remote", FormatRemote(cluster.URL, earlier, name)), subjectMessage)
+	lfsToken := strings.TrimPrefix(lfsAction.Header["Authorization"], "Bearer ")
+	requireFailure(t, workspace.TryGit("ls-remote", FormatRemote(cluster.URL, lfsToken, name)), "limited to Git LFS")
+	lfsResponse := sendHTTPRequest(t, "POST", lfsAction.URL+"/objects/batch", lfsToken, `{"operation":"download"}`)
+	assert.Equal(t, http.StatusUnauthorized, lfsResponse.status)
+	assert.Contains(t, lfsResponse.body, strings.ReplaceAll(subjectMessage, `"`, `\"`))
 	_, err = io.ReadAll(stream.Body)
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	for _, token := range []string{sibling, later} {

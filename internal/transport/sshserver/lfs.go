@@ -28,7 +28,7 @@ type LFSOptions struct {
 	Clock *objstore.Clock
 }
 
-// authenticateLFS prints a token that gives scope on the repository name, and nothing that grant does not give.
+// authenticateLFS prints a token that gives scope on the Git LFS objects of the repository name, and nothing that grant does not give.
 func (s *session) authenticateLFS(output io.Writer, grant *auth.Grant, name reponame.Name, scope auth.Scope) error {
 	options := s.options.LFS
 	if options == nil {
@@ -36,6 +36,7 @@ func (s *session) authenticateLFS(output io.Writer, grant *auth.Grant, name repo
 	}
 	narrowed := auth.Grant{Subject: grant.Subject, Scope: scope, Repositories: []string{string(name)}, ExpiresAt: options.Clock.ReadTime().Add(lfsTokenTTL)}
 	narrowed.IssuedAt = grant.IssuedAt // A revocation of grant then covers the token, even one that this instance has yet to see.
+	narrowed.IsLFSOnly, narrowed.SourceAddress = true, grant.SourceAddress
 	if scope == auth.ScopeWrite {
 		narrowed.Refs = grant.Refs
 	}
