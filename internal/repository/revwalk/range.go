@@ -23,11 +23,13 @@ type commitRange struct {
 	includedCuts, excludedCuts idSet
 	// minTime ends the included side at commits that are older.
 	minTime int64
+	// isExact makes the walk continue until generation numbers or the end of the excluded history prove it complete.
+	isExact bool
 }
 
 // listRange returns the commits of bounds, roughly children first. It never
-// omits a commit. It may return an excluded one if that has no generation
-// number and commit times are out of order.
+// omits a commit. Unless bounds.isExact, it may return an excluded one
+// that was read without a generation number.
 func (w *Walker) listRange(ctx context.Context, bounds commitRange) ([]*Commit, error) {
 	return odb.RetryWithResult(ctx, w.objects, func(*packreader.Reader) ([]*Commit, error) { return w.walkRange(ctx, bounds) })
 }
@@ -66,6 +68,8 @@ type rangeWalk struct {
 	candidates   []*Commit
 	// lowestCandidate is the first candidate in the order of compareByGeneration.
 	lowestCandidate *Commit
+	// hasUnorderedCandidate reports that a candidate has no generation number.
+	hasUnorderedCandidate bool
 	// extraStepCount counts the steps taken to allow for wrong commit times.
 	extraStepCount int
 	// excludedStepCount counts the visits of excluded commits that have a generation number.
@@ -121,7 +125,7 @@ func (r *rangeWalk) isFinished() bool {
 		return false
 	case r.queue.Len() == 0 || r.lowestCandidate == nil:
 		return true
-	case compareByGeneration(r.queue.peekCommit(), r.lowestCandidate) >= 0:
+	case compareByGeneration(r.queue.peekCommit(), r.lowestCandidate) >= 0, r.bounds.isExact && r.hasUnorderedCandidate:
 		return false
 	case r.queue.peekCommit().hasGeneration():
 		return true
@@ -150,6 +154,7 @@ func (r *rangeWalk) visitNextCommit(ctx context.Context) error {
 		return nil
 	}
 	r.candidates = append(r.candidates, commit)
+	r.hasUnorderedCandidate = r.hasUnorderedCandidate || !commit.hasGeneration()
 	if r.lowestCandidate == nil || compareByGeneration(commit, r.lowestCandidate) < 0 {
 		r.lowestCandidate = commit
 	}

@@ -48,7 +48,7 @@ func (w *Walker) FindShallowUpdate(ctx context.Context, tips, clientShallow []ob
 	case limit.Depth > 0:
 		boundary, err = w.findDepthBoundary(ctx, tips, limit.Depth)
 	case limit.Since > 0 || len(limit.Excluded) > 0:
-		boundary, err = w.findRangeBoundary(ctx, commitRange{included: tips, excluded: limit.Excluded, minTime: limit.Since})
+		boundary, err = w.findRangeBoundary(ctx, commitRange{included: tips, excluded: limit.Excluded, minTime: limit.Since, isExact: true})
 	}
 	isClientShallow := newIDSet(clientShallow)
 	return ShallowUpdate{

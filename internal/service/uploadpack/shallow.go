@@ -18,10 +18,19 @@ func (s *session) addShallowUpdate(ctx context.Context, fetch *fetch) (err error
 	if limit.Excluded, err = fetch.resolveExcludedRefs(ctx); err != nil {
 		return err
 	}
-	if err := fetch.dropPrunedShallowCommits(ctx); err != nil {
-		return err
+	// This unshallows unreachable commits too, and the response cannot omit one that is then found to be pruned.
+	if limit.Depth >= revwalk.InfiniteDepth {
+		if err := fetch.refreshState(ctx); err != nil {
+			return err
+		}
 	}
-	update, err := fetch.walker.FindShallowUpdate(ctx, fetch.query.Wants.Commits, fetch.query.ClientShallow, limit)
+	var update revwalk.ShallowUpdate
+	err = fetch.retryAfterPruning(ctx, func() (err error) {
+		if err = fetch.dropPrunedShallowCommits(ctx); err == nil {
+			update, err = fetch.walker.FindShallowUpdate(ctx, fetch.query.Wants.Commits, fetch.query.ClientShallow, limit)
+		}
+		return err
+	})
 	if errors.Is(err, revwalk.ErrEmptyHistory) {
 		return newRequestError("%w", err)
 	} else if err != nil {

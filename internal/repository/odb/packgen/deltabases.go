@@ -53,7 +53,7 @@ func (p *packPlanner) mayEncodeAgain(row *storedpack.Row) bool {
 	if row.Base != storedpack.NoBase && row.Length < row.Size/smallGainRatio {
 		limit /= smallGainRatio
 	}
-	return row.Size <= maxDeltaObjectBytes && (p.hints.MaxEncodedBytes == 0 || p.encodedBytes < limit)
+	return row.Size <= p.maxEncodedSize && (p.hints.MaxEncodedBytes == 0 || p.encodedBytes < limit)
 }
 
 // getOfferedBase returns a hinted base for an object that is stored whole or,
@@ -78,7 +78,7 @@ func isLargeDelta(row *storedpack.Row) bool {
 // Each is at the client or is sent earlier.
 func (p *packPlanner) planEncoding(at packlist.Location, row *storedpack.Row) (encodingPlan, error) {
 	encoding := encodingPlan{at: at, objectType: row.Type, size: row.Size}
-	if row.Size > maxDeltaObjectBytes {
+	if row.Size > p.maxEncodedSize {
 		return encoding, nil
 	}
 	relative, err := p.findRelatedBase(at, row)
@@ -96,7 +96,7 @@ func (p *packPlanner) planEncoding(at packlist.Location, row *storedpack.Row) (e
 			return encoding, err
 		}
 		isSent := p.members.Contains(base)
-		if base == packlist.NoLocation || isSent && base >= at || baseRow.Type != row.Type || baseRow.Size > maxDeltaObjectBytes {
+		if base == packlist.NoLocation || isSent && base >= at || baseRow.Type != row.Type || baseRow.Size > p.maxEncodedSize || !p.depths.tryAddDelta(at, base) {
 			continue
 		}
 		encoding.bases[index] = candidateBase{id: id, isNamedByOffset: isSent && p.offsetDeltas}

@@ -13,12 +13,17 @@ import (
 
 // addForwardDeltas starts the plan with the hinted forward deltas, and returns the other members.
 func (p *packPlanner) addForwardDeltas(ctx context.Context) (*roaring.Bitmap, error) {
-	deltas := p.hints.ForwardDeltas
-	if len(deltas) == 0 {
+	if len(p.hints.ForwardDeltas) == 0 {
 		return p.members, nil
 	}
-	objects, bases := roaring.New(), roaring.New()
-	for _, delta := range deltas {
+	var deltas []storedpack.ForwardDelta
+	objects, bases, omitted := roaring.New(), roaring.New(), roaring.New()
+	for _, delta := range p.hints.ForwardDeltas {
+		if omitted.Contains(delta.Base) || !p.depths.tryAddDelta(delta.Position, delta.Base) {
+			omitted.Add(delta.Position)
+			continue
+		}
+		deltas = append(deltas, delta)
 		objects.Add(delta.Position)
 		bases.Add(delta.Base)
 	}

@@ -3,6 +3,7 @@ package packgen
 import (
 	"context"
 
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/odb/packreader"
 )
 
@@ -13,6 +14,13 @@ const (
 	// recompressionMemory stands for the page cache of a stepRecompress, and limits how many run at once.
 	recompressionMemory = 64 << 20
 )
+
+// getMaxEncodedSize keeps EstimateWriteMemory within what one request may reserve. A larger object needs no new delta.
+func getMaxEncodedSize(ctx context.Context) int64 {
+	const otherMemory = writeAheadBytes + 2*packreader.MaxBufferedEntryBytes + recompressionMemory // It includes a margin for the steps.
+	available := admission.ClampMemory(ctx, otherMemory+encodingMemoryPerByte*maxDeltaObjectBytes) - otherMemory
+	return max(available/encodingMemoryPerByte, packreader.MaxBufferedEntryBytes)
+}
 
 // Pauser lets a write give up its memory while its client is behind.
 type Pauser interface {

@@ -50,7 +50,7 @@ func PlanPack(ctx context.Context, set *reach.Set, options Options) (*Plan, erro
 	planner := packPlanner{
 		reader: reader, access: reader.Blocks.NewAccess(ctx), hints: options.DeltaHints,
 		descendants: map[packlist.Location]object.ID{}, versions: map[string][]plannedVersion{}, knownObjects: map[object.ID]knownObject{},
-		members: selection.Members, clientObjects: selection.Others,
+		members: selection.Members, clientObjects: selection.Others, depths: depthTable{}, maxEncodedSize: getMaxEncodedSize(ctx),
 		Plan: &Plan{source: selection.Source, offsetDeltas: options.OffsetDeltas},
 	}
 	// The first pack is mostly copied in long runs, and the others entry by entry.
@@ -76,6 +76,9 @@ type packPlanner struct {
 	members       *roaring.Bitmap
 	clientObjects *roaring.Bitmap
 	hints         DeltaHints
+	depths        depthTable
+	// maxEncodedSize is the largest object for which a delta is computed, and the largest base.
+	maxEncodedSize int64
 	// knownObjects holds the objects that may become delta bases.
 	knownObjects map[object.ID]knownObject
 	// versions maps a path of hints to its last planned objects.
@@ -103,9 +106,10 @@ func (p *packPlanner) addRows(rows packreader.RowRange) error {
 	return err
 }
 
-// extendRunByBatch is extendRun for all of rows or for none. It decodes no row.
+// extendRunByBatch is extendRun for all of rows or for none. It decodes no row, so it
+// records no depths. Only a pack without a graph, which is a client's, can have long chains.
 func (p *packPlanner) extendRunByBatch(rows packreader.RowRange) (bool, error) {
-	if p.verbatimCount < batchRowCount || !p.offsetDeltas || len(p.hints.Paths) > 0 {
+	if p.verbatimCount < batchRowCount || !p.offsetDeltas || len(p.hints.Paths) > 0 || rows.Stored.Graph == nil {
 		return false, nil
 	}
 	run := &p.steps[len(p.steps)-1]
@@ -160,7 +164,8 @@ func (p *packPlanner) extendRun(step *packStep, row *storedpack.Row) bool {
 		return false
 	}
 	if row.Base != storedpack.NoBase {
-		if _, position := p.source.Packs.SplitLocation(step.first); row.IsRefDelta || !p.offsetDeltas || position-row.Base > p.verbatimCount {
+		_, position := p.source.Packs.SplitLocation(step.first)
+		if distance := position - row.Base; row.IsRefDelta || !p.offsetDeltas || distance > p.verbatimCount || !p.depths.tryAddDelta(step.first, step.first-distance) {
 			return false
 		}
 	}
@@ -191,6 +196,8 @@ func (p *packPlanner) planDelta(step *packStep, row *storedpack.Row) (isReusable
 	}
 	switch offered := p.getOfferedBase(row); {
 	case isSent && base >= step.first, !isSent && !p.clientObjects.Contains(base), !offered.IsZero() && offered != baseID:
+		return false, nil
+	case !p.depths.tryAddDelta(step.first, base):
 		return false, nil
 	case isSent && p.offsetDeltas:
 		position := p.findOutputPosition(base, &baseRow)
