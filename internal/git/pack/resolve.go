@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/veltrane/packlog/internal/process/panicguard"
 )
 
 // resolver is the second pass. Each whole object is the root of a family, the
@@ -59,9 +61,9 @@ func (r *resolver) runWorkers(ctx context.Context, sideTask func(context.Context
 		return work(ctx, r.workers[0])
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return sideTask(ctx) })
+	group.Go(panicguard.Wrap(func() error { return sideTask(ctx) }))
 	for _, w := range r.workers {
-		group.Go(func() error { return work(ctx, w) })
+		group.Go(panicguard.Wrap(func() error { return work(ctx, w) }))
 	}
 	return group.Wait()
 }

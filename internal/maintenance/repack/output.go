@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/process/panicguard"
 )
 
 const pipeBufferSize = 64 << 10
@@ -66,7 +67,7 @@ func indexOutput(ctx context.Context, options Options, write func(io.Writer) err
 	go func() {
 		defer close(done)
 		buffered := bufio.NewWriterSize(writer, pipeBufferSize)
-		err := write(buffered)
+		err := panicguard.Wrap(func() error { return write(buffered) })()
 		if err == nil {
 			err = buffered.Flush()
 		}

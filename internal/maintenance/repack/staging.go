@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -59,12 +60,12 @@ func (s *stagingArea) stagePacks(ctx context.Context, objects *odb.Snapshot, pac
 	for i, stored := range packs {
 		input := &inputs[i]
 		input.wasSearched = odb.IsOptimized(stored)
-		group.Go(func() (err error) {
+		group.Go(panicguard.Wrap(func() (err error) {
 			if input.entries, err = objects.ReadEntries(groupContext, stored); err == nil && stored.Size <= smallPackSize {
 				input.offset, err = s.stageSmallPack(groupContext, objects, stored)
 			}
 			return wrapReadError(stored, err)
-		})
+		}))
 	}
 	err := group.Wait()
 	for i, stored := range packs {

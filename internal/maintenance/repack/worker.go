@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository/odb/memcache"
 )
 
@@ -44,7 +45,7 @@ func processInParallel[Task any](ctx context.Context, c *catalog, tasks []Task, 
 	group, ctx := errgroup.WithContext(ctx)
 	workerCount := min(c.options.Concurrency, len(tasks))
 	for range workerCount {
-		group.Go(func() error {
+		group.Go(panicguard.Wrap(func() error {
 			w := c.newWorker(workerCount)
 			for i := nextTask.Add(1) - 1; i < int64(len(tasks)); i = nextTask.Add(1) - 1 {
 				admission.Yield(ctx)
@@ -56,7 +57,7 @@ func processInParallel[Task any](ctx context.Context, c *catalog, tasks []Task, 
 				}
 			}
 			return nil
-		})
+		}))
 	}
 	return group.Wait()
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/growstack"
+	"github.com/veltrane/packlog/internal/process/panicguard"
 )
 
 const (
@@ -85,7 +86,7 @@ func (f *File) startClaimedLoads(ctx context.Context, target *chunk, started []*
 		run := func() error { return f.runLoad(claimed.promotion.Attach(context.WithoutCancel(ctx)), target, claimed) }
 		go func() {
 			growstack.Grow()
-			target.finishLoad(claimed, f.reader.cache.queue.runLoad(claimed, run))
+			target.finishLoad(claimed, f.reader.cache.queue.runLoad(claimed, panicguard.Wrap(run)))
 		}()
 	}
 	return started

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packreader"
 )
@@ -56,7 +57,10 @@ func (q *encodeQueue) startGroups(ctx context.Context) {
 		q.unstarted, q.groups, q.byteCount = q.unstarted[count:], append(q.groups, group), q.byteCount+group.byteCount
 		q.running.Go(func() {
 			defer close(group.done)
-			group.entries, group.err = q.encodeEntries(ctx, encodings)
+			group.err = panicguard.Wrap(func() (err error) {
+				group.entries, err = q.encodeEntries(ctx, encodings)
+				return err
+			})()
 		})
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
 	"github.com/veltrane/packlog/internal/repository/odb/packreader"
@@ -51,7 +52,7 @@ func ComputeChanges(ctx context.Context, reader *packreader.Reader, commits []pa
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxDiffGoroutines))
 	for order := range slices.Chunk(packreader.RankLocations(commits), groupSize) {
-		group.Go(func() error {
+		group.Go(panicguard.Wrap(func() error {
 			started := map[int]*commitComparison{}
 			return reader.Blocks.RunBatch(ctx, len(order), func(access *blockcache.Access, item int) error {
 				index := order[item].GetIndex()
@@ -64,7 +65,7 @@ func ComputeChanges(ctx context.Context, reader *packreader.Reader, commits []pa
 				defer delete(started, index)
 				return yield(index, started[index].ChangeList)
 			})
-		})
+		}))
 	}
 	return group.Wait()
 }
