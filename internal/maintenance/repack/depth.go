@@ -15,7 +15,7 @@ const (
 )
 
 func (n *node) getDepthLimit() int32 {
-	if n.tier == tierTip {
+	if n.tier == tierTip && !n.keepsDelta() {
 		return maxTipDepth
 	}
 	return maxDepth

@@ -18,6 +18,7 @@ func (c *catalog) markTips(ctx context.Context) error {
 		if _, err := c.newWorker(1).markSnapshot(ctx, head, tierTip); err != nil {
 			return err
 		}
+		c.raiseBasesOfKeptDeltas()
 	}
 	budgets := map[object.Type]int64{object.TypeCommit: refTargetBudget, object.TypeTag: refTargetBudget}
 	mark := func(current *node) {

@@ -45,7 +45,8 @@ func (w *Walker) chooseDeltaHints(ctx context.Context, query *Query, history *mi
 	switch {
 	case !canGain || err != nil:
 	case isThin:
-		hints, err = w.findThinDeltaHints(ctx, history, objects)
+		// A tree with a forward delta may lead to a blob without one.
+		hints, err = w.findThinDeltaHints(ctx, history, selection.Objects)
 	default:
 		hints, err = w.findDeltaHints(ctx, history, history.findParentTrees(), objects)
 		hints.ClientVersions = nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/git/pack/packtest"
@@ -36,6 +37,26 @@ func TestOptionalDeltaStaysWithinMemoryLimit(t *testing.T) {
 
 	require.Less(t, estimateMemory(maxRequestMemory), int64(maxRequestMemory))
 	require.Greater(t, estimateMemory(2*maxRequestMemory), int64(maxRequestMemory), "a higher limit allows the delta")
+}
+
+func TestFetchOfWholeLargeVersionSendsDelta(t *testing.T) {
+	f := odbtest.NewFixture(t, object.SHA1, 1, 0)
+	content := f.GenerateBytes(9 << 20)
+	oldBlob, newBlob := f.AddObject(object.TypeBlob, "old", content[1:]), f.AddObject(object.TypeBlob, "new", content)
+	f.AddPack([]object.ID{newBlob, oldBlob}, nil)
+	snapshot := f.OpenColdSnapshot()
+	f.Context = admission.NewBudget(admission.BudgetOptions{MaxRequestMemory: 128 << 20}).NewContext(f.Context, "acme/app", admission.Low)
+
+	response := f.WritePack(f.SelectHistory(snapshot, []object.ID{newBlob}, nil), packgen.Options{
+		ClientObjects: f.SelectHistory(snapshot, []object.ID{oldBlob}, nil),
+		DeltaHints:    packgen.DeltaHints{ClientVersions: map[object.ID]object.ID{newBlob: oldBlob}},
+	})
+
+	var violation error
+	if len(response) > 16<<10 {
+		violation = fmt.Errorf("the response has %d MiB", len(response)>>20)
+	}
+	knownbug.ExpectFailure(t, violation, "has 9 MiB")
 }
 
 // addDeltaChain stores a pack in which each of blobs but the first is a delta against the previous one.

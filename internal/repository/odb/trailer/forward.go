@@ -18,9 +18,10 @@ import (
 // The limits bound the work and the memory of a repack: see journal/forward-deltas.md.
 const (
 	// forwardWorkRatio is the bytes of objects that may be compared for each byte of the limit.
-	forwardWorkRatio      = 1024
-	maxForwardWorkBytes   = 1 << 30
-	maxForwardObjectBytes = 16 << 20
+	forwardWorkRatio    = 1024
+	maxForwardWorkBytes = 1 << 30
+	// MaxForwardObjectBytes is the largest object that has a forward delta, or is the base of one.
+	MaxForwardObjectBytes = 16 << 20
 	// maxForwardCount bounds the table, which every incremental fetch reads whole.
 	maxForwardCount = 20_000
 	// commitsPerForwardGroup is the number of commits whose changes are computed together.
@@ -127,7 +128,7 @@ func (e *forwardEncoder) addDelta(position, base, generation uint32) (err error)
 // encodeEntry returns nil if there is no small delta. Like every other entry of a repack, the result has been checked.
 func (e *forwardEncoder) encodeEntry(position, base uint32) ([]byte, error) {
 	size := max(e.entries[position].Size, e.entries[base].Size)
-	if size > maxForwardObjectBytes {
+	if size > MaxForwardObjectBytes {
 		return nil, nil
 	}
 	e.remainingWorkBytes -= size
