@@ -152,7 +152,9 @@ func (c *client) prepareRenameTo(model *repositoryModel, newName string) change 
 			return err
 		},
 		laterWriteCount: 7, prepareUndo: c.prepareRename,
-		updateModel: func() { model.formerName, model.name, model.snapshots = formerName, newName, nil },
+		updateModel: func() {
+			model.formerName, model.name, model.isNameReused, model.snapshots = formerName, newName, false, nil
+		},
 	}
 }
 

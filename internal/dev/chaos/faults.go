@@ -198,6 +198,8 @@ func (w *faultWorker) checkCollectorResult(repository Repository, err error, out
 		w.countFault("collector killed")
 	case repository.IsPurged && hasExited && exit.ExitCode() == exitcode.Conflict && strings.Contains(output, "other repositories hold its unreachable objects"):
 		w.countFault("purge incomplete because of a fork")
+	case repository.IsPurged && strings.Contains(output, maintenance.ErrRepositoryChanged.Error()+" after slot 0,"):
+		w.countFault("purge overlapped the first push")
 	case strings.Contains(output, "unavailable"), strings.Contains(output, "superseded by a concurrent operation"),
 		hasExited && exit.ExitCode() == exitcode.NotFound:
 		w.countFault("collection failed cleanly")

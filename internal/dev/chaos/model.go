@@ -29,6 +29,8 @@ type repositoryModel struct {
 	namePrefix       string
 	name, formerName string
 	isDeleted        bool
+	// isNameReused means that name holds another repository than the one that left formerName.
+	isNameReused bool
 	// snapshots holds the verified states since the last rename or repository restore.
 	snapshots []snapshot
 }
@@ -46,7 +48,9 @@ type snapshot struct {
 }
 
 // reset prepares the model for a new repository under the same name.
-func (m *repositoryModel) reset() { m.contents, m.isDeleted, m.snapshots = contents{}, false, nil }
+func (m *repositoryModel) reset() {
+	m.contents, m.isDeleted, m.isNameReused, m.snapshots = contents{}, false, true, nil
+}
 
 // verifyModel reads all of a repository, each part from any instance, and reports whether it matches model.
 func (c *client) verifyModel(ctx context.Context, model *repositoryModel) bool {
@@ -63,9 +67,7 @@ func (c *client) verifyModel(ctx context.Context, model *repositoryModel) bool {
 		compare(func(ctx context.Context, url string) error { return c.compareLargeObject(ctx, url, model, content) })
 	}
 	if model.formerName != "" {
-		compare(func(ctx context.Context, url string) error {
-			return expectStatus(c.callAPI(ctx, url, http.MethodGet, model.formerName, nil, nil), http.StatusConflict)
-		})
+		compare(func(ctx context.Context, url string) error { return c.compareRedirect(ctx, url, model) })
 	}
 	if !model.isDeleted && model.tip != nil {
 		compare(func(ctx context.Context, url string) error { return c.compareCommits(ctx, url, model) })
@@ -92,6 +94,16 @@ func (c *client) compareObjectFormats(ctx context.Context, model *repositoryMode
 		})
 	}
 	return requests.Wait()
+}
+
+// compareRedirect requires that the former name leads to the repository that left it, and to no other.
+func (c *client) compareRedirect(ctx context.Context, url string, model *repositoryModel) error {
+	err := c.callAPI(ctx, url, http.MethodGet, model.formerName, nil, nil)
+	isOldRedirect := c.options.IsUpgrade && hasStatus(err, http.StatusConflict) // 0.1.0 redirects to whatever holds the name.
+	if (model.isDeleted || model.isNameReused) && !isOldRedirect {
+		return expectStatus(err, http.StatusNotFound)
+	}
+	return expectStatus(err, http.StatusConflict)
 }
 
 func (c *client) compareSettings(ctx context.Context, url string, model *repositoryModel) error {
