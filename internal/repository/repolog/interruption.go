@@ -42,15 +42,21 @@ func (r *Reader) suspectAfterInterruption() {
 // writeOnConfirmedSlots calls write, which stores an object that follows from the applied slots, and returns its
 // error. Before each attempt it confirms the suspect slots: the object would turn their loss into a gap, or hide it.
 func (r *Reader) writeOnConfirmedSlots(ctx context.Context, write func(context.Context) error) error {
-	confirmErr := r.confirmSuspectSlots(ctx)
-	if confirmErr != nil {
-		return confirmErr
+	if err := r.confirmSuspectSlots(ctx); err != nil {
+		return err
 	}
+	ctx, cancel := context.WithCancelCause(ctx) // The parts of a multipart upload are retried concurrently.
+	defer cancel(nil)
 	err := write(objstore.WithRetryCondition(ctx, func(error) bool {
-		confirmErr = r.confirmSuspectSlots(ctx)
-		return confirmErr == nil
+		if err := r.confirmSuspectSlots(ctx); err != nil {
+			cancel(err)
+		}
+		return ctx.Err() == nil
 	}))
-	return cmp.Or(confirmErr, err)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
 }
 
 // confirmVerdict returns nil only if no interruption has cost the store a slot up to the verdict on announced, or its pack.

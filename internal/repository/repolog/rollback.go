@@ -160,14 +160,22 @@ func (r *Reader) confirmSuspectSlots(ctx context.Context) error {
 
 // confirmSuspect is confirmSlot, but concurrent callers share its request.
 func (r *Reader) confirmSuspect(ctx context.Context, suspect suspectSlot) error {
-	_, err, _ := r.reads.Do(fmt.Sprint("confirm ", suspect.slot, suspect.interruptionCount), func() (any, error) {
-		err := r.confirmSlot(r.client.ctx, suspect.appliedSlot)
+	result := make(chan error, 1)
+	r.client.startTask(func(clientContext context.Context) {
+		_, err, _ := r.reads.Do(fmt.Sprint("confirm ", suspect.slot, suspect.interruptionCount), func() (any, error) {
+			return nil, r.confirmSlot(clientContext, suspect.appliedSlot)
+		})
 		if err == nil {
 			r.guard.removeSuspect(suspect)
 		}
-		return nil, err
+		result <- err
 	})
-	return cmp.Or(err, context.Cause(ctx))
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 // confirmSlot reads an applied slot again, and compares its stamp.
