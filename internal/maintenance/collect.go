@@ -53,7 +53,7 @@ func (m *Maintainer) Collect(ctx context.Context, name reponame.Name, policy Pol
 // collectFromState is Collect for the repository and the deletions of repo.state.
 func (m *Maintainer) collectFromState(ctx context.Context, repo syncedRepository, policy Policy, observer Observer) (abortedUploadCount int, err error) {
 	name := repo.Name
-	if policy, err = m.resolvePolicy(ctx, policy); err != nil {
+	if policy, err = m.resolveCommandPolicy(ctx, policy); err != nil {
 		return 0, err
 	}
 	markers, err := m.listDueMarkers(ctx, name)
@@ -67,11 +67,8 @@ func (m *Maintainer) collectFromState(ctx context.Context, repo syncedRepository
 	if err := m.deleteDerivedKeys(ctx, keys.GetPrefix(keys.DerivedRoot, name), policy); err != nil {
 		return 0, err
 	}
-	for _, root := range []string{keys.UploadsRoot, keys.PacksRoot, keys.LFSRoot, keys.DerivedRoot} {
-		count, err := m.abortMultipartUploads(ctx, keys.GetPrefix(root, name), policy)
-		if abortedUploadCount += count; err != nil {
-			return abortedUploadCount, err
-		}
+	if abortedUploadCount, err = m.abortMultipartUploads(ctx, policy, name); err != nil {
+		return abortedUploadCount, err
 	}
 	if report.Slot == 0 && report.Deleted.KeyCount+report.Deferred.KeyCount+abortedUploadCount == 0 {
 		return 0, ErrNotFound
@@ -86,9 +83,6 @@ func (m *Maintainer) collectRepository(ctx context.Context, visit visit, policy 
 		dueMarkers: slices.DeleteFunc(visit.dueMarkers, m.isPendingGuard), hasShards: visit.hasShards, initialState: visit.initialState,
 	}
 	err := run.runSteps(ctx)
-	if err == nil {
-		err = run.deleteKeys(ctx, run.dueMarkers)
-	}
 	m.stats.collectionCount.Add(1)
 	if observer.OnReport != nil {
 		observer.OnReport(report, err)
@@ -119,11 +113,16 @@ func (c *collection) runSteps(ctx context.Context) error {
 	if rewriteErr == nil && (isQuiet || c.policy.Exhaustive || c.isFirstRepackRequested()) {
 		rewriteErr = c.settlePacks(ctx)
 	}
-	garbageErr := c.collectGarbage(ctx)
-	if err := errors.Join(rewriteErr, garbageErr, c.blockedRenameErr); err != nil || c.policy.DryRun {
-		return err
+	if err := c.collectGarbage(ctx); err != nil || c.policy.DryRun {
+		return errors.Join(rewriteErr, err)
 	}
-	return c.updateTipHint(ctx, c.repository)
+	if rewriteErr == nil {
+		if err := c.updateTipHint(ctx, c.repository); err != nil {
+			return err
+		}
+	}
+	// collectGarbage has written a marker for the work that failed, so the old ones would only accumulate.
+	return errors.Join(rewriteErr, c.blockedRenameErr, c.deleteKeys(ctx, c.dueMarkers))
 }
 
 // getState returns the newest state that this process knows. Every step may start from a stale one.

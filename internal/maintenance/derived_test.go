@@ -22,7 +22,7 @@ func TestSweepsDeleteDerivedKeyOfSettledRepositoryAfterGrace(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.RequireCollect(project, zeroGrace)
 		foreignKeys := []string{c.putEmptyObject("derived/team/project/reports/1"), c.putEmptyObject("sweeps/0-notes")}
-		key := c.putEmptyObject(keys.GetDerivedKey(project, keys.ClonePack, "1/2"))
+		key := c.putEmptyObject(keys.GetDerivedKey(project, keys.LogCopy, "tail"))
 		c.runSweeps(maintenance.DefaultGrace - time.Minute)
 		assert.Contains(t, c.listKeys(""), key)
 		c.runSweeps(2 * maintenance.DefaultSweepInterval)

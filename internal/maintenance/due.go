@@ -63,8 +63,11 @@ func (c *collection) writeDueMarker(ctx context.Context, roundTime func(time.Tim
 		dueAt = earliest
 	}
 	c.report.DueAt = roundTime(dueAt)
+	if dueAt = c.report.DueAt; c.policy.exceedsServerRetention {
+		dueAt = c.readTime().Add(minDueDelay)
+	}
 	if !c.policy.DryRun {
-		err = c.putDueMarker(ctx, c.repository, c.report.DueAt)
+		err = c.putDueMarker(ctx, c.repository, dueAt)
 	}
 	return err
 }

@@ -76,10 +76,13 @@ func isNotYoungUpload(stored storedObject) bool { return !isYoungUpload(stored) 
 // collectListedObjects deletes an upload only after it has done or recorded the
 // work that the upload marks. That needs a state that is newer than the listing.
 func (c *collection) collectListedObjects(ctx context.Context, objects []storedObject) error {
-	state, err := c.repository.Log.ReadState(ctx, repolog.Fresh)
-	if err != nil {
+	if _, err := c.repository.Log.ReadState(ctx, repolog.Fresh); err != nil {
 		return err
 	}
+	if err := c.advanceToRequiredSlots(ctx, objects); err != nil {
+		return err
+	}
+	state := c.getState()
 	if err := c.copyUnpinnedInheritance(ctx, state, objects); err != nil {
 		return err
 	}
@@ -89,7 +92,8 @@ func (c *collection) collectListedObjects(ctx context.Context, objects []storedO
 	if err := c.releaseUnusedSources(ctx); err != nil {
 		return err
 	}
-	if err := c.deleteLFSPrefixes(ctx); err != nil {
+	deferredPrefixCount, err := c.deleteLFSPrefixes(ctx)
+	if err != nil {
 		return err
 	}
 	plan, err := c.planDeletions(ctx, objects)
@@ -97,6 +101,7 @@ func (c *collection) collectListedObjects(ctx context.Context, objects []storedO
 		return err
 	}
 	c.report.Deferred = plan.deferred
+	c.report.Deferred.KeyCount += deferredPrefixCount
 	if err := c.replaceMarks(ctx, objects, plan); err != nil {
 		return err
 	}

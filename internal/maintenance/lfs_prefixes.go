@@ -9,27 +9,34 @@ import (
 )
 
 // deleteLFSPrefixes deletes the Git LFS objects of the repositories that held the
-// name before, unless a pin covers them.
-func (c *collection) deleteLFSPrefixes(ctx context.Context) error {
+// name before, unless a pin covers them or has within the grace period. It returns the count of the latter prefixes.
+func (c *collection) deleteLFSPrefixes(ctx context.Context) (deferredCount int, _ error) {
 	state := c.getState()
 	if state.Status == repostate.Absent || state.Exists() && state.CreatedSlot == 1 {
-		return nil
+		return 0, nil
 	}
 	query := objstore.ListQuery{Prefix: keys.GetPrefix(keys.LFSRoot, c.repository.Name), GroupByDirectory: true}
 	for page, err := range objstore.ListPages(ctx, c.options.Store, query) {
 		if err != nil {
-			return err
+			return 0, err
 		}
 		for _, prefix := range page.Directories {
 			if !isLFSPrefixGarbage(prefix, state) {
 				continue
 			}
-			if err := c.deletePrefix(ctx, prefix); err != nil {
-				return err
+			isWithinGrace := false
+			err := c.visitRecentRetirements(ctx, 1, state.Slot, func(key string) { isWithinGrace = isWithinGrace || key == prefix })
+			if isWithinGrace {
+				deferredCount++
+			} else if err == nil {
+				err = c.deletePrefix(ctx, prefix)
+			}
+			if err != nil {
+				return 0, err
 			}
 		}
 	}
-	return nil
+	return deferredCount, nil
 }
 
 // isLFSPrefixGarbage needs no fence: the Delete that ended the LFS prefix's repository
@@ -45,9 +52,11 @@ func (c *collection) deletePrefix(ctx context.Context, prefix string) error {
 		if err != nil {
 			return err
 		}
-		objects := make([]storedObject, len(page.Objects))
-		for index, info := range page.Objects {
-			objects[index] = storedObject{key: info.Key, size: info.Size}
+		var objects []storedObject
+		for _, info := range page.Objects {
+			if keys.IsContentKey(info.Key) {
+				objects = append(objects, storedObject{key: info.Key, size: info.Size})
+			}
 		}
 		if err := c.deleteObjects(ctx, objects); err != nil {
 			return err

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
@@ -46,9 +48,10 @@ type Options struct {
 
 // Maintainer runs the maintenance of one process. It is safe for concurrent use.
 type Maintainer struct {
-	options Options
-	queues  jobQueues
-	stats   counters
+	options       Options
+	queues        jobQueues
+	stats         counters
+	pruningMemory *semaphore.Weighted
 	// nonce tells this process's sweep claims from those of others.
 	nonce uint64
 
@@ -73,6 +76,7 @@ func New(options Options) *Maintainer {
 	return &Maintainer{
 		options:           options,
 		queues:            newJobQueues(options.MemoryLimit),
+		pruningMemory:     semaphore.NewWeighted(options.MemoryLimit / pruningMemoryShare),
 		nonce:             rand.Uint64(),
 		backgroundContext: ctx,
 		cancelBackground:  cancel,

@@ -2,18 +2,22 @@ package maintenance
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
-// abortMultipartUploads aborts packlog's own uploads under prefix that are past the grace
-// period. Other programs may share the bucket, and also directory names such as uploads/.
-func (m *Maintainer) abortMultipartUploads(ctx context.Context, prefix string, policy Policy) (int, error) {
+// abortMultipartUploads aborts packlog's own uploads that are past the grace period, under the sorted names or, without
+// any, everywhere. Other programs may share the bucket, and also directory names such as uploads/.
+func (m *Maintainer) abortMultipartUploads(ctx context.Context, policy Policy, names ...reponame.Name) (int, error) {
 	if policy.DryRun {
 		return 0, nil
 	}
-	return m.options.Store.AbortMultipartUploads(ctx, prefix, func(key string, startedAt time.Time) bool {
-		return keys.IsContentKey(key) && hasElapsed(policy.Grace, startedAt, m.readTime())
+	return m.options.Store.AbortMultipartUploads(ctx, "", func(key string, startedAt time.Time) bool {
+		name, _ := keys.ParseRepository(key)
+		_, isNamed := slices.BinarySearch(names, name)
+		return (isNamed || len(names) == 0) && keys.IsContentKey(key) && hasElapsed(policy.Grace, startedAt, m.readTime())
 	})
 }

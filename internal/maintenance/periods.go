@@ -1,38 +1,77 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
-// RecordPeriods stores the periods of a server's policy if one is longer than its
-// default. From then on, that period is the default of every process on the bucket.
+// periodsSentinelKey exists if any period is recorded. Unlike a listing, a read of it cannot fail silently.
+var periodsSentinelKey = keys.GetPeriodsKey(0, 0)
+
+// RecordPeriods stores the periods of a server's policy if the grace is longer than its default, or the
+// retention differs from it. From then on, a longer period is the default of every process on the bucket.
 func (m *Maintainer) RecordPeriods(ctx context.Context, policy Policy) error {
-	if policy.Grace <= DefaultGrace && policy.Retention <= DefaultRetention {
+	if policy.Grace <= DefaultGrace && cmp.Or(policy.Retention, DefaultRetention) == DefaultRetention {
 		return nil
 	}
-	key := keys.GetPeriodsKey(policy.Grace, policy.Retention)
-	if err := m.options.Store.Put(ctx, key, objstore.NewBody(nil)); err != nil {
-		return fmt.Errorf("store %s: %w", key, err)
+	for _, key := range []string{periodsSentinelKey, keys.GetPeriodsKey(policy.Grace, policy.Retention)} {
+		if err := m.options.Store.Put(ctx, key, objstore.NewBody(nil)); err != nil {
+			return fmt.Errorf("store %s: %w", key, err)
+		}
 	}
 	return nil
 }
 
-// loadDefaultPolicy returns the longest periods among the defaults and those that servers have recorded.
-func (m *Maintainer) loadDefaultPolicy(ctx context.Context) (Policy, error) {
-	longest := Policy{Grace: DefaultGrace, Retention: DefaultRetention}
-	for info, err := range objstore.ListAll(ctx, m.options.Store, objstore.ListQuery{Prefix: keys.PeriodsRoot}) {
+// serverPolicies holds the periods that servers have recorded. A period of 0 stands for the default.
+type serverPolicies []Policy
+
+func (m *Maintainer) loadServerPolicies(ctx context.Context) (policies serverPolicies, _ error) {
+	mayOmitKeys := false
+	for page, err := range objstore.ListPages(ctx, m.options.Store, objstore.ListQuery{Prefix: keys.PeriodsRoot}) {
 		if err != nil {
-			return Policy{}, fmt.Errorf("list the servers' periods: %w", err)
+			return nil, fmt.Errorf("list the servers' periods: %w", err)
 		}
-		if grace, retention, ok := keys.ParsePeriodsKey(info.Key); ok {
-			longest.Grace, longest.Retention = max(longest.Grace, grace), max(longest.Retention, retention)
+		mayOmitKeys = page.MayOmitKeys
+		for _, info := range page.Objects {
+			if grace, retention, ok := keys.ParsePeriodsKey(info.Key); ok {
+				policies = append(policies, Policy{Grace: grace, Retention: retention})
+			}
 		}
 	}
-	return longest, nil
+	if mayOmitKeys && len(policies) == 0 {
+		if _, err := m.options.Store.Get(ctx, periodsSentinelKey, objstore.Range{}); !errors.Is(err, objstore.ErrNotFound) {
+			return nil, fmt.Errorf("confirm the empty listing of %s: %w", keys.PeriodsRoot, cmp.Or(err, objstore.ErrUnavailable))
+		}
+	}
+	return policies, nil
+}
+
+// getDefaultPolicy returns the longest periods among the defaults and s.
+func (s serverPolicies) getDefaultPolicy() Policy {
+	longest := Policy{Grace: DefaultGrace, Retention: DefaultRetention}
+	for _, server := range s {
+		longest.Grace, longest.Retention = max(longest.Grace, server.Grace), max(longest.Retention, server.Retention)
+	}
+	return longest
+}
+
+// completeCommandPolicy fills in the periods and exceedsServerRetention for a collection outside a sweep.
+func (s serverPolicies) completeCommandPolicy(policy Policy) Policy {
+	policy = policy.withDefaults(s.getDefaultPolicy())
+	isShorter := func(server Policy) bool { return server.Retention != 0 && server.Retention < policy.Retention }
+	policy.exceedsServerRetention = isShorter(s.getDefaultPolicy()) || slices.ContainsFunc(s, isShorter)
+	return policy
+}
+
+func (m *Maintainer) resolveCommandPolicy(ctx context.Context, policy Policy) (Policy, error) {
+	servers, err := m.loadServerPolicies(ctx)
+	return servers.completeCommandPolicy(policy), err
 }
 
 // resolvePolicy fills in the periods that policy leaves to the bucket's defaults.
@@ -40,8 +79,8 @@ func (m *Maintainer) resolvePolicy(ctx context.Context, policy Policy) (Policy, 
 	if !policy.UsesDefaultGrace && !policy.UsesDefaultRetention {
 		return policy, nil
 	}
-	defaults, err := m.loadDefaultPolicy(ctx)
-	return policy.withDefaults(defaults), err
+	servers, err := m.loadServerPolicies(ctx)
+	return policy.withDefaults(servers.getDefaultPolicy()), err
 }
 
 func (p Policy) withDefaults(defaults Policy) Policy {

@@ -1,6 +1,7 @@
 package maintenance_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -8,6 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
 func TestDefaultNeverShortensTheRetentionOfAServer(t *testing.T) {
@@ -40,4 +44,24 @@ func TestDefaultNeverShortensTheRetentionOfAServer(t *testing.T) {
 			})
 		})
 	}
+}
+
+// emptyPeriodsListing omits every key under periods/, as MinIO does at its limit of open files.
+type emptyPeriodsListing struct{ objstore.Store }
+
+func (s emptyPeriodsListing) List(ctx context.Context, query objstore.ListQuery) (objstore.ListPage, error) {
+	if query.Prefix == keys.PeriodsRoot {
+		return objstore.ListPage{MayOmitKeys: true}, nil
+	}
+	return s.Store.List(ctx, query)
+}
+
+func TestEmptyListingDoesNotShortenTheRetention(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		collector, unsetPolicy := maintenancetest.StartInstance(t, emptyPeriodsListing{c.store}), maintenance.Policy{UsesDefaultRetention: true}
+		collector.RequireCollect(project, unsetPolicy)
+		require.NoError(t, c.RecordPeriods(t.Context(), maintenance.Policy{Retention: 2 * maintenance.DefaultRetention}))
+		_, err := collector.TryCollect(t.Context(), project, unsetPolicy)
+		assert.ErrorIs(t, err, objstore.ErrUnavailable)
+	})
 }

@@ -92,5 +92,11 @@ func (c *collection) releasePins(ctx context.Context, pinIDs []uint64) error {
 		return nil
 	}
 	c.report.ReleasedPinCount += len(pinIDs)
+	// Under a free name, no repository of a running backup needs the packs.
+	if state := c.getState(); state.Exists() {
+		if err := c.recordUnpinnedPacks(ctx, syncedRepository{c.repository, state}, pinIDs); err != nil {
+			return err
+		}
+	}
 	return c.submitFinal(ctx, c.repository, repostate.Operation{Unpin: &repostate.Unpin{PinIDs: pinIDs}})
 }

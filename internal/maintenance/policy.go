@@ -26,6 +26,8 @@ type Policy struct {
 	Exhaustive bool
 	// DryRun reports the plan of each step and writes nothing.
 	DryRun bool
+	// exceedsServerRetention means that a server has a shorter retention, so its sweep must compute when work is due.
+	exceedsServerRetention bool
 }
 
 // hasElapsed reports whether period has passed between start, which another clock

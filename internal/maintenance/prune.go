@@ -38,9 +38,14 @@ func (c *collection) pruneObjects(ctx context.Context) error {
 // resumePruning retires the packs that another instance has condemned. That may have run
 // format version 1 and recorded nothing, so it records all their objects.
 func (c *collection) resumePruning(ctx context.Context, state *repostate.State) error {
-	if state.CreatedSlot != c.initialState.CreatedSlot {
+	if state.CreatedSlot != c.initialState.CreatedSlot || !state.HasCondemnedPacks() {
 		return nil
 	}
+	release, err := c.acquirePruningMemory(ctx, state)
+	if err != nil {
+		return err
+	}
+	defer release()
 	condemned, _ := splitPacks(state.Packs, isCondemned)
 	if err := c.recordObjectsOfPacks(ctx, state, state.Slot, condemned); err != nil {
 		return err
@@ -57,7 +62,7 @@ func (c *collection) getPruneTime(ctx context.Context, state *repostate.State) (
 	if err != nil {
 		return time.Time{}, err
 	}
-	return record.Time.ToTime().Add(c.policy.Retention + c.policy.Retention/pruneDelayDivisor), nil
+	return record.Time.ToTime().Add(c.policy.Retention).Add(c.policy.Retention / pruneDelayDivisor), nil // Their sum may overflow a Duration.
 }
 
 func (c *collection) pruneIfDue(ctx context.Context, state *repostate.State) error {
@@ -73,6 +78,11 @@ func (c *collection) pruneIfDue(ctx context.Context, state *repostate.State) err
 	if err != nil || !state.Exists() || !isDue && !c.policy.Exhaustive {
 		return err
 	}
+	release, err := c.acquirePruningMemory(ctx, state)
+	if err != nil {
+		return err
+	}
+	defer release()
 	c.reportProgress("searching %d packs for unreachable objects", len(state.Packs))
 	plan, err := c.planPrune(ctx, state)
 	if err != nil {
@@ -103,8 +113,12 @@ func (c *collection) executePrune(ctx context.Context, state *repostate.State, p
 	if err := c.recordDroppedObjects(ctx, state, state.Slot, plan.prunedObjects); err != nil {
 		return err
 	}
+	lastBatch, err := c.stageKeptObjects(ctx, state, plan.keptObjects)
+	if err != nil {
+		return err
+	}
 	condemn := &repostate.Condemn{Inputs: listKeys(plan.inputs), PrunedThroughSlot: plan.prunedThroughSlot}
-	result, err := c.submitObjects(ctx, state, plan.keptObjects, repostate.Operation{Condemn: condemn})
+	result, err := c.submitObjects(ctx, state, lastBatch, repostate.Operation{Condemn: condemn})
 	if err != nil {
 		return err
 	}
@@ -122,6 +136,18 @@ func (c *collection) executePrune(ctx context.Context, state *repostate.State, p
 		return errSuperseded
 	}
 	return err
+}
+
+// stageKeptObjects commits packs of keptIDs until the rest fit one pack within the memory limit, and returns those.
+// Each is a Condemn without inputs, which adds copies of live objects. A later plan does not copy them again.
+func (c *collection) stageKeptObjects(ctx context.Context, state *repostate.State, keptIDs []object.ID) ([]object.ID, error) {
+	for batchSize := max(c.getMaxObjectCount(), 1); len(keptIDs) > batchSize; keptIDs = keptIDs[batchSize:] {
+		c.reportProgress("copying %d of %d remaining objects to keep", batchSize, len(keptIDs))
+		if _, err := c.submitObjects(ctx, state, keptIDs[:batchSize], repostate.Operation{Condemn: &repostate.Condemn{}}); err != nil {
+			return nil, err
+		}
+	}
+	return keptIDs, nil
 }
 
 // retireCondemnedPacks copies what is still needed out of the condemned packs of
@@ -144,6 +170,11 @@ func (c *collection) retireCondemnedPacks(ctx context.Context, state *repostate.
 // listRescuedObjects returns the objects that only condemned packs hold, and
 // that a ref, a retained ref value or any object in rootPacks reaches.
 func (c *collection) listRescuedObjects(ctx context.Context, state *repostate.State, rootPacks []*repostate.Pack) ([]object.ID, error) {
+	lease, err := reserveSurveyMemory(ctx, state)
+	if err != nil {
+		return nil, err
+	}
+	defer lease.Release()
 	objects := c.repository.OpenObjects(state)
 	roots, _, err := c.listRoots(ctx, state, objects)
 	if err != nil {

@@ -20,6 +20,11 @@ type prunePlan struct {
 }
 
 func (c *collection) planPrune(ctx context.Context, state *repostate.State) (prunePlan, error) {
+	lease, err := reserveSurveyMemory(ctx, state)
+	if err != nil {
+		return prunePlan{}, err
+	}
+	defer lease.Release()
 	objects := c.repository.OpenObjects(state)
 	roots, prunedThroughSlot, err := c.listRoots(ctx, state, objects)
 	if err != nil {

@@ -55,6 +55,10 @@ func (m *Maintainer) Purge(ctx context.Context, name reponame.Name, statedIDs []
 	if result.AbortedUploadCount, err = m.collectFromState(ctx, initial, purgePolicy, observer); err != nil {
 		return result, err
 	}
+	relativeCount, err := m.abortMultipartUploads(ctx, purgePolicy, slices.Sorted(slices.Values(record.Names))...)
+	if result.AbortedUploadCount += relativeCount; err != nil {
+		return result, err
+	}
 	if result.Holders, err = m.searchThenCollect(ctx, name, record); err == nil && len(result.Holders) > 0 {
 		// The collection may have released the pins that the search found.
 		result.Holders, err = m.searchThenCollect(ctx, name, record)

@@ -151,7 +151,7 @@ func TestPurgeDeletesGarbageAndDerivedKeysOfFormerName(t *testing.T) {
 		renameRepository(c, project, renamed)
 		for _, name := range []reponame.Name{project, renamed} {
 			c.putEmptyObject(keys.GetHintKey(name, keys.TipHint))
-			c.putEmptyObject(keys.GetDerivedKey(name, keys.ClonePack, "1"))
+			c.putEmptyObject(keys.GetDerivedKey(name, keys.ClonePack, "ffffffff-1.pack"))
 		}
 		assert.Empty(t, c.purge(renamed))
 		assert.Empty(t, slices.Concat(c.listPacksWithSecret(), c.listKeys(keys.HintsRoot), c.listKeys(keys.DerivedRoot)))

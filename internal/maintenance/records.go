@@ -43,20 +43,27 @@ func (c *collection) visitRecentOperations(
 	return nil
 }
 
-// visitRecentRetirements visits the keys.GetIdentity of each pack that stopped being live in
+// visitRecentRetirements visits the keys.GetIdentity of each pack that stopped being live or pinned in
 // slots first through last, within the grace period. It can ignore Delete: a
 // pin covers a deleted repository's packs for at least that long.
 func (c *collection) visitRecentRetirements(ctx context.Context, first, last uint64, visit func(identity string)) error {
-	return c.visitRecentOperations(ctx, first, last, c.policy.Grace, func(_ uint64, operation *repostate.Operation) {
+	hasUnpin := false
+	err := c.visitRecentOperations(ctx, first, last, c.policy.Grace, func(_ uint64, operation *repostate.Operation) {
 		var inputs []string
 		switch {
 		case operation.Replace != nil:
 			inputs = operation.Replace.Inputs
 		case operation.Retire != nil:
 			inputs = operation.Retire.Inputs
+		case operation.Unpin != nil:
+			hasUnpin = true
 		}
 		for _, key := range inputs {
 			visit(keys.GetIdentity(key))
 		}
 	})
+	if err != nil || !hasUnpin {
+		return err
+	}
+	return c.visitUnpinnedPacks(ctx, visit)
 }

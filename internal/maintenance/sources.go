@@ -61,6 +61,9 @@ func (c *collection) releaseSource(ctx context.Context, source repostate.Source,
 		return nil
 	}
 	origin, err := c.loadAncestor(ctx, c.repository.Name, source)
+	if err == nil {
+		err = c.recordUnpinnedPacks(ctx, origin.syncedRepository, []uint64{origin.pin.ID})
+	}
 	if err == nil && origin.hasPin() {
 		// The announcement of the Unpin stays, and leads a sweep to the source's garbage.
 		unpin := &repostate.Unpin{PinIDs: []uint64{source.PinID}, KeepsLFSPrefixes: keepsLFSPrefixes}
@@ -85,6 +88,9 @@ func (c *collection) releaseSource(ctx context.Context, source repostate.Source,
 // no deleted repository, so the retention decides only when a sweep looks at repo next.
 func (m *Maintainer) collectOnlyGarbage(ctx context.Context, repo *repository.Repository, grace time.Duration, observer Observer) (deleted Usage, err error) {
 	policy := Policy{Grace: grace, Retention: DefaultRetention, Exhaustive: true}
+	if policy, err = m.resolveCommandPolicy(ctx, policy); err != nil {
+		return deleted, err
+	}
 	run := &collection{Maintainer: m, repository: repo, policy: policy, observer: observer, report: &Report{}}
 	err = run.collectGarbage(ctx)
 	return run.report.Deleted, err
@@ -161,6 +167,11 @@ func (c *collection) repackRenamed(ctx context.Context, state *repostate.State) 
 
 // copyInheritedPacks replaces inherited with a pack of the repository's own that holds all their objects.
 func (c *collection) copyInheritedPacks(ctx context.Context, state *repostate.State, inherited []*repostate.Pack) error {
+	release, err := c.acquirePruningMemory(ctx, state)
+	if err != nil {
+		return err
+	}
+	defer release()
 	ids, err := syncedRepository{c.repository, state}.listObjectsOfPacks(ctx, inherited)
 	if err != nil {
 		return err

@@ -1,10 +1,10 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -29,11 +29,10 @@ func ignoreSuperseded(err error) error {
 
 // submitUpload commits operation. Its output, which may be nil, is stored under uploads/.
 func submitUpload(ctx context.Context, repo *repository.Repository, operation repostate.Operation, output *repack.Result) (repolog.Result, error) {
-	var storedPack *io.SectionReader
-	if operation.Actor = actor; output != nil {
-		operation.Pack, storedPack = output.Pack, output.NewReader()
+	if operation.Actor = actor; output == nil {
+		return checkVerdict(repo.Log.Submit(ctx, operation, nil))
 	}
-	return checkVerdict(repo.Log.Submit(ctx, operation, storedPack))
+	return checkVerdict(submitUnlessOutdated(ctx, repo.Log, repo.Log.Submit, operation, output))
 }
 
 // submitDurable commits operation, and stores its output under packs/. Sweeps do
@@ -42,17 +41,17 @@ func submitUpload(ctx context.Context, repo *repository.Repository, operation re
 func (m *Maintainer) submitDurable(
 	ctx context.Context, repo *repository.Repository, operation repostate.Operation, output *repack.Result, isMarked bool,
 ) (repolog.Result, error) {
-	operation.Actor, operation.Pack = actor, output.Pack
+	operation.Actor = actor
 	if isMarked {
-		return checkVerdict(repo.Log.SubmitDurable(ctx, operation, output.NewReader()))
+		return checkVerdict(submitUnlessOutdated(ctx, repo.Log, repo.Log.SubmitDurable, operation, output))
 	}
 	markerKey, err := m.putGuardMarker(ctx, repo)
 	if err != nil {
 		return repolog.Result{}, err
 	}
-	result, err := repo.Log.SubmitDurable(ctx, operation, output.NewReader())
-	if err == nil {
-		err = m.options.Store.Delete(ctx, markerKey)
+	result, err := submitUnlessOutdated(ctx, repo.Log, repo.Log.SubmitDurable, operation, output)
+	if ignoreSuperseded(err) == nil {
+		err = cmp.Or(m.options.Store.Delete(ctx, markerKey), err)
 	}
 	return checkVerdict(result, err)
 }

@@ -54,9 +54,13 @@ func (m *Maintainer) Sweep(ctx context.Context, policy Policy, interval time.Dur
 		if policy, err = m.resolvePolicy(ctx, policy); err != nil {
 			return err
 		}
-		m.collectVisits(ctx, round.selectVisits(page.visits, policy.Grace), policy, observer)
+		visits, err := round.selectVisits(ctx, page.visits, policy.Grace)
+		if err != nil {
+			return err
+		}
+		m.collectVisits(ctx, visits, policy, observer)
 		if page.nextCursor == endCursor {
-			_, err := m.abortMultipartUploads(ctx, "", policy)
+			_, err := m.abortMultipartUploads(ctx, policy)
 			return errors.Join(err, m.deleteDerivedKeys(ctx, keys.DerivedRoot, policy), round.deleteOldClaims(ctx))
 		}
 	}
@@ -66,11 +70,11 @@ func (m *Maintainer) Sweep(ctx context.Context, policy Policy, interval time.Dur
 // without sharing the work, and returns the count of aborted multipart uploads.
 // The result of each repository goes to observer.
 func (m *Maintainer) CollectActive(ctx context.Context, policy Policy, observer Observer) (abortedUploadCount int, err error) {
-	defaults, err := m.loadDefaultPolicy(ctx)
+	servers, err := m.loadServerPolicies(ctx)
 	if err != nil {
 		return 0, err
 	}
-	policy = policy.withDefaults(defaults)
+	policy, defaults := servers.completeCommandPolicy(policy), servers.getDefaultPolicy()
 	// Markers were written for the servers' periods, so shorter ones make any of them due.
 	dueBefore := m.readTime()
 	if policy.Grace < defaults.Grace || policy.Retention < defaults.Retention {
@@ -87,7 +91,7 @@ func (m *Maintainer) CollectActive(ctx context.Context, policy Policy, observer 
 	if err := m.deleteDerivedKeys(ctx, keys.DerivedRoot, policy); err != nil {
 		return 0, err
 	}
-	return m.abortMultipartUploads(ctx, "", policy)
+	return m.abortMultipartUploads(ctx, policy)
 }
 
 func (m *Maintainer) collectVisits(ctx context.Context, visits []visit, policy Policy, observer Observer) {

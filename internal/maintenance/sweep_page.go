@@ -115,14 +115,14 @@ func (v *visit) addUpload(modifiedAt time.Time) {
 }
 
 // visitBackoffStep is the time after which uploads that every collection has
-// left in place, because pins cover them, wait one more sweep between visits.
+// left in place, because pins cover them, wait one more sweep between visits. It is at least one interval.
 const visitBackoffStep = time.Hour
 
 // getPeriod returns the number of sweeps per visit of the repository, or 0 if nothing can be due.
 func (v *visit) getPeriod(grace, interval time.Duration, now time.Time) int64 {
 	// A visit of a busy repository reads the slots of one grace period, so it gets one per period.
 	busyPeriod := max(int64(grace/interval), 1)
-	quietPeriod := 1 + int64(max(now.Sub(v.newestUpload)-grace, 0)/visitBackoffStep)
+	quietPeriod := 1 + int64(max(now.Sub(v.newestUpload)-grace, 0)/max(visitBackoffStep, interval))
 	switch isQuiet := hasElapsed(grace, v.newestUpload, now); {
 	case len(v.dueMarkers) > 0:
 		return 1

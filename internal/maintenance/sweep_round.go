@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"slices"
+	"sync"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -61,13 +61,43 @@ func (r sweepRound) claimPage(ctx context.Context, pageIndex uint64, nextCursor 
 	return bytes.Equal(stored, data), err
 }
 
-// selectVisits returns the visits whose turn it is in this round.
-func (r sweepRound) selectVisits(visits []visit, grace time.Duration) []visit {
+// selectVisits returns the visits whose turn it is in this round, and
+// those whose repositories became quiet after the latest sweeps that ran.
+func (r sweepRound) selectVisits(ctx context.Context, visits []visit, grace time.Duration) (selected []visit, _ error) {
 	roundIndex := r.start.UnixNano() / int64(r.interval)
-	return slices.DeleteFunc(visits, func(visit visit) bool {
+	getCoveredTime := sync.OnceValues(func() (time.Time, error) { return r.findCoveredTime(ctx) })
+	for _, visit := range visits {
 		period := visit.getPeriod(grace, r.interval, r.readTime())
-		return period == 0 || (roundIndex+int64(crc32.ChecksumIEEE([]byte(visit.name))))%period != 0
-	})
+		isSelected := period != 0 && (roundIndex+int64(crc32.ChecksumIEEE([]byte(visit.name))))%period == 0
+		if !isSelected && hasElapsed(grace, visit.newestUpload, r.readTime()) {
+			coveredTime, err := getCoveredTime()
+			if err != nil {
+				return nil, err
+			}
+			isSelected = visit.newestUpload.Add(grace).After(coveredTime)
+		}
+		if isSelected {
+			selected = append(selected, visit)
+		}
+	}
+	return selected, nil
+}
+
+// findCoveredTime returns the start of the second last sweep before this one, or the zero time. A repository
+// that was quiet by then has been visited, even if an instance crashed in one of the two sweeps.
+func (r sweepRound) findCoveredTime(ctx context.Context) (time.Time, error) {
+	var secondLast, last time.Time
+	for page, err := range objstore.ListPages(ctx, r.options.Store, objstore.ListQuery{Prefix: keys.SweepsRoot, GroupByDirectory: true}) {
+		if err != nil {
+			return time.Time{}, err
+		}
+		for _, directory := range page.Directories {
+			if start, ok := keys.ParseSweepPrefix(directory); ok && start.Before(r.start.Truncate(time.Millisecond)) {
+				secondLast, last = last, start
+			}
+		}
+	}
+	return secondLast, nil
 }
 
 func (r sweepRound) deleteOldClaims(ctx context.Context) error {

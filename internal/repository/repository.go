@@ -67,7 +67,7 @@ func (r *Repository) readFreshState(ctx context.Context) (*repostate.State, erro
 
 func (r *Repository) estimateSize() int64 {
 	state := r.Log.NewCursor().State
-	size := state.Refs.EstimateSize()
+	size := state.Refs.EstimateSize() + r.Log.EstimateAuxiliarySize()
 	if known := r.knownCommits.Load(); known != nil {
 		size += int64(cap(known.ids) * bytesPerID)
 	}

@@ -135,9 +135,9 @@ func (c *client) abortUpload(ctx context.Context, key, uploadID string) error {
 	return err
 }
 
-// AbortMultipartUploads implements objstore.Store.
+// AbortMultipartUploads implements objstore.Store. It lists the uploads of the whole bucket, because MinIO takes a prefix for an exact key.
 func (c *client) AbortMultipartUploads(ctx context.Context, prefix string, filter objstore.UploadFilter) (int, error) {
-	query := url.Values{"uploads": {""}, "prefix": {c.keyPrefix + prefix}}
+	query := url.Values{"uploads": {""}}
 	for abortedCount := 0; ; {
 		result, err := c.send(ctx, request{method: http.MethodGet, query: query, confirm: expectDocument("ListMultipartUploadsResult")})
 		if err != nil {
@@ -148,8 +148,8 @@ func (c *client) AbortMultipartUploads(ctx context.Context, prefix string, filte
 			if err != nil {
 				return abortedCount, fmt.Errorf("list multipart uploads under %s: %w", prefix, err)
 			}
-			key := strings.TrimPrefix(findText(upload, "Key"), c.keyPrefix)
-			if !filter(key, startedAt) {
+			key, isInStore := strings.CutPrefix(findText(upload, "Key"), c.keyPrefix)
+			if !isInStore || !strings.HasPrefix(key, prefix) || !filter(key, startedAt) {
 				continue
 			}
 			if err := c.abortUpload(ctx, key, findText(upload, "UploadId")); err != nil && !isUploadMissing(err) {

@@ -1,7 +1,7 @@
 package keys
 
 import (
-	"slices"
+	"regexp"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -32,12 +32,16 @@ const FirstMergeRequest DerivedKind = "first-merge"
 // LogCopy is a copy of slots.
 const LogCopy DerivedKind = "log"
 
-// derivedKinds lists the kinds that collection deletes.
-var derivedKinds = []DerivedKind{
-	ClonePack,
-	FirstMergeRequest,
-	LogCopy,
-	MergeRequest,
+// UnpinnedPacks lists the packs whose grace period began with the release of a pin.
+const UnpinnedPacks DerivedKind = "unpinned"
+
+// derivedNameSyntax holds the names of each kind that collection deletes. Other programs may share the bucket.
+var derivedNameSyntax = map[DerivedKind]*regexp.Regexp{
+	ClonePack:         regexp.MustCompile(`^[0-9a-f]+-[0-9a-f]+\.(demand|claim|pack|tips)$`),
+	FirstMergeRequest: regexp.MustCompile(`^[0-9a-f]{16}$`),
+	LogCopy:           regexp.MustCompile(`^tail$`),
+	MergeRequest:      regexp.MustCompile(`^[0-9a-f]{64}/[0-9a-f]{12}-`),
+	UnpinnedPacks:     regexp.MustCompile(`^[0-9a-f]{64}$`),
 }
 
 // GetDerivedKey returns the key of name, which may contain "/", among the keys of kind.
@@ -45,12 +49,14 @@ func GetDerivedKey(repository reponame.Name, kind DerivedKind, name string) stri
 	return GetPrefix(DerivedRoot, repository) + string(kind) + "/" + name
 }
 
-// ParseDerivedKey is the inverse of GetDerivedKey. It returns false for an unknown kind.
+// ParseDerivedKey is the inverse of GetDerivedKey. It returns false for a key that packlog does not write.
 func ParseDerivedKey(key string) (kind DerivedKind, name string, ok bool) {
-	_, rest, _ := splitKey(key)
-	directory, name, hasName := strings.Cut(rest, "/")
+	repository, rest, _ := splitKey(key)
+	directory, name, _ := strings.Cut(rest, "/")
 	kind = DerivedKind(directory)
-	return kind, name, hasName && strings.HasPrefix(key, DerivedRoot) && slices.Contains(derivedKinds, kind)
+	syntax, isKnown := derivedNameSyntax[kind]
+	parsed, err := reponame.Parse(repository)
+	return kind, name, strings.HasPrefix(key, DerivedRoot) && err == nil && string(parsed) == repository && isKnown && syntax.MatchString(name)
 }
 
 // HintKind is the name of a key under HintsRoot.

@@ -2,6 +2,7 @@ package keys
 
 import (
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -11,6 +12,13 @@ const SweepsRoot = "sweeps/"
 // GetSweepPrefix returns the prefix of the claims of the sweep that starts at startAt. Sweeps sort by time.
 func GetSweepPrefix(startAt time.Time) string {
 	return fmt.Sprintf("%s%012x/", SweepsRoot, startAt.UnixMilli())
+}
+
+// ParseSweepPrefix is the inverse of GetSweepPrefix.
+func ParseSweepPrefix(prefix string) (startAt time.Time, ok bool) {
+	milliseconds, ok := parseNumber(strings.TrimPrefix(prefix, SweepsRoot))
+	startAt = time.UnixMilli(int64(milliseconds))
+	return startAt, ok && prefix == GetSweepPrefix(startAt)
 }
 
 // GetSweepClaimKey returns the key of the claim on one page of a sweep. Claims sort newest first.

@@ -32,7 +32,7 @@ func (v RefView) NewCopy(sourceName reponame.Name) *Create {
 		LargeObjects: slices.Collect(v.LargeObjects.All()),
 		Source:       &Source{Name: sourceName, PinID: v.Sequence},
 		Packs:        slices.Concat(v.Packs, v.LFSPrefixes),
-		HasDiscards:  v.Status == Frozen && v.LastDiscardSlot > v.PrunedThroughSlot,
+		HasDiscards:  v.Status == Frozen && (v.LastDiscardSlot > v.PrunedThroughSlot || v.HasCondemnedPacks()),
 	}
 }
 

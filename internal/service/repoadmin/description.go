@@ -12,10 +12,13 @@ import (
 
 const branchPrefix = "refs/heads/"
 
+// statusUnreadable describes a name whose log is damaged or has a newer format. Its other fields are zero.
+const statusUnreadable = "unreadable"
+
 // Description is a repository, as the JSON API and the command line show it.
 type Description struct {
 	Name reponame.Name `json:"name"`
-	// Status is "active", or "frozen" while a rename to RenameTarget is unfinished.
+	// Status is "active", or "frozen" while a rename to RenameTarget is unfinished. In a list it may be statusUnreadable.
 	Status        string        `json:"status"`
 	DefaultBranch string        `json:"default_branch"`
 	ObjectFormat  string        `json:"object_format"`

@@ -608,9 +608,9 @@ components:
       required: [name, status, default_branch, object_format, protected_refs, ref_count, pack_count, size, slot, created_at]
       properties:
         name: { $ref: "#/components/schemas/RepositoryName" }
-        status: { type: string, enum: [active, frozen], description: A frozen repository is read-only until its rename ends. }
+        status: { type: string, enum: [active, frozen, unreadable], description: "A frozen repository is read-only until its rename ends. Only a list has unreadable ones, whose log is damaged and whose other fields are empty." }
         default_branch: { type: string }
-        object_format: { type: string, enum: [sha1, sha256] }
+        object_format: { type: string, enum: [sha1, sha256, ""] }
         protected_refs: { $ref: "#/components/schemas/RefPatterns" }
         ref_count: { type: integer }
         pack_count: { type: integer, description: "Live packs. Under a constant load it grows only if compaction falls behind." }

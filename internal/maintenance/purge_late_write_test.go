@@ -1,0 +1,66 @@
+package maintenance_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+)
+
+func TestRepackThatWasPausedAcrossAPurgeStoresNothing(t *testing.T) {
+	for name, discardSecret := range map[string]func(c *cluster){
+		"ref deletion":        func(c *cluster) { c.Push(project, "topic", topicCommit, noCommit) },
+		"repository deletion": func(c *cluster) { deleteRepository(c, project) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, c *cluster) {
+				c.Push(project, "topic", noCommit, topicCommit)
+				repacker := c.startInstance()
+				pause := repacker.PauseBefore(func(request objstore.Request) bool {
+					return request.Kind == objstore.KindPut && strings.HasPrefix(request.Key, keys.PacksRoot)
+				})
+				repack := startTask(t, func(ctx context.Context) { _, _ = repacker.TryCollect(ctx, project, zeroGrace) })
+				<-pause.Reached
+				discardSecret(c)
+				require.Empty(t, c.purge(project))
+				c.runSweeps(2 * time.Hour)
+
+				crash := repacker.PauseBefore(func(request objstore.Request) bool {
+					return request.Kind == objstore.KindPut || request.Kind == objstore.KindDelete
+				})
+				pause.Resume()
+				select {
+				case <-crash.Reached:
+					repack.cancel()
+				case <-repack.done:
+				}
+				<-repack.done
+				assert.Empty(t, c.listPacksWithSecret())
+			})
+		})
+	}
+}
+
+func TestPurgeAbortsTheMultipartUploadsOfRelatives(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.forkRepository(project, fork)
+		renameRepository(c, project, renamed)
+		upload, now := keys.Upload{HasPack: true}, time.Now()
+		unrelatedKey := upload.GetKey("team/unrelated")
+		store := multipartStore{c.store, map[string]time.Time{upload.GetKey(project): now, upload.GetKey(fork): now, unrelatedKey: now}}
+
+		result, err := maintenancetest.StartInstance(t, store).Purge(t.Context(), renamed, nil, maintenance.Observer{})
+
+		require.NoError(t, err)
+		assert.Equal(t, 2, result.AbortedUploadCount)
+		assert.Equal(t, map[string]time.Time{unrelatedKey: now}, store.startTimes)
+	})
+}
