@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
@@ -82,7 +83,7 @@ func (m *Maintainer) collectRepository(ctx context.Context, visit visit, policy 
 		Maintainer: m, repository: m.options.OpenRepository(visit.name), policy: policy, observer: observer, report: &report,
 		dueMarkers: slices.DeleteFunc(visit.dueMarkers, m.isPendingGuard), hasShards: visit.hasShards, initialState: visit.initialState,
 	}
-	err := run.runSteps(ctx)
+	err := panicguard.Wrap(func() error { return run.runSteps(ctx) })()
 	m.stats.collectionCount.Add(1)
 	if observer.OnReport != nil {
 		observer.OnReport(report, err)

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -156,10 +157,10 @@ func mapConcurrently[I, O any](ctx context.Context, concurrency int, inputs []I,
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency)
 	for index, input := range inputs {
-		group.Go(func() (err error) {
+		group.Go(panicguard.Wrap(func() (err error) {
 			outputs[index], err = convert(ctx, input)
 			return err
-		})
+		}))
 	}
 	return outputs, group.Wait()
 }

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -34,14 +35,14 @@ func (s *Service) Fork(ctx context.Context, actor string, source, target reponam
 	}
 	pair := repositoryPair{actor: actor, creationID: s.requestID}
 	var group errgroup.Group
-	group.Go(func() (err error) {
+	group.Go(panicguard.Wrap(func() (err error) {
 		pair.source, err = s.observeRepository(ctx, source)
 		return err
-	})
-	group.Go(func() (err error) {
+	}))
+	group.Go(panicguard.Wrap(func() (err error) {
 		pair.target, err = s.observeRepository(ctx, target)
 		return err
-	})
+	}))
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}

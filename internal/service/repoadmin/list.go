@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -161,10 +162,10 @@ func mapConcurrently[Input, Output any](ctx context.Context, inputs []Input, app
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxListConcurrency)
 	for index, input := range inputs {
-		group.Go(func() (err error) {
+		group.Go(panicguard.Wrap(func() (err error) {
 			outputs[index], err = apply(ctx, input)
 			return err
-		})
+		}))
 	}
 	return outputs, group.Wait()
 }
