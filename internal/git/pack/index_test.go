@@ -75,7 +75,7 @@ func TestIndexStreamsLargeBlobsThroughUnnamedFile(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, files)
 
-	options.SpoolDirectory += "/absent"
+	options.SpoolDirectory = os.DevNull
 	_, _, err = indexBytes(builder.BuildPack(), options)
 	require.ErrorIs(t, err, pack.ErrSpool)
 	require.NotErrorIs(t, err, pack.ErrCorrupt)

@@ -34,6 +34,8 @@ type Spool struct {
 	disk     *admission.Meter
 	file     *os.File
 	fileSize int64
+	// checksums has the CRC-32 of each spoolBlockSize bytes of file.
+	checksums []uint32
 	// tail holds the bytes that follow those in file.
 	tail []byte
 }
@@ -72,7 +74,6 @@ func (s *Spool) Write(data []byte) (int, error) {
 	if err := s.appendToFile(data); err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrSpool, err)
 	}
-	s.fileSize, s.tail = s.Size()+int64(len(data)), s.tail[:0]
 	if cap(s.tail) > 2*spoolWriteSize {
 		s.tail = nil
 	}
@@ -83,8 +84,8 @@ func (s *Spool) Write(data []byte) (int, error) {
 func (s *Spool) ReadAt(buffer []byte, offset int64) (int, error) {
 	fileLength := int(min(max(s.fileSize-offset, 0), int64(len(buffer))))
 	if fileLength > 0 {
-		if count, err := s.file.ReadAt(buffer[:fileLength], offset); err != nil {
-			return count, fmt.Errorf("%w: %w", ErrSpool, err)
+		if err := s.readFile(buffer[:fileLength], offset); err != nil {
+			return 0, err
 		}
 	}
 	if fileLength == len(buffer) {
@@ -110,38 +111,5 @@ func (s *Spool) copyTo(ctx context.Context, output io.Writer) (err error) {
 	} else {
 		_, err = admission.Copy(ctx, output, s.NewReader())
 	}
-	return err
-}
-
-// overwriteHeader replaces the first HeaderSize bytes.
-func (s *Spool) overwriteHeader(header []byte) error {
-	if s.file == nil {
-		copy(s.tail, header)
-	} else if _, err := s.file.WriteAt(header, 0); err != nil {
-		return fmt.Errorf("%w: %w", ErrSpool, err)
-	}
-	return nil
-}
-
-// appendToFile writes the tail and then data.
-func (s *Spool) appendToFile(data []byte) error {
-	if err := s.disk.SetSize(s.Size() + int64(len(data))); err != nil {
-		return err
-	}
-	if s.file == nil {
-		file, err := os.CreateTemp(s.directory, "packlog-spool-")
-		if err != nil {
-			return err
-		}
-		s.file = file
-		// A file without a name cannot outlive a killed process.
-		if err := os.Remove(file.Name()); err != nil {
-			return err
-		}
-	}
-	if _, err := s.file.WriteAt(s.tail, s.fileSize); err != nil {
-		return err
-	}
-	_, err := s.file.WriteAt(data, s.Size())
 	return err
 }

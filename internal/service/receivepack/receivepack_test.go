@@ -6,7 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
-	"path/filepath"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -324,7 +324,7 @@ func TestIdempotencyKeyHoldsTheResponseUntilTheFirstKeepalive(t *testing.T) {
 func TestFailedCopyOfAnAppliedPushReportsAnUnknownOutcome(t *testing.T) {
 	store, request := objstore.NewMemory(), encodeLargeRequest(t, createPrefix+"refs/tags/a\x00report-status", "")
 	healthy := startServer(t, store, ingest.Options{})
-	failing := startServer(t, store, ingest.Options{SpoolDirectory: filepath.Join(t.TempDir(), "absent")})
+	failing := startServer(t, store, ingest.Options{SpoolDirectory: os.DevNull})
 	healthy.pusher.IdempotencyKey, failing.pusher.IdempotencyKey = "key", "key"
 	response, err := healthy.receiveRequest(t, request)
 	require.NoError(t, err)
