@@ -1,12 +1,15 @@
 package blockcache
 
 import (
-	"errors"
 	"hash/maphash"
+	"io"
 	"log/slog"
-	"os"
+	"net"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/veltrane/packlog/internal/process/tempfile"
 )
 
 const (
@@ -16,6 +19,8 @@ const (
 	maxDiskEntries = 16 << 10
 	// maxPendingWrites bounds the evicted chunks that wait in memory for a slow disk.
 	maxPendingWrites = 8
+	// diskReadTimeout is the time after which a read counts as a miss.
+	diskReadTimeout = time.Second
 )
 
 // diskCache holds the chunks that the memory cache evicted. It is a ring buffer
@@ -27,15 +32,27 @@ type diskCache struct {
 	pendingWrites chan struct{}
 	hashSeed      maphash.Seed
 
-	// mutex is held for reading during a file read, so that its bytes are not overwritten.
+	// stalledReadCount is the number of reads that have timed out and not returned.
+	stalledReadCount atomic.Int64
+	// writeMutex orders the writes to file.
+	writeMutex sync.Mutex
+	hasFailed  bool
+
+	// mutex is never held during a read or write, which may stall. A read of bytes that are being overwritten fails its checksum.
 	mutex sync.RWMutex
-	file  *os.File
+	file  diskFile
 	// head is the count of bytes ever written. It is at offset head % capacity of file.
 	head        int64
 	entries     map[uint64]diskEntry
 	queue       []diskEntry // oldest first
 	expiryTimer *time.Timer
-	hasFailed   bool
+}
+
+// diskFile is an *os.File, except in tests.
+type diskFile interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
 }
 
 // diskEntry is a chunk's blocks in mask, stored consecutively. It refers to no
@@ -62,17 +79,29 @@ func (d *diskCache) hashKey(key chunkKey) uint64 { return maphash.Comparable(d.h
 // readBlocks returns the length bytes of the blocks [first, end) of a chunk, or nil.
 func (d *diskCache) readBlocks(key chunkKey, first, end int, length int64) []byte {
 	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	entry, requested := d.entries[d.hashKey(key)], newBlockMask(first, end)
-	if entry.mask&requested != requested {
+	entry, file, capacity := d.entries[d.hashKey(key)], d.file, d.capacity
+	d.mutex.RUnlock()
+	if requested := newBlockMask(first, end); entry.mask&requested != requested || d.stalledReadCount.Load() > 0 {
 		return nil
 	}
-	data := make([]byte, length)
-	offset := entry.start%d.capacity + int64((entry.mask&newBlockMask(0, first)).countBlocks())*BlockSize
-	if _, err := d.file.ReadAt(data, offset); err != nil {
-		return nil
+	data, result := make([]byte, length), make(chan error)
+	go func() {
+		_, err := file.ReadAt(data, entry.start%capacity+int64((entry.mask&newBlockMask(0, first)).countBlocks())*BlockSize)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		if err == nil {
+			return data
+		}
+	case <-time.After(diskReadTimeout):
+		d.stalledReadCount.Add(1)
+		go func() {
+			<-result //nolint:errcheck // The read already counted as a miss.
+			d.stalledReadCount.Add(-1)
+		}()
 	}
-	return data
+	return nil
 }
 
 func (d *diskCache) removeChunk(key chunkKey) {
@@ -92,10 +121,12 @@ func (d *diskCache) writeChunk(key chunkKey, evicted *chunk) {
 	default:
 		return
 	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	mask := evicted.getLoadedMask()
-	if d.entries[d.hashKey(key)].mask&mask == mask {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	d.mutex.RLock()
+	mask, storedMask := evicted.getLoadedMask(), d.entries[d.hashKey(key)].mask
+	d.mutex.RUnlock()
+	if storedMask&mask == mask {
 		return
 	}
 	err := d.appendBlocks(evicted, mask)
@@ -114,21 +145,26 @@ func (d *diskCache) appendBlocks(source *chunk, mask blockMask) error {
 			length += int64(len(source.getBlock(index)))
 		}
 	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	if length > d.capacity {
 		return nil
 	}
-	if err := d.openFile(); err != nil {
+	if err := d.openFile(); d.file == nil {
 		return err
 	}
 	entry := diskEntry{keyHash: d.hashKey(source.key), mask: mask, start: d.allocate(length), writtenAt: time.Now()}
-	offset := entry.start % d.capacity
-	for _, block := range blocks {
-		if _, err := d.file.WriteAt(block, offset); err != nil {
-			// Wrap around, to go on with the space that the file already has.
-			d.allocate(d.capacity - d.head%d.capacity)
-			return err
-		}
-		offset += int64(len(block))
+	file, offset := d.file, entry.start%d.capacity
+	d.mutex.Unlock()
+	_, err := (*net.Buffers)(&blocks).WriteTo(io.NewOffsetWriter(file, offset))
+	d.mutex.Lock()
+	switch {
+	case d.file != file: // It was closed meanwhile.
+		return nil
+	case err != nil:
+		// Wrap around, to go on with the space that the file already has.
+		d.allocate(d.capacity - d.head%d.capacity)
+		return err
 	}
 	d.entries[entry.keyHash] = entry
 	d.queue = append(d.queue, entry)
@@ -155,21 +191,19 @@ func (d *diskCache) dropOldestWhile(isObsolete func(diskEntry) bool) {
 	}
 }
 
+// openFile unlocks the mutex meanwhile. It leaves d.file nil after an error, and if the cache has been closed.
 func (d *diskCache) openFile() error {
 	if d.file != nil {
 		return nil
 	}
-	if d.directory != "" {
-		if err := os.MkdirAll(d.directory, 0o700); err != nil {
-			return err
-		}
-	}
-	file, err := os.CreateTemp(d.directory, "packlog-cache-")
+	d.mutex.Unlock()
+	file, err := tempfile.CreateUnlinked(d.directory, "packlog-cache-")
+	d.mutex.Lock()
 	if err != nil {
 		return err
 	}
-	if err := os.Remove(file.Name()); err != nil {
-		return errors.Join(err, file.Close())
+	if d.capacity == 0 {
+		return file.Close()
 	}
 	d.file, d.head, d.entries = file, 0, map[uint64]diskEntry{}
 	d.expiryTimer = time.AfterFunc(diskLifetime/2, d.dropExpiredEntries)

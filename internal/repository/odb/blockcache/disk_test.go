@@ -1,0 +1,45 @@
+package blockcache
+
+import (
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// stalledFile fails each read and write once resumed is closed.
+type stalledFile struct {
+	diskFile
+	resumed chan struct{}
+}
+
+func (f stalledFile) ReadAt([]byte, int64) (int, error) {
+	<-f.resumed
+	return 0, io.ErrUnexpectedEOF
+}
+
+func (f stalledFile) WriteAt(data []byte, offset int64) (int, error) { return f.ReadAt(data, offset) }
+
+func TestStalledDiskCostsOnlyRequests(t *testing.T) {
+	runWithFile(t, 3*BlockSize, Options{MemoryBytes: 1 << 20, DiskBytes: 1 << 20, DiskDirectory: t.TempDir()}, func(t *testing.T, f *fixture) {
+		f.requireRead(0, 3*BlockSize)
+		time.Sleep(2 * time.Minute)
+		disk, resumed := f.cache.disk, make(chan struct{})
+		defer close(resumed)
+		disk.mutex.Lock()
+		disk.file = stalledFile{disk.file, resumed}
+		disk.mutex.Unlock()
+		evicted := newChunk(chunkKey{storeKey: "other"}, 1)
+		evicted.setBlock(0, []byte("block"))
+		go disk.writeChunk(evicted.key, evicted)
+		synctest.Wait()
+		start := time.Now()
+
+		require.Positive(t, f.requireRead(0, 3*BlockSize))
+
+		require.Less(t, time.Since(start), 2*time.Second)
+		require.Positive(t, f.cache.GetStats().DiskBytes)
+	})
+}
