@@ -63,6 +63,9 @@ func (c *gatheringConnection) writeGathered(response io.Writer, data []byte) (in
 type connectionKey struct{}
 
 func withConnection(ctx context.Context, connection net.Conn) context.Context {
+	if limited := getLimitedConnection(connection); limited != nil {
+		limitUnsentBytes(limited.Conn)
+	}
 	return context.WithValue(ctx, connectionKey{}, connection)
 }
 
