@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/process/admission"
@@ -106,7 +107,7 @@ func (t *transaction) listSizeClasses(source completePack) []sizeClass {
 	large.indexMemory = min(max(indexMemoryPerByte*packSize, minIndexMemory), t.options.MaxIndexMemory)
 	large.memory = large.indexMemory + memoryPerItem*itemCount + t.repo.EstimateReadMemory()
 	withHugeTrees := large
-	withHugeTrees.memory += parsedObjectCopyCount * limits.MaxParsedObjectSize
+	withHugeTrees.memory += parsedObjectCopyCount * min(limits.MaxParsedObjectSize, math.MaxUint32)
 	large.limits.MaxParsedObjectSize, large.overflow = min(limits.MaxParsedObjectSize, maxUsualParsedSize), pack.LimitParsedObjectSize
 
 	if packSize > admission.MaxSmallRequestSize || itemCount > maxSmallItemCount {

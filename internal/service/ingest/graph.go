@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -60,7 +61,7 @@ func newObjectGraph(request *Request, maxObjectCount int64) *objectGraph {
 	return &objectGraph{
 		format:            request.Format,
 		onMalformedObject: request.OnMalformedObject,
-		maxReferenceCount: referencesPerObject * maxObjectCount,
+		maxReferenceCount: referencesPerObject * min(maxObjectCount, math.MaxUint32), // A pack has a 32-bit count.
 		trees:             newTreeGraph(request.Format),
 		parents:           map[object.ID][]object.ID{},
 		tagTargets:        map[object.ID]typedID{},

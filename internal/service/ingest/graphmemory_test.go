@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/odb/odbtest"
@@ -87,5 +88,18 @@ func TestParentCountOfPushIsLimited(t *testing.T) {
 		_, err := server.service.Push(t.Context(), server.repo, newRequest(t, mainBranch, zeroID, merge.id, append(root, merge)...))
 		require.ErrorContains(t, err, "total count of commit parents exceeds the limit of 50016")
 		require.ErrorAs(t, err, new(*ingest.PackError))
+	})
+}
+
+func TestLargestLimitsRefuseNoPush(t *testing.T) {
+	t.Parallel()
+	tree := newTree()
+	commit := newObject(object.TypeCommit, append(newCommit(tree).content, slices.Repeat([]byte("a"), 17<<20)...))
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		server := startInstance(t, store, ingest.Options{Limits: ingest.Limits{Limits: pack.NoLimits}})
+		budget, _ := newMemoryBudget(admission.PoolOptions{Capacity: 1 << 30})
+		result, err := server.service.Push(budget.NewContext(t.Context(), "acme/app", admission.High), server.repo, newRequest(t, mainBranch, zeroID, commit.id, commit, tree))
+		require.NoError(t, err)
+		require.True(t, result.Verdict.IsAccepted())
 	})
 }

@@ -88,11 +88,14 @@ func (t *transaction) readBases(ctx context.Context, ids []object.ID, limits pac
 
 // openLargeBase implements pack.IndexOptions.OpenLargeBase.
 func (t *transaction) openLargeBase(ctx context.Context, id object.ID) (int64, io.ReadCloser, error) {
-	info, content, err := t.repo.OpenObjects(t.basis.state).OpenObject(ctx, id)
+	info, content, err := t.basis.objects.GetLive().OpenObject(ctx, id)
 	if errors.Is(err, odb.ErrNotFound) {
 		return 0, nil, nil
 	} else if err != nil {
 		return 0, nil, &baseReadError{err}
+	}
+	if !pack.IsLargeBlob(info.Type, info.Size) { // It was absent for readBases, and the snapshot has moved since.
+		return 0, nil, content.Close()
 	}
 	t.baseIDs = append(t.baseIDs, id)
 	return info.Size, baseStream{content}, nil

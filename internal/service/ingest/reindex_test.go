@@ -3,11 +3,16 @@ package ingest_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/repository/repotest"
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
@@ -49,4 +54,26 @@ func TestThinPackMayHoldItsOwnPrunedDeltaBase(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLargeBaseIsReadFromThePacksInWhichItWasFound(t *testing.T) {
+	t.Parallel()
+	large, small := newBlob(strings.Repeat("0123456789\n", 400_000)), newBlob("small")
+	edits := []testObject{newBlob(string(large.content) + "edit").withDeltaBase(large), newBlob("edit").withDeltaBase(small)}
+	tree := newTree(edits...)
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		server := startInstance(t, store, ingest.Options{})
+		oldKey := server.updateRef("refs/tags/small", zeroID, small.id, small).Pack.Key
+		outdated := startInstance(t, store, ingest.Options{})
+		state, err := outdated.repo.Log.ReadState(t.Context(), repolog.Fresh)
+		require.NoError(t, err)
+		outdated.repo.DiscardCachedPacks(state.Packs)
+		server.updateRef("refs/tags/large", zeroID, large.id, large)
+		repotest.CompactPacks(t, server.repo, zeroID)
+		require.NoError(t, store.Delete(t.Context(), oldKey))
+
+		outdated.updateRef("refs/tags/tree", zeroID, tree.id, append(edits, tree)...)
+
+		requireObjects(t, store, edits...)
+	})
 }
