@@ -19,6 +19,8 @@ const (
 	maxRepositoryCount = 4096
 	// trimsPerIdleTimeout gives one trim a second by default.
 	trimsPerIdleTimeout = 120
+	// maxMemoryOvershoot times Options.MemoryLimit is where evictExcessStates starts.
+	maxMemoryOvershoot = 2
 )
 
 // Options configures a Manager. Zero values select the defaults.
@@ -78,7 +80,7 @@ func (m *Manager) Open(name reponame.Name) *Repository {
 	if opened == nil || opened.repository.Log.IsRolledBack() {
 		opened = &entry{repository: &Repository{
 			Name: name, Log: m.logs.Open(name), objects: m.objects, openOther: m.Open, expectsMerges: m.options.ExpectsMerges,
-			finishRename: m.options.FinishRename, renameSemaphore: make(chan struct{}, 1),
+			finishRename: m.options.FinishRename, renameSemaphore: make(chan struct{}, 1), evictExcessStates: m.evictExcessStates,
 		}}
 		m.entries[name] = opened
 	}
@@ -124,7 +126,8 @@ func (m *Manager) scheduleTrimLocked() {
 func (m *Manager) trim() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.evictDownToLimitsLocked()
+	// The requests of a repository that was opened since the last trim probably hold it anyway.
+	m.evictDownToLimitsLocked(m.options.MemoryLimit, func(cached *entry) bool { return cached.idleTrimCount > 0 })
 	for name, cached := range m.entries {
 		if cached.idleTrimCount++; cached.idleTrimCount >= trimsPerIdleTimeout {
 			delete(m.entries, name)
@@ -137,11 +140,21 @@ func (m *Manager) trim() {
 	}
 }
 
-// evictDownToLimitsLocked evicts the least recently opened repositories. It keeps
-// those that were opened since the last trim, because their requests hold them anyway.
-func (m *Manager) evictDownToLimitsLocked() {
+// evictExcessStates also evicts large states that were opened since the last trim. It
+// keeps busy repositories, whose pushes would compete for slots from two Logs.
+func (m *Manager) evictExcessStates() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.evictDownToLimitsLocked(maxMemoryOvershoot*m.options.MemoryLimit, func(cached *entry) bool {
+		log := cached.repository.Log
+		return cached.idleTrimCount > 0 || log.NewCursor().State.Refs.Len() > maxUnreservedRefCount && !log.IsBusy()
+	})
+}
+
+// evictDownToLimitsLocked evicts the least recently opened of the repositories that isEvictable selects.
+func (m *Manager) evictDownToLimitsLocked(memoryLimit int64, isEvictable func(*entry) bool) {
 	byteCount := m.getByteCountLocked()
-	isWithinLimits := func() bool { return byteCount <= m.options.MemoryLimit && len(m.entries) <= maxRepositoryCount }
+	isWithinLimits := func() bool { return byteCount <= memoryLimit && len(m.entries) <= maxRepositoryCount }
 	if isWithinLimits() {
 		return
 	}
@@ -152,11 +165,13 @@ func (m *Manager) evictDownToLimitsLocked() {
 		candidates = slices.Delete(candidates, index, index+1)
 	}
 	for _, oldest := range slices.Backward(candidates) {
-		if oldest.idleTrimCount == 0 || isWithinLimits() {
+		if isWithinLimits() {
 			return
 		}
-		byteCount -= oldest.repository.estimateSize()
-		delete(m.entries, oldest.repository.Name)
+		if isEvictable(oldest) {
+			byteCount -= oldest.repository.estimateSize()
+			delete(m.entries, oldest.repository.Name)
+		}
 	}
 }
 

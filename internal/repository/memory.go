@@ -11,7 +11,7 @@ const (
 	minReadMemory = 1 << 20
 	// MaxReadMemory covers the blocks that one reader pins, most of which the cache holds too, and the objects that it inflates.
 	MaxReadMemory = 48 << 20
-	// readMemoryPerByte applies to a repository that a reader can hold whole.
+	// readMemoryPerByte applies to a repository that a reader can hold whole. A reader charges inflated objects beyond the size of its packs itself.
 	readMemoryPerByte = 2
 	// memoryPerListedRef covers a decoded ref and its encodings. Up to maxUnreservedRefCount need no reservation.
 	memoryPerListedRef    = 768
@@ -38,3 +38,7 @@ func EstimateRefListMemory(ctx context.Context, state *repostate.State) int64 {
 	}
 	return admission.ClampMemory(ctx, memoryPerListedRef*int64(state.Refs.Len()))
 }
+
+// EvictExcessStates is called after many refs were loaded. Otherwise the states that a
+// burst of listings loads would stay until the Manager's periodic trim, however many they are.
+func (r *Repository) EvictExcessStates() { r.evictExcessStates() }

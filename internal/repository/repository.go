@@ -30,6 +30,8 @@ type Repository struct {
 	tip     tipLoad
 	// openOther is Manager.Open.
 	openOther func(reponame.Name) *Repository
+	// evictExcessStates is Manager.evictExcessStates.
+	evictExcessStates func()
 	// expectsMerges is Options.ExpectsMerges. The merges of the packs up to overdueSlot are no longer awaited.
 	expectsMerges func() bool
 	overdueSlot   atomic.Uint64

@@ -30,6 +30,10 @@ type cacheKey struct {
 	isCompressed bool
 }
 
+func newCacheKey(refs repostate.RefRun, style lineStyle, isCompressed bool) cacheKey {
+	return cacheKey{weak.Make(refs.Version), refs.Names, style, isCompressed}
+}
+
 type cacheEntry struct {
 	once    sync.Once
 	segment segment
@@ -52,7 +56,7 @@ func (c *Cache) GetSize() int64 {
 
 // getSegment returns the encoding of refs. Concurrent callers share one computation.
 func (c *Cache) getSegment(refs repostate.RefRun, style lineStyle, isCompressed bool) segment {
-	key := cacheKey{weak.Make(refs.Version), refs.Names, style, isCompressed}
+	key := newCacheKey(refs, style, isCompressed)
 	entry := c.getOrAddEntry(key, refs.Version)
 	entry.once.Do(func() {
 		entry.segment = encodeRefs(refs, style, isCompressed)
@@ -69,6 +73,12 @@ func encodeRefs(refs repostate.RefRun, style lineStyle, isCompressed bool) segme
 		*text = appendRef(*text, &ref, style, "")
 	}
 	return newSegment(*text, isCompressed)
+}
+
+func (c *Cache) hasEntry(key cacheKey) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.entries[key] != nil
 }
 
 func (c *Cache) getOrAddEntry(key cacheKey, version *repostate.RunVersion) *cacheEntry {

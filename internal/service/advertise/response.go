@@ -20,16 +20,18 @@ const (
 
 var writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferSize) }}
 
-// Response is an immutable encoded listing, whose memory is mostly shared with other responses.
+// Response is an encoded listing, whose memory is mostly shared with other responses.
 type Response struct {
 	IsGzip bool
 	// Size is the byte count that WriteTo writes.
-	Size  int64
-	parts [][]byte
+	Size   int64
+	parts  [][]byte
+	memory responseMemory
 }
 
-// WriteTo implements io.WriterTo. It coalesces the parts into large writes.
+// WriteTo implements io.WriterTo. It coalesces the parts into large writes, and then releases the memory of BuildResponse.
 func (r *Response) WriteTo(output io.Writer) (int64, error) {
+	defer r.memory.release()
 	writer := writerPool.Get().(*bufio.Writer)
 	defer writerPool.Put(writer)
 	writer.Reset(output)
@@ -48,9 +50,11 @@ func (r *Response) appendPart(part []byte) {
 	r.Size += int64(len(part))
 }
 
+func (l *Listing) isGzip() bool { return l.acceptsGzip && l.maxRefCount >= minGzipRefCount }
+
 // Encode returns the response of listing, which ends with a flush packet.
 func (c *Cache) Encode(ctx context.Context, listing *Listing) *Response {
-	response := &Response{IsGzip: listing.acceptsGzip && listing.maxRefCount >= minGzipRefCount}
+	response := &Response{IsGzip: listing.isGzip()}
 	var total checksum
 	appendSegment := func(segment segment) {
 		response.appendPart(segment.data)

@@ -41,14 +41,9 @@ func (s *Service) Advertise(ctx context.Context, repo *repository.Repository, cl
 	if err != nil {
 		return nil, err
 	}
-	var listing *advertise.Listing
-	err = repo.Log.ReadRefs(ctx, state, func(refs repostate.RefView) {
-		listing = advertise.PlanPush(refs, client, serverCapabilities, writablePatterns)
+	return s.advertisements.BuildResponse(ctx, repo, state, func(refs repostate.RefView) *advertise.Listing {
+		return advertise.PlanPush(refs, client, serverCapabilities, writablePatterns)
 	})
-	if err != nil {
-		return nil, err
-	}
-	return s.advertisements.Encode(ctx, listing), nil
 }
 
 // ServeStateless serves the push in the body of one HTTP request. It reports

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository/revwalk"
 )
 
 const (
@@ -29,4 +30,10 @@ func (s *session) reserveReadMemory(ctx context.Context, requestSize int64) erro
 		defer cancel()
 	}
 	return s.reservation.Reserve(ctx, s.repo.EstimateReadMemory()+memoryPerRequestByte*requestSize, admission.None)
+}
+
+// discardReadData drops the blocks and commits that the source holds, before its reservation is released.
+func (s *source) discardReadData() {
+	s.objects = s.objects.NewSource(s.objects.GetReader().Packs).OpenSnapshot()
+	s.walker = revwalk.NewWalker(s.objects)
 }

@@ -95,9 +95,10 @@ func (s *session) writePending() error {
 	return err
 }
 
-// endResponse sends everything before the session waits for the client. The
-// transport of a stateless session flushes by itself, in fewer system calls.
+// endResponse releases the memory and sends everything before the session waits for
+// the client. The transport of a stateless session flushes by itself, in fewer system calls.
 func (s *session) endResponse() error {
+	s.reservation.Release()
 	if err := s.writePending(); err != nil || s.isStateless {
 		return err
 	}
@@ -105,11 +106,11 @@ func (s *session) endResponse() error {
 }
 
 func (s *session) writeListing(ctx context.Context, state *repostate.State, plan func(repostate.RefView) *advertise.Listing) error {
-	var planned *advertise.Listing
-	if err := s.repo.Log.ReadRefs(ctx, state, func(refs repostate.RefView) { planned = plan(refs) }); err != nil {
+	s.reservation.Release()
+	listing, err := s.service.options.Refs.BuildResponse(ctx, s.repo, state, plan)
+	if err != nil {
 		return err
 	}
-	listing := s.service.options.Refs.Encode(ctx, planned)
 	s.hasListedRefs = true
 	if listing.IsGzip {
 		s.request.EnableGzip()

@@ -114,12 +114,16 @@ func (s *session) prepareFetchV0(ctx context.Context, request *requestV0, readRo
 func (s *session) negotiateV0(ctx context.Context, acknowledger *acknowledger, readRound func() (haveRound, error)) (bool, error) {
 	for {
 		if !s.isStateless {
+			acknowledger.fetch.discardReadData()
 			if err := s.endResponse(); err != nil {
 				return false, err
 			}
 		}
 		round, err := readRound()
 		if err != nil || round.isEndOfInput {
+			return false, err
+		}
+		if err := s.reserveReadMemory(ctx, s.input.byteCount); err != nil {
 			return false, err
 		}
 		isComplete, err := acknowledger.answerRound(ctx, round.haves, round.isDone)
