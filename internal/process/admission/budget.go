@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync/atomic"
 
 	"github.com/dustin/go-humanize"
@@ -52,6 +53,7 @@ type account struct {
 	*Budget
 	// timeSliceEnd is the time since cpuGate.epoch until which Yield returns at once.
 	timeSliceEnd atomic.Int64
+	caches       cacheCharge
 }
 
 // NewBudget returns a Budget of which nothing is held.
@@ -113,6 +115,19 @@ func Reserve(ctx context.Context, resource Resource, amount int64) (*Lease, erro
 		return nil, refusalError{fmt.Errorf("%w: it needs about %s of memory, and the limit is %s",
 			ErrTooLarge, humanize.IBytes(uint64(amount)), humanize.IBytes(uint64(limit)))}
 	}
-	shared := pool.GetUsage().Capacity - pool.reserved
-	return pool.Acquire(ctx, min(amount, shared-shared/(repositoryShareRatio+1)))
+	lease, err := pool.Acquire(ctx, min(amount, GetMaxAmount(ctx, resource)))
+	if lease != nil && resource == Memory {
+		lease.caches = &owner.account.caches
+		lease.caches.addReservations(1)
+	}
+	return lease, err
+}
+
+// GetMaxAmount returns a repository's share of resource, which is the most that Reserve grants.
+func GetMaxAmount(ctx context.Context, resource Resource) int64 {
+	pool := getClass(ctx).getPool(resource)
+	if pool == nil {
+		return math.MaxInt64
+	}
+	return getMaxShare(pool.GetUsage().Capacity-pool.reserved, repositoryShareRatio)
 }

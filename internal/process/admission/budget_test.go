@@ -46,3 +46,13 @@ func TestOnlyLowPriorityYieldsAndIsNeverStarved(t *testing.T) {
 		}
 	})
 }
+
+func TestJobThatHoldsItsShareOfDiskCanUseTemporaryFiles(t *testing.T) {
+	budget := NewBudget(BudgetOptions{Pools: map[Resource]PoolOptions{Disk: {Capacity: 128, Reserved: 16}}})
+	ctx := budget.NewContext(t.Context(), "", Low)
+	_, err := Reserve(ctx, Disk, GetMaxAmount(ctx, Disk))
+	require.NoError(t, err)
+	require.NoError(t, NewDiskMeter(ctx).SetSize(10))
+	require.NoError(t, NewDiskMeter(ctx).SetSize(10))
+	require.ErrorIs(t, NewDiskMeter(ctx).SetSize(10), ErrOverloaded)
+}

@@ -8,6 +8,8 @@ type Lease struct {
 	priority Priority
 	// granted is closed when a lease that had to wait is granted.
 	granted chan struct{}
+	// caches is set if the lease is a reservation of Memory.
+	caches *cacheCharge
 
 	// The mutex of pool guards the other fields. repository is nil after Release.
 	repository *tenant
@@ -22,15 +24,19 @@ type Lease struct {
 
 // Release returns the amount. Further calls have no effect.
 func (l *Lease) Release() {
-	if l == nil {
-		return
+	if l != nil && l.returnAmount() && l.caches != nil {
+		l.caches.addReservations(-1)
 	}
+}
+
+// returnAmount reports whether this is its first call.
+func (l *Lease) returnAmount() bool {
 	p := l.pool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch {
 	case l.repository == nil:
-		return
+		return false
 	case l.position != nil:
 		p.dequeue(l)
 	default:
@@ -41,6 +47,7 @@ func (l *Lease) Release() {
 	l.repository.close()
 	l.repository = nil
 	p.grantWaiting()
+	return true
 }
 
 // TryResize changes the amount without waiting, and reports whether it could. A smaller amount

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 )
 
@@ -11,6 +12,8 @@ const (
 	connectionSize = 64 << 10
 	// spareDiskShare is the reciprocal of the share of Disk up to which UseSpareDisk grants it.
 	spareDiskShare = 2
+	// jobMeterTenant owns the Meters of background jobs, whose own reservation may be their whole share. No namespace has this name.
+	jobMeterTenant = "(jobs)"
 )
 
 // Meter charges an amount that grows while it is in use. It never waits, so it
@@ -54,6 +57,7 @@ func (m *Meter) SetSize(byteCount int64) error {
 		Yield(m.ctx)
 	}
 	if owner := getClass(m.ctx); m.lease == nil && owner.getPool(m.resource) != nil {
+		owner.repository = cmp.Or(owner.repository, jobMeterTenant)
 		m.lease = owner.getPool(m.resource).openEmptyLease(owner)
 	}
 	if !m.lease.tryResize(byteCount, false) { // A job that can wait must not make a request fail.

@@ -17,6 +17,14 @@ func NewContentCache[K comparable](maxBytes int64) ContentCache[K] {
 	return ContentCache[K]{maxGenerationBytes: maxBytes / 2}
 }
 
+// SetMaxBytes changes the limit. It evicts nothing.
+func (c *ContentCache[K]) SetMaxBytes(maxBytes int64) { c.maxGenerationBytes = maxBytes / 2 }
+
+// HasRoomFor reports whether Set would store content without starting a generation.
+func (c *ContentCache[K]) HasRoomFor(content []byte) bool {
+	return c.currentBytes+int64(cap(content))+contentOverhead <= c.maxGenerationBytes
+}
+
 // Get returns the content of key, which callers must not modify.
 func (c *ContentCache[K]) Get(key K) (content []byte, isFound bool) {
 	if content, isFound = c.current[key]; isFound {

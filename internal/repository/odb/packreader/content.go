@@ -145,7 +145,7 @@ func (c *ContentReader) readChain(access *blockcache.Access, at packlist.Locatio
 		if !isRetained {
 			buffers.objects[index%2] = content
 		} else if link.row.Type == object.TypeTree || index > 0 || link.row.Base != storedpack.NoBase {
-			c.cache.setContent(link.at, content)
+			c.cache.setContent(access.GetContext(), link.at, content)
 		}
 	}
 	return content, nil

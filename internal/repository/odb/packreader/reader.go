@@ -9,7 +9,6 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
-	"github.com/veltrane/packlog/internal/repository/odb/memcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -36,7 +35,8 @@ func New(cache *blockcache.Cache, derived *DerivedCache, packs *packlist.List) *
 	r.Index = Index{Packs: packs, Blocks: cache.NewReader(r.Prefetcher.planRound), opened: make([]atomic.Pointer[storedpack.Pack], len(packs.Ordered))}
 	r.Prefetcher = Prefetcher{index: &r.Index}
 	r.Locator = Locator{index: &r.Index, prefetcher: &r.Prefetcher}
-	r.Contents = ContentReader{index: &r.Index, cache: contentCache{entries: memcache.NewContentCache[packlist.Location](maxContentCacheBytes)}}
+	r.Contents = ContentReader{index: &r.Index}
+	r.Contents.cache.initialize(packs.Ordered)
 	r.Commits = CommitReader{index: &r.Index, locator: &r.Locator, contents: &r.Contents, derived: derived}
 	return r
 }
