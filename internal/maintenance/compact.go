@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 
+	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -28,7 +29,7 @@ func (m *Maintainer) ObserveWonSlot(name reponame.Name, state *repostate.State) 
 }
 
 func (m *Maintainer) scheduleOwnedMerges(name reponame.Name, state *repostate.State, role owner) {
-	for _, group := range planOwnedMerges(state, role, m.getMaxObjectCount()) {
+	for _, group := range planOwnedMerges(state, role, m.getMaxJobSize()) {
 		m.scheduleMerge(name, group)
 	}
 }
@@ -44,7 +45,7 @@ func (m *Maintainer) scheduleMerge(name reponame.Name, group mergeGroup) {
 	m.stats.pendingMergeCount.Add(1)
 	m.stats.pendingPackCount.Add(int64(len(group.packs)))
 	m.background.Go(func() {
-		err := m.runMerge(m.backgroundContext, m.options.OpenRepository(name), group)
+		err := panicguard.Wrap(func() error { return m.runMerge(m.backgroundContext, m.options.OpenRepository(name), group) })()
 		m.logFailure(m.backgroundContext, "compaction failed", name, ignoreSuperseded(err))
 		m.stats.pendingMergeCount.Add(-1)
 		m.stats.pendingPackCount.Add(-int64(len(group.packs)))
@@ -68,7 +69,7 @@ func (m *Maintainer) Compact(ctx context.Context, name reponame.Name) error {
 	if err != nil {
 		return err
 	}
-	for _, group := range partitionPacks(listMergeablePacks(state), m.getMaxObjectCount()) {
+	for _, group := range partitionPacks(listMergeablePacks(state), m.getMaxJobSize()) {
 		if err := ignoreSuperseded(m.runMerge(ctx, repo, group)); err != nil {
 			return err
 		}

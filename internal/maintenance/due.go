@@ -78,7 +78,7 @@ func (c *collection) listDueTimes(ctx context.Context, state *repostate.State) (
 	if err != nil {
 		return nil, err
 	}
-	isUnsettled := len(planSettlement(listMergeablePacks(state), false, c.getMaxObjectCount())) > 0
+	isUnsettled := len(planSettlement(listMergeablePacks(state), false, c.getMaxJobSize())) > 0
 	if c.report.Deferred.KeyCount > 0 || len(unusedSources) > 0 || isUnsettled || state.HasCondemnedPacks() || state.Status == repostate.Frozen || c.blockedRenameErr != nil {
 		dueTimes = append(dueTimes, c.readTime().Add(c.policy.Grace))
 	}

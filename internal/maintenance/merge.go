@@ -29,8 +29,7 @@ func (m *Maintainer) mergePacks(ctx context.Context, repo *repository.Repository
 	if queue == m.queues.smallMerges { // It saves every reader requests, so it must not wait behind them.
 		ctx = admission.WithPriority(ctx, admission.High)
 	}
-	size := jobSize{sumObjectCounts(group.packs), sumSizes(group.packs)}
-	output, err := queue.buildPack(ctx, size, func() (*repack.Result, error) { return m.buildMergedPack(ctx, repo, group, queue) })
+	output, err := queue.buildPack(ctx, measureJob(group.packs), func() (*repack.Result, error) { return m.buildMergedPack(ctx, repo, group, queue) })
 	if err == nil {
 		defer output.Close()
 		err = m.submitMergedPack(ctx, repo, group, output)

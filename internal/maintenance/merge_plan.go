@@ -53,8 +53,8 @@ const (
 
 // planOwnedMerges returns the merges that fall to role in the last slot of
 // state. Groups are disjoint, so merges never invalidate each other.
-func planOwnedMerges(state *repostate.State, role owner, maxObjectCount int) []mergeGroup {
-	return slices.DeleteFunc(partitionPacks(listMergeablePacks(state), maxObjectCount), func(group mergeGroup) bool {
+func planOwnedMerges(state *repostate.State, role owner, maxSize jobSize) []mergeGroup {
+	return slices.DeleteFunc(partitionPacks(listMergeablePacks(state), maxSize), func(group mergeGroup) bool {
 		return group.getOwner(state.Slot) != role
 	})
 }
@@ -82,9 +82,9 @@ func listMergeablePacks(state *repostate.State) []*repostate.Pack {
 // partitionPacks replays the arrival of packs slot by slot, and returns each
 // group that became complete. Neither a later slot's packs nor the removal of a
 // whole group changes another group, so all later states agree on it.
-func partitionPacks(packs []*repostate.Pack, maxObjectCount int) []mergeGroup {
+func partitionPacks(packs []*repostate.Pack, maxSize jobSize) []mergeGroup {
 	optimized, _ := splitPacks(packs, odb.IsOptimized)
-	partition := partition{optimized: optimized, maxObjectCount: maxObjectCount}
+	partition := partition{optimized: optimized, maxSize: maxSize}
 	for index, pack := range packs {
 		if !odb.IsOptimized(pack) {
 			class := getSizeClass(pack.Size)
@@ -100,8 +100,8 @@ func partitionPacks(packs []*repostate.Pack, maxObjectCount int) []mergeGroup {
 }
 
 type partition struct {
-	maxObjectCount int
-	optimized      []*repostate.Pack
+	maxSize   jobSize
+	optimized []*repostate.Pack
 	// pending holds, by size class, the unoptimized packs that are in no group.
 	pending   [sizeClassCount][]*repostate.Pack
 	groups    []mergeGroup
@@ -117,7 +117,7 @@ func (p *partition) completeRepack(slot uint64) {
 	if sumSizes(packs) < max(minRepackSize, sumSizes(p.optimized)/repackSizeDivisor) {
 		return
 	}
-	if packs = append(packs, p.optimized...); sumObjectCounts(packs) <= p.maxObjectCount {
+	if packs = append(packs, p.optimized...); measureJob(packs).isWithin(p.maxSize) {
 		slices.SortFunc(packs, compareAges)
 		p.groups, p.hasRepack = append(p.groups, mergeGroup{packs: packs, optimize: true}), true
 		clear(p.pending[:])
@@ -125,13 +125,13 @@ func (p *partition) completeRepack(slot uint64) {
 }
 
 // completeMerges groups each size class that has mergeFanIn packs. Packs that
-// are too large to merge within the memory limit stay as they are.
+// are too large to merge within the memory and disk limits stay as they are.
 func (p *partition) completeMerges() {
 	for class, packs := range p.pending {
 		if len(packs) < mergeFanIn {
 			continue
 		}
-		if sumObjectCounts(packs) <= p.maxObjectCount {
+		if measureJob(packs).isWithin(p.maxSize) {
 			p.groups = append(p.groups, mergeGroup{packs: packs, isTemporary: true})
 		}
 		p.pending[class] = nil

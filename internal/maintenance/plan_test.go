@@ -17,7 +17,9 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-const unlimitedObjects = 1 << 30
+const unlimitedBytes = 1 << 60
+
+var unlimitedSize = jobSize{1 << 30, unlimitedBytes}
 
 // newGraphSummary returns the Pack.Summary of a pack with a commit graph.
 func newGraphSummary(t *testing.T) []byte {
@@ -58,8 +60,8 @@ func TestPlannedMergesNeverConflict(t *testing.T) {
 				addPack(output)
 				return true
 			})
-			running = slices.Concat(running, planOwnedMerges(state, slotWinner, unlimitedObjects), planOwnedMerges(state, lastSubmitter, unlimitedObjects))
-			require.ElementsMatch(t, running, partitionPacks(state.Packs, unlimitedObjects))
+			running = slices.Concat(running, planOwnedMerges(state, slotWinner, unlimitedSize), planOwnedMerges(state, lastSubmitter, unlimitedSize))
+			require.ElementsMatch(t, running, partitionPacks(state.Packs, unlimitedSize))
 		}
 	})
 }
@@ -79,8 +81,8 @@ func TestMergesStayWithinObjectLimit(t *testing.T) {
 	for index := range packs {
 		packs[index] = &repostate.Pack{Size: 1 << 20, ObjectCount: 100, Slot: 1}
 	}
-	assert.Len(t, partitionPacks(packs, 800), 1)
-	assert.Empty(t, partitionPacks(packs, 799))
+	assert.Len(t, partitionPacks(packs, jobSize{800, unlimitedBytes}), 1)
+	assert.Empty(t, partitionPacks(packs, jobSize{799, unlimitedBytes}))
 }
 
 func TestPlanSettlement(t *testing.T) {
@@ -104,7 +106,7 @@ func TestPlanSettlement(t *testing.T) {
 		"merge all of one":         {packs: packs{base}, mergeAll: true},
 		"above the object limit":   {packs: packs{imported, upload}, expected: []mergeGroup{{packs: packs{imported}}, {packs: packs{upload}, optimize: true}}},
 	} {
-		assert.ElementsMatch(t, test.expected, planSettlement(test.packs, test.mergeAll, 1000), name)
+		assert.ElementsMatch(t, test.expected, planSettlement(test.packs, test.mergeAll, jobSize{1000, unlimitedBytes}), name)
 	}
 }
 

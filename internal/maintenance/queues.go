@@ -8,6 +8,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 const (
@@ -16,6 +17,8 @@ const (
 	maxSmallRepackSize  = 4 << 20
 	// contentMemoryPerByte estimates the inflated objects that a job holds from the size of its inputs.
 	contentMemoryPerByte = 8
+	// diskSpacePerByte covers the staged inputs and the output.
+	diskSpacePerByte = 2
 )
 
 // jobQueues divides the memory limit among four queues, so that a small job never
@@ -69,18 +72,37 @@ type jobSize struct {
 	byteCount   int64
 }
 
-// buildPack runs build when the queue has a free permit and the process has the memory. The
-// upload and the commit of the result need little memory, and run outside the queue.
-func (q *jobQueue) buildPack(ctx context.Context, size jobSize, build func() (*repack.Result, error)) (*repack.Result, error) {
+func measureJob(packs []*repostate.Pack) jobSize {
+	return jobSize{sumObjectCounts(packs), sumSizes(packs)}
+}
+
+func (s jobSize) addPack(pack *repostate.Pack) jobSize {
+	return jobSize{s.objectCount + int(pack.ObjectCount), s.byteCount + pack.Size}
+}
+
+func (s jobSize) isWithin(limit jobSize) bool {
+	return s.objectCount <= limit.objectCount && s.byteCount <= limit.byteCount
+}
+
+// buildPack runs build when the queue has a free permit and the process has the disk space and the memory. The
+// upload and the commit of the result need little memory, and run outside the queue. It keeps its disk space until it is closed.
+func (q *jobQueue) buildPack(ctx context.Context, size jobSize, build func() (*repack.Result, error)) (output *repack.Result, err error) {
 	if err := q.permits.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer q.permits.Release(1)
-	disk, err := admission.Reserve(ctx, admission.Disk, 2*size.byteCount) // The staged inputs and the output.
+	disk, err := admission.Reserve(ctx, admission.Disk, diskSpacePerByte*size.byteCount)
 	if err != nil {
 		return nil, err
 	}
-	defer disk.Release()
+	defer func() {
+		if output == nil {
+			disk.Release()
+		} else {
+			disk.TryResize(output.Pack.Size)
+			output.DiskLease = disk
+		}
+	}()
 	contentMemory := min(contentMemoryPerByte*size.byteCount, q.contentMemoryLimit+repository.MaxReadMemory)
 	memory, err := admission.Reserve(ctx, admission.Memory, int64(size.objectCount)*repack.MemoryPerObject+contentMemory)
 	if err != nil {
@@ -90,5 +112,10 @@ func (q *jobQueue) buildPack(ctx context.Context, size jobSize, build func() (*r
 	return build()
 }
 
-// getMaxObjectCount returns the most objects that one merge can hold within the memory limit.
+// getMaxObjectCount returns the most objects that one job can hold within the memory limit.
 func (m *Maintainer) getMaxObjectCount() int { return m.queues.largeRepacks.maxObjectCount }
+
+// getMaxJobSize returns the largest input of a merge within the memory limit and the spool's size.
+func (m *Maintainer) getMaxJobSize() jobSize {
+	return jobSize{m.getMaxObjectCount(), admission.GetMaxAmount(m.backgroundContext, admission.Disk) / diskSpacePerByte}
+}

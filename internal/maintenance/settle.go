@@ -31,7 +31,7 @@ func (c *collection) settlePacks(ctx context.Context) error {
 }
 
 func (c *collection) mergeGroups(ctx context.Context, packs []*repostate.Pack) error {
-	for _, group := range planSettlement(packs, c.policy.Exhaustive, c.getMaxObjectCount()) {
+	for _, group := range planSettlement(packs, c.policy.Exhaustive, c.getMaxJobSize()) {
 		c.reportProgress("merging %d packs with %d objects", len(group.packs), sumObjectCounts(group.packs))
 		if !c.policy.DryRun {
 			if err := c.mergePacks(ctx, c.repository, group); err != nil {

@@ -19,19 +19,19 @@ const (
 
 // planSettlement returns the merges that leave packs optimized, outside
 // uploads/, and in a geometric progression of sizes. With mergeAll, they leave
-// as few packs as maxObjectCount allows.
-func planSettlement(packs []*repostate.Pack, mergeAll bool, maxObjectCount int) []mergeGroup {
+// as few packs as maxSize allows.
+func planSettlement(packs []*repostate.Pack, mergeAll bool, maxSize jobSize) []mergeGroup {
 	inputs, settled := splitPacks(packs, isUnsettled)
 	slices.SortStableFunc(settled, func(left, right *repostate.Pack) int { return cmp.Compare(left.Size, right.Size) })
 	for _, pack := range settled {
 		isLargeEnough := pack.Size >= max(minSettledSize, settledSizeRatio*sumSizes(inputs))
-		if isLargeEnough && !mergeAll || sumObjectCounts(inputs)+int(pack.ObjectCount) > maxObjectCount {
+		if isLargeEnough && !mergeAll || !measureJob(inputs).addPack(pack).isWithin(maxSize) {
 			break
 		}
 		inputs = append(inputs, pack)
 	}
 	slices.SortFunc(inputs, compareAges)
-	return slices.DeleteFunc(splitByObjectCount(inputs, maxObjectCount), func(group mergeGroup) bool {
+	return slices.DeleteFunc(splitBySize(inputs, maxSize), func(group mergeGroup) bool {
 		pack := group.packs[0]
 		return len(group.packs) == 1 && !isUpload(pack) && (odb.IsOptimized(pack) || !group.optimize)
 	})
@@ -39,16 +39,16 @@ func planSettlement(packs []*repostate.Pack, mergeAll bool, maxObjectCount int) 
 
 func isUnsettled(pack *repostate.Pack) bool { return isUpload(pack) || !odb.IsOptimized(pack) }
 
-// splitByObjectCount returns consecutive groups of at most maxObjectCount
-// objects. A pack with more objects forms a group that is only copied.
-func splitByObjectCount(packs []*repostate.Pack, maxObjectCount int) []mergeGroup {
+// splitBySize returns consecutive groups of at most maxSize. A larger pack forms
+// a group by itself, which is only copied if it has too many objects.
+func splitBySize(packs []*repostate.Pack, maxSize jobSize) []mergeGroup {
 	var groups []mergeGroup
-	objectCount := 0
+	var size jobSize
 	for _, pack := range packs {
-		objectCount += int(pack.ObjectCount)
-		if len(groups) == 0 || objectCount > maxObjectCount {
-			objectCount = int(pack.ObjectCount)
-			groups = append(groups, mergeGroup{optimize: objectCount <= maxObjectCount})
+		size = size.addPack(pack)
+		if len(groups) == 0 || !size.isWithin(maxSize) {
+			size = jobSize{}.addPack(pack)
+			groups = append(groups, mergeGroup{optimize: size.objectCount <= maxSize.objectCount})
 		}
 		last := &groups[len(groups)-1]
 		last.packs = append(last.packs, pack)

@@ -150,7 +150,7 @@ func (c *collection) isSoleUser(ctx context.Context, source repostate.Source) (b
 func (c *collection) repackRenamed(ctx context.Context, state *repostate.State) error {
 	inherited, _ := splitPacks(state.Packs, state.IsInherited)
 	optimized, unoptimized := splitPacks(inherited, odb.IsOptimized)
-	if state.RenamedFrom == "" || settledSizeRatio*sumSizes(unoptimized) <= sumSizes(optimized) || sumObjectCounts(inherited) > c.getMaxObjectCount() {
+	if state.RenamedFrom == "" || settledSizeRatio*sumSizes(unoptimized) <= sumSizes(optimized) || !measureJob(inherited).isWithin(c.getMaxJobSize()) {
 		return nil
 	}
 	own, err := c.listPacksOfFormerNames(ctx, state, findSourceOfPack(state, inherited[0]))

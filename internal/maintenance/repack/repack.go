@@ -12,6 +12,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/trailer"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -47,15 +48,20 @@ type Options struct {
 // Result is a stored pack that is ready for upload. The caller must close it.
 type Result struct {
 	// Pack has Size, ObjectCount and Summary.
-	Pack  *repostate.Pack
-	spool *pack.Spool
+	Pack *repostate.Pack
+	// DiskLease, which may be nil, is released by Close.
+	DiskLease *admission.Lease
+	spool     *pack.Spool
 }
 
 // NewReader returns the bytes of the stored pack.
 func (r *Result) NewReader() *io.SectionReader { return r.spool.NewReader() }
 
 // Close frees the temporary file.
-func (r *Result) Close() error { return r.spool.Close() }
+func (r *Result) Close() error {
+	defer r.DiskLease.Release()
+	return r.spool.Close()
+}
 
 // MergePacks copies the entries of packs, which are oldest first, without a delta
 // search. A commit keeps its change list, or gets one if its parents are among packs or in

@@ -14,6 +14,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -79,7 +80,7 @@ func (s *Service) startWrite(clone Clone) {
 	s.writes.Go(func() {
 		s.writeMutex.Lock()
 		defer s.writeMutex.Unlock()
-		s.logFailure(s.writeContext, "write of a clone pack failed", clone, s.writePack(s.writeContext, clone))
+		s.logFailure(s.writeContext, "write of a clone pack failed", clone, panicguard.Wrap(func() error { return s.writePack(s.writeContext, clone) })())
 	})
 }
 
@@ -124,6 +125,9 @@ func (s *Service) findOrAwaitOffer(ctx context.Context, clone Clone) (*Offer, er
 	search := &packSearch{Service: s, clone: clone, isRejected: make(map[string]bool)}
 	if offer, err := search.findOffer(ctx); offer != nil || err != nil {
 		return offer, err
+	}
+	if clone.getRepositorySize() > admission.GetMaxAmount(s.writeContext, admission.Disk) { // The spool cannot hold the pack.
+		return nil, nil
 	}
 	claimedAt, err := search.recordDemand(ctx)
 	if err != nil {

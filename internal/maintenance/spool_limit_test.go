@@ -1,0 +1,67 @@
+package maintenance
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance/repack"
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/process/admission/admissiontest"
+	"github.com/veltrane/packlog/internal/repository/odb/odbtest"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+const testSpoolSize = 16 << 20
+
+func TestPlannedMergesFitTheSpool(t *testing.T) {
+	maintainer := New(Options{Budget: admission.NewBudget(admission.BudgetOptions{
+		Pools: map[admission.Resource]admission.PoolOptions{admission.Disk: {Capacity: testSpoolSize}},
+	})})
+	defer maintainer.Close()
+	for _, packSize := range []int64{600 << 10, 3 << 20} {
+		var packs []*repostate.Pack
+		for index := range uint64(100) {
+			packs = append(packs, &repostate.Pack{Key: fmt.Sprint("uploads/", index), Size: packSize, ObjectCount: 3, Slot: 1 + index/20, AddedAt: index})
+		}
+		settlement, settledCount := planSettlement(packs, true, maintainer.getMaxJobSize()), 0
+		for _, group := range slices.Concat(settlement, partitionPacks(packs, maintainer.getMaxJobSize())) {
+			assert.LessOrEqual(t, 2*sumSizes(group.packs), int64(testSpoolSize), "packs of %d bytes", packSize)
+		}
+		for _, group := range settlement {
+			settledCount += len(group.packs)
+		}
+		assert.Len(t, packs, settledCount)
+	}
+}
+
+func TestOutputIsChargedToTheSpoolUntilItIsClosed(t *testing.T) {
+	ctx, disk := admissiontest.NewContext(t, admission.Disk, testSpoolSize)
+	fixture := odbtest.NewFixture(t, object.SHA1, 1, 0)
+	commit := fixture.AddRootCommit(1, 1)
+	fixture.SetPacks(fixture.AddCompactedPack(commit))
+	output, err := newJobQueues(DefaultMemoryLimit).largeRepacks.buildPack(ctx, jobSize{1, 1 << 20}, func() (*repack.Result, error) {
+		return repack.OptimizeObjects(ctx, fixture.OpenColdSnapshot(), fixture.ListReachable([]object.ID{commit}), repack.Options{})
+	})
+	require.NoError(t, err)
+	assert.Equal(t, output.Pack.Size, disk.GetUsage().Held)
+	require.NoError(t, output.Close())
+	assert.Zero(t, disk.GetUsage().RunningCount)
+}
+
+// A pruning rewrites a repository as one pack, and so cannot be split.
+func TestIndivisibleJobStaysWithinTheSpool(t *testing.T) {
+	ctx, _ := admissiontest.NewContext(t, admission.Disk, testSpoolSize)
+	var violation error
+	_, err := newJobQueues(DefaultMemoryLimit).largeRepacks.buildPack(ctx, jobSize{1, testSpoolSize}, func() (*repack.Result, error) {
+		violation = fmt.Errorf("a job that needs %d bytes runs in a spool of %d", diskSpacePerByte*testSpoolSize, testSpoolSize)
+		return nil, violation
+	})
+	require.Error(t, err)
+	knownbug.ExpectFailure(t, violation, `^a job that needs \d+ bytes runs in a spool`)
+}
