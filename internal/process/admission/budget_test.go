@@ -56,3 +56,12 @@ func TestJobThatHoldsItsShareOfDiskCanUseTemporaryFiles(t *testing.T) {
 	require.NoError(t, NewDiskMeter(ctx).SetSize(10))
 	require.ErrorIs(t, NewDiskMeter(ctx).SetSize(10), ErrOverloaded)
 }
+
+func TestSharesOfHugeCapacityDoNotOverflow(t *testing.T) {
+	for exbibytes := int64(1); exbibytes <= 7; exbibytes++ {
+		budget := NewBudget(BudgetOptions{Pools: map[Resource]PoolOptions{Disk: {Capacity: exbibytes << 60}}})
+		meter := NewDiskMeter(budget.NewContext(t.Context(), "acme/app", Low))
+		require.NoError(t, meter.SetSize(1))
+		assert.NoError(t, meter.SetSize(2), "%d EiB", exbibytes)
+	}
+}

@@ -84,7 +84,7 @@ func (t *tenant) isWithinShare(amount, free int64, assumed *Lease) bool {
 }
 
 func isWithinRatio(held, amount, free, ratio int64) bool {
-	return held == 0 || held+amount <= ratio*(free-amount)
+	return held == 0 || (held+amount+ratio-1)/ratio <= free-amount // A product could overflow.
 }
 
 // getMaxShare returns what the only tenant of capacity may hold.

@@ -3,6 +3,7 @@ package odb_test
 import (
 	"fmt"
 	"runtime"
+	"strings"
 	"testing"
 	"weak"
 
@@ -16,7 +17,6 @@ import (
 	"github.com/veltrane/packlog/internal/process/admission/admissiontest"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repotest"
-	"strings"
 )
 
 // storeCompressibleTrees stores about 8 MiB of trees in a small pack.
