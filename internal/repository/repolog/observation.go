@@ -102,6 +102,9 @@ func (o *Observation) Submit(ctx context.Context, operation repostate.Operation,
 	if _, err := o.log.getRecentHead(ctx); err != nil {
 		return Result{}, err
 	}
+	if isFirstStep(&operation) {
+		o.limitSlot(o.log.GetMaxObservedSlot(ctx))
+	}
 	for inconclusiveCount := 0; inconclusiveCount < maxInconclusiveCount; {
 		slot, _ := o.fixSlot()
 		operation.SetObservedSlot(slot)

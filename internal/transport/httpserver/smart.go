@@ -85,6 +85,9 @@ func (h *GitHandler) serveFetch(response http.ResponseWriter, request gitRequest
 }
 
 func (h *GitHandler) servePush(response http.ResponseWriter, request gitRequest) error {
+	ctx, watchedBody := request.repository.Log.WatchBody(request.Context(), request.Body)
+	request.Request = request.WithContext(ctx)
+	request.Body = watchedBody
 	body, err := startServiceRequest(response, request.Request, receivePackService)
 	if err != nil {
 		return err

@@ -1,0 +1,75 @@
+package repolog
+
+import (
+	"context"
+	"io"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// slowBodyDelay is how long the body of a request may take before its preconditions are fixed without it.
+const slowBodyDelay = time.Second
+
+// watchedBody is the body of a request that may write to the repository name.
+type watchedBody struct {
+	io.ReadCloser
+	name            reponame.Name
+	timer           *time.Timer
+	maxObservedSlot atomic.Uint64
+}
+
+type watchedBodyKey struct{}
+
+// WatchBody takes the body of a request that arrives now, and whose ctx ends with it. If the body is slow, the operations
+// under the returned context observe no later slot than the head at that time. Otherwise
+// a stalled request would apply after its client has repeated it and undone it.
+func (l *Log) WatchBody(ctx context.Context, body io.ReadCloser) (context.Context, io.ReadCloser) {
+	watched := &watchedBody{ReadCloser: body, name: l.name}
+	watched.maxObservedSlot.Store(math.MaxUint64)
+	watched.timer = time.AfterFunc(slowBodyDelay, func() {
+		for isActive := ctx.Err() == nil; isActive; isActive = ctxtime.Sleep(ctx, slowBodyDelay) {
+			if state, err := l.ReadState(ctx, Fresh); err == nil {
+				watched.maxObservedSlot.Store(state.Slot)
+				return
+			}
+		}
+	})
+	return context.WithValue(ctx, watchedBodyKey{}, watched), watched
+}
+
+func (b *watchedBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if err != nil {
+		b.timer.Stop()
+	}
+	return count, err
+}
+
+// GetMaxObservedSlot returns the head that was read during the slow body of the request of ctx, or else the largest slot number.
+func (l *Log) GetMaxObservedSlot(ctx context.Context) uint64 {
+	if watched, found := ctx.Value(watchedBodyKey{}).(*watchedBody); found && watched.name == l.name {
+		return watched.maxObservedSlot.Load()
+	}
+	return math.MaxUint64
+}
+
+// limitSlot makes maxSlot the final observed slot, if the head has reached it.
+func (o *Observation) limitSlot(maxSlot uint64) {
+	o.advanceSlot()
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if maxSlot <= o.slot {
+		o.slot, o.isFresh = maxSlot, true
+	}
+}
+
+// isFirstStep excludes the later steps of a rename, and batches of merges, which also decide other requests.
+func isFirstStep(operation *repostate.Operation) bool {
+	return operation.Push != nil && operation.Merges == nil || operation.Freeze != nil && operation.Freeze.Target != "" ||
+		operation.AddLargeObjects != nil || operation.Configure != nil || operation.Create != nil
+}
