@@ -75,6 +75,8 @@ type Request struct {
 	ConfirmAccess func() error
 	// RequiresRepository rejects the push if it would create the repository.
 	RequiresRepository bool
+	// RestoresRefs means that the refs have existed before, possibly under a higher Limits.MaxRefNameLength.
+	RestoresRefs bool
 	// RequiresFastForward, if not nil, selects refs whose update is rejected if it discards commits.
 	RequiresFastForward func(refName string) bool
 	// OnMalformedObject, if not nil, admits the invalid trees and .gitmodules blobs that
@@ -97,7 +99,11 @@ type Request struct {
 // changed, unless it wraps repolog.ErrOutcomeUnknown.
 func (s *Service) Push(ctx context.Context, repo *repository.Repository, request Request) (result repolog.Result, err error) {
 	defer func() { TraceRefusal(ctx, request.Updates, result.Verdict, err) }()
-	if verdict := s.options.Limits.checkRequest(&request); !verdict.IsAccepted() {
+	limits := s.options.Limits
+	if request.RestoresRefs {
+		limits.MaxRefNameLength = RefNameLengthCeiling
+	}
+	if verdict := limits.checkRequest(&request); !verdict.IsAccepted() {
 		return repolog.Result{Verdict: verdict}, nil
 	}
 	ctx, cancel := context.WithCancel(ctx)

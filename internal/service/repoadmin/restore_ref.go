@@ -1,6 +1,7 @@
 package repoadmin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -33,7 +34,7 @@ type RestoreRefOptions struct {
 // push: it needs the objects, obeys protection, and can be undone in turn.
 func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Name, options RestoreRefOptions) (*RefRestoration, error) {
 	refName, slot := refname.Qualify(options.Ref), options.Slot
-	if err := refname.Validate(refName); err != nil {
+	if err := cmp.Or(refname.Validate(refName), refname.ValidateFetchable(refName)); err != nil {
 		return nil, newRejection(name, repostate.Invalid, "%v", err)
 	}
 	repo := s.openRepository(name)
@@ -65,6 +66,7 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 		Updates:            []repostate.RefUpdate{{Name: refName, Old: current.ID, New: pastID}},
 		Options:            []string{fmt.Sprintf("restore-slot=%d", slot)},
 		RequiresRepository: true,
+		RestoresRefs:       true,
 		RequestID:          s.requestID,
 		CopyKind:           ingest.SameNames,
 		ObservedSlot:       state.Slot,
