@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// diskLifetime is how long a chunk stays on disk, and its index entry in memory.
-	diskLifetime = 30 * time.Minute
+	// diskLifetime is how long the file and its index exist. With up to 2 minutes in memory, unused data lasts at most 30.
+	diskLifetime = 27 * time.Minute
 	// maxDiskEntries bounds the memory of the index to about 3 MiB, which an idle instance keeps.
 	maxDiskEntries = 16 << 10
 	// maxPendingWrites bounds the evicted chunks that wait in memory for a slow disk.
@@ -58,10 +58,9 @@ type diskFile interface {
 // diskEntry is a chunk's blocks in mask, stored consecutively. It refers to no
 // heap object, because one that outlives its request keeps a whole span resident.
 type diskEntry struct {
-	keyHash   uint64
-	mask      blockMask
-	start     int64
-	writtenAt time.Time
+	keyHash uint64
+	mask    blockMask
+	start   int64
 }
 
 func newDiskCache(options Options) *diskCache {
@@ -153,7 +152,7 @@ func (d *diskCache) appendBlocks(source *chunk, mask blockMask) error {
 	if err := d.openFile(); d.file == nil {
 		return err
 	}
-	entry := diskEntry{keyHash: d.hashKey(source.key), mask: mask, start: d.allocate(length), writtenAt: time.Now()}
+	entry := diskEntry{keyHash: d.hashKey(source.key), mask: mask, start: d.allocate(length)}
 	file, offset := d.file, entry.start%d.capacity
 	d.mutex.Unlock()
 	_, err := (*net.Buffers)(&blocks).WriteTo(io.NewOffsetWriter(file, offset))
@@ -206,19 +205,8 @@ func (d *diskCache) openFile() error {
 		return file.Close()
 	}
 	d.file, d.head, d.entries = file, 0, map[uint64]diskEntry{}
-	d.expiryTimer = time.AfterFunc(diskLifetime/2, d.dropExpiredEntries)
+	d.expiryTimer = time.AfterFunc(diskLifetime, func() { d.closeFile(false) })
 	return nil
-}
-
-func (d *diskCache) dropExpiredEntries() {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.dropOldestWhile(func(entry diskEntry) bool { return time.Since(entry.writtenAt) >= diskLifetime/2 })
-	if len(d.queue) == 0 {
-		d.closeFile()
-	} else {
-		d.expiryTimer.Reset(diskLifetime / 2)
-	}
 }
 
 func (d *diskCache) getByteCount() int64 {
@@ -227,17 +215,18 @@ func (d *diskCache) getByteCount() int64 {
 	return min(d.head, d.capacity)
 }
 
-func (d *diskCache) close() {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.closeFile()
-	d.capacity = 0
-}
+func (d *diskCache) close() { d.closeFile(true) }
 
-func (d *diskCache) closeFile() {
-	if d.file != nil {
+// closeFile drops every entry. On expiry that includes the young ones, since only closing the file erases the old ones on every platform.
+func (d *diskCache) closeFile(isFinal bool) {
+	d.mutex.Lock()
+	if file := d.file; file != nil {
 		d.expiryTimer.Stop()
-		_ = d.file.Close() // The content is discarded.
+		defer file.Close() // Freeing a large file is slow, so this follows the unlock.
 	}
+	defer d.mutex.Unlock()
 	d.file, d.head, d.entries, d.queue = nil, 0, nil, nil
+	if isFinal {
+		d.capacity = 0
+	}
 }

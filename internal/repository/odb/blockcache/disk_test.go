@@ -43,3 +43,17 @@ func TestStalledDiskCostsOnlyRequests(t *testing.T) {
 		require.Positive(t, f.cache.GetStats().DiskBytes)
 	})
 }
+
+func TestLaterWritesDoNotKeepExpiredDataOnDisk(t *testing.T) {
+	runWithFile(t, 3*BlockSize, Options{MemoryBytes: 1 << 20, DiskBytes: 1 << 20, DiskDirectory: t.TempDir()}, func(t *testing.T, f *fixture) {
+		f.requireRead(0, 3*BlockSize)
+		for index := range int64(6) {
+			time.Sleep(5 * time.Minute)
+			evicted := newChunk(chunkKey{"other", index}, 1)
+			evicted.setBlock(0, []byte("block"))
+			f.cache.disk.writeChunk(evicted.key, evicted)
+		}
+
+		require.Less(t, f.cache.GetStats().DiskBytes, int64(BlockSize))
+	})
+}
