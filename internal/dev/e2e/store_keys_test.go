@@ -2,11 +2,14 @@ package e2e
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/devcluster"
 	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -39,4 +42,11 @@ func TestRepositoryThatTheStoreDoesNotList(t *testing.T) {
 		violation = fmt.Errorf("repo list printed %q, expected %q", listed, name)
 	}
 	knownbug.ExpectFailure(t, violation, `repo list printed ""`)
+}
+
+func TestEmbeddedStoreKeepsAFileWithoutAnETag(t *testing.T) {
+	t.Parallel()
+	cluster, store := startFixtureCluster(t)
+	require.NoError(t, os.WriteFile(filepath.Join(cluster.StoreDirectory, devcluster.Bucket, "copied"), []byte("first"), 0o600))
+	require.ErrorIs(t, store.Create(t.Context(), "copied", []byte("second")), objstore.ErrExists)
 }

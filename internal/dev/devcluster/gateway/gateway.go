@@ -44,7 +44,7 @@ func Serve(ctx context.Context, options Options) error {
 	if err := (meta.XattrMeta{}).Test(directory); err != nil {
 		return fmt.Errorf("store directory %s needs a file system with extended attributes: %w", directory, err)
 	}
-	files, err := posix.New(directory, meta.XattrMeta{}, posix.PosixOpts{IOBufferSize: ioBufferSize})
+	files, err := posix.New(directory, etagDefaultingMeta{}, posix.PosixOpts{IOBufferSize: ioBufferSize})
 	if err != nil {
 		return fmt.Errorf("open store directory %s: %w", directory, err)
 	}
