@@ -7,7 +7,7 @@ push whose upload was lost, and left outdated checkpoints after a crash in its l
 
 **Cause.** It used only the uploads, a local search, and the contradictions that this search happened to meet.
 
-**Fix.** Slots are copied from the tail if it agrees with their neighbors. A slot to which no upload can be assigned, and a push whose old value
+**Fix.** Slots are copied from the tail if it also holds the slot after them. A slot to which no upload can be assigned, and a push whose old value
 nothing explains, are ambiguous. The search leaves local minima by seeded random moves. On a log without a gap, `repair` deletes the checkpoints that
 differ from the replay.
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/veltrane/packlog/internal/maintenance/repair"
+	"github.com/veltrane/packlog/internal/maintenance/verify"
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/process/exitcode"
 	"github.com/veltrane/packlog/internal/repository/logevent"
@@ -61,6 +62,9 @@ func (c *repairCommand) Run(ctx context.Context, output *console) error {
 	}
 	defer bucket.Close()
 	plan, err := repair.NewPlan(ctx, bucket.Store, bucket.Logs, c.Name, c.Prefer)
+	if err == nil && !c.Force {
+		err = plan.CheckClosure(ctx, verify.Options{Store: bucket.Store, Logs: bucket.Logs, Objects: bucket.Objects})
+	}
 	switch {
 	case errors.Is(err, repolog.ErrNoLog):
 		return newNotFoundError(c.Name)

@@ -25,6 +25,7 @@ func (t *tail) findAmbiguity(result outcome) (uploadIDs []repostate.UploadID, sl
 	})
 	for _, c := range t.candidates {
 		switch {
+		case c.isForeign && !result.isAccepted(c):
 		case !c.changesUserData() || c.isExcluded() || cmp.Or(result.acceptedSlots[c], c.lastSlot) <= checkedSlot:
 		case result.isAccepted(c) && !canHaveFailed(c, effective), !result.isAccepted(c) && result.hasAcceptedCopy(c, effective):
 		case isDecided[c.UploadWindow.ID]:
@@ -42,7 +43,7 @@ func (t *tail) listSlotsWithoutUpload() (slots []uint64) {
 		return cmp.Compare(slices.Max(left.slots), slices.Max(right.slots))
 	})
 	for _, slot := range t.unknownSlots {
-		if index := slices.IndexFunc(unassigned, func(c *candidate) bool { return slices.Contains(c.slots, slot) }); index >= 0 {
+		if index := slices.IndexFunc(unassigned, func(c *candidate) bool { return !c.isForeign && slices.Contains(c.slots, slot) }); index >= 0 {
 			unassigned = slices.Delete(unassigned, index, index+1)
 		} else {
 			slots = append(slots, slot)

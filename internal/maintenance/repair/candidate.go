@@ -18,6 +18,8 @@ type candidate struct {
 	firstSlot, lastSlot uint64
 	// confirmedGroup, unless empty, holds it and its copies, of which exactly one was accepted.
 	confirmedGroup []*candidate
+	// isForeign means that its author had another history of the log. Only a combiner of 0.2.0 may have adopted it.
+	isForeign bool
 	// effect is equal for copies: operations that make the same change, such as the attempts of one request.
 	effect string
 }

@@ -34,7 +34,7 @@ func (t *tail) buildRefHistories() []*refHistory {
 		}
 	}
 	for _, c := range t.recorded {
-		histories.addReadings(t.start, c.Operation, max(c.Operation.ValidatedAt, c.Operation.GetObservedSlot()))
+		histories.addReadings(t.start, c.Operation, min(c.firstSlot-1, max(c.Operation.ValidatedAt, c.Operation.GetObservedSlot())))
 	}
 	// An instance uploads a push only if its old values match the state on which it was validated.
 	if maxRefCount <= repolog.MaxLoadedRefCount {

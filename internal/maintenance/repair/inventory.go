@@ -89,25 +89,26 @@ func (i *inventory) addCheckpoint(state *repostate.State, readErr error) error {
 	return nil
 }
 
-// readSlotCopies returns the missing slots that the tail holds. It returns none if the tail
-// differs from a slot beside a gap: its writer then had a history that the store lost earlier.
+// readSlotCopies returns the missing slots that the tail holds together with the stored slot after their gap.
+// Without that slot, the tail may be that of a history which the store lost earlier.
 func (i *inventory) readSlotCopies(ctx context.Context, store objstore.Store, log *repolog.Log, name reponame.Name) (map[uint64][]byte, error) {
 	copies, err := log.ReadSlotCopies(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for slot, content := range copies {
-		if i.isMissing(slot) {
-			continue
-		}
-		delete(copies, slot)
-		if slot <= i.head && (i.isMissing(slot-1) || i.isMissing(slot+1)) {
-			if stored, err := store.Get(ctx, keys.GetSlotKey(name, slot), objstore.Range{}); err != nil || !bytes.Equal(stored, content) {
+	proven := map[uint64][]byte{}
+	for _, slot := range slices.Backward(i.missingSlots) {
+		next := proven[slot+1]
+		if copies[slot] != nil && slot < i.head && !i.isMissing(slot+1) {
+			if next, err = store.Get(ctx, keys.GetSlotKey(name, slot+1), objstore.Range{}); err != nil {
 				return nil, err
 			}
 		}
+		if copies[slot] != nil && len(next) > 0 && bytes.Equal(next, copies[slot+1]) {
+			proven[slot] = copies[slot]
+		}
 	}
-	return copies, nil
+	return proven, nil
 }
 
 func (i *inventory) isMissing(slot uint64) bool {

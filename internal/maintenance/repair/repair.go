@@ -32,6 +32,8 @@ type Plan struct {
 
 	store objstore.Store
 	name  reponame.Name
+	// state is that after the repaired log, or nil if it has no gap.
+	state *repostate.State
 	// copies holds the original bytes of those Records that come from the tail.
 	copies map[uint64][]byte
 	// checkpointKeys holds the keys that Execute deletes.
@@ -83,7 +85,7 @@ func (p *Plan) rebuildSlots(ctx context.Context, logs *repolog.Client, stored *i
 		return fmt.Errorf("%w %v of %s: the uploads that remain do not explain the later slots, checkpoints and forks; nothing was changed",
 			ErrUnrepairable, stored.missingSlots, p.name)
 	}
-	p.Records = search.best.rebuilt
+	p.Records, p.state = search.best.rebuilt, search.best.state
 	ambiguous, unexplainedSlots := tail.findAmbiguity(search.best)
 	p.Ambiguous, p.UnexplainedSlots = ambiguous, slices.Compact(slices.Sorted(slices.Values(append(unexplainedSlots, p.UnexplainedSlots...))))
 	return nil
@@ -124,4 +126,17 @@ func (p *Plan) createSlot(ctx context.Context, slot uint64, content []byte) erro
 		return fmt.Errorf("create slot %d of %s: %w", slot, p.name, err)
 	}
 	return nil
+}
+
+// CheckClosure reads the packs that are live after the repair. It returns
+// ErrUnrepairable if a ref or an object would then refer to an object that is lost.
+func (p *Plan) CheckClosure(ctx context.Context, options verify.Options) error {
+	if p.state == nil {
+		return nil
+	}
+	problems, err := verify.ListDanglingReferences(ctx, p.name, p.state, options)
+	if err != nil || len(problems) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w of %s: %s: %s; nothing was changed. Delete that upload to omit its push", ErrUnrepairable, p.name, problems[0].Subject, problems[0].Message)
 }

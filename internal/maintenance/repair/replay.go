@@ -17,6 +17,8 @@ type placement struct {
 type outcome struct {
 	placements []placement
 	rebuilt    []*repostate.Record
+	// state is that after the head.
+	state *repostate.State
 	// acceptedSlots holds the slot of each accepted candidate.
 	acceptedSlots map[*candidate]uint64
 	// contradictionCount measures the disagreement with the later slots, checkpoints and forks.
@@ -49,6 +51,7 @@ func (t *tail) replay(placements []placement, maxContradictionCount int) outcome
 			return result
 		}
 	}
+	result.state = state
 	result.contradictionCount += t.countFinalContradictions(state, result)
 	return result
 }
@@ -100,7 +103,14 @@ func (o *outcome) decideSlot(state *repostate.State, stamp repostate.Stamp) *rep
 	}
 	next := state.Apply(state.DecideAgain(accepted, stamp))
 	for _, c := range expiring {
-		if !o.isAccepted(c) && !next.EvaluateOperation(c.Operation).IsAccepted() {
+		if o.isAccepted(c) {
+			continue
+		}
+		verdict := next.EvaluateOperation(c.Operation)
+		if verdict.Code == repostate.Unverified { // The writer of a slot may resolve that verdict.
+			verdict = o.evaluateAfter(state, accepted, []*candidate{c})[c]
+		}
+		if !verdict.IsAccepted() {
 			accepted = append(accepted, c.Proposal)
 		}
 	}

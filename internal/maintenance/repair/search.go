@@ -28,6 +28,9 @@ func newSearch(t *tail) *search {
 	placements := make([]placement, len(t.candidates))
 	for index, c := range t.candidates {
 		placements[index] = placement{candidate: c, firstSlot: c.firstSlot}
+		if c.isForeign {
+			placements[index].firstSlot = t.head + 1
+		}
 	}
 	slices.SortStableFunc(placements, func(left, right placement) int {
 		return cmp.Or(cmp.Compare(pinRanks[left.candidate], pinRanks[right.candidate]), cmp.Compare(getKindRank(left.candidate), getKindRank(right.candidate)))

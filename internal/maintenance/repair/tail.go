@@ -23,6 +23,8 @@ type tail struct {
 	start *repostate.State
 	// records holds the later slots that remain, and the missing ones that have a copy.
 	records map[uint64]*repostate.Record
+	// anchors holds the anchor of each stored slot.
+	anchors map[uint64]repostate.Anchor
 	// unknownSlots holds the other missing slots, oldest first.
 	unknownSlots []uint64
 	// candidates are the uploads that an unknown slot may have held, oldest first.
@@ -38,7 +40,7 @@ type tail struct {
 // loadTail reads every slot, because the log must be readable without its checkpoints after the repair.
 func loadTail(ctx context.Context, store objstore.Store, logs *repolog.Client, name reponame.Name, stored *inventory, copies map[uint64][]byte) (t *tail, err error) {
 	log := logs.Open(name)
-	t = &tail{inventory: stored, start: &repostate.State{}, records: map[uint64]*repostate.Record{}}
+	t = &tail{inventory: stored, start: &repostate.State{}, records: map[uint64]*repostate.Record{}, anchors: map[uint64]repostate.Anchor{}}
 	if err := t.readRecords(ctx, log); err != nil {
 		return nil, err
 	}
@@ -70,6 +72,9 @@ func (t *tail) readRecords(ctx context.Context, log *repolog.Log) error {
 			default:
 				t.records[record.Slot] = record
 			}
+			if record.WriterID != 0 { // A rebuilt slot has lost its stamp.
+				t.anchors[record.Slot] = repostate.NewAnchor(record.Slot, record.Stamp)
+			}
 		}
 		firstSlot = endSlot + 1
 	}
@@ -89,12 +94,20 @@ func (t *tail) readCandidates(ctx context.Context, log *repolog.Log) error {
 		return nil
 	}
 	proposals, err := log.ReadProposals(ctx, t.start, slices.Max(t.unknownSlots))
+	if err != nil {
+		return err
+	}
 	for _, proposal := range proposals {
 		if slots := t.listWindow(proposal.UploadWindow); len(slots) > 0 && !isDecided[proposal.UploadWindow.ID] {
-			t.candidates = append(t.candidates, newCandidate(proposal, slots))
+			c := newCandidate(proposal, slots)
+			if anchor := c.Operation.Anchor; anchor != nil {
+				stored, isStored := t.anchors[anchor.Slot]
+				c.isForeign, c.Operation.Anchor = isStored && stored != *anchor, nil
+			}
+			t.candidates = append(t.candidates, c)
 		}
 	}
-	return err
+	return nil
 }
 
 // findAbsentPacks sets absentPackKeys. A manifest or a copy can outlive the pack that it names.
@@ -123,7 +136,9 @@ func (t *tail) findAbsentPacks(ctx context.Context, store objstore.Store) error 
 // listOperations returns the operations of the candidates and records, in no particular order.
 func (t *tail) listOperations() (operations []*repostate.Operation) {
 	for _, candidate := range t.candidates {
-		operations = append(operations, candidate.Operation)
+		if !candidate.isForeign {
+			operations = append(operations, candidate.Operation)
+		}
 	}
 	for _, record := range t.records {
 		for _, decision := range record.Decisions {

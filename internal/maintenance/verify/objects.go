@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -103,4 +105,12 @@ func (c *checker) checkRef(ref repostate.Ref, graph *objectGraph) (isPresent boo
 		c.addProblem("ref", ref.Name, "has the peeled value %q, to which %s does not lead", ref.Peeled, ref.ID)
 	}
 	return true
+}
+
+// ListDanglingReferences returns the problems of the kinds closure and ref that state, which need not be in the log, has.
+func ListDanglingReferences(ctx context.Context, name reponame.Name, state *repostate.State, options Options) ([]Problem, error) {
+	c := newChecker(name, options)
+	c.state = state
+	err := c.checkObjects(ctx)
+	return slices.DeleteFunc(c.report.Problems, func(problem Problem) bool { return problem.Kind == "pack" }), err
 }
