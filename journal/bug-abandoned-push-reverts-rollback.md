@@ -9,6 +9,7 @@ instance applied it again.
 
 **Fix.** `option abortonclose`. The close now follows the request in the socket, and cancels it while the resumed instance reads the log. HAProxy does
 not retry a request whose client has closed.
+The balancer of `packlog dev` had the same fault, and forwards the close too.
 
 **Test.** `TestHAProxyForwardsTheCloseOfAClientAndDoesNotRetry`.
 

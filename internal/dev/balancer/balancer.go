@@ -118,25 +118,29 @@ func (b *balancer) connectToBackend() (*backend, *httprelay.Connection) {
 // relayExchange streams the request and the response at the same time, and
 // reports whether both connections can be used again.
 func relayExchange(client, upstream *httprelay.Connection, request *httprelay.Head) bool {
-	requestErr := make(chan error, 1)
+	requestErr, isAbandoned := make(chan error, 1), make(chan bool, 1)
 	sendRequest := func() {
 		_, err := upstream.ForwardMessage(request, client)
-		if err != nil {
+		requestErr <- err
+		// Without the close, a paused instance would apply an abandoned write.
+		isClosed := err != nil || request.HasBody() && client.WaitForClose()
+		if isClosed {
 			upstream.CloseWrite()
 		}
-		requestErr <- err
+		isAbandoned <- isClosed
 	}
 	if request.HasBody() {
 		go sendRequest()
 	} else {
 		sendRequest()
 	}
-	keepAlive := relayResponse(client, upstream, request)
+	keepAlive := relayResponse(client, upstream, request) && <-requestErr == nil
 	if !keepAlive {
 		upstream.Close()
-		client.InterruptRead()
 	}
-	return <-requestErr == nil && keepAlive
+	client.InterruptRead()
+	defer client.ResumeRead()
+	return !<-isAbandoned && keepAlive
 }
 
 func relayResponse(client, upstream *httprelay.Connection, request *httprelay.Head) (keepAlive bool) {

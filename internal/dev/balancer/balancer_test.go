@@ -147,3 +147,24 @@ func TestTruncatedResponseStaysTruncated(t *testing.T) {
 	_, err = io.ReadAll(response.Body)
 	assert.ErrorIs(t, err, io.ErrUnexpectedEOF)
 }
+
+func TestForwardsTheCloseOfAClientAfterItsBody(t *testing.T) {
+	received, isCanceled := make(chan struct{}), make(chan bool)
+	instance, _ := startInstance(t, func(_ http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		close(received)
+		select {
+		case <-request.Context().Done():
+			isCanceled <- true
+		case <-time.After(30 * time.Second):
+			isCanceled <- false
+		}
+	})
+	connection, err := net.Dial("tcp", strings.TrimSuffix(strings.TrimPrefix(startBalancer(t, instance), "http://"), "/test"))
+	require.NoError(t, err)
+	_, err = io.WriteString(connection, "POST /test HTTP/1.1\r\nHost: test\r\nContent-Length: 4\r\n\r\nbody")
+	require.NoError(t, err)
+	<-received
+	require.NoError(t, connection.Close())
+	assert.True(t, <-isCanceled)
+}

@@ -125,3 +125,11 @@ func TestLargePushThroughAProxy(t *testing.T) {
 		assert.Equal(t, commit, CloneRepository(t, proxied.remote).RunGit("rev-parse", "HEAD"))
 	})
 }
+
+func TestLongestTokenReachesTheInstanceThroughAProxy(t *testing.T) {
+	t.Parallel()
+	runBehindEachProxy(t, func(t *testing.T, proxied proxiedServer) {
+		remote := FormatRemote(proxied.proxyURL, strings.Repeat("x", 8<<10), "acme/app")
+		assert.Equal(t, http.StatusUnauthorized, sendHTTPRequest(t, "GET", remote+fetchAdvertisementPath, "", "").status)
+	})
+}

@@ -2,12 +2,15 @@ package httprelay
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"strconv"
 	"strings"
+	"time"
 )
 
 const bufferSize = 16 << 10
@@ -136,6 +139,15 @@ func (c *Connection) waitForData(source *Connection) error {
 	_, err := source.reader.Peek(1)
 	return err
 }
+
+// WaitForClose reports whether the peer closes the connection before it sends more, and before InterruptRead.
+func (c *Connection) WaitForClose() bool {
+	_, err := c.reader.Peek(1)
+	return err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
+}
+
+// ResumeRead ends the effect of InterruptRead.
+func (c *Connection) ResumeRead() { _ = c.socket.SetReadDeadline(time.Time{}) }
 
 // DiscardUntilClosed reads and drops all that the peer sends.
 func (c *Connection) DiscardUntilClosed() { _, _ = io.Copy(io.Discard, c.socket) }
