@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/crypto/ssh"
@@ -27,6 +28,8 @@ type connection struct {
 	clientVersion string
 	// disconnect closes the socket and cancels the connection's commands.
 	disconnect context.CancelFunc
+	// activeSessionCount excludes the sessions that have timed out.
+	activeSessionCount atomic.Int32
 }
 
 func (s *Server) serveConnection(ctx context.Context, socket net.Conn, draining <-chan struct{}) {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"golang.org/x/crypto/ssh"
@@ -17,11 +18,13 @@ import (
 const maxWriteSize = 256 << 10
 
 // session is one SSH channel, which runs one command. Its Read and Write
-// disconnect a client that makes no progress for the idle timeout.
+// close it if the client makes no progress for the idle timeout.
 type session struct {
 	*connection
 	channel     ssh.Channel
 	gitProtocol string
+	// closeIdle is called after the idle timeout.
+	closeIdle func()
 
 	// The fields below are for the log.
 	operation  string
@@ -30,7 +33,31 @@ type session struct {
 }
 
 func (s *session) startIdleTimer() *time.Timer {
-	return time.AfterFunc(s.options.IdleTimeout, s.disconnect)
+	return time.AfterFunc(s.options.IdleTimeout, s.closeIdle)
+}
+
+// trackActivity counts s as active until it times out or end is called. A client need not
+// confirm that a channel is closed, so a timeout ends the connection once no session is active.
+func (s *session) trackActivity(cancelCommand context.CancelFunc) (end func()) {
+	s.activeSessionCount.Add(1)
+	ended, deactivate := make(chan struct{}), sync.OnceFunc(func() { s.activeSessionCount.Add(-1) })
+	s.closeIdle = func() {
+		deactivate()
+		cancelCommand()
+		go s.channel.Close() // It blocks while the client does not read.
+		for s.activeSessionCount.Load() > 0 {
+			select {
+			case <-ended:
+				return
+			case <-time.After(s.options.IdleTimeout):
+			}
+		}
+		s.disconnect()
+	}
+	return func() {
+		deactivate()
+		close(ended)
+	}
 }
 
 func (s *session) Read(buffer []byte) (int, error) {
@@ -59,11 +86,13 @@ func (c *connection) serveSession(ctx context.Context, request ssh.NewChannel) {
 		return
 	}
 	current := &session{connection: c, channel: channel, operation: "other"}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer current.trackActivity(cancel)()
 	commandLine, isStarted := current.readCommandLine(requests)
 	if !isStarted {
 		return
 	}
-	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		ssh.DiscardRequests(requests)
 		cancel()
