@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"runtime"
 	"sync"
 	"time"
@@ -73,9 +74,12 @@ func (c *repoImportCommand) Run(ctx context.Context, output *console) error {
 	if err != nil {
 		return withExitCode(exitcode.Usage, err)
 	}
+	for _, name := range source.ListOneLevelRefs() {
+		c.printProgress(output, c.Name, "importing "+name+" as "+repoimport.RenameOneLevelRef(name))
+	}
 	progress := &importProgress{printMessage: func(message string) { c.printProgress(output, c.Name, message) }, printedAt: time.Now()}
 	bucket, err := c.openNode(ctx, node.Options{
-		Ingest:      ingest.Options{Limits: ingest.Limits{Limits: importLimits}, SpoolDirectory: c.SpoolDirectory, OnPhase: progress.endPhase},
+		Ingest:      ingest.Options{Limits: ingest.Limits{Limits: importLimits, MaxCommandCount: math.MaxInt32}, SpoolDirectory: c.SpoolDirectory, OnPhase: progress.endPhase},
 		Maintenance: maintenance.Options{ThreadCount: runtime.GOMAXPROCS(0), SpoolDirectory: c.SpoolDirectory},
 	}, nil)
 	if err != nil {

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/hex"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
 // importSource is a work tree on the branch trunk, and the repository that it is imported into.
@@ -138,4 +141,49 @@ func TestMalformedHistoryNeedsImportWithFlag(t *testing.T) {
 			newAPIClient(t, GetSharedCluster(t)).call(http.StatusOK, "GET /"+source.name+"/tree?revision="+source.RunGit("rev-parse", "trunk~"), nil)
 		})
 	}
+}
+
+func TestImportedInvalidGitmodulesBlockNoOtherChange(t *testing.T) {
+	const invalid = "[submodule \"library\"]\npath = library\nurl = -library\n"
+	source := createImportSource(t)
+	source.CommitFile(".gitmodules", invalid)
+	source.CommitFile("vendor/.gitmodules", invalid+"# nested\n")
+	importedID := source.CommitFile("notes", invalid+"# under another name\n")
+	source.requireImport(t, ".", "--allow-malformed-history")
+
+	newAPIClient(t, GetSharedCluster(t)).commitFile(source.name, "trunk", importedID, "vendor/file", "committed")
+	source.CommitFile("vendor/file", "pushed")
+	source.RunGit("push", "--no-thin", source.remote, "trunk:refs/heads/pushed")
+
+	source.CommitFile(".gitmodules", source.ReadFile("notes"))
+	requireFailure(t, source.TryGit("push", source.remote, "trunk:pushed"), "submodule url")
+}
+
+func TestImportKeepsARefDirectlyUnderRefs(t *testing.T) {
+	source := createImportSource(t)
+	id := source.CommitFile("file", "unfinished")
+	source.RunGit("update-ref", "refs/wip", id)
+	source.RunGit("reset", "--hard", "HEAD~")
+	source.RunGit("bundle", "create", "all.bundle", "--all")
+	for _, path := range []string{"all.bundle", "."} {
+		result := source.tryImport(path)
+		require.Zero(t, result.ExitCode, result.Stderr)
+		assert.Contains(t, result.Stderr, "refs/wip as refs/one-level/wip")
+		assert.Equal(t, id, source.ListRefs(source.remote)["refs/one-level/wip"])
+	}
+	source.RunGit("update-ref", "refs/one-level/wip", "HEAD")
+	requireFailure(t, source.tryImport("."), "refs/wip")
+}
+
+func TestImportHasNoLimitOnTheRefCount(t *testing.T) {
+	SkipUnlessLong(t)
+	source := createImportSource(t)
+	id, refCount := source.RunGit("rev-parse", "HEAD"), ingest.DefaultLimits.MaxCommandCount
+	var packedRefs strings.Builder
+	for index := range refCount {
+		fmt.Fprintf(&packedRefs, "%s refs/pull/%07d\n", id, index)
+	}
+	source.WriteFile(".git/packed-refs", packedRefs.String())
+	result := source.tryImport(".", "--json")
+	assert.Contains(t, result.Stdout, fmt.Sprintf(`"updated_refs":%d`, refCount+3), result.Stderr)
 }

@@ -58,16 +58,21 @@ func (t *transaction) checkStoredGitmodules(ctx context.Context, ids []object.ID
 	if err != nil {
 		return err
 	}
+	inherited := t.newInheritedGitmodules()
 	for index, id := range ids {
-		if infos[index].Size > gitmodules.MaxSize {
-			return newGitmodulesSizeRejection(id)
-		}
-		_, content, err := t.basis.objects.ReadObject(ctx, id)
-		if err := cmp.Or(err, validateGitmodules(id, content)); err != nil {
+		if err := inherited.admitIfInherited(ctx, id, t.checkStoredGitmodulesBlob(ctx, id, infos[index].Size)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (t *transaction) checkStoredGitmodulesBlob(ctx context.Context, id object.ID, size int64) error {
+	if size > gitmodules.MaxSize {
+		return newGitmodulesSizeRejection(id)
+	}
+	_, content, err := t.basis.objects.ReadObject(ctx, id)
+	return cmp.Or(err, validateGitmodules(id, content))
 }
 
 func validateGitmodules(id object.ID, content []byte) error {

@@ -2,8 +2,10 @@ package repoimport
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -20,6 +22,8 @@ type Source struct {
 	headCandidates []string
 	// hasAllRefs means that a ref which is absent from refs does not exist.
 	hasAllRefs bool
+	// oneLevelRefs is the result of ListOneLevelRefs.
+	oneLevelRefs []string
 	// deletionError, if not nil, refuses an import that would delete a ref.
 	deletionError error
 	// writePack writes a pack that completes the history of wants for a repository that has that of haves.
@@ -27,16 +31,45 @@ type Source struct {
 }
 
 // OpenSource reads the refs at path. A directory needs the git executable, and a bundle does not.
-func OpenSource(ctx context.Context, path string) (*Source, error) {
+func OpenSource(ctx context.Context, path string) (source *Source, err error) {
 	info, err := os.Stat(path)
 	switch {
 	case err != nil:
-		return nil, err
 	case info.IsDir():
-		return openDirectory(ctx, path)
+		source, err = openDirectory(ctx, path)
 	default:
-		return openBundle(path)
+		source, err = openBundle(path)
 	}
+	if err != nil {
+		return nil, err
+	}
+	return source, source.renameOneLevelRefs()
+}
+
+// RenameOneLevelRef returns the imported name of a ref directly under refs/, a name that no git server accepts in a push.
+func RenameOneLevelRef(name string) string {
+	return "refs/one-level/" + strings.TrimPrefix(name, "refs/")
+}
+
+// ListOneLevelRefs returns the original names of the refs that RenameOneLevelRef applies to.
+func (s *Source) ListOneLevelRefs() []string { return s.oneLevelRefs }
+
+func (s *Source) renameOneLevelRefs() error {
+	for name := range s.refs {
+		if strings.Count(name, "/") == 1 {
+			s.oneLevelRefs = append(s.oneLevelRefs, name)
+		}
+	}
+	slices.Sort(s.oneLevelRefs)
+	for _, name := range s.oneLevelRefs {
+		newName := RenameOneLevelRef(name)
+		if id, exists := s.refs[newName]; exists && id != s.refs[name] {
+			return fmt.Errorf("%s would be imported as %s, which has another value in the source: rename or delete one of them", name, newName)
+		}
+		s.refs[newName] = s.refs[name]
+		delete(s.refs, name)
+	}
+	return nil
 }
 
 // addRef parses a line of the form "<ID> <name>".
