@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -16,6 +17,9 @@ const maxSlotsPerPage = 1000
 
 // maxUpdatesPerPage is the number of ref updates after which a page takes no further event.
 const maxUpdatesPerPage = 10_000
+
+// maxTextBytesPerPage is the size of the users' text after which a page takes no further event.
+const maxTextBytesPerPage = 1 << 20
 
 // endOfSlot is the Position.Index after every decision of a slot.
 const endOfSlot = math.MaxInt32
@@ -88,7 +92,7 @@ func ReadPage(ctx context.Context, log *repolog.Log, after Position, state *repo
 	}
 	lastSlot := min(state.Slot, after.Slot+maxSlotsPerPage)
 	page := Page{Events: []FeedEvent{}, Next: GetEndOfSlot(lastSlot), HasMore: lastSlot < state.Slot}
-	updateCount := 0
+	updateCount, textBytes := 0, 0
 	for record, err := range log.ReadRecords(ctx, firstSlot, lastSlot) {
 		if err != nil {
 			return Page{}, err
@@ -97,14 +101,29 @@ func ReadPage(ctx context.Context, log *repolog.Log, after Position, state *repo
 			if !event.IsUserChange() || event.Slot == after.Slot && event.Index <= after.Index {
 				continue
 			}
-			if len(page.Events) == limit || updateCount >= maxUpdatesPerPage {
+			if len(page.Events) == limit || updateCount >= maxUpdatesPerPage || textBytes >= maxTextBytesPerPage {
 				page.Next, page.HasMore = page.Events[len(page.Events)-1].ID, true
 				return page, nil
 			}
 			updateCount += len(event.Updates)
+			textBytes += event.countTextBytes()
 			event.Pack = "" // Store keys are for operators.
 			page.Events = append(page.Events, FeedEvent{ID: Position{Slot: event.Slot, Index: event.Index}, Event: event})
 		}
 	}
 	return page, nil
+}
+
+// countTextBytes returns the size of the strings in the event's lists.
+func (e *Event) countTextBytes() (byteCount int) {
+	for _, text := range slices.Concat(e.PushOptions, e.Protect, e.Unprotect) {
+		byteCount += len(text) + len(`"",`)
+	}
+	for _, update := range e.Updates {
+		byteCount += len(update.Ref)
+	}
+	for _, merge := range e.Merges {
+		byteCount += len(merge.ID) + len(merge.Actor)
+	}
+	return byteCount
 }

@@ -11,6 +11,8 @@ import (
 const (
 	// siblingPrefetchCount is the number of sibling directories that DiffTreesAfter loads at once.
 	siblingPrefetchCount = 64
+	// maxChildBatchSize bounds the children that the walk holds of one directory. A long name counts as several.
+	maxChildBatchSize = 4096
 	// maxDirectoriesPerPage bounds the work on trees that hold only empty trees.
 	maxDirectoriesPerPage = 1_000_000
 )
@@ -42,11 +44,24 @@ func (p *diffPage) addDirectory(ctx context.Context, directory Change) error {
 	if p.directoryCount++; p.directoryCount > maxDirectoriesPerPage || len(directory.Path) > maxPathLength {
 		return fmt.Errorf("%w: the limits are %d directories per page and %d bytes per path", ErrTooManyChanges, maxDirectoriesPerPage, maxPathLength)
 	}
-	children, err := p.pushChildren(ctx, directory)
-	if err != nil {
-		return err
+	// Every level of the walk holds a batch of children. Batches grow, because each one scans the directory again.
+	for offset, hasMore := 0, true; hasMore && len(p.changes) < p.count; {
+		start := len(p.stack)
+		var err error
+		if offset, hasMore, err = p.pushChildren(ctx, directory, offset, min(siblingPrefetchCount+offset, maxChildBatchSize)); err != nil {
+			return err
+		}
+		if err := p.addChildren(ctx, directory.Path, p.stack[start:]); err != nil {
+			return err
+		}
+		p.stack = p.stack[:start]
 	}
-	defer func() { p.stack = p.stack[:len(p.stack)-len(children)] }()
+	return nil
+}
+
+// addChildren adds children, whose paths are relative to directoryPath, until the page is full.
+func (p *diffPage) addChildren(ctx context.Context, directoryPath string, children []Change) error {
+	prefix := joinPath(directoryPath, nil)
 	var subdirectories []Change
 	for _, child := range children {
 		if child.isTree() {
@@ -58,6 +73,7 @@ func (p *diffPage) addDirectory(ctx context.Context, directory Change) error {
 		if len(p.changes) == p.count {
 			break
 		}
+		child.Path = prefix + child.Path
 		if !child.isTree() {
 			p.changes = appendChange(p.changes, child)
 			continue
@@ -77,26 +93,29 @@ func (p *diffPage) addDirectory(ctx context.Context, directory Change) error {
 
 // pushChildren adds the changed files that precede the first subdirectory, and pushes the other children on p.stack.
 // It omits those in which no path is greater than p.after, and those that follow enough files to fill the page.
-func (p *diffPage) pushChildren(ctx context.Context, directory Change) ([]Change, error) {
+// It starts at the child with index offset, and stops once it has pushed batchSize.
+func (p *diffPage) pushChildren(ctx context.Context, directory Change, offset, batchSize int) (nextOffset int, hasMore bool, err error) {
 	var after string
 	if rest, isInside := strings.CutPrefix(p.after, joinPath(directory.Path, nil)); isInside {
 		after = rest
 	}
 	start, remainingCount := len(p.stack), p.count-len(p.changes)
-	err := p.compareTrees(ctx, directory, after, func(change Change, name []byte) bool {
+	err = p.compareTrees(ctx, directory, after, func(change Change, name []byte) bool {
+		if nextOffset++; nextOffset <= offset || !change.isTree() && string(name) == after {
+			return true
+		}
 		if !change.isTree() {
-			if string(name) == after {
-				return true
-			}
 			remainingCount--
 		}
-		change.Path = joinPath(directory.Path, name)
 		if len(p.stack) == start && !change.isTree() {
+			change.Path = joinPath(directory.Path, name)
 			p.changes = appendChange(p.changes, change)
 		} else {
+			change.Path = string(name)
 			p.stack = appendChange(p.stack, change)
+			batchSize -= 1 + len(name)/pathLengthUnit
 		}
-		return remainingCount > 0
+		return remainingCount > 0 && batchSize > 0
 	})
-	return p.stack[start:], err
+	return nextOffset, batchSize <= 0, err
 }

@@ -17,8 +17,12 @@ import (
 const (
 	// pollInterval is the period at which a stream syncs. Every stream polls at
 	// multiples of it, so that those of one repository share one store request.
-	pollInterval      = 500 * time.Millisecond
-	heartbeatInterval = 15 * time.Second
+	pollInterval = 500 * time.Millisecond
+	// heartbeatInterval, with the delay of one poll, is below the interval of git's keepalives, which a balancer must tolerate.
+	heartbeatInterval = 4 * time.Second
+	// memoryPerSlot covers a decoded slot and its events, and maxReservedSlotCount the read-ahead of the log.
+	memoryPerSlot        = 1 << 20
+	maxReservedSlotCount = 32
 )
 
 // openFeed returns the fresh state, and the position that text names: "now",
@@ -46,9 +50,11 @@ func (c *call) openFeed(text string) (after logevent.Position, state *repostate.
 	return after, state, err
 }
 
-// readEventPage reserves memory first, because the event of a fork or an import lists every ref.
+// readEventPage reserves memory first: for the slots that it reads at once, and for the event of a fork or an import, which lists every ref.
 func (c *call) readEventPage(ctx context.Context, after logevent.Position, state *repostate.State, limit int) (logevent.Page, error) {
-	if memory := repository.EstimateRefListMemory(ctx, state); memory > 0 && after != logevent.GetEndOfSlot(state.Slot) {
+	if after != logevent.GetEndOfSlot(state.Slot) {
+		slotCount := int64(min(max(state.Slot-after.Slot, 1), maxReservedSlotCount))
+		memory := admission.ClampMemory(ctx, memoryPerSlot*slotCount+repository.EstimateRefListMemory(ctx, state))
 		if err := c.reservation.Reserve(ctx, memory, admission.None); err != nil {
 			return logevent.Page{}, err
 		}
