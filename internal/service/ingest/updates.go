@@ -50,13 +50,31 @@ func (t *transaction) findAncestry(ctx context.Context, prover *ancestryProver, 
 	switch {
 	case update.Old.IsZero() || update.Old == update.New:
 		return repostate.AncestryUnknown, nil
-	case t.tipTypes[update.New] != object.TypeCommit || strings.HasPrefix(update.Name, "refs/tags/"):
+	case t.tipTypes[update.New] != object.TypeCommit:
 		return repostate.Forced, nil // Git requires --force for these.
+	case strings.HasPrefix(update.Name, "refs/tags/"):
+		return t.findTagAncestry(ctx, prover, update)
 	case t.basis.state.IsProtected(update.Name) || t.requiresFastForward(update.Name):
 		return prover.searchHistory(ctx, update.Old, update.New)
 	default:
 		return prover.searchPush(update.Old, update.New), nil
 	}
+}
+
+// findTagAncestry never returns FastForward, which the log would accept for a tag that has become protected.
+func (t *transaction) findTagAncestry(ctx context.Context, prover *ancestryProver, update *repostate.RefUpdate) (repostate.Ancestry, error) {
+	const maxSearchCount = 100
+	if t.basis.state.IsProtected(update.Name) {
+		return repostate.Forced, nil
+	}
+	if len(t.request.Updates) > maxSearchCount {
+		return repostate.AncestryUnknown, nil
+	}
+	ancestry, err := prover.searchHistory(ctx, update.Old, update.New)
+	if ancestry == repostate.FastForward {
+		ancestry = repostate.AncestryUnknown
+	}
+	return ancestry, err
 }
 
 func (t *transaction) prefetchStoredTags(ctx context.Context) error {

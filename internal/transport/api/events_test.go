@@ -2,6 +2,8 @@ package api
 
 import (
 	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -12,7 +14,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/process/admission/admissiontest"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -40,6 +46,55 @@ func TestEventStreamSendsHeartbeatsUntilItsTokenExpires(t *testing.T) {
 		handler.ServeHTTP(response, request)
 
 		assert.Zero(t, time.Since(expiresAt))
+		assert.Greater(t, strings.Count(response.Body.String(), "id:"), int(tokenTTL/protocol.DefaultKeepaliveInterval))
 		assert.Equal(t, strings.Repeat("id: 1\n\n", 1+int(tokenTTL/heartbeatInterval)), response.Body.String())
+	})
+}
+
+func TestEventPagesAreLimitedInBytesAndWaitForMemory(t *testing.T) {
+	const pushCount, busyTime = 40, time.Minute
+	runWithHistory(t, func(t *testing.T, h *literalHistory) {
+		id, options := h.createBranch(t, "main", ""), []string{strings.Repeat("x", 60_000)}
+		for index := range pushCount {
+			updates := []repostate.RefUpdate{{Name: fmt.Sprint("refs/heads/", index), New: id}}
+			h.Submit(testRepository, repostate.Operation{Push: &repostate.Push{Updates: updates, Options: options}})
+		}
+		ctx, _ := admissiontest.NewBusyContext(t, admission.Memory, busyTime)
+		startedAt, eventCount := time.Now(), 0
+		for after, hasMore := "1", true; hasMore; {
+			response := sendRequest(ctx, h.Instance, http.MethodGet, "/events?after="+after, "")
+			assert.Less(t, response.Body.Len(), 5<<20/4)
+			var page struct {
+				Events  []struct{}
+				Next    string
+				HasMore bool `json:"has_more"`
+			}
+			require.NoError(t, json.Unmarshal(response.Body.Bytes(), &page))
+			after, hasMore, eventCount = page.Next, page.HasMore, eventCount+len(page.Events)
+		}
+		assert.Equal(t, pushCount, eventCount)
+		assert.GreaterOrEqual(t, time.Since(startedAt), busyTime)
+	})
+}
+
+func TestFeedMarksOnlyARewoundTagAsForced(t *testing.T) {
+	runWithHistory(t, func(t *testing.T, h *literalHistory) {
+		parent := h.createBranch(t, "main", "")
+		child := h.createBranch(t, "child", "", parent)
+		moveTag := func(from, to object.ID) int {
+			body := fmt.Sprintf(`{"updates": [{"ref": "tags/nightly", "old": "%s", "new": "%s"}]}`, from, to)
+			return sendRequest(t.Context(), h.Instance, http.MethodPost, "/refs", body).Code
+		}
+		countForced := func() int {
+			return strings.Count(sendRequest(t.Context(), h.Instance, http.MethodGet, "/events", "").Body.String(), `"forced":true`)
+		}
+		require.Equal(t, http.StatusOK, moveTag(object.ID{}, parent))
+		require.Equal(t, http.StatusOK, moveTag(parent, child))
+		assert.Zero(t, countForced())
+		require.Equal(t, http.StatusOK, moveTag(child, parent))
+		assert.Equal(t, 1, countForced())
+
+		h.Submit(testRepository, repostate.Operation{Configure: &repostate.Configure{Protect: []string{"refs/tags/*"}}})
+		assert.Equal(t, http.StatusConflict, moveTag(parent, child))
 	})
 }
