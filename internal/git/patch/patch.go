@@ -17,6 +17,18 @@ type Version struct {
 	ID   object.ID
 }
 
+func (v Version) canonicalizeMode() Version {
+	if v != (Version{}) {
+		v.Mode = v.Mode.Canonicalize()
+	}
+	return v
+}
+
+// hasSameContent distinguishes an absent path from a submodule whose ID is zero.
+func (v Version) hasSameContent(other Version) bool {
+	return v.ID == other.ID && v.Mode != 0 && other.Mode != 0
+}
+
 // Writer writes the patch of one path after another.
 type Writer struct {
 	Output   io.Writer
@@ -26,11 +38,11 @@ type Writer struct {
 
 // WriteChange writes the change of a file, a symbolic link or a submodule.
 func (w *Writer) WriteChange(path string, before, after Version) error {
-	before.Mode, after.Mode = before.Mode.Canonicalize(), after.Mode.Canonicalize()
+	before, after = before.canonicalizeMode(), after.canonicalizeMode()
 	switch {
 	case before == after:
 		return nil
-	case before.ID.IsZero() || after.ID.IsZero() || before.Mode == after.Mode || before.Mode.IsRegularFile() && after.Mode.IsRegularFile():
+	case before.Mode == 0 || after.Mode == 0 || before.Mode == after.Mode || before.Mode.IsRegularFile() && after.Mode.IsRegularFile():
 		return w.writeSection(path, before, after)
 	}
 	// A patch cannot change the type of a path, so it deletes the path and adds it again.
@@ -42,7 +54,7 @@ func (w *Writer) WriteChange(path string, before, after Version) error {
 
 func (w *Writer) writeSection(path string, before, after Version) error {
 	section := w.formatHeader(path, before, after)
-	if before.ID == after.ID {
+	if before.hasSameContent(after) {
 		_, err := w.Output.Write(section)
 		return err
 	}
@@ -68,27 +80,27 @@ func (w *Writer) formatHeader(path string, before, after Version) []byte {
 	header := fmt.Appendf(nil, "diff --git %s %s\n", quotePath("a/"+path), quotePath("b/"+path))
 	commonMode := ""
 	switch {
-	case before.ID.IsZero():
+	case before.Mode == 0:
 		header = fmt.Appendf(header, "new file mode %06o\n", after.Mode)
-	case after.ID.IsZero():
+	case after.Mode == 0:
 		header = fmt.Appendf(header, "deleted file mode %06o\n", before.Mode)
 	case before.Mode != after.Mode:
 		header = fmt.Appendf(header, "old mode %06o\nnew mode %06o\n", before.Mode, after.Mode)
 	default:
 		commonMode = fmt.Sprintf(" %06o", after.Mode)
 	}
-	if before.ID == after.ID {
+	if before.hasSameContent(after) {
 		return header
 	}
 	return fmt.Appendf(header, "index %s..%s%s\n", w.Format.FormatID(before.ID), w.Format.FormatID(after.ID), commonMode)
 }
 
 func (w *Writer) readText(version Version) (text []byte, isText bool, err error) {
-	switch {
-	case version.ID.IsZero():
+	switch version.Mode {
+	case 0:
 		return nil, true, nil
-	case version.Mode == object.ModeSubmodule:
-		return fmt.Appendf(nil, "Subproject commit %s\n", version.ID), true, nil
+	case object.ModeSubmodule:
+		return fmt.Appendf(nil, "Subproject commit %s\n", w.Format.FormatID(version.ID)), true, nil
 	}
 	size, content, err := w.OpenBlob(version.ID)
 	if err != nil {
@@ -106,7 +118,7 @@ func (w *Writer) readText(version Version) (text []byte, isText bool, err error)
 // formatFileName ends a name that has a space with a tab, which shows where it ends.
 func formatFileName(path string, version Version) string {
 	switch {
-	case version.ID.IsZero():
+	case version.Mode == 0:
 		return "/dev/null"
 	case strings.Contains(path, " "):
 		return quotePath(path) + "\t"

@@ -39,7 +39,7 @@ type version struct {
 	id   object.ID
 }
 
-func (v version) isAbsent() bool    { return v.id.IsZero() }
+func (v version) isAbsent() bool    { return v.mode == 0 }
 func (v version) isDirectory() bool { return v.mode == object.ModeTree }
 func (v version) isFile() bool      { return !v.isAbsent() && !v.isDirectory() }
 
@@ -137,6 +137,9 @@ func (m *merger) mergeDirectory(ctx context.Context, directoryPath string, sides
 		if !merged.isAbsent() {
 			entries = append(entries, object.TreeEntry{Name: []byte(name), Mode: merged.mode, ID: merged.id})
 			m.renameHazards.addIfDirectoryIsRemoved(directoryPath, name, sides)
+			if merged.id.IsZero() && sides.ours != sides.theirs { // No new tree may have a submodule whose ID is zero.
+				m.conflicts = append(m.conflicts, path.Join(directoryPath, name))
+			}
 		}
 	}
 	switch {

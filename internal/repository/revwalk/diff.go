@@ -23,7 +23,7 @@ const (
 var ErrTooManyChanges = errors.New("too many changed paths")
 
 // Change is a path that differs between two trees. The mode and ID of a side
-// that lacks the path are zero.
+// that lacks the path are zero. The ID of a malformed submodule may be zero too.
 type Change struct {
 	Path             string
 	OldMode, NewMode object.Mode
@@ -125,10 +125,10 @@ func (d treeDiffer) compareTrees(ctx context.Context, directory Change, minName 
 	oldTree, newTree = object.SkipTreeEntries(format, oldTree, minName), object.SkipTreeEntries(format, newTree, minName)
 	return object.VisitTreeDifferences(format, oldTree, newTree, func(oldEntry, newEntry object.TreeEntry) bool {
 		change, name := Change{OldID: oldEntry.ID, NewID: newEntry.ID}, oldEntry.Name
-		if !oldEntry.ID.IsZero() {
+		if oldEntry.Name != nil {
 			change.OldMode = oldEntry.Mode.Canonicalize()
 		}
-		if !newEntry.ID.IsZero() {
+		if newEntry.Name != nil {
 			change.NewMode, name = newEntry.Mode.Canonicalize(), newEntry.Name
 		}
 		return visit(change, name)

@@ -25,8 +25,8 @@ const (
 	maxPrefetchSize = 16 << 20
 	// outputBufferSize joins the writes of the compressor, which have about 250 bytes.
 	outputBufferSize = 64 << 10
-	// maxLinkTargetSize is PATH_MAX.
-	maxLinkTargetSize = 4096
+	// maxLinkTargetSize is PATH_MAX, less the terminator.
+	maxLinkTargetSize = 4095
 )
 
 // Archive is a gzip-compressed tar file whose entries are known.
@@ -40,7 +40,7 @@ type Archive struct {
 
 // PrepareArchive lists the files below directory in commit, which the archive
 // stores under prefix. It applies no .gitattributes rule, and omits the paths
-// that git refuses to check out, which only an import can bring in.
+// that git refuses to check out.
 func (r *Reader) PrepareArchive(ctx context.Context, commit *Commit, directory Entry, prefix string) (*Archive, error) {
 	changes, err := r.listFilesWithinBudget(ctx, directory.ID)
 	if err != nil {
@@ -55,12 +55,13 @@ func (r *Reader) PrepareArchive(ctx context.Context, commit *Commit, directory E
 	if err != nil {
 		return nil, err
 	}
+	archive := &Archive{reader: r, prefix: prefix, modifiedAt: time.Unix(commit.GetCommitTime(), 0), entries: entries[:0], sizes: sizes[:0]}
 	for index, entry := range entries {
-		if entry.Mode == object.ModeSymlink && sizes[index] > maxLinkTargetSize {
-			return nil, fmt.Errorf("%w: the target of symbolic link %q exceeds %d bytes", ErrWrongType, entry.Path, maxLinkTargetSize)
+		if entry.Mode != object.ModeSymlink || sizes[index] <= maxLinkTargetSize {
+			archive.entries, archive.sizes = append(archive.entries, entry), append(archive.sizes, sizes[index])
 		}
 	}
-	return &Archive{reader: r, prefix: prefix, modifiedAt: time.Unix(commit.GetCommitTime(), 0), entries: entries, sizes: sizes}, nil
+	return archive, nil
 }
 
 // Write streams the archive to output.
@@ -122,6 +123,7 @@ func (a *Archive) writeEntry(archive *tar.Writer, entry Entry, size int64, conte
 	}
 	if entry.Mode == object.ModeSymlink {
 		target, err := io.ReadAll(content)
+		target, _, _ = bytes.Cut(target, []byte{0}) // So does git's checkout.
 		header.Typeflag, header.Linkname, header.Mode = tar.TypeSymlink, string(target), 0o777
 		return cmp.Or(err, archive.WriteHeader(header))
 	}

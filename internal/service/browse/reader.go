@@ -43,6 +43,9 @@ func NewReader(log *repolog.Log, state *repostate.State, objects *odb.Snapshot) 
 	return &Reader{log: log, state: state, objects: objects}
 }
 
+// GetFormat returns the repository's object format.
+func (r *Reader) GetFormat() object.Format { return r.state.Format }
+
 // Commit is a parsed commit with its ID.
 type Commit struct {
 	ID object.ID

@@ -38,7 +38,7 @@ func (r *Reader) FindEntry(ctx context.Context, commit *Commit, entryPath string
 	}
 	entry.Path = strings.Join(names, "/")
 	switch {
-	case entry.ID.IsZero():
+	case entry.Mode == 0:
 		return Entry{}, fmt.Errorf("path %.200q %w in commit %s", entry.Path, ErrNotFound, commit.ID)
 	case entry.Mode.GetType() != expectedType:
 		return Entry{}, fmt.Errorf("%w: path %.200q is a %s, expected a %s", ErrWrongType, entry.Path, entry.Mode.GetType(), expectedType)
@@ -58,7 +58,7 @@ func (r *Reader) descendEntries(ctx context.Context, entries []*Entry, name stri
 	}
 	children := make([]Entry, len(trees))
 	err := r.objects.VisitObjects(ctx, trees, object.TypeTree, func(index int, content []byte) error {
-		if child := object.FindTreeEntry(r.state.Format, content, name); !child.ID.IsZero() {
+		if child := object.FindTreeEntry(r.state.Format, content, name); child.Name != nil {
 			children[index] = Entry{Mode: child.Mode.Canonicalize(), ID: child.ID}
 		}
 		return nil

@@ -39,6 +39,8 @@ type Request struct {
 	Parents           []object.ID
 	Author, Committer object.Signature
 	Message           string
+	// ReserveMemory, if not nil, is called before Build loads directories that need byteCount of memory in total.
+	ReserveMemory func(byteCount int64) error
 }
 
 // Result is a commit and its new objects.
@@ -60,12 +62,9 @@ func Build(ctx context.Context, objects *odb.Snapshot, request Request) (*Result
 	if err != nil {
 		return nil, err
 	}
-	root, err := planEdits(request.Changes)
-	if err != nil {
-		return nil, err
-	}
 	stage := NewStage(objects)
-	if err := stage.loadDirectories(ctx, root, request.BaseTree); err != nil {
+	root, err := stage.loadEdits(ctx, request)
+	if err != nil {
 		return nil, err
 	}
 	entries, err := stage.applyEdits(ctx, root)
@@ -88,4 +87,9 @@ func NewCommitHeaders(request Request) (object.Commit, error) {
 	}
 	message := strings.TrimSuffix(request.Message, "\n") + "\n"
 	return object.Commit{Parents: request.Parents, Author: author, Committer: committer, Message: []byte(message)}, nil
+}
+
+// FormatActorName returns the name of actor in a signature. Like git, it removes angle brackets.
+func FormatActorName(actor string) string {
+	return strings.NewReplacer("<", "", ">", "").Replace(actor)
 }

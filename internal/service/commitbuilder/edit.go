@@ -23,6 +23,8 @@ type edit struct {
 	children map[string]*edit
 	// entries holds the directory's entries in the base tree, by name.
 	entries map[string]object.TreeEntry
+	// isDeleted means that a change deletes the path or a parent. Only a deletion below it still refers to entries.
+	isDeleted bool
 }
 
 func newChangeError(path, problem string) error {
@@ -30,7 +32,7 @@ func newChangeError(path, problem string) error {
 }
 
 // planEdits arranges changes as a trie, so their order does not matter.
-func planEdits(changes []Change) (*edit, error) {
+func planEdits(changes []Change, allowance *memoryAllowance) (*edit, error) {
 	root := &edit{}
 	for index := range changes {
 		change := &changes[index]
@@ -41,6 +43,11 @@ func planEdits(changes []Change) (*edit, error) {
 		node, end := root, -1
 		for _, name := range change.Path {
 			end += len(name) + 1
+			if node.children[name] == nil {
+				if err := allowance.chargeMemory(memoryPerEdit); err != nil {
+					return nil, err
+				}
+			}
 			node = node.getOrAddChild(name, path[:end])
 		}
 		if node.change != nil {
@@ -62,12 +69,12 @@ func (e *edit) getOrAddChild(name, path string) *edit {
 }
 
 // loadDirectories fills the entries of root and its descendants, one level per batch of reads.
-func (s *Stage) loadDirectories(ctx context.Context, root *edit, baseTree object.ID) error {
+func (s *Stage) loadDirectories(ctx context.Context, root *edit, baseTree object.ID, allowance *memoryAllowance) error {
 	if baseTree.IsZero() {
 		return nil
 	}
 	for level := map[*edit]object.ID{root: baseTree}; len(level) > 0; {
-		if err := s.stored.Prefetch(ctx, slices.Collect(maps.Values(level))); err != nil {
+		if err := s.prefetchDirectories(ctx, slices.Collect(maps.Values(level)), allowance); err != nil {
 			return err
 		}
 		nextLevel := map[*edit]object.ID{}
@@ -76,7 +83,8 @@ func (s *Stage) loadDirectories(ctx context.Context, root *edit, baseTree object
 				return err
 			}
 			for name, child := range directory.children {
-				if entry := directory.entries[name]; isDirectory(entry) && (child.change == nil || !child.change.IsDelete) {
+				child.isDeleted = directory.isDeleted || child.change != nil && child.change.IsDelete
+				if entry := directory.entries[name]; isDirectory(entry) && (!child.isDeleted || len(child.children) > 0) {
 					nextLevel[child] = entry.ID
 				}
 			}
@@ -99,10 +107,10 @@ func (s *Stage) loadDirectory(ctx context.Context, directory *edit, tree object.
 func (s *Stage) applyEdits(ctx context.Context, directory *edit) ([]object.TreeEntry, error) {
 	var entries []object.TreeEntry
 	for name, entry := range directory.entries {
-		if directory.children[name] != nil {
+		if directory.isDeleted || directory.children[name] != nil {
 			continue
 		}
-		if object.ValidateEntryName(entry.Name, entry.Mode) != nil { // An import may have brought it in.
+		if entry.ID.IsZero() || object.ValidateEntryName(entry.Name, entry.Mode) != nil { // An import may have brought it in.
 			return nil, newChangeError(strings.TrimPrefix(directory.path+"/"+name, "/"), "cannot be checked out; delete it in the same commit")
 		}
 		entries = append(entries, entry)
@@ -124,7 +132,11 @@ func (s *Stage) applyEdits(ctx context.Context, directory *edit) ([]object.TreeE
 
 // applyEdit returns what replaces existing. A zero ID means that the path is absent.
 func (s *Stage) applyEdit(ctx context.Context, node *edit, existing object.TreeEntry) (object.TreeEntry, error) {
-	change, exists := node.change, !existing.ID.IsZero()
+	change := node.change
+	if node.isDeleted && (change == nil || !change.IsDelete) {
+		existing = object.TreeEntry{}
+	}
+	exists := existing.Name != nil
 	switch {
 	case change == nil && exists && !isDirectory(existing):
 		return existing, newChangeError(node.path, "is not a directory; delete it in the same commit")

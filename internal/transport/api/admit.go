@@ -14,12 +14,8 @@ import (
 	"github.com/veltrane/packlog/internal/transport/httperror"
 )
 
-const (
-	// memoryPerBodyByte covers a body, the decoder's copy of it, and the decoded files, if all are too short for a fileSpool.
-	memoryPerBodyByte = 6
-	// maxSmallWriteMemory replaces the estimate for a read in a small write, which reads only the paths that it changes.
-	maxSmallWriteMemory = 8 << 20
-)
+// maxSmallWriteMemory replaces the estimate for a read in a small write, which reads only the paths that it changes.
+const maxSmallWriteMemory = 8 << 20
 
 // serveWithinBudget gives a read priority Low. It receives the body of a write, whose size then decides its priority.
 func (c *call) serveWithinBudget(serve func(*call) error) (err error) {
@@ -49,7 +45,7 @@ func (c *call) serveWithinBudget(serve func(*call) error) (err error) {
 }
 
 func (c *call) receiveBody() (err error) {
-	c.body, err = clientio.Receive(c.ctx, c.SpoolDirectory, c.request.Body, c.MaxRequestSize)
+	c.body, err = clientio.Receive(c.ctx, c.SpoolDirectory, io.TeeReader(c.request.Body, &c.bodyElements), c.MaxRequestSize)
 	if err == nil || errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, pack.ErrSpool) || errors.Is(err, admission.ErrOverloaded) {
 		return err
 	}
@@ -61,7 +57,7 @@ func (c *call) receiveBody() (err error) {
 func (c *call) decodeBody(target any) error {
 	if !c.reservation.IsHeld() {
 		defer c.reservation.Release()
-		if err := c.reservation.Reserve(c.ctx, memoryPerBodyByte*c.body.Size(), admission.None); err != nil {
+		if err := c.reservation.Reserve(c.ctx, c.estimateBodyMemory(), admission.None); err != nil {
 			return err
 		}
 	}
@@ -93,7 +89,7 @@ func withAdmission(serve func(*call) error) func(*call) error {
 			memory = min(memory, maxSmallWriteMemory)
 		}
 		if c.body != nil {
-			memory += memoryPerBodyByte * c.body.Size()
+			memory += c.estimateBodyMemory()
 		}
 		c.reservedMemory = memory
 		if err := c.reservation.Reserve(c.ctx, memory, admission.APIRequests); err != nil {
@@ -111,4 +107,9 @@ func (c *call) raiseReservation(byteCount int64) error {
 	c.reservedMemory = byteCount
 	c.reservation.Release()
 	return c.reservation.Reserve(admission.WithPriority(c.ctx, admission.Low), byteCount, admission.None)
+}
+
+// reserveTreeMemory is the commitbuilder.Request.ReserveMemory of the call.
+func (c *call) reserveTreeMemory(byteCount int64) error {
+	return c.raiseReservation(c.estimateBodyMemory() + byteCount)
 }

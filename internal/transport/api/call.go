@@ -31,8 +31,9 @@ type call struct {
 	// repo is the repository in the path, if the route has one.
 	repo *repository.Repository
 	// body is nil for a read.
-	body        *pack.Spool
-	reservation admission.Reservation
+	body         *pack.Spool
+	bodyElements elementCounter
+	reservation  admission.Reservation
 	// reservedMemory is the amount that withAdmission or raiseReservation has reserved.
 	reservedMemory int64
 }

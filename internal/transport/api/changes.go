@@ -10,26 +10,26 @@ import (
 	"github.com/veltrane/packlog/internal/service/browse"
 )
 
-func (w *jsonWriter) addChange(change *revwalk.Change) {
+func (w *jsonWriter) addChange(format object.Format, change *revwalk.Change) {
 	status := "modified"
-	if change.OldID.IsZero() {
+	if change.OldMode == 0 {
 		status = "added"
-	} else if change.NewID.IsZero() {
+	} else if change.NewMode == 0 {
 		status = "deleted"
 	}
 	w.openContainer("", '{')
 	w.addPath(change.Path)
 	addString(w, "status", status)
-	w.addVersion("old", change.OldMode, change.OldID)
-	w.addVersion("new", change.NewMode, change.NewID)
+	w.addVersion("old", format, change.OldMode, change.OldID)
+	w.addVersion("new", format, change.NewMode, change.NewID)
 	w.closeContainer('}')
 }
 
-// addVersion adds nothing for the zero ID.
-func (w *jsonWriter) addVersion(name string, mode object.Mode, id object.ID) {
-	if !id.IsZero() {
+// addVersion adds nothing for mode 0.
+func (w *jsonWriter) addVersion(name string, format object.Format, mode object.Mode, id object.ID) {
+	if mode != 0 {
 		w.openContainer(name, '{')
-		w.addObjectMembers(mode, id)
+		w.addObjectMembers(format, mode, id)
 		w.closeContainer('}')
 	}
 }
@@ -87,7 +87,7 @@ func listChanges(c *call) error {
 		addString(w, "to", page.To)
 		w.openContainer("changes", '[')
 		for index := range changes {
-			w.addChange(&changes[index])
+			w.addChange(compared.GetFormat(), &changes[index])
 		}
 		w.closeContainer(']')
 		return nil
@@ -104,8 +104,7 @@ func getDiff(c *call) error {
 	if c.respondIfUnmodified(fmt.Sprintf(`W/"%s-%s"`, compared.from.Tree, compared.to.Tree)) {
 		return nil
 	}
-	c.sendDownload("text/x-diff", fmt.Sprintf("%.12s.diff", compared.to.ID), func(output io.Writer) error {
+	return c.sendDownload("text/x-diff", fmt.Sprintf("%.12s.diff", compared.to.ID), func(output io.Writer) error {
 		return compared.WritePatch(c.ctx, output, compared.from.Tree, compared.to.Tree)
 	})
-	return nil
 }

@@ -158,7 +158,7 @@ func (r *commitRequest) checkRequiredFields() error {
 
 func (c *call) buildCommit(state *repostate.State, body *commitRequest, files *fileSpool, oldID object.ID) (*commitbuilder.Result, error) {
 	now := time.Now().UTC()
-	request := commitbuilder.Request{Message: body.Message, Author: body.Author.applyDefaults(c.grant.Subject, now)}
+	request := commitbuilder.Request{Message: body.Message, Author: body.Author.applyDefaults(c.grant.Subject, now), ReserveMemory: c.reserveTreeMemory}
 	request.Committer = request.Author
 	if body.Committer != nil {
 		request.Committer = body.Committer.applyDefaults(c.grant.Subject, now)
@@ -200,7 +200,7 @@ func (s signatureBody) applyDefaults(defaultName string, now time.Time) object.S
 	if s.Time.IsZero() {
 		s.Time = now
 	}
-	return object.Signature{Name: cmp.Or(strings.TrimSpace(s.Name), defaultName), Email: strings.TrimSpace(s.Email), Time: s.Time}
+	return object.Signature{Name: cmp.Or(strings.TrimSpace(s.Name), commitbuilder.FormatActorName(defaultName)), Email: strings.TrimSpace(s.Email), Time: s.Time}
 }
 
 func (f *fileChange) parseChange(format object.Format) (change commitbuilder.Change, err error) {

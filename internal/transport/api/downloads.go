@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bufio"
 	"cmp"
 	"fmt"
 	"io"
@@ -19,6 +20,8 @@ import (
 const (
 	commitHeader    = "Packlog-Commit"
 	maxPrefixLength = 1024
+	// downloadBufferSize exceeds the buffers of net/http, whose content an aborted response discards with its status.
+	downloadBufferSize = 16 << 10
 )
 
 // openEntry resolves the parameters "revision" and "path".
@@ -33,17 +36,38 @@ func (c *call) openEntry(expectedType object.Type) (*browse.Reader, *browse.Comm
 }
 
 // sendDownload streams an attachment, whose type never depends on its name or content.
-func (c *call) sendDownload(contentType, fileName string, writeBody func(io.Writer) error) {
+// It returns an error only if it has sent nothing.
+func (c *call) sendDownload(contentType, fileName string, writeBody func(io.Writer) error) error {
 	c.response.Header().Set("Content-Type", contentType)
 	c.response.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": fileName}))
-	if c.request.Method != http.MethodHead {
-		trace.StartPhase(c.ctx, trace.PhaseSend)
-		c.reservation.ReleaseCount()
-		output := clientio.NewOutput(c.ctx, c.SpoolDirectory, c.response)
-		err := writeBody(output)
-		c.reservation.Release()
-		c.abortOnError(cmp.Or(err, output.Drain()))
+	if c.request.Method == http.MethodHead {
+		return nil
 	}
+	trace.StartPhase(c.ctx, trace.PhaseSend)
+	c.reservation.ReleaseCount()
+	output := &downloadOutput{Output: clientio.NewOutput(c.ctx, c.SpoolDirectory, c.response)}
+	buffered := bufio.NewWriterSize(output, downloadBufferSize)
+	err := writeBody(buffered)
+	c.reservation.Release()
+	if err == nil {
+		err = buffered.Flush()
+	} else if !output.hasStarted {
+		c.response.Header().Del("Content-Disposition")
+		return err
+	}
+	c.abortOnError(cmp.Or(err, output.Drain()))
+	return nil
+}
+
+// downloadOutput records whether the status of the response can still change.
+type downloadOutput struct {
+	*clientio.Output
+	hasStarted bool
+}
+
+func (o *downloadOutput) Write(data []byte) (int, error) {
+	o.hasStarted = true
+	return o.Output.Write(data)
 }
 
 func getRawFile(c *call) error {
@@ -54,17 +78,21 @@ func getRawFile(c *call) error {
 	if err != nil || c.respondIfUnmodified(strconv.Quote(file.ID.String())) {
 		return err
 	}
-	size, content, err := reader.OpenBlob(c.ctx, file.ID)
+	sizes, err := reader.GetBlobSizes(c.ctx, []browse.Entry{file})
 	if err != nil {
 		return err
 	}
-	defer content.Close()
-	c.response.Header().Set("Content-Length", strconv.FormatInt(size, 10))
-	c.sendDownload("application/octet-stream", path.Base(file.Path), func(output io.Writer) error {
-		_, err := io.Copy(output, content)
+	c.response.Header().Set("Content-Length", strconv.FormatInt(sizes[0], 10))
+	return c.sendDownload("application/octet-stream", path.Base(file.Path), func(output io.Writer) error {
+		// The stream pins pack blocks, so it must be unreachable while sendDownload waits for the client.
+		_, content, err := reader.OpenBlob(c.ctx, file.ID)
+		if err != nil {
+			return err
+		}
+		defer content.Close()
+		_, err = io.Copy(output, content)
 		return cmp.Or(err, content.Close())
 	})
-	return nil
 }
 
 func getArchive(c *call) error {
@@ -85,8 +113,7 @@ func getArchive(c *call) error {
 		return err
 	}
 	fileName := fmt.Sprintf("%s-%.12s.tar.gz", path.Base(string(c.repo.Name)), commit.ID)
-	c.sendDownload("application/gzip", fileName, func(output io.Writer) error { return archive.Write(c.ctx, output) })
-	return nil
+	return c.sendDownload("application/gzip", fileName, func(output io.Writer) error { return archive.Write(c.ctx, output) })
 }
 
 // parseArchivePrefix refuses a directory that would let an extraction write elsewhere.

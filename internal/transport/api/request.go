@@ -7,9 +7,13 @@ import (
 	"errors"
 	"io"
 	"reflect"
+	"slices"
 	"strconv"
+	"strings"
 	"unicode/utf16"
 	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/veltrane/packlog/internal/process/admission"
 )
@@ -22,7 +26,8 @@ func decodeDocument(ctx context.Context, document []byte, target any) error {
 	if err := checkUTF8(document); err != nil {
 		return err
 	}
-	decoder := json.NewDecoder(admission.NewYieldingReader(ctx, bytes.NewReader(bytes.TrimPrefix(document, []byte("\ufeff")))))
+	document = bytes.TrimPrefix(document, []byte("\ufeff"))
+	decoder := json.NewDecoder(admission.NewYieldingReader(ctx, bytes.NewReader(document)))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(target); err != nil && !errors.Is(err, io.EOF) {
 		if mismatch, found := errors.AsType[*json.UnmarshalTypeError](err); found && mismatch.Field != "" {
@@ -33,7 +38,32 @@ func decodeDocument(ctx context.Context, document []byte, target any) error {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return newBadRequest("invalid JSON body: data after the top-level value")
 	}
-	return checkSurrogates(document)
+	if err := checkSurrogates(document); err != nil {
+		return err
+	}
+	return checkRepeatedFields(document)
+}
+
+// checkRepeatedFields refuses two names in one object that encoding/json, which ignores their case, has decoded into one field.
+func checkRepeatedFields(document []byte) error {
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(document), jsontext.AllowDuplicateNames(true))
+	namesByDepth := map[int][]string{}
+	for {
+		token, err := decoder.ReadToken()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return newBadRequest("invalid JSON body: %w", err)
+		}
+		depth := decoder.StackDepth()
+		if container, tokenCount := decoder.StackIndex(depth); container == '{' && tokenCount%2 == 1 {
+			name, earlierNames := token.String(), namesByDepth[depth][:tokenCount/2]
+			if slices.ContainsFunc(earlierNames, func(earlier string) bool { return strings.EqualFold(earlier, name) }) {
+				return newBadRequest("invalid JSON body: field %.40q is repeated", name)
+			}
+			namesByDepth[depth] = append(earlierNames, name)
+		}
+	}
 }
 
 // checkUTF8 refuses the bytes that encoding/json would silently replace.

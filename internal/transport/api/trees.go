@@ -18,7 +18,7 @@ func (w *jsonWriter) addPath(path string) {
 	}
 }
 
-func (w *jsonWriter) addObjectMembers(mode object.Mode, id object.ID) {
+func (w *jsonWriter) addObjectMembers(format object.Format, mode object.Mode, id object.ID) {
 	addString(w, "type", mode.GetType().String())
 	w.startValue("mode")
 	w.data = append(w.data, '"')
@@ -26,13 +26,17 @@ func (w *jsonWriter) addObjectMembers(mode object.Mode, id object.ID) {
 		w.data = append(w.data, '0'+byte(mode>>shift&7))
 	}
 	w.data = append(w.data, '"')
-	w.addID("id", id)
+	if id.IsZero() { // An import may have brought in such a submodule.
+		addString(w, "id", format.FormatID(id))
+	} else {
+		w.addID("id", id)
+	}
 }
 
-func (w *jsonWriter) addEntry(entry *browse.Entry, size int64) {
+func (w *jsonWriter) addEntry(format object.Format, entry *browse.Entry, size int64) {
 	w.openContainer("", '{')
 	w.addPath(entry.Path)
-	w.addObjectMembers(entry.Mode, entry.ID)
+	w.addObjectMembers(format, entry.Mode, entry.ID)
 	if entry.Mode.GetType() == object.TypeBlob {
 		w.startValue("size")
 		w.data = strconv.AppendInt(w.data, size, 10)
@@ -72,7 +76,7 @@ func listTree(c *call) error {
 		w.addID("commit", commit.ID)
 		w.openContainer("entries", '[')
 		for index := range entries {
-			w.addEntry(&entries[index], sizes[index])
+			w.addEntry(reader.GetFormat(), &entries[index], sizes[index])
 		}
 		w.closeContainer(']')
 		return nil
