@@ -15,6 +15,18 @@ type MergeRequest struct {
 	RequiresUnchangedRef bool `cbor:"6,keyasint,omitempty"`
 	// Refusal, unless it accepts, is the answer to every copy of the request.
 	Refusal Verdict `cbor:"7,keyasint,omitzero"`
+	// Credential is nil in a request of release 0.2.0, which only its own call may merge.
+	Credential *MergeCredential `cbor:"8,keyasint,omitempty"`
+	// Results, unless empty, is the answer to every copy: no source changes the ref as it was at ObservedSlot.
+	Results []MergeResult `cbor:"9,keyasint,omitempty"`
+}
+
+// MergeCredential is what a check for revocation needs besides the actor. It holds no secret.
+type MergeCredential struct {
+	TokenID string `cbor:"1,keyasint,omitempty"`
+	// IssuedAt and ExpiresAt are in Unix seconds.
+	IssuedAt  int64 `cbor:"2,keyasint"`
+	ExpiresAt int64 `cbor:"3,keyasint"`
 }
 
 // MergeRequestHeader is the part of a request that its key repeats.

@@ -4,11 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/process/admission"
-	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
 	"github.com/veltrane/packlog/internal/service/commitbuilder"
@@ -32,46 +29,21 @@ type batch struct {
 	outcomes []repostate.MergeOutcome
 }
 
+func newBatch(ctx context.Context, merger *commitMerger, ref repostate.Ref) (*batch, error) {
+	head, err := merger.readHead(ctx, ref.ID)
+	return &batch{commitMerger: merger, refName: ref.Name, tip: ref.ID, head: head}, err
+}
+
 // buildBatch merges the first request into tip, and as many further ones as fit.
 func buildBatch(ctx context.Context, merger *commitMerger, ref repostate.Ref, requests []*repostate.MergeRequest) (b *batch, err error) {
 	merger.prefetchSources(ctx, ref.ID, requests)
-	b = &batch{commitMerger: merger, refName: ref.Name, tip: ref.ID}
-	if b.head, err = b.readHead(ctx, ref.ID); err != nil {
+	if b, err = newBatch(ctx, merger, ref); err != nil {
 		return nil, err
 	}
 	for index := 0; err == nil && index < len(requests) && b.stage.GetByteCount() < maxBatchSize; index++ {
 		err = b.addRequest(ctx, requests[index])
 	}
 	return b, err
-}
-
-// prefetchSources merges each source by itself and at the same time. That loads
-// nearly all that the merges read, which then run one after another.
-func (m *commitMerger) prefetchSources(ctx context.Context, tip object.ID, requests []*repostate.MergeRequest) {
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentReads)
-	for _, request := range requests {
-		for _, source := range request.Sources {
-			group.Go(func() error {
-				merger := newCommitMerger(m.objects, m.stage.memory)
-				merger.trees = blobPrefetcher{merger.stage, m.objects}
-				_, err := merger.mergeIntoCommit(ctx, tip, source.Commit)
-				m.stage.memory.refundMemory(merger.stage.chargedBytes)
-				return err
-			})
-		}
-	}
-	_ = group.Wait() // The merge that needs a read which failed, or found no memory, repeats it.
-}
-
-// blobPrefetcher makes a merge load its blobs into the cache, and neither hold nor compare them.
-type blobPrefetcher struct {
-	*meteredStage
-	objects *odb.Snapshot
-}
-
-func (p blobPrefetcher) ReadBlob(ctx context.Context, id object.ID, _ int64) (content []byte, isWithinLimit bool, err error) {
-	return nil, true, p.objects.Prefetch(ctx, []object.ID{id})
 }
 
 func (b *batch) addRequest(ctx context.Context, request *repostate.MergeRequest) error {

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -37,6 +38,11 @@ type queuedCall struct {
 	own     *repostate.MergeRequest
 	queue   *queue
 	history *refHistory
+	builder *batchBuilder
+	// sources is parallel to own.Sources.
+	sources        []Source
+	copyRetryCount int
+	builders       *builderTable
 
 	// mergeAt is when the call stops waiting for others, and others holds the requests that it has then read.
 	mergeAt time.Time
@@ -47,21 +53,20 @@ type queuedCall struct {
 	failure error
 }
 
-func (s *Service) newQueuedCall(target *target, own *repostate.MergeRequest) *queuedCall {
-	return &queuedCall{target: target, own: own, queue: s.openQueue(target), history: newRefHistory(target), isAlone: own.RequiresUnchangedRef}
+func (s *Service) newQueuedCall(target *target, own *repostate.MergeRequest, sources []Source) *queuedCall {
+	return &queuedCall{
+		target: target, own: own, sources: sources, builders: &s.builders,
+		queue: s.openQueue(target), history: newRefHistory(target), isAlone: own.RequiresUnchangedRef,
+	}
 }
 
-// run may stop at any point. Once the request is stored, another call may merge
-// it for maxRequestAge, unless the ref is rewound or the repository is deleted first.
-func (c *queuedCall) run(ctx context.Context) (repostate.MergeOutcome, error) {
-	var start errgroup.Group
-	start.Go(func() error { return c.target.syncState(ctx) }) // The state lacks the sources that were copied from forks.
-	if !c.own.RequiresUnchangedRef {
-		start.Go(func() error { return c.queue.storeRequest(ctx, c.own) })
-	}
-	err := start.Wait()
-	if err == nil {
-		err = c.waitForDecision(ctx)
+// run may stop at any point. Once the request is stored, another call may merge it for maxRequestAge
+// after that, unless the ref is rewound, the repository is deleted or the credential is revoked first.
+func (c *queuedCall) run(ctx context.Context) (_ repostate.MergeOutcome, err error) {
+	if len(c.own.Results) == 0 {
+		err = c.enqueueAndWait(ctx)
+	} else {
+		err = c.adoptResults(ctx)
 	}
 	if outcome, isDecided := c.history.outcomes[c.own.ID]; isDecided {
 		if c.history.isObsolete(c.own.MergeRequestHeader) {
@@ -74,6 +79,34 @@ func (c *queuedCall) run(ctx context.Context) (repostate.MergeOutcome, error) {
 		err = markOutcomeUnknown(err)
 	}
 	return repostate.MergeOutcome{}, err
+}
+
+// adoptResults takes the outcome from a request that changes nothing.
+func (c *queuedCall) adoptResults(ctx context.Context) error {
+	err := c.target.syncState(ctx) // The first copy may have read a newer state, with other objects.
+	if err == nil {
+		err = c.history.readMissingSlots(ctx, c.own.ObservedSlot)
+	}
+	if err == nil {
+		c.history.outcomes[c.own.ID] = repostate.MergeOutcome{Results: c.own.Results}
+	}
+	return err
+}
+
+func (c *queuedCall) enqueueAndWait(ctx context.Context) error {
+	var start errgroup.Group
+	start.Go(func() error { return c.target.syncState(ctx) }) // The first copy of the request may be newer than the state.
+	if !c.own.RequiresUnchangedRef {
+		start.Go(func() error { return c.queue.storeRequest(ctx, c.own) })
+		defer c.queue.startRenewals(ctx, c.own)()
+	}
+	if err := start.Wait(); err != nil {
+		return err
+	}
+	builder, closeBuilder := c.builders.openBuilder(c.queue.prefix, c)
+	defer closeBuilder()
+	c.builder = builder
+	return c.waitForDecision(ctx)
 }
 
 func (c *queuedCall) waitForDecision(ctx context.Context) error {
@@ -111,7 +144,7 @@ func (c *queuedCall) checkDecision(ctx context.Context) (isDecided bool, err err
 
 func (c *queuedCall) runStep(ctx context.Context) error {
 	switch {
-	case time.Now().Before(c.mergeAt):
+	case time.Now().Before(c.mergeAt) || !c.isAlone && !c.builder.tryAcquire(c):
 		ctxtime.Sleep(ctx, pollInterval)
 		return c.target.syncState(ctx)
 	case c.others == nil && !c.isAlone:
@@ -123,9 +156,10 @@ func (c *queuedCall) runStep(ctx context.Context) error {
 
 // scheduleMerge sets mergeAt by the number of older requests that are pending.
 func (c *queuedCall) scheduleMerge(ctx context.Context) error {
+	c.builder.releaseIfOwned(c)
 	entries, err := c.listOtherEntries(ctx, maxRank)
-	rank, _ := slices.BinarySearchFunc(entries, c.queue.getKey(c.own.MergeRequestHeader), func(entry repostate.MergeRequestHeader, ownKey string) int {
-		return strings.Compare(c.queue.getKey(entry), ownKey)
+	rank, _ := slices.BinarySearchFunc(entries, c.queue.getKey(c.own.MergeRequestHeader), func(entry queueEntry, ownKey string) int {
+		return strings.Compare(entry.key, ownKey)
 	})
 	c.mergeAt, c.others = time.Now().Add(takeoverDelay*time.Duration(bits.Len(uint(rank)))), nil
 	if len(entries) == 0 {
@@ -135,14 +169,15 @@ func (c *queuedCall) scheduleMerge(ctx context.Context) error {
 }
 
 // listOtherEntries returns the oldest pending requests of other calls, at most maxCount.
-func (c *queuedCall) listOtherEntries(ctx context.Context, maxCount int) (entries []repostate.MergeRequestHeader, err error) {
+func (c *queuedCall) listOtherEntries(ctx context.Context, maxCount int) (entries []queueEntry, err error) {
+	isListed := map[repostate.MergeRequestID]bool{c.own.ID: true}
 	for entry, err := range c.queue.listEntries(ctx, max(maxCount, minPageSize)) {
 		if err != nil {
 			return nil, err
 		}
-		isPending, err := c.history.isPending(ctx, entry)
-		if isPending && entry.ID != c.own.ID {
-			entries = append(entries, entry)
+		isPending, err := c.history.isPending(ctx, entry.MergeRequestHeader)
+		if isPending && !isListed[entry.ID] {
+			isListed[entry.ID], entries = true, append(entries, entry)
 		}
 		if err != nil || len(entries) == maxCount {
 			return entries, err
@@ -163,47 +198,6 @@ func (c *queuedCall) readOtherRequests(ctx context.Context) error {
 	return c.target.syncState(ctx)
 }
 
-// mergePending returns nil if it lost to another update of the ref, so that the call tries again.
-func (c *queuedCall) mergePending(ctx context.Context) error {
-	requests, err := c.selectRequests(ctx)
-	if err != nil {
-		return err
-	}
-	outcomes, err := c.target.commitRequests(ctx, requests)
-	switch refusal := getRefusal(err); {
-	case err == nil:
-		c.history.outcomes[c.own.ID] = outcomes[0]
-		c.queue.deleteRequests(ctx, requests[:len(outcomes)]...)
-		return nil
-	case refusal.Code == repostate.Stale || refusal.Code == repostate.Superseded:
-	case len(requests) > 1:
-		c.isAlone, c.others = true, nil
-	case refusal.Code == repostate.Invalid && c.own.Refusal.IsAccepted():
-		// Another call could succeed on another tip, so the log must decide the refusal too.
-		refused := *c.own // The caller needs the sources if that other call wins.
-		refused.Sources, refused.Refusal = nil, refusal
-		c.own = &refused
-	default:
-		c.failure = err
-	}
-	return c.target.syncState(ctx)
-}
-
-// selectRequests returns the call's own request, and the pending ones that fit beside it.
-func (c *queuedCall) selectRequests(ctx context.Context) ([]*repostate.MergeRequest, error) {
-	requests, sourceCount := []*repostate.MergeRequest{c.own}, len(c.own.Sources)
-	for _, other := range c.others {
-		isPending, err := c.history.isPending(ctx, other.MergeRequestHeader)
-		if err != nil {
-			return nil, err
-		}
-		if isPending && sourceCount+len(other.Sources) <= MaxSourceCount {
-			requests, sourceCount = append(requests, other), sourceCount+len(other.Sources)
-		}
-	}
-	return requests, nil
-}
-
 // getRefusal returns the rejection that err stands for, or the zero Verdict.
 func getRefusal(err error) repostate.Verdict {
 	if rejection, found := errors.AsType[*repoadmin.RejectionError](err); found {
@@ -211,7 +205,7 @@ func getRefusal(err error) repostate.Verdict {
 	}
 	_, isInvalidPack := errors.AsType[*ingest.PackError](err)
 	switch {
-	case isInvalidPack || errors.Is(err, errTooLarge):
+	case isInvalidPack || errors.Is(err, errTooLarge) || errors.Is(err, admission.ErrTooLarge):
 		return repostate.Verdict{Code: repostate.Invalid, Message: err.Error()}
 	case errors.Is(err, browse.ErrNotFound) || errors.Is(err, repository.ErrNotFound):
 		return repostate.Verdict{Code: repostate.NotFound, Message: err.Error()}

@@ -12,7 +12,6 @@ import (
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
-	"github.com/veltrane/packlog/internal/service/commitbuilder"
 )
 
 // maxMergeBaseCount bounds the merges of merge bases, which grow exponentially in a criss-cross history.
@@ -47,13 +46,21 @@ type commitMerger struct {
 	objects *odb.Snapshot
 	walker  *revwalk.Walker
 	stage   *meteredStage
-	// trees is the access to stage that tree merges get.
-	trees treemerge.Objects
+	// chargedCommitCount is the number of walker's commits that are charged to the memory of stage.
+	chargedCommitCount int
 }
 
 func newCommitMerger(objects *odb.Snapshot, memory *memoryAccount) *commitMerger {
-	stage := &meteredStage{Stage: commitbuilder.NewStage(objects), memory: memory}
-	return &commitMerger{objects: objects, walker: revwalk.NewWalker(objects), stage: stage, trees: stage}
+	return &commitMerger{objects: objects, walker: revwalk.NewWalker(objects), stage: newMeteredStage(objects, memory)}
+}
+
+func (m *commitMerger) chargeCommitGraph() error {
+	commitCount := m.walker.CountCommits()
+	err := m.stage.memory.chargeMemory(memoryPerCommit * int64(commitCount-m.chargedCommitCount))
+	if err == nil {
+		m.chargedCommitCount = commitCount
+	}
+	return err
 }
 
 func (m *commitMerger) readHead(ctx context.Context, id object.ID) (mergeHead, error) {
@@ -86,7 +93,7 @@ func (m *commitMerger) mergeIntoHead(ctx context.Context, ours mergeHead, theirs
 func (m *commitMerger) mergeRecursively(ctx context.Context, ours mergeHead, theirs object.ID, remainingBaseCount *int) (mergedTree, error) {
 	bases, err := m.walker.FindMergeBases(ctx, ours.chain, theirs)
 	*remainingBaseCount -= len(bases)
-	switch {
+	switch err = cmp.Or(err, m.chargeCommitGraph()); {
 	case err != nil:
 		return mergedTree{}, err
 	case len(bases) == 0:
@@ -116,7 +123,7 @@ func (m *commitMerger) mergeTrees(ctx context.Context, baseTree, ourTree, theirs
 	if err != nil {
 		return mergedTree{}, err
 	}
-	result, err := treemerge.MergeTrees(ctx, m.trees, baseTree, ourTree, theirHead.tree)
+	result, err := treemerge.MergeTrees(ctx, m.stage, baseTree, ourTree, theirHead.tree)
 	if len(result.Conflicts) > 0 {
 		return newConflict("", result.Conflicts), err
 	}

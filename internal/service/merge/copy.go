@@ -2,15 +2,20 @@ package merge
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/packgen"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
+
+// maxCopyRetryCount bounds the repetitions after a failure that a pruning may have caused.
+const maxCopyRetryCount = 2
 
 // memoryPerCopiedObject covers the tables of the walk and the plan of the pack.
 const memoryPerCopiedObject = 256
@@ -21,6 +26,42 @@ func (t *target) copyHistory(ctx context.Context, source *repository.Repository,
 	if state.Format != t.state.Format {
 		return t.newRejection(repostate.Invalid, "source has object format %s, expected %s", state.Format, t.state.Format)
 	}
+	destination := *t // Concurrent copies share t.
+	for retryCount := 0; ; retryCount++ {
+		err := destination.copyMissingObjects(ctx, source, state, tips)
+		if !mayFollowPruning(err) || retryCount == maxCopyRetryCount ||
+			destination.syncState(ctx) != nil || destination.state.DeletedSlot > t.state.Slot || destination.ref.ID.IsZero() {
+			return err
+		}
+	}
+}
+
+// mayFollowPruning reports whether err can mean that an object which no ref reaches was removed.
+func mayFollowPruning(err error) bool {
+	return errors.Is(err, odb.ErrNotFound) || getRefusal(err).Code == repostate.Invalid
+}
+
+// copySourcesAgain restores the commits of resolved, which is parallel to sources, that come from other repositories.
+func (t *target) copySourcesAgain(ctx context.Context, sources []Source, resolved []repostate.MergeSource) (hasCopied bool, err error) {
+	tipsByName, repositories := map[reponame.Name][]object.ID{}, map[reponame.Name]*repository.Repository{}
+	for index, source := range resolved {
+		if repo := sources[index].Repository; repo.Name != t.repo.Name {
+			tipsByName[repo.Name], repositories[repo.Name] = append(tipsByName[repo.Name], source.Commit), repo
+		}
+	}
+	for name, repo := range repositories {
+		state, err := repo.SyncExisting(ctx)
+		if err == nil {
+			err = t.copyHistory(ctx, repo, state, tipsByName[name])
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return len(repositories) > 0, nil
+}
+
+func (t *target) copyMissingObjects(ctx context.Context, source *repository.Repository, state *repostate.State, tips []object.ID) error {
 	spool := t.ingester.NewSpool(ctx)
 	defer spool.Close()
 	var oids []string

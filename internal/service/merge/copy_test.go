@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -122,6 +123,55 @@ func TestMergeCopiesLargeObjectWhosePointerTheTargetStores(t *testing.T) {
 			_, isCopied := largeObjects.Get(oid)
 			assert.True(t, isCopied, name)
 			assert.Equal(t, 1, largeObjects.Len(), name)
+		})
+	}
+}
+
+func TestDamagedLargeObjectIsNotCopied(t *testing.T) {
+	for _, damaged := range []string{"mod", "wrong"} {
+		synctest.Test(t, func(t *testing.T) {
+			instance := maintenancetest.StartInstance(t, objstore.NewMemory())
+			oid := forkWithPointer(t, instance, "model")
+			require.NoError(t, instance.Recorder.Put(t.Context(), keys.GetLFSPrefix(testFork, 1)+oid, objstore.NewBody([]byte(damaged))))
+			_, err := sendKeyedRequest(t, instance)
+			require.ErrorContains(t, err, "SHA-256")
+			assert.Zero(t, instance.Sync(testRepository).LargeObjects.Len())
+		})
+	}
+}
+
+func TestMergeFromAForkSurvivesAPruningAtEveryStep(t *testing.T) {
+	base := maintenancetest.NewCommit("base")
+	discarded := maintenancetest.NewCommit("also on a deleted branch of the target", base)
+	source := maintenancetest.NewCommit("only in the fork", discarded)
+	for requestCount, wasPaused := 0, true; wasPaused; requestCount++ {
+		synctest.Test(t, func(t *testing.T) {
+			store := objstore.NewMemory()
+			other, paused := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store)
+			other.Push(testRepository, "main", maintenancetest.Commit{}, base)
+			other.Fork(testRepository, testFork)
+			other.Push(testFork, "0", maintenancetest.Commit{}, discarded)
+			other.Push(testFork, "0", discarded, source)
+			other.Push(testRepository, "topic", maintenancetest.Commit{}, discarded)
+			other.Push(testRepository, "topic", discarded, maintenancetest.Commit{})
+
+			pause, done := paused.PauseAfterRequests(requestCount), make(chan struct{})
+			go func() {
+				defer close(done)
+				if results, err := sendKeyedRequest(t, paused); assert.NoError(t, err, "pause after %d requests", requestCount) {
+					assert.Equal(t, repostate.Merged, results[0].Status)
+				}
+			}()
+			select {
+			case <-done:
+				wasPaused = false
+			case <-pause.Reached:
+				time.Sleep(time.Second)
+				other.RequireCollect(testRepository, maintenance.Policy{})
+			}
+			pause.Resume()
+			<-done
+			maintenancetest.RequireIntact(t, store, testRepository)
 		})
 	}
 }

@@ -4,11 +4,32 @@ import (
 	"context"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // MergeCommits returns the merged tree, or the zero ID and the conflict.
 func MergeCommits(ctx context.Context, objects *odb.Snapshot, ours, theirs object.ID) (object.ID, Conflict, error) {
 	merged, err := newCommitMerger(objects, &memoryAccount{}).mergeIntoCommit(ctx, ours, theirs)
 	return merged.tree, merged.Conflict, err
+}
+
+// PrefetchSources runs the first phase of a batch.
+func PrefetchSources(ctx context.Context, objects *odb.Snapshot, tip object.ID, commits []object.ID) {
+	request := &repostate.MergeRequest{}
+	for _, commit := range commits {
+		request.Sources = append(request.Sources, repostate.MergeSource{Commit: commit})
+	}
+	newCommitMerger(objects, &memoryAccount{}).prefetchSources(ctx, tip, []*repostate.MergeRequest{request})
+}
+
+// ChargeMemory runs work that needs byteCount of memory.
+func ChargeMemory(ctx context.Context, byteCount int64) error {
+	return runWithinBudget(ctx, 1, 0, func(_ context.Context, memory *memoryAccount) error { return memory.chargeMemory(byteCount) })
+}
+
+// QueueSources is MergeSources for a request that would have changed the ref when it arrived, so that the log must decide it.
+func (s *Service) QueueSources(ctx context.Context, repo *repository.Repository, request Request) ([]Result, error) {
+	return s.mergeSources(ctx, repo, request, func(context.Context, *target, *repostate.MergeRequest) {})
 }

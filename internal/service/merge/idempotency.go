@@ -24,6 +24,6 @@ func (s *Service) chooseFirstCopy(ctx context.Context, name reponame.Name, reque
 	if err != nil {
 		return nil, err
 	}
-	first.Message = own.Message
+	first.Message, first.Credential = own.Message, own.Credential
 	return first, nil
 }

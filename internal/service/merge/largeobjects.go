@@ -3,6 +3,8 @@ package merge
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
@@ -55,6 +57,13 @@ func (t *target) copyContent(ctx context.Context, original repostate.LargeObject
 		if err != nil {
 			return fmt.Errorf("copy Git LFS object %s: %w", original.OID, err)
 		}
+	}
+	hash := sha256.New()
+	if _, err := admission.Copy(ctx, hash, spool.NewReader()); err != nil {
+		return err
+	}
+	if actual := hex.EncodeToString(hash.Sum(nil)); actual != original.OID {
+		return fmt.Errorf("copy Git LFS object %s%s: the content has SHA-256 %s", original.LFSPrefix, original.OID, actual)
 	}
 	return t.store.Put(ctx, destinationKey, spool.NewReader())
 }

@@ -8,11 +8,15 @@ import (
 	"github.com/veltrane/packlog/internal/git/linediff"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/service/commitbuilder"
 )
 
 // memoryPerTreeByte covers a tree's content, its parsed entries and their join with the other sides.
 const memoryPerTreeByte = 6
+
+// memoryPerCommit covers a node of the commit graph, and its entries in one search.
+const memoryPerCommit = 512
 
 // errMemoryNotFree ends an attempt of runWithinBudget.
 var errMemoryNotFree = errors.New("the required memory is not free")
@@ -29,17 +33,23 @@ type memoryAccount struct {
 // its charges. Waiting for more could deadlock, so work that needs memory which is not free starts again once it has that.
 func runWithinBudget(ctx context.Context, readMemory, spareMemory int64, work func(context.Context, *memoryAccount) error) error {
 	ctx = admission.WithPriority(ctx, admission.Low)
-	lease, err := admission.Reserve(ctx, admission.Memory, admission.ClampMemory(ctx, readMemory+spareMemory))
-	if err != nil {
+	readMemory = min(readMemory, admission.ClampMemory(ctx, 2*readMemory)/2) // An estimate must leave room for the charges.
+	for byteCount := admission.ClampMemory(ctx, readMemory+spareMemory); ; {
+		account := &memoryAccount{usedBytes: readMemory, reservedBytes: byteCount}
+		if err := account.runAttempt(ctx, work); !errors.Is(err, errMemoryNotFree) {
+			return err
+		}
+		// Reserve refuses what exceeds the limit of one request.
+		byteCount = max(account.refusedBytes, admission.ClampMemory(ctx, readMemory+2*account.refusedBytes))
+	}
+}
+
+func (a *memoryAccount) runAttempt(ctx context.Context, work func(context.Context, *memoryAccount) error) (err error) {
+	if a.lease, err = admission.Reserve(ctx, admission.Memory, a.reservedBytes); err != nil {
 		return err
 	}
-	defer lease.Release()
-	account := &memoryAccount{lease: lease, usedBytes: readMemory, reservedBytes: readMemory + spareMemory}
-	if err := work(ctx, account); !errors.Is(err, errMemoryNotFree) {
-		return err
-	}
-	lease.Release()
-	return runWithinBudget(ctx, readMemory, 2*account.refusedBytes, work)
+	defer a.lease.Release()
+	return work(ctx, a)
 }
 
 // chargeMemory adds byteCount to the memory in use, or returns errMemoryNotFree.
@@ -72,6 +82,10 @@ type meteredStage struct {
 	chargedBytes int64
 	// treeBytes is the size of the trees that the current source has read, and maxTextSize that of its largest text.
 	treeBytes, maxTextSize int64
+}
+
+func newMeteredStage(objects *odb.Snapshot, memory *memoryAccount) *meteredStage {
+	return &meteredStage{Stage: commitbuilder.NewStage(objects), memory: memory}
 }
 
 func (s *meteredStage) ReadTree(ctx context.Context, id object.ID) ([]object.TreeEntry, error) {

@@ -7,11 +7,13 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -19,8 +21,10 @@ import (
 const (
 	// entryFormat is the end of a request's key: the time of its creation, its observed slot and its ID.
 	entryFormat = "%012x-%x-%x"
-	// maxRequestAge is the age from which only its own call merges a request.
+	// maxRequestAge is the age of a key from which other calls ignore it.
 	maxRequestAge = time.Minute
+	// renewalSuffix ends the later keys of a request. Release 0.2.0, which would merge a request once per key, ignores those.
+	renewalSuffix = ".renewed"
 )
 
 // queue is the stored requests for one ref, oldest first. It only announces
@@ -29,6 +33,12 @@ type queue struct {
 	store  objstore.Store
 	clock  *objstore.Clock
 	prefix string
+}
+
+// queueEntry is a key, and the header that it states.
+type queueEntry struct {
+	repostate.MergeRequestHeader
+	key string
 }
 
 func (s *Service) openQueue(target *target) *queue {
@@ -40,22 +50,46 @@ func (q *queue) getKey(entry repostate.MergeRequestHeader) string {
 	return q.prefix + fmt.Sprintf(entryFormat, int64(entry.CreatedAt), entry.ObservedSlot, entry.ID)
 }
 
-func (q *queue) parseKey(key string) (entry repostate.MergeRequestHeader, ok bool) {
+func (q *queue) parseKey(key string) (entry queueEntry, ok bool) {
 	var id []byte
 	_, err := fmt.Sscanf(strings.TrimPrefix(key, q.prefix), entryFormat, &entry.CreatedAt, &entry.ObservedSlot, &id)
 	copy(entry.ID[:], id)
-	return entry, err == nil && q.getKey(entry) == key
+	entry.key = key
+	return entry, err == nil && q.getKey(entry.MergeRequestHeader) == strings.TrimSuffix(key, renewalSuffix)
 }
 
 func (q *queue) storeRequest(ctx context.Context, request *repostate.MergeRequest) error {
 	return q.store.Put(ctx, q.getKey(request.MergeRequestHeader), objstore.NewBody(request.Encode()))
 }
 
+// startRenewals keeps request listed, ahead of new requests, until stop returns.
+func (q *queue) startRenewals(ctx context.Context, request *repostate.MergeRequest) (stop func()) {
+	renewalContext, cancel := context.WithCancel(ctx)
+	var renewing sync.WaitGroup
+	renewing.Go(func() {
+		var renewedKeys []string
+		for ctxtime.Sleep(renewalContext, maxRequestAge*3/4); renewalContext.Err() == nil; ctxtime.Sleep(renewalContext, maxRequestAge/4) {
+			header := request.MergeRequestHeader
+			header.CreatedAt = repostate.NewTimestamp(q.clock.ReadTime().Add(-maxRequestAge / 2))
+			key := q.getKey(header) + renewalSuffix
+			renewedKeys = append(renewedKeys, key)
+			_ = q.store.Put(renewalContext, key, objstore.NewBody(request.Encode())) // The next renewal comes in time.
+		}
+		if len(renewedKeys) > 0 {
+			_ = q.store.Delete(ctx, renewedKeys...)
+		}
+	})
+	return func() {
+		cancel()
+		renewing.Wait()
+	}
+}
+
 // listEntries yields the requests that are not older than maxRequestAge.
-func (q *queue) listEntries(ctx context.Context, pageSize int) iter.Seq2[repostate.MergeRequestHeader, error] {
+func (q *queue) listEntries(ctx context.Context, pageSize int) iter.Seq2[queueEntry, error] {
 	oldest := repostate.MergeRequestHeader{CreatedAt: repostate.NewTimestamp(q.clock.ReadTime().Add(-maxRequestAge))}
 	query := objstore.ListQuery{Prefix: q.prefix, StartAfter: q.getKey(oldest), MaxKeys: pageSize}
-	return func(yield func(repostate.MergeRequestHeader, error) bool) {
+	return func(yield func(queueEntry, error) bool) {
 		for info, err := range objstore.ListAll(ctx, q.store, query) {
 			if entry, ok := q.parseKey(info.Key); (ok || err != nil) && !yield(entry, err) {
 				return
@@ -65,13 +99,13 @@ func (q *queue) listEntries(ctx context.Context, pageSize int) iter.Seq2[reposta
 }
 
 // readRequests omits each request that it cannot read, which leaves that to its own call.
-func (q *queue) readRequests(ctx context.Context, entries []repostate.MergeRequestHeader) []*repostate.MergeRequest {
+func (q *queue) readRequests(ctx context.Context, entries []queueEntry) []*repostate.MergeRequest {
 	requests := make([]*repostate.MergeRequest, len(entries))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentReads)
 	for index, entry := range entries {
 		group.Go(func() (err error) {
-			requests[index], err = readRequest(ctx, q.store, q.getKey(entry))
+			requests[index], err = readRequest(ctx, q.store, entry.key)
 			return err
 		})
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -35,9 +36,15 @@ func newAgentHistory(branchCount int) *historyWriter {
 
 // squashBranch uses the method that a second application of the request would repeat.
 func squashBranch(ctx context.Context, instance *maintenancetest.Instance, branch string) (merge.Result, error) {
+	return squashBranchWith(ctx, (*merge.Service).MergeSources, instance, branch)
+}
+
+type mergeMethod func(*merge.Service, context.Context, *repository.Repository, merge.Request) ([]merge.Result, error)
+
+func squashBranchWith(ctx context.Context, method mergeMethod, instance *maintenancetest.Instance, branch string) (merge.Result, error) {
 	repo := instance.Open(testRepository)
 	request := merge.Request{Actor: "agent-" + branch, Ref: mainRef, IsSquash: true, Sources: []merge.Source{{Repository: repo, Revision: branch}}}
-	results, err := instance.Node.Merger.MergeSources(ctx, repo, request)
+	results, err := method(instance.Node.Merger, ctx, repo, request)
 	if err != nil {
 		return merge.Result{}, err
 	}
@@ -96,10 +103,10 @@ func TestConcurrentCallsShareFewPushes(t *testing.T) {
 	})
 }
 
-// runWithEachPause pauses the call for branch before each of its store requests in turn. It
+// runWithEachPause pauses the call for branch 0 before each of its store requests in turn. It
 // calls interfere during the pause, and check with the call's answer.
 func runWithEachPause(
-	t *testing.T, history *historyWriter, branch string,
+	t *testing.T, history *historyWriter, method mergeMethod,
 	interfere func(*testing.T, *maintenancetest.Instance), check func(*testing.T, objstore.Store, merge.Result, error),
 ) {
 	newStore := exportBranches(t, history.createRepository(t))
@@ -113,7 +120,7 @@ func runWithEachPause(
 			var err error
 			go func() {
 				defer close(done)
-				result, err = squashBranch(t.Context(), paused, branch)
+				result, err = squashBranchWith(t.Context(), method, paused, "0")
 			}()
 			select {
 			case <-done:
@@ -142,7 +149,7 @@ func checkAnswerIsLogged(t *testing.T, store objstore.Store, result merge.Result
 }
 
 func TestPausedCallDelaysNoOtherAndIsDecidedOnce(t *testing.T) {
-	runWithEachPause(t, newAgentHistory(3), "0", func(t *testing.T, other *maintenancetest.Instance) {
+	runWithEachPause(t, newAgentHistory(3), (*merge.Service).MergeSources, func(t *testing.T, other *maintenancetest.Instance) {
 		requireSquash(t, other, "1")
 		requireSquash(t, other, "2")
 	}, checkAnswerIsLogged)
@@ -154,8 +161,8 @@ func TestConflictIsDecidedOnceAlthoughTheRefDoesNotMove(t *testing.T) {
 	for _, branch := range []string{"main", "0", "1"} {
 		history.addCommit(branch, files{"shared": branch}, "base")
 	}
-	runWithEachPause(t, history, "0", func(t *testing.T, other *maintenancetest.Instance) {
-		result, err := squashBranch(t.Context(), other, "1")
+	runWithEachPause(t, history, (*merge.Service).QueueSources, func(t *testing.T, other *maintenancetest.Instance) {
+		result, err := squashBranchWith(t.Context(), (*merge.Service).QueueSources, other, "1")
 		require.NoError(t, err)
 		require.Equal(t, []string{"shared"}, result.Paths)
 	}, checkAnswerIsLogged)
@@ -168,7 +175,7 @@ func TestInvalidResultIsRefusedInTheLogAndDelaysNoOtherCall(t *testing.T) {
 	history.addCommit("main", files{".gitmodules": "[submodule" + settings + "x\n"}, "base")
 	history.addCommit("0", files{".gitmodules": "[other" + settings + "-x\n"}, "base")
 	history.addCommit("1", files{".gitmodules": "[other" + settings + "x\n", "file": "1"}, "base")
-	runWithEachPause(t, history, "0", func(t *testing.T, other *maintenancetest.Instance) {
+	runWithEachPause(t, history, (*merge.Service).MergeSources, func(t *testing.T, other *maintenancetest.Instance) {
 		requireSquash(t, other, "1")
 	}, func(t *testing.T, store objstore.Store, _ merge.Result, err error) {
 		require.ErrorContains(t, err, "submodule url")
@@ -182,7 +189,7 @@ func TestRequestFromBeforeARollbackIsNotMergedAfterIt(t *testing.T) {
 	var base, expectedMain maintenancetest.Commit
 	var wasStored bool
 	rejectionCount := 0
-	runWithEachPause(t, newAgentHistory(3), "0", func(t *testing.T, other *maintenancetest.Instance) {
+	runWithEachPause(t, newAgentHistory(3), (*merge.Service).MergeSources, func(t *testing.T, other *maintenancetest.Instance) {
 		wasStored = len(maintenancetest.ListKeys(t, other.Recorder, keys.GetDerivedKey(testRepository, keys.MergeRequest, ""))) > 0
 		base.ID = cmp.Or(base.ID, readMain(other).ID)
 		// The paused call's push may come first, so this one is repeated.

@@ -9,6 +9,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -31,6 +32,7 @@ type Service struct {
 	store    objstore.Store
 	clock    *objstore.Clock
 	ingester *ingest.Service
+	builders builderTable
 }
 
 // NewService returns a Service.
@@ -54,6 +56,9 @@ type Request struct {
 	IsRefLimited bool
 	// ID, unless 0, gives the copies of a request the answer to the first.
 	ID repostate.RequestID
+	// Credential is that of Actor. CheckCredential, if not nil, fails for a revoked one, also of another call's request.
+	Credential      repostate.MergeCredential
+	CheckCredential func(ctx context.Context, actor string, credential repostate.MergeCredential) error
 }
 
 // Source is a revision of a repository that the caller may read.
@@ -71,15 +76,30 @@ type Result struct {
 // MergeSources returns one Result per source. After an error no ref has
 // changed, unless it wraps repolog.ErrOutcomeUnknown.
 func (s *Service) MergeSources(ctx context.Context, repo *repository.Repository, request Request) ([]Result, error) {
+	return s.mergeSources(ctx, repo, request, decideIfUnchanged)
+}
+
+// mergeSources lets decideEarly set the results of the resolved request, before any other call can see it.
+func (s *Service) mergeSources(
+	ctx context.Context, repo *repository.Repository, request Request, decideEarly func(context.Context, *target, *repostate.MergeRequest),
+) ([]Result, error) {
 	state, err := repo.Log.ReadState(ctx, repolog.Fresh)
 	if err != nil {
 		return nil, err
 	}
 	target := &target{repo: repo, store: s.store, ingester: s.ingester, refName: request.Ref, actor: request.Actor, isRefLimited: request.IsRefLimited}
+	target.checkCredential = request.CheckCredential
 	if err := target.setState(ctx, state); err != nil {
 		return nil, err
 	}
 	own, err := s.resolveRequest(ctx, target, request)
+	if err == nil && own.Refusal.IsAccepted() && slices.ContainsFunc(request.Sources, func(source Source) bool { return source.Repository.Name != repo.Name }) {
+		err = target.syncState(ctx) // The state lacks the sources that were copied from forks.
+	}
+	if err == nil {
+		decideEarly(ctx, target, own)
+		err = target.confirmAccess(ctx, own)
+	}
 	if err == nil && request.ID != 0 && state.Status != repostate.Absent {
 		own, err = s.chooseFirstCopy(ctx, repo.Name, request.ID, own)
 	}
@@ -89,7 +109,7 @@ func (s *Service) MergeSources(ctx context.Context, repo *repository.Repository,
 	if err := repoadmin.CheckVerdict(repo.Name, own.Refusal); err != nil {
 		return nil, err
 	}
-	outcome, err := s.newQueuedCall(target, own).run(ctx)
+	outcome, err := s.newQueuedCall(target, own, request.Sources).run(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -100,13 +120,14 @@ func (s *Service) MergeSources(ctx context.Context, repo *repository.Repository,
 func (s *Service) resolveRequest(ctx context.Context, target *target, request Request) (*repostate.MergeRequest, error) {
 	resolved := &repostate.MergeRequest{
 		Actor: request.Actor, IsSquash: request.IsSquash, Message: request.Message, RequiresUnchangedRef: !request.Old.IsZero(),
+		Credential: &request.Credential,
 	}
 	resolved.CreatedAt, resolved.ObservedSlot = repostate.NewTimestamp(s.clock.ReadTime()), target.state.Slot
 	_, _ = rand.Read(resolved.ID[:]) // It never returns an error.
 	if _, err := commitbuilder.NewCommitHeaders(describeCommit(resolved, target.refName, repostate.MergeSource{})); err != nil {
 		return nil, err
 	}
-	err := target.checkWritable(request.Old)
+	err := target.checkWritable(ctx, request.Old)
 	if err == nil {
 		resolved.Sources, err = resolveSources(ctx, target, request.Sources)
 	}

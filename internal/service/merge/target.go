@@ -22,6 +22,8 @@ type target struct {
 	refName      string
 	actor        string
 	isRefLimited bool
+	// checkCredential is that of the Request.
+	checkCredential func(context.Context, string, repostate.MergeCredential) error
 
 	state *repostate.State
 	// ref is zero if state lacks it.
@@ -44,15 +46,23 @@ func (t *target) syncState(ctx context.Context) error {
 	return t.setState(ctx, state)
 }
 
+// advanceState is syncState after a lost race. The state that showed the loss saves a round trip in the next one.
+func (t *target) advanceState(ctx context.Context) error {
+	if cached := t.repo.Log.NewCursor().State; cached.Slot > t.state.Slot {
+		return t.setState(ctx, cached)
+	}
+	return t.syncState(ctx)
+}
+
 func (t *target) newRejection(code repostate.VerdictCode, format string, arguments ...any) error {
 	return repoadmin.CheckVerdict(t.repo.Name, repostate.Verdict{Code: code, Ref: t.refName, Message: fmt.Sprintf(format, arguments...)})
 }
 
 // checkWritable rejects a request that cannot succeed. expectedID is zero if any value will do.
-func (t *target) checkWritable(expectedID object.ID) error {
+func (t *target) checkWritable(ctx context.Context, expectedID object.ID) error {
 	switch {
 	case !t.state.Exists():
-		return repoadmin.CheckExisting(t.repo.Name, t.state)
+		return repoadmin.CheckExistence(ctx, t.repo, t.state)
 	case t.state.Status == repostate.Frozen:
 		return t.newRejection(repostate.Renamed, "repository is being renamed to %s", t.state.RenameTarget)
 	case !strings.HasPrefix(t.refName, "refs/heads/"):
@@ -61,6 +71,16 @@ func (t *target) checkWritable(expectedID object.ID) error {
 		return t.newRejection(repostate.NotFound, "ref does not exist")
 	case !expectedID.IsZero() && expectedID != t.ref.ID:
 		return t.newRejection(repostate.Stale, "ref is at %s, expected %s", t.ref.ID, expectedID)
+	}
+	return nil
+}
+
+// confirmAccess fails if the credential of one of requests is revoked.
+func (t *target) confirmAccess(ctx context.Context, requests ...*repostate.MergeRequest) error {
+	for index := 0; index < len(requests) && t.checkCredential != nil; index++ {
+		if err := t.checkCredential(ctx, requests[index].Actor, *requests[index].Credential); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -95,10 +115,13 @@ func (t *target) commitRequests(ctx context.Context, requests []*repostate.Merge
 	if err != nil {
 		return nil, err
 	}
-	state, err := t.commitPush(ctx, ingest.Request{Updates: []repostate.RefUpdate{update}, Merges: &repostate.MergeBatch{Outcomes: outcomes}, Pack: spool.NewReader()})
+	state, err := t.commitPush(ctx, ingest.Request{
+		Updates: []repostate.RefUpdate{update}, Merges: &repostate.MergeBatch{Outcomes: outcomes}, Pack: spool.NewReader(),
+		ConfirmAccess: func() error { return t.confirmAccess(ctx, requests...) },
+	})
 	if err != nil {
 		return nil, err
 	}
-	t.state, t.ref = state, repostate.Ref{} // The call ends here, and reads only objects.
+	t.state, t.ref = state, repostate.Ref{} // A call that reads more than objects syncs first.
 	return outcomes, nil
 }

@@ -2,6 +2,7 @@
 package api
 
 import (
+	"context"
 	_ "embed"
 	"net/http"
 	"net/url"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/merge"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -61,7 +63,10 @@ func NewHandler(options Options) *Handler {
 			}
 		})
 	}
-	h.mux.HandleFunc("GET "+BasePath+"/openapi.yaml", func(response http.ResponseWriter, _ *http.Request) {
+	h.mux.HandleFunc("GET "+BasePath+"/openapi.yaml", func(response http.ResponseWriter, request *http.Request) {
+		if (&call{response: response, request: request}).respondIfUnmodified(computeETag(openAPIDescription)) {
+			return
+		}
 		response.Header().Set("Content-Type", "application/yaml")
 		_, _ = response.Write(openAPIDescription) // Only a disconnected client fails.
 	})
@@ -109,6 +114,8 @@ func (h *Handler) authorizeAndServe(c *call, route route) (err error) {
 	if err := c.confirmAccess(); err != nil {
 		return err
 	}
+	revocations, grant := c.Revocations, c.grant // Background work may keep the context, and must not keep the call.
+	c.ctx = repolog.WithAccessCheck(c.ctx, func(ctx context.Context) error { return revocations.FinishCheck(ctx, grant) })
 	return c.serveWithinBudget(route.serve)
 }
 

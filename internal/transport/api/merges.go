@@ -2,9 +2,11 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/refname"
@@ -63,7 +65,8 @@ func (c *call) parseMergeRequest(body *mergeRequest) (request merge.Request, err
 	request = merge.Request{
 		Actor: c.grant.Subject, IsRefLimited: c.grant.IsRefLimited(), Ref: refname.Qualify(body.Ref),
 		IsSquash: strings.EqualFold(body.Method, "squash"), Message: strings.TrimSpace(body.Message),
-		ID: c.getRequestID(), Sources: make([]merge.Source, len(body.Sources)),
+		ID: c.getRequestID(), Sources: make([]merge.Source, len(body.Sources)), CheckCredential: c.checkMergeCredential,
+		Credential: repostate.MergeCredential{TokenID: c.grant.TokenID, IssuedAt: c.grant.IssuedAt.Unix(), ExpiresAt: c.grant.ExpiresAt.Unix()},
 	}
 	if err := cmp.Or(body.checkFields(), c.grant.AuthorizeRef(request.Ref)); err != nil {
 		return request, err
@@ -77,6 +80,12 @@ func (c *call) parseMergeRequest(body *mergeRequest) (request merge.Request, err
 		}
 	}
 	return request, nil
+}
+
+func (c *call) checkMergeCredential(ctx context.Context, actor string, credential repostate.MergeCredential) error {
+	return c.Revocations.FinishCheck(ctx, &auth.Grant{
+		Subject: actor, TokenID: credential.TokenID, IssuedAt: time.Unix(credential.IssuedAt, 0), ExpiresAt: time.Unix(credential.ExpiresAt, 0),
+	})
 }
 
 func (r *mergeRequest) checkFields() error {

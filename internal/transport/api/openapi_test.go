@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -39,4 +40,14 @@ func TestOpenAPIDescribesExactlyTheRoutes(t *testing.T) {
 
 func formatRoute(method, path string, parameterNames []string) string {
 	return method + " " + path + "?" + strings.Join(slices.Sorted(slices.Values(parameterNames)), "&")
+}
+
+func TestDescriptionHasAnETag(t *testing.T) {
+	request := httptest.NewRequest(http.MethodGet, BasePath+"/openapi.yaml", nil)
+	for _, expectedStatus := range []int{http.StatusOK, http.StatusNotModified} {
+		response := httptest.NewRecorder()
+		NewHandler(Options{}).ServeHTTP(response, request)
+		require.Equal(t, expectedStatus, response.Code)
+		request.Header.Set("If-None-Match", response.Header().Get("ETag"))
+	}
 }

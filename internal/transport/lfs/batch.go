@@ -1,11 +1,14 @@
 package lfs
 
 import (
-	"encoding/json"
+	"context"
 	"errors"
 	"net/http"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/transport/auth"
 	"github.com/veltrane/packlog/internal/transport/httperror"
@@ -17,6 +20,8 @@ const (
 	maxBatchBytes   = 1 << 20
 	basicTransfer   = "basic"
 	hashAlgorithm   = "sha256"
+	// maxConcurrentChecks bounds the store requests of one batch.
+	maxConcurrentChecks = 100
 )
 
 // The operations of a batch request and of git-lfs-authenticate.
@@ -56,7 +61,7 @@ type objectError struct {
 }
 
 func (h *Handler) serveBatch(response http.ResponseWriter, request Request) error {
-	batch, err := readBatchRequest(response, request.Request)
+	batch, err := h.readBatchRequest(request.Request)
 	if err != nil {
 		return err
 	}
@@ -71,28 +76,43 @@ func (h *Handler) serveBatch(response http.ResponseWriter, request Request) erro
 	}
 	endpoint := h.describeEndpoint(request)
 	result := batchResponse{Transfer: basicTransfer, HashAlgorithm: hashAlgorithm, Objects: make([]batchObject, len(batch.Objects))}
+	var checks errgroup.Group
+	checks.SetLimit(maxConcurrentChecks)
 	for index, requested := range batch.Objects {
 		answer := &result.Objects[index]
 		answer.pointer = requested
-		if needsTransfer, err := h.checkObject(state, batch.Operation, requested); err != nil {
+		needsTransfer, err := h.checkObject(state, batch.Operation, requested)
+		if err != nil {
 			answer.Error = &objectError{}
 			answer.Error.Code, answer.Error.Message = httperror.Describe(err)
-		} else if needsTransfer {
-			answer.Actions, answer.Authenticated = listActions(endpoint, batch.Operation, requested.OID), endpoint.Header != nil
+			continue
 		}
+		checks.Go(func() (err error) {
+			if !needsTransfer {
+				needsTransfer, err = h.isLost(request.Context(), state, requested.OID)
+			}
+			if needsTransfer {
+				answer.Actions, answer.Authenticated = listActions(endpoint, batch.Operation, requested.OID), endpoint.Header != nil
+			}
+			return err
+		})
+	}
+	if err := checks.Wait(); err != nil {
+		return err
 	}
 	return writeJSON(response, http.StatusOK, result)
 }
 
-func readBatchRequest(response http.ResponseWriter, request *http.Request) (*batchRequest, error) {
+func (h *Handler) readBatchRequest(request *http.Request) (*batchRequest, error) {
 	var batch batchRequest
-	err := json.NewDecoder(http.MaxBytesReader(response, request.Body, maxBatchBytes)).Decode(&batch)
-	_, isTooLarge := errors.AsType[*http.MaxBytesError](err)
+	err := h.decodeBody(request, &batch, func(err error) error {
+		return httperror.Errorf(http.StatusUnprocessableEntity, "invalid batch request: %w", err)
+	})
 	switch {
-	case isTooLarge || len(batch.Objects) > maxBatchObjects:
-		return nil, httperror.Errorf(http.StatusRequestEntityTooLarge, "the batch exceeds the limit of %d objects or %d bytes", maxBatchObjects, maxBatchBytes)
+	case len(batch.Objects) > maxBatchObjects:
+		return nil, errBatchTooLarge
 	case err != nil:
-		return nil, httperror.Errorf(http.StatusUnprocessableEntity, "invalid batch request: %w", err)
+		return nil, err
 	case batch.Operation != OperationDownload && batch.Operation != OperationUpload:
 		return nil, httperror.Errorf(http.StatusUnprocessableEntity, "invalid operation %.40q: expected download or upload", batch.Operation)
 	case len(batch.Transfers) > 0 && !slices.Contains(batch.Transfers, basicTransfer):
@@ -129,4 +149,14 @@ func (h *Handler) checkObject(state *repostate.State, operation string, requeste
 	default:
 		return true, h.checkSize(requested.Size)
 	}
+}
+
+// isLost reports whether the store lacks the object oid, which state registers.
+func (h *Handler) isLost(ctx context.Context, state *repostate.State, oid string) (bool, error) {
+	stored, _ := state.LargeObjects.Get(oid)
+	_, err := h.options.Store.Get(ctx, stored.LFSPrefix+oid, objstore.Range{Length: min(stored.Size, 1)})
+	if errors.Is(err, objstore.ErrNotFound) {
+		return true, nil
+	}
+	return false, err
 }

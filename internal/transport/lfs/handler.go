@@ -4,6 +4,7 @@
 package lfs
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"regexp"
@@ -12,6 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/transport/auth"
 	"github.com/veltrane/packlog/internal/transport/httperror"
 )
@@ -63,6 +65,8 @@ func (h *Handler) Serve(response http.ResponseWriter, request Request) error {
 		return err
 	}
 	defer endRequest()
+	revocations, grant := request.Revocations, request.Grant
+	ctx = repolog.WithAccessCheck(ctx, func(ctx context.Context) error { return revocations.FinishCheck(ctx, grant) })
 	request.Request = request.WithContext(ctx)
 	oid, isObjectPath := strings.CutPrefix(request.Endpoint, objectsPath)
 	switch {
@@ -71,7 +75,7 @@ func (h *Handler) Serve(response http.ResponseWriter, request Request) error {
 	case oid == "batch" && request.Method == http.MethodPost:
 		return h.serveBatch(response, request)
 	case oid == verifyAction && request.Method == http.MethodPost:
-		return h.serveVerify(response, request)
+		return h.serveVerify(request)
 	case !oidSyntax.MatchString(oid):
 		return httperror.Errorf(http.StatusNotFound, "expected POST objects/batch or objects/verify, or GET or PUT objects/<SHA-256>")
 	case request.Method == http.MethodGet || request.Method == http.MethodHead:

@@ -1,7 +1,6 @@
 package lfs
 
 import (
-	"encoding/json"
 	"io"
 	"net/http"
 
@@ -37,22 +36,29 @@ func runWithKeepalive(response http.ResponseWriter, work func() error) error {
 	return err
 }
 
-// serveVerify succeeds only if the repository's log registers the object.
-func (h *Handler) serveVerify(response http.ResponseWriter, request Request) error {
+// serveVerify succeeds only if the repository's log registers the object, and the store has it.
+func (h *Handler) serveVerify(request Request) error {
+	// git-lfs would take status 422 for success.
+	describeInvalid := func(err error) error {
+		return httperror.Errorf(http.StatusBadRequest, "invalid verify request: %s", err.Error())
+	}
 	var uploaded pointer
-	if err := json.NewDecoder(http.MaxBytesReader(response, request.Body, maxBatchBytes)).Decode(&uploaded); err != nil {
-		return httperror.Errorf(http.StatusBadRequest, "invalid verify request: %w", err)
+	if err := h.decodeBody(request.Request, &uploaded, describeInvalid); err != nil {
+		return err
 	}
 	state, err := syncState(request, OperationUpload)
 	if err != nil {
 		return err
 	}
 	needsUpload, err := h.checkObject(state, OperationUpload, uploaded)
+	if err != nil {
+		return describeInvalid(err)
+	}
+	if !needsUpload {
+		needsUpload, err = h.isLost(request.Context(), state, uploaded.OID)
+	}
 	if needsUpload {
 		return httperror.Errorf(http.StatusNotFound, "the upload of object %s did not complete; push again", uploaded.OID)
 	}
-	if err != nil { // git-lfs would take status 422 for success.
-		return httperror.Errorf(http.StatusBadRequest, "invalid verify request: %s", err.Error())
-	}
-	return nil
+	return err
 }

@@ -1,0 +1,96 @@
+package merge
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// mergePending returns nil if it lost to another update of the ref, so that the call tries again.
+func (c *queuedCall) mergePending(ctx context.Context) error {
+	requests, sourceCount, err := c.selectRequests(ctx)
+	if err != nil {
+		return err
+	}
+	outcomes, err := c.target.commitRequests(ctx, requests)
+	switch refusal := getRefusal(err); {
+	case err == nil:
+		return c.finishBatch(ctx, requests[:len(outcomes)], outcomes)
+	case refusal.Code == repostate.Stale || refusal.Code == repostate.Superseded:
+		if !c.isAlone {
+			c.builder.recordLoss(sourceCount)
+		}
+		return c.target.advanceState(ctx)
+	}
+	c.builder.releaseIfOwned(c)
+	c.isAlone, c.others = true, nil
+	if syncErr := c.target.syncState(ctx); syncErr != nil {
+		return syncErr
+	}
+	if len(requests) == 1 && requests[0] == c.own && !c.tryRestoreSources(ctx, err) {
+		c.recordFailure(err)
+	}
+	return nil
+}
+
+func (c *queuedCall) finishBatch(ctx context.Context, requests []*repostate.MergeRequest, outcomes []repostate.MergeOutcome) error {
+	if !c.isAlone {
+		c.builder.recordWin()
+	}
+	c.queue.deleteRequests(ctx, requests...)
+	index := slices.Index(requests, c.own)
+	if index < 0 {
+		return c.target.syncState(ctx)
+	}
+	c.history.outcomes[c.own.ID] = outcomes[index]
+	return nil
+}
+
+// tryRestoreSources reports whether it has copied the sources from their forks again. No ref protects those from a pruning.
+func (c *queuedCall) tryRestoreSources(ctx context.Context, failure error) bool {
+	if c.copyRetryCount++; c.copyRetryCount > maxCopyRetryCount || !mayFollowPruning(failure) {
+		return false
+	}
+	if isDecided, err := c.checkDecision(ctx); isDecided || err != nil {
+		return false
+	}
+	hasCopied, err := c.target.copySourcesAgain(ctx, c.sources, c.own.Sources)
+	return err == nil && hasCopied && c.target.syncState(ctx) == nil
+}
+
+// recordFailure handles the error of a batch of the call's own request alone.
+func (c *queuedCall) recordFailure(err error) {
+	refusal := getRefusal(err)
+	if refusal.Code != repostate.Invalid || !c.own.Refusal.IsAccepted() {
+		c.failure = err
+		return
+	}
+	// Another call could succeed on another tip, so the log must decide the refusal too.
+	refused := *c.own // The caller needs the sources if that other call wins.
+	refused.Sources, refused.Refusal = nil, refusal
+	c.own = &refused
+}
+
+// selectRequests returns the oldest pending requests that fit one batch, which need not include the call's own.
+func (c *queuedCall) selectRequests(ctx context.Context) (requests []*repostate.MergeRequest, sourceCount int, err error) {
+	requests = []*repostate.MergeRequest{c.own}
+	for _, other := range c.others {
+		isPending, err := c.history.isPending(ctx, other.MergeRequestHeader)
+		if err != nil {
+			return nil, 0, err
+		}
+		if isPending && other.Credential != nil && c.target.confirmAccess(ctx, other) == nil {
+			requests = append(requests, other)
+		}
+	}
+	slices.SortStableFunc(requests, func(a, b *repostate.MergeRequest) int { return cmp.Compare(a.CreatedAt, b.CreatedAt) })
+	for index, request := range requests {
+		if index > 0 && sourceCount+len(request.Sources) > c.builder.sourceLimit {
+			return requests[:index], sourceCount, nil
+		}
+		sourceCount += len(request.Sources)
+	}
+	return requests, sourceCount, nil
+}
