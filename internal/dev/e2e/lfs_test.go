@@ -15,6 +15,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/dev/devcluster"
 	"github.com/veltrane/packlog/internal/dev/faultproxy"
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 )
 
 // initLFSRepository commits content as the Git LFS file model.bin.
@@ -233,4 +234,22 @@ func TestPushOfADamagedLFSObjectFails(t *testing.T) {
 	workspace.RunGit("config", "lfs.transfer.maxretries", "1")
 	requireFailure(t, workspace.TryGit("push", "origin", "main"), "expected "+oid)
 	assert.Empty(t, workspace.RunGit("ls-remote", "origin"))
+}
+
+// See journal/bug-first-push-omits-lfs-objects.md.
+func TestFirstPushAfterAChangeOfTheRemoteURLUploadsLFSObjects(t *testing.T) {
+	t.Parallel()
+	cluster, name, workspace := GetSharedCluster(t), NewRepositoryName(), initLFSRepository(t, "model")
+	workspace.RunGit("remote", "add", "origin", cluster.GetRemote(NewRepositoryName()))
+	workspace.RunGit("push", "origin", "main")
+	workspace.RunGit("remote", "set-url", "origin", cluster.GetRemote(name))
+	workspace.RunGit("push", "origin", "main")
+
+	var violation error
+	url := fmt.Sprintf("%s/%s.git/info/lfs/objects/%x", cluster.URL, name, sha256.Sum256([]byte("model")))
+	if status := sendHTTPRequest(t, "GET", url, cluster.Token, "").status; status != http.StatusOK {
+		violation = fmt.Errorf("the object of a pushed pointer has status %d", status)
+	}
+	// The result depends on the version of git-lfs.
+	knownbug.ExpectIntermittentFailure(t, violation, "has status 404")
 }

@@ -41,18 +41,38 @@ func (h *Handler) serveDownload(response http.ResponseWriter, request Request, o
 		// ServeContent would read several ranges in a goroutine that outlives this call.
 		request.Header.Del("Range")
 	}
-	// After a store error the response is shorter than its Content-Length, and git-lfs resumes it.
-	http.ServeContent(redirectedResponse{response, output}, request.Request, "", time.Time{}, io.NewSectionReader(content, 0, stored.Size))
+	// After a later store error the response is shorter than its Content-Length, and git-lfs resumes it.
+	redirected := &redirectedResponse{ResponseWriter: response, output: output}
+	http.ServeContent(redirected, request.Request, "", time.Time{}, io.NewSectionReader(content, 0, stored.Size))
+	if content.err != nil && redirected.pendingStatus != 0 {
+		response.Header().Del("Content-Length")
+		response.Header().Del("Content-Range")
+		return content.err
+	}
+	redirected.sendStatus()
 	return cmp.Or(content.err, content.waitForClient())
 }
 
-// redirectedResponse sends its body through output.
+// redirectedResponse sends its body through output, and its status only with the first byte.
 type redirectedResponse struct {
 	http.ResponseWriter
-	output io.Writer
+	output        io.Writer
+	pendingStatus int
 }
 
-func (r redirectedResponse) Write(data []byte) (int, error) { return r.output.Write(data) }
+func (r *redirectedResponse) WriteHeader(status int) { r.pendingStatus = status }
+
+func (r *redirectedResponse) Write(data []byte) (int, error) {
+	r.sendStatus()
+	return r.output.Write(data)
+}
+
+func (r *redirectedResponse) sendStatus() {
+	if r.pendingStatus != 0 {
+		r.ResponseWriter.WriteHeader(r.pendingStatus)
+		r.pendingStatus = 0
+	}
+}
 
 // chunkReader reads a stored object one chunk at a time. It is not safe for concurrent use.
 type chunkReader struct {

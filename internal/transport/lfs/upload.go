@@ -76,8 +76,8 @@ func (h *Handler) addObject(request Request, oid string, content *io.SectionRead
 		return err
 	}
 	for observedSlot := state.Slot; ; {
-		if _, exists := state.LargeObjects.Get(oid); exists {
-			return nil
+		if stored, exists := state.LargeObjects.Get(oid); exists { // The store may have lost or damaged its copy.
+			return h.options.Store.Put(request.Context(), stored.LFSPrefix+oid, content)
 		}
 		operation, err := h.prepareOperation(request, state, observedSlot, oid, content)
 		if err != nil {
