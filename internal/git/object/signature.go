@@ -34,7 +34,7 @@ func EncodeSignature(signature Signature) ([]byte, error) {
 		}
 	}
 	seconds := signature.Time.Unix()
-	if _, zoneOffset := signature.Time.Zone(); seconds+int64(min(zoneOffset, 0)) < 0 { // Git cannot show a local time before 1970 either.
+	if seconds < 0 {
 		return nil, newInvalidError("time %s is before 1970", signature.Time.Format(time.RFC3339))
 	}
 	return fmt.Appendf(nil, "%s <%s> %d %s", signature.Name, signature.Email, seconds, signature.Time.Format("-0700")), nil

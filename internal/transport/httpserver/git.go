@@ -168,7 +168,9 @@ func (h *GitHandler) serveAuthorized(current *exchange, selected *route, request
 // uses the remote's URL even after git has followed a redirect.
 func (h *GitHandler) serveLFS(response http.ResponseWriter, request gitRequest) error {
 	err := h.LFS.Serve(response, lfs.Request{Request: request.Request, Repository: request.repository, Grant: request.grant, Revocations: h.Revocations, Endpoint: request.endpoint})
-	if request.endpoint == lfsBatchPath {
+	if request.endpoint == lfsBatchPath && err != nil {
+		request.Request = request.Clone(request.Context())
+		request.URL.RawQuery = lfs.RedirectQuery
 		return h.redirectIfRenamed(response, request, err)
 	}
 	return err

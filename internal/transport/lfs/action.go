@@ -13,6 +13,12 @@ import (
 // SchemeHeader states the scheme of the URL that the client used.
 const SchemeHeader = "X-Forwarded-Proto"
 
+// RepeatHeader asks for the Authorization header of a batch request in each action.
+const RepeatHeader = "Packlog-Repeat-Authorization"
+
+// RedirectQuery is the query of a batch request that was redirected from a repository's former name.
+const RedirectQuery = "renamed=true"
+
 // Action tells a client where to send a request, and with which headers.
 type Action struct {
 	URL       string            `json:"href"`
@@ -49,10 +55,20 @@ func (h *Handler) describeEndpoint(request Request) Action {
 	scheme, isKnown := inferClientScheme(request.Request)
 	endpoint := Action{URL: GetEndpointURL(cmp.Or(h.options.PublicURL, scheme+"://"+request.Host), request.Repository.Name)}
 	isTrusted := h.options.PublicURL != "" || scheme == "https" || isKnown
-	if credential := request.Header.Get("Authorization"); credential != "" && isTrusted {
+	if credential := request.Header.Get("Authorization"); credential != "" && isTrusted && !addsOwnCredential(request.Request, scheme, endpoint) {
 		endpoint.Header = map[string]string{"Authorization": credential}
 	}
 	return endpoint
+}
+
+// addsOwnCredential reports whether the client sends the credential of its batch request to endpoint by itself. git-lfs takes a
+// Bearer token from http.extraHeader, and sends that in addition to the header of an action, which nginx refuses.
+func addsOwnCredential(request *http.Request, scheme string, endpoint Action) bool {
+	authorizationScheme, _, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	// That setting may cover only the URL of the remote.
+	isRemoteURL := scheme+"://"+request.Host+request.URL.Path == endpoint.URL+"/objects/batch" && request.URL.RawQuery != RedirectQuery
+	return isRemoteURL && strings.EqualFold(authorizationScheme, "Bearer") &&
+		strings.HasPrefix(request.UserAgent(), "git-lfs/") && request.Header.Get(RepeatHeader) == ""
 }
 
 // inferClientScheme guesses https if an unknown proxy has changed the port,

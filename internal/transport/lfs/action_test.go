@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -34,5 +35,28 @@ func TestCredentialIsNeverDirectedToAGuessedPlainURL(t *testing.T) {
 		endpoint := NewHandler(Options{PublicURL: test.publicURL}).describeEndpoint(Request{Request: request, Repository: &repository.Repository{Name: "acme/app"}})
 		assert.Equal(t, test.expectedBase+"/acme/app.git/info/lfs", endpoint.URL)
 		assert.Equal(t, test.expectsCredential, endpoint.Header != nil, endpoint.URL)
+	}
+}
+
+func TestActionOmitsOnlyTheHeaderThatGitLFSAddsItself(t *testing.T) {
+	const batchURL, gitLFS = "https://git.example.com/acme/app.git/info/lfs/objects/batch", "git-lfs/3.7.1 (GitHub)"
+	for index, test := range []struct {
+		url, publicURL    string
+		header            http.Header
+		expectsCredential bool
+	}{
+		{batchURL, "", http.Header{"Authorization": {"Bearer token"}, "User-Agent": {gitLFS}}, false},
+		{batchURL, "https://git.example.com/", http.Header{"Authorization": {"bearer token"}, "User-Agent": {gitLFS}}, false},
+		{batchURL, "https://other.example.com", http.Header{"Authorization": {"Bearer token"}, "User-Agent": {gitLFS}}, true},
+		{strings.Replace(batchURL, "acme", "Acme", 1), "", http.Header{"Authorization": {"Bearer token"}, "User-Agent": {gitLFS}}, true},
+		{batchURL + "?" + RedirectQuery, "", http.Header{"Authorization": {"Bearer token"}, "User-Agent": {gitLFS}}, true},
+		{batchURL, "", http.Header{"Authorization": {"Bearer token"}, "User-Agent": {gitLFS}, RepeatHeader: {"true"}}, true},
+		{batchURL, "", http.Header{"Authorization": {"Basic dG9rZW4="}, "User-Agent": {gitLFS}}, true},
+		{batchURL, "", http.Header{"Authorization": {"Bearer token"}, "User-Agent": {"JGit"}}, true},
+	} {
+		request := httptest.NewRequest(http.MethodPost, test.url, nil)
+		request.Header = test.header
+		endpoint := NewHandler(Options{PublicURL: test.publicURL}).describeEndpoint(Request{Request: request, Repository: &repository.Repository{Name: "acme/app"}})
+		assert.Equal(t, test.expectsCredential, endpoint.Header != nil, "case %d", index)
 	}
 }
