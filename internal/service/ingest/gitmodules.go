@@ -19,17 +19,18 @@ const minInflationCost = 64 << 10
 func (t *transaction) checkGitmodules(ctx context.Context) error {
 	ids := slices.Collect(maps.Keys(t.graph.gitmodules))
 	received := selectEntries(t.received.getEntries(), ids)
-	if err := t.checkReceivedGitmodules(ctx, received); err != nil {
+	inherited := &inheritedGitmodules{transaction: t}
+	if err := t.checkReceivedGitmodules(ctx, inherited, received); err != nil {
 		return err
 	}
 	isReceived := make(map[object.ID]bool, len(received))
 	for _, entry := range received {
 		isReceived[entry.ID] = true
 	}
-	return t.checkStoredGitmodules(ctx, slices.DeleteFunc(ids, func(id object.ID) bool { return isReceived[id] }))
+	return t.checkStoredGitmodules(ctx, inherited, slices.DeleteFunc(ids, func(id object.ID) bool { return isReceived[id] }))
 }
 
-func (t *transaction) checkReceivedGitmodules(ctx context.Context, entries []pack.Entry) error {
+func (t *transaction) checkReceivedGitmodules(ctx context.Context, inherited *inheritedGitmodules, entries []pack.Entry) error {
 	budget := t.options.Limits.MaxInflatedSize
 	for _, entry := range entries {
 		chain := t.received.listDeltaChain(entry)
@@ -43,14 +44,14 @@ func (t *transaction) checkReceivedGitmodules(ctx context.Context, entries []pac
 			return &PackError{&pack.LimitError{Name: pack.LimitInflatedSize, Limit: t.options.Limits.MaxInflatedSize}}
 		}
 		content, err := t.received.readDeltaChain(chain)
-		if err := cmp.Or(err, ctx.Err(), validateGitmodules(entry.ID, content)); err != nil {
+		if err := cmp.Or(err, ctx.Err(), inherited.admitIfInherited(ctx, entry.ID, validateGitmodules(entry.ID, content))); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (t *transaction) checkStoredGitmodules(ctx context.Context, ids []object.ID) error {
+func (t *transaction) checkStoredGitmodules(ctx context.Context, inherited *inheritedGitmodules, ids []object.ID) error {
 	if len(ids) == 0 {
 		return nil
 	}
@@ -58,7 +59,6 @@ func (t *transaction) checkStoredGitmodules(ctx context.Context, ids []object.ID
 	if err != nil {
 		return err
 	}
-	inherited := t.newInheritedGitmodules()
 	for index, id := range ids {
 		if err := inherited.admitIfInherited(ctx, id, t.checkStoredGitmodulesBlob(ctx, id, infos[index].Size)); err != nil {
 			return err

@@ -2,6 +2,8 @@ package ingest
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 )
@@ -10,23 +12,49 @@ import (
 const maxInheritanceSearchCount = 20_000
 
 // inheritedGitmodules finds, breadth first and only as far as needed, the blobs that the
-// stored parents of the received commits name .gitmodules. An import may have brought in invalid ones.
+// stored commits and parents of a push name .gitmodules. An import may have brought in invalid ones.
 type inheritedGitmodules struct {
 	*transaction
 	level               []object.ID
 	isListed, isPresent map[object.ID]bool
 }
 
-func (t *transaction) newInheritedGitmodules() *inheritedGitmodules {
-	return &inheritedGitmodules{
-		transaction: t, level: object.SortIDs(t.graph.listExternalParents()), isListed: map[object.ID]bool{}, isPresent: map[object.ID]bool{},
+// startSearch begins with the stored parents of new commits. A client that has not fetched also sends stored commits again.
+func (s *inheritedGitmodules) startSearch(ctx context.Context) error {
+	received := slices.Collect(maps.Keys(s.graph.parents))
+	infos, err := s.basis.objects.Lookup(ctx, received)
+	if err != nil {
+		return err
 	}
+	isParentOfNew := map[object.ID]bool{}
+	for index, id := range received {
+		for _, parent := range s.graph.parents[id] {
+			isParentOfNew[parent] = isParentOfNew[parent] || infos[index].IsAbsent()
+		}
+	}
+	parents, older := object.SortIDs(s.graph.listExternalParents()), []object.ID(nil)
+	for index, id := range received {
+		switch {
+		case infos[index].IsAbsent():
+		case isParentOfNew[id]:
+			parents = append(parents, id)
+		default:
+			older = append(older, id)
+		}
+	}
+	s.level, s.isListed, s.isPresent = append(parents, older...), map[object.ID]bool{}, map[object.ID]bool{}
+	return nil
 }
 
-// admitIfInherited returns checkErr, the result of checking the stored blob id, unless that rejects an inherited file.
+// admitIfInherited returns checkErr, the result of checking the blob id, unless that rejects an inherited file.
 func (s *inheritedGitmodules) admitIfInherited(ctx context.Context, id object.ID, checkErr error) error {
 	if !isRejection(checkErr) {
 		return checkErr
+	}
+	if s.isPresent == nil {
+		if err := s.startSearch(ctx); err != nil {
+			return err
+		}
 	}
 	for !s.isPresent[id] {
 		if len(s.level) == 0 {
