@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
@@ -84,6 +85,11 @@ func NewCommitHeaders(request Request) (object.Commit, error) {
 	committer, committerErr := object.EncodeSignature(request.Committer)
 	if err := cmp.Or(authorErr, committerErr); err != nil {
 		return object.Commit{}, fmt.Errorf("%w: %w", ErrInvalidChange, err)
+	}
+	for _, signedAt := range []time.Time{request.Author.Time, request.Committer.Time} {
+		if signedAt.Year() < 1970 { // Git cannot show such a local time.
+			return object.Commit{}, fmt.Errorf("%w: local time %s is before 1970", ErrInvalidChange, signedAt.Format(time.RFC3339))
+		}
 	}
 	message := strings.TrimSuffix(request.Message, "\n") + "\n"
 	return object.Commit{Parents: request.Parents, Author: author, Committer: committer, Message: []byte(message)}, nil

@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -32,7 +33,7 @@ func (t *target) copyLargeObjects(ctx context.Context, source *repostate.State, 
 		if _, isCopied := t.state.LargeObjects.Get(oid); exists && !isCopied {
 			copied := repostate.LargeObject{OID: oid, Size: original.Size, LFSPrefix: keys.GetLFSPrefix(t.repo.Name, t.state.CreatedSlot)}
 			copies = append(copies, copied)
-			group.Go(func() error { return t.copyContent(groupContext, original, copied.LFSPrefix+oid) })
+			group.Go(panicguard.Wrap(func() error { return t.copyContent(groupContext, original, copied.LFSPrefix+oid) }))
 		}
 	}
 	if err := group.Wait(); err != nil || len(copies) == 0 {

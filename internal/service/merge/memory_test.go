@@ -1,6 +1,7 @@
 package merge_test
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -14,7 +15,11 @@ import (
 
 func TestPrefetchWalksTheHistoryOnceForAllSources(t *testing.T) {
 	const commitCount, sourceCount = 3000, 40
-	history, tip := newAgentHistory(sourceCount), "main"
+	history, tip := &historyWriter{}, "main"
+	history.addCommit(tip, nil)
+	for index := range sourceCount { // All trees are equal, so only the walk allocates.
+		history.addCommit(strconv.Itoa(index), nil, tip)
+	}
 	for range commitCount {
 		history.addCommit(tip, nil)
 	}

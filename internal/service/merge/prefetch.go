@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/treemerge"
+	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -27,12 +28,12 @@ func (m *commitMerger) prefetchSources(ctx context.Context, tip object.ID, reque
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentReads)
 	for _, trees := range merges {
-		group.Go(func() error {
+		group.Go(panicguard.Wrap(func() error {
 			stage := newMeteredStage(m.objects, m.stage.memory)
 			_, err := treemerge.MergeTrees(ctx, blobPrefetcher{stage, m.objects}, trees.Base, trees.Ours, trees.Theirs)
 			stage.memory.refundMemory(stage.chargedBytes)
 			return err
-		})
+		}))
 	}
 	_ = group.Wait()
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -104,10 +105,10 @@ func (q *queue) readRequests(ctx context.Context, entries []queueEntry) []*repos
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentReads)
 	for index, entry := range entries {
-		group.Go(func() (err error) {
+		group.Go(panicguard.Wrap(func() (err error) {
 			requests[index], err = readRequest(ctx, q.store, entry.key)
 			return err
-		})
+		}))
 	}
 	_ = group.Wait()
 	return slices.DeleteFunc(requests, func(request *repostate.MergeRequest) bool { return request == nil })

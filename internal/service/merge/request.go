@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -39,7 +40,7 @@ func resolveSources(ctx context.Context, target *target, sources []Source) ([]re
 	group.SetLimit(maxConcurrentReads)
 	for index, source := range sources {
 		if members := sourcesByName[source.Repository.Name]; members[0] == &resolved[index] {
-			group.Go(func() error { return resolveRevisions(ctx, target, source.Repository, members) })
+			group.Go(panicguard.Wrap(func() error { return resolveRevisions(ctx, target, source.Repository, members) }))
 		}
 	}
 	return resolved, group.Wait()
@@ -69,10 +70,10 @@ func resolveCommits(ctx context.Context, repo *repository.Repository, state *rep
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentReads)
 	for _, source := range sources {
-		group.Go(func() (err error) {
+		group.Go(panicguard.Wrap(func() (err error) {
 			source.Commit, err = reader.ResolveCommitID(ctx, source.Label)
 			return err
-		})
+		}))
 	}
 	return group.Wait()
 }
