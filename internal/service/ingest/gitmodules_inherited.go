@@ -42,7 +42,7 @@ func (s *inheritedGitmodules) startSearch(ctx context.Context) error {
 			older = append(older, id)
 		}
 	}
-	s.level, s.isListed, s.isPresent = append(parents, older...), map[object.ID]bool{}, map[object.ID]bool{}
+	s.level, s.isListed, s.isPresent = slices.Concat(parents, older), map[object.ID]bool{}, map[object.ID]bool{}
 	return nil
 }
 
