@@ -45,6 +45,14 @@ func Qualify(name string) string {
 	}
 }
 
+// ShortenBranch returns name without "refs/heads/", unless Qualify would take that for another ref.
+func ShortenBranch(name string) string {
+	if short := strings.TrimPrefix(name, "refs/heads/"); Qualify(short) == name {
+		return short
+	}
+	return name
+}
+
 // ValidatePattern checks that pattern, as Match reads it, can match a valid ref name.
 func ValidatePattern(pattern string) error {
 	if problem := findProblem(strings.ReplaceAll(pattern, "*", "x/x")); problem != "" {

@@ -4,10 +4,10 @@ package logevent
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/refname"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -134,7 +134,7 @@ func describeSettingsChange(operation *repostate.Operation) (change SettingsChan
 	case operation.Delete != nil:
 		change.RenameTarget = operation.Delete.RedirectTo
 	}
-	change.DefaultBranch = strings.TrimPrefix(change.DefaultBranch, "refs/heads/")
+	change.DefaultBranch = refname.ShortenBranch(change.DefaultBranch)
 	return change
 }
 
