@@ -122,7 +122,7 @@ func (s *Service) resolveRequest(ctx context.Context, target *target, request Re
 		Actor: request.Actor, IsSquash: request.IsSquash, Message: request.Message, RequiresUnchangedRef: !request.Old.IsZero(),
 		Credential: &request.Credential,
 	}
-	resolved.CreatedAt, resolved.ObservedSlot = repostate.NewTimestamp(s.clock.ReadTime()), target.state.Slot
+	resolved.CreatedAt, resolved.ObservedSlot = repostate.NewTimestamp(s.clock.ReadTime()), min(target.state.Slot, target.repo.Log.GetMaxObservedSlot(ctx))
 	_, _ = rand.Read(resolved.ID[:]) // It never returns an error.
 	if _, err := commitbuilder.NewCommitHeaders(describeCommit(resolved, target.refName, repostate.MergeSource{})); err != nil {
 		return nil, err

@@ -104,6 +104,9 @@ func (h *Handler) authorizeAndServe(c *call, route route) (err error) {
 		}
 		c.ctx, c.repo = admission.WithRepository(c.ctx, string(name)), c.Repositories.Open(name)
 		c.recordAccess(name)
+		if route.method == http.MethodPost || route.method == http.MethodPatch {
+			c.ctx, c.request.Body = c.repo.Log.WatchBody(c.ctx, c.request.Body)
+		}
 	}
 	if c.query, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {
 		return newBadRequest("invalid query: %w", err)

@@ -25,9 +25,11 @@ func (h *Handler) serveUpload(response http.ResponseWriter, request Request, oid
 	if err := h.checkSize(request.ContentLength); err != nil {
 		return err
 	}
+	ctx, body := request.Repository.Log.WatchBody(request.Context(), request.Body)
+	request.Request = request.WithContext(ctx)
 	spool := pack.NewRequestSpool(request.Context(), h.options.SpoolDirectory)
 	defer spool.Close()
-	if err := h.copyVerified(spool, request.Body, oid); err != nil {
+	if err := h.copyVerified(spool, body, oid); err != nil {
 		return err
 	}
 	storeObject := func() error { return h.addObject(request, oid, spool.NewReader()) }
@@ -74,6 +76,9 @@ func (h *Handler) addObject(request Request, oid string, content *io.SectionRead
 	state, err := syncState(request, OperationUpload)
 	if err != nil {
 		return err
+	}
+	if state.DeletedSlot > request.Repository.Log.GetMaxObservedSlot(request.Context()) {
+		return httperror.Errorf(http.StatusConflict, "repository was deleted or renamed during the request")
 	}
 	for observedSlot := state.Slot; ; {
 		if stored, exists := state.LargeObjects.Get(oid); exists { // The store may have lost or damaged its copy.
