@@ -6,6 +6,8 @@
   slowed all of them.
 - **Fix:** One call per instance and ref builds at a time. A batch halves after a lost race and doubles after a won one, and a retry starts
   from the state that showed the loss.
+- **Wrong guess:** That this was enough: 240 of 300 calls were answered, since each small batch won only one race in several. The winner
+  now continues with the remaining requests at once, while the committer is still reading the new tip.
 - **Test:** `TestBatchesShrinkUntilTheyFitBetweenPushes`.
 - **Still open:** One request is one atomic push, so it starves while every interval between other pushes is shorter than its own attempt:
   `TestRequestThatIsSlowerThanEveryIntervalBetweenPushesIsMerged` is expected to fail. Making pushes wait needs a lease, which the design

@@ -36,16 +36,31 @@ func (c *queuedCall) mergePending(ctx context.Context) error {
 }
 
 func (c *queuedCall) finishBatch(ctx context.Context, requests []*repostate.MergeRequest, outcomes []repostate.MergeOutcome) error {
-	if !c.isAlone {
+	c.history.addOutcomes(outcomes)
+	c.queue.deleteRequests(ctx, append(requests, c.mergeBacklog(ctx)...)...)
+	if c.history.isDecided(c.own.ID) {
+		return nil
+	}
+	return c.target.syncState(ctx)
+}
+
+// mergeBacklog follows a reduced batch with larger ones, until one fails, and returns the requests that they decide.
+// The pushes that made the batch shrink have just lost, and need more round trips to try again than this call.
+func (c *queuedCall) mergeBacklog(ctx context.Context) (decided []*repostate.MergeRequest) {
+	for !c.isAlone && c.builder.sourceLimit < MaxSourceCount && c.target.setState(ctx, c.target.state) == nil {
 		c.builder.recordWin()
+		requests, sourceCount, err := c.selectRequests(ctx)
+		if err != nil || len(requests) == 0 || sourceCount > c.builder.sourceLimit {
+			break
+		}
+		outcomes, err := c.target.commitRequests(ctx, requests)
+		if err != nil { // The calls of those requests continue.
+			break
+		}
+		c.history.addOutcomes(outcomes)
+		decided = append(decided, requests[:len(outcomes)]...)
 	}
-	c.queue.deleteRequests(ctx, requests...)
-	index := slices.Index(requests, c.own)
-	if index < 0 {
-		return c.target.syncState(ctx)
-	}
-	c.history.outcomes[c.own.ID] = outcomes[index]
-	return nil
+	return decided
 }
 
 // tryRestoreSources reports whether it has copied the sources from their forks again. No ref protects those from a pruning.
@@ -75,7 +90,9 @@ func (c *queuedCall) recordFailure(err error) {
 
 // selectRequests returns the oldest pending requests that fit one batch, which need not include the call's own.
 func (c *queuedCall) selectRequests(ctx context.Context) (requests []*repostate.MergeRequest, sourceCount int, err error) {
-	requests = []*repostate.MergeRequest{c.own}
+	if !c.history.isDecided(c.own.ID) {
+		requests = append(requests, c.own)
+	}
 	for _, other := range c.others {
 		isPending, err := c.history.isPending(ctx, other.MergeRequestHeader)
 		if err != nil {

@@ -57,9 +57,7 @@ func (h *refHistory) addRecord(ctx context.Context, record *repostate.Record) er
 			continue
 		}
 		if merges := decision.Operation.Merges; merges != nil {
-			for _, outcome := range merges.Outcomes {
-				h.outcomes[outcome.RequestID] = outcome
-			}
+			h.addOutcomes(merges.Outcomes)
 		}
 		isFastForward, err := h.isFastForward(ctx, push.Updates[index])
 		if err != nil {
@@ -70,6 +68,12 @@ func (h *refHistory) addRecord(ctx context.Context, record *repostate.Record) er
 		}
 	}
 	return nil
+}
+
+func (h *refHistory) addOutcomes(outcomes []repostate.MergeOutcome) {
+	for _, outcome := range outcomes {
+		h.outcomes[outcome.RequestID] = outcome
+	}
 }
 
 func (h *refHistory) isFastForward(ctx context.Context, update repostate.RefUpdate) (bool, error) {

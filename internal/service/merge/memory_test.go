@@ -29,6 +29,7 @@ func TestPrefetchWalksTheHistoryOnceForAllSources(t *testing.T) {
 	measurePrefetch := func(sources []object.ID) int64 {
 		return odbtest.MeasureAllocation(func() { merge.PrefetchSources(t.Context(), comparison.objects(), tipID, sources) })
 	}
+	measurePrefetch(sources) // It fills the caches.
 	assert.Less(t, measurePrefetch(sources), 10*measurePrefetch(sources[:1]))
 }
 

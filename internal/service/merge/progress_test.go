@@ -151,6 +151,8 @@ func TestRequestThatIsSlowerThanEveryIntervalBetweenPushesIsMerged(t *testing.T)
 	const sourceCount = 100
 	var violation error
 	runBesideCommitter(t, sourceCount, func(ctx context.Context, instance *maintenancetest.Instance) {
+		ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
+		defer cancel()
 		violation = mergeBranches(ctx, instance, sourceCount, sourceCount)
 	})
 	knownbug.ExpectFailure(t, violation, "context deadline exceeded")
