@@ -101,6 +101,9 @@ func (m *model) observeNewObject(key string, data []byte) {
 		slot, _ := keys.ParseSlotKey(key)
 		m.observeSlot(m.logs[name], slot, data)
 	}
+	if _, isPack := keys.ParsePackKey(key); isPack && len(data) == 0 {
+		return // An upload marker. It holds no object, so a state that relied on it would fail the other checks.
+	}
 	if strings.HasSuffix(key, ".pack") {
 		content, err := m.objects.parsePack(data, objectSet{})
 		if m.packs[key] = content; err != nil {
