@@ -11,8 +11,8 @@ import (
 type CopyHints struct {
 	// MayLackFingerprint means that an accepted copy may have moved no ref, or have had another old value.
 	MayLackFingerprint bool
-	// LacksNewValue, if not nil, reports whether state lacks an object that every accepted copy adds.
-	LacksNewValue func(ctx context.Context, state *repostate.State) (bool, error)
+	// LacksSharedObject, if not nil, reports whether state lacks an object that every accepted copy adds.
+	LacksSharedObject func(ctx context.Context, state *repostate.State) (bool, error)
 }
 
 // findDisplacedCopy returns the slot of an accepted copy of operation that state has forgotten, or 0. For a
@@ -44,11 +44,11 @@ func (o *Observation) findDisplacedCopy(ctx context.Context, state *repostate.St
 
 // limitHorizon returns the last slot up to horizon in which a copy may have added its objects.
 func (h CopyHints) limitHorizon(ctx context.Context, state *repostate.State, horizon uint64) (uint64, error) {
-	if h.LacksNewValue == nil || horizon <= state.ValidationFloor {
+	if h.LacksSharedObject == nil || horizon <= state.ValidationFloor {
 		return horizon, nil
 	}
-	lacksNewValue, err := h.LacksNewValue(ctx, state)
-	if lacksNewValue { // Whatever drops objects raises the validation floor.
+	lacksSharedObject, err := h.LacksSharedObject(ctx, state)
+	if lacksSharedObject { // Whatever drops objects raises the validation floor.
 		horizon = state.ValidationFloor
 	}
 	return horizon, err

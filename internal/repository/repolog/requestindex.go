@@ -16,6 +16,9 @@ import (
 // maxSearchedAge is the age of the slot at which a search ends. The margin covers the clock skew between two writers.
 const maxSearchedAge = RequestLifetime + time.Minute
 
+// maxSearchBatchSize keeps the concurrent reads of a search at about half of S3's rate for one prefix.
+const maxSearchBatchSize = 192
+
 // requestIndex caches the IDs of the accepted requests in the slots of the last maxSearchedAge, at 8 bytes each.
 // It lacks the slots that a checkpoint has skipped, until a search reads them.
 type requestIndex struct {
@@ -98,7 +101,7 @@ func (x *requestIndex) scanEntries(id repostate.RequestID, lastSlot uint64, cuto
 
 // findAcceptedSlot is scanEntries, but reads the slots that the index lacks.
 func (x *requestIndex) findAcceptedSlot(ctx context.Context, id repostate.RequestID, lastSlot uint64, cutoff time.Time) (uint64, error) {
-	for batchSize := uint64(1); ; batchSize = min(4*batchSize, maxConcurrentReads) {
+	for batchSize := uint64(1); ; batchSize = min(4*batchSize, maxSearchBatchSize) {
 		acceptedSlot, missingSlot := x.scanEntries(id, lastSlot, cutoff)
 		if missingSlot == 0 {
 			return acceptedSlot, nil

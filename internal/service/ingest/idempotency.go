@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -14,7 +14,7 @@ import (
 type CopyKind uint8
 
 const (
-	// SameOldValues suits a request that builds its own commit.
+	// SameOldValues suits a request that builds its own commit. The blobs of its pack are equal too.
 	SameOldValues CopyKind = iota
 	// SameUpdates suits a request that states its old and new values.
 	SameUpdates
@@ -22,20 +22,36 @@ const (
 	SameNames
 )
 
-func newCopyHints(repo *repository.Repository, request Request) repolog.CopyHints {
-	index := slices.IndexFunc(request.Updates, func(update repostate.RefUpdate) bool { return update.Old != update.New })
-	hints := repolog.CopyHints{MayLackFingerprint: index < 0 || request.CopyKind == SameNames}
-	if index >= 0 && request.CopyKind == SameUpdates && !request.Updates[index].New.IsZero() {
-		newID := request.Updates[index].New
-		hints.LacksNewValue = func(ctx context.Context, state *repostate.State) (bool, error) {
-			if state.Format != request.Format {
-				return true, nil
-			}
-			infos, err := repo.OpenObjects(state).Lookup(ctx, []object.ID{newID})
-			return err == nil && infos[0].IsAbsent(), err
+// maxSharedBlobCount bounds the lookups that show that a request is new.
+const maxSharedBlobCount = 16
+
+func (t *transaction) newCopyHints() repolog.CopyHints {
+	movesRef := slices.ContainsFunc(t.request.Updates, func(update repostate.RefUpdate) bool { return update.Old != update.New })
+	return repolog.CopyHints{MayLackFingerprint: !movesRef || t.request.CopyKind == SameNames, LacksSharedObject: t.lacksSharedObject}
+}
+
+func (t *transaction) lacksSharedObject(ctx context.Context, state *repostate.State) (bool, error) {
+	if state.Format != t.request.Format {
+		return true, nil
+	}
+	infos, err := t.repo.OpenObjects(state).Lookup(ctx, t.listSharedObjects())
+	return err == nil && slices.ContainsFunc(infos, odb.Info.IsAbsent), err
+}
+
+// listSharedObjects returns some objects that the repository has after it has accepted any copy of the request.
+func (t *transaction) listSharedObjects() (ids []object.ID) {
+	if t.request.CopyKind == SameUpdates {
+		if index := slices.IndexFunc(t.request.Updates, func(update repostate.RefUpdate) bool { return !update.New.IsZero() }); index >= 0 {
+			return []object.ID{t.request.Updates[index].New}
+		}
+		return nil
+	}
+	for _, entry := range t.received.getEntries() {
+		if entry.Type == object.TypeBlob && len(ids) < maxSharedBlobCount {
+			ids = append(ids, entry.ID)
 		}
 	}
-	return hints
+	return ids
 }
 
 // refusePush returns the result of an earlier copy, or else makes rejection that of every later one.

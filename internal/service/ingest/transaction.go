@@ -49,23 +49,20 @@ func (s *Service) newTransaction(ctx context.Context, repo *repository.Repositor
 	if request.ConfirmAccess == nil {
 		request.ConfirmAccess = func() error { return nil }
 	}
-	return &transaction{
+	t := &transaction{
 		options: &s.options, repo: repo, request: request,
 		observation: startObservation(ctx, repo, request),
 		basis:       startValidationBasis(ctx, repo, request),
 	}
+	t.observation.CopyHints = t.newCopyHints()
+	return t
 }
 
-func startObservation(ctx context.Context, repo *repository.Repository, request Request) (observation *repolog.Observation) {
+func startObservation(ctx context.Context, repo *repository.Repository, request Request) *repolog.Observation {
 	if request.ObservedSlot != 0 {
-		observation = repo.Log.NewObservation(request.ObservedSlot)
-	} else {
-		observation = repo.Log.StartObservation(ctx)
+		return repo.Log.NewObservation(request.ObservedSlot)
 	}
-	if request.RequestID != 0 || request.MayBeResent {
-		observation.CopyHints = newCopyHints(repo, request)
-	}
-	return observation
+	return repo.Log.StartObservation(ctx)
 }
 
 // run leaves nothing in the bucket if it stops before Submit. After that the

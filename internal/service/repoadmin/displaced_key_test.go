@@ -1,21 +1,25 @@
 package repoadmin_test
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/commitbuilder"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
@@ -57,6 +61,7 @@ func listDisplacements() map[string][]request {
 	advance, reuseName := newPushRequest("main", firstCommit, secondCommit), newPushRequest("main", noCommit, firstCommit)
 	return map[string][]request{
 		"push, rolled back":         {update, newBusyBranchRequest("main", displacingCount, secondCommit, firstCommit)},
+		"commit, rolled back":       {newBuiltCommitRequest("key", firstCommit), restoreFirstValueOfMain, newBusyBranchRequest("main", displacingCount, firstCommit, firstCommit)},
 		"push, overwritten":         {update, newBusyBranchRequest("main", displacingCount, secondCommit, secondCommit)},
 		"push, name reused":         {update, newDeleteRequest(sourceName), reuseName, busyBranch},
 		"push, repository deleted":  {update, busyBranch, newDeleteRequest(sourceName)},
@@ -145,5 +150,29 @@ func TestKeyedPushOfANewCommitSearchesNoSlot(t *testing.T) {
 			return send(ctx)
 		})
 		sendRequests(t, startInstance(t, checkedStore), newKeyedPushRequest("key", "main", firstCommit, secondCommit))
+		sendRequests(t, startInstance(t, checkedStore), newBuiltCommitRequest("second key", secondCommit))
 	})
+}
+
+// newBuiltCommitRequest commits a file to main as the API does: each copy has the same blob and another commit.
+func newBuiltCommitRequest(key string, parent maintenancetest.Commit) request {
+	var copyCount atomic.Int64
+	return func(ctx context.Context, i instance) error {
+		repo := i.Open(sourceName)
+		signature := object.Signature{Name: "author", Email: "author@example.com", Time: time.Unix(copyCount.Add(1), 0)}
+		built, err := commitbuilder.Build(ctx, repo.OpenObjects(i.Sync(sourceName)), commitbuilder.Request{
+			Parents: []object.ID{parent.ID}, Author: signature, Committer: signature, Message: "message",
+			Changes: []commitbuilder.Change{{Path: []string{"added"}, Content: []byte(key)}},
+		})
+		var encodedPack bytes.Buffer
+		if err == nil {
+			err = built.WritePack(ctx, &encodedPack)
+		}
+		if err != nil {
+			return err
+		}
+		update := repostate.RefUpdate{Name: "refs/heads/main", Old: parent.ID, New: built.ID}
+		result, err := i.Node.Ingester.Push(ctx, repo, ingest.Request{RequestID: repostate.NewRequestID(actor, key), Updates: []repostate.RefUpdate{update}, Pack: &encodedPack})
+		return cmp.Or(err, repoadmin.CheckVerdict(sourceName, result.Verdict))
+	}
 }
