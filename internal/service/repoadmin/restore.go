@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
@@ -40,12 +41,9 @@ func (s *Service) commitRestoration(ctx context.Context, actor string, name repo
 	if err != nil {
 		return nil, err
 	}
-	// The pin's ID counts the accepted operations up to and including the deletion.
-	deleted, err := loadStateAtSequence(ctx, repo, pin.Slot, pin.ID-1)
-	past := deleted
-	if err == nil && slot != 0 {
-		past, err = repo.Log.LoadStateAt(ctx, slot)
-	}
+	var memory admission.Reservation
+	defer memory.Release()
+	deleted, past, err := loadRestoredStates(ctx, repo, pin, slot, &memory)
 	if err != nil {
 		return nil, err
 	}
