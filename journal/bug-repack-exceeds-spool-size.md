@@ -3,8 +3,8 @@
 - **Found by** the operator tester (a model).
 - **Symptom.** With `--spool-size 16MiB`, 100 pushes of 600 KB made a repack hold 124 MiB of temporary files.
 - **Cause.** Merges were limited only by their object count. `Reserve` reduced their request to a tenant's share, and the lease ended before the output was uploaded.
-- **Fix.** The planners also limit a group to half of that share, and the output keeps its lease until it is closed. A clone pack above the share is not written.
-- **Test.** `TestPlannedMergesFitTheSpool`, `TestOutputIsChargedToTheSpoolUntilItIsClosed`, `TestPackLargerThanTheSpoolIsNotWritten`.
-- **Still open.** A pruning, and the repack of one larger pack, cannot be split, and still run beyond the limit (`TestIndivisibleJobStaysWithinTheSpool`).
-  Refusing them would keep unreachable objects past their retention period. The fix is to stream the output to the store.
+- **Fix.** The planners also limit a group, and each pack of a pruning, to half of that share, and the output keeps its lease until it is closed. A clone pack above the share is not written.
+- **Test.** `TestPlannedMergesFitTheSpool`, `TestPruningWritesPacksThatFitTheSpool`, `TestOutputIsChargedToTheSpoolUntilItIsClosed`, `TestPackLargerThanTheSpoolIsNotWritten`.
+- **Still open.** The repack of one larger pack, which only `packlog repo import` stores, cannot be split, and still runs beyond the limit (`TestIndivisibleJobStaysWithinTheSpool`).
+  Refusing it would fail every collection of that repository. The fix is to stream the output to the store.
 - **Cost.** With the default of 16 GiB, instances leave a repository above 5.25 GiB in several packs, and write no clone pack above 10.5 GiB.

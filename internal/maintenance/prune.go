@@ -138,16 +138,20 @@ func (c *collection) executePrune(ctx context.Context, state *repostate.State, p
 	return err
 }
 
-// stageKeptObjects commits packs of keptIDs until the rest fit one pack within the memory limit, and returns those.
+// stageKeptObjects commits packs of keptIDs until the rest fit one pack, and returns those.
 // Each is a Condemn without inputs, which adds copies of live objects. A later plan does not copy them again.
 func (c *collection) stageKeptObjects(ctx context.Context, state *repostate.State, keptIDs []object.ID) ([]object.ID, error) {
-	for batchSize := max(c.getMaxObjectCount(), 1); len(keptIDs) > batchSize; keptIDs = keptIDs[batchSize:] {
+	for {
+		batchSize, err := c.chooseBatchSize(ctx, state, keptIDs)
+		if err != nil || batchSize == len(keptIDs) {
+			return keptIDs, err
+		}
 		c.reportProgress("copying %d of %d remaining objects to keep", batchSize, len(keptIDs))
 		if _, err := c.submitObjects(ctx, state, keptIDs[:batchSize], repostate.Operation{Condemn: &repostate.Condemn{}}); err != nil {
 			return nil, err
 		}
+		keptIDs = keptIDs[batchSize:]
 	}
-	return keptIDs, nil
 }
 
 // retireCondemnedPacks copies what is still needed out of the condemned packs of

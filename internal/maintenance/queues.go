@@ -112,10 +112,7 @@ func (q *jobQueue) buildPack(ctx context.Context, size jobSize, build func() (*r
 	return build()
 }
 
-// getMaxObjectCount returns the most objects that one job can hold within the memory limit.
-func (m *Maintainer) getMaxObjectCount() int { return m.queues.largeRepacks.maxObjectCount }
-
 // getMaxJobSize returns the largest input of a merge within the memory limit and the spool's size.
 func (m *Maintainer) getMaxJobSize() jobSize {
-	return jobSize{m.getMaxObjectCount(), admission.GetMaxAmount(m.backgroundContext, admission.Disk) / diskSpacePerByte}
+	return jobSize{m.queues.largeRepacks.maxObjectCount, admission.GetMaxAmount(m.backgroundContext, admission.Disk) / diskSpacePerByte}
 }

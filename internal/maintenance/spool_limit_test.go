@@ -54,7 +54,7 @@ func TestOutputIsChargedToTheSpoolUntilItIsClosed(t *testing.T) {
 	assert.Zero(t, disk.GetUsage().RunningCount)
 }
 
-// A pruning rewrites a repository as one pack, and so cannot be split.
+// The repack of one pack, such as that of an import, cannot be split.
 func TestIndivisibleJobStaysWithinTheSpool(t *testing.T) {
 	ctx, _ := admissiontest.NewContext(t, admission.Disk, testSpoolSize)
 	var violation error
