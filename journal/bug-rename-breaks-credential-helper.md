@@ -8,14 +8,12 @@ helper.
 **Cause.** Git adopts a redirect only from its first request, which gets 401. So it sends its POST to the old name, and a push did
 not follow a rename.
 
-**Fix.** The old name decides the push first. If it answers `renamed` and the token covers the new name, the push runs there. It
-does so only if the instance knew of the rename within 5 s of the push's arrival, so a paused push does not renew its
-preconditions. For fetches, see [protocol v0](bug-rename-during-v0-fetch.md).
+**Fix.** The old name decides the push first. If it was already redirected at the first head that the push observed, and the token
+covers the new name, the push runs there. For fetches, see [protocol v0](bug-rename-during-v0-fetch.md).
 
-**Test.** `TestOldURLWorksWithACredentialHelper`.
+**Test.** `TestOldURLWorksWithACredentialHelper` and `TestPushFollowsARenameThatPrecedesIt`.
 
 **What failed.** Syncing before every push would cost each one a round trip. Skipping the old name would hide the verdict of an
-earlier copy with the same idempotency key.
+earlier copy with the same idempotency key. The first version [lost a rollback](bug-stalled-push-follows-later-rename.md).
 
-**Cost.** Such a push is indexed twice. A push of 1 MiB or more waits for a recent state before it is indexed, at most one round
-trip on a warm instance.
+**Cost.** Such a push is indexed twice.

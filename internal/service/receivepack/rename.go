@@ -3,44 +3,66 @@ package receivepack
 import (
 	"context"
 	"errors"
-	"time"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
-const (
-	// maxRenameDiscoveryDelay is how long after its arrival a push may find a rename and still follow it.
-	// The new name fixes the preconditions again, which a push must not do after a pause.
-	maxRenameDiscoveryDelay = 5 * time.Second
-	// minSlowPackSize is the size from which indexing may take that long, so the state is read first.
-	minSlowPackSize = 1 << 20
-)
-
 // executeFollowingRename executes the push, and executes it on the new name if repo was renamed before it arrived.
 // Git keeps the old URL for its POST if the redirect of the advertisement followed status 401.
 // The old name decides first, because an earlier copy of the request may have been applied there.
 func (s *Service) executeFollowingRename(ctx context.Context, repo *repository.Repository, pusher Pusher, request *request, received *pack.Spool) (repostate.Verdict, error) {
-	arrivedAt := time.Now()
-	wasRenamed := repo.Log.NewCursor().State.Status == repostate.Redirected
-	if !wasRenamed && received.Size() >= minSlowPackSize {
-		state, err := repo.Log.ReadState(ctx, repolog.Recent) // The push itself reports a failure of the store.
-		wasRenamed = err == nil && state.Status == repostate.Redirected && time.Since(arrivedAt) <= maxRenameDiscoveryDelay
+	if pusher.OpenRenameTarget == nil {
+		return s.execute(ctx, repo, pusher, request, received.NewReader())
 	}
+	searchContext, cancelSearch := context.WithCancel(ctx)
+	defer cancelSearch()
+	var search errgroup.Group
+	var successor repository.Successor
+	search.Go(panicguard.Wrap(func() (err error) {
+		successor, err = findSuccessorAtArrival(searchContext, repo)
+		return err
+	}))
 
 	verdict, err := s.execute(ctx, repo, pusher, request, received.NewReader())
 	_, isPackError := errors.AsType[*ingest.PackError](err) // The old name lacks the bases of a thin pack.
-	if !isPackError && verdict.Code != repostate.Renamed || pusher.OpenRenameTarget == nil {
+	if !isPackError && !isRedirectVerdict(verdict, repo.Log.NewCursor().State) {
 		return verdict, err
 	}
-	targetName, isRenamed := repository.GetRenameTarget(repo.CheckExistence(ctx, repo.Log.NewCursor().State))
-	if isRenamed && (wasRenamed || time.Since(arrivedAt) <= maxRenameDiscoveryDelay) {
-		if target := pusher.OpenRenameTarget(targetName); target != nil {
+	searchErr := search.Wait()
+	if successor.Repository != nil {
+		if target := pusher.OpenRenameTarget(successor.Repository.Name); target != nil {
 			return s.execute(ctx, target, pusher, request, received.NewReader())
 		}
+	} else if err == nil && pusher.IdempotencyKey != "" && (searchErr != nil || len(successor.Targets) == 0) {
+		return repostate.Verdict{}, fmt.Errorf("%w: %s, where another copy of the push may be applied", repolog.ErrOutcomeUnknown, verdict.Message)
 	}
 	return verdict, err
+}
+
+// findSuccessorAtArrival returns the new name of repo if the first head that a push observes is already redirected.
+// A push that was submitted before the rename must not follow it: its client may have repeated and undone it since.
+func findSuccessorAtArrival(ctx context.Context, repo *repository.Repository) (repository.Successor, error) {
+	head, err := repo.Log.ReadRecentHead(ctx)
+	state := repo.Log.NewCursor().State
+	if err == nil && state.Slot < head {
+		state, err = repo.Log.ReadState(ctx, repolog.Recent)
+	}
+	if err != nil || state.Status != repostate.Redirected || state.DeletedSlot > head {
+		return repository.Successor{}, err
+	}
+	return repo.FindSuccessor(ctx, state)
+}
+
+// isRedirectVerdict reports whether verdict is the one that the redirect in state gives
+// to every write. A rejection from during the rename differs, and is final for all copies.
+func isRedirectVerdict(verdict repostate.Verdict, state *repostate.State) bool {
+	return state.Status == repostate.Redirected && verdict == state.EvaluateOperation(&repostate.Operation{Configure: &repostate.Configure{}})
 }

@@ -1,0 +1,85 @@
+package receivepack_test
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/pktline"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/service/receivepack"
+)
+
+const oldName, newName reponame.Name = "team/old", "team/new"
+
+var (
+	initialCommit = maintenancetest.NewCommit("initial")
+	pushedCommit  = maintenancetest.NewCommit("pushed", initialCommit)
+)
+
+// pushToOldName moves main from initialCommit to pushedCommit, and returns the response.
+func pushToOldName(t *testing.T, instance *maintenancetest.Instance, idempotencyKey string) string {
+	body := pktline.AppendLine(nil, fmt.Sprintf("%s %s refs/heads/main\x00 report-status side-band-64k", initialCommit.ID, pushedCommit.ID))
+	body = append(append(body, pktline.FlushPacket...), pushedCommit.Pack...)
+	var response strings.Builder
+	pusher := receivepack.Pusher{IdempotencyKey: idempotencyKey, OpenRenameTarget: instance.Open}
+	_ = instance.Node.ReceivePack.ServeStateless(t.Context(), instance.Open(oldName), pusher, bytes.NewReader(body), &response) // The response has the error.
+	return response.String()
+}
+
+func renameOldName(t *testing.T, instance *maintenancetest.Instance) {
+	_, err := instance.Node.Admin.Rename(t.Context(), "admin", oldName, newName)
+	require.NoError(t, err)
+}
+
+// runWithCachedOldName gives test an instance that has cached oldName, and another one.
+func runWithCachedOldName(t *testing.T, test func(t *testing.T, cached, other *maintenancetest.Instance)) {
+	synctest.Test(t, func(t *testing.T) {
+		store := objstore.NewMemory()
+		cached := maintenancetest.StartInstance(t, store)
+		cached.Push(oldName, "main", maintenancetest.Commit{}, initialCommit)
+		time.Sleep(time.Minute)
+		test(t, cached, maintenancetest.StartInstance(t, store))
+	})
+}
+
+// stallPushToOldName runs pushToOldName, and runs interleave while its first write is stalled.
+func stallPushToOldName(t *testing.T, instance *maintenancetest.Instance, idempotencyKey string, interleave func()) string {
+	pause, response := instance.PauseBefore(func(request objstore.Request) bool { return request.Kind == objstore.KindPut }), make(chan string)
+	go func() { response <- pushToOldName(t, instance, idempotencyKey) }()
+	<-pause.Reached
+	interleave()
+	pause.Resume()
+	return <-response
+}
+
+func TestPushFollowsARenameThatPrecedesIt(t *testing.T) {
+	for _, idempotencyKey := range []string{"", "key"} {
+		runWithCachedOldName(t, func(t *testing.T, cached, other *maintenancetest.Instance) {
+			renameOldName(t, other)
+			require.Contains(t, pushToOldName(t, cached, idempotencyKey), "ok refs/heads/main")
+			require.Equal(t, pushedCommit.ID, other.Sync(newName).GetHeadID())
+		})
+	}
+}
+
+func TestStalledPushDoesNotFollowALaterRename(t *testing.T) {
+	for idempotencyKey, expectedText := range map[string]string{"": "ng refs/heads/main", "key": "unknown"} {
+		runWithCachedOldName(t, func(t *testing.T, cached, other *maintenancetest.Instance) {
+			response := stallPushToOldName(t, cached, idempotencyKey, func() {
+				other.Push(oldName, "main", initialCommit, pushedCommit)
+				other.Push(oldName, "main", pushedCommit, initialCommit)
+				renameOldName(t, other)
+			})
+			require.Equal(t, initialCommit.ID, other.Sync(newName).GetHeadID())
+			require.Contains(t, response, expectedText)
+		})
+	}
+}
