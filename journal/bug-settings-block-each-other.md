@@ -10,3 +10,7 @@
 slot.
 
 **Test.** `TestConcurrentChangesOfDifferentSettingsShareSlots`.
+
+**Rejected or wrong.** The writer first used the author's check, which allows the same value twice. It then accepted an abandoned change after its
+repetition, which superseded the client's next change in 2 of 28 chaos runs. Only a live author resolves that case now, so equal concurrent changes
+still take a slot each. `TestWriterResolvesOnlyChangesOfOtherSettings` covers it.

@@ -99,9 +99,21 @@ func (s *State) provesPreconditions(operation *Operation) bool {
 			_, found := slices.BinarySearch(changes.deletedNameHashes, hashRefName(update.Name))
 			return found
 		}
-		if operation.Push != nil && slices.ContainsFunc(operation.Push.Updates, mayBeDeleted) || !operation.CheckRecord(&changes.settings).IsAccepted() {
+		if operation.Push != nil && slices.ContainsFunc(operation.Push.Updates, mayBeDeleted) || !operation.isIndependentOf(&changes.settings) {
 			return false
 		}
 	}
 	return observedSlot >= recent.horizon
+}
+
+// isIndependentOf is stricter than CheckRecord: it also excludes a setting that got the same value. The operation
+// may then be an abandoned one that was repeated, and accepting it would supersede its client's next change.
+func (o *Operation) isIndependentOf(record *Record) bool {
+	own := o.GetConfigure()
+	isRepetition := func(decision Decision) bool {
+		other := decision.Operation.GetConfigure()
+		return other != nil && decision.Verdict.IsAccepted() &&
+			(own.Head != "" && other.Head != "" || intersects(own.Protect, other.Protect) || intersects(own.Unprotect, other.Unprotect))
+	}
+	return o.CheckRecord(record).IsAccepted() && (own == nil || !slices.ContainsFunc(record.Decisions, isRepetition))
 }

@@ -161,7 +161,7 @@ func (s *State) decideProposals(proposals []Proposal, stamp Stamp, resolvesUnver
 		isIncluded[window.ID] = true
 		decision := Decision{ID: window.ID, Expiry: window.Expiry, Operation: proposal.Operation}
 		decision.Verdict = scratch.EvaluateOperation(proposal.Operation)
-		if resolvesUnverified && decision.Verdict.Code == Unverified && s.provesPreconditions(proposal.Operation) && proposal.Operation.CheckRecord(record).IsAccepted() {
+		if resolvesUnverified && decision.Verdict.Code == Unverified && s.provesPreconditions(proposal.Operation) && proposal.Operation.isIndependentOf(record) {
 			decision.Operation = new(*proposal.Operation)
 			decision.Operation.SetObservedSlot(record.Slot)
 			decision.Verdict = scratch.EvaluateOperation(decision.Operation)
