@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -23,6 +24,9 @@ type storedObject struct {
 
 // parseStoredObject returns false for a key that packlog did not write.
 func parseStoredObject(info objstore.ObjectInfo, grace time.Duration, now time.Time) (storedObject, bool) {
+	if info.Size == 0 { // An upload marker.
+		grace = max(grace, repolog.UploadMarkerLifetime)
+	}
 	stored := storedObject{key: info.Key, size: info.Size, isExpired: hasElapsed(grace, info.ModifiedAt, now)}
 	if upload, ok := keys.ParseUploadKey(info.Key); ok {
 		stored.base, stored.isManifest, stored.isUpload = upload.Base, !upload.HasPack, true
