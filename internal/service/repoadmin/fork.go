@@ -2,6 +2,7 @@ package repoadmin
 
 import (
 	"context"
+	"errors"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,9 +28,22 @@ func checkNamesDiffer(source, target reponame.Name) error {
 	return nil
 }
 
+// attributeRejection names the repository that a rejection in err is about. The verdict that the log holds for a copy names none.
+func attributeRejection(source, target reponame.Name, err error) error {
+	switch rejection, found := errors.AsType[*RejectionError](err); {
+	case !found || rejection.Verdict.Code == repostate.Invalid:
+		return err
+	case rejection.Verdict.Code == repostate.AlreadyExists:
+		return CheckVerdict(target, rejection.Verdict)
+	default:
+		return CheckVerdict(source, rejection.Verdict)
+	}
+}
+
 // Fork creates target with the refs of source. It copies no object: target
 // refers to the packs of source, which a pin protects from collection.
-func (s *Service) Fork(ctx context.Context, actor string, source, target reponame.Name) (*Description, error) {
+func (s *Service) Fork(ctx context.Context, actor string, source, target reponame.Name) (_ *Description, err error) {
+	defer func() { err = attributeRejection(source, target, err) }()
 	if err := checkNamesDiffer(source, target); err != nil {
 		return nil, err
 	}

@@ -57,11 +57,17 @@ func (s *Service) Configure(ctx context.Context, actor string, name reponame.Nam
 	if err != nil || configure.Head == "" && len(configure.Protect)+len(configure.Unprotect) == 0 {
 		return s.describeWrite(ctx, actor, name, state, err)
 	}
-	if len(configure.Unprotect) > maxProtectedCount || len(configure.Protect) > 0 && len(state.Protected)+len(configure.Protect) > maxProtectedCount {
-		return nil, newRejection(name, repostate.Invalid, "count of protected patterns exceeds the limit of %d", maxProtectedCount)
+	if max(len(configure.Protect), len(configure.Unprotect)) > maxProtectedCount || countProtectedAfter(state, configure) > max(maxProtectedCount, len(state.Protected)) {
+		return s.describeWrite(ctx, actor, name, nil, newRejection(name, repostate.Invalid, "count of protected patterns exceeds the limit of %d", maxProtectedCount))
 	}
 	state, err = observedRepository{repo, state}.commitOperation(ctx, repostate.Operation{Actor: actor, RequestID: s.requestID, Configure: configure})
 	return s.describeWrite(ctx, actor, name, state, err)
+}
+
+func countProtectedAfter(state *repostate.State, configure *repostate.Configure) int {
+	decision := repostate.Decision{Operation: &repostate.Operation{Configure: configure}}
+	settingsOnly := repostate.State{Metadata: repostate.Metadata{Settings: state.Settings}}
+	return len(settingsOnly.Apply(&repostate.Record{Slot: 1, Decisions: repostate.DecisionList{decision}}).Protected)
 }
 
 // Deletion identifies the deletion of a repository.

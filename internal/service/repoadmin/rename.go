@@ -26,12 +26,12 @@ type rename struct {
 // Rename freezes source, forks it to target, and replaces it with a redirect. The first creation in
 // the target's log after the freeze decides the outcome, so repeating the call resumes an interrupted
 // rename, and concurrent calls cooperate. A failure after the freeze wraps repolog.ErrOutcomeUnknown.
-func (s *Service) Rename(ctx context.Context, actor string, source, target reponame.Name) (*Description, error) {
+func (s *Service) Rename(ctx context.Context, actor string, source, target reponame.Name) (_ *Description, err error) {
+	defer func() { err = attributeRejection(source, target, err) }()
 	if err := checkNamesDiffer(source, target); err != nil {
 		return nil, err
 	}
 	r := &rename{repositoryPair: repositoryPair{actor: actor}, requestID: s.requestID}
-	var err error
 	// In this order, the target's state includes every step that the source's state implies.
 	if r.source, err = s.observeRepository(ctx, source); err != nil {
 		return nil, err
