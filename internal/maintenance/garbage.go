@@ -43,7 +43,7 @@ func (c *collection) listStoredObjects(ctx context.Context) (objects []storedObj
 			}
 			pageStart := len(objects)
 			for _, info := range page.Objects {
-				if stored, ok := parseStoredObject(info, c.policy.Grace, c.readTime()); ok && !slices.Contains(c.obsoleteManifestKeys, info.Key) {
+				if stored, ok := parseStoredObject(info, c.policy, c.readTime()); ok && !slices.Contains(c.obsoleteManifestKeys, info.Key) {
 					objects = append(objects, stored)
 				}
 				if isProtected[info.Key] { // Otherwise they could hide the garbage behind them from every pass.

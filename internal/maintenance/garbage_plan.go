@@ -23,8 +23,9 @@ type storedObject struct {
 }
 
 // parseStoredObject returns false for a key that packlog did not write.
-func parseStoredObject(info objstore.ObjectInfo, grace time.Duration, now time.Time) (storedObject, bool) {
-	if info.Size == 0 { // An upload marker.
+func parseStoredObject(info objstore.ObjectInfo, policy Policy, now time.Time) (storedObject, bool) {
+	grace := policy.Grace
+	if info.Size == 0 && !policy.isPartOfPurge() { // An upload marker, which also defers every pack with a later base.
 		grace = max(grace, repolog.UploadMarkerLifetime)
 	}
 	stored := storedObject{key: info.Key, size: info.Size, isExpired: hasElapsed(grace, info.ModifiedAt, now)}

@@ -43,3 +43,6 @@ func (p Policy) getDeletionRetention() time.Duration { return max(p.Retention, p
 func (p Policy) IsPurge() bool {
 	return p.Exhaustive && p.Grace == 0 && p.Retention == 0 && !p.UsesDefaultGrace && !p.UsesDefaultRetention
 }
+
+// isPartOfPurge is also true of the collection of a purged repository's relative, which keeps its retention.
+func (p Policy) isPartOfPurge() bool { return p.Exhaustive && p.Grace == 0 }

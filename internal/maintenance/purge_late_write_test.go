@@ -64,3 +64,12 @@ func TestPurgeAbortsTheMultipartUploadsOfRelatives(t *testing.T) {
 		assert.Equal(t, map[string]time.Time{unrelatedKey: now}, store.startTimes)
 	})
 }
+
+func TestUploadMarkerDoesNotDeferAPurge(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.putEmptyObject(keys.GetPackKey(project, c.Sync(project).Slot, [32]byte{}))
+		discardTopic(c)
+		assert.Empty(t, c.purge(project))
+		assert.Empty(t, c.listPacksWithSecret())
+	})
+}

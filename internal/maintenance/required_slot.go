@@ -45,10 +45,10 @@ func (c *collection) advanceToRequiredSlots(ctx context.Context, objects []store
 	for index, stored := range objects {
 		isReachable := getRequiredSlot(stored, c.getState()) <= firstSlot+maxPurgeAdvancedSlotCount
 		for ; c.getState().Slot < getRequiredSlot(stored, c.getState()); fenceCount++ {
-			if !isReachable && c.isPartOfPurge() {
+			if !isReachable && c.policy.isPartOfPurge() {
 				return fmt.Errorf("key %s is more than %d slots ahead of the log, which does not use it; delete it, and run the purge again", stored.key, maxPurgeAdvancedSlotCount)
 			}
-			if !isReachable || fenceCount >= maxAdvancedSlotCount && !c.isPartOfPurge() {
+			if !isReachable || fenceCount >= maxAdvancedSlotCount && !c.policy.isPartOfPurge() {
 				objects[index].isExpired = false
 				break
 			}
@@ -59,6 +59,3 @@ func (c *collection) advanceToRequiredSlots(ctx context.Context, objects []store
 	}
 	return nil
 }
-
-// isPartOfPurge is also true of the collection of a purged repository's relative, which keeps its retention.
-func (c *collection) isPartOfPurge() bool { return c.policy.Exhaustive && c.policy.Grace == 0 }

@@ -2,15 +2,13 @@ package repoadmin
 
 import (
 	"context"
-	"strings"
 	"time"
 
+	"github.com/veltrane/packlog/internal/git/refname"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
-
-const branchPrefix = "refs/heads/"
 
 // statusUnreadable describes a name whose log is damaged or has a newer format. Its other fields are zero.
 const statusUnreadable = "unreadable"
@@ -69,7 +67,7 @@ func describeResult(name reponame.Name, state *repostate.State, err error) (*Des
 	description := &Description{
 		Name:          name,
 		Status:        state.Status.String(),
-		DefaultBranch: strings.TrimPrefix(state.Head, branchPrefix),
+		DefaultBranch: refname.ShortenBranch(state.Head),
 		ObjectFormat:  state.Format.String(),
 		ProtectedRefs: append([]string{}, state.Protected...),
 		RefCount:      state.Refs.Len(),

@@ -53,17 +53,6 @@ func CheckVerdict(name reponame.Name, verdict repostate.Verdict) error {
 	return &RejectionError{Repository: name, Verdict: verdict}
 }
 
-// CheckExisting returns a *RejectionError with the code NotFound or Renamed unless state holds a repository.
-func CheckExisting(name reponame.Name, state *repostate.State) error {
-	switch {
-	case state.Status == repostate.Redirected:
-		return newRejection(name, repostate.Renamed, "repository was renamed to %s", state.RenameTarget)
-	case !state.Exists():
-		return newRejection(name, repostate.NotFound, "repository does not exist")
-	}
-	return nil
-}
-
 // CheckExistence is Repository.CheckExistence, with a *RejectionError of the code NotFound or Renamed.
 func CheckExistence(ctx context.Context, repo *repository.Repository, state *repostate.State) error {
 	err := repo.CheckExistence(ctx, state)
