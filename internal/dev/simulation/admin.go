@@ -118,7 +118,10 @@ func (c *client) restoreRef(ctx context.Context) {
 	case request.err == nil && restoration.New != expected.refs[name].String():
 		c.recorder.reportViolation(checkLifecycle, "%s restored %s, expected %s", request.description, restoration.New, expected.refs[name])
 	case request.err == nil && restoration.New == restoration.Old:
-	case request.err != nil && rejection.IsAccepted() && request.lacksObjects(c.objects.getClosure(expected.refs[name])):
+		if !slices.ContainsFunc(request.versions, func(v *version) bool { return v.exists() && v.refs[name] == expected.refs[name] }) {
+			c.recorder.reportViolation(checkFreshRead, "%s changed nothing, but the ref never had the value %s", request.description, restoration.New)
+		}
+	case rejection.IsAccepted() && request.failedOnAbsentObject(c.objects.getClosure(expected.refs[name])):
 	default:
 		c.checkWrite(request, "push", rejection)
 	}

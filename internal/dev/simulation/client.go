@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -144,7 +147,7 @@ func (c *client) checkWrite(request exchange, kind string, rejection repostate.V
 	key := operationKey{c.actor, kind}
 	switch {
 	case request.isLost:
-	case errors.Is(request.err, repolog.ErrOutcomeUnknown), c.isAboutOneCopy(request, rejection):
+	case errors.Is(request.err, repolog.ErrOutcomeUnknown), c.isAboutOneCopy(request, kind, rejection):
 		c.recorder.incrementCount("reply: outcome unknown")
 	case request.err == nil && rejection.IsAccepted():
 		if c.recorder.incrementCount("reply: ok"); !c.model.isAccepted(key) {
@@ -165,6 +168,12 @@ func (c *client) checkWrite(request exchange, kind string, rejection repostate.V
 // lacksObjects reports whether the repository lacked one of required at some instant of the request.
 func (e exchange) lacksObjects(required objectSet) bool {
 	return slices.ContainsFunc(e.versions, func(v *version) bool { return !v.live.containsAll(required) })
+}
+
+// failedOnAbsentObject reports whether the error states that an object or its repository is absent, and one of required was.
+func (e exchange) failedOnAbsentObject(required objectSet) bool {
+	statesAbsence := errors.Is(e.err, odb.ErrNotFound) || errors.Is(e.err, repository.ErrNotFound) || e.err != nil && strings.Contains(e.err.Error(), "not our ref")
+	return statesAbsence && e.lacksObjects(required)
 }
 
 // hasDeletion reports whether the name's repository or redirect was removed during the request.

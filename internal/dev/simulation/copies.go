@@ -36,17 +36,26 @@ func (c *client) sendCopiesAndUndo(ctx context.Context, send, undo func(*client,
 }
 
 // isAboutOneCopy reports whether a failure says nothing of the other copies of the request.
-func (c *client) isAboutOneCopy(request exchange, rejection repostate.Verdict) bool {
+// A rejection that the log does not record may precede the acceptance of another copy, but not follow it.
+func (c *client) isAboutOneCopy(request exchange, kind string, rejection repostate.Verdict) bool {
 	isError := request.err != nil && rejection.IsAccepted()
 	isUnrecorded := rejection.Code == repostate.Invalid || !rejection.IsAccepted() && request.versions[0].status == repostate.Absent
-	return c.requestID != 0 && (isError || isUnrecorded)
+	if c.requestID == 0 {
+		return false
+	}
+	index := c.findAcceptedOperation(kind)
+	return isError || isUnrecorded && (index < 0 || uint64(index) >= request.versions[0].sequence)
+}
+
+// findAcceptedOperation returns the index in the log of the client's operation of kind, or -1.
+func (c *client) findAcceptedOperation(kind string) int {
+	return slices.IndexFunc(c.getLog().operations, func(accepted acceptedOperation) bool { return accepted.Actor == c.actor && accepted.GetKind() == kind })
 }
 
 // checkCopyLocked requires that a copy succeeds only if the effect of the request held when it was sent,
 // and that a push has an unknown outcome without a fault only if its effect has ended.
 func (c *client) checkCopyLocked(request exchange, kind string, isSuccess bool) {
-	operations := c.getLog().operations
-	index := slices.IndexFunc(operations, func(accepted acceptedOperation) bool { return accepted.Actor == c.actor && accepted.GetKind() == kind })
+	operations, index := c.getLog().operations, c.findAcceptedOperation(kind)
 	isUndoneAt := func(v *version) bool {
 		return index >= 0 && slices.ContainsFunc(operations[index+1:max(index+1, int(v.sequence))], func(later acceptedOperation) bool {
 			return later.invalidates(operations[index].Operation)

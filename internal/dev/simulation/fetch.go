@@ -112,7 +112,7 @@ func (c *client) fetchInto(ctx context.Context, localRefs refMap) {
 	arguments := slices.Concat([]string{"thin-pack", "ofs-delta", "no-progress"}, formatIDs("want ", refs), formatIDs("have ", localRefs), []string{"done"})
 	request, packets := c.sendCommand(ctx, "fetch", arguments)
 	if request.isLost || request.err != nil {
-		if !request.lacksObjects(expected) && !c.reportsCreatedTarget(request) {
+		if !request.failedOnAbsentObject(expected) && !c.reportsCreatedTarget(request) {
 			c.checkError(request, checkFetchable)
 		}
 		return

@@ -55,7 +55,7 @@ func (c *client) sendPush(ctx context.Context, plan *pushPlan) {
 		verdict = repostate.Verdict{Code: repostate.Invalid, Message: packErr.Error()}
 	}
 	// Pruning may remove an object that no ref reaches while the push reads it.
-	if request.err != nil && !hasInjectedCause(request.err.Error()) && request.lacksObjects(required) {
+	if request.failedOnAbsentObject(required) && !hasInjectedCause(request.err.Error()) {
 		verdict = repostate.Verdict{Code: repostate.Invalid, Message: request.err.Error()}
 	}
 	c.checkWrite(request, "push", verdict)
