@@ -23,11 +23,12 @@ var chaosEnvironment = []string{"PACKLOG_GRACE=0s", "PACKLOG_SWEEP_INTERVAL=10s"
 
 // Chaos records what clients send and receive under faults, and checks the record against the guarantees.
 type Chaos struct {
-	Duration time.Duration `help:"Length of the traffic." default:"1m" positive:""`
-	Clients  int           `help:"Concurrent clients." default:"96"`
-	Window   time.Duration `help:"Report latencies for each window of this length. The default is a tenth of the duration."`
-	History  string        `help:"Write every operation to this file, as JSON lines, for check-history." type:"path" placeholder:"FILE"`
-	Upgrade  bool          `help:"Some instances run 0.1.0: repeat a request after a server error of those, and abandon none. Each URL must be one instance."`
+	Duration       time.Duration `help:"Length of the traffic." default:"1m" positive:""`
+	Clients        int           `help:"Concurrent clients." default:"96"`
+	Window         time.Duration `help:"Report latencies for each window of this length. The default is a tenth of the duration."`
+	History        string        `help:"Write every operation to this file, as JSON lines, for check-history." type:"path" placeholder:"FILE"`
+	Upgrade        bool          `help:"Some instances run 0.1.0: repeat a request after a server error of those, and abandon none. Each URL must be one instance."`
+	ExpectNoFaults bool          `help:"Nothing injects faults into the running cluster, so any failed request is a violation."`
 }
 
 // Help is the command's detailed help.
@@ -96,15 +97,22 @@ func (c *Chaos) recordTraffic(ctx context.Context, h *Harness, run *report.Run, 
 		func() { traffic.SendTraffic(trafficContext, stop) })
 	<-stop
 	run.Seconds = time.Since(start).Seconds()
-	if cluster := h.cluster.Processes; cluster != nil {
-		// A cache could hide a pack that the bucket has lost.
-		run.AddFailure(cluster.RestartInstances(ctx))
-		run.AddFailure(chaos.VerifyBucket(ctx, cluster, traffic.ListAllRepositories()))
+	progressContext, cancelProgress := context.WithTimeout(ctx, h.options.Timeout)
+	defer cancelProgress()
+	run.AddFailure(traffic.ConfirmProgress(progressContext))
+	if h.cluster.Processes != nil {
+		run.AddFailure(traffic.RestartInstances(ctx))
+		run.AddFailure(traffic.VerifyBucket(ctx))
 		run.AddFailure(traffic.AuditLogs(ctx))
 	}
 	finishContext, cancelFinish := context.WithTimeout(ctx, h.options.Timeout)
 	defer cancelFinish()
 	traffic.Finish(finishContext)
+	if h.cluster.Processes != nil || c.ExpectNoFaults {
+		for _, failure := range traffic.ListUnexplainedFailures() {
+			run.AddFailure(failure)
+		}
+	}
 	return traffic.GetOperations()
 }
 
@@ -149,8 +157,5 @@ func (c *Chaos) summarizeOperations(run *report.Run, operations []*historycheck.
 	}
 	for _, name := range slices.Sorted(maps.Keys(byWindow)) {
 		run.Operations = append(run.Operations, report.Summarize(name, byWindow[name], window))
-	}
-	if len(byOutcome["push ok"]) == 0 {
-		run.AddFailure(errors.New("no push succeeded, so the record proves nothing"))
 	}
 }

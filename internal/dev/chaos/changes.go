@@ -113,13 +113,16 @@ func (c *client) preparePush(model *repositoryModel) change {
 	}
 	name, body := model.name, gitclient.PushRequest{Updates: request.commands, Pack: request.pack.encodePack()}
 	push.send = func(ctx context.Context, url string) error {
-		result := c.git.WithURL(url).SendPush(ctx, name, body)
-		if result.Outcome == gitclient.OutcomeRejected {
-			return errors.Join(errPushRejected, result.Err)
-		}
-		return result.Err
+		return expectAcceptance(c.git.WithURL(url).SendPush(ctx, name, body))
 	}
 	return push
+}
+
+func expectAcceptance(result gitclient.PushResult) error {
+	if result.Outcome == gitclient.OutcomeRejected {
+		return errors.Join(errPushRejected, result.Err)
+	}
+	return result.Err
 }
 
 func (c *client) prepareLFSUpload(model *repositoryModel) change {

@@ -77,7 +77,8 @@ func isRunning(ctx context.Context, stop <-chan struct{}) bool {
 }
 
 func (c *client) sendTraffic(ctx context.Context, stop <-chan struct{}) {
-	defer c.verifyAndDeleteFork(ctx)
+	defer c.keepFinalFork()
+	c.updateOwnBranch(ctx, c.ListActiveRepositories()[0]) // Even a run that is short for its machine has pushes.
 	for isRunning(ctx, stop) {
 		repository := c.ListActiveRepositories()[c.repositoryRank.Uint64()]
 		switch choice := c.random.IntN(100); {
@@ -92,6 +93,18 @@ func (c *client) sendTraffic(ctx context.Context, stop <-chan struct{}) {
 			c.fetchTips(ctx, repository, tips, c.isDrawn(20))
 		}
 	}
+}
+
+// pushUntilAccepted creates a branch, and reports whether that succeeded before ctx ended.
+func (c *client) pushUntilAccepted(ctx context.Context, repository Repository) bool {
+	for attempt := 0; ctx.Err() == nil; attempt++ {
+		var request pushRequest
+		request.addUpdate(newGroup(fmt.Sprint("final-", attempt), 1).refs[0], nil, c.commits.createCommit(&request.pack))
+		if outcome := c.sendPush(ctx, repository, &request); outcome != historycheck.OutcomeUnknown && outcome != historycheck.OutcomeExcused {
+			return outcome == historycheck.OutcomeOK
+		}
+	}
+	return false
 }
 
 // verifyRepository records the final listing and fetches all of it.

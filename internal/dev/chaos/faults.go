@@ -28,7 +28,13 @@ func (w *faultWorker) injectInstanceFault(ctx context.Context, instance *devclus
 	if err := instance.CheckCrash(); err != nil {
 		return err
 	}
-	switch w.faultIndex++; w.faultIndex % 6 {
+	if w.faultIndex++; w.faultIndex%6 == 3 {
+		w.countFault("instance cut off from the store")
+		defer w.Traffic.startFault(faultBlocksStore, instance.URL)()
+		return w.cutOffInstance(ctx, instance.Name)
+	}
+	defer w.Traffic.startFault(faultStopsInstance, instance.URL)()
+	switch w.faultIndex % 6 {
 	case 1:
 		w.countFault("instance killed")
 		instance.Kill()
@@ -38,9 +44,6 @@ func (w *faultWorker) injectInstanceFault(ctx context.Context, instance *devclus
 		w.sleepUpTo(ctx, maxPause)
 		instance.Resume()
 		return nil
-	case 3:
-		w.countFault("instance cut off from the store")
-		return w.cutOffInstance(ctx, instance.Name)
 	case 4:
 		w.countFault("instance killed and wiped")
 		instance.Kill()
@@ -100,6 +103,7 @@ func (w *faultWorker) injectStoreFault(ctx context.Context) error {
 	if w.sleep(ctx, min(30*time.Second, w.Duration/4)); time.Now().After(w.deadline) {
 		return nil
 	}
+	defer w.Traffic.startFault(faultBlocksStore, "")()
 	switch w.faultIndex++; w.faultIndex % 3 {
 	case 1:
 		w.countFault("store killed")
@@ -120,16 +124,16 @@ func (w *faultWorker) injectStoreFault(ctx context.Context) error {
 	}
 }
 
-// startCollector starts packlog gc with zero grace on repository.
-func (w *faultWorker) startCollector(ctx context.Context, repository Repository) (*exec.Cmd, *collectorOutput, error) {
+// startCollector starts packlog gc with zero grace on repository, and kills it at deadline.
+func startCollector(ctx context.Context, cluster *devcluster.Cluster, repository Repository, deadline time.Time) (*exec.Cmd, *collectorOutput, error) {
 	arguments := []string{"gc", repository.Name, "--grace=0s"}
 	if repository.IsPurged {
 		arguments = append(arguments, "--retention=0s")
 	}
 	// On a busy repository a collector can take minutes, which must not prolong the run.
-	running, stop := context.WithDeadline(ctx, w.deadline)
+	running, stop := context.WithDeadline(ctx, deadline)
 	output := &collectorOutput{stopCollector: stop}
-	command, err := w.Cluster.StartCommand(ctx, output, arguments...)
+	command, err := cluster.StartCommand(ctx, output, arguments...)
 	if err == nil {
 		context.AfterFunc(running, func() { _ = command.Process.Kill() })
 	}
@@ -150,7 +154,7 @@ func (o *collectorOutput) Write(data []byte) (int, error) {
 }
 
 func (w *faultWorker) runCollector(ctx context.Context, repository Repository) error {
-	command, output, err := w.startCollector(ctx, repository)
+	command, output, err := startCollector(ctx, w.Cluster, repository, w.deadline)
 	if err != nil {
 		return err
 	}
@@ -170,7 +174,7 @@ func (w *faultWorker) collectLifecycleRepository(ctx context.Context) error {
 // injectCollectorFault pauses or kills a collector that competes with those of runCollector.
 func (w *faultWorker) injectCollectorFault(ctx context.Context) error {
 	repository := w.Traffic.ListActiveRepositories()[w.random.IntN(activeRepositoryCount)]
-	command, output, err := w.startCollector(ctx, repository)
+	command, output, err := startCollector(ctx, w.Cluster, repository, w.deadline)
 	if err != nil {
 		return err
 	}
@@ -187,24 +191,37 @@ func (w *faultWorker) injectCollectorFault(ctx context.Context) error {
 	return w.checkCollectorResult(repository, command.Wait(), output.String())
 }
 
-// checkCollectorResult returns an error unless the collector succeeded, was killed, failed on an injected
-// fault, reported a fork that keeps purged objects, or repeatedly lost against other collectors.
 func (w *faultWorker) checkCollectorResult(repository Repository, err error, output string) error {
+	result, err := classifyCollection(repository, err, output)
+	if err == nil {
+		w.countFault(result)
+	}
+	return err
+}
+
+const (
+	collectionCompleted  = "collection completed"
+	collectionHeldByFork = "purge incomplete because of a fork"
+	collectionSuperseded = "collection superseded"
+)
+
+// classifyCollection returns an error unless the collector succeeded, was killed, failed on an injected
+// fault, reported a fork that keeps purged objects, or repeatedly lost against other collectors.
+func classifyCollection(repository Repository, err error, output string) (result string, _ error) {
 	exit, hasExited := errors.AsType[*exec.ExitError](err)
 	switch {
 	case err == nil, strings.Contains(output, maintenance.CacheWaitMessage):
-		w.countFault("collection completed")
+		return collectionCompleted, nil
 	case hasExited && !exit.Exited():
-		w.countFault("collector killed")
+		return "collector killed", nil
 	case repository.IsPurged && hasExited && exit.ExitCode() == exitcode.Conflict && strings.Contains(output, "other repositories hold its unreachable objects"):
-		w.countFault("purge incomplete because of a fork")
+		return collectionHeldByFork, nil
 	case repository.IsPurged && strings.Contains(output, maintenance.ErrRepositoryChanged.Error()+" after slot 0,"):
-		w.countFault("purge overlapped the first push")
-	case strings.Contains(output, "unavailable"), strings.Contains(output, "superseded by a concurrent operation"),
-		hasExited && exit.ExitCode() == exitcode.NotFound:
-		w.countFault("collection failed cleanly")
-	default:
-		return fmt.Errorf("packlog gc: %w: %s", err, output)
+		return "purge overlapped the first push", nil
+	case strings.Contains(output, "superseded by a concurrent operation"):
+		return collectionSuperseded, nil
+	case strings.Contains(output, "unavailable"), hasExited && exit.ExitCode() == exitcode.NotFound:
+		return "collection failed cleanly", nil
 	}
-	return nil
+	return "", fmt.Errorf("packlog gc: %w: %s", err, output)
 }

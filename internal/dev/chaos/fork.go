@@ -38,7 +38,26 @@ func (c *client) verifyAndDeleteFork(ctx context.Context) {
 	if c.fork == nil {
 		return
 	}
-	c.fetchUntilAnswered(ctx, c.fork.repository, slices.Collect(maps.Values(c.fork.tips)))
+	c.verifyFork(ctx, c.fork)
 	c.recordAPIWrite(ctx, &historycheck.Operation{Kind: historycheck.KindDelete, Repository: c.fork.repository.Name}, http.MethodDelete, "", nil)
 	c.fork = nil
+}
+
+// verifyFork requires the refs that the fork had when it was created, and all that they reach.
+func (c *client) verifyFork(ctx context.Context, created *fork) {
+	expected := make(map[string]string, len(created.tips))
+	for ref, tip := range created.tips {
+		expected[ref] = tip.id.String()
+	}
+	c.verifyRefs(ctx, created.repository, expected)
+	c.fetchUntilAnswered(ctx, created.repository, slices.Collect(maps.Values(created.tips)))
+}
+
+// keepFinalFork leaves the client's fork to be verified after the last collection of its source.
+func (c *client) keepFinalFork() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.fork != nil {
+		c.finalForks = append(c.finalForks, c.fork)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 )
@@ -74,14 +75,24 @@ func (c *client) applyChange(ctx context.Context, model *repositoryModel, next c
 // sendInterrupted stalls the attempt if it can, and otherwise abandons it at a random time.
 func (c *client) sendInterrupted(ctx context.Context, url string, model *repositoryModel, next change) error {
 	if !c.canStall() {
-		ctx, cancel := context.WithTimeout(ctx, time.Duration(c.random.Float64()*float64(c.changeDurations[next.kind])))
-		defer cancel()
-		return next.send(ctx, url)
+		return c.sendAndAbandon(ctx, c.changeDurations[next.kind], func(ctx context.Context) error { return next.send(ctx, url) })
 	}
 	err := c.sendStalled(ctx, url, model, next)
 	if errors.Is(err, errStalled) && next.checkEffect != nil && c.isDrawn(70) && next.checkEffect(ctx, c.options.URLs[c.pickInstance()]) == nil {
 		c.stall.unfinished = &next
 		return nil
+	}
+	return err
+}
+
+// sendAndAbandon cancels send after a random time up to maxDelay, and marks the resulting error with errAbandoned.
+func (c *client) sendAndAbandon(ctx context.Context, maxDelay time.Duration, send func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(time.Duration(c.random.Float64()*float64(maxDelay)), cancel).Stop()
+	err := send(ctx)
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("%w: %w", errAbandoned, err)
 	}
 	return err
 }

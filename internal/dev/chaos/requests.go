@@ -18,6 +18,9 @@ import (
 	"github.com/veltrane/packlog/internal/git/protocol"
 )
 
+// unchangedMessage is in the error of a push that failed before it was submitted.
+const unchangedMessage = "nothing was changed"
+
 var errUnknownCommit = errors.New("the listing has a ref or commit that no client pushed")
 
 // listRefs lists a group, or all refs for the zero group.
@@ -110,7 +113,7 @@ func (c *client) sendPush(ctx context.Context, repository Repository, request *p
 		}
 		lacksPurgedParent := repository.IsPurged && request.hasMerge && strings.Contains(operation.Error, "missing")
 		if operation.Outcome == historycheck.OutcomeRejected && lacksPurgedParent ||
-			operation.Outcome == historycheck.OutcomeUnknown && strings.Contains(operation.Error, "nothing was changed") {
+			operation.Outcome == historycheck.OutcomeUnknown && strings.Contains(operation.Error, unchangedMessage) {
 			operation.Outcome = historycheck.OutcomeExcused
 		}
 	})

@@ -4,6 +4,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -28,7 +29,9 @@ const (
 	zipfExponent = 1.2
 	// One lifecycle client is added to each clientsPerLifecycleClient clients.
 	clientsPerLifecycleClient = 2
-	maxParallelVerifications  = 64
+	// One client that sends merges and idempotency keys is added to each clientsPerKeyedClient clients.
+	clientsPerKeyedClient    = 8
+	maxParallelVerifications = 64
 )
 
 // TrafficOptions configures Traffic.
@@ -62,11 +65,16 @@ type Traffic struct {
 	startedAt time.Time
 	// inFlight counts the requests at each of options.URLs.
 	inFlight []atomic.Int64
+	// lastGeneration is set when SendTraffic returns.
+	lastGeneration int
 
 	mutex      sync.Mutex
 	operations []*historycheck.Operation
 	// finalModels holds the expected state of each repository that a lifecycle client has finished with.
-	finalModels []*repositoryModel
+	finalModels      []*repositoryModel
+	finalKeyedModels []*keyedModel
+	finalForks       []*fork
+	faultPeriods     []*faultPeriod
 	// lifecycleRepository is the name of the repository that a lifecycle client has changed last.
 	lifecycleRepository atomic.Pointer[string]
 }
@@ -91,7 +99,28 @@ func (t *Traffic) SendTraffic(ctx context.Context, stop <-chan struct{}) {
 	for index := range 1 + t.options.ClientCount/clientsPerLifecycleClient {
 		clients.Go(func() { t.newClient(t.options.ClientCount+index).runLifecycles(ctx, stop) })
 	}
+	if !t.options.IsUpgrade { // 0.1.0 has neither merges nor keys.
+		for index := range 1 + t.options.ClientCount/clientsPerKeyedClient {
+			clients.Go(func() { t.newClient(2*t.options.ClientCount+index).runKeyedWrites(ctx, stop) })
+		}
+	}
 	clients.Wait()
+	t.lastGeneration = t.getGeneration()
+}
+
+// ConfirmProgress requires that a push has succeeded, and that every repository accepts another before ctx ends.
+func (t *Traffic) ConfirmProgress(ctx context.Context) error {
+	if !slices.ContainsFunc(t.GetOperations(), func(operation *historycheck.Operation) bool {
+		return operation.Kind == historycheck.KindPush && operation.Outcome == historycheck.OutcomeOK
+	}) {
+		return errors.New("no push succeeded, so the record proves nothing")
+	}
+	return runForEach(t.ListAllRepositories(), func(repository Repository) error {
+		if !t.newClient(0).pushUntilAccepted(ctx, repository) {
+			return fmt.Errorf("%s accepted no push after the faults", repository.Name)
+		}
+		return nil
+	})
 }
 
 // Finish ends the record with a listing and a fetch of every repository, which
@@ -100,24 +129,30 @@ func (t *Traffic) Finish(ctx context.Context) {
 	defer t.git.Close()
 	var clients errgroup.Group
 	clients.SetLimit(maxParallelVerifications)
-	for _, repository := range t.ListAllRepositories() {
+	startClient := func(verify func(*client)) {
 		clients.Go(func() error {
-			t.newClient(0).verifyRepository(ctx, repository)
+			verify(t.newClient(0))
 			return nil
 		})
 	}
+	for _, repository := range t.ListAllRepositories() {
+		startClient(func(c *client) { c.verifyRepository(ctx, repository) })
+	}
 	for _, model := range t.finalModels {
-		clients.Go(func() error {
-			t.newClient(0).verifyModel(ctx, model)
-			return nil
-		})
+		startClient(func(c *client) { c.verifyModel(ctx, model) })
+	}
+	for _, model := range t.finalKeyedModels {
+		startClient(func(c *client) { c.verifyKeyedRefs(ctx, model) })
+	}
+	for _, kept := range t.finalForks {
+		startClient(func(c *client) { c.verifyFork(ctx, kept) })
 	}
 	_ = clients.Wait()
 }
 
-// ListAllRepositories returns every repository that may have had traffic, except forks and those of lifecycle clients.
+// ListAllRepositories returns every repository that may have had traffic, except forks and those of one client. It follows SendTraffic.
 func (t *Traffic) ListAllRepositories() (repositories []Repository) {
-	for generation := range t.getGeneration() + 1 {
+	for generation := range t.lastGeneration + 1 {
 		repositories = append(repositories, t.listRepositories(generation)...)
 	}
 	return repositories

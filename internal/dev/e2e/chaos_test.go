@@ -26,7 +26,7 @@ func runChaos(t *testing.T, workload bench.Chaos, cluster target.ClusterOptions)
 func TestHistoryWithoutFaultsIsValid(t *testing.T) {
 	t.Parallel()
 	cluster := GetSharedCluster(t)
-	runChaos(t, bench.Chaos{Duration: 2 * time.Second, Clients: 12}, target.ClusterOptions{URLs: cluster.InstanceURLs, Token: cluster.Token})
+	runChaos(t, bench.Chaos{Duration: 2 * time.Second, Clients: 12, ExpectNoFaults: true}, target.ClusterOptions{URLs: cluster.InstanceURLs, Token: cluster.Token})
 }
 
 func TestHistoryUnderFaultsIsValid(t *testing.T) {

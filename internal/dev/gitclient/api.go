@@ -39,6 +39,7 @@ func (c *Client) SendHTTP(ctx context.Context, method, path string, header http.
 		return err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.token)
+	maps.Copy(request.Header, c.header)
 	maps.Copy(request.Header, header)
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"strings"
@@ -48,6 +49,8 @@ type Client struct {
 	listings  *listingMemo
 	token     string
 	pickURL   func() string
+	// header is added to every request.
+	header http.Header
 }
 
 // New returns a Client. options.URLs must not be empty.
@@ -78,6 +81,13 @@ func (c *Client) WithURL(baseURL string) *Client {
 func (c *Client) WithToken(token string) *Client {
 	client := *c
 	client.token = token
+	return &client
+}
+
+// WithIdempotencyKey returns a client that shares c's connections and sends key with every request.
+func (c *Client) WithIdempotencyKey(key string) *Client {
+	client := *c
+	client.header = http.Header{"Idempotency-Key": {key}}
 	return &client
 }
 
@@ -148,6 +158,7 @@ func (c *Client) buildRequest(ctx context.Context, request exchange) (*http.Requ
 		return nil, err
 	}
 	header := httpRequest.Header
+	maps.Copy(header, c.header)
 	header.Set("User-Agent", userAgent)
 	header.Set("Accept-Encoding", "deflate, gzip")
 	if request.service == uploadPackService {

@@ -42,11 +42,15 @@ const (
 	KindCreate         Kind = "create"
 	KindConfigure      Kind = "configure"
 	KindCompareState   Kind = "state comparison"
+	KindKeyedWrite     Kind = "keyed write"
+	KindMerge          Kind = "merge"
+	KindCopy           Kind = "copy of a keyed write"
 )
 
 var kinds = []Kind{
 	KindList, KindPush, KindFetch, KindProtect,
 	KindSequentialPush, KindUploadLFS, KindRename, KindDelete, KindRestore, KindRestoreRef, KindCreate, KindConfigure, KindCompareState,
+	KindKeyedWrite, KindMerge, KindCopy,
 }
 
 // Outcome is what the client learned.
