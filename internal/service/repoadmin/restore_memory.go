@@ -14,7 +14,7 @@ const stateLoadMemory = 32 << 20
 // loadRestoredStates returns the state at the deletion of pin, and that after slot, which is
 // the same if slot is 0. It leaves memory with a reservation for an operation with their refs.
 func loadRestoredStates(ctx context.Context, repo *repository.Repository, pin repostate.Pin, slot uint64, memory *admission.Reservation) (deleted, past *repostate.State, err error) {
-	for reservedBytes := int64(stateLoadMemory); ; deleted, past = nil, nil {
+	for reservedBytes := int64(stateLoadMemory); ; {
 		if err := memory.Reserve(admission.Demote(ctx), reservedBytes, admission.None); err != nil {
 			return nil, nil, err
 		}
