@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
