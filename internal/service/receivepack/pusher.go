@@ -27,6 +27,8 @@ type Pusher struct {
 	IdempotencyKey string
 	// MayResend means that the client repeats a request without a response, and does not tell its user.
 	MayResend bool
+	// observedSlot is ingest.Request.ObservedSlot for a push that has followed a rename.
+	observedSlot uint64
 }
 
 func (p Pusher) getRequestID(request *request) repostate.RequestID {

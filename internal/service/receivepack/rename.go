@@ -39,6 +39,7 @@ func (s *Service) executeFollowingRename(ctx context.Context, repo *repository.R
 	searchErr := search.Wait()
 	if successor.Repository != nil {
 		if target := pusher.OpenRenameTarget(successor.Repository.Name); target != nil {
+			pusher.observedSlot = successor.State.Slot
 			return s.execute(ctx, target, pusher, request, received.NewReader())
 		}
 	} else if err == nil && pusher.IdempotencyKey != "" && (searchErr != nil || len(successor.Targets) == 0) {

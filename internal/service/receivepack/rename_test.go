@@ -2,6 +2,7 @@ package receivepack_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -82,4 +83,24 @@ func TestStalledPushDoesNotFollowALaterRename(t *testing.T) {
 			require.Contains(t, response, expectedText)
 		})
 	}
+}
+
+func TestPushThatFollowsARenameKeepsThePreconditionsOfItsArrival(t *testing.T) {
+	runWithCachedOldName(t, func(t *testing.T, cached, other *maintenancetest.Instance) {
+		renameOldName(t, cached)
+		time.Sleep(time.Minute)
+		delayed := maintenancetest.StartInstance(t, objstore.Intercept(other.Recorder, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if request.Kind == objstore.KindPut {
+				time.Sleep(time.Minute)
+			}
+			return send(ctx)
+		}))
+		response := make(chan string)
+		go func() { response <- pushToOldName(t, delayed, "key") }()
+		time.Sleep(10 * time.Second)
+		other.Push(newName, "main", initialCommit, pushedCommit)
+		other.Push(newName, "main", pushedCommit, initialCommit)
+		require.Contains(t, <-response, "ng refs/heads/main")
+		require.Equal(t, initialCommit.ID, other.Sync(newName).GetHeadID())
+	})
 }

@@ -118,7 +118,7 @@ func (s *Service) execute(ctx context.Context, repo *repository.Repository, push
 	if request.hasPack() {
 		push.Pack = input
 	}
-	push.ConfirmAccess = pusher.confirmAccess
+	push.ConfirmAccess, push.ObservedSlot = pusher.confirmAccess, pusher.observedSlot
 	result, err := s.ingester.Push(ctx, repo, push)
 	if _, isPackError := errors.AsType[*ingest.PackError](err); isPackError || err == nil && !result.Verdict.IsAccepted() {
 		err = cmp.Or(pusher.confirmAccess(), err) // A rejection reveals refs, and which objects exist.
