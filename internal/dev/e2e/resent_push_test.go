@@ -114,3 +114,18 @@ func TestPushThatIsResentThroughAKeepAliveProxyAppliesOnce(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation, "main is at "+pushedID)
 }
+
+func TestPushThatLosesToAnotherCommitOrSubjectIsRejected(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	otherToken := cluster.CreateToken(t, "--repository", "*", "--scope", "write", "--subject", "other")
+	for winningRevision, token := range map[string]string{"main~": cluster.Token, "main": otherToken} {
+		name, workspace := pushNewRepository(t, cluster)
+		workspace.CommitFile("file", "first")
+		workspace.CommitFile("file", "second")
+		// The hook runs between the advertisement and the push.
+		workspace.WriteFile("hooks/pre-push", fmt.Sprintf("#!/bin/sh\ngit push --no-verify %s %s:main\n", FormatRemote(cluster.InstanceURLs[0], token, name), winningRevision))
+		workspace.Run("", "sh", "-c", "mkdir -p .git/hooks && cp hooks/pre-push .git/hooks && chmod +x .git/hooks/pre-push")
+		requireFailure(t, workspace.TryGit("push", cluster.GetRemote(name), "main"), "[remote rejected] main -> main (stale info")
+	}
+}

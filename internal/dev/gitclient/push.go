@@ -25,7 +25,7 @@ const (
 	OutcomeOK
 	// OutcomeRejected means that the server reported "ng" for every ref.
 	OutcomeRejected
-	// OutcomePartial means that the server reported "ok" for some refs and "ng" for others.
+	// OutcomePartial means that the server reported "ok" for some refs and "ng" for others, or a resend that cannot have happened.
 	OutcomePartial
 	// OutcomeNotSent means that the advertisement failed or did not match the old values.
 	OutcomeNotSent
@@ -108,20 +108,21 @@ func (c *Client) GetAdvertisedRefs(ctx context.Context, repository string, names
 
 // SendPush sends request without requesting the advertisement first.
 func (c *Client) SendPush(ctx context.Context, repository string, request PushRequest) PushResult {
+	commands := encodeCommands(request.Updates)
+	return sentPushes.trackPush(repository, commands, func() PushResult { return c.postPush(ctx, repository, commands, request) })
+}
+
+func (c *Client) postPush(ctx context.Context, repository string, commands []byte, request PushRequest) PushResult {
 	var result PushResult
 	err := c.sendRequest(ctx, exchange{
 		repository: repository,
 		service:    receivePackService,
-		body:       [][]byte{encodeCommands(request.Updates), request.Pack},
+		body:       [][]byte{commands, request.Pack},
 		parse: func(packets *pktline.Reader) (err error) {
 			result, err = readReport(packets, request.Updates)
 			return err
 		},
 	})
-	// The server sends this in place of the rejection of a stale push. This client has git's headers, but never resends.
-	if remote, found := errors.AsType[*protocol.RemoteError](err); found && strings.Contains(remote.Message, "git may have sent them twice") {
-		return PushResult{Outcome: OutcomeRejected, Err: errors.New("stale info: " + remote.Message)}
-	}
 	if err != nil {
 		return PushResult{Outcome: OutcomeUnknown, Err: err}
 	}
