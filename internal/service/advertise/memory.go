@@ -29,7 +29,7 @@ func (m *responseMemory) reserve(ctx context.Context, byteCount int64) error {
 		m.working.Release()
 		return nil
 	}
-	return m.working.Reserve(ctx, admission.ClampMemory(ctx, byteCount), admission.None)
+	return m.working.Reserve(admission.WithPriority(ctx, admission.High), admission.ClampMemory(ctx, byteCount), admission.None)
 }
 
 func (m *responseMemory) release() {
@@ -38,9 +38,10 @@ func (m *responseMemory) release() {
 }
 
 // BuildResponse loads and encodes the refs of state that plan lists, once there is memory for those that are not cached.
-// The request must hold no other admission.Memory. It holds some until Response.WriteTo returns.
-func (c *Cache) BuildResponse(ctx context.Context, repo *repository.Repository, state *repostate.State, plan func(repostate.RefView) *Listing) (*Response, error) {
-	var memory responseMemory
+// It takes over reservation, which is all of the request's admission.Memory, and holds some until Response.WriteTo returns.
+func (c *Cache) BuildResponse(ctx context.Context, repo *repository.Repository, state *repostate.State, reservation *admission.Reservation, plan func(repostate.RefView) *Listing) (*Response, error) {
+	memory := responseMemory{working: *reservation}
+	*reservation = admission.Reservation{}
 	listing, retainedBytes, err := c.loadListing(ctx, repo, state, plan, &memory)
 	if err != nil {
 		memory.release()

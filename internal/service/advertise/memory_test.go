@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -108,4 +109,22 @@ func TestBurstOfListingsDoesNotAccumulateStates(t *testing.T) {
 			assert.LessOrEqual(t, server.Repositories.GetByteCount(), int64(2*stateCacheSize), name)
 		}
 	})
+}
+
+func TestColdStateIsLoadedOnlyWithMemory(t *testing.T) {
+	writeCapabilities := func(ctx context.Context, server *node.Node, name reponame.Name, client io.Writer) error {
+		return server.UploadPack.Advertise(ctx, server.Repositories.Open(name), uploadpack.Request{Version: protocol.Version2}, client)
+	}
+	for _, writeResponse := range []func(context.Context, *node.Node, reponame.Name, io.Writer) error{writePushAdvertisement, writeFetchAdvertisement, writeCapabilities} {
+		synctest.Test(t, func(t *testing.T) {
+			server := openColdNode(t, "acme/app")
+			ctx, memory := admissiontest.NewBusyContext(t, admission.Memory, time.Second)
+			go func() { assert.NoError(t, writeResponse(ctx, server, "acme/app", io.Discard)) }()
+			time.Sleep(time.Second / 2)
+			assert.Zero(t, server.Repositories.Open("acme/app").Log.NewCursor().State.Slot)
+			time.Sleep(time.Second)
+			assert.Positive(t, server.Repositories.Open("acme/app").Log.NewCursor().State.Slot)
+			assert.Zero(t, memory.GetUsage().RunningCount)
+		})
+	}
 }

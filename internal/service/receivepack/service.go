@@ -37,11 +37,13 @@ func NewService(ingester *ingest.Service, advertisements *advertise.Cache) *Serv
 // Advertise returns the advertisement of fresh state. Git has no push in
 // protocol v2, so a client that asks for it gets v0. Empty writablePatterns stand for every ref.
 func (s *Service) Advertise(ctx context.Context, repo *repository.Repository, client advertise.Client, writablePatterns []string) (*advertise.Response, error) {
-	state, err := repo.SyncForPush(ctx)
+	var memory admission.Reservation
+	defer memory.Release()
+	state, err := repo.SyncWithinBudget(ctx, &memory, repo.SyncForPush)
 	if err != nil {
 		return nil, err
 	}
-	return s.advertisements.BuildResponse(ctx, repo, state, func(refs repostate.RefView) *advertise.Listing {
+	return s.advertisements.BuildResponse(ctx, repo, state, &memory, func(refs repostate.RefView) *advertise.Listing {
 		return advertise.PlanPush(refs, client, serverCapabilities, writablePatterns)
 	})
 }

@@ -39,6 +39,7 @@ func (s *Service) newSession(repo *repository.Repository, request Request, outpu
 }
 
 func (s *session) writeAdvertisement(ctx context.Context) error {
+	defer s.reservation.Release()
 	if s.request.Version == protocol.Version2 {
 		return s.advertiseV2(ctx)
 	}
@@ -105,9 +106,12 @@ func (s *session) endResponse() error {
 	return protocol.FlushOutput(s.output)
 }
 
+func (s *session) syncExisting(ctx context.Context) (*repostate.State, error) {
+	return s.repo.SyncWithinBudget(ctx, &s.reservation, s.repo.SyncExisting)
+}
+
 func (s *session) writeListing(ctx context.Context, state *repostate.State, plan func(repostate.RefView) *advertise.Listing) error {
-	s.reservation.Release()
-	listing, err := s.service.options.Refs.BuildResponse(ctx, s.repo, state, plan)
+	listing, err := s.service.options.Refs.BuildResponse(ctx, s.repo, state, &s.reservation, plan)
 	if err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ var capabilitiesV0 = protocol.Capabilities{
 
 // advertiseV0 writes the ref advertisement of protocols v0 and v1.
 func (s *session) advertiseV0(ctx context.Context) error {
-	state, err := s.repo.SyncExisting(ctx)
+	state, err := s.syncExisting(ctx)
 	if err != nil {
 		return err
 	}

@@ -18,7 +18,7 @@ const maxRefPrefixCount = 65536
 // advertiseV2 writes the capabilities of protocol v2. It needs fresh state,
 // because no later response can correct the object format that they state.
 func (s *session) advertiseV2(ctx context.Context) error {
-	state, err := s.repo.SyncExisting(ctx)
+	state, err := s.syncExisting(ctx)
 	if err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (s *session) listRefs(ctx context.Context, command commandV2) error {
 	}
 	var state *repostate.State
 	err := s.followRenames(func() (err error) {
-		state, err = s.repo.SyncExisting(ctx)
+		state, err = s.syncExisting(ctx)
 		return err
 	})
 	if err != nil {
