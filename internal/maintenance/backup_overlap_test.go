@@ -11,9 +11,11 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
@@ -125,5 +127,89 @@ func TestForkWithoutAPinDoesNotReleaseAnotherPinWithItsID(t *testing.T) {
 		deleteRepository(c, fork)
 		c.RequireCollect(fork, purgePolicy)
 		assert.Len(t, c.Sync(project).Pins, 1)
+	})
+}
+
+func TestRepeatedForkKeepsAPinWithTheIDOfALostOne(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		addLargeObject(c, project)
+		c.forkRepository(project, fork)
+		c.truncateLogs(map[reponame.Name]uint64{project: 2})
+		deleteRepository(c, fork)
+		c.forkRepository(project, fork)
+		require.Equal(t, c.Sync(fork).Sources[0].PinID, c.Sync(fork).Sources[1].PinID)
+		deleteRepository(c, project)
+		c.runSweeps(maintenance.DefaultRetention + 24*time.Hour)
+		assert.Equal(t, 1, maintenancetest.RequireIntact(t, c.store, fork).LargeObjectCount)
+	})
+}
+
+func TestPurgeFindsAForkWhosePinWasLost(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.Push(project, "topic", noCommit, topicCommit)
+		c.forkRepository(project, fork)
+		c.truncateLogs(map[reponame.Name]uint64{project: 2})
+		require.Empty(t, c.collectActive())
+		c.runSweeps(6 * time.Hour)
+		c.Push(project, "topic", topicCommit, noCommit)
+		assert.Equal(t, []string{"team/fork"}, c.purge(project))
+
+		deleteRepository(c, fork)
+		c.runSweeps(maintenance.DefaultRetention + 24*time.Hour)
+		assert.Empty(t, c.Sync(project).Pins)
+	})
+}
+
+func TestDeletedForkWhosePinWasLostStaysRestorable(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		addLargeObject(c, project)
+		c.forkRepository(project, fork)
+		deleteRepository(c, fork)
+		c.truncateLogs(map[reponame.Name]uint64{project: 2})
+		require.Empty(t, c.collectActive())
+		c.runSweeps(8 * time.Hour)
+		c.requireIntact(fork)
+		restoreRepository(c, fork)
+		assert.Equal(t, 3, maintenancetest.RequireIntact(t, c.store, fork).ReachableObjectCount)
+	})
+}
+
+func TestRecreatedTargetIsRecognizedIfItsLogLostEarlierSlotsToo(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.Push(renamed, "main", noCommit, leakCommit)
+		deleteRepository(c, renamed)
+		renameRepository(c, project, renamed)
+		c.truncateLogs(map[reponame.Name]uint64{renamed: 0})
+		description, err := maintenancetest.StartInstance(t, objstore.WithoutWrites(c.store)).Node.Admin.Describe(t.Context(), project)
+		require.NoError(t, err)
+		assert.Equal(t, "frozen", description.Status)
+
+		_, err = c.Open(project).SyncExisting(t.Context())
+		target, _ := repository.GetRenameTarget(err)
+		require.Equal(t, renamed, target)
+		deleteRepository(c, renamed)
+		c.RequireCollect(project, zeroGrace)
+		assert.False(t, c.Sync(renamed).Exists())
+	})
+}
+
+func TestDamagedLogOfAFormerNameDoesNotPreventADeletion(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		renameRepository(c, project, renamed)
+		c.truncateLogs(nil)
+		c.putEmptyObject(keys.GetSlotKey(project, 1))
+		_, err := c.Node.Admin.Delete(t.Context(), "tester", renamed)
+		assert.NoError(t, err)
+	})
+}
+
+func TestRecreatedTargetHoldsAPinThatObservedLaterSlotsThanItsFreeze(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.Submit(project, repostate.Operation{Freeze: &repostate.Freeze{Target: renamed}})
+		c.Submit(renamed, repostate.Operation{Fence: &repostate.Fence{}})
+		renameRepository(c, project, renamed)
+		c.truncateLogs(map[reponame.Name]uint64{renamed: 0})
+		c.RequireCollect(project, zeroGrace)
+		assert.Equal(t, 3, maintenancetest.RequireIntact(t, c.store, renamed).ReachableObjectCount)
 	})
 }

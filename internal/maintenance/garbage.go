@@ -83,7 +83,7 @@ func (c *collection) collectListedObjects(ctx context.Context, objects []storedO
 		return err
 	}
 	state := c.getState()
-	if err := c.copyUnpinnedInheritance(ctx, state, objects); err != nil {
+	if err := c.recoverLostPins(ctx, state, objects); err != nil {
 		return err
 	}
 	if err := c.releaseOrphanPins(ctx, state, objects); err != nil {

@@ -56,3 +56,24 @@ func TestSecondCancellationOfARenameIsRejected(t *testing.T) {
 	})
 	knownbug.ExpectFailure(t, violation, "accepts a cancellation on an active repository")
 }
+
+func TestRedirectThroughAReusedNameDoesNotReadItsWholeLog(t *testing.T) {
+	const slotCount = 200
+	var violation error
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		renameRepository(c, project, fork)
+		for range slotCount {
+			c.Submit(fork, repostate.Operation{Fence: &repostate.Fence{}})
+		}
+		renameRepository(c, fork, renamed)
+		c.Submit(fork, repostate.Operation{Create: &repostate.Create{}})
+		time.Sleep(time.Minute)
+		cold := c.startInstance()
+		_, err := cold.Open(project).SyncExisting(t.Context())
+		require.ErrorContains(t, err, "renamed to "+string(renamed))
+		if readCount := cold.Recorder.GetStats().Counts[objstore.KindGet]; readCount >= slotCount {
+			violation = fmt.Errorf("the redirect took %d reads", readCount)
+		}
+	})
+	knownbug.ExpectFailure(t, violation, `the redirect took \d+ reads`)
+}

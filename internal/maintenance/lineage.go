@@ -89,28 +89,29 @@ func (a ancestor) exists() bool {
 	return a.hasPin() && a.state.Exists() && a.state.CreatedSlot <= a.pin.Slot
 }
 
-// loadAncestor returns the ancestor in which the name holder holds the pin of source.
-func (m *Maintainer) loadAncestor(ctx context.Context, holder reponame.Name, source repostate.Source) (ancestor, error) {
+// hasLostPin reports whether the descendant may have inherited something that pin does not cover.
+func (a ancestor) hasLostPin() bool { return !a.hasPin() || repository.IsReplacementPin(a.pin) }
+
+// loadAncestor returns the ancestor in which holder holds the pin of source.
+func (m *Maintainer) loadAncestor(ctx context.Context, holder syncedRepository, source repostate.Source) (ancestor, error) {
 	synced, err := m.syncRepository(ctx, source.Name)
 	if err != nil {
 		return ancestor{}, err
 	}
-	pin, _ := synced.state.GetPin(source.PinID)
-	if pin.Holder != holder { // A log that was restored from a backup assigns the ID of a lost pin again.
-		pin = repostate.Pin{}
-	}
-	return ancestor{synced, pin}, nil
+	return ancestor{synced, repository.FindPinOfSource(synced.state, holder.Name, holder.state, source)}, nil
 }
 
-// listAncestors returns source of the name holder, the source of that, and so on. Only the last may lack its pin.
-func (m *Maintainer) listAncestors(ctx context.Context, holder reponame.Name, source repostate.Source) ([]ancestor, error) {
+// listAncestors returns source of the collected repository, the source of that, and so on. Only the last may have lost its pin.
+func (c *collection) listAncestors(ctx context.Context, source repostate.Source) ([]ancestor, error) {
 	var ancestors []ancestor
-	for found := true; found; {
-		next, err := m.loadAncestor(ctx, holder, source)
+	for holder, found := (syncedRepository{c.repository, c.getState()}), true; found; {
+		next, err := c.loadAncestor(ctx, holder, source)
 		if err != nil {
 			return nil, err
 		}
-		ancestors, holder = append(ancestors, next), next.Name
+		if ancestors, holder = append(ancestors, next), next.syncedRepository; next.hasLostPin() {
+			break
+		}
 		if source, found, err = next.findSourceOfPin(ctx, next.pin); err != nil {
 			return nil, err
 		}

@@ -2,11 +2,13 @@ package maintenance
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -15,34 +17,56 @@ import (
 // largeObjectReadSize is the size of one read of a Git LFS object that is copied.
 const largeObjectReadSize = 8 << 20
 
-// copyUnpinnedInheritance copies the inherited packs and Git LFS objects if an ancestor lacks the pin that protects them.
+// recoverLostPins protects what the name's repositories have inherited, if an ancestor lacks their pin.
 // That happens if a backup copied the ancestor's log before a fork or rename, and this log after it.
-// The pins are checked while the announcement of the repository's creation is among objects.
-func (c *collection) copyUnpinnedInheritance(ctx context.Context, state *repostate.State, objects []storedObject) error {
+// The pins are checked while the announcement of the last creation is among objects.
+func (c *collection) recoverLostPins(ctx context.Context, state *repostate.State, objects []storedObject) error {
 	isOfCreation := func(stored storedObject) bool { return stored.isManifest && stored.base < state.CreatedSlot }
-	sourceIndex := slices.IndexFunc(state.Sources, func(source repostate.Source) bool {
-		return slices.ContainsFunc(slices.Concat(state.Packs, state.LFSPrefixes), func(live *repostate.Pack) bool { return live.AddedAt == source.AddedAt })
-	})
-	if sourceIndex < 0 || !c.policy.Exhaustive && !slices.ContainsFunc(objects, isOfCreation) {
+	if !c.policy.Exhaustive && !slices.ContainsFunc(objects, isOfCreation) {
 		return nil
 	}
-	ancestors, err := c.listAncestors(ctx, c.repository.Name, state.Sources[sourceIndex])
-	if err != nil || ancestors[len(ancestors)-1].hasPin() {
+	for _, source := range state.Sources {
+		if !state.NeedsSource(source) {
+			continue
+		}
+		if err := c.recoverLostPin(ctx, source); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recoverLostPin copies what is live of source. It then adds a replacement pin,
+// which keeps a deleted repository restorable, and lets a purge of the source find this name.
+func (c *collection) recoverLostPin(ctx context.Context, source repostate.Source) error {
+	ancestors, err := c.listAncestors(ctx, source)
+	if errors.Is(err, repostate.ErrDamaged) { // No collection deletes a pack of that ancestor either.
+		return nil
+	}
+	if err != nil || !ancestors[len(ancestors)-1].hasLostPin() {
 		return err
 	}
-	// The pin may have been released after state, by another collection of this repository.
-	if current, err := c.repository.Log.ReadState(ctx, repolog.Fresh); err != nil || current.ValidationFloor > state.Slot || !current.NeedsSource(state.Sources[sourceIndex]) {
+	// Another collection of this name may just have released the pin.
+	state, err := c.repository.Log.ReadState(ctx, repolog.Fresh)
+	if err != nil || !state.NeedsSource(source) {
 		return err
 	}
-	c.reportProgress("copying the inherited objects, for which %s has no pin", ancestors[len(ancestors)-1].Name)
+	c.reportProgress("protecting the inherited objects, whose pin %s has lost", ancestors[len(ancestors)-1].Name)
 	if c.policy.DryRun {
 		return nil
 	}
-	inherited, _ := splitPacks(state.Packs, state.IsInherited)
-	if err := c.copyInheritedPacks(ctx, state, inherited); err != nil {
-		return err
+	isFromSource := func(live *repostate.Pack) bool { return live.AddedAt == source.AddedAt }
+	if inherited, _ := splitPacks(state.Packs, isFromSource); len(inherited) > 0 {
+		err = c.copyInheritedPacks(ctx, state, inherited)
 	}
-	return c.copyInheritedLargeObjects(ctx, state)
+	if err == nil && slices.ContainsFunc(state.LFSPrefixes, isFromSource) {
+		err = c.copyInheritedLargeObjects(ctx, state)
+	}
+	if origin := ancestors[0]; err == nil && !origin.hasPin() && origin.state.Exists() {
+		operation := repostate.Operation{ValidatedAt: origin.state.Slot, AddPin: repository.NewReplacementPin(c.repository.Name, source)}
+		_, err = submitUpload(ctx, origin.Repository, operation, nil)
+	}
+	return err
 }
 
 func (c *collection) copyInheritedLargeObjects(ctx context.Context, state *repostate.State) error {

@@ -73,7 +73,7 @@ func (c *collection) fenceUnlessHeld(ctx context.Context, pin repostate.Pin) (is
 	if err != nil || c.isPinHeld(state, pin) {
 		return false, err
 	}
-	if c.policy.DryRun || state.ValidationFloor > pin.HolderSlot {
+	if c.policy.DryRun || state.ValidationFloor > pin.HolderSlot || repository.IsReplacementPin(pin) {
 		return true, nil
 	}
 	if err := c.submitFinal(ctx, holder, repostate.Operation{Fence: &repostate.Fence{ValidationFloor: pin.HolderSlot + 1}}); err != nil {
@@ -84,7 +84,9 @@ func (c *collection) fenceUnlessHeld(ctx context.Context, pin repostate.Pin) (is
 }
 
 func (c *collection) isPinHeld(holderState *repostate.State, pin repostate.Pin) bool {
-	return slices.ContainsFunc(holderState.Sources, func(source repostate.Source) bool { return source.Name == c.repository.Name && source.PinID == pin.ID })
+	return slices.ContainsFunc(holderState.Sources, func(source repostate.Source) bool {
+		return source.Name == c.repository.Name && repository.IsPinOfSource(pin, pin.Holder, holderState, source)
+	})
 }
 
 func (c *collection) releasePins(ctx context.Context, pinIDs []uint64) error {

@@ -16,7 +16,7 @@ func (c *collection) recordDroppedObjects(ctx context.Context, state *repostate.
 	}
 	record := purgeRecord{ObjectIDs: newObjectIDs(ids), Slot: slot}
 	for _, source := range state.Sources {
-		ancestors, err := c.listAncestors(ctx, c.repository.Name, source)
+		ancestors, err := c.listAncestors(ctx, source)
 		if err != nil {
 			return err
 		}
@@ -40,7 +40,7 @@ func (c *collection) recordDeletedObjects(ctx context.Context, state *repostate.
 func (c *collection) hasForks(ctx context.Context, state *repostate.State) (bool, error) {
 	hasForks := hasForkBefore(state, state.Sequence+1)
 	for _, source := range state.Sources {
-		ancestors, err := c.listAncestors(ctx, c.repository.Name, source)
+		ancestors, err := c.listAncestors(ctx, source)
 		if err != nil {
 			return false, err
 		}

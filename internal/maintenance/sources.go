@@ -60,7 +60,7 @@ func (c *collection) releaseSource(ctx context.Context, source repostate.Source,
 	if c.policy.DryRun {
 		return nil
 	}
-	origin, err := c.loadAncestor(ctx, c.repository.Name, source)
+	origin, err := c.loadAncestor(ctx, syncedRepository{c.repository, c.getState()}, source)
 	if err == nil {
 		err = c.recordUnpinnedPacks(ctx, origin.syncedRepository, []uint64{origin.pin.ID})
 	}

@@ -13,29 +13,37 @@ import (
 // checkSources checks that collection in each source of a fork respects what the fork inherited.
 func (c *checker) checkSources(ctx context.Context) error {
 	for _, source := range c.state.Sources {
-		if !usesSource(c.state, source) {
+		if !c.state.NeedsSource(source) {
 			continue
 		}
 		origin, err := c.Logs.Open(source.Name).ReadState(ctx, repolog.Fresh)
 		if err != nil {
 			return err
 		}
-		if pin, found := origin.GetPin(source.PinID); !found || pin.Holder != c.name {
+		pin := repository.FindPinOfSource(origin, c.name, c.state, source)
+		var isCovered map[string]bool
+		if repository.IsReplacementPin(pin) {
+			isCovered = origin.GetProtectedKeys()
+		} else if pin.ID != 0 {
+			continue
+		}
+		if usesUncoveredPack(c.state, source, isCovered) {
 			c.addProblem("pin", string(source.Name), "has no pin %d for this repository, so it may delete the inherited packs; to copy them, run: packlog gc %s", source.PinID, c.name)
 		}
 	}
 	return c.checkRenameTarget(ctx)
 }
 
-// usesSource is State.NeedsSource, except that a live LFS prefix does not count once all its objects have been copied.
-func usesSource(state *repostate.State, source repostate.Source) bool {
+// usesUncoveredPack reports whether state needs a key from source that is not in isCovered.
+// A live LFS prefix does not count once all its objects have been copied.
+func usesUncoveredPack(state *repostate.State, source repostate.Source, isCovered map[string]bool) bool {
 	isUsed := make(map[string]bool)
 	for largeObject := range state.LargeObjects.All() {
 		isUsed[largeObject.LFSPrefix] = true
 	}
 	used := *state
 	used.LFSPrefixes = slices.DeleteFunc(slices.Clone(state.LFSPrefixes), func(lfsPrefix *repostate.Pack) bool { return !isUsed[lfsPrefix.Key] })
-	return used.NeedsSource(source)
+	return slices.ContainsFunc(used.GetProtectedPacks(), func(pack *repostate.Pack) bool { return pack.AddedAt == source.AddedAt && !isCovered[pack.Key] })
 }
 
 // checkRenameTarget checks that the log to which a redirect leads holds the creation of the renamed repository.

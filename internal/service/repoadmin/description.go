@@ -31,10 +31,18 @@ type Description struct {
 	RenameTarget  reponame.Name `json:"rename_target,omitempty"`
 }
 
-// Describe returns the repository name.
+// Describe returns the repository name. Like a list, it shows the source of a rename whose target is lost as frozen.
 func (s *Service) Describe(ctx context.Context, name reponame.Name) (*Description, error) {
-	state, err := LoadExisting(ctx, s.openRepository(name))
-	return describeResult(name, state, err)
+	repo, err := s.observeRepository(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	if repo.state.Status == repostate.Redirected {
+		if description, err := s.describeListedName(ctx, name); err != nil || description != nil {
+			return description, err
+		}
+	}
+	return describeResult(name, repo.state, CheckExistence(ctx, repo.Repository, repo.state))
 }
 
 // describeListedName returns the repository that name holds, or nil. It writes nothing, so

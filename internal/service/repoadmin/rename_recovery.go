@@ -2,6 +2,7 @@ package repoadmin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/veltrane/packlog/internal/repository"
@@ -37,6 +38,9 @@ func (s *Service) finishIncomingRename(ctx context.Context, repo observedReposit
 		return nil
 	}
 	source, err := s.observeRepository(ctx, repo.state.RenamedFrom)
+	if errors.Is(err, repostate.ErrDamaged) { // That name serves nothing.
+		return nil
+	}
 	if err != nil {
 		return err
 	}
@@ -70,6 +74,14 @@ func (r *rename) recreateTarget(ctx context.Context, ended repository.Rename) er
 	pinned, err := loadStateAtSequence(ctx, r.source.Repository, pin.Slot, pin.ID)
 	if err != nil {
 		return err
+	}
+	// The creation counts only after the slots that the rename and its pin state, which the target's log may have lost too.
+	for slot := r.target.state.Slot; slot < max(ended.TargetSlot, pin.HolderSlot); {
+		fenced, err := r.target.commitOperation(ctx, repostate.Operation{Actor: r.actor, Fence: &repostate.Fence{}})
+		if err != nil {
+			return err
+		}
+		slot = fenced.Slot
 	}
 	create := pinned.MustViewRefs().NewCopy(ended.Source)
 	create.Settings = getRenamedSettings(pinned, ended)

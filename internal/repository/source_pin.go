@@ -1,0 +1,41 @@
+package repository
+
+import (
+	"slices"
+
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// A backup may hold a fork's log without its pin. The source's restored log then assigns that ID to another
+// pin, and collection adds a replacement pin. The HolderSlot of that is replacementHolderSlot + Source.AddedAt.
+const replacementHolderSlot = 1 << 62
+
+// NewReplacementPin returns the operation that replaces the lost pin of source for the name holder.
+func NewReplacementPin(holder reponame.Name, source repostate.Source) *repostate.AddPin {
+	return &repostate.AddPin{Holder: holder, HolderSlot: replacementHolderSlot + source.AddedAt}
+}
+
+// IsReplacementPin reports whether pin came from NewReplacementPin. It need not cover all that its holder inherited.
+func IsReplacementPin(pin repostate.Pin) bool { return pin.HolderSlot >= replacementHolderSlot }
+
+// IsPinOfSource reports whether pin, of the log source.Name, is that of source in holderState of the name holder.
+func IsPinOfSource(pin repostate.Pin, holder reponame.Name, holderState *repostate.State, source repostate.Source) bool {
+	if pin.Holder != holder || IsReplacementPin(pin) {
+		return pin.Holder == holder && pin.HolderSlot == replacementHolderSlot+source.AddedAt
+	}
+	hasReusedID := func(other repostate.Source) bool {
+		return other.Name == source.Name && other.PinID == source.PinID && other.AddedAt > source.AddedAt
+	}
+	return pin.ID == source.PinID && pin.HolderSlot < holderState.CreatedSlot && !slices.ContainsFunc(holderState.Sources, hasReusedID)
+}
+
+// FindPinOfSource returns the pin in originState for which IsPinOfSource holds, or the zero value.
+func FindPinOfSource(originState *repostate.State, holder reponame.Name, holderState *repostate.State, source repostate.Source) repostate.Pin {
+	for _, pin := range originState.Pins {
+		if IsPinOfSource(pin, holder, holderState, source) {
+			return pin
+		}
+	}
+	return repostate.Pin{}
+}
