@@ -6,8 +6,10 @@
 
 **Cause.** `Location` was a relative path, so that it kept a proxy's prefix. Neither client resolves one.
 
-**Fix.** It is an absolute path, below the path of `--public-url`.
+**Fix.** Only git and git-lfs get a relative path. Other clients get an absolute one, below the path of `--public-url`.
 
-**Test.** `TestRedirectHasAnAbsolutePathBelowThePublicURL`.
+**Test.** `TestRedirectHasAPathThatTheClientResolves` and `TestLibraryClients`.
 
-**Cost.** Behind a proxy that removes a path prefix, redirects need `--public-url`, as Git LFS does.
+**What failed.** An absolute path for every client broke git behind a proxy that removes a prefix, unless `--public-url` was set.
+
+**Cost.** Behind such a proxy, the redirects of libraries need `--public-url`, as Git LFS does.

@@ -29,20 +29,25 @@ func TestOldURLWorksWithACredentialHelper(t *testing.T) {
 	require.Contains(t, response.body, "ng refs/heads/main repository was renamed", "the token does not cover the new name")
 }
 
-// libgit2 and isomorphic-git resolve no Location with a relative path.
-func TestRedirectHasAnAbsolutePathBelowThePublicURL(t *testing.T) {
+func TestRedirectHasAPathThatTheClientResolves(t *testing.T) {
 	t.Parallel()
 	cluster := GetSharedCluster(t)
 	oldName, _ := pushNewRepository(t, cluster)
 	newName := NewRepositoryName()
 	cluster.NewWorkspace(t).RunPacklog("repo", "rename", oldName, newName)
-	for expectedPrefix, serverURL := range map[string]string{"": cluster.URL, "/git": cluster.StartServer(t, "--public-url", "https://example.com/git/").URL} {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, serverURL+"/"+oldName+".git"+fetchAdvertisementPath, nil)
+	for _, test := range []struct{ serverURL, userAgent, expectedPrefix string }{
+		{cluster.URL, "git/2.39.5", "../../.."},
+		{cluster.URL, "git-lfs/3.7.1 (GitHub; linux amd64)", "../../.."},
+		{cluster.URL, "git/2.0 (libgit2 1.9.7)", ""},
+		{cluster.StartServer(t, "--public-url", "https://example.com/git/").URL, "", "/git"},
+	} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, test.serverURL+"/"+oldName+".git"+fetchAdvertisementPath, nil)
 		require.NoError(t, err)
 		request.Header.Set("Authorization", "Bearer "+cluster.Token)
+		request.Header.Set("User-Agent", test.userAgent)
 		response, err := http.DefaultTransport.RoundTrip(request)
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
-		require.Equal(t, expectedPrefix+"/"+newName+".git"+fetchAdvertisementPath, response.Header.Get("Location"))
+		require.Equal(t, test.expectedPrefix+"/"+newName+".git"+fetchAdvertisementPath, response.Header.Get("Location"))
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,28 +17,53 @@ import (
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
+// maxSuccessorSearchDelay is how long a body may take before the search starts without it, as in Log.WatchBody.
+const maxSuccessorSearchDelay = time.Second
+
+// successorSearch runs findSuccessorAtArrival beside a push.
+type successorSearch struct {
+	startOnce func()
+	group     errgroup.Group
+	successor repository.Successor
+}
+
+// scheduleSuccessorSearch returns the search for a push whose body starts to arrive now, and the function that cancels it.
+func scheduleSuccessorSearch(ctx context.Context, repo *repository.Repository, pusher Pusher) (_ *successorSearch, cancel func()) {
+	if pusher.OpenRenameTarget == nil {
+		return nil, func() {}
+	}
+	ctx, cancelContext := context.WithCancel(ctx)
+	search := &successorSearch{}
+	search.startOnce = sync.OnceFunc(func() {
+		search.group.Go(panicguard.Wrap(func() (err error) {
+			search.successor, err = findSuccessorAtArrival(ctx, repo)
+			return err
+		}))
+	})
+	timer := time.AfterFunc(maxSuccessorSearchDelay, search.startOnce)
+	return search, func() {
+		timer.Stop()
+		cancelContext()
+	}
+}
+
 // executeFollowingRename executes the push, and executes it on the new name if repo was renamed before it arrived.
 // Git keeps the old URL for its POST if the redirect of the advertisement followed status 401.
 // The old name decides first, because an earlier copy of the request may have been applied there.
-func (s *Service) executeFollowingRename(ctx context.Context, repo *repository.Repository, pusher Pusher, request *request, received *pack.Spool) (repostate.Verdict, error) {
+func (s *Service) executeFollowingRename(
+	ctx context.Context, repo *repository.Repository, pusher Pusher, request *request, received *pack.Spool, search *successorSearch,
+) (repostate.Verdict, error) {
 	if pusher.OpenRenameTarget == nil {
 		return s.execute(ctx, repo, pusher, request, received.NewReader())
 	}
-	searchContext, cancelSearch := context.WithCancel(ctx)
-	defer cancelSearch()
-	var search errgroup.Group
-	var successor repository.Successor
-	search.Go(panicguard.Wrap(func() (err error) {
-		successor, err = findSuccessorAtArrival(searchContext, repo)
-		return err
-	}))
-
+	search.startOnce()
 	verdict, err := s.execute(ctx, repo, pusher, request, received.NewReader())
 	_, isPackError := errors.AsType[*ingest.PackError](err) // The old name lacks the bases of a thin pack.
 	if !isPackError && !isRedirectVerdict(verdict, repo.Log.NewCursor().State) {
 		return verdict, err
 	}
-	searchErr := search.Wait()
+	searchErr := search.group.Wait()
+	successor := search.successor
 	if successor.Repository != nil {
 		if target := pusher.OpenRenameTarget(successor.Repository.Name); target != nil {
 			pusher.observedSlot = successor.State.Slot

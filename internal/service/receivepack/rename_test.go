@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -26,12 +27,12 @@ var (
 )
 
 // pushToOldName moves main from initialCommit to pushedCommit, and returns the response.
-func pushToOldName(t *testing.T, instance *maintenancetest.Instance, idempotencyKey string) string {
+func pushToOldName(t *testing.T, instance *maintenancetest.Instance, idempotencyKey string, bodyPrefixes ...io.Reader) string {
 	body := pktline.AppendLine(nil, fmt.Sprintf("%s %s refs/heads/main\x00 report-status side-band-64k", initialCommit.ID, pushedCommit.ID))
 	body = append(append(body, pktline.FlushPacket...), pushedCommit.Pack...)
 	var response strings.Builder
 	pusher := receivepack.Pusher{IdempotencyKey: idempotencyKey, OpenRenameTarget: instance.Open}
-	_ = instance.Node.ReceivePack.ServeStateless(t.Context(), instance.Open(oldName), pusher, bytes.NewReader(body), &response) // The response has the error.
+	_ = instance.Node.ReceivePack.ServeStateless(t.Context(), instance.Open(oldName), pusher, io.MultiReader(append(bodyPrefixes, bytes.NewReader(body))...), &response) // The response has the error.
 	return response.String()
 }
 
@@ -103,4 +104,33 @@ func TestPushThatFollowsARenameKeepsThePreconditionsOfItsArrival(t *testing.T) {
 		require.Contains(t, <-response, "ng refs/heads/main")
 		require.Equal(t, initialCommit.ID, other.Sync(newName).GetHeadID())
 	})
+}
+
+func TestPushWithAStalledBodyFollowsARenameWithThePreconditionsOfItsArrival(t *testing.T) {
+	for name, test := range map[string]struct{ isRenameLate, isRolledBack bool }{
+		"no change": {}, "rollback under the new name": {isRolledBack: true}, "rollback before the rename": {isRenameLate: true, isRolledBack: true},
+	} {
+		runWithCachedOldName(t, func(t *testing.T, cached, other *maintenancetest.Instance) {
+			currentName, expectedID := oldName, pushedCommit.ID
+			if !test.isRenameLate {
+				renameOldName(t, other)
+				currentName = newName
+			}
+			stalledPrefix, prefixWriter := io.Pipe()
+			response := make(chan string)
+			go func() { response <- pushToOldName(t, cached, "", stalledPrefix) }()
+			time.Sleep(3 * time.Second)
+			if test.isRolledBack {
+				other.Push(currentName, "main", initialCommit, pushedCommit)
+				other.Push(currentName, "main", pushedCommit, initialCommit)
+				expectedID = initialCommit.ID
+			}
+			if test.isRenameLate {
+				renameOldName(t, other)
+			}
+			require.NoError(t, prefixWriter.Close())
+			<-response
+			require.Equal(t, expectedID, other.Sync(newName).GetHeadID(), name)
+		})
+	}
 }

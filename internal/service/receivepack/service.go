@@ -58,6 +58,8 @@ func (s *Service) Advertise(ctx context.Context, repo *repository.Repository, cl
 // response, and would report the rejection of the copy. With an idempotency key it
 // starts with the report or the first keepalive, until which a load balancer can retry.
 func (s *Service) ServeStateless(ctx context.Context, repo *repository.Repository, pusher Pusher, body io.Reader, response io.Writer) error {
+	search, cancelSearch := scheduleSuccessorSearch(ctx, repo, pusher)
+	defer cancelSearch()
 	input := acquireReader(body)
 	defer releaseReader(input)
 	commands := clientio.NewMeteredReader(ctx, input)
@@ -83,7 +85,7 @@ func (s *Service) ServeStateless(ctx context.Context, repo *repository.Repositor
 			_ = protocol.FlushOutput(response) // After a failure, writing the report fails too.
 		}
 		reporter.startKeepalive()
-		verdict, err = s.executeFollowingRename(ctx, repo, pusher, request, received)
+		verdict, err = s.executeFollowingRename(ctx, repo, pusher, request, received, search)
 	}
 	return reporter.finishPush(ctx, input, verdict, err)
 }

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -47,20 +48,31 @@ func (h *GitHandler) advertisePush(response http.ResponseWriter, request gitRequ
 // libcurl silently resends a request that gets no response, but only on a reused connection.
 func preventResend(response http.ResponseWriter) { response.Header().Set("Connection", "close") }
 
-// redirectIfRenamed returns err unless that reports a renamed repository. The new URL is an absolute path, since libgit2
-// and isomorphic-git resolve no relative one. The redirect is temporary, since the old name can be used again.
+// redirectIfRenamed returns err unless that reports a renamed repository.
+// The redirect is temporary, since the old name can be used again.
 func (h *GitHandler) redirectIfRenamed(response http.ResponseWriter, request gitRequest, err error) error {
 	target, isRenamed := repository.GetRenameTarget(err)
 	if !isRenamed {
 		return err
 	}
 	location := url.URL{
-		Path:     h.LFS.GetPublicPath() + "/" + string(target) + ".git/" + request.endpoint,
+		Path:     h.getRootPath(request) + string(target) + ".git/" + request.endpoint,
 		RawQuery: request.URL.RawQuery,
 	}
 	response.Header().Set("Location", location.String())
 	response.WriteHeader(http.StatusTemporaryRedirect)
 	return nil
+}
+
+// relativeRedirectAgents matches git and git-lfs. libgit2, which is "git/2.0 (...)", and isomorphic-git resolve no relative Location.
+var relativeRedirectAgents = regexp.MustCompile(`^git(-lfs)?/\d+\.\d+\.\d`)
+
+// getRootPath returns the path of the server's root for a redirect. A relative one keeps a proxy's path prefix without a public URL.
+func (h *GitHandler) getRootPath(request gitRequest) string {
+	if relativeRedirectAgents.MatchString(request.UserAgent()) {
+		return strings.Repeat("../", 2+strings.Count(request.endpoint, "/"))
+	}
+	return h.LFS.GetPublicPath() + "/"
 }
 
 // newAuthorizedOpener returns a function that opens a repository, or returns nil unless grant has scope for it.
