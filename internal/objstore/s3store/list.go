@@ -19,6 +19,9 @@ import (
 // object, while a repeated PUT replaces a key. The number is a Unix time in nanoseconds.
 var temporaryFileSyntax = regexp.MustCompile(`^\..+\.sgwtmp\.[0-9]{19}$`)
 
+// minioHostIDSyntax identifies MinIO behind a proxy that replaces the Server header. The host ID of AWS is in base64.
+var minioHostIDSyntax = regexp.MustCompile(`^[0-9a-f]{64}$`)
+
 // List implements objstore.Store.
 func (c *client) List(ctx context.Context, query objstore.ListQuery) (objstore.ListPage, error) {
 	parameters := url.Values{
@@ -42,7 +45,7 @@ func (c *client) List(ctx context.Context, query objstore.ListQuery) (objstore.L
 	if err != nil {
 		return objstore.ListPage{}, fmt.Errorf("list %s: %w: %w", query.Prefix, objstore.ErrTransient, err)
 	}
-	page.MayOmitKeys = strings.HasPrefix(result.header.Get("Server"), "MinIO")
+	page.MayOmitKeys = strings.HasPrefix(result.header.Get("Server"), "MinIO") || minioHostIDSyntax.MatchString(result.header.Get("X-Amz-Id-2"))
 	return page, nil
 }
 

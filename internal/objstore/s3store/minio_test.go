@@ -12,9 +12,12 @@ import (
 )
 
 func TestOnlyListingsOfMinIOMayOmitKeys(t *testing.T) {
-	for server, expected := range map[string]bool{"MinIO": true, "AmazonS3": false} {
+	for server, expected := range map[string]bool{"MinIO": true, "nginx": true, "AmazonS3": false} {
 		page, err := newTestClient(t, func(response http.ResponseWriter, _ *http.Request) {
 			response.Header().Set("Server", server)
+			if server == "nginx" {
+				response.Header().Set("X-Amz-Id-2", fmt.Sprintf("%064x", 0xab))
+			}
 			fmt.Fprint(response, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>")
 		}).List(t.Context(), objstore.ListQuery{})
 		require.NoError(t, err)

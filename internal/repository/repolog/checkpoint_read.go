@@ -37,7 +37,7 @@ func (r *Reader) readCheckpoints(ctx context.Context, names []keys.Checkpoint) (
 func (r *Reader) readCheckpoint(ctx context.Context, name keys.Checkpoint) (*repostate.Checkpoint, error) {
 	key := name.GetKey(r.name)
 	var checkpoint *repostate.Checkpoint
-	data, err := r.ReadDerivedObject(ctx, key, objstore.Range{})
+	data, err := r.tryReadDerivedObject(ctx, key, objstore.Range{})
 	if err == nil {
 		checkpoint, err = repostate.DecodeCheckpoint(data, name.Slot, name.BaseSlot)
 	}
@@ -54,6 +54,10 @@ func (r *Reader) readCheckpoint(ctx context.Context, name keys.Checkpoint) (*rep
 }
 
 func (r *Reader) discardDamagedCheckpoint(ctx context.Context, key string, cause error) {
+	if unreadable, isUnproven := errors.AsType[*unreadableError](cause); isUnproven {
+		r.startDamageConfirmation(key, unreadable.key)
+		return
+	}
 	deleteErr := r.store.Delete(ctx, key)
 	r.client.options.Logger.WarnContext(ctx, "discarding damaged checkpoint", "key", key, "error", errors.Join(cause, deleteErr))
 }

@@ -90,7 +90,7 @@ func (c *checkpointer) startCheckpoint(state *repostate.State) {
 
 // putDerivedObject stores data, unless it may derive from a slot that the store has lost.
 func (c *checkpointer) putDerivedObject(ctx context.Context, key string, data []byte) error {
-	return c.reader.writeOnConfirmedSlots(ctx, func(ctx context.Context) error { return c.reader.store.Put(ctx, key, objstore.NewBody(data)) })
+	return c.reader.writeOnConfirmedSlots(ctx, func(ctx context.Context) error { return c.reader.store.Put(ctx, key, objstore.NewBody(data)) }, nil)
 }
 
 func (c *checkpointer) logCheckpointError(ctx context.Context, state *repostate.State, err error) {

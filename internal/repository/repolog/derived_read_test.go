@@ -2,6 +2,7 @@ package repolog
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // failReads returns a store with retries that answers the reads which isFailing selects with a server error.
@@ -51,4 +53,22 @@ func TestFailureOfAllReadsDeletesNoCheckpoint(t *testing.T) {
 		syncLog(t, openLog(t, failReads(memory, func(string) bool { return time.Since(start) < 8*time.Second }), Options{}))
 		assert.Equal(t, expectedKeys, listKeys(t, memory, keys.LogRoot))
 	})
+}
+
+func TestOnlyFailuresThroughTheRetryPeriodProveDamage(t *testing.T) {
+	for failureDuration, isDamaged := range map[time.Duration]bool{30 * time.Second: false, time.Hour: true} {
+		synctest.Test(t, func(t *testing.T) {
+			memory, _ := newHistory(t, checkpointInterval)
+			require.NoError(t, memory.Delete(t.Context(), keys.GetLatestKey(testRepository)))
+			checkpointKey, start := listCheckpointKeys(t, memory)[0], time.Now()
+			log := openLog(t, failReads(memory, func(key string) bool { return key == checkpointKey && time.Since(start) < failureDuration }), Options{})
+			_, err := log.ReadDerivedObject(t.Context(), checkpointKey, objstore.Range{})
+			assert.Equal(t, isDamaged, errors.Is(err, repostate.ErrDamaged), err)
+
+			start = time.Now()
+			assert.Equal(t, checkpointInterval, syncLog(t, log).Refs.Len())
+			time.Sleep(2 * time.Minute)
+			assert.Equal(t, isDamaged, len(listCheckpointKeys(t, memory)) == 0)
+		})
+	}
 }

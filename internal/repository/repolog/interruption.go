@@ -41,14 +41,19 @@ func (r *Reader) suspectAfterInterruption() {
 
 // writeOnConfirmedSlots calls write, which stores an object that follows from the applied slots, and returns its
 // error. Before each attempt it confirms the suspect slots: the object would turn their loss into a gap, or hide it.
-func (r *Reader) writeOnConfirmedSlots(ctx context.Context, write func(context.Context) error) error {
+// An error of checkRetry, which may be nil, ends the attempts after an interruption.
+func (r *Reader) writeOnConfirmedSlots(ctx context.Context, write, checkRetry func(context.Context) error) error {
 	if err := r.confirmSuspectSlots(ctx); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancelCause(ctx) // The parts of a multipart upload are retried concurrently.
 	defer cancel(nil)
-	err := write(objstore.WithRetryCondition(ctx, func(error) bool {
-		if err := r.confirmSuspectSlots(ctx); err != nil {
+	err := write(objstore.WithRetryCondition(ctx, func(failure error) bool {
+		err := r.confirmSuspectSlots(ctx)
+		if err == nil && checkRetry != nil && !errors.Is(failure, objstore.ErrThrottled) {
+			err = checkRetry(ctx)
+		}
+		if err != nil {
 			cancel(err)
 		}
 		return ctx.Err() == nil
@@ -82,4 +87,13 @@ func (c *committer) confirmVerdict(ctx context.Context, announced *announcement)
 		return fmt.Errorf("%w: it has lost the pack %s", objstore.ErrUnavailable, pack.Key)
 	}
 	return r.store.Put(ctx, announced.key, announced.body)
+}
+
+// checkNoLaterSlot returns objstore.ErrExists if the log continues after slot. A write of slot could then only fill a gap.
+func (r *Reader) checkNoLaterSlot(ctx context.Context, slot uint64) error {
+	listing, err := r.listLog(ctx)
+	if err == nil && listing.head > slot {
+		return objstore.ErrExists
+	}
+	return err
 }

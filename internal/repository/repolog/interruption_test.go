@@ -112,3 +112,16 @@ func TestUploadThatARestartLostIsStoredAgainBeforeTheVerdict(t *testing.T) {
 		assert.Equal(t, []string{log.getState().Packs[0].Key}, listKeys(t, memory, keys.UploadsRoot))
 	})
 }
+
+func TestRetriedSlotWriteDoesNotFillAGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, _ := newHistory(t, 1)
+		log := openLog(t, newRestartingStore(memory, func(request objstore.Request) bool { return request.Kind == objstore.KindCreate }, func() {
+			createBranches(t, openLog(t, memory, Options{Strategy: Group}), 2, 3)
+			assert.NoError(t, memory.Delete(t.Context(), keys.GetSlotKey(testRepository, 2)))
+		}), Options{Strategy: Group})
+		_, err := submitPush(t.Context(), log, newBranchUpdate(3, object.ID{}, newID("conflicting")))
+		require.ErrorIs(t, err, ErrOutcomeUnknown)
+		assert.NotContains(t, listKeys(t, memory, keys.LogRoot), keys.GetSlotKey(testRepository, 2))
+	})
+}

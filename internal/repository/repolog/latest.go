@@ -33,7 +33,11 @@ func (r *Reader) startLatestRead(onRead func(slot uint64)) <-chan *repostate.Che
 
 // ReadLatestCheckpoint returns the checkpoint under keys.GetLatestKey with all its refs, or objstore.ErrNotFound.
 func (r *Reader) ReadLatestCheckpoint(ctx context.Context) (*repostate.Checkpoint, error) {
-	checkpoint, err := r.readLatestCheckpoint(ctx)
+	data, err := r.ReadDerivedObject(ctx, keys.GetLatestKey(r.name), objstore.Range{})
+	if err != nil {
+		return nil, err
+	}
+	checkpoint, err := repostate.DecodeFullCheckpoint(data)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +57,7 @@ func (r *Reader) AttachRefs(ctx context.Context, checkpoint *repostate.Checkpoin
 }
 
 func (r *Reader) readLatestCheckpoint(ctx context.Context) (*repostate.Checkpoint, error) {
-	data, err := r.ReadDerivedObject(ctx, keys.GetLatestKey(r.name), objstore.Range{})
+	data, err := r.tryReadDerivedObject(ctx, keys.GetLatestKey(r.name), objstore.Range{})
 	if err != nil {
 		return nil, err
 	}

@@ -63,6 +63,7 @@ func (r *Reader) listLog(ctx context.Context) (listing logListing, err error) {
 			break
 		}
 	}
+	listing.checkpoints = slices.DeleteFunc(listing.checkpoints, func(name keys.Checkpoint) bool { return r.isUnreadableKey(name.GetKey(r.name)) })
 	return listing, nil
 }
 

@@ -63,7 +63,7 @@ func (c *committer) createSlot(ctx context.Context, state *repostate.State, reco
 	sentAt := time.Now()
 	err = c.reader.writeOnConfirmedSlots(ctx, func(ctx context.Context) error {
 		return c.reader.store.Create(ctx, keys.GetSlotKey(c.reader.name, record.Slot), encoded)
-	})
+	}, func(ctx context.Context) error { return c.reader.checkNoLaterSlot(ctx, record.Slot) })
 	c.reader.suspectAfterSlowRequest(state, sentAt)
 	switch {
 	case err == nil:

@@ -28,6 +28,8 @@ type Reader struct {
 	reads singleflight.Group
 	// throttledAt is nil until the store has throttled a probe.
 	throttledAt atomic.Pointer[time.Time]
+	// unreadableKeys holds the keys of the checkpoints during startDamageConfirmation.
+	unreadableKeys sync.Map
 	// firstSlot caches the last result of FindFirstSlot.
 	firstSlot atomic.Pointer[resolvedFirstSlot]
 	// syncPermits bounds the sync rounds in flight.

@@ -136,7 +136,7 @@ func countAdjacentBlocks(blocks []*repostate.RefBlock) int {
 func (r *Reader) loadAdjacentBlocks(ctx context.Context, blocks []*repostate.RefBlock) error {
 	slot, offset := blocks[0].TableSlot, blocks[0].Offset
 	key, byteRange := keys.GetRefTableKey(r.name, slot), objstore.Range{Offset: offset, Length: blocks[len(blocks)-1].GetEnd() - offset}
-	read := r.reads.DoChan(fmt.Sprint(key, byteRange), func() (any, error) { return r.ReadDerivedObject(r.client.ctx, key, byteRange) })
+	read := r.reads.DoChan(fmt.Sprint(key, byteRange), func() (any, error) { return r.tryReadDerivedObject(r.client.ctx, key, byteRange) })
 	select {
 	case result := <-read:
 		if result.Err == nil {

@@ -42,7 +42,7 @@ func (r *Reader) startTailRead(known position, onRead func(lastSlot uint64)) <-c
 }
 
 func (r *Reader) readTail(ctx context.Context, known position) logTail {
-	data, _ := r.ReadDerivedObject(ctx, keys.GetTailKey(r.name), objstore.Range{Length: r.estimateUnseenBytes(known)})
+	data, _ := r.tryReadDerivedObject(ctx, keys.GetTailKey(r.name), objstore.Range{Length: r.estimateUnseenBytes(known)})
 	return decodeTail(data, r.name)
 }
 

@@ -68,6 +68,7 @@ func (c *committer) selectCandidates(objects []objstore.ObjectInfo) []listedUplo
 }
 
 // ReadProposals returns the stored uploads that a slot after state and up to lastSlot may decide, oldest first.
+// Their operations keep their anchors, which the caller must remove.
 func (l *Log) ReadProposals(ctx context.Context, state *repostate.State, lastSlot uint64) ([]repostate.Proposal, error) {
 	var listed []listedUpload
 	for _, query := range newUploadsQueries(l.name, []commitpolicy.ExpiryRange{{Expiry: state.Slot + 1, IncludesLater: true}}, true) {
@@ -88,6 +89,7 @@ func (l *Log) ReadProposals(ctx context.Context, state *repostate.State, lastSlo
 			operation, err := l.client.readOperation(ctx, candidate)
 			if err == nil {
 				proposals[index] = candidate.newProposal(operation)
+				proposals[index].Operation.Anchor = operation.Anchor
 			}
 			return err
 		})
