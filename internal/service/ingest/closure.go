@@ -13,11 +13,15 @@ import (
 // anyType is the expected type of a ref's new value.
 const anyType object.Type = 0
 
+// maxLookupBatchSize bounds the memory of a lookup, which is not charged per reference.
+const maxLookupBatchSize = 16 << 10
+
 // checkClosure proves that every object that the push refers to is in its pack
 // or in a live pack, with the expected type, and fills t.tipTypes. It returns
 // the objects that the upload must copy, because only condemned packs hold them.
 func (t *transaction) checkClosure(ctx context.Context) ([]object.ID, error) {
-	references := slices.Concat(t.listExternalTips(), t.externalReferences)
+	lastBatchStart := max(len(t.externalReferences)-1, 0) / maxLookupBatchSize * maxLookupBatchSize
+	references := slices.Concat(t.listExternalTips(), t.externalReferences[lastBatchStart:])
 	ids := listIDs(references)
 	for _, base := range t.thinBases {
 		ids = append(ids, base.ID)
@@ -31,6 +35,9 @@ func (t *transaction) checkClosure(ctx context.Context) ([]object.ID, error) {
 		return nil, err
 	}
 	condemned, err := t.checkReferences(references, infos)
+	if err == nil {
+		condemned, err = t.checkReferenceBatches(ctx, t.externalReferences[:lastBatchStart], condemned)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -44,6 +51,22 @@ func (t *transaction) checkClosure(ctx context.Context) ([]object.ID, error) {
 		return nil, nil
 	}
 	return t.collectCondemned(ctx, condemned, unprotectedBases)
+}
+
+// checkReferenceBatches looks up and checks references, and appends the condemned ones to condemned.
+func (t *transaction) checkReferenceBatches(ctx context.Context, references, condemned []typedID) ([]typedID, error) {
+	for batch := range slices.Chunk(references, maxLookupBatchSize) {
+		infos, err := t.basis.objects.Lookup(ctx, listIDs(batch))
+		if err != nil {
+			return nil, err
+		}
+		found, err := t.checkReferences(batch, infos)
+		if err != nil {
+			return nil, err
+		}
+		condemned = append(condemned, found...)
+	}
+	return condemned, nil
 }
 
 // listExternalTips resets t.tipTypes from the received pack, and returns the new ref values outside it.

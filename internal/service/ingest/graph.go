@@ -155,7 +155,11 @@ func (g *objectGraph) takeExternalReferences(entries []pack.Entry) ([]typedID, e
 		}
 		delete(types, entry.ID)
 	}
-	var external []typedID
+	externalCount := 0
+	for index := range g.shards {
+		externalCount += len(g.shards[index].types)
+	}
+	external := make([]typedID, 0, externalCount)
 	for index := range g.shards {
 		for id, expectedType := range g.shards[index].types {
 			external = append(external, typedID{id, expectedType})

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// memoryPerReference covers an object that the push refers to, in the graph and in its lookup.
-	memoryPerReference     = 256
+	// memoryPerReference covers an object that the push refers to, in the map of the graph and in the list that replaces it.
+	memoryPerReference     = 128
 	memoryPerSubtreeChange = 8
 	memoryPerTreeNode      = 128
 	// minGraphMemory and memoryPerItem for each object are included in every sizeClass.

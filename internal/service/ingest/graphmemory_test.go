@@ -40,9 +40,9 @@ func TestPushReservesMemoryForItsReferences(t *testing.T) {
 			return result.Verdict.Message, err
 		}
 
-		_, err := pushWithLimit(12 << 20)
+		_, err := pushWithLimit(9 << 20)
 		require.ErrorIs(t, err, admission.ErrTooLarge)
-		message, err := pushWithLimit(24 << 20)
+		message, err := pushWithLimit(12 << 20)
 		require.NoError(t, err)
 		require.Contains(t, message, "missing necessary objects")
 	})
@@ -50,7 +50,7 @@ func TestPushReservesMemoryForItsReferences(t *testing.T) {
 
 func TestPushWithManyStoredReferencesIsAccepted(t *testing.T) {
 	t.Parallel()
-	blobs := make([]testObject, 10_000)
+	blobs := make([]testObject, 20_000)
 	for index := range blobs {
 		blobs[index] = newBlob(fmt.Sprint(index))
 	}
@@ -60,6 +60,12 @@ func TestPushWithManyStoredReferencesIsAccepted(t *testing.T) {
 		server.updateRef("refs/tags/first", zeroID, first.id, append([]testObject{first}, blobs...)...)
 		server.updateRef("refs/tags/second", zeroID, second.id, second)
 		requireObjects(t, store, second)
+
+		// The references are looked up in batches, in an arbitrary order.
+		for index := range 3 {
+			incomplete := newWideTree(object.ModeFile, append([]testObject{newBlob(fmt.Sprint("absent", index))}, blobs...))
+			require.Contains(t, server.push(newRequest(t, "refs/tags/third", zeroID, incomplete.id, incomplete)).Verdict.Message, "missing necessary objects")
+		}
 	})
 }
 
