@@ -66,7 +66,12 @@ func (c *claim) isSatisfied(free int64) bool {
 }
 
 // fitsBeside reports whether repository may take amount out of free without using claimed capacity.
+// While the lease waits for other leases of its own repository or namespace, it claims nothing outside that tenant.
 func (c *claim) fitsBeside(repository *tenant, amount, free int64) bool {
+	own := c.lease.repository
+	if repository != own && own.held > c.getToleratedAmount(own) || repository.parent != own.parent && own.parent.held > c.getToleratedAmount(own.parent) {
+		return true
+	}
 	free -= c.lease.amount
 	return amount <= free && repository.isWithinShare(amount, free, c.lease)
 }

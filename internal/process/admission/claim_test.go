@@ -99,3 +99,12 @@ func TestWaitingJobDoesNotMakeMeterFail(t *testing.T) {
 	require.Zero(t, countGranted(enqueueLeases(t, budget.pools[Disk], "", Low, 48, 1)))
 	assert.NoError(t, meter.SetSize(40))
 }
+
+func TestLeaseThatWaitsForItsOwnTenantDelaysNoOtherTenant(t *testing.T) {
+	for _, test := range []struct{ holder, other string }{{"acme/app", "other/app"}, {"acme/app", "acme/sibling"}, {"acme/sibling", "other/app"}} {
+		pool := NewPool(PoolOptions{Capacity: 128, Reserved: 16})
+		enqueueLeases(t, pool, test.holder, Low, 24, 1)
+		require.Zero(t, countGranted(enqueueLeases(t, pool, "acme/app", Low, 84, 1)))
+		assert.Equal(t, 1, countGranted(enqueueLeases(t, pool, test.other, Low, 48, 1)), "%+v", test)
+	}
+}
