@@ -3,6 +3,7 @@ package repository
 import (
 	"context"
 
+	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -59,3 +60,8 @@ func (r *Repository) SyncWithinBudget(ctx context.Context, memory *admission.Res
 // EvictExcessStates is called after many refs were loaded. Otherwise the states that a
 // burst of listings loads would stay until the Manager's periodic trim, however many they are.
 func (r *Repository) EvictExcessStates() { r.evictExcessStates() }
+
+// NewRequestSpool returns an empty temporary file for what a request must not keep in memory.
+func (r *Repository) NewRequestSpool(ctx context.Context) *pack.Spool {
+	return r.objects.NewRequestSpool(ctx)
+}

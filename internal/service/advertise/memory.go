@@ -20,8 +20,9 @@ const (
 // responseMemory is the charge for the refs that a Response has loaded or encoded. Both
 // caches may evict them at any time, and the request then holds them until its client has read them.
 type responseMemory struct {
-	working admission.Reservation
-	waiting *admission.Meter
+	working               admission.Reservation
+	waiting               *admission.Meter
+	blockBytes, lineBytes int64
 }
 
 func (m *responseMemory) reserve(ctx context.Context, byteCount int64) error {
@@ -30,6 +31,16 @@ func (m *responseMemory) reserve(ctx context.Context, byteCount int64) error {
 		return nil
 	}
 	return m.working.Reserve(admission.WithPriority(ctx, admission.High), admission.ClampMemory(ctx, byteCount), admission.None)
+}
+
+func (m *responseMemory) tryMoveToWaiting(ctx context.Context, byteCount int64) bool {
+	m.waiting.Close()
+	m.waiting = admission.NewRequestMeter(ctx)
+	isMoved := m.waiting.TrySetOptionalSize(byteCount)
+	if isMoved {
+		m.working.Release()
+	}
+	return isMoved
 }
 
 func (m *responseMemory) release() {
@@ -42,40 +53,72 @@ func (m *responseMemory) release() {
 func (c *Cache) BuildResponse(ctx context.Context, repo *repository.Repository, state *repostate.State, reservation *admission.Reservation, plan func(repostate.RefView) *Listing) (*Response, error) {
 	memory := responseMemory{working: *reservation}
 	*reservation = admission.Reservation{}
-	listing, retainedBytes, err := c.loadListing(ctx, repo, state, plan, &memory)
+	listing, err := c.loadListing(ctx, repo, state, plan, &memory)
 	if err != nil {
 		memory.release()
 		return nil, err
 	}
 	response := c.Encode(ctx, listing)
-	if retainedBytes > maxUnreservedMemory {
+	response.memory = memory
+	if memory.blockBytes+memory.lineBytes > maxUnreservedMemory {
 		repo.EvictExcessStates()
-		if memory.waiting = admission.NewRequestMeter(ctx); memory.waiting.TrySetOptionalSize(retainedBytes) {
-			memory.working.Release()
+		if err := response.prepareForSlowClient(ctx, repo); err != nil {
+			response.release()
+			return nil, err
 		}
 	}
-	response.memory = memory
 	return response, nil
 }
 
-// loadListing returns with the memory to encode listing reserved. retainedBytes is what the response then holds.
-func (c *Cache) loadListing(ctx context.Context, repo *repository.Repository, state *repostate.State, plan func(repostate.RefView) *Listing, memory *responseMemory) (listing *Listing, retainedBytes int64, err error) {
+// prepareForSlowClient moves the lines out of the working memory, which small pushes
+// need: to the memory of waiting requests if that has room, and otherwise to disk.
+func (r *Response) prepareForSlowClient(ctx context.Context, repo *repository.Repository) error {
+	memory := &r.memory
+	if memory.tryMoveToWaiting(ctx, memory.blockBytes+memory.lineBytes) {
+		return nil
+	}
+	r.spool = repo.NewRequestSpool(ctx)
+	for _, part := range r.parts {
+		isStored := admission.UseSpareDisk(ctx, int64(len(part)), func() error {
+			_, err := r.spool.Write(part)
+			return err
+		})
+		if !isStored {
+			return admission.NewOverloadError("neither memory nor temporary disk space is free for a ref listing of %d bytes", r.Size)
+		}
+	}
+	r.parts = nil
+	if !memory.tryMoveToWaiting(ctx, memory.blockBytes) {
+		memory.working.Shrink(memory.blockBytes)
+	}
+	return nil
+}
+
+func (r *Response) release() {
+	r.memory.release()
+	if r.spool != nil {
+		_ = r.spool.Close() // The content is no longer needed.
+	}
+}
+
+// loadListing returns with the memory to encode listing reserved.
+func (c *Cache) loadListing(ctx context.Context, repo *repository.Repository, state *repostate.State, plan func(repostate.RefView) *Listing, memory *responseMemory) (listing *Listing, err error) {
 	readRefs := func(refs repostate.RefView) { listing = plan(refs) }
 	blockBytes, refCount := measureBlocks(state.ReadRefs(readRefs))
 	if blockBytes > 0 {
 		// A line is at most lineOverhead longer than the stored ref.
 		if err := memory.reserve(ctx, (memoryPerBlockByte+1)*blockBytes+lineOverhead*refCount); err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 		if memory.working.IsHeld() { // Another request may have loaded the blocks during the wait.
 			blockBytes, _ = measureBlocks(state.ReadRefs(readRefs))
 		}
 		if err := repo.Log.ReadRefs(ctx, state, readRefs); err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 	}
-	retainedBytes = blockBytes + c.estimateEncodingMemory(listing)
-	return listing, retainedBytes, memory.reserve(ctx, retainedBytes)
+	memory.blockBytes, memory.lineBytes = blockBytes, c.estimateEncodingMemory(listing)
+	return listing, memory.reserve(ctx, memory.blockBytes+memory.lineBytes)
 }
 
 func measureBlocks(blocks []*repostate.RefBlock) (byteCount, refCount int64) {

@@ -128,3 +128,43 @@ func TestColdStateIsLoadedOnlyWithMemory(t *testing.T) {
 		})
 	}
 }
+
+func TestListingOfStalledClientMovesToDiskWithoutWaitingMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := openColdNode(t, "acme/app")
+		var expected bytes.Buffer
+		require.NoError(t, writeFetchAdvertisement(t.Context(), server, "acme/app", &expected))
+		budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{
+			admission.Memory: {Capacity: 1 << 30}, admission.Requests: {Capacity: 1}, admission.Disk: {Capacity: 1 << 30},
+		}})
+		ctx := budget.NewContext(t.Context(), "acme/app", admission.High)
+		client, connection := io.Pipe()
+		go func() { connection.CloseWithError(writeFetchAdvertisement(ctx, server, "acme/app", connection)) }()
+
+		time.Sleep(time.Minute)
+		assert.Zero(t, budget.GetPools()[admission.Memory].GetUsage().Held)
+		actual, err := io.ReadAll(client)
+		require.NoError(t, err)
+		assert.True(t, bytes.Equal(expected.Bytes(), actual))
+		assert.Zero(t, budget.GetPools()[admission.Disk].GetUsage().RunningCount)
+
+		budget.GetPools()[admission.Disk].SetCapacity(1)
+		require.ErrorIs(t, writeFetchAdvertisement(ctx, server, "acme/app", io.Discard), admission.ErrOverloaded)
+		assert.Zero(t, budget.GetPools()[admission.Memory].GetUsage().RunningCount)
+	})
+}
+
+func TestListingOfProtocolV2GoesBeforeClones(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := openColdNode(t, "acme/app")
+		ctx, _ := admissiontest.NewContext(t, admission.Memory, 1<<30)
+		clones, err := admission.Reserve(admission.WithPriority(ctx, admission.Low), admission.Memory, 1<<30)
+		require.NoError(t, err)
+		time.AfterFunc(time.Hour, clones.Release)
+		for _, phase := range []string{"cold", "loaded"} {
+			request, startedAt := bytes.NewReader([]byte("0014command=ls-refs\n0000")), time.Now()
+			require.NoError(t, server.UploadPack.ServeStateless(ctx, server.Repositories.Open("acme/app"), uploadpack.Request{Version: protocol.Version2}, request, io.Discard))
+			assert.Less(t, time.Since(startedAt), time.Second, phase)
+		}
+	})
+}

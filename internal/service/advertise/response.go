@@ -6,6 +6,7 @@ import (
 	"io"
 	"sync"
 
+	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/process/admission"
 )
@@ -27,11 +28,16 @@ type Response struct {
 	Size   int64
 	parts  [][]byte
 	memory responseMemory
+	// spool, unless nil, replaces parts.
+	spool *pack.Spool
 }
 
 // WriteTo implements io.WriterTo. It coalesces the parts into large writes, and then releases the memory of BuildResponse.
 func (r *Response) WriteTo(output io.Writer) (int64, error) {
-	defer r.memory.release()
+	defer r.release()
+	if r.spool != nil {
+		return io.Copy(output, r.spool.NewReader())
+	}
 	writer := writerPool.Get().(*bufio.Writer)
 	defer writerPool.Put(writer)
 	writer.Reset(output)
