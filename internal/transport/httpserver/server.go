@@ -89,7 +89,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	served := make(chan error, 1)
 	go func() {
 		if s.options.TLS != nil {
-			served <- server.ServeTLS(s.limitConnections(listener), "", "")
+			served <- server.ServeTLS(s.limitConnections(newLingeringListener(listener, s.options.IdleTimeout)), "", "")
 		} else {
 			served <- server.Serve(s.limitConnections(gatheringListener{listener}))
 		}

@@ -1,0 +1,79 @@
+package httpserver
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// net/http closes an HTTP/2 socket 1 s after GOAWAY and the last write, when the kernel may still hold the end
+// of a response. A slow client's next WINDOW_UPDATE would then cause a reset, which discards those bytes.
+
+const (
+	// minLingerBytes is the output from which a socket lingers. A handshake and an error stay below it.
+	minLingerBytes    = 16 << 10
+	maxLingeringCount = 1024
+	// maxLingerInputBytes covers the flow control of the queued output.
+	maxLingerInputBytes = 256 << 10
+)
+
+// lingeringListener accepts lingeringConnections.
+type lingeringListener struct {
+	net.Listener
+	timeout time.Duration
+	permits *semaphore.Weighted
+}
+
+func newLingeringListener(listener net.Listener, timeout time.Duration) *lingeringListener {
+	return &lingeringListener{Listener: listener, timeout: timeout, permits: semaphore.NewWeighted(maxLingeringCount)}
+}
+
+func (l *lingeringListener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if socket, isTCP := accepted.(*net.TCPConn); isTCP {
+		return &lingeringConnection{TCPConn: socket, listener: l}, nil
+	}
+	return accepted, err
+}
+
+// lingeringConnection keeps its socket half-open after Close, until the client closes it or the timeout passes.
+type lingeringConnection struct {
+	*net.TCPConn
+	listener     *lingeringListener
+	writtenBytes atomic.Int64
+}
+
+func (c *lingeringConnection) Write(data []byte) (int, error) {
+	c.writtenBytes.Add(int64(len(data)))
+	return c.TCPConn.Write(data)
+}
+
+// Close ends the reads and writes of c at once. A duplicate of the descriptor lingers.
+func (c *lingeringConnection) Close() error {
+	if c.writtenBytes.Load() >= minLingerBytes {
+		if duplicate, err := c.File(); err == nil {
+			defer func() { go c.listener.waitForClose(duplicate) }()
+		}
+	}
+	return c.TCPConn.Close()
+}
+
+func (l *lingeringListener) waitForClose(duplicate *os.File) {
+	socket, err := net.FileConn(duplicate)
+	_ = duplicate.Close()
+	if err != nil {
+		return
+	}
+	defer socket.Close()
+	if !l.permits.TryAcquire(1) {
+		return
+	}
+	defer l.permits.Release(1)
+	if socket.(*net.TCPConn).CloseWrite() == nil && socket.SetReadDeadline(time.Now().Add(l.timeout)) == nil {
+		_, _ = io.CopyN(io.Discard, socket, maxLingerInputBytes)
+	}
+}
