@@ -73,3 +73,15 @@ func TestRepairFindsAPushThatNeedsObjectsOfALostUpload(t *testing.T) {
 		require.ErrorContains(t, err, dependent.UploadKey)
 	})
 }
+
+func TestRepairOmitsAnUploadOfALostHistory(t *testing.T) {
+	runOnGeneratedLog(t, func(_ *testing.T, g *generatedLog) {
+		g.commitToBranches("main", "first")
+		foreign := g.newCommit(g.state, "child")
+		foreign.Anchor = new(repostate.NewAnchor(g.state.Slot, repostate.Stamp{WriterID: 8}))
+		g.storeUpload(foreign)
+		g.commitToBranches("second", "third")
+		g.loseSlotRange(3, 3)
+		g.requireOriginalContent()
+	})
+}
