@@ -6,9 +6,8 @@
 
 **Cause.** It was an ordinary token.
 
-**Fix.** It has the claims `lfs_only` and `source_address`. The address is compared with the connection's peer, since no header of a proxy is trusted.
+**Fix.** Its `iss` claim limits it to Git LFS, and holds the certificate's addresses. They are compared with the connection's peer, since no header of
+a proxy is trusted.
 
 **Test.** `TestLFSTokenAllowsNoMoreThanItsCertificate`. `TestRevocationReachesEveryTransportWithinTenSeconds` used the token for `ls-remote`; it now
 sends it to the batch endpoint too.
-
-**Notes.** Instances of 0.2.0 refuse the new claims, so Git LFS over SSH can get 401 during a rolling upgrade.

@@ -46,18 +46,23 @@ func TestOpenSSHSessionEndsWithItsKey(t *testing.T) {
 	}
 }
 
+// authenticateLFS returns the endpoint and the token for uploads to the repository name.
+func (f *sshFixture) authenticateLFS(t *testing.T, server *Server, key, name string) (url, token string) {
+	var action lfs.Action
+	line := f.formatCommand(key) + " ssh://git@" + server.SSHAddress + " git-lfs-authenticate " + name + " upload"
+	require.NoError(t, json.Unmarshal([]byte(f.files.Run("", "sh", "-c", line)), &action))
+	return action.URL, strings.TrimPrefix(action.Header["Authorization"], "Bearer ")
+}
+
 func TestLFSTokenAllowsNoMoreThanItsCertificate(t *testing.T) {
 	t.Parallel()
 	cluster, fixture := GetSharedCluster(t), newSSHFixture(t)
 	name, workspace := pushNewRepository(t, cluster)
 	fixture.issueCertificate("agent", "authority", "-O", "source-address=127.0.0.1/32", "-O", "extension:scope@packlog=write", "-O", "extension:repositories@packlog=*")
 	server := fixture.startServer(t, cluster, "--public-url", cluster.URL, "--ssh-lfs-signing-key", cluster.Env["PACKLOG_SIGNING_KEY"])
-	var action lfs.Action
-	line := fixture.formatCommand("agent") + " ssh://git@" + server.SSHAddress + " git-lfs-authenticate " + name + " upload"
-	require.NoError(t, json.Unmarshal([]byte(workspace.Run("", "sh", "-c", line)), &action))
-	token := strings.TrimPrefix(action.Header["Authorization"], "Bearer ")
+	url, token := fixture.authenticateLFS(t, server, "agent", name)
 
-	assert.Equal(t, http.StatusOK, sendHTTPRequest(t, "POST", action.URL+"/objects/batch", token, `{"operation":"upload"}`).status)
+	assert.Equal(t, http.StatusOK, sendHTTPRequest(t, "POST", url+"/objects/batch", token, `{"operation":"upload"}`).status)
 	requireFailure(t, workspace.TryGit("push", FormatRemote(cluster.URL, token, name), "main:other"), "limited to Git LFS")
 	assert.Equal(t, http.StatusForbidden, sendHTTPRequest(t, "GET", cluster.URL+"/api/v1/repositories/"+name, token, "").status)
 

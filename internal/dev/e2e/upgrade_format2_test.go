@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
 	"sync"
 	"testing"
 
@@ -111,4 +112,12 @@ func TestLifecycleOfFormat2OpensWhole(t *testing.T) {
 		f.operator.RunPacklog("verify", name)
 		assert.Equal(t, f.ListRefs("."), CloneRepository(t, f.cluster.GetRemote(name), "--mirror").ListRefs("."), name)
 	}
+}
+
+func TestFormat2AcceptsTheLFSTokenThatSSHIssues(t *testing.T) {
+	f, fixture := startFormat2Fleet(t), newSSHFixture(t)
+	fixture.files.WriteFile("authorized_keys", `repositories="*" `+fixture.generateKey("agent"))
+	server := fixture.startServer(t, f.cluster, "--public-url", f.oldServer.URL, "--ssh-lfs-signing-key", f.cluster.Env["PACKLOG_SIGNING_KEY"])
+	url, token := fixture.authenticateLFS(t, server, "agent", f.name)
+	assert.Equal(t, http.StatusOK, sendHTTPRequest(t, "POST", url+"/objects/batch", token, `{"operation":"upload"}`).status)
 }

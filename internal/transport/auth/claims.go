@@ -19,19 +19,19 @@ const (
 	tokenNonceLength = 13
 	tokenIDSize      = 16
 	maxClaimSeconds  = 1 << 53
+	// lfsIssuerPrefix starts the issuer of a token with Grant.IsLFSOnly, and its SourceAddress follows.
+	lfsIssuerPrefix = "packlog-ssh-lfs:"
 )
 
 // supportedClaims lists packlog's own claims and the registered ones of RFC 7519.
-var supportedClaims = []string{"scope", "repositories", "refs", "lfs_only", "source_address", "aud", "sub", "exp", "nbf", "iat", "iss", "jti"}
+var supportedClaims = []string{"scope", "repositories", "refs", "aud", "sub", "exp", "nbf", "iat", "iss", "jti"}
 
 // tokenClaims is the payload of a token.
 type tokenClaims struct {
 	jwt.RegisteredClaims
-	Scope         Scope    `json:"scope"`
-	Repositories  []string `json:"repositories"`
-	Refs          []string `json:"refs,omitempty"`
-	IsLFSOnly     bool     `json:"lfs_only,omitempty"`
-	SourceAddress string   `json:"source_address,omitempty"`
+	Scope        Scope    `json:"scope"`
+	Repositories []string `json:"repositories"`
+	Refs         []string `json:"refs,omitempty"`
 }
 
 func newClaims(grant *Grant) tokenClaims {
@@ -43,14 +43,15 @@ func newClaims(grant *Grant) tokenClaims {
 			Audience:  jwt.ClaimStrings{tokenAudience},
 			ExpiresAt: jwt.NewNumericDate(grant.ExpiresAt),
 		},
-		Scope:         grant.Scope,
-		Repositories:  grant.Repositories,
-		Refs:          grant.Refs,
-		IsLFSOnly:     grant.IsLFSOnly,
-		SourceAddress: grant.SourceAddress,
+		Scope:        grant.Scope,
+		Repositories: grant.Repositories,
+		Refs:         grant.Refs,
 	}
 	if !grant.IssuedAt.IsZero() {
 		claims.IssuedAt = jwt.NewNumericDate(grant.IssuedAt)
+	}
+	if grant.IsLFSOnly {
+		claims.Issuer = lfsIssuerPrefix + grant.SourceAddress
 	}
 	return claims
 }
@@ -59,17 +60,18 @@ func newClaims(grant *Grant) tokenClaims {
 func (c *tokenClaims) buildGrant(token *jwt.Token) *Grant {
 	digest := sha256.Sum256([]byte(token.Raw[:strings.LastIndex(token.Raw, ".")+1]))
 	grant := &Grant{
-		Subject:       c.Subject,
-		Scope:         c.Scope,
-		Repositories:  c.Repositories,
-		Refs:          c.Refs,
-		IsLFSOnly:     c.IsLFSOnly,
-		SourceAddress: c.SourceAddress,
-		ExpiresAt:     c.ExpiresAt.Time,
-		TokenID:       hex.EncodeToString(digest[:tokenIDSize]),
+		Subject:      c.Subject,
+		Scope:        c.Scope,
+		Repositories: c.Repositories,
+		Refs:         c.Refs,
+		ExpiresAt:    c.ExpiresAt.Time,
+		TokenID:      hex.EncodeToString(digest[:tokenIDSize]),
 	}
 	if c.IssuedAt != nil {
 		grant.IssuedAt = c.IssuedAt.Time
+	}
+	if sourceAddress, found := strings.CutPrefix(c.Issuer, lfsIssuerPrefix); found {
+		grant.IsLFSOnly, grant.SourceAddress = true, sourceAddress
 	}
 	return grant
 }
@@ -96,9 +98,6 @@ func (c *parsedClaims) Validate() error {
 		if !slices.Contains(supportedClaims, name) {
 			return fmt.Errorf("unsupported claim %.40q: expected only %s", name, strings.Join(supportedClaims, ", "))
 		}
-	}
-	if _, hasAddress := c.valuesByName["source_address"]; hasAddress && c.SourceAddress == "" {
-		return errors.New(`claim "source_address" is empty`)
 	}
 	var notBefore json.Number // The parser would wrap a huge value around to the past.
 	if json.Unmarshal(c.valuesByName["nbf"], &notBefore) == nil {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
@@ -17,7 +18,12 @@ func (s *session) newAccessCheck(ctx context.Context, grant *auth.Grant, running
 	keyCheckedAt.Store(new(time.Now()))
 	return func() error {
 		if now := time.Now(); now.Sub(*keyCheckedAt.Load()) >= keyCheckInterval {
-			if err := s.options.Authenticator.ConfirmKey(s.clientKey, grant, running.repository, running.scope); err != nil {
+			err := s.options.Authenticator.ConfirmKey(s.clientKey, grant, running.repository, running.scope)
+			if err != nil { // A file that is being rewritten in place is briefly empty.
+				ctxtime.Sleep(ctx, keyCheckInterval)
+				err = s.options.Authenticator.ConfirmKey(s.clientKey, grant, running.repository, running.scope)
+			}
+			if err != nil {
 				return err
 			}
 			keyCheckedAt.Store(&now)

@@ -82,3 +82,20 @@ func (s shortListingStore) List(ctx context.Context, query objstore.ListQuery) (
 	query.StartAfter = keys.GetRevocationKey(3)
 	return s.Store.List(ctx, query)
 }
+
+func TestReplacementEndsAnEntryOfALostRevision(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := objstore.NewMemory()
+		cache := NewCache(store)
+		revokeTarget(t, store, "target")
+		loadEntries(t, cache)
+		require.NoError(t, store.Delete(t.Context(), keys.GetRevocationKey(1)))
+		time.Sleep(time.Second)
+		require.NoError(t, AddEntry(t.Context(), store, "target", Entry{RevokedAt: time.Now(), ExpiresAt: time.Now().Add(time.Second), ReplacesEarlier: true}))
+		for range 2 {
+			time.Sleep(10 * time.Second)
+			assert.Zero(t, findRevocationTime(t, cache, "target", time.Now().Unix()))
+			revokeTarget(t, store, "other") // This revision omits the expired replacement.
+		}
+	})
+}

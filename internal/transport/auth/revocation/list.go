@@ -76,6 +76,21 @@ func (l List) groupEntries() map[Target][]Entry {
 	return groups
 }
 
+// withLostEntries returns l with the entries of groups, except those whose target has been revoked again.
+func (l List) withLostEntries(groups ...map[Target][]Entry) List {
+	l.lostEntries = map[Target][]Entry{}
+	for _, group := range groups {
+		for target, entries := range group {
+			for _, lost := range entries {
+				if !slices.ContainsFunc(l.storedEntries[target], func(stored Entry) bool { return !stored.RevokedAt.Before(lost.RevokedAt) }) {
+					l.lostEntries[target] = append(l.lostEntries[target], lost)
+				}
+			}
+		}
+	}
+	return l
+}
+
 // FindEntry returns the newest entry of target that has not expired at now.
 func (l List) FindEntry(target Target, now time.Time) (newest Entry, found bool) {
 	for _, entry := range slices.Concat(l.storedEntries[target], l.lostEntries[target]) {

@@ -51,15 +51,10 @@ func refreshList(ctx context.Context, store objstore.Store, known List) (List, e
 	}
 	list, err := readNewestList(ctx, store, known)
 	if err := cmp.Or(group.Wait(), err); err != nil || bytes.Equal(trailer, known.trailer) {
-		list.lostEntries = known.lostEntries
-		return list, err
+		return list.withLostEntries(known.lostEntries), err
 	}
 	list, err = readNewestList(ctx, store, List{})
-	list.lostEntries = known.groupEntries()
-	for target, entries := range known.lostEntries {
-		list.lostEntries[target] = append(list.lostEntries[target], entries...)
-	}
-	return list, err
+	return list.withLostEntries(known.lostEntries, known.storedEntries), err
 }
 
 // readNewestList costs one GET if known is the newest revision: the absence of its successor proves that.
