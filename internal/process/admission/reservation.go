@@ -49,6 +49,11 @@ func (r *Reservation) Reserve(ctx context.Context, byteCount int64, counter Reso
 	return err
 }
 
+// TryGrow reports whether r holds at least byteCount of Memory, or could take that much without waiting.
+func (r *Reservation) TryGrow(byteCount int64) bool {
+	return r.memory == nil || byteCount <= r.memory.amount || r.memory.TryResize(byteCount)
+}
+
 // IsHeld reports whether r holds Memory of a Budget.
 func (r *Reservation) IsHeld() bool { return r.memory != nil }
 

@@ -1,6 +1,7 @@
 package revwalk
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -96,7 +97,7 @@ func (g *commitGraph) readNode(ctx context.Context, node *Commit) error {
 	g.usedCount++
 	if g.usedCount%commitsPerYield == 0 {
 		admission.Yield(ctx)
-		if err := ctx.Err(); err != nil {
+		if err := cmp.Or(ctx.Err(), g.checkGrowth(ctx)); err != nil {
 			return err
 		}
 	}

@@ -49,7 +49,7 @@ func (a *acknowledger) answerRound(ctx context.Context, haves []object.ID, isDon
 		}
 		return false, nil
 	}
-	isReady, err := a.fetch.isReady(ctx)
+	isReady, err := a.session.checkReadiness(ctx, a.fetch)
 	if err != nil {
 		return false, err
 	}

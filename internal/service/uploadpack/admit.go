@@ -24,12 +24,21 @@ func (s *session) reserveReadMemory(ctx context.Context, requestSize int64) erro
 	if s.reservation.IsHeld() {
 		return nil
 	}
+	return s.reserveSilently(ctx, s.estimateReadMemory(requestSize))
+}
+
+func (s *session) estimateReadMemory(requestSize int64) int64 {
+	return s.repo.EstimateReadMemory() + memoryPerRequestByte*requestSize
+}
+
+// reserveSilently waits for byteCount of memory while the client gets no keepalives.
+func (s *session) reserveSilently(ctx context.Context, byteCount int64) error {
 	if s.isStateless {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, maxSilentWait, errSilentWait)
 		defer cancel()
 	}
-	return s.reservation.Reserve(ctx, s.repo.EstimateReadMemory()+memoryPerRequestByte*requestSize, admission.None)
+	return s.reservation.Reserve(ctx, byteCount, admission.None)
 }
 
 // discardReadData drops the blocks and commits that the source holds, before its reservation is released.

@@ -30,7 +30,7 @@ func (s *session) sendPack(ctx context.Context, fetch *fetch) error {
 	}
 	output := clientio.NewOutput(ctx, s.service.options.SpoolDirectory, s.output)
 	channel := openPackChannel(output, fetch.request.packOptions, s.service.options.KeepaliveInterval)
-	err := s.writePack(ctx, fetch, channel)
+	err := s.writePackWithinBudget(ctx, fetch, channel)
 	s.reservation.Release()
 	if err != nil {
 		s.isErrorReported = true
@@ -64,6 +64,7 @@ func (s *session) writePack(ctx context.Context, fetch *fetch, channel *packChan
 		}
 		defer time.AfterFunc(maxClaimHoldTime, releaseClaim).Stop()
 	}
+	fetch.walker = nil // The reservation for the write does not cover its commits.
 	pauser := &slowClientPauser{session: s, plan: plan, channel: channel, retained: admission.NewRequestMeter(ctx)}
 	defer pauser.close()
 	if err := pauser.reserveWriteMemory(ctx); err != nil {

@@ -96,7 +96,7 @@ func (s *session) prepareFetchV0(ctx context.Context, request *requestV0, readRo
 		return nil, err
 	}
 	if request.limitsHistory() {
-		if err := s.addShallowUpdate(ctx, fetch); err != nil {
+		if err := s.addShallowUpdateWithinBudget(ctx, fetch); err != nil {
 			return nil, err
 		}
 		s.addControlPacket(pktline.FlushPacket)

@@ -74,7 +74,7 @@ func (s *session) prepareFetchV2(ctx context.Context, request *requestV2) (*fetc
 	}
 	if request.limitsHistory() || len(request.shallow) > 0 {
 		s.addLine("shallow-info")
-		if err := s.addShallowUpdate(ctx, fetch); err != nil {
+		if err := s.addShallowUpdateWithinBudget(ctx, fetch); err != nil {
 			return nil, err
 		}
 		s.addControlPacket(pktline.DelimiterPacket)
@@ -94,7 +94,7 @@ func (s *session) negotiateV2(ctx context.Context, fetch *fetch, request *reques
 	if request.waitsForDone { // RemoveKnownParents needs the commits, which isReady reads otherwise.
 		err = fetch.retryAfterPruning(ctx, func() error { return fetch.walker.PreloadCommits(ctx, fetch.query.Haves) })
 	} else {
-		isReady, err = fetch.isReady(ctx)
+		isReady, err = s.checkReadiness(ctx, fetch)
 	}
 	if err != nil {
 		return false, err
