@@ -13,7 +13,7 @@ import (
 
 type httpFlags struct {
 	Listen         string `default:"127.0.0.1:8080" help:"HTTP address. Use :8080 for every interface."`
-	PublicURL      string `name:"public-url" placeholder:"URL" help:"Base URL at which clients reach the server, for Git LFS. The default is each request's host."`
+	PublicURL      string `name:"public-url" placeholder:"URL" help:"Base URL at which clients reach the server, for Git LFS and redirects. The default is each request's host."`
 	TLSCertificate string `name:"tls-certificate" and:"tls" type:"path" placeholder:"FILE" help:"PEM certificate chain. Enables HTTPS and HTTP/2."`
 	TLSKey         string `name:"tls-key" and:"tls" type:"path" placeholder:"FILE" help:"PEM private key of the certificate."`
 }
