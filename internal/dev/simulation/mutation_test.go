@@ -56,7 +56,7 @@ var mutations = []struct {
 	{"invariant 5 zero old value matches any", []patch{{"repository/repostate/push.go",
 		"case current.ID == update.Old:", "case current.ID == update.Old, update.Old.IsZero():"}}},
 	{"invariant 6 references are not checked", []patch{{"service/ingest/closure.go",
-		"t.listExternalTips(), t.externalReferences)", "t.listExternalTips())"}}},
+		"t.listExternalTips(), t.externalReferences[lastBatchStart:])", "t.listExternalTips())"}}},
 	{"invariant 7 checkpoint depends on its writer", []patch{{"repository/repolog/checkpointer.go",
 		"name = keys.Checkpoint{Slot: state.Slot,", "checkpoint.Metadata.WriterID = c.reader.client.drawRandom()\nname = keys.Checkpoint{Slot: state.Slot,"}}},
 	{"invariant 7 delta omits ref deletions", []patch{{"repository/repostate/checkpoint.go", "tombstone.Slot > previous.Slot", "false"}}},
@@ -99,9 +99,9 @@ var mutations = []struct {
 			r.frozen.RenameTargetSlot = r.target.state.Slot
 		}`}}},
 	{"invariant 10 capabilities come from cached state", []patch{{"service/uploadpack/v2.go",
-		"state, err := s.repo.SyncExisting(ctx)", `state, err := s.repo.Log.NewCursor().State, error(nil)
+		"state, err := s.syncExisting(ctx)", `state, err := s.repo.Log.NewCursor().State, error(nil)
 		if !state.Exists() {
-			state, err = s.repo.SyncExisting(ctx)
+			state, err = s.syncExisting(ctx)
 		}`}}},
 	{"copy of a request is decided again", []patch{{"repository/repostate/record.go", "FindRequest(proposal.Operation); slot != 0", "FindRequest(proposal.Operation); false"}}},
 	{"copy of an undone request succeeds", []patch{{"repository/repolog/idempotency.go", "if !isCurrent {", "if !isCurrent && false {"}}},
