@@ -109,6 +109,9 @@ func (s *Service) Push(ctx context.Context, repo *repository.Repository, request
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	transaction := s.newTransaction(ctx, repo, request)
+	if request.Merges == nil {
+		repo.Log.YieldToMerges(ctx, request.Updates)
+	}
 	result, err = transaction.run(ctx)
 	if rejection, found := errors.AsType[*rejectionError](err); found {
 		result, err = repolog.Result{Verdict: rejection.verdict}, nil

@@ -68,14 +68,17 @@ func startSlowInstance(t *testing.T, store objstore.Store, delayPerByte time.Dur
 	}))
 }
 
-// repeatUntilStopped calls step, with a pause of interval before each call.
-func repeatUntilStopped(t *testing.T, interval time.Duration, step func(index int)) (stop func()) {
+// startCommitter pushes commits to main, with a pause of interval before each.
+func startCommitter(t *testing.T, store objstore.Store, interval time.Duration) (stop func()) {
+	committer := maintenancetest.StartInstance(t, store)
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() {
 		for index := 0; ctx.Err() == nil; index++ {
 			time.Sleep(interval)
-			step(index)
+			tip := readMain(committer)
+			_, err := committer.TryPush(t.Context(), testRepository, "main", tip, maintenancetest.NewCommit(strconv.Itoa(index), tip))
+			assert.NoError(t, err)
 		}
 	})
 	return func() {
@@ -114,27 +117,22 @@ func TestLaterCallsServeASlowRequestThatFillsABatch(t *testing.T) {
 	}
 }
 
-// runBesideCommitter calls test while main gets a commit every 2 s. A push of 100 merges takes longer than that.
-func runBesideCommitter(t *testing.T, branchCount int, test func(context.Context, *maintenancetest.Instance)) {
+// runBesideCommitter calls test while main gets a commit every 2 s.
+func runBesideCommitter(t *testing.T, branchCount int, delayPerByte time.Duration, test func(context.Context, *maintenancetest.Instance)) {
 	git := newAgentHistory(branchCount).createRepository(t)
 	newStore := exportBranches(t, git)
 	synctest.Test(t, func(t *testing.T) {
 		store := newStore(t)
-		committer := maintenancetest.StartInstance(t, store)
-		defer repeatUntilStopped(t, 2*time.Second, func(index int) {
-			tip := readMain(committer)
-			_, err := committer.TryPush(t.Context(), testRepository, "main", tip, maintenancetest.NewCommit(strconv.Itoa(index), tip))
-			assert.NoError(t, err)
-		})()
+		defer startCommitter(t, store, 2*time.Second)()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		test(ctx, startSlowInstance(t, store, 50*time.Microsecond))
+		test(ctx, startSlowInstance(t, store, delayPerByte))
 	})
 }
 
 func TestBatchesShrinkUntilTheyFitBetweenPushes(t *testing.T) {
 	const callCount = 100
-	runBesideCommitter(t, callCount, func(ctx context.Context, instance *maintenancetest.Instance) {
+	runBesideCommitter(t, callCount, 50*time.Microsecond, func(ctx context.Context, instance *maintenancetest.Instance) {
 		var calls errgroup.Group
 		for index := range callCount {
 			calls.Go(func() error {
@@ -148,12 +146,22 @@ func TestBatchesShrinkUntilTheyFitBetweenPushes(t *testing.T) {
 
 // See journal/bug-merges-starved-by-one-committer.md.
 func TestRequestThatIsSlowerThanEveryIntervalBetweenPushesIsMerged(t *testing.T) {
-	const sourceCount = 100
+	const sourceCount = 10
 	var violation error
-	runBesideCommitter(t, sourceCount, func(ctx context.Context, instance *maintenancetest.Instance) {
-		ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
-		defer cancel()
+	runBesideCommitter(t, sourceCount, time.Millisecond, func(ctx context.Context, instance *maintenancetest.Instance) {
 		violation = mergeBranches(ctx, instance, sourceCount, sourceCount)
 	})
 	knownbug.ExpectFailure(t, violation, "context deadline exceeded")
+}
+
+func TestPushesYieldToAMergeThatKeepsLosing(t *testing.T) {
+	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
+	synctest.Test(t, func(t *testing.T) {
+		store := newStore(t)
+		defer startCommitter(t, store, 0)()
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		_, err := squashBranch(ctx, startSlowInstance(t, store, 200*time.Microsecond), "0")
+		assert.NoError(t, err)
+	})
 }
