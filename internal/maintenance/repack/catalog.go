@@ -5,6 +5,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository/odb"
 )
 
 // noNode is the base of a whole object, and ends a list of node indexes.
@@ -31,6 +32,9 @@ type node struct {
 // catalog holds each object of the output once. Its deltas form a forest, whose
 // trees are called families: a whole object and all deltas that derive from it.
 type catalog struct {
+	// largeDeltas is trailer.GraphInput.KnownDeltas.
+	largeDeltas odb.DeltaEntries
+
 	options Options
 	format  object.Format
 	staging *stagingArea

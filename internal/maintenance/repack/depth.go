@@ -15,7 +15,7 @@ const (
 )
 
 func (n *node) getDepthLimit() int32 {
-	if n.tier == tierTip && !n.keepsDelta() {
+	if n.tier == tierTip {
 		return maxTipDepth
 	}
 	return maxDepth

@@ -5,30 +5,11 @@ import (
 	"io"
 	"slices"
 
-	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
-	"github.com/veltrane/packlog/internal/repository/odb/trailer"
 )
 
 // minHugeSize is the size above which an object may be too large to hold beside its base.
 const minHugeSize = 32 << 20
-
-// keepsDelta reports whether n stays a delta in every tier. A client that has the previous version
-// needs that delta, which a fetch may lack the memory to compute again, and which gets no forward delta.
-func (n *node) keepsDelta() bool {
-	return n.Type == object.TypeBlob && n.Size > trailer.MaxForwardObjectBytes
-}
-
-// raiseBasesOfKeptDeltas moves the delta chain of each such blob of tierTip into that tier.
-func (c *catalog) raiseBasesOfKeptDeltas() {
-	for index := range c.nodes {
-		if current := &c.nodes[index]; current.tier == tierTip && current.base != noNode && (current.keepsDelta() || c.nodes[current.base].keepsDelta()) {
-			for base := current.base; base != noNode && c.nodes[base].tier < tierTip; base = c.nodes[base].base {
-				c.nodes[base].tier = tierTip
-			}
-		}
-	}
-}
 
 // listHugeChain returns a node and its delta bases if one of them does not fit the memory limit, and otherwise nil.
 func (c *catalog) listHugeChain(index int32) (chain []int32) {

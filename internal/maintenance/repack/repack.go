@@ -85,7 +85,8 @@ func OptimizeObjects(ctx context.Context, objects *odb.Snapshot, ids []object.ID
 	}
 	staging := &stagingArea{spool: indexed.Spool}
 	defer staging.spool.Close()
-	return buildStoredPack(ctx, staging, []stagedPack{{entries: indexed.Entries}}, options, &trailer.GraphInput{Tips: options.Tips, Objects: objects})
+	graph := &trailer.GraphInput{Tips: options.Tips, Objects: objects, KnownDeltas: odb.DeltaEntries{}}
+	return buildStoredPack(ctx, staging, []stagedPack{{entries: indexed.Entries}}, options, graph)
 }
 
 func (o *Options) applyDefaults() {
@@ -102,9 +103,12 @@ func repackStoredPacks(ctx context.Context, objects *odb.Snapshot, packs []*repo
 		return nil, err
 	}
 	if graph.IsMerge {
-		if graph.KnownChanges, err = readChangeLists(ctx, objects, packs, inputs); err != nil {
-			return nil, err
-		}
+		graph.KnownChanges, err = readChangeLists(ctx, objects, packs, inputs)
+	} else {
+		graph.KnownDeltas, err = readLargeDeltas(ctx, objects, packs, inputs)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return buildStoredPack(ctx, staging, inputs, options, graph)
 }
@@ -114,6 +118,7 @@ func buildStoredPack(ctx context.Context, staging *stagingArea, inputs []stagedP
 	if err != nil {
 		return nil, err
 	}
+	c.largeDeltas = graph.KnownDeltas
 	indexed, err := c.buildPack(ctx, graph.IsMerge)
 	if err != nil {
 		return nil, err

@@ -18,7 +18,9 @@ func (c *catalog) markTips(ctx context.Context) error {
 		if _, err := c.newWorker(1).markSnapshot(ctx, head, tierTip); err != nil {
 			return err
 		}
-		c.raiseBasesOfKeptDeltas()
+		if err := c.saveLargeDeltas(); err != nil {
+			return err
+		}
 	}
 	budgets := map[object.Type]int64{object.TypeCommit: refTargetBudget, object.TypeTag: refTargetBudget}
 	mark := func(current *node) {

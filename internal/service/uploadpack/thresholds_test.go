@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/repository/repotest"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
 )
@@ -36,9 +37,20 @@ func TestFileAtEachSizeThresholdIsPushedRepackedAndFetched(t *testing.T) {
 
 			requireFetchesOfEachVersion(t, history, commits[1:])
 			repotest.CompactPacks(t, history.repo, commits[3])
+			repotest.CompactPacks(t, history.repo, commits[4])
 			requireFetchesOfEachVersion(t, history, commits[1:])
+			requireWholeEntry(t, history, history.git.ResolveRevision(t, "main:large"))
 		})
 	}
+}
+
+// requireWholeEntry requires that a depth-1 clone can copy the entry of id.
+func requireWholeEntry(t *testing.T, history *linearHistory, id object.ID) {
+	t.Helper()
+	state := history.repo.Log.NewCursor().State
+	entries, err := history.repo.OpenObjects(state).ReadEntries(t.Context(), state.Packs[0])
+	require.NoError(t, err)
+	require.True(t, slices.ContainsFunc(entries, func(entry pack.Entry) bool { return entry.ID == id && entry.BaseOffset == 0 }))
 }
 
 func requireFetchesOfEachVersion(t *testing.T, history *linearHistory, commits []object.ID) {

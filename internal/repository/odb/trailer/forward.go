@@ -10,6 +10,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
@@ -20,7 +21,7 @@ const (
 	// forwardWorkRatio is the bytes of objects that may be compared for each byte of the limit.
 	forwardWorkRatio    = 1024
 	maxForwardWorkBytes = 1 << 30
-	// MaxForwardObjectBytes is the largest object that has a forward delta, or is the base of one.
+	// MaxForwardObjectBytes is the largest object, and the largest base, whose forward delta is computed.
 	MaxForwardObjectBytes = 16 << 20
 	// maxForwardCount bounds the table, which every incremental fetch reads whole.
 	maxForwardCount = 20_000
@@ -38,19 +39,21 @@ type forwardDelta struct {
 // forwardEncoder computes forward deltas, the newest commit first, until a limit is reached.
 type forwardEncoder struct {
 	*graphBuilder
+	knownDeltas                        odb.DeltaEntries
 	access                             *blockcache.Access
 	index                              pack.DeltaIndex
 	deltas                             []forwardDelta
 	remainingBytes, remainingWorkBytes int64
 }
 
-// addForwardDeltas covers the newest commits of head's history, if all of that is in the pack.
-func (b *graphBuilder) addForwardDeltas(ctx context.Context, head object.ID, maxBytes int64) error {
+// addForwardDeltas covers the newest commits of the first tip's history, if all of that is in the pack.
+func (b *graphBuilder) addForwardDeltas(ctx context.Context, input *GraphInput) error {
+	head, maxBytes := input.Tips[0], input.MaxForwardBytes
 	encoder := forwardEncoder{
-		graphBuilder: b, access: b.reader.Blocks.NewAccess(ctx),
+		graphBuilder: b, access: b.reader.Blocks.NewAccess(ctx), knownDeltas: input.KnownDeltas,
 		remainingBytes: maxBytes, remainingWorkBytes: min(forwardWorkRatio*maxBytes, maxForwardWorkBytes),
 	}
-	for commits := range slices.Chunk(b.listNewestCommits(head), commitsPerForwardGroup) {
+	for commits := range slices.Chunk(encoder.listNewestCommits(head), commitsPerForwardGroup) {
 		if encoder.isFull() {
 			break
 		}
@@ -67,14 +70,21 @@ func (b *graphBuilder) addForwardDeltas(ctx context.Context, head object.ID, max
 }
 
 // listNewestCommits returns the commits in the bitmap of head, by descending time.
-func (b *graphBuilder) listNewestCommits(head object.ID) []uint32 {
-	position, isFound := b.findPosition(&head)
-	if !isFound || b.graph.Bitmaps[position] == nil {
+func (e *forwardEncoder) listNewestCommits(head object.ID) []uint32 {
+	position, isFound := e.findPosition(&head)
+	if !isFound {
 		return nil
 	}
-	commits := slices.DeleteFunc(b.graph.Bitmaps[position].ToArray(), func(member uint32) bool { return b.entries[member].Type != object.TypeCommit })
+	closure := e.graph.Bitmaps[position]
+	if closure == nil && len(e.knownDeltas) > 0 { // A history of a few large files has no bitmap.
+		closure = e.computeCommitClosure(position)
+	}
+	if closure == nil {
+		return nil
+	}
+	commits := slices.DeleteFunc(closure.ToArray(), func(member uint32) bool { return e.entries[member].Type != object.TypeCommit })
 	slices.SortStableFunc(commits, func(first, second uint32) int {
-		return cmp.Compare(b.graph.Commits[second].Time, b.graph.Commits[first].Time)
+		return cmp.Compare(e.graph.Commits[second].Time, e.graph.Commits[first].Time)
 	})
 	return commits
 }
@@ -129,6 +139,9 @@ func (e *forwardEncoder) addDelta(position, base, generation uint32) (err error)
 func (e *forwardEncoder) encodeEntry(position, base uint32) ([]byte, error) {
 	size := max(e.entries[position].Size, e.entries[base].Size)
 	if size > MaxForwardObjectBytes {
+		if known := e.knownDeltas[odb.DeltaKey{ID: e.entries[position].ID, BaseID: e.entries[base].ID}]; int64(len(known)) <= e.remainingBytes {
+			return known, nil
+		}
 		return nil, nil
 	}
 	e.remainingWorkBytes -= size

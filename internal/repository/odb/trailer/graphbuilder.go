@@ -74,7 +74,7 @@ func (b *graphBuilder) addSections(ctx context.Context, input *GraphInput) error
 	if err := b.addBitmaps(ctx, input.Tips); err != nil || len(input.Tips) == 0 {
 		return err
 	}
-	return b.addForwardDeltas(ctx, input.Tips[0], input.MaxForwardBytes)
+	return b.addForwardDeltas(ctx, input)
 }
 
 // findPosition searches only the new pack, whose index is in memory.

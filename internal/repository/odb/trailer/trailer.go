@@ -42,6 +42,8 @@ type GraphInput struct {
 	MaxChangeCount int
 	// KnownChanges holds the change lists that need not be computed.
 	KnownChanges odb.ChangeLists
+	// KnownDeltas supplies the forward deltas of objects above MaxForwardObjectBytes.
+	KnownDeltas odb.DeltaEntries
 	// MinPrefixCount extends the prefix past the default branch's tree.
 	MinPrefixCount uint32
 	// MaxForwardBytes limits the forward deltas of the first tip's history, with their table.
