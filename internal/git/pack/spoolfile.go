@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"sync"
 
 	"github.com/veltrane/packlog/internal/process/tempfile"
 )
@@ -16,7 +15,24 @@ const (
 	spoolReadSize  = 16 * spoolBlockSize
 )
 
-var spoolReadBuffers = sync.Pool{New: func() any { return new([spoolReadSize]byte) }}
+// spoolReadBuffers is a free list. A sync.Pool may drop any buffer, and a delta reads its base in many small parts.
+var spoolReadBuffers = make(chan *[spoolReadSize]byte, 32)
+
+func acquireReadBuffer() *[spoolReadSize]byte {
+	select {
+	case buffer := <-spoolReadBuffers:
+		return buffer
+	default:
+		return new([spoolReadSize]byte)
+	}
+}
+
+func releaseReadBuffer(buffer *[spoolReadSize]byte) {
+	select {
+	case spoolReadBuffers <- buffer:
+	default:
+	}
+}
 
 // appendToFile writes the tail and then data, and empties the tail.
 func (s *Spool) appendToFile(data []byte) (err error) {
@@ -54,8 +70,8 @@ func (s *Spool) recordWrittenBytes(data []byte) {
 
 // readFile fills output with bytes of the file. It verifies them, because the store would keep whatever an upload reads.
 func (s *Spool) readFile(output []byte, offset int64) error {
-	buffer := spoolReadBuffers.Get().(*[spoolReadSize]byte)
-	defer spoolReadBuffers.Put(buffer)
+	buffer := acquireReadBuffer()
+	defer releaseReadBuffer(buffer)
 	end := min((offset+int64(len(output))+spoolBlockSize-1)/spoolBlockSize*spoolBlockSize, s.fileSize)
 	for start := offset - offset%spoolBlockSize; start < end; start += spoolReadSize {
 		blocks := buffer[:min(end-start, spoolReadSize)]
