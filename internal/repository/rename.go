@@ -33,7 +33,7 @@ func (r Rename) IsOriginOf(settings repostate.Settings) bool {
 // FindPin returns the first pin that r has placed in sourceState.
 func (r Rename) FindPin(sourceState *repostate.State) (repostate.Pin, bool) {
 	for _, pin := range sourceState.Pins {
-		if pin.Holder == r.Target && pin.Slot >= r.FrozenSlot {
+		if pin.Holder == r.Target && pin.Slot >= r.FrozenSlot && !IsReplacementPin(pin) {
 			return pin, true
 		}
 	}
