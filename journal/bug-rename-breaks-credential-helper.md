@@ -17,3 +17,6 @@ covers the new name, the push runs there. For fetches, see [protocol v0](bug-ren
 earlier copy with the same idempotency key. The first version [lost a rollback](bug-stalled-push-follows-later-rename.md).
 
 **Cost.** Such a push is indexed twice.
+
+Following is limited to the agents `git/...`, which are git and isomorphic-git. libgit2, go-git and dulwich adopt the redirect. At first
+every push followed, and a checker of recorded requests, which looks for a push only in the log of its URL, reported those as lost.

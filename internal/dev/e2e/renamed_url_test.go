@@ -23,7 +23,7 @@ func TestOldURLWorksWithACredentialHelper(t *testing.T) {
 	}
 	workspace.RunGit("-c", helper, "-c", "protocol.version=0", "clone", oldURL, "clone")
 
-	deletion := "0074" + workspace.RunGit("rev-parse", "HEAD") + " 0000000000000000000000000000000000000000 refs/heads/main\x00 report-status0000"
+	deletion := "0085" + workspace.RunGit("rev-parse", "HEAD") + " 0000000000000000000000000000000000000000 refs/heads/main\x00 report-status agent=git/2.39.50000"
 	response := sendHTTPRequest(t, http.MethodPost, oldURL+"/git-receive-pack", cluster.CreateToken(t, "--scope", "write", "--repository", oldName), deletion,
 		"Content-Type", "application/x-git-receive-pack-request")
 	require.Contains(t, response.body, "ng refs/heads/main repository was renamed", "the token does not cover the new name")

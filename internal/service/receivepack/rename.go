@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -53,7 +54,7 @@ func scheduleSuccessorSearch(ctx context.Context, repo *repository.Repository, p
 func (s *Service) executeFollowingRename(
 	ctx context.Context, repo *repository.Repository, pusher Pusher, request *request, received *pack.Spool, search *successorSearch,
 ) (repostate.Verdict, error) {
-	if pusher.OpenRenameTarget == nil {
+	if pusher.OpenRenameTarget == nil || !request.mayIgnoreRedirect() {
 		return s.execute(ctx, repo, pusher, request, received.NewReader())
 	}
 	search.startOnce()
@@ -73,6 +74,13 @@ func (s *Service) executeFollowingRename(
 		return repostate.Verdict{}, fmt.Errorf("%w: %s, where another copy of the push may be applied", repolog.ErrOutcomeUnknown, verdict.Message)
 	}
 	return verdict, err
+}
+
+// mayIgnoreRedirect reports whether the agent is git or isomorphic-git, which can keep the old URL after
+// a redirected advertisement. Other clients adopt the new URL, so a rejection only tells them of a concurrent rename.
+func (r *request) mayIgnoreRedirect() bool {
+	agent, _ := r.capabilities.GetValue("agent")
+	return strings.HasPrefix(agent, "git/")
 }
 
 // findSuccessorAtArrival returns the new name of repo if the first head that a push observes is already redirected.

@@ -28,7 +28,7 @@ var (
 
 // pushToOldName moves main from initialCommit to pushedCommit, and returns the response.
 func pushToOldName(t *testing.T, instance *maintenancetest.Instance, idempotencyKey string, bodyPrefixes ...io.Reader) string {
-	body := pktline.AppendLine(nil, fmt.Sprintf("%s %s refs/heads/main\x00 report-status side-band-64k", initialCommit.ID, pushedCommit.ID))
+	body := pktline.AppendLine(nil, fmt.Sprintf("%s %s refs/heads/main\x00 report-status side-band-64k agent=git/2.39.5", initialCommit.ID, pushedCommit.ID))
 	body = append(append(body, pktline.FlushPacket...), pushedCommit.Pack...)
 	var response strings.Builder
 	pusher := receivepack.Pusher{IdempotencyKey: idempotencyKey, OpenRenameTarget: instance.Open}
@@ -133,4 +133,14 @@ func TestPushWithAStalledBodyFollowsARenameWithThePreconditionsOfItsArrival(t *t
 			require.Equal(t, expectedID, other.Sync(newName).GetHeadID(), name)
 		})
 	}
+}
+
+func TestPushOfAnotherAgentToAnOldNameIsRejected(t *testing.T) {
+	runWithCachedOldName(t, func(t *testing.T, cached, _ *maintenancetest.Instance) {
+		renameOldName(t, cached)
+		old := server{repo: cached.Open(oldName), service: cached.Node.ReceivePack, pusher: receivepack.Pusher{OpenRenameTarget: cached.Open}}
+		response, err := old.receiveRequest(t, encodeRequest(t, createPrefix+"refs/tags/a\x00 report-status agent=go-git/5.x", ""))
+		require.NoError(t, err)
+		require.Contains(t, response, "ng refs/tags/a repository was renamed to team/new")
+	})
 }
