@@ -15,7 +15,9 @@ const patchPageSize = 512
 
 // FindMergeBase returns the common ancestor that "git diff A...B" compares with: the newest of the best ones.
 func (r *Reader) FindMergeBase(ctx context.Context, first, second object.ID) (*Commit, error) {
-	ids, err := revwalk.NewWalker(r.objects).FindMergeBases(ctx, revwalk.CommitChain{Base: first}, second)
+	ids, err := revwalk.RunWithinBudget(ctx, r.reserveIfLarge, func(ctx context.Context) ([]object.ID, error) {
+		return revwalk.NewWalker(r.objects).FindMergeBases(ctx, revwalk.CommitChain{Base: first}, second)
+	})
 	if err != nil {
 		return nil, err
 	}

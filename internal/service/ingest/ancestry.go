@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
@@ -19,10 +20,12 @@ type ancestryProver struct {
 	parents         map[object.ID][]object.ID
 	getObjects      func() *odb.Snapshot
 	remainingVisits int
+	// reservation is that of the push.
+	reservation *admission.Reservation
 }
 
-func newAncestryProver(parents map[object.ID][]object.ID, getObjects func() *odb.Snapshot, updateCount int) *ancestryProver {
-	return &ancestryProver{parents: parents, getObjects: getObjects, remainingVisits: visitsPerInput * (len(parents) + updateCount)}
+func newAncestryProver(parents map[object.ID][]object.ID, getObjects func() *odb.Snapshot, reservation *admission.Reservation, updateCount int) *ancestryProver {
+	return &ancestryProver{parents: parents, getObjects: getObjects, reservation: reservation, remainingVisits: visitsPerInput * (len(parents) + updateCount)}
 }
 
 // searchPush looks for a path from newID to oldID through the pushed commits
@@ -44,7 +47,16 @@ func (p *ancestryProver) searchHistory(ctx context.Context, oldID, newID object.
 	if err != nil || infos[0].Type != object.TypeCommit {
 		return repostate.Forced, err
 	}
-	if isFound, err = revwalk.NewWalker(p.getObjects()).IsAncestor(ctx, oldID, boundary...); isFound {
+	reserve := func(byteCount int64) error {
+		if p.reservation.TryGrow(byteCount) {
+			return nil
+		}
+		return p.reservation.Reserve(admission.Demote(ctx), byteCount, admission.None)
+	}
+	isFound, err = revwalk.RunWithinBudget(ctx, reserve, func(ctx context.Context) (bool, error) {
+		return revwalk.NewWalker(p.getObjects()).IsAncestor(ctx, oldID, boundary...)
+	})
+	if isFound {
 		return repostate.FastForward, nil
 	}
 	return repostate.Forced, err

@@ -14,7 +14,7 @@ func (t *transaction) describeUpdates(ctx context.Context) error {
 	if err := t.prefetchStoredTags(ctx); err != nil {
 		return err
 	}
-	prover := newAncestryProver(t.graph.parents, t.basis.objects.GetLive, len(t.request.Updates))
+	prover := newAncestryProver(t.graph.parents, t.basis.objects.GetLive, &t.reservation, len(t.request.Updates))
 	for index := range t.request.Updates {
 		update := &t.request.Updates[index]
 		if update.New.IsZero() {
