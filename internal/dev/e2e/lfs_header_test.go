@@ -41,7 +41,8 @@ func TestLFSWithAnExtraHeaderSendsOneCredential(t *testing.T) {
 func TestLFSFollowsARenameWithAnExtraHeaderForTheOldURL(t *testing.T) {
 	t.Parallel()
 	cluster, name, workspace := GetSharedCluster(t), NewRepositoryName(), initLFSRepository(t, "content")
-	operator, remote := cluster.NewWorkspace(t), cluster.URL+"/"+name+".git"
+	// The response never repeats a credential for the plain URL of the local balancer.
+	operator, remote := cluster.NewWorkspace(t), cluster.StartServer(t).URL+"/"+name+".git"
 	operator.RunPacklog("repo", "create", name)
 	operator.RunPacklog("repo", "rename", name, NewRepositoryName())
 	workspace.RunGit("config", "http."+remote+".extraHeader", "Authorization: Bearer "+cluster.Token)

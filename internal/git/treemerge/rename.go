@@ -5,6 +5,8 @@ import (
 	"maps"
 	"path"
 	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
 )
 
 // renameHazards holds the paths that merge cleanly by name, but that git
@@ -28,8 +30,19 @@ func (h *renameHazards) addIfDirectoryIsRemoved(directoryPath, name string, dire
 // additions says which sides have added files. Each could be the destination of a rename.
 type additions struct {
 	byOursAlone, byTheirsAlone, byBoth bool
-	// sourcesDiffer means that only one side has deleted some file, so that the sides may pair one destination with different sources.
-	sourcesDiffer bool
+	// unpairedCounts is, for each content, the files that both sides added less those that both deleted.
+	unpairedCounts                map[version]int
+	isAddedByBoth, isDeletedByOne map[object.ID]bool
+}
+
+// mayPairDifferently reports whether the sides may pair a file that both added with different sources. Git pairs equal contents first.
+func (a *additions) mayPairDifferently() bool {
+	for file, count := range a.unpairedCounts {
+		if count > 0 && len(a.isDeletedByOne) > 0 || a.isAddedByBoth[file.id] && a.isDeletedByOne[file.id] {
+			return true
+		}
+	}
+	return false
 }
 
 // checkRenameHazards makes a conflict of each hazard for which a side has added a possible destination.
@@ -38,11 +51,11 @@ func (m *merger) checkRenameHazards(ctx context.Context, roots versions) error {
 	if len(hazards.deletedByBoth)+len(hazards.removedByOurs)+len(hazards.removedByTheirs) == 0 {
 		return nil
 	}
-	var added additions
+	added := additions{unpairedCounts: map[version]int{}, isAddedByBoth: map[object.ID]bool{}, isDeletedByOne: map[object.ID]bool{}}
 	if err := m.findAdditions(ctx, roots, &added); err != nil {
 		return err
 	}
-	if added.byOursAlone || added.byTheirsAlone || added.byBoth && added.sourcesDiffer {
+	if added.byOursAlone || added.byTheirsAlone || added.mayPairDifferently() {
 		m.conflicts = append(m.conflicts, hazards.deletedByBoth...)
 	}
 	if added.byOursAlone || added.byBoth {
@@ -60,8 +73,15 @@ func (m *merger) findAdditions(ctx context.Context, sides versions, added *addit
 		added.byBoth = added.byBoth || files.ours.isFile() && files.theirs.isFile()
 		added.byOursAlone = added.byOursAlone || files.ours.isFile() && files.theirs.isAbsent()
 		added.byTheirsAlone = added.byTheirsAlone || files.theirs.isFile() && files.ours.isAbsent()
+		if files.ours.isFile() && files.theirs.isFile() {
+			added.unpairedCounts[files.ours]++
+			added.isAddedByBoth[files.ours.id] = true
+		}
 	} else if files.ours.isAbsent() != files.theirs.isAbsent() {
-		added.sourcesDiffer = true
+		added.isDeletedByOne[files.base.id] = true
+	}
+	if files.base.isFile() && files.ours.isAbsent() && files.theirs.isAbsent() {
+		added.unpairedCounts[files.base]--
 	}
 	if directories.ours == directories.base && directories.theirs == directories.base {
 		return nil

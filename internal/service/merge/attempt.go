@@ -21,6 +21,7 @@ func (c *queuedCall) mergePending(ctx context.Context) error {
 	case refusal.Code == repostate.Stale || refusal.Code == repostate.Superseded:
 		if !c.isAlone {
 			c.builder.recordLoss(sourceCount)
+			c.excludeIfIndivisible(requests, sourceCount)
 		}
 		return c.target.advanceState(ctx)
 	}
@@ -33,6 +34,18 @@ func (c *queuedCall) mergePending(ctx context.Context) error {
 		c.recordFailure(err)
 	}
 	return nil
+}
+
+// excludeIfIndivisible leaves a large request that has lost by itself to its own call, so that it blocks no later request.
+func (c *queuedCall) excludeIfIndivisible(requests []*repostate.MergeRequest, sourceCount int) {
+	switch {
+	case len(requests) > 1 || sourceCount <= minSourceLimit:
+	case requests[0] == c.own:
+		c.builder.releaseIfOwned(c)
+		c.isAlone, c.others = true, nil
+	default:
+		c.others = slices.DeleteFunc(c.others, func(other *repostate.MergeRequest) bool { return other == requests[0] })
+	}
 }
 
 func (c *queuedCall) finishBatch(ctx context.Context, requests []*repostate.MergeRequest, outcomes []repostate.MergeOutcome) error {

@@ -81,6 +81,7 @@ func TestEachKindOfMergeAgreesWithGit(t *testing.T) {
 		"mode-and-content":         {files{"a": text}, files{"a": "100755:" + text}, files{"a": lastChanged}, ""},
 		"everything-deleted":       {files{"d/a": "a", "d/b": "b"}, files{"d/a": "a"}, files{"d/b": "b"}, ""},
 		"same-rename":              {files{"a": text, "b": "b"}, files{"c": text, "b": "x"}, files{"c": text, "b": "b"}, ""},
+		"same-rename-and-deletion": {files{"a": text, "b": "b"}, files{"c": text, "b": "b"}, files{"c": text}, ""},
 		"file-becomes-directory":   {files{"a": "a", "b": "b"}, files{"a/c": "c", "b": "b"}, files{"a": "a", "b": "x"}, ""},
 		"same-line":                {files{"a": "a"}, files{"a": "x"}, files{"a": "y"}, "a"},
 		"added-twice":              {files{}, files{"d/a": "x"}, files{"d/a": "y"}, "d/a"},

@@ -165,3 +165,19 @@ func TestPushesYieldToAMergeThatKeepsLosing(t *testing.T) {
 		assert.NoError(t, err)
 	})
 }
+
+func TestRequestThatLosesEveryRaceDoesNotBlockLaterCalls(t *testing.T) {
+	const branchCount = 30
+	runBesideCommitter(t, branchCount+1, 300*time.Microsecond, func(ctx context.Context, instance *maintenancetest.Instance) {
+		largeContext, cancel := context.WithCancel(ctx)
+		var call sync.WaitGroup
+		defer call.Wait()
+		defer cancel()
+		call.Go(func() { _ = mergeBranches(largeContext, instance, branchCount, merge.MaxSourceCount) }) // It may starve.
+		time.Sleep(5 * time.Second)
+		repo := instance.Open(testRepository)
+		request := merge.Request{Actor: "small", Ref: mainRef, Sources: []merge.Source{{Repository: repo, Revision: strconv.Itoa(branchCount)}}}
+		_, err := instance.Node.Merger.MergeSources(ctx, repo, request)
+		assert.NoError(t, err)
+	})
+}

@@ -217,3 +217,28 @@ func TestRequestFromBeforeARollbackIsNotMergedAfterIt(t *testing.T) {
 	})
 	assert.Positive(t, rejectionCount)
 }
+
+func TestSourceThatConflictsOnlyDuringTheCallIsDecidedOnce(t *testing.T) {
+	history := newAgentHistory(0)
+	for _, branch := range []string{"0", "1", "2"} {
+		history.addCommit(branch, files{"shared": branch}, "main")
+	}
+	conflictCount := 0
+	runWithEachPause(t, history, (*merge.Service).MergeSources, func(t *testing.T, other *maintenancetest.Instance) {
+		for _, branch := range []string{"1", "2"} {
+			_, err := squashBranch(t.Context(), other, branch)
+			require.NoError(t, err)
+		}
+	}, func(t *testing.T, store objstore.Store, result merge.Result, err error) {
+		require.NoError(t, err)
+		logged, _ := readOutcomes(t, store)
+		expected, isLogged := logged["agent-0"]
+		if !isLogged { // It conflicted on arrival.
+			expected = repostate.MergeResult{Status: repostate.Conflict, Tip: logged["agent-1"].Tip}
+		} else if expected.Status == repostate.Conflict {
+			conflictCount++
+		}
+		require.Equal(t, expected, result.MergeResult)
+	})
+	assert.Positive(t, conflictCount)
+}

@@ -31,8 +31,7 @@ func (r localRepository) readRefs(ctx context.Context, source *Source) error {
 		if err := source.addRef(line[1:]); err != nil {
 			return err
 		}
-		if line[0] == '*' {
-			_, name, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " ")
+		if _, name, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " "); line[0] == '*' && strings.HasPrefix(name, "refs/heads/") {
 			source.headCandidates = []string{name}
 		}
 	}
@@ -55,8 +54,11 @@ func (r localRepository) checkRefFiles(ctx context.Context, source *Source) erro
 		source.deletionError = fmt.Errorf("%s is empty, and may have lost refs: restore that file, or delete it to confirm", packedRefsPath)
 	}
 	err = fs.WalkDir(os.DirFS(gitDirectory), "refs", func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type() == fs.ModeSymlink && entry.Name() != "HEAD" { // A symbolic ref may be a dangling link.
-			_, err = os.Stat(filepath.Join(gitDirectory, path))
+		if err == nil && entry.Type() == fs.ModeSymlink {
+			linkPath := filepath.Join(gitDirectory, path)
+			if target, _ := os.Readlink(linkPath); !strings.HasPrefix(target, "refs/") { // A symbolic ref may be a dangling link.
+				_, err = os.Stat(linkPath)
+			}
 		}
 		return err
 	})

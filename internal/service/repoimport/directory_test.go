@@ -115,3 +115,14 @@ func TestDeletedDefaultBranchIsReplacedAlthoughTheSourceNamesNone(t *testing.T) 
 		})
 	}
 }
+
+func TestLinkedSymbolicRefAndHeadOutsideTheBranchesAreImported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		instance, git := maintenancetest.StartInstance(t, objstore.NewMemory()), createWorkTree(t)
+		git.Run(t, "", "update-ref", "refs/wip", "main")
+		git.Run(t, "", "symbolic-ref", "HEAD", "refs/wip")
+		require.NoError(t, importDirectory(t, instance, git))
+		require.NoError(t, os.Symlink("refs/heads/main", filepath.Join(git.Directory, ".git/refs/heads/alias")))
+		require.NoError(t, importDirectory(t, instance, git))
+	})
+}

@@ -2,6 +2,7 @@ package lfs
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/repository"
 )
 
@@ -59,4 +61,15 @@ func TestActionOmitsOnlyTheHeaderThatGitLFSAddsItself(t *testing.T) {
 		endpoint := NewHandler(Options{PublicURL: test.publicURL}).describeEndpoint(Request{Request: request, Repository: &repository.Repository{Name: "acme/app"}})
 		assert.Equal(t, test.expectsCredential, endpoint.Header != nil, "case %d", index)
 	}
+}
+
+// See journal/bug-lfs-duplicate-authorization.md.
+func TestActionOmitsABasicCredentialOfAnExtraHeader(t *testing.T) {
+	request := httptest.NewRequest(http.MethodPost, "https://git.example.com/acme/app.git/info/lfs/objects/batch", nil)
+	request.Header = http.Header{"Authorization": {"Basic dG9rZW4="}, "User-Agent": {"git-lfs/3.7.1"}}
+	var violation error
+	if NewHandler(Options{}).describeEndpoint(Request{Request: request, Repository: &repository.Repository{Name: "acme/app"}}).Header != nil {
+		violation = errors.New("the action repeats the header that git-lfs adds")
+	}
+	knownbug.ExpectFailure(t, violation, "repeats the header")
 }

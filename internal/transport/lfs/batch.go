@@ -151,11 +151,11 @@ func (h *Handler) checkObject(state *repostate.State, operation string, requeste
 	}
 }
 
-// isLost reports whether the store lacks the object oid, which state registers.
+// isLost reports whether the store lacks the end of the object oid, which state registers.
 func (h *Handler) isLost(ctx context.Context, state *repostate.State, oid string) (bool, error) {
 	stored, _ := state.LargeObjects.Get(oid)
-	_, err := h.options.Store.Get(ctx, stored.LFSPrefix+oid, objstore.Range{Length: min(stored.Size, 1)})
-	if errors.Is(err, objstore.ErrNotFound) {
+	lastByte, err := h.options.Store.Get(ctx, stored.LFSPrefix+oid, objstore.Range{Offset: max(stored.Size-1, 0), Length: min(stored.Size, 1)})
+	if errors.Is(err, objstore.ErrNotFound) || err == nil && stored.Size > 0 && len(lastByte) == 0 {
 		return true, nil
 	}
 	return false, err

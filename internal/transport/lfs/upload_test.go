@@ -45,6 +45,8 @@ func TestUploadRestoresALostOrDamagedObject(t *testing.T) {
 		assert.NotContains(t, requireResponse(http.MethodPost, "batch", batch), "href")
 		key := maintenancetest.ListKeys(t, store, "lfs/")[0]
 
+		require.NoError(t, store.Put(t.Context(), key, objstore.NewBody([]byte(content[:2]))))
+		assert.Contains(t, requireResponse(http.MethodPost, "batch", batch), "href")
 		require.NoError(t, store.Delete(t.Context(), key))
 		assert.Contains(t, requireResponse(http.MethodPost, "batch", batch), "href")
 		_, err := sendRequest(http.MethodGet, oid, "")
