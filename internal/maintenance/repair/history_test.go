@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -71,6 +72,7 @@ func TestRepairFindsAPushThatNeedsObjectsOfALostUpload(t *testing.T) {
 		err := checkClosure()
 		require.ErrorIs(t, err, repair.ErrUnrepairable)
 		require.ErrorContains(t, err, dependent.UploadKey)
+		require.NotContains(t, strings.ToLower(err.Error()), "delete that upload", "it may be the only copy of an acknowledged push")
 	})
 }
 

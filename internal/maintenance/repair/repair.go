@@ -138,5 +138,6 @@ func (p *Plan) CheckClosure(ctx context.Context, options verify.Options) error {
 	if err != nil || len(problems) == 0 {
 		return err
 	}
-	return fmt.Errorf("%w of %s: %s: %s; nothing was changed. Delete that upload to omit its push", ErrUnrepairable, p.name, problems[0].Subject, problems[0].Message)
+	return fmt.Errorf("%w of %s: %s: %s; nothing was changed. Restore the lost upload from a backup, or pass --force and then delete the refs that need it",
+		ErrUnrepairable, p.name, problems[0].Subject, problems[0].Message)
 }

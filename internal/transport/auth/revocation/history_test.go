@@ -99,3 +99,16 @@ func TestReplacementEndsAnEntryOfALostRevision(t *testing.T) {
 		}
 	})
 }
+
+func TestShortRevocationKeepsAPermanentEntryOfALostRevision(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := objstore.NewMemory()
+		cache := NewCache(store)
+		revokeTarget(t, store, "target")
+		loadEntries(t, cache)
+		require.NoError(t, store.Delete(t.Context(), keys.GetRevocationKey(1)))
+		require.NoError(t, AddEntry(t.Context(), store, "target", Entry{RevokedAt: time.Now(), ExpiresAt: time.Now().Add(time.Second)}))
+		time.Sleep(10 * time.Second)
+		assert.NotZero(t, findRevocationTime(t, cache, "target", time.Now().Unix()))
+	})
+}

@@ -41,8 +41,8 @@ type Entry struct {
 
 	// ClockLead is how far RevokedAt is ahead of the store's clock. Only AddEntry reads it.
 	ClockLead time.Duration `json:"-"`
-	// ReplacesEarlier makes AddEntry end the target's earlier entries, even those that would last longer.
-	ReplacesEarlier bool `json:"-"`
+	// ReplacesEarlier ends the target's earlier entries, even those that would last longer.
+	ReplacesEarlier bool `json:"replaces_earlier,omitzero"`
 }
 
 func (e Entry) hasExpired(now time.Time) bool { return !e.ExpiresAt.IsZero() && now.After(e.ExpiresAt) }
@@ -76,13 +76,15 @@ func (l List) groupEntries() map[Target][]Entry {
 	return groups
 }
 
-// withLostEntries returns l with the entries of groups, except those whose target has been revoked again.
+// withLostEntries returns l with the entries of groups, except those that a stored one replaces or covers.
 func (l List) withLostEntries(groups ...map[Target][]Entry) List {
 	l.lostEntries = map[Target][]Entry{}
 	for _, group := range groups {
 		for target, entries := range group {
 			for _, lost := range entries {
-				if !slices.ContainsFunc(l.storedEntries[target], func(stored Entry) bool { return !stored.RevokedAt.Before(lost.RevokedAt) }) {
+				if !slices.ContainsFunc(l.storedEntries[target], func(stored Entry) bool {
+					return !stored.RevokedAt.Before(lost.RevokedAt) && (stored.ReplacesEarlier || !lost.expiresAfter(stored))
+				}) {
 					l.lostEntries[target] = append(l.lostEntries[target], lost)
 				}
 			}
