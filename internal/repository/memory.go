@@ -17,8 +17,6 @@ const (
 	// memoryPerListedRef covers a decoded ref and its encodings. Up to maxUnreservedRefCount need no reservation.
 	memoryPerListedRef    = 768
 	maxUnreservedRefCount = 1000
-	// coldStateMemory covers a checkpoint with the most refs that one holds itself, its state, and a listing of that.
-	coldStateMemory = 4 << 20
 )
 
 // EstimateReadMemory returns what a request should reserve to read the repository's objects. It sends no request.
@@ -42,17 +40,16 @@ func EstimateRefListMemory(ctx context.Context, state *repostate.State) int64 {
 	return admission.ClampMemory(ctx, memoryPerListedRef*int64(state.Refs.Len()))
 }
 
-// SyncWithinBudget returns the result of sync. If no state is cached, it first makes memory hold enough for one.
+// SyncWithinBudget returns the result of sync. If that had to load a large state, it evicts others and charges it to memory.
+// A reservation before the load would be held during store requests: see journal/bug-cold-listings-starve-clones.md.
 func (r *Repository) SyncWithinBudget(ctx context.Context, memory *admission.Reservation, sync func(context.Context) (*repostate.State, error)) (*repostate.State, error) {
 	if r.Log.NewCursor().State.Slot > 0 || memory.IsHeld() {
 		return sync(ctx)
 	}
-	if err := memory.Reserve(admission.WithPriority(ctx, admission.High), coldStateMemory, admission.None); err != nil {
-		return nil, err
-	}
 	state, err := sync(ctx)
 	if err == nil && state.Refs.Len() > maxUnreservedRefCount {
 		r.evictExcessStates()
+		err = memory.Reserve(admission.WithPriority(ctx, admission.High), admission.ClampMemory(ctx, state.Refs.EstimateSize()), admission.None)
 	}
 	return state, err
 }

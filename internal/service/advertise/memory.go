@@ -74,17 +74,13 @@ func (c *Cache) BuildResponse(ctx context.Context, repo *repository.Repository, 
 // need: to the memory of waiting requests if that has room, and otherwise to disk.
 func (r *Response) prepareForSlowClient(ctx context.Context, repo *repository.Repository) error {
 	memory := &r.memory
-	if memory.tryMoveToWaiting(ctx, memory.blockBytes+memory.lineBytes) {
+	if memory.tryMoveToWaiting(ctx, memory.blockBytes+min(memory.lineBytes, r.Size)) {
 		return nil
 	}
 	r.spool = repo.NewRequestSpool(ctx)
 	for _, part := range r.parts {
-		isStored := admission.UseSpareDisk(ctx, int64(len(part)), func() error {
-			_, err := r.spool.Write(part)
+		if _, err := r.spool.Write(part); err != nil {
 			return err
-		})
-		if !isStored {
-			return admission.NewOverloadError("neither memory nor temporary disk space is free for a ref listing of %d bytes", r.Size)
 		}
 	}
 	r.parts = nil
