@@ -1,11 +1,12 @@
-# The only writer of a branch failed after a stall, above 16,384 refs
+# Open: the only writer of a branch fails after a stall, above 16,384 refs
 
 **Found by.** The core tester (a model).
 
-**Symptom.** A client created a branch, and its deletion through another instance failed after an outage of 2 s.
+**Symptom.** A client creates a branch, and its deletion through another instance fails cleanly after an outage of 2 s.
 
 **Cause.** With the ref's block unloaded, the push is uploaded on a cached state, whose slot precedes the creation.
 
-**Fix.** That of [the same failure with few refs](bug-own-branch-fails-after-stall.md).
+**Fix.** None. The attempt for [the same failure with few refs](bug-own-branch-fails-after-stall.md) covered it, and was undone. Waiting for the block
+before the upload would reduce this case to that one, and was not tried.
 
-**Test.** `TestStalledPushConflictsOnlyWithChangesAfterItsArrival`.
+**Test.** `TestStalledPushConflictsOnlyWithChangesAfterItsArrival` shows the shared cause, with few refs.

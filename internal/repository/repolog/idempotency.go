@@ -161,6 +161,11 @@ func (l *Log) keepsEffect(ctx context.Context, state *repostate.State, operation
 	return verdict.IsAccepted(), err
 }
 
+// getArrivalTime returns the wall time at which the request arrived.
+func (o *Observation) getArrivalTime() time.Time {
+	return o.log.client.options.ReadWallClock().Add(-time.Since(o.startedAt))
+}
+
 // isExpired counts the age of record until this copy arrived, so that a pause does not make the copy a new request.
 func (o *Observation) isExpired(record *repostate.Record) bool {
 	return o.getArrivalTime().Sub(record.Time.ToTime()) > RequestLifetime

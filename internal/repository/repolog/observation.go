@@ -102,10 +102,10 @@ func (o *Observation) Submit(ctx context.Context, operation repostate.Operation,
 	if _, err := o.log.getRecentHead(ctx); err != nil {
 		return Result{}, err
 	}
-	if isFirstStep(&operation) {
+	if isFirstStep(&operation, o.log.getState()) {
 		o.limitSlot(o.log.GetMaxObservedSlot(ctx))
 	}
-	for inconclusiveCount := 0; inconclusiveCount < maxInconclusiveCount; {
+	for {
 		slot, _ := o.fixSlot()
 		operation.SetObservedSlot(slot)
 		if operation.MayBeDuplicate() { // See submitUnlessDuplicate.
@@ -118,30 +118,14 @@ func (o *Observation) Submit(ctx context.Context, operation repostate.Operation,
 			return result, err
 		}
 		slot, isFresh := o.fixSlot()
-		if result.Verdict.ChangedSlot <= slot {
-			continue
-		}
-		if isFresh {
+		switch {
+		case result.Verdict.ChangedSlot <= slot:
+		case isFresh:
 			return result, nil
-		}
-		switch order, err := o.orderChange(ctx, result); {
-		case err != nil:
-			return Result{}, err
-		case order == afterArrival:
-			return Result{}, ErrUnorderedChange
-		case order == beforeArrival:
-			o.raiseSlot(result.Verdict.ChangedSlot)
 		default:
-			inconclusiveCount++
+			return Result{}, ErrUnorderedChange
 		}
 	}
-	return Result{}, ErrUnorderedChange
-}
-
-func (o *Observation) raiseSlot(slot uint64) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.slot = max(o.slot, slot)
 }
 
 // submitUntilVerified checks in the log the preconditions that the state cannot. If they hold through

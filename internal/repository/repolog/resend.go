@@ -15,15 +15,19 @@ const maxResendSlotCount = 4096
 var ErrPossibleResend = fmt.Errorf("%w: a push with the same actor and updates was applied", ErrOutcomeUnknown)
 
 // CheckNotResent takes the updates of a stale push without an idempotency key. It returns
-// ErrPossibleResend if the last push to move its first ref from the old value has the same actor and updates.
+// ErrPossibleResend if the last push to move its stale ref from the old value has the same actor and updates.
 func (o *Observation) CheckNotResent(ctx context.Context, actor string, updates []repostate.RefUpdate) error {
-	state, first := o.log.getState(), updates[0]
+	state := o.log.getState()
+	stale, err := o.findStaleUpdate(ctx, state, updates)
+	if err != nil {
+		return markOutcomeUnknown(err)
+	}
 	lastSlot, err := o.CopyHints.limitHorizon(ctx, state, state.Slot)
 	if err != nil {
 		return markOutcomeUnknown(err)
 	}
 	isCompeting := func(update repostate.RefUpdate) bool {
-		return update.Name == first.Name && update.Old == first.Old && update.Old != update.New
+		return update.Name == stale.Name && update.Old == stale.Old && update.Old != update.New
 	}
 	isEqual := func(left, right repostate.RefUpdate) bool {
 		return left.Name == right.Name && left.Old == right.Old && left.New == right.New
@@ -46,4 +50,13 @@ func (o *Observation) CheckNotResent(ctx context.Context, actor string, updates 
 		}
 	}
 	return nil
+}
+
+// findStaleUpdate returns the update that state rejects. Its ref has just moved, so a search for that move ends early.
+func (o *Observation) findStaleUpdate(ctx context.Context, state *repostate.State, updates []repostate.RefUpdate) (repostate.RefUpdate, error) {
+	observedSlot, _ := o.fixSlot()
+	operation := &repostate.Operation{ValidatedAt: state.Slot, ObservedAt: &observedSlot, Push: &repostate.Push{Format: state.Format, Updates: updates}}
+	var verdict repostate.Verdict
+	err := o.log.ReadRefs(ctx, state, func(refs repostate.RefView) { verdict = refs.EvaluateOperation(operation) })
+	return updates[max(0, slices.IndexFunc(updates, func(update repostate.RefUpdate) bool { return update.Name == verdict.Ref }))], err
 }

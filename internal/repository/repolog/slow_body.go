@@ -69,7 +69,8 @@ func (o *Observation) limitSlot(maxSlot uint64) {
 }
 
 // isFirstStep excludes the later steps of a rename, and batches of merges, which also decide other requests.
-func isFirstStep(operation *repostate.Operation) bool {
+func isFirstStep(operation *repostate.Operation, state *repostate.State) bool {
 	return operation.Push != nil && operation.Merges == nil || operation.Freeze != nil && operation.Freeze.Target != "" ||
-		operation.AddLargeObjects != nil || operation.Configure != nil || operation.Create != nil
+		operation.AddLargeObjects != nil || operation.Configure != nil || operation.Create != nil ||
+		operation.AddPin != nil && state.Status == repostate.Active // The pin of a rename follows its freeze.
 }

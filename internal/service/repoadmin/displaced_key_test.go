@@ -176,3 +176,19 @@ func newBuiltCommitRequest(key string, parent maintenancetest.Commit) request {
 		return cmp.Or(err, repoadmin.CheckVerdict(sourceName, result.Verdict))
 	}
 }
+
+func TestStalePushSearchesOnlyUpToItsConflict(t *testing.T) {
+	runWithSource(t, func(t *testing.T, store objstore.Store, other instance) {
+		sendRequests(t, other, newBusyBranchRequest("other", 2*displacingCount, noCommit, secondCommit), newPushRequest("topic", noCommit, firstCommit))
+		server := startInstance(t, objstore.Intercept(store, func(ctx context.Context, call objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if call.Key == keys.GetSlotKey(sourceName, 2) {
+				t.Errorf("unexpected read of %s", call.Key)
+			}
+			return send(ctx)
+		}))
+		updates := []repostate.RefUpdate{{Name: "refs/heads/main", Old: firstCommit.ID, New: secondCommit.ID}, {Name: "refs/heads/topic", New: secondCommit.ID}}
+		result, err := server.Node.Ingester.Push(t.Context(), server.Open(sourceName), ingest.Request{Updates: updates, CopyKind: ingest.SameUpdates, MayBeResent: true})
+		require.NoError(t, err)
+		require.Equal(t, repostate.Stale, result.Verdict.Code)
+	})
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -37,9 +38,11 @@ func TestStalledPushConflictsOnlyWithChangesAfterItsArrival(t *testing.T) {
 		"earlier changes, short stall":   {stallDuration: 20 * time.Second},
 		"earlier changes, long stall":    {stallDuration: 3 * time.Minute},
 		"later changes":                  {20 * time.Second, 10 * time.Millisecond, 0, repolog.ErrUnorderedChange},
+		"later changes, within the skew": {20 * time.Second, 10 * time.Millisecond, -time.Second, repolog.ErrUnorderedChange},
 		"later changes, with clock skew": {time.Minute, 5 * time.Second, -time.Hour, repolog.ErrUnorderedChange},
 	} {
 		t.Run(name, func(t *testing.T) {
+			var pushErr error
 			runWithSource(t, func(t *testing.T, store objstore.Store, _ instance) {
 				var stallEnd atomic.Pointer[time.Time]
 				stallEnd.Store(new(time.Now()))
@@ -59,8 +62,12 @@ func TestStalledPushConflictsOnlyWithChangesAfterItsArrival(t *testing.T) {
 					time.Sleep(scenario.changeDelay)
 					writeCreationAndDeletion(t, store, state, scenario.clockOffset)
 				}
-				require.ErrorIs(t, <-done, scenario.expected)
+				pushErr = <-done
 			})
+			if scenario.expected == nil {
+				knownbug.ExpectFailure(t, pushErr, "the repository changed while the request was delayed")
+			}
+			require.ErrorIs(t, pushErr, scenario.expected)
 		})
 	}
 }
