@@ -21,6 +21,9 @@ import (
 // maxSuccessorSearchDelay is how long a body may take before the search starts without it, as in Log.WatchBody.
 const maxSuccessorSearchDelay = time.Second
 
+// errConcurrentRename is the cause of an unknown outcome: another copy of the push may follow the rename.
+var errConcurrentRename = errors.New("the repository was renamed during the push")
+
 // successorSearch runs findSuccessorAtArrival beside a push.
 type successorSearch struct {
 	startOnce func()
@@ -71,7 +74,7 @@ func (s *Service) executeFollowingRename(
 			return s.execute(ctx, target, pusher, request, received.NewReader())
 		}
 	} else if err == nil && pusher.IdempotencyKey != "" && (searchErr != nil || len(successor.Targets) == 0) {
-		return repostate.Verdict{}, fmt.Errorf("%w: %s, where another copy of the push may be applied", repolog.ErrOutcomeUnknown, verdict.Message)
+		return repostate.Verdict{}, fmt.Errorf("%w: %w", repolog.ErrOutcomeUnknown, errConcurrentRename)
 	}
 	return verdict, err
 }

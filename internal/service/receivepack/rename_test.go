@@ -73,7 +73,7 @@ func TestPushFollowsARenameThatPrecedesIt(t *testing.T) {
 }
 
 func TestStalledPushDoesNotFollowALaterRename(t *testing.T) {
-	for idempotencyKey, expectedText := range map[string]string{"": "ng refs/heads/main", "key": "unknown"} {
+	for idempotencyKey, expectedText := range map[string]string{"": "ng refs/heads/main", "key": "unknown, because the repository was renamed"} {
 		runWithCachedOldName(t, func(t *testing.T, cached, other *maintenancetest.Instance) {
 			response := stallPushToOldName(t, cached, idempotencyKey, func() {
 				other.Push(oldName, "main", initialCommit, pushedCommit)

@@ -36,6 +36,9 @@ func describeFailure(err error) string {
 	if inputErr, found := errors.AsType[inputError](err); found {
 		return "receive pack: " + inputErr.Error()
 	}
+	if errors.Is(err, errConcurrentRename) {
+		return errConcurrentRename.Error()
+	}
 	if errors.Is(err, pack.ErrSpool) {
 		return "the server has no temporary space for the pack"
 	}
