@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -47,7 +48,9 @@ func (r *Reader) tryReadDerivedObject(ctx context.Context, key string, byteRange
 // readUntilFailureCount counts the consecutive isolated failures: server errors after which the store served the first slot.
 func (r *Reader) readUntilFailureCount(ctx context.Context, key string, byteRange objstore.Range, maxCount int) (data []byte, failureCount int, err error) {
 	data, err = r.store.Get(objstore.WithRetryCondition(ctx, func(err error) bool {
-		if failureCount++; !errors.Is(err, objstore.ErrServerFailure) || !r.canReadFirstSlot(ctx) {
+		// MinIO truncates the body if it finds the damage after it has sent the header.
+		isServerFailure := errors.Is(err, objstore.ErrServerFailure) || errors.Is(err, io.ErrUnexpectedEOF)
+		if failureCount++; !isServerFailure || !r.canReadFirstSlot(ctx) {
 			failureCount = 0
 		}
 		return failureCount < maxCount

@@ -3,6 +3,7 @@ package repolog
 import (
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -71,4 +72,22 @@ func TestOnlyFailuresThroughTheRetryPeriodProveDamage(t *testing.T) {
 			assert.Equal(t, isDamaged, len(listCheckpointKeys(t, memory)) == 0)
 		})
 	}
+}
+
+func TestRefTableWithTruncatedResponsesIsSkipped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, options := objstore.NewMemory(), Options{MaxInlineRefCount: 4}
+		createBranches(t, openLog(t, memory, options), 1, checkpointInterval)
+		time.Sleep(time.Second)
+		truncating := objstore.Intercept(memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if request.Kind == objstore.KindGet && strings.HasSuffix(request.Key, ".refs") {
+				return objstore.Response{}, errors.Join(objstore.ErrTransient, io.ErrUnexpectedEOF)
+			}
+			return send(ctx)
+		})
+		log := openLog(t, new(objstore.Retrier).Wrap(truncating), options)
+		refs, err := log.LoadAllRefs(t.Context(), syncLog(t, log))
+		require.NoError(t, err)
+		assert.Len(t, slices.Collect(refs.All()), checkpointInterval)
+	})
 }
