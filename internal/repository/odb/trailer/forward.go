@@ -121,9 +121,31 @@ func (e *forwardEncoder) listReplacements(changes reach.ChangeList) (replacement
 	return replacements
 }
 
+// chooseBase returns previous, unless the only known deltas of the object have other bases.
+// In a push of several versions, the newest is a delta against the one before the push.
+func (e *forwardEncoder) chooseBase(position, previous uint32) uint32 {
+	if max(e.entries[position].Size, e.entries[previous].Size) <= MaxForwardObjectBytes {
+		return previous
+	}
+	var bases []uint32
+	for key := range e.knownDeltas {
+		if key.ID != e.entries[position].ID {
+			continue
+		}
+		if base, isFound := e.findPosition(&key.BaseID); isFound {
+			bases = append(bases, base)
+		}
+	}
+	if len(bases) == 0 || slices.Contains(bases, previous) {
+		return previous
+	}
+	return slices.Min(bases)
+}
+
 // addDelta adds nothing if the delta is large. The later versions of that path then use their stored entries.
 func (e *forwardEncoder) addDelta(position, base, generation uint32) (err error) {
 	delta := forwardDelta{generation: generation}
+	base = e.chooseBase(position, base)
 	if e.entries[position].BaseOffset != e.entries[base].Offset {
 		if delta.entry, err = e.encodeEntry(position, base); delta.entry == nil {
 			return err
