@@ -73,3 +73,14 @@ func TestActionOmitsABasicCredentialOfAnExtraHeader(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation, "repeats the header")
 }
+
+// The SSH server of release 0.2.0 does not send RepeatHeader.
+func TestActionRepeatsTheSSHTokenOfThePreviousRelease(t *testing.T) {
+	request := httptest.NewRequest(http.MethodPost, "https://git.example.com/acme/app.git/info/lfs/objects/batch", nil)
+	request.Header = http.Header{"Authorization": {"Bearer token"}, "User-Agent": {"git-lfs/3.7.1"}, SchemeHeader: {"https"}}
+	var violation error
+	if NewHandler(Options{}).describeEndpoint(Request{Request: request, Repository: &repository.Repository{Name: "acme/app"}}).Header == nil {
+		violation = errors.New("the action has no credential")
+	}
+	knownbug.ExpectFailure(t, violation, "no credential")
+}
