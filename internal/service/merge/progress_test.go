@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/dev/knownbug"
@@ -180,4 +181,28 @@ func TestRequestThatLosesEveryRaceDoesNotBlockLaterCalls(t *testing.T) {
 		_, err := instance.Node.Merger.MergeSources(ctx, repo, request)
 		assert.NoError(t, err)
 	})
+}
+
+// Release 0.2.0 ignores the Results of the stored first copy, so the test removes them.
+func TestCopyOfAnUnchangingMergeHasTheSameAnswerOnThePreviousRelease(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		store, base := objstore.NewMemory(), maintenancetest.NewCommit("base")
+		instance := maintenancetest.StartInstance(t, store)
+		instance.Push(testRepository, "main", maintenancetest.Commit{}, base)
+		instance.Push(testFork, "0", maintenancetest.Commit{}, base)
+		_, err := sendKeyedRequest(t, instance)
+		require.NoError(t, err)
+		instance.Push(testRepository, "main", base, maintenancetest.NewCommit("later", base))
+
+		key := maintenancetest.ListKeys(t, store, keys.GetDerivedKey(testRepository, keys.FirstMergeRequest, ""))[0]
+		data, err := store.Get(t.Context(), key, objstore.Range{})
+		require.NoError(t, err)
+		first, err := repostate.DecodeMergeRequest(data)
+		require.NoError(t, err)
+		first.Results = nil
+		require.NoError(t, store.Put(t.Context(), key, objstore.NewBody(first.Encode())))
+		_, violation = sendKeyedRequest(t, instance)
+	})
+	knownbug.ExpectFailure(t, violation, "ref was updated during the request")
 }
