@@ -1,0 +1,208 @@
+# Bugs
+
+One entry per bug: who found it, how it showed, its cause, its fix and its test. Models found, labelled and fixed them.
+The README's [known issues](../README.md#known-issues) are those that remain.
+
+- [An abandoned push reverted a rollback behind HAProxy](bug-abandoned-push-reverts-rollback.md)
+- [The API accepted the push option of imports](bug-api-accepts-import-option.md)
+- [A body of many small elements exceeded the memory limit](bug-api-body-elements-memory.md)
+- [An API commit made git log fail](bug-api-commit-breaks-git-log.md)
+- [Three small faults of the API](bug-api-leads.md)
+- [One symbolic link made an archive fail](bug-archive-refuses-long-link.md)
+- [Unpinned packs had no grace period](bug-backup-overlaps-pin-release.md)
+- [A backup that overlapped a rename lost the repository](bug-backup-overlaps-rename-undetected.md)
+- [A branch named tags/v1 replaced the tag v1 in reads](bug-branch-shadows-tag.md)
+- [Comparisons used another merge base than git](bug-changes-use-other-merge-base.md)
+- [A claim blocked other namespaces](bug-claim-blocks-other-namespace.md)
+- [A stacked branch with a rename conflicted](bug-clean-merge-now-conflicts.md)
+- [A clone failed after a rename and a repack](bug-clone-fails-after-rename-and-repack.md)
+- [A closed log pipe ended an instance](bug-closed-log-pipe-aborts-drain.md)
+- [Collection deleted another program's keys](bug-collection-deletes-foreign-keys.md)
+- [Commands ignored `--no-manifest-in-key`](bug-commands-put-manifest-in-key.md)
+- [Commits to a large directory exceeded the memory limit](bug-commit-exceeds-memory-limit.md)
+- [A thin pack failed while one of its own delta bases was condemned](bug-condemned-ref-delta-push.md)
+- [A crashed rename refused pushes for ever](bug-crashed-rename-blocks-pushes.md)
+- [The source of a crashed rename served outdated refs](bug-crashed-rename-serves-stale-refs.md)
+- [A failed renewal of AWS credentials was not retried](bug-credential-renewal-not-retried.md)
+- [A damaged log of a former name prevented a deletion](bug-damaged-former-log-blocks-deletion.md)
+- [Responses had delta chains that go-git refuses](bug-deep-delta-chain-in-clone.md)
+- [A shallow fetch failed while another branch was purged](bug-deepen-during-purge.md)
+- [A deleted fork whose pin a backup had lost was not restorable](bug-deleted-fork-is-not-completed.md)
+- [A thin push read file names of a deleted repository](bug-deleted-repository-delta-base.md)
+- [The disk cache kept expired data](bug-disk-cache-keeps-expired-data.md)
+- [The copy of a commit that created its branch got 409](bug-displaced-creation-gets-stale.md)
+- [A copy applied again once 64 other writes had displaced its key](bug-displaced-key-applies-twice.md)
+- [The copy of a restore-ref discarded later commits](bug-displaced-restore-ref-discards-commits.md)
+- [`doctor` passed a store that ignores ranges](bug-doctor-accepts-ignored-ranges.md)
+- [A download that failed early got no response](bug-download-closes-without-response.md)
+- [`gc --dry-run` and `log` wrote a checkpoint](bug-dry-run-writes-checkpoint.md)
+- [Event pages exceeded the memory limit](bug-event-page-memory.md)
+- [A balancer ended idle event streams](bug-event-stream-outlasts-balancer-timeout.md)
+- [Sequential commands each waited for the previous one to combine](bug-exited-combiner.md)
+- [The feed marked a fast-forward of a tag as forced](bug-feed-marks-fast-forward-forced.md)
+- [A fetch was refused for the memory of an optional delta](bug-fetch-refused-for-optional-delta.md)
+- [After a repack, a fetch sent a whole large file for a small change](bug-fetch-resends-large-file.md)
+- [A fetch reserved at most 48 MiB, whatever it walked](bug-fetch-walk-memory.md)
+- [A first push succeeds without its Git LFS objects (open)](bug-first-push-omits-lfs-objects.md)
+- [The copy of a rejected fork named the wrong repository](bug-fork-rejection-name.md)
+- [`gc` postponed a server's short retention](bug-gc-postpones-short-retention.md)
+- [A push passed with a `.gitmodules` that `git fsck` refuses](bug-gitmodules-check-bypass.md)
+- [GOAWAY truncated a large push advertisement on a slow link](bug-goaway-truncates-push-advertisement.md)
+- [HAProxy forwarded /debug/pprof/](bug-haproxy-exposes-profiles.md)
+- [HAProxy answered 502 to every advertisement above 288 KiB](bug-haproxy-large-advertisement.md)
+- [HAProxy retried pushes on the paused one of two instances](bug-haproxy-retries-on-paused-instance.md)
+- [Clients starved HAProxy's internal connections](bug-haproxy-shared-maxconn.md)
+- [HAProxy answered 408 to a small push on a slow link](bug-haproxy-slow-push.md)
+- [A repository named `.sgwtmp` got 404 on versitygw](bug-hidden-name.md)
+- [`--idle-timeout` never ended a stalled HTTP/2 client](bug-http2-stalled-client.md)
+- [The largest `--max-object-count` refused every push](bug-huge-object-count-overflows.md)
+- [An idle SSH session closed its whole connection](bug-idle-ssh-session-closes-connection.md)
+- [`--idle-timeout` ended a download that made progress](bug-idle-timeout-ends-steady-download.md)
+- [An import deleted a ref that git could not read](bug-import-deletes-unreadable-ref.md)
+- [An imported invalid .gitmodules blocked later writes](bug-import-malformed-blocks-writes.md)
+- [An import read the repository around its source](bug-import-reads-enclosing-repository.md)
+- [An import was refused after the upstream renamed its default branch](bug-import-refuses-dangling-head.md)
+- [An import refused more than 500,000 refs](bug-import-refuses-many-refs.md)
+- [A ref directly under refs/ stopped an import](bug-import-refuses-one-level-ref.md)
+- [The documented import steps omitted Git LFS objects](bug-import-steps-omit-lfs-objects.md)
+- [A copy was told that its refs had changed, although they had not](bug-key-after-other-deletions.md)
+- [The copy of an applied commit got 400 or 404](bug-keyed-commit-copy-gets-invalid.md)
+- [A restore-ref that changed nothing applied again](bug-keyed-restore-ref-applies-twice.md)
+- [A keyed API commit read 11 minutes of a busy log](bug-keyed-write-replays-busy-log.md)
+- [A thin push was rejected for a large base that the repository had](bug-large-base-read-from-stale-state.md)
+- [A large merge that kept losing blocked later ones](bug-large-merge-blocks-small-merges.md)
+- [A temporary revocation ended a permanent one](bug-later-revocation-reinstates-tokens.md)
+- [Unfinished Git LFS batches exceeded the memory limit](bug-lfs-batch-memory.md)
+- [A push succeeded without its damaged Git LFS object](bug-lfs-corrupt-upload-succeeds.md)
+- [Git LFS transfers had two Authorization headers](bug-lfs-duplicate-authorization.md)
+- [One damaged log failed a page of the list](bug-list-fails-for-one-damaged-log.md)
+- [A very long retention made pruning always due](bug-long-retention-overflows.md)
+- [Sweeps never found a paused deletion](bug-lost-due-marker-keeps-deleted-repository.md)
+- [A lost Git LFS object could not be uploaded again](bug-lost-lfs-object-cannot-be-uploaded.md)
+- [A lost pack kept a deleted repository in the bucket](bug-lost-pack-blocks-removal.md)
+- [A retried slot write joined two histories](bug-lost-slot-overwrites-later-push.md)
+- [A retried slot write left a gap and answered `ok`](bug-lost-slot-then-retried-write.md)
+- [After a loss of slots, a combiner committed a push that relied on one](bug-lost-slots-commit-dependent-push.md)
+- [A busy instance hid a gap with a checkpoint](bug-lost-slots-under-busy-instance.md)
+- [`ls-refs` waited behind queued clones](bug-ls-refs-waits-behind-clones.md)
+- [Pushes of many refs took instances past their memory limit](bug-manifest-memory.md)
+- [A commit with 4,000 parents took a repack past the memory limit](bug-many-parents-repack-memory.md)
+- [Small pushes starved a push of 400,000 refs](bug-many-refs-starved.md)
+- [A delayed merge applied after its token was revoked](bug-merge-applies-after-revocation.md)
+- [Two kinds of merge gave another result than git](bug-merge-differs-from-git.md)
+- [A merge of many sources exceeded the memory limit](bug-merge-exceeds-memory-limit.md)
+- [A merge from a fork omitted Git LFS objects](bug-merge-omits-lfs-object.md)
+- [A token whose subject had an address could not merge](bug-merge-refuses-subject-with-email.md)
+- [A merged tree depended on the IDs of the merge bases](bug-merge-tree-depends-on-base-ids.md)
+- [Merges that changed nothing blocked those into other branches](bug-merges-block-other-branches.md)
+- [One committer starved the merges into its branch](bug-merges-starved-by-one-committer.md)
+- [One flipped bit in a checkpoint made a repository unreadable on MinIO](bug-minio-damaged-checkpoint.md)
+- [An empty listing gave stale refs and 404](bug-minio-file-limit.md)
+- [Multipart uploads were never collected on MinIO](bug-minio-multipart-orphan.md)
+- [A partial slot write blocks a repository on MinIO](bug-minio-partial-slot.md)
+- [MinIO overwrites a slot after a read error](bug-minio-slot-overwritten.md)
+- [A `group` instance starved a cooperative one](bug-mixed-strategies-starved.md)
+- [The variables of negated flags were ignored](bug-negated-flag-variable-is-ignored.md)
+- [nginx answered 400 to a long token](bug-nginx-refuses-long-token.md)
+- [A submodule with an ID of all zeros broke the API](bug-null-submodule-breaks-api.md)
+- [A stalled push to an old URL reverted a rollback](bug-old-url-push-reverts-rollback.md)
+- [A redirect through a reused name reads that name's log (open)](bug-old-url-replays-log.md)
+- [The oldest merge request was never served](bug-oldest-merge-request-starved.md)
+- [The only writer of a branch failed after a stall of the store](bug-own-branch-fails-after-stall.md)
+- [The only writer of a branch failed after a stall, above 16,384 refs](bug-own-branch-unordered.md)
+- [A paused purge destroyed a later deleted repository](bug-paused-purge-destroys-later-deletion.md)
+- [A paused purge pruned a later repository](bug-paused-purge-prunes-later-repository.md)
+- [A paused repack stored a purged secret](bug-paused-repack-stores-purged-secret.md)
+- [A pruning was refused the disk space that it had reserved](bug-pruning-exhausts-own-spool-share.md)
+- [Pruning failed above one pack's objects](bug-pruning-fails-above-pack-limit.md)
+- [A pruning failed a merge from a fork](bug-pruning-fails-merge-from-fork.md)
+- [Concurrent prunings exceeded the memory limit](bug-pruning-sweep-exceeds-memory-limit.md)
+- [A purge left the multipart upload of a fork](bug-purge-leaves-multipart-upload-of-fork.md)
+- [The purge of a reused name never succeeded](bug-purge-of-reused-name-never-succeeds.md)
+- [A purge missed a fork whose pin a backup had lost](bug-purge-skips-completed-fork.md)
+- [A purge missed the fork of a former name](bug-purge-skips-fork-of-former-name.md)
+- [A purge took a fork for the source](bug-purge-skips-fork-under-former-name.md)
+- [Collection released the link of a restored repository](bug-purge-skips-restored-former-repository.md)
+- [A valid push of 300 KB held 1,300 MiB](bug-push-memory-amplification.md)
+- [One git push applied twice after a broken connection](bug-push-on-reused-connection.md)
+- [A push reserved no memory for the objects that it refers to](bug-push-references-memory.md)
+- [A thin pack was refused after one of its own delta bases was pruned](bug-push-refused-for-own-base-after-pruning.md)
+- [A recreated rename target was not recognized](bug-recreated-target-is-not-recognized.md)
+- [A redirect led to an unrelated repository](bug-redirect-leads-to-unrelated-repository.md)
+- [Mass deletions starved the creation of a branch](bug-ref-creation-starved-by-deletions.md)
+- [Ref listings of cold repositories exceeded the memory limit](bug-ref-listings-memory.md)
+- [Pushes failed after the spool directory was removed](bug-removed-spool-directory-fails-pushes.md)
+- [Pushes to an old URL failed with a credential helper](bug-rename-breaks-credential-helper.md)
+- [A rename dropped a pruning in progress](bug-rename-during-pruning-keeps-objects.md)
+- [A protocol v0 fetch failed after a rename](bug-rename-during-v0-fetch.md)
+- [A push that renames 400,000 files was refused at a limit of 256 MiB](bug-rename-push-refused-for-memory.md)
+- [The redirect of an old URL crashed libgit2](bug-rename-redirect-libgit2.md)
+- [A background repack exceeded `--spool-size`](bug-repack-exceeds-spool-size.md)
+- [A repack never ended after a change to a file of 8 to 16 MiB](bug-repack-loops-on-large-file.md)
+- [`repair` committed an upload of a lost history](bug-repair-adopts-foreign-upload.md)
+- [`repair` advised deleting the only copy of a push](bug-repair-advises-deleting-live-pack.md)
+- [`repair` applied a push that a protection had rejected](bug-repair-applies-rejected-push.md)
+- [`repair` copied a slot from the tail of a lost history](bug-repair-copies-outdated-tail.md)
+- [`repair` applied a rejected rollback in place of an acknowledged push](bug-repair-drops-acknowledged-push.md)
+- [`repair` refused a log whose lost slot held a fence](bug-repair-fails-after-collection.md)
+- [`repair` ignored the tail, refused intact logs and omitted lost uploads](bug-repair-omits-lost-upload.md)
+- [`repair` refused a slot with an `unverified` verdict](bug-repair-refuses-unverified-verdict.md)
+- [`repair` rejected the second of two successive pushes](bug-repair-rejects-successive-push.md)
+- [`repair` searched for many minutes](bug-repair-search-is-unbounded.md)
+- [A repeated JSON field was silently ignored](bug-repeated-json-key-drops-updates.md)
+- [Repeating a protection of 501 patterns got 400](bug-repeated-protection-is-invalid.md)
+- [A repeated rename shared the ID of a lost pin](bug-repeated-rename-shares-pin-id.md)
+- [`--replace` did not end the entry of a lost revocation list](bug-replace-ignored-after-list-rewrite.md)
+- [Git printed [remote rejected] for an applied push](bug-resent-push-is-rejected.md)
+- [Open: behind a keep-alive proxy, one git push can apply twice](bug-resent-push-reverts-rollback.md)
+- [A restore made a collected deletion committable again](bug-restore-commits-collected-orphan.md)
+- [A restored fleet committed a push that relied on slots which the backup lacked](bug-restore-commits-dependent-push.md)
+- [A restored fleet committed a repack whose output the backup lacked](bug-restore-commits-missing-repack.md)
+- [A purge kept an upload from past the end of a restored log](bug-restore-purge-keeps-secret.md)
+- [A long ref name was reported as past its retention period](bug-restore-ref-uses-default-limit.md)
+- [A repository restore reserved no memory](bug-restore-reserves-no-memory.md)
+- [A restore used the deletion of another repository](bug-restore-selects-wrong-deletion.md)
+- [A restore to an earlier slot dropped Git LFS objects](bug-restore-to-slot-drops-lfs-uploads.md)
+- [A resumed rename destroyed the last copy](bug-resumed-rename-destroys-repository.md)
+- [`--retention 3M` meant three minutes](bug-retention-months-read-as-minutes.md)
+- [A retried slot write could fill a lost slot below a surviving one](bug-retried-slot-write-fills-gap.md)
+- [A revocation missed a token from a fast clock](bug-revocation-misses-token-of-fast-clock.md)
+- [A token with a far expiry could not be revoked](bug-revoke-far-expiry.md)
+- [A subject that is not UTF-8 could not be revoked](bug-revoke-subject-not-utf8.md)
+- [Another call merged the stored request of a revoked subject](bug-revoked-merge-request-is-merged.md)
+- [An instance ignored a revocation list that reused a number](bug-rewritten-revocation-is-ignored.md)
+- [Changes of different settings were accepted one at a time](bug-settings-block-each-other.md)
+- [Each depth-1 clone compressed a large file again](bug-shallow-clones-recompress-large-file.md)
+- [`--shallow-exclude` selected commits that the ref reaches](bug-shallow-exclude-selects-excluded.md)
+- [Frequent collections with zero grace starved a slow upload](bug-short-grace-starves-slow-push.md)
+- [A short revocation ended a permanent one that the store had lost](bug-short-revocation-ends-lost-permanent-one.md)
+- [A busy repository starved large pushes to its namespace](bug-sibling-push-starvation.md)
+- [One slow clone and one large push blocked a repository's fetches](bug-slow-clone-blocks-repository.md)
+- [Slow downloads of raw files exceeded the memory limit](bug-slow-download-memory.md)
+- [Sequential pushes starved a slow instance](bug-slow-instance-starved.md)
+- [Slow readers of a large listing blocked small pushes](bug-slow-listings-block-small-push.md)
+- [Reads of a small repository exceeded the memory limit](bug-small-repository-reads-memory.md)
+- [A lost write on the spool disk destroyed a repository](bug-spool-damage-destroys-repository.md)
+- [0.2.0 refused the new token for Git LFS](bug-ssh-lfs-token-fails-on-last-release.md)
+- [The token for Git LFS allowed more than its SSH certificate](bug-ssh-lfs-token-source-address.md)
+- [Stalled SSH negotiations held the working memory](bug-ssh-negotiation-holds-memory.md)
+- [An SSH session outlived its key](bug-ssh-session-outlives-key.md)
+- [One wrong `Date` of the store made an instance refuse valid tokens](bug-stale-clock-sample.md)
+- [A fetch omitted a tag that was acknowledged before it began](bug-stale-include-tag.md)
+- [A push with a stalled body reverted a rollback](bug-stalled-body-reverts-rollback.md)
+- [A stalled cache disk stopped every pack read](bug-stalled-cache-disk.md)
+- [A stalled push followed a later rename and undid a rollback](bug-stalled-push-follows-later-rename.md)
+- [The state cache did not count cached slots](bug-state-cache-omits-slot-frames.md)
+- [Sweeps skipped repositories that they had never visited](bug-sweeps-skip-unvisited-repositories.md)
+- [One page of a recursive tree exceeded the memory limit](bug-tree-page-memory.md)
+- [Unfinished request headers took an instance past the memory limit](bug-unauthenticated-headers-memory.md)
+- [A deepening after `--shallow-since` or `--shallow-exclude` fails in the client (open)](bug-unshallow-of-unsent-commit.md)
+- [The upgrade truncated the event feed of a restored repository](bug-upgrade-truncates-event-feed.md)
+- [Eight large uploads blocked every pack read](bug-uploads-block-reads.md)
+- [`verify` hid damage on a busy repository](bug-verify-hides-damage-when-busy.md)
+- [`verify` called a checkpoint damaged after a second of server errors](bug-verify-reports-transient-error-as-damage.md)
+- [`verify` skipped the Git LFS objects of a deleted repository](bug-verify-skips-deleted-lfs.md)
+- [versitygw overwrote a slot after an error of `getxattr`](bug-versitygw-slot-overwritten.md)
+- [Trees that repeat one blob took repacks and clones past the memory limit](bug-wide-trees-exhaust-memory.md)
+- [A panic in a worker ended the instance](bug-worker-panic-ends-instance.md)
+- [`--slot 010` restored slot 8](bug-zero-padded-slot-is-octal.md)
