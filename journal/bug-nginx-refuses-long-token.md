@@ -1,6 +1,6 @@
 # nginx answered 400 to a long token
 
-**Found by.** The fixer of the proxy settings (a model), by comparing limits.
+**Found by.** A model that was correcting the proxy settings, by comparing limits.
 
 **Symptom.** A token of 8 KiB never reached the instance.
 

@@ -11,12 +11,14 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [One symbolic link made an archive fail](bug-archive-refuses-long-link.md)
 - [Unpinned packs had no grace period](bug-backup-overlaps-pin-release.md)
 - [A backup that overlapped a rename lost the repository](bug-backup-overlaps-rename-undetected.md)
+- [A balancer ended silent responses (partly open)](bug-balancer-times-out-silent-responses.md)
 - [A branch named tags/v1 replaced the tag v1 in reads](bug-branch-shadows-tag.md)
 - [Comparisons used another merge base than git](bug-changes-use-other-merge-base.md)
 - [A claim blocked other namespaces](bug-claim-blocks-other-namespace.md)
 - [A stacked branch with a rename conflicted](bug-clean-merge-now-conflicts.md)
 - [A clone failed after a rename and a repack](bug-clone-fails-after-rename-and-repack.md)
 - [A closed log pipe ended an instance](bug-closed-log-pipe-aborts-drain.md)
+- [Listings of uncached repositories starved clones](bug-cold-listings-starve-clones.md)
 - [Collection deleted another program's keys](bug-collection-deletes-foreign-keys.md)
 - [Commands ignored `--no-manifest-in-key`](bug-commands-put-manifest-in-key.md)
 - [Commits to a large directory exceeded the memory limit](bug-commit-exceeds-memory-limit.md)
@@ -37,13 +39,13 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [A download that failed early got no response](bug-download-closes-without-response.md)
 - [`gc --dry-run` and `log` wrote a checkpoint](bug-dry-run-writes-checkpoint.md)
 - [Event pages exceeded the memory limit](bug-event-page-memory.md)
-- [A balancer ended idle event streams](bug-event-stream-outlasts-balancer-timeout.md)
 - [Sequential commands each waited for the previous one to combine](bug-exited-combiner.md)
 - [The feed marked a fast-forward of a tag as forced](bug-feed-marks-fast-forward-forced.md)
 - [A fetch was refused for the memory of an optional delta](bug-fetch-refused-for-optional-delta.md)
 - [After a repack, a fetch sent a whole large file for a small change](bug-fetch-resends-large-file.md)
 - [A fetch reserved at most 48 MiB, whatever it walked](bug-fetch-walk-memory.md)
 - [A first push succeeds without its Git LFS objects (open)](bug-first-push-omits-lfs-objects.md)
+- [A merge from a fork can read the whole tree (open)](bug-fork-merge-reads-whole-tree.md)
 - [The copy of a rejected fork named the wrong repository](bug-fork-rejection-name.md)
 - [`gc` postponed a server's short retention](bug-gc-postpones-short-retention.md)
 - [A push passed with a `.gitmodules` that `git fsck` refuses](bug-gitmodules-check-bypass.md)
@@ -65,8 +67,11 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [An import refused more than 500,000 refs](bug-import-refuses-many-refs.md)
 - [A ref directly under refs/ stopped an import](bug-import-refuses-one-level-ref.md)
 - [The documented import steps omitted Git LFS objects](bug-import-steps-omit-lfs-objects.md)
+- [An imported invalid .gitmodules can be copied (open)](bug-invalid-gitmodules-is-added-again.md)
 - [A copy was told that its refs had changed, although they had not](bug-key-after-other-deletions.md)
 - [The copy of an applied commit got 400 or 404](bug-keyed-commit-copy-gets-invalid.md)
+- [A keyed merge gets another answer from release 0.2.0 (open)](bug-keyed-merge-copy-differs-on-last-release.md)
+- [The copy of an applied push to an old URL was rejected](bug-keyed-push-to-old-url-is-rejected.md)
 - [A restore-ref that changed nothing applied again](bug-keyed-restore-ref-applies-twice.md)
 - [A keyed API commit read 11 minutes of a busy log](bug-keyed-write-replays-busy-log.md)
 - [A thin push was rejected for a large base that the repository had](bug-large-base-read-from-stale-state.md)
@@ -76,6 +81,7 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [A push succeeded without its damaged Git LFS object](bug-lfs-corrupt-upload-succeeds.md)
 - [Git LFS transfers had two Authorization headers](bug-lfs-duplicate-authorization.md)
 - [One damaged log failed a page of the list](bug-list-fails-for-one-damaged-log.md)
+- [Another tenant's slow clones made advertisements fail](bug-listing-refused-for-spool.md)
 - [A very long retention made pruning always due](bug-long-retention-overflows.md)
 - [Sweeps never found a paused deletion](bug-lost-due-marker-keeps-deleted-repository.md)
 - [A lost Git LFS object could not be uploaded again](bug-lost-lfs-object-cannot-be-uploaded.md)
@@ -97,6 +103,7 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [Merges that changed nothing blocked those into other branches](bug-merges-block-other-branches.md)
 - [One committer starved the merges into its branch](bug-merges-starved-by-one-committer.md)
 - [One flipped bit in a checkpoint made a repository unreadable on MinIO](bug-minio-damaged-checkpoint.md)
+- [One flipped bit in a large ref table made a repository unreadable on MinIO](bug-minio-damaged-large-ref-table.md)
 - [An empty listing gave stale refs and 404](bug-minio-file-limit.md)
 - [Multipart uploads were never collected on MinIO](bug-minio-multipart-orphan.md)
 - [A partial slot write blocks a repository on MinIO](bug-minio-partial-slot.md)
@@ -105,11 +112,13 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [The variables of negated flags were ignored](bug-negated-flag-variable-is-ignored.md)
 - [nginx answered 400 to a long token](bug-nginx-refuses-long-token.md)
 - [A submodule with an ID of all zeros broke the API](bug-null-submodule-breaks-api.md)
+- [A Git LFS token from the SSH server of 0.2.0 fails (open)](bug-old-ssh-lfs-token-is-not-repeated.md)
 - [A stalled push to an old URL reverted a rollback](bug-old-url-push-reverts-rollback.md)
 - [A redirect through a reused name reads that name's log (open)](bug-old-url-replays-log.md)
 - [The oldest merge request was never served](bug-oldest-merge-request-starved.md)
-- [The only writer of a branch failed after a stall of the store](bug-own-branch-fails-after-stall.md)
-- [The only writer of a branch failed after a stall, above 16,384 refs](bug-own-branch-unordered.md)
+- [Open: the only writer of a branch fails after a stall of the store](bug-own-branch-fails-after-stall.md)
+- [Open: the only writer of a branch fails after a stall, above 16,384 refs](bug-own-branch-unordered.md)
+- [Open: a push on a partitioned instance can revert a rollback](bug-partitioned-body-reverts-rollback.md)
 - [A paused purge destroyed a later deleted repository](bug-paused-purge-destroys-later-deletion.md)
 - [A paused purge pruned a later repository](bug-paused-purge-prunes-later-repository.md)
 - [A paused repack stored a purged secret](bug-paused-repack-stores-purged-secret.md)
@@ -131,12 +140,14 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [A redirect led to an unrelated repository](bug-redirect-leads-to-unrelated-repository.md)
 - [Mass deletions starved the creation of a branch](bug-ref-creation-starved-by-deletions.md)
 - [Ref listings of cold repositories exceeded the memory limit](bug-ref-listings-memory.md)
+- [The copy of a rejected push followed a rename](bug-rejected-keyed-push-follows-rename.md)
 - [Pushes failed after the spool directory was removed](bug-removed-spool-directory-fails-pushes.md)
 - [Pushes to an old URL failed with a credential helper](bug-rename-breaks-credential-helper.md)
 - [A rename dropped a pruning in progress](bug-rename-during-pruning-keeps-objects.md)
 - [A protocol v0 fetch failed after a rename](bug-rename-during-v0-fetch.md)
 - [A push that renames 400,000 files was refused at a limit of 256 MiB](bug-rename-push-refused-for-memory.md)
 - [The redirect of an old URL crashed libgit2](bug-rename-redirect-libgit2.md)
+- [A repack dropped the delta of a large file that one push changed twice](bug-repack-drops-large-delta-of-two-commits.md)
 - [A background repack exceeded `--spool-size`](bug-repack-exceeds-spool-size.md)
 - [A repack never ended after a change to a file of 8 to 16 MiB](bug-repack-loops-on-large-file.md)
 - [`repair` committed an upload of a lost history](bug-repair-adopts-foreign-upload.md)
@@ -183,16 +194,20 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [Slow readers of a large listing blocked small pushes](bug-slow-listings-block-small-push.md)
 - [Reads of a small repository exceeded the memory limit](bug-small-repository-reads-memory.md)
 - [A lost write on the spool disk destroyed a repository](bug-spool-damage-destroys-repository.md)
+- [A damaged spool file was stored as a Git LFS object](bug-spool-damage-loses-lfs-object.md)
 - [0.2.0 refused the new token for Git LFS](bug-ssh-lfs-token-fails-on-last-release.md)
 - [The token for Git LFS allowed more than its SSH certificate](bug-ssh-lfs-token-source-address.md)
 - [Stalled SSH negotiations held the working memory](bug-ssh-negotiation-holds-memory.md)
 - [An SSH session outlived its key](bug-ssh-session-outlives-key.md)
 - [One wrong `Date` of the store made an instance refuse valid tokens](bug-stale-clock-sample.md)
 - [A fetch omitted a tag that was acknowledged before it began](bug-stale-include-tag.md)
+- [The rejection of a push of two refs read 10 minutes of slots](bug-stale-push-replays-log.md)
 - [A push with a stalled body reverted a rollback](bug-stalled-body-reverts-rollback.md)
 - [A stalled cache disk stopped every pack read](bug-stalled-cache-disk.md)
+- [A fork with a stalled body copied a later repository](bug-stalled-fork-copies-later-repository.md)
 - [A stalled push followed a later rename and undid a rollback](bug-stalled-push-follows-later-rename.md)
 - [The state cache did not count cached slots](bug-state-cache-omits-slot-frames.md)
+- [Timestamps let a stalled push revert a rollback](bug-store-clock-reverts-rollback.md)
 - [Sweeps skipped repositories that they had never visited](bug-sweeps-skip-unvisited-repositories.md)
 - [One page of a recursive tree exceeded the memory limit](bug-tree-page-memory.md)
 - [Unfinished request headers took an instance past the memory limit](bug-unauthenticated-headers-memory.md)

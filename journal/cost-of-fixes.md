@@ -1,0 +1,23 @@
+# What the fixes of 0.3.0 cost
+
+0.2.0 (`6581a22`) and the fixed code ran alternately, three times each, on a virtual machine with 32 cores of AMD EPYC that ran nothing else:
+`packlog-bench WORKLOAD --data /dev/shm/bench`. Every timed run is listed, and none had a failed operation or a wrong answer.
+
+| Commit | Workload | Figure | 0.2.0 | Fixed |
+|---|---|---|---|---|
+| `d96de7b` | `burst-clones` | push p99, ms | 519, 363, 378 | 371, 369, 360 |
+| | | depth-1 clone p99, ms | 556, 391, 412 | 378, 395, 401 |
+| | | server CPU, s | 76, 41, 42 | 43, 42, 41 |
+| | `burst-clones --stock-git` | push p99, ms | 449, 528, 526 | 465, 473, 457 |
+| `a396b8d` | `burst-clones` | push p99, ms | 413, 377, 390 | 378, 404, 369 |
+| | `burst-clones --stock-git` | push p99, ms | 416, 4,990, 428 | 505, 660, 672 |
+| | `single` | push p50, ms | 171, 194, 173 | 177, 171, 180 |
+| | `burst-faults` | push p99, ms | 644, 2,019, 759 | 1,031, 749, 819 |
+| | `land` | merge p99, ms | 4,829, 3,472, 2,483 | 2,990, 3,208, 4,475 |
+| `2c849ae` | `burst-clones` | push p99, ms | 355, 363, 374 | 403, 381, 373 |
+
+The main job shows no cost beyond the spread of the runs. In most runs on `a396b8d` the machine waited 70 to 170 CPU seconds for its host,
+so those rows cannot resolve a difference of less than about a half. Stock git looked slower there, which the quiet runs on `d96de7b` did not repeat.
+
+These workloads run on loopback without TLS, and on versitygw. So they do not measure the second handshake of `git push` on a real network, the extra
+round trip of an incremental fetch, or that of a listing on MinIO. The fixes were not measured one by one; each [entry](bugs.md) counts its own requests.
