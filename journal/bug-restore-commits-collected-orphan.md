@@ -12,3 +12,6 @@ restored fleet committed it over later pushes.
 **Wrong guesses and alternatives.** An anchor does not help: the orphan's slot is in the backup.
 
 **Cost.** None.
+
+**A test that relied on the old rule.** `TestAbandonedPushOfThePreviousReleaseGetsPreconditions` failed in one of two full runs. Its instances had started in the
+second in which 0.1.0 stored the upload, so they rightly left it undecided. The test now stores the upload after that second, and asserts the same.

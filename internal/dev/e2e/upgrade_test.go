@@ -103,6 +103,7 @@ func TestCollectorOfThePreviousReleaseKeepsThePacksOfAnUpgradedFork(t *testing.T
 
 func TestAbandonedPushOfThePreviousReleaseGetsPreconditions(t *testing.T) {
 	f := startMixedFleet(t)
+	time.Sleep(time.Second) // An instance adopts no such upload from the second of its start, since a restore may have stored it.
 	expected := f.ListRefs(".")
 	f.CommitFile("file", "rolled back")
 	uploadCount, abandoned := len(f.listFiles(keys.UploadsRoot)), make(chan Result)

@@ -125,6 +125,11 @@ func (m *model) checkVersion(log *logModel) {
 		}
 		m.requireLive(log, m.packs[key].closure, checkClosure, key)
 	}
+	for _, key := range slices.Sorted(maps.Keys(current.packs)) {
+		if _, isParsed := m.packs[key]; m.isStored[key] && strings.HasSuffix(key, ".pack") && !isParsed {
+			m.reportViolation(checkSelfContained, "%s is live in %s, but is empty", key, log.name)
+		}
+	}
 	m.requireLive(log, m.getReachable(current.refs), checkFetchable, "a ref")
 	if time.Now().Before(m.retentionEnd) {
 		m.requireLive(log, current.retained, checkRetention, "a former ref value")
