@@ -6,7 +6,6 @@
 
 **Cause.** [The limit for slow bodies](bug-stalled-body-reverts-rollback.md) omitted the pin, which is the fork's only operation on its source.
 
-**Fix.** It covers the pin of an active repository. Open: the target of a fork or creation is named in the body, so a stalled one can still take a
-name that was created and deleted meanwhile.
+**Fix.** It covers the pin of an active repository. The target is named in the body, and has [its own fix](bug-stalled-creation-undoes-deletion.md).
 
-**Test.** `TestStalledForkDoesNotCopyALaterRepository`, and the expected failure `TestStalledCreationDoesNotUndoADeletion`.
+**Test.** `TestStalledForkDoesNotCopyALaterRepository`.

@@ -56,6 +56,15 @@ func (c *Clock) GetSkew() time.Duration {
 // ReadTime returns the system time, corrected by GetSkew.
 func (c *Clock) ReadTime() time.Time { return time.Now().Round(0).Add(-c.GetSkew()) }
 
+// GetMaxStoreTime returns an upper bound of the store's time at instant, a result of time.Now. Before the first sample it returns instant.
+func (c *Clock) GetMaxStoreTime(instant time.Time) time.Time {
+	sample := c.sample.Load()
+	if sample == nil {
+		return instant
+	}
+	return sample.storeTime.Add(maxSampleLag + instant.Sub(sample.sentAt))
+}
+
 // GetStartTime returns the store's time at the first sampled request, or the zero time before that.
 // It uses the system clock only if that agrees with the last sample, and is otherwise an upper bound.
 func (c *Clock) GetStartTime() time.Time {

@@ -1,6 +1,7 @@
 package repoadmin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -64,6 +65,9 @@ func (s *Service) Fork(ctx context.Context, actor string, source, target reponam
 		return s.describeWrite(ctx, actor, target, nil, err)
 	}
 	if err := CheckExistence(ctx, pair.source.Repository, pair.source.state); err != nil {
+		return s.describeWrite(ctx, actor, target, nil, err)
+	}
+	if err := cmp.Or(s.checkCreatedBeforeArrival(ctx, pair.target), s.checkCreatedBeforeArrival(ctx, pair.source)); err != nil {
 		return s.describeWrite(ctx, actor, target, nil, err)
 	}
 	state, err := pair.createCopy(ctx, pair.target.state.Slot, func(pinned *repostate.State) repostate.Settings {

@@ -31,7 +31,11 @@ func (s *Service) Create(ctx context.Context, actor string, name reponame.Name, 
 		return nil, err
 	}
 	settings := repostate.Settings{Format: options.Format, Head: head, HeadIsExplicit: head != ""}
-	state, err := s.commitOperation(ctx, name, repostate.Operation{Actor: actor, Create: &repostate.Create{Settings: settings}})
+	repo, err := s.observeRepository(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	state, err := s.commitRequest(ctx, repo, repostate.Operation{Actor: actor, Create: &repostate.Create{Settings: settings}})
 	return s.describeWrite(ctx, actor, name, state, err)
 }
 
@@ -52,15 +56,18 @@ func (s *Service) Configure(ctx context.Context, actor string, name reponame.Nam
 	if err := s.checkNameLengths(name, slices.Concat([]string{configure.Head}, configure.Protect, configure.Unprotect)...); err != nil {
 		return nil, err
 	}
-	repo := s.openRepository(name)
-	state, err := LoadExisting(ctx, repo)
-	if err != nil || configure.Head == "" && len(configure.Protect)+len(configure.Unprotect) == 0 {
+	repo, err := s.observeRepository(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	state := repo.state
+	if err := CheckExistence(ctx, repo.Repository, state); err != nil || configure.Head == "" && len(configure.Protect)+len(configure.Unprotect) == 0 {
 		return s.describeWrite(ctx, actor, name, state, err)
 	}
 	if max(len(configure.Protect), len(configure.Unprotect)) > maxProtectedCount || countProtectedAfter(state, configure) > max(maxProtectedCount, len(state.Protected)) {
 		return s.describeWrite(ctx, actor, name, nil, newRejection(name, repostate.Invalid, "count of protected patterns exceeds the limit of %d", maxProtectedCount))
 	}
-	state, err = observedRepository{repo, state}.commitOperation(ctx, repostate.Operation{Actor: actor, RequestID: s.requestID, Configure: configure})
+	state, err = s.commitRequest(ctx, repo, repostate.Operation{Actor: actor, Configure: configure})
 	return s.describeWrite(ctx, actor, name, state, err)
 }
 
@@ -86,7 +93,7 @@ func (s *Service) Delete(ctx context.Context, actor string, name reponame.Name) 
 	if err != nil {
 		return nil, err
 	}
-	state, err := repo.commitOperation(ctx, repostate.Operation{Actor: actor, RequestID: s.requestID, Delete: &repostate.Delete{}})
+	state, err := s.commitRequest(ctx, repo, repostate.Operation{Actor: actor, Delete: &repostate.Delete{}})
 	if err != nil {
 		result, err := s.ConfirmRejection(ctx, actor, name, nil, err)
 		if err != nil {

@@ -40,7 +40,7 @@ type instance struct {
 
 func startInstance(t *testing.T, store objstore.Store) instance {
 	started := maintenancetest.StartInstance(t, store)
-	return instance{started, repoadmin.NewService(started.Recorder, started.Open, ingest.NewService(ingest.Options{}))}
+	return instance{started, repoadmin.NewService(started.Recorder, started.Node.Clock, started.Open, ingest.NewService(ingest.Options{}))}
 }
 
 // runWithSource runs test in virtual time, on a store that holds sourceName with one commit on main.

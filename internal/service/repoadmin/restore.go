@@ -8,7 +8,6 @@ import (
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
-	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -29,11 +28,11 @@ func (s *Service) Restore(ctx context.Context, actor string, name reponame.Name,
 }
 
 func (s *Service) commitRestoration(ctx context.Context, actor string, name reponame.Name, options RestoreOptions) (*repostate.State, error) {
-	repo, slot := s.openRepository(name), options.Slot
-	state, err := repo.Log.ReadState(ctx, repolog.Fresh)
+	observed, err := s.observeRepository(ctx, name)
 	if err != nil {
 		return nil, err
 	}
+	repo, state, slot := observed.Repository, observed.state, options.Slot
 	if state.Exists() {
 		return nil, newRejection(name, repostate.AlreadyExists, "repository exists; restore one of its refs, or delete it first")
 	}
@@ -64,7 +63,7 @@ func (s *Service) commitRestoration(ctx context.Context, actor string, name repo
 		create.Settings.Format, create.Settings.FormatIsUndecided = deleted.Format, deleted.FormatIsUndecided
 	}
 	// The log checks again that the pin exists, and the pinned packs never change.
-	return observedRepository{repo, state}.commitOperation(ctx, repostate.Operation{Actor: actor, RequestID: s.requestID, Create: create})
+	return s.commitRequest(ctx, observed, repostate.Operation{Actor: actor, Create: create})
 }
 
 // findDeletion returns the pin that keeps the repository of options.Slot restorable, or the latest such pin if that is 0.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
@@ -18,14 +19,17 @@ import (
 // Service administers repositories. It checks no permission, and is safe for concurrent use.
 type Service struct {
 	store          objstore.Store
+	clock          *objstore.Clock
 	openRepository func(reponame.Name) *repository.Repository
 	ingester       *ingest.Service
 	requestID      repostate.RequestID
+	// arrivedAt is zero if a request starts with its call.
+	arrivedAt time.Time
 }
 
 // NewService returns a Service for the repositories in store.
-func NewService(store objstore.Store, openRepository func(reponame.Name) *repository.Repository, ingester *ingest.Service) *Service {
-	return &Service{store: store, openRepository: openRepository, ingester: ingester}
+func NewService(store objstore.Store, clock *objstore.Clock, openRepository func(reponame.Name) *repository.Repository, ingester *ingest.Service) *Service {
+	return &Service{store: store, clock: clock, openRepository: openRepository, ingester: ingester}
 }
 
 // RejectionError is a final refusal, after which nothing has changed.

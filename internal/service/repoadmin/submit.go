@@ -1,7 +1,9 @@
 package repoadmin
 
 import (
+	"cmp"
 	"context"
+	"time"
 
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
@@ -14,12 +16,15 @@ import (
 type observedRepository struct {
 	*repository.Repository
 	state *repostate.State
+	// isStalled means that state was read long after arrivedAt, the arrival of the request.
+	arrivedAt time.Time
+	isStalled bool
 }
 
 func (s *Service) observeRepository(ctx context.Context, name reponame.Name) (observedRepository, error) {
-	repo := s.openRepository(name)
+	repo, arrivedAt := s.openRepository(name), cmp.Or(s.arrivedAt, time.Now())
 	state, err := repo.Log.ReadState(ctx, repolog.Fresh)
-	return observedRepository{Repository: repo, state: state}, err
+	return observedRepository{Repository: repo, state: state, arrivedAt: arrivedAt, isStalled: time.Since(arrivedAt) > minStallDuration}, err
 }
 
 // commitOperation submits an operation that relies on no object, and returns the state after it.
@@ -55,11 +60,12 @@ func submitOperation(
 	return result.GetStateAfterOperation(), nil
 }
 
-// commitOperation submits operation on the fresh state of name, and returns the state after it.
-func (s *Service) commitOperation(ctx context.Context, name reponame.Name, operation repostate.Operation) (*repostate.State, error) {
-	repo, err := s.observeRepository(ctx, name)
-	if err != nil {
-		return nil, err
+// commitRequest submits the only operation of a request, and returns the state after it.
+func (s *Service) commitRequest(ctx context.Context, repo observedRepository, operation repostate.Operation) (*repostate.State, error) {
+	if requiresFreeName := operation.Create != nil; requiresFreeName != repo.state.Exists() {
+		if err := s.checkCreatedBeforeArrival(ctx, repo); err != nil {
+			return nil, err
+		}
 	}
 	operation.RequestID = s.requestID
 	return repo.commitOperation(ctx, operation)

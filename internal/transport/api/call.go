@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/process/admission"
@@ -26,6 +27,8 @@ type call struct {
 	request  *http.Request
 	query    url.Values
 	grant    *auth.Grant
+	// arrivedAt precedes the read of the body.
+	arrivedAt time.Time
 	// bodyHash is the SHA-256 of the request body, once decodeBody has read that.
 	bodyHash [sha256.Size]byte
 	// repo is the repository in the path, if the route has one.
@@ -48,7 +51,9 @@ func (c *call) getRequestID() repostate.RequestID {
 func (c *call) confirmAccess() error { return c.Revocations.FinishCheck(c.ctx, c.grant) }
 
 // getAdmin returns the service for the call's write.
-func (c *call) getAdmin() *repoadmin.Service { return c.Admin.WithRequestID(c.getRequestID()) }
+func (c *call) getAdmin() *repoadmin.Service {
+	return c.Admin.WithRequestID(c.getRequestID()).WithArrivalTime(c.arrivedAt)
+}
 
 // openReader returns a reader of the repository's fresh state.
 func (c *call) openReader() (*browse.Reader, error) {

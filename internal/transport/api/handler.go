@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
@@ -57,7 +58,7 @@ func NewHandler(options Options) *Handler {
 	h := &Handler{options: options, mux: http.NewServeMux()}
 	for _, route := range routes {
 		h.mux.HandleFunc(route.method+" "+BasePath+route.path, func(response http.ResponseWriter, request *http.Request) {
-			current := &call{Options: &h.options, response: response, request: request, ctx: request.Context()}
+			current := &call{Options: &h.options, response: response, request: request, ctx: request.Context(), arrivedAt: time.Now()}
 			if err := h.authorizeAndServe(current, route); err != nil {
 				writeError(response, err)
 			}

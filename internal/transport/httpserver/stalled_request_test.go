@@ -84,7 +84,7 @@ func TestStalledCreationDoesNotUndoADeletion(t *testing.T) {
 	for name, path := range map[string]string{"create": "/api/v1/repositories", "fork": "/api/v1/repositories/acme/app/fork"} {
 		t.Run(name, func(t *testing.T) {
 			creation := stalledRequest{path: path, body: `{"name": "acme/new"}`, makeConflict: newDeletion("acme/new")}
-			knownbug.ExpectFailure(t, creation.checkNotApplied(t, "acme/new"), "was applied, with status 201")
+			require.NoError(t, creation.checkNotApplied(t, "acme/new"))
 		})
 	}
 }
