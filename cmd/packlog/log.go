@@ -50,7 +50,7 @@ func (c *logCommand) printLog(ctx context.Context, output *console, log *repolog
 	if err != nil {
 		return err
 	}
-	if state.Slot == 0 {
+	if state.Slot == 0 || state.CreatedSlot == 0 && !c.All {
 		return newNotFoundError(c.Name)
 	}
 	for record, err := range log.ReadRecords(ctx, c.FromSlot, state.Slot) {

@@ -36,7 +36,7 @@ type collection struct {
 	blockedRenameErr error
 }
 
-// ErrNotFound reports a name under which the bucket holds nothing.
+// ErrNotFound reports a name that has never held a repository, and has no garbage.
 var ErrNotFound = errors.New("repository does not exist")
 
 // Collect prunes, settles and deletes the garbage of one repository, as far as
@@ -71,7 +71,7 @@ func (m *Maintainer) collectFromState(ctx context.Context, repo syncedRepository
 	if abortedUploadCount, err = m.abortMultipartUploads(ctx, policy, name); err != nil {
 		return abortedUploadCount, err
 	}
-	if report.Slot == 0 && report.Deleted.KeyCount+report.Deferred.KeyCount+abortedUploadCount == 0 {
+	if repo.Log.NewCursor().State.Status == repostate.Absent && report.Deleted.KeyCount+report.Deferred.KeyCount+abortedUploadCount == 0 {
 		return 0, ErrNotFound
 	}
 	return abortedUploadCount, nil

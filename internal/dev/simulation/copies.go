@@ -39,7 +39,7 @@ func (c *client) sendCopiesAndUndo(ctx context.Context, send, undo func(*client,
 // A rejection that the log does not record may precede the acceptance of another copy, but not follow it.
 func (c *client) isAboutOneCopy(request exchange, kind string, rejection repostate.Verdict) bool {
 	isError := request.err != nil && rejection.IsAccepted()
-	isUnrecorded := rejection.Code == repostate.Invalid || !rejection.IsAccepted() && request.versions[0].status == repostate.Absent
+	isUnrecorded := rejection.Code == repostate.Invalid
 	if c.requestID == 0 {
 		return false
 	}

@@ -33,7 +33,7 @@ func (c *checker) checkLog(ctx context.Context) (isReplayed bool, err error) {
 			return false, nil
 		}
 	}
-	if c.state.Slot == 0 {
+	if c.state.Sequence == 0 { // The log may hold rejections.
 		return false, repolog.ErrNoLog
 	}
 	return true, nil

@@ -41,7 +41,7 @@ func (r Result) GetOperation() *repostate.Operation {
 // An Invalid verdict is not recorded, because a copy may carry the objects that this one lacked.
 func (o *Observation) Refuse(ctx context.Context, actor string, id repostate.RequestID, refusal *repostate.Refusal) (Result, error) {
 	state := o.log.getState()
-	if id == 0 || state.Status == repostate.Absent {
+	if id == 0 {
 		return Result{Verdict: refusal.Verdict}, nil
 	}
 	operation := repostate.Operation{Actor: actor, RequestID: id, Refusal: refusal}

@@ -100,7 +100,7 @@ func (s *Service) mergeSources(
 		decideEarly(ctx, target, own)
 		err = target.confirmAccess(ctx, own)
 	}
-	if err == nil && request.ID != 0 && state.Status != repostate.Absent {
+	if err == nil && request.ID != 0 {
 		own, err = s.chooseFirstCopy(ctx, repo.Name, request.ID, own)
 	}
 	if err != nil {
