@@ -1,10 +1,15 @@
-# A first push succeeds without its Git LFS objects (open)
+# A first push succeeded without its Git LFS objects
 
 - **Found by:** the clients tester (a model).
-- **Symptom:** After `git remote set-url`, or after the repository was deleted, `git push` exits with 0 and uploads no object. Checkouts
-  then fail.
-- **Cause:** git-lfs excludes what the clone's remote-tracking refs reach, and sends no batch request.
-- **Attempts:** None was built; each failed on paper. Refusing a push with a pointer that has no object also refuses valid input: objects on
-  another server (`lfs.url`, which need not be in the repository), and a migration that pushes refs first and objects afterwards. The server
-  gets the same bytes in all three cases. An advertisement cannot make git-lfs forget its own refs.
-- **Test:** `TestFirstPushAfterAChangeOfTheRemoteURLUploadsLFSObjects` is expected to fail. `git lfs push --all origin` uploads the objects.
+- **Symptom:** After `git remote set-url`, or after the repository was deleted, `git push` exited with 0 and uploaded no object. Checkouts
+  then failed.
+- **Cause:** If the remote has none of the clone's remote-tracking branches, git-lfs excludes all that those reach (`calcSkippedRefs`, and
+  its scan with `--not --remotes`). The server did not compare pointers with objects.
+- **Fix:** A push to a branch or tag is rejected if it adds a pointer without an object, as on GitHub (GH008) and GitLab. Their check is known
+  to block users of other LFS servers and of histories with lost objects, so this one has [exemptions](../docs/lfs.md#missing-objects) and a push option.
+- **Wrong guess:** That no check is possible, since valid pushes have the same bytes. Only their first push needs the option: a
+  repository with history and no object is not checked. API commits and refs such as `refs/pull/1/head` may still precede their objects.
+- **Test:** `TestPushAfterAChangeOfTheRemoteURLSucceedsOnlyWithItsLFSObjects`, `TestFirstPushRequiresItsLargeObjects`,
+  `TestLargeObjectsAreCheckedOnFreshState`, `TestHistoryWithoutLargeObjectsAcceptsPointers`.
+- **Cost:** With a `.gitattributes` file or a Git LFS object, the pushed blobs of at most 1 KiB are inflated twice. A pointer whose object the
+  cached state lacks costs a lookup and a sync.

@@ -15,7 +15,6 @@ import (
 
 	"github.com/veltrane/packlog/internal/dev/devcluster"
 	"github.com/veltrane/packlog/internal/dev/faultproxy"
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 )
 
 // initLFSRepository commits content as the Git LFS file model.bin.
@@ -236,20 +235,21 @@ func TestPushOfADamagedLFSObjectFails(t *testing.T) {
 	assert.Empty(t, workspace.RunGit("ls-remote", "origin"))
 }
 
-// See journal/bug-first-push-omits-lfs-objects.md.
-func TestFirstPushAfterAChangeOfTheRemoteURLUploadsLFSObjects(t *testing.T) {
+func TestPushAfterAChangeOfTheRemoteURLSucceedsOnlyWithItsLFSObjects(t *testing.T) {
 	t.Parallel()
-	cluster, name, workspace := GetSharedCluster(t), NewRepositoryName(), initLFSRepository(t, "model")
-	workspace.RunGit("remote", "add", "origin", cluster.GetRemote(NewRepositoryName()))
+	cluster, deletedName, workspace := GetSharedCluster(t), NewRepositoryName(), initLFSRepository(t, "model")
+	workspace.RunGit("remote", "add", "origin", cluster.GetRemote(deletedName))
 	workspace.RunGit("push", "origin", "main")
-	workspace.RunGit("remote", "set-url", "origin", cluster.GetRemote(name))
-	workspace.RunGit("push", "origin", "main")
+	cluster.NewWorkspace(t).RunPacklog("repo", "delete", deletedName, "--yes")
 
-	var violation error
-	url := fmt.Sprintf("%s/%s.git/info/lfs/objects/%x", cluster.URL, name, sha256.Sum256([]byte("model")))
-	if status := sendHTTPRequest(t, "GET", url, cluster.Token, "").status; status != http.StatusOK {
-		violation = fmt.Errorf("the object of a pushed pointer has status %d", status)
+	for _, name := range []string{deletedName, NewRepositoryName()} {
+		workspace.RunGit("remote", "set-url", "origin", cluster.GetRemote(name))
+		// git-lfs 3.7.1 uploads nothing here. Another version may.
+		if result := workspace.TryGit("push", "origin", "main"); result.ExitCode != 0 {
+			requireFailure(t, result, "git lfs push --all")
+			workspace.RunGit("lfs", "push", "--all", "origin")
+			workspace.RunGit("push", "origin", "main")
+		}
+		requireLFSClone(t, workspace, cluster.GetRemote(name), "model")
 	}
-	// The result depends on the version of git-lfs.
-	knownbug.ExpectIntermittentFailure(t, violation, "has status 404")
 }

@@ -42,8 +42,8 @@ type objectGraph struct {
 	// parents and tagTargets describe the received commits and tags.
 	parents    map[object.ID][]object.ID
 	tagTargets map[object.ID]typedID
-	// gitmodules holds the blobs that received trees name .gitmodules.
-	gitmodules map[object.ID]bool
+	// gitmodules and gitattributes hold the blobs that received trees name .gitmodules and .gitattributes.
+	gitmodules, gitattributes map[object.ID]bool
 }
 
 // referenceShard maps referenced objects to the type that they must have.
@@ -66,6 +66,7 @@ func newObjectGraph(request *Request, maxObjectCount int64) *objectGraph {
 		parents:           map[object.ID][]object.ID{},
 		tagTargets:        map[object.ID]typedID{},
 		gitmodules:        map[object.ID]bool{},
+		gitattributes:     map[object.ID]bool{},
 	}
 }
 
@@ -88,6 +89,7 @@ func (g *objectGraph) addObject(parsed pack.ParsedObject) error {
 		return err
 	}
 	if parsed.Type == object.TypeTree {
+		g.addGitattributes(parsed.Content)
 		return g.chargeMemory(g.trees.addTree(originReceived, parsed.ID, parsed.Content, parsed.BaseID, parsed.BaseContent))
 	}
 	g.mutex.Lock()
@@ -104,6 +106,14 @@ func (g *objectGraph) addGitmodules(id object.ID) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.gitmodules[id] = true
+}
+
+func (g *objectGraph) addGitattributes(tree []byte) {
+	if entry := object.FindTreeEntry(g.format, tree, ".gitattributes"); isBlobEntry(entry) {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.gitattributes[entry.ID] = true
+	}
 }
 
 func (g *objectGraph) getShard(id object.ID) *referenceShard {

@@ -75,6 +75,8 @@ type Request struct {
 	ConfirmAccess func() error
 	// RequiresRepository rejects the push if it would create the repository.
 	RequiresRepository bool
+	// RequiresLargeObjects rejects new Git LFS pointers whose objects the client has not uploaded.
+	RequiresLargeObjects bool
 	// RestoresRefs means that the refs have existed before, possibly under a higher Limits.MaxRefNameLength.
 	RestoresRefs bool
 	// RequiresFastForward, if not nil, selects refs whose update is rejected if it discards commits.

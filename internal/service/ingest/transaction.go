@@ -113,6 +113,9 @@ func (t *transaction) validatePush(ctx context.Context) error {
 	if err := t.describeUpdates(ctx); err != nil {
 		return err
 	}
+	if err := t.checkLargeObjects(ctx); err != nil {
+		return err
+	}
 	if len(t.basis.state.Protected) > 0 {
 		if err := t.evaluateOnBasis(); err != nil { // The ancestry of the updates is known now.
 			return err

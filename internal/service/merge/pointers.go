@@ -2,17 +2,14 @@ package merge
 
 import (
 	"context"
-	"regexp"
 	"slices"
 
+	"github.com/veltrane/packlog/internal/git/lfspointer"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
 )
-
-// maxPointerSize is the limit of the Git LFS specification.
-const maxPointerSize = 1024
 
 // sourceHistory is the commits tips of another repository, with the results of listMissingObjects.
 type sourceHistory struct {
@@ -72,8 +69,6 @@ func (t *target) listMergedObjects(ctx context.Context, history sourceHistory, m
 	})
 }
 
-var pointerSyntax = regexp.MustCompile(`(?m)^oid sha256:([0-9a-f]{64})\r?$`)
-
 // listPointerOIDs returns the distinct Git LFS objects to which the blobs among ids point.
 func listPointerOIDs(ctx context.Context, objects *odb.Snapshot, ids []object.ID) ([]string, error) {
 	infos, err := objects.Lookup(ctx, ids)
@@ -82,15 +77,13 @@ func listPointerOIDs(ctx context.Context, objects *odb.Snapshot, ids []object.ID
 	}
 	var blobs []object.ID
 	for index, info := range infos {
-		if info.Type == object.TypeBlob && info.Size <= maxPointerSize {
+		if info.Type == object.TypeBlob && info.Size <= lfspointer.MaxSize {
 			blobs = append(blobs, ids[index])
 		}
 	}
 	oids := make([]string, len(blobs))
 	err = objects.VisitObjects(ctx, blobs, object.TypeBlob, func(index int, content []byte) error {
-		if match := pointerSyntax.FindSubmatch(content); match != nil {
-			oids[index] = string(match[1])
-		}
+		oids[index] = lfspointer.ParseOID(content)
 		return nil
 	})
 	oids = slices.DeleteFunc(oids, func(oid string) bool { return oid == "" })

@@ -120,7 +120,7 @@ func (s *Service) execute(ctx context.Context, repo *repository.Repository, push
 	push := ingest.Request{Actor: pusher.Actor, IsRefLimited: pusher.IsRefLimited, Format: request.format, Updates: request.updates, Options: request.options}
 	push.RequestID, push.CopyKind, push.MayBeResent = pusher.getRequestID(request), ingest.SameUpdates, pusher.MayResend
 	if request.hasPack() {
-		push.Pack = input
+		push.Pack, push.RequiresLargeObjects = input, true
 	}
 	push.ConfirmAccess, push.ObservedSlot = pusher.confirmAccess, pusher.observedSlot
 	result, err := s.ingester.Push(ctx, repo, push)

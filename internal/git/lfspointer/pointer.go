@@ -1,0 +1,22 @@
+// Package lfspointer recognizes the blobs that Git LFS commits in place of a file's content.
+package lfspointer
+
+import "regexp"
+
+// MaxSize is the limit of the Git LFS specification.
+const MaxSize = 1024
+
+var pointerSyntax = regexp.MustCompile(`\A\s*version https?://(?:git-lfs\.github\.com/spec/v1|hawser\.github\.com/spec/v1|git-media\.io/v/2)[\r\n]+` +
+	`(?:ext-\d-.+[\r\n]+)*oid sha256:([0-9a-f]{64})[\r\n]+(?:ext-\d-.+[\r\n]+)*size 0*[1-9]\d*\s*\z`)
+
+// ParseOID returns the hexadecimal SHA-256 of the object that git-lfs downloads for the blob content.
+// It returns "" if content is no pointer or has the size 0, for which git-lfs transfers nothing.
+func ParseOID(content []byte) string {
+	if len(content) > MaxSize {
+		return ""
+	}
+	if match := pointerSyntax.FindSubmatch(content); match != nil {
+		return string(match[1])
+	}
+	return ""
+}

@@ -1,0 +1,147 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/git/lfspointer"
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// AllowMissingLFSOption is the push option that admits Git LFS pointers whose objects the repository lacks.
+const AllowMissingLFSOption = "allow-missing-lfs-objects"
+
+var (
+	lfsFilterSyntax = regexp.MustCompile(`(?m)^[ \t]*[^#\s].*[ \t]filter=lfs(\s|$)`)
+	// lfsURLSyntax matches lfs.url, lfs.pushurl and remote.NAME.lfsurl.
+	lfsURLSyntax = regexp.MustCompile(`(?im)^[^#;=\n]*url[ \t]*=`)
+)
+
+// checkLargeObjects rejects a push to a branch or tag that adds a Git LFS pointer whose object should be in the repository, and
+// is not. git-lfs uploads nothing that the client's remote-tracking refs reach, even if those describe another repository.
+func (t *transaction) checkLargeObjects(ctx context.Context) error {
+	if !t.request.RequiresLargeObjects || slices.Contains(t.request.Options, AllowMissingLFSOption) || !slices.ContainsFunc(t.request.Updates, setsClonedRef) {
+		return nil
+	}
+	if t.basis.state.LargeObjects.Len() == 0 && len(t.graph.gitattributes) == 0 {
+		return nil
+	}
+	missingOIDs := map[object.ID]string{}
+	err := t.received.visitSmallBlobs(ctx, lfspointer.MaxSize, func(id object.ID, content []byte) {
+		oid := lfspointer.ParseOID(content)
+		if _, exists := t.basis.state.LargeObjects.Get(oid); oid != "" && !exists {
+			missingOIDs[id] = oid
+		}
+	})
+	if err != nil {
+		return err
+	}
+	added, err := t.selectNewObjects(ctx, slices.SortedFunc(maps.Keys(missingOIDs), object.ID.Compare))
+	if len(added) == 0 {
+		return err
+	}
+	if isExpected, err := t.expectsLargeObjects(ctx); !isExpected {
+		return err
+	}
+	if hasURL, err := t.hasLFSServerURL(ctx); hasURL || err != nil {
+		return err
+	}
+	return newRejection("", "missing Git LFS objects: %d, such as %s; run 'git lfs push --all REMOTE' and push again, "+
+		"or push with '-o %s' if they are stored elsewhere", len(added), missingOIDs[added[0]], AllowMissingLFSOption)
+}
+
+func setsClonedRef(update repostate.RefUpdate) bool {
+	return !update.New.IsZero() && (strings.HasPrefix(update.Name, "refs/heads/") || strings.HasPrefix(update.Name, "refs/tags/"))
+}
+
+// expectsLargeObjects reports whether the repository has a Git LFS object, or the push starts a history that uses Git LFS.
+// An existing history without any object may keep them on a server that only its clients' configuration names.
+func (t *transaction) expectsLargeObjects(ctx context.Context) (bool, error) {
+	if t.basis.state.LargeObjects.Len() > 0 {
+		return true, nil
+	}
+	// The basis may be too old to accept the push. runCheck repeats a rejection on a fresh basis.
+	if state, err := t.repo.Log.ReadState(ctx, repolog.Fresh); err != nil || state.LargeObjects.Len() > 0 {
+		return err == nil, err
+	}
+	var roots []object.ID
+	for id, parents := range t.graph.parents {
+		if len(parents) == 0 {
+			roots = append(roots, id)
+		}
+	}
+	if roots, err := t.selectNewObjects(ctx, roots); len(roots) == 0 {
+		return false, err
+	}
+	reader := t.newObjectReader()
+	for id := range t.graph.gitattributes {
+		if content, err := reader.readConfigBlob(ctx, id); err != nil || lfsFilterSyntax.Match(content) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// hasLFSServerURL reports whether the .lfsconfig file of a pushed branch or tag sets a URL. It requires describeUpdates.
+func (t *transaction) hasLFSServerURL(ctx context.Context) (bool, error) {
+	reader := t.newObjectReader()
+	for _, update := range t.request.Updates {
+		tip := cmp.Or(update.Peeled, update.New)
+		if _, isReceivedCommit := t.graph.parents[tip]; !isReceivedCommit || !setsClonedRef(update) {
+			continue
+		}
+		treeID, err := reader.readRootTreeID(ctx, tip)
+		if err != nil {
+			return false, err
+		}
+		_, tree, err := reader.readObject(ctx, treeID)
+		if err != nil {
+			return false, err
+		}
+		if entry := object.FindTreeEntry(t.request.Format, tree, ".lfsconfig"); isBlobEntry(entry) {
+			if content, err := reader.readConfigBlob(ctx, entry.ID); err != nil || lfsURLSyntax.Match(content) {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
+}
+
+func isBlobEntry(entry object.TreeEntry) bool {
+	return !entry.ID.IsZero() && entry.Mode.GetType() == object.TypeBlob
+}
+
+// visitSmallBlobs visits each blob that has at most maxSize bytes, as do all of its delta bases. It inflates each entry once.
+func (p *spooledPack) visitSmallBlobs(ctx context.Context, maxSize int64, visit func(id object.ID, content []byte)) error {
+	entriesByBase := map[int64][]*pack.Entry{}
+	for index := range p.getEntries() {
+		if entry := &p.Entries[index]; entry.Type == object.TypeBlob && entry.Size <= maxSize {
+			entriesByBase[entry.BaseOffset] = append(entriesByBase[entry.BaseOffset], entry)
+		}
+	}
+	var visitEntries func(baseOffset int64, base []byte) error
+	visitEntries = func(baseOffset int64, base []byte) error {
+		for _, entry := range entriesByBase[baseOffset] {
+			content, err := p.inflateEntry(entry)
+			if err == nil && baseOffset != 0 {
+				content, err = pack.ApplyDelta(nil, base, content)
+			}
+			if err := cmp.Or(err, ctx.Err()); err != nil {
+				return err
+			}
+			visit(entry.ID, content)
+			if err := visitEntries(entry.Offset, content); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return visitEntries(0, nil)
+}

@@ -1,0 +1,112 @@
+package ingest_test
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/ingest"
+)
+
+const lfsAttributes = "*.bin filter=lfs -text\r\n"
+
+var modelOID = strings.Repeat("a", 64)
+
+func formatPointer(oid string) string {
+	return "version https://git-lfs.github.com/spec/v1\noid sha256:" + oid + "\nsize 5\n"
+}
+
+// newFileSnapshot returns a commit, its tree and the blobs of files.
+func newFileSnapshot(files map[string]string, parents ...testObject) []testObject {
+	var entries []object.TreeEntry
+	var blobs []testObject
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		blob := newBlob(files[name])
+		blobs, entries = append(blobs, blob), append(entries, object.TreeEntry{Name: []byte(name), Mode: object.ModeFile, ID: blob.id})
+	}
+	tree := newObject(object.TypeTree, object.EncodeTree(entries))
+	return append([]testObject{newCommit(tree, parents...), tree}, blobs...)
+}
+
+func newLFSSnapshot(parents ...testObject) []testObject {
+	return newFileSnapshot(map[string]string{".gitattributes": lfsAttributes, "model.bin": formatPointer(modelOID)}, parents...)
+}
+
+func (i *instance) registerLargeObject(oid string) {
+	state, err := i.repo.SyncExisting(i.t.Context())
+	require.NoError(i.t, err)
+	added := repostate.LargeObject{OID: oid, Size: 5, LFSPrefix: keys.GetLFSPrefix(i.repo.Name, state.CreatedSlot)}
+	i.submitOperation(repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{added}}})
+}
+
+// createCheckedRef pushes objects[0] as git's transports do, and returns the message of a rejection.
+func (i *instance) createCheckedRef(refName string, objects []testObject, options ...string) string {
+	request := newRequest(i.t, refName, object.ID{}, objects[0].id, objects...)
+	request.RequiresLargeObjects, request.Options = true, options
+	return i.push(request).Verdict.Message
+}
+
+func TestFirstPushRequiresItsLargeObjects(t *testing.T) {
+	for name, test := range map[string]struct {
+		refName, attributes, config string
+		options                     []string
+		isRejected                  bool
+	}{
+		"branch":             {isRejected: true},
+		"tag":                {refName: "refs/tags/v1", isRejected: true},
+		"config without URL": {config: "[lfs]\n# url = https://example.com\nfetchexclude = *\n", isRejected: true},
+		"config with URL":    {config: "[lfs]\n\turl = https://example.com\n"},
+		"review ref":         {refName: "refs/pull/1/head"},
+		"no filter":          {attributes: "# *.bin filter=lfs\n* text=auto\n"},
+		"push option":        {options: []string{ingest.AllowMissingLFSOption}},
+	} {
+		runWithStore(t, func(t *testing.T, store objstore.Store) {
+			files := map[string]string{".gitattributes": cmp.Or(test.attributes, lfsAttributes), ".lfsconfig": test.config, "model.bin": formatPointer(modelOID)}
+			message := startInstance(t, store, ingest.Options{}).createCheckedRef(cmp.Or(test.refName, mainBranch), newFileSnapshot(files), test.options...)
+			if test.isRejected {
+				require.Contains(t, message, modelOID, name)
+			} else {
+				require.Empty(t, message, name)
+			}
+		})
+	}
+}
+
+func TestLargeObjectsAreCheckedOnFreshState(t *testing.T) {
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		server, uploader, base := startInstance(t, store, ingest.Options{}), startInstance(t, store, ingest.Options{}), newSnapshot(formatPointer(modelOID)+"no pointer")
+		server.updateRef(mainBranch, object.ID{}, base[0].id, base...)
+		objects := newLFSSnapshot(base[0])
+		objects[3] = objects[3].withDeltaBase(base[2])
+
+		uploader.registerLargeObject(strings.Repeat("b", 64))
+		require.Contains(t, server.createCheckedRef(topicBranch, objects), modelOID)
+		uploader.registerLargeObject(modelOID)
+		require.Empty(t, server.createCheckedRef(topicBranch, objects))
+
+		uploader.submitOperation(repostate.Operation{Delete: &repostate.Delete{}})
+		time.Sleep(time.Second)
+		require.Contains(t, server.createCheckedRef("refs/heads/new", newLFSSnapshot()), modelOID)
+	})
+}
+
+func TestHistoryWithoutLargeObjectsAcceptsPointers(t *testing.T) {
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		server, base := startInstance(t, store, ingest.Options{}), newSnapshot("base")
+		server.updateRef(mainBranch, object.ID{}, base[0].id, base...)
+		objects := append(newLFSSnapshot(base[0]), base...)
+		require.Empty(t, server.createCheckedRef(topicBranch, objects))
+
+		server.registerLargeObject(strings.Repeat("b", 64))
+		require.Empty(t, server.createCheckedRef("refs/heads/resent", objects))
+	})
+}

@@ -1,0 +1,89 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+)
+
+// maxConfigSize is the size above which a .gitattributes or .lfsconfig blob is ignored.
+const maxConfigSize = 1 << 20
+
+// objectReader reads the objects of a push from its pack, or else from the repository. It requires checkClosure to have passed.
+type objectReader struct {
+	*transaction
+	entryIndexes map[object.ID]int
+	// remainingBytes bounds the work of rebuilding deltas.
+	remainingBytes int64
+}
+
+func (t *transaction) newObjectReader() *objectReader {
+	reader := &objectReader{transaction: t, entryIndexes: map[object.ID]int{}, remainingBytes: t.options.Limits.MaxInflatedSize}
+	for index, entry := range t.received.getEntries() {
+		reader.entryIndexes[entry.ID] = index
+	}
+	return reader
+}
+
+func (r *objectReader) isReceived(id object.ID) bool {
+	_, found := r.entryIndexes[id]
+	return found
+}
+
+func (r *objectReader) readObject(ctx context.Context, id object.ID) (object.Type, []byte, error) {
+	index, isReceived := r.entryIndexes[id]
+	if !isReceived {
+		return r.basis.objects.ReadObject(ctx, id)
+	}
+	chain := r.received.listDeltaChain(r.received.Entries[index])
+	for _, link := range chain {
+		r.remainingBytes -= max(link.Size, minInflationCost)
+	}
+	if r.remainingBytes < 0 {
+		return 0, nil, &PackError{&pack.LimitError{Name: pack.LimitInflatedSize, Limit: r.options.Limits.MaxInflatedSize}}
+	}
+	content, err := r.received.readDeltaChain(chain)
+	return chain[0].Type, content, cmp.Or(err, ctx.Err())
+}
+
+// readConfigBlob returns nil if the blob id or one of its delta bases in the pack exceeds maxConfigSize.
+func (r *objectReader) readConfigBlob(ctx context.Context, id object.ID) ([]byte, error) {
+	if index, isReceived := r.entryIndexes[id]; isReceived {
+		if slices.ContainsFunc(r.received.listDeltaChain(r.received.Entries[index]), func(link pack.Entry) bool { return link.Size > maxConfigSize }) {
+			return nil, ctx.Err()
+		}
+	} else if infos, err := r.basis.objects.Lookup(ctx, []object.ID{id}); err != nil || infos[0].Size > maxConfigSize {
+		return nil, err
+	}
+	_, content, err := r.readObject(ctx, id)
+	return content, err
+}
+
+// readRootTreeID returns the tree of the commit id, or zero if id has another type.
+func (r *objectReader) readRootTreeID(ctx context.Context, id object.ID) (object.ID, error) {
+	objectType, content, err := r.readObject(ctx, id)
+	if err != nil || objectType != object.TypeCommit {
+		return object.ID{}, err
+	}
+	commit, err := object.ParseCommit(r.request.Format, content)
+	return commit.Tree, err
+}
+
+// selectNewObjects returns those of ids that the repository lacks. A client that has not fetched also sends stored objects again.
+func (t *transaction) selectNewObjects(ctx context.Context, ids []object.ID) (selected []object.ID, err error) {
+	for batch := range slices.Chunk(ids, maxLookupBatchSize) {
+		infos, err := t.basis.objects.Lookup(ctx, batch)
+		if err != nil {
+			return nil, err
+		}
+		for index, id := range batch {
+			if infos[index].IsAbsent() {
+				selected = append(selected, id)
+			}
+		}
+	}
+	return selected, nil
+}
