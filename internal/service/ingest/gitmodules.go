@@ -27,7 +27,10 @@ func (t *transaction) checkGitmodules(ctx context.Context) error {
 	for _, entry := range received {
 		isReceived[entry.ID] = true
 	}
-	return t.checkStoredGitmodules(ctx, inherited, slices.DeleteFunc(ids, func(id object.ID) bool { return isReceived[id] }))
+	if err := t.checkStoredGitmodules(ctx, inherited, slices.DeleteFunc(ids, func(id object.ID) bool { return isReceived[id] })); err != nil {
+		return err
+	}
+	return inherited.checkNewCommits(ctx)
 }
 
 func (t *transaction) checkReceivedGitmodules(ctx context.Context, inherited *inheritedGitmodules, entries []pack.Entry) error {

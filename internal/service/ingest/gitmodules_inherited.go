@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -15,8 +16,21 @@ const maxInheritanceSearchCount = 20_000
 // stored commits and parents of a push name .gitmodules. An import may have brought in invalid ones.
 type inheritedGitmodules struct {
 	*transaction
+	reader *objectReader
+	search *gitmodulesSearch
+	// admitted holds the rejection of each invalid blob that search has found.
+	admitted map[object.ID]error
+}
+
+// gitmodulesSearch is a breadth-first walk of the trees of some commits.
+type gitmodulesSearch struct {
+	*objectReader
 	level               []object.ID
 	isListed, isPresent map[object.ID]bool
+}
+
+func (r *objectReader) newGitmodulesSearch(commits []object.ID) *gitmodulesSearch {
+	return &gitmodulesSearch{objectReader: r, level: commits, isListed: map[object.ID]bool{}, isPresent: map[object.ID]bool{}}
 }
 
 // startSearch begins with the stored parents of new commits. A client that has not fetched also sends stored commits again.
@@ -42,7 +56,8 @@ func (s *inheritedGitmodules) startSearch(ctx context.Context) error {
 			older = append(older, id)
 		}
 	}
-	s.level, s.isListed, s.isPresent = slices.Concat(parents, older), map[object.ID]bool{}, map[object.ID]bool{}
+	s.reader, s.admitted = s.newObjectReader(), map[object.ID]error{}
+	s.search = s.reader.newGitmodulesSearch(slices.Concat(parents, older))
 	return nil
 }
 
@@ -51,26 +66,32 @@ func (s *inheritedGitmodules) admitIfInherited(ctx context.Context, id object.ID
 	if !isRejection(checkErr) {
 		return checkErr
 	}
-	if s.isPresent == nil {
+	if s.search == nil {
 		if err := s.startSearch(ctx); err != nil {
 			return err
 		}
 	}
-	for !s.isPresent[id] {
-		if len(s.level) == 0 {
-			return checkErr
-		}
-		if err := s.readLevel(ctx); err != nil {
-			return err
-		}
+	if found, err := s.search.findBlob(ctx, id); !found {
+		return cmp.Or(err, checkErr)
 	}
+	s.admitted[id] = checkErr
 	return nil
 }
 
-func (s *inheritedGitmodules) readLevel(ctx context.Context) error {
+// findBlob reports whether one of the trees names the blob id .gitmodules.
+func (s *gitmodulesSearch) findBlob(ctx context.Context, id object.ID) (bool, error) {
+	for !s.isPresent[id] && len(s.level) > 0 {
+		if err := s.readLevel(ctx); err != nil {
+			return false, err
+		}
+	}
+	return s.isPresent[id], nil
+}
+
+func (s *gitmodulesSearch) readLevel(ctx context.Context) error {
 	level := s.level[:min(len(s.level), maxInheritanceSearchCount)]
 	s.level = nil
-	if err := s.basis.objects.Prefetch(ctx, level); err != nil {
+	if err := s.basis.objects.Prefetch(ctx, slices.DeleteFunc(slices.Clone(level), s.isReceived)); err != nil {
 		return err
 	}
 	addTree := func(id object.ID, objectType object.Type) error {
@@ -80,7 +101,7 @@ func (s *inheritedGitmodules) readLevel(ctx context.Context) error {
 		return nil
 	}
 	for _, id := range level {
-		objectType, content, err := s.basis.objects.ReadObject(ctx, id)
+		objectType, content, err := s.readObject(ctx, id)
 		if err != nil {
 			return err
 		}

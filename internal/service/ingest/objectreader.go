@@ -16,7 +16,7 @@ const maxConfigSize = 1 << 20
 type objectReader struct {
 	*transaction
 	entryIndexes map[object.ID]int
-	// remainingBytes bounds the work of rebuilding deltas.
+	// remainingBytes bounds the work of all reads.
 	remainingBytes int64
 }
 
@@ -36,17 +36,25 @@ func (r *objectReader) isReceived(id object.ID) bool {
 func (r *objectReader) readObject(ctx context.Context, id object.ID) (object.Type, []byte, error) {
 	index, isReceived := r.entryIndexes[id]
 	if !isReceived {
-		return r.basis.objects.ReadObject(ctx, id)
+		objectType, content, err := r.basis.objects.ReadObject(ctx, id)
+		return objectType, content, cmp.Or(err, ctx.Err(), r.chargeRead(int64(len(content))))
 	}
 	chain := r.received.listDeltaChain(r.received.Entries[index])
 	for _, link := range chain {
-		r.remainingBytes -= max(link.Size, minInflationCost)
-	}
-	if r.remainingBytes < 0 {
-		return 0, nil, &PackError{&pack.LimitError{Name: pack.LimitInflatedSize, Limit: r.options.Limits.MaxInflatedSize}}
+		if err := r.chargeRead(link.Size); err != nil {
+			return 0, nil, err
+		}
 	}
 	content, err := r.received.readDeltaChain(chain)
 	return chain[0].Type, content, cmp.Or(err, ctx.Err())
+}
+
+func (r *objectReader) chargeRead(size int64) error {
+	const minReadCost = 4 << 10
+	if r.remainingBytes -= max(size, minReadCost); r.remainingBytes < 0 {
+		return &PackError{&pack.LimitError{Name: pack.LimitInflatedSize, Limit: r.options.Limits.MaxInflatedSize}}
+	}
+	return nil
 }
 
 // readConfigBlob returns nil if the blob id or one of its delta bases in the pack exceeds maxConfigSize.
@@ -62,10 +70,10 @@ func (r *objectReader) readConfigBlob(ctx context.Context, id object.ID) ([]byte
 	return content, err
 }
 
-// readRootTreeID returns the tree of the commit id, or zero if id has another type.
+// readRootTreeID returns the tree of the commit id.
 func (r *objectReader) readRootTreeID(ctx context.Context, id object.ID) (object.ID, error) {
-	objectType, content, err := r.readObject(ctx, id)
-	if err != nil || objectType != object.TypeCommit {
+	_, content, err := r.readObject(ctx, id)
+	if err != nil {
 		return object.ID{}, err
 	}
 	commit, err := object.ParseCommit(r.request.Format, content)
