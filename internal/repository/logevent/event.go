@@ -50,8 +50,10 @@ type SettingsChange struct {
 // RefUpdate is the change of one ref. An ID of all zeros means that the ref is absent.
 type RefUpdate struct {
 	Ref string `json:"ref"`
-	Old string `json:"old"`
-	New string `json:"new"`
+	// RefBase64 holds the exact bytes of a Ref that is not valid UTF-8.
+	RefBase64 string `json:"ref_base64,omitempty"`
+	Old       string `json:"old"`
+	New       string `json:"new"`
 	// Forced is true if Old is known not to be an ancestor of New.
 	Forced bool `json:"forced,omitempty"`
 }
@@ -101,6 +103,9 @@ func listUpdates(operation *repostate.Operation) []RefUpdate {
 		for _, ref := range create.Refs {
 			updates = append(updates, RefUpdate{Ref: ref.Name, Old: format.FormatID(object.ID{}), New: format.FormatID(ref.ID)})
 		}
+	}
+	for index := range updates {
+		updates[index].RefBase64 = refname.EncodeIfNotUTF8(updates[index].Ref)
 	}
 	return updates
 }

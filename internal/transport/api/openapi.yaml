@@ -249,7 +249,7 @@ paths:
       operationId: getRef
       summary: Show one ref
       parameters:
-        - { name: ref, in: path, required: true, description: "Name after refs/, such as heads/main, or a branch.", schema: { type: string } }
+        - { name: ref, in: path, required: true, description: "Name after refs/, such as heads/main, a branch or a full name. If the first two name different existing refs, the status is 400.", schema: { type: string } }
       responses:
         "200":
           description: The ref.
@@ -588,6 +588,7 @@ components:
     Mode: { type: string, description: Git's octal file mode., example: "100644" }
     ObjectType: { type: string, enum: [blob, tree, commit], description: A commit is a submodule. }
     PathBytes: { type: string, format: byte, description: The exact bytes of a path that is not valid UTF-8. }
+    RefNameBytes: { type: string, format: byte, description: The exact bytes of a ref name that is not valid UTF-8. }
 
     Error:
       type: object
@@ -627,6 +628,7 @@ components:
       required: [name, id, slot]
       properties:
         name: { type: string }
+        name_base64: { $ref: "#/components/schemas/RefNameBytes" }
         id: { $ref: "#/components/schemas/ObjectID" }
         peeled: { $ref: "#/components/schemas/ObjectID" }
         slot: { $ref: "#/components/schemas/Slot" }
@@ -717,6 +719,7 @@ components:
             required: [ref, old, new]
             properties:
               ref: { type: string }
+              ref_base64: { $ref: "#/components/schemas/RefNameBytes" }
               old: { $ref: "#/components/schemas/ObjectID" }
               new: { $ref: "#/components/schemas/ObjectID" }
               forced: { type: boolean, description: True if the update is known not to be a fast-forward. }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -18,14 +19,15 @@ const headName = "HEAD"
 var errHeadIsNotWritable = newBadRequest(`invalid ref "HEAD": expected a branch or a full ref name, such as the repository's default_branch`)
 
 type refBody struct {
-	Name   string `json:"name"`
-	ID     string `json:"id"`
-	Peeled string `json:"peeled,omitempty"`
-	Slot   uint64 `json:"slot"`
+	Name       string `json:"name"`
+	NameBase64 string `json:"name_base64,omitempty"`
+	ID         string `json:"id"`
+	Peeled     string `json:"peeled,omitempty"`
+	Slot       uint64 `json:"slot"`
 }
 
 func newRefBody(ref repostate.Ref) refBody {
-	return refBody{Name: ref.Name, ID: ref.ID.String(), Peeled: ref.Peeled.String(), Slot: ref.Slot}
+	return refBody{Name: ref.Name, NameBase64: refname.EncodeIfNotUTF8(ref.Name), ID: ref.ID.String(), Peeled: ref.Peeled.String(), Slot: ref.Slot}
 }
 
 type refList struct {
@@ -75,15 +77,25 @@ func getRef(c *call) error {
 	if err != nil {
 		return err
 	}
-	name := "refs/" + c.request.PathValue("ref")
-	if c.request.PathValue("ref") == headName {
-		name = state.Head
+	path := c.request.PathValue("ref")
+	name, qualifiedName := "refs/"+path, refname.Qualify(path)
+	if path == headName {
+		name, qualifiedName = state.Head, state.Head
 	}
-	ref, err := c.repo.Log.GetRef(c.ctx, state, name, refname.Qualify(c.request.PathValue("ref")))
-	if err != nil || !ref.ID.IsZero() {
-		return c.writeResult(http.StatusOK, newRefBody(ref), err)
+	var ref, qualified repostate.Ref
+	err = c.repo.Log.ReadRefs(c.ctx, state, func(refs repostate.RefView) {
+		ref, _ = refs.Get(name)
+		qualified, _ = refs.Get(qualifiedName)
+	})
+	switch {
+	case err != nil:
+		return err
+	case ref.ID.IsZero() && qualified.ID.IsZero():
+		return httperror.Errorf(http.StatusNotFound, "ref %.200q does not exist; to list refs, use refs?prefix=", name)
+	case !ref.ID.IsZero() && !qualified.ID.IsZero() && qualifiedName != name && qualifiedName != path:
+		return newBadRequest("ref %.200q is ambiguous: request the path %.200q or %.200q", path, "refs/"+name, qualifiedName)
 	}
-	return httperror.Errorf(http.StatusNotFound, "ref %.200q does not exist; to list refs, use refs?prefix=", name)
+	return c.writeResult(http.StatusOK, newRefBody(cmp.Or(qualified, ref)), nil)
 }
 
 // updateBody is a guarded ref update. "" and all zeros mean that the ref is absent.
