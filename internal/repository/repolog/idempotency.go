@@ -92,7 +92,10 @@ func (o *Observation) replayEarlierCopy(ctx context.Context, state *repostate.St
 		return o.preferAcceptedCopy(ctx, state, operation, result, err)
 	}
 	operation.ExpiredSlot = slot
-	return o.replayDisplacedCopy(ctx, state, operation, operation.Refusal != nil)
+	if result, err := o.replayDisplacedCopy(ctx, state, operation, operation.Refusal != nil); !errors.Is(err, errNoEarlierCopy) {
+		return result, err
+	}
+	return o.replayCopyUnderFormerName(ctx, state, operation)
 }
 
 // preferAcceptedCopy returns result and err, unless result is a rejection by a writer that had forgotten an accepted copy.
@@ -132,9 +135,7 @@ func (o *Observation) replayRequest(ctx context.Context, id repostate.RequestID,
 	if o.isExpired(record) {
 		return Result{}, errNoEarlierCopy
 	}
-	index := slices.IndexFunc(record.Decisions, func(decision repostate.Decision) bool {
-		return decision.Operation.RequestID == id && decision.EndsRequest()
-	})
+	index := findFinalDecision(record, id)
 	if index < 0 {
 		return Result{}, ErrChangedAgain
 	}
@@ -149,6 +150,13 @@ func (o *Observation) replayRequest(ctx context.Context, id repostate.RequestID,
 		return Result{}, ErrChangedAgain
 	}
 	return Result{Verdict: decision.Verdict, Slot: slot, State: state, record: record, decisionIndex: index}, nil
+}
+
+// findFinalDecision returns the index in record of the decision that ends the request with id, or -1.
+func findFinalDecision(record *repostate.Record, id repostate.RequestID) int {
+	return slices.IndexFunc(record.Decisions, func(decision repostate.Decision) bool {
+		return decision.Operation.RequestID == id && decision.EndsRequest()
+	})
 }
 
 // keepsEffect reports whether nothing that operation changed in slot has changed again up to state.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,6 +26,8 @@ type requestIndex struct {
 	reader *Reader
 	// loadPermit keeps concurrent searches from reading the same slots.
 	loadPermit *semaphore.Weighted
+	// former is nil unless the repository was renamed recently. loadPermit guards its fields.
+	former atomic.Pointer[formerRequests]
 
 	mutex sync.RWMutex
 	// entries is ordered by slot.

@@ -64,8 +64,12 @@ func (t *transaction) refusePush(ctx context.Context, rejection repostate.Verdic
 
 // refusePack returns the result of an earlier copy, or else packErr. The bases of a thin pack may have been deleted since that copy.
 func (t *transaction) refusePack(ctx context.Context, packErr *PackError) (repolog.Result, error) {
-	if _, err := t.repo.Log.ReadState(ctx, repolog.Fresh); err != nil {
+	state, err := t.repo.Log.ReadState(ctx, repolog.Fresh)
+	if err != nil {
 		return repolog.Result{}, err
+	}
+	if state.Status == repostate.Redirected { // The new name may have the bases, and accept the push.
+		return t.refusePush(ctx, state.EvaluateOperation(&repostate.Operation{Configure: &repostate.Configure{}}))
 	}
 	result, err := t.refusePush(ctx, newInvalidVerdict("", "%v", packErr))
 	if err == nil && !result.IsReplayed() {

@@ -14,6 +14,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
@@ -21,8 +22,8 @@ import (
 // maxSuccessorSearchDelay is how long a body may take before the search starts without it, as in Log.WatchBody.
 const maxSuccessorSearchDelay = time.Second
 
-// errConcurrentRename is the cause of an unknown outcome: another copy of the push may follow the rename.
-var errConcurrentRename = errors.New("the repository was renamed during the push")
+// errConcurrentRename is the cause of an unknown outcome: another copy of the push may follow the rename, or have followed it.
+var errConcurrentRename = errors.New("the repository was renamed while a copy of the push may have been in progress")
 
 // successorSearch runs findSuccessorAtArrival beside a push.
 type successorSearch struct {
@@ -63,17 +64,17 @@ func (s *Service) executeFollowingRename(
 	search.startOnce()
 	verdict, err := s.execute(ctx, repo, pusher, request, received.NewReader())
 	_, isPackError := errors.AsType[*ingest.PackError](err) // The old name lacks the bases of a thin pack.
-	if !isPackError && !isRedirectVerdict(verdict, repo.Log.NewCursor().State) {
+	if !isPackError && !isRedirectVerdict(verdict) {
 		return verdict, err
 	}
-	searchErr := search.group.Wait()
+	_ = search.group.Wait() // A failed search has no successor.
 	successor := search.successor
-	if successor.Repository != nil {
+	if successor.Repository != nil && (isPackError || verdict == newRedirectVerdict(successor.Targets[0].Repository.Name)) {
 		if target := pusher.OpenRenameTarget(successor.Repository.Name); target != nil {
 			pusher.observedSlot = successor.State.Slot
 			return s.execute(ctx, target, pusher, request, received.NewReader())
 		}
-	} else if err == nil && pusher.IdempotencyKey != "" && (searchErr != nil || len(successor.Targets) == 0) {
+	} else if err == nil && pusher.IdempotencyKey != "" {
 		return repostate.Verdict{}, fmt.Errorf("%w: %w", repolog.ErrOutcomeUnknown, errConcurrentRename)
 	}
 	return verdict, err
@@ -100,8 +101,14 @@ func findSuccessorAtArrival(ctx context.Context, repo *repository.Repository) (r
 	return repo.FindSuccessor(ctx, state)
 }
 
-// isRedirectVerdict reports whether verdict is the one that the redirect in state gives
-// to every write. A rejection from during the rename differs, and is final for all copies.
-func isRedirectVerdict(verdict repostate.Verdict, state *repostate.State) bool {
-	return state.Status == repostate.Redirected && verdict == state.EvaluateOperation(&repostate.Operation{Configure: &repostate.Configure{}})
+// isRedirectVerdict reports whether verdict is from a redirect, which may have been removed since
+// an earlier copy got it. A rejection from during the rename differs, and is final for all copies.
+func isRedirectVerdict(verdict repostate.Verdict) bool {
+	return verdict.Code == repostate.Renamed && strings.HasPrefix(verdict.Message, newRedirectVerdict("").Message)
+}
+
+// newRedirectVerdict returns the verdict that a redirect to target gives to every write.
+func newRedirectVerdict(target reponame.Name) repostate.Verdict {
+	state := repostate.State{Metadata: repostate.Metadata{Status: repostate.Redirected, RenameTarget: target}}
+	return state.EvaluateOperation(&repostate.Operation{Configure: &repostate.Configure{}})
 }

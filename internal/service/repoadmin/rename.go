@@ -47,11 +47,15 @@ func (s *Service) Rename(ctx context.Context, actor string, source, target repon
 	if r.source.state.Exists() && !r.target.state.Exists() {
 		r.stallErr = cmp.Or(s.checkCreatedBeforeArrival(ctx, r.source), s.checkCreatedBeforeArrival(ctx, r.target))
 	}
+	initial := r.source.state
 	state, err := r.runRename(ctx)
 	if isRejection(err) && !r.isRecorded {
 		earlierCopy, confirmErr := s.ConfirmRejection(ctx, actor, source, nil, err)
 		if confirmErr != nil {
 			return nil, confirmErr
+		}
+		if r.frozen == nil && initial.Status == repostate.Redirected && initial.FrozenSlot == earlierCopy.State.FrozenSlot {
+			return nil, repolog.ErrChangedAgain // The call would have joined that rename if the target still held the repository.
 		}
 		state, err = r.finishRename(ctx, earlierCopy.State) // A redirect keeps the fields of its freeze.
 	}

@@ -86,3 +86,12 @@ func TestRenameWithAKeyReplacesOneThatLostItsTarget(t *testing.T) {
 		requireFirstCommit(t, store, targetName)
 	})
 }
+
+func TestCopyOfARenameDoesNotDescribeATargetThatIsGone(t *testing.T) {
+	for _, change := range []request{newDeleteRequest(targetName), newRenameRequest(targetName, "team/third")} {
+		runWithSource(t, func(t *testing.T, _ objstore.Store, other instance) {
+			sendRequests(t, other, addKey(renameSource), addKey(renameSource), change)
+			require.ErrorIs(t, addKey(renameSource)(t.Context(), other), repolog.ErrChangedAgain)
+		})
+	}
+}

@@ -1,0 +1,131 @@
+package repolog
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// minFormerSlotCount is how many slots of former names are searched also for a push of a new commit, whose copy was at most rejected.
+const minFormerSlotCount = 56
+
+// slotAddress is a slot in the log of any name.
+type slotAddress struct {
+	name reponame.Name
+	slot uint64
+}
+
+// formerRequests is a backward scan of the logs of a repository's former names. A rename copies no request IDs.
+type formerRequests struct {
+	// origin is the freeze of the last rename. next has the slot 0 once the scan has reached the creation of the repository.
+	origin, next slotAddress
+	slotCount    int
+	oldestTime   time.Time
+	// expectsDeletion means that the scan has passed a restore, and not yet its deletion.
+	expectsDeletion bool
+	verdictSlots    map[repostate.RequestID]*slotAddress
+}
+
+// replayCopyUnderFormerName is replayRequest for a copy of a push that was decided before the repository of state was renamed.
+func (o *Observation) replayCopyUnderFormerName(ctx context.Context, state *repostate.State, operation *repostate.Operation) (Result, error) {
+	if isPush := operation.Push != nil || operation.Refusal != nil && operation.Refusal.Ref != ""; !isPush || state.RenamedFrom == "" {
+		return Result{}, errNoEarlierCopy
+	}
+	address, err := o.findCopyUnderFormerName(ctx, state, operation.RequestID)
+	var record *repostate.Record
+	if address != nil {
+		record, err = o.log.client.Open(address.name).ReadRecord(ctx, address.slot)
+	}
+	if err != nil {
+		return Result{}, markOutcomeUnknown(err)
+	}
+	if record == nil || o.isExpired(record) {
+		return Result{}, errNoEarlierCopy
+	}
+	index := findFinalDecision(record, operation.RequestID)
+	if index < 0 || record.Decisions[index].Verdict.IsAccepted() {
+		return Result{}, ErrChangedAgain
+	}
+	return Result{Verdict: record.Decisions[index].Verdict, State: state, record: record, decisionIndex: index}, nil
+}
+
+func (o *Observation) findCopyUnderFormerName(ctx context.Context, state *repostate.State, id repostate.RequestID) (*slotAddress, error) {
+	index, cutoff := o.log.requests, o.getArrivalTime().Add(-maxSearchedAge)
+	if state.CreatedAt.ToTime().Before(cutoff) {
+		index.former.Store(nil)
+		return nil, nil
+	}
+	maxSlotCount := math.MaxInt
+	if horizon, err := o.CopyHints.limitHorizon(ctx, state, state.CreatedSlot); err != nil {
+		return nil, err
+	} else if horizon < state.CreatedSlot {
+		maxSlotCount = minFormerSlotCount
+	}
+	for {
+		address, isComplete, err := index.searchFormerNames(ctx, slotAddress{state.RenamedFrom, state.OriginSlot}, id, cutoff, maxSlotCount)
+		if err != nil || isComplete {
+			return address, err
+		}
+	}
+}
+
+// searchFormerNames looks id up in the scan that starts at origin. If the result is not complete, it extends the scan by one batch.
+func (x *requestIndex) searchFormerNames(
+	ctx context.Context, origin slotAddress, id repostate.RequestID, cutoff time.Time, maxSlotCount int,
+) (_ *slotAddress, isComplete bool, _ error) {
+	if err := x.loadPermit.Acquire(ctx, 1); err != nil {
+		return nil, false, context.Cause(ctx)
+	}
+	defer x.loadPermit.Release(1)
+	scan := x.former.Load()
+	if scan == nil || scan.origin != origin {
+		scan = &formerRequests{origin: origin, next: origin, verdictSlots: make(map[repostate.RequestID]*slotAddress)}
+		x.former.Store(scan)
+	}
+	isFinished := func() bool {
+		return scan.next.slot == 0 || scan.slotCount >= maxSlotCount || scan.slotCount > 0 && scan.oldestTime.Before(cutoff)
+	}
+	if address := scan.verdictSlots[id]; address != nil || isFinished() {
+		return address, true, nil
+	}
+	start := scan.next
+	batchSize := min(start.slot, maxSearchBatchSize, uint64(maxSlotCount-scan.slotCount))
+	for record, err := range x.reader.client.Open(start.name).ReadRecordsBackward(ctx, start.slot-batchSize+1, start.slot) {
+		if err != nil {
+			return nil, false, err
+		}
+		if scan.addRecord(record); scan.next.name != start.name || isFinished() {
+			break
+		}
+	}
+	return nil, false, nil
+}
+
+// addRecord takes the record of f.next.
+func (f *formerRequests) addRecord(record *repostate.Record) {
+	address := f.next
+	f.next.slot, f.slotCount, f.oldestTime = record.Slot-1, f.slotCount+1, record.Time.ToTime()
+	for _, decision := range slices.Backward(record.Decisions) {
+		operation := decision.Operation
+		if decision.EndsRequest() && (f.verdictSlots[operation.RequestID] == nil || decision.Verdict.IsAccepted()) {
+			f.verdictSlots[operation.RequestID] = &address
+		}
+		switch create := operation.Create; {
+		case !decision.Verdict.IsAccepted():
+		case create != nil && create.RestoredPinID != 0:
+			f.expectsDeletion = true
+		case operation.Delete != nil && f.expectsDeletion:
+			f.expectsDeletion = false
+		case create != nil && create.Settings.RenamedFrom != "":
+			f.next = slotAddress{create.Settings.RenamedFrom, create.Settings.OriginSlot}
+			return
+		case create != nil, operation.Delete != nil:
+			f.next.slot = 0
+			return
+		}
+	}
+}
