@@ -167,6 +167,15 @@ func TestDeletedRepositoryStaysForRetention(t *testing.T) {
 		assert.Subset(t, c.listKeys(""), keptKeys)
 		assert.Less(t, sweeper.GetStats().CollectionCount, int64(50), "visits of pinned uploads back off")
 		c.runSweeps(2 * time.Hour)
+		// Only the announcement of the release and its due marker stay, for a backup that is in progress.
+		uploadKeys := c.listKeys(keys.UploadsRoot)
+		require.Len(t, uploadKeys, 1)
+		upload, _ := keys.ParseUploadKey(uploadKeys[0])
+		assert.False(t, upload.HasPack)
+		for _, root := range []string{keys.PacksRoot, keys.LFSRoot} {
+			assert.Empty(t, c.listKeys(root))
+		}
+		c.runSweeps(maintenance.DefaultGrace)
 		assertOnlyLogsRemain(c)
 	})
 }

@@ -86,6 +86,9 @@ func (c *collection) collectListedObjects(ctx context.Context, objects []storedO
 	if err := c.recoverLostPins(ctx, state, objects); err != nil {
 		return err
 	}
+	if err := c.recoverUnpinnedForks(ctx, objects); err != nil {
+		return err
+	}
 	if err := c.releaseOrphanPins(ctx, state, objects); err != nil {
 		return err
 	}

@@ -25,6 +25,10 @@ func (c *collection) recoverLostPins(ctx context.Context, state *repostate.State
 	if !c.policy.Exhaustive && !slices.ContainsFunc(objects, isOfCreation) {
 		return nil
 	}
+	return c.recoverSources(ctx, state)
+}
+
+func (c *collection) recoverSources(ctx context.Context, state *repostate.State) error {
 	for _, source := range state.Sources {
 		if !state.NeedsSource(source) {
 			continue
@@ -51,6 +55,9 @@ func (c *collection) recoverLostPin(ctx context.Context, source repostate.Source
 	if err != nil || !state.NeedsSource(source) {
 		return err
 	}
+	if len(ancestors) > 1 && !usesInheritedPacksOf(ancestors[len(ancestors)-2].state, state) {
+		return nil
+	}
 	c.reportProgress("protecting the inherited objects, whose pin %s has lost", ancestors[len(ancestors)-1].Name)
 	if c.policy.DryRun {
 		return nil
@@ -67,6 +74,17 @@ func (c *collection) recoverLostPin(ctx context.Context, source repostate.Source
 		_, err = submitUpload(ctx, origin.Repository, operation, nil)
 	}
 	return err
+}
+
+// usesInheritedPacksOf reports whether a live pack or Git LFS object of descendant is one that ancestor has inherited too.
+func usesInheritedPacksOf(ancestor, descendant *repostate.State) bool {
+	isLive := repostate.NewKeySet(descendant.Packs)
+	for largeObject := range descendant.LargeObjects.All() {
+		isLive[largeObject.LFSPrefix] = true
+	}
+	return slices.ContainsFunc(ancestor.GetProtectedPacks(), func(protected *repostate.Pack) bool {
+		return isLive[protected.Key] && ancestor.IsInherited(protected)
+	})
 }
 
 func (c *collection) copyInheritedLargeObjects(ctx context.Context, state *repostate.State) error {

@@ -58,6 +58,10 @@ func (c *collection) releaseOrphanPins(ctx context.Context, state *repostate.Sta
 			return err
 		}
 		if isOrphan {
+			// A restored log may have placed the pin again, with another ID than its holder has.
+			if err := c.recoverDescendants(ctx, pin.Holder); err != nil {
+				return err
+			}
 			c.reportProgress("releasing the pin of %s, which does not use it", pin.Holder)
 			pinIDs = append(pinIDs, pin.ID)
 		}
@@ -94,11 +98,15 @@ func (c *collection) releasePins(ctx context.Context, pinIDs []uint64) error {
 		return nil
 	}
 	c.report.ReleasedPinCount += len(pinIDs)
-	// Under a free name, no repository of a running backup needs the packs.
-	if state := c.getState(); state.Exists() {
-		if err := c.recordUnpinnedPacks(ctx, syncedRepository{c.repository, state}, pinIDs); err != nil {
-			return err
-		}
+	state, operation := c.getState(), repostate.Operation{Unpin: &repostate.Unpin{PinIDs: pinIDs}}
+	// Under a free name, no repository of a running backup needs the packs. But its
+	// copy of this log may still have the pins, and the announcement leads a sweep to them.
+	if !state.Exists() && c.policy.Grace > 0 && !c.policy.DryRun {
+		_, err := submitUpload(ctx, c.repository, operation, nil)
+		return err
 	}
-	return c.submitFinal(ctx, c.repository, repostate.Operation{Unpin: &repostate.Unpin{PinIDs: pinIDs}})
+	if err := c.recordUnpinnedPacks(ctx, syncedRepository{c.repository, state}, pinIDs); err != nil {
+		return err
+	}
+	return c.submitFinal(ctx, c.repository, operation)
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
-	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -66,7 +65,7 @@ func (c *collection) releaseSource(ctx context.Context, source repostate.Source,
 	}
 	if err == nil && origin.hasPin() {
 		// The announcement of the Unpin stays, and leads a sweep to the source's garbage.
-		unpin := &repostate.Unpin{PinIDs: []uint64{source.PinID}, KeepsLFSPrefixes: keepsLFSPrefixes}
+		unpin := &repostate.Unpin{PinIDs: []uint64{origin.pin.ID}, KeepsLFSPrefixes: keepsLFSPrefixes}
 		_, err = submitUpload(ctx, origin.Repository, repostate.Operation{Unpin: unpin}, nil)
 	}
 	if err != nil {
@@ -115,14 +114,15 @@ func (c *collection) listPacksOfFormerNames(ctx context.Context, state *repostat
 // isSoleUser reports whether the packs that came from source are stored for
 // this repository alone, as they are after a rename. Copying them then stores nothing twice.
 func (c *collection) isSoleUser(ctx context.Context, source repostate.Source) (bool, error) {
-	state, err := c.options.OpenRepository(source.Name).Log.ReadState(ctx, repolog.Fresh)
-	if err != nil {
+	return c.isSoleHolder(ctx, syncedRepository{c.repository, c.getState()}, source)
+}
+
+func (c *collection) isSoleHolder(ctx context.Context, holder syncedRepository, source repostate.Source) (bool, error) {
+	parent, err := c.loadAncestor(ctx, holder, source)
+	if err != nil || !parent.hasPin() || parent.exists() {
 		return false, err
 	}
-	pin, found := state.GetPin(source.PinID)
-	if !found || state.Exists() && state.CreatedSlot <= pin.Slot {
-		return false, nil
-	}
+	state, pin := parent.state, parent.pin
 	var isLive map[string]bool
 	if source.Name != c.repository.Name { // After a rename to an earlier name, the live packs are this repository's.
 		isLive = repostate.NewKeySet(state.Packs)
@@ -139,7 +139,7 @@ func (c *collection) isSoleUser(ctx context.Context, source repostate.Source) (b
 			return pin.Covers(retained) && retained.Pack.AddedAt == origin.AddedAt
 		}
 		if slices.ContainsFunc(state.Retained, isFromOrigin) {
-			return c.isSoleUser(ctx, origin)
+			return c.isSoleHolder(ctx, parent.syncedRepository, origin)
 		}
 	}
 	return true, nil

@@ -1,0 +1,130 @@
+package maintenance_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+func TestForkWithAReplacementPinReleasesOnlyThatPin(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		for index := range 4 {
+			c.Push(project, fmt.Sprint("topic-", index), noCommit, topicCommit)
+		}
+		c.forkRepository(project, fork)
+		lostPinID := c.Sync(fork).Sources[0].PinID
+		c.truncateLogs(map[reponame.Name]uint64{project: 1})
+		require.Empty(t, c.collectActive())
+
+		var laterFork reponame.Name
+		for index := 0; c.Sync(project).Sequence < lostPinID; index++ {
+			laterFork = reponame.Name(fmt.Sprint("team/later-", index))
+			c.forkRepository(project, laterFork)
+		}
+		require.Equal(t, lostPinID, c.Sync(laterFork).Sources[0].PinID)
+		expectedPin, _ := c.Sync(project).GetPin(lostPinID)
+		deleteRepository(c, fork)
+		c.runSweeps(maintenance.DefaultRetention + 24*time.Hour)
+
+		assert.Contains(t, c.Sync(project).Pins, expectedPin)
+		for _, pin := range c.Sync(project).Pins {
+			assert.NotEqual(t, reponame.Name(fork), pin.Holder)
+		}
+		c.requireIntact(laterFork)
+	})
+}
+
+func TestForkOfARecoveredForkCopiesNothing(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		const earlierFork, laterFork = "team/earlier", "team/later"
+		addLargeObject(c, project)
+		c.forkRepository(project, fork)
+		c.forkRepository(fork, earlierFork)
+		c.truncateLogs(map[reponame.Name]uint64{project: 2})
+		require.Empty(t, c.collectActive())
+		c.runSweeps(8 * time.Hour)
+		assert.False(t, c.Sync(earlierFork).IsInherited(c.Sync(earlierFork).Packs[0]), "no pin protects the pack that this fork inherited")
+
+		c.forkRepository(fork, laterFork)
+		expectedKeys := c.Sync(laterFork).GetProtectedKeys()
+		c.runSweeps(8 * time.Hour)
+		assert.Equal(t, expectedKeys, c.Sync(laterFork).GetProtectedKeys())
+		c.requireIntact(laterFork)
+	})
+}
+
+func TestBackupThatOverlapsTheExpiryOfAForkLeadsASweepToIt(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.forkRepository(project, fork)
+		c.Push(fork, "topic", noCommit, topicCommit)
+		deleteRepository(c, fork)
+		c.runSweeps(maintenance.DefaultRetention - time.Hour)
+		time.Sleep(2 * time.Hour)
+		copiedSlots := map[reponame.Name]uint64{project: c.Sync(project).Slot, fork: c.Sync(fork).Slot}
+		for range 4 {
+			require.Empty(t, c.collectActive())
+			time.Sleep(10 * time.Minute)
+		}
+		require.Empty(t, c.Sync(fork).Pins)
+		c.truncateLogs(copiedSlots)
+
+		require.Empty(t, c.collectActive())
+		assert.Empty(t, c.Sync(fork).Pins)
+		c.runSweeps(8 * time.Hour)
+		assert.Empty(t, c.Sync(project).Pins)
+	})
+}
+
+// The source's log lacks the push whose pack its descendants use, and every restored key is past its grace period.
+func TestSourceThatIsCollectedFirstKeepsThePacksOfUnpinnedDescendants(t *testing.T) {
+	const grandchild = "team/grandchild"
+	for name, derive := range map[string]func(*cluster){
+		"fork":   func(c *cluster) { c.forkRepository(fork, grandchild) },
+		"rename": func(c *cluster) { renameRepository(c, fork, grandchild) },
+	} {
+		for _, lostLog := range []reponame.Name{project, fork, grandchild} {
+			t.Run(fmt.Sprint(name, " without the slots of ", lostLog), func(t *testing.T) {
+				runOnCluster(t, func(t *testing.T, c *cluster) {
+					c.Push(project, "topic", noCommit, topicCommit)
+					c.forkRepository(project, fork)
+					derive(c)
+					lastSlots := map[reponame.Name]uint64{lostLog: 0}
+					lastSlots[project] = 1
+					c.truncateLogs(lastSlots)
+					time.Sleep(2 * maintenance.DefaultGrace)
+					c.RequireCollect(project, defaultPolicy)
+					c.Stop()
+					c.Instance = c.startInstance()
+					require.Empty(t, c.collectActive())
+					c.runSweeps(8 * time.Hour)
+
+					descendant := reponame.Name(grandchild)
+					if !c.Sync(grandchild).Exists() {
+						descendant = fork
+					}
+					require.True(t, c.Sync(descendant).Exists())
+					c.requireIntact(descendant)
+				})
+			})
+		}
+	}
+}
+
+func TestPinThatIsPlacedAgainWithAnotherIDKeepsThePacksOfItsHolder(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, c *cluster) {
+		c.Push(project, "topic", noCommit, topicCommit)
+		c.forkRepository(project, fork)
+		c.truncateLogs(map[reponame.Name]uint64{project: 1})
+		c.Submit(project, repostate.Operation{AddPin: &repostate.AddPin{Holder: fork}})
+		time.Sleep(2 * maintenance.DefaultGrace)
+		c.RequireCollect(project, defaultPolicy)
+		c.requireIntact(fork)
+	})
+}
