@@ -90,7 +90,7 @@ func (r *request) mayIgnoreRedirect() bool {
 // findSuccessorAtArrival returns the new name of repo if the first head that a push observes is already redirected.
 // A push that was submitted before the rename must not follow it: its client may have repeated and undone it since.
 func findSuccessorAtArrival(ctx context.Context, repo *repository.Repository) (repository.Successor, error) {
-	head, err := repo.Log.ReadRecentHead(ctx)
+	head, err := repo.Log.AwaitHeadAtArrival(ctx)
 	state := repo.Log.NewCursor().State
 	if err == nil && state.Slot < head {
 		state, err = repo.Log.ReadState(ctx, repolog.Recent)

@@ -148,3 +148,25 @@ func TestPushOfAnotherAgentToAnOldNameIsRejected(t *testing.T) {
 		require.Contains(t, response, "ng refs/tags/a repository was renamed to team/new")
 	})
 }
+
+func TestPushFollowsARenameThatItsInstanceSawInProgress(t *testing.T) {
+	for _, idempotencyKey := range []string{"", "key"} {
+		runWithCachedOldName(t, func(t *testing.T, cached, other *maintenancetest.Instance) {
+			slotWriteCount := 0
+			pause := other.PauseBefore(func(request objstore.Request) bool {
+				if request.Kind == objstore.KindCreate {
+					slotWriteCount++
+				}
+				return slotWriteCount == 4 // The redirect follows the freeze, the pin and the creation.
+			})
+			go func() {
+				<-pause.Reached
+				cached.Sync(oldName)
+				pause.Resume()
+			}()
+			renameOldName(t, other)
+			require.True(t, cached.Open(oldName).Log.NewCursor().State.Exists())
+			require.Contains(t, pushToOldName(t, cached, idempotencyKey), "ok refs/heads/main")
+		})
+	}
+}
