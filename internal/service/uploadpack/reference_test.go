@@ -120,8 +120,9 @@ func (c *comparison) createClient(t *testing.T) (lines string, objects map[objec
 }
 
 func (c *comparison) askGit(t *testing.T, arguments string) (response, error) {
-	stdout, _, err := c.history.TryRun(t, encodeFetch(c.history.Format, arguments+"done\n"), "upload-pack", "--stateless-rpc", ".")
-	return decodeResponse(t, []byte(stdout)), err
+	request := encodeFetch(c.history.Format, arguments+"done\n")
+	stdout, _, err := c.history.TryRun(t, request, "upload-pack", "--stateless-rpc", ".")
+	return decodeResponse(t, c.history.RemoveUnreachableShallowLines(t, []byte(request), []byte(stdout))), err
 }
 
 // listObjects returns the objects of a pack, whose external delta bases must be in clientObjects.
