@@ -1,52 +1,64 @@
 package clonepack_test
 
 import (
-	"context"
-	"fmt"
-	"slices"
+	"bytes"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
-	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/process/ctxtime"
-	"github.com/veltrane/packlog/internal/repository/repostate"
-	"github.com/veltrane/packlog/internal/service/clonepack"
+	"github.com/veltrane/packlog/internal/service/uploadpack"
 )
 
-// A balancer's idle timeout needs to exceed only the keepalive interval, and the response has not started during the wait.
-func TestCloneWaitsLessThanAKeepaliveIntervalForAStoppedWriter(t *testing.T) {
-	var violation error
-	runOnServer(t, func(t *testing.T, s *server) {
-		writer := startServer(t, s.store)
-		pause := writer.PauseBefore(func(request objstore.Request) bool {
-			return request.Kind == objstore.KindPut && strings.HasSuffix(request.Key, ".pack")
-		})
-		var writing sync.WaitGroup
-		defer writing.Wait()
-		defer pause.Resume()
-		writing.Go(func() { writer.createDemand(secretCommit) })
-		<-pause.Reached
+// silenceRecorder measures the longest interval between two writes.
+type silenceRecorder struct {
+	content    bytes.Buffer
+	writtenAt  time.Time
+	maxSilence time.Duration
+}
 
-		state := *s.Sync(project) // The wait grows with the size of the repository.
-		largePack := *state.Packs[0]
-		largePack.Size = 1 << 30
-		state.Packs = slices.Concat([]*repostate.Pack{&largePack}, state.Packs[1:])
-		startedAt := time.Now()
-		s.packs.FindOffer(t.Context(), clonepack.Clone{
-			Repository: s.Open(project), State: &state, Commits: []object.ID{secretCommit.ID}, Schemes: []string{"https"},
-			Sleep: func(ctx context.Context, duration time.Duration) error {
-				ctxtime.Sleep(ctx, duration)
-				return ctx.Err()
-			},
+func (r *silenceRecorder) Write(data []byte) (int, error) {
+	if len(data) > 0 {
+		r.writtenAt, r.maxSilence = time.Now(), max(r.maxSilence, time.Since(r.writtenAt))
+	}
+	return r.content.Write(data)
+}
+
+// A balancer's idle timeout needs to exceed only the keepalive interval.
+func TestCloneGetsKeepalivesWhileItWaitsForTheWriter(t *testing.T) {
+	const keepaliveInterval = 130 * time.Millisecond
+	for writerDelay, expectedSection := range map[time.Duration]string{time.Minute: "", 3 * keepaliveInterval: `[0-9a-f]{44} \S+\.pack\n`} {
+		runOnServer(t, func(t *testing.T, s *server) {
+			writer := startServer(t, s.store)
+			pause := writer.PauseBefore(func(request objstore.Request) bool {
+				return request.Kind == objstore.KindPut && strings.HasSuffix(request.Key, ".pack")
+			})
+			var writing sync.WaitGroup
+			defer writing.Wait()
+			writing.Go(func() { writer.createDemand(secretCommit) })
+			<-pause.Reached
+			writing.Go(func() {
+				time.Sleep(writerDelay)
+				pause.Resume()
+			})
+			service := uploadpack.NewService(uploadpack.Options{ClonePacks: s.packs, KeepaliveInterval: keepaliveInterval})
+			request := append(pktline.AppendLine(nil, "command=fetch"), pktline.DelimiterPacket...)
+			for _, line := range []string{"want " + secretCommit.ID.String(), "packfile-uris https", "done"} {
+				request = pktline.AppendLine(request, line)
+			}
+			response := &silenceRecorder{writtenAt: time.Now()}
+
+			err := service.ServeStateless(t.Context(), s.Open(project), uploadpack.Request{Version: protocol.Version2}, strings.NewReader(string(request)+pktline.FlushPacket), response)
+
+			require.NoError(t, err)
+			assert.LessOrEqual(t, response.maxSilence, keepaliveInterval)
+			assert.Regexp(t, `^0012packfile-uris\n`+expectedSection+`0001000dpackfile\n`, response.content.String())
 		})
-		if waitTime := time.Since(startedAt); waitTime > protocol.DefaultKeepaliveInterval {
-			violation = fmt.Errorf("the clone was silent for %s", waitTime)
-		}
-	})
-	knownbug.ExpectFailure(t, violation, "was silent for")
+	}
 }

@@ -1,10 +1,12 @@
 package uploadpack
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/pktline"
+	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
@@ -23,19 +25,52 @@ func (s *Service) getFetchCapability() string {
 // addPackfileURIs refers a full clone to a pack in the store, if there is one and the client accepts its URL.
 func (s *session) addPackfileURIs(ctx context.Context, fetch *fetch, request *requestV2) error {
 	packs := s.service.options.ClonePacks
-	if packs == nil || len(fetch.isCommon) > 0 || len(request.shallow) > 0 || request.limitsHistory() || request.hasFilter {
+	if packs == nil || len(request.uriSchemes) == 0 || len(fetch.isCommon) > 0 || len(request.shallow) > 0 || request.limitsHistory() || request.hasFilter {
 		return nil
 	}
 	clone := clonepack.Clone{
 		Repository: fetch.repo, State: fetch.state, Commits: fetch.query.Wants.Commits, Schemes: request.uriSchemes, Sleep: s.sleepWithoutMemory,
 	}
-	if offer := packs.FindOffer(ctx, clone); offer != nil {
-		request.offeredTips = offer.Tips
-		s.addLine("packfile-uris")
-		s.addLine(offer.Checksum, " ", offer.URL)
-		s.addControlPacket(pktline.DelimiterPacket)
+	stopKeepalive := s.startPackfileURIsKeepalive()
+	defer stopKeepalive()
+	offer := packs.FindOffer(ctx, clone)
+	err := s.reserveReadMemory(ctx, s.input.byteCount)
+	sentByteCount := stopKeepalive()
+	if sentByteCount == 0 && (offer == nil || err != nil) {
+		return err
 	}
-	return s.reserveReadMemory(ctx, s.input.byteCount)
+	s.pending = append(s.pending, packfileURIsHeader[sentByteCount:]...)
+	if err != nil { // It is too late for an HTTP status.
+		err = s.reportError(cmp.Or(s.writePending(), err))
+		s.isErrorReported = true
+		return err
+	}
+	if offer != nil {
+		request.offeredTips = offer.Tips
+		s.addLine(offer.Checksum, " ", offer.URL)
+	}
+	s.addControlPacket(pktline.DelimiterPacket)
+	return nil
+}
+
+var packfileURIsHeader = pktline.AppendLine(nil, "packfile-uris")
+
+// startPackfileURIsKeepalive sends one byte of packfileURIsHeader per interval: the protocol has no
+// keepalive packet before the pack. That section is the first in the response to a full clone, and may be empty.
+func (s *session) startPackfileURIsKeepalive() (stop func() (sentByteCount int)) {
+	sentByteCount := 0
+	stopTimer := protocol.StartKeepalive(s.service.options.KeepaliveInterval, func() error {
+		count, err := s.output.Write(packfileURIsHeader[sentByteCount:min(sentByteCount+1, len(packfileURIsHeader))])
+		sentByteCount += count
+		if err != nil {
+			return err
+		}
+		return protocol.FlushOutput(s.output)
+	})
+	return func() int {
+		stopTimer()
+		return sentByteCount
+	}
 }
 
 func (s *session) sleepWithoutMemory(ctx context.Context, duration time.Duration) error {
