@@ -7,4 +7,7 @@
 - **Fix.** A repack keeps the pushed delta of a blob above 16 MiB as a forward delta; the [first attempt](bug-shallow-clones-recompress-large-file.md) kept it in place of the whole entry. The search covers all selected trees.
 - **Test.** `TestFileAtEachSizeThresholdIsPushedRepackedAndFetched`, whose sizes above 1 MiB need `TEST_LONG`.
 - **Cost.** One more read in each repack.
-- **Still open.** A version above 64 MiB without a stored or forward delta is sent whole: that needs a delta encoder which streams. `TestFetchOfWholeLargeVersionSendsDelta` is expected to fail.
+- **Without a stored delta,** a version above 64 MiB was still sent whole. A fetch now streams the client's version into a table of block hashes (at most 24 MiB), and
+  the new version past that table, as rsync does, up to git's own limit of 512 MiB. An edit costs up to two blocks of 64 to 513 bytes more than in git's delta.
+  Each such fetch reads both versions from the store, and the new one twice if they are unrelated. With half of the spool in use, the file is sent whole.
+  `TestFetchOfWholeLargeVersionSendsDelta`, `TestBlockDeltaOfRandomEditsIsSmallAndDerivesItsTarget`.

@@ -2,19 +2,20 @@ package packgen_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/git/pack/packtest"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/odb/odbtest"
 	"github.com/veltrane/packlog/internal/repository/odb/packgen"
+	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/odb/trailer"
 )
 
@@ -40,23 +41,60 @@ func TestOptionalDeltaStaysWithinMemoryLimit(t *testing.T) {
 }
 
 func TestFetchOfWholeLargeVersionSendsDelta(t *testing.T) {
-	f := odbtest.NewFixture(t, object.SHA1, 1, 0)
-	content := f.GenerateBytes(9 << 20)
-	oldBlob, newBlob := f.AddObject(object.TypeBlob, "old", content[1:]), f.AddObject(object.TypeBlob, "new", content)
-	f.AddPack([]object.ID{newBlob, oldBlob}, nil)
-	snapshot := f.OpenColdSnapshot()
-	f.Context = admission.NewBudget(admission.BudgetOptions{MaxRequestMemory: 128 << 20}).NewContext(f.Context, "acme/app", admission.Low)
+	for name, test := range map[string]struct {
+		commonByteCount, spoolSize, maxResponseSize int
+	}{
+		"similar":    {9<<20 - 1, 1 << 30, 1 << 10},
+		"unrelated":  {1 << 20, 1 << 30, 10 << 20},
+		"full spool": {9<<20 - 1, 1, 10 << 20},
+	} {
+		f := odbtest.NewFixture(t, object.SHA1, 1, 0)
+		content := f.GenerateBytes(9 << 20)
+		oldBlob, newBlob := f.AddObject(object.TypeBlob, "old", content[len(content)-test.commonByteCount:]), f.AddObject(object.TypeBlob, "new", content)
+		f.AddPack([]object.ID{newBlob, oldBlob}, nil)
+		snapshot, unlimited := f.OpenColdSnapshot(), f.Context
+		f.Context = admission.NewBudget(admission.BudgetOptions{
+			MaxRequestMemory: 128 << 20, Pools: map[admission.Resource]admission.PoolOptions{admission.Disk: {Capacity: int64(test.spoolSize)}},
+		}).NewContext(f.Context, "acme/app", admission.Low)
 
-	response := f.WritePack(f.SelectHistory(snapshot, []object.ID{newBlob}, nil), packgen.Options{
-		ClientObjects: f.SelectHistory(snapshot, []object.ID{oldBlob}, nil),
-		DeltaHints:    packgen.DeltaHints{ClientVersions: map[object.ID]object.ID{newBlob: oldBlob}},
-	})
+		response := f.WritePack(f.SelectHistory(snapshot, []object.ID{newBlob}, nil), packgen.Options{
+			ClientObjects: f.SelectHistory(snapshot, []object.ID{oldBlob}, nil),
+			DeltaHints:    packgen.DeltaHints{ClientVersions: map[object.ID]object.ID{newBlob: oldBlob}},
+		})
 
-	var violation error
-	if len(response) > 16<<10 {
-		violation = fmt.Errorf("the response has %d MiB", len(response)>>20)
+		f.Context = unlimited
+		require.Less(t, len(response), test.maxResponseSize, name)
+		f.RequirePack([]object.ID{newBlob}, response, oldBlob)
 	}
-	knownbug.ExpectFailure(t, violation, "has 9 MiB")
+}
+
+func TestForwardDeltasFormNoLongerChainThanGitWrites(t *testing.T) {
+	t.Parallel()
+	var blobs [][]byte
+	var ids []object.ID
+	var hints packgen.DeltaHints
+	for position := range uint32(4200) {
+		blobs = append(blobs, fmt.Appendf(nil, "version %0100d", position))
+		ids = append(ids, object.SHA1.HashObject(object.TypeBlob, blobs[position]))
+		if position > 0 {
+			hints.ForwardDeltas = append(hints.ForwardDeltas, storedpack.ForwardDelta{Position: position, Base: position - 1})
+		}
+	}
+	f := odbtest.NewFixture(t, object.SHA1, 1, 0)
+	addDeltaChain(f, blobs)
+	snapshot := f.OpenColdSnapshot()
+
+	response := f.WritePack(f.SelectHistory(snapshot, ids[1:], nil), packgen.Options{OffsetDeltas: true, ClientObjects: f.SelectHistory(snapshot, ids[:1], nil), DeltaHints: hints})
+
+	indexed, err := pack.Index(f.Context, bytes.NewReader(response), pack.IndexOptions{
+		Limits: pack.Limits{MaxDeltaDepth: 4095},
+		ReadBases: func(_ context.Context, _ []object.ID, yield func(object.ID, object.Type, []byte) error) error {
+			return yield(ids[0], object.TypeBlob, blobs[0])
+		},
+	})
+	require.NoError(t, err)
+	require.NoError(t, indexed.Spool.Close())
+	require.Len(t, indexed.Entries, len(ids))
 }
 
 // addDeltaChain stores a pack in which each of blobs but the first is a delta against the previous one.

@@ -77,6 +77,8 @@ func (w *packWriter) writeSteps(ctx context.Context, onWindowEnd func()) error {
 		case err != nil:
 		case steps[first].kind == stepRecompress:
 			err = w.recompressEntry(ctx, &steps[first])
+		case steps[first].kind == stepBlockDelta:
+			err = w.writeBlockDelta(ctx, &steps[first])
 		case isHugeStep(&steps[first]):
 			err = w.writeHugeEntry(ctx, &steps[first])
 		default:
@@ -100,7 +102,8 @@ func (w *packWriter) findWindowEnd(first int, maxBytes int64, maxSteps int) int 
 	var footprint blockcache.Footprint
 	steps := w.plan.steps[first:min(first+maxSteps, len(w.plan.steps))]
 	for index := range steps {
-		if span, err := w.getStepSpan(&steps[index]); err == nil && footprint.AddSpan(span) > maxBytes || steps[index].kind == stepRecompress {
+		if span, err := w.getStepSpan(&steps[index]); err == nil && footprint.AddSpan(span) > maxBytes ||
+			steps[index].kind == stepRecompress || steps[index].kind == stepBlockDelta {
 			return first + max(index, 1)
 		}
 	}

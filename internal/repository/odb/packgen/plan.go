@@ -45,6 +45,8 @@ type Plan struct {
 	// baseIDs is indexed by packStep.base for a stepRefDelta, and encodings for a stepEncode.
 	baseIDs   []object.ID
 	encodings []encodingPlan
+	// blockDeltaBases is indexed by packStep.base for a stepBlockDelta.
+	blockDeltaBases []packlist.Location
 	// rows has the objects in output order, to find them again if a pack is deleted.
 	rows      rowList
 	byteCount int64
@@ -71,17 +73,19 @@ const (
 	stepEncode
 	// stepRecompress writes one large object whole, through temporary files.
 	stepRecompress
+	// stepBlockDelta streams one large blob as a new delta against the client's version, or else whole.
+	stepBlockDelta
 )
 
 // packStep writes count objects, from location first on.
 type packStep struct {
 	first packlist.Location
 	count uint32
-	// offset and length locate the stored entries. For stepEncode and stepRecompress, length is 0.
+	// offset and length locate the stored entries. length is 0 for a step that copies none.
 	offset, length int64
 	// baseOffset is the offset of a stepOffsetDelta's base in the output of its step.
 	baseOffset int64
-	// base indexes the steps for a stepOffsetDelta, and otherwise Plan.baseIDs or Plan.encodings.
+	// base indexes the steps for a stepOffsetDelta, and otherwise a list of the Plan.
 	base int32
 	kind stepKind
 }

@@ -226,6 +226,9 @@ func (p *packPlanner) addBaseID(id object.ID) int32 {
 // planWholeObject turns step into a stepEncode if its entry is not reusable, or
 // if it has a candidate base.
 func (p *packPlanner) planWholeObject(step *packStep, row *storedpack.Row, isReusable bool) error {
+	if isPlanned, err := p.planBlockDelta(step, row); isPlanned || err != nil {
+		return err
+	}
 	if isReusable && !p.mayEncodeAgain(row) {
 		return nil
 	}
