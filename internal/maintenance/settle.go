@@ -31,6 +31,11 @@ func (c *collection) settlePacks(ctx context.Context) error {
 }
 
 func (c *collection) mergeGroups(ctx context.Context, packs []*repostate.Pack) error {
+	for _, pack := range packs {
+		if isUnsettled(pack) && pack.Size > c.getMaxJobSize().byteCount {
+			c.options.Logger.WarnContext(ctx, "a pack is too large to repack within --spool-size; run 'packlog gc' on the repository", "repository", c.repository.Name, "pack_bytes", pack.Size)
+		}
+	}
 	for _, group := range planSettlement(packs, c.policy.Exhaustive, c.getMaxJobSize()) {
 		c.reportProgress("merging %d packs with %d objects", len(group.packs), sumObjectCounts(group.packs))
 		if !c.policy.DryRun {

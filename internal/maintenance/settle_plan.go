@@ -19,8 +19,9 @@ const (
 
 // planSettlement returns the merges that leave packs optimized, outside
 // uploads/, and in a geometric progression of sizes. With mergeAll, they leave
-// as few packs as maxSize allows.
+// as few packs as maxSize allows. A pack that does not fit the spool stays as it is.
 func planSettlement(packs []*repostate.Pack, mergeAll bool, maxSize jobSize) []mergeGroup {
+	packs, _ = splitPacks(packs, func(pack *repostate.Pack) bool { return pack.Size <= maxSize.byteCount })
 	inputs, settled := splitPacks(packs, isUnsettled)
 	slices.SortStableFunc(settled, func(left, right *repostate.Pack) int { return cmp.Compare(left.Size, right.Size) })
 	for _, pack := range settled {

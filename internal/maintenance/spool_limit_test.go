@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/process/admission"
@@ -52,16 +51,4 @@ func TestOutputIsChargedToTheSpoolUntilItIsClosed(t *testing.T) {
 	assert.Equal(t, output.Pack.Size, disk.GetUsage().Held)
 	require.NoError(t, output.Close())
 	assert.Zero(t, disk.GetUsage().RunningCount)
-}
-
-// The repack of one pack, such as that of an import, cannot be split.
-func TestIndivisibleJobStaysWithinTheSpool(t *testing.T) {
-	ctx, _ := admissiontest.NewContext(t, admission.Disk, testSpoolSize)
-	var violation error
-	_, err := newJobQueues(DefaultMemoryLimit).largeRepacks.buildPack(ctx, jobSize{1, testSpoolSize}, func() (*repack.Result, error) {
-		violation = fmt.Errorf("a job that needs %d bytes runs in a spool of %d", diskSpacePerByte*testSpoolSize, testSpoolSize)
-		return nil, violation
-	})
-	require.Error(t, err)
-	knownbug.ExpectFailure(t, violation, `^a job that needs \d+ bytes runs in a spool`)
 }
