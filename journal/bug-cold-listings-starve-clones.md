@@ -5,4 +5,4 @@
 - **Cause.** To bound [concurrent loads of checkpoints](bug-ref-listings-memory.md), each such request reserved 4 MiB with the high priority, and held it during its store requests.
 - **Fix.** That reservation is undone. Only a state that proves large is charged, after its load.
 - **Test.** `TestListingOfAbsentRepositoryNeedsNoMemory`.
-- **Still open.** Concurrent loads are unbounded again (`TestColdStateIsLoadedOnlyWithMemory`). The reservation belongs where the size of the store's response is known.
+- **Later.** Concurrent loads got [a bound of their own](bug-cold-states-memory.md).

@@ -7,5 +7,5 @@
   if those exceed 128 KiB. While the client reads, the charge moves to the memory of waiting requests. Such a listing also evicts states beyond twice the cache's size.
 - **Test.** `TestLargeListingWaitsForMemoryBeforeItLoadsOrEncodesRefs`, `TestListingOfStalledClientIsChargedAsWaitingMemory`, `TestBurstOfListingsDoesNotAccumulateStates`.
 - **What failed.** The eviction first spared repositories with push traffic, and a push advertisement counts as that. The reproduction passed anyway on a loaded machine; the test did not.
-  600 forks of 16,000 refs, which a checkpoint holds itself, then still reached 593 MiB. That is [still open](bug-cold-listings-starve-clones.md).
+  600 forks of 16,000 refs, which a checkpoint holds itself, then still reached 593 MiB. That was [fixed later](bug-cold-states-memory.md).
 - **Cost.** A cached listing looks each run up twice. A working set of states above twice `--state-cache-size` is loaded again for each request.

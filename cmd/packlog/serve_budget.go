@@ -62,13 +62,13 @@ func (c *serveCommand) planMemory(detectedLimit int64) memoryPlan {
 // applyMemoryLimit also makes the garbage collector keep the process below the limit.
 func (c *serveCommand) applyMemoryLimit() memoryPlan {
 	runtimeLimit := debug.SetMemoryLimit(-1)
-	if runtimeLimit < math.MaxInt64 {
+	if runtimeLimit < math.MaxInt64 && c.MemoryLimit == 0 {
 		return c.planMemory(runtimeLimit)
 	}
 	containerLimit, _ := memlimit.FromCgroup() // It is 0 after an error, such as no limit.
 	plan := c.planMemory(int64(containerLimit))
 	if plan.isEnforced {
-		debug.SetMemoryLimit(int64(c.MemoryLimit) / 8 * 7)
+		debug.SetMemoryLimit(min(runtimeLimit, int64(c.MemoryLimit)/8*7))
 	}
 	return plan
 }
@@ -82,6 +82,7 @@ func (f *budgetFlags) newBudget(memory memoryPlan) *admission.Budget {
 		Pools: map[admission.Resource]admission.PoolOptions{
 			admission.Memory:       newQueue(memory.working, memory.working/8),
 			admission.Requests:     {Capacity: memory.waiting, Reserved: memory.waiting / 16},
+			admission.States:       {Capacity: int64(f.MemoryLimit / 8)},
 			admission.Disk:         {Capacity: int64(f.SpoolSize), Reserved: int64(f.SpoolSize / 8)},
 			admission.Pushes:       newQueue(f.MaxConcurrentPushes, f.MaxConcurrentPushes/4),
 			admission.Fetches:      newQueue(f.MaxFetchesPerCore*int64(runtime.GOMAXPROCS(0)), 0),

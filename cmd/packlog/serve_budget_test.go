@@ -1,6 +1,7 @@
 package main
 
 import (
+	"runtime/debug"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -24,5 +25,17 @@ func TestMemoryPlanFollowsTheLimitAndTheCacheFlags(t *testing.T) {
 		plan := command.planMemory(int64(test.detected * mib))
 		assert.Equal(t, []byteSize{test.expectedWorking, test.expectedCache, test.expectedMaintenance},
 			[]byteSize{byteSize(plan.working) / mib, command.MemoryCacheSize / mib, command.MaintenanceMemory / mib}, name)
+	}
+}
+
+func TestRuntimeLimitIsTheLowerOfFlagAndGOMEMLIMIT(t *testing.T) {
+	const gib, initialLimit = 1 << 30, 160
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	for flag, expectedLimit := range map[byteSize]int64{0: initialLimit, 80: 70, 800: initialLimit} {
+		debug.SetMemoryLimit(initialLimit * gib)
+		var command serveCommand
+		command.MemoryLimit = flag * gib
+		command.applyMemoryLimit()
+		assert.Equal(t, expectedLimit*gib, debug.SetMemoryLimit(-1), "--memory-limit %dGiB", flag)
 	}
 }

@@ -5,7 +5,9 @@ package repository
 import (
 	"cmp"
 	"context"
+	"sync"
 	"sync/atomic"
+	"weak"
 
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
@@ -42,6 +44,9 @@ type Repository struct {
 	finishRename        func(context.Context, Rename) error
 	renameSemaphore     chan struct{}
 	scannedIncarnations atomic.Pointer[incarnationScan]
+	// charge is nil while no request runs.
+	charge      *stateCharge
+	chargeMutex sync.Mutex
 }
 
 // OpenObjects returns the objects of state, which must come from r.Log. It sends no request.
@@ -53,7 +58,13 @@ func (r *Repository) OpenObjects(state *repostate.State) *odb.Snapshot {
 // It never returns the state of another repository that has taken the name.
 func (r *Repository) newRefreshFunc(opened *repostate.State) odb.RefreshFunc {
 	createdSlot, format, existed := opened.CreatedSlot, opened.Format, opened.Exists()
+	// A cached pack plan holds the function, and must not keep the state of an evicted repository in memory.
+	original, name, open := weak.Make(r), r.Name, r.openOther
 	return func(ctx context.Context) (*repostate.State, error) {
+		r := original.Value()
+		if r == nil {
+			r = open(name)
+		}
 		state, err := r.readFreshState(ctx)
 		if err != nil || !existed || state.Exists() && state.CreatedSlot == createdSlot {
 			return state, err

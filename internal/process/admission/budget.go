@@ -21,6 +21,8 @@ const (
 	Disk Resource = "disk"
 	// Requests is the bytes of what requests hold even while they wait: connections, parsed arguments and pack plans.
 	Requests Resource = "request"
+	// States is the bytes of the refs of the repositories that have running requests.
+	States Resource = "state"
 )
 
 // These count the requests that are working, and not waiting for their client.
@@ -121,6 +123,15 @@ func Reserve(ctx context.Context, resource Resource, amount int64) (*Lease, erro
 		lease.caches.addReservations(1)
 	}
 	return lease, err
+}
+
+// OpenEmptyLease returns a lease of amount 0 for TryResize, or nil if resource has no limit.
+func OpenEmptyLease(ctx context.Context, resource Resource) *Lease {
+	owner := getClass(ctx)
+	if pool := owner.getPool(resource); pool != nil {
+		return pool.openEmptyLease(owner)
+	}
+	return nil
 }
 
 // GetMaxAmount returns a repository's share of resource, which is the most that Reserve grants.

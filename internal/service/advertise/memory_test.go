@@ -3,7 +3,6 @@ package advertise_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/node"
@@ -111,21 +109,6 @@ func TestBurstOfListingsDoesNotAccumulateStates(t *testing.T) {
 			assert.LessOrEqual(t, server.Repositories.GetByteCount(), int64(2*stateCacheSize), name)
 		}
 	})
-}
-
-func TestColdStateIsLoadedOnlyWithMemory(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		server := openColdNode(t, "acme/app")
-		ctx, _ := admissiontest.NewBusyContext(t, admission.Memory, time.Second)
-		go func() { assert.NoError(t, writePushAdvertisement(ctx, server, "acme/app", io.Discard)) }()
-		time.Sleep(time.Second / 2)
-		if server.Repositories.Open("acme/app").Log.NewCursor().State.Slot > 0 {
-			violation = errors.New("the checkpoint was loaded while no memory was free")
-		}
-		time.Sleep(time.Second)
-	})
-	knownbug.ExpectFailure(t, violation, "^the checkpoint was loaded while no memory was free$")
 }
 
 func TestListingOfAbsentRepositoryNeedsNoMemory(t *testing.T) {

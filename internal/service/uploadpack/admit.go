@@ -19,6 +19,11 @@ const (
 
 var errSilentWait = admission.NewOverloadError("no memory became free within %s", maxSilentWait)
 
+// WithSilentWaitTimeout bounds a wait for memory during which an HTTP fetch gets no keepalives.
+func WithSilentWaitTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, maxSilentWait, errSilentWait)
+}
+
 // reserveReadMemory waits for the memory with which the current request is negotiated and planned.
 func (s *session) reserveReadMemory(ctx context.Context, requestSize int64) error {
 	if s.reservation.IsHeld() {
@@ -35,7 +40,7 @@ func (s *session) estimateReadMemory(requestSize int64) int64 {
 func (s *session) reserveSilently(ctx context.Context, byteCount int64) error {
 	if s.isStateless {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, maxSilentWait, errSilentWait)
+		ctx, cancel = WithSilentWaitTimeout(ctx)
 		defer cancel()
 	}
 	return s.reservation.Reserve(ctx, byteCount, admission.None)

@@ -26,7 +26,17 @@ func (c *call) serveWithinBudget(serve func(*call) error) (err error) {
 			return err
 		}
 		defer endRequest()
+		if c.repo != nil {
+			release, err := c.repo.AdmitRead(c.ctx)
+			if err != nil {
+				return err
+			}
+			defer release()
+		}
 		return serve(c)
+	}
+	if c.repo != nil {
+		defer c.repo.AdmitWrite(c.ctx)()
 	}
 	if err := c.receiveBody(); err != nil {
 		return err

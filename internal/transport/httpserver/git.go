@@ -150,6 +150,11 @@ func (h *GitHandler) authorizeAndServe(current *exchange, request *http.Request,
 
 // serveAuthorized calls request.confirmAccess as late as the route allows.
 func (h *GitHandler) serveAuthorized(current *exchange, selected *route, request gitRequest) error {
+	release, err := admitRequest(selected, request)
+	if err != nil {
+		return err
+	}
+	defer release()
 	serve := func(response http.ResponseWriter) error { return selected.serve(h, response, request) }
 	switch selected {
 	case &pushRoute: // The service calls it.
@@ -161,6 +166,21 @@ func (h *GitHandler) serveAuthorized(current *exchange, selected *route, request
 		return serve(current)
 	default:
 		return serveConfirmed(current, request.confirmAccess, serve)
+	}
+}
+
+// admitRequest charges the state of the request's repository until release is called.
+func admitRequest(selected *route, request gitRequest) (release func(), err error) {
+	ctx := request.Context()
+	switch {
+	case selected == &advertiseFetchRoute || selected == &fetchRoute:
+		ctx, cancel := uploadpack.WithSilentWaitTimeout(ctx)
+		defer cancel()
+		return request.repository.AdmitRead(ctx)
+	case request.Method == http.MethodGet || request.endpoint == lfsBatchPath:
+		return request.repository.AdmitRead(ctx)
+	default:
+		return request.repository.AdmitWrite(ctx), nil
 	}
 }
 

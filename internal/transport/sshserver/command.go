@@ -92,7 +92,12 @@ func (s *session) runCommand(ctx context.Context, line string) error {
 func (s *session) serveFetch(ctx context.Context, output io.Writer, name reponame.Name) error {
 	request := uploadpack.Request{Version: protocol.ParseVersion(s.gitProtocol)}
 	source := s.options.Repositories.Open(name)
-	err := s.options.UploadPack.ServeStateful(ctx, source, request, s, output)
+	release, err := source.AdmitRead(ctx)
+	if err != nil {
+		return s.reportError(err)
+	}
+	defer release()
+	err = s.options.UploadPack.ServeStateful(ctx, source, request, s, output)
 	if errors.Is(err, repository.ErrNotFound) {
 		return s.reportError(err)
 	}
@@ -101,6 +106,11 @@ func (s *session) serveFetch(ctx context.Context, output io.Writer, name reponam
 
 func (s *session) servePush(ctx context.Context, output *confirmedOutput, name reponame.Name, grant *auth.Grant) error {
 	target := s.options.Repositories.Open(name)
+	release, err := target.AdmitRead(ctx)
+	if err != nil {
+		return s.reportError(err)
+	}
+	defer release()
 	client := advertise.Client{Version: protocol.ParseVersion(s.gitProtocol), UserAgent: s.clientVersion}
 	advertisement, err := s.options.ReceivePack.Advertise(ctx, target, client, grant.Refs)
 	if err != nil {

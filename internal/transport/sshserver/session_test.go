@@ -3,6 +3,7 @@ package sshserver
 import (
 	"crypto/ed25519"
 	"io"
+	"log/slog"
 	"net"
 	"testing"
 	"testing/synctest"
@@ -15,14 +16,25 @@ import (
 
 const testIdleTimeout = 15 * time.Minute
 
-// connectClient returns an authenticated client of a server in memory.
-func connectClient(t *testing.T) *ssh.Client {
+// newTestServer returns a server that accepts every key.
+func newTestServer(t *testing.T) *Server {
 	key, err := ssh.NewSignerFromKey(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 	require.NoError(t, err)
-	server := New(Options{HostKey: key, HandshakeTimeout: time.Minute, IdleTimeout: testIdleTimeout})
+	server := New(Options{HostKey: key, HandshakeTimeout: time.Minute, IdleTimeout: testIdleTimeout, DrainTimeout: time.Hour, Logger: slog.New(slog.DiscardHandler)})
 	server.config.PublicKeyCallback = func(_ ssh.ConnMetadata, key ssh.PublicKey) (*ssh.Permissions, error) {
 		return &ssh.Permissions{ExtraData: map[any]any{clientKeyEntry{}: key}}, nil
 	}
+	return server
+}
+
+// connectClient returns an authenticated client of a server in memory.
+func connectClient(t *testing.T) *ssh.Client {
+	server := newTestServer(t)
+	return connectClientTo(t, server, func(socket net.Conn) { server.serveConnection(t.Context(), socket, nil) })
+}
+
+func connectClientTo(t *testing.T, server *Server, accept func(net.Conn)) *ssh.Client {
+	key := server.options.HostKey
 	// Both sides write first, so a relay provides the buffer that net.Pipe lacks.
 	clientSocket, clientRelay := net.Pipe()
 	serverSocket, serverRelay := net.Pipe()
@@ -32,7 +44,7 @@ func connectClient(t *testing.T) *ssh.Client {
 			_, _ = io.Copy(destination, source)
 		}()
 	}
-	go server.serveConnection(t.Context(), serverSocket, nil)
+	go accept(serverSocket)
 	transport, channels, requests, err := ssh.NewClientConn(clientSocket, "", &ssh.ClientConfig{
 		Auth: []ssh.AuthMethod{ssh.PublicKeys(key)}, HostKeyCallback: ssh.FixedHostKey(key.PublicKey()),
 	})
