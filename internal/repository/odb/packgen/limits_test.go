@@ -48,23 +48,26 @@ func TestFetchOfWholeLargeVersionSendsDelta(t *testing.T) {
 		"unrelated":  {1 << 20, 1 << 30, 10 << 20},
 		"full spool": {9<<20 - 1, 1, 10 << 20},
 	} {
-		f := odbtest.NewFixture(t, object.SHA1, 1, 0)
-		content := f.GenerateBytes(9 << 20)
-		oldBlob, newBlob := f.AddObject(object.TypeBlob, "old", content[len(content)-test.commonByteCount:]), f.AddObject(object.TypeBlob, "new", content)
-		f.AddPack([]object.ID{newBlob, oldBlob}, nil)
-		snapshot, unlimited := f.OpenColdSnapshot(), f.Context
-		f.Context = admission.NewBudget(admission.BudgetOptions{
-			MaxRequestMemory: 128 << 20, Pools: map[admission.Resource]admission.PoolOptions{admission.Disk: {Capacity: int64(test.spoolSize)}},
-		}).NewContext(f.Context, "acme/app", admission.Low)
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := odbtest.NewFixture(t, object.SHA1, 1, 0)
+			content := f.GenerateBytes(9 << 20)
+			oldBlob, newBlob := f.AddObject(object.TypeBlob, "old", content[len(content)-test.commonByteCount:]), f.AddObject(object.TypeBlob, "new", content)
+			f.AddPack([]object.ID{newBlob, oldBlob}, nil)
+			snapshot, unlimited := f.OpenColdSnapshot(), f.Context
+			f.Context = admission.NewBudget(admission.BudgetOptions{
+				MaxRequestMemory: 128 << 20, Pools: map[admission.Resource]admission.PoolOptions{admission.Disk: {Capacity: int64(test.spoolSize)}},
+			}).NewContext(f.Context, "acme/app", admission.Low)
 
-		response := f.WritePack(f.SelectHistory(snapshot, []object.ID{newBlob}, nil), packgen.Options{
-			ClientObjects: f.SelectHistory(snapshot, []object.ID{oldBlob}, nil),
-			DeltaHints:    packgen.DeltaHints{ClientVersions: map[object.ID]object.ID{newBlob: oldBlob}},
+			response := f.WritePack(f.SelectHistory(snapshot, []object.ID{newBlob}, nil), packgen.Options{
+				ClientObjects: f.SelectHistory(snapshot, []object.ID{oldBlob}, nil),
+				DeltaHints:    packgen.DeltaHints{ClientVersions: map[object.ID]object.ID{newBlob: oldBlob}},
+			})
+
+			f.Context = unlimited
+			require.Less(t, len(response), test.maxResponseSize)
+			f.RequirePack([]object.ID{newBlob}, response, oldBlob)
 		})
-
-		f.Context = unlimited
-		require.Less(t, len(response), test.maxResponseSize, name)
-		f.RequirePack([]object.ID{newBlob}, response, oldBlob)
 	}
 }
 
