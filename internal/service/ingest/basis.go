@@ -50,12 +50,17 @@ func (b *validationBasis) setState(state *repostate.State) {
 	}
 }
 
-// runCheck calls check, and calls it again on a fresh state if it returns a *rejectionError.
+// runCheck calls check, and calls it again on a fresh state if it returns a *rejectionError or an absentTreeError.
 func (b *validationBasis) runCheck(ctx context.Context, check func() error) error {
 	return b.cursor.Confirm(ctx, func() error {
 		b.setState(b.cursor.State)
 		return check()
-	}, isRejection)
+	}, dependsOnState)
+}
+
+func dependsOnState(err error) bool {
+	_, isAbsentTree := errors.AsType[absentTreeError](err)
+	return isAbsentTree || isRejection(err)
 }
 
 func isRejection(err error) bool {

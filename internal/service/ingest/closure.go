@@ -20,6 +20,9 @@ const maxLookupBatchSize = 16 << 10
 // or in a live pack, with the expected type, and fills t.tipTypes. It returns
 // the objects that the upload must copy, because only condemned packs hold them.
 func (t *transaction) checkClosure(ctx context.Context) ([]object.ID, error) {
+	if err := t.checkMalformedTrees(ctx); err != nil {
+		return nil, err
+	}
 	lastBatchStart := max(len(t.externalReferences)-1, 0) / maxLookupBatchSize * maxLookupBatchSize
 	references := slices.Concat(t.listExternalTips(), t.externalReferences[lastBatchStart:])
 	ids := listIDs(references)

@@ -33,7 +33,9 @@ type objectGraph struct {
 	shards            [shardCount]referenceShard
 	trees             *treeGraph
 	// malformedTrees holds the IDs of the invalid trees that may be delta bases.
-	malformedTrees    sync.Map
+	malformedTrees sync.Map
+	// unadmittedTrees maps the received ones to their faults, unless onMalformedObject admits them.
+	unadmittedTrees   sync.Map
 	onMalformedObject func(error)
 	// indexErr is not nil if the graph is incomplete, so that a repeated validation must fail again.
 	indexErr error

@@ -1,8 +1,10 @@
 package ingest
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
@@ -25,9 +27,10 @@ func (g *objectGraph) validateObject(parsed pack.ParsedObject, visit object.Refe
 	case !errors.Is(err, object.ErrInvalid) || parsed.Type != object.TypeTree || !isMalformedTree(g.format, parsed.Content):
 		return err
 	case g.onMalformedObject == nil:
-		return fmt.Errorf("%w; %s", err, malformedHistoryHint)
+		g.unadmittedTrees.Store(parsed.ID, fmt.Errorf("%w; %s", err, malformedHistoryHint))
+	default:
+		g.onMalformedObject(err)
 	}
-	g.onMalformedObject(err)
 	g.malformedTrees.Store(parsed.ID, true)
 	return object.VisitReferences(g.format, parsed.Type, parsed.Content, visit)
 }
@@ -64,3 +67,22 @@ func (t *transaction) admitMalformed(err error) error {
 	t.request.OnMalformedObject(err)
 	return nil
 }
+
+// checkMalformedTrees refuses a malformed tree unless the repository stores it, because a client that has not fetched sends old history again.
+func (t *transaction) checkMalformedTrees(ctx context.Context) error {
+	var ids []object.ID
+	for id := range t.graph.unadmittedTrees.Range {
+		ids = append(ids, id.(object.ID))
+	}
+	added, err := t.selectNewObjects(ctx, ids)
+	if len(added) == 0 {
+		return err
+	}
+	cause, _ := t.graph.unadmittedTrees.Load(slices.MinFunc(added, object.ID.Compare))
+	return &PackError{absentTreeError{cause.(error)}}
+}
+
+// absentTreeError is the fault of a tree that the basis lacks. Like a rejection, it is final only on fresh state.
+type absentTreeError struct{ error }
+
+func (e absentTreeError) Unwrap() error { return e.error }
