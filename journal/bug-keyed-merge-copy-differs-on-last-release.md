@@ -1,10 +1,11 @@
-# A keyed merge gets another answer from release 0.2.0 (open)
+# A keyed merge got another answer from release 0.2.0 (partly open)
 
 - **Found by:** the fourth tester of changes (a model).
-- **Symptom:** In a mixed fleet, the copy of a merge that changed nothing gets `stale` after the branch has moved, or is merged if the
-  releases disagree on a conflict.
+- **Symptom:** In a mixed fleet, the copy of a merge that changed nothing got `stale` after the branch had moved, or was merged if the
+  releases disagreed on a conflict.
 - **Cause:** Since [such a merge needs no push](bug-merges-block-other-branches.md), its answer is only in a field that 0.2.0 ignores.
-- **Partial fix:** An outcome that 0.2.0 has logged takes precedence on new instances; that has no test. The earlier fix stays, since this
-  bug ends with the upgrade.
-- **Test:** `TestCopyOfAnUnchangingMergeHasTheSameAnswerOnThePreviousRelease` removes that field in place of running 0.2.0, and is expected
-  to fail.
+- **Fix:** The stored first copy wraps the real one. Release 0.2.0 sees only a source that never exists, so it answers 504 and applies
+  nothing, and a retry on a newer instance gets the first answer. It can give that answer itself only from the log, which is the push that blocked other branches.
+- **Wrong guess:** That requiring an unchanged ref was enough. It made the false `stale`.
+- **Test:** `TestPreviousReleaseDoesNotDecideAnUnchangingMergeAgain`.
+- **Still open:** That 504, until the upgrade is complete. The test's last step expects it as a failure.

@@ -7,4 +7,4 @@
   source and of every commit that the branch does not reach. Copying all of the fork's objects was rejected: it would publish those of its
   other branches.
 - **Test:** `TestMergeCopiesLargeObjectWhosePointerTheTargetStores`.
-- **Cost:** Only in that case: one walk of those trees, and a read of their blobs of at most 1 KiB.
+- **Cost:** Only [if the target stores such a pointer](bug-fork-merge-reads-whole-tree.md): one walk of those trees, and a read of their blobs of at most 1 KiB.

@@ -9,9 +9,9 @@
   time and not for the merging instance, so its death blocks nobody.
 - **Wrong guess:** That smaller batches were enough. Four of five runs still failed, and a trace showed that batches of 16 lost nearly every
   race too.
-- **Test:** `TestBatchesShrinkUntilTheyFitBetweenPushes`, `TestPushesYieldToAMergeThatKeepsLosing`.
-- **Cost:** That wait and one sync, after which the push is usually stale.
-- **Still open:** One request is one atomic push. If its attempt takes longer than 1.5 s, and longer than every interval between other
-  pushes, it starves: `TestRequestThatIsSlowerThanEveryIntervalBetweenPushesIsMerged` is expected to fail. Waiting for it needs a lease,
-  which the design excludes. Joining the built chain to the new tip adds a commit that nobody asked for, and breaks the linear history of
-  squashes. Splitting a request needs partial outcomes in the log, and so a new format.
+- **Second fix:** One request is one atomic push, and still starved if its attempt took longer than 1.5 s. After a request's third loss, pushes now
+  wait as long as it has been losing, at most a minute, and stop waiting once it is decided. Joining the built chain to the new tip was
+  rejected, because it adds a commit that nobody asked for, and splitting a request needs a new format.
+- **Test:** `TestBatchesShrinkUntilTheyFitBetweenPushes`, `TestPushesYieldToAMergeThatKeepsLosing`,
+  `TestRequestThatIsSlowerThanEveryIntervalBetweenPushesIsMerged`, `TestPushesYieldOnlyToARequestThatIsStillLosing`.
+- **Cost:** That wait and a sync per 1.5 s, after which the push is usually stale. If the call has ended, pushes wait once in vain.

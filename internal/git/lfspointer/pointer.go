@@ -1,7 +1,11 @@
 // Package lfspointer recognizes the blobs that Git LFS commits in place of a file's content.
 package lfspointer
 
-import "regexp"
+import (
+	"fmt"
+	"regexp"
+	"strings"
+)
 
 // MaxSize is the limit of the Git LFS specification.
 const MaxSize = 1024
@@ -19,4 +23,11 @@ func ParseOID(content []byte) string {
 		return string(match[1])
 	}
 	return ""
+}
+
+// ListSpellings returns the pointer that git-lfs writes for an object without extensions, and its variants with other line endings.
+func ListSpellings(oid string, size int64) []string {
+	canonical := fmt.Sprintf("version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", oid, size)
+	withCRLF := strings.ReplaceAll(canonical, "\n", "\r\n")
+	return []string{canonical, withCRLF, strings.TrimSpace(canonical), strings.TrimSpace(withCRLF)}
 }

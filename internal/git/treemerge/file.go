@@ -10,7 +10,7 @@ import (
 // mergeFile merges files, symbolic links and submodules. After a conflict it returns the absent version.
 func (m *merger) mergeFile(ctx context.Context, filePath string, sides versions) (version, error) {
 	if sides.base.isFile() && sides.ours.isAbsent() && sides.theirs.isAbsent() {
-		m.renameHazards.deletedByBoth = append(m.renameHazards.deletedByBoth, filePath)
+		m.renameHazards.deletedByBoth.addPath(filePath)
 	}
 	merged, isClean := chooseChanged(sides.base, sides.ours, sides.theirs)
 	var err error
@@ -19,7 +19,7 @@ func (m *merger) mergeFile(ctx context.Context, filePath string, sides versions)
 		merged.id, isClean, err = m.mergeContent(ctx, sides)
 	}
 	if !isClean {
-		m.conflicts = append(m.conflicts, filePath)
+		m.conflicts.addPath(filePath)
 		return version{}, err
 	}
 	return merged, nil

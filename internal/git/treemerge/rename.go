@@ -13,17 +13,17 @@ import (
 // reports as conflicts or moves if it finds a rename.
 type renameHazards struct {
 	// deletedByBoth holds files that one side may have renamed.
-	deletedByBoth []string
+	deletedByBoth pathList
 	// removedByOurs and removedByTheirs hold additions of the other side to a directory that this side may have renamed.
-	removedByOurs, removedByTheirs []string
+	removedByOurs, removedByTheirs pathList
 }
 
 func (h *renameHazards) addIfDirectoryIsRemoved(directoryPath, name string, directories versions) {
 	switch {
 	case directories.ours.isAbsent():
-		h.removedByOurs = append(h.removedByOurs, path.Join(directoryPath, name))
+		h.removedByOurs.addPath(path.Join(directoryPath, name))
 	case directories.theirs.isAbsent():
-		h.removedByTheirs = append(h.removedByTheirs, path.Join(directoryPath, name))
+		h.removedByTheirs.addPath(path.Join(directoryPath, name))
 	}
 }
 
@@ -48,7 +48,7 @@ func (a *additions) mayPairDifferently() bool {
 // checkRenameHazards makes a conflict of each hazard for which a side has added a possible destination.
 func (m *merger) checkRenameHazards(ctx context.Context, roots versions) error {
 	hazards := m.renameHazards
-	if len(hazards.deletedByBoth)+len(hazards.removedByOurs)+len(hazards.removedByTheirs) == 0 {
+	if len(hazards.deletedByBoth.paths)+len(hazards.removedByOurs.paths)+len(hazards.removedByTheirs.paths) == 0 {
 		return nil
 	}
 	added := additions{unpairedCounts: map[version]int{}, isAddedByBoth: map[object.ID]bool{}, isDeletedByOne: map[object.ID]bool{}}
@@ -56,13 +56,13 @@ func (m *merger) checkRenameHazards(ctx context.Context, roots versions) error {
 		return err
 	}
 	if added.byOursAlone || added.byTheirsAlone || added.mayPairDifferently() {
-		m.conflicts = append(m.conflicts, hazards.deletedByBoth...)
+		m.conflicts.addList(hazards.deletedByBoth)
 	}
 	if added.byOursAlone || added.byBoth {
-		m.conflicts = append(m.conflicts, hazards.removedByOurs...)
+		m.conflicts.addList(hazards.removedByOurs)
 	}
 	if added.byTheirsAlone || added.byBoth {
-		m.conflicts = append(m.conflicts, hazards.removedByTheirs...)
+		m.conflicts.addList(hazards.removedByTheirs)
 	}
 	return nil
 }

@@ -31,6 +31,8 @@ type Objects interface {
 type Result struct {
 	Tree      object.ID
 	Conflicts []string
+	// IsTruncated means that Conflicts omits paths, after MaxPathBytes.
+	IsTruncated bool
 }
 
 // version is one side's entry for a path. The zero value means that the path is absent.
@@ -71,7 +73,7 @@ func chooseChanged[T comparable](base, ours, theirs T) (chosen T, isClean bool) 
 
 type merger struct {
 	objects        Objects
-	conflicts      []string
+	conflicts      pathList
 	renameHazards  renameHazards
 	directoryCount int
 }
@@ -88,9 +90,9 @@ func MergeTrees(ctx context.Context, objects Objects, base, ours, theirs object.
 		err = m.checkRenameHazards(ctx, roots)
 	}
 	switch {
-	case err != nil || len(m.conflicts) > 0:
-		slices.Sort(m.conflicts)
-		return Result{Conflicts: slices.Compact(m.conflicts)}, err
+	case err != nil || len(m.conflicts.paths) > 0:
+		slices.Sort(m.conflicts.paths)
+		return Result{Conflicts: slices.Compact(m.conflicts.paths), IsTruncated: m.conflicts.isTruncated}, err
 	case merged.isAbsent():
 		return Result{Tree: objects.AddObject(object.TypeTree, nil)}, nil
 	default:
@@ -110,7 +112,7 @@ func (m *merger) mergePath(ctx context.Context, entryPath string, sides versions
 		return file, err
 	}
 	if !file.isAbsent() {
-		m.conflicts = append(m.conflicts, entryPath)
+		m.conflicts.addPath(entryPath)
 	}
 	return directory, err
 }
@@ -138,7 +140,7 @@ func (m *merger) mergeDirectory(ctx context.Context, directoryPath string, sides
 			entries = append(entries, object.TreeEntry{Name: []byte(name), Mode: merged.mode, ID: merged.id})
 			m.renameHazards.addIfDirectoryIsRemoved(directoryPath, name, sides)
 			if merged.id.IsZero() && sides.ours != sides.theirs { // No new tree may have a submodule whose ID is zero.
-				m.conflicts = append(m.conflicts, path.Join(directoryPath, name))
+				m.conflicts.addPath(path.Join(directoryPath, name))
 			}
 		}
 	}

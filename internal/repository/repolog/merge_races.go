@@ -14,7 +14,7 @@ const (
 	minLostRaceCount = 3
 	// mergeYieldTime leaves room for one attempt of a merge after its last rejection.
 	mergeYieldTime = 1500 * time.Millisecond
-	// A mergeRace is forgotten after maxMergeRaceAge without a merge, or when maxMergeRaceCount others are newer.
+	// The losses of a mergeRace are forgotten after maxMergeRaceAge without a merge, and all of it when maxMergeRaceCount others are newer.
 	maxMergeRaceAge   = 5 * time.Second
 	maxMergeRaceCount = 64
 )
@@ -28,6 +28,7 @@ type mergeRace struct {
 	isMergedLast bool
 	// decidedAt is the time of the last slot with a merge, and seenAt is when this process applied that slot.
 	decidedAt, seenAt time.Time
+	requests          racingRequests
 }
 
 // mergeRaces is ordered oldest first. The mutex of the Reader guards it.
@@ -38,14 +39,14 @@ func (races mergeRaces) findRace(refName string) int {
 }
 
 func (races mergeRaces) addRecord(record *repostate.Record) mergeRaces {
-	for len(races) > 0 && record.Time.ToTime().Sub(races[0].decidedAt) > maxMergeRaceAge {
+	for len(races) > 0 && record.Time.ToTime().Sub(races[0].decidedAt) > maxRequestYieldTime {
 		races = races[1:]
 	}
 	for _, decision := range record.Decisions {
 		switch push := decision.Operation.Push; {
 		case push == nil || len(push.Updates) == 0:
 		case decision.Operation.Merges != nil:
-			races = races.addMerge(push.Updates[0].Name, decision.Verdict, record.Time.ToTime())
+			races = races.addMerge(push.Updates[0].Name, decision.Operation.Merges.Outcomes, decision.Verdict, record.Time.ToTime())
 		case len(races) > 0 && decision.Verdict.IsAccepted():
 			for _, update := range push.Updates {
 				if index := races.findRace(update.Name); index >= 0 {
@@ -57,45 +58,58 @@ func (races mergeRaces) addRecord(record *repostate.Record) mergeRaces {
 	return races
 }
 
-func (races mergeRaces) addMerge(refName string, verdict repostate.Verdict, decidedAt time.Time) mergeRaces {
+func (races mergeRaces) addMerge(refName string, outcomes []repostate.MergeOutcome, verdict repostate.Verdict, decidedAt time.Time) mergeRaces {
 	race := mergeRace{refName: refName}
 	if index := races.findRace(refName); index >= 0 {
 		race = races[index]
 		races = slices.Delete(races, index, index+1)
 	}
+	if decidedAt.Sub(race.decidedAt) > maxMergeRaceAge {
+		race.lossCount = 0
+	}
 	if verdict.IsAccepted() {
-		race.lossCount, race.isMergedLast = 0, true
+		race.lossCount, race.isMergedLast, race.requests = 0, true, race.requests.addWin(outcomes)
 	} else if verdict.Code == repostate.Stale && !race.isMergedLast {
-		race.lossCount++
+		race.lossCount, race.requests = race.lossCount+1, race.requests.addLoss(outcomes, decidedAt)
 	}
 	race.decidedAt, race.seenAt = decidedAt, time.Now()
 	return append(races[max(len(races)+1-maxMergeRaceCount, 0):], race)
 }
 
-// YieldToMerges delays a push by at most mergeYieldTime and one sync if merges into one of its refs keep losing to pushes. A merge
+// YieldToMerges delays a push by at most maxRequestYieldTime and one sync if merges into one of its refs keep losing to pushes. A merge
 // must read the new tip before it tries again, so it loses nearly every race against a client that pushes without a pause.
 func (l *Log) YieldToMerges(ctx context.Context, updates []repostate.RefUpdate) {
-	var delay time.Duration
-	for _, race := range l.listLostRaces() {
-		if slices.ContainsFunc(updates, func(update repostate.RefUpdate) bool { return update.Name == race.refName }) {
-			delay = max(delay, mergeYieldTime-time.Since(race.seenAt))
+	for deadline := time.Now().Add(l.computeYieldTime(updates)); time.Now().Before(deadline); {
+		// The first sync fixes the preconditions of the push before it waits.
+		if _, err := l.ReadState(ctx, Fresh); err != nil || ctx.Err() != nil || l.computeYieldTime(updates) == 0 {
+			return
 		}
-	}
-	if delay <= 0 {
-		return
-	}
-	if _, err := l.ReadState(ctx, Fresh); err == nil { // That fixes the preconditions of the push before it waits.
-		ctxtime.Sleep(ctx, delay)
+		ctxtime.Sleep(ctx, min(time.Until(deadline), mergeYieldTime))
 	}
 }
 
-func (r *Reader) listLostRaces() (lost []mergeRace) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, race := range r.recentPushes.mergeRaces {
-		if race.lossCount >= minLostRaceCount {
-			lost = append(lost, race)
+func (r *Reader) computeYieldTime(updates []repostate.RefUpdate) (delay time.Duration) {
+	for refName, remaining := range r.listYieldTimes() {
+		if slices.ContainsFunc(updates, func(update repostate.RefUpdate) bool { return update.Name == refName }) {
+			delay = max(delay, remaining)
 		}
 	}
-	return lost
+	return delay
+}
+
+// listYieldTimes returns the remaining delay of each ref that has one.
+func (r *Reader) listYieldTimes() map[string]time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delays := map[string]time.Duration{}
+	for _, race := range r.recentPushes.mergeRaces {
+		delay := race.requests.computeYieldTime()
+		if race.lossCount >= minLostRaceCount {
+			delay = max(delay, mergeYieldTime-time.Since(race.seenAt))
+		}
+		if delay > 0 {
+			delays[race.refName] = delay
+		}
+	}
+	return delays
 }

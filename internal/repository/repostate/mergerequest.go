@@ -19,6 +19,8 @@ type MergeRequest struct {
 	Credential *MergeCredential `cbor:"8,keyasint,omitempty"`
 	// Results, unless empty, is the answer to every copy: no source changes the ref as it was at ObservedSlot.
 	Results []MergeResult `cbor:"9,keyasint,omitempty"`
+	// Decided, if not nil, is a first copy with Results, and replaces the other fields. Those are for release 0.2.0, which ignores it.
+	Decided *MergeRequest `cbor:"10,keyasint,omitempty"`
 }
 
 // MergeCredential is what a check for revocation needs besides the actor. It holds no secret.

@@ -87,7 +87,7 @@ func (c *queuedCall) adoptResults(ctx context.Context) error {
 	if err == nil {
 		err = c.history.readMissingSlots(ctx, c.own.ObservedSlot)
 	}
-	if err == nil && !c.history.isDecided(c.own.ID) { // Release 0.2.0 decides a copy in the log.
+	if err == nil {
 		c.history.outcomes[c.own.ID] = repostate.MergeOutcome{Results: c.own.Results}
 	}
 	return err

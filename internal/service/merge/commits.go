@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/treemerge"
@@ -20,7 +21,7 @@ const maxMergeBaseCount = 1000
 // Conflict says why a source was skipped.
 type Conflict struct {
 	Paths []string
-	// Reason is set if the conflict is not that of Paths between the ref and the source.
+	// Reason is set if the conflict is not that of Paths between the ref and the source, or if Paths is incomplete.
 	Reason string
 }
 
@@ -29,6 +30,8 @@ type mergedTree struct {
 	Conflict
 	status repostate.MergeStatus
 	tree   object.ID
+	// isTruncated means that Paths is incomplete.
+	isTruncated bool
 }
 
 // mergeHead is a commit that need not be stored.
@@ -83,7 +86,7 @@ func (m *commitMerger) mergeIntoCommit(ctx context.Context, ours, theirs object.
 func (m *commitMerger) mergeIntoHead(ctx context.Context, ours mergeHead, theirs object.ID) (mergedTree, error) {
 	merged, err := m.mergeRecursively(ctx, ours, theirs, new(maxMergeBaseCount))
 	if errors.Is(err, treemerge.ErrTooLarge) {
-		merged, err = newConflict(err.Error(), nil), nil
+		merged, err = newConflict(err.Error()), nil
 	}
 	return merged, cmp.Or(err, m.stage.releaseReads())
 }
@@ -97,11 +100,11 @@ func (m *commitMerger) mergeRecursively(ctx context.Context, ours mergeHead, the
 	case err != nil:
 		return mergedTree{}, err
 	case len(bases) == 0:
-		return newConflict("the histories are unrelated", nil), nil
+		return newConflict("the histories are unrelated"), nil
 	case bases[0] == theirs:
 		return mergedTree{status: repostate.UpToDate, tree: ours.tree}, nil
 	case *remainingBaseCount < 0:
-		return newConflict(fmt.Sprintf("the histories have more than %d merge bases", maxMergeBaseCount), nil), nil
+		return newConflict(fmt.Sprintf("the histories have more than %d merge bases", maxMergeBaseCount)), nil
 	}
 	slices.Reverse(bases) // Merging is not associative, and git starts with the oldest.
 	base, err := m.readHead(ctx, bases[0])
@@ -111,7 +114,8 @@ func (m *commitMerger) mergeRecursively(ctx context.Context, ours mergeHead, the
 	for _, other := range bases[1:] {
 		merged, err := m.mergeRecursively(ctx, base, other, remainingBaseCount)
 		if err != nil || merged.status == repostate.Conflict {
-			return newConflict("the merge bases conflict with each other", merged.Paths), err
+			merged.Reason = "the merge bases conflict with each other"
+			return merged, err
 		}
 		base.addCommit(merged.tree, revwalk.UnstoredCommit{SecondParent: other}) // Git's virtual commit has time 0.
 	}
@@ -125,11 +129,26 @@ func (m *commitMerger) mergeTrees(ctx context.Context, baseTree, ourTree, theirs
 	}
 	result, err := treemerge.MergeTrees(ctx, m.stage, baseTree, ourTree, theirHead.tree)
 	if len(result.Conflicts) > 0 {
-		return newConflict("", result.Conflicts), err
+		return mergedTree{status: repostate.Conflict, Conflict: Conflict{Paths: result.Conflicts}, isTruncated: result.IsTruncated}, err
 	}
 	return mergedTree{status: repostate.Merged, tree: result.Tree}, err
 }
 
-func newConflict(reason string, paths []string) mergedTree {
-	return mergedTree{status: repostate.Conflict, Conflict: Conflict{Paths: paths, Reason: reason}}
+func newConflict(reason string) mergedTree {
+	return mergedTree{status: repostate.Conflict, Conflict: Conflict{Reason: reason}}
+}
+
+// truncateConflict returns the conflict with its first path and those that fit remainingBytes, which it reduces.
+func (m *mergedTree) truncateConflict(remainingBytes *int) Conflict {
+	conflict := Conflict{Reason: m.Reason}
+	for index, path := range m.Paths {
+		if *remainingBytes -= len(path); *remainingBytes < 0 && index > 0 {
+			break
+		}
+		conflict.Paths = append(conflict.Paths, path)
+	}
+	if m.isTruncated || len(conflict.Paths) < len(m.Paths) {
+		conflict.Reason = strings.TrimPrefix(m.Reason+"; more paths conflict than the answer can list", "; ")
+	}
+	return conflict
 }

@@ -6,8 +6,10 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
@@ -20,23 +22,61 @@ import (
 const (
 	// copyChunkSize is the size of one read, and so the memory of one copy.
 	copyChunkSize       = 8 << 20
-	maxConcurrentCopies = 4
+	maxConcurrentCopies = 16
+	// A batch of copies is registered together. It has one object, or at most maxCopyBatchCount and maxSpooledBytes.
+	maxCopyBatchCount = 256
+	maxSpooledBytes   = 1 << 30
+	copyBatchTimeout  = 15 * time.Minute
 )
 
-// copyLargeObjects adds to the target's repository those of oids that only source has.
+// spoolBudget bounds the temporary files of the concurrent copies of one call. A larger object is copied alone.
+type spoolBudget struct {
+	*semaphore.Weighted
+	maxBytes int64
+}
+
+func newSpoolBudget(ctx context.Context) spoolBudget {
+	maxBytes := min(admission.GetMaxAmount(ctx, admission.Disk)/3, maxSpooledBytes)
+	return spoolBudget{Weighted: semaphore.NewWeighted(maxBytes), maxBytes: maxBytes}
+}
+
+// copyLargeObjects adds the objects oids of source to the target's repository. A repeated call continues after the last batch.
 func (t *target) copyLargeObjects(ctx context.Context, source *repostate.State, oids []string) error {
+	for len(oids) > 0 {
+		var originals []repostate.LargeObject
+		var byteCount int64
+		for _, oid := range oids[:min(len(oids), maxCopyBatchCount)] {
+			original, _ := source.LargeObjects.Get(oid)
+			if len(originals) > 0 && byteCount+original.Size > t.spoolBudget.maxBytes {
+				break
+			}
+			originals, byteCount = append(originals, original), byteCount+original.Size
+		}
+		if err := t.copyBatch(ctx, originals, min(byteCount, t.spoolBudget.maxBytes)); err != nil {
+			return err
+		}
+		oids = oids[len(originals):]
+	}
+	return nil
+}
+
+// copyBatch finishes although ctx ends, because one object may take longer than a load balancer waits for the call.
+func (t *target) copyBatch(ctx context.Context, originals []repostate.LargeObject, byteCount int64) error {
+	if err := t.spoolBudget.Acquire(ctx, byteCount); err != nil {
+		return err
+	}
+	defer t.spoolBudget.Release(byteCount)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), copyBatchTimeout)
+	defer cancel()
 	var copies []repostate.LargeObject
 	group, groupContext := errgroup.WithContext(admission.WithPriority(ctx, admission.Low))
 	group.SetLimit(maxConcurrentCopies)
-	for _, oid := range oids {
-		original, exists := source.LargeObjects.Get(oid)
-		if _, isCopied := t.state.LargeObjects.Get(oid); exists && !isCopied {
-			copied := repostate.LargeObject{OID: oid, Size: original.Size, LFSPrefix: keys.GetLFSPrefix(t.repo.Name, t.state.CreatedSlot)}
-			copies = append(copies, copied)
-			group.Go(panicguard.Wrap(func() error { return t.copyContent(groupContext, original, copied.LFSPrefix+oid) }))
-		}
+	for _, original := range originals {
+		copied := repostate.LargeObject{OID: original.OID, Size: original.Size, LFSPrefix: keys.GetLFSPrefix(t.repo.Name, t.state.CreatedSlot)}
+		copies = append(copies, copied)
+		group.Go(panicguard.Wrap(func() error { return t.copyContent(groupContext, original, copied.LFSPrefix+copied.OID) }))
 	}
-	if err := group.Wait(); err != nil || len(copies) == 0 {
+	if err := group.Wait(); err != nil {
 		return err
 	}
 	return t.registerLargeObjects(ctx, copies)

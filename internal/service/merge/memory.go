@@ -3,6 +3,7 @@ package merge
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 
 	"github.com/veltrane/packlog/internal/git/linediff"
@@ -24,6 +25,8 @@ var errMemoryNotFree = errors.New("the required memory is not free")
 // memoryAccount grows the lease of one attempt with its use. It is safe for concurrent use.
 type memoryAccount struct {
 	lease *admission.Lease
+	// maxBytes is the limit of one request.
+	maxBytes int64
 
 	mutex                                  sync.Mutex
 	usedBytes, reservedBytes, refusedBytes int64
@@ -35,7 +38,7 @@ func runWithinBudget(ctx context.Context, readMemory, spareMemory int64, work fu
 	ctx = admission.WithPriority(ctx, admission.Low)
 	readMemory = min(readMemory, admission.ClampMemory(ctx, 2*readMemory)/2) // An estimate must leave room for the charges.
 	for byteCount := admission.ClampMemory(ctx, readMemory+spareMemory); ; {
-		account := &memoryAccount{usedBytes: readMemory, reservedBytes: byteCount}
+		account := &memoryAccount{maxBytes: admission.ClampMemory(ctx, math.MaxInt64), usedBytes: readMemory, reservedBytes: byteCount}
 		if err := account.runAttempt(ctx, work); !errors.Is(err, errMemoryNotFree) {
 			return err
 		}
@@ -67,6 +70,13 @@ func (a *memoryAccount) chargeMemory(byteCount int64) error {
 	}
 	a.usedBytes = requiredBytes
 	return nil
+}
+
+// getRemainingBytes returns the largest charge that the limit of a request allows.
+func (a *memoryAccount) getRemainingBytes() int64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.maxBytes - a.usedBytes
 }
 
 func (a *memoryAccount) refundMemory(byteCount int64) {
@@ -126,10 +136,13 @@ func (s *meteredStage) updateCharge() error {
 	if max(stagedBytes, s.treeBytes) > maxRequestSize {
 		return errTooLarge
 	}
-	requiredBytes := stagedBytes + memoryPerTreeByte*s.treeBytes + sideCount*linediff.EstimateMemory(s.maxTextSize)
-	err := s.memory.chargeMemory(requiredBytes - s.chargedBytes)
+	// The estimate is an upper bound, so a merge is refused only if the texts themselves exceed the limit.
+	otherBytes := stagedBytes + memoryPerTreeByte*s.treeBytes - s.chargedBytes
+	estimate := min(otherBytes+sideCount*linediff.EstimateMemory(s.maxTextSize), s.memory.getRemainingBytes())
+	addedBytes := max(otherBytes+sideCount*s.maxTextSize, estimate)
+	err := s.memory.chargeMemory(addedBytes)
 	if err == nil {
-		s.chargedBytes = requiredBytes
+		s.chargedBytes += addedBytes
 	}
 	return err
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/merge"
 )
@@ -145,14 +146,11 @@ func TestBatchesShrinkUntilTheyFitBetweenPushes(t *testing.T) {
 	})
 }
 
-// See journal/bug-merges-starved-by-one-committer.md.
 func TestRequestThatIsSlowerThanEveryIntervalBetweenPushesIsMerged(t *testing.T) {
 	const sourceCount = 10
-	var violation error
 	runBesideCommitter(t, sourceCount, time.Millisecond, func(ctx context.Context, instance *maintenancetest.Instance) {
-		violation = mergeBranches(ctx, instance, sourceCount, sourceCount)
+		assert.NoError(t, mergeBranches(ctx, instance, sourceCount, sourceCount))
 	})
-	knownbug.ExpectFailure(t, violation, "context deadline exceeded")
 }
 
 func TestPushesYieldToAMergeThatKeepsLosing(t *testing.T) {
@@ -183,8 +181,8 @@ func TestRequestThatLosesEveryRaceDoesNotBlockLaterCalls(t *testing.T) {
 	})
 }
 
-// Release 0.2.0 ignores the Results of the stored first copy, so the test removes them.
-func TestCopyOfAnUnchangingMergeHasTheSameAnswerOnThePreviousRelease(t *testing.T) {
+// Release 0.2.0 ignores the field Decided of the stored first copy, so the test removes it.
+func TestPreviousReleaseDoesNotDecideAnUnchangingMergeAgain(t *testing.T) {
 	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		store, base := objstore.NewMemory(), maintenancetest.NewCommit("base")
@@ -193,16 +191,22 @@ func TestCopyOfAnUnchangingMergeHasTheSameAnswerOnThePreviousRelease(t *testing.
 		instance.Push(testFork, "0", maintenancetest.Commit{}, base)
 		_, err := sendKeyedRequest(t, instance)
 		require.NoError(t, err)
-		instance.Push(testRepository, "main", base, maintenancetest.NewCommit("later", base))
 
 		key := maintenancetest.ListKeys(t, store, keys.GetDerivedKey(testRepository, keys.FirstMergeRequest, ""))[0]
 		data, err := store.Get(t.Context(), key, objstore.Range{})
 		require.NoError(t, err)
 		first, err := repostate.DecodeMergeRequest(data)
 		require.NoError(t, err)
-		first.Results = nil
+		first.Decided, first.Results = nil, nil
 		require.NoError(t, store.Put(t.Context(), key, objstore.NewBody(first.Encode())))
+		slot := instance.Sync(testRepository).Slot
+		_, err = sendKeyedRequest(t, instance)
+		require.ErrorIs(t, err, repolog.ErrOutcomeUnknown)
+		require.Equal(t, slot, instance.Sync(testRepository).Slot)
+
+		instance.Push(testRepository, "main", base, maintenancetest.NewCommit("later", base))
 		_, violation = sendKeyedRequest(t, instance)
 	})
-	knownbug.ExpectFailure(t, violation, "ref was updated during the request")
+	// The copy still does not get the first answer; see journal/bug-keyed-merge-copy-differs-on-last-release.md.
+	knownbug.ExpectFailure(t, violation, "^outcome unknown")
 }

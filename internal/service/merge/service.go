@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/treemerge"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
@@ -88,7 +89,7 @@ func (s *Service) mergeSources(
 		return nil, err
 	}
 	target := &target{repo: repo, store: s.store, ingester: s.ingester, refName: request.Ref, actor: request.Actor, isRefLimited: request.IsRefLimited}
-	target.checkCredential = request.CheckCredential
+	target.checkCredential, target.spoolBudget = request.CheckCredential, newSpoolBudget(ctx)
 	if err := target.setState(ctx, state); err != nil {
 		return nil, err
 	}
@@ -101,7 +102,7 @@ func (s *Service) mergeSources(
 		err = target.confirmAccess(ctx, own)
 	}
 	if err == nil && request.ID != 0 {
-		own, err = s.chooseFirstCopy(ctx, repo.Name, request.ID, own)
+		own, err = s.chooseFirstCopy(ctx, target, request.ID, own)
 	}
 	if err != nil {
 		return nil, err
@@ -140,20 +141,21 @@ func (s *Service) resolveRequest(ctx context.Context, target *target, request Re
 // describeOutcome repeats each conflicting merge for its paths, which the log does not hold.
 func describeOutcome(ctx context.Context, target *target, request *repostate.MergeRequest, outcome repostate.MergeOutcome) ([]Result, error) {
 	results := make([]Result, len(outcome.Results))
-	objects := target.repo.OpenObjects(target.state)
+	objects, remainingPathBytes := target.repo.OpenObjects(target.state), treemerge.MaxPathBytes
 	for index, result := range outcome.Results {
 		results[index].MergeResult = result
 		if result.Status != repostate.Conflict {
 			continue
 		}
-		err := runWithinBudget(ctx, target.repo.EstimateReadMemory(), 0, func(ctx context.Context, memory *memoryAccount) error {
-			merged, err := newCommitMerger(objects, memory).mergeIntoCommit(ctx, result.Tip, request.Sources[index].Commit)
-			results[index].Conflict = merged.Conflict
+		var merged mergedTree
+		err := runWithinBudget(ctx, target.repo.EstimateReadMemory(), 0, func(ctx context.Context, memory *memoryAccount) (err error) {
+			merged, err = newCommitMerger(objects, memory).mergeIntoCommit(ctx, result.Tip, request.Sources[index].Commit)
 			return err
 		})
 		if err != nil {
 			return nil, markOutcomeUnknown(err)
 		}
+		results[index].Conflict = merged.truncateConflict(&remainingPathBytes)
 	}
 	return results, nil
 }

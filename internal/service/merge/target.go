@@ -24,6 +24,7 @@ type target struct {
 	isRefLimited bool
 	// checkCredential is that of the Request.
 	checkCredential func(context.Context, string, repostate.MergeCredential) error
+	spoolBudget     spoolBudget
 
 	state *repostate.State
 	// ref is zero if state lacks it.

@@ -31,8 +31,7 @@ func decideIfUnchanged(ctx context.Context, t *target, request *repostate.MergeR
 			}
 			results[index] = repostate.MergeResult{Status: status, Tip: t.ref.ID}
 		}
-		// Release 0.2.0 ignores Results, and must not merge a copy into a later value of the ref.
-		request.Results, request.RequiresUnchangedRef = results, true
+		request.Results = results
 		return nil
 	})
 }

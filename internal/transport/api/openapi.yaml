@@ -469,7 +469,7 @@ paths:
                         status: { type: string, enum: [merged, up_to_date, conflict] }
                         id: { $ref: "#/components/schemas/ObjectID" }
                         paths: { type: array, items: { type: string }, description: The paths that conflict. }
-                        reason: { type: string, description: "Set if the histories cannot be merged, for example because they are unrelated." }
+                        reason: { type: string, description: "Set if the histories cannot be merged, for example because they are unrelated, or if paths is incomplete." }
         default: { $ref: "#/components/responses/Error" }
 
   /repositories/{namespace}/{name}/archive:
