@@ -5,10 +5,11 @@ pushes.
 
 **Cause.** An empty listing was taken as proof of an empty log.
 
-**Fix.** [Readers probe after it](bug-minio-file-limit.md). `repo list`, collection and rclone have only listings, and still omit that
-repository.
+**Fix.** [Readers probe after it](bug-minio-file-limit.md). `repo list`, collection and rclone have only listings, so the embedded store now lists such directories.
+On any other store, the first creation of that name tests with a temporary key whether it is listed, and is refused otherwise. An existing repository still opens.
 
-**Test.** `TestIncompleteListingDoesNotProveTheHead`. `TestRepositoryThatTheStoreDoesNotList` clones it, and is expected to fail at `repo
-list`.
+**Test.** `TestIncompleteListingDoesNotProveTheHead`, `TestRepositoryThatTheStoreDoesNotList`, `TestNameIsRefusedOnlyIfTheStoreDoesNotListIt`.
 
-**Cost.** A cold read of that repository probes every slot after `latest`.
+**Rejected.** Escaping the name in keys would give it two logs during a rolling upgrade.
+
+**Cost.** One more round trip for each push to that name, and three more for its creation.

@@ -90,7 +90,7 @@ func New(store objstore.Store, options Options) (*Node, error) {
 	}
 	options.UploadPack.Refs, options.UploadPack.ClonePacks = n.Advertisements, n.clonePacks
 	n.UploadPack = uploadpack.NewService(options.UploadPack)
-	n.Admin = repoadmin.NewService(store, n.Clock, n.Repositories.Open, n.Ingester)
+	n.Admin = repoadmin.NewService(objstore.ConfirmListings(store), n.Clock, n.Repositories.Open, n.Ingester)
 	n.Merger = merge.NewService(store, n.Clock, n.Ingester)
 	return n, nil
 }
@@ -118,7 +118,7 @@ func (n *Node) newLogClient(options repolog.Options, logger *slog.Logger) *repol
 }
 
 func (n *Node) newMaintainer(options maintenance.Options, logger *slog.Logger) *maintenance.Maintainer {
-	options.Store, options.Clock, options.OpenRepository, options.Logger = n.Store, n.Clock, n.Repositories.Open, logger
+	options.Store, options.Clock, options.OpenRepository, options.Logger = objstore.ConfirmListings(n.Store), n.Clock, n.Repositories.Open, logger
 	return maintenance.New(options)
 }
 

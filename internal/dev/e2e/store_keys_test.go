@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/dev/devcluster"
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -30,18 +29,14 @@ func TestCommandsHonorManifestInKey(t *testing.T) {
 	}
 }
 
-// versitygw omits every directory of that name from its listings.
+// versitygw omits every directory of that name from its listings. The embedded store must not.
 func TestRepositoryThatTheStoreDoesNotList(t *testing.T) {
 	t.Parallel()
 	const name = "unlisted/.sgwtmp"
 	cluster, _ := startFixtureCluster(t)
 	expectedRefs := pushInitialCommit(t, cluster.GetRemote(name)).ListRefs(".")
 	require.Equal(t, expectedRefs, CloneRepository(t, FormatRemote(cluster.StartServer(t).URL, cluster.Token, name), "--mirror").ListRefs("."))
-	var violation error
-	if listed := cluster.NewWorkspace(t).RunPacklog("repo", "list"); listed != name {
-		violation = fmt.Errorf("repo list printed %q, expected %q", listed, name)
-	}
-	knownbug.ExpectFailure(t, violation, `repo list printed ""`)
+	require.Equal(t, name, cluster.NewWorkspace(t).RunPacklog("repo", "list"))
 }
 
 func TestEmbeddedStoreKeepsAFileWithoutAnETag(t *testing.T) {

@@ -58,6 +58,11 @@ func (o *Observation) Refuse(ctx context.Context, actor string, id repostate.Req
 // may have forgotten that copy. If it precedes the cached state, it is found before the upload. Otherwise it
 // violates the preconditions, which must not be fixed after that state, and is found after the rejection.
 func (o *Observation) submitUnlessDuplicate(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader) (Result, error) {
+	if operation.Push != nil || operation.Create != nil {
+		if verdict, err := o.log.CheckNameIsListed(ctx); err != nil || !verdict.IsAccepted() {
+			return Result{Verdict: verdict}, err
+		}
+	}
 	if !operation.MayBeDuplicate() {
 		return o.log.Submit(ctx, operation, storedPack)
 	}

@@ -21,8 +21,8 @@ type rename struct {
 	isRecorded bool
 	// frozen is the state of the source during the rename.
 	frozen *repostate.State
-	// stallErr, unless nil, keeps the call from starting a rename. It may still join one.
-	stallErr error
+	// startErr, unless nil, keeps the call from starting a rename. It may still join one.
+	startErr error
 }
 
 // Rename freezes source, forks it to target, and replaces it with a redirect. The first creation in
@@ -45,7 +45,8 @@ func (s *Service) Rename(ctx context.Context, actor string, source, target repon
 		return nil, err
 	}
 	if r.source.state.Exists() && !r.target.state.Exists() {
-		r.stallErr = cmp.Or(s.checkCreatedBeforeArrival(ctx, r.source), s.checkCreatedBeforeArrival(ctx, r.target))
+		verdict, err := r.target.Log.CheckNameIsListed(ctx)
+		r.startErr = cmp.Or(err, CheckVerdict(target, verdict), s.checkCreatedBeforeArrival(ctx, r.source), s.checkCreatedBeforeArrival(ctx, r.target))
 	}
 	initial := r.source.state
 	state, err := r.runRename(ctx)
@@ -73,7 +74,7 @@ func (r *rename) freezeSource(ctx context.Context) (*repostate.State, error) {
 	}
 	freeze := &repostate.Freeze{Target: r.target.Name, TargetSlot: r.target.state.Slot}
 	operation := repostate.Operation{Actor: r.actor, RequestID: r.requestID, ValidatedAt: r.source.state.Slot, Freeze: freeze}
-	rejection := cmp.Or(CheckVerdict(r.source.Name, r.source.state.EvaluateOperation(&operation)), r.checkTargetIsFree(), r.stallErr)
+	rejection := cmp.Or(CheckVerdict(r.source.Name, r.source.state.EvaluateOperation(&operation)), r.checkTargetIsFree(), r.startErr)
 	if rejection == nil {
 		frozen, err := r.source.commitOperation(ctx, operation)
 		if !isRejection(err) {
