@@ -35,6 +35,8 @@ type Grant struct {
 	IsLFSOnly bool
 	// SourceAddress, unless empty, lists the addresses and CIDR blocks of the allowed peers, separated by commas.
 	SourceAddress string
+	// IsTouchOptional lets an SSH security key sign without its user's presence.
+	IsTouchOptional bool
 	// ExpiresAt is zero for a credential that does not expire.
 	ExpiresAt time.Time
 	// IssuedAt is zero if it is unknown. Every revocation of Subject then applies.
