@@ -119,8 +119,12 @@ func (c *collection) listAncestors(ctx context.Context, source repostate.Source)
 	return ancestors, nil
 }
 
-// loadForkNetwork returns the given names, and every name that redirects, or pins in either direction, connect to them.
+// loadForkNetwork returns the given names, and every name that redirects, links, or pins in either direction, connect to them.
 func (m *Maintainer) loadForkNetwork(ctx context.Context, names []reponame.Name) ([]syncedRepository, error) {
+	links, err := m.listLinks(ctx)
+	if err != nil {
+		return nil, err
+	}
 	members := make(map[reponame.Name]syncedRepository)
 	for len(names) > 0 {
 		level, err := mapConcurrently(ctx, m.options.CollectionConcurrency, slices.Compact(slices.Sorted(slices.Values(names))), m.syncRepository)
@@ -130,7 +134,11 @@ func (m *Maintainer) loadForkNetwork(ctx context.Context, names []reponame.Name)
 		names = nil
 		for _, member := range level {
 			members[member.Name] = member
-			names = append(names, listLinkedNames(member.state)...)
+			linked, err := m.listNamesOfLinks(ctx, links[member.Name])
+			if err != nil {
+				return nil, err
+			}
+			names = append(append(names, linked...), listLinkedNames(member.state)...)
 		}
 		names = slices.DeleteFunc(names, func(name reponame.Name) bool { return members[name].state != nil })
 	}

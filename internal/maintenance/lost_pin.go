@@ -62,6 +62,11 @@ func (c *collection) recoverLostPin(ctx context.Context, source repostate.Source
 	if c.policy.DryRun {
 		return nil
 	}
+	if !ancestors[0].hasPin() {
+		if err := c.recordLinks(ctx, state, source); err != nil {
+			return err
+		}
+	}
 	isFromSource := func(live *repostate.Pack) bool { return live.AddedAt == source.AddedAt }
 	if inherited, _ := splitPacks(state.Packs, isFromSource); len(inherited) > 0 {
 		err = c.copyInheritedPacks(ctx, state, inherited)

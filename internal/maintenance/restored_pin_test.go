@@ -35,7 +35,7 @@ func TestForkWithAReplacementPinReleasesOnlyThatPin(t *testing.T) {
 
 		assert.Contains(t, c.Sync(project).Pins, expectedPin)
 		for _, pin := range c.Sync(project).Pins {
-			assert.NotEqual(t, reponame.Name(fork), pin.Holder)
+			assert.NotEqual(t, fork, pin.Holder)
 		}
 		c.requireIntact(laterFork)
 	})
@@ -127,4 +127,26 @@ func TestPinThatIsPlacedAgainWithAnotherIDKeepsThePacksOfItsHolder(t *testing.T)
 		c.RequireCollect(project, defaultPolicy)
 		c.requireIntact(fork)
 	})
+}
+
+func TestPurgeFindsAForkOfANameThatTheBackupLacks(t *testing.T) {
+	for isNameReused, expectedHolders := range map[bool][]string{false: {"team/fork"}, true: nil} {
+		runOnCluster(t, func(t *testing.T, c *cluster) {
+			const lostName = "team/lost"
+			c.Push(project, "topic", noCommit, topicCommit)
+			renameRepository(c, project, lostName)
+			c.forkRepository(lostName, fork)
+			c.truncateLogs(map[reponame.Name]uint64{project: 2, lostName: 0})
+			require.Empty(t, c.collectActive())
+			c.runSweeps(6 * time.Hour)
+			if isNameReused {
+				deleteRepository(c, fork)
+				c.runSweeps(maintenance.DefaultRetention + 24*time.Hour)
+				c.Push(fork, "main", noCommit, baseCommit)
+				c.Push(fork, "topic", noCommit, topicCommit)
+			}
+			c.Push(project, "topic", topicCommit, noCommit)
+			assert.ElementsMatch(t, expectedHolders, c.purge(project))
+		})
+	}
 }
