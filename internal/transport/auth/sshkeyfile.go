@@ -21,6 +21,9 @@ import (
 // redundantOptions forbid features that the SSH server does not have.
 var redundantOptions = []string{"restrict", "no-pty", "no-port-forwarding", "no-agent-forwarding", "no-x11-forwarding", "no-user-rc"}
 
+// NoTouchRequiredOption is sshd's option, and the SSH library's extension, for Grant.IsTouchOptional.
+const NoTouchRequiredOption = "no-touch-required"
+
 // lineBreak includes a lone CR, after which ssh.ParseAuthorizedKey would ignore every key.
 var lineBreak = regexp.MustCompile(`\r\n?|\n`)
 
@@ -97,6 +100,10 @@ func parseUserEntry(subject string, options []string) (*Grant, error) {
 	for _, option := range options {
 		name, value, _ := strings.Cut(option, "=")
 		if name = strings.ToLower(name); slices.Contains(redundantOptions, name) {
+			continue
+		}
+		if name == NoTouchRequiredOption {
+			grant.IsTouchOptional = true
 			continue
 		}
 		if err := grant.setAttribute(name, strings.Trim(value, `"`)); err != nil {

@@ -89,10 +89,14 @@ func New(options Options) *Server {
 type clientKeyEntry struct{}
 
 func (s *Server) checkPublicKey(_ ssh.ConnMetadata, key ssh.PublicKey) (*ssh.Permissions, error) {
-	if _, err := s.options.Authenticator.Authenticate(key); err != nil {
+	grant, err := s.options.Authenticator.Authenticate(key)
+	if err != nil {
 		return nil, err
 	}
 	permissions := &ssh.Permissions{ExtraData: map[any]any{clientKeyEntry{}: key}}
+	if grant.IsTouchOptional {
+		permissions.Extensions = map[string]string{auth.NoTouchRequiredOption: ""}
+	}
 	if certificate, isCertificate := key.(*ssh.Certificate); isCertificate {
 		// With these, the handshake enforces source-address.
 		permissions.CriticalOptions = certificate.CriticalOptions

@@ -11,11 +11,15 @@ import (
 
 	"golang.org/x/crypto/ssh"
 
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/process/trace"
 )
 
 // maxWriteSize is the most bytes that a client must accept within one idle timeout.
 const maxWriteSize = 256 << 10
+
+// maxHookDuration limits the wait for the commands of a push whose client still answers.
+const maxHookDuration = 24 * time.Hour
 
 // session is one SSH channel, which runs one command. Its Read and Write
 // close it if the client makes no progress for the idle timeout.
@@ -25,6 +29,7 @@ type session struct {
 	gitProtocol string
 	// closeIdle is called after the idle timeout.
 	closeIdle func()
+	hasRead   bool
 
 	// The fields below are for the log.
 	operation  string
@@ -61,8 +66,39 @@ func (s *session) trackActivity(cancelCommand context.CancelFunc) (end func()) {
 }
 
 func (s *session) Read(buffer []byte) (int, error) {
-	defer s.startIdleTimer().Stop()
+	if s.operation == operationPush && !s.hasRead {
+		s.hasRead = true
+		defer s.startHookTimer()()
+	} else {
+		defer s.startIdleTimer().Stop()
+	}
 	return s.channel.Read(buffer)
+}
+
+// startHookTimer starts an idle timer that each answer to a keepalive request resets. Before
+// the commands of a push, git is silent while its pre-push hook runs, which uploads the Git LFS objects.
+func (s *session) startHookTimer() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	timer, deadline := s.startIdleTimer(), time.Now().Add(maxHookDuration)
+	var mutex sync.Mutex
+	go func() {
+		for ctxtime.Sleep(ctx, s.options.IdleTimeout/3); ctx.Err() == nil && !time.Now().After(deadline); ctxtime.Sleep(ctx, s.options.IdleTimeout/3) {
+			if _, err := s.channel.SendRequest("keepalive@openssh.com", true, nil); err != nil {
+				return
+			}
+			mutex.Lock()
+			if timer.Stop() {
+				timer.Reset(s.options.IdleTimeout)
+			}
+			mutex.Unlock()
+		}
+	}()
+	return func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		cancel()
+		timer.Stop()
+	}
 }
 
 func (s *session) Write(data []byte) (int, error) {
