@@ -166,9 +166,14 @@ func TestManualBackupUnderLoadRestoresEveryEarlierPush(t *testing.T) {
 		runManualSection(t, load.operator, "Backup")
 	})
 
+	revokedToken := cluster.CreateToken(t, "--repository", "*")
+	load.operator.RunPacklog("token", "revoke", revokedToken)
+
 	runManualSection(t, load.operator, "Restore")
+	runManualSection(t, load.operator, "Revocations after the backup")
 	load.acknowledged = expected
 	load.startServers(cluster, "restored")
+	assert.NotZero(t, load.operator.TryRun("", "git", "ls-remote", FormatRemote(load.servers[0].URL, revokedToken, names[0])).ExitCode)
 	load.runDuring(names, func() {})
 	for name := range load.acknowledged {
 		load.operator.RunPacklog("gc", name, "--grace=0s")

@@ -44,7 +44,10 @@ func createPEMFile(path string, mode fs.FileMode, blockType string, data []byte)
 	if err != nil {
 		return err
 	}
-	return errors.Join(pem.Encode(file, &pem.Block{Type: blockType, Bytes: data}), file.Close())
+	if err := errors.Join(pem.Encode(file, &pem.Block{Type: blockType, Bytes: data}), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
 }
 
 // LoadSigningKey reads the Ed25519 private key in the PEM file at path.

@@ -19,8 +19,6 @@ const (
 	formatVersion = 2
 	// trailerSize covers the CRC-32 and the length that end a gzip stream.
 	trailerSize = 8
-	// MaxEntryCount limits a list, since every revision repeats all entries.
-	MaxEntryCount = 10_000
 )
 
 // Target names what an Entry revokes.
@@ -105,7 +103,7 @@ func (l List) FindEntry(target Target, now time.Time) (newest Entry, found bool)
 
 // buildSuccessor returns the next revision, with entry. It omits the entries
 // that have expired, and those that a newer one covers for at least as long.
-func (l List) buildSuccessor(target Target, entry Entry) (List, error) {
+func (l List) buildSuccessor(target Target, entry Entry) List {
 	groups, entries := l.groupEntries(), map[Target]Entry{}
 	for other, group := range groups {
 		groups[other] = slices.DeleteFunc(group, func(earlier Entry) bool {
@@ -125,10 +123,7 @@ func (l List) buildSuccessor(target Target, entry Entry) (List, error) {
 			}
 		}
 	}
-	if len(entries) > MaxEntryCount {
-		return List{}, fmt.Errorf("the revocation list is at its limit of %d entries: revoke listed subjects again with --replace and --revocation-ttl, or rotate the signing key", MaxEntryCount)
-	}
-	return List{Version: formatVersion, Revision: l.Revision + 1, Entries: entries}, nil
+	return List{Version: formatVersion, Revision: l.Revision + 1, Entries: entries}
 }
 
 // encodeList returns JSON in gzip, which supplies the magic number and the checksum.

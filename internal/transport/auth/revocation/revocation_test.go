@@ -108,19 +108,22 @@ func TestDamagedRevisionIsAnErrorUntilItIsDeleted(t *testing.T) {
 
 func TestDelayedWriterDoesNotReplaceALaterRevocation(t *testing.T) {
 	later := Entry{RevokedAt: time.Unix(200, 0)}
-	list, err := List{Entries: map[Target]Entry{"target": later}}.buildSuccessor("target", Entry{RevokedAt: time.Unix(100, 0), ExpiresAt: time.Unix(101, 0)})
-	require.NoError(t, err)
+	list := List{Entries: map[Target]Entry{"target": later}}.buildSuccessor("target", Entry{RevokedAt: time.Unix(100, 0), ExpiresAt: time.Unix(101, 0)})
 	assert.Equal(t, later, list.Entries["target"])
 }
 
-func TestFullListAcceptsEntriesOnceOthersExpire(t *testing.T) {
-	full := List{Entries: map[Target]Entry{}}
-	for index := range MaxEntryCount {
-		full.Entries[NewTokenTarget(fmt.Sprint(index))] = Entry{ExpiresAt: time.Unix(100, 0)}
+func TestLongListAcceptsEveryEntryAndOmitsExpiredOnes(t *testing.T) {
+	const entryCount = 20_000
+	long := List{Version: formatVersion, Revision: 1, Entries: map[Target]Entry{}}
+	for index := range entryCount {
+		long.Entries[NewTokenTarget(fmt.Sprint(index))] = Entry{ExpiresAt: time.Unix(100, 0)}
 	}
-	_, err := full.buildSuccessor("target", Entry{RevokedAt: time.Unix(100, 0)})
-	require.ErrorContains(t, err, "limit of 10000 entries")
-	list, err := full.buildSuccessor("target", Entry{RevokedAt: time.Unix(101, 0)})
+	data, err := encodeList(long)
 	require.NoError(t, err)
-	assert.Len(t, list.Entries, 1)
+	store := objstore.NewMemory()
+	require.NoError(t, store.Create(t.Context(), keys.GetRevocationKey(1), data))
+	require.NoError(t, AddEntry(t.Context(), store, "target", Entry{RevokedAt: time.Unix(100, 0)}))
+	assert.Len(t, loadEntries(t, NewCache(store)), entryCount+1)
+	require.NoError(t, AddEntry(t.Context(), store, "target", Entry{RevokedAt: time.Unix(101, 0)}))
+	assert.Len(t, loadEntries(t, NewCache(store)), 1)
 }

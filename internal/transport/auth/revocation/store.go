@@ -22,10 +22,7 @@ func AddEntry(ctx context.Context, store objstore.Store, target Target, entry En
 		if newest, err = readNewestList(ctx, store, newest); err != nil {
 			return err
 		}
-		successor, err := newest.buildSuccessor(target, entry)
-		if err != nil {
-			return err
-		}
+		successor := newest.buildSuccessor(target, entry)
 		data, err := encodeList(successor)
 		if err != nil {
 			return err
