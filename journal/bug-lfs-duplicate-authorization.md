@@ -1,11 +1,13 @@
 # Git LFS transfers had two Authorization headers
 
-- **Found by:** the reports tester (a model).
-- **Symptom:** With the manual's `http.extraHeader`, nginx answered every transfer with 400.
-- **Cause:** The batch response repeated the header, and git-lfs 3.7.1 adds its own to that.
-- **Fix:** The response omits a Bearer token if the client is git-lfs and the transfer URL is under the URL that it was configured with. SSH
-  remotes and redirected requests still get it. A Basic credential is still repeated, because it normally comes from a helper, and git-lfs
-  repeats a transfer without bound after a 401 for a credential of its own. A header of another name was rejected, since release 0.2.0 would
-  refuse it in a rolling upgrade.
-- **Test:** `TestLFSWithAnExtraHeaderSendsOneCredential`, `TestActionOmitsOnlyTheHeaderThatGitLFSAddsItself`.
-- **Cost:** In a rolling upgrade, a token from an old SSH server can fail at a new HTTP instance, and the command must be repeated.
+- **Found by:** the reports tester, and again by the second clients tester (models).
+- **Symptom:** With a credential in `http.extraHeader`, nginx answered every transfer with 400.
+- **Cause:** The batch response repeated the header, and git-lfs 3.7.1 adds its own to that. It also adds it again to a redirected request.
+- **Fix:** git-lfs gets the credential in `Packlog-Authorization`, and the batch request for a former name is answered without a redirect.
+  The response omits `authenticated`, so git-lfs still has its own credential for release 0.2.0, which ignores that header. A refusal
+  has status 403, because git-lfs repeats a transfer without bound after a 401 for a helper's credential.
+- **Wrong guess:** That the server can tell when git-lfs adds the header. The first fix omitted a Bearer token if the batch URL equalled the
+  transfer URL, which missed Basic credentials, upper-case letters, path prefixes and renames.
+- **Test:** `TestLFSWithAnExtraHeaderSendsOneCredential`, `TestRepeatedLFSCredentialNeverGetsAChallengeAndIsOnlyForLFS`.
+- **Cost:** In a rolling upgrade, an instance of 0.2.0 can answer a first transfer with 401, which git-lfs repeats. It fails there if the
+  client has no credential for the transfer URL, as when `--public-url` has another host than the remote.

@@ -2,10 +2,14 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/base64"
+	"fmt"
 	"io"
+	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -31,11 +35,39 @@ func TestLFSWithAnExtraHeaderSendsOneCredential(t *testing.T) {
 		request.Out.Host = request.In.Host
 	}})
 	defer proxy.Close()
-	remote := proxy.URL + "/" + NewRepositoryName() + ".git"
-	workspace.RunGit("config", "--global", "http."+proxy.URL+"/.extraHeader", "Authorization: Bearer "+cluster.Token)
-	workspace.RunGit("remote", "add", "origin", remote)
-	workspace.RunGit("push", "origin", "main")
-	requireLFSClone(t, workspace, remote, "content")
+	formerName, operator, bearer := NewRepositoryName(), cluster.NewWorkspace(t), "Bearer "+cluster.Token
+	operator.RunPacklog("repo", "create", formerName)
+	operator.RunPacklog("repo", "rename", formerName, NewRepositoryName())
+	for index, test := range []struct{ name, credential string }{
+		{NewRepositoryName(), bearer},
+		{NewRepositoryName(), "Basic " + base64.StdEncoding.EncodeToString([]byte("user:"+cluster.Token))},
+		{strings.ToUpper(NewRepositoryName()), bearer},
+		{formerName, bearer},
+	} {
+		remoteName, remote := fmt.Sprint("remote", index), proxy.URL+"/"+test.name+".git"
+		workspace.RunGit("config", "--global", "http."+proxy.URL+"/.extraHeader", "Authorization: "+test.credential)
+		workspace.RunGit("remote", "add", remoteName, remote)
+		workspace.RunGit("push", remoteName, "main")
+		requireLFSClone(t, workspace, remote, "content")
+	}
+}
+
+func TestRepeatedLFSCredentialNeverGetsAChallengeAndIsOnlyForLFS(t *testing.T) {
+	t.Parallel()
+	cluster := GetSharedCluster(t)
+	getStatus := func(path, token string) int {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, cluster.URL+"/"+NewRepositoryName()+".git/info/"+path, nil)
+		require.NoError(t, err)
+		request.Header.Set("Packlog-Authorization", "Bearer "+token)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+	objectPath := "lfs/objects/" + strings.Repeat("a", 64)
+	assert.Equal(t, http.StatusNotFound, getStatus(objectPath, cluster.Token))
+	assert.Equal(t, http.StatusForbidden, getStatus(objectPath, "invalid"))
+	assert.Equal(t, http.StatusUnauthorized, getStatus("refs?service=git-upload-pack", cluster.Token))
 }
 
 func TestLFSFollowsARenameWithAnExtraHeaderForTheOldURL(t *testing.T) {

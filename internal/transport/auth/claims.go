@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	tokenNonceLength = 13
+	// tokenNonceLength must differ from format2NonceLength.
+	tokenNonceLength = 14
 	tokenIDSize      = 16
 	maxClaimSeconds  = 1 << 53
 	// lfsIssuerPrefix starts the issuer of a token with Grant.IsLFSOnly, and its SourceAddress follows.

@@ -13,7 +13,7 @@ const Challenge = `Basic realm="packlog"`
 
 // AuthenticateRequest returns the grant of the token in request. It refuses one that is only for Git LFS.
 func (a *Authenticator) AuthenticateRequest(request *http.Request) (*Grant, error) {
-	grant, err := a.AuthenticateLFSRequest(request)
+	grant, err := a.Authenticate(extractToken(request))
 	if err == nil && grant.IsLFSOnly {
 		return nil, fmt.Errorf("%w: the token is limited to Git LFS", ErrForbidden)
 	}
@@ -22,7 +22,7 @@ func (a *Authenticator) AuthenticateRequest(request *http.Request) (*Grant, erro
 
 // AuthenticateLFSRequest is AuthenticateRequest for a Git LFS endpoint.
 func (a *Authenticator) AuthenticateLFSRequest(request *http.Request) (*Grant, error) {
-	grant, err := a.Authenticate(extractToken(request))
+	grant, err := a.Authenticate(extractToken(selectLFSCredential(request)))
 	if err == nil && grant.SourceAddress != "" && !matchSourceAddress(grant.SourceAddress, request.RemoteAddr) {
 		return nil, fmt.Errorf("%w: the credential is limited to the source addresses %s, and the connection is from %s", ErrForbidden, grant.SourceAddress, request.RemoteAddr)
 	}

@@ -104,7 +104,7 @@ func (h *GitHandler) serve(current *exchange, request *http.Request, repositoryP
 	status, message := httperror.Describe(current.err)
 	httperror.SetHeaders(current.Header(), status)
 	if selected == &lfsRoute {
-		lfs.WriteError(current, message, status)
+		lfs.WriteError(current, request, message, status)
 	} else {
 		// Git shows a text/plain body to its user.
 		http.Error(current, message, status)
@@ -184,16 +184,11 @@ func admitRequest(selected *route, request gitRequest) (release func(), err erro
 	}
 }
 
-// serveLFS redirects the batch request of a renamed repository, because git-lfs
-// uses the remote's URL even after git has followed a redirect.
 func (h *GitHandler) serveLFS(response http.ResponseWriter, request gitRequest) error {
-	err := h.LFS.Serve(response, lfs.Request{Request: request.Request, Repository: request.repository, Grant: request.grant, Revocations: h.Revocations, Endpoint: request.endpoint})
-	if request.endpoint == lfsBatchPath && err != nil {
-		request.Request = request.Clone(request.Context())
-		request.URL.RawQuery = lfs.RedirectQuery
-		return h.redirectIfRenamed(response, request, err)
-	}
-	return err
+	return h.LFS.Serve(response, lfs.Request{
+		Request: request.Request, Repository: request.repository, Grant: request.grant, Revocations: h.Revocations, Endpoint: request.endpoint,
+		OpenRepository: h.Repositories.Open, RemainingTime: h.Authenticator.GetRemainingTime(request.grant.ExpiresAt),
+	})
 }
 
 func (*GitHandler) refuseDumbProtocol(http.ResponseWriter, gitRequest) error {

@@ -8,16 +8,11 @@ import (
 	"strings"
 
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
 // SchemeHeader states the scheme of the URL that the client used.
 const SchemeHeader = "X-Forwarded-Proto"
-
-// RepeatHeader asks for the Authorization header of a batch request in each action.
-const RepeatHeader = "Packlog-Repeat-Authorization"
-
-// RedirectQuery is the query of a batch request that was redirected from a repository's former name.
-const RedirectQuery = "renamed=true"
 
 // Action tells a client where to send a request, and with which headers.
 type Action struct {
@@ -55,20 +50,19 @@ func (h *Handler) describeEndpoint(request Request) Action {
 	scheme, isKnown := inferClientScheme(request.Request)
 	endpoint := Action{URL: GetEndpointURL(cmp.Or(h.options.PublicURL, scheme+"://"+request.Host), request.Repository.Name)}
 	isTrusted := h.options.PublicURL != "" || scheme == "https" || isKnown
-	if credential := request.Header.Get("Authorization"); credential != "" && isTrusted && !addsOwnCredential(request.Request, scheme, endpoint) {
-		endpoint.Header = map[string]string{"Authorization": credential}
+	credential := request.Header.Get("Authorization")
+	if credential == "" || !isTrusted {
+		return endpoint
+	}
+	endpoint.Header = map[string]string{"Authorization": credential}
+	if auth.MayBeIssuedOverSSH(request.Request, request.Grant, request.RemainingTime) {
+		// git-lfs gets a new token for an expired action, but never repeats a verification that was refused. 0 would mean no expiry.
+		endpoint.ExpiresIn = max(int(request.RemainingTime.Seconds()), 1)
+	} else if strings.HasPrefix(request.UserAgent(), "git-lfs/") {
+		// git-lfs sends http.extraHeader in addition to the headers of an action, and nginx refuses two Authorization headers.
+		endpoint.Header = map[string]string{auth.LFSTransferHeader: credential}
 	}
 	return endpoint
-}
-
-// addsOwnCredential reports whether the client sends the credential of its batch request to endpoint by itself. git-lfs takes a
-// Bearer token from http.extraHeader, and sends that in addition to the header of an action, which nginx refuses.
-func addsOwnCredential(request *http.Request, scheme string, endpoint Action) bool {
-	authorizationScheme, _, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	// That setting may cover only the URL of the remote.
-	isRemoteURL := scheme+"://"+request.Host+request.URL.Path == endpoint.URL+"/objects/batch" && request.URL.RawQuery != RedirectQuery
-	return isRemoteURL && strings.EqualFold(authorizationScheme, "Bearer") &&
-		strings.HasPrefix(request.UserAgent(), "git-lfs/") && request.Header.Get(RepeatHeader) == ""
 }
 
 // inferClientScheme guesses https if an unknown proxy has changed the port,

@@ -2,17 +2,19 @@ package lfs
 
 import (
 	"context"
-	"errors"
+	"crypto/ed25519"
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"testing"
+	"time"
 
+	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
 func TestCredentialIsNeverDirectedToAGuessedPlainURL(t *testing.T) {
@@ -34,53 +36,54 @@ func TestCredentialIsNeverDirectedToAGuessedPlainURL(t *testing.T) {
 	} {
 		request := httptest.NewRequestWithContext(ctx, http.MethodPost, "http://"+test.host, nil)
 		request.Header = http.Header{"Authorization": {"Bearer token"}, "X-Forwarded-Proto": {test.forwardedScheme}}
-		endpoint := NewHandler(Options{PublicURL: test.publicURL}).describeEndpoint(Request{Request: request, Repository: &repository.Repository{Name: "acme/app"}})
+		endpoint := NewHandler(Options{PublicURL: test.publicURL}).describeEndpoint(Request{Request: request, Repository: &repository.Repository{Name: "acme/app"}, Grant: &auth.Grant{}})
 		assert.Equal(t, test.expectedBase+"/acme/app.git/info/lfs", endpoint.URL)
 		assert.Equal(t, test.expectsCredential, endpoint.Header != nil, endpoint.URL)
 	}
 }
 
-func TestActionOmitsOnlyTheHeaderThatGitLFSAddsItself(t *testing.T) {
-	const batchURL, gitLFS = "https://git.example.com/acme/app.git/info/lfs/objects/batch", "git-lfs/3.7.1 (GitHub)"
+func TestGitLFSGetsAnAuthorizationHeaderOnlyForAnSSHToken(t *testing.T) {
+	const gitLFS = "git-lfs/3.7.1 (GitHub)"
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	newGrant := func(pattern string, lifetime time.Duration) *auth.Grant {
+		return &auth.Grant{Subject: "agent", Scope: auth.ScopeRead, Repositories: []string{pattern}, ExpiresAt: time.Now().Add(lifetime)}
+	}
+	narrow := newGrant("acme/app", time.Hour)
+	token, err := auth.SignToken(key, narrow)
+	require.NoError(t, err)
+	format2Token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.RegisteredClaims{ID: "ABCDEFGHIJKLM"}).SignedString(key)
+	require.NoError(t, err)
 	for index, test := range []struct {
-		url, publicURL    string
-		header            http.Header
-		expectsCredential bool
+		userAgent, credential string
+		grant                 *auth.Grant
+		expectedHeader        string
 	}{
-		{batchURL, "", http.Header{"Authorization": {"Bearer token"}, "User-Agent": {gitLFS}}, false},
-		{batchURL, "https://git.example.com/", http.Header{"Authorization": {"bearer token"}, "User-Agent": {gitLFS}}, false},
-		{batchURL, "https://other.example.com", http.Header{"Authorization": {"Bearer token"}, "User-Agent": {gitLFS}}, true},
-		{strings.Replace(batchURL, "acme", "Acme", 1), "", http.Header{"Authorization": {"Bearer token"}, "User-Agent": {gitLFS}}, true},
-		{batchURL + "?" + RedirectQuery, "", http.Header{"Authorization": {"Bearer token"}, "User-Agent": {gitLFS}}, true},
-		{batchURL, "", http.Header{"Authorization": {"Bearer token"}, "User-Agent": {gitLFS}, RepeatHeader: {"true"}}, true},
-		{batchURL, "", http.Header{"Authorization": {"Basic dG9rZW4="}, "User-Agent": {gitLFS}}, true},
-		{batchURL, "", http.Header{"Authorization": {"Bearer token"}, "User-Agent": {"JGit"}}, true},
+		{gitLFS, "Bearer " + token, narrow, auth.LFSTransferHeader},
+		{gitLFS, "Basic dG9rZW4=", narrow, auth.LFSTransferHeader},
+		{"JGit", "Bearer " + token, narrow, "Authorization"},
+		{gitLFS, "Bearer " + token, &auth.Grant{IsLFSOnly: true}, "Authorization"},
+		{gitLFS, "Bearer " + format2Token, narrow, "Authorization"},
+		{gitLFS, "Bearer " + format2Token, newGrant("acme/*", time.Hour), auth.LFSTransferHeader},
+		{gitLFS, "Bearer " + format2Token, newGrant("acme/app", 24*time.Hour), auth.LFSTransferHeader},
 	} {
-		request := httptest.NewRequest(http.MethodPost, test.url, nil)
-		request.Header = test.header
-		endpoint := NewHandler(Options{PublicURL: test.publicURL}).describeEndpoint(Request{Request: request, Repository: &repository.Repository{Name: "acme/app"}})
-		assert.Equal(t, test.expectsCredential, endpoint.Header != nil, "case %d", index)
+		request := httptest.NewRequest(http.MethodPost, "https://git.example.com/acme/app.git/info/lfs/objects/batch", nil)
+		request.Header = http.Header{"Authorization": {test.credential}, "User-Agent": {test.userAgent}}
+		endpoint := NewHandler(Options{}).describeEndpoint(Request{
+			Request: request, Repository: &repository.Repository{Name: "acme/app"}, Grant: test.grant, RemainingTime: time.Until(test.grant.ExpiresAt),
+		})
+		assert.Equal(t, map[string]string{test.expectedHeader: test.credential}, endpoint.Header, "case %d", index)
 	}
 }
 
-// See journal/bug-lfs-duplicate-authorization.md.
-func TestActionOmitsABasicCredentialOfAnExtraHeader(t *testing.T) {
-	request := httptest.NewRequest(http.MethodPost, "https://git.example.com/acme/app.git/info/lfs/objects/batch", nil)
-	request.Header = http.Header{"Authorization": {"Basic dG9rZW4="}, "User-Agent": {"git-lfs/3.7.1"}}
-	var violation error
-	if NewHandler(Options{}).describeEndpoint(Request{Request: request, Repository: &repository.Repository{Name: "acme/app"}}).Header != nil {
-		violation = errors.New("the action repeats the header that git-lfs adds")
+func TestActionsExpireWithAnSSHToken(t *testing.T) {
+	request := httptest.NewRequest(http.MethodPost, "https://git.example.com", nil)
+	request.Header.Set("Authorization", "Bearer token")
+	for remainingTime, expected := range map[time.Duration]int{time.Minute: 60, time.Millisecond: 1} {
+		endpoint := NewHandler(Options{}).describeEndpoint(Request{
+			Request: request, Repository: &repository.Repository{Name: "acme/app"}, Grant: &auth.Grant{IsLFSOnly: true}, RemainingTime: remainingTime,
+		})
+		actions := listActions(endpoint, OperationUpload, "oid")
+		assert.Equal(t, expected, actions[OperationUpload].ExpiresIn)
+		assert.Equal(t, expected, actions[verifyAction].ExpiresIn)
 	}
-	knownbug.ExpectFailure(t, violation, "repeats the header")
-}
-
-// The SSH server of release 0.2.0 does not send RepeatHeader.
-func TestActionRepeatsTheSSHTokenOfThePreviousRelease(t *testing.T) {
-	request := httptest.NewRequest(http.MethodPost, "https://git.example.com/acme/app.git/info/lfs/objects/batch", nil)
-	request.Header = http.Header{"Authorization": {"Bearer token"}, "User-Agent": {"git-lfs/3.7.1"}, SchemeHeader: {"https"}}
-	var violation error
-	if NewHandler(Options{}).describeEndpoint(Request{Request: request, Repository: &repository.Repository{Name: "acme/app"}}).Header == nil {
-		violation = errors.New("the action has no credential")
-	}
-	knownbug.ExpectFailure(t, violation, "no credential")
 }

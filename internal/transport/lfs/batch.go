@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/transport/auth"
 	"github.com/veltrane/packlog/internal/transport/httperror"
@@ -65,12 +66,12 @@ func (h *Handler) serveBatch(response http.ResponseWriter, request Request) erro
 	if err != nil {
 		return err
 	}
-	if batch.Operation == OperationUpload {
-		if err := request.Grant.Authorize(request.Repository.Name, auth.ScopeWrite); err != nil {
-			return err
-		}
+	state, err := authorizeAndSync(request, batch.Operation)
+	// git-lfs uses the remote's URL even after git has followed a redirect, and would add its extra headers again to a redirected request.
+	if target, isRenamed := repository.GetRenameTarget(err); isRenamed {
+		request.Repository = request.OpenRepository(target)
+		state, err = syncRenameTarget(request, batch.Operation)
 	}
-	state, err := syncState(request, batch.Operation)
 	if err != nil {
 		return err
 	}
@@ -92,7 +93,8 @@ func (h *Handler) serveBatch(response http.ResponseWriter, request Request) erro
 				needsTransfer, err = h.isLost(request.Context(), state, requested.OID)
 			}
 			if needsTransfer {
-				answer.Actions, answer.Authenticated = listActions(endpoint, batch.Operation, requested.OID), endpoint.Header != nil
+				// Without Authenticated, git-lfs also sends its own credential, which an instance of release 0.2.0 needs.
+				answer.Actions, answer.Authenticated = listActions(endpoint, batch.Operation, requested.OID), endpoint.Header["Authorization"] != ""
 			}
 			return err
 		})
@@ -101,6 +103,30 @@ func (h *Handler) serveBatch(response http.ResponseWriter, request Request) erro
 		return err
 	}
 	return writeJSON(response, http.StatusOK, result)
+}
+
+// syncRenameTarget first authorizes and admits the request, as the transport has done for the former name.
+func syncRenameTarget(request Request, operation string) (*repostate.State, error) {
+	if err := request.Grant.Authorize(request.Repository.Name, auth.ScopeRead); err != nil {
+		return nil, err
+	}
+	release, err := request.Repository.AdmitRead(request.Context())
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return authorizeAndSync(request, operation)
+}
+
+func authorizeAndSync(request Request, operation string) (*repostate.State, error) {
+	scope := auth.ScopeRead
+	if operation == OperationUpload {
+		scope = auth.ScopeWrite
+	}
+	if err := request.Grant.Authorize(request.Repository.Name, scope); err != nil {
+		return nil, err
+	}
+	return syncState(request, operation)
 }
 
 func (h *Handler) readBatchRequest(request *http.Request) (*batchRequest, error) {

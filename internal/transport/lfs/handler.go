@@ -9,11 +9,13 @@ import (
 	"net/http"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/transport/auth"
 	"github.com/veltrane/packlog/internal/transport/httperror"
 )
@@ -51,10 +53,14 @@ type Request struct {
 	*http.Request
 	Repository *repository.Repository
 	Grant      *auth.Grant
+	// RemainingTime is the time until Grant expires, by the store's clock.
+	RemainingTime time.Duration
 	// Revocations is checked again once the body has arrived.
 	Revocations *auth.Revocations
 	// Endpoint is the path relative to the repository's URL. It starts with PathPrefix.
 	Endpoint string
+	// OpenRepository opens the new name of a renamed Repository.
+	OpenRepository func(reponame.Name) *repository.Repository
 }
 
 // Serve answers request. If it returns an error before writing anything, the
@@ -89,7 +95,10 @@ func (h *Handler) Serve(response http.ResponseWriter, request Request) error {
 }
 
 // WriteError sends an error response in the form that git-lfs displays.
-func WriteError(response http.ResponseWriter, message string, status int) {
+func WriteError(response http.ResponseWriter, request *http.Request, message string, status int) {
+	if status == http.StatusUnauthorized && request.Header.Get(auth.LFSTransferHeader) != "" {
+		status = http.StatusForbidden // After 401 git-lfs repeats the transfer without bound, and after 403 it sends a new batch request.
+	}
 	_ = writeJSON(response, status, map[string]string{"message": message})
 }
 

@@ -29,7 +29,7 @@ func TestUploadRestoresALostOrDamagedObject(t *testing.T) {
 			request := Request{Request: httptest.NewRequest(method, "/", strings.NewReader(body)), Repository: repo, Grant: grant, Endpoint: objectsPath + endpoint}
 			err := NewHandler(Options{Store: store, MaxObjectSize: 100}).Serve(response, request)
 			if err != nil {
-				WriteError(response, "failed", http.StatusInternalServerError)
+				WriteError(response, httptest.NewRequest(http.MethodPut, "/", nil), "failed", http.StatusInternalServerError)
 				assert.Equal(t, http.StatusInternalServerError, response.Code, "an error before the first byte has its own status")
 				assert.Empty(t, response.Header().Get("Content-Length"))
 			}

@@ -50,7 +50,7 @@ func (s *session) authenticateLFS(output io.Writer, grant *auth.Grant, name repo
 	scheme, _, _ := strings.Cut(options.PublicURL, ":")
 	return json.NewEncoder(output).Encode(lfs.Action{
 		URL:       lfs.GetEndpointURL(options.PublicURL, name),
-		Header:    map[string]string{"Authorization": "Bearer " + token, lfs.SchemeHeader: scheme, lfs.RepeatHeader: "true"},
+		Header:    map[string]string{"Authorization": "Bearer " + token, lfs.SchemeHeader: scheme},
 		ExpiresIn: int(narrowed.ExpiresAt.Sub(options.Clock.ReadTime()).Seconds()),
 	})
 }
