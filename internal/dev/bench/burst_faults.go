@@ -158,7 +158,7 @@ func (a *agent) pushWithRetries(ctx context.Context, client *gitclient.Client, r
 			if err = getPushError(result); err == nil || result.Advertised[a.branch] == a.next.ID {
 				return nil
 			}
-			isRejected := result.Outcome == gitclient.OutcomeRejected
+			isRejected := result.Outcome == gitclient.OutcomeRejected || result.Outcome == gitclient.OutcomePossibleResend
 			if errors.Is(err, gitclient.ErrStale) || isRejected && !mayBeApplied {
 				return err
 			}

@@ -57,7 +57,11 @@ func (c *Chaos) Run(ctx context.Context, h *Harness) error {
 	if err := h.openServers(ctx, chaosInstanceCount); err != nil {
 		return err
 	}
+	var secondActorToken string
 	if h.cluster.Processes != nil {
+		if secondActorToken, err = h.cluster.Processes.SignAdminToken("chaos"); err != nil {
+			return err
+		}
 		if err := h.cluster.Processes.RestartInstances(ctx, chaosEnvironment...); err != nil {
 			return err
 		}
@@ -66,7 +70,7 @@ func (c *Chaos) Run(ctx context.Context, h *Harness) error {
 	h.logf("seed %d: %d clients on %d instances for %s", h.options.Seed, c.Clients, len(endpoints.InstanceURLs), c.Duration)
 	run := &report.Run{Label: "chaos", Server: endpoints.ServerName, Strategy: endpoints.Strategy, InstanceCount: len(endpoints.InstanceURLs)}
 	operations := c.recordTraffic(ctx, h, run, chaos.NewTraffic(chaos.TrafficOptions{
-		URLs: endpoints.RequestURLs, Token: endpoints.Token, Namespace: "chaos-" + h.runID,
+		URLs: endpoints.RequestURLs, Token: endpoints.Token, SecondActorToken: secondActorToken, Namespace: "chaos-" + h.runID,
 		ClientCount: c.Clients, Seed: h.options.Seed, Cluster: h.cluster.Processes, IsUpgrade: c.Upgrade,
 	}))
 	var writeErr error

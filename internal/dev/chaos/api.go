@@ -61,9 +61,7 @@ func (c *client) sendRefUpdates(ctx context.Context, repository Repository, requ
 	for _, command := range request.commands {
 		updates = append(updates, document{"ref": command.Name, "old": object.SHA1.FormatID(command.Old), "new": object.SHA1.FormatID(command.New)})
 	}
-	gitclient.TrackAPIUpdates(repository.Name, request.commands, func() bool {
-		return c.recordAPIWrite(ctx, request.newOperation(repository), http.MethodPost, "/refs", document{"updates": updates}) == historycheck.OutcomeRejected
-	})
+	c.recordAPIWrite(ctx, request.newOperation(repository), http.MethodPost, "/refs", document{"updates": updates})
 }
 
 // sendFileChanges makes the server build created, a commit with one parent. Any

@@ -119,7 +119,7 @@ func (c *client) preparePush(model *repositoryModel) change {
 }
 
 func expectAcceptance(result gitclient.PushResult) error {
-	if result.Outcome == gitclient.OutcomeRejected {
+	if result.Outcome == gitclient.OutcomeRejected || result.Outcome == gitclient.OutcomePossibleResend {
 		return errors.Join(errPushRejected, result.Err)
 	}
 	return result.Err

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltrane/packlog/internal/dev/gitclient"
 	"github.com/veltrane/packlog/internal/dev/historycheck"
 )
 
@@ -21,6 +22,9 @@ const (
 // client runs one operation at a time.
 type client struct {
 	*Traffic
+	// git sends the token of actor.
+	git                       *gitclient.Client
+	actor                     int
 	random                    *rand.Rand
 	repositoryRank, groupRank *rand.Zipf
 	// ownGroup holds a branch that no other client updates.
@@ -56,6 +60,7 @@ func (t *Traffic) newClient(index int) *client {
 	random := rand.New(rand.NewPCG(t.options.Seed, uint64(index)))
 	return &client{
 		Traffic:         t,
+		git:             t.git,
 		random:          random,
 		repositoryRank:  rand.NewZipf(random, zipfExponent, 1, activeRepositoryCount-1),
 		groupRank:       rand.NewZipf(random, zipfExponent, 1, sharedGroupCount-1),
@@ -63,6 +68,15 @@ func (t *Traffic) newClient(index int) *client {
 		changeDurations: make(map[historycheck.Kind]time.Duration),
 		ownGroup:        newGroup(fmt.Sprint("own-", index), 1),
 	}
+}
+
+// newConflictingClient gives every second client the second actor, if there is one.
+func (t *Traffic) newConflictingClient(index int) *client {
+	created := t.newClient(index)
+	if index%2 == 1 && t.options.SecondActorToken != "" {
+		created.git, created.actor = t.git.WithToken(t.options.SecondActorToken), 1
+	}
+	return created
 }
 
 func (c *client) isDrawn(percent int) bool { return c.random.IntN(100) < percent }

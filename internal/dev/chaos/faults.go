@@ -154,12 +154,13 @@ func (o *collectorOutput) Write(data []byte) (int, error) {
 }
 
 func (w *faultWorker) runCollector(ctx context.Context, repository Repository) error {
+	run := collectorRun{repository: repository, start: time.Since(w.Traffic.startedAt)}
 	command, output, err := startCollector(ctx, w.Cluster, repository, w.deadline)
 	if err != nil {
 		return err
 	}
 	w.sleep(ctx, minFaultDuration)
-	return w.checkCollectorResult(repository, command.Wait(), output.String())
+	return w.checkCollectorResult(ctx, run, command.Wait(), output.String())
 }
 
 // collectLifecycleRepository runs a collector concurrently with deletions, restores and renames.
@@ -174,6 +175,7 @@ func (w *faultWorker) collectLifecycleRepository(ctx context.Context) error {
 // injectCollectorFault pauses or kills a collector that competes with those of runCollector.
 func (w *faultWorker) injectCollectorFault(ctx context.Context) error {
 	repository := w.Traffic.ListActiveRepositories()[w.random.IntN(activeRepositoryCount)]
+	run := collectorRun{repository: repository, start: time.Since(w.Traffic.startedAt)}
 	command, output, err := startCollector(ctx, w.Cluster, repository, w.deadline)
 	if err != nil {
 		return err
@@ -182,27 +184,38 @@ func (w *faultWorker) injectCollectorFault(ctx context.Context) error {
 	w.sleepUpTo(ctx, maxDowntime)
 	if w.faultIndex++; w.faultIndex%2 == 1 {
 		w.countFault("collector paused")
+		run.wasPaused = true
 		_ = command.Process.Signal(syscall.SIGSTOP)
 		w.sleepUpTo(ctx, maxCutOff)
 		_ = command.Process.Signal(syscall.SIGCONT)
 	} else {
+		run.wasKilled = true
 		_ = command.Process.Kill()
 	}
-	return w.checkCollectorResult(repository, command.Wait(), output.String())
+	return w.checkCollectorResult(ctx, run, command.Wait(), output.String())
 }
 
-func (w *faultWorker) checkCollectorResult(repository Repository, err error, output string) error {
-	result, err := classifyCollection(repository, err, output)
-	if err == nil {
-		w.countFault(result)
+func (w *faultWorker) checkCollectorResult(ctx context.Context, run collectorRun, exitErr error, output string) error {
+	result, err := classifyCollection(run.repository, exitErr, output)
+	if err != nil {
+		return err
 	}
-	return err
+	run.wasKilled = run.wasKilled || ctx.Err() != nil || !time.Now().Before(w.deadline)
+	if !w.Traffic.explainsCollectorResult(run, result) {
+		return fmt.Errorf("no fault explains the result %q of packlog gc %s, started at %.4fs: %w: %s", result, run.repository.Name, run.start.Seconds(), exitErr, output)
+	}
+	w.countFault(result)
+	return nil
 }
 
 const (
-	collectionCompleted  = "collection completed"
-	collectionHeldByFork = "purge incomplete because of a fork"
-	collectionSuperseded = "collection superseded"
+	collectionCompleted          = "collection completed"
+	collectionHeldByFork         = "purge incomplete because of a fork"
+	collectionSuperseded         = "collection superseded"
+	collectionKilled             = "collector killed"
+	collectionUnavailable        = "collection failed on an unavailable store"
+	collectionNotFound           = "collection preceded the first push"
+	collectionOverlappedCreation = "purge overlapped the first push"
 )
 
 // classifyCollection returns an error unless the collector succeeded, was killed, failed on an injected
@@ -213,15 +226,17 @@ func classifyCollection(repository Repository, err error, output string) (result
 	case err == nil, strings.Contains(output, maintenance.CacheWaitMessage):
 		return collectionCompleted, nil
 	case hasExited && !exit.Exited():
-		return "collector killed", nil
+		return collectionKilled, nil
 	case repository.IsPurged && hasExited && exit.ExitCode() == exitcode.Conflict && strings.Contains(output, "other repositories hold its unreachable objects"):
 		return collectionHeldByFork, nil
 	case repository.IsPurged && strings.Contains(output, maintenance.ErrRepositoryChanged.Error()+" after slot 0,"):
-		return "purge overlapped the first push", nil
+		return collectionOverlappedCreation, nil
 	case strings.Contains(output, "superseded by a concurrent operation"):
 		return collectionSuperseded, nil
-	case strings.Contains(output, "unavailable"), hasExited && exit.ExitCode() == exitcode.NotFound:
-		return "collection failed cleanly", nil
+	case strings.Contains(output, "unavailable"):
+		return collectionUnavailable, nil
+	case hasExited && exit.ExitCode() == exitcode.NotFound:
+		return collectionNotFound, nil
 	}
 	return "", fmt.Errorf("packlog gc: %w: %s", err, output)
 }

@@ -98,12 +98,14 @@ func (c *client) compareObjectFormats(ctx context.Context, model *repositoryMode
 
 // compareRedirect requires that the former name leads to the repository that left it, and to no other.
 func (c *client) compareRedirect(ctx context.Context, url string, model *repositoryModel) error {
-	err := c.callAPI(ctx, url, http.MethodGet, model.formerName, nil, nil)
-	isOldRedirect := c.options.IsUpgrade && hasStatus(err, http.StatusConflict) // 0.1.0 redirects to whatever holds the name.
-	if (model.isDeleted || model.isNameReused) && !isOldRedirect {
-		return expectStatus(err, http.StatusNotFound)
+	send := func() error { return c.callAPI(ctx, url, http.MethodGet, model.formerName, nil, nil) }
+	switch {
+	case !model.isDeleted && !model.isNameReused:
+		return expectStatus(send(), http.StatusConflict)
+	case c.options.IsUpgrade: // 0.1.0 redirects to whatever holds the name.
+		return c.expectStatusOfRelease(ctx, url, send, http.StatusConflict, http.StatusNotFound)
 	}
-	return expectStatus(err, http.StatusConflict)
+	return expectStatus(send(), http.StatusNotFound)
 }
 
 func (c *client) compareSettings(ctx context.Context, url string, model *repositoryModel) error {

@@ -107,7 +107,7 @@ func (c *client) sendPush(ctx context.Context, repository Repository, request *p
 	operation := request.newOperation(repository)
 	c.recordOperation(ctx, operation, func(ctx context.Context, url string) {
 		result := c.git.WithURL(url).SendPush(ctx, repository.Name, body)
-		operation.Outcome = pushOutcomes[result.Outcome]
+		operation.Outcome, operation.IsPossibleResend = pushOutcomes[result.Outcome], result.Outcome == gitclient.OutcomePossibleResend
 		if result.Err != nil {
 			operation.Error = result.Err.Error()
 		}
@@ -121,10 +121,11 @@ func (c *client) sendPush(ctx context.Context, repository Repository, request *p
 }
 
 var pushOutcomes = map[gitclient.Outcome]historycheck.Outcome{
-	gitclient.OutcomeOK:       historycheck.OutcomeOK,
-	gitclient.OutcomeRejected: historycheck.OutcomeRejected,
-	gitclient.OutcomeUnknown:  historycheck.OutcomeUnknown,
-	gitclient.OutcomePartial:  historycheck.OutcomeInvalid,
+	gitclient.OutcomeOK:             historycheck.OutcomeOK,
+	gitclient.OutcomeRejected:       historycheck.OutcomeRejected,
+	gitclient.OutcomePossibleResend: historycheck.OutcomeRejected,
+	gitclient.OutcomeUnknown:        historycheck.OutcomeUnknown,
+	gitclient.OutcomePartial:        historycheck.OutcomeInvalid,
 }
 
 func (c *client) sendFetch(ctx context.Context, repository Repository, wants []*commit) historycheck.Outcome {

@@ -39,6 +39,8 @@ type TrafficOptions struct {
 	URLs []string
 	// Token needs admin scope.
 	Token string
+	// SecondActorToken is empty, or an admin token with another subject than Token.
+	SecondActorToken string
 	// Namespace must hold no repository yet.
 	Namespace   string
 	ClientCount int
@@ -94,7 +96,7 @@ func NewTraffic(options TrafficOptions) *Traffic {
 func (t *Traffic) SendTraffic(ctx context.Context, stop <-chan struct{}) {
 	var clients sync.WaitGroup
 	for index := range t.options.ClientCount {
-		clients.Go(func() { t.newClient(index).sendTraffic(ctx, stop) })
+		clients.Go(func() { t.newConflictingClient(index).sendTraffic(ctx, stop) })
 	}
 	for index := range 1 + t.options.ClientCount/clientsPerLifecycleClient {
 		clients.Go(func() { t.newClient(t.options.ClientCount+index).runLifecycles(ctx, stop) })

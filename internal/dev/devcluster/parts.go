@@ -114,20 +114,26 @@ func (c *Cluster) defineProxy() error {
 func (c *Cluster) defineKey() error {
 	signingKeyPath := filepath.Join(c.directory, "token.key")
 	verificationKeyPath := signingKeyPath + ".pub"
-	key, err := auth.GenerateKeyFiles(signingKeyPath, verificationKeyPath)
-	if errors.Is(err, fs.ErrExist) {
-		key, err = auth.LoadSigningKey(signingKeyPath)
-	}
-	if err != nil {
+	_, err := auth.GenerateKeyFiles(signingKeyPath, verificationKeyPath)
+	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	c.clientEnvironment["PACKLOG_SIGNING_KEY"] = signingKeyPath
 	c.clientEnvironment["PACKLOG_VERIFICATION_KEY"] = verificationKeyPath
-	c.token, err = auth.SignToken(key, &auth.Grant{
-		Subject: "dev", Scope: auth.ScopeAdmin, Repositories: []string{auth.AllRepositories},
+	c.token, err = c.SignAdminToken("dev")
+	return err
+}
+
+// SignAdminToken returns a token of subject with admin scope on every repository.
+func (c *Cluster) SignAdminToken(subject string) (string, error) {
+	key, err := auth.LoadSigningKey(c.clientEnvironment["PACKLOG_SIGNING_KEY"])
+	if err != nil {
+		return "", err
+	}
+	return auth.SignToken(key, &auth.Grant{
+		Subject: subject, Scope: auth.ScopeAdmin, Repositories: []string{auth.AllRepositories},
 		IssuedAt: time.Now(), ExpiresAt: time.Now().Add(tokenLifetime),
 	})
-	return err
 }
 
 // GetInstanceName returns the name by which the fault proxy knows the instance at index.

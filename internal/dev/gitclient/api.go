@@ -56,14 +56,3 @@ func (c *Client) SendHTTP(ctx context.Context, method, path string, header http.
 	}
 	return fmt.Errorf("%s %s: %w", method, request.URL.Path, &StatusError{StatusCode: response.StatusCode, Body: string(bytes.TrimSpace(message))})
 }
-
-// TrackAPIUpdates calls send, which sends updates through the API. Unless they are
-// rejected, they explain the answer that a push with equal updates may have been sent twice.
-func TrackAPIUpdates(repository string, updates []RefUpdate, send func() (isRejected bool)) {
-	sentPushes.trackPush(repository, encodeCommands(updates), func() PushResult {
-		if send() {
-			return PushResult{Outcome: OutcomeRejected}
-		}
-		return PushResult{Outcome: OutcomeUnknown}
-	})
-}

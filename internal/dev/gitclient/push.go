@@ -25,14 +25,20 @@ const (
 	OutcomeOK
 	// OutcomeRejected means that the server reported "ng" for every ref.
 	OutcomeRejected
-	// OutcomePartial means that the server reported "ok" for some refs and "ng" for others, or a resend that cannot have happened.
+	// OutcomePartial means that the server reported "ok" for some refs and "ng" for others.
 	OutcomePartial
 	// OutcomeNotSent means that the advertisement failed or did not match the old values.
 	OutcomeNotSent
+	// OutcomePossibleResend means that the server took a stale push for a possible copy of an applied one.
+	// A Client never resends, so it is right only if another request of the same subject applied equal updates.
+	OutcomePossibleResend
 )
 
+// possibleResendText is in the error that packlog sends in place of "ng" for OutcomePossibleResend.
+const possibleResendText = "git may have sent them twice"
+
 func (o Outcome) String() string {
-	return [...]string{"unknown", "ok", "ng", "partial", "not sent"}[o]
+	return [...]string{"unknown", "ok", "ng", "partial", "not sent", "possible resend"}[o]
 }
 
 // ErrStale reports that the advertised value of a ref is not RefUpdate.Old.
@@ -108,21 +114,19 @@ func (c *Client) GetAdvertisedRefs(ctx context.Context, repository string, names
 
 // SendPush sends request without requesting the advertisement first.
 func (c *Client) SendPush(ctx context.Context, repository string, request PushRequest) PushResult {
-	commands := encodeCommands(request.Updates)
-	return sentPushes.trackPush(repository, commands, func() PushResult { return c.postPush(ctx, repository, commands, request) })
-}
-
-func (c *Client) postPush(ctx context.Context, repository string, commands []byte, request PushRequest) PushResult {
 	var result PushResult
 	err := c.sendRequest(ctx, exchange{
 		repository: repository,
 		service:    receivePackService,
-		body:       [][]byte{commands, request.Pack},
+		body:       [][]byte{encodeCommands(request.Updates), request.Pack},
 		parse: func(packets *pktline.Reader) (err error) {
 			result, err = readReport(packets, request.Updates)
 			return err
 		},
 	})
+	if remote, isRemote := errors.AsType[*protocol.RemoteError](err); isRemote && strings.Contains(remote.Message, possibleResendText) {
+		return PushResult{Outcome: OutcomePossibleResend, Err: err}
+	}
 	if err != nil {
 		return PushResult{Outcome: OutcomeUnknown, Err: err}
 	}

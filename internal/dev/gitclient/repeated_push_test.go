@@ -1,7 +1,6 @@
 package gitclient_test
 
 import (
-	"crypto/rand"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -13,28 +12,19 @@ import (
 	"github.com/veltrane/packlog/internal/git/pktline"
 )
 
-func TestPossibleResendIsARejectionOnlyAfterAnEqualPush(t *testing.T) {
-	const accepted, rejected = "\x01000eunpack ok\n0013ok refs/tags/a\n0000", "\x01000eunpack ok\n0019ng refs/tags/a stale\n0000"
-	const possibleResend = "\x03git may have sent them twice"
-	reports := make(chan string, 1)
-	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
-		_, _ = response.Write(append(pktline.AppendPacket(nil, <-reports), pktline.FlushPacket...))
-	}))
-	defer server.Close()
-	client, repository := gitclient.New(gitclient.Options{URLs: []string{server.URL}}), "team/"+rand.Text()
-	defer client.Close()
-	for index, step := range []struct {
-		content, report string
-		expected        gitclient.Outcome
-	}{
-		{"first", accepted, gitclient.OutcomeOK},
-		{"first", possibleResend, gitclient.OutcomeRejected},
-		{"second", possibleResend, gitclient.OutcomePartial},
-		{"third", rejected, gitclient.OutcomeRejected},
-		{"third", possibleResend, gitclient.OutcomePartial},
+func TestPossibleResendHasItsOwnOutcome(t *testing.T) {
+	for report, expected := range map[string]gitclient.Outcome{
+		"\x01000eunpack ok\n0019ng refs/tags/a stale\n0000": gitclient.OutcomeRejected,
+		"\x03git may have sent them twice":                  gitclient.OutcomePossibleResend,
+		"\x03the outcome of this push is unknown":           gitclient.OutcomeUnknown,
 	} {
-		reports <- step.report
-		update := gitclient.RefUpdate{Name: "refs/tags/a", New: object.SHA1.HashObject(object.TypeBlob, []byte(step.content))}
-		assert.Equal(t, step.expected, client.SendPush(t.Context(), repository, gitclient.PushRequest{Updates: []gitclient.RefUpdate{update}}).Outcome, "step %d", index)
+		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+			_, _ = response.Write(append(pktline.AppendPacket(nil, report), pktline.FlushPacket...))
+		}))
+		client := gitclient.New(gitclient.Options{URLs: []string{server.URL}})
+		update := gitclient.RefUpdate{Name: "refs/tags/a", New: object.SHA1.HashObject(object.TypeBlob, nil)}
+		assert.Equal(t, expected, client.SendPush(t.Context(), "team/app", gitclient.PushRequest{Updates: []gitclient.RefUpdate{update}}).Outcome, "%q", report)
+		client.Close()
+		server.Close()
 	}
 }

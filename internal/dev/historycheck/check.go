@@ -19,6 +19,7 @@ const (
 	RuleOnlyAccepted     Rule = "a rejected push never appears"
 	RuleAppliedOnce      Rule = "a replaced value never returns by itself"
 	RuleNoRefusal        Rule = "a push without a conflict is never refused"
+	RuleCleanRejection   Rule = "a conflicting push gets ng, unless its actor has just applied equal updates"
 	RuleFetchable        Rule = "every advertised commit is fetched whole"
 	RuleLinearizable     Rule = "pushes and listings are linearizable"
 	RuleSingleOrder      Rule = "listings are snapshots of one order of all pushes"

@@ -84,6 +84,8 @@ type Operation struct {
 	Kind       Kind   `json:"kind"`
 	Repository string `json:"repository"`
 	Instance   string `json:"instance"`
+	// Actor numbers the subjects of the clients' tokens.
+	Actor int `json:"actor,omitempty"`
 	// Call and Return count from the start of the run, on one monotonic clock.
 	Call    time.Duration `json:"call_ns"`
 	Return  time.Duration `json:"return_ns"`
@@ -94,6 +96,8 @@ type Operation struct {
 	Updates []Update `json:"updates,omitempty"`
 	// Forced is set if any of them deletes a ref or is not a fast-forward.
 	Forced bool `json:"forced,omitempty"`
+	// IsPossibleResend is set for a push with OutcomeRejected that was told, in place of "ng", that its actor has just applied equal updates.
+	IsPossibleResend bool `json:"possible_resend,omitempty"`
 	// Protected is the setting of a KindProtect.
 	Protected bool `json:"protected,omitempty"`
 	// Refs is a listing's answer. Every other ref under Prefix was absent.

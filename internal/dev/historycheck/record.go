@@ -33,7 +33,8 @@ func newRecord(repository string, operations []*Operation) *record {
 		pushesByGroup: make(map[string][]*Operation), protectionsByGroup: make(map[string][]*Operation),
 		versions: make(map[version]*versionHistory),
 	}
-	for _, operation := range operations {
+	r.resolvePossibleResends()
+	for _, operation := range r.operations {
 		switch {
 		case operation.isListing():
 			r.indexListing(operation)
