@@ -44,7 +44,7 @@ func (w *CloneThroughput) runOnFixture(ctx context.Context, h *Harness, f *fixtu
 	client := f.client.WithRouter(func() string { return urls[rand.IntN(len(urls))] })
 	run, err := h.measureRun(ctx, f.server, fmt.Sprintf("%d concurrent clones, %s", w.Concurrency, w.Kind), func(results *recorder) {
 		runConcurrently(w.Concurrency, func(worker int) {
-			for turn := 0; ctx.Err() == nil && time.Since(results.startedAt) < w.Duration; turn++ {
+			for turn := 0; ctx.Err() == nil && (turn == 0 || time.Since(results.startedAt) < w.Duration); turn++ {
 				kind, startedAt := kinds[(worker+turn)%len(kinds)], time.Now()
 				results.recordOperation(kind.operation, startedAt, f.cloneAndSample(ctx, client, kind, turn == 0 && worker < len(kinds)))
 			}

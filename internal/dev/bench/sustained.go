@@ -132,8 +132,8 @@ func (w *Sustained) planPushes(h *Harness, rate float64) func(start time.Time, n
 	}
 	return func(start time.Time, number int) (time.Time, bool) {
 		if number < len(arrivals) {
-			// Past saturation, the backlog is dropped once it is as long as the run.
-			return start.Add(arrivals[number]), rate == 0 || time.Since(start) < 2*w.Duration+closedLoopRampUp
+			// Past saturation, the backlog is dropped once it is as long as the run. An agent's first push waits for no other.
+			return start.Add(arrivals[number]), number < w.Agents || time.Since(start) < 2*w.Duration+closedLoopRampUp
 		}
 		return time.Now(), rate == 0 && time.Since(start) < w.Duration
 	}

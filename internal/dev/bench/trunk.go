@@ -36,7 +36,7 @@ func (w *Trunk) runOnFixture(ctx context.Context, h *Harness, f *fixture) error 
 	run, err := h.measureRun(ctx, f.server, fmt.Sprintf("%d agents for %s", w.Agents, w.Duration), func(results *recorder) {
 		runConcurrently(w.Agents, func(index int) {
 			generator := f.repository.NewAgent(f.seed, fmt.Sprintf("agent-%d", index))
-			for err := error(nil); err == nil && time.Since(results.startedAt) < w.Duration; {
+			for err, isFirst := error(nil), true; err == nil && (isFirst || time.Since(results.startedAt) < w.Duration); isFirst = false {
 				startedAt := time.Now()
 				var operation string
 				operation, err = race.attemptPush(ctx, generator)

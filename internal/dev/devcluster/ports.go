@@ -20,6 +20,13 @@ const (
 // which keeps other clusters from choosing it while nothing listens on it.
 type portReservations struct{ locks []io.Closer }
 
+// ReserveLoopbackAddress returns a free address that no cluster and no other call takes before release.
+func ReserveLoopbackAddress() (address string, release func(), err error) {
+	var reservations portReservations
+	address, err = reservations.reserveAddress(anyLoopbackPort)
+	return address, reservations.releaseAll, err
+}
+
 // reserveAddress returns address with a free port in place of port 0.
 func (r *portReservations) reserveAddress(address string) (string, error) {
 	host, port, err := net.SplitHostPort(address)

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -28,10 +27,10 @@ var proxyCommands = [][]string{
 
 // startProxy returns the URL of a reverse proxy, which runs until the end of the test. It replaces PROXY_ADDRESS in config.
 func startProxy(t *testing.T, commandLine []string, config string) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	address, releaseAddress, err := devcluster.ReserveLoopbackAddress()
 	require.NoError(t, err)
-	require.NoError(t, listener.Close())
-	address, configName := listener.Addr().String(), commandLine[len(commandLine)-1]
+	t.Cleanup(releaseAddress)
+	configName := commandLine[len(commandLine)-1]
 	workspace := NewWorkspace(t)
 	workspace.WriteFile(configName, strings.ReplaceAll(config, "PROXY_ADDRESS", address))
 	command := workspace.NewCommand(t.Context(), commandLine[0], commandLine[1:]...)

@@ -1,23 +1,40 @@
 package simulation_test
 
 import (
+	"os"
+	"os/signal"
 	"runtime"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/dev/replay"
+	"github.com/veltrane/packlog/internal/dev/simulation"
 )
 
 const (
 	replayedSeedCount = 10
-	// Every seed must repeat a trace within maxReplayCount runs, and half of them within usualReplayCount.
+	// Every seed must repeat a trace within maxReplayCount runs without a preemption, and half of them within usualReplayCount.
 	maxReplayCount, usualReplayCount = 20, 3
+	// maxTraceCount includes the runs with a preemption, so that an unseeded source fails on an overloaded machine too.
+	maxTraceCount = 100
 )
 
-// The runtime reorders a run if the process stalls for 10 ms, or if several cases of a select
-// are ready. Each leaves a seed with a few traces. An unseeded source gives a new one in every run.
+// recordTrace also reports whether the runtime preempted a goroutine, for which it sends SIGURG.
+// It does so when the process stalls for 10 ms of wall time.
+func recordTrace(t *testing.T, seed uint64) (trace []string, wasPreempted bool) {
+	runtime.GC()
+	preemptions := make(chan os.Signal, 1)
+	signal.Notify(preemptions, syscall.SIGURG)
+	trace = simulation.Run(t, seed).Trace
+	signal.Stop(preemptions)
+	return trace, len(preemptions) > 0
+}
+
+// A select with several ready cases leaves a seed with a few traces. An unseeded
+// source gives a new one in every run. So can a preemption, which is no defect.
 func TestSeedGivesTheSameTraceTwice(t *testing.T) {
 	if replay.HasRandomScheduler {
 		t.Skip("the race detector randomizes the scheduler")
@@ -26,17 +43,20 @@ func TestSeedGivesTheSameTraceTwice(t *testing.T) {
 	lateSeedCount := 0
 	for seed := firstSeed; seed <= lastSeed; seed++ {
 		var traces [][]string
+		unpreemptedCount := 0
 		for {
-			trace := runSeed(t, seed).Trace
+			trace, wasPreempted := recordTrace(t, seed)
 			if slices.ContainsFunc(traces, func(earlier []string) bool { return slices.Equal(earlier, trace) }) {
 				break
 			}
-			traces = append(traces, trace)
-			require.Less(t, len(traces), maxReplayCount, "every run of seed %d gave another trace", seed)
-			runtime.GC()
+			if traces = append(traces, trace); !wasPreempted {
+				unpreemptedCount++
+			}
+			require.Less(t, unpreemptedCount, maxReplayCount, "every run of seed %d gave another trace", seed)
+			require.Less(t, len(traces), maxTraceCount, "every run of seed %d gave another trace", seed)
 		}
-		t.Logf("seed %d repeated a trace in run %d", seed, len(traces)+1)
-		if len(traces) >= usualReplayCount {
+		t.Logf("seed %d repeated a trace after %d runs, %d of them without a preemption", seed, len(traces), unpreemptedCount)
+		if unpreemptedCount >= usualReplayCount {
 			lateSeedCount++
 		}
 	}
