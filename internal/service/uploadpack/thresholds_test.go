@@ -19,12 +19,12 @@ import (
 
 // Indexing, reading, repacking or encoding changes its method at each of these sizes. The versions of one file cross it in both directions.
 func TestFileAtEachSizeThresholdIsPushedRepackedAndFetched(t *testing.T) {
-	thresholds := []int{1 << 20}
+	thresholds := []int{128, 512, 4 << 10, 16 << 10, 32 << 10, 64 << 10, 128 << 10, 256 << 10, 512 << 10, 1 << 20}
 	if os.Getenv("TEST_LONG") != "" {
-		thresholds = append(thresholds, 2<<20, 4<<20, 8<<20, 16<<20, 32<<20, 64<<20)
+		thresholds = append(thresholds, 2<<20, 3<<20, 4<<20, 8<<20, 16<<20, 32<<20, 64<<20)
 	}
 	for _, threshold := range thresholds {
-		t.Run(fmt.Sprint(threshold>>20, "MiB"), func(t *testing.T) {
+		t.Run(fmt.Sprint(threshold, " bytes"), func(t *testing.T) {
 			history, content := storeLinearHistory(t, 5), make([]byte, threshold+2)
 			history.git.Run(t, "", "config", "core.compression", "0")
 			_, _ = rand.NewChaCha8([32]byte{}).Read(content)
