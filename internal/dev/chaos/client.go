@@ -175,7 +175,10 @@ func (c *client) updateSharedGroup(ctx context.Context, repository Repository) {
 	case len(request.pack.headers) == 0 && c.isDrawn(50):
 		c.sendRefUpdates(ctx, repository, &request)
 	default:
-		c.sendPush(ctx, repository, &request)
+		if c.sendPush(ctx, repository, &request) == historycheck.OutcomeOK && c.isDrawn(15) {
+			// Independent clients rarely send equal updates, whose answer depends on the actor.
+			c.newConflictingClient(c.random.Int()).sendPush(ctx, repository, &request)
+		}
 	}
 	c.fetchTips(ctx, repository, tips, false)
 }

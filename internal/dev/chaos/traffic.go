@@ -196,7 +196,7 @@ func (c *client) recordOperation(ctx context.Context, operation *historycheck.Op
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 
-	operation.Instance, operation.Call = c.options.URLs[instance], time.Since(c.startedAt)
+	operation.Instance, operation.Actor, operation.Call = c.options.URLs[instance], c.actor, time.Since(c.startedAt)
 	if c.options.IsUpgrade {
 		c.sendDuringUpgrade(ctx, operation, send)
 	} else {
