@@ -38,3 +38,19 @@ COMMITLOAD_REPETITIONS=30 TEST_LONG=1 go test ./internal/dev/commitload -v -run 
 requests in the order of a map, and their clients continued in that order. And the read-ahead of a finished push started or not, as a `select` chose. With both fixed,
 60 of 60 seeds repeated. The test had required two equal traces of three, which two such choices in one seed can defeat. It now runs a seed until a trace repeats, at most 20 times.
 That alone would pass a source with 50 outcomes, so half of the seeds must still repeat within three runs. At a load average of 100, 78 of 80 did.
+
+With eight such tests on two busy cores, 24 of 294 seeds were late, and one needed 12 runs. The runtime sends SIGURG when it preempts, so a test can
+see that: in 400 runs, no seed had two traces without the signal. The limits now count only those runs, and 100 different traces fail in any case.
+Discarding the preempted runs altogether would not end on a loaded machine, where 7 of 50 series of eight runs had no other.
+
+## A faulty combiner
+
+Seed 1 of "10 times slower" gave 7.5 or 7.6 R in 24 runs on two busy cores, but the worst of 60 seeds takes 10.09 R against the limit of 10. So a
+preemption before the takeover could still fail the test. These cases now run until two runs give equal figures, and check those, whether or not they pass.
+The margin is unchanged: a change to the commit path draws a new sample, which then fails in every run or in none.
+
+## Tests on real processes
+
+`trunk` and `clone-throughput` sent nothing if their process stalled for the whole duration, and `steady` dropped pushes after a stall of 1.4 s. Each
+client now always sends its first request. `burst-faults` required one push that missed the paused instance, and now requires that all 12 succeed.
+`startProxy` released an ephemeral port before its proxy bound it, and now reserves one as the cluster does.

@@ -103,6 +103,8 @@ Most faults hit reads, which decide little. Raising the fault rate of writes in 
 37 seeds to 3, `rescue from packs` from 137 to 20 and `failed commit` from 394 to 27. It moved `no-condemned-input` only from 1,602 to 1,331, and
 `base-in-name` from 366 to 831; each figure is one sample. The 200 seeds of `go test` would miss those two.
 
+At commit dd9f2b7 the set had 47 mutations, and all were detected. The last were `base-in-name` at seed 1,563 and `no-condemned-input` at 2,152.
+
 ## Long runs
 
 On a shared 32-core machine, in 10 processes.

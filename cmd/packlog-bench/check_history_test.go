@@ -19,7 +19,8 @@ func TestSavedHistoryIsCheckedAgain(t *testing.T) {
 	directory := t.TempDir()
 	readyPath, historyPath := filepath.Join(directory, "ready.json"), filepath.Join(directory, "history.jsonl")
 	require.NoError(t, e2e.StartCluster(t, devcluster.Options{InstanceCount: 2}).WriteFile(readyPath))
-	exitCode, recorded, stderr := runCommand(t, "chaos", "--duration", "2s", "--clients", "6", "--expect-no-faults", "--ready-file", readyPath, "--history", historyPath)
+	exitCode, recorded, stderr := runCommand(t, "chaos", "--duration", "2s", "--clients", "6", "--expect-no-faults",
+		"--binary", e2e.GetBinary(t), "--ready-file", readyPath, "--history", historyPath)
 	require.Equal(t, exitcode.Success, exitCode, stderr+recorded)
 
 	exitCode, checked, stderr := runCommand(t, "check-history", historyPath)

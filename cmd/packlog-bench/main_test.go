@@ -49,7 +49,7 @@ func TestEachWorkloadRuns(t *testing.T) {
 	for _, test := range []struct {
 		arguments string
 		runCount  int
-		// operation has at least minCount successes in the last run.
+		// operation has at least minCount successes in the last run, including those that waited for a paused instance.
 		operation string
 		minCount  int
 	}{
@@ -57,15 +57,17 @@ func TestEachWorkloadRuns(t *testing.T) {
 		{"burst --pushes 6 --spread 20ms --strategies cooperative,group --peer", 3, "push", 6},
 		{"burst-clones --pushes 4 --spread 20ms --clones 10 --clone-window 50ms --stock-git --balancer", 1, "clone, depth 1", 7},
 		{"burst --pushes 3 --large-pushes 1 --spread 0s", 1, "push, large", 1},
-		{"burst-faults --pushes 12 --spread 300ms --instance-share 0.4 --pause 50ms --slow-rate 0", 1, "push", 1},
+		{"burst-faults --pushes 12 --spread 300ms --instance-share 0.4 --pause 50ms --slow-rate 0", 1, "push", 12},
 		{"steady --rate 40 --duration 200ms --agents 20", 1, "push", 8},
 		{"sustained --agents 4 --duration 200ms --windows 4", 1, "push", 4},
 		{"trunk --agents 4 --duration 200ms", 1, "push, won", 1},
+		{"trunk --agents 4 --duration 1ns", 1, "push, won", 1},
 		{"land --agents 4", 1, "merge", 4},
 		{"history --pushes 20 --agent-branches 4 --samples 1", 1, "list refs", 1},
 		{"wake --samples 1", 1, "push", 1},
 		{"clone --instances 1 --requests 2 --agent-branches 6", 8, "fetch, incremental", 2},
 		{"clone-throughput --duration 100ms --concurrency 2 --kind full --instance-counts 1,3", 2, "clone, full", 1},
+		{"clone-throughput --duration 1ns --concurrency 2 --kind full", 1, "clone, full", 2},
 		{"reads --instances 1 --match ^clone$|20|changes|all.pages$|file|archive", 10, "cold", 1},
 		{"import --instances 1", 1, "import", 1},
 		{"fleet --repositories 2,20 --duration 100ms --push-rate 50 --clone-rate 50 --creation-rate 50", 2, "push, new repository", 5},
@@ -78,7 +80,8 @@ func TestEachWorkloadRuns(t *testing.T) {
 			var results report.Report
 			require.NoError(t, json.Unmarshal([]byte(runTinyWorkload(t, test.arguments, "--json")), &results))
 			require.Len(t, results.Runs, test.runCount)
-			assert.GreaterOrEqual(t, results.Runs[test.runCount-1].GetOperation(test.operation).Count, test.minCount)
+			lastRun := results.Runs[test.runCount-1]
+			assert.GreaterOrEqual(t, lastRun.GetOperation(test.operation).Count+lastRun.GetOperation(test.operation+", sent to a paused instance").Count, test.minCount)
 			assert.NotNil(t, results.Runs[0].Store)
 		})
 	}

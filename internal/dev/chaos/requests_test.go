@@ -12,9 +12,10 @@ import (
 )
 
 func TestPossibleResendIsRecordedWithItsActor(t *testing.T) {
-	authorizations := make(chan string, 1)
+	passwords := make(chan string, 1)
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		authorizations <- request.Header.Get("Authorization")
+		_, password, _ := request.BasicAuth()
+		passwords <- password
 		_, _ = response.Write(pktline.AppendLine(nil, "\x03error: git may have sent them twice"))
 	}))
 	defer server.Close()
@@ -25,7 +26,7 @@ func TestPossibleResendIsRecordedWithItsActor(t *testing.T) {
 		traffic.newConflictingClient(actor).sendPush(t.Context(), Repository{Name: "chaos/app"}, &request)
 
 		recorded := traffic.GetOperations()[actor]
-		assert.Equal(t, "Bearer "+token, <-authorizations)
+		assert.Equal(t, token, <-passwords)
 		assert.Equal(t, actor, recorded.Actor)
 		assert.Equal(t, historycheck.OutcomeRejected, recorded.Outcome)
 		assert.True(t, recorded.IsPossibleResend)
