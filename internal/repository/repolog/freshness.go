@@ -24,14 +24,13 @@ const (
 	Fresh
 )
 
-// MaxBoundedAge limits how long an instance that lists no refs still serves the objects of a deleted repository.
+// MaxBoundedAge limits how long an open SSH session still gets the objects of a deleted repository.
 const MaxBoundedAge = 10 * time.Second
 
 // Cursor holds the state from which one request is served, and only moves forward. It is not safe for concurrent use.
 type Cursor struct {
 	State *repostate.State
-	// AuthorizedSince, unless zero, is a time before the request from which its client may read the name.
-	// An older state may be that of a former repository.
+	// AuthorizedSince, unless zero, is when the request was authorized. An older state may be that of a deleted repository.
 	AuthorizedSince time.Time
 
 	reader    *Reader

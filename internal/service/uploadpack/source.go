@@ -38,6 +38,8 @@ type source struct {
 	state   *repostate.State
 	objects *odb.Snapshot
 	walker  *revwalk.Walker
+	// isExistenceChecked means that the repository had its name during the request. A later rename does not end the fetch.
+	isExistenceChecked bool
 }
 
 // openSource starts on recent state. If the caller will refresh the source anyway,
@@ -70,8 +72,11 @@ func (s *source) refreshState(ctx context.Context) error {
 	if err := s.cursor.Advance(ctx, repolog.Fresh); err != nil {
 		return err
 	}
-	if err := s.repo.CheckExistence(ctx, s.cursor.State); err != nil {
-		return err
+	if !s.isExistenceChecked {
+		if err := s.repo.CheckExistence(ctx, s.cursor.State); err != nil {
+			return err
+		}
+		s.isExistenceChecked = true
 	}
 	if s.cursor.State.Slot > s.state.Slot {
 		s.setState(ctx, s.cursor.State)

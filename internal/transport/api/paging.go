@@ -1,12 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"encoding/base64"
 	"strconv"
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/service/browse"
 )
 
@@ -68,26 +68,7 @@ func trimPage[T any](items []T, page pageRequest, getKey func(T) string) ([]T, p
 	return items[:page.limit], page.toLink()
 }
 
-// openPage is openCommit for revision or, after the first page, for the commit of the cursor. Like a
-// fetch, a later page names its objects by ID, so it needs a fresh state only if a Bounded one lacks them.
+// openPage is openCommit for revision or, after the first page, for the commit of the cursor.
 func (c *call) openPage(position cursor, revision string) (*browse.Reader, *browse.Commit, error) {
-	if position.To == "" {
-		return c.openCommit(revision)
-	}
-	cached := c.repo.Log.NewCursor()
-	cached.AuthorizedSince = c.grant.HeldSince
-	if err := cached.Advance(c.ctx, repolog.Bounded); err != nil {
-		return nil, nil, err
-	}
-	if cached.State.Exists() {
-		reader := c.newReader(cached.State, c.repo.OpenObjects(cached.State))
-		commit, err := reader.ResolveCommit(c.ctx, position.To)
-		if err == nil && position.From != "" {
-			_, err = reader.ResolveCommit(c.ctx, position.From)
-		}
-		if err == nil {
-			return reader, commit, nil
-		}
-	}
-	return c.openCommit(position.To)
+	return c.openCommit(cmp.Or(position.To, revision))
 }

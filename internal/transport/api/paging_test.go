@@ -19,7 +19,7 @@ import (
 	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
-func TestLaterPageHasTheFreshnessOfAFetch(t *testing.T) {
+func TestLaterPageUsesFreshState(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := objstore.NewMemory()
 		writer, reader := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store)
@@ -32,31 +32,32 @@ func TestLaterPageHasTheFreshnessOfAFetch(t *testing.T) {
 			return token
 		}
 		handler := NewHandler(Options{Authenticator: auth.NewAuthenticator([]ed25519.PublicKey{publicKey}, auth.ScopeNone), Repositories: reader.Node.Repositories})
-		requirePage := func(token string, from, to object.ID, expectedStatus int, expectsSync bool) {
+		requirePage := func(token string, from, to object.ID, expectedStatus int) {
 			t.Helper()
 			link, response, startedAt := cursor{From: from.String(), To: to.String()}.toLink(), httptest.NewRecorder(), time.Now()
 			request := httptest.NewRequest(http.MethodGet, BasePath+"/repositories/acme/app/changes?cursor="+link.NextCursor, nil)
 			request.SetBasicAuth("user", token)
 			handler.ServeHTTP(response, request)
 			require.Equal(t, expectedStatus, response.Code, response.Body)
-			require.Equal(t, expectsSync, time.Since(startedAt) > 0)
+			require.Positive(t, time.Since(startedAt))
 		}
 		oldToken, first := signToken(), maintenancetest.NewCommit("first")
 		second := maintenancetest.NewCommit("second", first)
 		third := maintenancetest.NewCommit("third", second)
 		time.Sleep(10 * time.Minute)
 		writer.Push("acme/app", "main", maintenancetest.Commit{}, first)
-		requirePage(oldToken, first.ID, first.ID, http.StatusOK, true)
-		requirePage(oldToken, first.ID, first.ID, http.StatusOK, false)
+		requirePage(oldToken, first.ID, first.ID, http.StatusOK)
+		requirePage(oldToken, first.ID, first.ID, http.StatusOK)
 
 		writer.Push("acme/app", "main", first, second)
-		requirePage(oldToken, first.ID, second.ID, http.StatusOK, true)
+		requirePage(oldToken, first.ID, second.ID, http.StatusOK)
 		writer.Push("acme/app", "main", second, third)
-		requirePage(oldToken, third.ID, first.ID, http.StatusOK, true)
+		requirePage(oldToken, third.ID, first.ID, http.StatusOK)
 
 		_, err = writer.Node.Admin.Delete(t.Context(), "admin", "acme/app")
 		require.NoError(t, err)
-		requirePage(signToken(), first.ID, first.ID, http.StatusNotFound, true)
+		requirePage(oldToken, first.ID, first.ID, http.StatusNotFound)
+		requirePage(signToken(), first.ID, first.ID, http.StatusNotFound)
 	})
 }
 

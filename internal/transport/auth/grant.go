@@ -43,8 +43,6 @@ type Grant struct {
 	IssuedAt time.Time
 	// TokenID is empty unless the grant comes from a token.
 	TokenID string
-	// HeldSince is a time of this process's clock at which a verified token certainly existed.
-	HeldSince time.Time
 
 	isAnonymous bool
 }

@@ -101,17 +101,8 @@ func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnauthenticated, err)
 	}
-	grant.HeldSince = time.Now().Add(-a.getMinAge(grant))
 	a.verified.Set(digest, grant)
 	return grant, nil
-}
-
-// getMinAge returns a lower bound of the age of a token, whose IssuedAt is truncated to seconds.
-func (a *Authenticator) getMinAge(grant *Grant) time.Duration {
-	if grant.IssuedAt.IsZero() {
-		return 0
-	}
-	return max(0, a.getTime().Sub(grant.IssuedAt.Add(time.Second)))
 }
 
 func (a *Authenticator) verifyToken(token string) (*Grant, error) {

@@ -43,7 +43,7 @@ func TestEveryActiveKeyVerifiesTokens(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, &auth.Grant{
 			Subject: "agent-7", Scope: auth.ScopeWrite, Repositories: []string{"acme/*"},
-			Refs: []string{"refs/heads/agent-7/*"}, ExpiresAt: expiresAt, TokenID: grant.TokenID, HeldSince: grant.HeldSince,
+			Refs: []string{"refs/heads/agent-7/*"}, ExpiresAt: expiresAt, TokenID: grant.TokenID,
 		}, grant)
 	}
 }

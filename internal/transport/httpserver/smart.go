@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/klauspost/compress/gzip"
 
@@ -91,7 +92,7 @@ func (h *GitHandler) serveFetch(response http.ResponseWriter, request gitRequest
 		return err
 	}
 	fetch := describeFetch(response, request.Request)
-	fetch.AuthorizedSince = request.grant.HeldSince
+	fetch.AuthorizedSince = time.Now()
 	fetch.OpenRenameTarget = h.newAuthorizedOpener(request.grant, auth.ScopeRead)
 	return h.UploadPack.ServeStateless(request.Context(), request.repository, fetch, body, response)
 }
