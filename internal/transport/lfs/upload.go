@@ -1,6 +1,7 @@
 package lfs
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -79,6 +80,9 @@ func (h *Handler) addObject(request Request, oid string, content *io.SectionRead
 	}
 	if state.DeletedSlot > request.Repository.Log.GetMaxObservedSlot(request.Context()) {
 		return httperror.Errorf(http.StatusConflict, "repository was deleted or renamed during the request")
+	}
+	if verdict, err := request.Repository.Log.CheckNameIsListed(request.Context()); err != nil || !verdict.IsAccepted() {
+		return cmp.Or(err, httperror.Errorf(http.StatusBadRequest, "%s", verdict.Message))
 	}
 	for observedSlot := state.Slot; ; {
 		if stored, exists := state.LargeObjects.Get(oid); exists { // The store may have lost or damaged its copy.
