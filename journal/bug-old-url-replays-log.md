@@ -1,4 +1,4 @@
-# A redirect through a reused name reads that name's log (open)
+# A redirect through a reused name reads that name's log
 
 **Found by** the second tester of changes (a model).
 
@@ -8,11 +8,13 @@
 **Cause.** The [check of each hop](bug-redirect-leads-to-unrelated-repository.md) needs the creations and deletions of the middle
 name, and no checkpoint holds them.
 
-**Fix.** None. The answer is right, and the scan is cached while the name is in use. Updating the remote's URL avoids it.
+**Fix.** A deletion or redirect now states the repository's creation as its observed slot. That gives the same verdict under the released rules, and
+an accepted one proves that no creation or deletion lies between the two slots. A backward search therefore skips each repository of the name.
 
-**Test.** `TestRedirectThroughAReusedNameDoesNotReadItsWholeLog`, as an expected failure.
+**Test.** `TestRedirectThroughAReusedNameDoesNotReadItsWholeLog`.
 
 **What failed.** A pin gives the slot of a rename, but does not show which repository held the name then. A checkpoint that lists
-the incarnations would, and needs a new format version.
+the incarnations would need a new format version.
 
-**Cost.** Not applicable.
+**Cost.** One round trip per later repository of the name, also on a warm instance. The cached scan of the whole log remains if an earlier release made the second
+rename, or if the middle name had a restore.

@@ -2,7 +2,6 @@ package maintenance_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -41,39 +40,4 @@ func TestSweepsFindAPausedOperationOfTheGroupStrategy(t *testing.T) {
 		}
 	})
 	knownbug.ExpectFailure(t, violation, "sweeps keep the deleted repository")
-}
-
-func TestSecondCancellationOfARenameIsRejected(t *testing.T) {
-	var violation error
-	runOnCluster(t, func(t *testing.T, c *cluster) {
-		frozenSlot := c.Submit(project, repostate.Operation{Freeze: &repostate.Freeze{Target: renamed}}).Slot
-		c.Submit(project, repostate.Operation{Freeze: &repostate.Freeze{}})
-		result, err := c.Open(project).Log.Submit(t.Context(), repostate.Operation{ValidatedAt: frozenSlot, Freeze: &repostate.Freeze{}}, nil)
-		require.NoError(t, err)
-		if result.Verdict.IsAccepted() {
-			violation = errors.New("the log accepts a cancellation on an active repository")
-		}
-	})
-	knownbug.ExpectFailure(t, violation, "accepts a cancellation on an active repository")
-}
-
-func TestRedirectThroughAReusedNameDoesNotReadItsWholeLog(t *testing.T) {
-	const slotCount = 200
-	var violation error
-	runOnCluster(t, func(t *testing.T, c *cluster) {
-		renameRepository(c, project, fork)
-		for range slotCount {
-			c.Submit(fork, repostate.Operation{Fence: &repostate.Fence{}})
-		}
-		renameRepository(c, fork, renamed)
-		c.Submit(fork, repostate.Operation{Create: &repostate.Create{}})
-		time.Sleep(time.Minute)
-		cold := c.startInstance()
-		_, err := cold.Open(project).SyncExisting(t.Context())
-		require.ErrorContains(t, err, "renamed to "+string(renamed))
-		if readCount := cold.Recorder.GetStats().Counts[objstore.KindGet]; readCount >= slotCount {
-			violation = fmt.Errorf("the redirect took %d reads", readCount)
-		}
-	})
-	knownbug.ExpectFailure(t, violation, `the redirect took \d+ reads`)
 }

@@ -173,10 +173,7 @@ func (r *Repository) findNextRename(ctx context.Context, state *repostate.State,
 	if !slices.ContainsFunc(state.Pins, mayBeOfRename) {
 		return Rename{}, nil
 	}
-	incarnations, err := r.LoadIncarnations(ctx, state)
-	first, _ := incarnations.FindByCreation(createdSlot)
-	latest, _ := incarnations.FindLatest(first.RepositoryID)
-	return latest.Rename, err
+	return r.findLastRename(ctx, state, createdSlot)
 }
 
 // FinishRename takes the remaining steps of rename, whose source is r, or cancels it. One call per

@@ -61,6 +61,9 @@ func (c *candidate) markExcluded() { c.lastSlot = 0 }
 
 // getCheckedSlot returns the slot after which a change can be the reason for a rejection.
 func (c *candidate) getCheckedSlot() uint64 {
+	if c.Operation.Delete != nil { // Its observed slot is that of the repository's creation.
+		return c.Operation.ValidatedAt
+	}
 	return min(c.Operation.ValidatedAt, c.Operation.GetObservedSlot())
 }
 

@@ -29,8 +29,12 @@ func (s *Service) observeRepository(ctx context.Context, name reponame.Name) (ob
 
 // commitOperation submits an operation that relies on no object, and returns the state after it.
 func (r observedRepository) commitOperation(ctx context.Context, operation repostate.Operation) (*repostate.State, error) {
+	observedSlot := r.state.Slot
+	if operation.Delete != nil && r.state.Exists() { // The verdict is the same, and a search of the log can skip the repository's slots.
+		observedSlot = r.state.CreatedSlot
+	}
 	for state := r.state; ; state = r.Log.NewCursor().State {
-		next, err := submitOperation(ctx, r.Repository, state, r.state.Slot, operation)
+		next, err := submitOperation(ctx, r.Repository, state, observedSlot, operation)
 		if !hasCode(err, repostate.Revalidate) {
 			return next, err
 		}

@@ -1,0 +1,79 @@
+package repository
+
+import (
+	"context"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+const (
+	// renameSearchBatchSize covers the slots from a freeze to a reuse of the name.
+	renameSearchBatchSize = 8
+	// maxRenameSearchBatches is the point from which a scan of the whole log, which is cached, costs less.
+	maxRenameSearchBatches = 8
+)
+
+// renameSearch reads a log backward, to find the first deletion or redirect after a creation.
+type renameSearch struct {
+	nextSlot uint64
+	// observedSlot is that of the earliest deletion so far. The log accepted no creation or deletion between the two.
+	observedSlot uint64
+	// rename has no Target unless that deletion is a redirect, and no slots until the search reaches its freeze.
+	rename Rename
+	// isInconclusive means that the repository may have been restored, or that a deletion had no preconditions.
+	isInconclusive bool
+}
+
+// findLastRename returns the rename, if any, that ended the repository that was created or restored in createdSlot.
+func (r *Repository) findLastRename(ctx context.Context, state *repostate.State, createdSlot uint64) (Rename, error) {
+	if r.scannedIncarnations.Load() == nil {
+		if rename, isConclusive, err := r.searchRename(ctx, state, createdSlot); err != nil || isConclusive {
+			return rename, err
+		}
+	}
+	incarnations, err := r.LoadIncarnations(ctx, state)
+	first, _ := incarnations.FindByCreation(createdSlot)
+	latest, _ := incarnations.FindLatest(first.RepositoryID)
+	return latest.Rename, err
+}
+
+// searchRename is findLastRename, but skips the slots between each deletion and its observed slot.
+func (r *Repository) searchRename(ctx context.Context, state *repostate.State, createdSlot uint64) (_ Rename, isConclusive bool, _ error) {
+	search := renameSearch{nextSlot: max(state.CreatedSlot, state.DeletedSlot), observedSlot: state.Slot}
+	for batchCount := 0; search.nextSlot > createdSlot; batchCount++ {
+		firstSlot := search.nextSlot - min(search.nextSlot-createdSlot, renameSearchBatchSize) + 1
+		for record, err := range r.Log.ReadRecordsBackward(ctx, firstSlot, search.nextSlot) {
+			if err != nil {
+				return Rename{}, false, err
+			}
+			search.addRecord(record)
+		}
+		if search.isInconclusive || batchCount == maxRenameSearchBatches {
+			return Rename{}, false, nil
+		}
+	}
+	if search.rename.Target != "" {
+		search.rename.Source = r.Name
+	}
+	return search.rename, true, nil
+}
+
+func (s *renameSearch) addRecord(record *repostate.Record) {
+	for _, decision := range slices.Backward(record.Decisions) {
+		switch operation := decision.Operation; {
+		case !decision.Verdict.IsAccepted():
+		case record.IsVersion1, operation.Create != nil && operation.Create.RestoredPinID != 0:
+			s.isInconclusive = true
+		case operation.Delete != nil:
+			s.rename, s.observedSlot = Rename{Target: operation.Delete.RedirectTo}, operation.GetObservedSlot()
+		case operation.Freeze != nil && s.needsFreeze():
+			s.rename.FrozenSlot, s.rename.TargetSlot = record.Slot, operation.Freeze.TargetSlot
+		}
+	}
+	if s.nextSlot = record.Slot - 1; !s.needsFreeze() {
+		s.nextSlot = min(s.nextSlot, s.observedSlot)
+	}
+}
+
+func (s *renameSearch) needsFreeze() bool { return s.rename.Target != "" && s.rename.FrozenSlot == 0 }
