@@ -29,16 +29,20 @@ func (s *Service) observeRepository(ctx context.Context, name reponame.Name) (ob
 
 // commitOperation submits an operation that relies on no object, and returns the state after it.
 func (r observedRepository) commitOperation(ctx context.Context, operation repostate.Operation) (*repostate.State, error) {
-	observedSlot := r.state.Slot
-	if operation.Delete != nil && r.state.Exists() { // The verdict is the same, and a search of the log can skip the repository's slots.
-		observedSlot = r.state.CreatedSlot
-	}
 	for state := r.state; ; state = r.Log.NewCursor().State {
-		next, err := submitOperation(ctx, r.Repository, state, observedSlot, operation)
+		next, err := submitOperation(ctx, r.Repository, state, chooseObservedSlot(r.state, operation), operation)
 		if !hasCode(err, repostate.Revalidate) {
 			return next, err
 		}
 	}
+}
+
+// chooseObservedSlot gives a deletion the earliest slot with the same verdict as that of state, so that a search of the log can skip those in between.
+func chooseObservedSlot(state *repostate.State, operation repostate.Operation) uint64 {
+	if operation.Delete != nil {
+		return max(state.CreatedSlot, state.DeletedSlot)
+	}
+	return state.Slot
 }
 
 // submitOperation commits operation, which was built on state, and returns the state after it. It writes
