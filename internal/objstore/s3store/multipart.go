@@ -3,10 +3,12 @@ package s3store
 import (
 	"context"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -54,6 +56,21 @@ func (c *client) putMultipart(ctx context.Context, key string, body *io.SectionR
 	if uploadID == "" { // A store could take a part without an ID for the whole object.
 		return fmt.Errorf("start multipart upload of %s: %w: the response has no UploadId", key, objstore.ErrTransient)
 	}
+	if !isFromMinIO(result.header) {
+		return c.finishMultipart(ctx, key, uploadID, body)
+	}
+	record := uploadRecord{key: key, uploadID: uploadID}
+	if err = c.storeUploadRecord(ctx, record); err == nil {
+		err = c.finishMultipart(ctx, key, uploadID, body)
+	}
+	if err == nil {
+		_ = c.Delete(ctx, record.getRecordKey()) // AbortMultipartUploads deletes the records that remain.
+	}
+	return err
+}
+
+// finishMultipart stores body through the multipart upload with uploadID.
+func (c *client) finishMultipart(ctx context.Context, key, uploadID string, body *io.SectionReader) error {
 	parts, err := c.uploadParts(ctx, key, uploadID, body)
 	if err == nil {
 		err = c.completeUpload(ctx, key, uploadID, parts, body.Size())
@@ -135,34 +152,55 @@ func (c *client) abortUpload(ctx context.Context, key, uploadID string) error {
 	return err
 }
 
-// AbortMultipartUploads implements objstore.Store. It lists the uploads of the whole bucket, because MinIO takes a prefix for an exact key.
+// AbortMultipartUploads implements objstore.Store.
 func (c *client) AbortMultipartUploads(ctx context.Context, prefix string, filter objstore.UploadFilter) (int, error) {
-	query := url.Values{"uploads": {""}}
-	for abortedCount := 0; ; {
+	isSelected := func(key string, startedAt time.Time) bool {
+		return strings.HasPrefix(key, prefix) && filter(key, startedAt)
+	}
+	var recorded []uploadRecord
+	listed, isMinIO, err := c.listMultipartUploads(ctx, isSelected)
+	if isMinIO {
+		recorded, err = c.loadUploadRecords(ctx, isSelected)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("list multipart uploads under %s: %w", prefix, err)
+	}
+	isAborted := make(map[uploadRecord]bool)
+	for _, upload := range slices.Concat(listed, recorded) {
+		if err := c.abortUpload(ctx, upload.key, upload.uploadID); err != nil && !isUploadMissing(err) {
+			return len(isAborted), err
+		}
+		isAborted[upload] = true
+	}
+	var recordKeys []string
+	for _, record := range recorded {
+		recordKeys = append(recordKeys, record.getRecordKey())
+	}
+	return len(isAborted), c.Delete(ctx, recordKeys...)
+}
+
+// listMultipartUploads lists the uploads of the whole bucket, because MinIO takes a prefix for an exact key.
+func (c *client) listMultipartUploads(ctx context.Context, filter objstore.UploadFilter) (uploads []uploadRecord, isMinIO bool, _ error) {
+	for query := (url.Values{"uploads": {""}}); ; {
 		result, err := c.send(ctx, request{method: http.MethodGet, query: query, confirm: expectDocument("ListMultipartUploadsResult")})
 		if err != nil {
-			return abortedCount, fmt.Errorf("list multipart uploads under %s: %w", prefix, err)
+			return nil, false, err
 		}
 		for upload := range findElements(result.body, "Upload") {
 			startedAt, err := time.Parse(time.RFC3339, findText(upload, "Initiated"))
 			if err != nil {
-				return abortedCount, fmt.Errorf("list multipart uploads under %s: %w", prefix, err)
+				return nil, false, err
 			}
-			key, isInStore := strings.CutPrefix(findText(upload, "Key"), c.keyPrefix)
-			if !isInStore || !strings.HasPrefix(key, prefix) || !filter(key, startedAt) {
-				continue
+			if key, isInStore := strings.CutPrefix(findText(upload, "Key"), c.keyPrefix); isInStore && filter(key, startedAt) {
+				uploads = append(uploads, uploadRecord{key: key, uploadID: findText(upload, "UploadId")})
 			}
-			if err := c.abortUpload(ctx, key, findText(upload, "UploadId")); err != nil && !isUploadMissing(err) {
-				return abortedCount, err
-			}
-			abortedCount++
 		}
 		if findText(result.body, "IsTruncated") != "true" {
-			return abortedCount, nil
+			return uploads, isFromMinIO(result.header), nil
 		}
 		keyMarker := findText(result.body, "NextKeyMarker")
 		if keyMarker == "" {
-			return abortedCount, fmt.Errorf("list multipart uploads under %s: the listing is truncated but has no NextKeyMarker", prefix)
+			return nil, false, errors.New("the listing is truncated but has no NextKeyMarker")
 		}
 		query.Set("key-marker", keyMarker)
 		query.Set("upload-id-marker", findText(result.body, "NextUploadIdMarker"))

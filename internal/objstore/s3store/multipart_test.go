@@ -2,7 +2,12 @@ package s3store
 
 import (
 	"fmt"
+	"io"
+	"maps"
 	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -29,4 +34,63 @@ func TestAbortMultipartUploadsOnAStoreThatTakesAPrefixForAnExactKey(t *testing.T
 	count, err := store.AbortMultipartUploads(t.Context(), "uploads/", objstore.SelectAllUploads)
 	require.NoError(t, err)
 	assert.Equal(t, 1, count)
+}
+
+// restartedMinIO stores objects, and lists none of its multipart uploads.
+type restartedMinIO struct {
+	objects sync.Map
+	// isCrashed fails the parts and the abort of an upload, as if its writer had crashed.
+	isCrashed, hasUpload atomic.Bool
+}
+
+func (m *restartedMinIO) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	body, _ := io.ReadAll(request.Body)
+	query, key := request.URL.Query(), strings.TrimPrefix(request.URL.Path, "/bucket/")
+	response.Header().Set("Server", "MinIO")
+	response.Header().Set("ETag", "etag")
+	switch {
+	case query.Has("uploads") && request.Method == http.MethodPost:
+		m.hasUpload.Store(true)
+		fmt.Fprint(response, "<InitiateMultipartUploadResult><UploadId>id</UploadId></InitiateMultipartUploadResult>")
+	case query.Has("uploads"):
+		fmt.Fprint(response, "<ListMultipartUploadsResult></ListMultipartUploadsResult>")
+	case query.Has("uploadId") && m.isCrashed.Load():
+		response.WriteHeader(http.StatusBadRequest)
+	case query.Has("uploadId"):
+		m.hasUpload.CompareAndSwap(true, request.Method == http.MethodPut)
+		fmt.Fprint(response, "<CompleteMultipartUploadResult></CompleteMultipartUploadResult>")
+	case query.Has("delete"):
+		m.objects.Delete(findText(body, "Key"))
+		fmt.Fprint(response, "<DeleteResult></DeleteResult>")
+	case query.Has("list-type"):
+		fmt.Fprint(response, "<ListBucketResult><IsTruncated>false</IsTruncated>")
+		for key := range m.objects.Range {
+			fmt.Fprintf(response, "<Contents><Key>%s</Key><Size>1</Size><LastModified>2020-01-01T00:00:00Z</LastModified></Contents>", key)
+		}
+		fmt.Fprint(response, "</ListBucketResult>")
+	case request.Method == http.MethodPut:
+		m.objects.Store(key, string(body))
+	default:
+		content, _ := m.objects.Load(key)
+		fmt.Fprint(response, content)
+	}
+}
+
+func TestAbortMultipartUploadsFindsThoseThatMinIOHasForgotten(t *testing.T) {
+	server, body := &restartedMinIO{}, objstore.NewBody(make([]byte, multipartThreshold+1))
+	server.objects.Store("git/multipart/foreign", "id\nuploads/foreign")
+	store := newTestClient(t, server.ServeHTTP)
+	require.NoError(t, store.Put(t.Context(), "uploads/complete", body))
+	server.isCrashed.Store(true)
+	require.Error(t, store.Put(t.Context(), "uploads/crashed", body))
+	server.isCrashed.Store(false)
+
+	count, err := store.AbortMultipartUploads(t.Context(), "packs/", objstore.SelectAllUploads)
+	require.NoError(t, err)
+	assert.Zero(t, count)
+	count, err = store.AbortMultipartUploads(t.Context(), "uploads/", objstore.SelectAllUploads)
+	require.NoError(t, err)
+	assert.Equal(t, 1, count)
+	assert.False(t, server.hasUpload.Load())
+	assert.Equal(t, map[any]any{"git/multipart/foreign": "id\nuploads/foreign"}, maps.Collect(server.objects.Range))
 }

@@ -1,0 +1,14 @@
+# A purge left a multipart upload after a restart of MinIO
+
+**Found by** a fixer (a model), who added a restart to the case of [the first multipart bug](bug-minio-multipart-orphan.md).
+
+**Symptom.** A purge exited with 0 while the parts of a crashed push held the secret.
+
+**Cause.** MinIO lists a bucket's multipart uploads only if they began after its last start.
+
+**Fix.** On MinIO, an uploader stores the key and the upload's ID under `multipart/` before the first part, and deletes that record afterwards.
+Collection also aborts the recorded uploads. Those of earlier releases have no record, and are left to MinIO's own expiry.
+
+**Test.** `TestAbortMultipartUploadsFindsThoseThatMinIOHasForgotten`.
+
+**Cost.** On MinIO, two round trips for each object above 16 MiB, and three for each sweep.
