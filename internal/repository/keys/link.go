@@ -18,7 +18,9 @@ type Link struct {
 }
 
 // GetKey returns the key of l, whose value is empty.
-func (l Link) GetKey() string { return fmt.Sprintf("%s%s~%s~%x", LinksRoot, l.Owner, l.Holder, l.AddedAt) }
+func (l Link) GetKey() string {
+	return fmt.Sprintf("%s%s~%s~%x", LinksRoot, l.Owner, l.Holder, l.AddedAt)
+}
 
 // ParseLinkKey is the inverse of Link.GetKey.
 func ParseLinkKey(key string) (Link, bool) {
