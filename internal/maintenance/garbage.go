@@ -86,7 +86,8 @@ func (c *collection) collectListedObjects(ctx context.Context, objects []storedO
 	if err := c.recoverLostPins(ctx, state, objects); err != nil {
 		return err
 	}
-	if err := c.recoverUnpinnedForks(ctx, objects); err != nil {
+	objects, err := c.recoverUnpinnedForks(ctx, objects)
+	if err != nil {
 		return err
 	}
 	if err := c.releaseOrphanPins(ctx, state, objects); err != nil {

@@ -59,7 +59,7 @@ func (c *collection) releaseOrphanPins(ctx context.Context, state *repostate.Sta
 		}
 		if isOrphan {
 			// A restored log may have placed the pin again, with another ID than its holder has.
-			if err := c.recoverDescendants(ctx, pin.Holder); err != nil {
+			if _, err := c.recoverDescendants(ctx, pin.Holder); err != nil {
 				return err
 			}
 			c.reportProgress("releasing the pin of %s, which does not use it", pin.Holder)

@@ -150,3 +150,24 @@ func TestPurgeFindsAForkOfANameThatTheBackupLacks(t *testing.T) {
 		})
 	}
 }
+
+func TestDeletedForkKeepsAPackThatTheLogOfItsSourceLacks(t *testing.T) {
+	for _, isRestored := range []bool{true, false} {
+		runOnCluster(t, func(t *testing.T, c *cluster) {
+			packKey := c.Push(project, "topic", noCommit, topicCommit).Pack.Key
+			c.forkRepository(project, fork)
+			c.Push(fork, "topic", topicCommit, secondCommit)
+			deleteRepository(c, fork)
+			c.truncateLogs(map[reponame.Name]uint64{project: 1})
+			require.Empty(t, c.collectActive())
+			c.runSweeps(8 * time.Hour)
+			c.requireIntact(fork)
+			if isRestored {
+				restoreRepository(c, fork)
+			}
+			c.runSweeps(3 * maintenance.DefaultRetention)
+			c.requireIntact(fork)
+			assert.NotContains(t, c.listKeys(""), packKey)
+		})
+	}
+}

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -17,35 +19,44 @@ import (
 // maxPinAnnouncementSize exceeds the size of the upload of every AddPin.
 const maxPinAnnouncementSize = 16 << 10
 
-// recoverUnpinnedForks lets each descendant whose pin this log lacks copy what it has inherited, before any of
-// objects is deleted. A backup that has a fork's log without the pin has the pin's announcement, which it copied later.
-func (c *collection) recoverUnpinnedForks(ctx context.Context, objects []storedObject) error {
+// recoverUnpinnedForks lets each descendant whose pin this log lacks copy what it has inherited. It returns objects
+// without those that such a descendant still needs, as a deleted one does, and without the announcements that lead to it.
+// A backup that has a fork's log without the pin has the pin's announcement, which it copied later.
+func (c *collection) recoverUnpinnedForks(ctx context.Context, objects []storedObject) ([]storedObject, error) {
 	if !slices.ContainsFunc(objects, func(stored storedObject) bool { return stored.isExpired }) {
-		return nil
+		return objects, nil
 	}
-	names, err := c.listUnpinnedHolders(ctx, objects)
-	if err != nil {
-		return err
+	holders, err := c.listUnpinnedHolders(ctx, objects)
+	if err != nil || len(holders) == 0 {
+		return objects, err
 	}
-	return c.recoverDescendants(ctx, names...)
+	isNeeded, err := c.recoverDescendants(ctx, slices.Sorted(maps.Values(holders))...)
+	if err != nil || !slices.ContainsFunc(listUnprotected(objects, c.getState()), func(stored storedObject) bool { return isNeeded[stored.key] }) {
+		return objects, err
+	}
+	return slices.DeleteFunc(objects, func(stored storedObject) bool { return isNeeded[stored.key] || holders[stored.key] != "" }), nil
 }
 
-// recoverDescendants calls recoverDescendant for names, and for every name that may descend from them.
-func (c *collection) recoverDescendants(ctx context.Context, names ...reponame.Name) error {
-	for isVisited := map[reponame.Name]bool{c.repository.Name: true}; len(names) > 0 && !c.policy.DryRun; names = names[1:] {
+// recoverDescendants calls recoverDescendant for names, and for every name
+// that may descend from them. It returns the keys that they protect afterwards.
+func (c *collection) recoverDescendants(ctx context.Context, names ...reponame.Name) (map[string]bool, error) {
+	isProtected := make(map[string]bool)
+	for isVisited := map[reponame.Name]bool{c.repository.Name: true}; len(names) > 0; names = names[1:] {
 		if name := names[0]; !isVisited[name] {
-			holders, err := c.recoverDescendant(ctx, name)
+			run := &collection{Maintainer: c.Maintainer, repository: c.options.OpenRepository(name), policy: c.policy, observer: c.observer, report: &Report{}}
+			holders, err := run.recoverDescendant(ctx)
 			if err != nil {
-				return fmt.Errorf("protect the objects that %s has inherited: %w", name, err)
+				return nil, fmt.Errorf("protect the objects that %s has inherited: %w", name, err)
 			}
+			maps.Copy(isProtected, run.getState().GetProtectedKeys())
 			isVisited[name], names = true, append(names, holders...)
 		}
 	}
-	return nil
+	return isProtected, nil
 }
 
-// listUnpinnedHolders returns the holders of the pins that objects announce and the state lacks.
-func (c *collection) listUnpinnedHolders(ctx context.Context, objects []storedObject) (holders []reponame.Name, _ error) {
+// listUnpinnedHolders returns the holder of each pin that the state lacks, by the key of its announcement among objects.
+func (c *collection) listUnpinnedHolders(ctx context.Context, objects []storedObject) (map[string]reponame.Name, error) {
 	var announcementKeys []string
 	state := c.getState()
 	for _, stored := range objects {
@@ -60,38 +71,38 @@ func (c *collection) listUnpinnedHolders(ctx context.Context, objects []storedOb
 	for _, pin := range state.Pins {
 		isPlaced[repostate.AddPin{Holder: pin.Holder, HolderSlot: pin.HolderSlot}] = true
 	}
-	for _, operation := range operations {
+	holders := make(map[string]reponame.Name)
+	for index, operation := range operations {
 		if operation != nil && operation.AddPin != nil && !isPlaced[*operation.AddPin] {
-			holders = append(holders, operation.AddPin.Holder)
+			holders[announcementKeys[index]] = operation.AddPin.Holder
 		}
 	}
 	return holders, err
 }
 
-// recoverDescendant recovers the lost pins and rename targets of name, and returns the names that may descend from it.
-func (c *collection) recoverDescendant(ctx context.Context, name reponame.Name) ([]reponame.Name, error) {
-	repo, err := c.syncRepository(ctx, name)
-	if err != nil {
+// recoverDescendant recovers the lost pins and rename targets of the collected name, and returns the names that may descend from it.
+func (c *collection) recoverDescendant(ctx context.Context) (_ []reponame.Name, err error) {
+	if c.initialState, err = c.repository.Log.ReadState(ctx, repolog.Fresh); err != nil {
 		return nil, err
 	}
-	run := &collection{Maintainer: c.Maintainer, repository: repo.Repository, policy: c.policy, observer: c.observer, report: &Report{}, initialState: repo.state}
 	// Nothing can be saved of a fork whose objects are lost already, which `packlog verify` reports.
-	if err := run.recoverSources(ctx, repo.state); err != nil && !errors.Is(err, blockcache.ErrMissing) && !errors.Is(err, objstore.ErrNotFound) {
+	if err := c.recoverSources(ctx, c.initialState); err != nil && !errors.Is(err, blockcache.ErrMissing) && !errors.Is(err, objstore.ErrNotFound) {
 		return nil, err
 	}
-	objects, _, err := run.listStoredObjects(ctx)
+	objects, _, err := c.listStoredObjects(ctx)
 	if err != nil {
 		return nil, err
 	}
-	holders, err := run.listUnpinnedHolders(ctx, objects)
+	unpinned, err := c.listUnpinnedHolders(ctx, objects)
 	if err != nil {
 		return nil, err
 	}
-	for _, pin := range repo.state.Pins {
+	holders := slices.Sorted(maps.Values(unpinned))
+	for _, pin := range c.initialState.Pins {
 		if pin.Holder == "" {
 			continue
 		}
-		if err := run.recoverRenameTarget(ctx, repo.state, pin); err != nil && !errors.Is(err, repository.ErrRenameTargetTaken) {
+		if err := c.recoverRenameTarget(ctx, c.initialState, pin); err != nil && !errors.Is(err, repository.ErrRenameTargetTaken) {
 			return nil, err
 		}
 		holders = append(holders, pin.Holder)

@@ -22,12 +22,13 @@ func (c *checker) checkSources(ctx context.Context) error {
 		}
 		pin := repository.FindPinOfSource(origin, c.name, c.state, source)
 		var isCovered map[string]bool
-		if repository.IsReplacementPin(pin) {
-			isCovered = origin.GetProtectedKeys()
+		exposed := *c.state
+		if repository.IsReplacementPin(pin) { // The source's collection keeps the packs that cannot be copied.
+			isCovered, exposed.Retained = origin.GetProtectedKeys(), nil
 		} else if pin.ID != 0 {
 			continue
 		}
-		if usesUncoveredPack(c.state, source, isCovered) {
+		if usesUncoveredPack(&exposed, source, isCovered) {
 			c.addProblem("pin", string(source.Name), "has no pin %d for this repository, so it may delete the inherited packs; to copy them, run: packlog gc %s", source.PinID, c.name)
 		}
 	}
