@@ -171,3 +171,27 @@ func TestDeletedForkKeepsAPackThatTheLogOfItsSourceLacks(t *testing.T) {
 		})
 	}
 }
+
+func TestPinOfARenameOutlivesItsUseByTheGracePeriod(t *testing.T) {
+	for _, hasPacks := range []bool{true, false} {
+		runOnCluster(t, func(t *testing.T, c *cluster) {
+			name := project
+			if pushBranches(c, 3); !hasPacks {
+				name = "team/empty"
+				c.Submit(name, repostate.Operation{Create: &repostate.Create{Settings: c.Sync(project).Settings}})
+			}
+			renameRepository(c, name, fork)
+			copiedSlot := c.Sync(name).Slot
+			renameRepository(c, fork, name)
+			policy := defaultPolicy
+			policy.Exhaustive = true
+			c.RequireCollect(name, policy)
+			c.truncateLogs(map[reponame.Name]uint64{name: copiedSlot})
+
+			require.Empty(t, c.collectActive())
+			c.runSweeps(8 * time.Hour)
+			assert.True(t, c.Sync(name).Exists(), name)
+			c.requireIntact(name)
+		})
+	}
+}

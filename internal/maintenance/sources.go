@@ -25,6 +25,9 @@ func (c *collection) releaseUnusedSources(ctx context.Context) error {
 		owner, _ := keys.ParseRepository(key)
 		isWithinGrace = isWithinGrace || owner != c.repository.Name
 	})
+	if err == nil && state.RenamedFrom != "" { // A running backup may lack the creation, and then needs the pin of the rename.
+		err = c.visitRecentOperations(ctx, state.CreatedSlot, state.CreatedSlot, c.policy.Grace, func(uint64, *repostate.Operation) { isWithinGrace = true })
+	}
 	if err != nil || isWithinGrace {
 		return err
 	}
