@@ -15,6 +15,8 @@ differ from the replay.
 
 **Notes.** Two parts remain. (1) Suppose that a slot held pushes A and B, that the slot and B's upload are lost, and that nothing later refers to B.
 Every remaining key is then the same as if B had never been sent, in which case exit code 0 is right, so no program can tell the two apart:
-`TestRepairReportsALostUploadThatNothingRefersTo`. (2) 4 of 10,000 random logs with intact uploads are still refused, down from 18 before the random
-moves. The one that was examined has two forks and pushes without packs in its lost slots: `TestRepairFindsTheOrderOfTwoPinsAmongPushesWithoutPacks`.
-The refs that a fork copied would be further evidence.
+`TestRepairReportsALostUploadThatNothingRefersTo`. (2) 2 of 60,000 random logs with intact uploads are still refused: `TestRepairLeavesEveryLocalMinimum`.
+
+Of the first 10,000 logs, 18 were refused without the random moves, 4 with them, and 1 with restarts from a shuffled order. None is refused since the
+first order also uses the refs that a fork copied, and delays what follows a pin to the pin's first slot: `TestRepairFindsTheOrderOfTwoPinsAmongPushesWithoutPacks`.
+A hundred times more restarts did not help, because the bound on the search's time ends it first.

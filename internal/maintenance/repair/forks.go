@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -23,6 +24,8 @@ type fork struct {
 	// The latter is nil if that operation was not found.
 	holderSlot  uint64
 	copiedPacks []*repostate.Pack
+	// copiedRefs holds the value of each ref at the pin.
+	copiedRefs map[string]object.ID
 }
 
 // readForks returns the forks of source that use a pin which one of operations placed after start.
@@ -63,6 +66,10 @@ func readFork(ctx context.Context, logs *repolog.Client, name reponame.Name, sta
 			create := decision.Operation.Create
 			if decision.Verdict.IsAccepted() && create != nil && create.Source != nil && create.Source.Name == held.Name && create.Source.PinID == held.PinID {
 				holder.holderSlot, holder.copiedPacks = decision.Operation.ValidatedAt, create.Packs
+				holder.copiedRefs = make(map[string]object.ID, len(create.Refs))
+				for _, ref := range create.Refs {
+					holder.copiedRefs[ref.Name] = ref.ID
+				}
 			}
 		}
 	}
@@ -72,6 +79,13 @@ func readFork(ctx context.Context, logs *repolog.Client, name reponame.Name, sta
 // isPlacedBy reports whether operation may have placed the fork's pin.
 func (f fork) isPlacedBy(operation *repostate.Operation) bool {
 	return operation.AddPin != nil && operation.AddPin.Holder == f.name && (f.copiedPacks == nil || operation.AddPin.HolderSlot == f.holderSlot)
+}
+
+// hasOldValueOf reports whether operation changes a ref from the value that the fork copied.
+func (f fork) hasOldValueOf(operation *repostate.Operation) bool {
+	return f.copiedRefs != nil && slices.ContainsFunc(listUpdates(operation), func(update repostate.RefUpdate) bool {
+		return update.Old != update.New && update.Old == f.copiedRefs[update.Name]
+	})
 }
 
 // countContradictions adds, for the best pin of the fork in state, the error of its ID and the inherited keys that it does not cover.

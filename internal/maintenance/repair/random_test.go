@@ -160,12 +160,19 @@ func TestRepairOfRandomLogsAgreesWithTheOriginalSlots(t *testing.T) {
 	}
 	t.Logf("%d rebuilt, %d ambiguous, %d refused: %v", len(seedsByResult["rebuilt"]), len(seedsByResult["ambiguous"]), len(seedsByResult["refused"]), seedsByResult["refused"])
 	assert.Greater(t, len(seedsByResult["rebuilt"]), seedCount*3/4)
+	assert.Empty(t, seedsByResult["refused"])
 }
 
 func TestRepairFindsTheOrderOfTwoPinsAmongPushesWithoutPacks(t *testing.T) {
+	for _, seed := range []uint64{1654, 7961, 34295} {
+		synctest.Test(t, func(t *testing.T) { assert.NotEqual(t, "refused", repairRandomLog(t, seed), "seed %d", seed) })
+	}
+}
+
+func TestRepairLeavesEveryLocalMinimum(t *testing.T) {
 	var violation error
 	synctest.Test(t, func(t *testing.T) {
-		if repairRandomLog(t, 1654) == "refused" {
+		if repairRandomLog(t, 14976) == "refused" {
 			violation = errors.New("a log with intact uploads is refused")
 		}
 	})

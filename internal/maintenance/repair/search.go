@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -18,8 +19,11 @@ const maxStepCount = 1_000_000
 // search is a local search for an order of the candidates that nothing in the bucket contradicts.
 type search struct {
 	*tail
-	best      outcome
-	stepCount int
+	best              outcome
+	stepCount         int
+	initialPlacements []placement
+	// random has a fixed seed, so that a dry run predicts the repair.
+	random *rand.Rand
 }
 
 // newSearch starts from the order that the evidence suggests, which is usually the result.
@@ -35,10 +39,19 @@ func newSearch(t *tail) *search {
 	slices.SortStableFunc(placements, func(left, right placement) int {
 		return cmp.Or(cmp.Compare(pinRanks[left.candidate], pinRanks[right.candidate]), cmp.Compare(getKindRank(left.candidate), getKindRank(right.candidate)))
 	})
-	return &search{tail: t, best: t.replay(placements, math.MaxInt)}
+	pinSlot := uint64(0)
+	for index, placed := range placements { // What follows a pin cannot have an earlier slot.
+		if c := placed.candidate; pinRanks[c]%2 == 1 {
+			pinSlot = c.firstSlot
+		} else if pinSlot <= c.lastSlot {
+			placements[index].firstSlot = max(placed.firstSlot, pinSlot)
+		}
+	}
+	return &search{tail: t, best: t.replay(placements, math.MaxInt), initialPlacements: placements, random: rand.New(rand.NewPCG(0, 0))}
 }
 
-// computePinRanks orders each fork's pin after the packs that it copied, and before the other packs.
+// computePinRanks orders each fork's pin after the packs that it copied, and before the other packs
+// and the pushes without a pack that change a value which it copied.
 func (t *tail) computePinRanks() map[*candidate]int {
 	ranks, packs := map[*candidate]int{}, newPackEvidence(t)
 	for index, holder := range t.forks {
@@ -46,7 +59,7 @@ func (t *tail) computePinRanks() map[*candidate]int {
 		for _, c := range t.candidates {
 			if identity := getPackIdentity(c.Operation); holder.isPlacedBy(c.Operation) {
 				ranks[c] = 2*index + 1
-			} else if c.Operation.Delete != nil || identity != "" && holder.copiedPacks != nil && !origins[identity] {
+			} else if c.Operation.Delete != nil || identity != "" && holder.copiedPacks != nil && !origins[identity] || identity == "" && holder.hasOldValueOf(c.Operation) {
 				ranks[c] = 2*index + 2
 			}
 		}
@@ -70,9 +83,23 @@ func getKindRank(c *candidate) int {
 	}
 }
 
-// removeContradictions moves one candidate at a time, while that lowers the number of contradictions.
-// The confirmed ones, which are nearly all of a burst, are moved only if the others do not suffice.
+// removeContradictions searches from the current order, and after each local minimum from a shuffled one.
 func (s *search) removeContradictions(ctx context.Context) error {
+	const maxRestartCount = 20
+	s.findLocalMinimum(ctx)
+	for restartCount := 0; restartCount < maxRestartCount && !s.isFinished(ctx); restartCount++ {
+		placements := slices.Clone(s.initialPlacements)
+		s.random.Shuffle(len(placements), reflect.Swapper(placements))
+		s.best = s.replay(placements, math.MaxInt)
+		s.stepCount += s.best.stepCount
+		s.findLocalMinimum(ctx)
+	}
+	return ctx.Err()
+}
+
+// findLocalMinimum moves one candidate at a time, while that lowers the number of contradictions.
+// The confirmed ones, which are nearly all of a burst, are moved only if the others do not suffice.
+func (s *search) findLocalMinimum(ctx context.Context) {
 	for previousCount := -1; s.best.contradictionCount != previousCount; {
 		previousCount = s.best.contradictionCount
 		s.moveCandidates(ctx, false)
@@ -86,22 +113,20 @@ func (s *search) removeContradictions(ctx context.Context) error {
 			s.moveRandomly(ctx)
 		}
 	}
-	return ctx.Err()
 }
 
-// moveRandomly leaves a local minimum through orders that are equally good. Its seed is fixed, so that a dry run predicts the repair.
+// moveRandomly leaves a local minimum through orders that are equally good.
 func (s *search) moveRandomly(ctx context.Context) {
 	const movesPerCandidate = 200
-	random := rand.New(rand.NewPCG(0, 0))
 	for range movesPerCandidate * len(s.candidates) {
 		if s.isFinished(ctx) {
 			return
 		}
-		index := random.IntN(len(s.best.placements))
+		index := s.random.IntN(len(s.best.placements))
 		c := s.best.placements[index].candidate
-		moved := placement{candidate: c, firstSlot: max(c.firstSlot, c.slots[random.IntN(len(c.slots))])}
+		moved := placement{candidate: c, firstSlot: max(c.firstSlot, c.slots[s.random.IntN(len(c.slots))])}
 		others := slices.Delete(slices.Clone(s.best.placements), index, index+1)
-		result := s.replay(slices.Insert(others, random.IntN(len(others)+1), moved), s.best.contradictionCount+1)
+		result := s.replay(slices.Insert(others, s.random.IntN(len(others)+1), moved), s.best.contradictionCount+1)
 		s.stepCount += result.stepCount
 		if cmp.Or(result.contradictionCount-s.best.contradictionCount, len(s.best.acceptedSlots)-len(result.acceptedSlots)) <= 0 {
 			s.best = result
