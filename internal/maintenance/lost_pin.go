@@ -40,8 +40,7 @@ func (c *collection) recoverSources(ctx context.Context, state *repostate.State)
 	return nil
 }
 
-// recoverLostPin copies what is live of source. It then adds a replacement pin,
-// which keeps a deleted repository restorable, and lets a purge of the source find this name.
+// recoverLostPin adds a replacement pin, and copies what is live of source.
 func (c *collection) recoverLostPin(ctx context.Context, source repostate.Source) error {
 	ancestors, err := c.listAncestors(ctx, source)
 	if errors.Is(err, repostate.ErrDamaged) { // No collection deletes a pack of that ancestor either.
@@ -62,19 +61,27 @@ func (c *collection) recoverLostPin(ctx context.Context, source repostate.Source
 	if c.policy.DryRun {
 		return nil
 	}
-	if !ancestors[0].hasPin() {
-		if err := c.recordLinks(ctx, state, source); err != nil {
-			return err
-		}
+	if err := c.replaceLostPin(ctx, state, source, ancestors[0]); err != nil {
+		return err
 	}
 	isFromSource := func(live *repostate.Pack) bool { return live.AddedAt == source.AddedAt }
 	if inherited, _ := splitPacks(state.Packs, isFromSource); len(inherited) > 0 {
-		err = c.copyInheritedPacks(ctx, state, inherited)
+		// The source's collection may copy them at the same time, and keeps them until a copy has succeeded.
+		err = ignoreSuperseded(c.copyInheritedPacks(ctx, state, inherited))
 	}
 	if err == nil && slices.ContainsFunc(state.LFSPrefixes, isFromSource) {
 		err = c.copyInheritedLargeObjects(ctx, state)
 	}
-	if origin := ancestors[0]; err == nil && !origin.hasPin() && origin.state.Exists() {
+	return err
+}
+
+// replaceLostPin keeps a deleted repository restorable, and lets a purge of the source find this name.
+func (c *collection) replaceLostPin(ctx context.Context, state *repostate.State, source repostate.Source, origin ancestor) error {
+	if origin.hasPin() {
+		return nil
+	}
+	err := c.recordLinks(ctx, state, source)
+	if err == nil && origin.state.Exists() {
 		operation := repostate.Operation{ValidatedAt: origin.state.Slot, AddPin: repository.NewReplacementPin(c.repository.Name, source)}
 		_, err = submitUpload(ctx, origin.Repository, operation, nil)
 	}

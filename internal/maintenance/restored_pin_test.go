@@ -2,6 +2,7 @@ package maintenance_test
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -194,4 +196,31 @@ func TestPinOfARenameOutlivesItsUseByTheGracePeriod(t *testing.T) {
 			c.requireIntact(name)
 		})
 	}
+}
+
+func TestConcurrentRecoveriesOfAForkSucceedAndLeaveNoPin(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		const grandchild = "team/grandchild"
+		c.Push(project, "topic", noCommit, topicCommit)
+		c.forkRepository(project, fork)
+		c.forkRepository(fork, grandchild)
+		c.truncateLogs(map[reponame.Name]uint64{project: 1})
+		time.Sleep(2 * maintenance.DefaultGrace)
+		var collections sync.WaitGroup
+		for _, name := range []reponame.Name{project, fork, fork, fork} {
+			instance := c.startInstance()
+			collections.Go(func() {
+				_, err := instance.Collect(t.Context(), name, defaultPolicy, maintenance.Observer{})
+				assert.NoError(t, err)
+			})
+		}
+		collections.Wait()
+		c.requireIntact(fork)
+
+		c.Submit(project, repostate.Operation{AddPin: repository.NewReplacementPin(fork, c.Sync(fork).Sources[0])})
+		deleteRepository(c, fork)
+		deleteRepository(c, grandchild)
+		c.runSweeps(maintenance.DefaultRetention + 24*time.Hour)
+		assert.Empty(t, c.Sync(project).Pins)
+	})
 }

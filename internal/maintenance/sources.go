@@ -62,13 +62,20 @@ func (c *collection) releaseSource(ctx context.Context, source repostate.Source,
 	if c.policy.DryRun {
 		return nil
 	}
-	origin, err := c.loadAncestor(ctx, syncedRepository{c.repository, c.getState()}, source)
-	if err == nil {
-		err = c.recordUnpinnedPacks(ctx, origin.syncedRepository, []uint64{origin.pin.ID})
+	holderState := c.getState()
+	origin, err := c.syncRepository(ctx, source.Name)
+	if err != nil {
+		return err
 	}
-	if err == nil && origin.hasPin() {
+	var pinIDs []uint64 // Concurrent collections may each have added a replacement pin.
+	for _, pin := range origin.state.Pins {
+		if repository.IsPinOfSource(pin, c.repository.Name, holderState, source) {
+			pinIDs = append(pinIDs, pin.ID)
+		}
+	}
+	if err = c.recordUnpinnedPacks(ctx, origin, pinIDs); err == nil && len(pinIDs) > 0 {
 		// The announcement of the Unpin stays, and leads a sweep to the source's garbage.
-		unpin := &repostate.Unpin{PinIDs: []uint64{origin.pin.ID}, KeepsLFSPrefixes: keepsLFSPrefixes}
+		unpin := &repostate.Unpin{PinIDs: pinIDs, KeepsLFSPrefixes: keepsLFSPrefixes}
 		_, err = submitUpload(ctx, origin.Repository, repostate.Operation{Unpin: unpin}, nil)
 	}
 	if err != nil {
