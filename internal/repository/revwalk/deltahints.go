@@ -38,7 +38,8 @@ func (w *Walker) chooseDeltaHints(ctx context.Context, query *Query, history *mi
 			return hints, err
 		}
 	}
-	canGain := query.isShallow()
+	isShallow := query.isShallow() || query.HasHistoryLimit
+	canGain := isShallow
 	if !canGain && len(history.commits) <= maxDeltaBaseCommits { // Among more commits, most stored deltas have their bases.
 		canGain, err = packgen.CanGainFromHints(ctx, objects, selection.ClientObjects)
 	}
@@ -51,7 +52,7 @@ func (w *Walker) chooseDeltaHints(ctx context.Context, query *Query, history *mi
 		hints, err = w.findDeltaHints(ctx, history, history.findParentTrees(), objects)
 		hints.ClientVersions = nil
 	}
-	if !query.isShallow() {
+	if !isShallow {
 		hints.MaxEncodedBytes = maxEncodedBytes
 	}
 	hints.ForwardDeltas = forwardDeltas
@@ -208,13 +209,19 @@ func (c *hintCollector) addChange(change Change) bool {
 	return true
 }
 
-// findParentTrees maps each missing commit to the tree of its first parent, if that is missing too.
+// findParentTrees maps each missing commit to the tree of its first parent, if that is missing too. Up to
+// maxDeltaBaseCommits others, such as the tips of a clone of depth 1, are mapped to the tree of the preceding commit.
 func (h *missingHistory) findParentTrees() map[object.ID]object.ID {
 	trees, parentTrees := map[object.ID]object.ID{}, map[object.ID]object.ID{}
-	for _, commit := range slices.Backward(h.commits) {
+	var precedingTree object.ID
+	for index, commit := range slices.Backward(h.commits) {
 		if trees[commit.ID] = commit.Tree; len(commit.Parents) > 0 {
 			parentTrees[commit.ID] = trees[commit.Parents[0]]
 		}
+		if parentTrees[commit.ID].IsZero() && index < maxDeltaBaseCommits {
+			parentTrees[commit.ID] = precedingTree
+		}
+		precedingTree = commit.Tree
 	}
 	return parentTrees
 }

@@ -20,6 +20,8 @@ type Query struct {
 	Filter        Filter
 	// IsThin requests Selection.ClientObjects and the client's versions in Selection.DeltaHints.
 	IsThin bool
+	// HasHistoryLimit requests the new deltas of a shallow fetch, even if the whole history is within the limit.
+	HasHistoryLimit bool
 }
 
 func (q *Query) isShallow() bool { return len(q.ClientShallow)+len(q.ShallowUpdate.Shallow) > 0 }
@@ -37,7 +39,7 @@ type Selection struct {
 // the filter does not apply to query.Wants themselves. Call it inside
 // odb.Snapshot.Retry.
 func (w *Walker) SelectObjects(ctx context.Context, query Query) (Selection, error) {
-	if len(query.Haves) > 0 || query.isShallow() || w.needsLimitedWalk(query.Filter) {
+	if len(query.Haves) > 0 || query.isShallow() || query.HasHistoryLimit && !w.objects.IsOptimized() || w.needsLimitedWalk(query.Filter) {
 		return w.selectRange(ctx, &query)
 	}
 	objects := reach.NewSet(w.objects)

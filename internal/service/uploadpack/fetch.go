@@ -44,7 +44,7 @@ func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFre
 		return nil, err
 	}
 	fetch := &fetch{source: opened, request: request, startedAt: time.Now(), isCommon: map[object.ID]bool{}}
-	fetch.query.Filter, fetch.query.IsThin = request.filter, request.isThin
+	fetch.query.Filter, fetch.query.IsThin, fetch.query.HasHistoryLimit = request.filter, request.isThin, request.limitsHistory()
 	if len(request.wants) >= minRememberedWantCount {
 		ctx = fetch.markBulkIfClone(ctx)
 	}
