@@ -23,6 +23,8 @@ const (
 	// memoryPerSlot covers a decoded slot and its events, and maxReservedSlotCount the read-ahead of the log.
 	memoryPerSlot        = 1 << 20
 	maxReservedSlotCount = 32
+	// memoryPerSlotByte replaces memoryPerSlot for large slots.
+	memoryPerSlotByte = 16
 )
 
 // openFeed returns the fresh state, and the position that text names: "now",
@@ -50,16 +52,35 @@ func (c *call) openFeed(text string) (after logevent.Position, state *repostate.
 	return after, state, err
 }
 
-// readEventPage reserves memory first: for the slots that it reads at once, and for the event of a fork or an import, which lists every ref.
+// readEventPage reserves memory first, for the slots that it reads at once. A page ends early among large slots.
 func (c *call) readEventPage(ctx context.Context, after logevent.Position, state *repostate.State, limit int) (logevent.Page, error) {
-	if after != logevent.GetEndOfSlot(state.Slot) {
-		slotCount := int64(min(max(state.Slot-after.Slot, 1), maxReservedSlotCount))
-		memory := admission.ClampMemory(ctx, memoryPerSlot*slotCount+repository.EstimateRefListMemory(ctx, state))
-		if err := c.reservation.Reserve(ctx, memory, admission.None); err != nil {
+	firstSlot := after.Slot
+	if after == logevent.GetEndOfSlot(after.Slot) {
+		firstSlot++
+	}
+	if firstSlot < state.FirstSlot {
+		createdSlot, err := c.repo.Log.FindFirstSlot(ctx, state)
+		if err != nil {
 			return logevent.Page{}, err
 		}
+		firstSlot = max(firstSlot, createdSlot)
 	}
-	return logevent.ReadPage(ctx, c.repo.Log, after, state, limit)
+	if firstSlot > state.Slot {
+		return logevent.ReadPage(ctx, c.repo.Log, after, state, limit)
+	}
+	scan, err := c.repo.Log.PlanScan(ctx, firstSlot, state.Slot)
+	if err != nil {
+		return logevent.Page{}, err
+	}
+	memory := max(memoryPerSlot*int64(min(scan.LastSlot+1-firstSlot, maxReservedSlotCount)), memoryPerSlotByte*scan.WindowBytes)
+	if err := c.reservation.Reserve(ctx, admission.ClampMemory(ctx, memory), admission.None); err != nil {
+		return logevent.Page{}, err
+	}
+	scanned := *state
+	scanned.Slot = scan.LastSlot
+	page, err := logevent.ReadPage(ctx, c.repo.Log, after, &scanned, limit)
+	page.HasMore = page.HasMore || scan.LastSlot < state.Slot
+	return page, err
 }
 
 func listEvents(c *call) error {
