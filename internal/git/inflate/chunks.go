@@ -14,7 +14,9 @@ type chunkWriter struct {
 // consume, in constant memory. A chunk is valid only during the call.
 func (d *Decoder) DecodeChunks(size int64, consume func(chunk []byte)) error {
 	c := &d.chunks
-	if c.buffer == nil {
+	if c.buffer == nil && d.UsesSmallChunks {
+		c.buffer = make([]byte, streamBufferSize/4)
+	} else if c.buffer == nil {
 		c.buffer = make([]byte, streamBufferSize)
 	}
 	c.consume, c.flushed, c.remaining, c.checksum = consume, 0, size, initialChecksum

@@ -38,6 +38,8 @@ var (
 // for use once Input is set. It takes about 12 KiB.
 type Decoder struct {
 	Input Input
+	// UsesSmallChunks, if set before the first DecodeChunks, makes that need a quarter of the memory.
+	UsesSmallChunks bool
 
 	output []byte
 	// written is the length of the decoded part of output.

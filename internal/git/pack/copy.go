@@ -7,12 +7,20 @@ import (
 	"github.com/veltrane/packlog/internal/process/admission"
 )
 
+// copyMemory covers the buffers of a small stream and of a request's spool.
+const copyMemory = 144 << 10
+
 // Copy appends the pack at the start of source to spool, in constant memory. It
 // inflates each entry to find the pack's end, and reads no further than Index
-// does. It uses only the Format and the Limits of options.
+// does. It uses only the Format and the Limits of options, and charges its buffers to admission.Requests.
 func Copy(ctx context.Context, spool *Spool, source io.Reader, options IndexOptions) error {
+	buffers := admission.NewRequestMeter(ctx)
+	defer buffers.Close()
+	if err := buffers.SetSize(copyMemory); err != nil {
+		return err
+	}
 	options.Limits.applyDefaults()
-	s := scanner{indexer: &indexer{IndexOptions: options}, stream: openStream(ctx, source, spool, options.Limits.MaxPackSize)}
+	s := scanner{indexer: &indexer{IndexOptions: options}, stream: openPooledStream(ctx, &smallStreamPool, source, spool, options.Limits.MaxPackSize)}
 	defer s.stream.releaseStream()
 	objectCount, err := s.readPackHeader()
 	for ; err == nil && objectCount > 0; objectCount-- {

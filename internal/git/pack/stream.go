@@ -26,14 +26,25 @@ type packStream struct {
 	source  io.Reader
 	spool   *Spool
 	maxSize int64
+	pool    *sync.Pool
 	// buffer holds the bytes that follow those in the spool.
 	buffer []byte
 }
 
 var streamPool = sync.Pool{New: func() any { return &packStream{buffer: make([]byte, 0, smallReadSize)} }}
 
+// smallStreamPool holds streams whose buffers stay small, for any number of concurrent calls of Copy.
+var smallStreamPool = sync.Pool{New: func() any {
+	return &packStream{Decoder: inflate.Decoder{UsesSmallChunks: true}, buffer: make([]byte, 0, smallReadSize)}
+}}
+
 func openStream(ctx context.Context, source io.Reader, spool *Spool, maxSize int64) *packStream {
-	s := streamPool.Get().(*packStream)
+	return openPooledStream(ctx, &streamPool, source, spool, maxSize)
+}
+
+func openPooledStream(ctx context.Context, pool *sync.Pool, source io.Reader, spool *Spool, maxSize int64) *packStream {
+	s := pool.Get().(*packStream)
+	s.pool = pool
 	s.ctx, s.source, s.spool, s.maxSize, s.buffer = ctx, source, spool, maxSize, s.buffer[:0]
 	s.Input = inflate.NewInput(nil, s)
 	return s
@@ -41,7 +52,7 @@ func openStream(ctx context.Context, source io.Reader, spool *Spool, maxSize int
 
 func (s *packStream) releaseStream() {
 	s.ctx, s.source, s.spool = nil, nil, nil
-	streamPool.Put(s)
+	s.pool.Put(s)
 }
 
 // Refill implements inflate.Source.
@@ -57,7 +68,7 @@ func (s *packStream) Refill(unread []byte) ([]byte, error) {
 	if err := s.flushConsumed(); err != nil {
 		return nil, err
 	}
-	if s.spool.Size() >= largeReadSize && cap(s.buffer) < largeReadSize {
+	if s.spool.Size() >= largeReadSize && cap(s.buffer) < largeReadSize && !s.UsesSmallChunks {
 		s.buffer = make([]byte, 0, largeReadSize)
 	}
 	s.buffer = append(s.buffer[:0], unread...)

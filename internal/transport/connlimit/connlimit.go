@@ -1,5 +1,6 @@
 // Package connlimit bounds the memory of pending connections: those on which no request
-// runs, because they are idle, in a handshake or in a request header. Admission does not see them.
+// runs, because they are idle, in a handshake or in a request header. Admission does not see them,
+// nor the input that SSH and HTTP/2 buffer ahead of a request, which the package bounds too.
 package connlimit
 
 import (
@@ -8,6 +9,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,6 +29,9 @@ type Listener struct {
 	net.Listener
 	connectionSlots, headerSlots *slotPool
 	headerTimeout                time.Duration
+	// backlogBytes is the sum of the connections' backlogs.
+	backlogBytes    atomic.Int64
+	maxBacklogBytes int64
 }
 
 // NewListener limits listener to a share of memoryLimit, the limit of the whole
@@ -36,7 +41,7 @@ func NewListener(listener net.Listener, memoryLimit int64, headerTimeout time.Du
 		return listener
 	}
 	return &Listener{
-		Listener: listener, headerTimeout: headerTimeout,
+		Listener: listener, headerTimeout: headerTimeout, maxBacklogBytes: memoryLimit / backlogShare,
 		connectionSlots: newSlotPool(memoryLimit / connectionSlotShare / connectionSlotBytes),
 		headerSlots:     newSlotPool(memoryLimit / headerSlotShare / headerSlotBytes),
 	}
@@ -68,10 +73,12 @@ type Connection struct {
 	// pendingBytes counts the bytes that were read while pending, since the last MarkIdle.
 	pendingBytes int
 	requestCount int
+	backlog      backlog
 }
 
 func (c *Connection) Read(buffer []byte) (int, error) {
 	c.mutex.Lock()
+	c.awaitBacklogLocked()
 	isPending := c.connectionSlot != nil
 	needsHeaderSlot := isPending && c.headerSlot == nil && c.pendingBytes >= maxSmallHeaderBytes
 	c.mutex.Unlock()
@@ -81,9 +88,10 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 		}
 	}
 	count, err := c.Conn.Read(buffer)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.setBacklogLocked(c.backlog.byteCount + count)
 	if isPending {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
 		c.pendingBytes += count
 	}
 	return count, err
@@ -122,6 +130,7 @@ func (c *Connection) EndRequest(protectsResponse bool) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.setBacklogLocked(0)
 	if c.requestCount--; !protectsResponse {
 		c.markPendingLocked()
 	}
@@ -162,6 +171,7 @@ func (c *Connection) closeIfHolding(held *slot) {
 
 func (c *Connection) closeLocked() error {
 	c.cancel(net.ErrClosed)
+	c.setBacklogLocked(0)
 	releaseSlot(&c.connectionSlot)
 	releaseSlot(&c.headerSlot)
 	return c.Conn.Close()

@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"crypto/tls"
+	"io"
 	"net"
 	"net/http"
 
@@ -25,6 +26,9 @@ func getLimitedConnection(connection any) *connlimit.Connection {
 }
 
 func trackConnectionState(connection net.Conn, state http.ConnState) {
+	if encrypted, isTLS := connection.(*tls.Conn); isTLS && state == http.StateActive && encrypted.ConnectionState().NegotiatedProtocol == "h2" {
+		getLimitedConnection(connection).LimitBacklog()
+	}
 	if state == http.StateIdle {
 		getLimitedConnection(connection).MarkIdle()
 	}
@@ -40,5 +44,18 @@ func (s *Server) routeLimitedRequest(current *exchange, request *http.Request) {
 	if connection.StartRequest() != nil { // The client may repeat this request on another connection.
 		panic(http.ErrAbortHandler)
 	}
+	if request.ProtoMajor == 2 {
+		request.Body = streamBody{request.Body, connection}
+	}
 	s.routeRequest(current, request)
+}
+
+// streamBody is the body of an HTTP/2 request.
+type streamBody struct {
+	io.ReadCloser
+	connection *connlimit.Connection
+}
+
+func (b streamBody) Read(buffer []byte) (int, error) {
+	return b.connection.ReadPayload(b.ReadCloser, buffer)
 }

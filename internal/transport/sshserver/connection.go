@@ -23,6 +23,8 @@ const (
 // connection is an authenticated SSH connection.
 type connection struct {
 	*Server
+	// limited is nil without a memory limit.
+	limited       *connlimit.Connection
 	clientKey     ssh.PublicKey
 	remoteAddress string
 	clientVersion string
@@ -49,12 +51,15 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn, draining 
 		s.options.Logger.Log(ctx, level, "SSH handshake failed", "remote_address", socket.RemoteAddr().String(), "error", err)
 		return
 	}
-	if limited, _ := socket.(*connlimit.Connection); limited.StartRequest() != nil {
+	limited, _ := socket.(*connlimit.Connection)
+	if limited.StartRequest() != nil {
 		return
 	}
+	limited.LimitBacklog()
 	go ssh.DiscardRequests(globalRequests)
 	current := &connection{
 		Server:        s,
+		limited:       limited,
 		clientKey:     transport.Permissions.ExtraData[clientKeyEntry{}].(ssh.PublicKey),
 		remoteAddress: socket.RemoteAddr().String(),
 		clientVersion: string(transport.ClientVersion()),

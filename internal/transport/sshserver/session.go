@@ -72,7 +72,7 @@ func (s *session) Read(buffer []byte) (int, error) {
 	} else {
 		defer s.startIdleTimer().Stop()
 	}
-	return s.channel.Read(buffer)
+	return s.limited.ReadPayload(s.channel, buffer)
 }
 
 // startHookTimer starts an idle timer that each answer to a keepalive request resets. Before
