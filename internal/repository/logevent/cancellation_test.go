@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/logevent"
@@ -41,5 +40,5 @@ func TestFeedShowsEachCancellationOnce(t *testing.T) {
 	if !slices.Equal(slots, []uint64{2, 3, 6, 7}) {
 		violation = fmt.Errorf("the feed has the slots %v", slots)
 	}
-	knownbug.ExpectFailure(t, violation, "the feed has the slots")
+	require.NoError(t, violation)
 }
