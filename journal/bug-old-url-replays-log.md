@@ -11,7 +11,7 @@ name, and no checkpoint holds them.
 **Fix.** A deletion or redirect now states the repository's creation as its observed slot. That gives the same verdict under the released rules, and
 an accepted one proves that no creation or deletion lies between the two slots. A backward search therefore skips each repository of the name.
 
-**Test.** `TestRedirectThroughAReusedNameDoesNotReadItsWholeLog`.
+**Test.** `TestRedirectThroughAReusedNameDoesNotReadItsWholeLog`. `TestRedirectThroughARestoredAndReusedNameDoesNotReadItsWholeLog` is expected to fail.
 
 **What failed.** A pin gives the slot of a rename, but does not show which repository held the name then. A checkpoint that lists
 the incarnations would need a new format version.

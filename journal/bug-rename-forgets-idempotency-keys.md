@@ -9,7 +9,7 @@
 **Fix.** For 11 minutes after a rename, a keyed push also searches the former names' logs, backward from the freeze to the repository's creation.
 Those slots never change, so each instance reads them once. API writes need no search, since their ID includes the path.
 
-**Test.** `receivepack/rename_copies_test.go`.
+**Test.** `receivepack/rename_copies_test.go`. `TestRejectionDuringARenameHoldsUnderTheNewName` is expected to fail.
 
 **Rejected.** Copying the IDs into the creation would change the format, and still lose displaced ones. The old name's state may hold the IDs of a later repository.
 

@@ -12,6 +12,7 @@ the arrival, by the store's own clock. That clock has whole seconds, so a creati
 instances' clocks narrow that to 1 s. The check only adds rejections to the clock-free preconditions.
 
 **Test.** `repoadmin/stalled_test.go`, with skews of 25 s, and `TestStalledCreationDoesNotUndoADeletion`.
+`TestStalledCreationIsRejectedForACreationInItsFirstSecond` is expected to fail.
 
 **Rejected.** Parsing the partial body fails if only the header has arrived. The instances' clocks alone may differ by a minute. Refusing every
 slow creation of a used name refuses valid calls.
