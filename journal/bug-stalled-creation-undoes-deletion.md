@@ -14,6 +14,8 @@ instances' clocks narrow that to 1 s. The check only adds rejections to the cloc
 **Test.** `repoadmin/stalled_test.go`, with skews of 25 s, and `TestStalledCreationDoesNotUndoADeletion`.
 `TestStalledCreationIsRejectedForACreationInItsFirstSecond` is expected to fail.
 
+**What failed.** The first version took an empty page with a token for a missing slot, and answered 503. The simulation found that; see `stalled_listing_test.go`.
+
 **Rejected.** Parsing the partial body fails if only the header has arrived. The instances' clocks alone may differ by a minute. Refusing every
 slow creation of a used name refuses valid calls.
 

@@ -26,8 +26,10 @@ func (l *Log) CheckNameIsListed(ctx context.Context) (repostate.Verdict, error) 
 	if err := l.store.Put(objstore.DisableHedging(ctx), key, objstore.NewBody(nil)); err != nil {
 		return repostate.Verdict{}, err
 	}
-	page, err := l.store.List(ctx, objstore.ListQuery{Prefix: prefix})
-	if err = errors.Join(err, l.store.Delete(ctx, key)); err != nil || len(page.Objects) > 0 {
+	for _, err := range objstore.ListAll(ctx, l.store, objstore.ListQuery{Prefix: prefix}) {
+		return repostate.Verdict{}, errors.Join(err, l.store.Delete(ctx, key))
+	}
+	if err := l.store.Delete(ctx, key); err != nil {
 		return repostate.Verdict{}, err
 	}
 	return repostate.Verdict{Code: repostate.Invalid, Message: fmt.Sprintf("the object store reserves the name %q; choose another repository name", reservedDirectory)}, nil

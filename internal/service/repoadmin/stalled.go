@@ -1,7 +1,6 @@
 package repoadmin
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -32,12 +31,12 @@ func (s *Service) checkCreatedBeforeArrival(ctx context.Context, repo observedRe
 		return nil
 	}
 	key := keys.GetSlotKey(repo.Name, repo.state.CreatedSlot)
-	page, err := s.store.List(ctx, objstore.ListQuery{Prefix: key, MaxKeys: 1})
-	if err != nil || len(page.Objects) == 0 {
-		return fmt.Errorf("read the modification time of %s: %w", key, cmp.Or(err, objstore.ErrUnavailable))
+	modifiedAt, err := s.readModificationTime(ctx, key)
+	if err != nil {
+		return fmt.Errorf("read the modification time of %s: %w", key, err)
 	}
 	// Both times are from the store's clock, so the skew of an instance does not matter.
-	minCreationDelay := page.Objects[0].ModifiedAt.Sub(s.clock.GetMaxStoreTime(repo.arrivedAt))
+	minCreationDelay := modifiedAt.Sub(s.clock.GetMaxStoreTime(repo.arrivedAt))
 	switch {
 	case repo.state.Exists() && minCreationDelay > 0:
 		return newRejection(repo.Name, repostate.NotFound, "repository was created or restored during the request")
@@ -50,4 +49,12 @@ func (s *Service) checkCreatedBeforeArrival(ctx context.Context, repo observedRe
 		return newRejection(repo.Name, repostate.AlreadyExists, "another repository took the name during the request")
 	}
 	return nil
+}
+
+// readModificationTime follows the page tokens, since a page may be empty.
+func (s *Service) readModificationTime(ctx context.Context, key string) (time.Time, error) {
+	for info, err := range objstore.ListAll(ctx, s.store, objstore.ListQuery{Prefix: key, MaxKeys: 1}) {
+		return info.ModifiedAt, err
+	}
+	return time.Time{}, objstore.ErrUnavailable
 }

@@ -52,3 +52,9 @@ func TestListAndPurgeDoNotTrustOneEmptyListing(t *testing.T) {
 		require.Empty(t, maintenancetest.ListKeys(t, store, keys.PacksRoot))
 	})
 }
+
+func TestNameIsNotRefusedForAnEmptyPage(t *testing.T) {
+	runWithSource(t, func(t *testing.T, store objstore.Store, _ instance) {
+		sendRequests(t, startInstance(t, emptyPageStore{store}), newCreateRequest("team/.sgwtmp"))
+	})
+}
