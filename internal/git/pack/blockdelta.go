@@ -14,7 +14,9 @@ const (
 	maxIndexedBlockCount = 1<<20 - 1
 	minIndexedBlockSize  = 64
 	blockDeltaBufferSize = 256 << 10
-	rollingMultiplier    = 0x9e3779b185ebca87
+	// After n bytes without a match, the search skips n/skipDivisor bytes for every two blocks that it examines.
+	skipDivisor       = 16
+	rollingMultiplier = 0x9e3779b185ebca87
 )
 
 // ErrDeltaTooLarge reports that a target has too little in common with its base.
@@ -71,12 +73,19 @@ func (x *BlockIndex) WriteDelta(output io.Writer, target io.Reader, targetSize i
 	input := bufio.NewReaderSize(target, blockDeltaBufferSize)
 	instructions := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(x.baseSize)), uint64(targetSize))
 	copyStart, copyEnd, deltaSize := 0, 0, int64(0) // The blocks from copyStart to copyEnd are not yet in instructions.
+	unmatchedLength := 0
 	for remaining := targetSize; remaining > 0; instructions = instructions[:0] {
 		data, err := input.Peek(int(min(remaining, int64(max(input.Buffered(), 2*x.blockSize)))))
 		if err != nil {
 			return err
 		}
-		literalLength, blockIndex, isFound := x.findNextBlock(data, copyEnd)
+		literalLength, blockIndex, isFound := x.findNextBlock(data[:min(len(data), 3*x.blockSize)], copyEnd)
+		if isFound {
+			unmatchedLength = 0
+		} else {
+			literalLength = min(literalLength+unmatchedLength/skipDivisor, len(data))
+			unmatchedLength += literalLength
+		}
 		if literalLength > 0 || blockIndex != copyEnd {
 			instructions = appendInserts(appendCopies(instructions, copyStart*x.blockSize, (copyEnd-copyStart)*x.blockSize), data[:literalLength])
 			copyStart, copyEnd = blockIndex, blockIndex

@@ -46,33 +46,45 @@ func (w *packWriter) writeBlockDelta(ctx context.Context, step *packStep) error 
 	if err := cmp.Or(w.reader.ReadRow(access, step.first, &row), w.reader.ReadRow(access, base, &baseRow)); err != nil {
 		return err
 	}
-	directory := w.reader.Blocks.GetTemporaryDirectory()
-	delta, compressed := pack.NewRequestSpool(ctx, directory), pack.NewRequestSpool(ctx, directory)
-	defer compressed.Close()
-	err := pack.ErrSpool
+	key := packreader.NewDerivedKey(w.reader.Packs, step.first, unusableBase{baseRow.GetID()})
+	if _, isUnusable := packreader.GetDerived[bool](w.reader.Derived, key); !isUnusable {
+		compressed := pack.NewRequestSpool(ctx, w.reader.Blocks.GetTemporaryDirectory())
+		defer compressed.Close()
+		switch deltaSize, err := w.compressBlockDelta(ctx, compressed, step, &baseRow, &row); {
+		case err == nil:
+			if err = w.beginStep(step, pack.EntryHeader{Type: pack.TypeRefDelta, Size: deltaSize, BaseID: baseRow.GetID()}); err == nil {
+				_, err = io.Copy(w.stream, compressed.NewReader())
+			}
+			return err
+		case errors.Is(err, pack.ErrDeltaTooLarge):
+			w.reader.Derived.Set(key, true, 3*packreader.IDBytes)
+		case !errors.Is(err, pack.ErrSpool):
+			return err
+		}
+		_ = compressed.Close() // The whole object needs its disk space.
+	}
+	if row.Base == storedpack.NoBase {
+		return w.writeHugeEntry(ctx, &packStep{first: step.first, count: 1, offset: row.Offset, length: row.Length})
+	}
+	return w.recompressEntry(ctx, step)
+}
+
+// unusableBase is the cache key of a base that has too little in common with an object.
+type unusableBase struct{ id object.ID }
+
+func (w *packWriter) compressBlockDelta(ctx context.Context, output *pack.Spool, step *packStep, baseRow, row *storedpack.Row) (deltaSize int64, _ error) {
+	delta, err := pack.NewRequestSpool(ctx, w.reader.Blocks.GetTemporaryDirectory()), pack.ErrSpool
+	defer delta.Close()
 	admission.UseSpareDisk(ctx, row.Size, func() error {
-		defer delta.Close()
-		if err = w.computeBlockDelta(ctx, delta, base, baseRow.Size, step.first, row.Size); err == nil {
-			err = pack.DeflateStream(ctx, compressed, delta.NewReader())
+		if err = w.computeBlockDelta(ctx, delta, w.plan.blockDeltaBases[step.base], baseRow.Size, step.first, row.Size); err == nil {
+			err = pack.DeflateStream(ctx, output, delta.NewReader())
 		}
 		return err
 	})
-	isStoredWhole := row.Base == storedpack.NoBase
-	if err == nil && (!isStoredWhole || compressed.Size() < row.Length) {
-		if err = w.beginStep(step, pack.EntryHeader{Type: pack.TypeRefDelta, Size: delta.Size(), BaseID: baseRow.GetID()}); err == nil {
-			_, err = io.Copy(w.stream, compressed.NewReader())
-		}
-		return err
+	if err == nil && row.Base == storedpack.NoBase && output.Size() >= row.Length {
+		err = pack.ErrDeltaTooLarge
 	}
-	_ = compressed.Close() // The whole object needs its disk space.
-	switch {
-	case err != nil && !errors.Is(err, pack.ErrSpool) && !errors.Is(err, pack.ErrDeltaTooLarge):
-		return err
-	case isStoredWhole:
-		return w.writeHugeEntry(ctx, &packStep{first: step.first, count: 1, offset: row.Offset, length: row.Length})
-	default:
-		return w.recompressEntry(ctx, step)
-	}
+	return delta.Size(), err
 }
 
 func (w *packWriter) computeBlockDelta(ctx context.Context, output io.Writer, base packlist.Location, baseSize int64, target packlist.Location, targetSize int64) error {

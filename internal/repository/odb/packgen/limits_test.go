@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 
@@ -59,16 +60,37 @@ func TestFetchOfWholeLargeVersionSendsDelta(t *testing.T) {
 				MaxRequestMemory: 128 << 20, Pools: map[admission.Resource]admission.PoolOptions{admission.Disk: {Capacity: int64(test.spoolSize)}},
 			}).NewContext(f.Context, "acme/app", admission.Low)
 
-			response := f.WritePack(f.SelectHistory(snapshot, []object.ID{newBlob}, nil), packgen.Options{
-				ClientObjects: f.SelectHistory(snapshot, []object.ID{oldBlob}, nil),
-				DeltaHints:    packgen.DeltaHints{ClientVersions: map[object.ID]object.ID{newBlob: oldBlob}},
-			})
+			writePack := func() []byte {
+				return f.WritePack(f.SelectHistory(snapshot, []object.ID{newBlob}, nil), packgen.Options{
+					ClientObjects: f.SelectHistory(snapshot, []object.ID{oldBlob}, nil),
+					DeltaHints:    packgen.DeltaHints{ClientVersions: map[object.ID]object.ID{newBlob: oldBlob}},
+				})
+			}
 
+			response := writePack()
+
+			require.Equal(t, response, writePack())
 			f.Context = unlimited
 			require.Less(t, len(response), test.maxResponseSize)
 			f.RequirePack([]object.ID{newBlob}, response, oldBlob)
 		})
 	}
+}
+
+func TestUnrelatedLargeVersionsAreComparedOnce(t *testing.T) {
+	f := odbtest.NewFixture(t, object.SHA1, 1, 0)
+	oldBlob, newBlob := f.AddObject(object.TypeBlob, "old", make([]byte, 9<<20)), f.AddObject(object.TypeBlob, "new", bytes.Repeat([]byte{1}, 9<<20))
+	f.AddPack([]object.ID{newBlob, oldBlob}, nil)
+	snapshot := f.OpenColdSnapshot()
+	ctx := admission.NewBudget(admission.BudgetOptions{MaxRequestMemory: 128 << 20}).NewContext(f.Context, "acme/app", admission.Low)
+	plan, err := packgen.PlanPack(ctx, f.SelectHistory(snapshot, []object.ID{newBlob}, nil), packgen.Options{
+		DeltaHints: packgen.DeltaHints{ClientVersions: map[object.ID]object.ID{newBlob: oldBlob}},
+	})
+	require.NoError(t, err)
+	require.NoError(t, plan.Write(ctx, io.Discard))
+
+	const indexSize = 4 << 20
+	require.Less(t, odbtest.MeasureAllocation(func() { require.NoError(t, plan.Write(ctx, io.Discard)) }), int64(indexSize))
 }
 
 func TestForwardDeltasFormNoLongerChainThanGitWrites(t *testing.T) {
