@@ -141,13 +141,13 @@ func (m *Manager) trim() {
 }
 
 // evictExcessStates also evicts large states that were opened since the last trim. It
-// keeps busy repositories, whose pushes would compete for slots from two Logs.
+// keeps busy repositories, whose pushes would compete for slots from two Logs, and those that a request holds anyway.
 func (m *Manager) evictExcessStates() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.evictDownToLimitsLocked(maxMemoryOvershoot*m.options.MemoryLimit, func(cached *entry) bool {
 		log := cached.repository.Log
-		return cached.idleTrimCount > 0 || log.NewCursor().State.Refs.Len() > maxUnreservedRefCount && !log.IsBusy()
+		return cached.idleTrimCount > 0 || log.NewCursor().State.Refs.Len() > maxUnreservedRefCount && !log.IsBusy() && cached.repository.countRequests() == 0
 	})
 }
 

@@ -10,26 +10,30 @@ import (
 const (
 	// stateLoadMemory covers a checkpoint that holds its refs itself, and the slots that are read beside it.
 	stateLoadMemory = 4 << 20
-	// maxStateCharge covers such refs. The requests that load the blocks of a larger table reserve those.
-	maxStateCharge = 2 << 20
+	// maxCountedRefBytes covers such refs. The requests that load the blocks of a larger table reserve those.
+	maxCountedRefBytes = 2 << 20
+	// streamedRefsRatio times a repository's share of admission.States is where AdmitStream refuses.
+	streamedRefsRatio = 3
 	// maxUnadmittedLoadSize is about what the connection of a request holds anyway.
 	maxUnadmittedLoadSize = 64 << 10
 	stateChargeInterval   = time.Second
 )
 
-// stateCharge is the admission.States of a repository that has running requests, which keep its state in memory even after an eviction.
+// stateCharge is the admission.States of a repository that has running requests. It ends with them, or
+// about a stateChargeInterval after the load: a long request must hold nothing that others wait for.
 type stateCharge struct {
 	// waitPermit lets one request wait for the lease on behalf of all.
 	waitPermit chan struct{}
 
 	// Repository.chargeMutex guards the other fields.
-	requestCount        int
-	lease               *admission.Lease
-	timer               *time.Timer
-	wasCold, isAdmitted bool
+	requestCount int
+	lease        *admission.Lease
+	// timer is nil until the load is admitted.
+	timer   *time.Timer
+	wasCold bool
 }
 
-// AdmitWrite charges the state to admission.States, as far as that has room, until release is called.
+// AdmitWrite counts a running request until release is called, which evicts other states if it has loaded a large one.
 // It never waits, because the preconditions of a write refer to the state at its arrival.
 func (r *Repository) AdmitWrite(ctx context.Context) (release func()) {
 	charge := r.openCharge(ctx)
@@ -59,9 +63,7 @@ func (r *Repository) openCharge(ctx context.Context) *stateCharge {
 		if lease == nil {
 			return nil
 		}
-		charge := &stateCharge{waitPermit: make(chan struct{}, 1), lease: lease, wasCold: r.isCold()}
-		charge.timer = time.AfterFunc(stateChargeInterval, func() { r.updateCharge(charge) })
-		r.charge = charge
+		r.charge = &stateCharge{waitPermit: make(chan struct{}, 1), lease: lease, wasCold: r.isCold()}
 	}
 	r.charge.requestCount++
 	return r.charge
@@ -73,8 +75,10 @@ func (r *Repository) tryAdmitLoad(charge *stateCharge) bool {
 	}
 	r.chargeMutex.Lock()
 	defer r.chargeMutex.Unlock()
-	charge.isAdmitted = charge.isAdmitted || charge.lease.TryResize(stateLoadMemory)
-	return charge.isAdmitted
+	if charge.timer == nil && charge.lease.TryResize(stateLoadMemory) {
+		r.scheduleExpiryLocked(charge)
+	}
+	return charge.timer != nil
 }
 
 // awaitLoadAdmission spends a listing, so that neither a small or absent repository nor the error of an outage waits in the queue.
@@ -98,22 +102,49 @@ func (r *Repository) awaitLoadAdmission(ctx context.Context, charge *stateCharge
 	r.chargeMutex.Lock()
 	defer r.chargeMutex.Unlock()
 	charge.lease.Release()
-	charge.lease, charge.isAdmitted = lease, true
-	charge.timer.Reset(stateChargeInterval)
+	charge.lease = lease
+	r.scheduleExpiryLocked(charge)
 	return nil
 }
 
-// updateCharge replaces the estimate by the size of the refs, unless those are being loaded.
-func (r *Repository) updateCharge(charge *stateCharge) {
+func (r *Repository) scheduleExpiryLocked(charge *stateCharge) {
+	charge.timer = time.AfterFunc(stateChargeInterval, func() {
+		r.chargeMutex.Lock()
+		defer r.chargeMutex.Unlock()
+		if charge.requestCount > 0 && r.Log.IsLoading() {
+			r.scheduleExpiryLocked(charge)
+		} else {
+			charge.lease.Release()
+		}
+	})
+}
+
+func (r *Repository) countRequests() int {
 	r.chargeMutex.Lock()
 	defer r.chargeMutex.Unlock()
-	if charge.requestCount == 0 {
-		return
+	if r.charge == nil {
+		return 0
 	}
-	if !r.Log.IsLoading() {
-		charge.lease.TryResize(min(r.Log.NewCursor().State.Refs.EstimateSize(), maxStateCharge))
+	return r.charge.requestCount
+}
+
+// AdmitStream refuses an admitted request without an end, if it would keep too many large states in memory.
+func (m *Manager) AdmitStream(ctx context.Context, streamed *Repository) error {
+	if streamed.countRequests() != 1 || streamed.Log.NewCursor().State.Refs.Len() <= maxUnreservedRefCount {
+		return nil
 	}
-	charge.timer.Reset(stateChargeInterval)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	byteCount := int64(0)
+	for _, cached := range m.entries {
+		if cached.repository.countRequests() > 0 {
+			byteCount += min(cached.repository.Log.NewCursor().State.Refs.EstimateSize(), maxCountedRefBytes)
+		}
+	}
+	if byteCount/streamedRefsRatio > admission.GetMaxAmount(ctx, admission.States) {
+		return admission.NewOverloadError("the memory for the refs of streamed repositories is in use")
+	}
+	return nil
 }
 
 // closeCharge makes room in the Manager for a newly loaded state, before the next load is admitted.
@@ -125,7 +156,9 @@ func (r *Repository) closeCharge(charge *stateCharge) {
 	charge.requestCount--
 	isLastRequest := charge.requestCount == 0
 	if isLastRequest {
-		charge.timer.Stop()
+		if charge.timer != nil {
+			charge.timer.Stop()
+		}
 		r.charge = nil
 	}
 	r.chargeMutex.Unlock()

@@ -21,7 +21,7 @@ const (
 	Disk Resource = "disk"
 	// Requests is the bytes of what requests hold even while they wait: connections, parsed arguments and pack plans.
 	Requests Resource = "request"
-	// States is the bytes of the refs of the repositories that have running requests.
+	// States is the bytes of the states that are being loaded.
 	States Resource = "state"
 )
 

@@ -104,6 +104,9 @@ func streamEvents(c *call) error {
 	if err != nil {
 		return err
 	}
+	if err := c.Repositories.AdmitStream(c.ctx, c.repo); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	if !c.grant.ExpiresAt.IsZero() {

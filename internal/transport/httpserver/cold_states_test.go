@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
@@ -23,11 +24,11 @@ import (
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
-// startColdInstance returns an instance on a store in which acme/large has 100 KB of refs, and acme/small has one ref.
+// startColdInstance returns an instance on a store in which acme/large has 1,100 long refs, and acme/small has one ref.
 func startColdInstance(t *testing.T) *maintenancetest.Instance {
 	store := objstore.NewMemory()
 	writer, request := maintenancetest.StartInstance(t, store), ingest.Request{Pack: bytes.NewReader(baseCommit.Pack)}
-	for index := range 500 {
+	for index := range 1100 {
 		request.Updates = append(request.Updates, repostate.RefUpdate{Name: fmt.Sprintf("refs/heads/%d-%0200d", index, 0), New: baseCommit.ID})
 	}
 	_, err := writer.Node.Ingester.Push(t.Context(), writer.Open("acme/large"), request)
@@ -85,18 +86,41 @@ func TestOnlyLargeColdStatesWaitForMemory(t *testing.T) {
 	})
 }
 
-func TestLongRequestIsChargedOnlyTheSizeOfItsRefs(t *testing.T) {
+func TestLongRequestBlocksNoLoad(t *testing.T) {
+	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		instance := startColdInstance(t)
-		ctx, states := admissiontest.NewContext(t, admission.States, 1<<30)
-		release, err := instance.Open("acme/large").AdmitRead(ctx)
+		budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{
+			admission.States: {Capacity: 1 << 30}, admission.Requests: {Capacity: 1 << 30},
+		}})
+		release, err := instance.Open("acme/large").AdmitRead(budget.NewContext(t.Context(), "acme/large", admission.High))
 		require.NoError(t, err)
 		defer release()
-		time.Sleep(2 * time.Second)
-		assert.Zero(t, states.GetUsage().Held)
-
 		state := instance.Sync("acme/large")
+		assert.Positive(t, budget.GetPools()[admission.States].GetUsage().Held)
+
 		time.Sleep(2 * time.Second)
-		assert.Equal(t, state.Refs.EstimateSize(), states.GetUsage().Held)
+
+		assert.Zero(t, budget.GetPools()[admission.States].GetUsage().Held)
+		if uncharged := state.Refs.EstimateSize() - budget.GetPools()[admission.Requests].GetUsage().Held; uncharged > 0 {
+			violation = fmt.Errorf("the request holds %d uncharged bytes of refs", uncharged)
+		}
 	})
+	t.Run("its refs are charged", func(t *testing.T) { knownbug.ExpectFailure(t, violation, "uncharged bytes of refs") })
+}
+
+func TestEventStreamIsRefusedWithoutMemoryForItsRefs(t *testing.T) {
+	for _, test := range []struct {
+		name           string
+		capacity       int64
+		expectedStatus int
+	}{{"large", 1 << 20, http.StatusOK}, {"small", 1, http.StatusOK}, {"large", 1, http.StatusServiceUnavailable}} {
+		synctest.Test(t, func(t *testing.T) {
+			server := newAnonymousServer(t, startColdInstance(t).Node)
+			ctx, _ := admissiontest.NewContext(t, admission.States, test.capacity)
+			ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+			defer cancel()
+			assert.Equal(t, test.expectedStatus, getResponseStatus(ctx, server, http.MethodGet, "/api/v1/repositories/acme/"+test.name+"/events/stream", ""))
+		})
+	}
 }

@@ -1,0 +1,9 @@
+# Idle event streams blocked reads of uncached repositories
+
+- **Found by** the seventh tester of changes (a model).
+- **Symptom.** At 256 MiB, with about 50 streams on repositories of 10,000 refs, `ls-remote` of another such repository got 503, and the API did not answer.
+- **Cause.** [The bound on states](bug-cold-states-memory.md) at first charged a state for as long as a request held it, to the share for which loads wait.
+- **Fix.** The charge ends a second after the load. A stream, which has no end, is refused once the refs in use exceed 9/32 of the limit.
+- **Test.** `TestLongRequestBlocksNoLoad`, `TestEventStreamIsRefusedWithoutMemoryForItsRefs`.
+- **Still open.** The refs that slow clones and listings hold are uncharged again, so hundreds of them on distinct large repositories can exceed the limit.
+  A subtest of the first test is expected to fail. A request would have to drop its state before it waits for its client.
