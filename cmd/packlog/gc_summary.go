@@ -93,7 +93,7 @@ func (s *gcSummary) formatUnverifiedRelatives() string {
 	}
 	var text strings.Builder
 	for _, name := range s.UnverifiedRelatives {
-		fmt.Fprintf(&text, "  possibly kept by the repository %s: git objects that packlog 0.1 pruned without recording their IDs\n", name)
+		fmt.Fprintf(&text, "  possibly kept by the repository %s: git objects that packlog 0.1 pruned without recording their IDs, or those of a lost pack\n", name)
 	}
 	return text.String() + "    to search for a file, repeat this command with: --object $(git hash-object FILE)\n"
 }

@@ -59,7 +59,9 @@ func (c *collection) recordObjectsOfPacks(ctx context.Context, state *repostate.
 	if c.policy.DryRun {
 		return nil
 	}
-	lists, err := mapConcurrently(ctx, indexReadConcurrency, packs, syncedRepository{c.repository, state}.listReadableObjectIDs)
+	lists, err := mapConcurrently(ctx, indexReadConcurrency, packs, func(ctx context.Context, pack *repostate.Pack) ([]object.ID, error) {
+		return c.listReadableObjectIDs(ctx, protectedPack{pack, syncedRepository{c.repository, state}}, slot)
+	})
 	if err != nil {
 		return err
 	}

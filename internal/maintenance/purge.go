@@ -31,7 +31,7 @@ type PurgeResult struct {
 	AbortedUploadCount int
 	// Holders and UnverifiedRelatives are empty if the purged objects are gone from the bucket.
 	Holders []Holder
-	// UnverifiedRelatives may hold objects that format version 1 pruned without recording their IDs.
+	// UnverifiedRelatives may hold objects that format version 1 pruned without recording their IDs, or those of a lost pack.
 	UnverifiedRelatives []reponame.Name
 }
 

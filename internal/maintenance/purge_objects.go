@@ -62,10 +62,11 @@ func (r syncedRepository) listObjectsOfPacks(ctx context.Context, packs []*repos
 }
 
 // listReadableObjectIDs is listStoredObjectIDs, but a lost or damaged pack has no objects. It must not keep the other packs in the bucket.
-func (r syncedRepository) listReadableObjectIDs(ctx context.Context, pack *repostate.Pack) ([]object.ID, error) {
-	ids, err := r.listStoredObjectIDs(ctx, pack)
+// It then records that the repository of slot had unknown objects.
+func (m *Maintainer) listReadableObjectIDs(ctx context.Context, pack protectedPack, slot uint64) ([]object.ID, error) {
+	ids, err := pack.owner.listStoredObjectIDs(ctx, pack.Pack)
 	if errors.Is(err, odb.ErrPackMissing) || errors.Is(err, odb.ErrDamaged) {
-		return nil, nil
+		return nil, m.storePurgeRecord(ctx, pack.owner.Name, purgeRecord{Slot: slot})
 	}
 	return ids, err
 }

@@ -14,6 +14,7 @@ import (
 // purgeRecord lists objects that a purge must search for, because pruning destroys the only other evidence of them.
 // With Slot 0 it belongs to an unfinished purge, and Names may hold the objects. Otherwise a collection
 // has dropped the objects from the repository of that slot, which descends from Names.
+// Such a record without objects stands for those of a lost or damaged pack.
 type purgeRecord = repostate.ObjectList
 
 func (m *Maintainer) storePurgeRecord(ctx context.Context, name reponame.Name, record purgeRecord) error {
@@ -52,6 +53,17 @@ func (m *Maintainer) loadPurgeRecords(ctx context.Context, name reponame.Name) (
 		}
 		return records, nil
 	})
+}
+
+// hasLostPack reports whether a record stands for the unknown objects of a pack of segment.
+func (m *Maintainer) hasLostPack(ctx context.Context, segment logSegment) (bool, error) {
+	records, err := m.loadPurgeRecords(ctx, segment.Name)
+	for _, record := range records {
+		if record.Slot != 0 && len(record.ObjectIDs) == 0 && segment.containsSlot(record.Slot) {
+			return true, nil
+		}
+	}
+	return false, err
 }
 
 func (m *Maintainer) loadPurgeRecord(ctx context.Context, key string) (*purgeRecord, error) {

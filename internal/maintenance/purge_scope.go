@@ -110,11 +110,11 @@ func excludeObjectsOfSources(ctx context.Context, sources []logSegment, ids obje
 func (m *Maintainer) listCandidateObjects(ctx context.Context, segments []logSegment) (objectIDs, error) {
 	var packs []protectedPack
 	var droppedIDs []object.ID
-	isListed := make(map[string]bool)
+	createdSlots := make(map[string]uint64)
 	for _, segment := range segments {
 		for _, pack := range segment.listProtectedPacks() {
-			if !isListed[pack.Key] {
-				isListed[pack.Key], packs = true, append(packs, protectedPack{pack, segment.syncedRepository})
+			if _, isListed := createdSlots[pack.Key]; !isListed {
+				createdSlots[pack.Key], packs = segment.incarnation.CreatedSlot, append(packs, protectedPack{pack, segment.syncedRepository})
 			}
 		}
 		records, err := m.loadPurgeRecords(ctx, segment.Name)
@@ -128,7 +128,7 @@ func (m *Maintainer) listCandidateObjects(ctx context.Context, segments []logSeg
 		}
 	}
 	stored, err := mapConcurrently(ctx, m.options.CollectionConcurrency, packs, func(ctx context.Context, pack protectedPack) ([]object.ID, error) {
-		return pack.owner.listReadableObjectIDs(ctx, pack.Pack)
+		return m.listReadableObjectIDs(ctx, pack, createdSlots[pack.Key])
 	})
 	return newObjectIDs(slices.Concat(append(stored, droppedIDs)...)), err
 }

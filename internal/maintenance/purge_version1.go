@@ -65,13 +65,20 @@ func (m *Maintainer) loadVersion1Histories(ctx context.Context, name reponame.Na
 	return histories, nil
 }
 
-// listUnverifiedRelatives returns the relatives that store packs, if version 1 has dropped objects of name.
+// listUnverifiedRelatives returns the relatives that store packs, if version 1 has dropped objects of name, or it has lost a pack.
 func (m *Maintainer) listUnverifiedRelatives(ctx context.Context, name reponame.Name, histories map[reponame.Name]version1History) (relatives []reponame.Name, _ error) {
-	hasDroppedObjects := func(purged purgedRepository) bool {
-		return slices.ContainsFunc(purged.segments, func(segment logSegment) bool { return histories[segment.Name].hasDroppedObjects })
-	}
 	scope, err := m.loadPurgeScope(ctx, name)
-	if err != nil || !slices.ContainsFunc(scope, hasDroppedObjects) {
+	hasUnknownObjects := false
+	for _, purged := range scope {
+		for _, segment := range purged.segments {
+			hasLostPack, err := m.hasLostPack(ctx, segment)
+			if err != nil {
+				return nil, err
+			}
+			hasUnknownObjects = hasUnknownObjects || hasLostPack || histories[segment.Name].hasDroppedObjects
+		}
+	}
+	if err != nil || !hasUnknownObjects {
 		return nil, err
 	}
 	network, err := m.loadForkNetwork(ctx, slices.Collect(maps.Keys(histories)))
