@@ -10,7 +10,7 @@ and a collection a recorded retention period.
 **Fix.** On MinIO, administration and maintenance list each page twice, and take the union. Between the two they read a key, which fails until files can be opened again.
 
 **Open.** If MinIO reaches its limit again between that read and the second listing, all three answers equal those of a bucket without the keys. More rounds
-only make that rarer. rclone lists once, so a backup needs `rclone check`.
+only make that rarer. rclone lists once, so a backup runs each command twice.
 
 **Test.** `objstore/list_confirmation_test.go`, whose `TestConfirmedListingIsCompleteAfterTwoExhaustions` is expected to fail, and `TestListAndPurgeDoNotTrustOneEmptyListing`.
 

@@ -9,20 +9,27 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [An API commit made git log fail](bug-api-commit-breaks-git-log.md)
 - [Three small faults of the API](bug-api-leads.md)
 - [One symbolic link made an archive fail](bug-archive-refuses-long-link.md)
+- [A fork that expired during a backup kept its pin for ever](bug-backup-overlaps-expiry.md)
 - [Unpinned packs had no grace period](bug-backup-overlaps-pin-release.md)
 - [A backup that overlapped a rename lost the repository](bug-backup-overlaps-rename-undetected.md)
-- [A balancer ended silent responses (partly open)](bug-balancer-times-out-silent-responses.md)
+- [A balancer ended silent responses](bug-balancer-times-out-silent-responses.md)
 - [A branch named tags/v1 replaced the tag v1 in reads](bug-branch-shadows-tag.md)
 - [Comparisons used another merge base than git](bug-changes-use-other-merge-base.md)
 - [A claim blocked other namespaces](bug-claim-blocks-other-namespace.md)
 - [A stacked branch with a rename conflicted](bug-clean-merge-now-conflicts.md)
 - [A clone failed after a rename and a repack](bug-clone-fails-after-rename-and-repack.md)
+- [A clone failed if a rename ended during its negotiation](bug-clone-fails-during-rename.md)
 - [A closed log pipe ended an instance](bug-closed-log-pipe-aborts-drain.md)
 - [Listings of uncached repositories starved clones](bug-cold-listings-starve-clones.md)
+- [Requests for hundreds of uncached repositories exceeded the memory limit](bug-cold-states-memory.md)
 - [Collection deleted another program's keys](bug-collection-deletes-foreign-keys.md)
+- [Commands that once printed too little (not reproduced)](bug-commands-print-too-little.md)
 - [Commands ignored `--no-manifest-in-key`](bug-commands-put-manifest-in-key.md)
 - [Commits to a large directory exceeded the memory limit](bug-commit-exceeds-memory-limit.md)
+- [A restored fork released the pin of another fork](bug-completed-fork-releases-other-pin.md)
+- [Two recoveries of one fork failed the restore's `gc`](bug-concurrent-recoveries-collide.md)
 - [A thin pack failed while one of its own delta bases was condemned](bug-condemned-ref-delta-push.md)
+- [A crashed rename refused API writes for an hour](bug-crashed-rename-blocks-api-writes.md)
 - [A crashed rename refused pushes for ever](bug-crashed-rename-blocks-pushes.md)
 - [The source of a crashed rename served outdated refs](bug-crashed-rename-serves-stale-refs.md)
 - [A failed renewal of AWS credentials was not retried](bug-credential-renewal-not-retried.md)
@@ -30,7 +37,9 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [Responses had delta chains that go-git refuses](bug-deep-delta-chain-in-clone.md)
 - [A shallow fetch failed while another branch was purged](bug-deepen-during-purge.md)
 - [A deleted fork whose pin a backup had lost was not restorable](bug-deleted-fork-is-not-completed.md)
+- [A deleted fork lost a pack after a restore](bug-deleted-fork-keeps-pin-problem.md)
 - [A thin push read file names of a deleted repository](bug-deleted-repository-delta-base.md)
+- [A deleted repository was readable by ID for 10 s](bug-deleted-repository-is-readable-by-id.md)
 - [The disk cache kept expired data](bug-disk-cache-keeps-expired-data.md)
 - [The copy of a commit that created its branch got 409](bug-displaced-creation-gets-stale.md)
 - [A copy applied again once 64 other writes had displaced its key](bug-displaced-key-applies-twice.md)
@@ -39,17 +48,20 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [A download that failed early got no response](bug-download-closes-without-response.md)
 - [`gc --dry-run` and `log` wrote a checkpoint](bug-dry-run-writes-checkpoint.md)
 - [Event pages exceeded the memory limit](bug-event-page-memory.md)
+- [Event pages exceeded the memory limit after a mass deletion](bug-event-pages-after-mass-deletion.md)
 - [Sequential commands each waited for the previous one to combine](bug-exited-combiner.md)
 - [The feed marked a fast-forward of a tag as forced](bug-feed-marks-fast-forward-forced.md)
+- [The event feed showed the cancellation of a rename twice](bug-feed-repeats-cancellation.md)
 - [A fetch was refused for the memory of an optional delta](bug-fetch-refused-for-optional-delta.md)
 - [After a repack, a fetch sent a whole large file for a small change](bug-fetch-resends-large-file.md)
 - [A fetch reserved at most 48 MiB, whatever it walked](bug-fetch-walk-memory.md)
-- [A first push succeeds without its Git LFS objects (open)](bug-first-push-omits-lfs-objects.md)
-- [A merge from a fork can read the whole tree (open)](bug-fork-merge-reads-whole-tree.md)
+- [A first push succeeded without its Git LFS objects](bug-first-push-omits-lfs-objects.md)
+- [A merge from a fork read the whole tree](bug-fork-merge-reads-whole-tree.md)
 - [The copy of a rejected fork named the wrong repository](bug-fork-rejection-name.md)
 - [`gc` postponed a server's short retention](bug-gc-postpones-short-retention.md)
 - [A push passed with a `.gitmodules` that `git fsck` refuses](bug-gitmodules-check-bypass.md)
 - [GOAWAY truncated a large push advertisement on a slow link](bug-goaway-truncates-push-advertisement.md)
+- [A high `GOMEMLIMIT` overrode a lower `--memory-limit`](bug-gomemlimit-above-memory-limit.md)
 - [HAProxy forwarded /debug/pprof/](bug-haproxy-exposes-profiles.md)
 - [HAProxy answered 502 to every advertisement above 288 KiB](bug-haproxy-large-advertisement.md)
 - [HAProxy retried pushes on the paused one of two instances](bug-haproxy-retries-on-paused-instance.md)
@@ -67,15 +79,18 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [An import refused more than 500,000 refs](bug-import-refuses-many-refs.md)
 - [A ref directly under refs/ stopped an import](bug-import-refuses-one-level-ref.md)
 - [The documented import steps omitted Git LFS objects](bug-import-steps-omit-lfs-objects.md)
-- [An imported invalid .gitmodules can be copied (open)](bug-invalid-gitmodules-is-added-again.md)
+- [An imported invalid .gitmodules could be copied](bug-invalid-gitmodules-is-added-again.md)
 - [A copy was told that its refs had changed, although they had not](bug-key-after-other-deletions.md)
+- [A failed `key generate` could not be repeated](bug-key-generate-leaves-empty-file.md)
 - [The copy of an applied commit got 400 or 404](bug-keyed-commit-copy-gets-invalid.md)
-- [A keyed merge gets another answer from release 0.2.0 (open)](bug-keyed-merge-copy-differs-on-last-release.md)
+- [A keyed merge got another answer from release 0.2.0 (partly open)](bug-keyed-merge-copy-differs-on-last-release.md)
 - [The copy of an applied push to an old URL was rejected](bug-keyed-push-to-old-url-is-rejected.md)
+- [The copy of a rename described a deleted repository as active](bug-keyed-rename-copy-reports-deleted-repository.md)
 - [A restore-ref that changed nothing applied again](bug-keyed-restore-ref-applies-twice.md)
 - [A keyed API commit read 11 minutes of a busy log](bug-keyed-write-replays-busy-log.md)
 - [A thin push was rejected for a large base that the repository had](bug-large-base-read-from-stale-state.md)
 - [A large merge that kept losing blocked later ones](bug-large-merge-blocks-small-merges.md)
+- [Every fork of a restored fork copied all of it](bug-later-forks-copy-everything.md)
 - [A temporary revocation ended a permanent one](bug-later-revocation-reinstates-tokens.md)
 - [Unfinished Git LFS batches exceeded the memory limit](bug-lfs-batch-memory.md)
 - [A push succeeded without its damaged Git LFS object](bug-lfs-corrupt-upload-succeeds.md)
@@ -97,24 +112,31 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [A delayed merge applied after its token was revoked](bug-merge-applies-after-revocation.md)
 - [Two kinds of merge gave another result than git](bug-merge-differs-from-git.md)
 - [A merge of many sources exceeded the memory limit](bug-merge-exceeds-memory-limit.md)
+- [A merge was refused for an estimate, and its conflicts had no bound](bug-merge-memory-estimates.md)
 - [A merge from a fork omitted Git LFS objects](bug-merge-omits-lfs-object.md)
 - [A token whose subject had an address could not merge](bug-merge-refuses-subject-with-email.md)
 - [A merged tree depended on the IDs of the merge bases](bug-merge-tree-depends-on-base-ids.md)
+- [A merge with many or large Git LFS objects never finished](bug-merge-with-lfs-objects-never-finishes.md)
 - [Merges that changed nothing blocked those into other branches](bug-merges-block-other-branches.md)
 - [One committer starved the merges into its branch](bug-merges-starved-by-one-committer.md)
 - [One flipped bit in a checkpoint made a repository unreadable on MinIO](bug-minio-damaged-checkpoint.md)
 - [One flipped bit in a large ref table made a repository unreadable on MinIO](bug-minio-damaged-large-ref-table.md)
 - [An empty listing gave stale refs and 404](bug-minio-file-limit.md)
+- [A purge left a multipart upload after a restart of MinIO](bug-minio-forgets-multipart-uploads.md)
+- [Lists and collection trusted an incomplete listing of MinIO (partly open)](bug-minio-listing-omits-repositories.md)
 - [Multipart uploads were never collected on MinIO](bug-minio-multipart-orphan.md)
 - [A partial slot write blocks a repository on MinIO](bug-minio-partial-slot.md)
 - [MinIO overwrites a slot after a read error](bug-minio-slot-overwritten.md)
 - [A `group` instance starved a cooperative one](bug-mixed-strategies-starved.md)
 - [The variables of negated flags were ignored](bug-negated-flag-variable-is-ignored.md)
 - [nginx answered 400 to a long token](bug-nginx-refuses-long-token.md)
+- [`no-touch-required` made the whole key file invalid](bug-no-touch-required-refuses-all-keys.md)
 - [A submodule with an ID of all zeros broke the API](bug-null-submodule-breaks-api.md)
-- [A Git LFS token from the SSH server of 0.2.0 fails (open)](bug-old-ssh-lfs-token-is-not-repeated.md)
+- [A Git LFS token from the SSH server of 0.2.0 failed](bug-old-ssh-lfs-token-is-not-repeated.md)
+- [The copy of a push that had followed a rename was rejected](bug-old-url-copy-is-rejected-after-apply.md)
+- [A push to the old URL was rejected just after a rename](bug-old-url-push-rejected-after-rename.md)
 - [A stalled push to an old URL reverted a rollback](bug-old-url-push-reverts-rollback.md)
-- [A redirect through a reused name reads that name's log (open)](bug-old-url-replays-log.md)
+- [A redirect through a reused name reads that name's log](bug-old-url-replays-log.md)
 - [The oldest merge request was never served](bug-oldest-merge-request-starved.md)
 - [Open: the only writer of a branch fails after a stall of the store](bug-own-branch-fails-after-stall.md)
 - [Open: the only writer of a branch fails after a stall, above 16,384 refs](bug-own-branch-unordered.md)
@@ -130,21 +152,26 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [The purge of a reused name never succeeded](bug-purge-of-reused-name-never-succeeds.md)
 - [A purge missed a fork whose pin a backup had lost](bug-purge-skips-completed-fork.md)
 - [A purge missed the fork of a former name](bug-purge-skips-fork-of-former-name.md)
+- [A purge missed the fork of a name that the backup lacked](bug-purge-skips-fork-of-lost-name.md)
 - [A purge took a fork for the source](bug-purge-skips-fork-under-former-name.md)
 - [Collection released the link of a restored repository](bug-purge-skips-restored-former-repository.md)
 - [A valid push of 300 KB held 1,300 MiB](bug-push-memory-amplification.md)
 - [One git push applied twice after a broken connection](bug-push-on-reused-connection.md)
 - [A push reserved no memory for the objects that it refers to](bug-push-references-memory.md)
 - [A thin pack was refused after one of its own delta bases was pruned](bug-push-refused-for-own-base-after-pruning.md)
+- [A recreated rename target lost its packs](bug-recreated-rename-target-loses-packs.md)
 - [A recreated rename target was not recognized](bug-recreated-target-is-not-recognized.md)
 - [A redirect led to an unrelated repository](bug-redirect-leads-to-unrelated-repository.md)
 - [Mass deletions starved the creation of a branch](bug-ref-creation-starved-by-deletions.md)
 - [Ref listings of cold repositories exceeded the memory limit](bug-ref-listings-memory.md)
+- [The API confused two refs](bug-ref-names-in-the-api.md)
 - [The copy of a rejected push followed a rename](bug-rejected-keyed-push-follows-rename.md)
+- [The copy of a rejected request applied if its name had never been used](bug-rejection-for-unused-name-is-not-recorded.md)
 - [Pushes failed after the spool directory was removed](bug-removed-spool-directory-fails-pushes.md)
 - [Pushes to an old URL failed with a credential helper](bug-rename-breaks-credential-helper.md)
 - [A rename dropped a pruning in progress](bug-rename-during-pruning-keeps-objects.md)
 - [A protocol v0 fetch failed after a rename](bug-rename-during-v0-fetch.md)
+- [A keyed push applied again after a rename](bug-rename-forgets-idempotency-keys.md)
 - [A push that renames 400,000 files was refused at a limit of 256 MiB](bug-rename-push-refused-for-memory.md)
 - [The redirect of an old URL crashed libgit2](bug-rename-redirect-libgit2.md)
 - [A repack dropped the delta of a large file that one push changed twice](bug-repack-drops-large-delta-of-two-commits.md)
@@ -171,18 +198,22 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [A restored fleet committed a repack whose output the backup lacked](bug-restore-commits-missing-repack.md)
 - [A purge kept an upload from past the end of a restored log](bug-restore-purge-keeps-secret.md)
 - [A long ref name was reported as past its retention period](bug-restore-ref-uses-default-limit.md)
+- [A restore reinstated revoked tokens](bug-restore-reinstates-tokens.md)
 - [A repository restore reserved no memory](bug-restore-reserves-no-memory.md)
 - [A restore used the deletion of another repository](bug-restore-selects-wrong-deletion.md)
 - [A restore to an earlier slot dropped Git LFS objects](bug-restore-to-slot-drops-lfs-uploads.md)
 - [A resumed rename destroyed the last copy](bug-resumed-rename-destroys-repository.md)
 - [`--retention 3M` meant three minutes](bug-retention-months-read-as-minutes.md)
 - [A retried slot write could fill a lost slot below a surviving one](bug-retried-slot-write-fills-gap.md)
+- [A backup that overlapped a reverted rename lost the repository](bug-reverted-rename-loses-repository.md)
+- [Revocation failed at 10,000 entries](bug-revocation-list-is-full.md)
 - [A revocation missed a token from a fast clock](bug-revocation-misses-token-of-fast-clock.md)
 - [A token with a far expiry could not be revoked](bug-revoke-far-expiry.md)
 - [A subject that is not UTF-8 could not be revoked](bug-revoke-subject-not-utf8.md)
 - [Another call merged the stored request of a revoked subject](bug-revoked-merge-request-is-merged.md)
 - [An instance ignored a revocation list that reused a number](bug-rewritten-revocation-is-ignored.md)
 - [Changes of different settings were accepted one at a time](bug-settings-block-each-other.md)
+- [Some shallow clones had up to 1.5 times git's bytes](bug-shallow-clone-exceeds-size-bound.md)
 - [Each depth-1 clone compressed a large file again](bug-shallow-clones-recompress-large-file.md)
 - [`--shallow-exclude` selected commits that the ref reaches](bug-shallow-exclude-selects-excluded.md)
 - [Frequent collections with zero grace starved a slow upload](bug-short-grace-starves-slow-push.md)
@@ -192,28 +223,36 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [Slow downloads of raw files exceeded the memory limit](bug-slow-download-memory.md)
 - [Sequential pushes starved a slow instance](bug-slow-instance-starved.md)
 - [Slow readers of a large listing blocked small pushes](bug-slow-listings-block-small-push.md)
+- [The restore's collection deleted the packs of a fork](bug-slow-restore-deletes-packs-of-fork.md)
 - [Reads of a small repository exceeded the memory limit](bug-small-repository-reads-memory.md)
 - [A lost write on the spool disk destroyed a repository](bug-spool-damage-destroys-repository.md)
 - [A damaged spool file was stored as a Git LFS object](bug-spool-damage-loses-lfs-object.md)
+- [The SSH idle timeout ended a push during its Git LFS upload](bug-ssh-idle-timeout-ends-lfs-push.md)
+- [A push over SSH failed when its Git LFS token expired](bug-ssh-lfs-token-expires-before-verify.md)
 - [0.2.0 refused the new token for Git LFS](bug-ssh-lfs-token-fails-on-last-release.md)
 - [The token for Git LFS allowed more than its SSH certificate](bug-ssh-lfs-token-source-address.md)
 - [Stalled SSH negotiations held the working memory](bug-ssh-negotiation-holds-memory.md)
+- [Concurrent pushes over SSH or HTTP/2 exceeded the memory limit](bug-ssh-pushes-exceed-memory-limit.md)
 - [An SSH session outlived its key](bug-ssh-session-outlives-key.md)
 - [One wrong `Date` of the store made an instance refuse valid tokens](bug-stale-clock-sample.md)
 - [A fetch omitted a tag that was acknowledged before it began](bug-stale-include-tag.md)
 - [The rejection of a push of two refs read 10 minutes of slots](bug-stale-push-replays-log.md)
 - [A push with a stalled body reverted a rollback](bug-stalled-body-reverts-rollback.md)
 - [A stalled cache disk stopped every pack read](bug-stalled-cache-disk.md)
+- [A stalled create or fork call created a deleted repository again](bug-stalled-creation-undoes-deletion.md)
 - [A fork with a stalled body copied a later repository](bug-stalled-fork-copies-later-repository.md)
 - [A stalled push followed a later rename and undid a rollback](bug-stalled-push-follows-later-rename.md)
 - [The state cache did not count cached slots](bug-state-cache-omits-slot-frames.md)
 - [Timestamps let a stalled push revert a rollback](bug-store-clock-reverts-rollback.md)
+- [A push was refused for a malformed tree that the repository stored](bug-stored-malformed-tree-refuses-push.md)
 - [Sweeps skipped repositories that they had never visited](bug-sweeps-skip-unvisited-repositories.md)
 - [One page of a recursive tree exceeded the memory limit](bug-tree-page-memory.md)
 - [Unfinished request headers took an instance past the memory limit](bug-unauthenticated-headers-memory.md)
-- [A deepening after `--shallow-since` or `--shallow-exclude` fails in the client (open)](bug-unshallow-of-unsent-commit.md)
+- [A deepening after `--shallow-since` or `--shallow-exclude` failed in the client](bug-unshallow-of-unsent-commit.md)
+- [A rolling upgrade from 0.1.0 fails pushes (open)](bug-upgrade-from-format-1-fails-pushes.md)
 - [The upgrade truncated the event feed of a restored repository](bug-upgrade-truncates-event-feed.md)
 - [Eight large uploads blocked every pack read](bug-uploads-block-reads.md)
+- [`verify` called a restored fork with a fork damaged](bug-verify-fails-for-fork-of-fork.md)
 - [`verify` hid damage on a busy repository](bug-verify-hides-damage-when-busy.md)
 - [`verify` called a checkpoint damaged after a second of server errors](bug-verify-reports-transient-error-as-damage.md)
 - [`verify` skipped the Git LFS objects of a deleted repository](bug-verify-skips-deleted-lfs.md)

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A clone's floor is hashing its bytes: the pack checksum is SHA-1, about 12 ms for 19.6 MB on this machine. A
+A clone's floor is hashing its bytes: the pack checksum is SHA-1, about 12 ms for 19.6 MB on the development machine. A
 response that repeats an earlier one need not even do that. The response must also stay correct when the same
 object is in several packs with deltas in opposite directions, and when a pack is deleted in the middle of it.
 
