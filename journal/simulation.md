@@ -104,6 +104,8 @@ Most faults hit reads, which decide little. Raising the fault rate of writes in 
 `base-in-name` from 366 to 831; each figure is one sample. The 200 seeds of `go test` would miss those two.
 
 At commit dd9f2b7 the set had 47 mutations, and all were detected. The last were `base-in-name` at seed 1,563 and `no-condemned-input` at 2,152.
+Later both seemed to be detected at seed 625, which failed without them too: a stalled request took an empty page of a listing for a missing slot.
+The test now requires that the detecting seed passes on the unchanged source.
 
 ## Long runs
 

@@ -106,6 +106,17 @@ var mutations = []struct {
 	{"copy of a request is decided again", []patch{{"repository/repostate/record.go", "FindRequest(proposal.Operation); slot != 0", "FindRequest(proposal.Operation); false"}}},
 	{"copy of an undone request succeeds", []patch{{"repository/repolog/idempotency.go", "if !isCurrent {", "if !isCurrent && false {"}}},
 	{"rejection of a copy is not recorded", []patch{{"repository/repolog/idempotency.go", "refusal.Verdict.Code == repostate.Invalid", "true"}}},
+	{"copy of an accepted request is rejected as invalid", []patch{{"repository/repolog/idempotency.go",
+		"if refusal.Verdict.Code == repostate.Invalid {", "if refusal.Verdict.Code == repostate.Invalid {\nreturn Result{Verdict: refusal.Verdict}, nil"}}},
+	{"absent object is reported as another error", []patch{{"service/uploadpack/wants.go", `"not our ref %s"`, `"cannot read %s"`}}},
+	{"restoration of a ref compares with cached state", []patch{{"service/repoadmin/restore_ref.go",
+		"state, err := LoadExisting(ctx, repo)", `if cached := repo.Log.NewCursor().State; cached.Exists() && cached.CreatedSlot <= slot && slot <= cached.Slot {
+			ref, _ := repo.Log.GetRef(ctx, cached, refName)
+			if id, _ := findPastValue(ctx, repo, cached, refName, slot); id == ref.ID && !id.IsZero() {
+				return &RefRestoration{Ref: refName, Old: id.String(), New: id.String(), Slot: cached.Slot}, nil
+			}
+		}
+		state, err := LoadExisting(ctx, repo)`}}},
 	{"base-in-name", []patch{
 		{"repository/repolog/submit.go", "keys.GetPackKey(l.name, base, hash)", "keys.GetPackKey(l.name, 0, hash)"},
 		{"maintenance/garbage.go", "objects = append(objects, stored)", `if !stored.isUpload {
@@ -126,7 +137,7 @@ var mutations = []struct {
 	{"follower never takes over", []patch{{"repository/commitpolicy/follower.go", "case f.hasTimedOut(s):", "case false:"}}},
 }
 
-var violationPattern = regexp.MustCompile(`seed \d+: check "[a-z-]+" failed`)
+var violationPattern = regexp.MustCompile(`seed (\d+): check "[a-z-]+" failed`)
 
 func TestMutationsStillApplyToTheSource(t *testing.T) {
 	for _, mutation := range mutations {
@@ -145,9 +156,13 @@ func TestMutationsAreDetected(t *testing.T) {
 			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, mutation.patches), "-run", "TestSeeds", ".")
 			command.Env = append(os.Environ(), "SIMULATION_SEEDS="+mutationSeeds)
 			output, _ := command.CombinedOutput() // The run must fail.
-			violation := violationPattern.Find(output)
+			violation := violationPattern.FindStringSubmatch(string(output))
 			require.NotNil(t, violation, "no check failed:\n%.2000s", output)
-			t.Logf("%s: %s", mutation.name, violation)
+			t.Logf("%s: %s", mutation.name, violation[0])
+
+			control := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "TestSeeds")
+			control.Env = append(os.Environ(), "SIMULATION_SEEDS="+violation[1])
+			require.NoError(t, control.Run(), "seed %s also fails without the mutation", violation[1])
 		})
 	}
 }
