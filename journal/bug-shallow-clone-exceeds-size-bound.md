@@ -6,3 +6,5 @@
 - **Fix.** A commit without a sent parent is compared with the preceding commit. Any request with a history limit gets new deltas, unless the repository is optimized and all of it is sent.
 - **Test.** The scenario `whole-versions.txt`.
 - **Cost.** Those clones compare up to 256 more pairs of trees, and compute the deltas.
+- **A second cause.** In protocol v0, a deepening ended the negotiation before the client had offered the older history of its other refs, and then resent that.
+  It now lets the client finish, for about one more round (scenario `whole-history-below-shallow.txt`).

@@ -109,6 +109,9 @@ func (f *fetch) addHaves(ctx context.Context, haves []object.ID, needsFreshState
 
 // isReady reports whether more haves are unlikely to make the pack smaller.
 func (f *fetch) isReady(ctx context.Context) (bool, error) {
+	if len(f.query.ShallowUpdate.Unshallow) > 0 { // Another ref of the client may hold the history below those commits.
+		return false, nil
+	}
 	if f.wasReady || len(f.query.Haves) == f.testedHaveCount {
 		return f.wasReady, nil
 	}
