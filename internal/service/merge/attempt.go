@@ -30,8 +30,10 @@ func (c *queuedCall) mergePending(ctx context.Context) error {
 	if syncErr := c.target.syncState(ctx); syncErr != nil {
 		return syncErr
 	}
-	if len(requests) == 1 && requests[0] == c.own && !c.tryRestoreSources(ctx, err) {
-		c.recordFailure(err)
+	if len(requests) == 1 && requests[0] == c.own {
+		if failure := c.restoreSources(ctx, err); failure != nil {
+			c.recordFailure(failure)
+		}
 	}
 	return nil
 }
@@ -76,22 +78,30 @@ func (c *queuedCall) mergeBacklog(ctx context.Context) (decided []*repostate.Mer
 	return decided
 }
 
-// tryRestoreSources reports whether it has copied the sources from their forks again. No ref protects those from a pruning.
-func (c *queuedCall) tryRestoreSources(ctx context.Context, failure error) bool {
-	if c.copyRetryCount++; c.copyRetryCount > maxCopyRetryCount || !mayFollowPruning(failure) {
-		return false
+// restoreSources returns nil if it has copied the sources from their forks again, and otherwise
+// the error of the request. No ref protects those copies from a pruning.
+func (c *queuedCall) restoreSources(ctx context.Context, failure error) error {
+	if !mayFollowPruning(failure) || !c.copyRetries.allowRetry(c.target.state) {
+		return failure
 	}
 	if isDecided, err := c.checkDecision(ctx); isDecided || err != nil {
-		return false
+		return failure
 	}
 	hasCopied, err := c.target.copySourcesAgain(ctx, c.sources, c.own.Sources)
-	return err == nil && hasCopied && c.target.syncState(ctx) == nil
+	switch {
+	case getRefusal(err).Code == repostate.NotFound && c.target.state.ValidationFloor > c.own.ObservedSlot:
+		return err
+	case err == nil && hasCopied && c.target.syncState(ctx) == nil:
+		return nil
+	default:
+		return failure
+	}
 }
 
 // recordFailure handles the error of a batch of the call's own request alone.
 func (c *queuedCall) recordFailure(err error) {
 	refusal := getRefusal(err)
-	if refusal.Code != repostate.Invalid || !c.own.Refusal.IsAccepted() {
+	if refusal.Code != repostate.Invalid && refusal.Code != repostate.NotFound || !c.own.Refusal.IsAccepted() {
 		c.failure = err
 		return
 	}

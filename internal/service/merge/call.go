@@ -40,9 +40,11 @@ type queuedCall struct {
 	history *refHistory
 	builder *batchBuilder
 	// sources is parallel to own.Sources.
-	sources        []Source
-	copyRetryCount int
-	builders       *builderTable
+	sources     []Source
+	copyRetries copyRetries
+	builders    *builderTable
+	// isCopy means that own is the request of an earlier call with the same idempotency key.
+	isCopy bool
 
 	// mergeAt is when the call stops waiting for others, and others holds the requests that it has then read.
 	mergeAt time.Time
@@ -69,7 +71,7 @@ func (c *queuedCall) run(ctx context.Context) (_ repostate.MergeOutcome, err err
 		err = c.adoptResults(ctx)
 	}
 	if outcome, isDecided := c.history.outcomes[c.own.ID]; isDecided {
-		if c.history.isObsolete(c.own.MergeRequestHeader) {
+		if c.isCopy && c.history.isObsolete(c.own.MergeRequestHeader) {
 			return outcome, markOutcomeUnknown(errors.New("ref was rewound or deleted after the merge"))
 		}
 		return outcome, repoadmin.CheckVerdict(c.target.repo.Name, outcome.Refusal)

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -14,7 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
-// maxCopyRetryCount bounds the repetitions after a failure that a pruning may have caused.
+// maxCopyRetryCount bounds the repetitions after a failure that a pruning may have caused. Each new pruning resets the count.
 const maxCopyRetryCount = 2
 
 // memoryPerCopiedObject covers the tables of the walk and the plan of the pack.
@@ -27,10 +28,11 @@ func (t *target) copyHistory(ctx context.Context, source *repository.Repository,
 		return t.newRejection(repostate.Invalid, "source has object format %s, expected %s", state.Format, t.state.Format)
 	}
 	destination := *t // Concurrent copies share t.
-	for retryCount := 0; ; retryCount++ {
+	var retries copyRetries
+	for {
 		err := destination.copyMissingObjects(ctx, source, state, tips)
-		if !mayFollowPruning(err) || retryCount == maxCopyRetryCount ||
-			destination.syncState(ctx) != nil || destination.state.DeletedSlot > t.state.Slot || destination.ref.ID.IsZero() {
+		if !mayFollowPruning(err) || destination.syncState(ctx) != nil || !retries.allowRetry(destination.state) ||
+			destination.state.DeletedSlot > t.state.Slot || destination.ref.ID.IsZero() {
 			return err
 		}
 	}
@@ -42,20 +44,27 @@ func mayFollowPruning(err error) bool {
 }
 
 // copySourcesAgain restores the commits of resolved, which is parallel to sources, that come from other repositories.
+// Its error is a refusal with the code NotFound if one of the commits no longer exists.
 func (t *target) copySourcesAgain(ctx context.Context, sources []Source, resolved []repostate.MergeSource) (hasCopied bool, err error) {
 	tipsByName, repositories := map[reponame.Name][]object.ID{}, map[reponame.Name]*repository.Repository{}
 	for index, source := range resolved {
-		if repo := sources[index].Repository; repo.Name != t.repo.Name {
-			tipsByName[repo.Name], repositories[repo.Name] = append(tipsByName[repo.Name], source.Commit), repo
-		}
+		repo := sources[index].Repository
+		tipsByName[repo.Name], repositories[repo.Name] = append(tipsByName[repo.Name], source.Commit), repo
+	}
+	delete(repositories, t.repo.Name)
+	if err := t.rejectPrunedSources(ctx, t.repo, t.state, tipsByName[t.repo.Name]); err != nil {
+		return false, err
 	}
 	for name, repo := range repositories {
 		state, err := repo.SyncExisting(ctx)
-		if err == nil {
-			err = t.copyHistory(ctx, repo, state, tipsByName[name])
-		}
 		if err != nil {
 			return false, err
+		}
+		if state.Format != t.state.Format {
+			return false, t.newRejection(repostate.NotFound, "source repository %s was deleted during the request", name)
+		}
+		if err := t.copyHistory(ctx, repo, state, tipsByName[name]); err != nil {
+			return false, cmp.Or(t.rejectPrunedSources(ctx, repo, state, tipsByName[name]), err)
 		}
 	}
 	return len(repositories) > 0, nil

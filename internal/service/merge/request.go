@@ -49,12 +49,16 @@ func resolveSources(ctx context.Context, target *target, sources []Source) ([]re
 // resolveRevisions completes sources, whose labels are revisions of repo.
 func resolveRevisions(ctx context.Context, target *target, repo *repository.Repository, sources []*repostate.MergeSource) error {
 	if repo.Name == target.repo.Name {
-		return resolveCommits(ctx, repo, target.state, sources)
+		return target.classifyMissingObject(ctx, repo, target.state, sources, resolveCommits(ctx, repo, target.state, sources))
 	}
 	state, err := repo.SyncExisting(ctx)
 	if err != nil {
 		return err
 	}
+	return target.classifyMissingObject(ctx, repo, state, sources, resolveAndCopySources(ctx, target, repo, state, sources))
+}
+
+func resolveAndCopySources(ctx context.Context, target *target, repo *repository.Repository, state *repostate.State, sources []*repostate.MergeSource) error {
 	if err := resolveCommits(ctx, repo, state, sources); err != nil {
 		return err
 	}

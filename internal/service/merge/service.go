@@ -8,6 +8,7 @@ package merge
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/treemerge"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/commitbuilder"
@@ -101,6 +103,7 @@ func (s *Service) mergeSources(
 		decideEarly(ctx, target, own)
 		err = target.confirmAccess(ctx, own)
 	}
+	resolved := own
 	if err == nil && request.ID != 0 {
 		own, err = s.chooseFirstCopy(ctx, target, request.ID, own)
 	}
@@ -110,7 +113,9 @@ func (s *Service) mergeSources(
 	if err := repoadmin.CheckVerdict(repo.Name, own.Refusal); err != nil {
 		return nil, err
 	}
-	outcome, err := s.newQueuedCall(target, own, request.Sources).run(ctx)
+	call := s.newQueuedCall(target, own, request.Sources)
+	call.isCopy = own.ID != resolved.ID
+	outcome, err := call.run(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -148,11 +153,16 @@ func describeOutcome(ctx context.Context, target *target, request *repostate.Mer
 			continue
 		}
 		var merged mergedTree
-		err := runWithinBudget(ctx, target.repo.EstimateReadMemory(), 0, func(ctx context.Context, memory *memoryAccount) (err error) {
-			merged, err = newCommitMerger(objects, memory).mergeIntoCommit(ctx, result.Tip, request.Sources[index].Commit)
-			return err
-		})
-		if err != nil {
+		err := odb.ErrNotFound // The objects of a later repository are not read.
+		if target.state.DeletedSlot <= request.ObservedSlot {
+			err = runWithinBudget(ctx, target.repo.EstimateReadMemory(), 0, func(ctx context.Context, memory *memoryAccount) (err error) {
+				merged, err = newCommitMerger(objects, memory).mergeIntoCommit(ctx, result.Tip, request.Sources[index].Commit)
+				return err
+			})
+		}
+		if errors.Is(err, odb.ErrNotFound) && target.hasLostCommits(ctx, request.ObservedSlot, result.Tip, request.Sources[index].Commit) {
+			merged = newConflict("the paths are unknown, because a commit was pruned or deleted after the merge")
+		} else if err != nil {
 			return nil, markOutcomeUnknown(err)
 		}
 		results[index].Conflict = merged.truncateConflict(&remainingPathBytes)
