@@ -1,15 +1,19 @@
-# MinIO overwrites a slot after a read error
+# MinIO overwrites a slot after a read error (partly open)
 
 **Found by** the core tester (a model). With EIO injected into MinIO's read of a slot, two conditional PUTs both got 200, and the first push
 was lost.
 
 **Cause.** MinIO took a failed read for an absent object. Its commit `18f97e70b` fixes that, and no release tag contains it.
 
-**Fix.** None; the manual names the unsafe versions. The second writer gets the same replies as a true winner. A read before its PUT can
-precede the first PUT, and a read after the first PUT can precede the second. Agreement without put-if-absent needs a key per writer and a
-listing, and MinIO omits keys from listings under the same fault. The same holds for a store that loses acknowledged writes in a power cut:
-no request shows whether a write is synced. [Such a loss no longer spreads](bug-lost-slot-then-retried-write.md).
+**Fix.** On MinIO and versitygw, a writer needs a proof of the slot's absence that is at most 1.5 round trips old, also for a retry. A verdict is read back
+2 round trips later, and an overwritten one gives an unknown outcome. The script, which lost a push in an ordinary race, now passes. If the first writer
+has built on its slot, [the next slot's digest](bug-lost-slots-under-busy-instance.md) shows the overwrite to every reader.
 
-**Test.** `TestPushSurvivesAStoreThatOverwritesItsSlot` and `TestPushSurvivesAStoreThatLosesItsSlot` are expected to fail.
+**What remains.** A PUT can be delayed for any time between its sender's last check and the store. If the store then ignores the condition, it destroys the slot
+after the first writer's last read, however late that is. So no protocol in which two writers send different bytes to one key is safe. A key per writer would need
+listings, from which MinIO omits keys under the same fault. A store that loses writes in a power cut is similar: no request shows whether a write is synced.
 
-**Cost.** None.
+**Test.** `TestRaceOnAStoreThatIgnoresConditionsLosesNoAcknowledgedPush`. `TestPushSurvivesAStoreThatOverwritesItsSlot`, which delays the PUT for a second, and
+`TestPushSurvivesAStoreThatLosesItsSlot` are expected to fail.
+
+**Cost.** On those two stores only: 3 round trips and a GET per push, and one more of each where the proof is too old.

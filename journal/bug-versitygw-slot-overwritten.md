@@ -6,7 +6,7 @@
 without the attribute for an absent one.
 
 **Fix.** The embedded store gives such a file an empty ETag. A separate versitygw keeps the defect, which packlog
-[cannot detect](bug-minio-slot-overwritten.md); the manual names it.
+[narrows](bug-minio-slot-overwritten.md). The embedded store sends another `Server` header, and so avoids that cost.
 
 **Test.** `TestEmbeddedStoreKeepsAFileWithoutAnETag`. `TestPushSurvivesAStoreThatOverwritesItsSlot` is expected to fail.
 

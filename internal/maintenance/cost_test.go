@@ -39,14 +39,14 @@ func TestRequestsOfMaintenance(t *testing.T) {
 		limit  billedRequests
 	}{
 		"idle":   {change: func(*cluster) {}},
-		"settle": {change: func(c *cluster) { pushBranches(c, 5) }, limit: billedRequests{15, 31}},
+		"settle": {change: func(c *cluster) { pushBranches(c, 5) }, limit: billedRequests{15, 35}},
 		"prune": {
 			change: func(c *cluster) {
 				discardTopic(c)
 				c.RequireCollect(project, zeroGrace)
 				time.Sleep(2 * maintenance.DefaultRetention)
 			},
-			limit: billedRequests{23, 26},
+			limit: billedRequests{23, 33},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -114,6 +114,8 @@ type ListPage struct {
 	NextPageToken string
 	// MayOmitKeys reports a store that skips the keys which it fails to read, and returns no error.
 	MayOmitKeys bool
+	// MayIgnoreConditions reports a store whose Create overwrites an object that it fails to read.
+	MayIgnoreConditions bool
 }
 
 // ObjectInfo describes a stored object.

@@ -121,7 +121,7 @@ func TestFullSizeLoads(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				c := newCluster(t, test.nodeCount)
-				assert.Less(t, c.runLoad(test.load).getPercentile("push", 90), 7.0)
+				assert.Less(t, c.runLoad(test.load).getPercentile("push", 90), 7.6)
 				assert.Less(t, c.store.sumTraffic("get").requestCount, test.maxGetCount)
 			})
 		})

@@ -45,7 +45,8 @@ func (c *client) List(ctx context.Context, query objstore.ListQuery) (objstore.L
 	if err != nil {
 		return objstore.ListPage{}, fmt.Errorf("list %s: %w: %w", query.Prefix, objstore.ErrTransient, err)
 	}
-	page.MayOmitKeys = strings.HasPrefix(result.header.Get("Server"), "MinIO") || minioHostIDSyntax.MatchString(result.header.Get("X-Amz-Id-2"))
+	page.MayOmitKeys = isFromMinIO(result.header)
+	page.MayIgnoreConditions = page.MayOmitKeys || result.header.Get("Server") == "VERSITYGW"
 	return page, nil
 }
 

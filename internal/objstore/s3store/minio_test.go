@@ -32,3 +32,14 @@ func TestUnreadableObjectIsAServerFailure(t *testing.T) {
 	}).Get(t.Context(), "key", objstore.Range{})
 	require.ErrorIs(t, err, objstore.ErrServerFailure)
 }
+
+func TestListingsIdentifyStoresThatMayIgnoreConditions(t *testing.T) {
+	for server, expected := range map[string]bool{"MinIO": true, "VERSITYGW": true, "AmazonS3": false} {
+		page, err := newTestClient(t, func(response http.ResponseWriter, _ *http.Request) {
+			response.Header().Set("Server", server)
+			fmt.Fprint(response, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>")
+		}).List(t.Context(), objstore.ListQuery{})
+		require.NoError(t, err)
+		assert.Equal(t, expected, page.MayIgnoreConditions, server)
+	}
+}

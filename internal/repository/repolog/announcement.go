@@ -39,6 +39,9 @@ type announcement struct {
 	// body is the content of key, and interruptionCount the Client's count before it was stored.
 	body              *io.SectionReader
 	interruptionCount uint64
+	// epoch starts with the announcement, and evidence ends with the slot of the verdict.
+	epoch    requestEpoch
+	evidence evidenceWindow
 
 	done   chan struct{}
 	result Result
@@ -48,7 +51,7 @@ type announcement struct {
 // announceOperation stores an upload, after which any instance may decide it. A crash
 // before the PUT leaves nothing; after it, an upload that is decided or collected.
 func (c *committer) announceOperation(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader, window uint64) (*announcement, error) {
-	applied := c.reader.getState()
+	applied, epoch := c.reader.getState(), c.reader.startEpoch()
 	operation.Anchor = new(repostate.NewAnchor(applied.Slot, applied.Stamp))
 	manifest := c.client.encodeManifest(&operation)
 	body := newUploadBody(storedPack, manifest)
@@ -76,7 +79,11 @@ func (c *committer) announceOperation(ctx context.Context, operation repostate.O
 		c.startLookAhead(current)
 	}
 	announced.body, announced.interruptionCount = body, c.client.interruptionCount.Load()
-	err = c.reader.store.Put(ctx, announced.key, body)
+	announced.epoch = epoch
+	awaitConfirmation := c.reader.startEarlyConfirmation(epoch)
+	if err = c.reader.store.Put(ctx, announced.key, body); err == nil {
+		err = awaitConfirmation(ctx)
+	}
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -173,7 +180,7 @@ func (c *committer) resolveLocked(announced *announcement, result Result, err er
 	}
 }
 
-// deliverVerdicts resolves the announcements that record decides or outlives.
+// deliverVerdicts resolves the announcements that record decides or outlives. It runs under the Reader's mutex.
 func (c *committer) deliverVerdicts(previous *repostate.State, record *repostate.Record, state *repostate.State) {
 	c.lastBatchSize.Store(int64(len(record.Decisions)))
 	c.mutex.Lock()
@@ -183,6 +190,7 @@ func (c *committer) deliverVerdicts(previous *repostate.State, record *repostate
 	}
 	for index, decision := range record.Decisions {
 		if announced := c.announcements[decision.ID]; announced != nil {
+			announced.evidence = c.reader.position.evidence
 			c.resolveLocked(announced, Result{
 				Verdict: decision.Verdict, Slot: record.Slot, Pack: decision.Operation.Pack, State: state,
 				UploadKey: announced.key, previous: previous, record: record, decisionIndex: index,

@@ -72,6 +72,9 @@ func (d *driver) startAction(ctx context.Context, action *commitpolicy.Action, s
 	if action.Kind == commitpolicy.Write {
 		planned = d.planBatch(action, state)
 	}
+	if action.Kind == commitpolicy.Rank || action.Kind == commitpolicy.List {
+		d.reader.prepareWrite()
+	}
 	policy, startedAt := d.policy, time.Now()
 	// Others wait for writes and reads of slots, so those do not end with ctx.
 	d.client.startTask(func(clientContext context.Context) {

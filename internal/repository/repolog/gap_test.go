@@ -1,6 +1,8 @@
 package repolog
 
 import (
+	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,24 +11,36 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// newSilentLoss returns a Log that has just written 6 slots, and its store, which has lost the last 3 without failing a request.
-func newSilentLoss(t *testing.T) (objstore.Store, *Log) {
+// writeSlotAcrossALoss returns a Log that has written 7 slots, and its store. During the last write, that
+// has lost the lostCount slots before it without failing a request, and afterLoss has run.
+func writeSlotAcrossALoss(t *testing.T, lostCount int, afterLoss func(objstore.Store, *Log)) (memory objstore.Store, busy *Log) {
 	t.Helper()
-	memory := objstore.NewMemory()
-	busy, _ := openRecordedLog(t, memory)
-	createBranches(t, busy, 1, 6)
-	require.NoError(t, memory.Delete(t.Context(), listKeys(t, memory, keys.GetSlotsPrefix(testRepository))[:3]...))
+	memory = objstore.NewMemory()
+	loseSlots := sync.OnceFunc(func() {
+		deleteNewestSlots(t, memory, lostCount)
+		afterLoss(memory, busy)
+	})
+	busy = openLog(t, storetest.NewRecorder(objstore.Intercept(memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		if request.Kind == objstore.KindCreate && request.Key == keys.GetSlotKey(testRepository, 7) {
+			loseSlots()
+		}
+		return send(ctx)
+	}), testLatency), Options{Strategy: Group})
+	createBranches(t, busy, 1, 7)
 	return memory, busy
 }
 
-func TestCheckpointWriterRefillsAGap(t *testing.T) {
+func TestWriterRefillsAGap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		memory, busy := newSilentLoss(t)
-		createBranches(t, busy, 7, checkpointInterval)
+		memory, busy := writeSlotAcrossALoss(t, 3, func(objstore.Store, *Log) {})
+		time.Sleep(2 * time.Second)
+		assert.Len(t, countDecisions(t, memory), 7)
+		createBranches(t, busy, 8, checkpointInterval)
 		time.Sleep(2 * time.Second)
 		assert.Len(t, countDecisions(t, memory), checkpointInterval)
 		assert.False(t, busy.IsRolledBack())
@@ -45,9 +59,8 @@ func TestCheckpointDoesNotHideAGapThatCannotBeRefilled(t *testing.T) {
 		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			memory, busy := newSilentLoss(t)
-			blockRefill(t, memory, busy)
-			createBranches(t, busy, 7, checkpointInterval)
+			memory, busy := writeSlotAcrossALoss(t, 3, func(store objstore.Store, busy *Log) { blockRefill(t, store, busy) })
+			require.Error(t, busy.Settle(t.Context()), name)
 			time.Sleep(2 * time.Second)
 			assert.True(t, busy.IsRolledBack(), name)
 			_, err := openLog(t, memory, Options{}).ReadState(t.Context(), Fresh)

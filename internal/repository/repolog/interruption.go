@@ -64,10 +64,13 @@ func (r *Reader) writeOnConfirmedSlots(ctx context.Context, write, checkRetry fu
 	return nil
 }
 
-// confirmVerdict returns nil only if no interruption has cost the store a slot up to the verdict on announced, or its pack.
+// confirmVerdict returns nil only if the verdict on announced is not detached, and no interruption has cost the store a slot up to it, or its pack.
 // It stores a lost upload again.
 func (c *committer) confirmVerdict(ctx context.Context, announced *announcement) error {
 	r, pack := c.reader, announced.result.Pack
+	if err := r.confirmVerdictSlots(ctx, announced); err != nil {
+		return err
+	}
 	if err := r.confirmSuspectSlots(ctx); err != nil || pack == nil {
 		return err
 	}

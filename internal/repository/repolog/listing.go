@@ -58,6 +58,9 @@ func (r *Reader) listLog(ctx context.Context) (listing logListing, err error) {
 		if page.MayOmitKeys {
 			r.client.mayOmitListedKeys.Store(true)
 		}
+		if page.MayIgnoreConditions {
+			r.client.mayIgnoreConditions.Store(true)
+		}
 		objects = append(objects, page.Objects...)
 		if listing = parseLogListing(objects, page.NextPageToken != ""); listing.newestSlot.Key != "" {
 			break
@@ -132,10 +135,8 @@ func (r *Reader) catchUpByListing(ctx context.Context) error {
 		if err := cmp.Or(awaitConfirmation(listing), r.confirmSuspectSlots(ctx)); err != nil {
 			return err
 		}
-		if listing.head < known.state.Slot {
-			if err := r.confirmSlot(ctx, getAppliedSlot(known.state)); err != nil {
-				return err
-			}
+		if err := r.confirmKnownSlot(ctx, known.state, listing); err != nil {
+			return err
 		}
 		if listingCount == maxListingCount {
 			listing.checkpoints = nil
@@ -213,8 +214,13 @@ func (r *Reader) prefersReplay(head uint64) bool {
 }
 
 func (r *Reader) fetchCheckpoints(ctx context.Context, names []keys.Checkpoint) error {
+	var deltaBase *slotEvidence
+	if current, _ := r.watchPosition(); names[0].BaseSlot != 0 { // A delta keeps the refs of the state that it is applied to.
+		deltaBase = current.evidence[0]
+	}
+	awaitConfirmation := r.startConfirmation(r.startEpoch(), deltaBase)
 	checkpoints, err := r.readCheckpoints(ctx, names)
-	if err != nil {
+	if err := cmp.Or(awaitConfirmation(ctx), err); err != nil {
 		return err
 	}
 	for {

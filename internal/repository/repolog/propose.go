@@ -23,6 +23,9 @@ import (
 // the log, and verdicts come only from there. A crash at any point leaves the
 // slot whole or absent.
 func (c *committer) proposeSlot(ctx context.Context, state *repostate.State, planned batch) (isWon bool, err error) {
+	if err := c.reader.limitDetachedSlots(ctx); err != nil || c.reader.getState().Slot > state.Slot {
+		return false, err
+	}
 	var record *repostate.Record
 	if err := c.reader.ReadRefs(ctx, state, func(refs repostate.RefView) { record = refs.Decide(planned.listProposals(), c.newStamp(planned.mark)) }); err != nil {
 		return false, err
@@ -60,14 +63,24 @@ func (c *committer) proposeSlot(ctx context.Context, state *repostate.State, pla
 func (c *committer) createSlot(ctx context.Context, state *repostate.State, record *repostate.Record, encoded []byte) (isWon bool, err error) {
 	known, _ := c.reader.watchPosition()
 	c.reader.suspectAfterSlowRequest(state, known.getLastContactTime())
-	sentAt := time.Now()
+	sentAt, epoch := time.Now(), c.reader.getEpoch()
 	err = c.reader.writeOnConfirmedSlots(ctx, func(ctx context.Context) error {
+		if err := c.reader.probeBeforeWrite(ctx, record.Slot); err != nil {
+			return err
+		}
+		sentAt = time.Now()
 		return c.reader.store.Create(ctx, keys.GetSlotKey(c.reader.name, record.Slot), encoded)
-	}, func(ctx context.Context) error { return c.reader.checkNoLaterSlot(ctx, record.Slot) })
+	}, func(ctx context.Context) error {
+		if err := c.reader.checkNoLaterSlot(ctx, record.Slot); err != nil {
+			return err
+		}
+		return c.reader.probeBeforeWrite(ctx, record.Slot)
+	})
 	c.reader.suspectAfterSlowRequest(state, sentAt)
 	switch {
 	case err == nil:
-		c.reader.publishRecord(record)
+		c.reader.publishRecord(record, epoch)
+		c.reader.scheduleAttachmentCheck(known.findEvidence(state))
 		c.reader.observeHead(record.Slot, sentAt)
 		return true, nil
 	case errors.Is(err, objstore.ErrExists):

@@ -32,6 +32,8 @@ type Reader struct {
 	unreadableKeys sync.Map
 	// firstSlot caches the last result of FindFirstSlot.
 	firstSlot atomic.Pointer[resolvedFirstSlot]
+	// epoch is the current requestEpoch.
+	epoch atomic.Uint64
 	// syncPermits bounds the sync rounds in flight.
 	syncPermits chan struct{}
 	// reloadPermit admits one call of replaceLostTable at a time.
@@ -42,7 +44,7 @@ type Reader struct {
 	// changed is closed and replaced when position changes.
 	changed chan struct{}
 	// unapplied holds the records that arrived before their predecessors.
-	unapplied    map[uint64]*repostate.Record
+	unapplied    map[uint64]receivedRecord
 	recentPushes recentPushes
 	anchors      anchorCache
 	// recordsDuringReload holds the records that were applied while isReloading.
@@ -54,6 +56,12 @@ type Reader struct {
 	lastRoundStartAt time.Time
 	// completedRoundNumber is the highest number of a round that succeeded.
 	startedRoundCount, completedRoundNumber uint64
+}
+
+// receivedRecord is a record with the epoch of the request that showed it in its slot, or 0.
+type receivedRecord struct {
+	record *repostate.Record
+	epoch  requestEpoch
 }
 
 // slotListener is the writing side of a log, as its Reader sees it.
@@ -77,7 +85,7 @@ func newReader(client *Client, name reponame.Name, listener slotListener) *Reade
 		syncPermits:  make(chan struct{}, maxConcurrentRounds),
 		position:     position{state: &repostate.State{}},
 		changed:      make(chan struct{}),
-		unapplied:    map[uint64]*repostate.Record{},
+		unapplied:    map[uint64]receivedRecord{},
 		anchors:      anchorCache{},
 	}
 	r.tail.reader, r.store = r, r.guardStore(client.store)
@@ -87,7 +95,8 @@ func newReader(client *Client, name reponame.Name, listener slotListener) *Reade
 
 // position is how far a Reader has read the log at one instant, and what it knows about the head.
 type position struct {
-	state *repostate.State
+	state    *repostate.State
+	evidence evidenceWindow
 	// head is the newest slot that is known to exist. It is not before state.Slot.
 	head uint64
 	// freshAt is an instant at which no slot after head existed.
@@ -203,14 +212,14 @@ func (r *Reader) ExpectUpload() {
 func (r *Reader) hasRecord(slot uint64) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return slot <= r.position.state.Slot || r.unapplied[slot] != nil
+	return slot <= r.position.state.Slot || r.unapplied[slot].record != nil
 }
 
 // publishRecord applies a record of the log as soon as its predecessors are applied.
-func (r *Reader) publishRecord(record *repostate.Record) {
+func (r *Reader) publishRecord(record *repostate.Record, epoch requestEpoch) {
 	r.mutex.Lock()
 	if record.Slot > r.position.state.Slot {
-		r.unapplied[record.Slot] = record
+		r.unapplied[record.Slot] = receivedRecord{record, epoch}
 		r.position.raiseHead(record.Slot)
 	}
 	r.applyRecordsAndUnlock()
@@ -227,12 +236,13 @@ func (r *Reader) publishCheckpoint(checkpoints ...*repostate.Checkpoint) (lastRe
 		switch {
 		case lastRequiredSlot != 0 || checkpoint.Metadata.Slot <= r.position.state.Slot:
 		case checkpoint.CanApplyTo(r.position.state):
-			r.setStateLocked(r.position.state.ApplyCheckpoint(checkpoint), 0)
+			r.setStateLocked(r.position.state.ApplyCheckpoint(checkpoint), 0, 0)
+			r.position.evidence[0].isFromCheckpoint = true
 		default:
 			lastRequiredSlot = checkpoint.Metadata.Slot
 		}
 	}
-	maps.DeleteFunc(r.unapplied, func(slot uint64, _ *repostate.Record) bool { return slot <= r.position.state.Slot })
+	maps.DeleteFunc(r.unapplied, func(slot uint64, _ receivedRecord) bool { return slot <= r.position.state.Slot })
 	return lastRequiredSlot
 }
 
@@ -243,8 +253,9 @@ func (r *Reader) applyRecordsAndUnlock() (missing []*repostate.RefBlock) {
 	var followUps []func()
 	for {
 		previous := r.position.state
-		record := r.unapplied[previous.Slot+1]
-		if record == nil {
+		received := r.unapplied[previous.Slot+1]
+		record := received.record
+		if record == nil || !record.FollowsState(previous) {
 			break
 		}
 		var state *repostate.State
@@ -259,7 +270,7 @@ func (r *Reader) applyRecordsAndUnlock() (missing []*repostate.RefBlock) {
 			r.position.lastVersion1Slot = record.Slot
 		}
 		r.position.decisionCount = r.countDecisions(r.position, record)
-		r.setStateLocked(state, time.Duration(record.IntervalMilliseconds)*time.Millisecond)
+		r.setStateLocked(state, time.Duration(record.IntervalMilliseconds)*time.Millisecond, received.epoch)
 		r.recentPushes.addRecord(record, state.Refs.Len())
 		r.tail.handleRecord(record)
 		if followUp := r.listener.handleRecord(previous, record, state); followUp != nil {
@@ -275,7 +286,8 @@ func (r *Reader) applyRecordsAndUnlock() (missing []*repostate.RefBlock) {
 
 // setStateLocked advances the state. The slot's own timestamp is trusted only
 // inside the bounds that the local clock gives, so that clock skew costs little.
-func (r *Reader) setStateLocked(state *repostate.State, slotInterval time.Duration) {
+func (r *Reader) setStateLocked(state *repostate.State, slotInterval time.Duration, epoch requestEpoch) {
+	r.position.evidence.addSlot(state, epoch, r.startEpoch())
 	r.position.raiseHead(state.Slot)
 	r.anchors.addAnchor(repostate.NewAnchor(state.Slot, state.Stamp))
 	if r.position.state.Slot > 0 && state.Floor > r.position.state.Floor {

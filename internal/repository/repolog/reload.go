@@ -74,7 +74,7 @@ func (r *Reader) applyBlockedRecords(ctx context.Context) error {
 		r.mutex.Lock()
 		missing := r.applyRecordsAndUnlock()
 		if len(missing) == 0 {
-			return nil
+			return r.checkNextRecord(ctx)
 		}
 		err := r.loadBlocks(ctx, missing)
 		if lost, isLost := errors.AsType[*lostTableError](err); isLost {

@@ -10,20 +10,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/dev/knownbug"
-	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
-// MinIO ignores the condition of a PUT if it fails to read the existing object.
+// MinIO ignores the condition of a PUT if it fails to read the existing object. This PUT arrives after the first writer has read its slot back.
 func TestPushSurvivesAStoreThatOverwritesItsSlot(t *testing.T) {
 	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		memory, _ := newHistory(t, 1)
-		overwriting := interceptOnce(memory, objstore.KindCreate, func(send func() error) error {
-			createBranches(t, openLog(t, memory, Options{Strategy: Group}), 2, 2)
-			require.NoError(t, memory.Delete(t.Context(), keys.GetSlotKey(testRepository, 2)))
+		overwriting := interceptOnce(newOverwritingStore(memory), objstore.KindCreate, func(send func() error) error {
+			createBranches(t, openLog(t, newOverwritingStore(memory), Options{Strategy: Group}), 2, 2)
 			return send()
 		})
 		createBranches(t, openLog(t, overwriting, Options{Strategy: Group}), 3, 3)
@@ -66,18 +64,4 @@ func TestPushIsNotDelayedByAPartialSlotWrite(t *testing.T) {
 		}
 	})
 	knownbug.ExpectFailure(t, violation, "the push took 30")
-}
-
-// No request shows the loss before the write, and a write cannot be conditional on another key.
-func TestConflictingPushesAcrossASilentLossOfSlots(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		memory, busy := newSilentLoss(t)
-		createBranches(t, openLog(t, memory, Options{Strategy: Group}), 7, 7)
-		result, err := submitPush(t.Context(), busy, newBranchUpdate(7, object.ID{}, newID("conflicting")))
-		if err == nil && result.Verdict.IsAccepted() {
-			violation = fmt.Errorf("slot %d accepted a second creation of refs/heads/7", result.Slot)
-		}
-	})
-	knownbug.ExpectFailure(t, violation, "accepted a second creation")
 }

@@ -172,6 +172,7 @@ func (r *Reader) catchUp(ctx context.Context) error {
 		if attempt >= len(plan) {
 			return r.catchUpByListing(ctx)
 		}
+		r.renewEvidence(r.getMaxReaderEvidenceAge(current))
 		probeCount, sharedCount := plan[attempt], 0
 		if current.isPaced() {
 			// The last slot is expected to be absent, which a read in flight cannot prove.
@@ -259,11 +260,11 @@ func (r *Reader) requestSlot(ctx context.Context, slot uint64) error {
 	if r.hasRecord(slot) {
 		return r.applyBlockedRecords(ctx)
 	}
-	known, sentAt := r.getState(), time.Now()
+	known, sentAt, epoch := r.getState(), time.Now(), r.getEpoch()
 	frame, err := r.probeFrame(ctx, slot)
 	r.suspectAfterSlowRequest(known, sentAt)
 	if err == nil {
-		err = r.publishFrame(slot, frame)
+		err = r.publishFrame(slot, frame, epoch)
 	}
 	if err != nil {
 		return r.wrapSlotError(slot, err)

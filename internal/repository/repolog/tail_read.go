@@ -88,7 +88,7 @@ func (r *Reader) publishTail(ctx context.Context, tail logTail, listing logListi
 	}
 	for slot := max(tail.getFirstSlot(), knownSlot+1); slot <= lastSlot; slot++ {
 		if !r.hasRecord(slot) {
-			_ = r.publishFrame(slot, bytes.Clone(tail.getFrame(slot))) // The slot itself replaces a damaged copy.
+			_ = r.publishFrame(slot, bytes.Clone(tail.getFrame(slot)), 0) // The slot itself replaces a damaged copy.
 		}
 	}
 	return r.fetchSlotsBeforeTail(ctx, tail, knownSlot)
@@ -104,14 +104,14 @@ func (r *Reader) fetchSlotsBeforeTail(ctx context.Context, tail logTail, knownSl
 }
 
 // publishFrame is publishRecord for the stored bytes of slot.
-func (r *Reader) publishFrame(slot uint64, frame []byte) error {
+func (r *Reader) publishFrame(slot uint64, frame []byte, epoch requestEpoch) error {
 	if r.hasRecord(slot) {
 		return nil
 	}
 	record, err := repostate.DecodeRecord(frame, slot)
 	if err == nil {
 		r.frames.addFrame(slot, frame)
-		r.publishRecord(record)
+		r.publishRecord(record, epoch)
 	}
 	return err
 }

@@ -34,6 +34,8 @@ type Record struct {
 	Decisions DecisionList `cbor:"3,keyasint"`
 	// IntervalMilliseconds, unless 0, is how long the writer waits before it writes the next slot. No rule reads it.
 	IntervalMilliseconds uint16 `cbor:"4,keyasint,omitempty"`
+	// PredecessorDigest, unless 0, is the Anchor.Digest of the slot on which this one was written. No rule reads it.
+	PredecessorDigest uint32 `cbor:"5,keyasint,omitempty"`
 	// IsVersion1 means that the slot is stored in format version 1.
 	IsVersion1 bool `cbor:"-"`
 }
@@ -139,7 +141,11 @@ func (s *State) Decide(proposals []Proposal, stamp Stamp) *Record {
 			upgraded.IsVersion1, proposals[index].Operation = false, &upgraded
 		}
 	}
-	return s.DecideAgain(proposals, stamp)
+	record := s.DecideAgain(proposals, stamp)
+	if s.Slot > 0 {
+		record.PredecessorDigest = NewAnchor(s.Slot, s.Stamp).Digest
+	}
+	return record
 }
 
 // DecideAgain is Decide for a slot that was written before. Each operation gets the rules of its own version.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/backend/meta"
@@ -80,5 +81,10 @@ func newServer(store backend.Backend, options Options) (*s3api.S3ApiServer, erro
 		s3api.WithHealth(options.HealthPath),
 		s3api.WithKeepAlive(),
 		s3api.WithQuiet(),
+		// Instances work around a defect of any server called VERSITYGW, which etagDefaultingMeta removes.
+		s3api.WithMiddleware("/", func(request fiber.Ctx) error {
+			request.Set("Server", "packlog-dev")
+			return request.Next()
+		}),
 	)
 }

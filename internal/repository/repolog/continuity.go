@@ -1,0 +1,236 @@
+package repolog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// A store may lose slots without failing a request. A slot that is then written on a lost one is detached. The
+// writer of slot n first proves that n-maxDetachedSlotCount is not, so at most that many are. A verdict
+// therefore counts only if as many slots before it were in the store after its announcement began.
+// See journal/bug-lost-slots-under-busy-instance.md.
+
+const (
+	maxDetachedSlotCount = 2
+	// maxWriterEvidenceAge is the age of the last slot's evidence from which an instance that may soon write renews it.
+	maxWriterEvidenceAge roundTrips = 2
+	// attachmentCheckDelay lets the responses to the clients precede the check.
+	attachmentCheckDelay = 200 * time.Microsecond
+)
+
+// requestEpoch orders the store requests of a Reader: a request has the epoch that was current before it was sent.
+type requestEpoch uint64
+
+// slotEvidence records the last request that showed an applied slot in the store. The Reader's mutex guards it.
+type slotEvidence struct {
+	appliedSlot
+	isFromCheckpoint bool
+	// epoch is 0 if the slot came from a copy.
+	epoch      requestEpoch
+	receivedAt time.Time
+	// successorEpoch starts when the next slot is applied, and is 0 until then.
+	successorEpoch requestEpoch
+	// listedETag is empty until a listing shows the slot, and readBackEpoch 0 until startReadBackEpoch.
+	listedETag    string
+	readBackEpoch requestEpoch
+	// pendingRead is the newest read in flight, or nil.
+	pendingRead *evidenceRead
+}
+
+type evidenceRead struct {
+	epoch requestEpoch
+	done  chan struct{}
+	err   error
+}
+
+func (r *evidenceRead) awaitResult(ctx context.Context) error {
+	select {
+	case <-r.done:
+		return r.err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// evidenceWindow holds the evidence of the last applied slots, newest first. A slot that a checkpoint skipped has nil.
+type evidenceWindow [1 + maxDetachedSlotCount]*slotEvidence
+
+func (w *evidenceWindow) addSlot(state *repostate.State, epoch, newEpoch requestEpoch) {
+	if w[0] != nil && w[0].slot+1 == state.Slot {
+		w[0].successorEpoch = newEpoch
+	} else {
+		clear(w[:])
+	}
+	copy(w[1:], w[:])
+	w[0] = &slotEvidence{appliedSlot: getAppliedSlot(state), epoch: epoch, receivedAt: time.Now()}
+}
+
+func (r *Reader) getEpoch() requestEpoch { return requestEpoch(r.epoch.Load()) }
+
+// startEpoch returns an epoch that no earlier request has.
+func (r *Reader) startEpoch() requestEpoch { return requestEpoch(r.epoch.Add(1)) }
+
+// startConfirmation reads each of slots that no request of minEpoch or later shows. The returned function waits for those reads.
+func (r *Reader) startConfirmation(minEpoch requestEpoch, slots ...*slotEvidence) (awaitConfirmation func(context.Context) error) {
+	return r.startEvidenceReads(slots, func(*slotEvidence) requestEpoch { return minEpoch })
+}
+
+func (r *Reader) startEvidenceReads(slots []*slotEvidence, getMinEpoch func(*slotEvidence) requestEpoch) (awaitReads func(context.Context) error) {
+	var reads []*evidenceRead
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, evidence := range slots {
+		if evidence == nil || evidence.epoch >= getMinEpoch(evidence) {
+			continue
+		}
+		if evidence.pendingRead == nil || evidence.pendingRead.epoch < getMinEpoch(evidence) {
+			r.startEvidenceReadLocked(evidence)
+		}
+		reads = append(reads, evidence.pendingRead)
+	}
+	return func(ctx context.Context) error {
+		for _, read := range reads {
+			if err := read.awaitResult(ctx); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+func (r *Reader) startEvidenceReadLocked(evidence *slotEvidence) {
+	read := &evidenceRead{epoch: r.getEpoch(), done: make(chan struct{})}
+	evidence.pendingRead = read
+	r.client.startTask(func(ctx context.Context) {
+		defer close(read.done)
+		read.err = r.confirmEvidence(ctx, evidence)
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if evidence.pendingRead == read {
+			evidence.pendingRead = nil
+		}
+		if read.err == nil {
+			evidence.epoch, evidence.receivedAt = max(evidence.epoch, read.epoch), time.Now()
+		}
+	})
+}
+
+// confirmEvidence is confirmSlot, but accepts an absent slot that it knows only from a stored checkpoint: the log continues after that.
+func (r *Reader) confirmEvidence(ctx context.Context, evidence *slotEvidence) error {
+	if evidence.isFromCheckpoint {
+		isStored, err := r.hasStoredStamp(ctx, evidence.appliedSlot)
+		if errors.Is(err, objstore.ErrNotFound) {
+			var checkpointSlot uint64
+			checkpointSlot, err = r.findLastCheckpointSlot(ctx)
+			isStored = checkpointSlot >= evidence.slot
+		}
+		if err != nil || isStored {
+			return err
+		}
+	}
+	return r.confirmSlot(ctx, evidence.appliedSlot)
+}
+
+// startEarlyConfirmation is startConfirmation for the slots before the next one, which probably decides an upload that begins now.
+// While a combiner is active it reads nothing, because the verdict is then in a later slot.
+func (r *Reader) startEarlyConfirmation(minEpoch requestEpoch) (awaitConfirmation func(context.Context) error) {
+	current, _ := r.watchPosition()
+	if current.state.Combining && time.Since(current.writtenAt) < current.slotInterval+r.client.toDuration(recentAge) {
+		return r.startConfirmation(minEpoch)
+	}
+	r.startAttachmentCheck(current.evidence[maxDetachedSlotCount])
+	return r.startConfirmation(minEpoch, current.evidence[:maxDetachedSlotCount-min(maxDetachedSlotCount, current.head-current.state.Slot)]...)
+}
+
+// getMaxReaderEvidenceAge bounds how long probes alone sync a Reader: an absent next slot does not show that the last one exists.
+func (r *Reader) getMaxReaderEvidenceAge(current position) roundTrips {
+	if current.isPaced() { // The log's rate has little room for more reads.
+		return r.client.toRoundTrips(MaxBoundedAge)
+	}
+	return maxProbeAge
+}
+
+// renewEvidence confirms the last applied slot in the background if its evidence is older than maxAge.
+func (r *Reader) renewEvidence(maxAge roundTrips) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if last := r.position.evidence[0]; last != nil && last.pendingRead == nil && r.client.getAge(last.receivedAt) > maxAge {
+		r.startEvidenceReadLocked(last)
+	}
+}
+
+// startAttachmentCheck confirms each of predecessors by a request that follows its successor. That refills a gap, or fails the Reader.
+func (r *Reader) startAttachmentCheck(predecessors ...*slotEvidence) (awaitConfirmation func(context.Context) error) {
+	return r.startEvidenceReads(predecessors, func(evidence *slotEvidence) requestEpoch { return evidence.successorEpoch })
+}
+
+// scheduleAttachmentCheck is startAttachmentCheck for a slot that was just written, and that may be the last for a long time.
+func (r *Reader) scheduleAttachmentCheck(predecessor *slotEvidence) {
+	r.client.startTask(func(ctx context.Context) {
+		if ctxtime.Sleep(ctx, attachmentCheckDelay) {
+			r.startAttachmentCheck(predecessor)
+		}
+	})
+}
+
+// limitDetachedSlots enforces maxDetachedSlotCount before the next slot is written, and starts the check for the one after it.
+func (r *Reader) limitDetachedSlots(ctx context.Context) error {
+	current, _ := r.watchPosition()
+	r.startAttachmentCheck(current.evidence[1:]...)
+	return r.startAttachmentCheck(current.evidence[maxDetachedSlotCount])(ctx)
+}
+
+// prepareWrite starts the reads that may otherwise delay a write, or that may show it to be detached.
+func (r *Reader) prepareWrite() {
+	current, _ := r.watchPosition()
+	r.startAttachmentCheck(current.evidence[1:]...)
+	r.renewEvidence(maxWriterEvidenceAge)
+}
+
+// findEvidence returns the evidence of the slot of state, or nil unless that is the last applied one.
+func (p *position) findEvidence(state *repostate.State) *slotEvidence {
+	if p.state.Slot != state.Slot {
+		return nil
+	}
+	return p.evidence[0]
+}
+
+// checkNextRecord fails the Reader if the record after its state was written on another history.
+func (r *Reader) checkNextRecord(ctx context.Context) error {
+	r.mutex.Lock()
+	state := r.position.state
+	next := r.unapplied[state.Slot+1].record
+	r.mutex.Unlock()
+	if next == nil || next.FollowsState(state) {
+		return nil
+	}
+	if err := r.confirmSlot(ctx, getAppliedSlot(state)); err != nil {
+		return err
+	}
+	err := fmt.Errorf("log of %s is %w, slot %d follows a lost slot %d and not the stored one (see 'packlog repair --help')", r.name, repostate.ErrDamaged, next.Slot, state.Slot)
+	r.guard.setError(err)
+	r.expirePosition()
+	return err
+}
+
+// confirmKnownSlot confirms the slot of state if listing ends before it, or shows another ETag for it than the first listing that showed it.
+func (r *Reader) confirmKnownSlot(ctx context.Context, state *repostate.State, listing logListing) error {
+	etag, hasOtherETag := listing.slots[state.Slot].ETag, false
+	r.withPosition(func(current position) {
+		if evidence := current.findEvidence(state); evidence != nil && etag != "" {
+			evidence.listedETag, evidence.receivedAt = cmp.Or(evidence.listedETag, etag), time.Now()
+			hasOtherETag = evidence.listedETag != etag
+		}
+	})
+	if listing.head < state.Slot || hasOtherETag {
+		return r.confirmSlot(ctx, getAppliedSlot(state))
+	}
+	return nil
+}

@@ -1,0 +1,60 @@
+package repolog
+
+import (
+	"context"
+	"errors"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
+)
+
+// Some stores ignore the condition of a write if they fail to read the existing object. On those, a writer needs a recent
+// proof that its slot is absent, and a verdict is read again after the writes that raced with its slot. That
+// narrows the defect to a write that is delayed for longer. See journal/bug-minio-slot-overwritten.md.
+
+const (
+	maxAbsenceProofAge roundTrips = 1.5
+	// readBackLatencyCount is the delay of the second read, in mean latencies of a read or write.
+	readBackLatencyCount = 2
+)
+
+// probeBeforeWrite applies slot and returns objstore.ErrExists if a store that may overwrite it has it.
+func (r *Reader) probeBeforeWrite(ctx context.Context, slot uint64) error {
+	current, _ := r.watchPosition()
+	if !r.client.mayIgnoreConditions.Load() || current.head < slot && r.client.getAge(current.freshAt) <= maxAbsenceProofAge {
+		return nil
+	}
+	switch err := r.requestSlot(ctx, slot); {
+	case err == nil:
+		return objstore.ErrExists
+	case errors.Is(err, objstore.ErrNotFound):
+		return nil
+	default:
+		return err
+	}
+}
+
+// confirmVerdictSlots returns nil only if the slot of the verdict on announced is not detached, and was not seen overwritten.
+func (r *Reader) confirmVerdictSlots(ctx context.Context, announced *announcement) error {
+	awaitPredecessors := r.startConfirmation(announced.epoch, announced.evidence[1:]...)
+	if r.client.mayIgnoreConditions.Load() {
+		latency := r.client.latency.getMeans() // Listings may be much slower, and no racing write waits for one.
+		if !ctxtime.Sleep(ctx, readBackLatencyCount*max(latency.Read, latency.Write)) {
+			return context.Cause(ctx)
+		}
+		if err := r.startConfirmation(r.startReadBackEpoch(announced.evidence[0]), announced.evidence[0])(ctx); err != nil {
+			return err
+		}
+	}
+	return awaitPredecessors(ctx)
+}
+
+// startReadBackEpoch returns the same epoch for all verdicts of one slot, so that they share a read.
+func (r *Reader) startReadBackEpoch(evidence *slotEvidence) requestEpoch {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if evidence.readBackEpoch == 0 {
+		evidence.readBackEpoch = r.startEpoch()
+	}
+	return evidence.readBackEpoch
+}

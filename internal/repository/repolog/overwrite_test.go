@@ -1,0 +1,71 @@
+package repolog
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/objstore/storetest"
+)
+
+// newOverwritingStore returns a store that ignores every condition, and whose listings identify it.
+func newOverwritingStore(memory objstore.Store) objstore.Store {
+	return storetest.NewRecorder(objstore.Intercept(memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		if request.Kind == objstore.KindCreate {
+			if err := memory.Delete(ctx, request.Key); err != nil {
+				return objstore.Response{}, err
+			}
+		}
+		response, err := send(ctx)
+		response.Page.MayIgnoreConditions = true
+		return response, err
+	}), testLatency)
+}
+
+// racePushes starts a second push startDelay after the first, and delays its
+// upload by uploadDelay. It returns the acknowledged branches that the log lacks.
+func racePushes(t *testing.T, startDelay, uploadDelay time.Duration) (lostBranches []string) {
+	memory, _ := newHistory(t, 1)
+	delaying := interceptOnce(newOverwritingStore(memory), objstore.KindPut, func(send func() error) error {
+		time.Sleep(uploadDelay)
+		return send()
+	})
+	logs := map[string]*Log{"first": openLog(t, newOverwritingStore(memory), Options{Strategy: Group}), "second": openLog(t, delaying, Options{Strategy: Group})}
+	syncLog(t, logs["first"])
+	syncLog(t, logs["second"])
+	acknowledged := make(chan string, len(logs))
+	pushBranch := func(branch string) {
+		if _, err := submitPush(t.Context(), logs[branch], newBranchUpdate(branch, object.ID{}, newID(branch))); err != nil {
+			assert.ErrorIs(t, err, ErrOutcomeUnknown)
+			branch = ""
+		}
+		acknowledged <- branch
+	}
+	go pushBranch("first")
+	time.Sleep(startDelay)
+	pushBranch("second")
+	branches := []string{<-acknowledged, <-acknowledged}
+	require.NotEqual(t, []string{"", ""}, branches)
+	for _, branch := range branches {
+		if branch != "" && countDecisions(t, memory)["refs/heads/"+branch] == 0 {
+			lostBranches = append(lostBranches, branch)
+		}
+	}
+	return lostBranches
+}
+
+func TestRaceOnAStoreThatIgnoresConditionsLosesNoAcknowledgedPush(t *testing.T) {
+	for _, uploadDelay := range []time.Duration{0, 6 * testLatency} {
+		for startDelay := time.Millisecond; startDelay < 6*testLatency; startDelay += 13 * time.Millisecond {
+			synctest.Test(t, func(t *testing.T) {
+				assert.Empty(t, racePushes(t, startDelay+time.Microsecond, uploadDelay), "start delay %s, upload delay %s", startDelay, uploadDelay)
+			})
+		}
+	}
+}
