@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
@@ -73,14 +74,13 @@ func (w *packWriter) writeBlockDelta(ctx context.Context, step *packStep) error 
 type unusableBase struct{ id object.ID }
 
 func (w *packWriter) compressBlockDelta(ctx context.Context, output *pack.Spool, step *packStep, baseRow, row *storedpack.Row) (deltaSize int64, _ error) {
-	delta, err := pack.NewRequestSpool(ctx, w.reader.Blocks.GetTemporaryDirectory()), pack.ErrSpool
+	delta := pack.NewRequestSpool(ctx, w.reader.Blocks.GetTemporaryDirectory())
 	defer delta.Close()
-	admission.UseSpareDisk(ctx, row.Size, func() error {
-		if err = w.computeBlockDelta(ctx, delta, w.plan.blockDeltaBases[step.base], baseRow.Size, step.first, row.Size); err == nil {
-			err = pack.DeflateStream(ctx, output, delta.NewReader())
-		}
-		return err
-	})
+	limited := spareSpool{delta, sync.OnceValue(func() bool { return admission.UseSpareDisk(ctx, row.Size, func() error { return nil }) })}
+	err := w.computeBlockDelta(ctx, limited, w.plan.blockDeltaBases[step.base], baseRow.Size, step.first, row.Size)
+	if err == nil {
+		err = pack.DeflateStream(ctx, output, delta.NewReader())
+	}
 	if err == nil && row.Base == storedpack.NoBase && output.Size() >= row.Length {
 		err = pack.ErrDeltaTooLarge
 	}
@@ -100,4 +100,17 @@ func (w *packWriter) computeBlockDelta(ctx context.Context, output io.Writer, ba
 		return err
 	}
 	return cmp.Or(index.WriteDelta(output, admission.NewYieldingReader(ctx, content), targetSize), content.Close())
+}
+
+// spareSpool keeps a large delta, which is optional, from taking the disk space that pushes need.
+type spareSpool struct {
+	spool        *pack.Spool
+	hasSpareDisk func() bool
+}
+
+func (s spareSpool) Write(data []byte) (int, error) {
+	if s.spool.Size() > admission.MaxSmallRequestSize && !s.hasSpareDisk() {
+		return 0, pack.ErrSpool
+	}
+	return s.spool.Write(data)
 }

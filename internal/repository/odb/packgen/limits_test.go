@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/git/pack/packtest"
@@ -45,9 +46,10 @@ func TestFetchOfWholeLargeVersionSendsDelta(t *testing.T) {
 	for name, test := range map[string]struct {
 		commonByteCount, spoolSize, maxResponseSize int
 	}{
-		"similar":    {9<<20 - 1, 1 << 30, 1 << 10},
-		"unrelated":  {1 << 20, 1 << 30, 10 << 20},
-		"full spool": {9<<20 - 1, 1, 10 << 20},
+		"similar":                    {9<<20 - 1, 1 << 30, 1 << 10},
+		"unrelated":                  {1 << 20, 1 << 30, 10 << 20},
+		"full spool":                 {9<<20 - 1, 1, 1 << 10},
+		"large delta and full spool": {7 << 20, 1, 3 << 20},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -71,8 +73,15 @@ func TestFetchOfWholeLargeVersionSendsDelta(t *testing.T) {
 
 			require.Equal(t, response, writePack())
 			f.Context = unlimited
-			require.Less(t, len(response), test.maxResponseSize)
 			f.RequirePack([]object.ID{newBlob}, response, oldBlob)
+			var violation error
+			if len(response) >= test.maxResponseSize {
+				violation = fmt.Errorf("the response has %d MiB", len(response)>>20)
+			}
+			if name == "large delta and full spool" {
+				knownbug.ExpectFailure(t, violation, "has 9 MiB")
+			}
+			require.NoError(t, violation)
 		})
 	}
 }
