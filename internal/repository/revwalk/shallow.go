@@ -48,7 +48,7 @@ func (w *Walker) FindShallowUpdate(ctx context.Context, tips, clientShallow []ob
 	case limit.Depth > 0:
 		boundary, err = w.findDepthBoundary(ctx, tips, limit.Depth)
 	case limit.Since > 0 || len(limit.Excluded) > 0:
-		boundary, err = w.findRangeBoundary(ctx, commitRange{included: tips, excluded: limit.Excluded, minTime: limit.Since, isExact: true}, clientShallow)
+		boundary, err = w.findRangeBoundary(ctx, commitRange{included: tips, excluded: limit.Excluded, minTime: limit.Since, isExact: true})
 	}
 	isClientShallow := newIDSet(clientShallow)
 	return ShallowUpdate{
@@ -97,9 +97,7 @@ func (w *Walker) findRelativeBoundary(ctx context.Context, tips, clientShallow [
 	return w.findDepthBoundary(ctx, tips, currentDepth+extraDepth)
 }
 
-// findRangeBoundary omits the commits that the client reaches only through a shallow merge. The pack lacks
-// them, and a client that records an absent commit as shallow fails when a later response unshallows it.
-func (w *Walker) findRangeBoundary(ctx context.Context, bounds commitRange, clientShallow []object.ID) (historyBoundary, error) {
+func (w *Walker) findRangeBoundary(ctx context.Context, bounds commitRange) (historyBoundary, error) {
 	commits, err := w.listRange(ctx, bounds)
 	if err != nil {
 		return historyBoundary{}, err
@@ -108,16 +106,13 @@ func (w *Walker) findRangeBoundary(ctx context.Context, bounds commitRange, clie
 		return historyBoundary{}, ErrEmptyHistory
 	}
 	isSelected := newIDSet(getCommitIDs(commits))
-	isExcluded := func(id object.ID) bool { return !isSelected[id] }
 	boundary := historyBoundary{interior: idSet{}}
-	roots := slices.DeleteFunc(slices.Concat(bounds.included, clientShallow), isExcluded)
-	err = w.walkBreadthFirst(ctx, roots, func(commit *Commit, _ int) walkAction {
-		if slices.ContainsFunc(commit.Parents, isExcluded) {
+	for _, commit := range commits {
+		if slices.ContainsFunc(commit.Parents, func(parent object.ID) bool { return !isSelected[parent] }) {
 			boundary.shallow = append(boundary.shallow, commit.ID)
-			return skipParents
+		} else {
+			boundary.interior[commit.ID] = true
 		}
-		boundary.interior[commit.ID] = true
-		return visitParents
-	})
-	return boundary, err
+	}
+	return boundary, nil
 }

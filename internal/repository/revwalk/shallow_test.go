@@ -51,16 +51,11 @@ func TestShallowExcludeDoesNotDependOnPacks(t *testing.T) {
 	}
 }
 
-// listBoundaryCommits returns the first commit with an excluded parent on each path from tip.
 func listBoundaryCommits(history *odbtest.History, tip object.ID, excluded []object.ID) (boundary []object.ID) {
-	for reached, index := []object.ID{tip}, 0; index < len(reached); index++ {
-		id := reached[index]
-		switch parents := history.Objects[id].References[1:]; {
-		case slices.Contains(reached[:index], id):
-		case slices.ContainsFunc(parents, func(parent object.ID) bool { return slices.Contains(excluded, parent) }):
+	for _, id := range history.ListReachable([]object.ID{tip}, excluded...) {
+		if commit := history.Objects[id]; commit.Type == object.TypeCommit &&
+			slices.ContainsFunc(commit.References[1:], func(parent object.ID) bool { return slices.Contains(excluded, parent) }) {
 			boundary = append(boundary, id)
-		default:
-			reached = append(reached, parents...)
 		}
 	}
 	return boundary

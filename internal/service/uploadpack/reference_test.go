@@ -120,9 +120,8 @@ func (c *comparison) createClient(t *testing.T) (lines string, objects map[objec
 }
 
 func (c *comparison) askGit(t *testing.T, arguments string) (response, error) {
-	request := encodeFetch(c.history.Format, arguments+"done\n")
-	stdout, _, err := c.history.TryRun(t, request, "upload-pack", "--stateless-rpc", ".")
-	return decodeResponse(t, c.history.RemoveUnreachableShallowLines(t, []byte(request), []byte(stdout))), err
+	stdout, _, err := c.history.TryRun(t, encodeFetch(c.history.Format, arguments+"done\n"), "upload-pack", "--stateless-rpc", ".")
+	return decodeResponse(t, []byte(stdout)), err
 }
 
 // listObjects returns the objects of a pack, whose external delta bases must be in clientObjects.

@@ -2,12 +2,9 @@ package differential
 
 import (
 	"bytes"
-	"compress/gzip"
 	"io"
-	"maps"
 	"net/http"
 	"net/http/cgi"
-	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
@@ -20,8 +17,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/veltrane/packlog/internal/git/gittest"
 )
 
 // newReferenceHandler serves the repositories under root with git http-backend,
@@ -39,28 +34,8 @@ func newReferenceHandler(t *testing.T, root string) http.Handler {
 			return
 		}
 		request.TransferEncoding = nil // CGI has no chunked bodies.
-		if path, isFetch := strings.CutSuffix(request.URL.Path, "/git-upload-pack"); isFetch {
-			serveCorrectedFetch(t, gittest.Git{Directory: filepath.Join(root, path)}, backend, response, request)
-		} else {
-			backend.ServeHTTP(response, request)
-		}
+		backend.ServeHTTP(response, request)
 	})
-}
-
-// serveCorrectedFetch applies server.RemoveUnreachableShallowLines to the response of backend.
-func serveCorrectedFetch(t *testing.T, server gittest.Git, backend http.Handler, response http.ResponseWriter, request *http.Request) {
-	body, err := io.ReadAll(request.Body)
-	assert.NoError(t, err)
-	request.Body = io.NopCloser(bytes.NewReader(body))
-	recorder := httptest.NewRecorder()
-	backend.ServeHTTP(recorder, request)
-	if decompressor, err := gzip.NewReader(bytes.NewReader(body)); err == nil {
-		body, err = io.ReadAll(decompressor)
-		assert.NoError(t, err)
-	}
-	maps.Copy(response.Header(), recorder.Header())
-	response.WriteHeader(recorder.Code)
-	_, _ = response.Write(server.RemoveUnreachableShallowLines(t, body, recorder.Body.Bytes())) // The client may be gone.
 }
 
 // newRotatingHandler sends each request to the instance after the previous request's.
