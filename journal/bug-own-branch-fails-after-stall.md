@@ -1,17 +1,21 @@
-# Open: the only writer of a branch fails after a stall of the store
+# The only writer of a branch failed after a stall of the store (partly open)
 
 **Found by.** The known tester (a model).
 
-**Symptom.** A client pushes, rolls back, and pushes again through a second instance during an outage of 3 s. Its own acknowledged pushes count as a
-conflict, and it is told that nothing was changed.
+**Symptom.** A client pushed, rolled back, and pushed another commit through a second instance during an outage of 3 s. Its own acknowledged pushes counted as a
+conflict, and it was told that nothing was changed.
 
 **Cause.** The observed slot stops 16 round trips after the first upload, so that an abandoned push cannot renew it. Without a reply from the store in
-that time it stays before the client's own pushes.
+that time it stayed before the client's own pushes.
 
-**Fix.** None. No order of messages tells an instance that was cut off whether a change preceded a request.
+**Fix.** The push now observes such a change if that cannot be its rollback: the repository lacks its commit, or no ref has left its old value. That needs no
+clock. The change must also have the same actor and a timestamp before the arrival. A wrong clock can only admit a change as if the request had arrived that much later.
 
-**Test.** `TestStalledPushConflictsOnlyWithChangesAfterItsArrival`; its cases with earlier changes are expected failures.
+**What remains.** A push of the commit that was just rolled back still fails cleanly. The instance gets the same replies as for a push that was repeated and rolled
+back during the stall, which must not apply. Git [echoes nothing](bug-resent-push-reverts-rollback.md) of its advertisement that could tell them apart.
 
-**Rejected or wrong.** We dated the conflicting slot by its writer's timestamp, and confirmed that with the store's timestamps within 3 s. That fixed
-the failure, but [let a stalled push revert a rollback](bug-store-clock-reverts-rollback.md), and was undone. A sync before every upload would cost
-each push a round trip, and would accept every change during the stall.
+**Test.** `TestStalledPushConflictsOnlyWithChangesAfterItsArrival`; its case "earlier equal push" is an expected failure.
+
+**Rejected or wrong.** Timestamps alone [let a stalled push revert a rollback](bug-store-clock-reverts-rollback.md).
+
+**Cost.** After such a rejection, a lookup and reads of the slots since the cached head.

@@ -1,12 +1,11 @@
-# Open: the only writer of a branch fails after a stall, above 16,384 refs
+# The only writer of a branch failed after a stall, above 16,384 refs
 
 **Found by.** The core tester (a model).
 
-**Symptom.** A client creates a branch, and its deletion through another instance fails cleanly after an outage of 2 s.
+**Symptom.** A client created a branch, and its deletion through another instance failed cleanly after an outage of 2 s.
 
 **Cause.** With the ref's block unloaded, the push is uploaded on a cached state, whose slot precedes the creation.
 
-**Fix.** None. The attempt for [the same failure with few refs](bug-own-branch-fails-after-stall.md) covered it, and was undone. Waiting for the block
-before the upload would reduce this case to that one, and was not tried.
+**Fix.** The ref has never left the old value of the push, so [the push observes the creation](bug-own-branch-fails-after-stall.md).
 
 **Test.** `TestStalledPushConflictsOnlyWithChangesAfterItsArrival` shows the shared cause, with few refs.

@@ -1,15 +1,20 @@
-# Open: a push on a partitioned instance can revert a rollback
+# A push on a partitioned instance reverted a rollback
 
 **Found by.** The fifth tester of changes (a model).
 
-**Symptom.** A partition stalls a push's body and its instance's store requests, and the connection stays open. The push is repeated and rolled back
-elsewhere, and then applies.
+**Symptom.** A partition stalled a push's body and its instance's store requests, and the connection stayed open. The push was repeated and rolled back
+elsewhere, and then applied.
 
-**Cause.** The preconditions are fixed at the first head that the instance reads, however late that is.
+**Cause.** The preconditions were fixed at the first head that the instance read, however late that was.
 
-**Fix.** None.
+**Fix.** If that head comes over 2 s after the arrival, the instance searches the slots that it did not know then. If the repository has the push's commit and one
+of its refs left its old value there, the push observes the slot before that, and fails with "nothing was changed".
 
-**Test.** `TestPushOnAPartitionedInstanceDoesNotUndoARollback`, an expected failure.
+**Limits.** The search ends at slots that are stamped 2 minutes before the arrival, which is twice the difference that instances' clocks can have. A repetition and
+rollback within the first 2 s look like a request that arrived later.
 
-**Rejected or wrong.** Not built: falling back to the cached head if the read is late. It would close the window, but fail an uncontended large push,
-after its upload, whenever a cold instance reads the log slowly.
+**Test.** `TestPushOnAPartitionedInstanceDoesNotUndoARollback`.
+
+**Rejected or wrong.** Always falling back to the cached head would fail every push on a cold instance that reads the log slowly.
+
+**Cost.** Only after such a stall: up to 2 minutes of slots are read, and a deliberate repetition of a push that was undone in that time fails cleanly.

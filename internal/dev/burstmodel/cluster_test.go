@@ -118,7 +118,9 @@ func (c *cluster) sendPush(receiver *node.Node, push gitclient.PushRequest) (val
 	}
 	startedAt := time.Now()
 	request.ConfirmAccess = func() error {
-		validation = time.Since(startedAt)
+		if validation == 0 { // It runs again before each upload.
+			validation = max(1, time.Since(startedAt))
+		}
 		return nil
 	}
 	result, err := receiver.Ingester.Push(c.t.Context(), receiver.Repositories.Open(repositoryName), request)

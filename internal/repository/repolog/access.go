@@ -9,9 +9,15 @@ import (
 type accessCheckKey struct{}
 
 // WithAccessCheck returns the context of a request whose credential can be revoked.
-// check runs before each upload of an operation that starts a change, and its error ends the submission.
+// check runs before each upload of an operation that starts a change, and its error ends the submission. The checks of ctx run too.
 func WithAccessCheck(ctx context.Context, check func(context.Context) error) context.Context {
-	return context.WithValue(ctx, accessCheckKey{}, check)
+	outer, hasOuter := ctx.Value(accessCheckKey{}).(func(context.Context) error)
+	return context.WithValue(ctx, accessCheckKey{}, func(ctx context.Context) error {
+		if err := check(ctx); err != nil || !hasOuter {
+			return err
+		}
+		return outer(ctx)
+	})
 }
 
 func confirmAccess(ctx context.Context, operation *repostate.Operation) error {

@@ -29,24 +29,28 @@ type Observation struct {
 
 	log       *Log
 	startedAt time.Time
+	arrival   arrival
 
 	mutex sync.Mutex
 	slot  uint64
 	// isFresh means that slot is final, because it follows every slot from before startedAt.
 	isFresh bool
+	// advancedAt is when slot last rose, and isLowered means that excludeRollback has made it final.
+	advancedAt time.Time
+	isLowered  bool
 	// submittedAt is zero until the first Submit.
 	submittedAt time.Time
 }
 
 // NewObservation returns the Observation of a request that has read a fresh state of slot.
 func (l *Log) NewObservation(slot uint64) *Observation {
-	return &Observation{log: l, startedAt: time.Now(), slot: slot, isFresh: true}
+	return &Observation{log: l, startedAt: time.Now(), arrival: arrival{time.Now(), slot}, advancedAt: time.Now(), slot: slot, isFresh: true}
 }
 
 // StartObservation returns the Observation of a request that arrives now. It sends no store request,
 // and watches the Log until ctx ends at the latest.
 func (l *Log) StartObservation(ctx context.Context) *Observation {
-	observation := &Observation{log: l, startedAt: time.Now()}
+	observation := &Observation{log: l, startedAt: time.Now(), arrival: l.newArrival()}
 	go func() {
 		for ctx.Err() == nil {
 			_, changed := l.watchPosition()
@@ -68,10 +72,13 @@ func (o *Observation) advanceSlot() (isFinal bool) {
 	current, _ := o.log.watchPosition()
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.isFresh || !o.submittedAt.IsZero() && o.log.client.getAge(o.submittedAt) > maxObservationDelay {
+	if o.isFresh || !o.submittedAt.IsZero() && o.log.client.getAge(o.submittedAt) > maxObservationDelay || o.isLowered {
 		return true
 	}
-	o.slot, o.isFresh = max(o.slot, current.head), !current.freshAt.Before(o.startedAt)
+	if current.head > o.slot {
+		o.slot, o.advancedAt = current.head, time.Now()
+	}
+	o.isFresh = !current.freshAt.Before(o.startedAt)
 	return o.isFresh
 }
 
@@ -103,10 +110,15 @@ func (o *Observation) Submit(ctx context.Context, operation repostate.Operation,
 		return Result{}, err
 	}
 	if isFirstStep(&operation, o.log.getState()) {
-		o.limitSlot(o.log.GetMaxObservedSlot(ctx))
+		o.applyRequestLimit(ctx)
 	}
 	for {
 		slot, _ := o.fixSlot()
+		if err := o.excludeRollback(ctx, operation); err != nil {
+			return Result{}, err
+		}
+		loweredSlot, _ := o.fixSlot()
+		slot = min(slot, loweredSlot)
 		operation.SetObservedSlot(slot)
 		if operation.MayBeDuplicate() { // See submitUnlessDuplicate.
 			operation.SetObservedSlot(min(slot, o.log.getState().Slot))
@@ -123,7 +135,9 @@ func (o *Observation) Submit(ctx context.Context, operation repostate.Operation,
 		case isFresh:
 			return result, nil
 		default:
-			return Result{}, ErrUnorderedChange
+			if err := o.observeOwnChange(ctx, &operation, result); err != nil {
+				return Result{}, err
+			}
 		}
 	}
 }

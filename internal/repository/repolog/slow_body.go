@@ -15,26 +15,51 @@ import (
 // slowBodyDelay is how long the body of a request may take before its preconditions are fixed without it.
 const slowBodyDelay = time.Second
 
-// watchedBody is the body of a request that may write to the repository name.
+// arrival is when a request arrived, and the head that its Log knew then.
+type arrival struct {
+	time      time.Time
+	knownHead uint64
+}
+
+func (l *Log) newArrival() arrival {
+	current, _ := l.watchPosition()
+	return arrival{time.Now(), current.head}
+}
+
+// slotLimit is the last slot that a request may observe, and when it was read.
+type slotLimit struct {
+	slot   uint64
+	readAt time.Time
+}
+
+// watchedBody is the body, if any, of a request that may write to the repository name.
 type watchedBody struct {
 	io.ReadCloser
-	name            reponame.Name
-	timer           *time.Timer
-	maxObservedSlot atomic.Uint64
+	name    reponame.Name
+	arrival arrival
+	timer   *time.Timer
+	limit   atomic.Pointer[slotLimit]
 }
 
 type watchedBodyKey struct{}
+
+// LimitObservedSlot returns a context whose operations observe no later slot than the known head. The caller has just read a fresh state.
+func (l *Log) LimitObservedSlot(ctx context.Context) context.Context {
+	watched := &watchedBody{name: l.name, arrival: l.newArrival()}
+	watched.limit.Store(&slotLimit{watched.arrival.knownHead, watched.arrival.time})
+	return context.WithValue(ctx, watchedBodyKey{}, watched)
+}
 
 // WatchBody takes the body of a request that arrives now, and whose ctx ends with it. If the body is slow, the operations
 // under the returned context observe no later slot than the head at that time. Otherwise
 // a stalled request would apply after its client has repeated it and undone it.
 func (l *Log) WatchBody(ctx context.Context, body io.ReadCloser) (context.Context, io.ReadCloser) {
-	watched := &watchedBody{ReadCloser: body, name: l.name}
-	watched.maxObservedSlot.Store(math.MaxUint64)
+	watched := &watchedBody{ReadCloser: body, name: l.name, arrival: l.newArrival()}
+	watched.limit.Store(&slotLimit{slot: math.MaxUint64})
 	watched.timer = time.AfterFunc(slowBodyDelay, func() {
 		for isActive := ctx.Err() == nil; isActive; isActive = ctxtime.Sleep(ctx, slowBodyDelay) {
 			if state, err := l.ReadState(ctx, Fresh); err == nil {
-				watched.maxObservedSlot.Store(state.Slot)
+				watched.limit.Store(&slotLimit{state.Slot, time.Now()})
 				return
 			}
 		}
@@ -53,18 +78,23 @@ func (b *watchedBody) Read(buffer []byte) (int, error) {
 // GetMaxObservedSlot returns the head that was read during the slow body of the request of ctx, or else the largest slot number.
 func (l *Log) GetMaxObservedSlot(ctx context.Context) uint64 {
 	if watched, found := ctx.Value(watchedBodyKey{}).(*watchedBody); found && watched.name == l.name {
-		return watched.maxObservedSlot.Load()
+		return watched.limit.Load().slot
 	}
 	return math.MaxUint64
 }
 
-// limitSlot makes maxSlot the final observed slot, if the head has reached it.
-func (o *Observation) limitSlot(maxSlot uint64) {
+// applyRequestLimit takes the arrival of the request of ctx, and makes its slotLimit the final observed slot if the head has reached it.
+func (o *Observation) applyRequestLimit(ctx context.Context) {
+	watched, found := ctx.Value(watchedBodyKey{}).(*watchedBody)
+	if !found || watched.name != o.log.name {
+		return
+	}
 	o.advanceSlot()
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if maxSlot <= o.slot {
-		o.slot, o.isFresh = maxSlot, true
+	o.arrival = watched.arrival
+	if limit := watched.limit.Load(); limit.slot <= o.slot && !o.isLowered {
+		o.slot, o.advancedAt, o.isFresh = limit.slot, limit.readAt, true
 	}
 }
 

@@ -160,6 +160,7 @@ func (t *transaction) submitPush(ctx context.Context) (repolog.Result, error) {
 	operation.Push.Updates = slices.Clone(operation.Push.Updates)
 	descriptor, stored := t.upload.getStoredPack()
 	operation.Pack = descriptor
+	ctx = repolog.WithAccessCheck(ctx, func(context.Context) error { return t.request.ConfirmAccess() })
 	result, err := t.observation.Submit(ctx, operation, stored)
 	if err == nil && result.Verdict.IsAccepted() && result.Pack != nil {
 		t.repo.SeedCache(result.Pack, stored)

@@ -17,11 +17,11 @@ import (
 )
 
 // writeCreationAndDeletion appends two slots for the branch topic, as a writer whose clock is off by clockOffset.
-func writeCreationAndDeletion(t *testing.T, store objstore.Store, state *repostate.State, clockOffset time.Duration) {
+func writeCreationAndDeletion(t *testing.T, store objstore.Store, state *repostate.State, actor string, clockOffset time.Duration) {
 	for index, update := range []repostate.RefUpdate{{Name: "refs/heads/topic", New: firstCommit.ID}, {Name: "refs/heads/topic", Old: firstCommit.ID}} {
 		record := state.Decide([]repostate.Proposal{{
 			UploadWindow: repostate.UploadWindow{ID: repostate.UploadID{byte(index)}, Expiry: state.Slot + 1},
-			Operation:    &repostate.Operation{ValidatedAt: state.Slot, Push: &repostate.Push{Updates: []repostate.RefUpdate{update}}},
+			Operation:    &repostate.Operation{Actor: actor, ValidatedAt: state.Slot, Push: &repostate.Push{Updates: []repostate.RefUpdate{update}}},
 		}}, repostate.Stamp{Time: repostate.NewTimestamp(time.Now().Add(clockOffset))})
 		require.NoError(t, store.Create(t.Context(), keys.GetSlotKey(sourceName, record.Slot), record.Encode()))
 		state = state.Apply(record)
@@ -33,13 +33,19 @@ func TestStalledPushConflictsOnlyWithChangesAfterItsArrival(t *testing.T) {
 	for name, scenario := range map[string]struct {
 		// changeDelay is the time from the arrival to the changes, or 0 if they precede it.
 		stallDuration, changeDelay, clockOffset time.Duration
-		expected                                error
+		actor                                   string
+		// isRepeated means that the changes create the branch at the commit of the push.
+		isRepeated bool
+		expected   error
 	}{
-		"earlier changes, short stall":   {stallDuration: 20 * time.Second},
-		"earlier changes, long stall":    {stallDuration: 3 * time.Minute},
-		"later changes":                  {20 * time.Second, 10 * time.Millisecond, 0, repolog.ErrUnorderedChange},
-		"later changes, within the skew": {20 * time.Second, 10 * time.Millisecond, -time.Second, repolog.ErrUnorderedChange},
-		"later changes, with clock skew": {time.Minute, 5 * time.Second, -time.Hour, repolog.ErrUnorderedChange},
+		"earlier changes, short stall":      {stallDuration: 20 * time.Second, actor: "tester"},
+		"earlier changes, long stall":       {stallDuration: 3 * time.Minute, actor: "tester"},
+		"earlier equal push":                {stallDuration: 20 * time.Second, actor: "tester", isRepeated: true},
+		"later changes":                     {20 * time.Second, 10 * time.Millisecond, 0, "", false, repolog.ErrUnorderedChange},
+		"later changes, within the skew":    {20 * time.Second, 10 * time.Millisecond, -time.Second, "", false, repolog.ErrUnorderedChange},
+		"later changes, with clock skew":    {time.Minute, 5 * time.Second, -time.Hour, "", false, repolog.ErrUnorderedChange},
+		"later own changes":                 {20 * time.Second, 10 * time.Millisecond, 0, "tester", false, repolog.ErrUnorderedChange},
+		"later repetition, with clock skew": {time.Minute, 5 * time.Second, -time.Hour, "tester", true, repolog.ErrUnorderedChange},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var pushErr error
@@ -52,19 +58,23 @@ func TestStalledPushConflictsOnlyWithChangesAfterItsArrival(t *testing.T) {
 				}))
 				state, done := stalled.Push(sourceName, "first", noCommit, secondCommit).State, make(chan error, 1)
 				if scenario.changeDelay == 0 {
-					writeCreationAndDeletion(t, store, state, scenario.clockOffset)
+					writeCreationAndDeletion(t, store, state, scenario.actor, scenario.clockOffset)
 				}
 				stallEnd.Store(new(time.Now().Add(scenario.stallDuration)))
+				pushed := maintenancetest.NewCommit("root")
+				if scenario.isRepeated {
+					pushed = firstCommit
+				}
 				go func() {
-					done <- newPushRequest("topic", noCommit, maintenancetest.NewCommit("root"))(t.Context(), stalled)
+					done <- newPushRequest("topic", noCommit, pushed)(t.Context(), stalled)
 				}()
 				if scenario.changeDelay != 0 {
 					time.Sleep(scenario.changeDelay)
-					writeCreationAndDeletion(t, store, state, scenario.clockOffset)
+					writeCreationAndDeletion(t, store, state, scenario.actor, scenario.clockOffset)
 				}
 				pushErr = <-done
 			})
-			if scenario.expected == nil {
+			if scenario.expected == nil && scenario.isRepeated {
 				knownbug.ExpectFailure(t, pushErr, "the repository changed while the request was delayed")
 			}
 			require.ErrorIs(t, pushErr, scenario.expected)

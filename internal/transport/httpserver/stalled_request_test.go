@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -92,5 +91,5 @@ func TestStalledCreationDoesNotUndoADeletion(t *testing.T) {
 func TestPushOnAPartitionedInstanceDoesNotUndoARollback(t *testing.T) {
 	command := pktline.AppendLine(nil, baseCommit.ID.String(), " ", nextCommit.ID.String(), " refs/heads/main\x00report-status")
 	push := stalledRequest{"/acme/app/git-receive-pack", string(command) + pktline.FlushPacket + string(nextCommit.Pack), true, advanceAndRollBack}
-	knownbug.ExpectFailure(t, push.checkNotApplied(t, "acme/app"), "was applied, with status 200")
+	require.NoError(t, push.checkNotApplied(t, "acme/app"))
 }

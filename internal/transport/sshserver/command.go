@@ -116,6 +116,7 @@ func (s *session) servePush(ctx context.Context, output *confirmedOutput, name r
 	if err != nil {
 		return s.reportError(err)
 	}
+	ctx = target.Log.LimitObservedSlot(ctx) // The commands may arrive after the client has repeated them and rolled them back.
 	if _, err := advertisement.WriteTo(output); err != nil {
 		return err
 	}

@@ -1,0 +1,145 @@
+package repolog
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// An instance without replies from the store cannot tell whether a change preceded a push. It can tell whether the push may
+// have been repeated and rolled back: one of its refs must have left its old value, and the repository must have its objects.
+// See journal/bug-own-branch-fails-after-stall.md and journal/bug-partitioned-body-reverts-rollback.md.
+
+const (
+	// maxFirstHeadDelay is how long after a request's arrival a head may still be taken as the one at its arrival.
+	maxFirstHeadDelay = 2 * slowBodyDelay
+	// maxClockDifference bounds the search for a rollback. Each instance follows the store's clock once it is 30 s off.
+	maxClockDifference = 2 * time.Minute
+)
+
+// stalledPush holds the old value of each ref of a push.
+type stalledPush map[string]object.ID
+
+func newStalledPush(push *repostate.Push) stalledPush {
+	oldIDs := make(stalledPush, len(push.Updates))
+	for _, update := range push.Updates {
+		oldIDs[update.Name] = update.Old
+	}
+	return oldIDs
+}
+
+func (p stalledPush) changesRef(update repostate.RefUpdate) bool {
+	_, isOwn := p[update.Name]
+	return isOwn && update.Old != update.New
+}
+
+func (p stalledPush) leavesOldValue(update repostate.RefUpdate) bool {
+	return p.changesRef(update) && (update.Old == p[update.Name] || update.Old.IsZero() && p[update.Name].IsZero())
+}
+
+func hasAcceptedUpdate(decision repostate.Decision, isMatch func(repostate.RefUpdate) bool) bool {
+	return decision.Verdict.IsAccepted() && decision.Operation.Push != nil && slices.ContainsFunc(decision.Operation.Push.Updates, isMatch)
+}
+
+// findRepetition returns a slot after the head at the arrival, and up to lastSlot, that may have applied a repetition of push, or 0.
+func (o *Observation) findRepetition(ctx context.Context, push stalledPush, state *repostate.State, lastSlot uint64, minTime time.Time) (uint64, error) {
+	lastSlot, err := o.CopyHints.limitHorizon(ctx, state, lastSlot)
+	if err != nil {
+		return 0, err
+	}
+	for record, err := range o.log.ReadRecordsBackward(ctx, o.arrival.knownHead+1, lastSlot) {
+		if err != nil || record.Time.ToTime().Before(minTime) {
+			return 0, err
+		}
+		if slices.ContainsFunc(record.Decisions, func(decision repostate.Decision) bool { return hasAcceptedUpdate(decision, push.leavesOldValue) }) {
+			return record.Slot, nil
+		}
+	}
+	return 0, nil
+}
+
+// observeOwnChange moves the observed slot to the change that rejected operation, or returns ErrUnorderedChange.
+// The change must be no rollback of it, whatever the clocks say. It must also have its actor, and an earlier timestamp.
+func (o *Observation) observeOwnChange(ctx context.Context, operation *repostate.Operation, result Result) error {
+	if o.isLowered || operation.Push == nil || result.Verdict.Code != repostate.Stale {
+		return ErrUnorderedChange
+	}
+	record, err := o.log.ReadRecord(ctx, result.Verdict.ChangedSlot)
+	if err != nil {
+		return reportGap(err)
+	}
+	push := newStalledPush(operation.Push)
+	isForeign := func(decision repostate.Decision) bool {
+		return decision.Operation.Actor != operation.Actor && hasAcceptedUpdate(decision, push.changesRef)
+	}
+	if record.Time.ToTime().After(o.log.toWallTime(o.arrival.time)) || slices.ContainsFunc(record.Decisions, isForeign) {
+		return ErrUnorderedChange
+	}
+	if repeatedSlot, err := o.findRepetition(ctx, push, result.State, record.Slot, time.Time{}); err != nil {
+		return err
+	} else if repeatedSlot > 0 {
+		return ErrUnorderedChange
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.slot = max(o.slot, record.Slot)
+	return nil
+}
+
+// excludeRollback lowers the observed slot if it was read late, and may follow a rollback of operation.
+func (o *Observation) excludeRollback(ctx context.Context, operation repostate.Operation) error {
+	o.mutex.Lock()
+	slot, isLate := o.slot, o.advancedAt.Sub(o.arrival.time) > maxFirstHeadDelay
+	o.mutex.Unlock()
+	if !isLate || o.isLowered || slot <= o.arrival.knownHead || operation.Push == nil || operation.Merges != nil {
+		return nil
+	}
+	current, err := o.log.waitForPosition(ctx, func(current position) bool { return current.state.Slot >= slot })
+	state := current.state
+	if err == nil && state.Slot < slot {
+		state, err = o.log.ReadState(ctx, Fresh)
+	}
+	if err != nil {
+		return err
+	}
+	var lastSlot uint64
+	if err := o.log.ReadRefs(ctx, state, func(refs repostate.RefView) { lastSlot = findLastRefChange(refs, state, operation.Push) }); err != nil {
+		return err
+	}
+	minTime := o.log.toWallTime(o.arrival.time).Add(-maxClockDifference)
+	// A ref returns to a value only after a discard, or with the deletion of its repository.
+	if max(state.LastDiscardSlot, state.DeletedSlot) <= o.arrival.knownHead {
+		return nil
+	}
+	repeatedSlot, err := o.findRepetition(ctx, newStalledPush(operation.Push), state, min(slot, lastSlot), minTime)
+	if repeatedSlot > 0 {
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		o.slot, o.isFresh, o.isLowered = repeatedSlot-1, false, true
+	}
+	return err
+}
+
+// findLastRefChange returns a slot after which no ref of push has changed.
+func findLastRefChange(refs repostate.RefView, state *repostate.State, push *repostate.Push) (lastSlot uint64) {
+	isAbsent := map[string]bool{}
+	for _, update := range push.Updates {
+		ref, exists := refs.Get(update.Name)
+		if lastSlot = max(lastSlot, ref.Slot); !exists {
+			isAbsent[update.Name], lastSlot = true, max(lastSlot, state.DeltaHorizon, state.DeletedSlot)
+		}
+	}
+	for _, tombstone := range state.Tombstones {
+		if isAbsent[tombstone.Name] {
+			lastSlot = max(lastSlot, tombstone.Slot)
+		}
+	}
+	return lastSlot
+}
+
+func (l *Log) toWallTime(instant time.Time) time.Time {
+	return l.client.options.ReadWallClock().Add(-time.Since(instant))
+}
