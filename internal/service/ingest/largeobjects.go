@@ -6,13 +6,11 @@ import (
 	"maps"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/veltrane/packlog/internal/git/lfspointer"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/repository/repolog"
-	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // AllowMissingLFSOption is the push option that admits Git LFS pointers whose objects the repository lacks.
@@ -24,10 +22,10 @@ var (
 	lfsURLSyntax = regexp.MustCompile(`(?im)^[^#;=\n]*url[ \t]*=`)
 )
 
-// checkLargeObjects rejects a push to a branch or tag that adds a Git LFS pointer whose object should be in the repository, and
+// checkLargeObjects rejects a push that adds a Git LFS pointer whose object should be in the repository, and
 // is not. git-lfs uploads nothing that the client's remote-tracking refs reach, even if those describe another repository.
 func (t *transaction) checkLargeObjects(ctx context.Context) error {
-	if !t.request.RequiresLargeObjects || slices.Contains(t.request.Options, AllowMissingLFSOption) || !slices.ContainsFunc(t.request.Updates, setsClonedRef) {
+	if !t.request.RequiresLargeObjects || slices.Contains(t.request.Options, AllowMissingLFSOption) {
 		return nil
 	}
 	if t.basis.state.LargeObjects.Len() == 0 && len(t.graph.gitattributes) == 0 {
@@ -53,12 +51,12 @@ func (t *transaction) checkLargeObjects(ctx context.Context) error {
 	if hasURL, err := t.hasLFSServerURL(ctx); hasURL || err != nil {
 		return err
 	}
-	return newRejection("", "missing Git LFS objects: %d, such as %s; run 'git lfs push --all REMOTE' and push again, "+
-		"or push with '-o %s' if they are stored elsewhere", len(added), missingOIDs[added[0]], AllowMissingLFSOption)
-}
-
-func setsClonedRef(update repostate.RefUpdate) bool {
-	return !update.New.IsZero() && (strings.HasPrefix(update.Name, "refs/heads/") || strings.HasPrefix(update.Name, "refs/tags/"))
+	pointer, err := t.findFilteredPointer(ctx, added)
+	if pointer.IsZero() {
+		return err
+	}
+	return newRejection("", "missing Git LFS objects, such as %s; run 'git lfs fetch --all OLD_URL' and 'git lfs push --all REMOTE', and push again, "+
+		"or push with '-o %s' if they are stored elsewhere or lost", missingOIDs[pointer], AllowMissingLFSOption)
 }
 
 // expectsLargeObjects reports whether the repository has a Git LFS object, or the push starts a history that uses Git LFS.
@@ -89,12 +87,12 @@ func (t *transaction) expectsLargeObjects(ctx context.Context) (bool, error) {
 	return false, nil
 }
 
-// hasLFSServerURL reports whether the .lfsconfig file of a pushed branch or tag sets a URL. It requires describeUpdates.
+// hasLFSServerURL reports whether the .lfsconfig file of a pushed ref sets a URL. It requires describeUpdates.
 func (t *transaction) hasLFSServerURL(ctx context.Context) (bool, error) {
 	reader := t.newObjectReader()
 	for _, update := range t.request.Updates {
 		tip := cmp.Or(update.Peeled, update.New)
-		if _, isReceivedCommit := t.graph.parents[tip]; !isReceivedCommit || !setsClonedRef(update) {
+		if _, isReceivedCommit := t.graph.parents[tip]; !isReceivedCommit {
 			continue
 		}
 		treeID, err := reader.readRootTreeID(ctx, tip)

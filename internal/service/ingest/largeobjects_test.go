@@ -2,6 +2,7 @@ package ingest_test
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -61,13 +63,14 @@ func TestFirstPushRequiresItsLargeObjects(t *testing.T) {
 		options                     []string
 		isRejected                  bool
 	}{
-		"branch":             {isRejected: true},
-		"tag":                {refName: "refs/tags/v1", isRejected: true},
-		"config without URL": {config: "[lfs]\n# url = https://example.com\nfetchexclude = *\n", isRejected: true},
-		"config with URL":    {config: "[lfs]\n\turl = https://example.com\n"},
-		"review ref":         {refName: "refs/pull/1/head"},
-		"no filter":          {attributes: "# *.bin filter=lfs\n* text=auto\n"},
-		"push option":        {options: []string{ingest.AllowMissingLFSOption}},
+		"branch":                {isRejected: true},
+		"tag":                   {refName: "refs/tags/v1", isRejected: true},
+		"config without URL":    {config: "[lfs]\n# url = https://example.com\nfetchexclude = *\n", isRejected: true},
+		"config with URL":       {config: "[lfs]\n\turl = https://example.com\n"},
+		"review ref":            {refName: "refs/pull/1/head", isRejected: true},
+		"no filter":             {attributes: "# *.bin filter=lfs\n* text=auto\n"},
+		"filter of other paths": {attributes: "*.psd filter=lfs\n"},
+		"push option":           {options: []string{ingest.AllowMissingLFSOption}},
 	} {
 		runWithStore(t, func(t *testing.T, store objstore.Store) {
 			files := map[string]string{".gitattributes": cmp.Or(test.attributes, lfsAttributes), ".lfsconfig": test.config, "model.bin": formatPointer(modelOID)}
@@ -109,4 +112,51 @@ func TestHistoryWithoutLargeObjectsAcceptsPointers(t *testing.T) {
 		server.registerLargeObject(strings.Repeat("b", 64))
 		require.Empty(t, server.createCheckedRef("refs/heads/resent", objects))
 	})
+}
+
+func TestPointerRequiresItsObjectOnlyAtAFilteredPath(t *testing.T) {
+	for nestedAttributes, isRejected := range map[string]bool{"": true, "*.bin -filter": false, "/other.bin -filter": true} {
+		runWithStore(t, func(t *testing.T, store objstore.Store) {
+			server, base := startInstance(t, store, ingest.Options{}), newFileSnapshot(map[string]string{".gitattributes": "data/*.bin filter=lfs"})
+			server.updateRef(mainBranch, object.ID{}, base[0].id, base...)
+			server.registerLargeObject(strings.Repeat("b", 64))
+			objects := newFileSnapshot(map[string]string{".gitattributes": nestedAttributes, "model.bin": formatPointer(modelOID)})
+			root := newObject(object.TypeTree, object.EncodeTree([]object.TreeEntry{
+				{Name: []byte(".gitattributes"), Mode: object.ModeFile, ID: base[2].id},
+				{Name: []byte("copy"), Mode: object.ModeTree, ID: objects[1].id},
+				{Name: []byte("data"), Mode: object.ModeTree, ID: objects[1].id},
+			}))
+			objects[0] = newCommit(root, base[0])
+			message := server.createCheckedRef(topicBranch, slices.Concat(newSnapshot("the tip lacks the pointer", objects[0]), objects, []testObject{root}))
+			if isRejected {
+				require.Contains(t, message, modelOID, nestedAttributes)
+			} else {
+				require.Empty(t, message)
+			}
+		})
+	}
+}
+
+// The client's setting lfs.url is not part of a push; see journal/bug-lfs-check-rejects-complete-push.md.
+func TestFirstPushWithObjectsOnAnotherServerIsAccepted(t *testing.T) {
+	var violation error
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		if message := startInstance(t, store, ingest.Options{}).createCheckedRef(mainBranch, newLFSSnapshot()); message != "" {
+			violation = errors.New(message)
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "^missing Git LFS objects")
+}
+
+// TestHistoryWithoutLargeObjectsAcceptsPointers sends an equal push for a client with lfs.url.
+func TestPushThatOmitsTheFirstLargeObjectOfAHistoryIsRejected(t *testing.T) {
+	var violation error
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		server, base := startInstance(t, store, ingest.Options{}), newSnapshot("base")
+		server.updateRef(mainBranch, object.ID{}, base[0].id, base...)
+		if message := server.createCheckedRef(topicBranch, newLFSSnapshot(base[0])); !strings.Contains(message, modelOID) {
+			violation = errors.New(cmp.Or(message, "accepted without its object"))
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "^accepted without its object$")
 }

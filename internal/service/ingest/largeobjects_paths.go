@@ -1,0 +1,131 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/gitattributes"
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+)
+
+const (
+	// maxPointerSearchMemory bounds the directories and rules of a pointerSearch.
+	maxPointerSearchMemory = 32 << 20
+	memoryPerDirectory     = 256
+	memoryPerRuleByte      = 16
+	// maxPointerSearchReadBytes bounds its time.
+	maxPointerSearchReadBytes = 4 << 30
+)
+
+var errPointerSearchTooLarge = errors.New("search for Git LFS pointers exceeds maxPointerSearchMemory")
+
+// attributedDirectory is a tree at a path, with the rules of its ancestors.
+type attributedDirectory struct {
+	id     object.ID
+	prefix string
+	rules  *gitattributes.FilterRules
+	// ruleByteCount is the size of the files of rules.
+	ruleByteCount int
+}
+
+// pointerSearch walks the received trees, which are the only ones that can name a new blob.
+type pointerSearch struct {
+	*objectReader
+	isPointer map[object.ID]bool
+	pending   []attributedDirectory
+	isListed  map[attributedDirectory]bool
+	// parsedFiles maps a directory whose id is that of its .gitattributes blob to the same with that blob's rules.
+	parsedFiles map[attributedDirectory]attributedDirectory
+	usedMemory  int
+}
+
+// findFilteredPointer returns one of the new blobs pointers that a received commit has at a path with filter=lfs,
+// or the zero ID. No checkout downloads the object of another pointer. If the search exceeds its limits, every pointer counts.
+func (t *transaction) findFilteredPointer(ctx context.Context, pointers []object.ID) (object.ID, error) {
+	search := &pointerSearch{
+		objectReader: t.newObjectReader(), isPointer: map[object.ID]bool{},
+		isListed: map[attributedDirectory]bool{}, parsedFiles: map[attributedDirectory]attributedDirectory{},
+	}
+	search.remainingBytes = min(search.remainingBytes, maxPointerSearchReadBytes)
+	for _, id := range pointers {
+		search.isPointer[id] = true
+	}
+	found, err := search.searchCommits(ctx)
+	if _, exceedsLimit := errors.AsType[*pack.LimitError](err); exceedsLimit || errors.Is(err, errPointerSearchTooLarge) {
+		return pointers[0], nil
+	}
+	return found, err
+}
+
+func (s *pointerSearch) searchCommits(ctx context.Context) (found object.ID, err error) {
+	for _, commit := range slices.SortedFunc(maps.Keys(s.graph.parents), object.ID.Compare) {
+		root, err := s.readRootTreeID(ctx, commit)
+		if err == nil {
+			err = s.addDirectory(attributedDirectory{id: root})
+		}
+		for err == nil && found.IsZero() && len(s.pending) > 0 {
+			directory := s.pending[0]
+			s.pending = s.pending[1:]
+			found, err = s.searchDirectory(ctx, directory)
+		}
+		if err != nil || !found.IsZero() {
+			return found, err
+		}
+	}
+	return object.ID{}, nil
+}
+
+func (s *pointerSearch) chargeSearchMemory(byteCount int) error {
+	if s.usedMemory += memoryPerDirectory + byteCount; s.usedMemory > maxPointerSearchMemory {
+		return errPointerSearchTooLarge
+	}
+	return nil
+}
+
+func (s *pointerSearch) addDirectory(directory attributedDirectory) error {
+	if !s.isReceived(directory.id) || s.isListed[directory] {
+		return nil
+	}
+	s.isListed[directory], s.pending = true, append(s.pending, directory)
+	return s.chargeSearchMemory(len(directory.prefix))
+}
+
+// addAttributesFile returns directory with the rules of the blob id.
+func (s *pointerSearch) addAttributesFile(ctx context.Context, directory attributedDirectory, id object.ID) (attributedDirectory, error) {
+	directory.id = id
+	if parsed, found := s.parsedFiles[directory]; found {
+		return parsed, nil
+	}
+	content, err := s.readConfigBlob(ctx, id)
+	if err != nil {
+		return directory, err
+	}
+	parsed := directory
+	parsed.rules, parsed.ruleByteCount = directory.rules.AddFile(directory.prefix, content), directory.ruleByteCount+len(content)+1
+	s.parsedFiles[directory] = parsed
+	return parsed, s.chargeSearchMemory(memoryPerRuleByte * len(content))
+}
+
+func (s *pointerSearch) searchDirectory(ctx context.Context, directory attributedDirectory) (object.ID, error) {
+	_, content, err := s.readObject(ctx, directory.id)
+	if entry := object.FindTreeEntry(s.request.Format, content, ".gitattributes"); err == nil && isBlobEntry(entry) {
+		directory, err = s.addAttributesFile(ctx, directory, entry.ID)
+	}
+	for scanner := object.NewTreeScanner(s.request.Format, content); err == nil && scanner.Scan(); {
+		switch entry := scanner.Entry; {
+		case entry.Mode.GetType() == object.TypeTree && s.isReceived(entry.ID):
+			child := directory
+			child.id, child.prefix = entry.ID, directory.prefix+string(entry.Name)+"/"
+			err = s.addDirectory(child)
+		case s.isPointer[entry.ID]:
+			filePath := directory.prefix + string(entry.Name)
+			if err = s.chargeRead(int64(directory.ruleByteCount+1) * int64(len(filePath))); err == nil && directory.rules.HasLFSFilter(filePath) {
+				return entry.ID, nil
+			}
+		}
+	}
+	return object.ID{}, err
+}
