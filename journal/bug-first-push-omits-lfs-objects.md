@@ -5,10 +5,10 @@
   then failed.
 - **Cause:** If the remote has none of the clone's remote-tracking branches, git-lfs excludes all that those reach (`calcSkippedRefs`, and
   its scan with `--not --remotes`). The server did not compare pointers with objects.
-- **Fix:** A push to a branch or tag is rejected if it adds a pointer without an object, as on GitHub (GH008) and GitLab. Their check is known
+- **Fix:** A push is rejected if it adds a pointer without an object, as on GitHub (GH008) and GitLab. Their check is known
   to block users of other LFS servers and of histories with lost objects, so this one has [exemptions](../docs/lfs.md#missing-objects) and a push option.
 - **Wrong guess:** That no check is possible, since valid pushes have the same bytes. Only their first push needs the option: a
-  repository with history and no object is not checked. API commits and refs such as `refs/pull/1/head` may still precede their objects.
+  repository with history and no object is not checked. API commits may still precede their objects.
 - **Test:** `TestPushAfterAChangeOfTheRemoteURLSucceedsOnlyWithItsLFSObjects`, `TestFirstPushRequiresItsLargeObjects`,
   `TestLargeObjectsAreCheckedOnFreshState`, `TestHistoryWithoutLargeObjectsAcceptsPointers`.
 - **Cost:** With a `.gitattributes` file or a Git LFS object, the pushed blobs of at most 1 KiB are inflated twice. A pointer whose object the

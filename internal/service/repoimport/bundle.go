@@ -9,7 +9,6 @@ import (
 	"maps"
 	"math"
 	"os"
-	"slices"
 	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -30,8 +29,8 @@ func openBundle(path string) (*Source, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	for _, name := range slices.Sorted(maps.Keys(source.refs)) {
-		if strings.HasPrefix(name, "refs/heads/") && source.refs[name] == source.refs["HEAD"] {
+	for _, name := range source.listBranchesByPreference() {
+		if source.refs[name] == source.refs["HEAD"] {
 			source.headCandidates = append(source.headCandidates, name)
 		}
 	}

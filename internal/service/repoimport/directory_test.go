@@ -126,3 +126,19 @@ func TestLinkedSymbolicRefAndHeadOutsideTheBranchesAreImported(t *testing.T) {
 		require.NoError(t, importDirectory(t, instance, git))
 	})
 }
+
+func TestBundlePrefersAConventionalDefaultBranch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		instance, git := maintenancetest.StartInstance(t, objstore.NewMemory()), createWorkTree(t)
+		git.Run(t, "", "checkout", "-b", "master", "release")
+		git.Run(t, "", "branch", "develop")
+		git.Run(t, "", "bundle", "create", "all.bundle", "--all")
+		importer := newImporter(instance, "")
+		var err error
+		importer.Source, err = OpenSource(t.Context(), filepath.Join(git.Directory, "all.bundle"))
+		require.NoError(t, err)
+		_, err = importer.Run(t.Context())
+		require.NoError(t, err)
+		assert.Equal(t, "refs/heads/master", instance.Sync(name).Head)
+	})
+}

@@ -86,12 +86,16 @@ func (i *Importer) planDefaultBranch(state *repostate.State) *repostate.Configur
 
 // planFallbackBranch chooses a default branch as a first push does. It returns nil if the source has no branch.
 func (i *Importer) planFallbackBranch() *repostate.Configure {
-	for _, name := range slices.Concat([]string{repostate.DefaultHead, "refs/heads/master"}, slices.Sorted(maps.Keys(i.Source.refs))) {
-		if _, exists := i.Source.refs[name]; exists && strings.HasPrefix(name, "refs/heads/") {
-			return &repostate.Configure{Head: name}
-		}
+	if branches := i.Source.listBranchesByPreference(); len(branches) > 0 {
+		return &repostate.Configure{Head: branches[0]}
 	}
 	return nil
+}
+
+// listBranchesByPreference returns main and master, if they exist, and then all branches by name.
+func (s *Source) listBranchesByPreference() []string {
+	names := slices.Concat([]string{repostate.DefaultHead, "refs/heads/master"}, slices.Sorted(maps.Keys(s.refs)))
+	return slices.DeleteFunc(names, func(name string) bool { return s.refs[name].IsZero() || !strings.HasPrefix(name, "refs/heads/") })
 }
 
 // setDefaultBranch applies only to the repository of state, and not to a later one with its name.
