@@ -1,13 +1,12 @@
-# The event feed showed the cancellation of a rename twice
+# The event feed shows the cancellation of a rename twice (no bug)
 
-**Found by** a lead from reading the code (a model).
+**Found by.** A lead from reading the code.
 
-**Cause.** The log accepts a cancellation on an active repository, where it changes nothing. Several instances may cancel one rename.
+**How it showed.** Several instances cancel one rename, and each cancellation is an event.
 
-**Fix.** The feed and `packlog log` omit a cancellation if another was accepted after the slot on which it was validated.
+**Cause.** The log accepts a cancellation on an active repository, where it changes nothing.
 
-**Test.** `TestFeedShowsEachCancellationOnce`.
+**Fix.** None. A filter that omitted the repetitions was undone: the check of a record under load reported it, because the feed promises every
+accepted operation, and is the same on instances of each release.
 
-**Rejected.** A rule that rejects it would make `verify` fail on released logs.
-
-**Cost.** For each cancellation, a read of the few slots since its freeze.
+**Test.** `TestFeedShowsEveryAcceptedCancellation`.

@@ -58,11 +58,6 @@ func (c *logCommand) printLog(ctx context.Context, output *console, log *repolog
 			return err
 		}
 		for _, event := range logevent.ListEvents(record) {
-			if isRepeated, err := logevent.IsRepeatedCancellation(ctx, log, record, event.Index); err != nil {
-				return err
-			} else if isRepeated && !c.All {
-				continue
-			}
 			if err := c.printEvent(output, event); err != nil {
 				return err
 			}

@@ -1,8 +1,6 @@
 package logevent_test
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -14,7 +12,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-func TestFeedShowsEachCancellationOnce(t *testing.T) {
+func TestFeedShowsEveryAcceptedCancellation(t *testing.T) {
 	var slots []uint64
 	synctest.Test(t, func(t *testing.T) {
 		instance := maintenancetest.StartInstance(t, objstore.NewMemory())
@@ -36,9 +34,5 @@ func TestFeedShowsEachCancellationOnce(t *testing.T) {
 			after, hasMore = page.Next, page.HasMore
 		}
 	})
-	var violation error
-	if !slices.Equal(slots, []uint64{2, 3, 6, 7}) {
-		violation = fmt.Errorf("the feed has the slots %v", slots)
-	}
-	require.NoError(t, violation)
+	require.Equal(t, []uint64{2, 3, 4, 5, 6, 7, 8, 9}, slots)
 }

@@ -101,11 +101,6 @@ func ReadPage(ctx context.Context, log *repolog.Log, after Position, state *repo
 			if !event.IsUserChange() || event.Slot == after.Slot && event.Index <= after.Index {
 				continue
 			}
-			if isRepeated, err := IsRepeatedCancellation(ctx, log, record, event.Index); err != nil {
-				return Page{}, err
-			} else if isRepeated {
-				continue
-			}
 			if len(page.Events) == limit || updateCount >= maxUpdatesPerPage || textBytes >= maxTextBytesPerPage {
 				page.Next, page.HasMore = page.Events[len(page.Events)-1].ID, true
 				return page, nil
