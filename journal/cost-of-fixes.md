@@ -5,6 +5,12 @@
 
 | Commit | Workload | Figure | 0.2.0 | Fixed |
 |---|---|---|---|---|
+| `4bf89fb` | `burst-clones` | push p99, ms | 535, 362, 359 | 404, 421, 405 |
+| | | push p50, ms | 303, 248, 257 | 294, 304, 291 |
+| | | depth-1 clone p99, ms | 565, 401, 419 | 381, 377, 380 |
+| | | full clone p99, ms | 1,083, 781, 827 | 907, 959, 872 |
+| | | server CPU, s | 72, 39, 39 | 39, 41, 41 |
+| | `burst-clones --stock-git` | push p99, ms | 488, 435, 413 | 484, 487, 501 |
 | `d96de7b` | `burst-clones` | push p99, ms | 519, 363, 378 | 371, 369, 360 |
 | | | depth-1 clone p99, ms | 556, 391, 412 | 378, 395, 401 |
 | | | server CPU, s | 76, 41, 42 | 43, 42, 41 |
@@ -16,7 +22,9 @@
 | | `land` | merge p99, ms | 4,829, 3,472, 2,483 | 2,990, 3,208, 4,475 |
 | `2c849ae` | `burst-clones` | push p99, ms | 355, 363, 374 | 403, 381, 373 |
 
-The main job shows no cost beyond the spread of the runs. In most runs on `a396b8d` the machine waited 70 to 170 CPU seconds for its host,
+In the main job a push takes about 45 ms longer, and a full or blobless clone about 50 ms. That fits the round trips of two fixes: a verdict
+[waits for evidence of the preceding slots](bug-lost-slots-under-busy-instance.md), and every fetch reads fresh state. Up to `d96de7b`, which
+has neither, there was no cost beyond the spread of the runs. In most runs on `a396b8d` the machine waited 70 to 170 CPU seconds for its host,
 so those rows cannot resolve a difference of less than about a half. Stock git looked slower there, which the quiet runs on `d96de7b` did not repeat.
 
 These workloads run on loopback without TLS, and on versitygw. So they do not measure the second handshake of `git push` on a real network, the extra

@@ -80,11 +80,14 @@ func (c *collection) fenceUnlessHeld(ctx context.Context, pin repostate.Pin) (is
 	if c.policy.DryRun || state.ValidationFloor > pin.HolderSlot || repository.IsReplacementPin(pin) {
 		return true, nil
 	}
-	if err := c.submitFinal(ctx, holder, repostate.Operation{Fence: &repostate.Fence{ValidationFloor: pin.HolderSlot + 1}}); err != nil {
-		return false, err
+	// A fence cannot pass its own slot, so a restored log that ends before pin.HolderSlot needs several.
+	for state.ValidationFloor <= pin.HolderSlot {
+		if err := c.submitFinal(ctx, holder, repostate.Operation{Fence: &repostate.Fence{ValidationFloor: pin.HolderSlot + 1}}); err != nil {
+			return false, err
+		}
+		state = holder.Log.NewCursor().State
 	}
-	state = holder.Log.NewCursor().State
-	return state.ValidationFloor > pin.HolderSlot && !c.isPinHeld(state, pin), nil
+	return !c.isPinHeld(state, pin), nil
 }
 
 func (c *collection) isPinHeld(holderState *repostate.State, pin repostate.Pin) bool {
