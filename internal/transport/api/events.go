@@ -43,7 +43,7 @@ func (c *call) openFeed(text string) (after logevent.Position, state *repostate.
 	case state.Status == repostate.Absent:
 		return after, nil, &repository.MissingError{Name: c.repo.Name}
 	case text == "":
-		after = logevent.GetEndOfSlot(state.CreatedSlot - 1)
+		after = logevent.GetEndOfSlot(0) // ReadPage skips the slots of former repositories.
 	case text == "now":
 		after = logevent.GetEndOfSlot(state.Slot)
 	case after.Slot > state.Slot:

@@ -98,3 +98,14 @@ func TestFeedMarksOnlyARewoundTagAsForced(t *testing.T) {
 		assert.Equal(t, http.StatusConflict, moveTag(parent, child))
 	})
 }
+
+func TestFeedOfARestoredRepositoryStartsAtItsCreation(t *testing.T) {
+	runWithHistory(t, func(t *testing.T, h *literalHistory) {
+		h.createBranch(t, "main", "")
+		require.Less(t, sendRequest(t.Context(), h.Instance, http.MethodDelete, "", "").Code, http.StatusMultipleChoices)
+		require.Less(t, sendRequest(t.Context(), h.Instance, http.MethodPost, "/restore", "{}").Code, http.StatusMultipleChoices)
+		expected := sendRequest(t.Context(), h.Instance, http.MethodGet, "/events?after=0", "").Body.String()
+		require.Contains(t, expected, `"delete"`)
+		assert.Equal(t, expected, sendRequest(t.Context(), h.Instance, http.MethodGet, "/events", "").Body.String())
+	})
+}
