@@ -7,7 +7,7 @@ stayed.
 
 **Cause.** Both first list the objects of every pack, so that a purge can search the forks for them.
 
-**Fix.** Those lists skip a pack that is missing or damaged. The search for holders still fails on one, because it cannot show
+**Fix.** Those lists skip a pack that is missing or damaged. The search for holders still fails on a damaged one, because it cannot show
 that the objects are gone.
 
 **Test.** `TestLostPackDoesNotKeepADeletedRepository`.

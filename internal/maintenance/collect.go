@@ -34,6 +34,8 @@ type collection struct {
 	initialState *repostate.State
 	// blockedRenameErr reports a rename whose lost target cannot be created again. The other steps still run.
 	blockedRenameErr error
+	// hasLostPin means that the run found a source, or an ancestor of one, without its pin.
+	hasLostPin bool
 }
 
 // ErrNotFound reports a name that has never held a repository, and has no garbage.

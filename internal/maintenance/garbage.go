@@ -90,7 +90,7 @@ func (c *collection) collectListedObjects(ctx context.Context, objects []storedO
 	if err != nil {
 		return err
 	}
-	if err := c.releaseOrphanPins(ctx, state, objects); err != nil {
+	if objects, err = c.releaseOrphanPins(ctx, state, objects); err != nil {
 		return err
 	}
 	if err := c.releaseUnusedSources(ctx); err != nil {

@@ -49,6 +49,7 @@ func (c *collection) recoverLostPin(ctx context.Context, source repostate.Source
 	if err != nil || !ancestors[len(ancestors)-1].hasLostPin() {
 		return err
 	}
+	c.hasLostPin = true
 	// Another collection of this name may just have released the pin.
 	state, err := c.repository.Log.ReadState(ctx, repolog.Fresh)
 	if err != nil || !state.NeedsSource(source) {

@@ -28,7 +28,8 @@ func (c *collection) releaseExpiredDeletions(ctx context.Context, state *reposta
 // releaseOrphanPins removes the pins of forks that crashed before they were
 // created. A pin is checked when its announcement is about to be deleted, so a
 // template with many forks does not pay for all of them in every collection.
-func (c *collection) releaseOrphanPins(ctx context.Context, state *repostate.State, objects []storedObject) error {
+// It returns objects without those that must stay with such a pin.
+func (c *collection) releaseOrphanPins(ctx context.Context, state *repostate.State, objects []storedObject) ([]storedObject, error) {
 	lowestBase, lowestExpiredBase := state.Slot, state.Slot
 	for _, stored := range objects {
 		if stored.isManifest {
@@ -47,26 +48,25 @@ func (c *collection) releaseOrphanPins(ctx context.Context, state *repostate.Sta
 			c.blockedRenameErr = err
 			continue
 		} else if err != nil {
-			return err
+			return nil, err
 		}
 		// A pin is slightly younger than its announcement, hence half the grace period.
 		if pin.Slot <= lowestExpiredBase && !c.policy.Exhaustive || !hasElapsed(c.policy.Grace/2, pin.Time.ToTime(), c.readTime()) {
 			continue
 		}
 		isOrphan, err := c.fenceUnlessHeld(ctx, pin)
+		if err == nil && isOrphan {
+			objects, isOrphan, err = c.confirmOrphanPin(ctx, pin, objects)
+		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if isOrphan {
-			// A restored log may have placed the pin again, with another ID than its holder has.
-			if _, err := c.recoverDescendants(ctx, pin.Holder); err != nil {
-				return err
-			}
 			c.reportProgress("releasing the pin of %s, which does not use it", pin.Holder)
 			pinIDs = append(pinIDs, pin.ID)
 		}
 	}
-	return c.releasePins(ctx, pinIDs)
+	return objects, c.releasePins(ctx, pinIDs)
 }
 
 // fenceUnlessHeld reports whether the holder does not have pin and never will.

@@ -2,9 +2,11 @@ package maintenance
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -57,6 +59,9 @@ func (m *Maintainer) searchPacks(ctx context.Context, network []syncedRepository
 	}
 	lists, err := mapConcurrently(ctx, m.options.CollectionConcurrency, packs, func(ctx context.Context, pack protectedPack) ([]object.ID, error) {
 		stored, err := pack.owner.listStoredObjectIDs(ctx, pack.Pack)
+		if errors.Is(err, odb.ErrPackMissing) {
+			return nil, nil
+		}
 		return slices.Clone(slices.DeleteFunc(stored, func(id object.ID) bool { return !ids.contains(id) })), err
 	})
 	for index, pack := range packs {

@@ -5,7 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -17,5 +20,34 @@ func TestPinWhoseHolderSlotIsPastTheHoldersLogIsReleased(t *testing.T) {
 		c.runSweeps(6 * time.Hour)
 		assert.Empty(t, c.Sync(project).Pins)
 		assert.Greater(t, c.Sync(fork).ValidationFloor, uint64(holderSlot))
+	})
+}
+
+func TestOrphanPinStaysWhileADeletedDescendantNeedsIt(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		const lostName = "team/lost"
+		pushBranches(c, 3)
+		c.forkRepository(project, lostName)
+		renameRepository(c, lostName, fork)
+		deleteRepository(c, fork)
+		c.truncateLogs(map[reponame.Name]uint64{lostName: 0})
+		require.Empty(t, c.collectActive())
+		c.requireIntact(fork)
+		c.runSweeps(12 * time.Hour)
+		restoreRepository(c, fork)
+		c.runSweeps(3 * maintenance.DefaultRetention)
+		c.requireIntact(fork)
+		assert.Empty(t, c.Sync(project).Pins)
+	})
+}
+
+func TestLostPackOfAForkDoesNotFailAPurge(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.forkRepository(project, fork)
+		require.NoError(t, c.store.Delete(t.Context(), c.Push(fork, "leak", noCommit, leakCommit).Pack.Key))
+		deleteRepository(c, fork)
+		c.Push(project, "topic", noCommit, topicCommit)
+		c.Push(project, "topic", topicCommit, noCommit)
+		assert.Empty(t, c.purge(project))
 	})
 }

@@ -37,9 +37,26 @@ func (c *collection) recoverUnpinnedForks(ctx context.Context, objects []storedO
 	return slices.DeleteFunc(objects, func(stored storedObject) bool { return isNeeded[stored.key] || holders[stored.key] != "" }), nil
 }
 
+// confirmOrphanPin reports whether no descendant of the holder of pin needs a key of this repository, as one may if a
+// backup lacks the holder's log. Otherwise it omits those keys from objects, and the announcements that cause the next check.
+func (c *collection) confirmOrphanPin(ctx context.Context, pin repostate.Pin, objects []storedObject) (_ []storedObject, isOrphan bool, _ error) {
+	isNeeded, err := c.recoverDescendants(ctx, pin.Holder)
+	if err != nil || !slices.ContainsFunc(c.getState().GetProtectedPacks(), func(pack *repostate.Pack) bool { return isNeeded[pack.Key] }) &&
+		!slices.ContainsFunc(objects, func(stored storedObject) bool { return isNeeded[stored.key] }) {
+		return objects, err == nil, err
+	}
+	return slices.DeleteFunc(objects, func(stored storedObject) bool {
+		return isNeeded[stored.key] || stored.isManifest && stored.base < pin.Slot
+	}), false, nil
+}
+
 // recoverDescendants calls recoverDescendant for names, and for every name
-// that may descend from them. It returns the keys that they protect afterwards.
+// that may descend from them. It returns the keys that those with a lost pin protect afterwards.
 func (c *collection) recoverDescendants(ctx context.Context, names ...reponame.Name) (map[string]bool, error) {
+	links, err := c.listLinks(ctx) // They outlast the announcements of the names in between.
+	if err != nil {
+		return nil, err
+	}
 	isProtected := make(map[string]bool)
 	for isVisited := map[reponame.Name]bool{c.repository.Name: true}; len(names) > 0; names = names[1:] {
 		if name := names[0]; !isVisited[name] {
@@ -48,7 +65,12 @@ func (c *collection) recoverDescendants(ctx context.Context, names ...reponame.N
 			if err != nil {
 				return nil, fmt.Errorf("protect the objects that %s has inherited: %w", name, err)
 			}
-			maps.Copy(isProtected, run.getState().GetProtectedKeys())
+			if run.hasLostPin {
+				maps.Copy(isProtected, run.getState().GetProtectedKeys())
+			}
+			for _, link := range links[name] {
+				holders = append(holders, link.Holder)
+			}
 			isVisited[name], names = true, append(names, holders...)
 		}
 	}

@@ -23,10 +23,13 @@ func (c *checker) checkSources(ctx context.Context) error {
 		pin := repository.FindPinOfSource(origin, c.name, c.state, source)
 		var isCovered map[string]bool
 		exposed := *c.state
-		if repository.IsReplacementPin(pin) { // The source's collection keeps the packs that cannot be copied.
+		switch {
+		case repository.IsReplacementPin(pin): // The source's collection keeps the packs that cannot be copied.
 			isCovered, exposed.Retained = origin.GetProtectedKeys(), nil
-		} else if pin.ID != 0 {
+		case pin.ID != 0:
 			continue
+		case !origin.Exists(): // It can take no replacement pin.
+			exposed.Retained = nil
 		}
 		if usesUncoveredPack(&exposed, source, isCovered) {
 			c.addProblem("pin", string(source.Name), "has no pin %d for this repository, so it may delete the inherited packs; to copy them, run: packlog gc %s", source.PinID, c.name)
