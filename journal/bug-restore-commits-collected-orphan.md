@@ -5,11 +5,11 @@ restored fleet committed it over later pushes.
 
 **Cause.** The 5-minute limit on orphans uses the modification time, which a restore renews.
 
-**Fix.** Combiners skip [uploads from before their process](bug-restore-commits-missing-repack.md).
+**Fix.** Combiners adopt a deletion only with [a proof that it is newer than the restore](bug-restore-commits-missing-repack.md).
 
-**Test.** `TestCombinerSkipsUploadsFromBeforeItsProcess`.
+**Test.** `TestCombinerSkipsRestoredUploadsWhateverTheirTimestamps`.
 
-**Wrong guesses and alternatives.** An anchor does not help: the orphan's slot is in the backup.
+**Wrong guesses and alternatives.** A matching anchor alone does not help: the orphan's slot is in the backup.
 
 **Cost.** None.
 

@@ -10,10 +10,12 @@ ended, so that is every upload of a backup. Listings have whole seconds, so with
 their own upload and [the anchor](bug-restore-commits-dependent-push.md) are adopted. If the system clock disagrees with the `Date` header,
 the start time is an upper bound. A start time that is too late only leaves uploads to their authors.
 
-**Test.** `TestCombinerSkipsUploadsFromBeforeItsProcess`, `TestStartTimeIsNotBeforeTheFirstRequestOnTheStoreClock`.
+That rests on timestamps, so a second rule needs none. An anchor in a slot that the combiner has seen absent proves that the upload is newer than any restore. Without
+that proof, it reads one byte of each pack and Git LFS object that the upload names, and skips the operations that rely on another log or delete data.
 
-**Wrong guesses and alternatives.** Checking that each named key exists needs no clock, but misses operations that rely on another log, such
-as the last step of a rename or an `unpin`, and collected orphans. The rule assumes that the store's clock does not step back between the
-restore and the start.
+**Test.** `TestCombinerSkipsRestoredUploadsWhateverTheirTimestamps`, `TestCombinerSkipsUploadsFromBeforeItsProcess`, `TestStartTimeIsNotBeforeTheFirstRequestOnTheStoreClock`.
 
-**Cost.** A combiner that has just started leaves older uploads to a takeover by their authors.
+**Wrong guesses and alternatives.** Requiring the proof of every upload would leave the pushes of a cold burst to their authors. Uploads of 0.2.0 have no anchor: their keys are
+checked, and their other operations depend on the timestamps.
+
+**Cost.** A combiner that has just opened a log leaves some operations to a takeover, or to a second announcement after 16 slots.

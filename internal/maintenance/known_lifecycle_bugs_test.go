@@ -2,13 +2,11 @@ package maintenance_test
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/repolog"
@@ -16,7 +14,6 @@ import (
 )
 
 func TestSweepsFindAPausedOperationOfTheGroupStrategy(t *testing.T) {
-	var violation error
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		validatedAt := c.Push(project, "topic", noCommit, topicCommit).Slot
 		c.runSweeps(4 * time.Hour)
@@ -35,9 +32,6 @@ func TestSweepsFindAPausedOperationOfTheGroupStrategy(t *testing.T) {
 		require.NoError(t, submitErr)
 		require.False(t, c.Sync(project).Exists())
 		c.runSweeps(maintenance.DefaultRetention * 3 / 2)
-		if packKeys := c.listPacksWithSecret(); len(packKeys) > 0 {
-			violation = fmt.Errorf("sweeps keep the deleted repository in %v", packKeys)
-		}
+		require.Empty(t, c.listPacksWithSecret())
 	})
-	knownbug.ExpectFailure(t, violation, "sweeps keep the deleted repository")
 }

@@ -14,7 +14,7 @@ const (
 	maxPurgeAdvancedSlotCount = 1 << 16
 )
 
-// maxClosedWindowLength covers the windows of the cooperative strategy. Those of the others would take 4,096 fences.
+// maxClosedWindowLength covers the first two windows of every strategy. Later ones would take up to 4,096 fences.
 const maxClosedWindowLength = 128
 
 // getRequiredSlot returns the slot that the log must reach before stored is deleted.

@@ -58,6 +58,9 @@ func (r *Reader) adoptFromKey(listed listedUpload) (repostate.Proposal, bool) {
 	if err != nil || r.client.mayBeRestored(listed, operation) {
 		return repostate.Proposal{}, false
 	}
+	if requiredKeys, err := r.listRequiredKeys(listed, operation); err != nil || len(requiredKeys) > 0 {
+		return repostate.Proposal{}, false
+	}
 	if operation.Anchor != nil {
 		if anchor, _ := r.findAnchor(operation.Anchor.Slot); anchor != *operation.Anchor {
 			return repostate.Proposal{}, false
@@ -77,7 +80,49 @@ func (r *Reader) adoptUpload(ctx context.Context, listed listedUpload) (repostat
 	if r.client.mayBeRestored(listed, operation) {
 		return repostate.Proposal{}, errForeignHistory
 	}
+	if err := r.checkRequiredKeys(ctx, listed, operation); err != nil {
+		return repostate.Proposal{}, err
+	}
 	return listed.newProposal(operation), r.checkAnchor(operation.Anchor)
+}
+
+// listRequiredKeys returns the keys that operation names and that a backup may lack, or errForeignHistory if it relies on
+// more than that. An anchor in a slot that the Reader has seen absent proves that the upload is from no backup.
+func (r *Reader) listRequiredKeys(listed listedUpload, operation *repostate.Operation) (requiredKeys []string, err error) {
+	current, _ := r.watchPosition()
+	if operation.Anchor != nil && current.firstAbsentSlot > 0 && operation.Anchor.Slot >= current.firstAbsentSlot {
+		return nil, nil
+	}
+	if operation.Anchor != nil && requiresLiveAuthor(operation) {
+		return nil, errForeignHistory
+	}
+	if operation.Pack != nil && !listed.hasPack {
+		requiredKeys = append(requiredKeys, operation.Pack.Key)
+	}
+	if operation.AddLargeObjects != nil {
+		for _, added := range operation.AddLargeObjects.Objects {
+			requiredKeys = append(requiredKeys, added.LFSPrefix+added.OID)
+		}
+	}
+	return requiredKeys, nil
+}
+
+// requiresLiveAuthor reports whether operation relies on another log, or deletes data.
+func requiresLiveAuthor(operation *repostate.Operation) bool {
+	return operation.Create != nil && operation.Create.Source != nil || operation.Delete != nil || operation.Freeze != nil ||
+		operation.Unpin != nil || operation.ReleaseSource != nil || operation.Condemn != nil || operation.Retire != nil
+}
+
+// checkRequiredKeys returns errForeignHistory unless the store has every key of listRequiredKeys.
+func (r *Reader) checkRequiredKeys(ctx context.Context, listed listedUpload, operation *repostate.Operation) error {
+	requiredKeys, err := r.listRequiredKeys(listed, operation)
+	for index := 0; err == nil && index < len(requiredKeys); index++ {
+		_, err = r.client.unmeteredStore.Get(ctx, requiredKeys[index], objstore.Range{Length: 1})
+	}
+	if errors.Is(err, objstore.ErrNotFound) {
+		return errForeignHistory
+	}
+	return err
 }
 
 // checkAnchor returns errForeignHistory unless the log has the slot of expected. Earlier releases wrote no anchor.

@@ -52,40 +52,65 @@ func TestCombinerReadsAnAnchorThatACheckpointSkipped(t *testing.T) {
 	})
 }
 
-func TestCombinerSkipsUploadsFromBeforeItsProcess(t *testing.T) {
-	for name, operation := range map[string]repostate.Operation{
-		"deletion":     {Delete: &repostate.Delete{}},
-		"ref deletion": {Push: &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate(2, newID(2), object.ID{})}}},
-		"push with an absent pack": {
-			Pack: &repostate.Pack{Key: keys.GetPackKey(testRepository, 2, [32]byte{}), Base: 2},
-			Push: &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate(2, newID(2), newID(3))}},
-		},
-	} {
-		for _, isRestored := range []bool{false, true} {
-			synctest.Test(t, func(t *testing.T) {
-				memory, _ := newHistory(t, 2)
-				startTime := time.Now()
-				crashing := interceptOnce(memory, objstore.KindPut, func(send func() error) error { return errors.Join(send(), errInjected) })
-				operation.Actor, operation.ValidatedAt = "crashed", 2
-				_, err := openLog(t, crashing, Options{}).Submit(t.Context(), operation, nil)
-				require.ErrorIs(t, err, ErrOutcomeUnknown)
-				if time.Sleep(time.Second); isRestored {
-					startTime = time.Now()
-				}
+// isOrphanAdopted stores operation as a crashed author does, and reports whether combiner then decides it.
+func isOrphanAdopted(t *testing.T, store objstore.Store, operation repostate.Operation, combiner *Log) bool {
+	crashing := interceptOnce(store, objstore.KindPut, func(send func() error) error { return errors.Join(send(), errInjected) })
+	author := openLog(t, crashing, Options{})
+	operation.Actor, operation.ValidatedAt = "crashed", syncLog(t, author).Slot
+	_, err := author.Submit(t.Context(), operation, nil)
+	require.ErrorIs(t, err, ErrOutcomeUnknown)
+	time.Sleep(time.Second)
+	for range 8 {
+		_, err := combiner.Submit(t.Context(), repostate.Operation{Fence: &repostate.Fence{}}, nil)
+		require.NoError(t, err)
+	}
+	isDecided := false
+	for record, err := range combiner.ReadRecords(t.Context(), 1, syncLog(t, combiner).Slot) {
+		require.NoError(t, err)
+		for _, decision := range record.Decisions {
+			isDecided = isDecided || decision.Operation.Actor == operation.Actor
+		}
+	}
+	return isDecided
+}
 
-				log := openLog(t, storetest.NewRecorder(memory, testLatency), Options{GetStartTime: func() time.Time { return startTime }})
-				for range 8 {
-					_, err := log.Submit(t.Context(), repostate.Operation{Fence: &repostate.Fence{}}, nil)
-					require.NoError(t, err)
+func TestCombinerSkipsUploadsFromBeforeItsProcess(t *testing.T) {
+	refDeletion := repostate.Operation{Push: &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate(2, newID(2), object.ID{})}}}
+	for startDelay, expected := range map[time.Duration]bool{0: true, time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			memory, _ := newHistory(t, 2)
+			startTime := time.Now().Add(startDelay)
+			combiner := openLog(t, storetest.NewRecorder(memory, testLatency), Options{GetStartTime: func() time.Time { return startTime }})
+			assert.Equal(t, expected, isOrphanAdopted(t, memory, refDeletion, combiner))
+		})
+	}
+}
+
+func TestCombinerSkipsRestoredUploadsWhateverTheirTimestamps(t *testing.T) {
+	pack := &repostate.Pack{Key: keys.GetPackKey(testRepository, 2, [32]byte{}), Base: 2}
+	largeObject := repostate.LargeObject{OID: "oid", LFSPrefix: keys.GetLFSPrefix(testRepository, 1)}
+	for _, test := range []struct {
+		operation   repostate.Operation
+		requiredKey string
+	}{
+		{operation: repostate.Operation{Delete: &repostate.Delete{}}},
+		{operation: repostate.Operation{Unpin: &repostate.Unpin{PinIDs: []uint64{1}}}},
+		{repostate.Operation{Pack: pack, Replace: &repostate.Replace{}}, pack.Key},
+		{repostate.Operation{Pack: pack, Push: &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate(2, newID(2), newID(3))}}}, pack.Key},
+		{repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{largeObject}}}, largeObject.LFSPrefix + largeObject.OID},
+	} {
+		for _, origin := range []string{"incomplete backup", "complete backup", "live author"} {
+			synctest.Test(t, func(t *testing.T) {
+				memory, writer := newHistory(t, 2)
+				combiner, _ := openRecordedLog(t, memory)
+				isStored := origin == "complete backup" && test.requiredKey != ""
+				if isStored {
+					require.NoError(t, memory.Put(t.Context(), test.requiredKey, objstore.NewBody(nil)))
+				} else if origin == "live author" {
+					syncLog(t, combiner)
+					createBranches(t, writer, 3, 3)
 				}
-				isDecided := false
-				for record, err := range log.ReadRecords(t.Context(), 1, syncLog(t, log).Slot) {
-					require.NoError(t, err)
-					for _, decision := range record.Decisions {
-						isDecided = isDecided || decision.Operation.Actor == operation.Actor
-					}
-				}
-				assert.Equal(t, !isRestored, isDecided, name)
+				assert.Equal(t, isStored || origin == "live author", isOrphanAdopted(t, memory, test.operation, combiner), "%s, %s", test.operation.GetKind(), origin)
 			})
 		}
 	}

@@ -1,6 +1,7 @@
 package repolog
 
 import (
+	"cmp"
 	"maps"
 	"sync"
 	"sync/atomic"
@@ -101,6 +102,8 @@ type position struct {
 	head uint64
 	// freshAt is an instant at which no slot after head existed.
 	freshAt time.Time
+	// firstAbsentSlot is the first slot that the Reader knew to be absent, or 0.
+	firstAbsentSlot uint64
 	// headAbsentAt is an instant at which head did not exist yet.
 	headAbsentAt time.Time
 	// writtenAt estimates, on the local clock, when state.Slot was written.
@@ -174,7 +177,7 @@ func (r *Reader) observeHead(head uint64, freshAt time.Time) {
 	defer r.mutex.Unlock()
 	r.position.raiseHead(head)
 	if freshAt.After(r.position.freshAt) {
-		r.position.freshAt = freshAt
+		r.position.freshAt, r.position.firstAbsentSlot = freshAt, cmp.Or(r.position.firstAbsentSlot, r.position.head+1)
 	}
 	r.notifyLocked()
 }

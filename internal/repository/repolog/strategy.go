@@ -21,12 +21,19 @@ const (
 // cooperativeWindow is the number of slots in which a first announcement may be decided.
 const cooperativeWindow = commitpolicy.WindowLength
 
-// getInitialWindow gives the strategies that never list uploads no reason to announce twice.
-func (s Strategy) getInitialWindow() uint64 {
-	if s == Cooperative {
+// closableWindow is a window that collection closes with fences before it deletes an announcement without a pack.
+const closableWindow = 64
+
+// getInitialWindow gives the strategies that never list uploads little reason to announce twice.
+func (s Strategy) getInitialWindow(hasPack bool) uint64 {
+	switch {
+	case s == Cooperative:
 		return cooperativeWindow
+	case hasPack:
+		return maxWindow
+	default:
+		return closableWindow
 	}
-	return maxWindow
 }
 
 func (c *Client) newPolicy() commitpolicy.Policy {

@@ -91,7 +91,7 @@ func (l *Log) submitUntilUnfenced(ctx context.Context, submit func() (Result, er
 // submitOnce announces operation until a slot holds it. An announcement that
 // expires undecided can never be decided, so the next one cannot duplicate it.
 func (l *Log) submitOnce(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader) (Result, error) {
-	for window := l.client.options.Strategy.getInitialWindow(); ; window = min(2*window, maxWindow) {
+	for window := l.client.options.Strategy.getInitialWindow(operation.Pack != nil); ; window = min(2*window, maxWindow) {
 		if err := confirmAccess(ctx, &operation); err != nil {
 			return Result{}, err
 		}
