@@ -109,6 +109,9 @@ func (c *checker) replayNewSlots(ctx context.Context, checkpoints []storedCheckp
 		if c.state.CountContradictions(record) > 0 {
 			c.addProblem("slot", keys.GetSlotKey(c.name, record.Slot), "the verdicts of slot %d do not follow from the earlier slots", record.Slot)
 		}
+		if !record.FollowsState(c.state) {
+			c.addProblem("slot", keys.GetSlotKey(c.name, record.Slot), "slot %d follows a lost slot, and not the stored one", record.Slot)
+		}
 		previous := c.state
 		c.state = previous.Apply(record)
 		c.trackDeletions(previous, record)

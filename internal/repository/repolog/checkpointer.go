@@ -90,6 +90,9 @@ func (c *checkpointer) startCheckpoint(state *repostate.State) {
 
 // putDerivedObject stores data, unless it may derive from a slot that the store has lost.
 func (c *checkpointer) putDerivedObject(ctx context.Context, key string, data []byte) error {
+	if err := c.reader.confirmAttachment(ctx); err != nil {
+		return err
+	}
 	return c.reader.writeOnConfirmedSlots(ctx, func(ctx context.Context) error { return c.reader.store.Put(ctx, key, objstore.NewBody(data)) }, nil)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -122,18 +123,23 @@ func (r *Reader) startEvidenceReadLocked(evidence *slotEvidence) {
 	})
 }
 
-// confirmEvidence is confirmSlot, but accepts an absent slot that it knows only from a stored checkpoint: the log continues after that.
+// confirmEvidence is confirmSlot, but accepts an absent or damaged slot that it knows only from a stored checkpoint: the log continues after that.
 func (r *Reader) confirmEvidence(ctx context.Context, evidence *slotEvidence) error {
-	if evidence.isFromCheckpoint {
-		isStored, err := r.hasStoredStamp(ctx, evidence.appliedSlot)
-		if errors.Is(err, objstore.ErrNotFound) {
-			var checkpointSlot uint64
-			checkpointSlot, err = r.findLastCheckpointSlot(ctx)
-			isStored = checkpointSlot >= evidence.slot
-		}
-		if err != nil || isStored {
-			return err
-		}
+	if !evidence.isFromCheckpoint {
+		return r.confirmSlot(ctx, evidence.appliedSlot)
+	}
+	prefix, err := r.tryReadDerivedObject(ctx, keys.GetSlotKey(r.name, evidence.slot), objstore.Range{Length: repostate.RecordPrefixSize})
+	isStored := repostate.HasStamp(prefix, evidence.slot, evidence.stamp)
+	if err == nil && !isStored {
+		isStored, err = r.hasStoredStamp(ctx, evidence.appliedSlot)
+	}
+	if errors.Is(err, objstore.ErrNotFound) || errors.Is(err, repostate.ErrDamaged) {
+		var checkpointSlot uint64
+		checkpointSlot, err = r.findLastCheckpointSlot(ctx)
+		isStored = checkpointSlot >= evidence.slot
+	}
+	if err != nil || isStored {
+		return err
 	}
 	return r.confirmSlot(ctx, evidence.appliedSlot)
 }
@@ -214,10 +220,37 @@ func (r *Reader) checkNextRecord(ctx context.Context) error {
 	if err := r.confirmSlot(ctx, getAppliedSlot(state)); err != nil {
 		return err
 	}
-	err := fmt.Errorf("log of %s is %w, slot %d follows a lost slot %d and not the stored one (see 'packlog repair --help')", r.name, repostate.ErrDamaged, next.Slot, state.Slot)
+	if isContinued, err := r.isContinuedByEarlierRelease(ctx, next.Slot); err != nil {
+		return err
+	} else if isContinued {
+		unchecked := *next
+		unchecked.PredecessorDigest = 0
+		r.publishRecord(&unchecked, 0)
+		return r.applyBlockedRecords(ctx)
+	}
+	err := fmt.Errorf("log of %s is %w, slot %d follows a lost slot %d and not the stored one (see 'repair' in docs/maintenance.md)", r.name, repostate.ErrDamaged, next.Slot, state.Slot)
 	r.guard.setError(err)
 	r.expirePosition()
 	return err
+}
+
+// isContinuedByEarlierRelease reports whether a release that compares no digests has written, and so acknowledged, a slot after detachedSlot.
+func (r *Reader) isContinuedByEarlierRelease(ctx context.Context, detachedSlot uint64) (bool, error) {
+	for slot := detachedSlot + 1; slot <= detachedSlot+maxDetachedSlotCount; slot++ {
+		switch record, err := r.ReadRecord(ctx, slot); {
+		case errors.Is(err, objstore.ErrNotFound):
+			return false, nil
+		case err != nil || record.PredecessorDigest == 0:
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// confirmAttachment returns nil only if no applied slot is detached.
+func (r *Reader) confirmAttachment(ctx context.Context) error {
+	current, _ := r.watchPosition()
+	return r.startAttachmentCheck(current.evidence[1:]...)(ctx)
 }
 
 // confirmKnownSlot confirms the slot of state if listing ends before it, or shows another ETag for it than the first listing that showed it.

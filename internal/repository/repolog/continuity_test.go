@@ -106,3 +106,37 @@ func TestWritesStopAfterTwoDetachedSlots(t *testing.T) {
 		assert.Len(t, listKeys(t, memory, keys.GetSlotsPrefix(testRepository)), 2+maxDetachedSlotCount)
 	})
 }
+
+func TestLogThatAnEarlierReleaseContinuedAfterADetachedSlotIsServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, busy := writeSlotAcrossALoss(t, 1, func(store objstore.Store, _ *Log) {
+			createBranches(t, openLog(t, store, Options{Strategy: Group}), 101, 101)
+		})
+		continued := busy.getState().DecideAgain(nil, repostate.Stamp{WriterID: 1})
+		require.NoError(t, memory.Create(t.Context(), keys.GetSlotKey(testRepository, continued.Slot), continued.Encode()))
+		assert.Equal(t, continued.Slot, syncLog(t, openLog(t, memory, Options{})).Slot)
+	})
+}
+
+func TestDetachedSlotGetsNoLatestCheckpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, busy := writeSlotAcrossALoss(t, 1, func(store objstore.Store, _ *Log) {
+			createBranches(t, openLog(t, store, Options{Strategy: Group}), 101, 101)
+		})
+		require.ErrorContains(t, busy.checkpointer.writeLatest(t.Context(), busy.getState()), "has lost slot 6")
+	})
+}
+
+func TestDamagedSlotThatACheckpointCoversBlocksNoPush(t *testing.T) {
+	for _, isUnreadable := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			store, _ := newHistory(t, checkpointInterval+1)
+			if damagedKey := keys.GetSlotKey(testRepository, checkpointInterval); isUnreadable {
+				store = failReads(store, func(key string) bool { return key == damagedKey })
+			} else {
+				require.NoError(t, store.Put(t.Context(), damagedKey, objstore.NewBody(make([]byte, 200))))
+			}
+			createBranches(t, openLog(t, store, Options{Strategy: Group}), 101, 103)
+		})
+	}
+}
