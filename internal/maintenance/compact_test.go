@@ -132,6 +132,6 @@ func TestCheapMergeOfTheLargestPackCostsThreeWrites(t *testing.T) {
 		stats := compactor.Recorder.GetStats()
 		writes := slices.DeleteFunc(stats.Requests, func(request objstore.Request) bool { return request.Kind == objstore.KindGet })
 		assert.Len(t, writes, 3)
-		assert.Equal(t, 5, stats.RoundTrips, "sync, inputs, upload, slot, latest checkpoint")
+		assert.Equal(t, 6, stats.RoundTrips, "sync, inputs, upload, slot, preceding slot, latest checkpoint")
 	})
 }

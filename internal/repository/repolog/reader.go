@@ -33,6 +33,8 @@ type Reader struct {
 	unreadableKeys sync.Map
 	// firstSlot caches the last result of FindFirstSlot.
 	firstSlot atomic.Pointer[resolvedFirstSlot]
+	// appliedCheckpointSlot is the slot of the last checkpoint that was applied.
+	appliedCheckpointSlot atomic.Uint64
 	// epoch is the current requestEpoch.
 	epoch atomic.Uint64
 	// syncPermits bounds the sync rounds in flight.
@@ -241,6 +243,7 @@ func (r *Reader) publishCheckpoint(checkpoints ...*repostate.Checkpoint) (lastRe
 		case checkpoint.CanApplyTo(r.position.state):
 			r.setStateLocked(r.position.state.ApplyCheckpoint(checkpoint), 0, 0)
 			r.position.evidence[0].isFromCheckpoint = true
+			r.appliedCheckpointSlot.Store(checkpoint.Metadata.Slot)
 		default:
 			lastRequiredSlot = checkpoint.Metadata.Slot
 		}

@@ -37,7 +37,7 @@ type requestIndex struct {
 type requestIndexEntry struct {
 	slot uint64
 	time time.Time
-	// acceptedIDs is sorted.
+	// acceptedIDs is sorted, and includes those of appendRepetitionIDs.
 	acceptedIDs []repostate.RequestID
 }
 
@@ -61,6 +61,9 @@ func (x *requestIndex) addRecord(record *repostate.Record) {
 	for _, decision := range record.Decisions {
 		if id := decision.Operation.RequestID; id != 0 && decision.Verdict.IsAccepted() {
 			entry.acceptedIDs = append(entry.acceptedIDs, id)
+		}
+		if decision.Verdict.IsAccepted() {
+			entry.acceptedIDs = appendRepetitionIDs(entry.acceptedIDs, decision.Operation)
 		}
 	}
 	slices.Sort(entry.acceptedIDs)

@@ -163,7 +163,7 @@ func (r *Reader) confirmSuspect(ctx context.Context, suspect suspectSlot) error 
 	result := make(chan error, 1)
 	r.client.startTask(func(clientContext context.Context) {
 		_, err, _ := r.reads.Do(fmt.Sprint("confirm ", suspect.slot, suspect.interruptionCount), func() (any, error) {
-			return nil, r.confirmSlot(clientContext, suspect.appliedSlot)
+			return nil, r.confirmEvidence(clientContext, &slotEvidence{appliedSlot: suspect.appliedSlot, isFromCheckpoint: suspect.slot == r.appliedCheckpointSlot.Load()})
 		})
 		if err == nil {
 			r.guard.removeSuspect(suspect)

@@ -2,6 +2,8 @@ package repolog
 
 import (
 	"context"
+	"fmt"
+	"hash/maphash"
 	"slices"
 	"time"
 
@@ -18,6 +20,8 @@ const (
 	maxFirstHeadDelay = 2 * slowBodyDelay
 	// maxClockDifference bounds the search for a rollback. Each instance follows the store's clock once it is 30 s off.
 	maxClockDifference = 2 * time.Minute
+	// maxRepetitionRefCount bounds the memory that a push takes in the requestIndex.
+	maxRepetitionRefCount = 16
 )
 
 // stalledPush holds the old value of each ref of a push.
@@ -44,14 +48,15 @@ func hasAcceptedUpdate(decision repostate.Decision, isMatch func(repostate.RefUp
 	return decision.Verdict.IsAccepted() && decision.Operation.Push != nil && slices.ContainsFunc(decision.Operation.Push.Updates, isMatch)
 }
 
-// findRepetition returns a slot after the head at the arrival, and up to lastSlot, that may have applied a repetition of push, or 0.
-func (o *Observation) findRepetition(ctx context.Context, push stalledPush, state *repostate.State, lastSlot uint64, minTime time.Time) (uint64, error) {
+// findRepetition returns a slot after the observed one, and up to lastSlot, that may have applied a repetition of push, or 0.
+func (o *Observation) findRepetition(ctx context.Context, push stalledPush, state *repostate.State, lastSlot uint64) (uint64, error) {
 	lastSlot, err := o.CopyHints.limitHorizon(ctx, state, lastSlot)
 	if err != nil {
 		return 0, err
 	}
-	for record, err := range o.log.ReadRecordsBackward(ctx, o.arrival.knownHead+1, lastSlot) {
-		if err != nil || record.Time.ToTime().Before(minTime) {
+	observedSlot, _ := o.fixSlot()
+	for record, err := range o.log.ReadRecordsBackward(ctx, observedSlot+1, lastSlot) {
+		if err != nil {
 			return 0, err
 		}
 		if slices.ContainsFunc(record.Decisions, func(decision repostate.Decision) bool { return hasAcceptedUpdate(decision, push.leavesOldValue) }) {
@@ -78,7 +83,7 @@ func (o *Observation) observeOwnChange(ctx context.Context, operation *repostate
 	if record.Time.ToTime().After(o.log.toWallTime(o.arrival.time)) || slices.ContainsFunc(record.Decisions, isForeign) {
 		return ErrUnorderedChange
 	}
-	if repeatedSlot, err := o.findRepetition(ctx, push, result.State, record.Slot, time.Time{}); err != nil {
+	if repeatedSlot, err := o.findRepetition(ctx, push, result.State, record.Slot); err != nil {
 		return err
 	} else if repeatedSlot > 0 {
 		return ErrUnorderedChange
@@ -94,7 +99,7 @@ func (o *Observation) excludeRollback(ctx context.Context, operation repostate.O
 	o.mutex.Lock()
 	slot, isLate := o.slot, o.advancedAt.Sub(o.arrival.time) > maxFirstHeadDelay
 	o.mutex.Unlock()
-	if !isLate || o.isLowered || slot <= o.arrival.knownHead || operation.Push == nil || operation.Merges != nil {
+	if !isLate || o.isLowered || slot <= o.arrival.knownHead || operation.Push == nil && operation.Configure == nil || operation.Merges != nil {
 		return nil
 	}
 	current, err := o.log.waitForPosition(ctx, func(current position) bool { return current.state.Slot >= slot })
@@ -105,22 +110,60 @@ func (o *Observation) excludeRollback(ctx context.Context, operation repostate.O
 	if err != nil {
 		return err
 	}
-	var lastSlot uint64
-	if err := o.log.ReadRefs(ctx, state, func(refs repostate.RefView) { lastSlot = findLastRefChange(refs, state, operation.Push) }); err != nil {
-		return err
-	}
-	minTime := o.log.toWallTime(o.arrival.time).Add(-maxClockDifference)
-	// A ref returns to a value only after a discard, or with the deletion of its repository.
-	if max(state.LastDiscardSlot, state.DeletedSlot) <= o.arrival.knownHead {
-		return nil
-	}
-	repeatedSlot, err := o.findRepetition(ctx, newStalledPush(operation.Push), state, min(slot, lastSlot), minTime)
+	repeatedSlot, err := o.findIndexedRepetition(ctx, &operation, state, slot)
 	if repeatedSlot > 0 {
 		o.mutex.Lock()
 		defer o.mutex.Unlock()
 		o.slot, o.isFresh, o.isLowered = repeatedSlot-1, false, true
 	}
 	return err
+}
+
+// findIndexedRepetition returns a slot after the head at the arrival, and up to lastSlot, that may have applied a repetition of operation, or 0.
+func (o *Observation) findIndexedRepetition(ctx context.Context, operation *repostate.Operation, state *repostate.State, lastSlot uint64) (uint64, error) {
+	changedSlot := state.ConfiguredSlot
+	if operation.Push != nil {
+		// A ref returns to a value only after a discard, or with the deletion of its repository.
+		if max(state.LastDiscardSlot, state.DeletedSlot) <= o.arrival.knownHead {
+			return 0, nil
+		}
+		if err := o.log.ReadRefs(ctx, state, func(refs repostate.RefView) { changedSlot = findLastRefChange(refs, state, operation.Push) }); err != nil {
+			return 0, err
+		}
+	}
+	if lastSlot = min(lastSlot, changedSlot); lastSlot <= o.arrival.knownHead {
+		return 0, nil
+	}
+	lastSlot, err := o.CopyHints.limitHorizon(ctx, state, lastSlot)
+	if err != nil || lastSlot <= o.arrival.knownHead {
+		return 0, err
+	}
+	cutoff := o.log.toWallTime(o.arrival.time).Add(-maxClockDifference)
+	for _, id := range appendRepetitionIDs(nil, operation) {
+		if slot, err := o.log.requests.findAcceptedSlot(ctx, id, lastSlot, cutoff); err != nil || slot > o.arrival.knownHead {
+			return slot, err
+		}
+	}
+	return 0, nil
+}
+
+var repetitionSeed = maphash.MakeSeed()
+
+// appendRepetitionIDs appends the IDs that operation shares with its repetitions: one for its settings, or one for the old value of each of its first refs.
+func appendRepetitionIDs(ids []repostate.RequestID, operation *repostate.Operation) []repostate.RequestID {
+	if operation.Configure != nil {
+		return append(ids, repostate.RequestID(maphash.String(repetitionSeed, fmt.Sprint(*operation.Configure))))
+	}
+	type refValue struct {
+		name string
+		id   object.ID
+	}
+	for index := 0; operation.Push != nil && index < min(len(operation.Push.Updates), maxRepetitionRefCount); index++ {
+		if update := &operation.Push.Updates[index]; update.Old != update.New {
+			ids = append(ids, repostate.RequestID(maphash.Comparable(repetitionSeed, refValue{update.Name, update.Old})))
+		}
+	}
+	return ids
 }
 
 // findLastRefChange returns a slot after which no ref of push has changed.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -92,4 +93,13 @@ func TestPushOnAPartitionedInstanceDoesNotUndoARollback(t *testing.T) {
 	command := pktline.AppendLine(nil, baseCommit.ID.String(), " ", nextCommit.ID.String(), " refs/heads/main\x00report-status")
 	push := stalledRequest{"/acme/app/git-receive-pack", string(command) + pktline.FlushPacket + string(nextCommit.Pack), true, advanceAndRollBack}
 	require.NoError(t, push.checkNotApplied(t, "acme/app"))
+}
+
+func TestMergeOnAPartitionedInstanceDoesNotUndoARollback(t *testing.T) {
+	mergeAndRollBack := func(t *testing.T, instance *maintenancetest.Instance) {
+		instance.Push("acme/app", "topic", maintenancetest.Commit{}, nextCommit)
+		advanceAndRollBack(t, instance)
+	}
+	merge := stalledRequest{path: "/api/v1/repositories/acme/app/merges", body: `{"ref": "main", "sources": ["topic"]}`, isPartitioned: true, makeConflict: mergeAndRollBack}
+	knownbug.ExpectFailure(t, merge.checkNotApplied(t, "acme/app"), "was applied, with status 200")
 }
