@@ -163,12 +163,17 @@ func (r *Reader) getMaxReaderEvidenceAge(current position) roundTrips {
 	return maxProbeAge
 }
 
-// renewEvidence confirms the last applied slot in the background if its evidence is older than maxAge.
+// renewEvidence confirms the last applied slot, and that it is not detached, in the background if its evidence is older than maxAge.
 func (r *Reader) renewEvidence(maxAge roundTrips) {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if last := r.position.evidence[0]; last != nil && last.pendingRead == nil && r.client.getAge(last.receivedAt) > maxAge {
-		r.startEvidenceReadLocked(last)
+	evidence := r.position.evidence
+	isOutdated := evidence[0] != nil && evidence[0].pendingRead == nil && r.client.getAge(evidence[0].receivedAt) > maxAge
+	if isOutdated {
+		r.startEvidenceReadLocked(evidence[0])
+	}
+	r.mutex.Unlock()
+	if isOutdated {
+		r.startAttachmentCheck(evidence[1:]...)
 	}
 }
 
@@ -254,6 +259,7 @@ func (r *Reader) confirmAttachment(ctx context.Context) error {
 }
 
 // confirmKnownSlot confirms the slot of state if listing ends before it, or shows another ETag for it than the first listing that showed it.
+// It checks in the background each predecessor whose content listing does not show.
 func (r *Reader) confirmKnownSlot(ctx context.Context, state *repostate.State, listing logListing) error {
 	etag, hasOtherETag := listing.slots[state.Slot].ETag, false
 	r.withPosition(func(current position) {
@@ -264,6 +270,12 @@ func (r *Reader) confirmKnownSlot(ctx context.Context, state *repostate.State, l
 	})
 	if listing.head < state.Slot || hasOtherETag {
 		return r.confirmSlot(ctx, getAppliedSlot(state))
+	}
+	current, _ := r.watchPosition()
+	for _, predecessor := range current.evidence[1:] {
+		if predecessor != nil && predecessor.slot < state.Slot && !predecessor.isFromCheckpoint && !listing.slots[predecessor.slot].HasContent(r.frames.getFrame(predecessor.slot)) {
+			r.startAttachmentCheck(predecessor)
+		}
 	}
 	return nil
 }

@@ -140,3 +140,22 @@ func TestDamagedSlotThatACheckpointCoversBlocksNoPush(t *testing.T) {
 		})
 	}
 }
+
+func TestPolledReaderDetectsThatItsLastSlotIsDetached(t *testing.T) {
+	for _, interval := range []time.Duration{testLatency, time.Second} { // They select probes and listings.
+		synctest.Test(t, func(t *testing.T) {
+			memory, writer := newHistory(t, 3)
+			warm, _ := openRecordedLog(t, memory)
+			syncLog(t, warm)
+			deleteNewestSlots(t, memory, 1)
+			createBranches(t, openLog(t, memory, Options{Strategy: Group}), 101, 101)
+			detached := writer.getState().Decide(nil, repostate.Stamp{WriterID: 1})
+			require.NoError(t, memory.Create(t.Context(), keys.GetSlotKey(testRepository, detached.Slot), detached.Encode()))
+			for range int(maxProbeAge) {
+				_, _ = warm.ReadState(t.Context(), Fresh)
+				time.Sleep(interval)
+			}
+			assert.True(t, warm.IsRolledBack(), interval)
+		})
+	}
+}

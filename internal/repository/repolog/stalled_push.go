@@ -157,10 +157,12 @@ func appendRepetitionIDs(ids []repostate.RequestID, operation *repostate.Operati
 	type refValue struct {
 		name string
 		id   object.ID
+		// isDeletion stands for the new value, because a repetition may push a descendant or build another commit.
+		isDeletion bool
 	}
 	for index := 0; operation.Push != nil && index < min(len(operation.Push.Updates), maxRepetitionRefCount); index++ {
 		if update := &operation.Push.Updates[index]; update.Old != update.New {
-			ids = append(ids, repostate.RequestID(maphash.Comparable(repetitionSeed, refValue{update.Name, update.Old})))
+			ids = append(ids, repostate.RequestID(maphash.Comparable(repetitionSeed, refValue{update.Name, update.Old, update.New.IsZero()})))
 		}
 	}
 	return ids

@@ -69,3 +69,21 @@ func TestLateOperationFailsOnlyIfItWasRepeatedAndUndone(t *testing.T) {
 		}
 	}
 }
+
+func TestLateDeletionOfARolledBackBranchIsAccepted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, writer := newHistory(t, 1)
+		for _, ids := range [][2]object.ID{{{}, newID(1)}, {newID(1), newID(2)}, {newID(2), newID(1)}} {
+			change := newUpdateOperation(2, ids[0], ids[1])
+			change.ValidatedAt = writer.getState().Slot
+			result, err := writer.Submit(t.Context(), change, nil)
+			require.NoError(t, err)
+			require.True(t, result.Verdict.IsAccepted())
+		}
+		observation := openLog(t, memory, Options{}).StartObservation(t.Context())
+		time.Sleep(2 * maxFirstHeadDelay)
+		result, err := observation.Submit(t.Context(), newUpdateOperation(2, newID(1), object.ID{}), nil)
+		require.NoError(t, err)
+		assert.True(t, result.Verdict.IsAccepted())
+	})
+}

@@ -1,0 +1,11 @@
+# An instance that only read kept serving a detached slot
+
+**Found by** the ninth tester of changes (a model). A polled instance omitted a push that had reused a lost slot's number.
+
+**Cause.** Only writers checked whether a slot is [detached](bug-lost-slots-under-busy-instance.md).
+
+**Fix.** A reader checks that in the background when it renews the evidence of its last slot, or if a listing does not show the slots before it. Until then it can answer from the lost history.
+
+**Test.** `TestPolledReaderDetectsThatItsLastSlotIsDetached`.
+
+**Cost.** At most 2 GETs, once the log is idle.
