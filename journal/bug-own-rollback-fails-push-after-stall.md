@@ -4,6 +4,6 @@
 
 **Cause.** [The search for a repetition](bug-partitioned-body-reverts-rollback.md) matched any update from the same old value.
 
-**Fix.** Only a deletion now counts as the repetition of a deletion.
+**Fix.** Only a deletion now counts as the repetition of a deletion. The API answers the remaining refusals with 503 instead of 500.
 
-**Test.** `TestLateDeletionOfARolledBackBranchIsAccepted`.
+**Test.** `TestLateDeletionOfARolledBackBranchIsAccepted`, `TestUnorderedChangeAsksForARetry`.
