@@ -15,7 +15,7 @@ type chunkWriter struct {
 func (d *Decoder) DecodeChunks(size int64, consume func(chunk []byte)) error {
 	c := &d.chunks
 	if c.buffer == nil && d.UsesSmallChunks {
-		c.buffer = make([]byte, streamBufferSize/4)
+		c.buffer = make([]byte, windowSize+windowSize/2)
 	} else if c.buffer == nil {
 		c.buffer = make([]byte, streamBufferSize)
 	}

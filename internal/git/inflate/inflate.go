@@ -38,7 +38,7 @@ var (
 // for use once Input is set. It takes about 12 KiB.
 type Decoder struct {
 	Input Input
-	// UsesSmallChunks, if set before the first DecodeChunks, makes that need a quarter of the memory.
+	// UsesSmallChunks, if set before the first DecodeChunks, reduces its buffer from 256 to 48 KiB.
 	UsesSmallChunks bool
 
 	output []byte

@@ -7,8 +7,9 @@ import (
 	"github.com/veltrane/packlog/internal/process/admission"
 )
 
-// copyMemory covers the buffers of a small stream and of a request's spool.
-const copyMemory = 144 << 10
+// copyMemory covers a small stream (76 KiB) and smallReadSize bytes of the spool. It equals the
+// charge for the body of an HTTP request, so both transports admit the same number of pushes.
+const copyMemory = 96 << 10
 
 // Copy appends the pack at the start of source to spool, in constant memory. It
 // inflates each entry to find the pack's end, and reads no further than Index
@@ -19,6 +20,7 @@ func Copy(ctx context.Context, spool *Spool, source io.Reader, options IndexOpti
 	if err := buffers.SetSize(copyMemory); err != nil {
 		return err
 	}
+	spool.memoryLimit = min(spool.memoryLimit, smallReadSize)
 	options.Limits.applyDefaults()
 	s := scanner{indexer: &indexer{IndexOptions: options}, stream: openPooledStream(ctx, &smallStreamPool, source, spool, options.Limits.MaxPackSize)}
 	defer s.stream.releaseStream()
