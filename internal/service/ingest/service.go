@@ -68,6 +68,8 @@ type Request struct {
 	Configure *repostate.Configure
 	// Merges is that of the repostate.Operation.
 	Merges *repostate.MergeBatch
+	// LogsStaleVerdict submits the push even if validation finds it stale, so that every instance sees the lost race.
+	LogsStaleVerdict bool
 	// Pack is a git pack, possibly thin, or nil. It need not end after the pack.
 	// One that has arrived in full should be an io.ReaderAt with a Size method, which saves a copy.
 	Pack io.Reader

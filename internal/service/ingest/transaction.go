@@ -134,7 +134,8 @@ func (t *transaction) evaluateOnBasis() error {
 	var verdict repostate.Verdict
 	missing := state.ReadRefs(func(refs repostate.RefView) { verdict = refs.EvaluateOperation(&operation) })
 	t.repo.Log.PrefetchRefs(missing)
-	if len(missing) == 0 && !verdict.IsAccepted() && verdict.Code != repostate.Revalidate {
+	isLeftToLog := verdict.Code == repostate.Revalidate || verdict.Code == repostate.Stale && t.request.LogsStaleVerdict
+	if len(missing) == 0 && !verdict.IsAccepted() && !isLeftToLog {
 		return &rejectionError{verdict}
 	}
 	return nil
