@@ -11,6 +11,9 @@ import (
 // LFSTransferHeader holds, in a Git LFS transfer, the Authorization header of its batch request. It takes precedence over that header.
 const LFSTransferHeader = "Packlog-Authorization"
 
+// OmittedLFSCredential is the LFSTransferHeader of a transfer to which the client adds its own Authorization header.
+const OmittedLFSCredential = "omitted"
+
 const (
 	// format2NonceLength is the length of jti in the tokens that release 0.2.0 signs.
 	format2NonceLength = 13
@@ -20,10 +23,15 @@ const (
 
 // selectLFSCredential returns request, or a request whose Authorization header is its LFSTransferHeader.
 func selectLFSCredential(request *http.Request) *http.Request {
-	if credential := request.Header.Get(LFSTransferHeader); credential != "" {
+	if credential := request.Header.Get(LFSTransferHeader); credential != "" && credential != OmittedLFSCredential {
 		return &http.Request{Header: http.Header{"Authorization": {credential}}}
 	}
 	return request
+}
+
+// IsLFSTransferWithCredential reports whether request has an LFSTransferHeader, and a credential in that or in Authorization.
+func IsLFSTransferWithCredential(request *http.Request) bool {
+	return request.Header.Get(LFSTransferHeader) != "" && selectLFSCredential(request).Header.Get("Authorization") != ""
 }
 
 // MayBeIssuedOverSSH reports whether an SSH server may have issued the token of request, which was verified as grant.

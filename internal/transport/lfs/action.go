@@ -59,10 +59,21 @@ func (h *Handler) describeEndpoint(request Request) Action {
 		// git-lfs gets a new token for an expired action, but never repeats a verification that was refused. 0 would mean no expiry.
 		endpoint.ExpiresIn = max(int(request.RemainingTime.Seconds()), 1)
 	} else if strings.HasPrefix(request.UserAgent(), "git-lfs/") {
+		// A trace of git-lfs redacts a Basic credential only in Authorization, which it adds itself below the URL of the batch request.
+		if strings.HasPrefix(credential, "Basic ") && strings.HasPrefix(scheme+"://"+request.Host+request.URL.EscapedPath(), endpoint.URL) {
+			credential = auth.OmittedLFSCredential
+		}
 		// git-lfs sends http.extraHeader in addition to the headers of an action, and nginx refuses two Authorization headers.
 		endpoint.Header = map[string]string{auth.LFSTransferHeader: credential}
 	}
 	return endpoint
+}
+
+// isAuthenticated reports whether git-lfs should look up no credential for endpoint. An instance of release 0.2.0
+// ignores auth.LFSTransferHeader and needs that lookup, but the client may have no credential for another host than that of request.
+func isAuthenticated(endpoint Action, request *http.Request) bool {
+	_, location, _ := strings.Cut(endpoint.URL, "://")
+	return endpoint.Header["Authorization"] != "" || endpoint.Header != nil && !strings.HasPrefix(location, request.Host+"/")
 }
 
 // inferClientScheme guesses https if an unknown proxy has changed the port,

@@ -66,7 +66,7 @@ func TestGitLFSGetsAnAuthorizationHeaderOnlyForAnSSHToken(t *testing.T) {
 		{gitLFS, "Bearer " + format2Token, newGrant("acme/*", time.Hour), auth.LFSTransferHeader},
 		{gitLFS, "Bearer " + format2Token, newGrant("acme/app", 24*time.Hour), auth.LFSTransferHeader},
 	} {
-		request := httptest.NewRequest(http.MethodPost, "https://git.example.com/acme/app.git/info/lfs/objects/batch", nil)
+		request := httptest.NewRequest(http.MethodPost, "https://git.example.com/acme/former.git/info/lfs/objects/batch", nil)
 		request.Header = http.Header{"Authorization": {test.credential}, "User-Agent": {test.userAgent}}
 		endpoint := NewHandler(Options{}).describeEndpoint(Request{
 			Request: request, Repository: &repository.Repository{Name: "acme/app"}, Grant: test.grant, RemainingTime: time.Until(test.grant.ExpiresAt),
@@ -85,5 +85,14 @@ func TestActionsExpireWithAnSSHToken(t *testing.T) {
 		actions := listActions(endpoint, OperationUpload, "oid")
 		assert.Equal(t, expected, actions[OperationUpload].ExpiresIn)
 		assert.Equal(t, expected, actions[verifyAction].ExpiresIn)
+	}
+}
+
+func TestOmittedCredentialGetsAChallengeOnlyWithoutAuthorization(t *testing.T) {
+	for credential, expected := range map[string]int{"": http.StatusUnauthorized, "Basic dG9rZW4=": http.StatusForbidden} {
+		request, response := httptest.NewRequest(http.MethodPut, "/", nil), httptest.NewRecorder()
+		request.Header = http.Header{"Authorization": {credential}, auth.LFSTransferHeader: {auth.OmittedLFSCredential}}
+		WriteError(response, request, "invalid token", http.StatusUnauthorized)
+		assert.Equal(t, expected, response.Code, credential)
 	}
 }

@@ -93,8 +93,7 @@ func (h *Handler) serveBatch(response http.ResponseWriter, request Request) erro
 				needsTransfer, err = h.isLost(request.Context(), state, requested.OID)
 			}
 			if needsTransfer {
-				// Without Authenticated, git-lfs also sends its own credential, which an instance of release 0.2.0 needs.
-				answer.Actions, answer.Authenticated = listActions(endpoint, batch.Operation, requested.OID), endpoint.Header["Authorization"] != ""
+				answer.Actions, answer.Authenticated = listActions(endpoint, batch.Operation, requested.OID), isAuthenticated(endpoint, request.Request)
 			}
 			return err
 		})

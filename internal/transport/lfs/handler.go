@@ -96,7 +96,7 @@ func (h *Handler) Serve(response http.ResponseWriter, request Request) error {
 
 // WriteError sends an error response in the form that git-lfs displays.
 func WriteError(response http.ResponseWriter, request *http.Request, message string, status int) {
-	if status == http.StatusUnauthorized && request.Header.Get(auth.LFSTransferHeader) != "" {
+	if status == http.StatusUnauthorized && auth.IsLFSTransferWithCredential(request) {
 		status = http.StatusForbidden // After 401 git-lfs repeats the transfer without bound, and after 403 it sends a new batch request.
 	}
 	_ = writeJSON(response, status, map[string]string{"message": message})
