@@ -1,10 +1,13 @@
-# A stalled change of settings or merge undid a later change (open for merges)
+# A stalled change of settings or merge undid a later change
 
 **Found by** the ninth tester of changes (a model). An instance lost the store as the call arrived. The call was repeated and undone elsewhere, and then applied.
 
 **Cause.** The preconditions are fixed at the first fresh state, however late that is read.
 
 **Fix.** A late change of settings observes the slot before an equal one that its instance did not know, [like a push](bug-partitioned-body-reverts-rollback.md).
-No fix for merges was tried: their repetitions have other request IDs and commits, so that search does not find them.
+The repetitions of a merge have other request IDs and commits, so the index also holds which refs each slot advanced or rewound. A merge whose first state is over
+2 s late gets 503 if unknown slots did both to its ref. Lowering its observed slot was not chosen: every queued merge would read those slots, and 409 may be untrue.
 
-**Test.** `TestLateOperationFailsOnlyIfItWasRepeatedAndUndone`. `TestMergeOnAPartitionedInstanceDoesNotUndoARollback` is an expected failure.
+**Test.** `TestLateOperationFailsOnlyIfItWasRepeatedAndUndone`, `TestLateMergeFailsOnlyIfItsRefWasAdvancedAndRewound`, `TestMergeOnAPartitionedInstanceDoesNotUndoARollback`.
+
+**Cost.** 8 more bytes per ref update, for 11 minutes. A late merge also gets 503 after an unrelated force push of the last 2 minutes. The index covers the first 16 refs of a push.

@@ -14,12 +14,12 @@ import (
 )
 
 // A store may lose slots without failing a request. A slot that is then written on a lost one is detached. The
-// writer of slot n first proves that n-maxDetachedSlotCount is not, so at most that many are. A verdict
+// writer of slot n first proves that n-MaxDetachedSlotCount is not, so at most that many are. A verdict
 // therefore counts only if as many slots before it were in the store after its announcement began.
 // See journal/bug-lost-slots-under-busy-instance.md.
 
 const (
-	maxDetachedSlotCount = 2
+	MaxDetachedSlotCount = 2
 	// maxWriterEvidenceAge is the age of the last slot's evidence from which an instance that may soon write renews it.
 	maxWriterEvidenceAge roundTrips = 2
 	// attachmentCheckDelay lets the responses to the clients precede the check.
@@ -61,7 +61,7 @@ func (r *evidenceRead) awaitResult(ctx context.Context) error {
 }
 
 // evidenceWindow holds the evidence of the last applied slots, newest first. A slot that a checkpoint skipped has nil.
-type evidenceWindow [1 + maxDetachedSlotCount]*slotEvidence
+type evidenceWindow [1 + MaxDetachedSlotCount]*slotEvidence
 
 func (w *evidenceWindow) addSlot(state *repostate.State, epoch, newEpoch requestEpoch) {
 	if w[0] != nil && w[0].slot+1 == state.Slot {
@@ -151,8 +151,8 @@ func (r *Reader) startEarlyConfirmation(minEpoch requestEpoch) (awaitConfirmatio
 	if current.state.Combining && time.Since(current.writtenAt) < current.slotInterval+r.client.toDuration(recentAge) {
 		return r.startConfirmation(minEpoch)
 	}
-	r.startAttachmentCheck(current.evidence[maxDetachedSlotCount])
-	return r.startConfirmation(minEpoch, current.evidence[:maxDetachedSlotCount-min(maxDetachedSlotCount, current.head-current.state.Slot)]...)
+	r.startAttachmentCheck(current.evidence[MaxDetachedSlotCount])
+	return r.startConfirmation(minEpoch, current.evidence[:MaxDetachedSlotCount-min(MaxDetachedSlotCount, current.head-current.state.Slot)]...)
 }
 
 // getMaxReaderEvidenceAge bounds how long probes alone sync a Reader: an absent next slot does not show that the last one exists.
@@ -191,11 +191,11 @@ func (r *Reader) scheduleAttachmentCheck(predecessor *slotEvidence) {
 	})
 }
 
-// limitDetachedSlots enforces maxDetachedSlotCount before the next slot is written, and starts the check for the one after it.
+// limitDetachedSlots enforces MaxDetachedSlotCount before the next slot is written, and starts the check for the one after it.
 func (r *Reader) limitDetachedSlots(ctx context.Context) error {
 	current, _ := r.watchPosition()
 	r.startAttachmentCheck(current.evidence[1:]...)
-	return r.startAttachmentCheck(current.evidence[maxDetachedSlotCount])(ctx)
+	return r.startAttachmentCheck(current.evidence[MaxDetachedSlotCount])(ctx)
 }
 
 // prepareWrite starts the reads that may otherwise delay a write, or that may show it to be detached.
@@ -225,7 +225,7 @@ func (r *Reader) checkNextRecord(ctx context.Context) error {
 	if err := r.confirmSlot(ctx, getAppliedSlot(state)); err != nil {
 		return err
 	}
-	if isContinued, err := r.isContinuedByEarlierRelease(ctx, next.Slot); err != nil {
+	if isContinued, err := r.IsContinuedByEarlierRelease(ctx, next.Slot); err != nil {
 		return err
 	} else if isContinued {
 		unchecked := *next
@@ -233,15 +233,15 @@ func (r *Reader) checkNextRecord(ctx context.Context) error {
 		r.publishRecord(&unchecked, 0)
 		return r.applyBlockedRecords(ctx)
 	}
-	err := fmt.Errorf("log of %s is %w, slot %d follows a lost slot %d and not the stored one (see 'repair' in docs/maintenance.md)", r.name, repostate.ErrDamaged, next.Slot, state.Slot)
+	err := fmt.Errorf("log of %s is %w, slot %d follows a lost slot %d and not the stored one (run 'packlog repair'; see docs/maintenance.md)", r.name, repostate.ErrDamaged, next.Slot, state.Slot)
 	r.guard.setError(err)
 	r.expirePosition()
 	return err
 }
 
-// isContinuedByEarlierRelease reports whether a release that compares no digests has written, and so acknowledged, a slot after detachedSlot.
-func (r *Reader) isContinuedByEarlierRelease(ctx context.Context, detachedSlot uint64) (bool, error) {
-	for slot := detachedSlot + 1; slot <= detachedSlot+maxDetachedSlotCount; slot++ {
+// IsContinuedByEarlierRelease reports whether a release that compares no digests has written, and so acknowledged, a slot after detachedSlot.
+func (r *Reader) IsContinuedByEarlierRelease(ctx context.Context, detachedSlot uint64) (bool, error) {
+	for slot := detachedSlot + 1; slot <= detachedSlot+MaxDetachedSlotCount; slot++ {
 		switch record, err := r.ReadRecord(ctx, slot); {
 		case errors.Is(err, objstore.ErrNotFound):
 			return false, nil

@@ -103,7 +103,7 @@ func TestWritesStopAfterTwoDetachedSlots(t *testing.T) {
 		}
 		pushes.Wait()
 		time.Sleep(2 * time.Second)
-		assert.Len(t, listKeys(t, memory, keys.GetSlotsPrefix(testRepository)), 2+maxDetachedSlotCount)
+		assert.Len(t, listKeys(t, memory, keys.GetSlotsPrefix(testRepository)), 2+MaxDetachedSlotCount)
 	})
 }
 

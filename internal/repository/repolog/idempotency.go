@@ -148,6 +148,9 @@ func (o *Observation) replayRequest(ctx context.Context, id repostate.RequestID,
 	if decision.Verdict.IsAccepted() {
 		isCurrent, err = o.log.keepsEffect(ctx, state, decision.Operation, slot)
 	}
+	if err == nil && isCurrent {
+		err = o.log.confirmReplayedSlot(ctx, record)
+	}
 	if err != nil {
 		return Result{}, markOutcomeUnknown(err)
 	}

@@ -3,9 +3,11 @@ package repolog
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // Some stores ignore the condition of a write if they fail to read the existing object. On those, a writer needs a recent
@@ -38,8 +40,7 @@ func (r *Reader) probeBeforeWrite(ctx context.Context, slot uint64) error {
 func (r *Reader) confirmVerdictSlots(ctx context.Context, announced *announcement) error {
 	awaitPredecessors := r.startConfirmation(announced.epoch, announced.evidence[1:]...)
 	if r.client.mayIgnoreConditions.Load() {
-		latency := r.client.latency.getMeans() // Listings may be much slower, and no racing write waits for one.
-		if !ctxtime.Sleep(ctx, readBackLatencyCount*max(latency.Read, latency.Write)) {
+		if !ctxtime.Sleep(ctx, r.getReadBackDelay()) {
 			return context.Cause(ctx)
 		}
 		if err := r.startConfirmation(r.startReadBackEpoch(announced.evidence[0]), announced.evidence[0])(ctx); err != nil {
@@ -47,6 +48,22 @@ func (r *Reader) confirmVerdictSlots(ctx context.Context, announced *announcemen
 		}
 	}
 	return awaitPredecessors(ctx)
+}
+
+// confirmReplayedSlot is confirmVerdictSlots for a copy of a request that was decided in record, which the caller has just read.
+func (r *Reader) confirmReplayedSlot(ctx context.Context, record *repostate.Record) error {
+	if err := r.confirmAttachment(ctx); err != nil || !r.client.mayIgnoreConditions.Load() {
+		return err
+	}
+	if !ctxtime.Sleep(ctx, r.getReadBackDelay()) {
+		return context.Cause(ctx)
+	}
+	return r.confirmSlot(ctx, appliedSlot{slot: record.Slot, stamp: record.Stamp})
+}
+
+func (r *Reader) getReadBackDelay() time.Duration {
+	latency := r.client.latency.getMeans() // Listings may be much slower, and no racing write waits for one.
+	return readBackLatencyCount * max(latency.Read, latency.Write)
 }
 
 // startReadBackEpoch returns the same epoch for all verdicts of one slot, so that they share a read.

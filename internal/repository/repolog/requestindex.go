@@ -37,7 +37,7 @@ type requestIndex struct {
 type requestIndexEntry struct {
 	slot uint64
 	time time.Time
-	// acceptedIDs is sorted, and includes those of appendRepetitionIDs.
+	// acceptedIDs is sorted, and includes those of appendRepetitionIDs and appendRefChangeIDs.
 	acceptedIDs []repostate.RequestID
 }
 
@@ -63,7 +63,7 @@ func (x *requestIndex) addRecord(record *repostate.Record) {
 			entry.acceptedIDs = append(entry.acceptedIDs, id)
 		}
 		if decision.Verdict.IsAccepted() {
-			entry.acceptedIDs = appendRepetitionIDs(entry.acceptedIDs, decision.Operation)
+			entry.acceptedIDs = appendRefChangeIDs(appendRepetitionIDs(entry.acceptedIDs, decision.Operation), decision.Operation)
 		}
 	}
 	slices.Sort(entry.acceptedIDs)

@@ -49,7 +49,7 @@ func TestQuietPushTakesThreeRoundTripsWithItsAdvertisement(t *testing.T) {
 		createBranches(t, log, 3, 3)
 		stats := recorder.GetStats()
 		assert.Equal(t, 3, stats.RoundTrips)
-		assert.Equal(t, map[objstore.Kind]int{objstore.KindGet: 2 + maxDetachedSlotCount, objstore.KindPut: 1, objstore.KindCreate: 1}, stats.Counts)
+		assert.Equal(t, map[objstore.Kind]int{objstore.KindGet: 2 + MaxDetachedSlotCount, objstore.KindPut: 1, objstore.KindCreate: 1}, stats.Counts)
 	})
 }
 

@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -101,5 +100,5 @@ func TestMergeOnAPartitionedInstanceDoesNotUndoARollback(t *testing.T) {
 		advanceAndRollBack(t, instance)
 	}
 	merge := stalledRequest{path: "/api/v1/repositories/acme/app/merges", body: `{"ref": "main", "sources": ["topic"]}`, isPartitioned: true, makeConflict: mergeAndRollBack}
-	knownbug.ExpectFailure(t, merge.checkNotApplied(t, "acme/app"), "was applied, with status 200")
+	require.NoError(t, merge.checkNotApplied(t, "acme/app"))
 }
