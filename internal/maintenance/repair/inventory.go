@@ -22,6 +22,8 @@ type inventory struct {
 	checkpointKeys []string
 	// checkpoints holds the readable checkpoints, by slot.
 	checkpoints map[uint64]*checkpointSummary
+	// replacement, unless nil, is the stored record of the only element of missingSlots.
+	replacement *repostate.Record
 }
 
 // checkpointSummary is what every replay needs of a checkpoint.

@@ -38,6 +38,8 @@ type Plan struct {
 	copies map[uint64][]byte
 	// checkpointKeys holds the keys that Execute deletes.
 	checkpointKeys []string
+	// replacedSlot, unless 0, is the stored slot that Execute overwrites.
+	replacedSlot uint64
 }
 
 // IsAmbiguous reports whether Execute may lose an acknowledged operation, or apply a rejected one.
@@ -52,7 +54,11 @@ func NewPlan(ctx context.Context, store objstore.Store, logs *repolog.Client, na
 	}
 	plan := &Plan{store: store, name: name, checkpointKeys: append(stored.checkpointKeys, keys.GetLatestKey(name))}
 	if len(stored.missingSlots) == 0 { // An earlier repair may have ended before its last step.
-		plan.checkpointKeys, err = verify.ListInvalidCheckpoints(ctx, name, verify.Options{Store: store, Logs: logs})
+		invalidKeys, err := verify.ListInvalidCheckpoints(ctx, name, verify.Options{Store: store, Logs: logs})
+		if errors.Is(err, repostate.ErrDamaged) {
+			return plan, plan.rebuildReplacedSlot(ctx, logs, stored, preferredIDs, err)
+		}
+		plan.checkpointKeys = invalidKeys
 		return plan, err
 	}
 	if plan.copies, err = stored.readSlotCopies(ctx, store, logs.Open(name), name); err != nil {
@@ -81,12 +87,15 @@ func (p *Plan) rebuildSlots(ctx context.Context, logs *repolog.Client, stored *i
 	if err := search.removeContradictions(ctx); err != nil {
 		return err
 	}
-	if search.best.contradictionCount > 0 {
+	if search.best.contradictionCount > 0 || stored.replacement != nil && !tail.keepsReplacementVerdicts(search.best) {
 		return fmt.Errorf("%w %v of %s: the uploads that remain do not explain the later slots, checkpoints and forks; nothing was changed",
 			ErrUnrepairable, stored.missingSlots, p.name)
 	}
 	p.Records, p.state = search.best.rebuilt, search.best.state
 	ambiguous, unexplainedSlots := tail.findAmbiguity(search.best)
+	if stored.replacement != nil && !tail.explainsReplacedSlot(search.best) {
+		unexplainedSlots = append(unexplainedSlots, p.replacedSlot)
+	}
 	p.Ambiguous, p.UnexplainedSlots = ambiguous, slices.Compact(slices.Sorted(slices.Values(append(unexplainedSlots, p.UnexplainedSlots...))))
 	return nil
 }
@@ -122,7 +131,13 @@ func (p *Plan) Execute(ctx context.Context) error {
 }
 
 func (p *Plan) createSlot(ctx context.Context, slot uint64, content []byte) error {
-	if err := p.store.Create(ctx, keys.GetSlotKey(p.name, slot), content); err != nil {
+	var err error
+	if key := keys.GetSlotKey(p.name, slot); slot == p.replacedSlot { // A crash after a deletion would lose its verdicts.
+		err = p.store.Put(ctx, key, objstore.NewBody(content))
+	} else {
+		err = p.store.Create(ctx, key, content)
+	}
+	if err != nil {
 		return fmt.Errorf("create slot %d of %s: %w", slot, p.name, err)
 	}
 	return nil

@@ -93,6 +93,9 @@ func (t *tail) readCandidates(ctx context.Context, log *repolog.Log) error {
 	if len(t.unknownSlots) == 0 {
 		return nil
 	}
+	if t.replacement != nil {
+		t.addReplacementCandidates(isDecided)
+	}
 	proposals, err := log.ReadProposals(ctx, t.start, slices.Max(t.unknownSlots))
 	if err != nil {
 		return err

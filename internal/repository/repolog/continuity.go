@@ -19,6 +19,7 @@ import (
 // See journal/bug-lost-slots-under-busy-instance.md.
 
 const (
+	// MaxDetachedSlotCount bounds the slots that are written on a lost one.
 	MaxDetachedSlotCount = 2
 	// maxWriterEvidenceAge is the age of the last slot's evidence from which an instance that may soon write renews it.
 	maxWriterEvidenceAge roundTrips = 2

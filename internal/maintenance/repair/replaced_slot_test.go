@@ -1,0 +1,111 @@
+package repair_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/maintenance/repair"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+func copyKeys(t *testing.T, source, destination objstore.Store, copiedKeys ...string) {
+	t.Helper()
+	for _, key := range copiedKeys {
+		content, err := source.Get(t.Context(), key, objstore.Range{})
+		require.NoError(t, err)
+		require.NoError(t, destination.Put(t.Context(), key, objstore.NewBody(content)))
+	}
+}
+
+// replaceSlots writes slotCount slots, and replaces those from slot 3 on with one push of the returned commit to each of branches.
+func (f *fixture) replaceSlots(slotCount int, branches ...string) maintenancetest.Commit {
+	f.pushCommits(2)
+	otherStore, commit := objstore.NewMemory(), maintenancetest.NewCommit("replacement", f.commits[2])
+	copyKeys(f.t, f.store, otherStore, maintenancetest.ListKeys(f.t, f.store, "")...)
+	f.pushCommits(slotCount - 2)
+	f.storeTail(uint64(slotCount))
+	f.Stop()
+	for _, branch := range branches {
+		result := maintenancetest.StartInstance(f.t, otherStore).Push(project, branch, map[string]maintenancetest.Commit{"main": f.commits[2]}[branch], commit)
+		copyKeys(f.t, otherStore, f.store, result.UploadKey, keys.GetSlotKey(project, result.Slot))
+	}
+	return commit
+}
+
+// deleteReportedKeys requires that repair refuses the log, and deletes the keys that its error lists.
+func (f *fixture) deleteReportedKeys(expectedMessage string) {
+	_, err := f.planRepair()
+	require.ErrorIs(f.t, err, repair.ErrUnrepairable)
+	require.ErrorContains(f.t, err, expectedMessage)
+	require.NoError(f.t, f.store.Delete(f.t.Context(), strings.Split(err.Error(), "\n")[1:]...))
+}
+
+func getBranchID(state *repostate.State, branch string) object.ID {
+	ref, _ := state.MustViewRefs().Get("refs/heads/" + branch)
+	return ref.ID
+}
+
+func TestRepairKeepsThePushesOfALostSlotAndOfItsReplacement(t *testing.T) {
+	for _, slotCount := range []int{4, 5, 6, 12} {
+		runOnFixture(t, fmt.Sprint(slotCount), func(t *testing.T, f *fixture) {
+			commit := f.replaceSlots(slotCount, "topic")
+			assert.Equal(t, commit.ID, getBranchID(f.requireRepaired(1), "topic"))
+			instance := maintenancetest.StartInstance(t, f.store)
+			instance.Push(project, "topic", commit, maintenancetest.NewCommit("next", commit))
+			f.requireRepaired(0)
+		})
+	}
+}
+
+func TestRepairKeepsSeveralReplacements(t *testing.T) {
+	runOnFixture(t, "two slots", func(t *testing.T, f *fixture) {
+		commit := f.replaceSlots(5, "first", "second")
+		f.deleteReportedKeys("discard slots 5 through 5")
+		f.commits = f.commits[:3]
+		state := f.requireRepaired(0)
+		assert.Equal(t, []object.ID{commit.ID, commit.ID}, []object.ID{getBranchID(state, "first"), getBranchID(state, "second")})
+	})
+}
+
+func TestRepairPrefersAReplacementToDetachedSlots(t *testing.T) {
+	for _, slotCount := range []int{4, 5} {
+		for branch, isUploadLost := range map[string]bool{"main": false, "topic": true} {
+			runOnFixture(t, fmt.Sprint(branch, slotCount), func(t *testing.T, f *fixture) {
+				commit := f.replaceSlots(slotCount, branch)
+				if f.commits = f.commits[:3]; isUploadLost {
+					require.NoError(t, f.store.Delete(t.Context(), f.uploadKeys[3]))
+				} else {
+					f.commits = append(f.commits, commit)
+				}
+				f.deleteReportedKeys(fmt.Sprint("discard slots 4 through ", slotCount))
+				assert.Equal(t, commit.ID, getBranchID(f.requireRepaired(0), branch))
+			})
+		}
+	}
+}
+
+func TestRepairPrefersALongHistoryToAConflictingOverwrite(t *testing.T) {
+	runOnFixture(t, "main", func(_ *testing.T, f *fixture) {
+		f.replaceSlots(12, "main")
+		f.deleteReportedKeys("discard slots 3 through 3")
+		f.requireRepaired(1)
+	})
+}
+
+func TestRepairDiscardsNoSlotIfAnEarlierPackIsAbsent(t *testing.T) {
+	runOnFixture(t, "main", func(t *testing.T, f *fixture) {
+		f.replaceSlots(4, "main")
+		require.NoError(t, f.store.Delete(t.Context(), f.uploadKeys[1]))
+		_, err := f.planRepair()
+		require.ErrorIs(t, err, repair.ErrUnrepairable)
+		require.ErrorContains(t, err, "Restore slot 3 from a backup")
+	})
+}
