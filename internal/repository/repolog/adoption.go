@@ -18,6 +18,9 @@ import (
 // anchorCacheSize covers the validation of a push on a busy log. An older anchor costs a slot read.
 const anchorCacheSize = 128
 
+// maxRequiredKeyCount bounds the sequential reads for one upload, during which a combiner may be unable to write a slot.
+const maxRequiredKeyCount = 8
+
 var errForeignHistory = errors.New("the upload belongs to another history of the log")
 
 // anchorCache holds the anchors of recent slots by their number modulo its size.
@@ -103,6 +106,9 @@ func (r *Reader) listRequiredKeys(listed listedUpload, operation *repostate.Oper
 		for _, added := range operation.AddLargeObjects.Objects {
 			requiredKeys = append(requiredKeys, added.LFSPrefix+added.OID)
 		}
+	}
+	if len(requiredKeys) > maxRequiredKeyCount {
+		return nil, errForeignHistory
 	}
 	return requiredKeys, nil
 }

@@ -2,6 +2,7 @@ package repolog
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -114,4 +115,21 @@ func TestCombinerSkipsRestoredUploadsWhateverTheirTimestamps(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestCombinerSkipsAnOrphanWithManyLargeObjects(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, _ := newHistory(t, 2)
+		largeObjects := make([]repostate.LargeObject, 256)
+		for index := range largeObjects {
+			largeObjects[index] = repostate.LargeObject{OID: fmt.Sprint(index), LFSPrefix: keys.GetLFSPrefix(testRepository, 1)}
+			require.NoError(t, memory.Put(t.Context(), largeObjects[index].LFSPrefix+largeObjects[index].OID, objstore.NewBody(nil)))
+		}
+		combiner, recorder := openRecordedLog(t, memory)
+		assert.False(t, isOrphanAdopted(t, memory, repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: largeObjects}}, combiner))
+		time.Sleep(time.Minute)
+		for _, request := range recorder.GetStats().Requests {
+			require.NotContains(t, request.Key, largeObjects[0].LFSPrefix)
+		}
+	})
 }

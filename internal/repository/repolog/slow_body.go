@@ -39,6 +39,8 @@ type watchedBody struct {
 	arrival arrival
 	timer   *time.Timer
 	limit   atomic.Pointer[slotLimit]
+	// firstFresh is nil until the request has read a fresh state.
+	firstFresh atomic.Pointer[slotLimit]
 }
 
 type watchedBodyKey struct{}
@@ -83,6 +85,13 @@ func (l *Log) GetMaxObservedSlot(ctx context.Context) uint64 {
 	return math.MaxUint64
 }
 
+// recordFirstFreshSlot notes when the request of ctx read its first fresh state, so that its later work does not count as a stall.
+func (r *Reader) recordFirstFreshSlot(ctx context.Context, slot uint64) {
+	if watched, found := ctx.Value(watchedBodyKey{}).(*watchedBody); found && watched.name == r.name {
+		watched.firstFresh.CompareAndSwap(nil, &slotLimit{slot, time.Now()})
+	}
+}
+
 // applyRequestLimit takes the arrival of the request of ctx, and makes its slotLimit the final observed slot if the head has reached it.
 func (o *Observation) applyRequestLimit(ctx context.Context) {
 	watched, found := ctx.Value(watchedBodyKey{}).(*watchedBody)
@@ -95,6 +104,9 @@ func (o *Observation) applyRequestLimit(ctx context.Context) {
 	o.arrival = watched.arrival
 	if limit := watched.limit.Load(); limit.slot <= o.slot && !o.isLowered {
 		o.slot, o.advancedAt, o.isFresh = limit.slot, limit.readAt, true
+	}
+	if first := watched.firstFresh.Load(); first != nil && o.slot <= first.slot && first.readAt.Before(o.advancedAt) {
+		o.advancedAt = first.readAt
 	}
 }
 

@@ -59,6 +59,11 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 	if pastID == current.ID && s.requestID == 0 {
 		return &RefRestoration{Ref: refName, Old: pastID.String(), New: pastID.String(), Slot: state.Slot}, nil
 	}
+	if pastID != current.ID {
+		if err := repo.Log.CheckRefPrecedesArrival(ctx, state, refName); err != nil {
+			return nil, err
+		}
+	}
 	result, err := s.ingester.Push(ctx, repo, ingest.Request{
 		Actor:              actor,
 		IsRefLimited:       options.IsRefLimited,

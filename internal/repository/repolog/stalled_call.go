@@ -1,22 +1,22 @@
 package repolog
 
 import (
+	"cmp"
 	"context"
 	"hash/maphash"
 
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// CheckMergeNotRolledBack takes the first fresh state of the merge request of ctx, which the caller has just read, and its target ref.
+// CheckMergeNotRolledBack takes the first fresh state of the merge request of ctx, and its target ref.
 // It returns ErrUnorderedChange if state was read late, and ref was advanced and then rewound or deleted in slots that may follow the
 // arrival. A merge has no old value, so any advance may be its repetition. See journal/bug-stalled-call-applies-to-later-state.md.
 func (l *Log) CheckMergeNotRolledBack(ctx context.Context, state *repostate.State, ref repostate.Ref) error {
-	observation := l.NewObservation(state.Slot)
-	observation.applyRequestLimit(ctx)
-	arrival := observation.arrival
-	if observation.advancedAt.Sub(arrival.time) <= maxFirstHeadDelay {
+	observation, isLate := l.observeFirstState(ctx, state)
+	if !isLate {
 		return nil
 	}
+	arrival := observation.arrival
 	cutoff, lastSlot := l.toWallTime(arrival.time).Add(-maxClockDifference), min(observation.slot, ref.Slot)
 	if min(lastSlot, max(state.LastDiscardSlot, state.DeletedSlot)) <= arrival.knownHead {
 		return nil
@@ -30,6 +30,37 @@ func (l *Log) CheckMergeNotRolledBack(ctx context.Context, state *repostate.Stat
 		return err
 	}
 	return ErrUnorderedChange
+}
+
+// CheckRefPrecedesArrival takes the first fresh state of the request of ctx, which takes the old value of refName from it.
+// It returns ErrUnorderedChange if state was read late, and the ref changed in a slot that may follow the arrival.
+func (l *Log) CheckRefPrecedesArrival(ctx context.Context, state *repostate.State, refName string) error {
+	observation, isLate := l.observeFirstState(ctx, state)
+	if !isLate {
+		return nil
+	}
+	var lastSlot uint64
+	push, arrival := &repostate.Push{Updates: []repostate.RefUpdate{{Name: refName}}}, observation.arrival
+	err := l.ReadRefs(ctx, state, func(refs repostate.RefView) { lastSlot = min(observation.slot, findLastRefChange(refs, state, push)) })
+	if err != nil || lastSlot <= arrival.knownHead {
+		return err
+	}
+	for _, isDiscard := range []bool{false, true} {
+		slot, err := l.requests.findAcceptedSlot(ctx, getRefChangeID(refName, isDiscard), lastSlot, l.toWallTime(arrival.time).Add(-maxClockDifference))
+		if err != nil {
+			return err
+		} else if slot > arrival.knownHead { // A revoked credential must not be told to retry.
+			return cmp.Or(confirmAccess(ctx, &repostate.Operation{Push: push}), ErrUnorderedChange)
+		}
+	}
+	return nil
+}
+
+// observeFirstState returns the Observation of the request of ctx, and whether it read state over maxFirstHeadDelay after its arrival.
+func (l *Log) observeFirstState(ctx context.Context, state *repostate.State) (observation *Observation, isLate bool) {
+	observation = l.NewObservation(state.Slot)
+	observation.applyRequestLimit(ctx)
+	return observation, observation.advancedAt.Sub(observation.arrival.time) > maxFirstHeadDelay
 }
 
 // appendRefChangeIDs appends the result of getRefChangeID for each of the first maxRepetitionRefCount updates of operation.
