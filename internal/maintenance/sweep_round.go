@@ -1,7 +1,6 @@
 package maintenance
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -51,14 +50,11 @@ func (r sweepRound) findNextPage(ctx context.Context) (pageIndex uint64, cursor 
 func (r sweepRound) claimPage(ctx context.Context, pageIndex uint64, nextCursor string) (bool, error) {
 	key := keys.GetSweepClaimKey(r.start, pageIndex)
 	data := sweepClaim{nonce: r.nonce, pageIndex: pageIndex, nextCursor: nextCursor}.encode()
-	if err := r.options.Store.Create(ctx, key, data); !errors.Is(err, objstore.ErrExists) {
-		return err == nil, err
-	}
-	stored, err := r.options.Store.Get(ctx, key, objstore.Range{})
+	isStored, err := objstore.CreateOrCompare(ctx, r.options.Store, key, data)
 	if errors.Is(err, objstore.ErrNotFound) {
 		return false, nil
 	}
-	return bytes.Equal(stored, data), err
+	return isStored, err
 }
 
 // selectVisits returns the visits whose turn it is in this round, and

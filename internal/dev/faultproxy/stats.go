@@ -22,6 +22,8 @@ type Stats struct {
 	// time from its arrival to the start of its response to RoundTripTotal.
 	RoundTripCount int64         `json:"round_trip_count"`
 	RoundTripTotal time.Duration `json:"round_trip_total_ns"`
+	// ActiveCount is the number of requests that have arrived and not ended.
+	ActiveCount int64 `json:"active_count"`
 }
 
 // GetMeanRoundTrip returns the mean time to the start of the store's response.
@@ -41,6 +43,7 @@ func (s Stats) addMultiple(other Stats, factor int64) Stats {
 		Faults:         addCounts(s.Faults, other.Faults, factor),
 		BytesRead:      s.BytesRead + factor*other.BytesRead,
 		BytesWritten:   s.BytesWritten + factor*other.BytesWritten,
+		ActiveCount:    s.ActiveCount + factor*other.ActiveCount,
 		RoundTripCount: s.RoundTripCount + factor*other.RoundTripCount,
 		RoundTripTotal: s.RoundTripTotal + time.Duration(factor*int64(other.RoundTripTotal)),
 	}
@@ -87,6 +90,7 @@ func (r *recorder) recordArrival(entry *TraceEntry) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.stats.Requests[entry.Kind]++
+	r.stats.ActiveCount++
 	r.stats.BytesWritten += entry.BytesWritten
 	if entry.Fault != FaultNone {
 		r.stats.Faults[entry.Fault]++
@@ -96,6 +100,7 @@ func (r *recorder) recordArrival(entry *TraceEntry) {
 func (r *recorder) recordCompletion(entry *TraceEntry) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.stats.ActiveCount--
 	r.stats.BytesRead += entry.BytesRead
 	if entry.Fault == FaultNone && entry.Status != 0 {
 		r.stats.RoundTripCount++
