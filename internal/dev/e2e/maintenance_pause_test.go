@@ -67,6 +67,8 @@ func (r *maintainedRepository) pausePushAfterUpload(refspec string) (pausedComma
 	faults := slowStore
 	faults.HeldReplyPrefix = keys.UploadsRoot
 	paused := r.pauseGit(faults, func() bool { return len(listNewUploads()) > 0 }, "push", "REMOTE", refspec)
+	// A hedged copy of the upload may still be in the proxy, and would store it again after a deletion.
+	waitUntil(r.t, "the stopped instance's requests end", func() bool { return r.cluster.GetStoreStats(r.t).ActiveCount == 0 })
 	return paused, listNewUploads()[0]
 }
 
