@@ -5,7 +5,7 @@
   setting `lfs.url` names. The advised `git lfs push --all` failed in a clone that lacked old objects.
 - **Cause:** [The check](bug-first-push-omits-lfs-objects.md) took every small blob for a pointer, whatever its path.
 - **Fix:** Before a rejection, the received trees are searched for a path of such a blob that has `filter=lfs`, with nested files and macros.
-  The message advises `git lfs fetch --all` first. If the search exceeds 32 MiB or 4 GiB of reads, every pointer counts.
+  The message advises `git lfs fetch --all` first. If the search exceeds 32 MiB in one commit, or 4 GiB of reads, every pointer counts.
 - **Open:** `lfs.url`. Git sends the same bytes with and without that setting, and git-lfs sends packlog nothing in either case. So no server can
   both accept this push and reject the one that omits its objects. A first push is rejected, and a later one to a repository without
   any object is accepted. Each choice has an expected failure: `TestFirstPushWithObjectsOnAnotherServerIsAccepted` and

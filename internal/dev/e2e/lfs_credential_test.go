@@ -4,12 +4,18 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
 func TestLFSTraceOmitsTheTokenOfACredentialHelper(t *testing.T) {
@@ -43,4 +49,32 @@ func TestLFSNeedsOnlyTheCredentialOfTheRemoteURL(t *testing.T) {
 		workspace.RunGit("push", remoteName, "main")
 		requireLFSClone(t, workspace, remote, "content")
 	}
+}
+
+// Release 0.2.0 ignores auth.LFSTransferHeader, so the proxy removes it from the first transfer.
+func TestPreviousReleaseAcceptsAnLFSTransferForAFormerName(t *testing.T) {
+	t.Parallel()
+	cluster, name, workspace := GetSharedCluster(t), NewRepositoryName(), initLFSRepository(t, "content")
+	upstream, err := url.Parse(cluster.URL)
+	require.NoError(t, err)
+	var transferCount atomic.Int32
+	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		if request.In.Method == http.MethodPut && transferCount.Add(1) == 1 {
+			request.Out.Header.Del(auth.LFSTransferHeader)
+		}
+		forwardBufferedRequest(t, request, upstream)
+	}})
+	defer proxy.Close()
+	operator, remote := cluster.NewWorkspace(t), proxy.URL+"/"+name+".git"
+	operator.RunPacklog("repo", "create", name)
+	operator.RunPacklog("repo", "rename", name, NewRepositoryName())
+	workspace.RunGit("config", "http."+remote+".extraHeader", "Authorization: Bearer "+cluster.Token)
+	workspace.RunGit("config", "lfs.transfer.maxretries", "1")
+	workspace.RunGit("remote", "add", "origin", remote)
+	workspace.RunGit("lfs", "push", "origin", "main")
+	var violation error
+	if transferCount.Load() > 1 {
+		violation = errors.New("the transfer was repeated")
+	}
+	knownbug.ExpectFailure(t, violation, "the transfer was repeated")
 }

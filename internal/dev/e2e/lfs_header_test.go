@@ -16,6 +16,18 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func forwardBufferedRequest(t *testing.T, request *httputil.ProxyRequest, upstream *url.URL) {
+	// The server would close the original body as soon as the response starts.
+	body, err := io.ReadAll(request.In.Body)
+	assert.NoError(t, err)
+	if len(body) > 0 {
+		request.Out.Body = io.NopCloser(bytes.NewReader(body))
+	}
+	request.SetURL(upstream)
+	request.SetXForwarded()
+	request.Out.Host = request.In.Host
+}
+
 // nginx refuses a request with two Authorization headers.
 func TestLFSWithAnExtraHeaderSendsOneCredential(t *testing.T) {
 	t.Parallel()
@@ -24,15 +36,7 @@ func TestLFSWithAnExtraHeaderSendsOneCredential(t *testing.T) {
 	require.NoError(t, err)
 	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
 		assert.Len(t, request.In.Header.Values("Authorization"), 1, request.In.URL.Path)
-		// The server would close the original body as soon as the response starts.
-		body, err := io.ReadAll(request.In.Body)
-		assert.NoError(t, err)
-		if len(body) > 0 {
-			request.Out.Body = io.NopCloser(bytes.NewReader(body))
-		}
-		request.SetURL(upstream)
-		request.SetXForwarded()
-		request.Out.Host = request.In.Host
+		forwardBufferedRequest(t, request, upstream)
 	}})
 	defer proxy.Close()
 	formerName, operator, bearer := NewRepositoryName(), cluster.NewWorkspace(t), "Bearer "+cluster.Token

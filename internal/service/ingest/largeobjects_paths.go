@@ -62,20 +62,32 @@ func (t *transaction) findFilteredPointer(ctx context.Context, pointers []object
 
 func (s *pointerSearch) searchCommits(ctx context.Context) (found object.ID, err error) {
 	for _, commit := range slices.SortedFunc(maps.Keys(s.graph.parents), object.ID.Compare) {
-		root, err := s.readRootTreeID(ctx, commit)
-		if err == nil {
-			err = s.addDirectory(attributedDirectory{id: root})
-		}
-		for err == nil && found.IsZero() && len(s.pending) > 0 {
-			directory := s.pending[0]
-			s.pending = s.pending[1:]
-			found, err = s.searchDirectory(ctx, directory)
+		hasEarlierResults := s.usedMemory > 0
+		found, err = s.searchCommit(ctx, commit)
+		if hasEarlierResults && errors.Is(err, errPointerSearchTooLarge) { // The results of earlier commits only save reads.
+			clear(s.isListed)
+			clear(s.parsedFiles)
+			s.pending, s.usedMemory = nil, 0
+			found, err = s.searchCommit(ctx, commit)
 		}
 		if err != nil || !found.IsZero() {
 			return found, err
 		}
 	}
 	return object.ID{}, nil
+}
+
+func (s *pointerSearch) searchCommit(ctx context.Context, commit object.ID) (found object.ID, err error) {
+	root, err := s.readRootTreeID(ctx, commit)
+	if err == nil {
+		err = s.addDirectory(attributedDirectory{id: root})
+	}
+	for err == nil && found.IsZero() && len(s.pending) > 0 {
+		directory := s.pending[0]
+		s.pending = s.pending[1:]
+		found, err = s.searchDirectory(ctx, directory)
+	}
+	return found, err
 }
 
 func (s *pointerSearch) chargeSearchMemory(byteCount int) error {

@@ -70,10 +70,15 @@ func (h *Handler) describeEndpoint(request Request) Action {
 }
 
 // isAuthenticated reports whether git-lfs should look up no credential for endpoint. An instance of release 0.2.0
-// ignores auth.LFSTransferHeader and needs that lookup, but the client may have no credential for another host than that of request.
-func isAuthenticated(endpoint Action, request *http.Request) bool {
+// ignores auth.LFSTransferHeader and needs that lookup. But it may find nothing for another host than that of request,
+// or for the new name of a repository whose Bearer token is in the http.extraHeader of the former URL.
+func isAuthenticated(endpoint Action, request *http.Request, isRenamed bool) bool {
+	credential, hasTransferHeader := endpoint.Header[auth.LFSTransferHeader]
+	if !hasTransferHeader {
+		return endpoint.Header != nil
+	}
 	_, location, _ := strings.Cut(endpoint.URL, "://")
-	return endpoint.Header["Authorization"] != "" || endpoint.Header != nil && !strings.HasPrefix(location, request.Host+"/")
+	return !strings.HasPrefix(location, request.Host+"/") || isRenamed && strings.HasPrefix(credential, "Bearer ")
 }
 
 // inferClientScheme guesses https if an unknown proxy has changed the port,

@@ -68,7 +68,8 @@ func (h *Handler) serveBatch(response http.ResponseWriter, request Request) erro
 	}
 	state, err := authorizeAndSync(request, batch.Operation)
 	// git-lfs uses the remote's URL even after git has followed a redirect, and would add its extra headers again to a redirected request.
-	if target, isRenamed := repository.GetRenameTarget(err); isRenamed {
+	target, isRenamed := repository.GetRenameTarget(err)
+	if isRenamed {
 		request.Repository = request.OpenRepository(target)
 		state, err = syncRenameTarget(request, batch.Operation)
 	}
@@ -93,7 +94,7 @@ func (h *Handler) serveBatch(response http.ResponseWriter, request Request) erro
 				needsTransfer, err = h.isLost(request.Context(), state, requested.OID)
 			}
 			if needsTransfer {
-				answer.Actions, answer.Authenticated = listActions(endpoint, batch.Operation, requested.OID), isAuthenticated(endpoint, request.Request)
+				answer.Actions, answer.Authenticated = listActions(endpoint, batch.Operation, requested.OID), isAuthenticated(endpoint, request.Request, isRenamed)
 			}
 			return err
 		})

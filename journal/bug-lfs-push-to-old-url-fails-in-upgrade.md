@@ -1,0 +1,10 @@
+# A Git LFS push to a former name failed during an upgrade (partly open)
+
+- **Found by:** a tester of changes (a model).
+- **Symptom:** With a token in `http.OLD_URL.extraHeader`, the push failed with `could not read Username` once one transfer had reached an instance of 0.2.0.
+- **Cause:** That setting does not cover the new name, and 0.2.0 ignores `Packlog-Authorization`. After its 401, git-lfs looked up a credential before every retry.
+- **Fix:** The response sets `authenticated` for a Bearer token and a former name, so git-lfs repeats the transfer without a lookup.
+  The push passed with 80% of the transfers on 0.2.0.
+- **Open:** git-lfs repeats it without a pause for as long as it reaches 0.2.0, and a Basic credential in that setting still fails.
+  0.2.0 needs `Authorization`, which is [a duplicate](bug-lfs-duplicate-authorization.md) if the setting covers the host, and both clients send the same batch request.
+- **Test:** `TestPreviousReleaseAcceptsAnLFSTransferForAFormerName` requires the push to pass, and expects the repetition as a failure.
