@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
@@ -56,7 +57,7 @@ func (r *Repository) StartTipLoad() {
 			defer close(done)
 			ctx, cancel := context.WithTimeout(ctx, tipLoadTimeout)
 			defer cancel()
-			r.loadTip(ctx)
+			panicguard.RunPrefetch(func() { r.loadTip(ctx) })
 		})
 	}
 }
@@ -110,7 +111,9 @@ func (r *Repository) loadTip(ctx context.Context) {
 	var start, remainder []byte
 	var reads sync.WaitGroup
 	reads.Go(func() {
-		remainder, _ = store.Get(ctx, key, objstore.Range{Offset: tipHintSplitOffset, Length: tipHintRemainderLength})
+		panicguard.RunPrefetch(func() {
+			remainder, _ = store.Get(ctx, key, objstore.Range{Offset: tipHintSplitOffset, Length: tipHintRemainderLength})
+		})
 	})
 	start, _ = store.Get(ctx, key, objstore.Range{Length: tipHintSplitOffset})
 	reads.Wait()

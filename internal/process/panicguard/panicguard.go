@@ -5,6 +5,7 @@ package panicguard
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"runtime/debug"
 )
 
@@ -20,5 +21,16 @@ func Wrap(job func() error) func() error {
 			}
 		}()
 		return job()
+	}
+}
+
+// RunPrefetch calls prefetch, whose result no request requires, and logs its panic.
+func RunPrefetch(prefetch func()) {
+	err := Wrap(func() error {
+		prefetch()
+		return nil
+	})()
+	if err != nil {
+		slog.Error("prefetch failed", "error", err)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -32,14 +33,14 @@ func startValidationBasis(ctx context.Context, repo *repository.Repository, requ
 	}
 	b.setState(b.cursor.State)
 	cachedState, objects := b.state, b.objects
-	go func() {
+	go panicguard.RunPrefetch(func() {
 		if state, err := repo.Log.ReadState(ctx, repolog.Recent); err == nil && ctx.Err() == nil && request.Pack != nil {
 			if state != cachedState {
 				objects = repo.NewValidationReader(state, b.firstUpdate)
 			}
 			objects.ReadAhead(ctx, nil)
 		}
-	}()
+	})
 	return b
 }
 

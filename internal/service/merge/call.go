@@ -14,6 +14,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/browse"
@@ -97,9 +98,9 @@ func (c *queuedCall) adoptResults(ctx context.Context) error {
 
 func (c *queuedCall) enqueueAndWait(ctx context.Context) error {
 	var start errgroup.Group
-	start.Go(func() error { return c.target.syncState(ctx) }) // The first copy of the request may be newer than the state.
+	start.Go(panicguard.Wrap(func() error { return c.target.syncState(ctx) })) // The first copy of the request may be newer than the state.
 	if !c.own.RequiresUnchangedRef {
-		start.Go(func() error { return c.queue.storeRequest(ctx, c.own) })
+		start.Go(panicguard.Wrap(func() error { return c.queue.storeRequest(ctx, c.own) }))
 		defer c.queue.startRenewals(ctx, c.own)()
 	}
 	if err := start.Wait(); err != nil {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/transport/auth"
@@ -89,7 +90,7 @@ func (h *Handler) serveBatch(response http.ResponseWriter, request Request) erro
 			answer.Error.Code, answer.Error.Message = httperror.Describe(err)
 			continue
 		}
-		checks.Go(func() (err error) {
+		checks.Go(panicguard.Wrap(func() (err error) {
 			if !needsTransfer {
 				needsTransfer, err = h.isLost(request.Context(), state, requested.OID)
 			}
@@ -97,7 +98,7 @@ func (h *Handler) serveBatch(response http.ResponseWriter, request Request) erro
 				answer.Actions, answer.Authenticated = listActions(endpoint, batch.Operation, requested.OID), isAuthenticated(endpoint, request.Request, isRenamed)
 			}
 			return err
-		})
+		}))
 	}
 	if err := checks.Wait(); err != nil {
 		return err
