@@ -41,3 +41,17 @@ func (w *Walker) findClientObjects(ctx context.Context, query *Query, history *m
 	}
 	return objects, objects.AddChanges(ctx, removeSeenIDs(unindexed, newIDSet(getCommitIDs(history.clientCommits))))
 }
+
+// findDeltaBases returns the bases for the deltas of a thin pack. A client lacks the members of
+// clientObjects below the depth limit of filter, and would fetch such a base with all its subtrees.
+func (w *Walker) findDeltaBases(ctx context.Context, filter Filter, history *missingHistory, clientObjects *reach.Set) (*reach.Set, error) {
+	if filter.treeDepthLimit == 0 {
+		return clientObjects, nil
+	}
+	ids, err := w.listUpperLevels(ctx, getTreeIDs(history.clientCommits), nil, filter)
+	if err != nil {
+		return nil, err
+	}
+	bases := reach.NewSet(w.objects)
+	return bases, bases.Add(ctx, append(ids, getCommitIDs(history.clientCommits)...)...)
+}

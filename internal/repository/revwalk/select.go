@@ -99,7 +99,9 @@ func (w *Walker) selectRange(ctx context.Context, query *Query) (Selection, erro
 	}
 	selection := Selection{Objects: objects}
 	if query.IsThin && len(history.clientCommits) > 0 {
-		selection.ClientObjects = clientObjects
+		if selection.ClientObjects, err = w.findDeltaBases(ctx, query.Filter, history, clientObjects); err != nil {
+			return Selection{}, err
+		}
 	}
 	selection.DeltaHints, err = w.chooseDeltaHints(ctx, query, history, &selection)
 	return selection, err
