@@ -1,7 +1,6 @@
 package clonepack
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
@@ -130,10 +129,5 @@ func (s *packSearch) recordDemand(ctx context.Context) (claimedAt time.Time, err
 // claimWrite reports whether this search is the one that writes a pack in the current demandPeriod.
 func (s *packSearch) claimWrite(ctx context.Context, now time.Time, nonce []byte) (bool, error) {
 	claim := keys.CloneFile{ExpiresAt: now.Truncate(demandPeriod).Add(demandPeriod + maxWaitTime), ID: "0", Type: keys.CloneClaim}
-	key := claim.GetKey(s.clone.Repository.Name)
-	if err := s.options.Store.Create(ctx, key, nonce); !errors.Is(err, objstore.ErrExists) {
-		return err == nil, err
-	}
-	stored, err := s.options.Store.Get(ctx, key, objstore.Range{})
-	return bytes.Equal(stored, nonce), err
+	return objstore.CreateOrCompare(ctx, s.options.Store, claim.GetKey(s.clone.Repository.Name), nonce)
 }
