@@ -4,6 +4,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -130,15 +131,15 @@ func (p *Plan) Execute(ctx context.Context) error {
 	return nil
 }
 
-func (p *Plan) createSlot(ctx context.Context, slot uint64, content []byte) error {
-	var err error
-	if key := keys.GetSlotKey(p.name, slot); slot == p.replacedSlot { // A crash after a deletion would lose its verdicts.
+func (p *Plan) createSlot(ctx context.Context, slot uint64, content []byte) (err error) {
+	key, isStored := keys.GetSlotKey(p.name, slot), true
+	if slot == p.replacedSlot { // A crash after a deletion would lose its verdicts.
 		err = p.store.Put(ctx, key, objstore.NewBody(content))
 	} else {
-		err = p.store.Create(ctx, key, content)
+		isStored, err = objstore.CreateOrCompare(ctx, p.store, key, content)
 	}
-	if err != nil {
-		return fmt.Errorf("create slot %d of %s: %w", slot, p.name, err)
+	if err != nil || !isStored {
+		return fmt.Errorf("create slot %d of %s: %w", slot, p.name, cmp.Or(err, objstore.ErrExists))
 	}
 	return nil
 }
