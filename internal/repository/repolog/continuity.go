@@ -199,6 +199,22 @@ func (r *Reader) limitDetachedSlots(ctx context.Context) error {
 	return r.startAttachmentCheck(current.evidence[MaxDetachedSlotCount])(ctx)
 }
 
+// syncDuringAttachmentCheck reads newer slots if limitDetachedSlots would wait, and starts the check for the position after
+// them. Otherwise each write would follow its last read by a round trip, and so lose every race against a busy instance.
+func (r *Reader) syncDuringAttachmentCheck(ctx context.Context) error {
+	var isConfirmed bool
+	r.withPosition(func(current position) {
+		evidence := current.evidence[MaxDetachedSlotCount]
+		isConfirmed = evidence == nil || evidence.epoch >= evidence.successorEpoch
+	})
+	if isConfirmed {
+		return nil
+	}
+	r.prepareWrite()
+	defer r.prepareWrite()
+	return r.readNewerSlots(ctx)
+}
+
 // prepareWrite starts the reads that may otherwise delay a write, or that may show it to be detached.
 func (r *Reader) prepareWrite() {
 	current, _ := r.watchPosition()

@@ -1,6 +1,7 @@
 package repolog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,6 +48,15 @@ func (r *Reader) ReadRecordsBackward(ctx context.Context, firstSlot, lastSlot ui
 	return r.scanRecords(ctx, firstSlot, lastSlot, true)
 }
 
+// classifyScanError is reportGap, but fails the Reader if the store has lost its last slot: the log is then shorter, not damaged.
+func (r *Reader) classifyScanError(ctx context.Context, err error) error {
+	if !errors.Is(err, objstore.ErrNotFound) {
+		return err
+	}
+	current, _ := r.watchPosition()
+	return cmp.Or(r.startConfirmation(r.startEpoch(), current.evidence[0])(ctx), reportGap(err))
+}
+
 // scanRecords doubles its read-ahead from one record to the next, so that a
 // scan that stops early wastes few requests.
 func (r *Reader) scanRecords(ctx context.Context, firstSlot, lastSlot uint64, isBackward bool) iter.Seq2[*repostate.Record, error] {
@@ -69,14 +79,14 @@ func (r *Reader) scanRecords(ctx context.Context, firstSlot, lastSlot uint64, is
 				reads = append(reads, read)
 				go func() {
 					record, err := r.ReadRecord(ctx, slot)
-					read <- result{record, reportGap(err)}
+					read <- result{record, err}
 				}()
 			}
 			if len(reads) == 0 {
 				return
 			}
 			next := <-reads[0]
-			if reads = reads[1:]; !yield(next.record, next.err) || next.err != nil {
+			if reads = reads[1:]; !yield(next.record, r.classifyScanError(ctx, next.err)) || next.err != nil {
 				return
 			}
 		}

@@ -110,3 +110,21 @@ func TestSuccessiveShortLivedClientsDoNotWaitForEachOther(t *testing.T) {
 		}
 	})
 }
+
+func TestAttachmentCheckDoesNotStarveAQuietInstanceOfTheGroupStrategy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var requestCount atomic.Int64
+		store := objstore.Intercept(objstore.NewMemory(), func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			oneWayDelay := time.Duration(15_000+requestCount.Add(1)*15_451%25_000) * time.Microsecond
+			ctxtime.Sleep(ctx, oneWayDelay)
+			defer ctxtime.Sleep(ctx, oneWayDelay)
+			return send(ctx)
+		})
+		busy, quiet := openLog(t, store, Options{Strategy: Group}), openLog(t, store, Options{Strategy: Group})
+		startPushLoad(t, time.Millisecond, busy, busy)
+		for branch := range 3 {
+			assertCommitWithin(t, 5*time.Minute, quiet, -1-branch, 1) // Each takes about 10 s.
+			time.Sleep(time.Second)
+		}
+	})
+}
