@@ -40,13 +40,15 @@ requests in the order of a map, and their clients continued in that order. And t
 That alone would pass a source with 50 outcomes, so half of the seeds must still repeat within three runs. At a load average of 100, 78 of 80 did.
 
 With eight such tests on two busy cores, 24 of 294 seeds were late, and one needed 12 runs. The runtime sends SIGURG when it preempts, so a test can
-see that: in 400 runs, no seed had two traces without the signal. The limits now count only those runs, and 100 different traces fail in any case.
+see that: in 400 runs, no seed had two traces without the signal. Counting only those runs passed a source with 50 outcomes on an overloaded core.
+So the limits count every trace, and a preempted run is replaced, at most four times, before its trace is read.
 Discarding the preempted runs altogether would not end on a loaded machine, where 7 of 50 series of eight runs had no other.
 
 ## A faulty combiner
 
 Seed 1 of "10 times slower" gave 7.5 or 7.6 R in 24 runs on two busy cores, but the worst of 60 seeds takes 10.09 R against the limit of 10. So a
-preemption before the takeover could still fail the test. These cases now run until two runs give equal figures, and check those, whether or not they pass.
+preemption before the takeover could still fail the test. Repeating these cases until two runs gave equal figures was undone, since it skipped the limits of the other runs.
+Without it, 100 of 100 runs passed with four test processes on one core.
 The margin is unchanged: a change to the commit path draws a new sample, which then fails in every run or in none.
 
 ## Tests on real processes

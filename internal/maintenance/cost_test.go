@@ -46,7 +46,7 @@ func TestRequestsOfMaintenance(t *testing.T) {
 				c.RequireCollect(project, zeroGrace)
 				time.Sleep(2 * maintenance.DefaultRetention)
 			},
-			limit: billedRequests{23, 38}, // Usually 33 GETs. Scheduling decides how many confirmations share a read.
+			limit: billedRequests{23, 35}, // Usually 33 GETs. Scheduling decides how many confirmations share a read.
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

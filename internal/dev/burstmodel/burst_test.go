@@ -112,16 +112,17 @@ func TestFullSizeLoads(t *testing.T) {
 	for name, test := range map[string]struct {
 		load
 		nodeCount, maxGetCount int
+		maxPushP90             float64
 	}{
-		"burst":     {load{300, 300, 2 * time.Second, 2000, 10 * time.Second}, 200, 30_000},
-		"ten times": {load{3000, 3000, 2 * time.Second, 1000, 10 * time.Second}, 100, 50_000},
-		"sustained": {load{agentCount: 250, pushCount: 2250, pushWindow: 15 * time.Second}, 200, 80_000},
+		"burst":     {load{300, 300, 2 * time.Second, 2000, 10 * time.Second}, 200, 30_000, 7.6},
+		"ten times": {load{3000, 3000, 2 * time.Second, 1000, 10 * time.Second}, 100, 50_000, 7.6},
+		"sustained": {load{agentCount: 250, pushCount: 2250, pushWindow: 15 * time.Second}, 200, 80_000, 7.5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				c := newCluster(t, test.nodeCount)
-				assert.Less(t, c.runLoad(test.load).getPercentile("push", 90), 7.6)
+				assert.Less(t, c.runLoad(test.load).getPercentile("push", 90), test.maxPushP90)
 				assert.Less(t, c.store.sumTraffic("get").requestCount, test.maxGetCount)
 			})
 		})

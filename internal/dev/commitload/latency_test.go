@@ -19,7 +19,7 @@ func newSteadyLoad(pushCount int, spread time.Duration) scenario {
 func TestLatencyAndCostAtEachRate(t *testing.T) {
 	checkCases(t, []testCase{
 		{"burst among clones", short, newBurst(storeModel{}), limits{commitP99: 5.1, reads: 42, uploadReads: 0.01, listedKeys: 50, cost: 33, seedCount: 8}},
-		{"300 in 2 s", long, newSteadyLoad(300, 2*time.Second), limits{commitP99: 5.1, cost: 28, seedCount: 2}},
+		{"300 in 2 s", long, newSteadyLoad(300, 2*time.Second), limits{commitP99: 5, cost: 28, seedCount: 2}},
 		{"300 at once", short, newSteadyLoad(300, 0), limits{commitP99: 7.5, slotCount: 20, cost: 23, seedCount: 2}},
 		{"second burst", long, scenario{instanceCount: 200, pushCount: 300, tailPushCount: 300, tail: interval{10 * time.Second, 12 * time.Second}}, limits{tailP99: 10.5, listedKeys: 90, seedCount: 6}},
 		{"0.2 a second", long, newSteadyLoad(100, 500*time.Second), limits{commitP99: 4.5, uploadListings: 0.3, seedCount: 14}},
@@ -52,7 +52,7 @@ func TestBurstOnAsymmetricStores(t *testing.T) {
 		{"GET 2, PUT 2, LIST 300", long, newBurst(storeModel{latency: newUniformLatency(2, 2, 300)}), limits{commitP99: 12, cost: 40, seedCount: 4}},
 		{"GET 300, PUT 2, LIST 2", long, newBurst(storeModel{latency: newUniformLatency(300, 2, 2)}), limits{commitP99: 25, seedCount: 6}},
 		{"GET 300, PUT 300, LIST 300", long, newBurst(storeModel{latency: newUniformLatency(300, 300, 300)}), limits{commitP99: 31, cost: 50, seedCount: 8}},
-		{"1% slow", long, newBurst(storeModel{slowFraction: 0.01}), limits{commitP99: 7.1, seedCount: 24}},
+		{"1% slow", long, newBurst(storeModel{slowFraction: 0.01}), limits{commitP99: 6.5, seedCount: 24}},
 	})
 }
 

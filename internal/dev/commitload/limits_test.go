@@ -74,7 +74,7 @@ func (c testCase) checkSeeds(t *testing.T, firstSeed, seedCount int) {
 	}
 	if seedCount == 1 {
 		c.controlsGarbageCollection = true
-		replay.RunTest(t, func(t *testing.T) { c.checkResults(t, c.runSingleSeed(t, uint64(firstSeed))) })
+		replay.RunTest(t, func(t *testing.T) { c.checkResults(t, c.run(t, uint64(firstSeed))) })
 		return
 	}
 	t.Parallel()
@@ -85,22 +85,6 @@ func (c testCase) checkSeeds(t *testing.T, firstSeed, seedCount int) {
 			t.Parallel()
 			results[index] = c.run(t, uint64(firstSeed+index))
 		})
-	}
-}
-
-// runSingleSeed repeats a scenario with a faulty combiner until two runs give equal figures, whatever the limits. The figures
-// depend on one takeover, and a preemption before it, which depends on wall time, would give those of another seed.
-func (s scenario) runSingleSeed(t *testing.T, seed uint64) result {
-	const maxRunCount = 10
-	seenRows := map[string]bool{}
-	for runCount := 1; ; runCount++ {
-		outcome := s.run(t, seed)
-		row := outcome.formatRow(1)
-		if s.faultAt == 0 || replay.HasRandomScheduler || seenRows[row] || runCount == maxRunCount {
-			return outcome
-		}
-		seenRows[row] = true
-		limits{}.checkResults(t, outcome)
 	}
 }
 

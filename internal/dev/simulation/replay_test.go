@@ -16,25 +16,28 @@ import (
 
 const (
 	replayedSeedCount = 10
-	// Every seed must repeat a trace within maxReplayCount runs without a preemption, and half of them within usualReplayCount.
+	// Every seed must repeat a trace within maxReplayCount runs, and half of them within usualReplayCount.
 	maxReplayCount, usualReplayCount = 20, 3
-	// maxTraceCount includes the runs with a preemption, so that an unseeded source fails on an overloaded machine too.
-	maxTraceCount = 100
 )
 
-// recordTrace also reports whether the runtime preempted a goroutine, for which it sends SIGURG.
-// It does so when the process stalls for 10 ms of wall time.
-func recordTrace(t *testing.T, seed uint64) (trace []string, wasPreempted bool) {
-	runtime.GC()
-	preemptions := make(chan os.Signal, 1)
-	signal.Notify(preemptions, syscall.SIGURG)
-	trace = simulation.Run(t, seed).Trace
-	signal.Stop(preemptions)
-	return trace, len(preemptions) > 0
+// recordTrace returns the trace of the first run of seed without a preemption, for which the runtime sends SIGURG,
+// or that of run maxAttemptCount. The choice ignores the trace, so load does not raise the chance that an unseeded source repeats.
+func recordTrace(t *testing.T, seed uint64) []string {
+	const maxAttemptCount = 5
+	for attemptCount := 1; ; attemptCount++ {
+		runtime.GC()
+		preemptions := make(chan os.Signal, 1)
+		signal.Notify(preemptions, syscall.SIGURG)
+		trace := simulation.Run(t, seed).Trace
+		signal.Stop(preemptions)
+		if len(preemptions) == 0 || attemptCount == maxAttemptCount {
+			return trace
+		}
+	}
 }
 
-// A select with several ready cases leaves a seed with a few traces. An unseeded
-// source gives a new one in every run. So can a preemption, which is no defect.
+// The runtime reorders a run if the process stalls for 10 ms, or if several cases of a select
+// are ready. Each leaves a seed with a few traces. An unseeded source gives a new one in every run.
 func TestSeedGivesTheSameTraceTwice(t *testing.T) {
 	if replay.HasRandomScheduler {
 		t.Skip("the race detector randomizes the scheduler")
@@ -43,20 +46,16 @@ func TestSeedGivesTheSameTraceTwice(t *testing.T) {
 	lateSeedCount := 0
 	for seed := firstSeed; seed <= lastSeed; seed++ {
 		var traces [][]string
-		unpreemptedCount := 0
 		for {
-			trace, wasPreempted := recordTrace(t, seed)
+			trace := recordTrace(t, seed)
 			if slices.ContainsFunc(traces, func(earlier []string) bool { return slices.Equal(earlier, trace) }) {
 				break
 			}
-			if traces = append(traces, trace); !wasPreempted {
-				unpreemptedCount++
-			}
-			require.Less(t, unpreemptedCount, maxReplayCount, "every run of seed %d gave another trace", seed)
-			require.Less(t, len(traces), maxTraceCount, "every run of seed %d gave another trace", seed)
+			traces = append(traces, trace)
+			require.Less(t, len(traces), maxReplayCount, "every run of seed %d gave another trace", seed)
 		}
-		t.Logf("seed %d repeated a trace after %d runs, %d of them without a preemption", seed, len(traces), unpreemptedCount)
-		if unpreemptedCount >= usualReplayCount {
+		t.Logf("seed %d repeated a trace in run %d", seed, len(traces)+1)
+		if len(traces) >= usualReplayCount {
 			lateSeedCount++
 		}
 	}

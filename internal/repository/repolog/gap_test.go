@@ -47,6 +47,28 @@ func TestWriterRefillsAGap(t *testing.T) {
 	})
 }
 
+// A writer confirms only the slots just before its own, so only the listing before a checkpoint shows the loss of slot 2.
+func TestCheckpointWriterChecksAnOlderGap(t *testing.T) {
+	for _, isPackLost := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			memory, busy := newSilentLoss(t, 0)
+			require.NoError(t, memory.Delete(t.Context(), keys.GetSlotKey(testRepository, 2)))
+			if isPackLost {
+				require.NoError(t, memory.Delete(t.Context(), busy.getState().Packs[1].Key))
+			}
+			createBranches(t, busy, 7, checkpointInterval)
+			time.Sleep(2 * time.Second)
+			assert.Equal(t, isPackLost, busy.IsRolledBack())
+			if _, err := openLog(t, memory, Options{}).ReadState(t.Context(), Fresh); isPackLost {
+				require.ErrorIs(t, err, repostate.ErrDamaged)
+			} else {
+				require.NoError(t, err)
+				assert.Len(t, countDecisions(t, memory), checkpointInterval)
+			}
+		})
+	}
+}
+
 func TestCheckpointDoesNotHideAGapThatCannotBeRefilled(t *testing.T) {
 	for name, blockRefill := range map[string]func(*testing.T, objstore.Store, *Log){
 		"another push is in the gap": func(t *testing.T, store objstore.Store, _ *Log) {

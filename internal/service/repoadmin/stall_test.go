@@ -38,6 +38,8 @@ func TestStalledPushConflictsOnlyWithChangesAfterItsArrival(t *testing.T) {
 		isRepeated bool
 		expected   error
 	}{
+		"another actor, short stall":        {stallDuration: 20 * time.Second},
+		"another actor, long stall":         {stallDuration: 3 * time.Minute},
 		"earlier changes, short stall":      {stallDuration: 20 * time.Second, actor: "tester"},
 		"earlier changes, long stall":       {stallDuration: 3 * time.Minute, actor: "tester"},
 		"earlier equal push":                {stallDuration: 20 * time.Second, actor: "tester", isRepeated: true},
@@ -74,7 +76,7 @@ func TestStalledPushConflictsOnlyWithChangesAfterItsArrival(t *testing.T) {
 				}
 				pushErr = <-done
 			})
-			if scenario.expected == nil && scenario.isRepeated {
+			if scenario.expected == nil && (scenario.isRepeated || scenario.actor != "tester") {
 				knownbug.ExpectFailure(t, pushErr, "the repository changed while the request was delayed")
 			}
 			require.ErrorIs(t, pushErr, scenario.expected)
