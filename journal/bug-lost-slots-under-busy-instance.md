@@ -24,4 +24,4 @@ afterwards, and 57 logs needed an operator.
 - Skipping a detached slot would discard every later one if a single old slot were replaced. Deleting it is unsafe, because a delayed DELETE could hit its successor.
 
 **Cost.** 6 bytes per slot. A quiet push takes 3 or 4 more GETs of 128 bytes, and no more round trips. In `commitload`, p99 from the upload rose from 4.0 to 4.7 round trips
-in the burst and from 5.6 to 6.5 at 1,000 pushes a second; the cost rose by 1 to 6%. In `burstmodel`, p90 of a push rose by 0.5 to 0.9 round trips.
+in the burst and from 5.6 to 6.5 at 1,000 pushes a second; the cost rose by 1 to 8%. In `burstmodel`, p90 of a push rose by 0.5 to 0.9 round trips.

@@ -11,3 +11,7 @@ is acknowledged in them. A longer log means that the store overwrote N-1; two ac
 **Test.** `replaced_slot_test.go`, which also follows the printed steps.
 
 **Cost.** This is the only unconditional write of a slot. A log with several such breaks is not tested.
+
+**Mistakes.** The twelfth tester of changes (a model) found two. If a later branch needed the pack of the rejected push, `repair` reported a lost upload and advised
+`--force`, which broke that branch. That is now a conflict, even with `--force` (`TestRepairReportsAConflictIfABranchNeedsTheRejectedPush`).
+The message also prescribed `packlog log`, which fails on such a log, so `repair` prints the operations itself.

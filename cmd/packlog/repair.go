@@ -62,7 +62,7 @@ func (c *repairCommand) Run(ctx context.Context, output *console) error {
 	}
 	defer bucket.Close()
 	plan, err := repair.NewPlan(ctx, bucket.Store, bucket.Logs, c.Name, c.Prefer)
-	if err == nil && !c.Force {
+	if err == nil && (!c.Force || plan.ReplacesSlot()) {
 		err = plan.CheckClosure(ctx, verify.Options{Store: bucket.Store, Logs: bucket.Logs, Objects: bucket.Objects})
 	}
 	switch {

@@ -154,6 +154,9 @@ func (p *Plan) CheckClosure(ctx context.Context, options verify.Options) error {
 	if err != nil || len(problems) == 0 {
 		return err
 	}
+	if p.ReplacesSlot() {
+		return p.reportHistoryConflict(ctx, options.Logs.Open(p.name), p.state.Slot)
+	}
 	return fmt.Errorf("%w of %s: %s: %s; nothing was changed. Restore the lost upload from a backup, or pass --force and then delete the refs that need it",
 		ErrUnrepairable, p.name, problems[0].Subject, problems[0].Message)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/logevent"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -48,13 +49,21 @@ func (p *Plan) rebuildReplacedSlot(ctx context.Context, logs *repolog.Client, st
 	if err := p.rebuildSlots(ctx, logs, remaining, preferredIDs); !errors.Is(err, ErrUnrepairable) {
 		return err
 	}
-	if stored.head-p.replacedSlot > repolog.MaxDetachedSlotCount { // The later slots were not detached, so the store has overwritten their predecessor.
-		return p.newHistoryConflictError(p.replacedSlot, p.replacedSlot, nil)
+	return p.reportHistoryConflict(ctx, logs.Open(p.name), stored.head)
+}
+
+// ReplacesSlot reports whether Execute overwrites a stored slot. Such a Plan must pass CheckClosure.
+func (p *Plan) ReplacesSlot() bool { return p.replacedSlot != 0 }
+
+// reportHistoryConflict returns the error for a log through head that cannot keep both histories.
+func (p *Plan) reportHistoryConflict(ctx context.Context, log *repolog.Log, head uint64) error {
+	if head-p.replacedSlot > repolog.MaxDetachedSlotCount { // The later slots were not detached, so the store has overwritten their predecessor.
+		return p.newHistoryConflictError(ctx, log, p.replacedSlot, p.replacedSlot, nil)
 	}
-	if err := p.checkReplacementPacks(ctx, logs.Open(p.name)); err != nil {
+	if err := p.checkReplacementPacks(ctx, log); err != nil {
 		return err
 	}
-	return p.newHistoryConflictError(p.replacedSlot+1, stored.head, append(slices.Clone(p.checkpointKeys), keys.GetTailKey(p.name)))
+	return p.newHistoryConflictError(ctx, log, p.replacedSlot+1, head, append(slices.Clone(p.checkpointKeys), keys.GetTailKey(p.name)))
 }
 
 // checkReplacementPacks returns ErrUnrepairable if the log cannot end with the replacement, because a pack of that state is absent.
@@ -78,13 +87,22 @@ func (p *Plan) checkReplacementPacks(ctx context.Context, log *repolog.Log) erro
 }
 
 // newHistoryConflictError lists deletedKeys, and the keys of firstSlot through lastSlot, for the operator to delete.
-func (p *Plan) newHistoryConflictError(firstSlot, lastSlot uint64, deletedKeys []string) error {
+func (p *Plan) newHistoryConflictError(ctx context.Context, log *repolog.Log, firstSlot, lastSlot uint64, deletedKeys []string) error {
+	var operations strings.Builder
+	for record, err := range log.ReadRecords(ctx, firstSlot, lastSlot) {
+		if err != nil {
+			return err
+		}
+		for _, event := range logevent.ListEvents(record) {
+			operations.WriteString(event.FormatText())
+		}
+	}
 	for slot := lastSlot; slot >= firstSlot; slot-- {
 		deletedKeys = append(deletedKeys, keys.GetSlotKey(p.name, slot))
 	}
 	return fmt.Errorf("%w of %s: slot %d follows a lost slot, and the stored slot %d and the uploads that remain do not explain it; nothing was changed. "+
-		"To discard slots %d through %d, save their operations with 'packlog log --from-slot %[5]d', delete these keys, and run repair again:\n%[7]s",
-		ErrUnrepairable, p.name, p.replacedSlot+1, p.replacedSlot, firstSlot, lastSlot, strings.Join(deletedKeys, "\n"))
+		"To discard slots %d through %d, delete these keys, and run repair again:\n%s\n\nThen repeat their operations:\n%s",
+		ErrUnrepairable, p.name, p.replacedSlot+1, p.replacedSlot, firstSlot, lastSlot, strings.Join(deletedKeys, "\n"), operations.String())
 }
 
 // addReplacementCandidates adds the operations of the replacement with their verdicts fixed, unless isDecided has them, and then adds them to isDecided.

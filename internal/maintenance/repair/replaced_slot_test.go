@@ -11,6 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/maintenance/repair"
+	"github.com/veltrane/packlog/internal/maintenance/verify"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -27,11 +28,18 @@ func copyKeys(t *testing.T, source, destination objstore.Store, copiedKeys ...st
 
 // replaceSlots writes slotCount slots, and replaces those from slot 3 on with one push of the returned commit to each of branches.
 func (f *fixture) replaceSlots(slotCount int, branches ...string) maintenancetest.Commit {
+	return f.replaceHistory(func() {
+		f.pushCommits(slotCount - 2)
+		f.storeTail(uint64(slotCount))
+	}, branches...)
+}
+
+// replaceHistory is replaceSlots for the slots that writeHistory adds after slot 2.
+func (f *fixture) replaceHistory(writeHistory func(), branches ...string) maintenancetest.Commit {
 	f.pushCommits(2)
 	otherStore, commit := objstore.NewMemory(), maintenancetest.NewCommit("replacement", f.commits[2])
 	copyKeys(f.t, f.store, otherStore, maintenancetest.ListKeys(f.t, f.store, "")...)
-	f.pushCommits(slotCount - 2)
-	f.storeTail(uint64(slotCount))
+	writeHistory()
 	f.Stop()
 	for _, branch := range branches {
 		result := maintenancetest.StartInstance(f.t, otherStore).Push(project, branch, map[string]maintenancetest.Commit{"main": f.commits[2]}[branch], commit)
@@ -42,10 +50,16 @@ func (f *fixture) replaceSlots(slotCount int, branches ...string) maintenancetes
 
 // deleteReportedKeys requires that repair refuses the log, and deletes the keys that its error lists.
 func (f *fixture) deleteReportedKeys(expectedMessage string) {
-	_, err := f.planRepair()
+	plan, err := f.planRepair()
+	if err == nil {
+		node := maintenancetest.StartInstance(f.t, f.store).Node
+		err = plan.CheckClosure(f.t.Context(), verify.Options{Store: node.Store, Logs: node.Logs, Objects: node.Objects})
+	}
 	require.ErrorIs(f.t, err, repair.ErrUnrepairable)
 	require.ErrorContains(f.t, err, expectedMessage)
-	require.NoError(f.t, f.store.Delete(f.t.Context(), strings.Split(err.Error(), "\n")[1:]...))
+	instructions, operations, _ := strings.Cut(err.Error(), "\n\n")
+	require.Contains(f.t, operations, "refs/heads/")
+	require.NoError(f.t, f.store.Delete(f.t.Context(), strings.Split(instructions, "\n")[1:]...))
 }
 
 func getBranchID(state *repostate.State, branch string) object.ID {
@@ -107,5 +121,17 @@ func TestRepairDiscardsNoSlotIfAnEarlierPackIsAbsent(t *testing.T) {
 		_, err := f.planRepair()
 		require.ErrorIs(t, err, repair.ErrUnrepairable)
 		require.ErrorContains(t, err, "Restore slot 3 from a backup")
+	})
+}
+
+func TestRepairReportsAConflictIfABranchNeedsTheRejectedPush(t *testing.T) {
+	runOnFixture(t, "main", func(t *testing.T, f *fixture) {
+		commit := f.replaceHistory(func() {
+			f.pushCommits(1)
+			f.Push(project, "topic", maintenancetest.Commit{}, maintenancetest.NewCommit("topic", f.commits[3]))
+		}, "main")
+		f.commits = append(f.commits, commit)
+		f.deleteReportedKeys("discard slots 4 through 4")
+		assert.Equal(t, 1, f.requireRepaired(0).Refs.Len())
 	})
 }

@@ -3,7 +3,10 @@ package repolog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"hash/maphash"
+	"slices"
+	"time"
 
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -21,11 +24,11 @@ func (l *Log) CheckMergeNotRolledBack(ctx context.Context, state *repostate.Stat
 	if min(lastSlot, max(state.LastDiscardSlot, state.DeletedSlot)) <= arrival.knownHead {
 		return nil
 	}
-	discardSlot, err := l.requests.findAcceptedSlot(ctx, getRefChangeID(ref.Name, true), min(lastSlot, state.LastDiscardSlot), cutoff)
+	discardSlot, err := l.requests.findRefChange(ctx, ref.Name, true, min(lastSlot, state.LastDiscardSlot), cutoff)
 	if discardSlot = max(discardSlot, min(lastSlot, state.DeletedSlot)); err != nil || discardSlot <= arrival.knownHead {
 		return err
 	}
-	advanceSlot, err := l.requests.findAcceptedSlot(ctx, getRefChangeID(ref.Name, false), discardSlot, cutoff)
+	advanceSlot, err := l.requests.findRefChange(ctx, ref.Name, false, discardSlot, cutoff)
 	if err != nil || advanceSlot <= arrival.knownHead {
 		return err
 	}
@@ -46,7 +49,7 @@ func (l *Log) CheckRefPrecedesArrival(ctx context.Context, state *repostate.Stat
 		return err
 	}
 	for _, isDiscard := range []bool{false, true} {
-		slot, err := l.requests.findAcceptedSlot(ctx, getRefChangeID(refName, isDiscard), lastSlot, l.toWallTime(arrival.time).Add(-maxClockDifference))
+		slot, err := l.requests.findRefChange(ctx, refName, isDiscard, lastSlot, l.toWallTime(arrival.time).Add(-maxClockDifference))
 		if err != nil {
 			return err
 		} else if slot > arrival.knownHead { // A revoked credential must not be told to retry.
@@ -63,14 +66,40 @@ func (l *Log) observeFirstState(ctx context.Context, state *repostate.State) (ob
 	return observation, observation.advancedAt.Sub(observation.arrival.time) > maxFirstHeadDelay
 }
 
-// appendRefChangeIDs appends the result of getRefChangeID for each of the first maxRepetitionRefCount updates of operation.
+// anyRefName stands for the refs after the first maxRepetitionRefCount of a push.
+const anyRefName = "*"
+
+// findRefChange is findAcceptedSlot for the last slot that may hold an update of refName with isDiscard.
+func (x *requestIndex) findRefChange(ctx context.Context, refName string, isDiscard bool, lastSlot uint64, cutoff time.Time) (uint64, error) {
+	namedSlot, err := x.findAcceptedSlot(ctx, getRefChangeID(refName, isDiscard), lastSlot, cutoff)
+	if err != nil {
+		return 0, err
+	}
+	wildcardSlot, err := x.findAcceptedSlot(ctx, getRefChangeID(anyRefName, isDiscard), lastSlot, cutoff)
+	return max(namedSlot, wildcardSlot), err
+}
+
+// appendRefChangeIDs appends the distinct results of getRefChangeID for the updates of operation.
 func appendRefChangeIDs(ids []repostate.RequestID, operation *repostate.Operation) []repostate.RequestID {
-	for index := 0; operation.Push != nil && index < min(len(operation.Push.Updates), maxRepetitionRefCount); index++ {
-		if update := &operation.Push.Updates[index]; update.Old != update.New {
-			ids = append(ids, getRefChangeID(update.Name, operation.Merges == nil && update.MayDiscardObjects()))
+	firstIndex := len(ids)
+	for index := 0; operation.Push != nil && index < len(operation.Push.Updates); index++ {
+		update, refName := &operation.Push.Updates[index], anyRefName
+		if index < maxRepetitionRefCount {
+			refName = update.Name
+		}
+		if id := getRefChangeID(refName, operation.Merges == nil && update.MayDiscardObjects()); update.Old != update.New && !slices.Contains(ids[firstIndex:], id) {
+			ids = append(ids, id)
 		}
 	}
 	return ids
+}
+
+// MarkUnknownIfKeyed wraps ErrUnorderedChange in ErrOutcomeUnknown unless id is 0, because another copy of the request may be applied.
+func MarkUnknownIfKeyed(err error, id repostate.RequestID) error {
+	if id != 0 && errors.Is(err, ErrUnorderedChange) {
+		return markOutcomeUnknown(err)
+	}
+	return err
 }
 
 // getRefChangeID returns the ID in the requestIndex of the updates of refName that may discard commits, or of all its other updates.

@@ -23,7 +23,9 @@ func TestLateMergeFailsOnlyIfItsRefWasAdvancedAndRewound(t *testing.T) {
 		known, unknown    updates
 		age, requestDelay time.Duration
 		expected          error
+		precedingRefCount int
 	}{
+		"rollback of many refs":   {unknown: updates{advance, rewind}, precedingRefCount: maxRepetitionRefCount, requestDelay: stallDuration, expected: ErrUnorderedChange},
 		"rollback":                {unknown: updates{advance, rewind}, requestDelay: stallDuration, expected: ErrUnorderedChange},
 		"advance after rollback":  {unknown: updates{advance, rewind, advance}, requestDelay: stallDuration, expected: ErrUnorderedChange},
 		"recreated ref":           {unknown: updates{advance, deletion, creation}, requestDelay: stallDuration, expected: ErrUnorderedChange},
@@ -37,7 +39,11 @@ func TestLateMergeFailsOnlyIfItsRefWasAdvancedAndRewound(t *testing.T) {
 			memory, writer := newHistory(t, 2)
 			submitUpdates := func(pending updates) {
 				for _, update := range pending {
-					result, err := writer.Submit(t.Context(), repostate.Operation{ValidatedAt: syncLog(t, writer).Slot, Push: &repostate.Push{Updates: updates{update}}}, nil)
+					var preceding updates
+					for index := range test.precedingRefCount {
+						preceding = append(preceding, newBranchUpdate(100*int(writer.getState().Slot)+index, object.ID{}, newID(1)))
+					}
+					result, err := writer.Submit(t.Context(), repostate.Operation{ValidatedAt: syncLog(t, writer).Slot, Push: &repostate.Push{Updates: append(preceding, update)}}, nil)
 					require.NoError(t, err, name)
 					require.True(t, result.Verdict.IsAccepted(), name)
 				}

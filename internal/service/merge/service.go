@@ -96,7 +96,7 @@ func (s *Service) mergeSources(
 		return nil, err
 	}
 	if err := repo.Log.CheckMergeNotRolledBack(ctx, state, target.ref); err != nil {
-		return nil, err
+		return nil, repolog.MarkUnknownIfKeyed(err, request.ID)
 	}
 	own, err := s.resolveRequest(ctx, target, request)
 	if err == nil && own.Refusal.IsAccepted() && slices.ContainsFunc(request.Sources, func(source Source) bool { return source.Repository.Name != repo.Name }) {

@@ -61,7 +61,7 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 	}
 	if pastID != current.ID {
 		if err := repo.Log.CheckRefPrecedesArrival(ctx, state, refName); err != nil {
-			return nil, err
+			return nil, repolog.MarkUnknownIfKeyed(err, s.requestID)
 		}
 	}
 	result, err := s.ingester.Push(ctx, repo, ingest.Request{

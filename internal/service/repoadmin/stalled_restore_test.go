@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
@@ -28,7 +29,9 @@ func TestDelayedRefRestorationFailsOnlyAfterAnUnorderedChange(t *testing.T) {
 		// unknownValues holds the values of main after second, which the restoring instance has not read.
 		unknownValues []maintenancetest.Commit
 		expected      error
+		requestID     repostate.RequestID
 	}{
+		"keyed, stall and push":      {stallDuration: delay, unknownValues: []maintenancetest.Commit{third}, requestID: 1, expected: repolog.ErrOutcomeUnknown},
 		"stall":                      {stallDuration: delay},
 		"stall, repetition and push": {stallDuration: delay, unknownValues: []maintenancetest.Commit{base, third}, expected: repolog.ErrUnorderedChange},
 		"rollback and slow search":   {searchDuration: delay, unknownValues: []maintenancetest.Commit{third, second}},
@@ -56,7 +59,7 @@ func TestDelayedRefRestorationFailsOnlyAfterAnUnorderedChange(t *testing.T) {
 				ctx, body := restorer.Open(name).Log.WatchBody(context.WithValue(t.Context(), requestKey{}, true), http.NoBody)
 				_, _ = io.ReadAll(body)
 				time.Sleep(test.stallDuration)
-				_, err := restorer.Node.Admin.RestoreRef(ctx, "operator", name, repoadmin.RestoreRefOptions{Ref: "main", Slot: 1})
+				_, err := restorer.Node.Admin.WithRequestID(test.requestID).RestoreRef(ctx, "operator", name, repoadmin.RestoreRefOptions{Ref: "main", Slot: 1})
 				require.ErrorIs(t, err, test.expected)
 				if err == nil {
 					tip = base
