@@ -12,3 +12,4 @@
 
 **Open.** Beside a busy `group` instance, the slowest push of a `cooperative` one took 12 to 31 s in 5 runs, and 10.5 s in one run without the limit.
 The same fix for every strategy gave 9 to 24 s in 6 runs. That is too little evidence to change the default strategy.
+`TestCooperativeInstanceCommitsSoonBesideABusyOneOfTheGroupStrategy` shows it.

@@ -9,11 +9,14 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [An API commit made git log fail](bug-api-commit-breaks-git-log.md)
 - [Three small faults of the API](bug-api-leads.md)
 - [One symbolic link made an archive fail](bug-archive-refuses-long-link.md)
+- [With the `group` strategy, a quiet instance almost never won a slot](bug-attachment-check-starves-group-strategy.md)
 - [A fork that expired during a backup kept its pin for ever](bug-backup-overlaps-expiry.md)
 - [Unpinned packs had no grace period](bug-backup-overlaps-pin-release.md)
 - [A backup that overlapped a rename lost the repository](bug-backup-overlaps-rename-undetected.md)
 - [A balancer ended silent responses](bug-balancer-times-out-silent-responses.md)
+- [Every fetch of a replaced large file searched for a delta in vain](bug-block-delta-slows-fetch.md)
 - [A branch named tags/v1 replaced the tag v1 in reads](bug-branch-shadows-tag.md)
+- [A bundle's default branch was chosen by alphabet](bug-bundle-default-branch.md)
 - [Comparisons used another merge base than git](bug-changes-use-other-merge-base.md)
 - [A claim blocked other namespaces](bug-claim-blocks-other-namespace.md)
 - [A stacked branch with a rename conflicted](bug-clean-merge-now-conflicts.md)
@@ -28,18 +31,22 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [Commits to a large directory exceeded the memory limit](bug-commit-exceeds-memory-limit.md)
 - [A restored fork released the pin of another fork](bug-completed-fork-releases-other-pin.md)
 - [Two recoveries of one fork failed the restore's `gc`](bug-concurrent-recoveries-collide.md)
+- [Pushes beyond about 1,360 concurrent transfers per GiB are refused (open)](bug-concurrent-transfers-are-refused.md)
 - [A thin pack failed while one of its own delta bases was condemned](bug-condemned-ref-delta-push.md)
 - [A crashed rename refused API writes for an hour](bug-crashed-rename-blocks-api-writes.md)
 - [A crashed rename refused pushes for ever](bug-crashed-rename-blocks-pushes.md)
 - [The source of a crashed rename served outdated refs](bug-crashed-rename-serves-stale-refs.md)
 - [A failed renewal of AWS credentials was not retried](bug-credential-renewal-not-retried.md)
 - [A damaged log of a former name prevented a deletion](bug-damaged-former-log-blocks-deletion.md)
+- [A damaged slot under a checkpoint blocked pushes](bug-damaged-old-slot-blocks-pushes.md)
 - [Responses had delta chains that go-git refuses](bug-deep-delta-chain-in-clone.md)
 - [A shallow fetch failed while another branch was purged](bug-deepen-during-purge.md)
 - [A deleted fork whose pin a backup had lost was not restorable](bug-deleted-fork-is-not-completed.md)
 - [A deleted fork lost a pack after a restore](bug-deleted-fork-keeps-pin-problem.md)
+- [A deleted fork of a name that the backup lacked lost its packs](bug-deleted-fork-of-lost-name-loses-packs.md)
 - [A thin push read file names of a deleted repository](bug-deleted-repository-delta-base.md)
 - [A deleted repository was readable by ID for 10 s](bug-deleted-repository-is-readable-by-id.md)
+- [A fetch with `--filter=tree:N` sent more than 1.2 times git's bytes](bug-delta-base-below-tree-filter.md)
 - [The disk cache kept expired data](bug-disk-cache-keeps-expired-data.md)
 - [The copy of a commit that created its branch got 409](bug-displaced-creation-gets-stale.md)
 - [A copy applied again once 64 other writes had displaced its key](bug-displaced-key-applies-twice.md)
@@ -49,15 +56,18 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [`gc --dry-run` and `log` wrote a checkpoint](bug-dry-run-writes-checkpoint.md)
 - [Event pages exceeded the memory limit](bug-event-page-memory.md)
 - [Event pages exceeded the memory limit after a mass deletion](bug-event-pages-after-mass-deletion.md)
+- [Idle event streams blocked reads of uncached repositories](bug-event-streams-block-cold-reads.md)
 - [Sequential commands each waited for the previous one to combine](bug-exited-combiner.md)
 - [The feed marked a fast-forward of a tag as forced](bug-feed-marks-fast-forward-forced.md)
-- [The event feed showed the cancellation of a rename twice](bug-feed-repeats-cancellation.md)
+- [The event feed shows the cancellation of a rename twice (no bug)](bug-feed-repeats-cancellation.md)
+- [The default feed of a restored repository omitted its history](bug-feed-starts-at-restore.md)
 - [A fetch was refused for the memory of an optional delta](bug-fetch-refused-for-optional-delta.md)
 - [After a repack, a fetch sent a whole large file for a small change](bug-fetch-resends-large-file.md)
 - [A fetch reserved at most 48 MiB, whatever it walked](bug-fetch-walk-memory.md)
 - [A first push succeeded without its Git LFS objects](bug-first-push-omits-lfs-objects.md)
 - [A merge from a fork read the whole tree](bug-fork-merge-reads-whole-tree.md)
 - [The copy of a rejected fork named the wrong repository](bug-fork-rejection-name.md)
+- [`verify` advised a `gc` that changed nothing](bug-gc-cannot-repair-pin-of-lost-name.md)
 - [`gc` postponed a server's short retention](bug-gc-postpones-short-retention.md)
 - [A push passed with a `.gitmodules` that `git fsck` refuses](bug-gitmodules-check-bypass.md)
 - [GOAWAY truncated a large push advertisement on a slow link](bug-goaway-truncates-push-advertisement.md)
@@ -83,6 +93,7 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [A copy was told that its refs had changed, although they had not](bug-key-after-other-deletions.md)
 - [A failed `key generate` could not be repeated](bug-key-generate-leaves-empty-file.md)
 - [The copy of an applied commit got 400 or 404](bug-keyed-commit-copy-gets-invalid.md)
+- [A keyed copy was acknowledged in a detached or overwritten slot](bug-keyed-copy-skips-slot-checks.md)
 - [A keyed merge got another answer from release 0.2.0 (partly open)](bug-keyed-merge-copy-differs-on-last-release.md)
 - [The copy of an applied push to an old URL was rejected](bug-keyed-push-to-old-url-is-rejected.md)
 - [The copy of a rename described a deleted repository as active](bug-keyed-rename-copy-reports-deleted-repository.md)
@@ -90,11 +101,19 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [A keyed API commit read 11 minutes of a busy log](bug-keyed-write-replays-busy-log.md)
 - [A thin push was rejected for a large base that the repository had](bug-large-base-read-from-stale-state.md)
 - [A large merge that kept losing blocked later ones](bug-large-merge-blocks-small-merges.md)
+- [After a stall, each push read two minutes of slots](bug-late-pushes-each-replay-log.md)
 - [Every fork of a restored fork copied all of it](bug-later-forks-copy-everything.md)
 - [A temporary revocation ended a permanent one](bug-later-revocation-reinstates-tokens.md)
+- [The latest checkpoint hid a detached slot](bug-latest-checkpoint-hides-detached-slot.md)
 - [Unfinished Git LFS batches exceeded the memory limit](bug-lfs-batch-memory.md)
+- [The check for missing Git LFS objects rejected complete pushes (partly open)](bug-lfs-check-rejects-complete-push.md)
+- [A long history of .gitattributes made a complete push fail](bug-lfs-check-rejects-long-attributes-history.md)
+- [A pointer without an object reached a branch through a review ref](bug-lfs-check-skips-stored-pointer.md)
 - [A push succeeded without its damaged Git LFS object](bug-lfs-corrupt-upload-succeeds.md)
 - [Git LFS transfers had two Authorization headers](bug-lfs-duplicate-authorization.md)
+- [git-lfs asked for a credential that the batch response held](bug-lfs-push-fails-for-other-host.md)
+- [A Git LFS push to a former name failed during an upgrade (partly open)](bug-lfs-push-to-old-url-fails-in-upgrade.md)
+- [A trace of git-lfs printed the token (open for other transfer URLs)](bug-lfs-trace-prints-token.md)
 - [One damaged log failed a page of the list](bug-list-fails-for-one-damaged-log.md)
 - [Another tenant's slow clones made advertisements fail](bug-listing-refused-for-spool.md)
 - [A very long retention made pruning always due](bug-long-retention-overflows.md)
@@ -104,17 +123,21 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [A retried slot write joined two histories](bug-lost-slot-overwrites-later-push.md)
 - [A retried slot write left a gap and answered `ok`](bug-lost-slot-then-retried-write.md)
 - [After a loss of slots, a combiner committed a push that relied on one](bug-lost-slots-commit-dependent-push.md)
-- [A busy instance hid a gap with a checkpoint](bug-lost-slots-under-busy-instance.md)
+- [A busy instance continued after lost slots](bug-lost-slots-under-busy-instance.md)
 - [`ls-refs` waited behind queued clones](bug-ls-refs-waits-behind-clones.md)
 - [Pushes of many refs took instances past their memory limit](bug-manifest-memory.md)
 - [A commit with 4,000 parents took a repack past the memory limit](bug-many-parents-repack-memory.md)
 - [Small pushes starved a push of 400,000 refs](bug-many-refs-starved.md)
 - [A delayed merge applied after its token was revoked](bug-merge-applies-after-revocation.md)
 - [Two kinds of merge gave another result than git](bug-merge-differs-from-git.md)
+- [A merge got status 500 or 504 during a deletion or a purge](bug-merge-during-deletion-or-purge.md)
 - [A merge of many sources exceeded the memory limit](bug-merge-exceeds-memory-limit.md)
 - [A merge was refused for an estimate, and its conflicts had no bound](bug-merge-memory-estimates.md)
 - [A merge from a fork omitted Git LFS objects](bug-merge-omits-lfs-object.md)
+- [A merge does not copy the object of an untouched pointer with an extension (open)](bug-merge-omits-object-of-extension-pointer.md)
 - [A token whose subject had an address could not merge](bug-merge-refuses-subject-with-email.md)
+- [A merge whose attempt takes over a minute can starve (open)](bug-merge-slower-than-a-minute-starves.md)
+- [A slow merge starved on an instance that also served reads](bug-merge-starves-on-instance-with-readers.md)
 - [A merged tree depended on the IDs of the merge bases](bug-merge-tree-depends-on-base-ids.md)
 - [A merge with many or large Git LFS objects never finished](bug-merge-with-lfs-objects-never-finishes.md)
 - [Merges that changed nothing blocked those into other branches](bug-merges-block-other-branches.md)
@@ -126,7 +149,7 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [Lists and collection trusted an incomplete listing of MinIO (partly open)](bug-minio-listing-omits-repositories.md)
 - [Multipart uploads were never collected on MinIO](bug-minio-multipart-orphan.md)
 - [A partial slot write blocks a repository on MinIO](bug-minio-partial-slot.md)
-- [MinIO overwrites a slot after a read error](bug-minio-slot-overwritten.md)
+- [MinIO overwrites a slot after a read error (partly open)](bug-minio-slot-overwritten.md)
 - [A `group` instance starved a cooperative one](bug-mixed-strategies-starved.md)
 - [The variables of negated flags were ignored](bug-negated-flag-variable-is-ignored.md)
 - [nginx answered 400 to a long token](bug-nginx-refuses-long-token.md)
@@ -138,16 +161,22 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [A stalled push to an old URL reverted a rollback](bug-old-url-push-reverts-rollback.md)
 - [A redirect through a reused name reads that name's log](bug-old-url-replays-log.md)
 - [The oldest merge request was never served](bug-oldest-merge-request-starved.md)
-- [Open: the only writer of a branch fails after a stall of the store](bug-own-branch-fails-after-stall.md)
-- [Open: the only writer of a branch fails after a stall, above 16,384 refs](bug-own-branch-unordered.md)
-- [Open: a push on a partitioned instance can revert a rollback](bug-partitioned-body-reverts-rollback.md)
+- [An orphan upload with many Git LFS objects blocked pushes](bug-orphan-lfs-batch-blocks-pushes.md)
+- [The only writer of a branch failed after a stall of the store (partly open)](bug-own-branch-fails-after-stall.md)
+- [The only writer of a branch failed after a stall, above 16,384 refs](bug-own-branch-unordered.md)
+- [After a stall, an earlier rollback failed the deletion of its branch](bug-own-rollback-fails-push-after-stall.md)
+- [A push on a partitioned instance reverted a rollback](bug-partitioned-body-reverts-rollback.md)
 - [A paused purge destroyed a later deleted repository](bug-paused-purge-destroys-later-deletion.md)
 - [A paused purge pruned a later repository](bug-paused-purge-prunes-later-repository.md)
+- [A test of a paused push failed at random](bug-paused-push-test-fails-at-random.md)
 - [A paused repack stored a purged secret](bug-paused-repack-stores-purged-secret.md)
+- [A panic in a prefetch would have ended the instance](bug-prefetch-panic-ends-instance.md)
 - [A pruning was refused the disk space that it had reserved](bug-pruning-exhausts-own-spool-share.md)
 - [Pruning failed above one pack's objects](bug-pruning-fails-above-pack-limit.md)
 - [A pruning failed a merge from a fork](bug-pruning-fails-merge-from-fork.md)
 - [Concurrent prunings exceeded the memory limit](bug-pruning-sweep-exceeds-memory-limit.md)
+- [A fork's lost pack failed every purge of its source](bug-purge-fails-for-lost-pack-of-deleted-fork.md)
+- [A purge exited with 0 although it could not know a lost pack's objects](bug-purge-ignores-lost-pack.md)
 - [A purge left the multipart upload of a fork](bug-purge-leaves-multipart-upload-of-fork.md)
 - [The purge of a reused name never succeeded](bug-purge-of-reused-name-never-succeeds.md)
 - [A purge missed a fork whose pin a backup had lost](bug-purge-skips-completed-fork.md)
@@ -183,6 +212,8 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [`repair` copied a slot from the tail of a lost history](bug-repair-copies-outdated-tail.md)
 - [`repair` applied a rejected rollback in place of an acknowledged push](bug-repair-drops-acknowledged-push.md)
 - [`repair` refused a log whose lost slot held a fence](bug-repair-fails-after-collection.md)
+- [`repair` failed on the slot that it had just written](bug-repair-fails-on-its-own-write.md)
+- [`repair` did not handle a slot that follows a lost one](bug-repair-ignores-replaced-slot.md)
 - [`repair` ignored the tail, refused intact logs and omitted lost uploads](bug-repair-omits-lost-upload.md)
 - [`repair` refused a slot with an `unverified` verdict](bug-repair-refuses-unverified-verdict.md)
 - [`repair` rejected the second of two successive pushes](bug-repair-rejects-successive-push.md)
@@ -202,6 +233,7 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [A repository restore reserved no memory](bug-restore-reserves-no-memory.md)
 - [A restore used the deletion of another repository](bug-restore-selects-wrong-deletion.md)
 - [A restore to an earlier slot dropped Git LFS objects](bug-restore-to-slot-drops-lfs-uploads.md)
+- [A restored pin without a fork was never released](bug-restored-orphan-pin-is-never-released.md)
 - [A resumed rename destroyed the last copy](bug-resumed-rename-destroys-repository.md)
 - [`--retention 3M` meant three minutes](bug-retention-months-read-as-minutes.md)
 - [A retried slot write could fill a lost slot below a surviving one](bug-retried-slot-write-fills-gap.md)
@@ -211,11 +243,15 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [A token with a far expiry could not be revoked](bug-revoke-far-expiry.md)
 - [A subject that is not UTF-8 could not be revoked](bug-revoke-subject-not-utf8.md)
 - [Another call merged the stored request of a revoked subject](bug-revoked-merge-request-is-merged.md)
+- [A revoked push was uploaded again](bug-revoked-push-is-uploaded-again.md)
 - [An instance ignored a revocation list that reused a number](bug-rewritten-revocation-is-ignored.md)
+- [After the loss of the newest slot, the feed and `restore-ref` answered 500](bug-scan-of-lost-slot-answers-500.md)
+- [A slow `restore-ref` was taken for a stalled one](bug-second-restore-ref-is-refused.md)
 - [Changes of different settings were accepted one at a time](bug-settings-block-each-other.md)
 - [Some shallow clones had up to 1.5 times git's bytes](bug-shallow-clone-exceeds-size-bound.md)
 - [Each depth-1 clone compressed a large file again](bug-shallow-clones-recompress-large-file.md)
 - [`--shallow-exclude` selected commits that the ref reaches](bug-shallow-exclude-selects-excluded.md)
+- [A small shallow fetch can have 1.45 times git's bytes (open)](bug-shallow-fetch-misses-delta-base.md)
 - [Frequent collections with zero grace starved a slow upload](bug-short-grace-starves-slow-push.md)
 - [A short revocation ended a permanent one that the store had lost](bug-short-revocation-ends-lost-permanent-one.md)
 - [A busy repository starved large pushes to its namespace](bug-sibling-push-starvation.md)
@@ -227,6 +263,8 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [Reads of a small repository exceeded the memory limit](bug-small-repository-reads-memory.md)
 - [A lost write on the spool disk destroyed a repository](bug-spool-damage-destroys-repository.md)
 - [A damaged spool file was stored as a Git LFS object](bug-spool-damage-loses-lfs-object.md)
+- [An abandoned push over SSH reverted a rollback](bug-ssh-abandoned-push-reverts-rollback.md)
+- [SSH refused pushes that HTTP admitted](bug-ssh-admits-fewer-pushes.md)
 - [The SSH idle timeout ended a push during its Git LFS upload](bug-ssh-idle-timeout-ends-lfs-push.md)
 - [A push over SSH failed when its Git LFS token expired](bug-ssh-lfs-token-expires-before-verify.md)
 - [0.2.0 refused the new token for Git LFS](bug-ssh-lfs-token-fails-on-last-release.md)
@@ -239,24 +277,31 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [The rejection of a push of two refs read 10 minutes of slots](bug-stale-push-replays-log.md)
 - [A push with a stalled body reverted a rollback](bug-stalled-body-reverts-rollback.md)
 - [A stalled cache disk stopped every pack read](bug-stalled-cache-disk.md)
+- [A stalled change of settings or merge undid a later change](bug-stalled-call-applies-to-later-state.md)
 - [A stalled create or fork call created a deleted repository again](bug-stalled-creation-undoes-deletion.md)
 - [A fork with a stalled body copied a later repository](bug-stalled-fork-copies-later-repository.md)
 - [A stalled push followed a later rename and undid a rollback](bug-stalled-push-follows-later-rename.md)
+- [A stalled `restore-ref` discarded a later push](bug-stalled-restore-ref-discards-push.md)
 - [The state cache did not count cached slots](bug-state-cache-omits-slot-frames.md)
 - [Timestamps let a stalled push revert a rollback](bug-store-clock-reverts-rollback.md)
 - [A push was refused for a malformed tree that the repository stored](bug-stored-malformed-tree-refuses-push.md)
 - [Sweeps skipped repositories that they had never visited](bug-sweeps-skip-unvisited-repositories.md)
 - [One page of a recursive tree exceeded the memory limit](bug-tree-page-memory.md)
 - [Unfinished request headers took an instance past the memory limit](bug-unauthenticated-headers-memory.md)
-- [A deepening after `--shallow-since` or `--shallow-exclude` failed in the client](bug-unshallow-of-unsent-commit.md)
+- [A deepening after `--shallow-since` or `--shallow-exclude` fails in the client (open)](bug-unshallow-of-unsent-commit.md)
 - [A rolling upgrade from 0.1.0 fails pushes (open)](bug-upgrade-from-format-1-fails-pushes.md)
 - [The upgrade truncated the event feed of a restored repository](bug-upgrade-truncates-event-feed.md)
 - [Eight large uploads blocked every pack read](bug-uploads-block-reads.md)
+- [`verify` accepted a log that instances refused](bug-verify-accepts-detached-slot.md)
 - [`verify` called a restored fork with a fork damaged](bug-verify-fails-for-fork-of-fork.md)
 - [`verify` hid damage on a busy repository](bug-verify-hides-damage-when-busy.md)
 - [`verify` called a checkpoint damaged after a second of server errors](bug-verify-reports-transient-error-as-damage.md)
 - [`verify` skipped the Git LFS objects of a deleted repository](bug-verify-skips-deleted-lfs.md)
 - [versitygw overwrote a slot after an error of `getxattr`](bug-versitygw-slot-overwritten.md)
+- [An instance that only read kept serving a detached slot](bug-warm-reader-serves-detached-slot.md)
 - [Trees that repeat one blob took repacks and clones past the memory limit](bug-wide-trees-exhaust-memory.md)
 - [A panic in a worker ended the instance](bug-worker-panic-ends-instance.md)
 - [`--slot 010` restored slot 8](bug-zero-padded-slot-is-octal.md)
+
+Leads that were examined: [the log](leads-log.md), [names and retries](leads-lifecycle-and-retries.md), [merges and imports](leads-merges-and-imports.md), and
+[fetches and memory](leads-fetch-and-memory.md).

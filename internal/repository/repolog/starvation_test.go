@@ -2,6 +2,9 @@ package repolog
 
 import (
 	"context"
+	"fmt"
+	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
@@ -113,13 +117,7 @@ func TestSuccessiveShortLivedClientsDoNotWaitForEachOther(t *testing.T) {
 
 func TestAttachmentCheckDoesNotStarveAQuietInstanceOfTheGroupStrategy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var requestCount atomic.Int64
-		store := objstore.Intercept(objstore.NewMemory(), func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
-			oneWayDelay := time.Duration(15_000+requestCount.Add(1)*15_451%25_000) * time.Microsecond
-			ctxtime.Sleep(ctx, oneWayDelay)
-			defer ctxtime.Sleep(ctx, oneWayDelay)
-			return send(ctx)
-		})
+		store := newStoreWithVaryingLatency()
 		busy, quiet := openLog(t, store, Options{Strategy: Group}), openLog(t, store, Options{Strategy: Group})
 		startPushLoad(t, time.Millisecond, busy, busy)
 		for branch := range 3 {
@@ -127,4 +125,35 @@ func TestAttachmentCheckDoesNotStarveAQuietInstanceOfTheGroupStrategy(t *testing
 			time.Sleep(time.Second)
 		}
 	})
+}
+
+func newStoreWithVaryingLatency() objstore.Store {
+	var requestCount atomic.Int64
+	return objstore.Intercept(objstore.NewMemory(), func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		oneWayDelay := time.Duration(15_000+requestCount.Add(1)*15_451%25_000) * time.Microsecond
+		ctxtime.Sleep(ctx, oneWayDelay)
+		defer ctxtime.Sleep(ctx, oneWayDelay)
+		return send(ctx)
+	})
+}
+
+func TestCooperativeInstanceCommitsSoonBesideABusyOneOfTheGroupStrategy(t *testing.T) {
+	if os.Getenv("TEST_LONG") == "" {
+		t.Skip("set TEST_LONG=1 to run this test")
+	}
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		store := newStoreWithVaryingLatency()
+		busy, quiet := openLog(t, store, Options{Strategy: Group}), openLog(t, store, Options{})
+		startPushLoad(t, 50*time.Millisecond, slices.Repeat([]*Log{busy}, 60)...)
+		for branch := 0; branch < 12 && violation == nil; branch++ {
+			startedAt := time.Now()
+			assertCommitWithin(t, 10*time.Minute, quiet, -1-branch, 1)
+			if duration := time.Since(startedAt); duration > 10*time.Second {
+				violation = fmt.Errorf("the push took %s", duration)
+			}
+			time.Sleep(time.Second)
+		}
+	})
+	knownbug.ExpectIntermittentFailure(t, violation, "the push took")
 }
