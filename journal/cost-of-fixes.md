@@ -5,6 +5,10 @@
 
 | Commit | Workload | Figure | 0.2.0 | Fixed |
 |---|---|---|---|---|
+| `73fbdba` | `burst-clones` | push p99, ms | 419, 382, 356 | 416, 408, 407 |
+| | | push p50, ms | 276, 253, 255 | 294, 291, 297 |
+| | | full clone p50, ms | 291, 274, 259 | 336, 316, 328 |
+| | `burst-clones --stock-git` | push p99, ms | 464, 430, 424 | 467, 508, 446 |
 | `4bf89fb` | `burst-clones` | push p99, ms | 535, 362, 359 | 404, 421, 405 |
 | | | push p50, ms | 303, 248, 257 | 294, 304, 291 |
 | | | depth-1 clone p99, ms | 565, 401, 419 | 381, 377, 380 |
@@ -28,4 +32,4 @@ has neither, there was no cost beyond the spread of the runs. In most runs on `a
 so those rows cannot resolve a difference of less than about a half. Stock git looked slower there, which the quiet runs on `d96de7b` did not repeat.
 
 These workloads run on loopback without TLS, and on versitygw. So they do not measure the second handshake of `git push` on a real network, the extra
-round trip of an incremental fetch, or that of a listing on MinIO. The fixes were not measured one by one; each [entry](bugs.md) counts its own requests.
+round trip of an incremental fetch, or those of a listing and a write on MinIO. The fixes were not measured one by one; each [entry](bugs.md) counts its own requests.
