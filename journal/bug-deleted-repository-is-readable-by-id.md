@@ -6,10 +6,11 @@
 
 **Cause.** Those requests [used a cached state](preconditions.md) to save a round trip.
 
-**Fix.** Each HTTP request uses a state from after its arrival. An SSH session already did so at its start, and may finish its fetch.
+**Fix.** Each HTTP request uses a state from after its arrival. The first fix left out open SSH sessions. Each of their fetch commands now syncs too,
+and follows a rename if the key may read the new name, so that a clone across a rename still succeeds. A fetch whose wants arrived earlier finishes.
 
-**Test.** `TestFetchByIDFailsRightAfterADeletion`, `TestLaterPageUsesFreshState`.
+**Test.** `TestFetchByIDFailsRightAfterADeletion`, `TestLaterPageUsesFreshState`, `TestOpenSessionFetchesOnlyFromAnExistingRepository`, `TestOpenSSHSessionFollowsRenameOnlyWithAccess`.
 
 **Rejected.** Delaying the answer to a deletion by 10 s.
 
-**Cost.** One round trip for each later page, and for each HTTP fetch that follows no tags, such as a full clone or the lazy fetch of a partial clone. Concurrent requests share it.
+**Cost.** One round trip for each later page, each fetch command over SSH, and each HTTP fetch that follows no tags, such as a full clone or the lazy fetch of a partial clone. Concurrent requests share it.

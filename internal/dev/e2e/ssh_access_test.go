@@ -1,9 +1,7 @@
 package e2e
 
 import (
-	"bufio"
 	"encoding/json"
-	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -26,15 +24,7 @@ func TestOpenSSHSessionEndsWithItsKey(t *testing.T) {
 			name, workspace := pushNewRepository(t, cluster)
 			publicKey := fixture.generateKey("agent")
 			fixture.files.WriteFile("authorized_keys", `repositories="*" `+publicKey)
-			line := "exec " + fixture.formatCommand("agent") + " -oSetEnv=GIT_PROTOCOL=version=2 ssh://git@" + fixture.startServer(t, cluster).SSHAddress + " git-upload-pack " + name
-			session := workspace.NewCommand(t.Context(), "sh", "-c", line)
-			input, inputErr := session.StdinPipe()
-			output, outputErr := session.StdoutPipe()
-			require.NoError(t, errors.Join(inputErr, outputErr, session.Start()))
-			defer session.Wait() //nolint:errcheck // The output shows the result.
-			reader := bufio.NewReader(output)
-			_, err := reader.ReadString('\n')
-			require.NoError(t, err)
+			input, reader := fixture.openFetchSession(t, workspace, fixture.startServer(t, cluster), name)
 
 			fixture.files.WriteFile("authorized_keys", options+publicKey)
 			time.Sleep(time.Second)

@@ -24,7 +24,7 @@ const (
 	Fresh
 )
 
-// MaxBoundedAge limits how long an open SSH session still gets the objects of a deleted repository.
+// MaxBoundedAge limits the age of a Bounded state. A purge waits for that long.
 const MaxBoundedAge = 10 * time.Second
 
 // Cursor holds the state from which one request is served, and only moves forward. It is not safe for concurrent use.

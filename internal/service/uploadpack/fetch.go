@@ -25,20 +25,14 @@ type fetch struct {
 	testedHaveCount int
 }
 
-// needsFreshTags reports whether cached state may lack a tag that the client
-// expects in the pack. "git clone --single-branch", libgit2 and go-git silently
-// drop a listed tag that the pack lacks. Only a session that has
-// itself listed the refs knows that its state has them: see journal/clone-results.md.
-func (s *session) needsFreshTags(request *fetchRequest) bool {
-	return request.includesTags && !s.hasListedRefs
-}
-
 // openFetch resolves the wants and shallow commits of request. Any object of
 // the repository may be wanted, so a ref may move after it was listed.
 func (s *session) openFetch(ctx context.Context, request *fetchRequest, needsFreshState bool) (*fetch, error) {
 	if err := s.reserveReadMemory(ctx, s.input.byteCount); err != nil {
 		return nil, err
 	}
+	// The repository of a stateful session may have been deleted, renamed or purged since the advertisement.
+	needsFreshState = needsFreshState || !s.isStateless
 	opened, err := openSource(ctx, s.repo, request.format, s.request.AuthorizedSince, needsFreshState)
 	if err != nil {
 		return nil, err

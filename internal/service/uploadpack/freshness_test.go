@@ -79,7 +79,7 @@ func TestSyncForTagsOverlapsPackRead(t *testing.T) {
 	})
 }
 
-func TestStatefulCloneSyncsOnlyForItsCapabilitiesAndListing(t *testing.T) {
+func TestStatefulCloneSyncsOnceForItsCapabilitiesAndEachCommand(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service, history := newService(uploadpack.Options{}), storeLinearHistory(t, 5)
 		store := storetest.NewRecorder(history.store, storeLatency)
@@ -91,7 +91,7 @@ func TestStatefulCloneSyncsOnlyForItsCapabilitiesAndListing(t *testing.T) {
 		input := strings.NewReader(encodePackets("command=ls-refs\n0000\n") + fetch)
 		require.NoError(t, service.ServeStateful(t.Context(), repo, requestV2, input, io.Discard))
 
-		assert.Equal(t, 2, store.GetStats().RoundTrips)
+		assert.Equal(t, 3, store.GetStats().RoundTrips)
 	})
 }
 

@@ -6,7 +6,7 @@ import "github.com/veltrane/packlog/internal/repository"
 const maxRenameCount = 8
 
 // followRenames calls prepare, and calls it again on the rename target if the
-// repository was renamed. prepare may add pending packets but must write none.
+// repository was renamed. prepare may add pending packets, but must write none before it has checked the name.
 //
 // A rename can come after the advertisement, and
 // git follows an HTTP redirect only for the advertisement.

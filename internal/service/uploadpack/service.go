@@ -2,8 +2,8 @@
 // any transport.
 //
 // It keeps nothing between the requests of a stateless client, so each may
-// reach a different instance. Ref listings come from fresh state. Objects are
-// immutable, so a fetch uses cached state unless that lacks what it names.
+// reach a different instance. Ref listings and the fetches of a stateful client come from fresh
+// state. A stateless fetch uses one since Request.AuthorizedSince, unless that lacks what it names.
 package uploadpack
 
 import (
@@ -98,7 +98,7 @@ func (s *Service) ServeStateless(ctx context.Context, repo *repository.Repositor
 // ends the conversation. It reports an error to the client too, except that it
 // writes nothing for a repository that does not exist at the start.
 func (s *Service) ServeStateful(ctx context.Context, repo *repository.Repository, request Request, input io.Reader, output io.Writer) error {
-	session := s.newSession(repo, Request{Version: request.Version}, output)
+	session := s.newSession(repo, Request{Version: request.Version, OpenRenameTarget: request.OpenRenameTarget}, output)
 	err := session.writeAdvertisement(ctx)
 	if errors.Is(err, repository.ErrNotFound) {
 		return err

@@ -28,8 +28,6 @@ type session struct {
 	// pending holds the packets that are not yet written. An HTTP/1 server
 	// cannot read a request once it has started the response.
 	pending []byte
-	// hasListedRefs means that the client's refs came from this session.
-	hasListedRefs bool
 	// isErrorReported means that the pack channel has already sent the error.
 	isErrorReported bool
 }
@@ -115,7 +113,6 @@ func (s *session) writeListing(ctx context.Context, state *repostate.State, plan
 	if err != nil {
 		return err
 	}
-	s.hasListedRefs = true
 	if listing.IsGzip {
 		s.request.EnableGzip()
 	}

@@ -104,7 +104,7 @@ func (s *session) prepareFetchV0(ctx context.Context, request *requestV0, readRo
 	if isComplete, err := s.negotiateV0(ctx, newAcknowledger(s, fetch, request.capabilities), readRound); err != nil || !isComplete {
 		return nil, err
 	}
-	if s.needsFreshTags(&request.fetchRequest) { // A rename must be found before the first packet is written.
+	if request.includesTags { // A rename must be found before the first packet is written.
 		err = fetch.refreshState(ctx)
 	}
 	return fetch, err

@@ -65,7 +65,7 @@ func (s *session) fetchV2(ctx context.Context, command commandV2) error {
 // prepareFetchV2 adds the sections that precede the pack. It returns nil if
 // the negotiation needs another round.
 func (s *session) prepareFetchV2(ctx context.Context, request *requestV2) (*fetch, error) {
-	fetch, err := s.openFetch(ctx, &request.fetchRequest, s.needsFreshTags(&request.fetchRequest))
+	fetch, err := s.openFetch(ctx, &request.fetchRequest, request.includesTags)
 	if err != nil {
 		return nil, err
 	}

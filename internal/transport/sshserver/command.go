@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"regexp"
 
@@ -81,7 +80,7 @@ func (s *session) runCommand(ctx context.Context, line string) error {
 	output := &confirmedOutput{session: s, confirmAccess: s.newAccessCheck(ctx, grant, parsed)}
 	switch parsed.operation {
 	case operationFetch:
-		return s.serveFetch(ctx, output, parsed.repository)
+		return s.serveFetch(ctx, output, parsed.repository, grant)
 	case operationPush:
 		return s.servePush(ctx, output, parsed.repository, grant)
 	default:
@@ -89,8 +88,19 @@ func (s *session) runCommand(ctx context.Context, line string) error {
 	}
 }
 
-func (s *session) serveFetch(ctx context.Context, output io.Writer, name reponame.Name) error {
+func (s *session) serveFetch(ctx context.Context, output *confirmedOutput, name reponame.Name, grant *auth.Grant) error {
 	request := uploadpack.Request{Version: protocol.ParseVersion(s.gitProtocol)}
+	request.OpenRenameTarget = func(target reponame.Name) *repository.Repository {
+		if !grant.Allows(target, auth.ScopeRead) {
+			return nil
+		}
+		// The key may have been restricted since grant was issued.
+		if s.options.Authenticator.ConfirmKey(s.clientKey, grant, target, auth.ScopeRead) != nil {
+			return nil
+		}
+		output.confirmAccess = s.newAccessCheck(ctx, grant, command{operationFetch, target, auth.ScopeRead})
+		return s.options.Repositories.Open(target)
+	}
 	source := s.options.Repositories.Open(name)
 	release, err := source.AdmitRead(ctx)
 	if err != nil {
