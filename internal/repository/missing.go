@@ -60,7 +60,10 @@ func (r *Repository) CheckExistence(ctx context.Context, state *repostate.State)
 	case successor.Repository != nil:
 		return &MissingError{Name: r.Name, RenameTarget: successor.Repository.Name}
 	case state.Exists():
-		return nil
+		if hasMoved, err := r.hasMoved(ctx, state, successor); !hasMoved {
+			return err
+		}
+		return &MissingError{Name: r.Name, HasDanglingRedirect: true}
 	default:
 		return &MissingError{Name: r.Name, HasDanglingRedirect: state.Status == repostate.Redirected}
 	}

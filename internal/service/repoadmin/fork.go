@@ -55,7 +55,7 @@ func (s *Service) Fork(ctx context.Context, actor string, source, target reponam
 		return err
 	}))
 	group.Go(panicguard.Wrap(func() (err error) {
-		pair.target, err = s.observeRepository(ctx, target)
+		pair.target, err = s.observeName(ctx, target)
 		return err
 	}))
 	if err := group.Wait(); err != nil {

@@ -31,7 +31,7 @@ func (s *Service) Create(ctx context.Context, actor string, name reponame.Name, 
 		return nil, err
 	}
 	settings := repostate.Settings{Format: options.Format, Head: head, HeadIsExplicit: head != ""}
-	repo, err := s.observeRepository(ctx, name)
+	repo, err := s.observeName(ctx, name)
 	if err != nil {
 		return nil, err
 	}

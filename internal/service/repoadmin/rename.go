@@ -38,7 +38,7 @@ func (s *Service) Rename(ctx context.Context, actor string, source, target repon
 	if r.source, err = s.observeRepository(ctx, source); err != nil {
 		return nil, err
 	}
-	if r.target, err = s.observeRepository(ctx, target); err != nil {
+	if r.target, err = s.observeName(ctx, target); err != nil {
 		return nil, err
 	}
 	if err := s.finishIncomingRename(ctx, r.source); err != nil {

@@ -28,7 +28,7 @@ func (s *Service) Restore(ctx context.Context, actor string, name reponame.Name,
 }
 
 func (s *Service) commitRestoration(ctx context.Context, actor string, name reponame.Name, options RestoreOptions) (*repostate.State, error) {
-	observed, err := s.observeRepository(ctx, name)
+	observed, err := s.observeName(ctx, name)
 	if err != nil {
 		return nil, err
 	}

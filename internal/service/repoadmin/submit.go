@@ -27,6 +27,20 @@ func (s *Service) observeRepository(ctx context.Context, name reponame.Name) (ob
 	return observedRepository{Repository: repo, state: state, arrivedAt: arrivedAt, isStalled: time.Since(arrivedAt) > minStallDuration}, err
 }
 
+// observeName is observeRepository for a request whose answer depends on whether a rename has freed name.
+// If name has been reused since the first state, it keeps that state, so that the request does not continue on a later repository.
+func (s *Service) observeName(ctx context.Context, name reponame.Name) (observedRepository, error) {
+	repo, err := s.observeRepository(ctx, name)
+	if err != nil {
+		return repo, err
+	}
+	state, err := repo.RedirectIfMoved(ctx, repo.state)
+	if err == nil && state.CreatedSlot == repo.state.CreatedSlot {
+		repo.state = state
+	}
+	return repo, err
+}
+
 // commitOperation submits an operation that relies on no object, and returns the state after it.
 func (r observedRepository) commitOperation(ctx context.Context, operation repostate.Operation) (*repostate.State, error) {
 	for state := r.state; ; state = r.Log.NewCursor().State {

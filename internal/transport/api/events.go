@@ -36,7 +36,7 @@ func (c *call) openFeed(text string) (after logevent.Position, state *repostate.
 			return after, nil, newBadRequest("%w", err)
 		}
 	}
-	state, err = c.repo.Log.ReadState(c.ctx, repolog.Fresh)
+	state, err = c.readFeedState(c.ctx)
 	switch {
 	case err != nil:
 		return after, nil, err
@@ -50,6 +50,15 @@ func (c *call) openFeed(text string) (after logevent.Position, state *repostate.
 		err = newBadRequest("position %s is past the newest slot, %d", after, state.Slot)
 	}
 	return after, state, err
+}
+
+// readFeedState returns a fresh state whose log holds the redirect if other reads already report a new name.
+func (c *call) readFeedState(ctx context.Context) (*repostate.State, error) {
+	state, err := c.repo.Log.ReadState(ctx, repolog.Fresh)
+	if err != nil {
+		return nil, err
+	}
+	return c.repo.RedirectIfMoved(ctx, state)
 }
 
 // readEventPage reserves memory first, for the slots that it reads at once. A page ends early among large slots.
@@ -155,7 +164,7 @@ func (s *eventStream) run(ctx context.Context, state *repostate.State) error {
 		}
 		// Opening it again keeps the repository in memory, shared with other requests.
 		s.repo = s.Repositories.Open(s.repo.Name)
-		if state, err = s.repo.Log.ReadState(ctx, repolog.Fresh); err != nil {
+		if state, err = s.readFeedState(ctx); err != nil {
 			return err
 		}
 	}

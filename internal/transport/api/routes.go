@@ -28,7 +28,7 @@ var routes = []route{
 	{http.MethodPatch, repositoryPath, auth.ScopeAdmin, withRenameRecovery(configureRepository), ""},
 	{http.MethodDelete, repositoryPath, auth.ScopeAdmin, withRenameRecovery(deleteRepository), ""},
 	{http.MethodPost, repositoryPath + "/fork", auth.ScopeRead, forkRepository, ""},
-	{http.MethodPost, repositoryPath + "/rename", auth.ScopeAdmin, renameRepository, ""},
+	{http.MethodPost, repositoryPath + "/rename", auth.ScopeAdmin, withRenameRecovery(renameRepository), ""},
 	{http.MethodPost, repositoryPath + "/restore", auth.ScopeAdmin, restoreRepository, ""},
 	{http.MethodPost, repositoryPath + "/restore-ref", auth.ScopeWrite, withRenameRecovery(restoreRef), ""},
 	{http.MethodGet, repositoryPath + "/refs", auth.ScopeRead, listRefs, "prefix limit cursor"},

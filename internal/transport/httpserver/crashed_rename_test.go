@@ -22,6 +22,7 @@ func TestAPIWriteFinishesACrashedRename(t *testing.T) {
 		"POST /commits":     `{"ref": "topic", "old": "", "message": "Add", "changes": [{"path": "file", "content": "1"}]}`,
 		"POST /refs":        fmt.Sprintf(`{"updates": [{"ref": "topic", "old": "", "new": "%s"}]}`, baseCommit.ID),
 		"POST /merges":      `{"ref": "main", "sources": ["main"]}`,
+		"POST /rename":      `{"name": "acme/other"}`,
 		"POST /restore-ref": `{"ref": "main", "slot": 1}`,
 	} {
 		t.Run(route, func(t *testing.T) {
