@@ -8,6 +8,6 @@
   has status 403, because git-lfs repeats a transfer without bound after a 401 for a helper's credential.
 - **Wrong guess:** That the server can tell when git-lfs adds the header. The first fix omitted a Bearer token if the batch URL equalled the
   transfer URL, which missed Basic credentials, upper-case letters, path prefixes and renames.
-- **Test:** `TestLFSWithAnExtraHeaderSendsOneCredential`, `TestRepeatedLFSCredentialNeverGetsAChallengeAndIsOnlyForLFS`.
+- **Test:** `TestLFSWithAnExtraHeaderSendsOneCredential`, `TestTransferCredentialNeverGetsAChallengeAndIsOnlyForItsTransfer`.
 - **Cost:** In a rolling upgrade, an instance of 0.2.0 can answer a first transfer with 401, which git-lfs repeats. It fails there if the
   client has no credential for the transfer URL, as when `--public-url` has another host than the remote.

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/dev/knownbug"
@@ -21,21 +22,42 @@ import (
 func TestLFSTraceOmitsTheTokenOfACredentialHelper(t *testing.T) {
 	t.Parallel()
 	cluster, workspace := GetSharedCluster(t), initLFSRepository(t, "content")
-	server := cluster.StartServer(t)
-	workspace.RunGit("config", "credential.helper", fmt.Sprintf(`!printf 'username=x\npassword=%s\n' #`, cluster.Token))
-	checkTrace := func(t *testing.T, name string) error {
-		result := workspace.WithEnv("GIT_CURL_VERBOSE=1").TryGit("lfs", "push", "--all", server.URL+"/"+name+".git", "main")
+	server, formerName, operator := cluster.StartServer(t), NewRepositoryName(), cluster.NewWorkspace(t)
+	operator.RunPacklog("repo", "create", formerName)
+	operator.RunPacklog("repo", "rename", formerName, NewRepositoryName())
+	workspace.RunGit("config", "credential.helper", `!printf "username=x\npassword=$TEST_TOKEN\n" #`)
+	for _, remote := range []string{
+		server.URL + "/" + NewRepositoryName(),
+		server.URL + "/" + strings.ToUpper(NewRepositoryName()),
+		server.URL + "/" + formerName,
+		cluster.StartServer(t, "--public-url", cluster.URL).URL + "/" + NewRepositoryName(),
+	} {
+		result := workspace.WithEnv("GIT_CURL_VERBOSE=1", "TEST_TOKEN="+cluster.Token).TryGit("lfs", "push", "--all", remote+".git", "main")
 		require.Zero(t, result.ExitCode, result.Stderr)
-		require.Contains(t, result.Stderr, "> PUT ")
-		if strings.Contains(result.Stderr, base64.StdEncoding.EncodeToString([]byte("x:"+cluster.Token))) {
-			return errors.New("the trace contains the token")
+		assert.Equal(t, 1, strings.Count(result.Stderr, "> PUT "), remote)
+		for _, secret := range []string{cluster.Token, base64.StdEncoding.EncodeToString([]byte("x:" + cluster.Token))} {
+			// The trace splits a response into chunks, which leaves one of two parts of the signature intact.
+			suffix := secret[len(secret)-40:]
+			assert.False(t, strings.Contains(result.Stderr, suffix[:20]) || strings.Contains(result.Stderr, suffix[20:]), "the trace for %s contains the token", remote)
 		}
-		return nil
 	}
-	require.NoError(t, checkTrace(t, NewRepositoryName()))
-	t.Run("other transfer URL", func(t *testing.T) {
-		knownbug.ExpectFailure(t, checkTrace(t, strings.ToUpper(NewRepositoryName())), "the trace contains the token")
-	})
+}
+
+func TestLFSAcceptsATokenInTheURLBehindAProxyThatRewritesTheHost(t *testing.T) {
+	t.Parallel()
+	cluster, workspace := GetSharedCluster(t), initLFSRepository(t, "content")
+	upstream, err := url.Parse(cluster.StartServer(t).URL)
+	require.NoError(t, err)
+	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		forwardBufferedRequest(t, request, upstream)
+		request.Out.Host = upstream.Host
+	}})
+	defer proxy.Close()
+	remote := FormatRemote(proxy.URL, cluster.Token, NewRepositoryName())
+	workspace.RunGit("config", "--global", "lfs.transfer.maxretries", "1")
+	workspace.RunGit("remote", "add", "origin", remote)
+	workspace.RunGit("push", "origin", "main")
+	requireLFSClone(t, workspace, remote, "content")
 }
 
 func TestLFSNeedsOnlyTheCredentialOfTheRemoteURL(t *testing.T) {

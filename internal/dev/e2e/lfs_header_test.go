@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
 	"io"
@@ -11,9 +12,13 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
 func forwardBufferedRequest(t *testing.T, request *httputil.ProxyRequest, upstream *url.URL) {
@@ -56,22 +61,41 @@ func TestLFSWithAnExtraHeaderSendsOneCredential(t *testing.T) {
 	}
 }
 
-func TestRepeatedLFSCredentialNeverGetsAChallengeAndIsOnlyForLFS(t *testing.T) {
+func TestTransferCredentialNeverGetsAChallengeAndIsOnlyForItsTransfer(t *testing.T) {
 	t.Parallel()
-	cluster := GetSharedCluster(t)
-	getStatus := func(path, token string) int {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, cluster.URL+"/"+NewRepositoryName()+".git/info/"+path, nil)
+	cluster, name := GetSharedCluster(t), NewRepositoryName()
+	oid, otherOID := fmt.Sprintf("%x", sha256.Sum256([]byte("content"))), strings.Repeat("a", 64)
+	signTransfer := func(scope auth.Scope) string {
+		transfer := auth.Transfer{Scope: scope, Repository: reponame.Name(name), OID: oid, ExpiresAt: time.Now().Add(time.Hour)}
+		credential, err := auth.SignTransfer(&http.Request{Header: http.Header{"Authorization": {"Bearer " + cluster.Token}}}, transfer)
 		require.NoError(t, err)
-		request.Header.Set("Packlog-Authorization", "Bearer "+token)
+		return credential
+	}
+	download, upload, objectsPath := signTransfer(auth.ScopeRead), signTransfer(auth.ScopeWrite), name+".git/info/lfs/objects/"
+	for index, test := range []struct {
+		credential, method, path, body string
+		expected                       int
+	}{
+		{download, "PUT", objectsPath + oid, "content", http.StatusForbidden},
+		{upload, "PUT", objectsPath + oid, "content", http.StatusOK},
+		{upload, "POST", objectsPath + "verify", `{"size":7,"oid":"` + oid + `"}`, http.StatusOK},
+		{download, "GET", objectsPath + oid, "", http.StatusOK},
+		{"invalid", "GET", objectsPath + oid, "", http.StatusForbidden},
+		{upload, "GET", objectsPath + oid, "", http.StatusForbidden},
+		{download, "GET", objectsPath + otherOID, "", http.StatusForbidden},
+		{download, "GET", NewRepositoryName() + ".git/info/lfs/objects/" + oid, "", http.StatusForbidden},
+		{upload, "POST", objectsPath + "verify", `{"size":7,"oid":"` + otherOID + `"}`, http.StatusForbidden},
+		{upload, "POST", objectsPath + "batch", `{"operation":"upload"}`, http.StatusForbidden},
+		{download, "GET", name + ".git/info/refs?service=git-upload-pack", "", http.StatusUnauthorized},
+	} {
+		request, err := http.NewRequestWithContext(t.Context(), test.method, cluster.URL+"/"+test.path, strings.NewReader(test.body))
+		require.NoError(t, err)
+		request.Header.Set(auth.LFSTransferHeader, test.credential)
 		response, err := http.DefaultClient.Do(request)
 		require.NoError(t, err)
-		defer response.Body.Close()
-		return response.StatusCode
+		require.NoError(t, response.Body.Close())
+		assert.Equal(t, test.expected, response.StatusCode, "case %d", index)
 	}
-	objectPath := "lfs/objects/" + strings.Repeat("a", 64)
-	assert.Equal(t, http.StatusNotFound, getStatus(objectPath, cluster.Token))
-	assert.Equal(t, http.StatusForbidden, getStatus(objectPath, "invalid"))
-	assert.Equal(t, http.StatusUnauthorized, getStatus("refs?service=git-upload-pack", cluster.Token))
 }
 
 func TestLFSFollowsARenameWithAnExtraHeaderForTheOldURL(t *testing.T) {

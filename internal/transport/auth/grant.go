@@ -33,6 +33,8 @@ type Grant struct {
 	Refs []string
 	// IsLFSOnly limits a token to the Git LFS endpoints.
 	IsLFSOnly bool
+	// TransferOID, unless empty, limits the grant to one Git LFS object: to its download with ScopeRead, and to its upload with ScopeWrite.
+	TransferOID string
 	// SourceAddress, unless empty, lists the addresses and CIDR blocks of the allowed peers, separated by commas.
 	SourceAddress string
 	// IsTouchOptional lets an SSH security key sign without its user's presence.

@@ -8,11 +8,8 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 )
 
-// LFSTransferHeader holds, in a Git LFS transfer, the Authorization header of its batch request. It takes precedence over that header.
+// LFSTransferHeader holds a result of SignTransfer. It takes precedence over the Authorization header.
 const LFSTransferHeader = "Packlog-Authorization"
-
-// OmittedLFSCredential is the LFSTransferHeader of a transfer to which the client adds its own Authorization header.
-const OmittedLFSCredential = "omitted"
 
 const (
 	// format2NonceLength is the length of jti in the tokens that release 0.2.0 signs.
@@ -20,19 +17,6 @@ const (
 	// maxSSHTokenLifetime is the lifetime of a token from the SSH server, with a margin for clock skew.
 	maxSSHTokenLifetime = 90 * time.Minute
 )
-
-// selectLFSCredential returns request, or a request whose Authorization header is its LFSTransferHeader.
-func selectLFSCredential(request *http.Request) *http.Request {
-	if credential := request.Header.Get(LFSTransferHeader); credential != "" && credential != OmittedLFSCredential {
-		return &http.Request{Header: http.Header{"Authorization": {credential}}}
-	}
-	return request
-}
-
-// IsLFSTransferWithCredential reports whether request has an LFSTransferHeader, and a credential in that or in Authorization.
-func IsLFSTransferWithCredential(request *http.Request) bool {
-	return request.Header.Get(LFSTransferHeader) != "" && selectLFSCredential(request).Header.Get("Authorization") != ""
-}
 
 // MayBeIssuedOverSSH reports whether an SSH server may have issued the token of request, which was verified as grant.
 // Release 0.2.0 does not mark those tokens, so any of its tokens with their form counts.

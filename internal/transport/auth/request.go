@@ -22,11 +22,23 @@ func (a *Authenticator) AuthenticateRequest(request *http.Request) (*Grant, erro
 
 // AuthenticateLFSRequest is AuthenticateRequest for a Git LFS endpoint.
 func (a *Authenticator) AuthenticateLFSRequest(request *http.Request) (*Grant, error) {
-	grant, err := a.Authenticate(extractToken(selectLFSCredential(request)))
+	grant, err := a.authenticateTokenOrTransfer(request)
 	if err == nil && grant.SourceAddress != "" && !matchSourceAddress(grant.SourceAddress, request.RemoteAddr) {
 		return nil, fmt.Errorf("%w: the credential is limited to the source addresses %s, and the connection is from %s", ErrForbidden, grant.SourceAddress, request.RemoteAddr)
 	}
 	return grant, err
+}
+
+func (a *Authenticator) authenticateTokenOrTransfer(request *http.Request) (*Grant, error) {
+	credential := request.Header.Get(LFSTransferHeader)
+	if credential == "" {
+		return a.Authenticate(extractToken(request))
+	}
+	grant, err := a.verifyTransfer(credential)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnauthenticated, err)
+	}
+	return grant, nil
 }
 
 func matchSourceAddress(allowed, remoteAddress string) bool {

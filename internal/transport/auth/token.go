@@ -35,6 +35,7 @@ func SignToken(key ed25519.PrivateKey, grant *Grant) (string, error) {
 type Authenticator struct {
 	keys      jwt.VerificationKeySet
 	parser    *jwt.Parser
+	validator *jwt.Validator
 	anonymous *Grant
 	getTime   func() time.Time
 	// verified is keyed by the token's SHA-256, so that it retains no secret.
@@ -55,13 +56,14 @@ func NewAuthenticator(keys []ed25519.PublicKey, anonymousScope Scope) *Authentic
 		},
 		verified: otter.Must(&otter.Options[[sha256.Size]byte, *Grant]{MaximumSize: maxCachedTokens}),
 	}
-	authenticator.parser = jwt.NewParser(
+	options := []jwt.ParserOption{
 		jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}),
 		jwt.WithAudience(tokenAudience),
 		jwt.WithExpirationRequired(),
 		jwt.WithStrictDecoding(),
 		jwt.WithTimeFunc(func() time.Time { return authenticator.getTime() }),
-	)
+	}
+	authenticator.parser, authenticator.validator = jwt.NewParser(options...), jwt.NewValidator(options...)
 	for _, key := range keys {
 		authenticator.keys.Keys = append(authenticator.keys.Keys, key)
 	}

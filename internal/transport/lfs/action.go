@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/transport/auth"
@@ -13,6 +14,9 @@ import (
 
 // SchemeHeader states the scheme of the URL that the client used.
 const SchemeHeader = "X-Forwarded-Proto"
+
+// transferLifetime is the validity of a transfer credential. git-lfs then repeats the batch request, at the cost of one retry.
+const transferLifetime = 24 * time.Hour
 
 // Action tells a client where to send a request, and with which headers.
 type Action struct {
@@ -58,27 +62,34 @@ func (h *Handler) describeEndpoint(request Request) Action {
 	if auth.MayBeIssuedOverSSH(request.Request, request.Grant, request.RemainingTime) {
 		// git-lfs gets a new token for an expired action, but never repeats a verification that was refused. 0 would mean no expiry.
 		endpoint.ExpiresIn = max(int(request.RemainingTime.Seconds()), 1)
-	} else if strings.HasPrefix(request.UserAgent(), "git-lfs/") {
-		// A trace of git-lfs redacts a Basic credential only in Authorization, which it adds itself below the URL of the batch request.
-		if strings.HasPrefix(credential, "Basic ") && strings.HasPrefix(scheme+"://"+request.Host+request.URL.EscapedPath(), endpoint.URL) {
-			credential = auth.OmittedLFSCredential
-		}
-		// git-lfs sends http.extraHeader in addition to the headers of an action, and nginx refuses two Authorization headers.
-		endpoint.Header = map[string]string{auth.LFSTransferHeader: credential}
 	}
 	return endpoint
 }
 
-// isAuthenticated reports whether git-lfs should look up no credential for endpoint. An instance of release 0.2.0
-// ignores auth.LFSTransferHeader and needs that lookup. But it may find nothing for another host than that of request,
-// or for the new name of a repository whose Bearer token is in the http.extraHeader of the former URL.
-func isAuthenticated(endpoint Action, request *http.Request, isRenamed bool) bool {
-	credential, hasTransferHeader := endpoint.Header[auth.LFSTransferHeader]
-	if !hasTransferHeader {
-		return endpoint.Header != nil
+// describeTransfer returns the actions that perform operation on the object oid, and whether the client should look up no credential for them.
+func (h *Handler) describeTransfer(request Request, operation, oid string, isRenamed bool) (actions map[string]Action, isAuthenticated bool, err error) {
+	endpoint := h.describeEndpoint(request)
+	hasSSHToken := endpoint.ExpiresIn != 0
+	if endpoint.Header == nil || hasSSHToken || !strings.HasPrefix(request.UserAgent(), "git-lfs/") {
+		return listActions(endpoint, operation, oid), endpoint.Header != nil, nil
 	}
+	// A trace of git-lfs prints the response. It also sends http.extraHeader in addition to the headers of an action, and nginx refuses two Authorization headers.
 	_, location, _ := strings.Cut(endpoint.URL, "://")
-	return !strings.HasPrefix(location, request.Host+"/") || isRenamed && strings.HasPrefix(credential, "Bearer ")
+	hasOtherHost := !strings.HasPrefix(location, request.Host+"/")
+	if request.Grant.TokenID == "" { // The credential is for a proxy.
+		if !hasOtherHost {
+			endpoint.Header = nil
+		}
+		return listActions(endpoint, operation, oid), hasOtherHost, nil
+	}
+	storeTime := request.Grant.ExpiresAt.Add(-request.RemainingTime)
+	transfer := auth.Transfer{Scope: getRequiredScope(operation), Repository: request.Repository.Name, OID: oid, ExpiresAt: storeTime.Add(transferLifetime)}
+	credential, err := auth.SignTransfer(request.Request, transfer)
+	endpoint.Header, endpoint.ExpiresIn = map[string]string{auth.LFSTransferHeader: credential}, int(transferLifetime.Seconds())
+	// An instance of release 0.2.0 ignores that header and needs the lookup. But it may find nothing for another
+	// host, or for the new name of a repository whose Bearer token is in the http.extraHeader of the former URL.
+	isAuthenticated = hasOtherHost || isRenamed && strings.HasPrefix(request.Header.Get("Authorization"), "Bearer ")
+	return listActions(endpoint, operation, oid), isAuthenticated, err
 }
 
 // inferClientScheme guesses https if an unknown proxy has changed the port,

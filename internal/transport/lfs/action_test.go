@@ -3,9 +3,12 @@ package lfs
 import (
 	"context"
 	"crypto/ed25519"
+	"encoding/base64"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
@@ -46,7 +49,7 @@ func TestGitLFSGetsAnAuthorizationHeaderOnlyForAnSSHToken(t *testing.T) {
 	const gitLFS = "git-lfs/3.7.1 (GitHub)"
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	newGrant := func(pattern string, lifetime time.Duration) *auth.Grant {
-		return &auth.Grant{Subject: "agent", Scope: auth.ScopeRead, Repositories: []string{pattern}, ExpiresAt: time.Now().Add(lifetime)}
+		return &auth.Grant{Subject: "agent", Scope: auth.ScopeRead, Repositories: []string{pattern}, TokenID: "id", ExpiresAt: time.Now().Add(lifetime)}
 	}
 	narrow := newGrant("acme/app", time.Hour)
 	token, err := auth.SignToken(key, narrow)
@@ -59,7 +62,7 @@ func TestGitLFSGetsAnAuthorizationHeaderOnlyForAnSSHToken(t *testing.T) {
 		expectedHeader        string
 	}{
 		{gitLFS, "Bearer " + token, narrow, auth.LFSTransferHeader},
-		{gitLFS, "Basic dG9rZW4=", narrow, auth.LFSTransferHeader},
+		{gitLFS, "Basic " + base64.StdEncoding.EncodeToString([]byte("x:"+token)), narrow, auth.LFSTransferHeader},
 		{"JGit", "Bearer " + token, narrow, "Authorization"},
 		{gitLFS, "Bearer " + token, &auth.Grant{IsLFSOnly: true}, "Authorization"},
 		{gitLFS, "Bearer " + format2Token, narrow, "Authorization"},
@@ -68,10 +71,13 @@ func TestGitLFSGetsAnAuthorizationHeaderOnlyForAnSSHToken(t *testing.T) {
 	} {
 		request := httptest.NewRequest(http.MethodPost, "https://git.example.com/acme/former.git/info/lfs/objects/batch", nil)
 		request.Header = http.Header{"Authorization": {test.credential}, "User-Agent": {test.userAgent}}
-		endpoint := NewHandler(Options{}).describeEndpoint(Request{
+		actions, _, err := NewHandler(Options{}).describeTransfer(Request{
 			Request: request, Repository: &repository.Repository{Name: "acme/app"}, Grant: test.grant, RemainingTime: time.Until(test.grant.ExpiresAt),
-		})
-		assert.Equal(t, map[string]string{test.expectedHeader: test.credential}, endpoint.Header, "case %d", index)
+		}, OperationDownload, "oid", true)
+		require.NoError(t, err)
+		header := actions[OperationDownload].Header
+		assert.Equal(t, []string{test.expectedHeader}, slices.Collect(maps.Keys(header)), "case %d", index)
+		assert.Equal(t, test.expectedHeader == "Authorization", header[test.expectedHeader] == test.credential, "case %d", index)
 	}
 }
 
@@ -85,14 +91,5 @@ func TestActionsExpireWithAnSSHToken(t *testing.T) {
 		actions := listActions(endpoint, OperationUpload, "oid")
 		assert.Equal(t, expected, actions[OperationUpload].ExpiresIn)
 		assert.Equal(t, expected, actions[verifyAction].ExpiresIn)
-	}
-}
-
-func TestOmittedCredentialGetsAChallengeOnlyWithoutAuthorization(t *testing.T) {
-	for credential, expected := range map[string]int{"": http.StatusUnauthorized, "Basic dG9rZW4=": http.StatusForbidden} {
-		request, response := httptest.NewRequest(http.MethodPut, "/", nil), httptest.NewRecorder()
-		request.Header = http.Header{"Authorization": {credential}, auth.LFSTransferHeader: {auth.OmittedLFSCredential}}
-		WriteError(response, request, "invalid token", http.StatusUnauthorized)
-		assert.Equal(t, expected, response.Code, credential)
 	}
 }

@@ -77,7 +77,6 @@ func (h *Handler) serveBatch(response http.ResponseWriter, request Request) erro
 	if err != nil {
 		return err
 	}
-	endpoint := h.describeEndpoint(request)
 	result := batchResponse{Transfer: basicTransfer, HashAlgorithm: hashAlgorithm, Objects: make([]batchObject, len(batch.Objects))}
 	var checks errgroup.Group
 	checks.SetLimit(maxConcurrentChecks)
@@ -95,7 +94,7 @@ func (h *Handler) serveBatch(response http.ResponseWriter, request Request) erro
 				needsTransfer, err = h.isLost(request.Context(), state, requested.OID)
 			}
 			if needsTransfer {
-				answer.Actions, answer.Authenticated = listActions(endpoint, batch.Operation, requested.OID), isAuthenticated(endpoint, request.Request, isRenamed)
+				answer.Actions, answer.Authenticated, err = h.describeTransfer(request, batch.Operation, requested.OID, isRenamed)
 			}
 			return err
 		}))
@@ -119,12 +118,15 @@ func syncRenameTarget(request Request, operation string) (*repostate.State, erro
 	return authorizeAndSync(request, operation)
 }
 
-func authorizeAndSync(request Request, operation string) (*repostate.State, error) {
-	scope := auth.ScopeRead
+func getRequiredScope(operation string) auth.Scope {
 	if operation == OperationUpload {
-		scope = auth.ScopeWrite
+		return auth.ScopeWrite
 	}
-	if err := request.Grant.Authorize(request.Repository.Name, scope); err != nil {
+	return auth.ScopeRead
+}
+
+func authorizeAndSync(request Request, operation string) (*repostate.State, error) {
+	if err := request.Grant.Authorize(request.Repository.Name, getRequiredScope(operation)); err != nil {
 		return nil, err
 	}
 	return syncState(request, operation)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/admission/admissiontest"
+	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
 func TestLargeBodyIsReceivedAndThenWaitsForItsMemory(t *testing.T) {
@@ -20,7 +21,7 @@ func TestLargeBodyIsReceivedAndThenWaitsForItsMemory(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, pool := admissiontest.NewBusyContext(t, admission.Memory, busyTime)
 			body, result := strings.NewReader(`{"objects": [`+strings.Repeat("{},", 100_000)), make(chan error, 1)
-			request := Request{Request: httptest.NewRequestWithContext(ctx, http.MethodPost, "/", body), Endpoint: objectsPath + endpoint}
+			request := Request{Request: httptest.NewRequestWithContext(ctx, http.MethodPost, "/", body), Grant: &auth.Grant{}, Endpoint: objectsPath + endpoint}
 			go func() { result <- NewHandler(Options{}).Serve(httptest.NewRecorder(), request) }()
 			synctest.Wait()
 			assert.Zero(t, body.Len(), endpoint)

@@ -30,6 +30,8 @@ const (
 
 var oidSyntax = regexp.MustCompile(`^[0-9a-f]{64}$`)
 
+var errOtherTransfer = httperror.Errorf(http.StatusForbidden, "the credential in %s is for another object or operation", auth.LFSTransferHeader)
+
 // Options configures a Handler.
 type Options struct {
 	Store objstore.Store
@@ -76,6 +78,8 @@ func (h *Handler) Serve(response http.ResponseWriter, request Request) error {
 	request.Request = request.WithContext(ctx)
 	oid, isObjectPath := strings.CutPrefix(request.Endpoint, objectsPath)
 	switch {
+	case !isWithinTransfer(request):
+		return errOtherTransfer
 	case !isObjectPath:
 		return httperror.Errorf(http.StatusNotFound, "only the batch API is supported, without file locking")
 	case oid == "batch" && request.Method == http.MethodPost:
@@ -94,9 +98,16 @@ func (h *Handler) Serve(response http.ResponseWriter, request Request) error {
 	}
 }
 
+// isWithinTransfer reports whether the transfer credential of request, if it has one, covers its method and endpoint.
+func isWithinTransfer(request Request) bool {
+	oid, isUpload := request.Grant.TransferOID, request.Grant.Scope == auth.ScopeWrite
+	return oid == "" || request.Endpoint == objectsPath+oid && isUpload == (request.Method == http.MethodPut) ||
+		request.Endpoint == objectsPath+verifyAction && isUpload
+}
+
 // WriteError sends an error response in the form that git-lfs displays.
 func WriteError(response http.ResponseWriter, request *http.Request, message string, status int) {
-	if status == http.StatusUnauthorized && auth.IsLFSTransferWithCredential(request) {
+	if status == http.StatusUnauthorized && request.Header.Get(auth.LFSTransferHeader) != "" {
 		status = http.StatusForbidden // After 401 git-lfs repeats the transfer without bound, and after 403 it sends a new batch request.
 	}
 	_ = writeJSON(response, status, map[string]string{"message": message})

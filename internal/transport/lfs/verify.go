@@ -46,6 +46,9 @@ func (h *Handler) serveVerify(request Request) error {
 	if err := h.decodeBody(request.Request, &uploaded, describeInvalid); err != nil {
 		return err
 	}
+	if oid := request.Grant.TransferOID; oid != "" && oid != uploaded.OID {
+		return errOtherTransfer
+	}
 	state, err := syncState(request, OperationUpload)
 	if err != nil {
 		return err
