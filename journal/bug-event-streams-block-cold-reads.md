@@ -5,5 +5,4 @@
 - **Cause.** [The bound on states](bug-cold-states-memory.md) at first charged a state for as long as a request held it, to the share for which loads wait.
 - **Fix.** The charge ends a second after the load. A stream, which has no end, is refused once the refs in use exceed 9/32 of the limit.
 - **Test.** `TestLongRequestBlocksNoLoad`, `TestEventStreamIsRefusedWithoutMemoryForItsRefs`.
-- **Still open.** The refs that slow clones and listings hold are uncharged again, so hundreds of them on distinct large repositories can exceed the limit.
-  A subtest of the first test is expected to fail. A request would have to drop its state before it waits for its client.
+- **What that left.** The refs that slow clients hold were uncharged again, until they got [a share of their own](bug-refs-of-slow-clients-memory.md).

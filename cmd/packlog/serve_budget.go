@@ -83,6 +83,8 @@ func (f *budgetFlags) newBudget(memory memoryPlan) *admission.Budget {
 			admission.Memory:       newQueue(memory.working, memory.working/8),
 			admission.Requests:     {Capacity: memory.waiting, Reserved: memory.waiting / 16},
 			admission.States:       {Capacity: int64(f.MemoryLimit / 8)},
+			admission.Refs:         {Capacity: int64(f.MemoryLimit / 2)},
+			admission.Overflow:     {Capacity: memory.waiting},
 			admission.Disk:         {Capacity: int64(f.SpoolSize), Reserved: int64(f.SpoolSize / 8)},
 			admission.Pushes:       newQueue(f.MaxConcurrentPushes, f.MaxConcurrentPushes/4),
 			admission.Fetches:      newQueue(f.MaxFetchesPerCore*int64(runtime.GOMAXPROCS(0)), 0),

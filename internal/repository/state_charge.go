@@ -17,20 +17,24 @@ const (
 	// maxUnadmittedLoadSize is about what the connection of a request holds anyway.
 	maxUnadmittedLoadSize = 64 << 10
 	stateChargeInterval   = time.Second
+	// maxRefsShare is the reciprocal of the part of its share of admission.Refs that one repository is charged at most.
+	maxRefsShare = 4
 )
 
-// stateCharge is the admission.States of a repository that has running requests. It ends with them, or
-// about a stateChargeInterval after the load: a long request must hold nothing that others wait for.
+// stateCharge is the admission of a repository that has running requests. Its admission.States ends about a stateChargeInterval
+// after the load, since a long request must not delay other loads. Its admission.Refs ends with the last request.
 type stateCharge struct {
-	// waitPermit lets one request wait for the lease on behalf of all.
+	// waitPermit lets one request wait for the leases on behalf of all.
 	waitPermit chan struct{}
+	// maxRefBytes keeps a few huge repositories from blocking every load.
+	maxRefBytes int64
 
 	// Repository.chargeMutex guards the other fields.
-	requestCount int
-	lease        *admission.Lease
-	// timer is nil until the load is admitted.
-	timer   *time.Timer
-	wasCold bool
+	requestCount     int
+	lease, refsLease *admission.Lease
+	timer            *time.Timer
+	isLoadAdmitted   bool
+	wasCold          bool
 }
 
 // AdmitWrite counts a running request until release is called, which evicts other states if it has loaded a large one.
@@ -59,11 +63,17 @@ func (r *Repository) openCharge(ctx context.Context) *stateCharge {
 	r.chargeMutex.Lock()
 	defer r.chargeMutex.Unlock()
 	if r.charge == nil {
-		lease := admission.OpenEmptyLease(admission.WithPriority(ctx, admission.High), admission.States)
+		ctx = admission.WithPriority(ctx, admission.High)
+		lease := admission.OpenEmptyLease(ctx, admission.States)
 		if lease == nil {
 			return nil
 		}
-		r.charge = &stateCharge{waitPermit: make(chan struct{}, 1), lease: lease, wasCold: r.isCold()}
+		charge := &stateCharge{
+			waitPermit: make(chan struct{}, 1), maxRefBytes: admission.GetMaxAmount(ctx, admission.Refs) / maxRefsShare,
+			lease: lease, refsLease: admission.OpenEmptyLease(ctx, admission.Refs), wasCold: r.isCold(),
+		}
+		r.charge, charge.timer = charge, time.AfterFunc(stateChargeInterval, func() { r.updateCharge(charge) })
+		r.chargeRefsLocked(charge)
 	}
 	r.charge.requestCount++
 	return r.charge
@@ -75,10 +85,14 @@ func (r *Repository) tryAdmitLoad(charge *stateCharge) bool {
 	}
 	r.chargeMutex.Lock()
 	defer r.chargeMutex.Unlock()
-	if charge.timer == nil && charge.lease.TryResize(stateLoadMemory) {
-		r.scheduleExpiryLocked(charge)
+	if !charge.isLoadAdmitted && charge.refsLease.TryResize(maxCountedRefBytes) {
+		if charge.lease.TryResize(stateLoadMemory) {
+			charge.markLoadAdmitted()
+		} else {
+			charge.refsLease.TryResize(0)
+		}
 	}
-	return charge.timer != nil
+	return charge.isLoadAdmitted
 }
 
 // awaitLoadAdmission spends a listing, so that neither a small or absent repository nor the error of an outage waits in the queue.
@@ -95,28 +109,54 @@ func (r *Repository) awaitLoadAdmission(ctx context.Context, charge *stateCharge
 	if r.tryAdmitLoad(charge) {
 		return nil
 	}
-	lease, err := admission.Reserve(admission.WithPriority(ctx, admission.High), admission.States, stateLoadMemory)
+	ctx = admission.WithPriority(ctx, admission.High)
+	refsLease, err := admission.Reserve(ctx, admission.Refs, maxCountedRefBytes)
 	if err != nil {
+		return err
+	}
+	lease, err := admission.Reserve(ctx, admission.States, stateLoadMemory)
+	if err != nil {
+		refsLease.Release()
 		return err
 	}
 	r.chargeMutex.Lock()
 	defer r.chargeMutex.Unlock()
-	charge.lease.Release()
-	charge.lease = lease
-	r.scheduleExpiryLocked(charge)
+	charge.releaseLeases()
+	charge.lease, charge.refsLease = lease, refsLease
+	charge.markLoadAdmitted()
 	return nil
 }
 
-func (r *Repository) scheduleExpiryLocked(charge *stateCharge) {
-	charge.timer = time.AfterFunc(stateChargeInterval, func() {
-		r.chargeMutex.Lock()
-		defer r.chargeMutex.Unlock()
-		if charge.requestCount > 0 && r.Log.IsLoading() {
-			r.scheduleExpiryLocked(charge)
-		} else {
-			charge.lease.Release()
-		}
-	})
+func (c *stateCharge) markLoadAdmitted() {
+	c.isLoadAdmitted = true
+	c.timer.Reset(stateChargeInterval)
+}
+
+func (c *stateCharge) releaseLeases() {
+	c.lease.Release()
+	c.refsLease.Release()
+}
+
+// updateCharge runs once per stateChargeInterval, because requests load blocks of refs at any time.
+func (r *Repository) updateCharge(charge *stateCharge) {
+	r.chargeMutex.Lock()
+	defer r.chargeMutex.Unlock()
+	if charge.requestCount == 0 {
+		return
+	}
+	charge.timer.Reset(stateChargeInterval)
+	if !r.Log.IsLoading() {
+		r.chargeRefsLocked(charge)
+		charge.lease.ForceResize(0)
+	}
+}
+
+func (r *Repository) chargeRefsLocked(charge *stateCharge) {
+	byteCount := int64(0)
+	if state := r.Log.NewCursor().State; state.Refs.Len() > maxUnreservedRefCount {
+		byteCount = min(state.Refs.EstimateSize(), charge.maxRefBytes)
+	}
+	charge.refsLease.ForceResize(byteCount)
 }
 
 func (r *Repository) countRequests() int {
@@ -156,9 +196,7 @@ func (r *Repository) closeCharge(charge *stateCharge) {
 	charge.requestCount--
 	isLastRequest := charge.requestCount == 0
 	if isLastRequest {
-		if charge.timer != nil {
-			charge.timer.Stop()
-		}
+		charge.timer.Stop()
 		r.charge = nil
 	}
 	r.chargeMutex.Unlock()
@@ -168,5 +206,5 @@ func (r *Repository) closeCharge(charge *stateCharge) {
 	if charge.wasCold && r.Log.NewCursor().State.Refs.Len() > maxUnreservedRefCount {
 		r.evictExcessStates()
 	}
-	charge.lease.Release()
+	charge.releaseLeases()
 }

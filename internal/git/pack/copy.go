@@ -14,14 +14,17 @@ const copyMemory = 96 << 10
 // Copy appends the pack at the start of source to spool, in constant memory. It
 // inflates each entry to find the pack's end, and reads no further than Index
 // does. It uses only the Format and the Limits of options, and charges its buffers to admission.Requests.
+// Without room for them it finds the end by the checksum, and leaves every other check to Index.
 func Copy(ctx context.Context, spool *Spool, source io.Reader, options IndexOptions) error {
 	buffers := admission.NewRequestMeter(ctx)
 	defer buffers.Close()
-	if err := buffers.SetSize(copyMemory); err != nil {
+	options.Limits.applyDefaults()
+	if hasOverflowed, err := buffers.SetSizeOrOverflow(copyMemory, streamConnectionMemory); err != nil {
 		return err
+	} else if hasOverflowed {
+		return copyUntilChecksum(ctx, spool, source, options)
 	}
 	spool.memoryLimit = min(spool.memoryLimit, smallReadSize)
-	options.Limits.applyDefaults()
 	s := scanner{indexer: &indexer{IndexOptions: options}, stream: openPooledStream(ctx, &smallStreamPool, source, spool, options.Limits.MaxPackSize)}
 	defer s.stream.releaseStream()
 	objectCount, err := s.readPackHeader()

@@ -19,6 +19,8 @@ const (
 	spoolWriteSize = 256 << 10
 	// requestSpoolMemoryLimit replaces both for a request, thousands of which may be waiting.
 	requestSpoolMemoryLimit = 64 << 10
+	// minimalBufferSize is the size of the buffer from MinimizeMemory.
+	minimalBufferSize = 4 << 10
 )
 
 // ErrSpool is wrapped by the errors of a Spool's file, such as a full disk.
@@ -49,6 +51,12 @@ func NewSpool(directory string) *Spool {
 // file to the admission.Budget of ctx. A Write past that wraps admission.ErrOverloaded.
 func NewRequestSpool(ctx context.Context, directory string) *Spool {
 	return &Spool{directory: directory, memoryLimit: requestSpoolMemoryLimit, disk: admission.NewDiskMeter(ctx)}
+}
+
+// MinimizeMemory makes an empty Spool keep only a tiny content in memory, and returns a small buffer for its input.
+func (s *Spool) MinimizeMemory() (inputBuffer []byte) {
+	s.memoryLimit = minimalBufferSize / 2
+	return make([]byte, minimalBufferSize)
 }
 
 // Size returns the number of bytes written.

@@ -23,6 +23,10 @@ const (
 	Requests Resource = "request"
 	// States is the bytes of the states that are being loaded.
 	States Resource = "state"
+	// Refs is the bytes of the large ref tables that running requests keep in memory.
+	Refs Resource = "refs"
+	// Overflow is the bytes of the writes that are being received although Requests has no room for them.
+	Overflow Resource = "overflow"
 )
 
 // These count the requests that are working, and not waiting for their client.

@@ -54,6 +54,19 @@ func (l *Lease) returnAmount() bool {
 // always succeeds. A larger one fails if it would delay a large lease that waits.
 func (l *Lease) TryResize(amount int64) bool { return l.tryResize(amount, true) }
 
+// ForceResize records an amount that is already in use, also beyond the capacity. Other leases then wait for longer.
+func (l *Lease) ForceResize(amount int64) {
+	if l == nil {
+		return
+	}
+	l.pool.mutex.Lock()
+	defer l.pool.mutex.Unlock()
+	if l.repository != nil && amount != l.amount {
+		l.addOvertakingAmount(min(amount-l.amount, 0))
+		l.setAmountLocked(amount)
+	}
+}
+
 // tryResize ignores waiting leases unless respectsClaim is set.
 func (l *Lease) tryResize(amount int64, respectsClaim bool) bool {
 	if l == nil {
@@ -77,8 +90,12 @@ func (l *Lease) tryResize(amount int64, respectsClaim bool) bool {
 		}
 		current.recordGrant(l, increase, free)
 	}
-	l.amount = amount
-	p.addHeld(l.repository, increase)
-	p.grantWaiting()
+	l.setAmountLocked(amount)
 	return true
+}
+
+func (l *Lease) setAmountLocked(amount int64) {
+	l.pool.addHeld(l.repository, amount-l.amount)
+	l.amount = amount
+	l.pool.grantWaiting()
 }

@@ -66,6 +66,19 @@ func (m *Meter) SetSize(byteCount int64) error {
 	return nil
 }
 
+// SetSizeOrOverflow is SetSize for a Meter of Requests. If that refuses work of priority
+// High, it charges overflowByteCount to Overflow instead, as do all later calls.
+func (m *Meter) SetSizeOrOverflow(byteCount, overflowByteCount int64) (hasOverflowed bool, err error) {
+	if m.resource != Overflow {
+		if err := m.SetSize(byteCount); err == nil || getClass(m.ctx).priority != High {
+			return false, err
+		}
+		m.Close()
+		m.resource = Overflow
+	}
+	return true, m.SetSize(overflowByteCount)
+}
+
 // TrySetOptionalSize is SetSize for an amount that the request can do without. It leaves a third of the resource to new requests.
 func (m *Meter) TrySetOptionalSize(byteCount int64) bool {
 	if pool := getClass(m.ctx).getPool(m.resource); pool != nil && m.lease == nil {

@@ -14,8 +14,13 @@ var copyBuffers = sync.Pool{New: func() any { return new([bytesPerYield]byte) }}
 func Copy(ctx context.Context, output io.Writer, input io.Reader) (total int64, err error) {
 	buffer := copyBuffers.Get().(*[bytesPerYield]byte)
 	defer copyBuffers.Put(buffer)
+	return CopyBuffer(ctx, output, input, buffer[:])
+}
+
+// CopyBuffer is Copy through buffer.
+func CopyBuffer(ctx context.Context, output io.Writer, input io.Reader, buffer []byte) (total int64, err error) {
 	for ctx.Err() == nil {
-		count, readErr := input.Read(buffer[:])
+		count, readErr := input.Read(buffer)
 		if _, err := output.Write(buffer[:count]); err != nil {
 			return total, err
 		}

@@ -38,7 +38,7 @@ var packReceivers = map[string]packReceiver{
 }
 
 // receiveConcurrentPacks returns the first error of pushCount transfers, which all stall before their last byte.
-// The capacity of admission.Requests is that of --memory-limit 256MiB.
+// The capacities are those of --memory-limit 256MiB.
 func receiveConcurrentPacks(t *testing.T, receivePack packReceiver, pushCount int) (err error) {
 	content := make([]byte, 20<<10)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
@@ -46,7 +46,9 @@ func receiveConcurrentPacks(t *testing.T, receivePack packReceiver, pushCount in
 	builder.AddObject(object.TypeBlob, content)
 	encoded, spoolDirectory := builder.BuildPack(), t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
-		ctx, _ := admissiontest.NewContext(t, admission.Requests, 256<<20/6)
+		ctx := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{
+			admission.Requests: {Capacity: 256 << 20 / 6}, admission.Overflow: {Capacity: 256 << 20 / 6},
+		}}).NewContext(t.Context(), "acme/app", admission.High)
 		stalledReader, stalledWriter := io.Pipe()
 		var pushes errgroup.Group
 		for range pushCount {
@@ -61,15 +63,33 @@ func receiveConcurrentPacks(t *testing.T, receivePack packReceiver, pushCount in
 }
 
 func TestEachTransportAdmitsTheDocumentedPushCount(t *testing.T) {
-	for transport, receivePack := range packReceivers {
-		require.NoError(t, receiveConcurrentPacks(t, receivePack, 340), transport)
+	for transport, pushCount := range map[string]int{"HTTP": 1020, "SSH": 590} {
+		require.NoError(t, receiveConcurrentPacks(t, packReceivers[transport], pushCount), transport)
 	}
+}
+
+func TestOnlyWritesAreReceivedWithoutRequestMemory(t *testing.T) {
+	ctx, _ := admissiontest.NewContext(t, admission.Requests, 1)
+	expected := make([]byte, 100<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
+
+	spool, err := clientio.Receive(ctx, t.TempDir(), bytes.NewReader(expected), 1<<20)
+	require.NoError(t, err)
+	defer spool.Close()
+	commands := clientio.NewMeteredReader(ctx, spool.NewReader())
+	defer commands.Release()
+	actual, err := io.ReadAll(commands)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+
+	_, err = clientio.Receive(admission.WithPriority(ctx, admission.Low), t.TempDir(), bytes.NewReader(expected), 1<<20)
+	require.ErrorIs(t, err, admission.ErrOverloaded)
 }
 
 func TestPushesBeyondTheRequestMemoryAreDelayed(t *testing.T) {
 	for transport, receivePack := range packReceivers {
 		t.Run(transport, func(t *testing.T) {
-			knownbug.ExpectFailure(t, receiveConcurrentPacks(t, receivePack, 450), "share of the memory for waiting requests is in use")
+			knownbug.ExpectFailure(t, receiveConcurrentPacks(t, receivePack, 1100), "share of the memory for waiting requests is in use")
 		})
 	}
 }

@@ -18,16 +18,25 @@ const unmeteredSize = 16 << 10
 // receiverSize is what a client holds while it stalls inside its body.
 const receiverSize = 96 << 10
 
+// unbufferedReceiverSize replaces receiverSize if the body goes straight to disk. Most of it is the connection.
+const unbufferedReceiverSize = 48 << 10
+
 // Receive returns all of body or, if that exceeds maxSize, its first maxSize+1 bytes. The caller closes the result.
 func Receive(ctx context.Context, spoolDirectory string, body io.Reader, maxSize int64) (*pack.Spool, error) {
 	defer trace.StartWait(ctx, trace.PhaseReceive)()
 	buffers := admission.NewRequestMeter(ctx)
 	defer buffers.Close()
-	if err := buffers.SetSize(receiverSize); err != nil {
+	hasOverflowed, err := buffers.SetSizeOrOverflow(receiverSize, unbufferedReceiverSize)
+	if err != nil {
 		return nil, err
 	}
-	spool := pack.NewRequestSpool(ctx, spoolDirectory)
-	if _, err := admission.Copy(ctx, spool, io.LimitReader(body, max(maxSize, maxSize+1))); err != nil {
+	spool, input := pack.NewRequestSpool(ctx, spoolDirectory), io.LimitReader(body, max(maxSize, maxSize+1))
+	if hasOverflowed {
+		_, err = admission.CopyBuffer(ctx, spool, input, spool.MinimizeMemory())
+	} else {
+		_, err = admission.Copy(ctx, spool, input)
+	}
+	if err != nil {
 		_ = spool.Close() // The first error is the cause.
 		return nil, err
 	}
@@ -35,7 +44,7 @@ func Receive(ctx context.Context, spoolDirectory string, body io.Reader, maxSize
 }
 
 // MeteredReader is for input that is parsed into memory as it arrives. It charges
-// the bytes read to admission.Requests, and fails with admission.ErrOverloaded past that.
+// the bytes read to admission.Requests or admission.Overflow, and fails with admission.ErrOverloaded past that.
 type MeteredReader struct {
 	source    io.Reader
 	meter     *admission.Meter
@@ -52,7 +61,7 @@ func (r *MeteredReader) Read(buffer []byte) (int, error) {
 	previousCount := r.byteCount
 	r.byteCount += int64(count)
 	if r.byteCount/unmeteredSize > previousCount/unmeteredSize {
-		if err := r.meter.SetSize(r.byteCount); err != nil {
+		if _, err := r.meter.SetSizeOrOverflow(r.byteCount, r.byteCount); err != nil {
 			return 0, err
 		}
 	}

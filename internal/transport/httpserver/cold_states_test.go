@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
@@ -87,11 +86,10 @@ func TestOnlyLargeColdStatesWaitForMemory(t *testing.T) {
 }
 
 func TestLongRequestBlocksNoLoad(t *testing.T) {
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		instance := startColdInstance(t)
 		budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{
-			admission.States: {Capacity: 1 << 30}, admission.Requests: {Capacity: 1 << 30},
+			admission.States: {Capacity: 1 << 30}, admission.Refs: {Capacity: 1 << 30},
 		}})
 		release, err := instance.Open("acme/large").AdmitRead(budget.NewContext(t.Context(), "acme/large", admission.High))
 		require.NoError(t, err)
@@ -102,11 +100,35 @@ func TestLongRequestBlocksNoLoad(t *testing.T) {
 		time.Sleep(2 * time.Second)
 
 		assert.Zero(t, budget.GetPools()[admission.States].GetUsage().Held)
-		if uncharged := state.Refs.EstimateSize() - budget.GetPools()[admission.Requests].GetUsage().Held; uncharged > 0 {
-			violation = fmt.Errorf("the request holds %d uncharged bytes of refs", uncharged)
-		}
+		assert.Equal(t, state.Refs.EstimateSize(), budget.GetPools()[admission.Refs].GetUsage().Held)
 	})
-	t.Run("its refs are charged", func(t *testing.T) { knownbug.ExpectFailure(t, violation, "uncharged bytes of refs") })
+}
+
+func TestColdReadWaitsWhileRefsInUseExceedTheirShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		warm, cold := startColdInstance(t), startColdInstance(t)
+		refBytes := warm.Sync("acme/large").Refs.EstimateSize()
+		budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{
+			admission.States: {Capacity: 1 << 30}, admission.Refs: {Capacity: 64 << 20},
+		}})
+		refs, ctx := budget.GetPools()[admission.Refs], budget.NewContext(t.Context(), "", admission.High)
+		others := admission.OpenEmptyLease(admission.WithRepository(ctx, "acme/others"), admission.Refs)
+		others.ForceResize(64 << 20)
+
+		releaseWarm, err := warm.Open("acme/large").AdmitRead(admission.WithRepository(ctx, "acme/warm"))
+		require.NoError(t, err)
+		assert.Equal(t, 64<<20+refBytes, refs.GetUsage().Held, "a cached state is charged at once, beyond the capacity")
+		server := newAnonymousServer(t, cold.Node)
+		startedAt := time.Now()
+		time.AfterFunc(time.Minute, others.Release)
+		assert.Equal(t, http.StatusOK, getResponseStatus(ctx, server, http.MethodGet, "/api/v1/repositories/acme/small", ""))
+		assert.Less(t, time.Since(startedAt), time.Second)
+		assert.Equal(t, http.StatusOK, getResponseStatus(ctx, server, http.MethodGet, "/api/v1/repositories/acme/large", ""))
+		assert.GreaterOrEqual(t, time.Since(startedAt), time.Minute)
+
+		releaseWarm()
+		assert.Equal(t, admission.Usage{Capacity: 64 << 20}, refs.GetUsage())
+	})
 }
 
 func TestEventStreamIsRefusedWithoutMemoryForItsRefs(t *testing.T) {

@@ -1,0 +1,12 @@
+# Slow clients of many repositories exceeded the memory limit
+
+- **Found by** the developer (a model) who fixed [the blocked cold reads](bug-event-streams-block-cold-reads.md).
+- **Symptom.** 400 stalled clones of 400 forks with 14,000 refs each took an instance with a limit of 256 MiB to 326 MiB.
+- **Cause.** A request keeps its repository's refs in memory, also after the cache has evicted them. Nothing counted those.
+- **Fix.** The refs of every large repository with a running request are charged to a share of half of the limit, which is separate from that for loads.
+  The charge never waits or fails. The load of one more large state waits for room. Event streams stop at 9/32 of the limit, so they alone block no load.
+  The same clones now all pass, with a peak of 237 MiB.
+- **Rejected.** Dropping the state before each wait for a client. A paused response, a negotiation and an idle SSH session still need theirs, so a bound is needed anyway.
+- **Test.** `TestLongRequestBlocksNoLoad`, `TestColdReadWaitsWhileRefsInUseExceedTheirShare`.
+- **Cost.** In that overload, a read of another uncached repository with over 1,000 refs waits, and an HTTP fetch gets 503 after 50 s. One namespace leaves an eighth of the share to the others.
+  Each repository with a running request has a timer.
