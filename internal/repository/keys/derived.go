@@ -1,6 +1,8 @@
 package keys
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"regexp"
 	"strings"
 
@@ -29,6 +31,12 @@ const MergeRequest DerivedKind = "merge"
 // FirstMergeRequest is the first copy of a merge request with an idempotency key, without its message.
 const FirstMergeRequest DerivedKind = "first-merge"
 
+// LFSClient marks a subject whose git-lfs has recently used the repository as its server.
+const LFSClient DerivedKind = "lfs-client"
+
+// RejectedLFSClient marks such a subject whose push lacked Git LFS objects.
+const RejectedLFSClient DerivedKind = "lfs-rejected"
+
 // LogCopy is a copy of slots.
 const LogCopy DerivedKind = "log"
 
@@ -39,6 +47,8 @@ const UnpinnedPacks DerivedKind = "unpinned"
 var derivedNameSyntax = map[DerivedKind]*regexp.Regexp{
 	ClonePack:         regexp.MustCompile(`^[0-9a-f]+-[0-9a-f]+\.(demand|claim|pack|tips)$`),
 	FirstMergeRequest: regexp.MustCompile(`^[0-9a-f]{16}$`),
+	LFSClient:         regexp.MustCompile(`^[0-9a-f]{64}$`),
+	RejectedLFSClient: regexp.MustCompile(`^[0-9a-f]{64}$`),
 	LogCopy:           regexp.MustCompile(`^tail$`),
 	MergeRequest:      regexp.MustCompile(`^[0-9a-f]{64}/[0-9a-f]{12}-`),
 	UnpinnedPacks:     regexp.MustCompile(`^[0-9a-f]{64}$`),
@@ -47,6 +57,15 @@ var derivedNameSyntax = map[DerivedKind]*regexp.Regexp{
 // GetDerivedKey returns the key of name, which may contain "/", among the keys of kind.
 func GetDerivedKey(repository reponame.Name, kind DerivedKind, name string) string {
 	return GetPrefix(DerivedRoot, repository) + string(kind) + "/" + name
+}
+
+// GetLFSClientKey returns the key of the LFSClient or RejectedLFSClient marker of subject.
+func GetLFSClientKey(repository reponame.Name, subject string, isRejected bool) string {
+	kind := LFSClient
+	if isRejected {
+		kind = RejectedLFSClient
+	}
+	return GetDerivedKey(repository, kind, fmt.Sprintf("%x", sha256.Sum256([]byte(subject))))
 }
 
 // ParseDerivedKey is the inverse of GetDerivedKey. It returns false for a key that packlog does not write.

@@ -6,30 +6,29 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/veltrane/packlog/internal/git/lfspointer"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 )
 
 // AllowMissingLFSOption is the push option that admits Git LFS pointers whose objects the repository lacks.
 const AllowMissingLFSOption = "allow-missing-lfs-objects"
 
-var (
-	lfsFilterSyntax = regexp.MustCompile(`(?m)^[ \t]*[^#\s].*[ \t]filter=lfs(\s|$)`)
-	// lfsURLSyntax matches lfs.url, lfs.pushurl and remote.NAME.lfsurl.
-	lfsURLSyntax = regexp.MustCompile(`(?im)^[^#;=\n]*url[ \t]*=`)
-)
+// lfsURLSyntax matches lfs.url, lfs.pushurl and remote.NAME.lfsurl.
+var lfsURLSyntax = regexp.MustCompile(`(?im)^[^#;=\n]*url[ \t]*=`)
 
 // checkLargeObjects rejects a push that adds a Git LFS pointer whose object should be in the repository, and
 // is not. git-lfs uploads nothing that the client's remote-tracking refs reach, even if those describe another repository.
 func (t *transaction) checkLargeObjects(ctx context.Context) error {
-	if !t.request.RequiresLargeObjects || slices.Contains(t.request.Options, AllowMissingLFSOption) {
+	if !t.request.RequiresLargeObjects || t.basis.state.LargeObjects.Len() == 0 && len(t.graph.gitattributes) == 0 {
 		return nil
 	}
-	if t.basis.state.LargeObjects.Len() == 0 && len(t.graph.gitattributes) == 0 {
-		return nil
+	if slices.Contains(t.request.Options, AllowMissingLFSOption) { // The client may have set lfs.url since its last request.
+		return t.repo.Log.UnmarkLFSClient(ctx, t.request.Actor)
 	}
 	missingOIDs := map[object.ID]string{}
 	err := t.received.visitSmallBlobs(ctx, lfspointer.MaxSize, func(id object.ID, content []byte) {
@@ -55,36 +54,32 @@ func (t *transaction) checkLargeObjects(ctx context.Context) error {
 	if pointer.IsZero() {
 		return err
 	}
+	if t.repo.Log.NewCursor().State.LargeObjects.Len() == 0 {
+		if err := t.repo.Log.MarkLFSClient(ctx, t.request.Actor, true); err != nil {
+			return err
+		}
+	}
 	return newRejection("", "missing Git LFS objects, such as %s; run 'git lfs fetch --all OLD_URL' and 'git lfs push --all REMOTE', and push again, "+
 		"or push with '-o %s' if they are stored elsewhere or lost", missingOIDs[pointer], AllowMissingLFSOption)
 }
 
-// expectsLargeObjects reports whether the repository has a Git LFS object, or the push starts a history that uses Git LFS.
-// An existing history without any object may keep them on a server that only its clients' configuration names.
+// expectsLargeObjects reports whether the repository has a Git LFS object, replaces a deleted one that had any, or is the server
+// of the actor's git-lfs. Otherwise the objects may be on a server that only the client's configuration names.
 func (t *transaction) expectsLargeObjects(ctx context.Context) (bool, error) {
 	if t.basis.state.LargeObjects.Len() > 0 {
 		return true, nil
 	}
 	// The basis may be too old to accept the push. runCheck repeats a rejection on a fresh basis.
-	if state, err := t.repo.Log.ReadState(ctx, repolog.Fresh); err != nil || state.LargeObjects.Len() > 0 {
+	state, err := t.repo.Log.ReadState(ctx, repolog.Fresh)
+	if err != nil || state.LargeObjects.Len() > 0 {
 		return err == nil, err
 	}
-	var roots []object.ID
-	for id, parents := range t.graph.parents {
-		if len(parents) == 0 {
-			roots = append(roots, id)
+	for _, retained := range state.Retained {
+		if state.Refs.Len() == 0 && strings.HasPrefix(retained.Pack.Key, keys.LFSRoot) {
+			return true, nil
 		}
 	}
-	if roots, err := t.selectNewObjects(ctx, roots); len(roots) == 0 {
-		return false, err
-	}
-	reader := t.newObjectReader()
-	for id := range t.graph.gitattributes {
-		if content, err := reader.readConfigBlob(ctx, id); err != nil || lfsFilterSyntax.Match(content) {
-			return err == nil, err
-		}
-	}
-	return false, nil
+	return t.repo.Log.IsLFSClient(ctx, t.request.Actor)
 }
 
 // hasLFSServerURL reports whether the .lfsconfig file of a pushed ref sets a URL. It requires describeUpdates.

@@ -24,7 +24,9 @@ func TestPointerSearchCoversManyVersionsOfTheAttributes(t *testing.T) {
 					return slices.ContainsFunc(history, func(existing testObject) bool { return existing.id == added.id })
 				}), history...)
 			}
-			message := startInstance(t, store, ingest.Options{}).createCheckedRef(mainBranch, history)
+			server := startInstance(t, store, ingest.Options{})
+			server.markLFSClient()
+			message := server.createCheckedRef(mainBranch, history)
 			if isRejected {
 				require.Contains(t, message, modelOID, fileName)
 			} else {

@@ -2,7 +2,6 @@ package ingest_test
 
 import (
 	"cmp"
-	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -50,6 +48,11 @@ func (i *instance) registerLargeObject(oid string) {
 	i.submitOperation(repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{added}}})
 }
 
+// markLFSClient has the effect of the request that git-lfs sends before its first push to a URL.
+func (i *instance) markLFSClient() {
+	require.NoError(i.t, i.repo.Log.MarkLFSClient(i.t.Context(), newRequest(i.t, mainBranch, object.ID{}, object.ID{}).Actor, false))
+}
+
 // createCheckedRef pushes objects[0] as git's transports do, and returns the message of a rejection.
 func (i *instance) createCheckedRef(refName string, objects []testObject, options ...string) string {
 	request := newRequest(i.t, refName, object.ID{}, objects[0].id, objects...)
@@ -74,7 +77,9 @@ func TestFirstPushRequiresItsLargeObjects(t *testing.T) {
 	} {
 		runWithStore(t, func(t *testing.T, store objstore.Store) {
 			files := map[string]string{".gitattributes": cmp.Or(test.attributes, lfsAttributes), ".lfsconfig": test.config, "model.bin": formatPointer(modelOID)}
-			message := startInstance(t, store, ingest.Options{}).createCheckedRef(cmp.Or(test.refName, mainBranch), newFileSnapshot(files), test.options...)
+			server := startInstance(t, store, ingest.Options{})
+			server.markLFSClient()
+			message := server.createCheckedRef(cmp.Or(test.refName, mainBranch), newFileSnapshot(files), test.options...)
 			if test.isRejected {
 				require.Contains(t, message, modelOID, name)
 			} else {
@@ -137,26 +142,29 @@ func TestPointerRequiresItsObjectOnlyAtAFilteredPath(t *testing.T) {
 	}
 }
 
-// The client's setting lfs.url is not part of a push; see journal/bug-lfs-check-rejects-complete-push.md.
 func TestFirstPushWithObjectsOnAnotherServerIsAccepted(t *testing.T) {
-	var violation error
 	runWithStore(t, func(t *testing.T, store objstore.Store) {
-		if message := startInstance(t, store, ingest.Options{}).createCheckedRef(mainBranch, newLFSSnapshot()); message != "" {
-			violation = errors.New(message)
-		}
+		server := startInstance(t, store, ingest.Options{})
+		require.NoError(t, server.repo.Log.MarkLFSClient(t.Context(), "another subject", false))
+		require.Empty(t, server.createCheckedRef(mainBranch, newLFSSnapshot()))
 	})
-	knownbug.ExpectFailure(t, violation, "^missing Git LFS objects")
 }
 
-// TestHistoryWithoutLargeObjectsAcceptsPointers sends an equal push for a client with lfs.url.
 func TestPushThatOmitsTheFirstLargeObjectOfAHistoryIsRejected(t *testing.T) {
-	var violation error
 	runWithStore(t, func(t *testing.T, store objstore.Store) {
 		server, base := startInstance(t, store, ingest.Options{}), newSnapshot("base")
 		server.updateRef(mainBranch, object.ID{}, base[0].id, base...)
-		if message := server.createCheckedRef(topicBranch, newLFSSnapshot(base[0])); !strings.Contains(message, modelOID) {
-			violation = errors.New(cmp.Or(message, "accepted without its object"))
-		}
+		startInstance(t, store, ingest.Options{}).markLFSClient()
+		require.Contains(t, server.createCheckedRef(topicBranch, newLFSSnapshot(base[0])), modelOID)
+
+		// The user repeats the push after that marker has expired.
+		page, err := store.List(t.Context(), objstore.ListQuery{Prefix: keys.GetDerivedKey(server.repo.Name, keys.LFSClient, "")})
+		require.NoError(t, err)
+		require.NoError(t, store.Delete(t.Context(), page.Objects[0].Key))
+		require.Contains(t, server.createCheckedRef(topicBranch, newLFSSnapshot(base[0])), modelOID)
+
+		require.Empty(t, server.createCheckedRef(topicBranch, newLFSSnapshot(base[0]), ingest.AllowMissingLFSOption))
+		files := map[string]string{".gitattributes": lfsAttributes, "other.bin": formatPointer(strings.Repeat("b", 64))}
+		require.Empty(t, server.createCheckedRef("refs/heads/other", newFileSnapshot(files, base[0])))
 	})
-	knownbug.ExpectFailure(t, violation, "^accepted without its object$")
 }

@@ -80,8 +80,10 @@ func (h *Handler) Serve(response http.ResponseWriter, request Request) error {
 	switch {
 	case !isWithinTransfer(request):
 		return errOtherTransfer
+	case request.Endpoint == verifyLocksPath && request.Method == http.MethodPost:
+		return serveVerifyLocks(request)
 	case !isObjectPath:
-		return httperror.Errorf(http.StatusNotFound, "only the batch API is supported, without file locking")
+		return errUnsupportedEndpoint
 	case oid == "batch" && request.Method == http.MethodPost:
 		return h.serveBatch(response, request)
 	case oid == verifyAction && request.Method == http.MethodPost:
