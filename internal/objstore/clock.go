@@ -65,6 +65,15 @@ func (c *Clock) GetMaxStoreTime(instant time.Time) time.Time {
 	return sample.storeTime.Add(maxSampleLag + instant.Sub(sample.sentAt))
 }
 
+// GetMinStoreTime is GetMaxStoreTime for a lower bound.
+func (c *Clock) GetMinStoreTime(instant time.Time) time.Time {
+	sample := c.sample.Load()
+	if sample == nil {
+		return instant
+	}
+	return sample.storeTime.Add(instant.Sub(sample.takenAt))
+}
+
 // GetStartTime returns the store's time at the first sampled request, or the zero time before that.
 // It uses the system clock only if that agrees with the last sample, and is otherwise an upper bound.
 func (c *Clock) GetStartTime() time.Time {

@@ -40,6 +40,8 @@ type Options struct {
 	RandomSeed *[32]byte
 	// ReadWallClock gives the timestamps of slots and the age of uploads, so it should follow the store's clock. Nil selects time.Now.
 	ReadWallClock func() time.Time
+	// StoreClock relates the arrival of a stalled request to the modification times of slots. Nil selects the system clock.
+	StoreClock *objstore.Clock
 	// GetStartTime gives the start of the process on the store's clock. Older uploads may come
 	// from a backup, so the client leaves them to their authors. Nil selects the zero time.
 	GetStartTime func() time.Time
@@ -81,6 +83,7 @@ func NewClient(store objstore.Store, options Options) *Client {
 	options.Strategy = cmp.Or(options.Strategy, Cooperative)
 	options.Tuning = cmp.Or(options.Tuning, commitpolicy.NewDefaultTuning())
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.StoreClock = cmp.Or(options.StoreClock, new(objstore.Clock))
 	if options.ReadWallClock == nil {
 		options.ReadWallClock = time.Now
 	}

@@ -44,7 +44,9 @@ type Observation struct {
 
 // NewObservation returns the Observation of a request that has read a fresh state of slot.
 func (l *Log) NewObservation(slot uint64) *Observation {
-	return &Observation{log: l, startedAt: time.Now(), arrival: arrival{time.Now(), slot}, advancedAt: time.Now(), slot: slot, isFresh: true}
+	arrival := l.newArrival()
+	arrival.knownHead = slot
+	return &Observation{log: l, startedAt: time.Now(), arrival: arrival, advancedAt: time.Now(), slot: slot, isFresh: true}
 }
 
 // StartObservation returns the Observation of a request that arrives now. It sends no store request,
@@ -136,7 +138,7 @@ func (o *Observation) Submit(ctx context.Context, operation repostate.Operation,
 			return result, nil
 		default:
 			if err := o.observeOwnChange(ctx, &operation, result); err != nil {
-				return Result{}, err
+				return Result{}, MarkUnknownIfKeyed(err, operation.RequestID)
 			}
 		}
 	}

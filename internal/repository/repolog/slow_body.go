@@ -19,11 +19,14 @@ const slowBodyDelay = time.Second
 type arrival struct {
 	time      time.Time
 	knownHead uint64
+	// minStoreTime is a lower bound of time on the store's clock.
+	minStoreTime time.Time
 }
 
 func (l *Log) newArrival() arrival {
 	current, _ := l.watchPosition()
-	return arrival{time.Now(), current.head}
+	now := time.Now()
+	return arrival{now, current.head, l.client.options.StoreClock.GetMinStoreTime(now)}
 }
 
 // slotLimit is the last slot that a request may observe, and when it was read.

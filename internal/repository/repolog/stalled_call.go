@@ -29,10 +29,10 @@ func (l *Log) CheckMergeNotRolledBack(ctx context.Context, state *repostate.Stat
 		return err
 	}
 	advanceSlot, err := l.requests.findRefChange(ctx, ref.Name, false, discardSlot, cutoff)
-	if err != nil || advanceSlot <= arrival.knownHead {
+	if err != nil {
 		return err
 	}
-	return ErrUnorderedChange
+	return l.checkPrecedesArrival(ctx, advanceSlot, arrival)
 }
 
 // CheckRefPrecedesArrival takes the first fresh state of the request of ctx, which takes the old value of refName from it.
@@ -52,8 +52,9 @@ func (l *Log) CheckRefPrecedesArrival(ctx context.Context, state *repostate.Stat
 		slot, err := l.requests.findRefChange(ctx, refName, isDiscard, lastSlot, l.toWallTime(arrival.time).Add(-maxClockDifference))
 		if err != nil {
 			return err
-		} else if slot > arrival.knownHead { // A revoked credential must not be told to retry.
-			return cmp.Or(confirmAccess(ctx, &repostate.Operation{Push: push}), ErrUnorderedChange)
+		}
+		if err := l.checkPrecedesArrival(ctx, slot, arrival); err != nil { // A revoked credential must not be told to retry.
+			return cmp.Or(confirmAccess(ctx, &repostate.Operation{Push: push}), err)
 		}
 	}
 	return nil
@@ -95,6 +96,7 @@ func appendRefChangeIDs(ids []repostate.RequestID, operation *repostate.Operatio
 }
 
 // MarkUnknownIfKeyed wraps ErrUnorderedChange in ErrOutcomeUnknown unless id is 0, because another copy of the request may be applied.
+// A balancer would also resend the request after status 503, and that copy would apply as a new arrival.
 func MarkUnknownIfKeyed(err error, id repostate.RequestID) error {
 	if id != 0 && errors.Is(err, ErrUnorderedChange) {
 		return markOutcomeUnknown(err)

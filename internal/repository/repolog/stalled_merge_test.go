@@ -31,6 +31,7 @@ func TestLateMergeFailsOnlyIfItsRefWasAdvancedAndRewound(t *testing.T) {
 		"recreated ref":           {unknown: updates{advance, deletion, creation}, requestDelay: stallDuration, expected: ErrUnorderedChange},
 		"no stall":                {unknown: updates{advance, rewind}},
 		"old rollback":            {unknown: updates{advance, rewind}, age: 2 * maxClockDifference, requestDelay: stallDuration},
+		"rollback before arrival": {unknown: updates{advance, rewind}, age: 2 * arrivalOrderMargin, requestDelay: stallDuration},
 		"known rollback":          {known: updates{advance, rewind}, unknown: updates{advance}, requestDelay: stallDuration},
 		"known advance":           {known: updates{advance}, unknown: updates{rewind}, requestDelay: stallDuration},
 		"deletion of another ref": {unknown: updates{newBranchUpdate(2, newID(2), object.ID{}), advance}, requestDelay: stallDuration},

@@ -1,7 +1,9 @@
 package repolog
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"slices"
@@ -67,31 +69,34 @@ func (o *Observation) findRepetition(ctx context.Context, push stalledPush, stat
 }
 
 // observeOwnChange moves the observed slot to the change that rejected operation, or returns ErrUnorderedChange.
-// The change must be no rollback of it, whatever the clocks say. It must also have its actor, and an earlier timestamp.
 func (o *Observation) observeOwnChange(ctx context.Context, operation *repostate.Operation, result Result) error {
-	if o.isLowered || operation.Push == nil || result.Verdict.Code != repostate.Stale {
+	if o.isLowered {
 		return ErrUnorderedChange
 	}
-	record, err := o.log.ReadRecord(ctx, result.Verdict.ChangedSlot)
+	err := o.log.checkPrecedesArrival(ctx, result.Verdict.ChangedSlot, o.arrival)
+	if errors.Is(err, ErrUnorderedChange) && operation.Push != nil && result.Verdict.Code == repostate.Stale {
+		err = o.checkNotRolledBack(ctx, newStalledPush(operation.Push), result)
+	}
 	if err != nil {
-		return reportGap(err)
-	}
-	push := newStalledPush(operation.Push)
-	isForeign := func(decision repostate.Decision) bool {
-		return decision.Operation.Actor != operation.Actor && hasAcceptedUpdate(decision, push.changesRef)
-	}
-	if record.Time.ToTime().After(o.log.toWallTime(o.arrival.time)) || slices.ContainsFunc(record.Decisions, isForeign) {
-		return ErrUnorderedChange
-	}
-	if repeatedSlot, err := o.findRepetition(ctx, push, result.State, record.Slot); err != nil {
 		return err
-	} else if repeatedSlot > 0 {
-		return ErrUnorderedChange
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.slot = max(o.slot, record.Slot)
+	o.slot = max(o.slot, result.Verdict.ChangedSlot)
 	return nil
+}
+
+// checkNotRolledBack returns ErrUnorderedChange if the change that rejected push may be its rollback, or if a clock places it after the arrival.
+func (o *Observation) checkNotRolledBack(ctx context.Context, push stalledPush, result Result) error {
+	changedSlot, maxStoreTime := result.Verdict.ChangedSlot, o.log.client.options.StoreClock.GetMaxStoreTime(o.arrival.time)
+	if isLater, err := o.log.isSlotAfter(ctx, changedSlot, o.log.toWallTime(o.arrival.time), maxStoreTime); err != nil || isLater {
+		return cmp.Or(err, ErrUnorderedChange)
+	}
+	repeatedSlot, err := o.findRepetition(ctx, push, result.State, changedSlot)
+	if err != nil {
+		return err
+	}
+	return o.log.checkPrecedesArrival(ctx, repeatedSlot, o.arrival)
 }
 
 // excludeRollback lowers the observed slot if it was read late, and may follow a rollback of operation.
@@ -119,7 +124,7 @@ func (o *Observation) excludeRollback(ctx context.Context, operation repostate.O
 	return err
 }
 
-// findIndexedRepetition returns a slot after the head at the arrival, and up to lastSlot, that may have applied a repetition of operation, or 0.
+// findIndexedRepetition returns a slot up to lastSlot that may follow the arrival and have applied a repetition of operation, or 0.
 func (o *Observation) findIndexedRepetition(ctx context.Context, operation *repostate.Operation, state *repostate.State, lastSlot uint64) (uint64, error) {
 	changedSlot := state.ConfiguredSlot
 	if operation.Push != nil {
@@ -140,7 +145,11 @@ func (o *Observation) findIndexedRepetition(ctx context.Context, operation *repo
 	}
 	cutoff := o.log.toWallTime(o.arrival.time).Add(-maxClockDifference)
 	for _, id := range appendRepetitionIDs(nil, operation) {
-		if slot, err := o.log.requests.findAcceptedSlot(ctx, id, lastSlot, cutoff); err != nil || slot > o.arrival.knownHead {
+		slot, err := o.log.requests.findAcceptedSlot(ctx, id, lastSlot, cutoff)
+		if err != nil {
+			return 0, err
+		}
+		if mayFollow, err := o.log.mayFollowArrival(ctx, slot, o.arrival); err != nil || mayFollow {
 			return slot, err
 		}
 	}

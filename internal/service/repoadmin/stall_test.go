@@ -76,7 +76,7 @@ func TestStalledPushConflictsOnlyWithChangesAfterItsArrival(t *testing.T) {
 				}
 				pushErr = <-done
 			})
-			if scenario.expected == nil && (scenario.isRepeated || scenario.actor != "tester") {
+			if scenario.expected == nil && scenario.isRepeated {
 				knownbug.ExpectFailure(t, pushErr, "the repository changed while the request was delayed")
 			}
 			require.ErrorIs(t, pushErr, scenario.expected)

@@ -30,31 +30,49 @@ func (s *Service) checkCreatedBeforeArrival(ctx context.Context, repo observedRe
 	if !repo.isStalled || repo.state.CreatedSlot == 0 {
 		return nil
 	}
-	key := keys.GetSlotKey(repo.Name, repo.state.CreatedSlot)
-	modifiedAt, err := s.readModificationTime(ctx, key)
-	if err != nil {
-		return fmt.Errorf("read the modification time of %s: %w", key, err)
-	}
-	// Both times are from the store's clock, so the skew of an instance does not matter.
-	minCreationDelay := modifiedAt.Sub(s.clock.GetMaxStoreTime(repo.arrivedAt))
+	minDelay, err := s.measureMinSlotDelay(ctx, repo, repo.state.CreatedSlot)
 	switch {
-	case repo.state.Exists() && minCreationDelay > 0:
+	case err != nil:
+		return err
+	case repo.state.Exists() && minDelay > 0:
 		return newRejection(repo.Name, repostate.NotFound, "repository was created or restored during the request")
-	case repo.state.Exists(), minCreationDelay < -storeTimeUncertainty:
+	case repo.state.Exists(), minDelay < -storeTimeUncertainty:
 		return nil
+	}
+	// The creation may follow the arrival. The rejection is true if the repository held the name at any instant after that.
+	lastSlot := getLastOccupiedSlot(repo.state)
+	if minDelay, err = s.measureMinSlotDelay(ctx, repo, lastSlot); err != nil {
+		return err
+	}
+	record, err := repo.Log.ReadRecord(ctx, lastSlot)
+	if err != nil {
+		return err
 	}
 	// Within the uncertainty, the instances' clocks decide.
 	arrivalTime := s.clock.ReadTime().Add(-time.Since(repo.arrivedAt))
-	if minCreationDelay > 0 || repo.state.CreatedAt.ToTime().Sub(arrivalTime) > minStallDuration {
+	if minDelay > 0 || record.Time.ToTime().Sub(arrivalTime) > minStallDuration {
 		return newRejection(repo.Name, repostate.AlreadyExists, "another repository took the name during the request")
 	}
 	return nil
 }
 
-// readModificationTime follows the page tokens, since a page may be empty.
-func (s *Service) readModificationTime(ctx context.Context, key string) (time.Time, error) {
-	for info, err := range objstore.ListAll(ctx, s.store, objstore.ListQuery{Prefix: key, MaxKeys: 1}) {
-		return info.ModifiedAt, err
+// measureMinSlotDelay returns a lower bound of the time from the arrival to slot. It uses the store's clock, so the skew of an instance does not matter.
+func (s *Service) measureMinSlotDelay(ctx context.Context, repo observedRepository, slot uint64) (time.Duration, error) {
+	key := keys.GetSlotKey(repo.Name, slot)
+	modifiedAt, err := objstore.ReadModificationTime(ctx, s.store, key)
+	if err != nil {
+		return 0, fmt.Errorf("read the modification time of %s: %w", key, err)
 	}
-	return time.Time{}, objstore.ErrUnavailable
+	return modifiedAt.Sub(s.clock.GetMaxStoreTime(repo.arrivedAt)), nil
+}
+
+// getLastOccupiedSlot returns the last slot in which the free name of state is known to have held a repository.
+func getLastOccupiedSlot(state *repostate.State) uint64 {
+	slot := max(state.CreatedSlot, state.FrozenSlot)
+	for _, pin := range state.Pins {
+		if pin.Holder == "" { // State.DeletedSlot may be the removal of a redirect, which places no pin.
+			slot = max(slot, pin.Slot)
+		}
+	}
+	return slot
 }

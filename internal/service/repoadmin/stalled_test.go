@@ -71,3 +71,18 @@ func TestStalledCreationWithinTheResolutionOfTheStoreClock(t *testing.T) {
 		sendRequests(t, later, newCreateRequest(targetName))
 	})
 }
+
+func TestStalledCreationIsRejectedIfAnImmediateRepetitionIsUndoneLater(t *testing.T) {
+	for _, send := range []request{newCreateRequest(targetName), forkSource} {
+		for _, undo := range []request{newDeleteRequest(targetName), newRenameRequest(targetName, thirdName)} {
+			runWithSource(t, func(t *testing.T, _ objstore.Store, other instance) {
+				stalled := instance{other.Instance, other.admin.WithArrivalTime(time.Now())}
+				sendRequests(t, other, send)
+				time.Sleep(2 * time.Second)
+				sendRequests(t, other, undo)
+				other.Node.Clock.AddSample(time.Now().Truncate(time.Second), time.Now())
+				requireCode(t, repostate.AlreadyExists, send(t.Context(), stalled))
+			})
+		}
+	}
+}

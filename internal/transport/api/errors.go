@@ -60,7 +60,10 @@ func describeError(err error) (int, errorBody) {
 		return http.StatusGatewayTimeout, errorBody{Code: "outcome_unknown", Message: repolog.ErrChangedAgain.Error() + "; this copy was not applied"}
 	}
 	if errors.Is(err, repolog.ErrOutcomeUnknown) {
-		const message = "the object store did not confirm the change, which may still be applied; read the current state before you retry"
+		message := "the object store did not confirm the change, which may still be applied; read the current state before you retry"
+		if errors.Is(err, repolog.ErrUnorderedChange) {
+			message = "the repository changed while the request was delayed; this copy was not applied, but another with its idempotency key may be; read the current state before you retry"
+		}
 		return http.StatusGatewayTimeout, errorBody{Code: "outcome_unknown", Message: message}
 	}
 	status, message := httperror.Describe(assignStatus(err))
