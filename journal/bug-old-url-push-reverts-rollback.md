@@ -8,7 +8,7 @@ ended. No release had this bug.
 **Cause.** `WatchBody` fixes the observed slot only in the log of the requested name, and the new name was observed after the
 body.
 
-**Fix.** The search for the new name, whose state fixes the preconditions, starts after 1 s if the body has not ended.
+**Fix.** The search for the new name, whose state fixes the preconditions, starts after one round trip if the body has not ended.
 
 **Test.** `TestPushWithAStalledBodyFollowsARenameWithThePreconditionsOfItsArrival`.
 

@@ -9,10 +9,14 @@ a deletion, rename, restore or change of settings likewise applied to a later re
 
 **Fix.** If that read ends over 1 s after the arrival, the call lists the slot of the name's last creation. It is rejected if the store wrote that slot after
 the arrival, by the store's own clock. That clock has whole seconds, so a creation in the first 3 s can count as concurrent. For a free name the
-instances' clocks narrow that to 1 s. The check only adds rejections to the clock-free preconditions.
+instances' clocks narrow that to 1 s, and judge
+the deletion or rename that freed it: a rejection is true if the name was taken at any instant of the request. The check only adds rejections to the clock-free preconditions.
 
 **Test.** `repoadmin/stalled_test.go`, with skews of 25 s, and `TestStalledCreationDoesNotUndoADeletion`.
 `TestStalledCreationIsRejectedForACreationInItsFirstSecond` is expected to fail.
+
+**What remains.** A creation and a deletion that both fall into that first second. With clocks that differ by a second, the instance reads the same bytes as when
+both just preceded the call. That is an ordinary deletion and new creation, for which 409 would be a wrong answer.
 
 **What failed.** The first version took an empty page with a token for a missing slot, and answered 503. The simulation found that; see `stalled_listing_test.go`.
 

@@ -12,8 +12,12 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// slowBodyDelay is how long the body of a request may take before its preconditions are fixed without it.
+// slowBodyDelay is the upper limit of Log.GetSlowBodyDelay, and the interval at which the read after that is retried.
 const slowBodyDelay = time.Second
+
+// GetSlowBodyDelay returns how long the body of a request may take before its preconditions are fixed without it.
+// A repetition of the request and its rollback take at least six round trips.
+func (l *Log) GetSlowBodyDelay() time.Duration { return min(slowBodyDelay, l.client.toDuration(1)) }
 
 // arrival is when a request arrived, and the head that its Log knew then.
 type arrival struct {
@@ -61,7 +65,7 @@ func (l *Log) LimitObservedSlot(ctx context.Context) context.Context {
 func (l *Log) WatchBody(ctx context.Context, body io.ReadCloser) (context.Context, io.ReadCloser) {
 	watched := &watchedBody{ReadCloser: body, name: l.name, arrival: l.newArrival()}
 	watched.limit.Store(&slotLimit{slot: math.MaxUint64})
-	watched.timer = time.AfterFunc(slowBodyDelay, func() {
+	watched.timer = time.AfterFunc(l.GetSlowBodyDelay(), func() {
 		for isActive := ctx.Err() == nil; isActive; isActive = ctxtime.Sleep(ctx, slowBodyDelay) {
 			if state, err := l.ReadState(ctx, Fresh); err == nil {
 				watched.limit.Store(&slotLimit{state.Slot, time.Now()})

@@ -19,9 +19,6 @@ import (
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
-// maxSuccessorSearchDelay is how long a body may take before the search starts without it, as in Log.WatchBody.
-const maxSuccessorSearchDelay = time.Second
-
 // errConcurrentRename is the cause of an unknown outcome: another copy of the push may follow the rename, or have followed it.
 var errConcurrentRename = errors.New("the repository was renamed while a copy of the push may have been in progress")
 
@@ -45,7 +42,7 @@ func scheduleSuccessorSearch(ctx context.Context, repo *repository.Repository, p
 			return err
 		}))
 	})
-	timer := time.AfterFunc(maxSuccessorSearchDelay, search.startOnce)
+	timer := time.AfterFunc(repo.Log.GetSlowBodyDelay(), search.startOnce)
 	return search, func() {
 		timer.Stop()
 		cancelContext()
