@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,7 +30,7 @@ type repairCommand struct {
 
 func (*repairCommand) Help() string {
 	return `A store that loses acknowledged writes can leave a gap in a log, and instances then refuse the repository.
-This command copies the missing slots from the tail, or decides them again from the uploads that remain,
+This command copies missing and damaged slots from the tail, or decides them again from the uploads that remain,
 and prints their operations. Run it before collection deletes those, then restart the instances
 and run 'packlog verify'.
 
@@ -68,6 +69,9 @@ func (c *repairCommand) Run(ctx context.Context, output *console) error {
 	switch {
 	case errors.Is(err, repolog.ErrNoLog):
 		return newNotFoundError(c.Name)
+	case errors.Is(err, repair.ErrUnlikelyVerdicts):
+		report := newRepairReport(c.Name, plan, true)
+		return cmp.Or(c.printResult(output, report, "%s", report.formatText()), withExitCode(exitcode.CheckFailed, err))
 	case errors.Is(err, repair.ErrUnrepairable), errors.Is(err, repostate.ErrDamaged):
 		return withExitCode(exitcode.CheckFailed, err)
 	case err != nil:
@@ -96,11 +100,12 @@ type repairReport struct {
 	Events     []logevent.Event `json:"events"`
 	Ambiguous  []logevent.Event `json:"ambiguous,omitempty"`
 	// AmbiguousSlots may have held an operation that Events lacks.
-	AmbiguousSlots []uint64 `json:"ambiguous_slots,omitempty"`
+	AmbiguousSlots []uint64        `json:"ambiguous_slots,omitempty"`
+	DamagedForks   []reponame.Name `json:"damaged_forks,omitempty"`
 }
 
 func newRepairReport(name reponame.Name, plan *repair.Plan, isDryRun bool) repairReport {
-	report := repairReport{Repository: name, DryRun: isDryRun, Slots: []uint64{}, Events: []logevent.Event{}, AmbiguousSlots: plan.UnexplainedSlots}
+	report := repairReport{Repository: name, DryRun: isDryRun, Slots: []uint64{}, Events: []logevent.Event{}, AmbiguousSlots: plan.UnexplainedSlots, DamagedForks: plan.DamagedForks}
 	for _, record := range plan.Records {
 		report.Slots = append(report.Slots, record.Slot)
 		if len(record.Decisions) == 0 {
@@ -129,6 +134,9 @@ func (r repairReport) formatText() string {
 	}
 	if len(r.AmbiguousSlots) > 0 {
 		fmt.Fprintf(&text, "ambiguous: slots %v may have held operations that are not listed, such as one whose upload is lost\n", r.AmbiguousSlots)
+	}
+	if len(r.DamagedForks) > 0 {
+		fmt.Fprintf(&text, "ambiguous: the logs of the forks %v are damaged, so their pins were not checked; repair them first if possible\n", r.DamagedForks)
 	}
 	if len(r.EmptySlots) > 0 {
 		fmt.Fprintf(&text, "slots %v are rebuilt without operations; any that they held is listed above, or its upload is lost\n", r.EmptySlots)

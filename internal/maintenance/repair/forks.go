@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -28,31 +29,42 @@ type fork struct {
 	copiedRefs map[string]object.ID
 }
 
-// readForks returns the forks of source that use a pin which one of operations placed after start.
-func readForks(ctx context.Context, logs *repolog.Client, source reponame.Name, start *repostate.State, operations []*repostate.Operation) (forks []fork, err error) {
+// readForks sets forks and damagedForks.
+func (t *tail) readForks(ctx context.Context, logs *repolog.Client, source reponame.Name) error {
 	isRead := map[reponame.Name]bool{}
-	for _, operation := range operations {
+	for _, operation := range t.listOperations() {
 		if operation.AddPin == nil || isRead[operation.AddPin.Holder] {
 			continue
 		}
 		name := operation.AddPin.Holder
 		isRead[name] = true
-		state, err := logs.Open(name).ReadState(ctx, repolog.Fresh)
-		if err != nil {
-			return nil, fmt.Errorf("read fork %s: %w", name, err)
-		}
-		for _, held := range state.Sources {
-			if held.Name == source && held.PinID > start.Sequence {
-				holder, err := readFork(ctx, logs, name, state, held)
-				if err != nil {
-					return nil, fmt.Errorf("read fork %s: %w", name, err)
-				}
-				forks = append(forks, holder)
-			}
+		if err := t.addFork(ctx, logs, source, name); errors.Is(err, repostate.ErrDamaged) {
+			t.damagedForks = append(t.damagedForks, name)
+		} else if err != nil {
+			return fmt.Errorf("read fork %s: %w", name, err)
 		}
 	}
-	slices.SortFunc(forks, func(left, right fork) int { return cmp.Compare(left.pinID, right.pinID) })
-	return forks, nil
+	slices.SortFunc(t.forks, func(left, right fork) int { return cmp.Compare(left.pinID, right.pinID) })
+	slices.Sort(t.damagedForks)
+	return nil
+}
+
+// addFork appends to forks each pin of source that name uses, and that was placed after start.
+func (t *tail) addFork(ctx context.Context, logs *repolog.Client, source, name reponame.Name) error {
+	state, err := logs.Open(name).ReadState(ctx, repolog.Fresh)
+	if err != nil {
+		return err
+	}
+	for _, held := range state.Sources {
+		if held.Name == source && held.PinID > t.start.Sequence {
+			holder, err := readFork(ctx, logs, name, state, held)
+			if err != nil {
+				return err
+			}
+			t.forks = append(t.forks, holder)
+		}
+	}
+	return nil
 }
 
 func readFork(ctx context.Context, logs *repolog.Client, name reponame.Name, state *repostate.State, held repostate.Source) (fork, error) {

@@ -35,6 +35,10 @@ func (g *generatedLog) putKey(key string, content []byte) {
 	require.NoError(g.t, g.store.Put(g.t.Context(), key, objstore.NewBody(content)))
 }
 
+func (g *generatedLog) storeRecord(record *repostate.Record) {
+	g.putKey(keys.GetSlotKey(project, record.Slot), record.Encode())
+}
+
 // storeUpload announces operation, whose ValidatedAt is set, at the head.
 func (g *generatedLog) storeUpload(operation repostate.Operation) repostate.Proposal {
 	manifest := repostate.Manifest{Operation: &operation}
@@ -70,7 +74,7 @@ func (g *generatedLog) uploadCommit(branch string) repostate.Proposal {
 // writeSlot decides proposals in their order, and creates the fork of each accepted pin.
 func (g *generatedLog) writeSlot(proposals ...repostate.Proposal) {
 	record := g.state.Decide(proposals, repostate.Stamp{Time: repostate.Timestamp(g.state.Slot), WriterID: 7})
-	g.putKey(keys.GetSlotKey(project, record.Slot), record.Encode())
+	g.storeRecord(record)
 	sequence := g.state.Sequence
 	for _, decision := range record.Decisions {
 		if !decision.Verdict.IsAccepted() {

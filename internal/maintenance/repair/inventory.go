@@ -17,13 +17,13 @@ import (
 type inventory struct {
 	// head is the newest slot that exists or has a checkpoint.
 	head uint64
-	// missingSlots holds the absent slots up to head, oldest first.
-	missingSlots   []uint64
-	checkpointKeys []string
+	// missingSlots holds the absent slots up to head and damagedSlots, oldest first.
+	missingSlots, damagedSlots []uint64
+	checkpointKeys             []string
 	// checkpoints holds the readable checkpoints, by slot.
 	checkpoints map[uint64]*checkpointSummary
-	// replacement, unless nil, is the stored record of the only element of missingSlots.
-	replacement *repostate.Record
+	// replacements holds the stored records of those missingSlots that have one.
+	replacements map[uint64]*repostate.Record
 }
 
 // checkpointSummary is what every replay needs of a checkpoint.
@@ -111,6 +111,53 @@ func (i *inventory) readSlotCopies(ctx context.Context, store objstore.Store, lo
 		}
 	}
 	return proven, nil
+}
+
+// scanSlots sets damagedSlots. It returns the replacements by slot, except those despite which instances serve the log.
+func (i *inventory) scanSlots(ctx context.Context, log *repolog.Log) (map[uint64]*repostate.Record, error) {
+	replacements, previous := map[uint64]*repostate.Record{}, &repostate.Record{}
+	err := i.visitRecords(ctx, log, func(slot uint64, record *repostate.Record) error {
+		if record == nil {
+			i.damagedSlots = append(i.damagedSlots, slot)
+			return nil
+		}
+		predecessor := previous
+		previous = record
+		if predecessor.Slot+1 < slot || record.FollowsState(&repostate.State{Metadata: repostate.Metadata{Slot: predecessor.Slot, Stamp: predecessor.Stamp}}) {
+			return nil
+		}
+		isContinued, err := log.IsContinuedByEarlierRelease(ctx, slot)
+		if !isContinued {
+			replacements[predecessor.Slot] = predecessor
+		}
+		return err
+	})
+	i.missingSlots = i.withoutSlots(i.damagedSlots).missingSlots
+	return replacements, err
+}
+
+// withoutSlots returns the inventory after a deletion of slots.
+func (i *inventory) withoutSlots(slots []uint64) *inventory {
+	return &inventory{head: i.head, missingSlots: slices.Sorted(slices.Values(slices.Concat(i.missingSlots, slots))), checkpoints: i.checkpoints}
+}
+
+// visitRecords calls visit for each slot that is not missing, oldest first. It passes a nil record for a damaged slot.
+func (i *inventory) visitRecords(ctx context.Context, log *repolog.Log, visit func(slot uint64, record *repostate.Record) error) error {
+	slot := uint64(1)
+	for _, endSlot := range append(slices.Clone(i.missingSlots), i.head+1) {
+		for slot < endSlot && slot <= i.head { // A scan ends at a damaged slot.
+			for record, err := range log.ReadRecords(ctx, slot, min(endSlot-1, i.head)) {
+				if err == nil || errors.Is(err, repostate.ErrDamaged) && !errors.Is(err, objstore.ErrNotFound) {
+					err = visit(slot, record)
+				}
+				if slot++; err != nil {
+					return err
+				}
+			}
+		}
+		slot++
+	}
+	return nil
 }
 
 func (i *inventory) isMissing(slot uint64) bool {

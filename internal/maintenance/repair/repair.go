@@ -30,21 +30,26 @@ type Plan struct {
 	Ambiguous []repostate.UploadID
 	// UnexplainedSlots holds the slots that may have held an operation which Records lacks.
 	UnexplainedSlots []uint64
+	// DamagedForks holds the forks that may contradict Records, but whose logs cannot be read.
+	DamagedForks []reponame.Name
 
-	store objstore.Store
-	name  reponame.Name
+	store  objstore.Store
+	name   reponame.Name
+	stored *inventory
 	// state is that after the repaired log, or nil if it has no gap.
 	state *repostate.State
 	// copies holds the original bytes of those Records that come from the tail.
 	copies map[uint64][]byte
 	// checkpointKeys holds the keys that Execute deletes.
 	checkpointKeys []string
-	// replacedSlot, unless 0, is the stored slot that Execute overwrites.
-	replacedSlot uint64
+	// replacedSlots holds the stored slots that Execute overwrites, oldest first.
+	replacedSlots []uint64
 }
 
 // IsAmbiguous reports whether Execute may lose an acknowledged operation, or apply a rejected one.
-func (p *Plan) IsAmbiguous() bool { return len(p.Ambiguous)+len(p.UnexplainedSlots) > 0 }
+func (p *Plan) IsAmbiguous() bool {
+	return len(p.Ambiguous)+len(p.UnexplainedSlots)+len(p.DamagedForks) > 0
+}
 
 // NewPlan rebuilds the missing slots of the log in memory. Where the bucket does not show which of several conflicting
 // pushes was accepted, it chooses one whose new value starts with an element of preferredIDs, or else the oldest.
@@ -53,13 +58,15 @@ func NewPlan(ctx context.Context, store objstore.Store, logs *repolog.Client, na
 	if err != nil {
 		return nil, err
 	}
-	plan := &Plan{store: store, name: name, checkpointKeys: append(stored.checkpointKeys, keys.GetLatestKey(name))}
+	plan := &Plan{store: store, name: name, stored: stored, checkpointKeys: append(stored.checkpointKeys, keys.GetLatestKey(name))}
+	replacements, err := stored.scanSlots(ctx, logs.Open(name))
+	if err != nil {
+		return nil, err
+	} else if len(replacements) > 0 {
+		return plan, plan.rebuildReplacedSlots(ctx, logs, replacements, preferredIDs)
+	}
 	if len(stored.missingSlots) == 0 { // An earlier repair may have ended before its last step.
-		invalidKeys, err := verify.ListInvalidCheckpoints(ctx, name, verify.Options{Store: store, Logs: logs})
-		if errors.Is(err, repostate.ErrDamaged) {
-			return plan, plan.rebuildReplacedSlot(ctx, logs, stored, preferredIDs, err)
-		}
-		plan.checkpointKeys = invalidKeys
+		plan.checkpointKeys, err = verify.ListInvalidCheckpoints(ctx, name, verify.Options{Store: store, Logs: logs})
 		return plan, err
 	}
 	if plan.copies, err = stored.readSlotCopies(ctx, store, logs.Open(name), name); err != nil {
@@ -88,14 +95,16 @@ func (p *Plan) rebuildSlots(ctx context.Context, logs *repolog.Client, stored *i
 	if err := search.removeContradictions(ctx); err != nil {
 		return err
 	}
-	if search.best.contradictionCount > 0 || stored.replacement != nil && !tail.keepsReplacementVerdicts(search.best) {
+	if search.best.contradictionCount > 0 || !tail.keepsReplacementVerdicts(search.best) {
 		return fmt.Errorf("%w %v of %s: the uploads that remain do not explain the later slots, checkpoints and forks; nothing was changed",
 			ErrUnrepairable, stored.missingSlots, p.name)
 	}
-	p.Records, p.state = search.best.rebuilt, search.best.state
+	p.Records, p.state, p.DamagedForks = search.best.rebuilt, search.best.state, tail.damagedForks
 	ambiguous, unexplainedSlots := tail.findAmbiguity(search.best)
-	if stored.replacement != nil && !tail.explainsReplacedSlot(search.best) {
-		unexplainedSlots = append(unexplainedSlots, p.replacedSlot)
+	for slot := range stored.replacements {
+		if !tail.explainsReplacedSlot(slot, search.best) {
+			unexplainedSlots = append(unexplainedSlots, slot)
+		}
 	}
 	p.Ambiguous, p.UnexplainedSlots = ambiguous, slices.Compact(slices.Sorted(slices.Values(append(unexplainedSlots, p.UnexplainedSlots...))))
 	return nil
@@ -133,7 +142,16 @@ func (p *Plan) Execute(ctx context.Context) error {
 
 func (p *Plan) createSlot(ctx context.Context, slot uint64, content []byte) (err error) {
 	key, isStored := keys.GetSlotKey(p.name, slot), true
-	if slot == p.replacedSlot { // A crash after a deletion would lose its verdicts.
+	isOverwritten := slices.Contains(p.replacedSlots, slot)
+	if slices.Contains(p.stored.damagedSlots, slot) {
+		stored, err := p.store.Get(ctx, key, objstore.Range{})
+		if err != nil {
+			return fmt.Errorf("read slot %d of %s: %w", slot, p.name, err)
+		}
+		_, err = repostate.DecodeRecord(stored, slot)
+		isOverwritten = errors.Is(err, repostate.ErrDamaged) // Another repair, or the store, may have restored it.
+	}
+	if isOverwritten { // A crash after a deletion would lose its verdicts, or the evidence that it existed.
 		err = p.store.Put(ctx, key, objstore.NewBody(content))
 	} else {
 		isStored, err = objstore.CreateOrCompare(ctx, p.store, key, content)
@@ -142,21 +160,4 @@ func (p *Plan) createSlot(ctx context.Context, slot uint64, content []byte) (err
 		return fmt.Errorf("create slot %d of %s: %w", slot, p.name, cmp.Or(err, objstore.ErrExists))
 	}
 	return nil
-}
-
-// CheckClosure reads the packs that are live after the repair. It returns
-// ErrUnrepairable if a ref or an object would then refer to an object that is lost.
-func (p *Plan) CheckClosure(ctx context.Context, options verify.Options) error {
-	if p.state == nil {
-		return nil
-	}
-	problems, err := verify.ListDanglingReferences(ctx, p.name, p.state, options)
-	if err != nil || len(problems) == 0 {
-		return err
-	}
-	if p.ReplacesSlot() {
-		return p.reportHistoryConflict(ctx, options.Logs.Open(p.name), p.state.Slot)
-	}
-	return fmt.Errorf("%w of %s: %s: %s; nothing was changed. Restore the lost upload from a backup, or pass --force and then delete the refs that need it",
-		ErrUnrepairable, p.name, problems[0].Subject, problems[0].Message)
 }

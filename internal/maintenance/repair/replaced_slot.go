@@ -18,67 +18,58 @@ import (
 // A replacement is a stored slot whose successor was written on a lost slot with the same number. The operations
 // of both may be acknowledged, so the rebuilt slot holds both. See journal/bug-repair-ignores-replaced-slot.md.
 
-// findReplacement returns the first replacement up to head. It returns nil if there is none, or if instances serve the log despite it.
-func findReplacement(ctx context.Context, log *repolog.Log, head uint64) (*repostate.Record, error) {
-	previous := &repostate.Record{}
-	for record, err := range log.ReadRecords(ctx, 1, head) {
-		if err != nil {
-			return nil, err
-		}
-		if !record.FollowsState(&repostate.State{Metadata: repostate.Metadata{Slot: previous.Slot, Stamp: previous.Stamp}}) {
-			if isContinued, err := log.IsContinuedByEarlierRelease(ctx, record.Slot); err != nil || !isContinued {
-				return previous, err
-			}
-		}
-		previous = record
+// rebuildReplacedSlots plans the repair of a log that has replacements, and perhaps gaps.
+func (p *Plan) rebuildReplacedSlots(ctx context.Context, logs *repolog.Client, replacements map[uint64]*repostate.Record, preferredIDs []string) error {
+	p.replacedSlots = slices.Sorted(maps.Keys(replacements))
+	if p.stored.isMissing(p.stored.head) {
+		return p.newRestoreError("the newest slot is missing")
 	}
-	return nil, nil //nolint:nilnil // A log without a replacement is no error.
-}
-
-// rebuildReplacedSlot plans the repair of a log without a gap. It returns damageErr unless the log has a replacement.
-func (p *Plan) rebuildReplacedSlot(ctx context.Context, logs *repolog.Client, stored *inventory, preferredIDs []string, damageErr error) error {
-	replacement, err := findReplacement(ctx, logs.Open(p.name), stored.head)
-	if err != nil {
-		return err
-	} else if replacement == nil {
-		return damageErr
-	}
-	p.replacedSlot = replacement.Slot
-	// It omits the checkpoints, because each holds only one of the two histories.
-	remaining := &inventory{head: stored.head, missingSlots: []uint64{replacement.Slot}, replacement: replacement}
+	remaining := p.stored.withoutSlots(p.replacedSlots)
+	remaining.replacements, remaining.checkpoints = replacements, nil // Each checkpoint holds only one of the histories.
 	if err := p.rebuildSlots(ctx, logs, remaining, preferredIDs); !errors.Is(err, ErrUnrepairable) {
 		return err
 	}
-	return p.reportHistoryConflict(ctx, logs.Open(p.name), stored.head)
+	return p.reportHistoryConflict(ctx, logs)
 }
 
 // ReplacesSlot reports whether Execute overwrites a stored slot. Such a Plan must pass CheckClosure.
-func (p *Plan) ReplacesSlot() bool { return p.replacedSlot != 0 }
+func (p *Plan) ReplacesSlot() bool { return len(p.replacedSlots) > 0 }
 
-// reportHistoryConflict returns the error for a log through head that cannot keep both histories.
-func (p *Plan) reportHistoryConflict(ctx context.Context, log *repolog.Log, head uint64) error {
-	if head-p.replacedSlot > repolog.MaxDetachedSlotCount { // The later slots were not detached, so the store has overwritten their predecessor.
-		return p.newHistoryConflictError(ctx, log, p.replacedSlot, p.replacedSlot, nil)
+// reportHistoryConflict returns the error for a log that cannot keep both histories. It names slots to discard only if the rest can be repaired.
+func (p *Plan) reportHistoryConflict(ctx context.Context, logs *repolog.Client) error {
+	lastReplacedSlot := slices.Max(p.replacedSlots)
+	// If more slots follow a replacement than can be detached, the store has overwritten their predecessor.
+	discardedSlots, deletedKeys := slices.Clone(p.replacedSlots), []string(nil)
+	remaining := p.stored.withoutSlots(discardedSlots)
+	if p.stored.head-lastReplacedSlot <= repolog.MaxDetachedSlotCount {
+		discardedSlots = discardedSlots[:len(discardedSlots)-1]
+		remaining = p.stored.withoutSlots(discardedSlots)
+		remaining.head = lastReplacedSlot
+		for slot := lastReplacedSlot + 1; slot <= p.stored.head; slot++ {
+			discardedSlots = append(discardedSlots, slot)
+		}
 	}
-	if err := p.checkReplacementPacks(ctx, log); err != nil {
+	// A checkpoint of a discarded slot would contradict the remaining history.
+	if remaining.head < p.stored.head || slices.ContainsFunc(discardedSlots, func(slot uint64) bool { return p.stored.checkpoints[slot] != nil }) {
+		remaining.checkpoints, deletedKeys = nil, append(slices.Clone(p.checkpointKeys), keys.GetTailKey(p.name))
+	}
+	if err := p.checkRemainingLog(ctx, logs, remaining); err != nil {
 		return err
 	}
-	return p.newHistoryConflictError(ctx, log, p.replacedSlot+1, head, append(slices.Clone(p.checkpointKeys), keys.GetTailKey(p.name)))
+	return p.newHistoryConflictError(ctx, logs.Open(p.name), discardedSlots, deletedKeys)
 }
 
-// checkReplacementPacks returns ErrUnrepairable if the log cannot end with the replacement, because a pack of that state is absent.
-func (p *Plan) checkReplacementPacks(ctx context.Context, log *repolog.Log) error {
-	state := &repostate.State{}
-	for record, err := range log.ReadRecords(ctx, 1, p.replacedSlot) {
-		if err != nil {
-			return err
-		}
-		state = state.Apply(record)
+// checkRemainingLog returns ErrUnrepairable unless the missing slots of remaining can be rebuilt, and the packs of the result exist.
+func (p *Plan) checkRemainingLog(ctx context.Context, logs *repolog.Client, remaining *inventory) error {
+	next := &Plan{store: p.store, name: p.name}
+	if err := next.rebuildSlots(ctx, logs, remaining, nil); errors.Is(err, ErrUnrepairable) {
+		return p.newRestoreError("the uploads that remain do not explain the later slots, checkpoints and forks")
+	} else if err != nil {
+		return err
 	}
-	for _, pack := range state.Packs {
+	for _, pack := range next.state.Packs {
 		if _, err := p.store.Get(ctx, pack.Key, objstore.Range{Length: 1}); errors.Is(err, objstore.ErrNotFound) {
-			return fmt.Errorf("%w of %s: slot %d follows a lost slot, and pack %s is absent; nothing was changed. Restore slot %d from a backup",
-				ErrUnrepairable, p.name, p.replacedSlot+1, pack.Key, p.replacedSlot)
+			return p.newRestoreError("pack " + pack.Key + " is absent")
 		} else if err != nil {
 			return err
 		}
@@ -86,10 +77,16 @@ func (p *Plan) checkReplacementPacks(ctx context.Context, log *repolog.Log) erro
 	return nil
 }
 
-// newHistoryConflictError lists deletedKeys, and the keys of firstSlot through lastSlot, for the operator to delete.
-func (p *Plan) newHistoryConflictError(ctx context.Context, log *repolog.Log, firstSlot, lastSlot uint64, deletedKeys []string) error {
+func (p *Plan) newRestoreError(reason string) error {
+	return fmt.Errorf("%w of %s: slot %d follows a lost slot, and %s; nothing was changed. Restore slots %v from a backup",
+		ErrUnrepairable, p.name, p.replacedSlots[0]+1, reason, p.stored.withoutSlots(p.replacedSlots).missingSlots)
+}
+
+// newHistoryConflictError lists deletedKeys, and the keys of discardedSlots, for the operator to delete.
+func (p *Plan) newHistoryConflictError(ctx context.Context, log *repolog.Log, discardedSlots []uint64, deletedKeys []string) error {
 	var operations strings.Builder
-	for record, err := range log.ReadRecords(ctx, firstSlot, lastSlot) {
+	for _, slot := range discardedSlots {
+		record, err := log.ReadRecord(ctx, slot)
 		if err != nil {
 			return err
 		}
@@ -97,32 +94,41 @@ func (p *Plan) newHistoryConflictError(ctx context.Context, log *repolog.Log, fi
 			operations.WriteString(event.FormatText())
 		}
 	}
-	for slot := lastSlot; slot >= firstSlot; slot-- {
+	for _, slot := range slices.Backward(discardedSlots) {
 		deletedKeys = append(deletedKeys, keys.GetSlotKey(p.name, slot))
 	}
 	return fmt.Errorf("%w of %s: slot %d follows a lost slot, and the stored slot %d and the uploads that remain do not explain it; nothing was changed. "+
-		"To discard slots %d through %d, delete these keys, and run repair again:\n%s\n\nThen repeat their operations:\n%s",
-		ErrUnrepairable, p.name, p.replacedSlot+1, p.replacedSlot, firstSlot, lastSlot, strings.Join(deletedKeys, "\n"), operations.String())
+		"To discard slots %s, delete these keys, and run repair again:\n%s\n\nThen repeat their operations:\n%s",
+		ErrUnrepairable, p.name, p.replacedSlots[0]+1, p.replacedSlots[0], formatSlots(discardedSlots), strings.Join(deletedKeys, "\n"), operations.String())
 }
 
-// addReplacementCandidates adds the operations of the replacement with their verdicts fixed, unless isDecided has them, and then adds them to isDecided.
+func formatSlots(slots []uint64) string {
+	if firstSlot, lastSlot := slots[0], slots[len(slots)-1]; lastSlot-firstSlot < uint64(len(slots)) {
+		return fmt.Sprint(firstSlot, " through ", lastSlot)
+	}
+	return fmt.Sprint(slots)
+}
+
+// addReplacementCandidates adds the operations of the replacements with their verdicts fixed, unless isDecided has them, and then adds them to isDecided.
 func (t *tail) addReplacementCandidates(isDecided map[repostate.UploadID]bool) {
-	for _, decision := range t.replacement.Decisions {
-		if isDecided[decision.ID] {
-			continue
+	for _, slot := range slices.Sorted(maps.Keys(t.replacements)) {
+		for _, decision := range t.replacements[slot].Decisions {
+			if isDecided[decision.ID] {
+				continue
+			}
+			window := repostate.UploadWindow{ID: decision.ID, Expiry: decision.Expiry}
+			c := newCandidate(repostate.Proposal{UploadWindow: window, Operation: decision.Operation}, []uint64{slot})
+			if c.isFromReplacement = true; decision.Verdict.IsAccepted() {
+				c.confirmedGroup = []*candidate{c}
+			} else {
+				c.markExcluded()
+			}
+			isDecided[decision.ID], t.candidates = true, append(t.candidates, c)
 		}
-		window := repostate.UploadWindow{ID: decision.ID, Expiry: decision.Expiry}
-		c := newCandidate(repostate.Proposal{UploadWindow: window, Operation: decision.Operation}, t.unknownSlots)
-		if decision.Verdict.IsAccepted() {
-			c.confirmedGroup = []*candidate{c}
-		} else {
-			c.markExcluded()
-		}
-		isDecided[decision.ID], t.candidates = true, append(t.candidates, c)
 	}
 }
 
-// keepsReplacementVerdicts reports whether the log of result accepts every operation that the replacement accepted.
+// keepsReplacementVerdicts reports whether the log of result accepts every operation that a replacement accepted.
 func (t *tail) keepsReplacementVerdicts(result outcome) bool {
 	isAccepted := map[repostate.UploadID]bool{}
 	for _, record := range slices.AppendSeq(slices.Clone(result.rebuilt), maps.Values(t.records)) {
@@ -130,15 +136,20 @@ func (t *tail) keepsReplacementVerdicts(result outcome) bool {
 			isAccepted[decision.ID] = isAccepted[decision.ID] || decision.Verdict.IsAccepted()
 		}
 	}
-	return !slices.ContainsFunc(t.replacement.Decisions, func(decision repostate.Decision) bool {
-		return decision.Verdict.IsAccepted() && !isAccepted[decision.ID]
-	})
+	for _, replacement := range t.replacements {
+		if slices.ContainsFunc(replacement.Decisions, func(decision repostate.Decision) bool {
+			return decision.Verdict.IsAccepted() && !isAccepted[decision.ID]
+		}) {
+			return false
+		}
+	}
+	return true
 }
 
-// explainsReplacedSlot reports whether the lost slot has a candidate besides those of the replacement, and result accepts all of them.
-func (t *tail) explainsReplacedSlot(result outcome) bool {
+// explainsReplacedSlot reports whether the lost slot has a candidate besides those that its replacement accepted, and result accepts all of them.
+func (t *tail) explainsReplacedSlot(slot uint64, result outcome) bool {
 	lostCandidates := slices.DeleteFunc(slices.Clone(t.candidates), func(c *candidate) bool {
-		return slices.ContainsFunc(t.replacement.Decisions, func(decision repostate.Decision) bool { return decision.ID == c.UploadWindow.ID })
+		return c.isFromReplacement && !c.isExcluded() || !slices.Contains(c.slots, slot)
 	})
 	return len(lostCandidates) > 0 && len(slices.DeleteFunc(lostCandidates, result.isAccepted)) == 0
 }

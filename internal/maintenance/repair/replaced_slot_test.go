@@ -50,11 +50,12 @@ func (f *fixture) replaceHistory(writeHistory func(), branches ...string) mainte
 
 // deleteReportedKeys requires that repair refuses the log, and deletes the keys that its error lists.
 func (f *fixture) deleteReportedKeys(expectedMessage string) {
-	plan, err := f.planRepair()
-	if err == nil {
-		node := maintenancetest.StartInstance(f.t, f.store).Node
-		err = plan.CheckClosure(f.t.Context(), verify.Options{Store: node.Store, Logs: node.Logs, Objects: node.Objects})
-	}
+	_, err := f.planRepair()
+	f.deleteKeysInError(err, expectedMessage)
+}
+
+// deleteKeysInError requires that err is an ErrUnrepairable with expectedMessage, and deletes the keys that it lists.
+func (f *fixture) deleteKeysInError(err error, expectedMessage string) {
 	require.ErrorIs(f.t, err, repair.ErrUnrepairable)
 	require.ErrorContains(f.t, err, expectedMessage)
 	instructions, operations, _ := strings.Cut(err.Error(), "\n\n")
@@ -120,7 +121,7 @@ func TestRepairDiscardsNoSlotIfAnEarlierPackIsAbsent(t *testing.T) {
 		require.NoError(t, f.store.Delete(t.Context(), f.uploadKeys[1]))
 		_, err := f.planRepair()
 		require.ErrorIs(t, err, repair.ErrUnrepairable)
-		require.ErrorContains(t, err, "Restore slot 3 from a backup")
+		require.ErrorContains(t, err, "Restore slots [3] from a backup")
 	})
 }
 
@@ -131,7 +132,12 @@ func TestRepairReportsAConflictIfABranchNeedsTheRejectedPush(t *testing.T) {
 			f.Push(project, "topic", maintenancetest.Commit{}, maintenancetest.NewCommit("topic", f.commits[3]))
 		}, "main")
 		f.commits = append(f.commits, commit)
-		f.deleteReportedKeys("discard slots 4 through 4")
+		plan, err := f.planRepair()
+		require.NoError(t, err)
+		require.True(t, plan.ReplacesSlot(), "--force would skip CheckClosure")
+		node := maintenancetest.StartInstance(t, f.store).Node
+		err = plan.CheckClosure(t.Context(), verify.Options{Store: node.Store, Logs: node.Logs, Objects: node.Objects})
+		f.deleteKeysInError(err, "discard slots 4 through 4")
 		assert.Equal(t, 1, f.requireRepaired(0).Refs.Len())
 	})
 }

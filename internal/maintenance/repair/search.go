@@ -14,7 +14,7 @@ import (
 )
 
 // maxStepCount bounds the sum of outcome.stepCount over a search, to about 10 s of CPU time.
-const maxStepCount = 1_000_000
+var maxStepCount = 1_000_000
 
 // search is a local search for an order of the candidates that nothing in the bucket contradicts.
 type search struct {

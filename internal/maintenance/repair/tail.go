@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,6 +34,8 @@ type tail struct {
 	recorded []*candidate
 	// forks holds the forks whose pins were placed after start, by pin ID.
 	forks []fork
+	// damagedForks holds the holders of such pins whose own log is damaged.
+	damagedForks []reponame.Name
 	// absentPackKeys holds the packs that the store lacks, of candidates and of copied slots.
 	absentPackKeys []string
 }
@@ -54,31 +57,27 @@ func loadTail(ctx context.Context, store objstore.Store, logs *repolog.Client, n
 	if err := t.readCandidates(ctx, log); err != nil {
 		return nil, err
 	}
-	if t.forks, err = readForks(ctx, logs, name, t.start, t.listOperations()); err != nil {
+	if err := t.readForks(ctx, logs, name); err != nil {
 		return nil, err
 	}
 	return t, t.findAbsentPacks(ctx, store)
 }
 
 func (t *tail) readRecords(ctx context.Context, log *repolog.Log) error {
-	firstSlot := uint64(1)
-	for _, endSlot := range append(slices.Clone(t.missingSlots), t.head+1) {
-		for record, err := range log.ReadRecords(ctx, firstSlot, endSlot-1) {
-			switch {
-			case err != nil:
-				return err
-			case firstSlot == 1:
-				t.start = t.start.Apply(record)
-			default:
-				t.records[record.Slot] = record
-			}
-			if record.WriterID != 0 { // A rebuilt slot has lost its stamp.
-				t.anchors[record.Slot] = repostate.NewAnchor(record.Slot, record.Stamp)
-			}
+	return t.visitRecords(ctx, log, func(slot uint64, record *repostate.Record) error {
+		switch {
+		case record == nil:
+			return fmt.Errorf("slot %d is %w, but was intact at the first read; run repair again", slot, repostate.ErrDamaged)
+		case slot == t.start.Slot+1:
+			t.start = t.start.Apply(record)
+		default:
+			t.records[record.Slot] = record
 		}
-		firstSlot = endSlot + 1
-	}
-	return nil
+		if record.WriterID != 0 { // A rebuilt slot has lost its stamp.
+			t.anchors[record.Slot] = repostate.NewAnchor(record.Slot, record.Stamp)
+		}
+		return nil
+	})
 }
 
 func (t *tail) readCandidates(ctx context.Context, log *repolog.Log) error {
@@ -93,9 +92,7 @@ func (t *tail) readCandidates(ctx context.Context, log *repolog.Log) error {
 	if len(t.unknownSlots) == 0 {
 		return nil
 	}
-	if t.replacement != nil {
-		t.addReplacementCandidates(isDecided)
-	}
+	t.addReplacementCandidates(isDecided)
 	proposals, err := log.ReadProposals(ctx, t.start, slices.Max(t.unknownSlots))
 	if err != nil {
 		return err
@@ -167,14 +164,15 @@ func (t *tail) listWindow(window repostate.UploadWindow) []uint64 {
 	return t.unknownSlots[start:max(start, end)]
 }
 
-// getLatestTime returns the time of the first record or checkpoint from slot on. Retention and
+// getLatestTime returns the time of the first record or checkpoint from slot on, or else the current time. Retention and
 // grace periods count from a slot's time, so an earlier time would shorten them.
 func (t *tail) getLatestTime(slot uint64) repostate.Timestamp {
-	for ; ; slot++ {
+	for ; slot <= t.head; slot++ {
 		if record := t.records[slot]; record != nil {
 			return record.Time
 		} else if checkpoint := t.checkpoints[slot]; checkpoint != nil {
 			return checkpoint.state.Time
 		}
 	}
+	return repostate.NewTimestamp(time.Now())
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -107,10 +106,10 @@ func (c *checker) checkRef(ref repostate.Ref, graph *objectGraph) (isPresent boo
 	return true
 }
 
-// ListDanglingReferences returns the problems of the kinds closure and ref that state, which need not be in the log, has.
-func ListDanglingReferences(ctx context.Context, name reponame.Name, state *repostate.State, options Options) ([]Problem, error) {
+// ListObjectProblems returns the problems of the kinds pack, closure and ref that state, which need not be in the log, has.
+func ListObjectProblems(ctx context.Context, name reponame.Name, state *repostate.State, options Options) ([]Problem, error) {
 	c := newChecker(name, options)
 	c.state = state
 	err := c.checkObjects(ctx)
-	return slices.DeleteFunc(c.report.Problems, func(problem Problem) bool { return problem.Kind == "pack" }), err
+	return c.report.Problems, err
 }

@@ -1,0 +1,115 @@
+package repair_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/maintenance/repair"
+	"github.com/veltrane/packlog/internal/maintenance/verify"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// corruptKey inverts the byte at offset, and returns the former content.
+func (f *fixture) corruptKey(key string, offset int) []byte {
+	content, err := f.store.Get(f.t.Context(), key, objstore.Range{})
+	require.NoError(f.t, err)
+	corrupted := append([]byte(nil), content...)
+	corrupted[offset] ^= 0xff
+	require.NoError(f.t, f.store.Put(f.t.Context(), key, objstore.NewBody(corrupted)))
+	return content
+}
+
+// checkPlanClosure requires a plan, and returns the result of its CheckClosure.
+func (f *fixture) checkPlanClosure(preferredIDs ...string) error {
+	plan, err := f.planRepair(preferredIDs...)
+	require.NoError(f.t, err)
+	node := maintenancetest.StartInstance(f.t, f.store).Node
+	return plan.CheckClosure(f.t.Context(), verify.Options{Store: node.Store, Logs: node.Logs, Objects: node.Objects})
+}
+
+func TestRepairRebuildsDamagedSlots(t *testing.T) {
+	for _, damagedSlots := range [][]uint64{{1}, {5}, {2, 3}, {2, 4, 5}} {
+		runOnFixture(t, fmt.Sprint(damagedSlots), func(t *testing.T, f *fixture) {
+			f.pushCommits(5)
+			f.Stop()
+			for _, slot := range damagedSlots {
+				f.corruptKey(keys.GetSlotKey(project, slot), 20)
+			}
+			assert.Len(t, f.requireRepaired(len(damagedSlots)).Packs, 5)
+		})
+	}
+}
+
+func TestRepairKeepsADamagedSlotThatWasRestoredMeanwhile(t *testing.T) {
+	runOnFixture(t, "slot 2", func(t *testing.T, f *fixture) {
+		f.pushCommits(3)
+		f.Stop()
+		key := keys.GetSlotKey(project, 2)
+		original := f.corruptKey(key, 20)
+		plan, err := f.planRepair()
+		require.NoError(t, err)
+		require.NoError(t, f.store.Put(t.Context(), key, objstore.NewBody(original)))
+		require.ErrorIs(t, plan.Execute(t.Context()), objstore.ErrExists)
+		assert.Equal(t, original, f.corruptKey(key, 20))
+	})
+}
+
+func TestRepairRefusesToCommitADamagedUpload(t *testing.T) {
+	runOnFixture(t, "slot 2", func(t *testing.T, f *fixture) {
+		f.pushCommits(3)
+		f.Stop()
+		f.loseSlots(2)
+		f.corruptKey(f.uploadKeys[2], 30)
+		err := f.checkPlanClosure()
+		require.ErrorIs(t, err, repair.ErrUnrepairable)
+		require.ErrorContains(t, err, f.uploadKeys[2])
+	})
+}
+
+func TestRepairAsksForAPreferenceIfABranchNeedsAnAmbiguousPush(t *testing.T) {
+	runOnFixture(t, "main", func(t *testing.T, f *fixture) {
+		f.pushCommits(2)
+		f.abandonPush("main", f.commits[2])
+		f.pushCommits(1)
+		f.Push(project, "topic", maintenancetest.Commit{}, maintenancetest.NewCommit("topic", f.commits[3]))
+		f.loseSlots(3)
+		err := f.checkPlanClosure()
+		require.ErrorContains(t, err, "--prefer")
+		require.NotContains(t, err.Error(), "--force")
+		require.NoError(t, f.checkPlanClosure(f.commits[3].ID.String()))
+	})
+}
+
+func TestRepairDiscardsTheCheckpointOfAConflictingOverwrite(t *testing.T) {
+	runOnGeneratedLog(t, func(t *testing.T, g *generatedLog) {
+		g.commitToBranches("main")
+		state := g.state
+		g.commitToBranches("main")
+		g.writeCheckpoint()
+		replacement := *g.records[1]
+		replacement.WriterID++
+		g.state, g.records = state, g.records[:1]
+		g.commitToBranches("main", "main", "main", "main")
+		g.storeRecord(&replacement)
+		(&fixture{t: t, store: g.store}).deleteReportedKeys("discard slots 2 through 2")
+		g.requireOriginalContent()
+	})
+}
+
+func TestRepairReportsAForkWithADamagedLog(t *testing.T) {
+	runOnGeneratedLog(t, func(_ *testing.T, g *generatedLog) {
+		g.commitToBranches("main")
+		g.writeSlot(g.storeUpload(repostate.Operation{ValidatedAt: 1, AddPin: &repostate.AddPin{Holder: "team/fork"}}))
+		g.commitToBranches("main")
+		g.loseSlotRange(2, 2)
+		g.requireOriginalContent()
+		g.putKey(keys.GetSlotKey("team/fork", 1), []byte("truncated"))
+		g.requireAmbiguous()
+	})
+}
