@@ -10,7 +10,7 @@ is acknowledged in them. A longer log means that the store overwrote N-1; two ac
 
 **Test.** `replaced_slot_test.go`, which also follows the printed steps.
 
-**Cost.** This is the only unconditional write of a slot. A log with several such breaks is not tested.
+**Cost.** It writes a slot unconditionally. [Several such breaks](bug-discarded-slot-cannot-be-rebuilt.md) needed another fix.
 
 **Mistakes.** The twelfth tester of changes (a model) found two. If a later branch needed the pack of the rejected push, `repair` reported a lost upload and advised
 `--force`, which broke that branch. That is now a conflict, even with `--force` (`TestRepairReportsAConflictIfABranchNeedsTheRejectedPush`).
