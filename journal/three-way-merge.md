@@ -16,7 +16,7 @@ finds none, but rarely. Two diffs of equal length can merge to different texts, 
 
 Git falls back to its own Myers variant where every common line of a region occurs more than 64 times. packlog then marks the diff as
 approximate: a patch uses it, and a merge reports a conflict. The same happens once the search has taken 20 million steps plus 100 per line,
-since it is quadratic if every second line changes.
+since it is quadratic if every second line changes and [no line is unique](bug-many-edits-conflict.md).
 
 Newer versions of git compare a group again after sliding it. Where that can change the diff, packlog reports a conflict: see [the bug](bug-merge-differs-from-git.md).
 It also reports one if both sides add a path with different content, although git merges that if one of the files is empty.

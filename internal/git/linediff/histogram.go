@@ -1,6 +1,10 @@
 package linediff
 
-import "github.com/aymanbagabas/go-udiff/lcs"
+import (
+	"math"
+
+	"github.com/aymanbagabas/go-udiff/lcs"
+)
 
 const (
 	// maxOccurrenceCount is git's limit on the occurrences of a line that anchors a match.
@@ -15,14 +19,11 @@ const (
 // line, and repeats that on both remainders. What no run covers is changed.
 type matcher struct {
 	*comparison
-	// occurrences describes, by symbol, the old lines of the current region.
-	occurrences []occurrenceList
-	// nextOccurrence links each of those lines to the next equal one.
-	nextOccurrence []int32
-	remainingSteps int
+	oldLines, newLines lineIndex
+	// maxUniqueRunLength is an upper bound on the length of the current region's runs of rarity 1.
+	maxUniqueRunLength int
+	remainingSteps     int
 }
-
-type occurrenceList struct{ first, count int32 }
 
 // anchor is a run of common lines. rarity is the lowest occurrence count among them.
 type anchor struct {
@@ -32,7 +33,7 @@ type anchor struct {
 
 func newMatcher(c *comparison, symbolCount int) *matcher {
 	return &matcher{
-		comparison: c, occurrences: make([]occurrenceList, symbolCount), nextOccurrence: make([]int32, c.before.getLineCount()),
+		comparison: c, oldLines: newLineIndex(c.before, symbolCount), newLines: newLineIndex(c.after, symbolCount),
 		remainingSteps: baseStepCount + stepsPerLine*(c.before.getLineCount()+c.after.getLineCount()),
 	}
 }
@@ -40,40 +41,53 @@ func newMatcher(c *comparison, symbolCount int) *matcher {
 func (m *matcher) markChanges() {
 	regions := []hunk{{span{0, m.before.getLineCount()}, span{0, m.after.getLineCount()}}}
 	for ; len(regions) > 0; regions = regions[1:] {
-		region := regions[0]
-		best, isConclusive := m.findAnchor(region)
-		switch {
-		case !isConclusive:
-			m.markApproximately(region)
-		case best.before.isEmpty():
-			m.before.markChanged(region.before)
-			m.after.markChanged(region.after)
-		default:
-			regions = append(regions,
-				hunk{span{region.before.start, best.before.start}, span{region.after.start, best.after.start}},
-				hunk{span{best.before.end, region.before.end}, span{best.after.end, region.after.end}})
-		}
+		regions = m.divideRegion(regions[0], regions)
 	}
+}
+
+// divideRegion finds the anchors of region and of each remainder after one, and appends the regions before them to pending.
+func (m *matcher) divideRegion(region hunk, pending []hunk) []hunk {
+	m.oldLines.indexLines(region.before)
+	m.newLines.indexLines(region.after)
+	m.remainingSteps -= region.before.getLength()
+	m.maxUniqueRunLength = math.MaxInt
+	best, isConclusive := m.findAnchor(region)
+	for ; isConclusive && !best.before.isEmpty(); best, isConclusive = m.findAnchor(region) {
+		pending = append(pending, hunk{span{region.before.start, best.before.start}, span{region.after.start, best.after.start}})
+		remainder := hunk{span{best.before.end, region.before.end}, span{best.after.end, region.after.end}}
+		m.narrowRegion(region, remainder)
+		region = remainder
+	}
+	m.oldLines.removePrefix(region.before)
+	m.newLines.removePrefix(region.after)
+	if isConclusive {
+		m.before.markChanged(region.before)
+		m.after.markChanged(region.after)
+	} else {
+		m.markApproximately(region)
+	}
+	return pending
 }
 
 // findAnchor returns an empty anchor if the region has no common line. It is
 // not conclusive if all common lines are too frequent, or the steps are used up.
 func (m *matcher) findAnchor(region hunk) (best anchor, isConclusive bool) {
-	m.indexLines(region.before)
-	defer m.clearIndex(region.before)
-	m.remainingSteps -= region.before.getLength() + region.after.getLength()
 	best.rarity = maxOccurrenceCount + 1
-	hasCommonLine := false
+	hasCommonLine, maxUniqueRunLength := false, 0
 	for newIndex := region.after.start; newIndex < region.after.end; {
 		if m.remainingSteps < 0 {
 			return best, false
 		}
-		candidates, resumeIndex := m.occurrences[m.after.symbols[newIndex]], newIndex+1
+		if best.rarity == 1 && best.before.getLength() >= m.maxUniqueRunLength { // No later run can replace it.
+			return best, true
+		}
+		m.remainingSteps--
+		candidates, resumeIndex := m.oldLines.occurrences[m.after.symbols[newIndex]], newIndex+1
 		hasCommonLine = hasCommonLine || candidates.count > 0
 		if candidates.count == 0 || candidates.count > best.rarity {
 			candidates.first = noLine
 		}
-		for oldIndex, coveredEnd := int(candidates.first), 0; oldIndex != noLine; oldIndex = int(m.nextOccurrence[oldIndex]) {
+		for oldIndex, coveredEnd := int(candidates.first), 0; oldIndex != noLine; oldIndex = int(m.oldLines.nextOccurrence[oldIndex]) {
 			if oldIndex < coveredEnd {
 				continue
 			}
@@ -81,10 +95,14 @@ func (m *matcher) findAnchor(region hunk) (best anchor, isConclusive bool) {
 			if run.rarity < best.rarity || run.before.getLength() > max(best.before.getLength(), 1) {
 				best = run
 			}
+			if run.rarity == 1 {
+				maxUniqueRunLength = max(maxUniqueRunLength, run.before.getLength())
+			}
 			coveredEnd, resumeIndex = run.before.end, max(resumeIndex, run.after.end)
 		}
 		newIndex = resumeIndex
 	}
+	m.maxUniqueRunLength = maxUniqueRunLength
 	return best, !hasCommonLine || best.rarity <= maxOccurrenceCount
 }
 
@@ -100,28 +118,11 @@ func (m *matcher) extendRun(region hunk, oldIndex, newIndex int) anchor {
 		run.end++
 	}
 	m.remainingSteps -= run.getLength()
-	rarity := m.occurrences[m.before.symbols[oldIndex]].count
+	rarity := m.oldLines.occurrences[m.before.symbols[oldIndex]].count
 	for _, symbol := range m.before.getSymbols(run) {
-		rarity = min(rarity, m.occurrences[symbol].count)
+		rarity = min(rarity, m.oldLines.occurrences[symbol].count)
 	}
 	return anchor{hunk{run, span{run.start + shift, run.end + shift}}, rarity}
-}
-
-func (m *matcher) indexLines(lines span) {
-	for index := lines.end - 1; index >= lines.start; index-- {
-		list := &m.occurrences[m.before.symbols[index]]
-		m.nextOccurrence[index] = noLine
-		if list.count > 0 {
-			m.nextOccurrence[index] = list.first
-		}
-		*list = occurrenceList{first: int32(index), count: list.count + 1}
-	}
-}
-
-func (m *matcher) clearIndex(lines span) {
-	for _, symbol := range m.before.getSymbols(lines) {
-		m.occurrences[symbol] = occurrenceList{}
-	}
 }
 
 // markApproximately uses a Myers search of bounded depth. Git does too, but with other heuristics.

@@ -1,7 +1,10 @@
 package linediff
 
 import (
+	"crypto/sha256"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -42,11 +45,63 @@ func TestHunksTransformOneTextIntoTheOther(t *testing.T) {
 func TestQuadraticInputEndsTheExactSearch(t *testing.T) {
 	var before, after []byte
 	for index := range 100_000 {
-		before, after = fmt.Appendf(before, "%d\nold\n", index), fmt.Appendf(after, "%d\nnew\n", index)
+		before, after = fmt.Appendf(before, "%d\nold\n", index/2), fmt.Appendf(after, "%d\nnew\n", index/2) // No line is unique.
 	}
 	c := compareTexts(before, after)
 	assert.True(t, c.isApproximate)
 	assert.Equal(t, string(after), applyHunks(c))
+}
+
+func TestManyEvenlySpacedChangesAreMerged(t *testing.T) {
+	for _, format := range []string{"name %d\n%s\nkey %[1]d\n%[3]s\n", "{\nname %d\n%s %[1]d\n}\n{\n\n%[3]s %[1]d\n}\n"} {
+		generateText := func(first, second string) (content []byte) {
+			for index := range 20_000 {
+				content = fmt.Appendf(content, format, index, first, second)
+			}
+			return content
+		}
+		merged, isClean := MergeTexts(generateText("a", "b"), generateText("A", "b"), generateText("a", "B"))
+		require.True(t, isClean, format)
+		assert.Equal(t, sha256.Sum256(generateText("A", "B")), sha256.Sum256(merged), format)
+	}
+}
+
+// markByFullSearch is matcher.markChanges without a bound or a reused index. It requires a conclusive search.
+func markByFullSearch(c *comparison, symbolCount int, region hunk) {
+	m := newMatcher(c, symbolCount)
+	m.oldLines.indexLines(region.before)
+	m.maxUniqueRunLength = math.MaxInt
+	best, _ := m.findAnchor(region)
+	if best.before.isEmpty() {
+		c.before.markChanged(region.before)
+		c.after.markChanged(region.after)
+		return
+	}
+	markByFullSearch(c, symbolCount, hunk{span{region.before.start, best.before.start}, span{region.after.start, best.after.start}})
+	markByFullSearch(c, symbolCount, hunk{span{best.before.end, region.before.end}, span{best.after.end, region.after.end}})
+}
+
+func TestBoundedSearchFindsTheAnchorsOfAFullSearch(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 5000 {
+		symbolCount := 2 + random.IntN(40)
+		var before, after []byte
+		for range 1 + random.IntN(maxOccurrenceCount) {
+			before = append(before, byte('0'+random.IntN(symbolCount)))
+		}
+		for range random.IntN(20) {
+			start := random.IntN(len(before))
+			after = append(after, before[start:min(start+random.IntN(7), len(before))]...)
+		}
+		newComparison := func() *comparison {
+			symbolByLine := map[string]rune{}
+			return &comparison{before: splitText(toLines(string(before)), symbolByLine), after: splitText(toLines(string(after)), symbolByLine)}
+		}
+		actual, expected := newComparison(), newComparison()
+		newMatcher(actual, symbolCount).markChanges()
+		markByFullSearch(expected, symbolCount, hunk{span{0, len(before)}, span{0, len(after)}})
+		require.Equal(t, expected, actual, "%s to %s", before, after)
+	}
 }
 
 func TestMergeTexts(t *testing.T) {
