@@ -4,6 +4,8 @@ package lfspointer
 import (
 	"fmt"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -30,4 +32,17 @@ func ListSpellings(oid string, size int64) []string {
 	canonical := fmt.Sprintf("version https://git-lfs.github.com/spec/v1\noid sha256:%s\nsize %d\n", oid, size)
 	withCRLF := strings.ReplaceAll(canonical, "\n", "\r\n")
 	return []string{canonical, withCRLF, strings.TrimSpace(canonical), strings.TrimSpace(withCRLF)}
+}
+
+// ParseUnusualOID is ParseOID, but returns "" for a result of ListSpellings.
+func ParseUnusualOID(content []byte) string {
+	oid := ParseOID(content)
+	if oid == "" {
+		return ""
+	}
+	fields := strings.Fields(string(content))
+	if size, err := strconv.ParseInt(fields[len(fields)-1], 10, 64); err == nil && slices.Contains(ListSpellings(oid, size), string(content)) {
+		return ""
+	}
+	return oid
 }

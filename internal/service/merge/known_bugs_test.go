@@ -2,13 +2,10 @@ package merge_test
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
@@ -36,22 +33,4 @@ func TestRequestThatIsSlowerThanTheLongestYieldIsMerged(t *testing.T) {
 		_, violation = squashBranch(ctx, instance, "0")
 	})
 	knownbug.ExpectFailure(t, violation, "context deadline exceeded")
-}
-
-// See journal/bug-merge-omits-object-of-extension-pointer.md.
-func TestMergeCopiesTheObjectOfAnUntouchedPointerWithAnExtension(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		instance := maintenancetest.StartInstance(t, objstore.NewMemory())
-		base := maintenancetest.NewCommit(strings.Replace(formatPointer("model"), "oid", "ext-0-zip sha256:"+strings.Repeat("b", 64)+"\noid", 1))
-		instance.Push(testRepository, "main", maintenancetest.Commit{}, base)
-		instance.Fork(testRepository, testFork)
-		oid := uploadToFork(t, instance, "model")
-		instance.Push(testFork, "0", maintenancetest.Commit{}, base)
-		require.NoError(t, mergeFork(t.Context(), instance))
-		if _, isCopied := instance.Sync(testRepository).LargeObjects.Get(oid); !isCopied {
-			violation = errors.New("the object was not copied")
-		}
-	})
-	knownbug.ExpectFailure(t, violation, "^the object was not copied$")
 }

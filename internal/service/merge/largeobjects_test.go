@@ -74,3 +74,17 @@ func TestCopiesOfOneMergeFitTheSpool(t *testing.T) {
 		require.NoError(t, mergeFork(budget.NewContext(t.Context(), testRepository, admission.Low), maintenancetest.StartInstance(t, store)))
 	})
 }
+
+func TestMergeCopiesTheObjectOfAnUntouchedPointerWithAnExtension(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		instance := maintenancetest.StartInstance(t, objstore.NewMemory())
+		base := maintenancetest.NewCommit(strings.Replace(formatPointer("model"), "oid", "ext-0-zip sha256:"+strings.Repeat("b", 64)+"\noid", 1))
+		instance.Push(testRepository, "main", maintenancetest.Commit{}, base)
+		instance.Fork(testRepository, testFork)
+		oid := uploadToFork(t, instance, "model")
+		instance.Push(testFork, "0", maintenancetest.Commit{}, base)
+		require.NoError(t, mergeFork(t.Context(), instance))
+		_, isCopied := instance.Sync(testRepository).LargeObjects.Get(oid)
+		require.True(t, isCopied)
+	})
+}

@@ -2,7 +2,6 @@ package merge
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
@@ -32,8 +31,7 @@ func (t *target) listMissingOIDs(ctx context.Context, source *repostate.State, h
 		return nil, nil
 	}
 	var found []string
-	searchObjects := func(ids []object.ID) error {
-		oids, err := listPointerOIDs(ctx, history.objects, ids)
+	addMatches := func(oids []string, err error) error {
 		for _, oid := range oids {
 			if _, isMissing := missingSizes[oid]; isMissing {
 				found = append(found, oid)
@@ -42,91 +40,72 @@ func (t *target) listMissingOIDs(ctx context.Context, source *repostate.State, h
 		}
 		return err
 	}
-	if err := searchObjects(history.missing); err != nil || len(missingSizes) == 0 {
+	if err := addMatches(listPointerOIDs(ctx, history.objects, history.missing, lfspointer.ParseOID)); err != nil || len(missingSizes) == 0 {
 		return found, err
 	}
 	// The target may store a pointer without its object.
-	ids, err := t.listStoredCandidates(ctx, history, missingSizes, memory)
-	if err == nil {
-		err = searchObjects(ids)
+	unmerged, err := t.listUnmergedCommits(ctx, history)
+	if err != nil {
+		return nil, err
 	}
+	ids, err := t.listStoredCandidates(ctx, history, unmerged, missingSizes, memory)
+	if err == nil {
+		err = addMatches(listPointerOIDs(ctx, history.objects, ids, lfspointer.ParseOID))
+	}
+	if err != nil {
+		return nil, err
+	}
+	// An object of another branch has its pointer in source.
+	if pointerCount, err := countStoredPointers(ctx, history.objects, missingSizes); err != nil || pointerCount == len(missingSizes) {
+		return found, err
+	}
+	err = addMatches(t.pointers.listUnusualPointerOIDs(ctx, t.repo.Name, history.objects, unmerged, memory))
 	return found, err
 }
 
-// storesPointer reports whether the target has a blob that is a usual spelling of the pointer to one of the objects in sizes.
-func (t *target) storesPointer(ctx context.Context, sizes map[string]int64) (bool, error) {
+// countStoredPointers returns the number of the objects in sizes for whose pointer objects has a blob with a usual spelling.
+func countStoredPointers(ctx context.Context, objects *odb.Snapshot, sizes map[string]int64) (pointerCount int, err error) {
 	const maxLookupCount = 4096
-	objects := t.repo.OpenObjects(t.state)
 	for oids := range slices.Chunk(slices.Collect(maps.Keys(sizes)), maxLookupCount) {
 		var ids []object.ID
 		for _, oid := range oids {
 			for _, content := range lfspointer.ListSpellings(oid, sizes[oid]) {
-				ids = append(ids, t.state.Format.HashObject(object.TypeBlob, []byte(content)))
+				ids = append(ids, objects.GetFormat().HashObject(object.TypeBlob, []byte(content)))
 			}
 		}
-		if infos, err := objects.Lookup(ctx, ids); err != nil || slices.ContainsFunc(infos, func(info odb.Info) bool { return !info.IsAbsent() }) {
-			return err == nil, err
+		infos, err := objects.Lookup(ctx, ids)
+		if err != nil {
+			return 0, err
+		}
+		for spellings := range slices.Chunk(infos, len(ids)/len(oids)) {
+			if slices.ContainsFunc(spellings, func(info odb.Info) bool { return !info.IsAbsent() }) {
+				pointerCount++
+			}
 		}
 	}
-	return false, nil
+	return pointerCount, nil
 }
 
-// listChangedBlobs returns the blobs in which commits differ from their first parents, or revwalk.ErrTooManyChanges.
-func listChangedBlobs(ctx context.Context, objects *odb.Snapshot, commits []object.ID) (ids []object.ID, err error) {
-	const maxCommitCount, maxChangeCount = 100, 1000
-	if len(commits) > maxCommitCount {
-		return nil, revwalk.ErrTooManyChanges
-	}
-	for _, id := range commits {
-		chains, err := objects.ReadCommits(ctx, []object.ID{id}, 0)
-		if err != nil {
-			return nil, err
-		}
-		commit, parentTree := chains[0][0], object.ID{}
-		if len(commit.Parents) > 0 {
-			if chains, err = objects.ReadCommits(ctx, commit.Parents[:1], 0); err != nil {
-				return nil, err
-			}
-			parentTree = chains[0][0].Tree
-		}
-		changes, err := revwalk.NewWalker(objects).DiffTrees(ctx, parentTree, commit.Tree, maxChangeCount)
-		if err != nil {
-			return nil, err
-		}
-		for _, change := range changes {
-			if !change.NewID.IsZero() {
-				ids = append(ids, change.NewID)
-			}
-		}
-	}
-	return ids, nil
-}
-
-// listStoredCandidates returns objects of history among which are its stored pointers to the objects in sizes. Those are the blobs that
-// its commits change or, if the target is known to store such a pointer, the whole trees of the tips and of the unmerged commits.
-func (t *target) listStoredCandidates(ctx context.Context, history sourceHistory, sizes map[string]int64, memory *memoryAccount) ([]object.ID, error) {
-	isIncluded := map[object.ID]bool{}
-	for _, id := range history.missing {
-		isIncluded[id] = true
-	}
-	stored := map[object.Type][]object.ID{}
+// listUnmergedCommits returns the tips of history, and its commits that the target's ref does not reach.
+func (t *target) listUnmergedCommits(ctx context.Context, history sourceHistory) ([]object.ID, error) {
+	missing := object.SortIDs(slices.DeleteFunc(slices.Clone(history.missing), func(id object.ID) bool { return history.types[id] != object.TypeCommit }))
+	var stored []object.ID
 	for id, objectType := range history.types {
-		if !isIncluded[id] {
-			stored[objectType] = append(stored[objectType], id)
+		if _, isMissing := slices.BinarySearchFunc(missing, id, object.ID.Compare); objectType == object.TypeCommit && !isMissing {
+			stored = append(stored, id)
 		}
 	}
-	unmerged, err := revwalk.NewWalker(t.repo.OpenObjects(t.state)).ListUnmergedCommits(ctx, t.ref.ID, stored[object.TypeCommit])
-	if err != nil {
+	unmerged, err := revwalk.NewWalker(t.repo.OpenObjects(t.state)).ListUnmergedCommits(ctx, t.ref.ID, stored)
+	return object.SortIDs(slices.Concat(missing, unmerged, history.tips)), err
+}
+
+// listStoredCandidates returns the whole trees of the commits unmerged, if the target stores a usual pointer to one of the objects in sizes.
+func (t *target) listStoredCandidates(ctx context.Context, history sourceHistory, unmerged []object.ID, sizes map[string]int64, memory *memoryAccount) ([]object.ID, error) {
+	if pointerCount, err := countStoredPointers(ctx, t.repo.OpenObjects(t.state), sizes); pointerCount == 0 {
 		return nil, err
 	}
-	if isStored, err := t.storesPointer(ctx, sizes); err != nil {
-		return nil, err
-	} else if !isStored {
-		if changed, err := listChangedBlobs(ctx, history.objects, unmerged); !errors.Is(err, revwalk.ErrTooManyChanges) {
-			return append(changed, stored[object.TypeBlob]...), err
-		}
-	}
-	for _, id := range slices.Concat(unmerged, history.tips) {
+	isIncluded := map[object.ID]bool{}
+	for _, id := range unmerged {
 		isIncluded[id] = true
 	}
 	types := map[object.ID]object.Type{}
@@ -136,7 +115,7 @@ func (t *target) listStoredCandidates(ctx context.Context, history sourceHistory
 }
 
 // listPointerOIDs returns the distinct Git LFS objects to which the blobs among ids point.
-func listPointerOIDs(ctx context.Context, objects *odb.Snapshot, ids []object.ID) ([]string, error) {
+func listPointerOIDs(ctx context.Context, objects *odb.Snapshot, ids []object.ID, parseOID func(content []byte) string) ([]string, error) {
 	infos, err := objects.Lookup(ctx, ids)
 	if err != nil {
 		return nil, err
@@ -149,7 +128,7 @@ func listPointerOIDs(ctx context.Context, objects *odb.Snapshot, ids []object.ID
 	}
 	oids := make([]string, len(blobs))
 	err = objects.VisitObjects(ctx, blobs, object.TypeBlob, func(index int, content []byte) error {
-		oids[index] = lfspointer.ParseOID(content)
+		oids[index] = parseOID(content)
 		return nil
 	})
 	oids = slices.DeleteFunc(oids, func(oid string) bool { return oid == "" })

@@ -36,11 +36,12 @@ type Service struct {
 	clock    *objstore.Clock
 	ingester *ingest.Service
 	builders builderTable
+	pointers *pointerFinder
 }
 
 // NewService returns a Service.
 func NewService(store objstore.Store, clock *objstore.Clock, ingester *ingest.Service) *Service {
-	return &Service{store: store, clock: clock, ingester: ingester}
+	return &Service{store: store, clock: clock, ingester: ingester, pointers: newPointerFinder()}
 }
 
 // Request merges Sources into Ref, in their order.
@@ -90,7 +91,7 @@ func (s *Service) mergeSources(
 	if err != nil {
 		return nil, err
 	}
-	target := &target{repo: repo, store: s.store, ingester: s.ingester, refName: request.Ref, actor: request.Actor, isRefLimited: request.IsRefLimited}
+	target := &target{repo: repo, store: s.store, ingester: s.ingester, pointers: s.pointers, refName: request.Ref, actor: request.Actor, isRefLimited: request.IsRefLimited}
 	target.checkCredential, target.spoolBudget = request.CheckCredential, newSpoolBudget(ctx)
 	if err := target.setState(ctx, state); err != nil {
 		return nil, err

@@ -25,6 +25,7 @@ type target struct {
 	// checkCredential is that of the Request.
 	checkCredential func(context.Context, string, repostate.MergeCredential) error
 	spoolBudget     spoolBudget
+	pointers        *pointerFinder
 
 	state *repostate.State
 	// ref is zero if state lacks it.
