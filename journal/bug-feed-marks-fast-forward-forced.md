@@ -5,5 +5,6 @@
 - **Cause:** Every move of a tag was logged as forced, which is how the log refuses it for a protected tag.
 - **Fix:** The ancestry of an unprotected tag is searched. A fast-forward is logged as unknown, which the log does not accept for a ref that
   has become protected either. Existing slots keep their mark.
-- **Test:** `TestFeedMarksOnlyARewoundTagAsForced`.
-- **Cost:** A walk for each moved tag, in a push of at most 100 updates.
+- **Wrong guess:** Searching only in a push of at most 100 updates. That dropped the mark from the rewound tags of larger pushes, which 0.2.0 set.
+- **Test:** `TestFeedMarksOnlyARewoundTagAsForced`, `TestEveryTagOfALargePushIsForcedUnlessItIsAFastForward`.
+- **Cost:** One walk of the pushed commits per 64 moved tags, and one of stored commits per tag, which reads each commit once for the push.

@@ -22,6 +22,8 @@ type ancestryProver struct {
 	remainingVisits int
 	// reservation is that of the push.
 	reservation *admission.Reservation
+	// movedTags holds the updates that move an unprotected tag to a commit, which are searched together.
+	movedTags []*repostate.RefUpdate
 }
 
 func newAncestryProver(parents map[object.ID][]object.ID, getObjects func() *odb.Snapshot, reservation *admission.Reservation, updateCount int) *ancestryProver {
@@ -47,12 +49,7 @@ func (p *ancestryProver) searchHistory(ctx context.Context, oldID, newID object.
 	if err != nil || infos[0].Type != object.TypeCommit {
 		return repostate.Forced, err
 	}
-	reserve := func(byteCount int64) error {
-		if p.reservation.TryGrow(byteCount) {
-			return nil
-		}
-		return p.reservation.Reserve(admission.Demote(ctx), byteCount, admission.None)
-	}
+	reserve := func(byteCount int64) error { return p.reserveMemory(ctx, byteCount) }
 	isFound, err = revwalk.RunWithinBudget(ctx, reserve, func(ctx context.Context) (bool, error) {
 		return revwalk.NewWalker(p.getObjects()).IsAncestor(ctx, oldID, boundary...)
 	})
@@ -60,6 +57,13 @@ func (p *ancestryProver) searchHistory(ctx context.Context, oldID, newID object.
 		return repostate.FastForward, nil
 	}
 	return repostate.Forced, err
+}
+
+func (p *ancestryProver) reserveMemory(ctx context.Context, byteCount int64) error {
+	if p.reservation.TryGrow(byteCount) {
+		return nil
+	}
+	return p.reservation.Reserve(admission.Demote(ctx), byteCount, admission.None)
 }
 
 // walkPushedCommits searches breadth first from newID for oldID, while

@@ -39,7 +39,7 @@ func (t *transaction) describeUpdates(ctx context.Context) error {
 			}}
 		}
 	}
-	return nil
+	return prover.markForcedTags(ctx)
 }
 
 func (t *transaction) requiresFastForward(refName string) bool {
@@ -53,28 +53,18 @@ func (t *transaction) findAncestry(ctx context.Context, prover *ancestryProver, 
 	case t.tipTypes[update.New] != object.TypeCommit:
 		return repostate.Forced, nil // Git requires --force for these.
 	case strings.HasPrefix(update.Name, "refs/tags/"):
-		return t.findTagAncestry(ctx, prover, update)
+		if t.basis.state.IsProtected(update.Name) {
+			return repostate.Forced, nil
+		}
+		if prover.searchPush(update.Old, update.New) != repostate.FastForward {
+			prover.movedTags = append(prover.movedTags, update)
+		}
+		return repostate.AncestryUnknown, nil
 	case t.basis.state.IsProtected(update.Name) || t.requiresFastForward(update.Name):
 		return prover.searchHistory(ctx, update.Old, update.New)
 	default:
 		return prover.searchPush(update.Old, update.New), nil
 	}
-}
-
-// findTagAncestry never returns FastForward, which the log would accept for a tag that has become protected.
-func (t *transaction) findTagAncestry(ctx context.Context, prover *ancestryProver, update *repostate.RefUpdate) (repostate.Ancestry, error) {
-	const maxSearchCount = 100
-	if t.basis.state.IsProtected(update.Name) {
-		return repostate.Forced, nil
-	}
-	if len(t.request.Updates) > maxSearchCount {
-		return repostate.AncestryUnknown, nil
-	}
-	ancestry, err := prover.searchHistory(ctx, update.Old, update.New)
-	if ancestry == repostate.FastForward {
-		ancestry = repostate.AncestryUnknown
-	}
-	return ancestry, err
 }
 
 func (t *transaction) prefetchStoredTags(ctx context.Context) error {
