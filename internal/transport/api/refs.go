@@ -92,10 +92,10 @@ func getRef(c *call) error {
 		return err
 	case ref.ID.IsZero() && qualified.ID.IsZero():
 		return httperror.Errorf(http.StatusNotFound, "ref %.200q does not exist; to list refs, use refs?prefix=", name)
-	case !ref.ID.IsZero() && !qualified.ID.IsZero() && qualifiedName != name && qualifiedName != path:
-		return newBadRequest("ref %.200q is ambiguous: request the path %.200q or %.200q", path, "refs/"+name, qualifiedName)
+	case qualifiedName == path: // path is itself a full name.
+		ref = cmp.Or(qualified, ref)
 	}
-	return c.writeResult(http.StatusOK, newRefBody(cmp.Or(qualified, ref)), nil)
+	return c.writeResult(http.StatusOK, newRefBody(cmp.Or(ref, qualified)), nil)
 }
 
 // updateBody is a guarded ref update. "" and all zeros mean that the ref is absent.

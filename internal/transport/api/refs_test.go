@@ -46,7 +46,7 @@ func TestRefOfAnotherCategoryDoesNotShadowABranch(t *testing.T) {
 			update := `{"updates": [{"ref": "` + name + `", "old": "", "new": "` + id.String() + `"}]}`
 			require.Equal(t, http.StatusOK, sendRequest(t.Context(), h.Instance, http.MethodPost, "/refs", update).Code)
 		}
-		assert.Contains(t, getBody("notes/x"), "is ambiguous")
+		assert.Contains(t, getBody("notes/x"), `"name":"refs/notes/x"`)
 		for path, expected := range map[string]string{
 			"notes/y": "refs/notes/y", "refs/notes/x": "refs/notes/x", "heads/notes/x": "refs/heads/notes/x", "refs/heads/notes/x": "refs/heads/notes/x",
 		} {
