@@ -2,6 +2,7 @@ package auth
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -27,6 +28,23 @@ func (a *Authenticator) AuthenticateLFSRequest(request *http.Request) (*Grant, e
 		return nil, fmt.Errorf("%w: the credential is limited to the source addresses %s, and the connection is from %s", ErrForbidden, grant.SourceAddress, request.RemoteAddr)
 	}
 	return grant, err
+}
+
+// AuthenticateProxiedLFSRequest is AuthenticateLFSRequest for a request whose peer is a proxy. Any address in
+// X-Forwarded-For may be the client's, since the number of proxies is unknown. Without that header, no address is checked.
+func (a *Authenticator) AuthenticateProxiedLFSRequest(request *http.Request) (*Grant, error) {
+	grant, err := a.authenticateTokenOrTransfer(request)
+	forwarded := strings.Join(request.Header.Values("X-Forwarded-For"), ",")
+	if err != nil || grant.SourceAddress == "" || forwarded == "" {
+		return grant, err
+	}
+	for address := range strings.SplitSeq(forwarded, ",") {
+		address = strings.TrimSpace(address)
+		if matchSourceAddress(grant.SourceAddress, address) || matchSourceAddress(grant.SourceAddress, net.JoinHostPort(address, "0")) {
+			return grant, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: the credential is limited to the source addresses %s, and X-Forwarded-For is %.200q", ErrForbidden, grant.SourceAddress, forwarded)
 }
 
 func (a *Authenticator) authenticateTokenOrTransfer(request *http.Request) (*Grant, error) {
