@@ -9,3 +9,5 @@
 - **Wrong guess:** That requiring an unchanged ref was enough. It made the false `stale`.
 - **Test:** `TestPreviousReleaseDoesNotDecideAnUnchangingMergeAgain`.
 - **Still open:** That 504, until the upgrade is complete. The test's last step expects it as a failure.
+  0.2.0 takes an outcome only from an accepted push that names the ref (`refHistory.addRecord`). If that does not move the ref, it sets `EmptyMergeSlot`,
+  so no record gives the answer without rejecting the merges into other branches.
