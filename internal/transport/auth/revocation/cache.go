@@ -81,8 +81,11 @@ func (c *Cache) LoadRecentList(ctx context.Context) (List, error) {
 // the store's retry period bounds it.
 func (c *Cache) startRefresh() <-chan singleflight.Result {
 	return c.refreshes.DoChan("", func() (any, error) {
-		readAt := time.Now()
-		list, err := refreshList(context.Background(), c.store, c.current.Load().list)
+		readAt, current, readList := time.Now(), c.current.Load(), refreshList
+		if current.readAt.IsZero() {
+			readList = readNewestList
+		}
+		list, err := readList(context.Background(), c.store, current.list)
 		if err == nil {
 			c.current.Store(&snapshot{list: list, readAt: readAt})
 		}

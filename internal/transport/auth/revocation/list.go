@@ -63,6 +63,8 @@ type List struct {
 	storedEntries, lostEntries map[Target][]Entry
 	// trailer is the end of the stored bytes, with their checksum.
 	trailer []byte
+	// mayIgnoreConditions is objstore.ListPage.MayIgnoreConditions of the listing that preceded the read.
+	mayIgnoreConditions bool
 }
 
 func (l List) groupEntries() map[Target][]Entry {
@@ -74,15 +76,20 @@ func (l List) groupEntries() map[Target][]Entry {
 	return groups
 }
 
+// coversEntry reports whether a stored entry of target replaces entry, or revokes the same credentials for at least as long.
+func (l List) coversEntry(target Target, entry Entry) bool {
+	return slices.ContainsFunc(l.storedEntries[target], func(stored Entry) bool {
+		return !stored.RevokedAt.Before(entry.RevokedAt) && (stored.ReplacesEarlier || !entry.expiresAfter(stored))
+	})
+}
+
 // withLostEntries returns l with the entries of groups, except those that a stored one replaces or covers.
 func (l List) withLostEntries(groups ...map[Target][]Entry) List {
 	l.lostEntries = map[Target][]Entry{}
 	for _, group := range groups {
 		for target, entries := range group {
 			for _, lost := range entries {
-				if !slices.ContainsFunc(l.storedEntries[target], func(stored Entry) bool {
-					return !stored.RevokedAt.Before(lost.RevokedAt) && (stored.ReplacesEarlier || !lost.expiresAfter(stored))
-				}) {
+				if !l.coversEntry(target, lost) {
 					l.lostEntries[target] = append(l.lostEntries[target], lost)
 				}
 			}

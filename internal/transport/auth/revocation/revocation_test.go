@@ -42,7 +42,9 @@ func TestBusyCacheNeverWaitsAndIdleCacheSendsNothing(t *testing.T) {
 		}
 		assert.Equal(t, time.Minute, time.Since(start))
 		time.Sleep(time.Hour)
-		assert.Equal(t, slices.Repeat([]objstore.Request{{Kind: objstore.KindGet, Key: keys.GetRevocationKey(1)}}, 11), recorder.GetStats().Requests)
+		listing, read := objstore.Request{Kind: objstore.KindList, Key: keys.RevocationsRoot}, objstore.Request{Kind: objstore.KindGet, Key: keys.GetRevocationKey(1)}
+		probe := objstore.Request{Kind: read.Kind, Key: read.Key, Size: trailerSize}
+		assert.ElementsMatch(t, append(slices.Repeat([]objstore.Request{listing, probe}, 10), listing, read), recorder.GetStats().Requests)
 	})
 }
 
