@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -44,6 +45,7 @@ func (c *tokenRevokeCommand) Run(ctx context.Context, output *console) error {
 	if err != nil {
 		return withExitCode(exitcode.Usage, err)
 	}
+	startedAt := time.Now()
 	opened, err := c.openNode(ctx, node.Options{}, nil)
 	if err != nil {
 		return err
@@ -56,11 +58,13 @@ func (c *tokenRevokeCommand) Run(ctx context.Context, output *console) error {
 	// 'token create' dates a token by the system clock, so the revocation covers the later of the two clocks.
 	skew := opened.Clock.GetSkew()
 	readLaterClock := func() time.Time { return time.Now().Round(0).Add(-min(0, skew)) }
-	entry.ClockLead, entry.ReplacesEarlier = max(0, skew), c.Replace
+	// skew is 0 for a small difference, which the bound of the store's time includes.
+	coveredTime := slices.MaxFunc([]time.Time{readLaterClock(), opened.Clock.GetMaxStoreTime(startedAt)}, time.Time.Compare)
 	// Issue times are whole seconds, so it also covers all of the current second.
-	entry.RevokedAt = readLaterClock().Truncate(time.Second).Add(time.Second).UTC()
+	entry.RevokedAt = coveredTime.Truncate(time.Second).Add(time.Second).UTC()
+	entry.ClockLead, entry.ReplacesEarlier = entry.RevokedAt.Sub(opened.Clock.ReadTime()), c.Replace
 	if c.RevocationTTL > 0 {
-		entry.ExpiresAt = entry.RevokedAt.Add(-entry.ClockLead.Truncate(time.Second)).Add(c.RevocationTTL)
+		entry.ExpiresAt = entry.RevokedAt.Add(-max(0, skew).Truncate(time.Second)).Add(c.RevocationTTL)
 	}
 	if err := revocation.AddEntry(ctx, opened.Store, target, entry); err != nil {
 		return err

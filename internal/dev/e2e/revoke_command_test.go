@@ -39,19 +39,41 @@ func TestRevokeTakesAnyExpiryAndAByteOrderMark(t *testing.T) {
 	}
 }
 
-func TestRevokeCoversTheTokensOfItsOwnFastClock(t *testing.T) {
-	t.Parallel()
-	const clockLead = 10 * time.Minute
-	cluster, store := startFixtureCluster(t)
+// startClockOffsetProxy serves the store of cluster with offset added to each Date header.
+func startClockOffsetProxy(t *testing.T, cluster *Cluster, offset time.Duration) *httptest.Server {
 	endpoint, err := url.Parse(cluster.Env["PACKLOG_S3_ENDPOINT"])
 	require.NoError(t, err)
 	proxy := httputil.NewSingleHostReverseProxy(endpoint)
 	proxy.ModifyResponse = func(response *http.Response) error {
-		response.Header.Set("Date", time.Now().Add(-clockLead).UTC().Format(http.TimeFormat))
+		response.Header.Set("Date", time.Now().Add(offset).UTC().Format(http.TimeFormat))
 		return nil
 	}
 	server := httptest.NewServer(proxy)
-	defer server.Close()
+	t.Cleanup(server.Close)
+	return server
+}
+
+func TestRevokeOnASlightlySlowHostCoversATokenWithTheStoreTime(t *testing.T) {
+	t.Parallel()
+	const clockLag = 4 * time.Second
+	cluster, store := startFixtureCluster(t)
+	server := startClockOffsetProxy(t, cluster, clockLag)
+	key, err := auth.LoadSigningKey(cluster.Env["PACKLOG_SIGNING_KEY"])
+	require.NoError(t, err)
+	earlier, err := auth.SignToken(key, &auth.Grant{
+		Subject: "agent-7", Scope: auth.ScopeRead, Repositories: []string{"*"}, IssuedAt: time.Now().Add(clockLag), ExpiresAt: time.Now().Add(time.Hour),
+	})
+	require.NoError(t, err)
+	cluster.NewWorkspace(t).RunPacklog("token", "revoke", "--subject", "agent-7", "--s3-endpoint", server.URL)
+	assert.ErrorContains(t, checkToken(t, store, earlier), "revoked")
+	assert.NoError(t, checkToken(t, store, cluster.CreateToken(t, "--repository", "*", "--subject", "agent-7")))
+}
+
+func TestRevokeCoversTheTokensOfItsOwnFastClock(t *testing.T) {
+	t.Parallel()
+	const clockLead = 10 * time.Minute
+	cluster, store := startFixtureCluster(t)
+	server := startClockOffsetProxy(t, cluster, -clockLead)
 	unexpired := revocation.Entry{RevokedAt: time.Now().Add(-clockLead), ExpiresAt: time.Now().Add(-time.Minute)}
 	require.NoError(t, revocation.AddEntry(t.Context(), store, "other", unexpired))
 
