@@ -69,7 +69,8 @@ func addConfigResolver(command *kong.Context) error {
 	if path == "" {
 		return nil
 	}
-	values, err := loadConfigFile(path, getConfigurableFlags(command.Model))
+	flags := getConfigurableFlags(command.Model)
+	values, err := loadConfigFile(path, flags)
 	if err != nil {
 		return fmt.Errorf("config file %s: %w", path, err)
 	}
@@ -79,14 +80,23 @@ func addConfigResolver(command *kong.Context) error {
 				return nil, nil
 			}
 		}
-		return values[flag.Name], nil
+		value := values[flag.Name]
+		if value == nil || isListOfAnotherCommand(value, flag, flags) {
+			return nil, nil
+		}
+		return formatConfigValue(value), nil
 	}))
 	return nil
 }
 
-// loadConfigFile returns the values of a TOML file by flag name, as a user
-// would type them on the command line. One file serves every command, so a key
-// is valid if it names any of flags.
+// isListOfAnotherCommand reports whether value is a list, flag is not repeatable, and one of flags with its name is.
+func isListOfAnotherCommand(value any, flag *kong.Flag, flags []*kong.Flag) bool {
+	_, isList := value.([]any)
+	return isList && !flag.IsSlice() && slices.ContainsFunc(flags, func(other *kong.Flag) bool { return other.Name == flag.Name && other.IsSlice() })
+}
+
+// loadConfigFile returns the values of a TOML file by flag name. One file serves
+// every command, so a key is valid if it names any of flags.
 func loadConfigFile(path string, flags []*kong.Flag) (map[string]any, error) {
 	text, err := textfile.Read(path)
 	if err != nil {
@@ -108,11 +118,12 @@ func loadConfigFile(path string, flags []*kong.Flag) (map[string]any, error) {
 		if values[name] != nil {
 			return nil, fmt.Errorf("key %q is set twice, in different spellings", name)
 		}
-		values[name] = formatConfigValue(document[key])
+		values[name] = document[key]
 	}
 	return values, nil
 }
 
+// formatConfigValue returns value as a user would type it on the command line.
 func formatConfigValue(value any) string {
 	list, isList := value.([]any)
 	if !isList {

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/alecthomas/kong"
+)
+
+// selectorFlagNames are the flags that describe a token in 'token create', and select the target of every other command.
+var selectorFlagNames = []string{"ref", "subject"}
+
+// subjectRevocationFlagNames are the flags of 'token revoke' that do not apply to a token.
+var subjectRevocationFlagNames = []string{"subject", "revocation-ttl", "replace"}
+
+// countOccurrences returns how often the command line has flag.
+func countOccurrences(parsed *kong.Context, flag *kong.Flag) (count int) {
+	for _, element := range parsed.Path {
+		if element.Flag == flag && !element.Resolved {
+			count++
+		}
+	}
+	return count
+}
+
+// applyTokenPrecedence makes the argument of 'token revoke' override the variables and keys for the revocation of a subject.
+func applyTokenPrecedence(parsed *kong.Context) error {
+	for _, flag := range parsed.Flags() {
+		if parsed.Command() == "token revoke <token>" && slices.Contains(subjectRevocationFlagNames, flag.Name) && countOccurrences(parsed, flag) == 0 {
+			flag.Target.SetZero()
+		}
+	}
+	return nil
+}
+
+// checkSelectorFlags refuses a repeated selector, of which only the last value would apply.
+// It reports one that is not on the command line, since its variable or key may be meant for 'token create'.
+func checkSelectorFlags(parsed *kong.Context) error {
+	for _, flag := range parsed.Flags() {
+		if parsed.Command() == "token create" || !slices.Contains(selectorFlagNames, flag.Name) {
+			continue
+		}
+		switch count := countOccurrences(parsed, flag); {
+		case count > 1:
+			return fmt.Errorf("--%s is given %d times, expected one value: run the command once for each", flag.Name, count)
+		case count == 0 && !flag.Target.IsZero():
+			_, _ = fmt.Fprintf(parsed.Stderr, "packlog: using --%s=%q from %s or the config file\n", flag.Name, flag.Target.String(), getVariableName(flag.Name))
+		}
+	}
+	return nil
+}
