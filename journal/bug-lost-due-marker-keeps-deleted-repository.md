@@ -14,7 +14,7 @@ resumed author must then announce again. This needs no clock, and also binds the
 **Test.** `TestSweepsFindAnOperationWhoseAuthorWasPausedBeforeItsSlot`.
 
 **What failed.** Closing every window made the simulation exceed its time limit, because the `backoff` and `group` strategies used
-windows of 4,096 slots. They now start with 64 for an operation without a pack (`TestSweepsFindAPausedOperationOfTheGroupStrategy`). A window that repeated
-expiries have doubled past 128 slots still stays open.
+windows of 4,096 slots. They now start with 64 for an operation without a pack (`TestSweepsFindAPausedOperationOfTheGroupStrategy`). Longer windows stayed open at first.
+They are now closed over several passes, unless the operation has a pack to fence (`TestAnnouncementWithALongWindowStaysUntilThatHasClosed`).
 
 **Cost.** About 16 slots, once, after an instance crashes with an undecided operation that has no pack.

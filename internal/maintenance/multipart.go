@@ -2,9 +2,11 @@ package maintenance
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
@@ -15,9 +17,14 @@ func (m *Maintainer) abortMultipartUploads(ctx context.Context, policy Policy, n
 	if policy.DryRun {
 		return 0, nil
 	}
-	return m.options.Store.AbortMultipartUploads(ctx, "", func(key string, startedAt time.Time) bool {
+	abortedCount, err := m.options.Store.AbortMultipartUploads(ctx, "", func(key string, startedAt time.Time) bool {
 		name, _ := keys.ParseRepository(key)
 		_, isNamed := slices.BinarySearch(names, name)
 		return (isNamed || len(names) == 0) && keys.IsContentKey(key) && hasElapsed(policy.Grace, startedAt, m.readTime())
 	})
+	if errors.Is(err, objstore.ErrUnreadableUploadRecord) && !policy.isPartOfPurge() { // Only a purge must prove that no upload remains.
+		m.options.Logger.WarnContext(ctx, "a multipart upload may remain", "error", err)
+		return abortedCount, nil
+	}
+	return abortedCount, err
 }

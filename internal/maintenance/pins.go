@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/repository"
@@ -55,6 +56,10 @@ func (c *collection) releaseOrphanPins(ctx context.Context, state *repostate.Sta
 			continue
 		}
 		isOrphan, err := c.fenceUnlessHeld(ctx, pin)
+		if errors.Is(err, errFenceLimit) && !c.policy.isPartOfPurge() { // The pin's announcement stays, and causes the next check.
+			objects = slices.DeleteFunc(objects, func(stored storedObject) bool { return stored.isManifest && stored.base < pin.Slot })
+			continue
+		}
 		if err == nil && isOrphan {
 			objects, isOrphan, err = c.confirmOrphanPin(ctx, pin, objects)
 		}
@@ -69,6 +74,8 @@ func (c *collection) releaseOrphanPins(ctx context.Context, state *repostate.Sta
 	return objects, c.releasePins(ctx, pinIDs)
 }
 
+var errFenceLimit = errors.New("one collection has reached its limit of fences")
+
 // fenceUnlessHeld reports whether the holder does not have pin and never will.
 // The fence makes the Create of a fork that is only paused fail and start again.
 func (c *collection) fenceUnlessHeld(ctx context.Context, pin repostate.Pin) (isOrphan bool, err error) {
@@ -81,7 +88,10 @@ func (c *collection) fenceUnlessHeld(ctx context.Context, pin repostate.Pin) (is
 		return true, nil
 	}
 	// A fence cannot pass its own slot, so a restored log that ends before pin.HolderSlot needs several.
-	for state.ValidationFloor <= pin.HolderSlot {
+	for fenceCount := 0; state.ValidationFloor <= pin.HolderSlot; fenceCount++ {
+		if fenceCount == maxPurgeAdvancedSlotCount || fenceCount == maxAdvancedSlotCount && !c.policy.isPartOfPurge() {
+			return false, fmt.Errorf("%w: the log of %s ends at slot %d, and its pin needs slot %d; run the purge again", errFenceLimit, pin.Holder, state.Slot, pin.HolderSlot)
+		}
 		if err := c.submitFinal(ctx, holder, repostate.Operation{Fence: &repostate.Fence{ValidationFloor: pin.HolderSlot + 1}}); err != nil {
 			return false, err
 		}

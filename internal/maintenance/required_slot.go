@@ -14,7 +14,7 @@ const (
 	maxPurgeAdvancedSlotCount = 1 << 16
 )
 
-// maxClosedWindowLength covers the first two windows of every strategy. Later ones would take up to 4,096 fences.
+// maxClosedWindowLength covers the first two windows of every strategy. Later ones take up to 4,096 fences, and are closed only for an operation without a pack.
 const maxClosedWindowLength = 128
 
 // getRequiredSlot returns the slot that the log must reach before stored is deleted.
@@ -30,7 +30,7 @@ func getRequiredSlot(stored storedObject, state *repostate.State) uint64 {
 		return stored.base
 	}
 	upload, _ := keys.ParseUploadKey(stored.key)
-	if upload.Base <= state.Slot && upload.Expiry <= state.Slot+maxClosedWindowLength && state.NeedsDecision(repostate.UploadWindow{ID: repostate.UploadID(upload.Hash[:]), Expiry: upload.Expiry}) {
+	if upload.Base <= state.Slot && state.NeedsDecision(repostate.UploadWindow{ID: repostate.UploadID(upload.Hash[:]), Expiry: upload.Expiry}) {
 		return upload.Expiry
 	}
 	return 0
@@ -43,6 +43,15 @@ func (c *collection) advanceToRequiredSlots(ctx context.Context, objects []store
 	}
 	firstSlot, fenceCount := c.getState().Slot, 0
 	for index, stored := range objects {
+		if stored.isManifest && getRequiredSlot(stored, c.getState()) > c.getState().Slot+maxClosedWindowLength {
+			operation, err := c.repository.Log.ReadAnnouncement(ctx, stored.key)
+			if err != nil {
+				return err
+			}
+			if operation == nil || operation.Pack != nil { // The fence of its pack rejects it.
+				continue
+			}
+		}
 		isReachable := getRequiredSlot(stored, c.getState()) <= firstSlot+maxPurgeAdvancedSlotCount
 		for ; c.getState().Slot < getRequiredSlot(stored, c.getState()); fenceCount++ {
 			if !isReachable && c.policy.isPartOfPurge() {

@@ -9,9 +9,12 @@ import (
 	"strings"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/frame"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
+
+const unpinnedPacksMagic, unpinnedPacksVersion = "PLUP", 1
 
 // recordUnpinnedPacks precedes the release of pins in owner. An Unpin names no pack, so this record
 // gives the packs and LFS prefixes that it frees their grace period, on which a running backup relies.
@@ -26,6 +29,7 @@ func (c *collection) recordUnpinnedPacks(ctx context.Context, owner syncedReposi
 	if len(data) == 0 || c.policy.Grace == 0 || c.policy.DryRun {
 		return nil
 	}
+	data = frame.Encode(unpinnedPacksMagic, unpinnedPacksVersion, append([]byte("\n"), data...))
 	key := keys.GetDerivedKey(owner.Name, keys.UnpinnedPacks, fmt.Sprintf("%x", sha256.Sum256(data)))
 	return c.options.Store.Put(ctx, key, objstore.NewBody(data))
 }
@@ -41,8 +45,11 @@ func (c *collection) visitUnpinnedPacks(ctx context.Context, visit func(identity
 			continue
 		}
 		data, err := c.options.Store.Get(ctx, info.Key, objstore.Range{})
+		if err == nil {
+			data, err = frame.DecodeContentAddressed(unpinnedPacksMagic, unpinnedPacksVersion, info.Key, data)
+		}
 		if err != nil && !errors.Is(err, objstore.ErrNotFound) {
-			return err
+			return fmt.Errorf("read %s, which is needed until its grace period ends: %w", info.Key, err)
 		}
 		for identity := range strings.FieldsSeq(string(data)) {
 			visit(identity)

@@ -1,6 +1,7 @@
 package s3store
 
 import (
+	"cmp"
 	"context"
 	"encoding/xml"
 	"errors"
@@ -157,7 +158,7 @@ func (c *client) AbortMultipartUploads(ctx context.Context, prefix string, filte
 	isSelected := func(key string, startedAt time.Time) bool {
 		return strings.HasPrefix(key, prefix) && filter(key, startedAt)
 	}
-	var recorded []uploadRecord
+	var recorded recordedUploads
 	listed, isMinIO, err := c.listMultipartUploads(ctx, isSelected)
 	if isMinIO {
 		recorded, err = c.loadUploadRecords(ctx, isSelected)
@@ -166,17 +167,13 @@ func (c *client) AbortMultipartUploads(ctx context.Context, prefix string, filte
 		return 0, fmt.Errorf("list multipart uploads under %s: %w", prefix, err)
 	}
 	isAborted := make(map[uploadRecord]bool)
-	for _, upload := range slices.Concat(listed, recorded) {
+	for _, upload := range slices.Concat(listed, recorded.uploads) {
 		if err := c.abortUpload(ctx, upload.key, upload.uploadID); err != nil && !isUploadMissing(err) {
 			return len(isAborted), err
 		}
 		isAborted[upload] = true
 	}
-	var recordKeys []string
-	for _, record := range recorded {
-		recordKeys = append(recordKeys, record.getRecordKey())
-	}
-	return len(isAborted), c.Delete(ctx, recordKeys...)
+	return len(isAborted), cmp.Or(c.Delete(ctx, recorded.recordKeys...), recorded.unreadableErr)
 }
 
 // listMultipartUploads lists the uploads of the whole bucket, because MinIO takes a prefix for an exact key.

@@ -10,10 +10,13 @@ import (
 	"strings"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/frame"
 )
 
 // uploadRecordsRoot holds one record per multipart upload in progress on MinIO, which lists only those since its last start.
 const uploadRecordsRoot = "multipart/"
+
+const uploadRecordMagic, uploadRecordVersion = "PLMU", 1
 
 var uploadRecordSyntax = regexp.MustCompile(`^` + uploadRecordsRoot + `[0-9a-f]{64}\.upload$`)
 
@@ -24,7 +27,9 @@ func isFromMinIO(header http.Header) bool {
 // uploadRecord identifies a multipart upload.
 type uploadRecord struct{ key, uploadID string }
 
-func (r uploadRecord) encodeContent() []byte { return []byte(r.uploadID + "\n" + r.key) }
+func (r uploadRecord) encodeContent() []byte {
+	return frame.Encode(uploadRecordMagic, uploadRecordVersion, []byte(r.uploadID+"\n"+r.key))
+}
 
 func (r uploadRecord) getRecordKey() string {
 	return fmt.Sprintf("%s%x.upload", uploadRecordsRoot, sha256.Sum256(r.encodeContent()))
@@ -36,19 +41,39 @@ func (c *client) storeUploadRecord(ctx context.Context, record uploadRecord) err
 	})
 }
 
+// recordedUploads is the result of reading the records.
+type recordedUploads struct {
+	uploads    []uploadRecord
+	recordKeys []string
+	// unreadableErr is nil, or wraps objstore.ErrUnreadableUploadRecord.
+	unreadableErr error
+}
+
 // loadUploadRecords returns the records that filter selects.
-func (c *client) loadUploadRecords(ctx context.Context, filter objstore.UploadFilter) (records []uploadRecord, _ error) {
+func (c *client) loadUploadRecords(ctx context.Context, filter objstore.UploadFilter) (recorded recordedUploads, _ error) {
 	for info, err := range objstore.ListAll(ctx, objstore.ConfirmListings(c), objstore.ListQuery{Prefix: uploadRecordsRoot}) {
-		var content []byte
-		if err == nil && uploadRecordSyntax.MatchString(info.Key) {
-			content, err = c.Get(ctx, info.Key, objstore.Range{})
+		if err != nil {
+			return recorded, err
 		}
-		if err != nil && !errors.Is(err, objstore.ErrNotFound) {
-			return nil, err
+		if !uploadRecordSyntax.MatchString(info.Key) {
+			continue
 		}
-		if uploadID, key, found := strings.Cut(string(content), "\n"); found && filter(key, info.ModifiedAt) {
-			records = append(records, uploadRecord{key: key, uploadID: uploadID})
+		switch record, err := c.readUploadRecord(ctx, info.Key); {
+		case errors.Is(err, objstore.ErrNotFound):
+		case err != nil:
+			recorded.unreadableErr = fmt.Errorf("%w: %s: %w; delete that key once MinIO has expired the upload", objstore.ErrUnreadableUploadRecord, info.Key, err)
+		case filter(record.key, info.ModifiedAt):
+			recorded.uploads, recorded.recordKeys = append(recorded.uploads, record), append(recorded.recordKeys, info.Key)
 		}
 	}
-	return records, nil
+	return recorded, ctx.Err()
+}
+
+func (c *client) readUploadRecord(ctx context.Context, recordKey string) (uploadRecord, error) {
+	content, err := c.Get(ctx, recordKey, objstore.Range{})
+	if err == nil {
+		content, err = frame.DecodeContentAddressed(uploadRecordMagic, uploadRecordVersion, recordKey, content)
+	}
+	uploadID, key, _ := strings.Cut(string(content), "\n")
+	return uploadRecord{key: key, uploadID: uploadID}, err
 }

@@ -1,10 +1,12 @@
 package s3store
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/frame"
 )
 
 func TestAbortMultipartUploadsOnAStoreThatTakesAPrefixForAnExactKey(t *testing.T) {
@@ -64,7 +67,8 @@ func (m *restartedMinIO) ServeHTTP(response http.ResponseWriter, request *http.R
 		fmt.Fprint(response, "<DeleteResult></DeleteResult>")
 	case query.Has("list-type"):
 		fmt.Fprint(response, "<ListBucketResult><IsTruncated>false</IsTruncated>")
-		for key := range m.objects.Range {
+		compareKeys := func(left, right any) int { return strings.Compare(fmt.Sprint(left), fmt.Sprint(right)) }
+		for _, key := range slices.SortedFunc(maps.Keys(maps.Collect(m.objects.Range)), compareKeys) {
 			fmt.Fprintf(response, "<Contents><Key>%s</Key><Size>1</Size><LastModified>2020-01-01T00:00:00Z</LastModified></Contents>", key)
 		}
 		fmt.Fprint(response, "</ListBucketResult>")
@@ -93,4 +97,21 @@ func TestAbortMultipartUploadsFindsThoseThatMinIOHasForgotten(t *testing.T) {
 	assert.Equal(t, 1, count)
 	assert.False(t, server.hasUpload.Load())
 	assert.Equal(t, map[any]any{"git/multipart/foreign": "id\nuploads/foreign"}, maps.Collect(server.objects.Range))
+}
+
+func TestUnreadableUploadRecordDoesNotHideTheOthers(t *testing.T) {
+	const unframed = "id\nuploads/crashed"
+	unreadableKey := fmt.Sprintf("multipart/%064d.upload", 0)
+	for content, expected := range map[string]error{"": frame.ErrDamaged, "id\nuploads/other": frame.ErrDamaged, string(frame.Encode("PLMU", 99, nil)): frame.ErrUnknownVersion} {
+		server := &restartedMinIO{}
+		server.hasUpload.Store(true)
+		server.objects.Store("git/"+unreadableKey, content)
+		server.objects.Store(fmt.Sprintf("git/multipart/%x.upload", sha256.Sum256([]byte(unframed))), unframed)
+		count, err := newTestClient(t, server.ServeHTTP).AbortMultipartUploads(t.Context(), "uploads/", objstore.SelectAllUploads)
+		require.ErrorIs(t, err, objstore.ErrUnreadableUploadRecord)
+		require.ErrorIs(t, err, expected)
+		require.ErrorContains(t, err, unreadableKey)
+		assert.Equal(t, 1, count)
+		assert.False(t, server.hasUpload.Load())
+	}
 }

@@ -3,14 +3,14 @@ package repostate
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"math"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"github.com/veltrane/packlog/internal/process/frame"
 )
 
 const (
@@ -22,9 +22,9 @@ const (
 
 var (
 	// ErrDamaged reports stored bytes that fail their checksum or are malformed.
-	ErrDamaged = errors.New("damaged")
+	ErrDamaged = frame.ErrDamaged
 	// ErrUnknownVersion reports intact bytes that a newer release wrote.
-	ErrUnknownVersion = errors.New("unknown format version")
+	ErrUnknownVersion = frame.ErrUnknownVersion
 )
 
 var (
@@ -129,30 +129,22 @@ func encodeValue(value any) []byte {
 
 // encodeFrame returns magic, FormatVersion, value as CBOR, and the CRC-32C of those.
 func encodeFrame(magic string, value any) []byte {
-	body := encodeValue(value)
-	frame := make([]byte, 0, headerSize+len(body)+crc32.Size)
-	frame = append(append(append(frame, magic...), FormatVersion), body...)
-	return binary.BigEndian.AppendUint32(frame, crc32.Checksum(frame, checksumTable))
+	return frame.Encode(magic, FormatVersion, encodeValue(value))
 }
 
 func decodeFrame[T any, P frameContent[T]](magic string, data []byte, isValid func(*T) bool) (*T, error) {
-	bodyEnd := len(data) - crc32.Size
-	switch {
-	case bodyEnd < headerSize || string(data[:len(magic)]) != magic:
-		return nil, fmt.Errorf("%w: magic number %q is missing", ErrDamaged, magic)
-	case binary.BigEndian.Uint32(data[bodyEnd:]) != crc32.Checksum(data[:bodyEnd], checksumTable):
-		return nil, fmt.Errorf("%w: checksum mismatch", ErrDamaged)
-	case data[len(magic)] < oldestFormatVersion || data[len(magic)] > FormatVersion:
-		return nil, fmt.Errorf("%w %d: this release reads versions %d to %d", ErrUnknownVersion, data[len(magic)], oldestFormatVersion, FormatVersion)
+	version, body, err := frame.Decode(magic, oldestFormatVersion, FormatVersion, data)
+	if err != nil {
+		return nil, err
 	}
 	value := new(T)
-	if err := decoder.Unmarshal(data[headerSize:bodyEnd], value); err != nil {
+	if err := decoder.Unmarshal(body, value); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	if !isValid(value) {
 		return nil, fmt.Errorf("%w: content is incomplete or belongs to another key", ErrDamaged)
 	}
-	if data[len(magic)] == oldestFormatVersion {
+	if version == oldestFormatVersion {
 		P(value).upgradeFromVersion1()
 	}
 	return value, nil

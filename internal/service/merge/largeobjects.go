@@ -76,10 +76,14 @@ func (t *target) copyBatch(ctx context.Context, originals []repostate.LargeObjec
 		copies = append(copies, copied)
 		group.Go(panicguard.Wrap(func() error { return t.copyContent(groupContext, original, copied.LFSPrefix+copied.OID) }))
 	}
-	if err := group.Wait(); err != nil {
-		return err
+	err := group.Wait()
+	if err == nil {
+		err = t.registerLargeObjects(ctx, copies)
 	}
-	return t.registerLargeObjects(ctx, copies)
+	if err != nil {
+		_ = t.repo.DeleteLateLargeObjects(ctx, t.store, t.state.Slot, copies...) // Collection deletes those that remain.
+	}
+	return err
 }
 
 func (t *target) copyContent(ctx context.Context, original repostate.LargeObject, destinationKey string) error {

@@ -102,6 +102,9 @@ func (h *Handler) addObject(request Request, oid string, content *io.SectionRead
 			return nil
 		case code == repostate.Accepted, code == repostate.AlreadyExists, code == repostate.Revalidate:
 		default:
+			if added := operation.AddLargeObjects; added != nil { // Collection deletes what remains after an error.
+				_ = request.Repository.DeleteLateLargeObjects(request.Context(), h.options.Store, operation.ValidatedAt, added.Objects...)
+			}
 			return httperror.Errorf(http.StatusConflict, "%s", result.Verdict.Message)
 		}
 	}
