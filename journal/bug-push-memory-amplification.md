@@ -4,6 +4,7 @@
 - **Symptom.** Each tiny tree that was a delta on a wide one added 640 KB. Deltas on a commit with 80,000 parents had the same effect.
 - **Cause.** The depth check kept every subtree entry that a delta removes, and the graph every parent.
 - **Fix.** A tree of less than half its base's size is recorded by itself, and what remains is [charged](bug-push-references-memory.md).
-  Parents would also cost memory in every later walk, so a pack may have at most 50,000 of them, and 4 more for each object.
-- **Test.** `TestSmallDeltasOnWideTreeNeedLittleMemory` and `TestParentCountOfPushIsLimited`.
-- **Cost.** The new limit. Real histories have less than one parent per object.
+  The first fix limited a pack to 50,000 parents and 4 more for each object, which refused valid pushes and imports that the documented limits allow.
+  Now each parent after a commit's fourth is charged, in the push and in the walks that reserve their memory, and a change list keeps only the parents that it compares.
+- **Test.** `TestSmallDeltasOnWideTreeNeedLittleMemory`, `TestPushReservesMemoryForItsParents` and `TestWalkReservesMemoryForManyParents`.
+- **Cost.** None for real histories, which have less than one parent per object.

@@ -64,6 +64,8 @@ type commitGraph struct {
 	frontier []*Commit
 	// usedCount is the number of calls of readNode.
 	usedCount int
+	// extraParentCount sums the parents beyond MaxUnchargedParentCount. checkedParentCount is its value at the last checkGrowth.
+	extraParentCount, checkedParentCount int
 
 	// reader is what probe, readLocations and the nodes' locations refer to.
 	reader *packreader.Reader
@@ -95,7 +97,7 @@ func (g *commitGraph) getOrAddNode(id object.ID) *Commit {
 // readNode reads the whole frontier with node, if that is not in memory.
 func (g *commitGraph) readNode(ctx context.Context, node *Commit) error {
 	g.usedCount++
-	if g.usedCount%commitsPerYield == 0 {
+	if g.usedCount%commitsPerYield == 0 || g.extraParentCount-g.checkedParentCount > commitsPerYield {
 		admission.Yield(ctx)
 		if err := cmp.Or(ctx.Err(), g.checkGrowth(ctx)); err != nil {
 			return err
@@ -121,6 +123,9 @@ func (g *commitGraph) readNodes(ctx context.Context, nodes []*Commit, maxExpande
 		}
 		isRead := g.tryReadNode(ctx, node)
 		if node.hasGeneration() { // Its ancestors are in the same few packs.
+			return nil, true
+		}
+		if len(node.parents) > packreader.MaxReadAheadParentCount {
 			return nil, true
 		}
 		return node.parents, isRead
@@ -179,6 +184,7 @@ func (g *commitGraph) setCommit(node *Commit, commit odb.Commit) {
 		return
 	}
 	node.Commit, node.isRead, node.parents = commit, true, make([]*Commit, len(commit.Parents))
+	g.extraParentCount += max(len(commit.Parents)-MaxUnchargedParentCount, 0)
 	for index, id := range commit.Parents {
 		node.parents[index] = g.getOrAddNode(id)
 	}

@@ -12,6 +12,9 @@ const (
 	MemoryPerCommit = 400
 	// MaxUnchargedCommitCount is covered by the reservation of any request.
 	MaxUnchargedCommitCount = 4096
+	// MaxUnchargedParentCount parents are covered by the memory for their commit. Each parentsPerNode further ones count as a commit.
+	MaxUnchargedParentCount = 4
+	parentsPerNode          = 3
 	// MemoryGrowthFactor applies each time that a walk starts again with more memory.
 	MemoryGrowthFactor = 4
 )
@@ -49,8 +52,9 @@ func WithGrowthCheck(ctx context.Context, check func(commitCount int) error) con
 }
 
 func (g *commitGraph) checkGrowth(ctx context.Context) error {
+	g.checkedParentCount = g.extraParentCount
 	if check, isSet := ctx.Value(growthCheckKey{}).(func(int) error); isSet {
-		return check(len(g.nodes))
+		return check(len(g.nodes) + g.extraParentCount/parentsPerNode)
 	}
 	return nil
 }

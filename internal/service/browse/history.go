@@ -2,9 +2,11 @@ package browse
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
 )
 
@@ -22,6 +24,16 @@ type HistoryQuery struct {
 // ListHistory returns one page, and the Start of the next one or zero. With a
 // Path, a short or empty page need not be the last.
 func (r *Reader) ListHistory(ctx context.Context, query HistoryQuery) (ids []object.ID, next revwalk.HistoryPosition, err error) {
+	reservedBytes := int64(revwalk.MemoryPerCommit * revwalk.MaxUnchargedCommitCount)
+	maxRequestBytes := admission.ClampMemory(ctx, math.MaxInt64)
+	ctx = revwalk.WithGrowthCheck(ctx, func(commitCount int) error {
+		requiredBytes := revwalk.MemoryPerCommit * int64(commitCount)
+		if requiredBytes <= reservedBytes {
+			return nil
+		}
+		reservedBytes = max(requiredBytes, min(2*requiredBytes, maxRequestBytes))
+		return r.reserveIfLarge(reservedBytes)
+	})
 	if names := SplitPath(query.Path); len(names) > 0 {
 		return r.listPathHistory(ctx, query.Start, names, query.Limit)
 	}

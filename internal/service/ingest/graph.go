@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository/revwalk"
 )
 
 const (
@@ -16,10 +17,6 @@ const (
 	// referencesPerObject bounds the distinct references, and so their memory,
 	// by a multiple of the object count limit.
 	referencesPerObject = 2
-	// The commits of a pack may together have parentsPerObject parents for each of its objects, and maxExtraParentCount
-	// more. A delta repeats any number of parents in a few bytes, and every later walk would hold them all.
-	parentsPerObject    = 4
-	maxExtraParentCount = 50_000
 )
 
 // objectGraph collects, while a pack is indexed, what its objects refer to.
@@ -27,8 +24,6 @@ type objectGraph struct {
 	format            object.Format
 	maxReferenceCount int64
 	referenceCount    atomic.Int64
-	maxParentCount    int64
-	parentCount       atomic.Int64
 	remainingMemory   atomic.Int64
 	shards            [shardCount]referenceShard
 	trees             *treeGraph
@@ -80,10 +75,12 @@ func (g *objectGraph) addObject(parsed pack.ParsedObject) error {
 	var lastReference typedID
 	err := g.validateObject(parsed, func(id object.ID, expectedType object.Type) error {
 		if lastReference = (typedID{id, expectedType}); expectedType == object.TypeCommit {
-			if g.parentCount.Add(1) > g.maxParentCount {
-				return &PackError{fmt.Errorf("total count of commit parents exceeds the limit of %d for this pack", g.maxParentCount)}
+			if parents = append(parents, id); len(parents) > revwalk.MaxUnchargedParentCount {
+				// A delta repeats any number of parents in a few bytes, and later walks and repacks hold them too.
+				if err := g.chargeMemory(memoryPerItem); err != nil {
+					return err
+				}
 			}
-			parents = append(parents, id)
 		}
 		return g.addReference(id, expectedType)
 	})

@@ -1,6 +1,7 @@
 package ingest_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -23,6 +24,12 @@ func newWideTree(mode object.Mode, children []testObject) testObject {
 	return newObject(object.TypeTree, object.EncodeTree(entries))
 }
 
+func newContextWithRequestLimit(t *testing.T, memoryLimit int64) context.Context {
+	return admission.NewBudget(admission.BudgetOptions{
+		Pools: map[admission.Resource]admission.PoolOptions{admission.Memory: {Capacity: 1 << 30}}, MaxRequestMemory: memoryLimit,
+	}).NewContext(t.Context(), "acme/app", admission.High)
+}
+
 func TestPushReservesMemoryForItsReferences(t *testing.T) {
 	t.Parallel()
 	blobs := make([]testObject, 36_000)
@@ -33,10 +40,7 @@ func TestPushReservesMemoryForItsReferences(t *testing.T) {
 	runWithStore(t, func(t *testing.T, store objstore.Store) {
 		server := startInstance(t, store, ingest.Options{})
 		pushWithLimit := func(memoryLimit int64) (string, error) {
-			budget := admission.NewBudget(admission.BudgetOptions{
-				Pools: map[admission.Resource]admission.PoolOptions{admission.Memory: {Capacity: 1 << 30}}, MaxRequestMemory: memoryLimit,
-			})
-			result, err := server.service.Push(budget.NewContext(t.Context(), "acme/app", admission.High), server.repo, newRequest(t, "refs/tags/tree", zeroID, tree.id, tree))
+			result, err := server.service.Push(newContextWithRequestLimit(t, memoryLimit), server.repo, newRequest(t, "refs/tags/tree", zeroID, tree.id, tree))
 			return result.Verdict.Message, err
 		}
 
@@ -85,15 +89,22 @@ func TestSmallDeltasOnWideTreeNeedLittleMemory(t *testing.T) {
 	})
 }
 
-func TestParentCountOfPushIsLimited(t *testing.T) {
+func TestPushReservesMemoryForItsParents(t *testing.T) {
 	t.Parallel()
 	root := newSnapshot("content")
 	merge := newCommit(root[1], slices.Repeat(root[:1], 60_000)...)
 	runWithStore(t, func(t *testing.T, store objstore.Store) {
 		server := startInstance(t, store, ingest.Options{})
-		_, err := server.service.Push(t.Context(), server.repo, newRequest(t, mainBranch, zeroID, merge.id, append(root, merge)...))
-		require.ErrorContains(t, err, "total count of commit parents exceeds the limit of 50016")
-		require.ErrorAs(t, err, new(*ingest.PackError))
+		pushWithLimit := func(memoryLimit int64) (isAccepted bool, _ error) {
+			result, err := server.service.Push(newContextWithRequestLimit(t, memoryLimit), server.repo, newRequest(t, mainBranch, zeroID, merge.id, append(root, merge)...))
+			return result.Verdict.IsAccepted(), err
+		}
+
+		_, err := pushWithLimit(24 << 20)
+		require.ErrorIs(t, err, admission.ErrTooLarge)
+		isAccepted, err := pushWithLimit(128 << 20)
+		require.NoError(t, err)
+		require.True(t, isAccepted)
 	})
 }
 

@@ -23,7 +23,6 @@ func (t *transaction) indexPack(ctx context.Context, source completePack, class 
 	t.received, t.baseIDs, t.baseSlot = nil, nil, 0
 	_, objectCount := measurePack(source)
 	t.graph = newObjectGraph(&t.request, t.options.Limits.MaxObjectCount)
-	t.graph.maxParentCount = maxExtraParentCount + parentsPerObject*objectCount
 	t.graph.remainingMemory.Store(minGraphMemory + memoryPerItem*objectCount + class.extraGraphMemory)
 	if source == nil {
 		return nil

@@ -3,6 +3,7 @@ package packreader
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 
@@ -46,7 +47,7 @@ func (c *CommitReader) ReadChains(ctx context.Context, ids []object.ID, limits C
 	if err != nil {
 		return nil, err
 	}
-	commits, err := c.ReadAll(ctx, slices.Concat(chains...))
+	commits, err := c.ReadAll(ctx, slices.Concat(chains...), math.MaxInt)
 	if err != nil {
 		return nil, err
 	}
@@ -85,13 +86,16 @@ func (c *CommitReader) LocateAll(ctx context.Context, ids []object.ID) ([]packli
 	return locations, err
 }
 
-// ReadAll reads in location order. It returns the zero Commit for NoLocation.
-func (c *CommitReader) ReadAll(ctx context.Context, locations []packlist.Location) ([]Commit, error) {
+// ReadAll reads in location order, and keeps the first maxParentCount parents of each commit. It returns the zero Commit for NoLocation.
+func (c *CommitReader) ReadAll(ctx context.Context, locations []packlist.Location, maxParentCount int) ([]Commit, error) {
 	commits, order := make([]Commit, len(locations)), RankLocations(locations)
 	var record storedpack.Commit
 	return commits, c.index.Blocks.RunBatch(ctx, len(order), func(access *blockcache.Access, item int) (err error) {
 		if at := order[item].GetRank(); at != packlist.NoLocation {
-			commits[order[item].GetIndex()], err = c.readWithBuffer(access, at, &record)
+			commit := &commits[order[item].GetIndex()]
+			if *commit, err = c.readWithBuffer(access, at, &record); len(commit.Parents) > maxParentCount {
+				commit.Parents = append([]object.ID(nil), commit.Parents[:maxParentCount]...)
+			}
 		}
 		return err
 	})

@@ -71,6 +71,9 @@ func (f *chainFollower) extendChain(access *blockcache.Access, chainIndex int) e
 	return nil
 }
 
+// MaxReadAheadParentCount is the number of parents above which a commit ends the read-ahead, whose limit counts only commits.
+const MaxReadAheadParentCount = 100
+
 // findFirstParent returns NoLocation where the chain ends. For a parent in
 // another pack it returns a candidate, and the ID that the candidate must have.
 func (f *chainFollower) findFirstParent(access *blockcache.Access, child packlist.Location) (parent packlist.Location, expectedID object.ID, err error) {
@@ -79,7 +82,7 @@ func (f *chainFollower) findFirstParent(access *blockcache.Access, child packlis
 		return packlist.NoLocation, expectedID, err
 	}
 	isFound, err := stored.ReadCommit(access, position, &f.record)
-	if !isFound || len(f.record.Parents) == 0 || f.EndsAtGeneration && f.record.Generation != 0 {
+	if !isFound || len(f.record.Parents) == 0 || len(f.record.Parents) > MaxReadAheadParentCount || f.EndsAtGeneration && f.record.Generation != 0 {
 		return packlist.NoLocation, expectedID, err
 	}
 	if reference := f.record.Parents[0]; reference < stored.ObjectCount {

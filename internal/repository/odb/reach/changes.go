@@ -78,21 +78,19 @@ type rootTrees struct {
 
 // readRootTrees finds the parents of all commits in one pass over the lookup tables.
 func readRootTrees(ctx context.Context, reader *packreader.Reader, commits []packlist.Location) ([]rootTrees, error) {
-	children, err := reader.Commits.ReadAll(ctx, commits)
+	children, err := reader.Commits.ReadAll(ctx, commits, maxComparedParents)
 	if err != nil {
 		return nil, err
 	}
 	var parentIDs []object.ID
 	for index := range children {
-		child := &children[index]
-		child.Parents = child.Parents[:min(len(child.Parents), maxComparedParents)]
-		parentIDs = append(parentIDs, child.Parents...)
+		parentIDs = append(parentIDs, children[index].Parents...)
 	}
 	locations, err := reader.Commits.LocateAll(ctx, parentIDs)
 	if err != nil {
 		return nil, err
 	}
-	parents, err := reader.Commits.ReadAll(ctx, locations)
+	parents, err := reader.Commits.ReadAll(ctx, locations, maxComparedParents)
 	if err != nil {
 		return nil, err
 	}
