@@ -9,5 +9,7 @@
 - **Cost.** One more read in each repack.
 - **Without a stored delta,** a version above 64 MiB was still sent whole. A fetch now streams the client's version into a table of block hashes (at most 24 MiB), and
   the new version past that table, as rsync does, up to git's own limit of 512 MiB. An edit costs up to two blocks of 64 to 513 bytes more than in git's delta.
-  Each such fetch reads both versions from the store, and the new one twice if they are unrelated. With half of the spool in use, a file whose delta exceeds 1 MiB is still sent whole, since an entry starts with its size; that case is expected to fail.
+  Each such fetch reads both versions from the store, and the new one twice if they are unrelated.
+  With half of the spool in use, a file whose delta exceeded 1 MiB was at first still sent whole, since an entry starts with its size. Now a first pass only measures that delta,
+  and a second compresses it, which takes less disk space than the whole file did. With a full spool, a third sends it straight to the client, if both versions are stored whole.
   `TestFetchOfWholeLargeVersionSendsDelta`, `TestBlockDeltaOfRandomEditsIsSmallAndDerivesItsTarget`.

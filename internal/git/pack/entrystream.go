@@ -41,10 +41,17 @@ func peekAtMost(source *bufio.Reader, count int) ([]byte, error) {
 
 // DeflateStream writes the zlib stream of content to output, in constant memory.
 func DeflateStream(ctx context.Context, output io.Writer, content io.Reader) error {
+	return DeflateOutput(output, func(writer io.Writer) error {
+		_, err := admission.Copy(ctx, writer, content)
+		return err
+	})
+}
+
+// DeflateOutput is DeflateStream for the bytes that writeContent writes.
+func DeflateOutput(output io.Writer, writeContent func(io.Writer) error) error {
 	writer := deflaterPool.Get().(*zlib.Writer)
 	defer deflaterPool.Put(writer)
 	defer writer.Reset(nil)
 	writer.Reset(output)
-	_, err := admission.Copy(ctx, writer, content)
-	return cmp.Or(err, writer.Close())
+	return cmp.Or(writeContent(writer), writer.Close())
 }

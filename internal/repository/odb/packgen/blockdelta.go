@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
 	"github.com/veltrane/packlog/internal/repository/odb/packreader"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
@@ -40,7 +42,7 @@ func (p *packPlanner) planBlockDelta(step *packStep, row *storedpack.Row) (isPla
 	return true, nil
 }
 
-// writeBlockDelta writes the object whole if the delta is no smaller, or the spool has no spare room for it.
+// writeBlockDelta writes the object whole if the delta is no smaller.
 func (w *packWriter) writeBlockDelta(ctx context.Context, step *packStep) error {
 	var row, baseRow storedpack.Row
 	access, base := w.reader.Blocks.NewAccess(ctx), w.plan.blockDeltaBases[step.base]
@@ -51,9 +53,13 @@ func (w *packWriter) writeBlockDelta(ctx context.Context, step *packStep) error 
 	if _, isUnusable := packreader.GetDerived[bool](w.reader.Derived, key); !isUnusable {
 		compressed := pack.NewRequestSpool(ctx, w.reader.Blocks.GetTemporaryDirectory())
 		defer compressed.Close()
-		switch deltaSize, err := w.compressBlockDelta(ctx, compressed, step, &baseRow, &row); {
+		writeDelta := func(output io.Writer) error {
+			return w.computeBlockDelta(ctx, output, base, baseRow.Size, step.first, row.Size)
+		}
+		deltaSize, err := w.compressBlockDelta(ctx, compressed, &row, writeDelta)
+		switch header := (pack.EntryHeader{Type: pack.TypeRefDelta, Size: deltaSize, BaseID: baseRow.GetID()}); {
 		case err == nil:
-			if err = w.beginStep(step, pack.EntryHeader{Type: pack.TypeRefDelta, Size: deltaSize, BaseID: baseRow.GetID()}); err == nil {
+			if err = w.beginStep(step, header); err == nil {
 				_, err = io.Copy(w.stream, compressed.NewReader())
 			}
 			return err
@@ -61,6 +67,9 @@ func (w *packWriter) writeBlockDelta(ctx context.Context, step *packStep) error 
 			w.reader.Derived.Set(key, true, 3*packreader.IDBytes)
 		case !errors.Is(err, pack.ErrSpool):
 			return err
+		case deltaSize > 0 && row.Base == storedpack.NoBase && baseRow.Base == storedpack.NoBase: // Reading a stored delta needs disk space too.
+			_ = compressed.Close() // The content is incomplete.
+			return w.streamBlockDelta(step, header, writeDelta)
 		}
 		_ = compressed.Close() // The whole object needs its disk space.
 	}
@@ -73,18 +82,37 @@ func (w *packWriter) writeBlockDelta(ctx context.Context, step *packStep) error 
 // unusableBase is the cache key of a base that has too little in common with an object.
 type unusableBase struct{ id object.ID }
 
-func (w *packWriter) compressBlockDelta(ctx context.Context, output *pack.Spool, step *packStep, baseRow, row *storedpack.Row) (deltaSize int64, _ error) {
-	delta := pack.NewRequestSpool(ctx, w.reader.Blocks.GetTemporaryDirectory())
-	defer delta.Close()
-	limited := spareSpool{delta, sync.OnceValue(func() bool { return admission.UseSpareDisk(ctx, row.Size, func() error { return nil }) })}
-	err := w.computeBlockDelta(ctx, limited, w.plan.blockDeltaBases[step.base], baseRow.Size, step.first, row.Size)
-	if err == nil {
-		err = pack.DeflateStream(ctx, output, delta.NewReader())
+// compressBlockDelta returns a deltaSize of 0 unless it has computed the whole delta.
+func (w *packWriter) compressBlockDelta(ctx context.Context, output *pack.Spool, row *storedpack.Row, writeDelta func(io.Writer) error) (deltaSize int64, err error) {
+	delta := &spareSpool{
+		spool:        pack.NewRequestSpool(ctx, w.reader.Blocks.GetTemporaryDirectory()),
+		hasSpareDisk: sync.OnceValue(func() bool { return admission.UseSpareDisk(ctx, row.Size, func() error { return nil }) }),
+	}
+	defer delta.spool.Close()
+	if err := writeDelta(delta); err != nil {
+		return 0, err
+	}
+	if delta.isComplete() {
+		err = pack.DeflateStream(ctx, output, delta.spool.NewReader())
+	} else {
+		err = pack.DeflateOutput(output, writeDelta)
 	}
 	if err == nil && row.Base == storedpack.NoBase && output.Size() >= row.Length {
 		err = pack.ErrDeltaTooLarge
 	}
-	return delta.Size(), err
+	return delta.byteCount, err
+}
+
+// streamBlockDelta needs no disk space. As in writeHugeEntry, the deletion of a pack meanwhile is an error.
+func (w *packWriter) streamBlockDelta(step *packStep, header pack.EntryHeader, writeDelta func(io.Writer) error) error {
+	if err := w.beginStep(step, header); err != nil {
+		return err
+	}
+	err := pack.DeflateOutput(w.stream, writeDelta)
+	if errors.Is(err, odb.ErrPackMissing) {
+		return fmt.Errorf("a pack was deleted while a delta of %d bytes was sent", header.Size)
+	}
+	return err
 }
 
 func (w *packWriter) computeBlockDelta(ctx context.Context, output io.Writer, base packlist.Location, baseSize int64, target packlist.Location, targetSize int64) error {
@@ -102,15 +130,19 @@ func (w *packWriter) computeBlockDelta(ctx context.Context, output io.Writer, ba
 	return cmp.Or(index.WriteDelta(output, admission.NewYieldingReader(ctx, content), targetSize), content.Close())
 }
 
-// spareSpool keeps a large delta, which is optional, from taking the disk space that pushes need.
+// spareSpool keeps a large delta, which can be computed again, from taking the disk space that pushes need. It then only counts its input.
 type spareSpool struct {
 	spool        *pack.Spool
 	hasSpareDisk func() bool
+	byteCount    int64
 }
 
-func (s spareSpool) Write(data []byte) (int, error) {
-	if s.spool.Size() > admission.MaxSmallRequestSize && !s.hasSpareDisk() {
-		return 0, pack.ErrSpool
+func (s *spareSpool) isComplete() bool { return s.spool.Size() == s.byteCount }
+
+func (s *spareSpool) Write(data []byte) (int, error) {
+	if s.isComplete() && (s.byteCount <= admission.MaxSmallRequestSize || s.hasSpareDisk()) {
+		_, _ = s.spool.Write(data) // isComplete reports a failure.
 	}
-	return s.spool.Write(data)
+	s.byteCount += int64(len(data))
+	return len(data), nil
 }

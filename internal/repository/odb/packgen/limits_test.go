@@ -3,14 +3,12 @@ package packgen_test
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/git/pack/packtest"
@@ -49,6 +47,8 @@ func TestFetchOfWholeLargeVersionSendsDelta(t *testing.T) {
 		"similar":                    {9<<20 - 1, 1 << 30, 1 << 10},
 		"unrelated":                  {1 << 20, 1 << 30, 10 << 20},
 		"full spool":                 {9<<20 - 1, 1, 1 << 10},
+		"large delta and busy spool": {7 << 20, 10 << 20, 3 << 20},
+		"unrelated and full spool":   {1 << 20, 1, 10 << 20},
 		"large delta and full spool": {7 << 20, 1, 3 << 20},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -74,14 +74,7 @@ func TestFetchOfWholeLargeVersionSendsDelta(t *testing.T) {
 			require.Equal(t, response, writePack())
 			f.Context = unlimited
 			f.RequirePack([]object.ID{newBlob}, response, oldBlob)
-			var violation error
-			if len(response) >= test.maxResponseSize {
-				violation = fmt.Errorf("the response has %d MiB", len(response)>>20)
-			}
-			if name == "large delta and full spool" {
-				knownbug.ExpectFailure(t, violation, "has 9 MiB")
-			}
-			require.NoError(t, violation)
+			require.Less(t, len(response), test.maxResponseSize)
 		})
 	}
 }
