@@ -8,3 +8,5 @@
   Now each parent after a commit's fourth is charged, in the push and in the walks that reserve their memory, and a change list keeps only the parents that it compares.
 - **Test.** `TestSmallDeltasOnWideTreeNeedLittleMemory`, `TestPushReservesMemoryForItsParents` and `TestWalkReservesMemoryForManyParents`.
 - **Cost.** None for real histories, which have less than one parent per object.
+- **Measured.** 270 crafted commits of 20,000 parents each, at a limit of 256 MiB. Under the fixed limit, 135 pushes of them reached 759 MiB, and a clone 3,059 MiB.
+  Now 30 pushes, their repacks and a clone peak at 183 to 241 MiB, and walks over all parents are refused as too large. One of four runs, which ended with a refused push, reached 311 MiB; that was not traced.

@@ -3,6 +3,7 @@ package packgen_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"slices"
 	"testing"
