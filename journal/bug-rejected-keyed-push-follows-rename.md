@@ -8,7 +8,7 @@ bug.
 **Cause.** The first [fix for credential helpers](bug-rename-breaks-credential-helper.md) followed every verdict with the code
 `renamed`, also the replayed one of the frozen state.
 
-**Fix.** `isRedirectVerdict` accepts only the verdict of the redirect.
+**Fix.** `Verdict.IsRedirect` accepts only the verdict of the redirect.
 
 **Test.** `TestCopyOfAPushThatWasRejectedDuringARenameIsRejected`.
 

@@ -9,9 +9,9 @@
 **Fix.** For 11 minutes after a rename, a keyed push also searches the former names' logs, backward from the freeze to the repository's creation.
 Those slots never change, so each instance reads them once. API writes need no search, since their ID includes the path.
 
-**Test.** `receivepack/rename_copies_test.go`. `TestRejectionDuringARenameHoldsUnderTheNewName` is expected to fail.
+**Test.** `receivepack/rename_copies_test.go`.
 
 **Rejected.** Copying the IDs into the creation would change the format, and still lose displaced ones. The old name's state may hold the IDs of a later repository.
 
 **Cost.** In those minutes, an instance's first keyed push takes up to 3 more round trips, and each one a lookup. One without a new commit reads all those slots.
-A rejection of a new commit more than 56 slots before the freeze, or after it, is not found under the new name.
+Rejections outside those slots have [their own fix](bug-rejected-keyed-push-applies-under-new-name.md).

@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -40,4 +41,14 @@ func (r *Repository) RedirectIfMoved(ctx context.Context, state *repostate.State
 		return nil, err
 	}
 	return r.readFreshState(ctx)
+}
+
+// ReadFormerState returns the result of RedirectIfMoved for a fresh state of name, which r had before a rename.
+func (r *Repository) ReadFormerState(ctx context.Context, name reponame.Name) (*repostate.State, error) {
+	former := r.openOther(name)
+	state, err := former.readFreshState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return former.RedirectIfMoved(ctx, state)
 }

@@ -3,6 +3,7 @@ package repolog
 import (
 	"context"
 
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -13,6 +14,8 @@ type CopyHints struct {
 	MayLackFingerprint bool
 	// LacksSharedObject, if not nil, reports whether state lacks an object that every accepted copy adds.
 	LacksSharedObject func(ctx context.Context, state *repostate.State) (bool, error)
+	// ReadFormerState, if not nil, returns a fresh state of a former name of the repository, whose rename has ended.
+	ReadFormerState func(ctx context.Context, name reponame.Name) (*repostate.State, error)
 }
 
 // findDisplacedCopy returns the slot of an accepted copy of operation that state has forgotten, or 0. For a

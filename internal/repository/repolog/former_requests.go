@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -28,6 +29,9 @@ type formerRequests struct {
 	// expectsDeletion means that the scan has passed a restore, and not yet its deletion.
 	expectsDeletion bool
 	verdictSlots    map[repostate.RequestID]*slotAddress
+	// lastFreeze is where the scan entered the log of next. previousFreezes maps the slotAddress of a freeze to that of the rename before it.
+	lastFreeze      slotAddress
+	previousFreezes sync.Map
 }
 
 // replayCopyUnderFormerName is replayRequest for a copy of a push that was decided before the repository of state was renamed.
@@ -50,6 +54,9 @@ func (o *Observation) replayCopyUnderFormerName(ctx context.Context, state *repo
 	if index < 0 || record.Decisions[index].Verdict.IsAccepted() {
 		return Result{}, ErrChangedAgain
 	}
+	if record.Decisions[index].Verdict.IsRedirect() { // It sends the push to this name.
+		return Result{}, errNoEarlierCopy
+	}
 	return Result{Verdict: record.Decisions[index].Verdict, State: state, record: record, decisionIndex: index}, nil
 }
 
@@ -67,8 +74,11 @@ func (o *Observation) findCopyUnderFormerName(ctx context.Context, state *repost
 	}
 	for {
 		address, isComplete, err := index.searchFormerNames(ctx, slotAddress{state.RenamedFrom, state.OriginSlot}, id, cutoff, maxSlotCount)
-		if err != nil || isComplete {
+		if err != nil || address != nil {
 			return address, err
+		}
+		if scan := index.former.Load(); isComplete && scan != nil {
+			return o.findRejectionUnderFormerName(ctx, scan, id, cutoff)
 		}
 	}
 }
@@ -83,7 +93,7 @@ func (x *requestIndex) searchFormerNames(
 	defer x.loadPermit.Release(1)
 	scan := x.former.Load()
 	if scan == nil || scan.origin != origin {
-		scan = &formerRequests{origin: origin, next: origin, verdictSlots: make(map[repostate.RequestID]*slotAddress)}
+		scan = &formerRequests{origin: origin, next: origin, lastFreeze: origin, verdictSlots: make(map[repostate.RequestID]*slotAddress)}
 		x.former.Store(scan)
 	}
 	isFinished := func() bool {
@@ -122,6 +132,8 @@ func (f *formerRequests) addRecord(record *repostate.Record) {
 			f.expectsDeletion = false
 		case create != nil && create.Settings.RenamedFrom != "":
 			f.next = slotAddress{create.Settings.RenamedFrom, create.Settings.OriginSlot}
+			f.previousFreezes.Store(f.lastFreeze, f.next)
+			f.lastFreeze = f.next
 			return
 		case create != nil, operation.Delete != nil:
 			f.next.slot = 0

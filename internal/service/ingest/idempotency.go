@@ -27,7 +27,9 @@ const maxSharedBlobCount = 16
 
 func (t *transaction) newCopyHints() repolog.CopyHints {
 	movesRef := slices.ContainsFunc(t.request.Updates, func(update repostate.RefUpdate) bool { return update.Old != update.New })
-	return repolog.CopyHints{MayLackFingerprint: !movesRef || t.request.CopyKind == SameNames, LacksSharedObject: t.lacksSharedObject}
+	return repolog.CopyHints{
+		MayLackFingerprint: !movesRef || t.request.CopyKind == SameNames, LacksSharedObject: t.lacksSharedObject, ReadFormerState: t.repo.ReadFormerState,
+	}
 }
 
 func (t *transaction) lacksSharedObject(ctx context.Context, state *repostate.State) (bool, error) {

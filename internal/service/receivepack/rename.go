@@ -14,7 +14,6 @@ import (
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
-	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
@@ -61,12 +60,12 @@ func (s *Service) executeFollowingRename(
 	search.startOnce()
 	verdict, err := s.execute(ctx, repo, pusher, request, received.NewReader())
 	_, isPackError := errors.AsType[*ingest.PackError](err) // The old name lacks the bases of a thin pack.
-	if !isPackError && !isRedirectVerdict(verdict) {
+	if !isPackError && !verdict.IsRedirect() {
 		return verdict, err
 	}
 	_ = search.group.Wait() // A failed search has no successor.
 	successor := search.successor
-	if successor.Repository != nil && (isPackError || verdict == newRedirectVerdict(successor.Targets[0].Repository.Name)) {
+	if successor.Repository != nil && (isPackError || verdict == repostate.NewRedirectVerdict(successor.Targets[0].Repository.Name)) {
 		if target := pusher.OpenRenameTarget(successor.Repository.Name); target != nil {
 			pusher.observedSlot = successor.State.Slot
 			return s.execute(ctx, target, pusher, request, received.NewReader())
@@ -96,16 +95,4 @@ func findSuccessorAtArrival(ctx context.Context, repo *repository.Repository) (r
 		return repository.Successor{}, err
 	}
 	return repo.FindSuccessor(ctx, state)
-}
-
-// isRedirectVerdict reports whether verdict is from a redirect, which may have been removed since
-// an earlier copy got it. A rejection from during the rename differs, and is final for all copies.
-func isRedirectVerdict(verdict repostate.Verdict) bool {
-	return verdict.Code == repostate.Renamed && strings.HasPrefix(verdict.Message, newRedirectVerdict("").Message)
-}
-
-// newRedirectVerdict returns the verdict that a redirect to target gives to every write.
-func newRedirectVerdict(target reponame.Name) repostate.Verdict {
-	state := repostate.State{Metadata: repostate.Metadata{Status: repostate.Redirected, RenameTarget: target}}
-	return state.EvaluateOperation(&repostate.Operation{Configure: &repostate.Configure{}})
 }

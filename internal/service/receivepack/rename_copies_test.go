@@ -141,3 +141,49 @@ func TestOldNameRecordsAKeyedPushWhosePackItCannotIndex(t *testing.T) {
 		require.Contains(t, sendPush(t, cached, oldName, "key", truncatedPack), "unknown")
 	})
 }
+
+func TestRejectionHoldsUnderEveryLaterName(t *testing.T) {
+	for _, isFrozen := range []bool{false, true} {
+		runWithCachedOldName(t, func(t *testing.T, cached, other *maintenancetest.Instance) {
+			if isFrozen {
+				other.Submit(oldName, repostate.Operation{Freeze: &repostate.Freeze{Target: newName}})
+			} else {
+				other.Push(oldName, "main", initialCommit, maintenancetest.NewCommit("competing", initialCommit))
+			}
+			rejection := pushToOldName(t, cached, "key")
+			require.Contains(t, rejection, "ng refs/heads/main")
+			if !isFrozen {
+				other.Push(oldName, "main", maintenancetest.NewCommit("competing", initialCommit), initialCommit)
+			}
+			for _, names := range [][2]reponame.Name{{oldName, newName}, {newName, thirdName}} {
+				for range 100 {
+					other.Submit(names[0], repostate.Operation{Fence: &repostate.Fence{}})
+				}
+				renameRepository(t, other, names[0], names[1])
+				require.Equal(t, rejection, sendPush(t, cached, names[1], "key", pushedCommit.Pack))
+			}
+			time.Sleep(repolog.RequestLifetime)
+			require.Contains(t, sendPush(t, cached, thirdName, "key", pushedCommit.Pack), "ok refs/heads/main")
+		})
+	}
+}
+
+func TestFrozenSourceDoesNotRejectTheCopyOfAPushToItsTarget(t *testing.T) {
+	runWithCachedOldName(t, func(t *testing.T, cached, other *maintenancetest.Instance) {
+		frozenSlot := other.Submit(oldName, repostate.Operation{Freeze: &repostate.Freeze{Target: newName}}).Slot
+		creation := other.StartFork(oldName, newName)
+		creation.Create.Settings = repostate.Settings{RenamedFrom: oldName, OriginSlot: frozenSlot}
+		other.Submit(newName, creation)
+		require.Contains(t, sendPush(t, other, newName, "key", pushedCommit.Pack), "ok refs/heads/main")
+		require.Contains(t, pushToOldName(t, cached, "key"), "ok refs/heads/main")
+	})
+}
+
+func TestRejectionByALaterRepositoryOfTheOldNameDoesNotCount(t *testing.T) {
+	runWithCachedOldName(t, func(t *testing.T, cached, _ *maintenancetest.Instance) {
+		renameOldName(t, cached)
+		cached.Submit(oldName, repostate.Operation{Create: &repostate.Create{}})
+		require.Contains(t, pushToOldName(t, cached, "key"), "ng refs/heads/main")
+		require.Contains(t, sendPush(t, cached, newName, "key", pushedCommit.Pack), "ok refs/heads/main")
+	})
+}

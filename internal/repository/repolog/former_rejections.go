@@ -1,0 +1,54 @@
+package repolog
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// findRejectionUnderFormerName looks id up in the receipts of the former names of scan, which outlast a rename.
+// They cover the rejections that follow a freeze, and those that precede the scanned slots.
+func (o *Observation) findRejectionUnderFormerName(ctx context.Context, scan *formerRequests, id repostate.RequestID, cutoff time.Time) (*slotAddress, error) {
+	isVisited := make(map[slotAddress]bool)
+	for freeze := scan.origin; freeze.name != "" && !isVisited[freeze] && o.CopyHints.ReadFormerState != nil; {
+		isVisited[freeze] = true
+		state, err := o.CopyHints.ReadFormerState(ctx, freeze.name)
+		if errors.Is(err, repostate.ErrDamaged) { // That name replays no rejection either.
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		isReused := state.CreatedSlot > freeze.slot
+		for _, receipt := range slices.Backward(state.Receipts.Rejections) {
+			if receipt.RequestID == id && (!isReused || receipt.Slot < state.CreatedSlot) {
+				return &slotAddress{freeze.name, receipt.Slot}, nil
+			}
+		}
+		if freeze, err = o.findPreviousFreeze(ctx, scan, freeze, state, cutoff); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+// findPreviousFreeze takes a state of the name of freeze. It returns the freeze of the rename to that name after cutoff, or the zero value.
+func (o *Observation) findPreviousFreeze(ctx context.Context, scan *formerRequests, freeze slotAddress, state *repostate.State, cutoff time.Time) (previous slotAddress, _ error) {
+	cached, _ := scan.previousFreezes.Load(freeze)
+	if previous, found := cached.(slotAddress); found || state.CreatedSlot > freeze.slot || state.CreatedAt.ToTime().Before(cutoff) {
+		return previous, nil
+	}
+	record, err := o.log.client.Open(freeze.name).ReadRecord(ctx, state.CreatedSlot)
+	if err != nil {
+		return previous, err
+	}
+	for _, decision := range record.Decisions {
+		if create := decision.Operation.Create; create != nil && decision.Verdict.IsAccepted() {
+			previous = slotAddress{create.Settings.RenamedFrom, create.Settings.OriginSlot}
+		}
+	}
+	scan.previousFreezes.Store(freeze, previous)
+	return previous, nil
+}
