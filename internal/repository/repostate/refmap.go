@@ -136,9 +136,9 @@ func (m *RefMap) update(slot uint64, ref Ref) {
 	}
 }
 
-// remove deletes an existing ref.
+// remove deletes a ref, which exists unless the store has replaced an earlier slot.
 func (m *RefMap) remove(slot uint64, name string) {
-	m.length--
+	m.length = max(m.length-1, 0)
 	m.override(slot, Ref{Name: name})
 }
 
