@@ -31,6 +31,9 @@ func (s confirmingStore) List(ctx context.Context, query ListQuery) (ListPage, e
 	if _, err := s.Get(ctx, confirmationKey, Range{}); err != nil && !errors.Is(err, ErrNotFound) {
 		return ListPage{}, fmt.Errorf("confirm the listing of %s: %w", query.Prefix, err)
 	}
+	if first.getLastKey() == "" { // MinIO ends a listing at a page whose keys are all unreadable.
+		query.MaxKeys = MaxPageKeys
+	}
 	second, err := s.Store.List(ctx, query)
 	if err != nil {
 		return ListPage{}, err

@@ -73,6 +73,7 @@ type checker struct {
 }
 
 func newChecker(name reponame.Name, options Options) *checker {
+	options.Store = objstore.ConfirmListings(options.Store)
 	return &checker{
 		Options: options, name: name, log: options.Logs.Open(name), state: &repostate.State{}, deletedStates: map[uint64]*repostate.State{},
 		report: Report{Repository: name, Problems: []Problem{}},

@@ -113,7 +113,7 @@ func readTrailer(ctx context.Context, store objstore.Store, revision uint32) ([]
 // readNewestList returns known or a later revision. It starts at the newest listed one, since
 // earlier ones may be lost, and ends at an absent successor, since a listing may omit keys.
 func readNewestList(ctx context.Context, store objstore.Store, known List) (List, error) {
-	listedRevision, mayIgnoreConditions, err := findNewestRevision(ctx, store)
+	listedRevision, mayIgnoreConditions, err := findNewestRevision(ctx, objstore.ConfirmListings(store))
 	if err != nil {
 		return List{}, fmt.Errorf("read the revocation list: %w", err)
 	}
