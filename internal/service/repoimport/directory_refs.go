@@ -24,8 +24,11 @@ func (r localRepository) readRefs(ctx context.Context, source *Source) error {
 	if err != nil {
 		return err
 	}
-	if match := omittedRefWarning.FindStringSubmatch(warnings); match != nil {
-		return fmt.Errorf("git cannot read the ref %.200q in %s: repair or delete it", match[1], r)
+	for _, match := range omittedRefWarning.FindAllStringSubmatch(warnings, -1) {
+		// Git 2.30 also warns of a dangling symbolic ref. A damaged target has a warning of its own.
+		if _, err := r.readOutput(ctx, "", "symbolic-ref", "--quiet", "--", match[1]); err != nil {
+			return fmt.Errorf("git cannot read the ref %.200q in %s: repair or delete it", match[1], r)
+		}
 	}
 	for line := range strings.Lines(listing.String()) {
 		if err := source.addRef(line[1:]); err != nil {
