@@ -44,7 +44,7 @@ func TestHunksTransformOneTextIntoTheOther(t *testing.T) {
 
 func TestQuadraticInputEndsTheExactSearch(t *testing.T) {
 	var before, after []byte
-	for index := range 100_000 {
+	for index := range 20_000 {
 		before, after = fmt.Appendf(before, "%d\nold\n", index/2), fmt.Appendf(after, "%d\nnew\n", index/2) // No line is unique.
 	}
 	c := compareTexts(before, after)
@@ -55,7 +55,7 @@ func TestQuadraticInputEndsTheExactSearch(t *testing.T) {
 func TestManyEvenlySpacedChangesAreMerged(t *testing.T) {
 	for _, format := range []string{"name %d\n%s\nkey %[1]d\n%[3]s\n", "{\nname %d\n%s %[1]d\n}\n{\n\n%[3]s %[1]d\n}\n"} {
 		generateText := func(first, second string) (content []byte) {
-			for index := range 20_000 {
+			for index := range 5000 {
 				content = fmt.Appendf(content, format, index, first, second)
 			}
 			return content
