@@ -30,15 +30,14 @@ func (h *renameHazards) addIfDirectoryIsRemoved(directoryPath, name string, dire
 // additions says which sides have added files. Each could be the destination of a rename.
 type additions struct {
 	byOursAlone, byTheirsAlone, byBoth bool
-	// unpairedCounts is, for each content, the files that both sides added less those that both deleted.
-	unpairedCounts                map[version]int
-	isAddedByBoth, isDeletedByOne map[object.ID]bool
+	isAddedByBoth, isDeletedByOne      map[object.ID]bool
 }
 
-// mayPairDifferently reports whether the sides may pair a file that both added with different sources. Git pairs equal contents first.
+// mayPairDifferently reports whether the sides may pair a file that both added with different sources. Git pairs
+// a file that one side deleted and the other left unchanged only with equal content, and any other such file conflicts by path.
 func (a *additions) mayPairDifferently() bool {
-	for file, count := range a.unpairedCounts {
-		if count > 0 && len(a.isDeletedByOne) > 0 || a.isAddedByBoth[file.id] && a.isDeletedByOne[file.id] {
+	for id := range a.isAddedByBoth {
+		if a.isDeletedByOne[id] {
 			return true
 		}
 	}
@@ -51,7 +50,7 @@ func (m *merger) checkRenameHazards(ctx context.Context, roots versions) error {
 	if len(hazards.deletedByBoth.paths)+len(hazards.removedByOurs.paths)+len(hazards.removedByTheirs.paths) == 0 {
 		return nil
 	}
-	added := additions{unpairedCounts: map[version]int{}, isAddedByBoth: map[object.ID]bool{}, isDeletedByOne: map[object.ID]bool{}}
+	added := additions{isAddedByBoth: map[object.ID]bool{}, isDeletedByOne: map[object.ID]bool{}}
 	if err := m.findAdditions(ctx, roots, &added); err != nil {
 		return err
 	}
@@ -74,14 +73,10 @@ func (m *merger) findAdditions(ctx context.Context, sides versions, added *addit
 		added.byOursAlone = added.byOursAlone || files.ours.isFile() && files.theirs.isAbsent()
 		added.byTheirsAlone = added.byTheirsAlone || files.theirs.isFile() && files.ours.isAbsent()
 		if files.ours.isFile() && files.theirs.isFile() {
-			added.unpairedCounts[files.ours]++
 			added.isAddedByBoth[files.ours.id] = true
 		}
 	} else if files.ours.isAbsent() != files.theirs.isAbsent() {
 		added.isDeletedByOne[files.base.id] = true
-	}
-	if files.base.isFile() && files.ours.isAbsent() && files.theirs.isAbsent() {
-		added.unpairedCounts[files.base]--
 	}
 	if directories.ours == directories.base && directories.theirs == directories.base {
 		return nil
