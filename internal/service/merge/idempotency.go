@@ -17,12 +17,16 @@ import (
 // may be own. Its copies share its ID, so one push decides them all.
 func (s *Service) chooseFirstCopy(ctx context.Context, target *target, requestID repostate.RequestID, own *repostate.MergeRequest) (*repostate.MergeRequest, error) {
 	key := keys.GetDerivedKey(target.repo.Name, keys.FirstMergeRequest, fmt.Sprintf("%016x", requestID))
-	stored := *own
-	stored.Message = "" // The key outlives a purge, and every copy has the message.
-	if err := s.store.Create(ctx, key, wrapIfDecided(&stored, target.state.Format).Encode()); !errors.Is(err, objstore.ErrExists) {
-		return own, err
-	}
+	// The read precedes the write, since a store may ignore the condition of Create.
 	first, err := readRequest(ctx, s.store, key)
+	if errors.Is(err, objstore.ErrNotFound) {
+		stored := *own
+		stored.Message = "" // The key outlives a purge, and every copy has the message.
+		if err := s.store.Create(ctx, key, wrapIfDecided(&stored, target.state.Format).Encode()); !errors.Is(err, objstore.ErrExists) {
+			return own, err
+		}
+		first, err = readRequest(ctx, s.store, key)
+	}
 	if err != nil {
 		return nil, err
 	}

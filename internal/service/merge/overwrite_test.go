@@ -1,0 +1,67 @@
+package merge_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// startOverwritingInstance returns an instance whose write of a first copy calls beforeWrite, and then ignores its condition.
+func startOverwritingInstance(t *testing.T, store objstore.Store, beforeWrite func()) *maintenancetest.Instance {
+	return maintenancetest.StartInstance(t, objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		if request.Kind == objstore.KindCreate && strings.HasPrefix(request.Key, keys.GetDerivedKey(testRepository, keys.FirstMergeRequest, "")) {
+			beforeWrite()
+			assert.NoError(t, store.Delete(t.Context(), request.Key))
+		}
+		return send(ctx)
+	}))
+}
+
+func TestCopyOnAStoreThatIgnoresConditionsDoesNotUndoARollback(t *testing.T) {
+	runAfterKeyedMerge(t, func(t *testing.T, instance *maintenancetest.Instance, base maintenancetest.Commit) {
+		instance.Push(testRepository, "main", readMain(instance), base)
+		time.Sleep(time.Minute)
+		_, err := sendKeyedRequest(t, startOverwritingInstance(t, instance.Recorder, func() {}))
+		assert.ErrorIs(t, err, repolog.ErrOutcomeUnknown)
+		assert.Equal(t, base, readMain(instance))
+	})
+}
+
+// See journal/bug-minio-first-merge-overwritten.md.
+func TestDelayedCopyOnAStoreThatIgnoresConditions(t *testing.T) {
+	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
+	var violation error
+	for _, isRolledBack := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			store := newStore(t)
+			instance := maintenancetest.StartInstance(t, store)
+			instance.Fork(testRepository, testFork)
+			expectedTip := readMain(instance)
+			results, err := sendKeyedRequest(t, startOverwritingInstance(t, store, func() {
+				_, err := sendKeyedRequest(t, instance)
+				assert.NoError(t, err)
+				if isRolledBack {
+					instance.Push(testRepository, "main", readMain(instance), expectedTip)
+				}
+				expectedTip = readMain(instance)
+			}))
+			assert.Equal(t, expectedTip, readMain(instance), "isRolledBack %t", isRolledBack)
+			if !isRolledBack && assert.NoError(t, err) && results[0].Status != repostate.Merged {
+				violation = fmt.Errorf("the copy has the status %s", results[0].Status)
+			}
+		})
+	}
+	knownbug.ExpectFailure(t, violation, "status up_to_date")
+}
