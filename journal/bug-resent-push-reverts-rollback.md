@@ -12,6 +12,18 @@ for byte, a deliberate second push after the rollback, which must succeed.
 
 **Test.** `TestPushThatIsResentThroughAKeepAliveProxyAppliesOnce`, an expected failure.
 
-**Rejected or wrong.** The push would have to echo something from its advertisement. These were ruled out on paper: git keeps no cookie and sends no
-session ID by default, and echoes a nonce only in a signed push. A redirect to a unique URL makes every push print a warning and changes the URL that
-credentials and settings are matched against.
+**Why the POST must differ.** Take two runs that agree up to the rollback. In one, the user pushes again. In the other, the same subject runs `git push --dry-run`, and then libcurl
+resends. Through the proxy, the instances get an equal advertisement request and an equal POST at the same times. One must apply and one must not, so no state in the
+bucket can decide. The POST has to echo something from its own advertisement.
+
+**Attempt.** A prototype server put a nonce into each part of the advertisement, for git 2.39.5 and 2.56.0 with default settings:
+
+| Carrier | Result |
+|---|---|
+| `session-id`, `push-cert`, `agent`, an unknown capability, a cookie, `ETag`, the Basic realm | Not echoed |
+| A redirect with the nonce in the query | Every push fails: "unable to update url base from redirection" |
+| A redirect with the nonce in the path, after authentication | Not echoed with a credential helper |
+| The same before authentication | Echoed. Every push without `--quiet` prints "warning: redirecting to", and fails with `http.followRedirects=false`. |
+
+So the only carrier breaks pushes that work today, also on direct connections. Two ideas were ruled out on paper. Varying the offered capabilities carries about
+three bits, and withdraws documented ones. Refusing the first equal push after a rollback refuses the deliberate one too.

@@ -11,10 +11,15 @@ Git printed only "the server could not complete the push".
 earlier only if that clock and its timestamp both say so by 3 s. Another user's change is treated like one's own, and either fails the push if the store's clock
 places it after the arrival. The message names the cause.
 
+The third client tester (a model) got the refusal on a healthy store, after 2 s in the admission queue. A queued call now reads the head while it waits, like one with a slow body.
+
 **Test.** `TestLateOperationIsOrderedAfterARollbackOnlyIfAllClocksAgree`, the cases "another actor" of `TestStalledPushConflictsOnlyWithChangesAfterItsArrival`,
-and `TestRefusalOfAStalledPushNamesItsCause`.
+`TestQueuedOperationFailsOnlyForARollbackDuringItsWait` and `TestRefusalOfAStalledPushNamesItsCause`.
+
+**What failed.** The first version took the system clock for the store's until it had seen a `Date` header, and also let the clocks move the observed slot of an uploaded push.
+Seed 1256 of the simulation undid a rollback with that. Both are withdrawn.
 
 **What remains.** A change from about 5 s before the arrival, plus the skew of a writer that is ahead: [no clock orders that](bug-own-branch-fails-after-stall.md).
 In the checker's record, the rollback preceded the push by 70 ms. The answer is no `ng`, which would claim a conflict that may not exist.
 
-**Cost.** One read and one listing, only where a stalled call met such a change.
+**Cost.** One read and one listing, only where a stalled call met such a change. One sync for a queued call.

@@ -13,3 +13,7 @@ Model-labelled.
 | HAProxy sends a request that ends its instance to 11 instances | No such request is known. HAProxy cannot tell it from one whose instances fail for other reasons, for which ten retries are promised. [Three were too few](balancer-retries.md). |
 | A push in flight can store a purged object again | So can any later push of a client that has the object. Sweeps collect a rejected one. |
 | A body that stalls in HAProxy's buffer arrives as a new request | Its client is still waiting, as after any delay in the network. |
+| `RestoreRef` skips `ConfirmRejection`, and a refused keyed fork to an unused name is not recorded | Both are recorded now; see `repoadmin/recorded_rejection_test.go`. |
+| `OpenObjectsWithSourcePack` compares the slots of two logs | By reading: it returns nil for a renamed fork, the only case in which `OriginSlot` is from another log. |
+| A stalled create or fork has no check after a stall of the store | By reading: `observeRepository` measures the stall after its read, so [the check](bug-stalled-creation-undoes-deletion.md) covers it. |
+| The case of [the stalled push to an old URL](bug-old-url-push-reverts-rollback.md) ends in an error | Its pushes name no agent, and only git's follow a rename. With git's agent, the rollback holds. |

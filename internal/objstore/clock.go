@@ -65,11 +65,11 @@ func (c *Clock) GetMaxStoreTime(instant time.Time) time.Time {
 	return sample.storeTime.Add(maxSampleLag + instant.Sub(sample.sentAt))
 }
 
-// GetMinStoreTime is GetMaxStoreTime for a lower bound.
+// GetMinStoreTime is GetMaxStoreTime for a lower bound. Before the first sample it returns the zero time.
 func (c *Clock) GetMinStoreTime(instant time.Time) time.Time {
 	sample := c.sample.Load()
 	if sample == nil {
-		return instant
+		return time.Time{}
 	}
 	return sample.storeTime.Add(instant.Sub(sample.takenAt))
 }

@@ -21,6 +21,8 @@ type renameSearch struct {
 	observedSlot uint64
 	// rename has no Target unless that deletion is a redirect, and no slots until the search reaches its freeze.
 	rename Rename
+	// origin holds the first settings of the repository. Those of a renamed one identify it, and a restore keeps them.
+	origin repostate.Settings
 	// isInconclusive means that the repository may have been restored, or that a deletion had no preconditions.
 	isInconclusive bool
 }
@@ -41,13 +43,24 @@ func (r *Repository) findLastRename(ctx context.Context, state *repostate.State,
 // searchRename is findLastRename, but skips the slots between each deletion and its observed slot.
 func (r *Repository) searchRename(ctx context.Context, state *repostate.State, createdSlot uint64) (_ Rename, isConclusive bool, _ error) {
 	search := renameSearch{nextSlot: max(state.CreatedSlot, state.DeletedSlot), observedSlot: state.Slot}
+	created, err := r.Log.ReadRecord(ctx, createdSlot)
+	if err != nil {
+		return Rename{}, false, err
+	}
+	for _, decision := range created.Decisions {
+		if create := decision.Operation.Create; create != nil && decision.Verdict.IsAccepted() && !created.IsVersion1 {
+			search.origin = create.Settings
+		}
+	}
 	for batchCount := 0; search.nextSlot > createdSlot; batchCount++ {
 		firstSlot := search.nextSlot - min(search.nextSlot-createdSlot, renameSearchBatchSize) + 1
 		for record, err := range r.Log.ReadRecordsBackward(ctx, firstSlot, search.nextSlot) {
 			if err != nil {
 				return Rename{}, false, err
 			}
-			search.addRecord(record)
+			if search.addRecord(record); search.nextSlot == 0 {
+				break
+			}
 		}
 		if search.isInconclusive || batchCount == maxRenameSearchBatches {
 			return Rename{}, false, nil
@@ -61,10 +74,14 @@ func (r *Repository) searchRename(ctx context.Context, state *repostate.State, c
 
 func (s *renameSearch) addRecord(record *repostate.Record) {
 	for _, decision := range slices.Backward(record.Decisions) {
-		switch operation := decision.Operation; {
+		operation := decision.Operation
+		switch isRestore := operation.Create != nil && operation.Create.RestoredPinID != 0; {
 		case !decision.Verdict.IsAccepted():
-		case record.IsVersion1, operation.Create != nil && operation.Create.RestoredPinID != 0:
+		case record.IsVersion1, isRestore && s.origin.RenamedFrom == "":
 			s.isInconclusive = true
+		case isRestore && Rename{Source: s.origin.RenamedFrom, FrozenSlot: s.origin.OriginSlot}.IsOriginOf(operation.Create.Settings):
+			s.nextSlot = 0 // This is the last restore of the repository.
+			return
 		case operation.Delete != nil:
 			s.rename, s.observedSlot = Rename{Target: operation.Delete.RedirectTo}, operation.GetObservedSlot()
 		case operation.Freeze != nil && s.needsFreeze():

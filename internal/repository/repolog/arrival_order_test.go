@@ -2,6 +2,8 @@ package repolog
 
 import (
 	"errors"
+	"io"
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -68,5 +70,34 @@ func TestLateOperationIsOrderedAfterARollbackOnlyIfAllClocksAgree(t *testing.T) 
 				}
 			})
 		}
+	}
+}
+
+func TestQueuedOperationFailsOnlyForARollbackDuringItsWait(t *testing.T) {
+	for _, isRollbackEarlier := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			memory, writer := newHistory(t, 1)
+			applyAndRollBack := func() {
+				for _, operation := range []repostate.Operation{newUpdateOperation(2, object.ID{}, newID(2)), newUpdateOperation(2, newID(2), object.ID{})} {
+					operation.ValidatedAt = syncLog(t, writer).Slot
+					_, err := writer.Submit(t.Context(), operation, nil)
+					require.NoError(t, err)
+				}
+			}
+			if isRollbackEarlier {
+				applyAndRollBack()
+			}
+			log := openLog(t, memory, Options{})
+			ctx, body := log.WatchBody(t.Context(), http.NoBody)
+			_, _ = io.ReadAll(body)
+			defer log.WatchQueueWait(ctx)()
+			time.Sleep(2 * maxFirstHeadDelay)
+			if !isRollbackEarlier {
+				applyAndRollBack()
+			}
+			result, err := log.NewObservation(syncLog(t, log).Slot).Submit(ctx, newUpdateOperation(2, object.ID{}, newID(2)), nil)
+			require.NoError(t, err)
+			require.Equal(t, isRollbackEarlier, result.Verdict.IsAccepted())
+		})
 	}
 }

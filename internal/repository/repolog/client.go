@@ -40,7 +40,7 @@ type Options struct {
 	RandomSeed *[32]byte
 	// ReadWallClock gives the timestamps of slots and the age of uploads, so it should follow the store's clock. Nil selects time.Now.
 	ReadWallClock func() time.Time
-	// StoreClock relates the arrival of a stalled request to the modification times of slots. Nil selects the system clock.
+	// StoreClock relates the arrival of a stalled request to the modification times of slots. Nil selects one without samples.
 	StoreClock *objstore.Clock
 	// GetStartTime gives the start of the process on the store's clock. Older uploads may come
 	// from a backup, so the client leaves them to their authors. Nil selects the zero time.

@@ -64,11 +64,12 @@ func (l *Log) LimitObservedSlot(ctx context.Context) context.Context {
 // a stalled request would apply after its client has repeated it and undone it.
 func (l *Log) WatchBody(ctx context.Context, body io.ReadCloser) (context.Context, io.ReadCloser) {
 	watched := &watchedBody{ReadCloser: body, name: l.name, arrival: l.newArrival()}
-	watched.limit.Store(&slotLimit{slot: math.MaxUint64})
+	noLimit := &slotLimit{slot: math.MaxUint64}
+	watched.limit.Store(noLimit)
 	watched.timer = time.AfterFunc(l.GetSlowBodyDelay(), func() {
 		for isActive := ctx.Err() == nil; isActive; isActive = ctxtime.Sleep(ctx, slowBodyDelay) {
 			if state, err := l.ReadState(ctx, Fresh); err == nil {
-				watched.limit.Store(&slotLimit{state.Slot, time.Now()})
+				watched.limit.CompareAndSwap(noLimit, &slotLimit{state.Slot, time.Now()})
 				return
 			}
 		}
@@ -82,6 +83,16 @@ func (b *watchedBody) Read(buffer []byte) (int, error) {
 		b.timer.Stop()
 	}
 	return count, err
+}
+
+// WatchQueueWait treats a wait of the request of ctx like a slow body, until the caller calls stop. Otherwise the wait would count as a stall of the store.
+func (l *Log) WatchQueueWait(ctx context.Context) (stop func()) {
+	watched, found := ctx.Value(watchedBodyKey{}).(*watchedBody)
+	if !found || watched.timer == nil {
+		return func() {}
+	}
+	watched.timer.Reset(l.GetSlowBodyDelay())
+	return func() { watched.timer.Stop() }
 }
 
 // GetMaxObservedSlot returns the head that was read during the slow body of the request of ctx, or else the largest slot number.

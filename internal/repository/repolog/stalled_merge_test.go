@@ -51,6 +51,7 @@ func TestLateMergeFailsOnlyIfItsRefWasAdvancedAndRewound(t *testing.T) {
 			}
 			submitUpdates(test.known)
 			log := openLog(t, memory, Options{})
+			log.client.options.StoreClock.AddSample(time.Now().Truncate(time.Second), time.Now())
 			syncLog(t, log)
 			submitUpdates(test.unknown)
 			time.Sleep(test.age)

@@ -3,7 +3,6 @@ package repolog
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"hash/maphash"
 	"slices"
@@ -70,14 +69,10 @@ func (o *Observation) findRepetition(ctx context.Context, push stalledPush, stat
 
 // observeOwnChange moves the observed slot to the change that rejected operation, or returns ErrUnorderedChange.
 func (o *Observation) observeOwnChange(ctx context.Context, operation *repostate.Operation, result Result) error {
-	if o.isLowered {
+	if o.isLowered || operation.Push == nil || result.Verdict.Code != repostate.Stale {
 		return ErrUnorderedChange
 	}
-	err := o.log.checkPrecedesArrival(ctx, result.Verdict.ChangedSlot, o.arrival)
-	if errors.Is(err, ErrUnorderedChange) && operation.Push != nil && result.Verdict.Code == repostate.Stale {
-		err = o.checkNotRolledBack(ctx, newStalledPush(operation.Push), result)
-	}
-	if err != nil {
+	if err := o.checkNotRolledBack(ctx, newStalledPush(operation.Push), result); err != nil {
 		return err
 	}
 	o.mutex.Lock()
@@ -86,17 +81,17 @@ func (o *Observation) observeOwnChange(ctx context.Context, operation *repostate
 	return nil
 }
 
-// checkNotRolledBack returns ErrUnorderedChange if the change that rejected push may be its rollback, or if a clock places it after the arrival.
+// checkNotRolledBack returns ErrUnorderedChange if the change that rejected push may be its rollback, whatever the clocks say, or if a clock places it after the arrival.
 func (o *Observation) checkNotRolledBack(ctx context.Context, push stalledPush, result Result) error {
 	changedSlot, maxStoreTime := result.Verdict.ChangedSlot, o.log.client.options.StoreClock.GetMaxStoreTime(o.arrival.time)
 	if isLater, err := o.log.isSlotAfter(ctx, changedSlot, o.log.toWallTime(o.arrival.time), maxStoreTime); err != nil || isLater {
 		return cmp.Or(err, ErrUnorderedChange)
 	}
 	repeatedSlot, err := o.findRepetition(ctx, push, result.State, changedSlot)
-	if err != nil {
-		return err
+	if err == nil && repeatedSlot > 0 {
+		return ErrUnorderedChange
 	}
-	return o.log.checkPrecedesArrival(ctx, repeatedSlot, o.arrival)
+	return err
 }
 
 // excludeRollback lowers the observed slot if it was read late, and may follow a rollback of operation.

@@ -1,6 +1,7 @@
 package repoadmin_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -27,15 +28,15 @@ func TestStalledCreationIsRejectedForACreationInItsFirstSecond(t *testing.T) {
 	knownbug.ExpectFailure(t, violation, "was applied")
 }
 
-func TestRedirectThroughARestoredAndReusedNameDoesNotReadItsWholeLog(t *testing.T) {
+// checkRedirectCost renames the source, runs prepare, and lets freeTarget rename the target before that name is reused.
+func checkRedirectCost(t *testing.T, prepare []request, freeTarget request) (violation error) {
 	const slotCount = 200
-	var violation error
 	runWithSource(t, func(t *testing.T, store objstore.Store, other instance) {
-		sendRequests(t, other, renameSource, newDeleteRequest(targetName), restoreTarget)
+		sendRequests(t, other, append([]request{renameSource}, prepare...)...)
 		for range slotCount {
 			other.Submit(targetName, repostate.Operation{Fence: &repostate.Fence{}})
 		}
-		sendRequests(t, other, newRenameRequest(targetName, "team/third"), newCreateRequest(targetName))
+		sendRequests(t, other, freeTarget, newCreateRequest(targetName))
 		time.Sleep(time.Minute)
 		cold := startInstance(t, store)
 		_, err := cold.Open(sourceName).SyncExisting(t.Context())
@@ -43,6 +44,22 @@ func TestRedirectThroughARestoredAndReusedNameDoesNotReadItsWholeLog(t *testing.
 		if readCount := cold.Recorder.GetStats().Counts[objstore.KindGet]; readCount >= slotCount {
 			violation = fmt.Errorf("the redirect took %d reads", readCount)
 		}
+	})
+	return violation
+}
+
+func TestRedirectThroughARestoredAndReusedNameDoesNotReadItsWholeLog(t *testing.T) {
+	require.NoError(t, checkRedirectCost(t, []request{newDeleteRequest(targetName), restoreTarget}, newRenameRequest(targetName, thirdName)))
+}
+
+func TestRedirectThroughARenameOfAnEarlierReleaseDoesNotReadItsWholeLog(t *testing.T) {
+	violation := checkRedirectCost(t, nil, func(_ context.Context, server instance) error {
+		frozenSlot := server.Submit(targetName, repostate.Operation{Freeze: &repostate.Freeze{Target: thirdName}}).Slot
+		creation := server.StartFork(targetName, thirdName)
+		creation.Create.Settings = repostate.Settings{RenamedFrom: targetName, OriginSlot: frozenSlot}
+		server.Submit(thirdName, creation)
+		server.Submit(targetName, repostate.Operation{Delete: &repostate.Delete{RedirectTo: thirdName}}) // Its observed slot is the newest.
+		return nil
 	})
 	knownbug.ExpectFailure(t, violation, `the redirect took \d+ reads`)
 }

@@ -67,7 +67,7 @@ func (c *call) receiveBody() (err error) {
 func (c *call) decodeBody(target any) error {
 	if !c.reservation.IsHeld() {
 		defer c.reservation.Release()
-		if err := c.reservation.Reserve(c.ctx, c.estimateBodyMemory(), admission.None); err != nil {
+		if err := c.reserveInQueue(c.estimateBodyMemory(), admission.None); err != nil {
 			return err
 		}
 	}
@@ -102,11 +102,19 @@ func withAdmission(serve func(*call) error) func(*call) error {
 			memory += c.estimateBodyMemory()
 		}
 		c.reservedMemory = memory
-		if err := c.reservation.Reserve(c.ctx, memory, admission.APIRequests); err != nil {
+		if err := c.reserveInQueue(memory, admission.APIRequests); err != nil {
 			return err
 		}
 		return serve(c)
 	}
+}
+
+// reserveInQueue is Reservation.Reserve for a call that has not read the log yet.
+func (c *call) reserveInQueue(memory int64, resource admission.Resource) error {
+	if c.repo != nil {
+		defer c.repo.Log.WatchQueueWait(c.ctx)()
+	}
+	return c.reservation.Reserve(c.ctx, memory, resource)
 }
 
 // raiseReservation waits until the call has at least byteCount of memory. It then no longer counts as small.
