@@ -17,3 +17,4 @@ Model-labelled.
 | `OpenObjectsWithSourcePack` compares the slots of two logs | By reading: it returns nil for a renamed fork, the only case in which `OriginSlot` is from another log. |
 | A stalled create or fork has no check after a stall of the store | By reading: `observeRepository` measures the stall after its read, so [the check](bug-stalled-creation-undoes-deletion.md) covers it. |
 | The case of [the stalled push to an old URL](bug-old-url-push-reverts-rollback.md) ends in an error | Its pushes name no agent, and only git's follow a rename. With git's agent, the rollback holds. |
+| Repeated purges of a repository with forks left 12,500 markers under `due/` | By reading: a purge writes one or two empty markers per related name, for writes in flight. They are due after an hour, and that sweep deletes them. |

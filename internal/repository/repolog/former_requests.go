@@ -72,30 +72,39 @@ func (o *Observation) findCopyUnderFormerName(ctx context.Context, state *repost
 	} else if horizon < state.CreatedSlot {
 		maxSlotCount = minFormerSlotCount
 	}
+	// A request keeps its scan, although one with the state of another rename may replace the shared one.
+	scan := index.openFormerScan(slotAddress{state.RenamedFrom, state.OriginSlot})
 	for {
-		address, isComplete, err := index.searchFormerNames(ctx, slotAddress{state.RenamedFrom, state.OriginSlot}, id, cutoff, maxSlotCount)
+		address, isComplete, err := index.searchFormerNames(ctx, scan, id, cutoff, maxSlotCount)
 		if err != nil || address != nil {
 			return address, err
 		}
-		if scan := index.former.Load(); isComplete && scan != nil {
+		if isComplete {
 			return o.findRejectionUnderFormerName(ctx, scan, id, cutoff)
 		}
 	}
 }
 
-// searchFormerNames looks id up in the scan that starts at origin. If the result is not complete, it extends the scan by one batch.
-func (x *requestIndex) searchFormerNames(
-	ctx context.Context, origin slotAddress, id repostate.RequestID, cutoff time.Time, maxSlotCount int,
-) (_ *slotAddress, isComplete bool, _ error) {
-	if err := x.loadPermit.Acquire(ctx, 1); err != nil {
-		return nil, false, context.Cause(ctx)
-	}
-	defer x.loadPermit.Release(1)
+// openFormerScan returns the shared scan, which it replaces unless that starts at origin.
+func (x *requestIndex) openFormerScan(origin slotAddress) *formerRequests {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
 	scan := x.former.Load()
 	if scan == nil || scan.origin != origin {
 		scan = &formerRequests{origin: origin, next: origin, lastFreeze: origin, verdictSlots: make(map[repostate.RequestID]*slotAddress)}
 		x.former.Store(scan)
 	}
+	return scan
+}
+
+// searchFormerNames looks id up in scan. If the result is not complete, it extends scan by one batch.
+func (x *requestIndex) searchFormerNames(
+	ctx context.Context, scan *formerRequests, id repostate.RequestID, cutoff time.Time, maxSlotCount int,
+) (_ *slotAddress, isComplete bool, _ error) {
+	if err := x.loadPermit.Acquire(ctx, 1); err != nil {
+		return nil, false, context.Cause(ctx)
+	}
+	defer x.loadPermit.Release(1)
 	isFinished := func() bool {
 		return scan.next.slot == 0 || scan.slotCount >= maxSlotCount || scan.slotCount > 0 && scan.oldestTime.Before(cutoff)
 	}

@@ -68,7 +68,12 @@ func (s *Service) executeFollowingRename(
 	if successor.Repository != nil && (isPackError || verdict == repostate.NewRedirectVerdict(successor.Targets[0].Repository.Name)) {
 		if target := pusher.OpenRenameTarget(successor.Repository.Name); target != nil {
 			pusher.observedSlot = successor.State.Slot
-			return s.execute(ctx, target, pusher, request, received.NewReader())
+			verdict, err = s.execute(ctx, target, pusher, request, received.NewReader())
+			_, isPackError = errors.AsType[*ingest.PackError](err)
+			// A name that has lost the repository no longer searches its former names for an earlier copy.
+			if pusher.IdempotencyKey != "" && (isPackError || !verdict.IsAccepted()) && target.Log.NewCursor().State.DeletedSlot > successor.State.Slot {
+				return repostate.Verdict{}, fmt.Errorf("%w: %w", repolog.ErrOutcomeUnknown, errConcurrentRename)
+			}
 		}
 	} else if err == nil && pusher.IdempotencyKey != "" {
 		return repostate.Verdict{}, fmt.Errorf("%w: %w", repolog.ErrOutcomeUnknown, errConcurrentRename)

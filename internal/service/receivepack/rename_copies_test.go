@@ -8,9 +8,11 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/receivepack"
 )
 
 func TestStalledCopyOfAPushToAnOldNameGetsItsVerdict(t *testing.T) {
@@ -185,5 +187,19 @@ func TestRejectionByALaterRepositoryOfTheOldNameDoesNotCount(t *testing.T) {
 		cached.Submit(oldName, repostate.Operation{Create: &repostate.Create{}})
 		require.Contains(t, pushToOldName(t, cached, "key"), "ng refs/heads/main")
 		require.Contains(t, sendPush(t, cached, newName, "key", pushedCommit.Pack), "ok refs/heads/main")
+	})
+}
+
+func TestCopyOfAPushIsNotRejectedByARenameOfItsSuccessor(t *testing.T) {
+	runWithCachedOldName(t, func(t *testing.T, cached, other *maintenancetest.Instance) {
+		renameOldName(t, other)
+		require.Contains(t, pushToOldName(t, other, "key"), "ok refs/heads/main")
+		renameRepository(t, other, newName, thirdName)
+		pusher := receivepack.Pusher{IdempotencyKey: "key", OpenRenameTarget: func(name reponame.Name) *repository.Repository {
+			renameRepository(t, other, thirdName, "team/fourth")
+			cached.Sync(name)
+			return cached.Open(name)
+		}}
+		require.Contains(t, sendPushAs(t, cached, oldName, pusher, pushedCommit.Pack), "unknown")
 	})
 }

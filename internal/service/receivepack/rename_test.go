@@ -32,10 +32,13 @@ func pushToOldName(t *testing.T, instance *maintenancetest.Instance, idempotency
 }
 
 func sendPush(t *testing.T, instance *maintenancetest.Instance, name reponame.Name, idempotencyKey string, packData []byte, bodyPrefixes ...io.Reader) string {
+	return sendPushAs(t, instance, name, receivepack.Pusher{IdempotencyKey: idempotencyKey, OpenRenameTarget: instance.Open}, packData, bodyPrefixes...)
+}
+
+func sendPushAs(t *testing.T, instance *maintenancetest.Instance, name reponame.Name, pusher receivepack.Pusher, packData []byte, bodyPrefixes ...io.Reader) string {
 	body := pktline.AppendLine(nil, fmt.Sprintf("%s %s refs/heads/main\x00 report-status side-band-64k agent=git/2.39.5", initialCommit.ID, pushedCommit.ID))
 	body = append(append(body, pktline.FlushPacket...), packData...)
 	var response strings.Builder
-	pusher := receivepack.Pusher{IdempotencyKey: idempotencyKey, OpenRenameTarget: instance.Open}
 	_ = instance.Node.ReceivePack.ServeStateless(t.Context(), instance.Open(name), pusher, io.MultiReader(append(bodyPrefixes, bytes.NewReader(body))...), &response) // The response has the error.
 	return response.String()
 }
