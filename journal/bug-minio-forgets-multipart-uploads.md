@@ -9,6 +9,7 @@
 **Fix.** On MinIO, an uploader stores the key and the upload's ID under `multipart/` before the first part, and deletes that record afterwards.
 Collection also aborts the recorded uploads. Those of earlier releases have no record, and are left to MinIO's own expiry.
 
-**Test.** `TestAbortMultipartUploadsFindsThoseThatMinIOHasForgotten`.
+**Test.** `TestAbortMultipartUploadsFindsThoseThatMinIOHasForgotten`. `TestAbortMultipartUploadsFindsAForgottenOneOfAnEarlierRelease` is expected to fail:
+an abort needs the key, which holds the hash of content that nothing else in the bucket names.
 
 **Cost.** On MinIO, two round trips for each object above 16 MiB, and three for each sweep.

@@ -2,6 +2,7 @@ package s3store
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/frame"
 )
@@ -114,4 +116,16 @@ func TestUnreadableUploadRecordDoesNotHideTheOthers(t *testing.T) {
 		assert.Equal(t, 1, count)
 		assert.False(t, server.hasUpload.Load())
 	}
+}
+
+func TestAbortMultipartUploadsFindsAForgottenOneOfAnEarlierRelease(t *testing.T) {
+	server := &restartedMinIO{}
+	server.hasUpload.Store(true)
+	_, err := newTestClient(t, server.ServeHTTP).AbortMultipartUploads(t.Context(), "uploads/", objstore.SelectAllUploads)
+	require.NoError(t, err)
+	var violation error
+	if server.hasUpload.Load() {
+		violation = errors.New("the upload without a record remains")
+	}
+	knownbug.ExpectFailure(t, violation, "without a record remains")
 }
