@@ -36,6 +36,8 @@ type collection struct {
 	blockedRenameErr error
 	// hasLostPin means that the run found a source, or an ancestor of one, without its pin.
 	hasLostPin bool
+	// unreadableKeys names the live packs that the run found lost or damaged.
+	unreadableKeys []string
 }
 
 // ErrNotFound reports a name that has never held a repository, and has no garbage.
@@ -112,10 +114,7 @@ func (c *collection) runSteps(ctx context.Context) error {
 		return err
 	}
 	// A pack that cannot be rewritten must not keep garbage in the bucket.
-	rewriteErr := c.pruneObjects(ctx)
-	if rewriteErr == nil && (isQuiet || c.policy.Exhaustive || c.isFirstRepackRequested()) {
-		rewriteErr = c.settlePacks(ctx)
-	}
+	rewriteErr := c.rewritePacks(ctx, isQuiet || c.policy.Exhaustive || c.isFirstRepackRequested())
 	if err := c.collectGarbage(ctx); err != nil || c.policy.DryRun {
 		return errors.Join(rewriteErr, err)
 	}

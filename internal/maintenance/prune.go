@@ -113,6 +113,9 @@ func (c *collection) executePrune(ctx context.Context, state *repostate.State, p
 	if err := c.recordDroppedObjects(ctx, state, state.Slot, plan.prunedObjects); err != nil {
 		return err
 	}
+	if err := c.recordObjectsOfPacks(ctx, state, state.Slot, plan.unreadablePacks); err != nil {
+		return err
+	}
 	lastBatch, err := c.stageKeptObjects(ctx, state, plan.keptObjects)
 	if err != nil {
 		return err
@@ -180,7 +183,7 @@ func (c *collection) listRescuedObjects(ctx context.Context, state *repostate.St
 	}
 	defer lease.Release()
 	objects := c.repository.OpenObjects(state)
-	roots, _, err := c.listRoots(ctx, state, objects)
+	roots, _, err := c.listRoots(ctx, state, objects, false)
 	if err != nil {
 		return nil, err
 	}

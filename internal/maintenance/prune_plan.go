@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
@@ -15,6 +16,8 @@ type prunePlan struct {
 	keptObjects       []object.ID
 	prunedThroughSlot uint64
 	prunedObjects     []object.ID
+	// unreadablePacks holds the inputs whose objects are unknown.
+	unreadablePacks []*repostate.Pack
 	// inheritedObjectCount counts the unreachable objects that stay in inherited packs.
 	inheritedObjectCount int
 }
@@ -25,12 +28,13 @@ func (c *collection) planPrune(ctx context.Context, state *repostate.State) (pru
 		return prunePlan{}, err
 	}
 	defer lease.Release()
+	state, unreadablePacks := c.omitUnreadablePacks(state)
 	objects := c.repository.OpenObjects(state)
-	roots, prunedThroughSlot, err := c.listRoots(ctx, state, objects)
+	roots, prunedThroughSlot, err := c.listRoots(ctx, state, objects, len(unreadablePacks) > 0)
 	if err != nil {
 		return prunePlan{}, err
 	}
-	plan := prunePlan{prunedThroughSlot: prunedThroughSlot}
+	plan := prunePlan{prunedThroughSlot: prunedThroughSlot, unreadablePacks: unreadablePacks}
 	err = objects.Retry(ctx, func() error {
 		reachable := reach.NewSet(objects)
 		err := reachable.AddHistory(ctx, roots)
@@ -38,11 +42,12 @@ func (c *collection) planPrune(ctx context.Context, state *repostate.State) (pru
 			return err
 		}
 		survey := packSurvey{objects: objects, reachable: reachable}
-		if plan.inputs, err = c.choosePruneInputs(ctx, state, survey); err != nil {
+		if plan.inputs, err = c.choosePruneInputs(ctx, state, survey, slices.ContainsFunc(unreadablePacks, state.IsInherited)); err != nil {
 			return err
 		}
 		return plan.divideObjects(ctx, state, survey)
 	})
+	plan.inputs = append(plan.inputs, unreadablePacks...)
 	return plan, err
 }
 
@@ -69,12 +74,12 @@ func (s packSurvey) readObjects(ctx context.Context, packs ...*repostate.Pack) (
 	return all, unreachable, nil
 }
 
-func (c *collection) choosePruneInputs(ctx context.Context, state *repostate.State, survey packSurvey) ([]*repostate.Pack, error) {
+func (c *collection) choosePruneInputs(ctx context.Context, state *repostate.State, survey packSurvey, mustDropInherited bool) ([]*repostate.Pack, error) {
 	inherited, own := splitPacks(state.Packs, state.IsInherited)
 	var inputs []*repostate.Pack
 	if isDropped, err := c.shouldDropInherited(ctx, state, survey, inherited); err != nil {
 		return nil, err
-	} else if isDropped {
+	} else if isDropped || mustDropInherited {
 		inputs = inherited
 	}
 	for _, pack := range own {

@@ -10,7 +10,8 @@ import (
 
 // listRoots returns the values of the refs, and the values that refs lost
 // within the retention period. No value lost in or before prunedThroughSlot is among them.
-func (c *collection) listRoots(ctx context.Context, state *repostate.State, objects *odb.Snapshot) (roots []object.ID, prunedThroughSlot uint64, err error) {
+// With lacksPacks, an absent value is a root too, since it may be in a pack that objects omits.
+func (c *collection) listRoots(ctx context.Context, state *repostate.State, objects *odb.Snapshot, lacksPacks bool) (roots []object.ID, prunedThroughSlot uint64, err error) {
 	discarded, prunedThroughSlot, err := c.listDiscardedValues(ctx, state)
 	if err != nil {
 		return nil, 0, err
@@ -21,7 +22,7 @@ func (c *collection) listRoots(ctx context.Context, state *repostate.State, obje
 		return nil, 0, err
 	}
 	for index, info := range infos {
-		if !info.IsAbsent() {
+		if !info.IsAbsent() || lacksPacks {
 			roots = append(roots, discarded[index])
 		}
 	}

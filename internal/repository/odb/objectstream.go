@@ -34,7 +34,7 @@ type objectStream struct {
 func (s *objectStream) Read(buffer []byte) (int, error) {
 	length, err := s.content.Read(buffer)
 	s.offset += int64(length)
-	if errors.Is(err, ErrPackMissing) {
+	if NeedsOtherPack(err) {
 		if err = s.snapshot.ReplaceReader(s.ctx, s.reader, err); err == nil {
 			err = s.open()
 		}

@@ -18,7 +18,8 @@ import (
 type RefreshFunc = func(context.Context) (*repostate.State, error)
 
 // Snapshot reads the objects in the live packs of one state. If a pack has been
-// deleted, it moves to a fresh state, whose packs hold the same objects.
+// deleted, it moves to a fresh state, whose packs hold the same objects. If a live pack
+// is lost or damaged, it prefers the copies in other packs from then on.
 //
 // It is safe for concurrent use. It pins the data that it read last, so it
 // should live no longer than one request.
@@ -68,7 +69,7 @@ func (s *Snapshot) IsOptimized() bool {
 }
 
 // Retry calls operation, and calls it again on a fresh state whenever it fails
-// because a pack was deleted. Operation must create its object sets itself.
+// because a pack was deleted or is damaged. Operation must create its object sets itself.
 func (s *Snapshot) Retry(ctx context.Context, operation func() error) error {
 	return s.retry(ctx, func(*packreader.Reader) error { return operation() })
 }
@@ -77,7 +78,7 @@ func (s *Snapshot) retry(ctx context.Context, operation func(*packreader.Reader)
 	for {
 		used := s.current.Load()
 		err := operation(used)
-		if err == nil || !errors.Is(err, ErrPackMissing) {
+		if err == nil || !NeedsOtherPack(err) {
 			return err
 		}
 		if err := s.ReplaceReader(ctx, used, err); err != nil {
@@ -91,19 +92,44 @@ func (s *Snapshot) ReplaceReader(ctx context.Context, used *packreader.Reader, c
 	if s.current.Load() != used {
 		return nil
 	}
-	var missing *blockcache.MissingError
-	if s.refresh == nil || !errors.As(cause, &missing) || !containsPack(used.Packs.Ordered, missing.Key) {
+	key, isUnreadable := FindUnreadablePack(cause)
+	if s.refresh == nil || !isUnreadable || !containsPack(used.Packs.Ordered, key) {
 		return cause
 	}
-	state, err := s.refresh(ctx)
-	if err != nil {
-		return fmt.Errorf("find the replacement of pack %s: %w", missing.Key, err)
+	unreadableKeys := used.Packs.UnreadableKeys
+	if errors.Is(cause, ErrPackMissing) {
+		state, err := s.refresh(ctx)
+		if err != nil {
+			return fmt.Errorf("find the replacement of pack %s: %w", key, err)
+		}
+		if !containsPack(state.Packs, key) {
+			s.current.CompareAndSwap(used, s.cache.newReader(packlist.New(state.Format, state.Packs, unreadableKeys...)))
+			return nil
+		}
+		cause = &blockcache.DamageError{Key: key, Description: fmt.Sprintf("live pack %s is not in the store", key)}
 	}
-	if containsPack(state.Packs, missing.Key) {
-		return fmt.Errorf("%w: live pack %s is not in the store", ErrDamaged, missing.Key)
+	if slices.Contains(unreadableKeys, key) {
+		return cause
 	}
-	s.current.CompareAndSwap(used, s.cache.newReader(packlist.New(state.Format, state.Packs)))
+	s.current.CompareAndSwap(used, s.cache.newReader(packlist.New(used.Packs.Format, used.Packs.Ordered, append(slices.Clip(unreadableKeys), key)...)))
 	return nil
+}
+
+// FindUnreadablePack returns the key of the pack that err reports as missing, truncated or corrupted.
+func FindUnreadablePack(err error) (key string, isFound bool) {
+	if missing, isMissing := errors.AsType[*blockcache.MissingError](err); isMissing {
+		return missing.Key, true
+	}
+	if damaged, isDamaged := errors.AsType[*blockcache.DamageError](err); isDamaged {
+		return damaged.Key, true
+	}
+	return "", false
+}
+
+// NeedsOtherPack reports whether the read that failed with err may succeed after Snapshot.ReplaceReader.
+func NeedsOtherPack(err error) bool {
+	_, isUnreadable := FindUnreadablePack(err)
+	return isUnreadable || errors.Is(err, ErrPackMissing)
 }
 
 func containsPack(packs []*repostate.Pack, key string) bool {

@@ -36,6 +36,14 @@ func (e *MissingError) Error() string { return ErrMissing.Error() + ": " + e.Key
 // Unwrap returns ErrMissing.
 func (e *MissingError) Unwrap() error { return ErrMissing }
 
+// DamageError reports that the bytes of Key are truncated or fail their checksum.
+type DamageError struct{ Key, Description string }
+
+func (e *DamageError) Error() string { return ErrDamaged.Error() + ": " + e.Description }
+
+// Unwrap returns ErrDamaged.
+func (e *DamageError) Unwrap() error { return ErrDamaged }
+
 // Options configures a Cache.
 type Options struct {
 	MemoryBytes int64

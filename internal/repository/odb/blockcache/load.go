@@ -125,7 +125,7 @@ func (f *File) loadBlocks(ctx context.Context, target *chunk, first, end int) er
 	case err != nil:
 		return fmt.Errorf("read pack %s: %w", f.key, err)
 	case int64(len(data)) != span.Length:
-		return fmt.Errorf("%w: %s: read %d of %d bytes at offset %d", ErrDamaged, f.key, len(data), span.Length, span.Offset)
+		return &DamageError{f.key, fmt.Sprintf("%s: read %d of %d bytes at offset %d", f.key, len(data), span.Length, span.Offset)}
 	}
 	cache.storeBytesRead.Add(span.Length)
 	return f.addBlocks(ctx, target, first, data)
@@ -162,7 +162,7 @@ func (f *File) addBlocks(ctx context.Context, target *chunk, first int, data []b
 }
 
 func (f *File) newMismatchError(index int64) error {
-	return fmt.Errorf("%w: %s: checksum mismatch in the block at offset %d", ErrDamaged, f.key, index*BlockSize)
+	return &DamageError{f.key, fmt.Sprintf("%s: checksum mismatch in the block at offset %d", f.key, index*BlockSize)}
 }
 
 // waitForBlock returns a block, and loads it unless it is loaded or in flight.

@@ -109,8 +109,8 @@ func (w *packWriter) streamBlockDelta(step *packStep, header pack.EntryHeader, w
 		return err
 	}
 	err := pack.DeflateOutput(w.stream, writeDelta)
-	if errors.Is(err, odb.ErrPackMissing) {
-		return fmt.Errorf("a pack was deleted while a delta of %d bytes was sent", header.Size)
+	if odb.NeedsOtherPack(err) {
+		return fmt.Errorf("a pack was deleted or damaged while a delta of %d bytes was sent", header.Size)
 	}
 	return err
 }

@@ -32,8 +32,8 @@ func (w *packWriter) writeHugeEntry(ctx context.Context, step *packStep) error {
 	if err := w.beginStep(step, header); err != nil {
 		return err
 	}
-	if _, err = io.Copy(w.stream, source); errors.Is(err, odb.ErrPackMissing) {
-		return fmt.Errorf("pack %s was deleted while an entry of %d bytes was sent", body.File.GetKey(), body.Length)
+	if _, err = io.Copy(w.stream, source); odb.NeedsOtherPack(err) {
+		return fmt.Errorf("pack %s was deleted or damaged while an entry of %d bytes was sent", body.File.GetKey(), body.Length)
 	}
 	return err
 }

@@ -2,7 +2,6 @@ package packgen
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"hash"
 	"io"
@@ -29,12 +28,12 @@ func (p *Plan) WriteWithPauses(ctx context.Context, output io.Writer, pauser Pau
 	writer := p.newWriter(stream)
 	err := writer.writeOrReplay(ctx)
 	var ids []object.ID
-	for writtenCount := 0; errors.Is(err, odb.ErrPackMissing); {
+	for writtenCount := 0; odb.NeedsOtherPack(err); {
 		ids = append(ids[:writtenCount], writer.plan.rows.decodeIDs(p.source.Packs.Format)...)
 		writtenCount += writer.objectCount
 		remainder, planErr := writer.planRemainder(ctx, err, ids[:writtenCount], ids[writtenCount:])
 		if planErr != nil {
-			return fmt.Errorf("continue after a pack was deleted: %w", planErr)
+			return fmt.Errorf("continue in other packs: %w", planErr)
 		}
 		writer = remainder.newWriter(stream)
 		err = writer.writeSteps(ctx, func() {})

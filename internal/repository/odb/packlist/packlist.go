@@ -26,11 +26,13 @@ type List struct {
 	Format object.Format
 	// Ordered has the trusted packs before the condemned ones. Each of these two
 	// groups has the packs without a filter first, and then the packs with a
-	// filter in log order. An index into it is an ordinal.
+	// filter in log order. Two more such groups hold the packs of UnreadableKeys. An index into it is an ordinal.
 	Ordered []*repostate.Pack
+	// UnreadableKeys names lost or damaged packs. They stay in the list, so that their objects are never taken for absent.
+	UnreadableKeys []string
 	// Starts has the first location of each pack, and then the total count.
 	Starts []Location
-	groups [2]packGroup
+	groups [4]packGroup
 }
 
 // packGroup is the ordinals [first, end), of which [firstFiltered, end) have a filter.
@@ -40,18 +42,20 @@ type packGroup struct {
 }
 
 // New orders the live packs of a state.
-func New(format object.Format, live []*repostate.Pack) *List {
-	list := &List{Format: format, Ordered: make([]*repostate.Pack, 0, len(live))}
-	list.groups[0] = list.appendGroup(live, false)
-	list.groups[1] = list.appendGroup(live, true)
+func New(format object.Format, live []*repostate.Pack, unreadableKeys ...string) *List {
+	list := &List{Format: format, Ordered: make([]*repostate.Pack, 0, len(live)), UnreadableKeys: unreadableKeys}
+	list.groups[0] = list.appendGroup(live, false, false)
+	list.groups[1] = list.appendGroup(live, true, false)
+	list.groups[2] = list.appendGroup(live, false, true)
+	list.groups[3] = list.appendGroup(live, true, true)
 	list.computeStarts()
 	return list
 }
 
-func (l *List) appendGroup(live []*repostate.Pack, isCondemned bool) packGroup {
+func (l *List) appendGroup(live []*repostate.Pack, isCondemned, isUnreadable bool) packGroup {
 	appendPacks := func(isFiltered bool) int {
 		for _, candidate := range live {
-			if candidate.Condemned == isCondemned && IsFiltered(candidate) == isFiltered {
+			if candidate.Condemned == isCondemned && IsFiltered(candidate) == isFiltered && slices.Contains(l.UnreadableKeys, candidate.Key) == isUnreadable {
 				l.Ordered = append(l.Ordered, candidate)
 			}
 		}
@@ -186,4 +190,6 @@ func (l *List) ListNearestCandidates(key uint32, origin int) (ordinals []int) {
 func (l *List) CountUnfilteredPacks() int { return l.groups[0].firstFiltered }
 
 // IsCondemned reports whether a location is in a condemned pack.
-func (l *List) IsCondemned(at Location) bool { return at >= l.Starts[l.groups[1].first] }
+func (l *List) IsCondemned(at Location) bool {
+	return at >= l.Starts[l.groups[1].first] && (at < l.Starts[l.groups[2].first] || at >= l.Starts[l.groups[3].first])
+}
