@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
@@ -39,6 +41,8 @@ type call struct {
 	reservation  admission.Reservation
 	// reservedMemory is the amount that withAdmission or raiseReservation has reserved.
 	reservedMemory int64
+	// eventPageReads is that of the Handler.
+	eventPageReads *singleflight.Group
 }
 
 // getRequestID returns the ID that the copies of a write share, or 0 if it has no idempotency key.

@@ -5,9 +5,9 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
-	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/logevent"
 	"github.com/veltrane/packlog/internal/repository/repolog"
@@ -18,13 +18,8 @@ const (
 	// pollInterval is the period at which a stream syncs. Every stream polls at
 	// multiples of it, so that those of one repository share one store request.
 	pollInterval = 500 * time.Millisecond
-	// heartbeatInterval, with the delay of one poll, is below the interval of git's keepalives, which a balancer must tolerate.
+	// heartbeatInterval is below the interval of git's keepalives, which a balancer must tolerate.
 	heartbeatInterval = 4 * time.Second
-	// memoryPerSlot covers a decoded slot and its events, and maxReservedSlotCount the read-ahead of the log.
-	memoryPerSlot        = 1 << 20
-	maxReservedSlotCount = 32
-	// memoryPerSlotByte replaces memoryPerSlot for large slots.
-	memoryPerSlotByte = 16
 )
 
 // openFeed returns the fresh state, and the position that text names: "now",
@@ -59,37 +54,6 @@ func (c *call) readFeedState(ctx context.Context) (*repostate.State, error) {
 		return nil, err
 	}
 	return c.repo.RedirectIfMoved(ctx, state)
-}
-
-// readEventPage reserves memory first, for the slots that it reads at once. A page ends early among large slots.
-func (c *call) readEventPage(ctx context.Context, after logevent.Position, state *repostate.State, limit int) (logevent.Page, error) {
-	firstSlot := after.Slot
-	if after == logevent.GetEndOfSlot(after.Slot) {
-		firstSlot++
-	}
-	if firstSlot < state.FirstSlot {
-		createdSlot, err := c.repo.Log.FindFirstSlot(ctx, state)
-		if err != nil {
-			return logevent.Page{}, err
-		}
-		firstSlot = max(firstSlot, createdSlot)
-	}
-	if firstSlot > state.Slot {
-		return logevent.ReadPage(ctx, c.repo.Log, after, state, limit)
-	}
-	scan, err := c.repo.Log.PlanScan(ctx, firstSlot, state.Slot)
-	if err != nil {
-		return logevent.Page{}, err
-	}
-	memory := max(memoryPerSlot*int64(min(scan.LastSlot+1-firstSlot, maxReservedSlotCount)), memoryPerSlotByte*scan.WindowBytes)
-	if err := c.reservation.Reserve(ctx, admission.ClampMemory(ctx, memory), admission.None); err != nil {
-		return logevent.Page{}, err
-	}
-	scanned := *state
-	scanned.Slot = scan.LastSlot
-	page, err := logevent.ReadPage(ctx, c.repo.Log, after, &scanned, limit)
-	page.HasMore = page.HasMore || scan.LastSlot < state.Slot
-	return page, err
 }
 
 func listEvents(c *call) error {
@@ -135,12 +99,39 @@ func streamEvents(c *call) error {
 
 type eventStream struct {
 	*call
-	position logevent.Position
-	sentAt   time.Time
+	// mutex guards the response, the changes of position, and isEnded.
+	mutex     sync.Mutex
+	position  logevent.Position
+	heartbeat *time.Timer
+	isEnded   bool
+}
+
+// startHeartbeats sends one at once, and further ones from a timer, since a page may wait for the store or for memory.
+func (s *eventStream) startHeartbeats() (stop func(), _ error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.heartbeat = time.AfterFunc(heartbeatInterval, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if !s.isEnded {
+			_ = s.sendHeartbeatLocked() // net/http cancels the request after a failed write.
+		}
+	})
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.isEnded = true
+		s.heartbeat.Stop()
+	}, s.sendHeartbeatLocked()
 }
 
 func (s *eventStream) run(ctx context.Context, state *repostate.State) error {
-	if err := s.sendPage(logevent.Page{Next: s.position}); err != nil {
+	if err := s.confirmAccess(); err != nil {
+		return err
+	}
+	stopHeartbeats, err := s.startHeartbeats()
+	defer stopHeartbeats()
+	if err != nil {
 		return err
 	}
 	for {
@@ -170,26 +161,32 @@ func (s *eventStream) run(ctx context.Context, state *repostate.State) error {
 	}
 }
 
-// sendPage sends the events of page, or a heartbeat if one is due. A heartbeat
-// has an ID and no data, so it only updates the client's Last-Event-ID.
 func (s *eventStream) sendPage(page logevent.Page) error {
 	defer s.reservation.Release()
 	if err := s.confirmAccess(); err != nil {
 		return err
 	}
-	s.position = page.Next
 	var message []byte
 	for _, event := range page.Events {
 		message = fmt.Appendf(message, "id: %s\nevent: %s\ndata: %s\n", event.ID, event.Kind, encodeJSON(event))
 	}
-	if message == nil {
-		if time.Since(s.sentAt) < heartbeatInterval {
-			return nil
-		}
-		message = fmt.Appendf(nil, "id: %s\n\n", s.position)
-	}
 	s.reservation.Shrink(int64(len(message)))
-	s.sentAt = time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.position = page.Next; message == nil {
+		return nil
+	}
+	return s.sendMessageLocked(message)
+}
+
+// sendHeartbeatLocked sends an ID without data, which only updates the client's Last-Event-ID.
+func (s *eventStream) sendHeartbeatLocked() error {
+	return s.sendMessageLocked(fmt.Appendf(nil, "id: %s\n\n", s.position))
+}
+
+func (s *eventStream) sendMessageLocked(message []byte) error {
+	s.heartbeat.Stop()
+	defer s.heartbeat.Reset(heartbeatInterval)
 	if _, err := s.response.Write(message); err != nil {
 		return err
 	}

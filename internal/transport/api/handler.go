@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
@@ -51,6 +53,8 @@ type Handler struct {
 	options     Options
 	mux         *http.ServeMux
 	crossOrigin http.CrossOriginProtection
+	// eventPageReads joins concurrent reads of the same page of events.
+	eventPageReads singleflight.Group
 }
 
 // NewHandler returns a Handler.
@@ -58,7 +62,7 @@ func NewHandler(options Options) *Handler {
 	h := &Handler{options: options, mux: http.NewServeMux()}
 	for _, route := range routes {
 		h.mux.HandleFunc(route.method+" "+BasePath+route.path, func(response http.ResponseWriter, request *http.Request) {
-			current := &call{Options: &h.options, response: response, request: request, ctx: request.Context(), arrivedAt: time.Now()}
+			current := &call{Options: &h.options, response: response, request: request, ctx: request.Context(), arrivedAt: time.Now(), eventPageReads: &h.eventPageReads}
 			if err := h.authorizeAndServe(current, route); err != nil {
 				writeError(response, err)
 			}
