@@ -12,6 +12,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/logevent"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/clientio"
 )
 
 const (
@@ -135,15 +136,12 @@ func (s *eventStream) run(ctx context.Context, state *repostate.State) error {
 		return err
 	}
 	for {
-		page, err := s.readEventPage(ctx, s.position, state, maxPageSize)
-		if err == nil {
-			err = s.sendPage(page)
-		}
+		hasMore, err := s.sendNextPage(ctx, state)
 		if err != nil {
 			return err
 		}
 		delay := time.Until(time.Now().Truncate(pollInterval).Add(pollInterval))
-		if page.HasMore {
+		if hasMore {
 			delay = 0
 		}
 		select {
@@ -161,22 +159,32 @@ func (s *eventStream) run(ctx context.Context, state *repostate.State) error {
 	}
 }
 
-func (s *eventStream) sendPage(page logevent.Page) error {
+func (s *eventStream) sendNextPage(ctx context.Context, state *repostate.State) (hasMore bool, _ error) {
 	defer s.reservation.Release()
-	if err := s.confirmAccess(); err != nil {
-		return err
+	message, page, err := s.encodeNextPage(ctx, state)
+	if err == nil {
+		err = s.confirmAccess()
 	}
-	var message []byte
-	for _, event := range page.Events {
-		message = fmt.Appendf(message, "id: %s\nevent: %s\ndata: %s\n", event.ID, event.Kind, encodeJSON(event))
+	if err != nil {
+		return false, err
 	}
 	s.reservation.Shrink(int64(len(message)))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.position = page.Next; message == nil {
-		return nil
+		return page.HasMore, nil
 	}
-	return s.sendMessageLocked(message)
+	return page.HasMore, s.sendMessageLocked(message)
+}
+
+// encodeNextPage returns the page without its events, which take several times the memory of message.
+func (s *eventStream) encodeNextPage(ctx context.Context, state *repostate.State) (message []byte, _ logevent.Page, _ error) {
+	page, err := s.readEventPage(ctx, s.position, state, maxPageSize)
+	for _, event := range page.Events {
+		message = fmt.Appendf(message, "id: %s\nevent: %s\ndata: %s\n", event.ID, event.Kind, encodeJSON(event))
+	}
+	page.Events = nil
+	return message, page, err
 }
 
 // sendHeartbeatLocked sends an ID without data, which only updates the client's Last-Event-ID.
@@ -187,6 +195,12 @@ func (s *eventStream) sendHeartbeatLocked() error {
 func (s *eventStream) sendMessageLocked(message []byte) error {
 	s.heartbeat.Stop()
 	defer s.heartbeat.Reset(heartbeatInterval)
+	if len(message) > maxUnreservedPageSize {
+		output := clientio.NewOutput(s.ctx, s.SpoolDirectory, s.response)
+		_, err := output.Write(message)
+		s.reservation.Release()
+		return cmp.Or(err, output.Flush(), output.Drain())
+	}
 	if _, err := s.response.Write(message); err != nil {
 		return err
 	}
