@@ -1,6 +1,7 @@
 package maintenance_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/node"
@@ -19,6 +21,7 @@ import (
 
 // The repack of one pack, such as that of an import, cannot be split.
 func TestSweepsLeavePackThatExceedsTheSpoolToTheCommand(t *testing.T) {
+	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		store, content := objstore.NewMemory(), make([]byte, 1<<20)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(content)
@@ -43,9 +46,13 @@ func TestSweepsLeavePackThatExceedsTheSpoolToTheCommand(t *testing.T) {
 		packs := command.Sync("acme/app").Packs
 		require.Equal(t, importedKey, packs[0].Key)
 		require.Len(t, packs, 2)
+		if !odb.IsOptimized(packs[0]) {
+			violation = errors.New("no sweep has optimized the pack")
+		}
 		require.Empty(t, maintenancetest.ListKeys(t, store, keys.DueRoot))
 		maintenancetest.RequireIntact(t, store, "acme/app")
 		command.RequireCollect("acme/app", maintenance.Policy{Exhaustive: true})
 		require.True(t, odb.IsOptimized(command.Sync("acme/app").Packs[0]))
 	})
+	t.Run("sweeps optimize it", func(t *testing.T) { knownbug.ExpectFailure(t, violation, "no sweep has optimized") })
 }
