@@ -45,6 +45,7 @@ func (c *serveCommand) loadCredentials() (loaded credentials, err error) {
 		return loaded, err
 	}
 	loaded.authenticator = auth.NewAuthenticator(keys, c.AnonymousAccess)
+	loaded.authenticator.SetTrustedProxies(c.TrustedProxy)
 	if c.TLSCertificate != "" {
 		if loaded.tls, err = httpserver.LoadTLSConfig(c.TLSCertificate, c.TLSKey); err != nil {
 			return loaded, err

@@ -16,6 +16,8 @@ type httpFlags struct {
 	PublicURL      string `name:"public-url" placeholder:"URL" help:"Base URL at which clients reach the server, for Git LFS and redirects. The default is each request's host."`
 	TLSCertificate string `name:"tls-certificate" and:"tls" type:"path" placeholder:"FILE" help:"PEM certificate chain. Enables HTTPS and HTTP/2."`
 	TLSKey         string `name:"tls-key" and:"tls" type:"path" placeholder:"FILE" help:"PEM private key of the certificate."`
+
+	TrustedProxy []auth.AddressRange `placeholder:"CIDR" help:"Address or CIDR block of HTTP proxies that append their peer to X-Forwarded-For. Only for the source-address of SSH certificates in Git LFS requests. Repeatable."`
 }
 
 func (f *httpFlags) checkPublicURL() error {

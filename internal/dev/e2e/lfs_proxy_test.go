@@ -22,6 +22,7 @@ func TestSourceAddressOfAnLFSTokenNeedNotIncludeTheProxy(t *testing.T) {
 	})
 	require.NoError(t, err)
 	direct, proxied := cluster.StartServer(t), cluster.StartServer(t, "--public-url", cluster.URL)
+	trusting := cluster.StartServer(t, "--trusted-proxy", "127.0.0.1", "--trusted-proxy", "10.0.0.0/8")
 	for index, test := range []struct {
 		server       *Server
 		forwardedFor []string
@@ -29,10 +30,13 @@ func TestSourceAddressOfAnLFSTokenNeedNotIncludeTheProxy(t *testing.T) {
 	}{
 		{direct, nil, http.StatusForbidden},
 		{direct, []string{"192.0.2.1"}, http.StatusForbidden},
-		{proxied, nil, http.StatusOK},
-		{proxied, []string{"192.0.2.1, 10.0.0.1"}, http.StatusOK},
-		{proxied, []string{"10.0.0.1", "192.0.2.1:5000"}, http.StatusOK},
-		{proxied, []string{"198.51.100.1"}, http.StatusForbidden},
+		{proxied, nil, http.StatusForbidden},
+		{proxied, []string{"192.0.2.1"}, http.StatusForbidden},
+		{trusting, nil, http.StatusForbidden},
+		{trusting, []string{"192.0.2.1, 10.0.0.1"}, http.StatusOK},
+		{trusting, []string{"10.0.0.1", "192.0.2.1:5000"}, http.StatusOK},
+		{trusting, []string{"198.51.100.1"}, http.StatusForbidden},
+		{trusting, []string{"192.0.2.1", "198.51.100.1"}, http.StatusForbidden},
 	} {
 		url := test.server.URL + "/" + NewRepositoryName() + ".git/info/lfs/objects/batch"
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url, strings.NewReader(`{"operation":"upload"}`))

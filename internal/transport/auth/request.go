@@ -2,10 +2,7 @@ package auth
 
 import (
 	"fmt"
-	"net"
 	"net/http"
-	"net/netip"
-	"slices"
 	"strings"
 )
 
@@ -24,27 +21,13 @@ func (a *Authenticator) AuthenticateRequest(request *http.Request) (*Grant, erro
 // AuthenticateLFSRequest is AuthenticateRequest for a Git LFS endpoint.
 func (a *Authenticator) AuthenticateLFSRequest(request *http.Request) (*Grant, error) {
 	grant, err := a.authenticateTokenOrTransfer(request)
-	if err == nil && grant.SourceAddress != "" && !matchSourceAddress(grant.SourceAddress, request.RemoteAddr) {
-		return nil, fmt.Errorf("%w: the credential is limited to the source addresses %s, and the connection is from %s", ErrForbidden, grant.SourceAddress, request.RemoteAddr)
+	if err == nil && grant.SourceAddress != "" {
+		err = a.checkSourceAddress(request, grant.SourceAddress)
 	}
-	return grant, err
-}
-
-// AuthenticateProxiedLFSRequest is AuthenticateLFSRequest for a request whose peer is a proxy. Any address in
-// X-Forwarded-For may be the client's, since the number of proxies is unknown. Without that header, no address is checked.
-func (a *Authenticator) AuthenticateProxiedLFSRequest(request *http.Request) (*Grant, error) {
-	grant, err := a.authenticateTokenOrTransfer(request)
-	forwarded := strings.Join(request.Header.Values("X-Forwarded-For"), ",")
-	if err != nil || grant.SourceAddress == "" || forwarded == "" {
-		return grant, err
+	if err != nil {
+		return nil, err
 	}
-	for address := range strings.SplitSeq(forwarded, ",") {
-		address = strings.TrimSpace(address)
-		if matchSourceAddress(grant.SourceAddress, address) || matchSourceAddress(grant.SourceAddress, net.JoinHostPort(address, "0")) {
-			return grant, nil
-		}
-	}
-	return nil, fmt.Errorf("%w: the credential is limited to the source addresses %s, and X-Forwarded-For is %.200q", ErrForbidden, grant.SourceAddress, forwarded)
+	return grant, nil
 }
 
 func (a *Authenticator) authenticateTokenOrTransfer(request *http.Request) (*Grant, error) {
@@ -57,17 +40,6 @@ func (a *Authenticator) authenticateTokenOrTransfer(request *http.Request) (*Gra
 		return nil, fmt.Errorf("%w: %w", ErrUnauthenticated, err)
 	}
 	return grant, nil
-}
-
-func matchSourceAddress(allowed, remoteAddress string) bool {
-	peer, err := netip.ParseAddrPort(remoteAddress)
-	peerAddress := peer.Addr().Unmap().WithZone("")
-	return err == nil && slices.ContainsFunc(strings.Split(allowed, ","), func(element string) bool {
-		// A value that fails to parse is zero, and matches no address.
-		address, _ := netip.ParseAddr(element)
-		block, _ := netip.ParsePrefix(element)
-		return address.Unmap() == peerAddress || block.Contains(peerAddress)
-	})
 }
 
 // extractToken returns the Bearer token or the Basic password of request. It

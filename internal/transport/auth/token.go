@@ -41,6 +41,8 @@ type Authenticator struct {
 	// verified is keyed by the token's SHA-256, so that it retains no secret.
 	// It holds only valid tokens, so that invalid ones cannot evict them.
 	verified *otter.Cache[[sha256.Size]byte, *Grant]
+
+	trustedProxies []AddressRange
 }
 
 // NewAuthenticator accepts the tokens that any of keys verifies, and gives

@@ -129,9 +129,6 @@ func (h *GitHandler) authorizeAndServe(current *exchange, request *http.Request,
 	authenticate := h.Authenticator.AuthenticateRequest
 	if selected == &lfsRoute {
 		authenticate = h.Authenticator.AuthenticateLFSRequest
-		if h.LFS.IsBehindProxy(request) {
-			authenticate = h.Authenticator.AuthenticateProxiedLFSRequest
-		}
 	}
 	grant, err := authenticate(request)
 	if err != nil {
