@@ -14,3 +14,5 @@ at most 2 s for that listing, so that a store with slow listings does not stop a
 `TestBusyCacheDoesNotWaitForAStalledListing` and `TestFirstReadAndWriteFailWithoutAListing`.
 
 **Cost.** One LIST per 6 s and busy instance, or $0.07 a day on S3. An idle instance's first request after a revocation waits one round trip more.
+Otherwise it waits one round trip, as before (`TestIdleCacheWaitsOneRoundTripForAnUnchangedList`), but for the slower of the LIST and the GETs. Without that wait,
+it would accept a revoked token once after the loss of a revision.

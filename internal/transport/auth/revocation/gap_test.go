@@ -79,3 +79,20 @@ func TestFirstReadAndWriteFailWithoutAListing(t *testing.T) {
 	require.ErrorIs(t, err, objstore.ErrUnavailable)
 	require.ErrorIs(t, AddEntry(t.Context(), store, "target", Entry{}), objstore.ErrUnavailable)
 }
+
+func TestIdleCacheWaitsOneRoundTripForAnUnchangedList(t *testing.T) {
+	for revisionCount := range 3 {
+		synctest.Test(t, func(t *testing.T) {
+			bucket := objstore.NewMemory()
+			for index := range revisionCount {
+				revokeTarget(t, bucket, NewTokenTarget(fmt.Sprint(index)))
+			}
+			cache := NewCache(newOverwritingStore(bucket))
+			loadEntries(t, cache)
+			time.Sleep(time.Minute)
+			start := time.Now()
+			loadEntries(t, cache)
+			assert.Equal(t, roundTrip, time.Since(start))
+		})
+	}
+}

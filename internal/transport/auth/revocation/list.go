@@ -43,6 +43,9 @@ type Entry struct {
 	ReplacesEarlier bool `json:"replaces_earlier,omitzero"`
 }
 
+// getStoreTime returns RevokedAt on the store's clock.
+func (e Entry) getStoreTime() time.Time { return e.RevokedAt.Add(-e.ClockLead) }
+
 func (e Entry) hasExpired(now time.Time) bool { return !e.ExpiresAt.IsZero() && now.After(e.ExpiresAt) }
 
 func (e Entry) expiresAfter(other Entry) bool {
@@ -114,7 +117,7 @@ func (l List) buildSuccessor(target Target, entry Entry) List {
 	groups, entries := l.groupEntries(), map[Target]Entry{}
 	for other, group := range groups {
 		groups[other] = slices.DeleteFunc(group, func(earlier Entry) bool {
-			return earlier.hasExpired(entry.RevokedAt.Add(-entry.ClockLead)) || entry.ReplacesEarlier && other == target
+			return earlier.hasExpired(entry.getStoreTime()) || entry.ReplacesEarlier && other == target
 		})
 	}
 	groups[target] = append(groups[target], entry)

@@ -117,3 +117,21 @@ func TestEntrySurvivesTwoDelayedOverwrites(t *testing.T) {
 	})
 	knownbug.ExpectFailure(t, violation, "has 1 of 2 entries")
 }
+
+func TestConcurrentRevocationsOfExpiredTokensFinish(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		bucket := objstore.NewMemory()
+		var writers sync.WaitGroup
+		for index, lifetime := range []time.Duration{time.Hour, -time.Hour, -time.Hour, -time.Hour, time.Millisecond} {
+			entry := Entry{RevokedAt: time.Now(), ExpiresAt: time.Now().Add(lifetime)}
+			writers.Go(func() {
+				assert.NoError(t, AddEntry(ctx, newOverwritingStore(bucket), NewTokenTarget(fmt.Sprint(index)), entry))
+			})
+			time.Sleep(2*roundTrip + time.Millisecond)
+		}
+		writers.Wait()
+		assert.Contains(t, loadEntries(t, NewCache(bucket)), NewTokenTarget("0"))
+	})
+}

@@ -53,7 +53,8 @@ func AddEntry(ctx context.Context, store objstore.Store, target Target, entry En
 		if errors.Is(err, objstore.ErrExists) {
 			continue
 		}
-		if err != nil || !newest.mayIgnoreConditions {
+		// Every other writer omits an expired entry, so it could not be confirmed.
+		if err != nil || !newest.mayIgnoreConditions || entry.hasExpired(entry.getStoreTime()) {
 			return err
 		}
 		isWritten = true
