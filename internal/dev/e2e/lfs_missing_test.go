@@ -3,10 +3,12 @@ package e2e
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
 // pushAfterURLChange returns an error if a push that extends a repository without Git LFS objects succeeds and leaves it incomplete.
@@ -55,4 +57,65 @@ func TestPushWithLFSObjectsOnAnotherServerSucceeds(t *testing.T) {
 		violation = errors.New(result.Stderr)
 	}
 	t.Run("repository with objects", func(t *testing.T) { knownbug.ExpectFailure(t, violation, "missing Git LFS objects") })
+}
+
+func TestRejectedLFSPushIsRejectedForAnotherSubject(t *testing.T) {
+	t.Parallel()
+	cluster, workspace := GetSharedCluster(t), initLFSRepository(t, "model")
+	workspace.RunGit("remote", "add", "origin", cluster.GetRemote(NewRepositoryName()))
+	workspace.RunGit("push", "origin", "main")
+	workspace.RunGit("remote", "set-url", "origin", cluster.URL+"/"+NewRepositoryName()+".git")
+	key, err := auth.LoadSigningKey(cluster.Env["PACKLOG_SIGNING_KEY"])
+	require.NoError(t, err)
+	for _, subject := range []string{"job-1", "job-2"} {
+		token, err := auth.SignToken(key, &auth.Grant{Subject: subject, Scope: auth.ScopeWrite, Repositories: []string{"*"}, ExpiresAt: time.Now().Add(time.Hour)})
+		require.NoError(t, err)
+		requireFailure(t, workspace.TryGit("-c", "http.extraHeader=Authorization: Bearer "+token, "push", "origin", "main"), "missing Git LFS objects")
+	}
+}
+
+func TestPushOfAnotherCloneDoesNotMakeLFSObjectsRequired(t *testing.T) {
+	t.Parallel()
+	cluster, workspace := GetSharedCluster(t), initLFSRepository(t, "model")
+	workspace.RunGit("remote", "add", "origin", cluster.GetRemote(NewRepositoryName()))
+	workspace.RunGit("push", "origin", "main~:refs/heads/main", "main~:refs/heads/documentation")
+	workspace.RunGit("-c", "lfs.url="+cluster.GetRemote(NewRepositoryName())+"/info/lfs", "push", "origin", "main")
+}
+
+func TestPushWithoutTheLFSHookWarnsOfMissingObjects(t *testing.T) {
+	t.Parallel()
+	cluster, workspace := GetSharedCluster(t), initLFSRepository(t, "model")
+	for _, options := range [][]string{{"--mirror"}, {"--all", "-o", "allow-missing-lfs-objects"}} {
+		remote := cluster.GetRemote(NewRepositoryName())
+		result := workspace.TryGit(append([]string{"push", "--no-verify", remote}, options...)...)
+		require.Zero(t, result.ExitCode, result.Stderr)
+		require.Regexp(t, "remote: warning: .*Git LFS(?s:.*)git lfs push --all", result.Stderr)
+		workspace.RunGit("lfs", "push", "--all", remote)
+		requireLFSClone(t, workspace, remote, "model")
+	}
+	result := workspace.TryGit("push", cluster.GetRemote(NewRepositoryName()), "main")
+	require.Zero(t, result.ExitCode, result.Stderr)
+	require.NotContains(t, result.Stderr, "remote: warning")
+}
+
+func TestPushToAFormerNameRequiresItsLFSObjects(t *testing.T) {
+	t.Parallel()
+	cluster, workspace, name := GetSharedCluster(t), initLFSRepository(t, "model"), NewRepositoryName()
+	workspace.RunGit("push", "--no-verify", cluster.GetRemote(name), "main~:refs/heads/main")
+	cluster.NewWorkspace(t).RunPacklog("repo", "rename", name, NewRepositoryName())
+	workspace.RunGit("remote", "add", "origin", cluster.GetRemote(NewRepositoryName()))
+	workspace.RunGit("push", "origin", "main")
+	workspace.RunGit("remote", "set-url", "origin", cluster.GetRemote(name))
+	requireFailure(t, workspace.TryGit("push", "origin", "main:refs/tags/v1", "main", "main:refs/pull/1/head"), "missing Git LFS objects")
+}
+
+// Its requests equal those of a mirror whose objects follow; see journal/bug-first-push-omits-lfs-objects-again.md.
+func TestMirrorPushLeavesNoLFSObjectMissing(t *testing.T) {
+	t.Parallel()
+	workspace, remote := initLFSRepository(t, "model"), GetSharedCluster(t).GetRemote(NewRepositoryName())
+	var violation error
+	if workspace.TryGit("push", "--no-verify", "--mirror", remote).ExitCode == 0 && workspace.TryGit("clone", remote, t.TempDir()).ExitCode != 0 {
+		violation = errors.New("accepted without its object")
+	}
+	knownbug.ExpectFailure(t, violation, "^accepted without its object$")
 }

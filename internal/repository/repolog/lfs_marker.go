@@ -4,24 +4,53 @@ import (
 	"context"
 	"errors"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
-// MarkLFSClient records, outside the log, that git-lfs of subject uses this repository as its server.
-func (r *Reader) MarkLFSClient(ctx context.Context, subject string, isRejected bool) error {
-	return r.store.Put(ctx, keys.GetLFSClientKey(r.name, subject, isRejected), objstore.NewBody(nil))
+// LFSPush identifies a push for the markers of Git LFS clients, which are outside the log.
+type LFSPush struct {
+	Subject string
+	// RefName is any ref that the push does not delete, and OldID its value before the push.
+	RefName string
+	OldID   object.ID
+	// PointerID is the smallest ID of the new pointers whose objects are missing.
+	PointerID object.ID
 }
 
-// UnmarkLFSClient deletes both markers of subject.
+// getLFSMarkerKeys separates fields by a line feed, which no subject contains.
+func (r *Reader) getLFSMarkerKeys(push LFSPush) (updateKey, subjectKey, pointerKey string) {
+	update := push.Subject + "\n" + push.RefName
+	if !push.OldID.IsZero() {
+		update += "\n" + push.OldID.String()
+	}
+	return keys.GetLFSClientKey(r.name, update, false),
+		keys.GetLFSClientKey(r.name, push.Subject, true), keys.GetLFSClientKey(r.name, "\n"+push.PointerID.String(), true)
+}
+
+// MarkLFSClient records that git-lfs uses this repository as its server for push, which needs no PointerID.
+func (r *Reader) MarkLFSClient(ctx context.Context, push LFSPush) error {
+	updateKey, _, _ := r.getLFSMarkerKeys(push)
+	return r.store.Put(ctx, updateKey, objstore.NewBody(nil))
+}
+
+// MarkLFSRejection extends the marker of push to every push with its Subject or its PointerID.
+func (r *Reader) MarkLFSRejection(ctx context.Context, push LFSPush) error {
+	_, subjectKey, pointerKey := r.getLFSMarkerKeys(push)
+	return errors.Join(r.store.Put(ctx, subjectKey, objstore.NewBody(nil)), r.store.Put(ctx, pointerKey, objstore.NewBody(nil)))
+}
+
+// UnmarkLFSClient deletes the marker that MarkLFSRejection stored for subject.
 func (r *Reader) UnmarkLFSClient(ctx context.Context, subject string) error {
-	return r.store.Delete(ctx, keys.GetLFSClientKey(r.name, subject, false), keys.GetLFSClientKey(r.name, subject, true))
+	return r.store.Delete(ctx, keys.GetLFSClientKey(r.name, subject, true))
 }
 
-// IsLFSClient reports whether a marker of MarkLFSClient exists for subject.
-func (r *Reader) IsLFSClient(ctx context.Context, subject string) (bool, error) {
-	for _, isRejected := range []bool{false, true} {
-		if _, err := r.store.Get(ctx, keys.GetLFSClientKey(r.name, subject, isRejected), objstore.Range{}); !errors.Is(err, objstore.ErrNotFound) {
+// IsLFSClient reports whether a marker applies to push.
+func (r *Reader) IsLFSClient(ctx context.Context, push LFSPush) (bool, error) {
+	updateKey, subjectKey, pointerKey := r.getLFSMarkerKeys(push)
+	for _, key := range []string{updateKey, subjectKey, pointerKey} {
+		if _, err := r.store.Get(ctx, key, objstore.Range{}); !errors.Is(err, objstore.ErrNotFound) {
 			return err == nil, err
 		}
 	}

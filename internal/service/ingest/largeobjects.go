@@ -3,6 +3,7 @@ package ingest
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -18,17 +19,25 @@ import (
 // AllowMissingLFSOption is the push option that admits Git LFS pointers whose objects the repository lacks.
 const AllowMissingLFSOption = "allow-missing-lfs-objects"
 
+const missingObjectsWarningFormat = "the repository lacks Git LFS objects of this push, such as %s\n" +
+	"unless they are on another server, checkouts fail until you run 'git lfs fetch --all OLD_URL' and 'git lfs push --all REMOTE'"
+
 // lfsURLSyntax matches lfs.url, lfs.pushurl and remote.NAME.lfsurl.
 var lfsURLSyntax = regexp.MustCompile(`(?im)^[^#;=\n]*url[ \t]*=`)
 
 // checkLargeObjects rejects a push that adds a Git LFS pointer whose object should be in the repository, and
 // is not. git-lfs uploads nothing that the client's remote-tracking refs reach, even if those describe another repository.
+// If the object may be elsewhere, it only sets the warning.
 func (t *transaction) checkLargeObjects(ctx context.Context) error {
+	t.setWarning("")
 	if !t.request.RequiresLargeObjects || t.basis.state.LargeObjects.Len() == 0 && len(t.graph.gitattributes) == 0 {
 		return nil
 	}
-	if slices.Contains(t.request.Options, AllowMissingLFSOption) { // The client may have set lfs.url since its last request.
-		return t.repo.Log.UnmarkLFSClient(ctx, t.request.Actor)
+	isAllowed := slices.Contains(t.request.Options, AllowMissingLFSOption)
+	if isAllowed { // The client may have set lfs.url since its last request.
+		if err := t.repo.Log.UnmarkLFSClient(ctx, t.request.Actor); err != nil {
+			return err
+		}
 	}
 	missingOIDs := map[object.ID]string{}
 	err := t.received.visitSmallBlobs(ctx, lfspointer.MaxSize, func(id object.ID, content []byte) {
@@ -44,18 +53,24 @@ func (t *transaction) checkLargeObjects(ctx context.Context) error {
 	if len(added) == 0 {
 		return err
 	}
-	if isExpected, err := t.expectsLargeObjects(ctx); !isExpected {
-		return err
+	push, isRequired := t.describeLFSPush(added[0]), false
+	if !isAllowed {
+		if isRequired, err = t.expectsLargeObjects(ctx, push); err != nil {
+			return err
+		}
 	}
-	if hasURL, err := t.hasLFSServerURL(ctx); hasURL || err != nil {
-		return err
+	pointer, err := t.findIncompletePointer(ctx, added)
+	if !isRequired {
+		if !pointer.IsZero() {
+			t.setWarning(fmt.Sprintf(missingObjectsWarningFormat, missingOIDs[pointer]))
+		}
+		return nil // A failed search only omits the warning.
 	}
-	pointer, err := t.findFilteredPointer(ctx, added)
 	if pointer.IsZero() {
 		return err
 	}
 	if t.repo.Log.NewCursor().State.LargeObjects.Len() == 0 {
-		if err := t.repo.Log.MarkLFSClient(ctx, t.request.Actor, true); err != nil {
+		if err := t.repo.Log.MarkLFSRejection(ctx, push); err != nil {
 			return err
 		}
 	}
@@ -63,9 +78,34 @@ func (t *transaction) checkLargeObjects(ctx context.Context) error {
 		"or push with '-o %s' if they are stored elsewhere or lost", missingOIDs[pointer], AllowMissingLFSOption)
 }
 
+func (t *transaction) setWarning(message string) {
+	if t.request.Warning != nil {
+		*t.request.Warning = message
+	}
+}
+
+func (t *transaction) describeLFSPush(pointerID object.ID) repolog.LFSPush {
+	push := repolog.LFSPush{Subject: t.request.Actor, PointerID: pointerID}
+	for _, update := range t.request.Updates {
+		if !update.New.IsZero() {
+			push.RefName, push.OldID = update.Name, update.Old
+			break
+		}
+	}
+	return push
+}
+
+// findIncompletePointer returns one of pointers that a checkout would resolve at this repository, or zero.
+func (t *transaction) findIncompletePointer(ctx context.Context, pointers []object.ID) (object.ID, error) {
+	if hasURL, err := t.hasLFSServerURL(ctx); hasURL || err != nil {
+		return object.ID{}, err
+	}
+	return t.findFilteredPointer(ctx, pointers)
+}
+
 // expectsLargeObjects reports whether the repository has a Git LFS object, replaces a deleted one that had any, or is the server
 // of the actor's git-lfs. Otherwise the objects may be on a server that only the client's configuration names.
-func (t *transaction) expectsLargeObjects(ctx context.Context) (bool, error) {
+func (t *transaction) expectsLargeObjects(ctx context.Context, push repolog.LFSPush) (bool, error) {
 	if t.basis.state.LargeObjects.Len() > 0 {
 		return true, nil
 	}
@@ -79,7 +119,7 @@ func (t *transaction) expectsLargeObjects(ctx context.Context) (bool, error) {
 			return true, nil
 		}
 	}
-	return t.repo.Log.IsLFSClient(ctx, t.request.Actor)
+	return t.repo.Log.IsLFSClient(ctx, push)
 }
 
 // hasLFSServerURL reports whether the .lfsconfig file of a pushed ref sets a URL. It requires describeUpdates.

@@ -13,6 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
@@ -49,8 +50,9 @@ func (i *instance) registerLargeObject(oid string) {
 }
 
 // markLFSClient has the effect of the request that git-lfs sends before its first push to a URL.
-func (i *instance) markLFSClient() {
-	require.NoError(i.t, i.repo.Log.MarkLFSClient(i.t.Context(), newRequest(i.t, mainBranch, object.ID{}, object.ID{}).Actor, false))
+func (i *instance) markLFSClient(refName string) {
+	push := repolog.LFSPush{Subject: newRequest(i.t, refName, object.ID{}, object.ID{}).Actor, RefName: refName}
+	require.NoError(i.t, i.repo.Log.MarkLFSClient(i.t.Context(), push))
 }
 
 // createCheckedRef pushes objects[0] as git's transports do, and returns the message of a rejection.
@@ -78,7 +80,7 @@ func TestFirstPushRequiresItsLargeObjects(t *testing.T) {
 		runWithStore(t, func(t *testing.T, store objstore.Store) {
 			files := map[string]string{".gitattributes": cmp.Or(test.attributes, lfsAttributes), ".lfsconfig": test.config, "model.bin": formatPointer(modelOID)}
 			server := startInstance(t, store, ingest.Options{})
-			server.markLFSClient()
+			server.markLFSClient(cmp.Or(test.refName, mainBranch))
 			message := server.createCheckedRef(cmp.Or(test.refName, mainBranch), newFileSnapshot(files), test.options...)
 			if test.isRejected {
 				require.Contains(t, message, modelOID, name)
@@ -145,7 +147,7 @@ func TestPointerRequiresItsObjectOnlyAtAFilteredPath(t *testing.T) {
 func TestFirstPushWithObjectsOnAnotherServerIsAccepted(t *testing.T) {
 	runWithStore(t, func(t *testing.T, store objstore.Store) {
 		server := startInstance(t, store, ingest.Options{})
-		require.NoError(t, server.repo.Log.MarkLFSClient(t.Context(), "another subject", false))
+		require.NoError(t, server.repo.Log.MarkLFSClient(t.Context(), repolog.LFSPush{Subject: "another subject", RefName: mainBranch}))
 		require.Empty(t, server.createCheckedRef(mainBranch, newLFSSnapshot()))
 	})
 }
@@ -154,7 +156,7 @@ func TestPushThatOmitsTheFirstLargeObjectOfAHistoryIsRejected(t *testing.T) {
 	runWithStore(t, func(t *testing.T, store objstore.Store) {
 		server, base := startInstance(t, store, ingest.Options{}), newSnapshot("base")
 		server.updateRef(mainBranch, object.ID{}, base[0].id, base...)
-		startInstance(t, store, ingest.Options{}).markLFSClient()
+		startInstance(t, store, ingest.Options{}).markLFSClient(topicBranch)
 		require.Contains(t, server.createCheckedRef(topicBranch, newLFSSnapshot(base[0])), modelOID)
 
 		// The user repeats the push after that marker has expired.

@@ -87,6 +87,7 @@ func (s *Service) ServeStateless(ctx context.Context, repo *repository.Repositor
 		reporter.startKeepalive()
 		verdict, err = s.executeFollowingRename(ctx, repo, pusher, request, received, search)
 	}
+	reporter.writeWarning(verdict, err)
 	return reporter.finishPush(ctx, input, verdict, err)
 }
 
@@ -109,6 +110,7 @@ func (s *Service) ServeStateful(ctx context.Context, repo *repository.Repository
 		reporter.startKeepalive()
 		verdict, err = s.execute(ctx, repo, pusher, request, inputReader{input})
 	}
+	reporter.writeWarning(verdict, err)
 	return reporter.finishPush(ctx, input, verdict, err)
 }
 
@@ -120,7 +122,7 @@ func (s *Service) execute(ctx context.Context, repo *repository.Repository, push
 	push := ingest.Request{Actor: pusher.Actor, IsRefLimited: pusher.IsRefLimited, Format: request.format, Updates: request.updates, Options: request.options}
 	push.RequestID, push.CopyKind, push.MayBeResent = pusher.getRequestID(request), ingest.SameUpdates, pusher.MayResend
 	if request.hasPack() {
-		push.Pack, push.RequiresLargeObjects = input, true
+		push.Pack, push.RequiresLargeObjects, push.Warning = input, true, &request.warning
 	}
 	push.ConfirmAccess, push.ObservedSlot = pusher.confirmAccess, pusher.observedSlot
 	result, err := s.ingester.Push(ctx, repo, push)

@@ -81,7 +81,7 @@ func (h *Handler) Serve(response http.ResponseWriter, request Request) error {
 	case !isWithinTransfer(request):
 		return errOtherTransfer
 	case request.Endpoint == verifyLocksPath && request.Method == http.MethodPost:
-		return serveVerifyLocks(request)
+		return h.serveVerifyLocks(request)
 	case !isObjectPath:
 		return errUnsupportedEndpoint
 	case oid == "batch" && request.Method == http.MethodPost:
