@@ -47,6 +47,8 @@ type Grant struct {
 	TokenID string
 
 	isAnonymous bool
+	// tokenRepositories holds the Repositories of the token that signed a transfer credential.
+	tokenRepositories []string
 }
 
 // ValidateSubject returns an error unless a credential may have subject.

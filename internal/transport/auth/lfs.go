@@ -9,7 +9,7 @@ import (
 )
 
 // LFSTransferHeader holds a result of SignTransfer. It takes precedence over the Authorization header.
-const LFSTransferHeader = "Packlog-Authorization"
+const LFSTransferHeader = "Packlog-Transfer-Authorization"
 
 const (
 	// format2NonceLength is the length of jti in the tokens that release 0.2.0 signs.

@@ -36,7 +36,9 @@ func TestTransferCredentialAllowsOnlyWhatItAndItsTokenState(t *testing.T) {
 	expected.Scope, expected.Repositories, expected.TransferOID = auth.ScopeRead, []string{"acme/app"}, "abc"
 	grant, err := authenticateTransfer(credential)
 	require.NoError(t, err)
-	assert.Equal(t, &expected, grant)
+	assert.EqualExportedValues(t, &expected, grant)
+	require.ErrorIs(t, grant.Authorize("acme/other", auth.ScopeRead), auth.ErrForbidden)
+	assert.Equal(t, tokenGrant.Repositories, grant.WithTokenRepositories().Repositories)
 
 	invalidCredentials := []string{
 		"Bearer " + token,

@@ -18,6 +18,9 @@ const SchemeHeader = "X-Forwarded-Proto"
 // transferLifetime is the validity of a transfer credential. git-lfs then repeats the batch request, at the cost of one retry.
 const transferLifetime = 24 * time.Hour
 
+// expiryMargin is added to the remaining time of a token, because git-lfs discards an action 5 s before its expiry.
+const expiryMargin = 4 * time.Second
+
 // Action tells a client where to send a request, and with which headers.
 type Action struct {
 	URL       string            `json:"href"`
@@ -85,7 +88,8 @@ func (h *Handler) describeTransfer(request Request, operation, oid string, isRen
 	storeTime := request.Grant.ExpiresAt.Add(-request.RemainingTime)
 	transfer := auth.Transfer{Scope: getRequiredScope(operation), Repository: request.Repository.Name, OID: oid, ExpiresAt: storeTime.Add(transferLifetime)}
 	credential, err := auth.SignTransfer(request.Request, transfer)
-	endpoint.Header, endpoint.ExpiresIn = map[string]string{auth.LFSTransferHeader: credential}, int(transferLifetime.Seconds())
+	endpoint.Header = map[string]string{auth.LFSTransferHeader: credential}
+	endpoint.ExpiresIn = max(int((min(request.RemainingTime, transferLifetime-expiryMargin) + expiryMargin).Seconds()), 1)
 	// An instance of release 0.2.0 ignores that header and needs the lookup. But it may find nothing for another
 	// host, or for the new name of a repository whose Bearer token is in the http.extraHeader of the former URL.
 	isAuthenticated = hasOtherHost || isRenamed && strings.HasPrefix(request.Header.Get("Authorization"), "Bearer ")

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"encoding/base64"
 	"maps"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -90,6 +91,21 @@ func TestActionsExpireWithAnSSHToken(t *testing.T) {
 		})
 		actions := listActions(endpoint, OperationUpload, "oid")
 		assert.Equal(t, expected, actions[OperationUpload].ExpiresIn)
+		assert.Equal(t, expected, actions[verifyAction].ExpiresIn)
+	}
+}
+
+func TestTransferActionsExpireWithTheirToken(t *testing.T) {
+	grant := &auth.Grant{Subject: "agent", Scope: auth.ScopeWrite, Repositories: []string{"*"}, TokenID: "id", ExpiresAt: time.Now().Add(time.Hour)}
+	token, err := auth.SignToken(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), grant)
+	require.NoError(t, err)
+	request := httptest.NewRequest(http.MethodPost, "https://git.example.com", nil)
+	request.Header = http.Header{"Authorization": {"Bearer " + token}, "User-Agent": {"git-lfs/3.7.0"}}
+	for remainingTime, expected := range map[time.Duration]int{3 * time.Second: 7, time.Minute: 64, math.MaxInt64: 86400} {
+		actions, _, err := NewHandler(Options{}).describeTransfer(Request{
+			Request: request, Repository: &repository.Repository{Name: "acme/app"}, Grant: grant, RemainingTime: remainingTime,
+		}, OperationUpload, "oid", false)
+		require.NoError(t, err)
 		assert.Equal(t, expected, actions[verifyAction].ExpiresIn)
 	}
 }

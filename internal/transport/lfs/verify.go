@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/transport/httperror"
 )
 
@@ -50,6 +51,10 @@ func (h *Handler) serveVerify(request Request) error {
 		return errOtherTransfer
 	}
 	state, err := syncState(request, OperationUpload)
+	if target, isRenamed := repository.GetRenameTarget(err); isRenamed { // git-lfs does not repeat the batch request after a failed verification.
+		request.Repository, request.Grant = request.OpenRepository(target), request.Grant.WithTokenRepositories()
+		state, err = syncRenameTarget(request, OperationDownload)
+	}
 	if err != nil {
 		return err
 	}
