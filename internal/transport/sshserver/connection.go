@@ -72,10 +72,11 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn, draining 
 func (c *connection) serveChannels(ctx context.Context, channels <-chan ssh.NewChannel, draining <-chan struct{}) {
 	sessionEnded := make(chan struct{})
 	sessionCount, idleTimeout := 0, c.options.IdleTimeout
+	idleSince, isDraining, hadSession := time.Now(), false, false
 	for channels != nil || sessionCount > 0 {
 		var idle <-chan time.Time
-		if sessionCount == 0 {
-			idle = time.After(idleTimeout)
+		if sessionCount == 0 && ctx.Err() == nil {
+			idle = time.After(idleTimeout - time.Since(idleSince))
 		}
 		select {
 		case request, isOpen := <-channels:
@@ -86,7 +87,11 @@ func (c *connection) serveChannels(ctx context.Context, channels <-chan ssh.NewC
 				_ = request.Reject(ssh.UnknownChannelType, "only sessions are supported")
 			case sessionCount >= maxSessions:
 				_ = request.Reject(ssh.ResourceShortage, "too many sessions on one connection")
+			case isDraining && hadSession:
+				// OpenSSH opens a new connection if a shared one rejects a session. It has no such fallback on a connection of its own.
+				_ = request.Reject(ssh.ResourceShortage, "the server is draining; open a new connection")
 			default:
+				hadSession = true
 				sessionCount++
 				go func() {
 					c.serveSession(ctx, request)
@@ -95,8 +100,10 @@ func (c *connection) serveChannels(ctx context.Context, channels <-chan ssh.NewC
 			}
 		case <-sessionEnded:
 			sessionCount--
+			idleSince = time.Now()
 		case <-draining:
 			draining, idleTimeout = nil, drainingIdleTimeout
+			idleSince, isDraining = time.Now(), true
 		case <-idle:
 			// The library delivers channels until it sees that the socket is closed.
 			c.disconnect()
