@@ -13,6 +13,8 @@ const (
 	SilenceTimeout = 500 * time.Millisecond
 	// pingInterval separates the requests of a Monitor. Three fit in SilenceTimeout, so one slow answer fails no check.
 	pingInterval = 150 * time.Millisecond
+	// slowPeriod is how long every check sends a request after the answer to one took longer than SilenceTimeout.
+	slowPeriod = 10 * time.Second
 	// pingKey never exists.
 	pingKey = probeDirectory + "ping"
 )
@@ -28,6 +30,8 @@ type Monitor struct {
 	// hasFailed is set if a request has ended without an answer since answeredAt.
 	hasFailed            bool
 	answeredAt, pingedAt time.Time
+	// slowUntil ends the slowPeriod.
+	slowUntil time.Time
 	// nextAnswer, unless nil, is closed by the next answer.
 	nextAnswer chan struct{}
 }
@@ -46,6 +50,10 @@ func (m *Monitor) Wrap(store Store) Store {
 // CheckReachability returns nil at once if the store's last answer is at most maxAge
 // old and no request lacks one. Otherwise it waits for the next answer, and asks for one.
 func (m *Monitor) CheckReachability(ctx context.Context, maxAge time.Duration) error {
+	if m.isSlow() {
+		// Only overlapping requests are answered within SilenceTimeout of each other. Without them, a client's request would fail the check.
+		m.startPing()
+	}
 	nextAnswer, isNeeded := m.subscribeToAnswer(maxAge)
 	if !isNeeded {
 		return nil
@@ -62,6 +70,12 @@ func (m *Monitor) CheckReachability(ctx context.Context, maxAge time.Duration) e
 		case <-time.After(pingInterval):
 		}
 	}
+}
+
+func (m *Monitor) isSlow() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return time.Now().Before(m.slowUntil)
 }
 
 func (m *Monitor) subscribeToAnswer(maxAge time.Duration) (nextAnswer <-chan struct{}, isNeeded bool) {
@@ -90,7 +104,12 @@ func (m *Monitor) startPing() {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), 2*SilenceTimeout)
 		defer cancel()
-		_, _ = m.store.Get(ctx, pingKey, Range{}) // recordResult receives the result.
+		sentAt := time.Now()
+		if _, err := m.store.Get(ctx, pingKey, Range{}); isConclusive(err) && time.Since(sentAt) > SilenceTimeout {
+			m.mutex.Lock()
+			defer m.mutex.Unlock()
+			m.slowUntil = time.Now().Add(slowPeriod)
+		}
 	}()
 }
 
