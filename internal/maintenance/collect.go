@@ -72,6 +72,9 @@ func (m *Maintainer) collectFromState(ctx context.Context, repo syncedRepository
 	if err := m.deleteDerivedKeys(ctx, keys.GetPrefix(keys.DerivedRoot, name), policy); err != nil {
 		return 0, err
 	}
+	if err := m.deleteDamagedClonePacks(ctx, repo.Repository, policy); err != nil {
+		return 0, err
+	}
 	if abortedUploadCount, err = m.abortMultipartUploads(ctx, policy, name); err != nil {
 		return abortedUploadCount, err
 	}

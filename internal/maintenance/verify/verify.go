@@ -89,6 +89,9 @@ func Check(ctx context.Context, name reponame.Name, options Options) (Report, er
 	if err == nil && isReplayed && len(c.report.Problems) < maxProblemCount {
 		err = c.checkCurrentContent(ctx)
 	}
+	if err == nil && isReplayed {
+		err = c.checkClonePacks(ctx)
+	}
 	c.report.Status, c.report.Slot = c.state.Status.String(), c.state.Slot
 	c.report.RefCount, c.report.LargeObjectCount = c.state.Refs.Len(), c.state.LargeObjects.Len()
 	return c.report, err

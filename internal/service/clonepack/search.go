@@ -12,6 +12,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // A repository gets a pack once minDemandCount clones within demandPeriod have found none, and at most one per demandPeriod.
@@ -26,7 +27,7 @@ type packSearch struct {
 	clone Clone
 	// files holds the unexpired keys of the last listing.
 	files map[keys.CloneFileType][]listedFile
-	// isRejected holds the IDs of the packs that do not suit the clone.
+	// isRejected holds the keys of the packs that do not suit the clone, or whose tips are damaged.
 	isRejected map[string]bool
 }
 
@@ -57,7 +58,7 @@ func (s *packSearch) findOffer(ctx context.Context) (*Offer, error) {
 	packs := s.files[keys.CloneContent]
 	slices.SortFunc(packs, func(left, right listedFile) int { return cmp.Compare(right.Size, left.Size) })
 	for _, pack := range packs {
-		if s.isRejected[pack.ID] || pack.ExpiresAt.Sub(s.options.Clock.ReadTime()) < 2*URLLifetime {
+		if s.isRejected[pack.Key] || pack.ExpiresAt.Sub(s.options.Clock.ReadTime()) < 2*URLLifetime {
 			continue
 		}
 		if offer, err := s.offerPack(ctx, pack); offer != nil || err != nil && !errors.Is(err, objstore.ErrNotFound) {
@@ -68,12 +69,17 @@ func (s *packSearch) findOffer(ctx context.Context) (*Offer, error) {
 }
 
 func (s *packSearch) offerPack(ctx context.Context, pack listedFile) (*Offer, error) {
-	tips, err := s.loadTips(ctx, s.clone.Repository.Name, pack.CloneFile)
+	tips, err := loadTips(ctx, s.clone.Repository, pack.CloneFile)
+	if errors.Is(err, repostate.ErrDamaged) || errors.Is(err, repostate.ErrUnknownVersion) {
+		s.logFailure(ctx, "a clone pack with unreadable tips is skipped", s.clone, err)
+		s.isRejected[pack.Key] = true
+		return nil, nil
+	}
 	if err != nil {
 		return nil, err
 	}
 	if isSuitable, err := s.clone.acceptsHistoryOf(ctx, tips); !isSuitable {
-		s.isRejected[pack.ID] = true
+		s.isRejected[pack.Key] = true
 		return nil, err
 	}
 	url, err := s.options.Signer.SignURL(ctx, pack.Key, URLLifetime)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -17,15 +18,15 @@ func (s *Service) storeTips(ctx context.Context, name reponame.Name, file keys.C
 	return s.options.Store.Put(ctx, file.GetKey(name), objstore.NewBody(list.Encode()))
 }
 
-func (s *Service) loadTips(ctx context.Context, name reponame.Name, file keys.CloneFile) ([]object.ID, error) {
+func loadTips(ctx context.Context, repo *repository.Repository, file keys.CloneFile) ([]object.ID, error) {
 	file.Type = keys.CloneTips
-	data, err := s.options.Store.Get(ctx, file.GetKey(name), objstore.Range{})
+	data, err := repo.Log.ReadOptionalObject(ctx, file.GetKey(repo.Name))
 	if err != nil {
 		return nil, err
 	}
 	list, err := repostate.DecodeObjectList(data)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", file.GetKey(name), err)
+		return nil, fmt.Errorf("%s: %w", file.GetKey(repo.Name), err)
 	}
 	return list.ObjectIDs, nil
 }

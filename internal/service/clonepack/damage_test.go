@@ -1,0 +1,94 @@
+package clonepack_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
+)
+
+// damageFunctions each damage key, and return the store that shows the damage.
+var damageFunctions = map[string]func(s *server, key string) objstore.Store{
+	"first byte": func(s *server, key string) objstore.Store {
+		return s.editObject(key, func(data []byte) []byte { return slices.Concat([]byte{data[0] ^ 1}, data[1:]) })
+	},
+	"last byte": func(s *server, key string) objstore.Store {
+		return s.editObject(key, func(data []byte) []byte { return slices.Concat(data[:len(data)-1], []byte{data[len(data)-1] ^ 1}) })
+	},
+	"truncation": func(s *server, key string) objstore.Store {
+		return s.editObject(key, func(data []byte) []byte { return data[:3] })
+	},
+	"server failure": func(s *server, key string) objstore.Store {
+		return new(objstore.Retrier).Wrap(objstore.Intercept(s.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if request.Kind == objstore.KindGet && request.Key == key {
+				return objstore.Response{}, objstore.ErrServerFailure
+			}
+			return send(ctx)
+		}))
+	},
+}
+
+func (s *server) editObject(key string, edit func([]byte) []byte) objstore.Store {
+	data, err := s.store.Get(s.t.Context(), key, objstore.Range{})
+	require.NoError(s.t, err)
+	require.NoError(s.t, s.store.Put(s.t.Context(), key, objstore.NewBody(edit(data))))
+	return s.store
+}
+
+func TestPackWithDamagedTipsIsSkippedAndReplaced(t *testing.T) {
+	for name, damageObject := range damageFunctions {
+		runOnServer(t, func(t *testing.T, s *server) {
+			key := s.createDemand(secretCommit).URL
+			s = startServer(t, damageObject(s, strings.TrimSuffix(key, ".pack")+".tips"))
+			start := time.Now()
+			require.Nil(t, s.findOffer(secretCommit), name)
+			assert.Less(t, time.Since(start), 3*time.Second, name)
+
+			time.Sleep(11 * time.Minute)
+			assert.NotNil(t, s.createDemand(secretCommit), name)
+		})
+	}
+}
+
+func TestDamagedPackIsReportedAndCollected(t *testing.T) {
+	policy := maintenance.Policy{UsesDefaultGrace: true, UsesDefaultRetention: true, Exhaustive: true}
+	for name, damageObject := range damageFunctions {
+		runOnServer(t, func(t *testing.T, s *server) {
+			key := s.createDemand(secretCommit).URL
+			s.RequireCollect(project, policy)
+			maintenancetest.RequireIntact(t, s.store, project)
+
+			s = startServer(t, damageObject(s, key))
+			report, err := s.Verify(project)
+			require.NoError(t, err, name)
+			require.Len(t, report.Problems, 1, name)
+			assert.Equal(t, key, report.Problems[0].Subject)
+
+			s.RequireCollect(project, policy)
+			assert.Nil(t, s.findOffer(secretCommit), name)
+			maintenancetest.RequireIntact(t, s.store, project)
+		})
+	}
+}
+
+func TestDamagedPackIsNotOfferedBeforeACollection(t *testing.T) {
+	var violation error
+	runOnServer(t, func(_ *testing.T, s *server) {
+		key := s.createDemand(secretCommit).URL
+		damageFunctions["first byte"](s, key)
+		if offer := s.findOffer(secretCommit); offer != nil && offer.URL == key {
+			violation = errors.New("the damaged pack is offered")
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "^the damaged pack is offered$")
+}
