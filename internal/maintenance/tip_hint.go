@@ -10,13 +10,17 @@ import (
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/tiphint"
 )
 
 // updateTipHint makes the tip hint agree with the cached state. Deleting a hint is always safe.
 func (m *Maintainer) updateTipHint(ctx context.Context, repo *repository.Repository) error {
 	key := keys.GetHintKey(repo.Name, keys.TipHint)
-	stored, err := m.options.Store.Get(ctx, key, objstore.Range{Length: tiphint.HeaderSize})
+	stored, err := repo.Log.ReadDerivedObject(ctx, key, objstore.Range{Length: tiphint.HeaderSize})
+	if errors.Is(err, repostate.ErrDamaged) {
+		err = m.options.Store.Delete(ctx, key)
+	}
 	if err != nil && !errors.Is(err, objstore.ErrNotFound) {
 		return fmt.Errorf("read tip hint: %w", err)
 	}

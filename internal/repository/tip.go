@@ -26,6 +26,9 @@ const (
 // tipLoadTimeout ends a read of the hint, which outlives the request that starts it.
 const tipLoadTimeout = 5 * time.Second
 
+// tipRetryPeriod ends the retries of that read: a push waits for it, and MinIO fails every read of a damaged hint.
+const tipRetryPeriod = 100 * time.Millisecond
+
 // tipLoad is the one read of the tip hint that a Repository makes, while it is cold.
 type tipLoad struct {
 	// done is nil until the read starts, and closed once its blocks are cached or found useless.
@@ -108,14 +111,16 @@ func isClosed(channel <-chan struct{}) bool {
 // loadTip ignores every failure, since requests then read the pack.
 func (r *Repository) loadTip(ctx context.Context) {
 	store, key := r.objects.GetStore(), keys.GetHintKey(r.Name, keys.TipHint)
+	startedAt := time.Now()
+	readContext := objstore.WithRetryCondition(ctx, func(error) bool { return time.Since(startedAt) < tipRetryPeriod })
 	var start, remainder []byte
 	var reads sync.WaitGroup
 	reads.Go(func() {
 		panicguard.RunPrefetch(func() {
-			remainder, _ = store.Get(ctx, key, objstore.Range{Offset: tipHintSplitOffset, Length: tipHintRemainderLength})
+			remainder, _ = store.Get(readContext, key, objstore.Range{Offset: tipHintSplitOffset, Length: tipHintRemainderLength})
 		})
 	})
-	start, _ = store.Get(ctx, key, objstore.Range{Length: tipHintSplitOffset})
+	start, _ = store.Get(readContext, key, objstore.Range{Length: tipHintSplitOffset})
 	reads.Wait()
 	header, err := tiphint.DecodeHeader(start)
 	if err != nil {
