@@ -11,10 +11,13 @@ type loggingFlags struct {
 	LogFormat string     `default:"json" enum:"json,text" help:"Format of the log on standard error: json or text."`
 }
 
+// newLogger also makes its result the default logger, for the packages that are given none.
 func (f *loggingFlags) newLogger(output io.Writer) *slog.Logger {
 	options := &slog.HandlerOptions{Level: f.LogLevel}
+	logger := slog.New(slog.NewJSONHandler(output, options))
 	if f.LogFormat == "text" {
-		return slog.New(slog.NewTextHandler(output, options))
+		logger = slog.New(slog.NewTextHandler(output, options))
 	}
-	return slog.New(slog.NewJSONHandler(output, options))
+	slog.SetDefault(logger)
+	return logger
 }

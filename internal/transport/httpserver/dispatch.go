@@ -118,9 +118,17 @@ func (s *Server) logRequest(current *exchange, request *http.Request, summary tr
 		attributes = append(attributes, slog.String("repository", current.repository), slog.String("actor", current.actor))
 	}
 	if current.err != nil {
-		attributes = append(attributes, slog.String("error", current.err.Error()))
+		attributes = append(attributes, slog.String("error", current.formatLoggedError(request)))
 	}
 	s.options.Logger.LogAttrs(request.Context(), level, "request", append(attributes, summary.GetAttributes()...)...)
+}
+
+// formatLoggedError omits the messages that quote invalid or unknown values of the query. The client receives them.
+func (e *exchange) formatLoggedError(request *http.Request) string {
+	if e.operation == "api" && request.URL.RawQuery != "" && (e.status == http.StatusBadRequest || e.status == http.StatusNotFound) {
+		return http.StatusText(e.status)
+	}
+	return e.err.Error()
 }
 
 func (e *exchange) getLogLevel() slog.Level {
