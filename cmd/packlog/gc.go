@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"runtime"
 	"slices"
 	"strings"
@@ -62,6 +63,7 @@ func (c *gcCommand) Run(ctx context.Context, output *console) error {
 		Maintenance: maintenance.Options{
 			CollectionConcurrency: c.Concurrency, MemoryLimit: int64(c.MaintenanceMemory),
 			ThreadCount: runtime.GOMAXPROCS(0), SpoolDirectory: c.SpoolDirectory,
+			Logger: slog.New(slog.NewTextHandler(output.Stderr, nil)),
 		},
 	}, nil)
 	if err != nil {

@@ -22,9 +22,14 @@ func (m *Maintainer) abortMultipartUploads(ctx context.Context, policy Policy, n
 		_, isNamed := slices.BinarySearch(names, name)
 		return (isNamed || len(names) == 0) && keys.IsContentKey(key) && hasElapsed(policy.Grace, startedAt, m.readTime())
 	})
-	if errors.Is(err, objstore.ErrUnreadableUploadRecord) && !policy.isPartOfPurge() { // Only a purge must prove that no upload remains.
+	if mayUploadRemain(err) && !policy.isPartOfPurge() { // Only a purge must prove that no upload remains.
 		m.options.Logger.WarnContext(ctx, "a multipart upload may remain", "error", err)
 		return abortedCount, nil
 	}
 	return abortedCount, err
+}
+
+// mayUploadRemain reports whether the only effect of err is that an incomplete multipart upload may remain.
+func mayUploadRemain(err error) bool {
+	return errors.Is(err, objstore.ErrUnreadableUploadRecord) || errors.Is(err, objstore.ErrMultipartCleanupDenied)
 }

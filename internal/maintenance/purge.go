@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,13 +53,15 @@ func (m *Maintainer) Purge(ctx context.Context, name reponame.Name, statedIDs []
 	if err != nil {
 		return result, err
 	}
-	if result.AbortedUploadCount, err = m.collectFromState(ctx, initial, purgePolicy, observer); err != nil {
+	if result.AbortedUploadCount, err = m.collectFromState(ctx, initial, purgePolicy, observer); err != nil && !mayUploadRemain(err) {
 		return result, err
 	}
+	uploadErr := err // It fails the purge only after the other steps.
 	relativeCount, err := m.abortMultipartUploads(ctx, purgePolicy, slices.Sorted(slices.Values(record.Names))...)
-	if result.AbortedUploadCount += relativeCount; err != nil {
+	if result.AbortedUploadCount += relativeCount; err != nil && !mayUploadRemain(err) {
 		return result, err
 	}
+	uploadErr = cmp.Or(uploadErr, err)
 	if result.Holders, err = m.searchThenCollect(ctx, name, record); err == nil && len(result.Holders) > 0 {
 		// The collection may have released the pins that the search found.
 		result.Holders, err = m.searchThenCollect(ctx, name, record)
@@ -76,6 +79,9 @@ func (m *Maintainer) Purge(ctx context.Context, name reponame.Name, statedIDs []
 	}
 	if err != nil || len(result.Holders) > 0 {
 		return result, err
+	}
+	if uploadErr != nil {
+		return result, fmt.Errorf("the purge is incomplete, since a multipart upload may hold the objects: %w", uploadErr)
 	}
 	if err := m.options.Store.Delete(ctx, recordKeys...); err != nil {
 		return result, err

@@ -46,7 +46,7 @@ var checks = []check{
 	{"clock", (*examination).checkClock, StatusWarning, false, "synchronize this machine's clock: S3 refuses signatures that are 15 minutes off"},
 	{"latency", (*examination).checkLatency, StatusWarning, false, "run packlog in the bucket's region: a push takes at least three round trips"},
 	{"multipart upload", (*examination).checkMultipartUpload, StatusFailed, false, "use a store with multipart uploads, and allow requests of 16 MiB through any proxy"},
-	{"multipart cleanup", (*examination).checkMultipartCleanup, StatusWarning, false, "allow s3:ListBucketMultipartUploads and s3:AbortMultipartUpload, without which 'packlog gc' and purges fail"},
+	{"multipart cleanup", (*examination).checkMultipartCleanup, StatusWarning, false, "allow s3:ListBucketMultipartUploads and s3:AbortMultipartUpload, without which incomplete uploads remain and no purge completes"},
 	{"delete", (*examination).checkDelete, StatusFailed, true, "allow s3:DeleteObject under the prefix"},
 	{"conditional writes", (*examination).checkGuarantees, StatusFailed, false, "use a store that enforces If-None-Match on PUT and lists in key order; see docs/stores.md"},
 }

@@ -97,6 +97,14 @@ func isTransient(method string, err *responseError) bool {
 	return err.status >= http.StatusInternalServerError
 }
 
+// classifyCleanupError replaces an AccessDenied from the listing or the abort of multipart uploads, whose hint names other permissions.
+func classifyCleanupError(err error) error {
+	if hasErrorCode(err, "AccessDenied") {
+		return objstore.ErrMultipartCleanupDenied
+	}
+	return err
+}
+
 func classifyTransportError(err error) error {
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
 		return err

@@ -164,12 +164,12 @@ func (c *client) AbortMultipartUploads(ctx context.Context, prefix string, filte
 		recorded, err = c.loadUploadRecords(ctx, isSelected)
 	}
 	if err != nil {
-		return 0, fmt.Errorf("list multipart uploads under %s: %w", prefix, err)
+		return 0, fmt.Errorf("list multipart uploads under %s: %w", prefix, classifyCleanupError(err))
 	}
 	isAborted := make(map[uploadRecord]bool)
 	for _, upload := range slices.Concat(listed, recorded.uploads) {
 		if err := c.abortUpload(ctx, upload.key, upload.uploadID); err != nil && !isUploadMissing(err) {
-			return len(isAborted), err
+			return len(isAborted), classifyCleanupError(err)
 		}
 		isAborted[upload] = true
 	}
