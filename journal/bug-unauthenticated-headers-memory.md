@@ -9,4 +9,5 @@
 - **Rejected.** `netutil.LimitListener` would let silent connections block all others for `--header-timeout`. Eviction without a minimum age would fail requests of an ordinary burst.
 - **Tests.** `TestPendingConnectionsAreLimited` and `TestConnectionLimitFailsNoRequestOfBurst`.
 - **Cost.** Beyond 2,048 idle connections per GiB, new connections close the oldest ones before `--idle-timeout`.
-- **Not covered.** The headers of HTTP/2 streams whose response waits for flow control are bounded only per connection.
+- **HTTP/2.** A finished stream whose response waited for flow control kept its header too. The handler now drops it (`TestRefusedHTTP2StreamKeepsNoHeaderWhileItWaitsForFlowControl`).
+  The goroutines of such streams are still bounded only per connection; their memory was not measured.

@@ -28,6 +28,9 @@ var requestIDSyntax = regexp.MustCompile(`^[A-Za-z0-9_=-]{1,64}$`)
 // ServeHTTP routes one request, and then logs and counts it.
 func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	growstack.Grow()
+	if request.ProtoMajor == 2 { // net/http keeps the request while the end of its response waits for flow control.
+		defer func(original *http.Request) { original.Header = nil }(request)
+	}
 	requestID := getRequestID(request)
 	ctx, recorded := trace.Start(request.Context(), requestID)
 	response.Header().Set(requestIDHeader, requestID)
