@@ -6,6 +6,6 @@
 
 **Cause.** Only the API and Git LFS repeated the access check before each upload.
 
-**Fix.** `ingest` passes its request's check to the log, for every transport. An upload whose PUT has begun may still be retried and committed.
+**Fix.** `ingest` passes its request's check to the log, for every transport. [Retries of the PUT](bug-retried-upload-follows-revocation.md) were a second bug.
 
 **Test.** `TestRevokedPushIsNotAnnouncedAgain`.

@@ -54,6 +54,9 @@ func (m *Memory) Put(ctx context.Context, key string, body *io.SectionReader) er
 	if _, err := io.ReadFull(io.NewSectionReader(body, 0, body.Size()), data); err != nil {
 		return fmt.Errorf("put %s: read body: %w", key, err)
 	}
+	if err := RunWriteCheck(ctx); err != nil {
+		return err
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.insert(key, data, "")

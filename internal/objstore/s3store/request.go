@@ -74,6 +74,9 @@ func (c *client) send(ctx context.Context, r request) (response, error) {
 	attemptContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	httpRequest, err := c.buildSignedRequest(attemptContext, r)
+	if err == nil && r.method != http.MethodDelete { // The abort of a multipart upload must follow a failed check.
+		err = objstore.RunWriteCheck(ctx)
+	}
 	if err != nil {
 		return response{}, c.describeError(r, err)
 	}

@@ -2,14 +2,16 @@ package repolog
 
 import (
 	"context"
+	"errors"
 
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 type accessCheckKey struct{}
 
 // WithAccessCheck returns the context of a request whose credential can be revoked.
-// check runs before each upload of an operation that starts a change, and its error ends the submission. The checks of ctx run too.
+// check runs before each attempt to upload an operation that starts a change, and its error ends the submission. The checks of ctx run too.
 func WithAccessCheck(ctx context.Context, check func(context.Context) error) context.Context {
 	outer, hasOuter := ctx.Value(accessCheckKey{}).(func(context.Context) error)
 	return context.WithValue(ctx, accessCheckKey{}, func(ctx context.Context) error {
@@ -25,6 +27,18 @@ func confirmAccess(ctx context.Context, operation *repostate.Operation) error {
 		return check(ctx)
 	}
 	return nil
+}
+
+// newUploadCheck returns confirmAccess for an upload in progress. Its error wraps no refusal,
+// which would tell the client that nothing was changed: an earlier attempt may have stored the upload.
+func newUploadCheck(ctx context.Context, operation *repostate.Operation) func() error {
+	return func() error {
+		err := confirmAccess(ctx, operation)
+		if err == nil || errors.Is(err, objstore.ErrUnavailable) {
+			return err
+		}
+		return errors.New(err.Error())
+	}
 }
 
 // startsChange is false for maintenance, and for the steps of a rename after its freeze, which must finish.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/commitpolicy"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -66,12 +67,15 @@ func (c *committer) announceOperation(ctx context.Context, operation repostate.O
 		}
 		defer c.uploadPermits.Release(1)
 	}
-	ctx, leaveQueue, err := c.client.uploadWrites.Enter(ctx, keys.GetPrefix(keys.UploadsRoot, c.reader.name), body.Size())
+	queueContext, leaveQueue, err := c.client.uploadWrites.Enter(ctx, keys.GetPrefix(keys.UploadsRoot, c.reader.name), body.Size())
 	if err != nil {
 		return nil, err
 	}
 	defer leaveQueue()
 	if _, err := c.reader.getRecentHead(ctx); err != nil {
+		return nil, err
+	}
+	if err := confirmAccess(ctx, &operation); err != nil {
 		return nil, err
 	}
 	announced := c.registerAnnouncement(keys.Upload{Hash: hash, HasPack: storedPack != nil}, &operation, len(manifest), window)
@@ -81,7 +85,7 @@ func (c *committer) announceOperation(ctx context.Context, operation repostate.O
 	announced.body, announced.interruptionCount = body, c.client.interruptionCount.Load()
 	announced.epoch = epoch
 	awaitConfirmation := c.reader.startEarlyConfirmation(epoch)
-	if err = c.reader.store.Put(ctx, announced.key, body); err == nil {
+	if err = c.reader.store.Put(objstore.WithWriteCheck(queueContext, newUploadCheck(ctx, &operation)), announced.key, body); err == nil {
 		err = awaitConfirmation(ctx)
 	}
 

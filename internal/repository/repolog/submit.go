@@ -92,9 +92,6 @@ func (l *Log) submitUntilUnfenced(ctx context.Context, submit func() (Result, er
 // expires undecided can never be decided, so the next one cannot duplicate it.
 func (l *Log) submitOnce(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader) (Result, error) {
 	for window := l.client.options.Strategy.getInitialWindow(operation.Pack != nil); ; window = min(2*window, maxWindow) {
-		if err := confirmAccess(ctx, &operation); err != nil {
-			return Result{}, err
-		}
 		announced, err := l.committer.announceOperation(ctx, operation, storedPack, window)
 		if err != nil {
 			return Result{}, err

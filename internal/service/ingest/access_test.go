@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -20,12 +21,14 @@ func TestRevokedPushIsNotAnnouncedAgain(t *testing.T) {
 		other, errRevoked := startInstance(t, store, ingest.Options{}), errors.New("token is revoked")
 		var isRevoked atomic.Bool
 		paused := startInstance(t, objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			response, err := send(ctx)
 			if request.Kind == objstore.KindPut && strings.HasPrefix(request.Key, keys.UploadsRoot) && !isRevoked.Swap(true) {
+				assert.NoError(t, store.Delete(ctx, request.Key)) // No combiner adopts a collected upload.
 				for range 64 { // These close the upload's window.
 					other.submitOperation(repostate.Operation{Fence: &repostate.Fence{}})
 				}
 			}
-			return send(ctx)
+			return response, err
 		}), ingest.Options{})
 		snapshot := newSnapshot("content")
 		request := newRequest(t, mainBranch, zeroID, snapshot[0].id, snapshot...)
