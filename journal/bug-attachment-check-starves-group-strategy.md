@@ -8,8 +8,10 @@
 
 **Test.** `TestAttachmentCheckDoesNotStarveAQuietInstanceOfTheGroupStrategy`.
 
-**Cost.** The median of that load is 7 s and the maximum 30 s. Without the limit they are 1 s and 5 s. The default strategy is unchanged.
+**The second fix.** Beside a busy `group` instance, the slowest push of a `cooperative` one still took 12 to 31 s. The first fix for every strategy gave 9 to 24 s, so the check
+only worsened an older cause: a writer that never lists uploads starts each slot a round trip before any other instance knows of its predecessor, and loses only by chance.
+Under `group` and `backoff`, the writer of every 64th slot now starts no write for 6 round trips. A busy `group` instance of 0.2.0 does not do that.
+`TestBusyInstanceThatNeverListsLeavesSlotsToOthers` and `TestCooperativeInstanceCommitsSoonBesideABusyOneOfTheGroupStrategy` show it.
 
-**Open.** Beside a busy `group` instance, the slowest push of a `cooperative` one took 12 to 31 s in 5 runs, and 10.5 s in one run without the limit.
-The same fix for every strategy gave 9 to 24 s in 6 runs. That is too little evidence to change the default strategy.
-`TestCooperativeInstanceCommitsSoonBesideABusyOneOfTheGroupStrategy` shows it.
+**Cost.** `group` and `backoff` write up to 7% fewer slots. In virtual time, a quiet instance beside them waits at most 3.6 s at the median, and waited 7.4 s in the worst of 160 pushes.
+The default strategy is unchanged.

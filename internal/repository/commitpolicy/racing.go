@@ -15,7 +15,7 @@ type racing struct {
 }
 
 // NewGroup returns the policy that batches inside one instance only.
-func NewGroup() Policy { return &racing{} }
+func NewGroup(tuning *Tuning) Policy { return &racing{tuning: tuning} }
 
 // NewBackoff returns the policy that proposes one upload per slot, and waits
 // after a lost race. drawDelay returns a random duration up to limit.
@@ -31,6 +31,8 @@ func (r *racing) ChooseAction(o *Observation) *Action {
 		return &Action{Kind: Wait}
 	case o.Now.Before(r.retryAt):
 		return &Action{Kind: Wait, Until: r.retryAt}
+	case o.Now.Before(r.getYieldEndTime(o)):
+		return &Action{Kind: Wait, Until: r.getYieldEndTime(o)}
 	}
 	r.isBusy = true
 	switch {
@@ -41,6 +43,15 @@ func (r *racing) ChooseAction(o *Observation) *Action {
 	default:
 		return &Action{Kind: Write, Slot: o.Log.Slot + 1}
 	}
+}
+
+// getYieldEndTime returns until when the next slot is left to other instances, or the zero time. They learn of
+// a slot a round trip after its writer, so back-to-back writes would starve them. See journal/bug-attachment-check-starves-group-strategy.md.
+func (r *racing) getYieldEndTime(o *Observation) time.Time {
+	if !o.Log.IsOwn || o.Log.isBehind() || o.Log.Slot%r.tuning.YieldPeriod != 0 {
+		return time.Time{}
+	}
+	return o.Log.WrittenAt.Add(o.Latency.toTimeoutWithoutListings(r.tuning.YieldDuration))
 }
 
 func (r *racing) HandleResult(action *Action, result Result) {

@@ -90,7 +90,7 @@ func runScenario(t *testing.T, tuning *Tuning, script string) string {
 		}
 		switch {
 		case line == "policy group\n":
-			runner.policy = NewGroup()
+			runner.policy = NewGroup(tuning)
 		case line == "policy backoff\n":
 			runner.policy = NewBackoff(tuning, func(limit time.Duration) time.Duration { return limit })
 		case strings.HasPrefix(line, "at "):

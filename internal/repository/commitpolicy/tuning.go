@@ -81,6 +81,9 @@ type Tuning struct {
 
 	// InitialBackoff and MaxBackoff bound the delay after a lost race of NewBackoff's policy.
 	InitialBackoff, MaxBackoff time.Duration
+	// Under NewGroup and NewBackoff, the writer of one slot in YieldPeriod starts no other write for YieldDuration.
+	YieldPeriod   uint64
+	YieldDuration RoundTrips
 }
 
 // NewDefaultTuning returns the parameters that the server uses.
@@ -102,7 +105,7 @@ func NewDefaultTuning() *Tuning {
 		SlotIntervalLimit: 180 * time.Millisecond, PacedListingLead: 1.5, MinSplitUploadCount: 1000, MinShardedUploadCount: 1600,
 		MinDuplicatedRate: 3, MinDuplicatedLatencyRatio: 1.7, DuplicatedWriteTime: 0.85,
 
-		InitialBackoff: 100 * time.Millisecond, MaxBackoff: 5 * time.Second,
+		InitialBackoff: 100 * time.Millisecond, MaxBackoff: 5 * time.Second, YieldPeriod: 64, YieldDuration: 6,
 	}
 }
 

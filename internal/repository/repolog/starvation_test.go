@@ -2,7 +2,6 @@ package repolog
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -15,7 +14,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
@@ -141,19 +139,30 @@ func TestCooperativeInstanceCommitsSoonBesideABusyOneOfTheGroupStrategy(t *testi
 	if os.Getenv("TEST_LONG") == "" {
 		t.Skip("set TEST_LONG=1 to run this test")
 	}
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		store := newStoreWithVaryingLatency()
 		busy, quiet := openLog(t, store, Options{Strategy: Group}), openLog(t, store, Options{})
 		startPushLoad(t, 50*time.Millisecond, slices.Repeat([]*Log{busy}, 60)...)
-		for branch := 0; branch < 12 && violation == nil; branch++ {
-			startedAt := time.Now()
-			assertCommitWithin(t, 10*time.Minute, quiet, -1-branch, 1)
-			if duration := time.Since(startedAt); duration > 10*time.Second {
-				violation = fmt.Errorf("the push took %s", duration)
-			}
+		for branch := range 12 {
+			assertCommitWithin(t, 10*time.Second, quiet, -1-branch, 1)
 			time.Sleep(time.Second)
 		}
 	})
-	knownbug.ExpectIntermittentFailure(t, violation, "the push took")
+}
+
+// With a constant latency, no other instance wins a race against back-to-back writes.
+func TestBusyInstanceThatNeverListsLeavesSlotsToOthers(t *testing.T) {
+	for _, busyStrategy := range []Strategy{Group, Backoff} {
+		for _, quietStrategy := range []Strategy{Cooperative, Group} {
+			synctest.Test(t, func(t *testing.T) {
+				memory := objstore.NewMemory()
+				busy := openLog(t, storetest.NewRecorder(memory, testLatency), Options{Strategy: busyStrategy})
+				startPushLoad(t, time.Millisecond, busy, busy)
+				time.Sleep(testLatency / 2)
+				startPushLoad(t, 3*time.Millisecond, busy, busy)
+				quiet := openLog(t, storetest.NewRecorder(memory, testLatency+time.Millisecond), Options{Strategy: quietStrategy})
+				assertCommitWithin(t, 10*time.Second, quiet, "quiet", 1)
+			})
+		}
+	}
 }

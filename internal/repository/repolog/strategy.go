@@ -39,7 +39,7 @@ func (s Strategy) getInitialWindow(hasPack bool) uint64 {
 func (c *Client) newPolicy() commitpolicy.Policy {
 	switch c.options.Strategy {
 	case Group:
-		return commitpolicy.NewGroup()
+		return commitpolicy.NewGroup(c.options.Tuning)
 	case Backoff:
 		return commitpolicy.NewBackoff(c.options.Tuning, c.drawDuration)
 	default:
