@@ -6,4 +6,8 @@
 
 **Fix.** `verify` compares it. Instances apply a detached slot if a release without digests has built on it.
 
+That fix had three faults, which testers (models) reported as leads. `verify` rejected such a log for ever; it now reports the slot only beside another problem of the log.
+A slot that `repair` had rebuilt counted as one of 0.2.0, although it has no writer. And `verify` called a checkpoint of the lost history safe to delete.
+`TestRepairedSlotDoesNotCountAsOneOfAnEarlierRelease` and `verify/predecessor_test.go` show them.
+
 **Test.** `TestReplacedSlotBelowACheckpointIsReported`, `TestLogThatAnEarlierReleaseContinuedAfterADetachedSlotIsServed`.

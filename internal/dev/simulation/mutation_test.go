@@ -153,7 +153,7 @@ func TestMutationsAreDetected(t *testing.T) {
 	for _, mutation := range mutations {
 		t.Run(mutation.name, func(t *testing.T) {
 			t.Parallel()
-			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, mutation.patches), "-run", "TestSeeds", ".")
+			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=1h", "-overlay", writeOverlay(t, mutation.patches), "-run", "TestSeeds", ".")
 			command.Env = append(os.Environ(), "SIMULATION_SEEDS="+mutationSeeds)
 			output, _ := command.CombinedOutput() // The run must fail.
 			violation := violationPattern.FindStringSubmatch(string(output))

@@ -99,6 +99,7 @@ func (c *checker) replayNewSlots(ctx context.Context, checkpoints []storedCheckp
 		return err == nil, err
 	}
 	c.reportProgress("replaying slots %d through %d", c.state.Slot+1, lastSlot)
+	var detachedSlots []uint64
 	for record, err := range c.log.ReadRecords(ctx, c.state.Slot+1, lastSlot) {
 		if errors.Is(err, repostate.ErrDamaged) || errors.Is(err, objstore.ErrNotFound) {
 			c.addProblem("slot", keys.GetSlotKey(c.name, c.state.Slot+1), "%v", err)
@@ -110,20 +111,39 @@ func (c *checker) replayNewSlots(ctx context.Context, checkpoints []storedCheckp
 			c.addProblem("slot", keys.GetSlotKey(c.name, record.Slot), "the verdicts of slot %d do not follow from the earlier slots", record.Slot)
 		}
 		if !record.FollowsState(c.state) {
-			c.addProblem("slot", keys.GetSlotKey(c.name, record.Slot), "slot %d follows a lost slot, and not the stored one", record.Slot)
+			detachedSlots = append(detachedSlots, record.Slot)
 		}
 		previous := c.state
 		c.state = previous.Apply(record)
 		c.trackDeletions(previous, record)
-		c.compareCheckpoints(checkpoints)
+		c.compareCheckpoints(checkpoints, len(detachedSlots) > 0)
 	}
-	return true, nil
+	err = c.reportDetachedSlots(ctx, detachedSlots)
+	return err == nil, err
 }
 
-func (c *checker) compareCheckpoints(checkpoints []storedCheckpoint) {
+// reportDetachedSlots omits the slots that instances apply, unless the log has another problem, which they may have caused.
+func (c *checker) reportDetachedSlots(ctx context.Context, slots []uint64) error {
+	for _, slot := range slots {
+		isContinued, err := c.log.IsContinuedByEarlierRelease(ctx, slot)
+		if err != nil {
+			return err
+		}
+		if !isContinued || len(c.report.Problems) > 0 {
+			c.addProblem("slot", keys.GetSlotKey(c.name, slot), "slot %d follows a lost slot, and not the stored one", slot)
+		}
+	}
+	return nil
+}
+
+func (c *checker) compareCheckpoints(checkpoints []storedCheckpoint, followsLostSlot bool) {
+	advice := "deleting it is safe"
+	if followsLostSlot {
+		advice = "do not delete it: it may be the only record of a lost slot's changes"
+	}
 	for _, stored := range checkpoints {
 		if stored.Metadata.Slot == c.state.Slot && !stored.MatchesState(c.state) {
-			c.addProblem("checkpoint", stored.key, "differs from the replay of slots 1 through %d; deleting it is safe", stored.Metadata.Slot)
+			c.addProblem("checkpoint", stored.key, "differs from the replay of slots 1 through %d; %s", stored.Metadata.Slot, advice)
 		}
 	}
 }

@@ -103,7 +103,8 @@ func TestCombinerSkipsRestoredUploadsWhateverTheirTimestamps(t *testing.T) {
 		for _, origin := range []string{"incomplete backup", "complete backup", "live author"} {
 			synctest.Test(t, func(t *testing.T) {
 				memory, writer := newHistory(t, 2)
-				combiner, _ := openRecordedLog(t, memory)
+				// With this clock, every upload appears to be newer than the combiner.
+				combiner := openLog(t, storetest.NewRecorder(memory, testLatency), Options{ReadWallClock: func() time.Time { return time.Now().Add(-time.Hour) }})
 				isStored := origin == "complete backup" && test.requiredKey != ""
 				if isStored {
 					require.NoError(t, memory.Put(t.Context(), test.requiredKey, objstore.NewBody(nil)))

@@ -124,20 +124,23 @@ func (r *Reader) startEvidenceReadLocked(evidence *slotEvidence) {
 	})
 }
 
-// confirmEvidence is confirmSlot, but accepts an absent or damaged slot that it knows only from a stored checkpoint: the log continues after that.
+// confirmEvidence is confirmSlot, but accepts a damaged slot that a stored checkpoint covers, and
+// an absent one that it knows only from such a checkpoint: the log continues after that.
 func (r *Reader) confirmEvidence(ctx context.Context, evidence *slotEvidence) error {
-	if !evidence.isFromCheckpoint {
-		return r.confirmSlot(ctx, evidence.appliedSlot)
-	}
 	prefix, err := r.tryReadDerivedObject(ctx, keys.GetSlotKey(r.name, evidence.slot), objstore.Range{Length: repostate.RecordPrefixSize})
 	isStored := repostate.HasStamp(prefix, evidence.slot, evidence.stamp)
 	if err == nil && !isStored {
 		isStored, err = r.hasStoredStamp(ctx, evidence.appliedSlot)
 	}
-	if errors.Is(err, objstore.ErrNotFound) || errors.Is(err, repostate.ErrDamaged) {
+	switch isAbsent, isDamaged := errors.Is(err, objstore.ErrNotFound), errors.Is(err, repostate.ErrDamaged); {
+	case evidence.isFromCheckpoint && (isAbsent || isDamaged):
 		var checkpointSlot uint64
 		checkpointSlot, err = r.findLastCheckpointSlot(ctx)
 		isStored = checkpointSlot >= evidence.slot
+	case isDamaged:
+		isStored, err = r.isCoveredByCheckpoint(ctx, evidence.slot)
+	case isAbsent:
+		err = nil
 	}
 	if err != nil || isStored {
 		return err
@@ -262,7 +265,7 @@ func (r *Reader) IsContinuedByEarlierRelease(ctx context.Context, detachedSlot u
 		switch record, err := r.ReadRecord(ctx, slot); {
 		case errors.Is(err, objstore.ErrNotFound):
 			return false, nil
-		case err != nil || record.PredecessorDigest == 0:
+		case err != nil || record.PredecessorDigest == 0 && record.WriterID != 0: // A slot that repair rebuilt has neither.
 			return err == nil, err
 		}
 	}

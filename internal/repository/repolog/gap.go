@@ -25,7 +25,7 @@ func (r *Reader) confirmListedSlots(ctx context.Context, listing logListing, las
 		if err == nil {
 			err = r.confirmSlot(ctx, appliedSlot{slot: slot, stamp: record.Stamp})
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, repostate.ErrDamaged) { // Cold readers need the checkpoint to skip a damaged slot.
 			return err
 		}
 	}

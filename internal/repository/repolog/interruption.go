@@ -30,6 +30,7 @@ func (r *Reader) suspectAfterInterruption() {
 	if count == g.interruptionCount.Load() {
 		return
 	}
+	r.recordPossibleRestart()
 	state := r.getState()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

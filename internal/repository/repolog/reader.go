@@ -29,6 +29,8 @@ type Reader struct {
 	reads singleflight.Group
 	// throttledAt is nil until the store has throttled a probe.
 	throttledAt atomic.Pointer[time.Time]
+	// possibleRestartAt is nil until recordPossibleRestart. It is on the store's clock.
+	possibleRestartAt atomic.Pointer[time.Time]
 	// unreadableKeys holds the keys of the checkpoints during startDamageConfirmation.
 	unreadableKeys sync.Map
 	// firstSlot caches the last result of FindFirstSlot.

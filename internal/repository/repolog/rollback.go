@@ -114,6 +114,7 @@ func (r *Reader) IsRolledBack() bool { return r.guard.getError() != nil }
 // suspectAfterSlowRequest covers a request that was sent on state and may have been retried across an outage.
 func (r *Reader) suspectAfterSlowRequest(state *repostate.State, sentAt time.Time) {
 	if r.client.getAge(sentAt) > maxProbeAge {
+		r.recordPossibleRestart()
 		r.guard.addSuspect(state)
 	}
 }
@@ -184,11 +185,19 @@ func (r *Reader) confirmSlot(ctx context.Context, applied appliedSlot) error {
 	if errors.Is(err, objstore.ErrNotFound) {
 		isStored, err = r.refillGap(ctx, applied.slot)
 	}
+	if errors.Is(err, repostate.ErrDamaged) {
+		return fmt.Errorf("%w (run 'packlog verify'; see docs/maintenance.md)", err)
+	}
 	if err != nil || isStored {
 		return err
 	}
-	r.client.options.Logger.ErrorContext(ctx, "the store has lost an acknowledged slot", "repository", r.name, "slot", applied.slot)
-	err = fmt.Errorf("%w: it has lost slot %d of %s", objstore.ErrUnavailable, applied.slot, r.name)
+	return r.reportLostSlot(ctx, applied.slot)
+}
+
+// reportLostSlot fails the Reader, and returns its error.
+func (r *Reader) reportLostSlot(ctx context.Context, slot uint64) error {
+	r.client.options.Logger.ErrorContext(ctx, "the store has lost an acknowledged slot", "repository", r.name, "slot", slot)
+	err := fmt.Errorf("%w: it has lost slot %d of %s", objstore.ErrUnavailable, slot, r.name)
 	r.guard.setError(err)
 	r.expirePosition()
 	return err

@@ -2,6 +2,7 @@ package repolog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -24,6 +25,7 @@ type listedUpload struct {
 	hasPack  bool
 	window   repostate.UploadWindow
 	storedAt time.Time
+	size     int64
 	// maxManifestSize, unless 0, limits a read of the manifest.
 	maxManifestSize int
 }
@@ -52,7 +54,7 @@ func parseUndecidedUploads(objects []objstore.ObjectInfo, state *repostate.State
 	for _, info := range objects {
 		upload, ok := keys.ParseUploadKey(info.Key)
 		if candidate := newListedUpload(info.Key, upload); ok && info.Size > 0 && state.NeedsDecision(candidate.window) {
-			candidate.storedAt = info.ModifiedAt
+			candidate.storedAt, candidate.size = info.ModifiedAt, info.Size
 			listed = append(listed, candidate)
 		}
 	}
@@ -68,7 +70,7 @@ func (c *committer) selectCandidates(objects []objstore.ObjectInfo) []listedUplo
 }
 
 // ReadProposals returns the stored uploads that a slot after state and up to lastSlot may decide, oldest first.
-// Their operations keep their anchors, which the caller must remove.
+// Their operations keep their anchors, which the caller must remove. A damaged upload is omitted, like a lost one.
 func (l *Log) ReadProposals(ctx context.Context, state *repostate.State, lastSlot uint64) ([]repostate.Proposal, error) {
 	var listed []listedUpload
 	for _, query := range newUploadsQueries(l.name, []commitpolicy.ExpiryRange{{Expiry: state.Slot + 1, IncludesLater: true}}, true) {
@@ -87,6 +89,10 @@ func (l *Log) ReadProposals(ctx context.Context, state *repostate.State, lastSlo
 	for index, candidate := range listed {
 		group.Go(func() error {
 			operation, err := l.client.readOperation(ctx, candidate)
+			if errors.Is(err, repostate.ErrDamaged) || errors.Is(err, objstore.ErrNotFound) {
+				l.client.options.Logger.WarnContext(ctx, "skipping unreadable upload", "error", err)
+				return nil
+			}
 			if err == nil {
 				proposals[index] = candidate.newProposal(operation)
 				proposals[index].Operation.Anchor = operation.Anchor
@@ -94,5 +100,6 @@ func (l *Log) ReadProposals(ctx context.Context, state *repostate.State, lastSlo
 			return err
 		})
 	}
-	return proposals, group.Wait()
+	err := group.Wait()
+	return slices.DeleteFunc(proposals, func(proposal repostate.Proposal) bool { return proposal.Operation == nil }), err
 }

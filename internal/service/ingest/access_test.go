@@ -24,7 +24,7 @@ func TestRevokedPushIsNotAnnouncedAgain(t *testing.T) {
 			response, err := send(ctx)
 			if request.Kind == objstore.KindPut && strings.HasPrefix(request.Key, keys.UploadsRoot) && !isRevoked.Swap(true) {
 				assert.NoError(t, store.Delete(ctx, request.Key)) // No combiner adopts a collected upload.
-				for range 64 { // These close the upload's window.
+				for range 64 {                                    // These close the upload's window.
 					other.submitOperation(repostate.Operation{Fence: &repostate.Fence{}})
 				}
 			}

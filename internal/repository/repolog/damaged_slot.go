@@ -1,0 +1,36 @@
+package repolog
+
+import (
+	"context"
+
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// isCoveredByCheckpoint reports whether a cold reader skips damagedSlot, which is applied, by a checkpoint.
+// It fails the Reader if that checkpoint is of another history. See journal/bug-damaged-old-slot-blocks-pushes.md.
+func (r *Reader) isCoveredByCheckpoint(ctx context.Context, damagedSlot uint64) (bool, error) {
+	listing, err := r.listLog(ctx)
+	names := listing.chooseCheckpoints(0, listing.head)
+	if err != nil || len(names) == 0 || names[len(names)-1].Slot < damagedSlot {
+		return false, err
+	}
+	checkpoint, err := r.readCheckpoint(ctx, names[len(names)-1])
+	if err != nil {
+		return false, err
+	}
+	isSameHistory, err := r.sharesHistory(ctx, checkpoint)
+	if err == nil && !isSameHistory {
+		err = r.reportLostSlot(ctx, damagedSlot)
+	}
+	return err == nil, err
+}
+
+// sharesHistory reports whether checkpoint is of an applied slot, or of one that follows the applied slots.
+func (r *Reader) sharesHistory(ctx context.Context, checkpoint *repostate.Checkpoint) (bool, error) {
+	if state := r.getState(); state.Slot < checkpoint.Metadata.Slot {
+		next, err := r.ReadRecord(ctx, state.Slot+1)
+		return err == nil && next.FollowsState(state), reportGap(err)
+	}
+	anchor, err := r.loadAnchor(checkpoint.Metadata.Slot)
+	return anchor == repostate.NewAnchor(checkpoint.Metadata.Slot, checkpoint.Metadata.Stamp), reportGap(err)
+}
