@@ -11,5 +11,6 @@ ambiguous, since the missing operation may have been another.
 
 **Test.** `TestRepairReplacesAFenceWhoseAnnouncementWasCollected`.
 
-**Notes.** Keeping the announcement for a grace period was not chosen: it costs each repository another visit, and does not help existing buckets. An
-`unpin` whose announcement is gone is not rebuilt; if a checkpoint follows it, `repair` refuses, and that checkpoint still serves the repository.
+**Notes.** Keeping the announcement for a grace period was not chosen: it costs each repository another visit, and does not help existing buckets. The
+first fix left out `unpin`, whose announcement goes in the same way. The search now adds one for the pins that a later checkpoint lacks
+(`TestRepairReplacesUnpinsWhoseAnnouncementsWereCollected`). A lost repack output was no bug: `TestRepairOmitsARepackWhoseOutputIsLost`.

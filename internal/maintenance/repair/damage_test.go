@@ -12,6 +12,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/verify"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -111,5 +112,48 @@ func TestRepairReportsAForkWithADamagedLog(t *testing.T) {
 		g.requireOriginalContent()
 		g.putKey(keys.GetSlotKey("team/fork", 1), []byte("truncated"))
 		g.requireAmbiguous()
+	})
+}
+
+func TestRepairReplacesUnpinsWhoseAnnouncementsWereCollected(t *testing.T) {
+	for _, pinGroups := range [][][]uint64{{{2}}, {{2, 3}}, {{2}, {3}}} {
+		runOnGeneratedLog(t, func(t *testing.T, g *generatedLog) {
+			g.commitToBranches("main")
+			for _, holder := range []reponame.Name{"team/first", "team/second"} {
+				g.writeSlot(g.storeUpload(repostate.Operation{ValidatedAt: 1, AddPin: &repostate.AddPin{Holder: holder}}))
+				require.NoError(t, g.store.Delete(t.Context(), keys.GetSlotKey(holder, 1)))
+			}
+			for _, pinIDs := range pinGroups {
+				unpin := g.storeUpload(repostate.Operation{Unpin: &repostate.Unpin{PinIDs: pinIDs}})
+				g.writeSlot(unpin)
+				g.loseUpload(unpin)
+			}
+			g.commitToBranches("main", "main")
+			g.writeCheckpoint()
+			g.loseSlotRange(4, 5)
+			assert.Equal(t, g.state.Pins, g.applyPlan(g.requireOriginalContent()).Pins)
+		})
+	}
+}
+
+func TestRepairOmitsARepackWhoseOutputIsLost(t *testing.T) {
+	runOnGeneratedLog(t, func(t *testing.T, g *generatedLog) {
+		g.commitToBranches("main", "main")
+		repack := g.storeUpload(repostate.Operation{ValidatedAt: 2, Replace: repostate.NewReplace(g.state.Packs), Pack: &repostate.Pack{ObjectCount: 2}})
+		g.writeSlot(repack, g.uploadCommit("main"))
+		g.loseUpload(repack)
+		g.commitToBranches("main")
+		g.loseSlotRange(3, 3)
+		assert.Len(t, g.applyPlan(g.requireOriginalContent()).Packs, 4)
+	})
+}
+
+func TestRepairIgnoresTheTruncatedUploadOfAnAbandonedPush(t *testing.T) {
+	runOnGeneratedLog(t, func(_ *testing.T, g *generatedLog) {
+		g.commitToBranches("main")
+		g.putKey(g.uploadKeys[g.uploadCommit("topic").UploadWindow.ID], []byte("PACK"))
+		g.commitToBranches("main", "main")
+		g.loseSlotRange(2, 2)
+		g.requireOriginalContent()
 	})
 }

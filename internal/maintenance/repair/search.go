@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -104,7 +105,7 @@ func (s *search) findLocalMinimum(ctx context.Context) {
 		previousCount = s.best.contradictionCount
 		s.moveCandidates(ctx, false)
 		if s.best.contradictionCount == previousCount {
-			s.addFences(ctx)
+			s.addCollectedOperations(ctx)
 		}
 		if s.best.contradictionCount == previousCount {
 			s.moveCandidates(ctx, true)
@@ -178,23 +179,42 @@ func (s *search) tryEarlier(ctx context.Context, c *candidate) {
 	}
 }
 
-// addFences tries a Fence in each unknown slot. Collection deletes the announcement of its own
-// fence at once, and yet that operation counts towards the IDs of later pins.
-func (s *search) addFences(ctx context.Context) {
+// addCollectedOperations tries an Unpin or a Fence in each unknown slot. Collection deletes the announcements
+// of its own operations at once, and yet they count towards the IDs of later pins.
+func (s *search) addCollectedOperations(ctx context.Context) {
 	for _, slot := range slices.Backward(s.unknownSlots) {
 		window := repostate.UploadWindow{Base: slot - 1, Expiry: slot}
 		binary.BigEndian.PutUint64(window.ID[:], uint64(len(s.best.placements)))
+		operations := s.listUnpinsAfter(slot)
 		for _, floor := range slices.Compact([]uint64{s.getFloorAfter(slot), 0}) {
-			operation := &repostate.Operation{Actor: repairActor, Fence: &repostate.Fence{Floor: floor}}
-			fence := newCandidate(repostate.Proposal{UploadWindow: window, Operation: operation}, []uint64{slot})
-			if s.keepIfBetter(ctx, slices.Insert(slices.Clone(s.best.placements), 0, placement{candidate: fence, firstSlot: slot})) {
+			operations = append(operations, &repostate.Operation{Actor: repairActor, Fence: &repostate.Fence{Floor: floor}})
+		}
+		for _, operation := range operations {
+			added := newCandidate(repostate.Proposal{UploadWindow: window, Operation: operation}, []uint64{slot})
+			if s.keepIfBetter(ctx, slices.Insert(slices.Clone(s.best.placements), 0, placement{candidate: added, firstSlot: slot})) {
 				break
 			}
 		}
 	}
 }
 
-// repairActor is the Operation.Actor of the fences that a search adds.
+// listUnpinsAfter returns an Unpin for each checkpoint from slot on that lacks pins which the best order keeps.
+func (s *search) listUnpinsAfter(slot uint64) (operations []*repostate.Operation) {
+	for _, checkpointSlot := range slices.Sorted(maps.Keys(s.checkpoints)) {
+		state, unpin := s.checkpoints[checkpointSlot].state, &repostate.Unpin{}
+		for _, pin := range s.best.state.Pins {
+			if pin.ID <= state.Sequence && !slices.ContainsFunc(state.Pins, func(kept repostate.Pin) bool { return kept.ID == pin.ID }) {
+				unpin.PinIDs = append(unpin.PinIDs, pin.ID)
+			}
+		}
+		if checkpointSlot >= slot && len(unpin.PinIDs) > 0 {
+			operations = append(operations, &repostate.Operation{Actor: repairActor, Unpin: unpin})
+		}
+	}
+	return operations
+}
+
+// repairActor is the Operation.Actor of the operations that a search adds.
 const repairActor = "repair"
 
 // getFloorAfter returns the highest floor of a later checkpoint that a Fence in slot can have set.
