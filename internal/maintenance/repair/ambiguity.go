@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -10,9 +11,9 @@ import (
 
 // findAmbiguity returns what the evidence does not prove about result: the operations whose verdict may have been
 // another, and the slots that may have held an operation which result lacks. It is no search, since a search
-// that finds no other order proves nothing. Up to the last checkpoint, result is known to give the right state.
+// that finds no other order proves nothing.
 func (t *tail) findAmbiguity(result outcome) (uploadIDs []repostate.UploadID, slots []uint64) {
-	checkedSlot, isDecided := t.getLastCheckpointSlot(), map[repostate.UploadID]bool{}
+	isChecked, isDecided := t.findCheckedSlots(result), map[repostate.UploadID]bool{}
 	for _, record := range result.rebuilt {
 		for _, decision := range record.Decisions {
 			if isDecided[decision.ID] = true; decision.Operation.Actor == repairActor && decision.Operation.Fence != nil {
@@ -26,7 +27,7 @@ func (t *tail) findAmbiguity(result outcome) (uploadIDs []repostate.UploadID, sl
 	for _, c := range t.candidates {
 		switch {
 		case c.isForeign && !result.isAccepted(c):
-		case !c.changesUserData() || c.isExcluded() || cmp.Or(result.acceptedSlots[c], c.lastSlot) <= checkedSlot:
+		case !c.changesUserData() || c.isExcluded() || isChecked[cmp.Or(result.acceptedSlots[c], c.lastSlot)]:
 		case result.isAccepted(c) && !canHaveFailed(c, effective), !result.isAccepted(c) && result.hasAcceptedCopy(c, effective):
 		case isDecided[c.UploadWindow.ID]:
 			uploadIDs = append(uploadIDs, c.UploadWindow.ID)
@@ -34,7 +35,21 @@ func (t *tail) findAmbiguity(result outcome) (uploadIDs []repostate.UploadID, sl
 			slots = append(slots, c.lastSlot)
 		}
 	}
-	return uploadIDs, slices.DeleteFunc(append(slots, t.listSlotsWithoutUpload()...), func(slot uint64) bool { return slot <= checkedSlot })
+	return uploadIDs, slices.DeleteFunc(append(slots, t.listSlotsWithoutUpload()...), func(slot uint64) bool { return isChecked[slot] })
+}
+
+// findCheckedSlots returns the slots whose effect a later checkpoint confirms. One that follows a deletion lacks the refs that a restore replays.
+func (t *tail) findCheckedSlots(result outcome) map[uint64]bool {
+	records, isChecked := maps.Clone(t.records), map[uint64]bool{}
+	for _, record := range result.rebuilt {
+		records[record.Slot] = record
+	}
+	for slot := t.head; slot > t.start.Slot; slot-- {
+		isChecked[slot] = (isChecked[slot+1] || t.checkpoints[slot] != nil) && !slices.ContainsFunc(records[slot].Decisions, func(decision repostate.Decision) bool {
+			return decision.Verdict.IsAccepted() && decision.Operation.Delete != nil && decision.Operation.Delete.RedirectTo == ""
+		})
+	}
+	return isChecked
 }
 
 // listSlotsWithoutUpload assigns a candidate to as many unknown slots as possible, and returns the others. Each slot held some operation.

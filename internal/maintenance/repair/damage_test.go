@@ -157,3 +157,17 @@ func TestRepairIgnoresTheTruncatedUploadOfAnAbandonedPush(t *testing.T) {
 		g.requireOriginalContent()
 	})
 }
+
+func TestCheckpointAfterADeletionDoesNotExplainAnEarlierSlot(t *testing.T) {
+	runOnGeneratedLog(t, func(t *testing.T, g *generatedLog) {
+		g.commitToBranches("main")
+		lost := g.storeUpload(newUpdate(g.state, "topic", g.state.GetHeadID()))
+		g.writeSlot(lost)
+		g.loseUpload(lost)
+		g.writeSlot(g.storeUpload(repostate.Operation{ValidatedAt: 2, Delete: &repostate.Delete{}}))
+		require.False(t, g.state.Exists())
+		g.writeCheckpoint()
+		g.loseSlotRange(2, 2)
+		g.requireAmbiguous()
+	})
+}

@@ -164,11 +164,3 @@ func (i *inventory) isMissing(slot uint64) bool {
 	_, found := slices.BinarySearch(i.missingSlots, slot)
 	return found
 }
-
-// getLastCheckpointSlot returns 0 if no checkpoint is readable.
-func (i *inventory) getLastCheckpointSlot() (lastSlot uint64) {
-	for slot := range i.checkpoints {
-		lastSlot = max(lastSlot, slot)
-	}
-	return lastSlot
-}

@@ -1,0 +1,12 @@
+# `repair` silently dropped a push of a deleted repository
+
+**Found by.** A tester of changes (a model).
+
+**How it showed.** An old slot of a deleted repository was damaged. `repair` replaced it with a fence and exited with 0, and `repo restore` lacked the
+slot's tag.
+
+**Cause.** A later checkpoint was taken as proof of every earlier slot, but one after a deletion has no refs.
+
+**Fix.** A checkpoint confirms only the slots after the last deletion before it.
+
+**Test.** `TestCheckpointAfterADeletionDoesNotExplainAnEarlierSlot`.
