@@ -10,3 +10,6 @@ slot's tag.
 **Fix.** A checkpoint confirms only the slots after the last deletion before it.
 
 **Test.** `TestCheckpointAfterADeletionDoesNotExplainAnEarlierSlot`.
+
+**Elsewhere.** Any checkpoint hides a change that was undone before it, so `log` and `restore-ref` could lack it. An added fence is now ambiguous unless it
+alone explains a checkpoint's floor (`TestRepairReportsALostOperationWhoseEffectACheckpointHides`).

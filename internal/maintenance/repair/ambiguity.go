@@ -16,9 +16,7 @@ func (t *tail) findAmbiguity(result outcome) (uploadIDs []repostate.UploadID, sl
 	isChecked, isDecided := t.findCheckedSlots(result), map[repostate.UploadID]bool{}
 	for _, record := range result.rebuilt {
 		for _, decision := range record.Decisions {
-			if isDecided[decision.ID] = true; decision.Operation.Actor == repairActor && decision.Operation.Fence != nil {
-				slots = append(slots, record.Slot)
-			}
+			isDecided[decision.ID] = true
 		}
 	}
 	effective := slices.DeleteFunc(slices.Concat(t.candidates, t.recorded), func(c *candidate) bool {
@@ -35,7 +33,30 @@ func (t *tail) findAmbiguity(result outcome) (uploadIDs []repostate.UploadID, sl
 			slots = append(slots, c.lastSlot)
 		}
 	}
-	return uploadIDs, slices.DeleteFunc(append(slots, t.listSlotsWithoutUpload()...), func(slot uint64) bool { return isChecked[slot] })
+	slots = slices.DeleteFunc(append(slots, t.listSlotsWithoutUpload()...), func(slot uint64) bool { return isChecked[slot] })
+	return uploadIDs, append(slots, t.listSlotsWithUnprovenFence(result, isChecked)...)
+}
+
+// listSlotsWithUnprovenFence returns the slots in which the search added a fence, except those that alone explain a checkpoint's floor.
+// The lost operation may have been a push, which the log's history then lacks even if a checkpoint confirms the refs.
+func (t *tail) listSlotsWithUnprovenFence(result outcome, isChecked map[uint64]bool) (slots []uint64) {
+	isExplainedFloor := map[uint64]bool{0: true, t.start.Floor: true}
+	for _, operation := range t.listOperations() {
+		if operation.Fence != nil {
+			isExplainedFloor[operation.Fence.Floor] = true
+		}
+	}
+	for _, record := range result.rebuilt {
+		for _, decision := range record.Decisions {
+			if fence := decision.Operation.Fence; fence != nil && decision.Operation.Actor == repairActor {
+				if isExplainedFloor[fence.Floor] || !isChecked[record.Slot] {
+					slots = append(slots, record.Slot)
+				}
+				isExplainedFloor[fence.Floor] = true
+			}
+		}
+	}
+	return slots
 }
 
 // findCheckedSlots returns the slots whose effect a later checkpoint confirms. One that follows a deletion lacks the refs that a restore replays.

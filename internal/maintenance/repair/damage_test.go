@@ -131,7 +131,10 @@ func TestRepairReplacesUnpinsWhoseAnnouncementsWereCollected(t *testing.T) {
 			g.commitToBranches("main", "main")
 			g.writeCheckpoint()
 			g.loseSlotRange(4, 5)
-			assert.Equal(t, g.state.Pins, g.applyPlan(g.requireOriginalContent()).Pins)
+			plan, err := g.planRepair()
+			require.NoError(t, err)
+			assert.Equal(t, g.state.Pins, g.applyPlan(plan).Pins)
+			assert.Equal(t, len(pinGroups) > 1, plan.IsAmbiguous(), "one Unpin explains the checkpoint, so a second lost operation is unknown")
 		})
 	}
 }
@@ -166,6 +169,19 @@ func TestCheckpointAfterADeletionDoesNotExplainAnEarlierSlot(t *testing.T) {
 		g.loseUpload(lost)
 		g.writeSlot(g.storeUpload(repostate.Operation{ValidatedAt: 2, Delete: &repostate.Delete{}}))
 		require.False(t, g.state.Exists())
+		g.writeCheckpoint()
+		g.loseSlotRange(2, 2)
+		g.requireAmbiguous()
+	})
+}
+
+func TestRepairReportsALostOperationWhoseEffectACheckpointHides(t *testing.T) {
+	runOnGeneratedLog(t, func(_ *testing.T, g *generatedLog) {
+		g.commitToBranches("main")
+		lost := g.storeUpload(repostate.Operation{ValidatedAt: 1, Configure: &repostate.Configure{Protect: []string{"refs/heads/main"}}})
+		g.writeSlot(lost)
+		g.loseUpload(lost)
+		g.writeSlot(g.storeUpload(repostate.Operation{ValidatedAt: 2, Configure: &repostate.Configure{Unprotect: []string{"refs/heads/main"}}}))
 		g.writeCheckpoint()
 		g.loseSlotRange(2, 2)
 		g.requireAmbiguous()
