@@ -45,11 +45,11 @@ func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger) (*i
 	memory := c.applyMemoryLimit()
 	running := &instance{logger: logger, budget: c.newBudget(memory), metrics: metrics.New(getVersion())}
 	options := c.buildNodeOptions(running, memory)
-	err := c.addClonePackOptions(ctx, &options)
+	storeOptions := s3store.Options{Observe: running.observeStoreRequest, Monitor: &running.storeMonitor}
+	err := c.addClonePackOptions(ctx, &options, &storeOptions)
 	if err != nil {
 		return nil, err
 	}
-	storeOptions := s3store.Options{Observe: running.observeStoreRequest, Monitor: &running.storeMonitor}
 	if running.Node, err = c.openNode(ctx, options, &storeOptions); err != nil {
 		return nil, err
 	}

@@ -18,14 +18,19 @@ type packfileURIFlags struct {
 }
 
 // addClonePackOptions sets options.ClonePacks, and options.Clock, which dates the signatures of the URLs.
-func (c *serveCommand) addClonePackOptions(ctx context.Context, options *node.Options) error {
+// It makes storeOptions share the credentials of the signer.
+func (c *serveCommand) addClonePackOptions(ctx context.Context, options *node.Options, storeOptions *s3store.Options) error {
 	if !c.PackfileURIs {
 		return nil
 	}
 	options.Clock = new(objstore.Clock)
 	signer, err := s3store.NewURLSigner(ctx, s3store.Options{URL: c.Store, Endpoint: cmp.Or(c.PackfileURIEndpoint, c.S3Endpoint), Clock: options.Clock})
+	if err != nil {
+		return withExitCode(exitcode.Usage, err)
+	}
+	storeOptions.Credentials = signer.GetCredentials()
 	options.ClonePacks = clonepack.Options{
 		Signer: signer, MinRepositorySize: int64(c.PackfileURIMinSize), SpoolDirectory: c.SpoolDirectory, Budget: options.Maintenance.Budget,
 	}
-	return withExitCode(exitcode.Usage, err)
+	return nil
 }

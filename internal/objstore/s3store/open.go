@@ -10,7 +10,6 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
-	"github.com/aws/aws-sdk-go-v2/config"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
@@ -66,7 +65,7 @@ func newClient(ctx context.Context, options Options) (*client, error) {
 	if err != nil {
 		return nil, err
 	}
-	awsConfig, err := config.LoadDefaultConfig(ctx, config.WithRegion(options.Region), config.WithCredentialsProvider(options.Credentials))
+	awsConfig, err := loadAWSConfig(ctx, options, credentialSourceTimeout)
 	if err != nil {
 		return nil, fmt.Errorf("load the AWS configuration: %w", err)
 	}

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/smithy-go/encoding/httpbinding"
 )
 
@@ -20,13 +21,21 @@ type URLSigner struct{ client *client }
 // NewURLSigner returns a signer for options.Endpoint, to which it never sends a request.
 func NewURLSigner(ctx context.Context, options Options) (*URLSigner, error) {
 	client, err := newClient(ctx, options)
-	return &URLSigner{client}, err
+	if err != nil {
+		return nil, err
+	}
+	client.hadCredentials.Store(true) // Every wait of a signer has a timeout, since a clone can do without a URL.
+	return &URLSigner{client}, nil
 }
+
+// GetCredentials returns the signer's cache of credentials. Only a store learns that they
+// have expired early, so the store whose keys are signed must have it as Options.Credentials.
+func (s *URLSigner) GetCredentials() aws.CredentialsProvider { return s.client.credentials }
 
 // SignURL returns a URL that allows GET of key for lifetime.
 func (s *URLSigner) SignURL(ctx context.Context, key string, lifetime time.Duration) (string, error) {
 	c, now := s.client, s.client.clock.ReadTime()
-	credentials, err := c.credentials.Retrieve(ctx)
+	credentials, err := c.retrieveCredentials(ctx)
 	if err != nil {
 		return "", fmt.Errorf("get AWS credentials: %w", err)
 	}

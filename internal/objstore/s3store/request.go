@@ -169,17 +169,6 @@ func (c *client) buildSignedRequest(ctx context.Context, r request) (*http.Reque
 	return httpRequest, c.signer.SignHTTP(ctx, credentials, httpRequest, bodyHash, "s3", c.region, c.clock.ReadTime())
 }
 
-// retrieveCredentials marks a failed renewal as transient, as in an outage of STS.
-func (c *client) retrieveCredentials(ctx context.Context) (aws.Credentials, error) {
-	credentials, err := c.credentials.Retrieve(ctx)
-	if err == nil {
-		c.hadCredentials.Store(true)
-	} else if ctx.Err() == nil && c.hadCredentials.Load() {
-		err = fmt.Errorf("%w: %w", objstore.ErrTransient, err)
-	}
-	return credentials, err
-}
-
 // attachBody returns the SHA-256 of body, which the store verifies: a slot that
 // was corrupted in transit could never be rewritten.
 func attachBody(httpRequest *http.Request, body *io.SectionReader) (string, error) {

@@ -1,0 +1,56 @@
+package s3store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials/endpointcreds"
+
+	"github.com/veltrane/packlog/internal/objstore"
+)
+
+// credentialSourceTimeout ends a connection attempt or a read on which STS or a container's endpoint is silent. The SDK then retries.
+const credentialSourceTimeout = 10 * time.Second
+
+// processOutputPrefix precedes the whole output of a credential_process in the SDK's error, which has no type of its own.
+const processOutputPrefix = "parse failed of process output"
+
+var errInvalidProcessOutput = errors.New("the output of credential_process is not one JSON object with the documented fields; it is omitted because it may hold secrets")
+
+func loadAWSConfig(ctx context.Context, options Options, sourceTimeout time.Duration) (aws.Config, error) {
+	httpClient := awshttp.NewBuildableClient().WithReadTimeout(sourceTimeout).WithDialerOptions(func(dialer *net.Dialer) { dialer.Timeout = sourceTimeout })
+	return config.LoadDefaultConfig(ctx, config.WithRegion(options.Region), config.WithCredentialsProvider(options.Credentials), config.WithHTTPClient(httpClient),
+		config.WithEndpointCredentialOptions(func(endpointOptions *endpointcreds.Options) { endpointOptions.HTTPClient = httpClient }))
+}
+
+// retrieveCredentials waits at most stallTimeout for a renewal, which then continues
+// in the background. It marks a failed renewal as transient, as in an outage of STS.
+func (c *client) retrieveCredentials(ctx context.Context) (aws.Credentials, error) {
+	waitContext, isRenewal := ctx, c.hadCredentials.Load()
+	if isRenewal {
+		var cancel context.CancelFunc
+		waitContext, cancel = context.WithTimeout(ctx, c.stallTimeout)
+		defer cancel()
+	}
+	credentials, err := c.credentials.Retrieve(waitContext)
+	switch {
+	case err == nil:
+		c.hadCredentials.Store(true)
+		return credentials, nil
+	case strings.Contains(err.Error(), processOutputPrefix):
+		err = errInvalidProcessOutput
+	case ctx.Err() == nil && waitContext.Err() != nil:
+		err = errStalled
+	}
+	if ctx.Err() == nil && isRenewal {
+		err = fmt.Errorf("%w: %w", objstore.ErrTransient, err)
+	}
+	return credentials, err
+}
