@@ -118,7 +118,7 @@ func (n *Node) newLogClient(options repolog.Options, logger *slog.Logger) *repol
 }
 
 func (n *Node) newMaintainer(options maintenance.Options, logger *slog.Logger) *maintenance.Maintainer {
-	options.Store, options.Clock, options.OpenRepository, options.Logger = objstore.ConfirmListings(n.Store), n.Clock, n.Repositories.Open, logger
+	options.Store, options.Clock, options.OpenRepository, options.Logger = objstore.ConfirmListings(n.Store), n.Clock, n.Repositories.Open, cmp.Or(options.Logger, logger)
 	return maintenance.New(options)
 }
 
