@@ -58,7 +58,7 @@ func (r *Reader) loadAnchor(slot uint64) (repostate.Anchor, error) {
 // adoptFromKey returns the proposal for listed if that is adoptable, and no store request is needed to show it.
 func (r *Reader) adoptFromKey(listed listedUpload) (repostate.Proposal, bool) {
 	operation, err := listed.decodeInlineOperation()
-	if err != nil || r.client.mayBeRestored(listed, operation) || r.mayBeDamaged(listed, operation) {
+	if err != nil || r.client.mayBeRestored(listed, operation) || r.mayBeDamaged(listed, operation) || needsBaseCheck(operation) {
 		return repostate.Proposal{}, false
 	}
 	if requiredKeys, err := r.listRequiredKeys(listed, operation); err != nil || len(requiredKeys) > 0 {
@@ -82,6 +82,11 @@ func (r *Reader) adoptUpload(ctx context.Context, listed listedUpload) (repostat
 	}
 	if r.client.mayBeRestored(listed, operation) {
 		return repostate.Proposal{}, errForeignHistory
+	}
+	if needsBaseCheck(operation) {
+		if err := r.checkUploadBase(ctx, listed); err != nil {
+			return repostate.Proposal{}, err
+		}
 	}
 	if r.mayBeDamaged(listed, operation) {
 		if err := r.verifyUploadContent(ctx, listed); err != nil {

@@ -31,6 +31,8 @@ type Reader struct {
 	throttledAt atomic.Pointer[time.Time]
 	// possibleRestartAt is nil until recordPossibleRestart. It is on the store's clock.
 	possibleRestartAt atomic.Pointer[time.Time]
+	// maxInitialBase is nil until checkUploadBase has listed the uploads.
+	maxInitialBase atomic.Pointer[uint64]
 	// unreadableKeys holds the keys of the checkpoints during startDamageConfirmation.
 	unreadableKeys sync.Map
 	// firstSlot caches the last result of FindFirstSlot.

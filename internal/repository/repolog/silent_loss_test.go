@@ -1,0 +1,59 @@
+package repolog
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+func TestPushInFlightDuringASilentLossStaysReadable(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		memory, _ := writeSlotAcrossALoss(t, 1, func(store objstore.Store, _ *Log) {
+			createBranches(t, openLog(t, store, Options{Strategy: Group}), 101, 101)
+		})
+		_, violation = openLog(t, memory, Options{}).ReadState(t.Context(), Fresh)
+	})
+	knownbug.ExpectFailure(t, violation, "slot 7 follows a lost slot 6")
+}
+
+func TestFirstReadAfterASilentLossShowsALaterPush(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		memory, warm := newSilentLoss(t, 1)
+		createBranches(t, openLog(t, memory, Options{Strategy: Group}), 101, 101)
+		if state, err := warm.ReadState(t.Context(), Fresh); err == nil {
+			if _, isFound := state.MustViewRefs().Get("refs/heads/101"); !isFound {
+				violation = errors.New("the state omits refs/heads/101")
+			}
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "omits refs/heads/101")
+}
+
+func TestRunningInstanceWritesNoCheckpointAfterARepair(t *testing.T) {
+	const slotCount = 30
+	settleAfterRepair := func(repairedSlot uint64) (violation error) {
+		synctest.Test(t, func(t *testing.T) {
+			memory, warm := newHistory(t, slotCount)
+			record, err := warm.ReadRecord(t.Context(), repairedSlot)
+			require.NoError(t, err)
+			record.Stamp, record.PredecessorDigest = repostate.Stamp{Time: record.Time}, 0
+			require.NoError(t, memory.Put(t.Context(), keys.GetSlotKey(testRepository, repairedSlot), objstore.NewBody(record.Encode())))
+			require.NoError(t, memory.Delete(t.Context(), append(listCheckpointKeys(t, memory), keys.GetLatestKey(testRepository))...))
+			if _ = warm.Settle(t.Context()); len(listCheckpointKeys(t, memory)) > 0 {
+				violation = errors.New("a checkpoint holds the state before the repair")
+			}
+		})
+		return violation
+	}
+	require.NoError(t, settleAfterRepair(slotCount-5))
+	knownbug.ExpectFailure(t, settleAfterRepair(2), "state before the repair")
+}
