@@ -6,6 +6,9 @@
 
 **Fix.** A reader checks that in the background when it renews the evidence of its last slot, or if a listing does not show the slots before it. Until then it can answer from the lost history.
 
+**What remains.** `TestFirstReadAfterASilentLossShowsALaterPush` is expected to fail. A read of the last slot beside every probe would fix it, and double the
+requests of a warm read. That was not built.
+
 **Test.** `TestPolledReaderDetectsThatItsLastSlotIsDetached`.
 
 **Cost.** At most 2 GETs, once the log is idle.
