@@ -16,14 +16,21 @@ import (
 // maxConcurrentReads bounds the slot reads of one scan.
 const maxConcurrentReads = 32
 
+// maxReadAheadBytes reduces those reads after a large slot, whose size is the estimate for the next ones.
+const maxReadAheadBytes = 8 << 20
+
 // ReadRecord returns the record of slot, or objstore.ErrNotFound.
 func (r *Reader) ReadRecord(ctx context.Context, slot uint64) (*repostate.Record, error) {
+	record, _, err := r.readSizedRecord(ctx, slot)
+	return record, err
+}
+
+func (r *Reader) readSizedRecord(ctx context.Context, slot uint64) (record *repostate.Record, frameSize int, _ error) {
 	frame, err := r.readFrame(ctx, slot)
-	var record *repostate.Record
 	if err == nil {
 		record, err = repostate.DecodeRecord(frame, slot)
 	}
-	return record, r.wrapSlotError(slot, err)
+	return record, len(frame), r.wrapSlotError(slot, err)
 }
 
 func (r *Reader) readFrame(ctx context.Context, slot uint64) ([]byte, error) {
@@ -61,8 +68,9 @@ func (r *Reader) classifyScanError(ctx context.Context, err error) error {
 // scan that stops early wastes few requests.
 func (r *Reader) scanRecords(ctx context.Context, firstSlot, lastSlot uint64, isBackward bool) iter.Seq2[*repostate.Record, error] {
 	type result struct {
-		record *repostate.Record
-		err    error
+		record    *repostate.Record
+		frameSize int
+		err       error
 	}
 	firstSlot = max(firstSlot, 1)
 	return func(yield func(*repostate.Record, error) bool) {
@@ -70,7 +78,7 @@ func (r *Reader) scanRecords(ctx context.Context, firstSlot, lastSlot uint64, is
 		defer cancel()
 		var reads []chan result
 		startedCount := uint64(0)
-		for readAhead := checkpointInterval; ; readAhead = min(2*readAhead, maxConcurrentReads) {
+		for readAhead := checkpointInterval; ; {
 			for ; len(reads) < readAhead && firstSlot+startedCount <= lastSlot; startedCount++ {
 				slot, read := firstSlot+startedCount, make(chan result, 1)
 				if isBackward {
@@ -78,14 +86,15 @@ func (r *Reader) scanRecords(ctx context.Context, firstSlot, lastSlot uint64, is
 				}
 				reads = append(reads, read)
 				go func() {
-					record, err := r.ReadRecord(ctx, slot)
-					read <- result{record, err}
+					record, frameSize, err := r.readSizedRecord(ctx, slot)
+					read <- result{record, frameSize, err}
 				}()
 			}
 			if len(reads) == 0 {
 				return
 			}
 			next := <-reads[0]
+			readAhead = max(min(2*readAhead, maxConcurrentReads, maxReadAheadBytes/max(next.frameSize, 1)), 1)
 			if reads = reads[1:]; !yield(next.record, r.classifyScanError(ctx, next.err)) || next.err != nil {
 				return
 			}
