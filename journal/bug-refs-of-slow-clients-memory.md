@@ -6,6 +6,9 @@
 - **Fix.** The refs of every large repository with a running request are charged to a share of half of the limit, which is separate from that for loads.
   The charge never waits or fails. The load of one more large state waits for room. Event streams stop at 9/32 of the limit, so they alone block no load.
   The same clones now all pass, with a peak of 237 MiB.
+- **What failed.** Charging each repository all of its refs. A tester of changes (a model) blocked the cold reads of a namespace for good, with 8 idle streams on repositories of 250,000 refs.
+  A few that are always busy would do the same. A repository is now charged at most 2 MiB.
+- **Still open.** So the refs beyond that stay uncharged. A subtest of `TestHugeRepositoryInUseTakesLittleOfTheShareForRefs` is expected to fail.
 - **Rejected.** Dropping the state before each wait for a client. A paused response, a negotiation and an idle SSH session still need theirs, so a bound is needed anyway.
 - **Test.** `TestLongRequestBlocksNoLoad`, `TestColdReadWaitsWhileRefsInUseExceedTheirShare`.
 - **Cost.** In that overload, a read of another uncached repository with over 1,000 refs waits, and an HTTP fetch gets 503 after 50 s. One namespace leaves an eighth of the share to the others.

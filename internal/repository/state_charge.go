@@ -17,8 +17,6 @@ const (
 	// maxUnadmittedLoadSize is about what the connection of a request holds anyway.
 	maxUnadmittedLoadSize = 64 << 10
 	stateChargeInterval   = time.Second
-	// maxRefsShare is the reciprocal of the part of its share of admission.Refs that one repository is charged at most.
-	maxRefsShare = 4
 )
 
 // stateCharge is the admission of a repository that has running requests. Its admission.States ends about a stateChargeInterval
@@ -26,8 +24,6 @@ const (
 type stateCharge struct {
 	// waitPermit lets one request wait for the leases on behalf of all.
 	waitPermit chan struct{}
-	// maxRefBytes keeps a few huge repositories from blocking every load.
-	maxRefBytes int64
 
 	// Repository.chargeMutex guards the other fields.
 	requestCount     int
@@ -69,8 +65,7 @@ func (r *Repository) openCharge(ctx context.Context) *stateCharge {
 			return nil
 		}
 		charge := &stateCharge{
-			waitPermit: make(chan struct{}, 1), maxRefBytes: admission.GetMaxAmount(ctx, admission.Refs) / maxRefsShare,
-			lease: lease, refsLease: admission.OpenEmptyLease(ctx, admission.Refs), wasCold: r.isCold(),
+			waitPermit: make(chan struct{}, 1), lease: lease, refsLease: admission.OpenEmptyLease(ctx, admission.Refs), wasCold: r.isCold(),
 		}
 		r.charge, charge.timer = charge, time.AfterFunc(stateChargeInterval, func() { r.updateCharge(charge) })
 		r.chargeRefsLocked(charge)
@@ -151,10 +146,11 @@ func (r *Repository) updateCharge(charge *stateCharge) {
 	}
 }
 
+// chargeRefsLocked counts as AdmitStream does, so neither streams nor a few huge repositories block the loads.
 func (r *Repository) chargeRefsLocked(charge *stateCharge) {
 	byteCount := int64(0)
 	if state := r.Log.NewCursor().State; state.Refs.Len() > maxUnreservedRefCount {
-		byteCount = min(state.Refs.EstimateSize(), charge.maxRefBytes)
+		byteCount = min(state.Refs.EstimateSize(), maxCountedRefBytes)
 	}
 	charge.refsLease.ForceResize(byteCount)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
@@ -129,6 +130,33 @@ func TestColdReadWaitsWhileRefsInUseExceedTheirShare(t *testing.T) {
 		releaseWarm()
 		assert.Equal(t, admission.Usage{Capacity: 64 << 20}, refs.GetUsage())
 	})
+}
+
+func TestHugeRepositoryInUseTakesLittleOfTheShareForRefs(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		instance, request := maintenancetest.StartInstance(t, objstore.NewMemory()), ingest.Request{Pack: bytes.NewReader(baseCommit.Pack)}
+		for index := range 4000 {
+			request.Updates = append(request.Updates, repostate.RefUpdate{Name: fmt.Sprintf("refs/heads/%d/%0200[2]d/%0200[2]d/%0200[2]d", index, 0), New: baseCommit.ID})
+		}
+		_, err := instance.Node.Ingester.Push(t.Context(), instance.Open("acme/huge"), request)
+		require.NoError(t, err)
+		time.Sleep(time.Minute) // The checkpoints are written in the background.
+		budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{
+			admission.States: {Capacity: 1 << 30}, admission.Refs: {Capacity: 1 << 30},
+		}})
+
+		release, err := instance.Open("acme/huge").AdmitRead(budget.NewContext(t.Context(), "acme/huge", admission.High))
+		require.NoError(t, err)
+		defer release()
+
+		chargedBytes := budget.GetPools()[admission.Refs].GetUsage().Held
+		assert.EqualValues(t, 2<<20, chargedBytes)
+		if uncharged := instance.Sync("acme/huge").Refs.EstimateSize() - chargedBytes; uncharged > 0 {
+			violation = fmt.Errorf("the request holds %d uncharged bytes of refs", uncharged)
+		}
+	})
+	t.Run("all of its refs are charged", func(t *testing.T) { knownbug.ExpectFailure(t, violation, "uncharged bytes of refs") })
 }
 
 func TestEventStreamIsRefusedWithoutMemoryForItsRefs(t *testing.T) {
