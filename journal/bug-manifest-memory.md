@@ -5,7 +5,7 @@
 **Cause.** A combiner read 256 manifests of any size at once, and put all into one slot.
 
 **Fix.** The first read of a manifest stops at 16 KiB. Larger ones are read, and put into slots, up to 4 MiB or one at a time. A large
-manifest is no longer encoded for a key that cannot hold it. The peaks were 358-454 MiB. The bound is per repository; the combiner reserves
+manifest is no longer encoded for a key that cannot hold it. The peaks were 358-454 MiB. [A bound for all repositories](bug-large-slots-of-many-repositories-memory.md) followed; the combiner reserves
 nothing from the instance's budget.
 
 **Test.** `TestLargeManifestsOfASlotAreLimited`, `TestQueueHoldsOneManifestAboveTheLimitAtATime`.

@@ -67,6 +67,8 @@ type Client struct {
 	mayIgnoreConditions atomic.Bool
 	// uploadWrites and manifestReads wait while the store throttles them.
 	uploadWrites, manifestReads objstore.Queue
+	// largeManifestBytes is the size of the large manifests in the uploadQueues of all repositories.
+	largeManifestBytes atomic.Int64
 
 	// ctx governs the work that several requests share or that outlives a request.
 	ctx    context.Context //nolint:containedctx // It is the lifetime of the client, not of a call.

@@ -62,6 +62,7 @@ func (c *committer) runCommitter(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	driver := &driver{committer: c, queue: newUploadQueue(c.reader)}
+	defer driver.queue.setCharge(0)
 	failureCount, failedSlot := 0, uint64(0)
 	for c.continueCommitting() {
 		err := driver.runPolicy(ctx)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltrane/packlog/internal/repository/commitpolicy"
@@ -13,6 +14,14 @@ import (
 
 // maxConcurrentManifestReads keeps the reads of new uploads from delaying those of the oldest.
 const maxConcurrentManifestReads = 256
+
+const (
+	// maxClientManifestBytes bounds the large manifests in all queues of a Client. A single one may exceed it. An
+	// upload that stays unread is committed by its own instance, which has reserved the memory for it.
+	maxClientManifestBytes = 2 * maxLargeManifestBytes
+	// A queue may hold minQueueManifestBytes whatever the others hold.
+	minQueueManifestBytes = 256 << 10
+)
 
 // uploadQueue holds the uploads of other instances, from their listing to their verdict.
 type uploadQueue struct {
@@ -32,10 +41,15 @@ type uploadQueue struct {
 	ready            []sizedProposal
 	// readDuration is how long the last manifest read took.
 	readDuration time.Duration
+	// clientByteCount is the sum of chargedByteCount, the size of the large manifests in reading and ready, over the Client's queues.
+	clientByteCount  *atomic.Int64
+	chargedByteCount int
 }
 
 func newUploadQueue(reader *Reader) uploadQueue {
-	return uploadQueue{adoptFromKey: reader.adoptFromKey, state: &repostate.State{}, found: map[repostate.UploadID]uint64{}}
+	return uploadQueue{
+		adoptFromKey: reader.adoptFromKey, state: &repostate.State{}, found: map[repostate.UploadID]uint64{}, clientByteCount: &reader.client.largeManifestBytes,
+	}
 }
 
 // advanceTo removes the uploads that state has decided or expired.
@@ -48,6 +62,7 @@ func (q *uploadQueue) advanceTo(state *repostate.State) {
 	q.unread, q.deferred = slices.DeleteFunc(q.unread, isClosed), slices.DeleteFunc(q.deferred, isClosed)
 	q.ready = slices.DeleteFunc(q.ready, func(proposal sizedProposal) bool { return !state.NeedsDecision(proposal.UploadWindow) })
 	maps.DeleteFunc(q.found, func(_ repostate.UploadID, expiry uint64) bool { return expiry <= state.Slot })
+	q.updateCharge()
 }
 
 // addUploads returns the number of candidates that are new.
@@ -75,6 +90,7 @@ func (q *uploadQueue) beginReads() []listedUpload {
 	q.unread = q.unread[len(begun):]
 	for ; q.canReadDeferred(); q.deferred = q.deferred[1:] {
 		begun, q.readingByteCount = append(begun, q.deferred[0]), q.readingByteCount+q.deferred[0].maxManifestSize
+		q.updateCharge()
 	}
 	for _, candidate := range begun {
 		q.reading = append(q.reading, candidate.window)
@@ -82,16 +98,28 @@ func (q *uploadQueue) beginReads() []listedUpload {
 	return begun
 }
 
-// canReadDeferred reports whether the limit admits the first of deferred.
+// canReadDeferred reports whether the limits admit the first of deferred.
 func (q *uploadQueue) canReadDeferred() bool {
 	if len(q.deferred) == 0 {
 		return false
 	}
+	size, totalByteCount := q.deferred[0].maxManifestSize, int(q.clientByteCount.Load())
+	return fitsLargeManifestLimit(q.chargedByteCount, size) &&
+		(totalByteCount == 0 || totalByteCount+size <= maxClientManifestBytes || q.chargedByteCount+size <= minQueueManifestBytes)
+}
+
+func (q *uploadQueue) updateCharge() {
 	heldByteCount := q.readingByteCount
 	for _, proposal := range q.ready {
 		heldByteCount += proposal.manifestSize
 	}
-	return fitsLargeManifestLimit(heldByteCount, q.deferred[0].maxManifestSize)
+	q.setCharge(heldByteCount)
+}
+
+// setCharge must be called with 0 before q is discarded.
+func (q *uploadQueue) setCharge(byteCount int) {
+	q.clientByteCount.Add(int64(byteCount - q.chargedByteCount))
+	q.chargedByteCount = byteCount
 }
 
 // endRead lets a later listing add candidate again if err may be temporary.
@@ -101,6 +129,7 @@ func (q *uploadQueue) endRead(candidate listedUpload, proposal repostate.Proposa
 	manifestSize := 0
 	if candidate.maxManifestSize > maxSmallManifestSize {
 		manifestSize = candidate.maxManifestSize
+		defer q.updateCharge()
 	}
 	q.readingByteCount -= manifestSize
 	switch large, isLarge := errors.AsType[*largeManifestError](err); {

@@ -28,3 +28,24 @@ func TestQueueHoldsOneManifestAboveTheLimitAtATime(t *testing.T) {
 		queue.advanceTo(&repostate.State{Metadata: repostate.Metadata{Slot: slot + 1}})
 	}
 }
+
+func TestQueuesOfOneClientShareALimitOnLargeManifests(t *testing.T) {
+	reader := openLog(t, objstore.NewMemory(), Options{}).Reader
+	newQueueWithManifest := func(size int) *uploadQueue {
+		queue := newUploadQueue(reader)
+		queue.addUploads([]listedUpload{{window: repostate.UploadWindow{Expiry: 1}}})
+		queue.endRead(queue.beginReads()[0], repostate.Proposal{}, 0, &largeManifestError{size})
+		return &queue
+	}
+	first, second := newQueueWithManifest(maxClientManifestBytes), newQueueWithManifest(maxLargeManifestBytes)
+
+	begun := first.beginReads()
+	require.Len(t, begun, 1)
+	assert.Empty(t, second.beginReads())
+	first.endRead(begun[0], repostate.Proposal{UploadWindow: begun[0].window}, 0, nil)
+	assert.False(t, second.describe().CanRead)
+	assert.True(t, newQueueWithManifest(minQueueManifestBytes).describe().CanRead)
+
+	first.advanceTo(&repostate.State{Metadata: repostate.Metadata{Slot: 1}})
+	assert.Len(t, second.beginReads(), 1)
+}
