@@ -136,8 +136,8 @@ func TestHugeRepositoryInUseTakesLittleOfTheShareForRefs(t *testing.T) {
 	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		instance, request := maintenancetest.StartInstance(t, objstore.NewMemory()), ingest.Request{Pack: bytes.NewReader(baseCommit.Pack)}
-		for index := range 4000 {
-			request.Updates = append(request.Updates, repostate.RefUpdate{Name: fmt.Sprintf("refs/heads/%d/%0200[2]d/%0200[2]d/%0200[2]d", index, 0), New: baseCommit.ID})
+		for index := range 13_000 {
+			request.Updates = append(request.Updates, repostate.RefUpdate{Name: fmt.Sprintf("refs/heads/%d-%0160d", index, 0), New: baseCommit.ID})
 		}
 		_, err := instance.Node.Ingester.Push(t.Context(), instance.Open("acme/huge"), request)
 		require.NoError(t, err)
