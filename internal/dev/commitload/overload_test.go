@@ -51,7 +51,7 @@ func TestEveryTriggerKeepsGoodputAndRecovers(t *testing.T) {
 		}),
 		newCase("serial listings", 350, func(c *testCase) { c.store.listingServiceTime = 20 * time.Millisecond }),
 		newCase("serial keys", 350, func(c *testCase) { c.store.keyServiceTime = 200 * time.Microsecond }),
-		// Here only goodput holds: the recovery takes longer than recoveryTime. See journal/commit-collapse.md.
+		// slow_recovery_test.go checks the recovery, which exceeds recoveryTime for a few seeds.
 		newCase("serial keys at their capacity", 350, func(c *testCase) {
 			c.store.keyServiceTime, c.measuresRecovery, c.limits = 400*time.Microsecond, false, limits{peakRate: c.peakRate, seedCount: 8}
 		}),

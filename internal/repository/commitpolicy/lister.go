@@ -17,7 +17,11 @@ type lister struct {
 	concurrencyLimit int
 	// listedSlot is the Action.Slot of the newest completed listing of the whole window.
 	listedSlot uint64
-	lastEndAt  time.Time
+	// hasListedWindow is false while listedSlot has its initial value.
+	hasListedWindow bool
+	// backlogEndSlot is one window after the last slot with a TimeoutExtension.
+	backlogEndSlot uint64
+	lastEndAt      time.Time
 	// lastStartAt and lastDuration describe the newest completed listing. An older one that it has overtaken is an outlier.
 	lastStartAt  time.Time
 	lastDuration time.Duration
@@ -27,6 +31,9 @@ type lister struct {
 
 func (l *lister) chooseListing(s *step, isAtOnset bool) *Action {
 	isPaced := s.getSlotInterval() > 0
+	if s.Log.Mark.TimeoutExtension > 0 {
+		l.backlogEndSlot = s.Log.Slot + WindowLength
+	}
 	if l.isCongested(s) {
 		l.concurrencyLimit = 1
 	}
@@ -47,12 +54,13 @@ func (l *lister) chooseListing(s *step, isAtOnset bool) *Action {
 	}
 	action := &Action{Kind: List, Slot: s.Log.Slot + 1, listingInterval: RoundTrips(interval) / RoundTrips(s.Latency.GetRoundTrip())}
 	action.IsOverlapping = !isPaced && s.inFlight.countKind(List) > 0
+	action.IsBacklogged = l.isBacklogged(s)
 	action.IncludesShards = s.Log.Mark.LastShardedSlot > 0
 	action.coversWindow = l.startedCount%s.tuning.WindowListingPeriod == 0 ||
 		!isPaced && (s.countWindowUploads() <= 2*s.tuning.RankedCount || action.Slot >= l.listedSlot+s.tuning.WindowListingPeriod)
 	switch {
 	case action.coversWindow:
-		action.Ranges = s.splitListing(WindowLength)
+		action.Ranges = s.splitListing(l.countWindowSlots(s))
 	case isPaced && l.startedCount >= l.minPacedCount:
 		action.Ranges = s.splitListing(s.tuning.PacedRecentSlotCount)
 	default:
@@ -66,6 +74,21 @@ func (l *lister) chooseListing(s *step, isAtOnset bool) *Action {
 	return action
 }
 
+// isBacklogged reports whether a slot of the window was late, and listings repeat many decided uploads.
+func (l *lister) isBacklogged(s *step) bool {
+	return s.Log.Slot < l.backlogEndSlot && !s.Queue.IsThrottled && s.Log.DecidedCount >= s.tuning.MinPacedUploadCount
+}
+
+// countWindowSlots returns the number of newest slots whose uploads a listing of the window includes. Under a backlog it
+// omits those that the last one covered, because their decided uploads would delay the slots that expire them. An upload
+// that is stored too late for that is found once slots stop, or is announced again with an expiry that every listing includes.
+func (l *lister) countWindowSlots(s *step) uint64 {
+	if !l.isBacklogged(s) || !l.hasListedWindow || s.Log.Slot < l.listedSlot {
+		return WindowLength
+	}
+	return min(WindowLength, s.Log.Slot-l.listedSlot+s.tuning.PacedRecentSlotCount)
+}
+
 func (l *lister) handleResult(action *Action, result Result) {
 	const sampleWeight = 0.25
 	l.arrivalRate += sampleWeight * (float64(result.FoundCount)/float64(action.listingInterval) - l.arrivalRate)
@@ -75,8 +98,8 @@ func (l *lister) handleResult(action *Action, result Result) {
 	}
 	l.minDuration = min(cmp.Or(l.minDuration, l.lastDuration), l.lastDuration)
 	l.concurrencyLimit++
-	if action.coversWindow {
-		l.listedSlot = max(l.listedSlot, action.Slot)
+	if action.coversWindow && action.Slot >= l.listedSlot {
+		l.listedSlot, l.hasListedWindow = action.Slot, true
 	}
 }
 

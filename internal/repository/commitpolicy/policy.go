@@ -52,6 +52,8 @@ type Action struct {
 	IncludesShards bool
 	// IsOverlapping is true of a List beside an earlier one. Each covers for a slow other, so it needs no hedge.
 	IsOverlapping bool
+	// IsBacklogged is true of a List that may be slow because of its length. A hedge would double the store's work.
+	IsBacklogged bool
 	// MaxCount limits the uploads of Rank or Write, unless it is 0.
 	MaxCount int
 

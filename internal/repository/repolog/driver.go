@@ -137,7 +137,7 @@ func (d *driver) rankUploads(ctx context.Context, action *commitpolicy.Action) (
 
 // listRanges calls onFound, on the driver's goroutine, with the number of new uploads in each page.
 func (d *driver) listRanges(ctx context.Context, action *commitpolicy.Action, onFound func(count int)) error {
-	if action.IsOverlapping {
+	if action.IsOverlapping || action.IsBacklogged {
 		ctx = objstore.DisableHedging(ctx)
 	}
 	var group errgroup.Group
