@@ -33,3 +33,6 @@ so those rows cannot resolve a difference of less than about a half. Stock git l
 
 These workloads run on loopback without TLS, and on versitygw. So they do not measure the second handshake of `git push` on a real network, the extra
 round trip of an incremental fetch, or those of a listing and a write on MinIO. The fixes were not measured one by one; each [entry](bugs.md) counts its own requests.
+
+With `--memory-limit 512MiB` on a large repository, a tester (a model) measured 1.9 times the time of 0.2.0 for `diff` and `changes` with `merge_base=true`.
+The likely cause, not profiled, is that the search starts again at 4,096 commits and at each fourfold growth, to reserve its memory.
