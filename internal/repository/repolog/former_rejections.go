@@ -23,7 +23,12 @@ func (o *Observation) findRejectionUnderFormerName(ctx context.Context, scan *fo
 		}
 		isReused := state.CreatedSlot > freeze.slot
 		for _, receipt := range slices.Backward(state.Receipts.Rejections) {
-			if receipt.RequestID == id && (!isReused || receipt.Slot < state.CreatedSlot) {
+			if receipt.RequestID != id || isReused && receipt.Slot >= state.CreatedSlot {
+				continue
+			}
+			if isInherited, err := o.log.client.Open(freeze.name).isInheritedRejection(ctx, receipt, freeze.slot); err != nil {
+				return nil, err
+			} else if isInherited {
 				return &slotAddress{freeze.name, receipt.Slot}, nil
 			}
 		}
@@ -32,6 +37,31 @@ func (o *Observation) findRejectionUnderFormerName(ctx context.Context, scan *fo
 		}
 	}
 	return nil, nil
+}
+
+// isInheritedRejection reports whether receipt holds under the later names of the repository that was frozen in frozenSlot.
+// A redirect does not, nor does a rejection after the deletion of the redirect.
+func (l *Log) isInheritedRejection(ctx context.Context, receipt repostate.Receipt, frozenSlot uint64) (bool, error) {
+	record, err := l.ReadRecord(ctx, receipt.Slot)
+	if err != nil {
+		return false, err
+	}
+	if index := findFinalDecision(record, receipt.RequestID); index >= 0 && record.Decisions[index].Verdict.IsRedirect() {
+		return false, nil
+	}
+	if receipt.Slot <= frozenSlot+1 {
+		return true, nil
+	}
+	for record, err := range l.ReadRecords(ctx, frozenSlot+1, receipt.Slot-1) {
+		if err != nil || slices.ContainsFunc(record.Decisions, isDeletionWithoutRedirect) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func isDeletionWithoutRedirect(decision repostate.Decision) bool {
+	return decision.Verdict.IsAccepted() && decision.Operation.Delete != nil && decision.Operation.Delete.RedirectTo == ""
 }
 
 // findPreviousFreeze takes a state of the name of freeze. It returns the freeze of the rename to that name after cutoff, or the zero value.
