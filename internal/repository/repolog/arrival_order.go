@@ -27,6 +27,22 @@ func (l *Log) mayFollowArrival(ctx context.Context, slot uint64, arrival arrival
 	return l.isSlotAfter(ctx, slot, l.toWallTime(arrival.time).Add(-arrivalOrderMargin), minStoreTime.Add(-arrivalOrderMargin))
 }
 
+// mayUndoRollback reports whether a request may have arrived before rollbackSlot, which undid an equal request of repeatedSlot (0 if there is none).
+// The stalled request may be either copy, so repeatedSlot can precede the arrival by any time.
+func (l *Log) mayUndoRollback(ctx context.Context, repeatedSlot, rollbackSlot uint64, arrival arrival) (bool, error) {
+	if repeatedSlot == 0 || rollbackSlot <= arrival.knownHead {
+		return false, nil
+	}
+	if repeatedSlot <= arrival.knownHead { // A deliberate repetition is likelier, so the store's clock must prove the order.
+		modifiedAt, err := objstore.ReadModificationTime(ctx, l.store, keys.GetSlotKey(l.name, rollbackSlot))
+		return modifiedAt.After(l.client.options.StoreClock.GetMaxStoreTime(arrival.time)), err
+	}
+	if mayFollow, err := l.mayFollowArrival(ctx, rollbackSlot, arrival); err != nil || mayFollow {
+		return mayFollow, err
+	}
+	return l.mayFollowArrival(ctx, repeatedSlot, arrival) // Its writer has another clock.
+}
+
 // isSlotAfter reports whether the timestamp of slot is after wallTime, or its modification time after storeTime.
 func (l *Log) isSlotAfter(ctx context.Context, slot uint64, wallTime, storeTime time.Time) (bool, error) {
 	record, err := l.ReadRecord(ctx, slot)

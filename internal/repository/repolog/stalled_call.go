@@ -12,7 +12,7 @@ import (
 )
 
 // CheckMergeNotRolledBack takes the first fresh state of the merge request of ctx, and its target ref.
-// It returns ErrUnorderedChange if state was read late, and ref was advanced and then rewound or deleted in slots that may follow the
+// It returns ErrUnorderedChange if state was read late, and ref was advanced and then rewound or deleted in a slot that may follow the
 // arrival. A merge has no old value, so any advance may be its repetition. See journal/bug-stalled-call-applies-to-later-state.md.
 func (l *Log) CheckMergeNotRolledBack(ctx context.Context, state *repostate.State, ref repostate.Ref) error {
 	observation, isLate := l.observeFirstState(ctx, state)
@@ -32,7 +32,10 @@ func (l *Log) CheckMergeNotRolledBack(ctx context.Context, state *repostate.Stat
 	if err != nil {
 		return err
 	}
-	return l.checkPrecedesArrival(ctx, advanceSlot, arrival)
+	if mayUndo, err := l.mayUndoRollback(ctx, advanceSlot, discardSlot, arrival); err != nil || mayUndo {
+		return cmp.Or(err, ErrUnorderedChange)
+	}
+	return nil
 }
 
 // CheckRefPrecedesArrival takes the first fresh state of the request of ctx, which takes the old value of refName from it.

@@ -119,7 +119,7 @@ func (o *Observation) excludeRollback(ctx context.Context, operation repostate.O
 	return err
 }
 
-// findIndexedRepetition returns a slot up to lastSlot that may follow the arrival and have applied a repetition of operation, or 0.
+// findIndexedRepetition returns a slot up to lastSlot with a possible repetition of operation whose rollback may follow the arrival, or 0.
 func (o *Observation) findIndexedRepetition(ctx context.Context, operation *repostate.Operation, state *repostate.State, lastSlot uint64) (uint64, error) {
 	changedSlot := state.ConfiguredSlot
 	if operation.Push != nil {
@@ -131,10 +131,10 @@ func (o *Observation) findIndexedRepetition(ctx context.Context, operation *repo
 			return 0, err
 		}
 	}
-	if lastSlot = min(lastSlot, changedSlot); lastSlot <= o.arrival.knownHead {
+	if changedSlot = min(lastSlot, changedSlot); changedSlot <= o.arrival.knownHead {
 		return 0, nil
 	}
-	lastSlot, err := o.CopyHints.limitHorizon(ctx, state, lastSlot)
+	lastSlot, err := o.CopyHints.limitHorizon(ctx, state, changedSlot)
 	if err != nil || lastSlot <= o.arrival.knownHead {
 		return 0, err
 	}
@@ -144,7 +144,7 @@ func (o *Observation) findIndexedRepetition(ctx context.Context, operation *repo
 		if err != nil {
 			return 0, err
 		}
-		if mayFollow, err := o.log.mayFollowArrival(ctx, slot, o.arrival); err != nil || mayFollow {
+		if mayUndo, err := o.log.mayUndoRollback(ctx, slot, changedSlot, o.arrival); err != nil || mayUndo {
 			return slot, err
 		}
 	}
