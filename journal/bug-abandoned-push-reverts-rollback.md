@@ -16,8 +16,7 @@ The balancer of `packlog dev` had the same fault, and forwards the close too.
 **Rejected or wrong.** An arrival time in a header would make safety depend on two clocks. Git echoes nothing from the advertisement that could date
 the push, so a client that disappears without a close still looks like a waiting one.
 
-**What remains.** That push applies when the instance resumes; `TestPushThatWaitedInASocketDoesNotUndoARollback` is expected to fail. A request that waits in a proxy or
-in the network reaches the instance as the same bytes, at the same time, as [a deliberate push after the rollback](bug-resent-push-reverts-rollback.md). Dating every
-request after a pause to the start of that pause would cover only the instance's own socket, and would refuse the deliberate pushes of that time.
+**What remains.** The instance [detects its own pause](bug-paused-socket-undoes-rollback.md). A request that waits in a proxy or in the network reaches it as the same bytes,
+at the same time, as [a deliberate push after the rollback](bug-resent-push-reverts-rollback.md). `TestPushThatWaitedInTheNetworkDoesNotUndoARollback` is expected to fail.
 
 **Cost.** A client that half-closes its connection gets no response through HAProxy, as on a direct connection.

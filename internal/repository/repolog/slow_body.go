@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/process/pause"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -25,12 +26,22 @@ type arrival struct {
 	knownHead uint64
 	// minStoreTime is a lower bound of time on the store's clock.
 	minStoreTime time.Time
+	// pausedAt is zero, or the start of a pause of the process during which the request may have waited in its socket.
+	pausedAt time.Time
+}
+
+// includePause returns the earliest possible arrival. Only the search for a rollback uses it, since a request must observe any other change before a.time.
+func (a arrival) includePause() arrival {
+	if a.pausedAt.IsZero() {
+		return a
+	}
+	return arrival{time: a.pausedAt, minStoreTime: a.minStoreTime.Add(a.pausedAt.Sub(a.time))}
 }
 
 func (l *Log) newArrival() arrival {
 	current, _ := l.watchPosition()
 	now := time.Now()
-	return arrival{now, current.head, l.client.options.StoreClock.GetMinStoreTime(now)}
+	return arrival{time: now, knownHead: current.head, minStoreTime: l.client.options.StoreClock.GetMinStoreTime(now)}
 }
 
 // slotLimit is the last slot that a request may observe, and when it was read.
@@ -64,6 +75,7 @@ func (l *Log) LimitObservedSlot(ctx context.Context) context.Context {
 // a stalled request would apply after its client has repeated it and undone it.
 func (l *Log) WatchBody(ctx context.Context, body io.ReadCloser) (context.Context, io.ReadCloser) {
 	watched := &watchedBody{ReadCloser: body, name: l.name, arrival: l.newArrival()}
+	watched.arrival.pausedAt = pause.GetRecentStart(ctx)
 	noLimit := &slotLimit{slot: math.MaxUint64}
 	watched.limit.Store(noLimit)
 	watched.timer = time.AfterFunc(l.GetSlowBodyDelay(), func() {

@@ -67,6 +67,7 @@ func (l *Log) CheckRefPrecedesArrival(ctx context.Context, state *repostate.Stat
 func (l *Log) observeFirstState(ctx context.Context, state *repostate.State) (observation *Observation, isLate bool) {
 	observation = l.NewObservation(state.Slot)
 	observation.applyRequestLimit(ctx)
+	observation.arrival = observation.arrival.includePause()
 	return observation, observation.advancedAt.Sub(observation.arrival.time) > maxFirstHeadDelay
 }
 

@@ -97,9 +97,10 @@ func (o *Observation) checkNotRolledBack(ctx context.Context, push stalledPush, 
 // excludeRollback lowers the observed slot if it was read late, and may follow a rollback of operation.
 func (o *Observation) excludeRollback(ctx context.Context, operation repostate.Operation) error {
 	o.mutex.Lock()
-	slot, isLate := o.slot, o.advancedAt.Sub(o.arrival.time) > maxFirstHeadDelay
+	arrival := o.arrival.includePause()
+	slot, isLate := o.slot, o.advancedAt.Sub(arrival.time) > maxFirstHeadDelay
 	o.mutex.Unlock()
-	if !isLate || o.isLowered || slot <= o.arrival.knownHead || operation.Push == nil && operation.Configure == nil || operation.Merges != nil {
+	if !isLate || o.isLowered || slot <= arrival.knownHead || operation.Push == nil && operation.Configure == nil || operation.Merges != nil {
 		return nil
 	}
 	current, err := o.log.waitForPosition(ctx, func(current position) bool { return current.state.Slot >= slot })
@@ -121,30 +122,30 @@ func (o *Observation) excludeRollback(ctx context.Context, operation repostate.O
 
 // findIndexedRepetition returns a slot up to lastSlot with a possible repetition of operation whose rollback may follow the arrival, or 0.
 func (o *Observation) findIndexedRepetition(ctx context.Context, operation *repostate.Operation, state *repostate.State, lastSlot uint64) (uint64, error) {
-	changedSlot := state.ConfiguredSlot
+	changedSlot, arrival := state.ConfiguredSlot, o.arrival.includePause()
 	if operation.Push != nil {
 		// A ref returns to a value only after a discard, or with the deletion of its repository.
-		if max(state.LastDiscardSlot, state.DeletedSlot) <= o.arrival.knownHead {
+		if max(state.LastDiscardSlot, state.DeletedSlot) <= arrival.knownHead {
 			return 0, nil
 		}
 		if err := o.log.ReadRefs(ctx, state, func(refs repostate.RefView) { changedSlot = findLastRefChange(refs, state, operation.Push) }); err != nil {
 			return 0, err
 		}
 	}
-	if changedSlot = min(lastSlot, changedSlot); changedSlot <= o.arrival.knownHead {
+	if changedSlot = min(lastSlot, changedSlot); changedSlot <= arrival.knownHead {
 		return 0, nil
 	}
 	lastSlot, err := o.CopyHints.limitHorizon(ctx, state, changedSlot)
-	if err != nil || lastSlot <= o.arrival.knownHead {
+	if err != nil || lastSlot <= arrival.knownHead {
 		return 0, err
 	}
-	cutoff := o.log.toWallTime(o.arrival.time).Add(-maxClockDifference)
+	cutoff := o.log.toWallTime(arrival.time).Add(-maxClockDifference)
 	for _, id := range appendRepetitionIDs(nil, operation) {
 		slot, err := o.log.requests.findAcceptedSlot(ctx, id, lastSlot, cutoff)
 		if err != nil {
 			return 0, err
 		}
-		if mayUndo, err := o.log.mayUndoRollback(ctx, slot, changedSlot, o.arrival); err != nil || mayUndo {
+		if mayUndo, err := o.log.mayUndoRollback(ctx, slot, changedSlot, arrival); err != nil || mayUndo {
 			return slot, err
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/pause"
 )
 
 var errRollbackUndone = errors.New("the rollback was undone")
@@ -81,7 +82,39 @@ func TestPushWithAShortStoreStallDoesNotUndoAnImmediateRollback(t *testing.T) {
 	knownbug.ExpectFailure(t, rollBackDuringStalledBody(t, 800*time.Millisecond), errRollbackUndone.Error())
 }
 
+// pushAfterPause serves a push from baseCommit to nextCommit right after a pause of the process, during which changeRefs runs on another instance.
+func pushAfterPause(t *testing.T, changeRefs func(*testing.T, *maintenancetest.Instance)) (isApplied bool) {
+	synctest.Test(t, func(t *testing.T) {
+		store := objstore.NewMemory()
+		paused, other := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store)
+		paused.Push("acme/app", "main", maintenancetest.Commit{}, baseCommit)
+		advanceAndRollBack(t, paused)
+		time.Sleep(5 * time.Minute)
+		ctx, stopHeartbeats := pause.StartDetector(t.Context())
+		stopHeartbeats()
+		changeRefs(t, other)
+		time.Sleep(10 * time.Minute)
+		request := newReceivePackRequest(t, strings.NewReader(encodeAdvancingPush())).WithContext(ctx)
+		newAnonymousServer(t, paused.Node).ServeHTTP(fullDuplexRecorder{httptest.NewRecorder()}, request)
+		isApplied = other.Sync("acme/app").GetHeadID() == nextCommit.ID
+	})
+	return isApplied
+}
+
 func TestPushThatWaitedInASocketDoesNotUndoARollback(t *testing.T) {
+	require.False(t, pushAfterPause(t, advanceAndRollBack))
+}
+
+func TestPushAfterAPauseAppliesIfItUndoesNothing(t *testing.T) {
+	require.True(t, pushAfterPause(t, func(*testing.T, *maintenancetest.Instance) {}))
+	require.True(t, pushAfterPause(t, func(_ *testing.T, other *maintenancetest.Instance) {
+		other.Push("acme/app", "topic", maintenancetest.Commit{}, nextCommit)
+		other.Push("acme/app", "topic", nextCommit, baseCommit)
+	}))
+}
+
+// The process runs, so the listener's backlog stands for a delay in the network.
+func TestPushThatWaitedInTheNetworkDoesNotUndoARollback(t *testing.T) {
 	instance := maintenancetest.StartInstance(t, objstore.NewMemory())
 	instance.Push("acme/app", "main", maintenancetest.Commit{}, baseCommit)
 	handler := newAnonymousServer(t, instance.Node)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/pause"
 )
 
 const (
@@ -73,6 +74,8 @@ func New(options Options) *Server {
 // Serve answers requests on listener until ctx is canceled, and then drains:
 // it returns nil once every request in flight has its response. The requests use the admission.Budget of ctx.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	ctx, stopDetector := pause.StartDetector(ctx)
+	defer stopDetector()
 	server := &http.Server{
 		Handler:           s,
 		BaseContext:       func(net.Listener) context.Context { return context.WithoutCancel(ctx) },

@@ -1,0 +1,61 @@
+// Package pause detects that the process was suspended, as by SIGSTOP or a frozen cgroup.
+package pause
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/veltrane/packlog/internal/process/ctxtime"
+)
+
+const (
+	heartbeatInterval = 250 * time.Millisecond
+	// minPauseDuration is above the scheduling delays of a loaded process.
+	minPauseDuration = 3 * time.Second
+	// backlogDuration is how long after a pause the process may still read requests that arrived during it.
+	backlogDuration = 2 * time.Second
+)
+
+type detector struct {
+	mutex                            sync.Mutex
+	heartbeatAt, pausedAt, resumedAt time.Time
+}
+
+type detectorKey struct{}
+
+// StartDetector returns a context for GetRecentStart. The detector runs until stop is called, also after the end of ctx.
+func StartDetector(ctx context.Context) (_ context.Context, stop context.CancelFunc) {
+	started := &detector{heartbeatAt: time.Now()}
+	heartbeatCtx, stop := context.WithCancel(context.WithoutCancel(ctx))
+	go func() {
+		for ctxtime.Sleep(heartbeatCtx, heartbeatInterval) {
+			started.recordHeartbeat()
+		}
+	}()
+	return context.WithValue(ctx, detectorKey{}, started), stop
+}
+
+// GetRecentStart returns the start of a pause that ended within backlogDuration. It returns the zero time if there is none, or ctx has no detector.
+func GetRecentStart(ctx context.Context) time.Time {
+	if started, found := ctx.Value(detectorKey{}).(*detector); found {
+		return started.recordHeartbeat() // The caller may resume before the detector's goroutine.
+	}
+	return time.Time{}
+}
+
+// recordHeartbeat returns the result of GetRecentStart.
+func (d *detector) recordHeartbeat() time.Time {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	now := time.Now()
+	if now.Sub(d.heartbeatAt) >= minPauseDuration {
+		if d.resumedAt = now; d.pausedAt.IsZero() { // Otherwise the backlog of the previous pause may remain.
+			d.pausedAt = d.heartbeatAt
+		}
+	} else if now.Sub(d.resumedAt) > backlogDuration {
+		d.pausedAt = time.Time{}
+	}
+	d.heartbeatAt = now
+	return d.pausedAt
+}
