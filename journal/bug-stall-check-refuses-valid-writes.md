@@ -17,7 +17,7 @@ The third client tester (a model) got the refusal on a healthy store, after 2 s 
 `TestQueuedOperationFailsOnlyForARollbackDuringItsWait` and `TestRefusalOfAStalledPushNamesItsCause`.
 
 **What failed.** The first version took the system clock for the store's until it had seen a `Date` header, and also let the clocks move the observed slot of an uploaded push.
-Seed 1256 of the simulation undid a rollback with that. Both are withdrawn.
+Seed 1256 of the simulation undid a rollback with that, and seed 143 accepted a push after a rename, in most runs under the race detector. Both are withdrawn.
 
 **What remains.** A change from about 5 s before the arrival, plus the skew of a writer that is ahead: [no clock orders that](bug-own-branch-fails-after-stall.md).
 In the checker's record, the rollback preceded the push by 70 ms. The answer is no `ng`, which would claim a conflict that may not exist.

@@ -50,7 +50,7 @@ func TestLateLargeObjectOfACrashedWriterDoesNotOutliveAPurge(t *testing.T) {
 		<-sent
 		_, err := other.Node.Admin.Delete(t.Context(), "admin", "acme/app")
 		require.NoError(t, err)
-		_, err = other.Maintainer.Purge(t.Context(), "acme/app", nil, maintenance.Observer{})
+		_, err = other.Purge(t.Context(), "acme/app", nil, maintenance.Observer{})
 		require.NoError(t, err)
 		close(purged)
 		synctest.Wait()
@@ -58,7 +58,7 @@ func TestLateLargeObjectOfACrashedWriterDoesNotOutliveAPurge(t *testing.T) {
 			violation = fmt.Errorf("%s exists after the purge", key)
 		}
 		time.Sleep(maintenance.DefaultGrace + 2*time.Minute)
-		require.NoError(t, other.Maintainer.Sweep(t.Context(), maintenance.Policy{UsesDefaultGrace: true, UsesDefaultRetention: true}, time.Minute))
+		require.NoError(t, other.Sweep(t.Context(), maintenance.Policy{UsesDefaultGrace: true, UsesDefaultRetention: true}, time.Minute))
 		require.Empty(t, maintenancetest.ListKeys(t, store, key))
 		close(finished)
 		<-done
