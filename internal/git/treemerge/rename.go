@@ -31,17 +31,54 @@ func (h *renameHazards) addIfDirectoryIsRemoved(directoryPath, name string, dire
 type additions struct {
 	byOursAlone, byTheirsAlone, byBoth bool
 	isAddedByBoth, isDeletedByOne      map[object.ID]bool
+	// unpairedCounts is, for each content, the files that both sides added less those that both deleted.
+	unpairedCounts map[version]int
+	// The name counts are the numbers of files by base name.
+	addedByBothNameCounts, deletedByBothNameCounts, deletedByOneNameCounts map[string]int
+	// isDirectoryRemovedByOne means that one side removed a directory which the other side changed.
+	isDirectoryRemovedByOne bool
 }
 
-// mayPairDifferently reports whether the sides may pair a file that both added with different sources. Git pairs
-// a file that one side deleted and the other left unchanged only with equal content, and any other such file conflicts by path.
+// mayPairDifferently reports whether the sides may pair a file that both added with different sources. Git pairs by equal
+// content, then by base name, then by similarity. A file that one side alone deleted affects only the first two steps.
 func (a *additions) mayPairDifferently() bool {
-	for id := range a.isAddedByBoth {
-		if a.isDeletedByOne[id] {
+	hasUnpairedFile := false
+	for file, count := range a.unpairedCounts {
+		if a.isAddedByBoth[file.id] && a.isDeletedByOne[file.id] {
+			return true
+		}
+		hasUnpairedFile = hasUnpairedFile || count > 0
+	}
+	return hasUnpairedFile && a.mayPairNamesDifferently()
+}
+
+// mayPairNamesDifferently reports whether the step by base name depends on the side. Git pairs a name that is
+// unique among a side's deletions and additions, and any other by the directories that this side has removed.
+func (a *additions) mayPairNamesDifferently() bool {
+	for name, addedCount := range a.addedByBothNameCounts {
+		deletedCount := a.deletedByBothNameCounts[name]
+		if deletedCount > 0 && (a.deletedByOneNameCounts[name] > 0 || a.isDirectoryRemovedByOne && addedCount+deletedCount > 2) {
 			return true
 		}
 	}
 	return false
+}
+
+func (a *additions) recordFile(name string, files versions) {
+	switch {
+	case files.ours.isAbsent() != files.theirs.isAbsent() && files.base.isAbsent():
+		a.byOursAlone, a.byTheirsAlone = a.byOursAlone || files.ours.isFile(), a.byTheirsAlone || files.theirs.isFile()
+	case files.ours.isAbsent() != files.theirs.isAbsent():
+		a.isDeletedByOne[files.base.id] = true
+		a.deletedByOneNameCounts[name]++
+	case files.base.isAbsent() && files.ours.isFile():
+		a.byBoth, a.isAddedByBoth[files.ours.id] = true, true
+		a.unpairedCounts[files.ours]++
+		a.addedByBothNameCounts[name]++
+	case files.base.isFile() && files.ours.isAbsent():
+		a.unpairedCounts[files.base]--
+		a.deletedByBothNameCounts[name]++
+	}
 }
 
 // checkRenameHazards makes a conflict of each hazard for which a side has added a possible destination.
@@ -50,8 +87,11 @@ func (m *merger) checkRenameHazards(ctx context.Context, roots versions) error {
 	if len(hazards.deletedByBoth.paths)+len(hazards.removedByOurs.paths)+len(hazards.removedByTheirs.paths) == 0 {
 		return nil
 	}
-	added := additions{isAddedByBoth: map[object.ID]bool{}, isDeletedByOne: map[object.ID]bool{}}
-	if err := m.findAdditions(ctx, roots, &added); err != nil {
+	added := additions{
+		isAddedByBoth: map[object.ID]bool{}, isDeletedByOne: map[object.ID]bool{}, unpairedCounts: map[version]int{},
+		addedByBothNameCounts: map[string]int{}, deletedByBothNameCounts: map[string]int{}, deletedByOneNameCounts: map[string]int{},
+	}
+	if err := m.findAdditions(ctx, "", roots, &added); err != nil {
 		return err
 	}
 	if added.byOursAlone || added.byTheirsAlone || added.mayPairDifferently() {
@@ -66,17 +106,11 @@ func (m *merger) checkRenameHazards(ctx context.Context, roots versions) error {
 	return nil
 }
 
-func (m *merger) findAdditions(ctx context.Context, sides versions, added *additions) error {
+func (m *merger) findAdditions(ctx context.Context, baseName string, sides versions, added *additions) error {
 	directories, files := sides.split()
-	if files.base.isAbsent() {
-		added.byBoth = added.byBoth || files.ours.isFile() && files.theirs.isFile()
-		added.byOursAlone = added.byOursAlone || files.ours.isFile() && files.theirs.isAbsent()
-		added.byTheirsAlone = added.byTheirsAlone || files.theirs.isFile() && files.ours.isAbsent()
-		if files.ours.isFile() && files.theirs.isFile() {
-			added.isAddedByBoth[files.ours.id] = true
-		}
-	} else if files.ours.isAbsent() != files.theirs.isAbsent() {
-		added.isDeletedByOne[files.base.id] = true
+	added.recordFile(baseName, files)
+	if _, isTrivial := chooseChanged(directories.base, directories.ours, directories.theirs); !isTrivial && (directories.ours.isAbsent() || directories.theirs.isAbsent()) {
+		added.isDirectoryRemovedByOne = true
 	}
 	if directories.ours == directories.base && directories.theirs == directories.base {
 		return nil
@@ -86,7 +120,7 @@ func (m *merger) findAdditions(ctx context.Context, sides versions, added *addit
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(children)) {
-		if err := m.findAdditions(ctx, children[name], added); err != nil {
+		if err := m.findAdditions(ctx, name, children[name], added); err != nil {
 			return err
 		}
 	}
