@@ -11,9 +11,6 @@ import (
 	"github.com/veltrane/packlog/internal/repository/revwalk"
 )
 
-// tagsPerWalk is the number of bits in a mask of markPushedAncestors.
-const tagsPerWalk = 64
-
 // markForcedTags sets the Ancestry of the movedTags that are no fast-forwards.
 // It never sets FastForward, which the log would accept for a tag that has become protected.
 func (p *ancestryProver) markForcedTags(ctx context.Context) error {
@@ -22,7 +19,7 @@ func (p *ancestryProver) markForcedTags(ctx context.Context) error {
 	}
 	_, err := revwalk.RunWithinBudget(ctx, func(byteCount int64) error { return p.reserveMemory(ctx, byteCount) }, func(ctx context.Context) (_ struct{}, err error) {
 		walker := revwalk.NewWalker(p.getObjects())
-		for group := range slices.Chunk(p.movedTags, tagsPerWalk) {
+		for group := range slices.Chunk(p.movedTags, revwalk.MaxAncestorQueryCount) {
 			if err = p.markForcedTagGroup(ctx, walker, group); err != nil {
 				break
 			}
@@ -36,8 +33,7 @@ func (p *ancestryProver) markForcedTags(ctx context.Context) error {
 }
 
 func (p *ancestryProver) markForcedTagGroup(ctx context.Context, walker *revwalk.Walker, updates []*repostate.RefUpdate) error {
-	masks, boundary := p.markPushedAncestors(updates)
-	oldIDs, commits := make([]object.ID, len(updates)), slices.Clone(boundary)
+	oldIDs := make([]object.ID, len(updates))
 	for index, update := range updates {
 		oldIDs[index] = update.Old
 	}
@@ -45,23 +41,33 @@ func (p *ancestryProver) markForcedTagGroup(ctx context.Context, walker *revwalk
 	if err != nil {
 		return err
 	}
-	for index, info := range infos {
-		if info.Type == object.TypeCommit {
-			commits = append(commits, oldIDs[index])
+	var candidates []*repostate.RefUpdate
+	var oldCommits []object.ID
+	for index, update := range updates {
+		if infos[index].Type == object.TypeCommit {
+			candidates, oldCommits = append(candidates, update), append(oldCommits, update.Old)
+		} else {
+			update.Ancestry = repostate.Forced
 		}
 	}
-	if err := walker.PreloadCommits(ctx, commits); err != nil {
+	masks, boundary := p.markPushedAncestors(candidates)
+	var provenMask uint64
+	for index, id := range oldCommits {
+		provenMask |= masks[id] & (1 << index)
+	}
+	descendants := map[object.ID]uint64{}
+	for _, id := range boundary {
+		descendants[id] = masks[id] &^ provenMask
+	}
+	if err := walker.PreloadCommits(ctx, slices.Concat(boundary, oldCommits)); err != nil {
 		return err
 	}
-	for index, update := range updates {
-		isUnreached := func(id object.ID) bool { return masks[id]&(1<<index) == 0 }
-		isAncestor := !isUnreached(update.Old)
-		if !isAncestor && infos[index].Type == object.TypeCommit {
-			if isAncestor, err = walker.IsAncestor(ctx, update.Old, slices.DeleteFunc(slices.Clone(boundary), isUnreached)...); err != nil {
-				return err
-			}
-		}
-		if !isAncestor {
+	foundMask, err := walker.FindAncestors(ctx, oldCommits, descendants)
+	if err != nil {
+		return err
+	}
+	for index, update := range candidates {
+		if (provenMask|foundMask)&(1<<index) == 0 {
 			update.Ancestry = repostate.Forced
 		}
 	}
