@@ -10,4 +10,4 @@
   for unusual pointers. An instance remembers the top directories that have none, and runs one such search per repository at a time.
 - **Test:** `TestMergeCopiesTheObjectOfAnUntouchedPointerWithAnExtension`.
 - **Cost:** If a fork has an object without a usual pointer, as after a rejected push, the first merge on an instance reads every tree and small blob.
-  30 concurrent ones with 100,000 files took 4.2 s in place of 1.9 s. A tree that has unusual pointers is read by each such merge.
+  30 concurrent ones with 100,000 files took 4.2 s in place of 1.9 s.

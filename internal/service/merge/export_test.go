@@ -33,3 +33,16 @@ func ChargeMemory(ctx context.Context, byteCount int64) error {
 func (s *Service) QueueSources(ctx context.Context, repo *repository.Repository, request Request) ([]Result, error) {
 	return s.mergeSources(ctx, repo, request, func(context.Context, *target, *repostate.MergeRequest) {})
 }
+
+// NewUnusualPointerLister returns searches that share a cache. chargedTreeCount is at least the number of trees that a search read.
+func NewUnusualPointerLister(objects *odb.Snapshot) func(context.Context, object.ID) (oids []string, chargedTreeCount int64, err error) {
+	finder := newPointerFinder()
+	return func(ctx context.Context, commit object.ID) (oids []string, chargedTreeCount int64, err error) {
+		err = runWithinBudget(ctx, 0, maxBatchSize, func(ctx context.Context, memory *memoryAccount) (err error) {
+			oids, err = finder.listUnusualPointerOIDs(ctx, "acme/app", objects, []object.ID{commit}, memory)
+			chargedTreeCount = memory.usedBytes / memoryPerCopiedObject
+			return err
+		})
+		return oids, chargedTreeCount, err
+	}
+}

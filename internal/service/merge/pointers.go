@@ -40,7 +40,7 @@ func (t *target) listMissingOIDs(ctx context.Context, source *repostate.State, h
 		}
 		return err
 	}
-	if err := addMatches(listPointerOIDs(ctx, history.objects, history.missing, lfspointer.ParseOID)); err != nil || len(missingSizes) == 0 {
+	if err := addMatches(listPointerOIDs(ctx, history.objects, history.missing)); err != nil || len(missingSizes) == 0 {
 		return found, err
 	}
 	// The target may store a pointer without its object.
@@ -50,7 +50,7 @@ func (t *target) listMissingOIDs(ctx context.Context, source *repostate.State, h
 	}
 	ids, err := t.listStoredCandidates(ctx, history, unmerged, missingSizes, memory)
 	if err == nil {
-		err = addMatches(listPointerOIDs(ctx, history.objects, ids, lfspointer.ParseOID))
+		err = addMatches(listPointerOIDs(ctx, history.objects, ids))
 	}
 	if err != nil {
 		return nil, err
@@ -115,10 +115,16 @@ func (t *target) listStoredCandidates(ctx context.Context, history sourceHistory
 }
 
 // listPointerOIDs returns the distinct Git LFS objects to which the blobs among ids point.
-func listPointerOIDs(ctx context.Context, objects *odb.Snapshot, ids []object.ID, parseOID func(content []byte) string) ([]string, error) {
+func listPointerOIDs(ctx context.Context, objects *odb.Snapshot, ids []object.ID) ([]string, error) {
+	_, oids, err := readPointerOIDs(ctx, objects, ids, lfspointer.ParseOID)
+	return slices.Compact(slices.Sorted(slices.Values(slices.DeleteFunc(oids, func(oid string) bool { return oid == "" })))), err
+}
+
+// readPointerOIDs returns the blobs among ids that are small enough for a pointer, and the result of parseOID for each.
+func readPointerOIDs(ctx context.Context, objects *odb.Snapshot, ids []object.ID, parseOID func(content []byte) string) ([]object.ID, []string, error) {
 	infos, err := objects.Lookup(ctx, ids)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var blobs []object.ID
 	for index, info := range infos {
@@ -131,7 +137,5 @@ func listPointerOIDs(ctx context.Context, objects *odb.Snapshot, ids []object.ID
 		oids[index] = parseOID(content)
 		return nil
 	})
-	oids = slices.DeleteFunc(oids, func(oid string) bool { return oid == "" })
-	slices.Sort(oids)
-	return slices.Compact(oids), err
+	return blobs, oids, err
 }
