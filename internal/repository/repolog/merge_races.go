@@ -39,7 +39,7 @@ func (races mergeRaces) findRace(refName string) int {
 }
 
 func (races mergeRaces) addRecord(record *repostate.Record) mergeRaces {
-	for len(races) > 0 && record.Time.ToTime().Sub(races[0].decidedAt) > maxRequestYieldTime {
+	for len(races) > 0 && record.Time.ToTime().Sub(races[0].decidedAt) > races[0].requests.getRetentionTime() {
 		races = races[1:]
 	}
 	for _, decision := range record.Decisions {
@@ -76,16 +76,20 @@ func (races mergeRaces) addMerge(refName string, outcomes []repostate.MergeOutco
 	return append(races[max(len(races)+1-maxMergeRaceCount, 0):], race)
 }
 
-// YieldToMerges delays a push by at most maxRequestYieldTime and one sync if merges into one of its refs keep losing to pushes. A merge
+// YieldToMerges delays a push if merges into one of its refs keep losing to pushes. A merge
 // must read the new tip before it tries again, so it loses nearly every race against a client that pushes without a pause.
 func (l *Log) YieldToMerges(ctx context.Context, updates []repostate.RefUpdate) {
 	for deadline := time.Now().Add(l.computeYieldTime(updates)); time.Now().Before(deadline); {
 		// The first sync fixes the preconditions of the push before it waits.
-		if _, err := l.ReadState(ctx, Fresh); err != nil || ctx.Err() != nil || l.computeYieldTime(updates) == 0 {
+		if _, err := l.ReadState(ctx, Fresh); err != nil || ctx.Err() != nil {
 			return
+		}
+		if l.computeYieldTime(updates) == 0 {
+			break
 		}
 		ctxtime.Sleep(ctx, min(time.Until(deadline), mergeYieldTime))
 	}
+	l.yieldToSlowRequests(ctx, updates)
 }
 
 func (r *Reader) computeYieldTime(updates []repostate.RefUpdate) (delay time.Duration) {

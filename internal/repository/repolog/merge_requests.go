@@ -10,6 +10,8 @@ import (
 const (
 	// maxRequestYieldTime bounds the delay of a push for a slow merge request, whose call may have ended.
 	maxRequestYieldTime = time.Minute
+	// maxSlowRequestYieldTime replaces that bound while the call is known to run.
+	maxSlowRequestYieldTime = time.Hour
 	// maxRacingRequestCount is the number of requests that a mergeRace holds.
 	maxRacingRequestCount = 32
 )
@@ -64,11 +66,28 @@ func (requests racingRequests) addLoss(outcomes []repostate.MergeOutcome, lostAt
 // computeYieldTime gives a request that keeps losing as much time after its last loss as it has been losing, which covers an attempt.
 func (requests racingRequests) computeYieldTime() (delay time.Duration) {
 	for _, request := range requests {
-		if !request.isDecided && request.lossCount >= minLostRaceCount {
-			// This process may have applied the slot long after it was written. maxMergeRaceAge allows for clock skew.
-			age := max(time.Since(request.seenAt), time.Since(request.lastLostAt)-maxMergeRaceAge)
-			delay = max(delay, min(request.lastLostAt.Sub(request.firstLostAt), maxRequestYieldTime)-age)
-		}
+		delay = max(delay, request.computeYieldTime(maxRequestYieldTime))
 	}
 	return delay
+}
+
+func (request racingRequest) computeYieldTime(limit time.Duration) time.Duration {
+	if request.isDecided || request.lossCount < minLostRaceCount {
+		return 0
+	}
+	// This process may have applied the slot long after it was written. maxMergeRaceAge allows for clock skew.
+	age := max(time.Since(request.seenAt), time.Since(request.lastLostAt)-maxMergeRaceAge)
+	return min(request.lastLostAt.Sub(request.firstLostAt), limit) - age
+}
+
+func (request racingRequest) isSlow() bool {
+	return request.lastLostAt.Sub(request.firstLostAt) > maxRequestYieldTime
+}
+
+// getRetentionTime returns how long after its last attempt a race with these requests is remembered.
+func (requests racingRequests) getRetentionTime() time.Duration {
+	if slices.ContainsFunc(requests, func(request racingRequest) bool { return !request.isDecided }) {
+		return maxSlowRequestYieldTime
+	}
+	return maxRequestYieldTime
 }

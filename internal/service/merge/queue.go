@@ -2,20 +2,18 @@ package merge
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"iter"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/process/panicguard"
-	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -23,7 +21,7 @@ const (
 	// entryFormat is the end of a request's key: the time of its creation, its observed slot and its ID.
 	entryFormat = "%012x-%x-%x"
 	// maxRequestAge is the age of a key from which other calls ignore it.
-	maxRequestAge = time.Minute
+	maxRequestAge = repolog.MaxMergeRequestAge
 	// renewalSuffix ends the later keys of a request. Release 0.2.0, which would merge a request once per key, ignores those.
 	renewalSuffix = ".renewed"
 )
@@ -43,8 +41,7 @@ type queueEntry struct {
 }
 
 func (s *Service) openQueue(target *target) *queue {
-	directory := fmt.Sprintf("%x/", sha256.Sum256([]byte(target.refName)))
-	return &queue{store: s.store, clock: s.clock, prefix: keys.GetDerivedKey(target.repo.Name, keys.MergeRequest, directory)}
+	return &queue{store: s.store, clock: s.clock, prefix: repolog.GetMergeQueuePrefix(target.repo.Name, target.refName)}
 }
 
 func (q *queue) getKey(entry repostate.MergeRequestHeader) string {
