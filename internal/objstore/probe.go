@@ -20,13 +20,15 @@ const (
 	probeTimeFormat = "20060102T150405"
 	probeDirectory  = "probe/"
 	probeRacerCount = 4
+	// extraRaceCount detects a MinIO with several pools, on which about one race in three has two winners.
+	extraRaceCount = 32
 	// abandonedProbeAge is the age at which the objects of a crashed probe are deleted.
 	abandonedProbeAge = 24 * time.Hour
 )
 
 // Probe checks that store enforces put-if-absent under concurrency, lists new
 // keys in order, and reports absent keys as such. It takes four round trips and
-// about twenty requests, and deletes what it wrote.
+// about twenty requests, more on MinIO, and deletes what it wrote.
 func Probe(ctx context.Context, store Store) error {
 	// A hedge could create a key again after its deletion.
 	ctx = DisableHedging(ctx)
@@ -69,9 +71,11 @@ func checkWrites(ctx context.Context, store Store, prefix string, keys []string)
 			return err
 		})
 	}
-	var oldestObjects []ObjectInfo
+	var oldestPage ListPage
 	group.Go(func() (err error) {
-		oldestObjects, err = listOldestProbeObjects(ctx, store)
+		if oldestPage, err = listOldestProbeObjects(ctx, store); err == nil && oldestPage.MayOmitKeys {
+			err = checkExtraRaces(ctx, store)
+		}
 		return err
 	})
 	if err := group.Wait(); err != nil {
@@ -87,7 +91,20 @@ func checkWrites(ctx context.Context, store Store, prefix string, keys []string)
 		group.Go(func() error { return checkContent(ctx, store, key, winners[index]) })
 	}
 	err = group.Wait()
-	return selectAbandonedKeys(oldestObjects, storeTime), err
+	return selectAbandonedKeys(oldestPage.Objects, storeTime), err
+}
+
+func checkExtraRaces(ctx context.Context, store Store) error {
+	var group errgroup.Group
+	prefix, keys := NewProbeKeyPrefix(), make([]string, extraRaceCount)
+	for index := range keys {
+		keys[index] = fmt.Sprint(prefix, index)
+		group.Go(func() error {
+			_, err := raceCreates(ctx, store, keys[index])
+			return err
+		})
+	}
+	return errors.Join(group.Wait(), store.Delete(ctx, keys...))
 }
 
 // raceCreates returns the data of the Create that succeeded. That is nil if the
@@ -158,12 +175,12 @@ func checkListing(ctx context.Context, store Store, query ListQuery, expected []
 	return storeTime, nil
 }
 
-func listOldestProbeObjects(ctx context.Context, store Store) ([]ObjectInfo, error) {
+func listOldestProbeObjects(ctx context.Context, store Store) (ListPage, error) {
 	page, err := store.List(ctx, ListQuery{Prefix: probeDirectory, MaxKeys: 16})
 	if err != nil {
-		return nil, fmt.Errorf("probe LIST: %w", err)
+		return ListPage{}, fmt.Errorf("probe LIST: %w", err)
 	}
-	return page.Objects, nil
+	return page, nil
 }
 
 // selectAbandonedKeys uses only the store's clock. With a system clock that is a
