@@ -48,6 +48,9 @@ func describeFailure(err error) string {
 	if errors.Is(err, objstore.ErrUnavailable) {
 		return "the object store is unavailable"
 	}
+	if errors.Is(err, repostate.ErrDamaged) {
+		return "stored data is damaged, and an operator must run 'packlog verify'"
+	}
 	return "the server could not complete the push"
 }
 
