@@ -6,6 +6,7 @@
 - **Fix.** A read that finds a live pack missing, truncated or corrupted moves it to the end of its search order, and tries again. `gc NAME` plans its pruning again without such a pack,
   and drops it by the usual `Condemn` and `Retire`, if the other packs hold the history of every ref and of every retained ref value. It records the pack for a later purge.
 - **Rejected.** Leaving the pack out of a read: its objects would then be reported as absent. Dropping it in a sweep: the operator may want to restore it.
-- **Not covered.** A fork reads only the index of an inherited pack during `gc`. So it keeps one whose content alone is corrupted: its clones use the new copies, and `verify` still reports the pack.
+- **Forks.** The first fix missed an inherited pack whose content alone was corrupted, because `gc` read only its index. `gc NAME --retention 0s` now reads the inherited packs
+  of a repository that has a pack of its own. It only warns of a damaged one that is still needed, so a purge does not fail.
 - **Test.** `TestRepeatedPushReplacesAnUnreadablePack`, `TestCollectionDropsAnUnreadablePackOnlyIfNothingNeedsIt`.
-- **Cost.** None with intact packs. Until the pack is dropped, each request that reaches it fails one read and syncs once more.
+- **Cost.** With intact packs, only that read. Until the pack is dropped, each request that reaches it fails one read and syncs once more.

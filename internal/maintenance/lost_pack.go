@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/repository/odb"
@@ -14,10 +15,18 @@ import (
 // damaged, it starts again without that pack. The pruning then drops it, if the other packs hold all that must be kept.
 func (c *collection) rewritePacks(ctx context.Context, shouldSettle bool) error {
 	var readErrors error
+	var isRewritten bool
 	for {
 		err := c.pruneObjects(ctx)
 		if err == nil && shouldSettle {
 			err = c.settlePacks(ctx)
+		}
+		if err == nil {
+			isRewritten, err = true, c.checkInheritedPacks(ctx, c.getState())
+		}
+		if isRewritten && errors.Is(err, odb.ErrNotFound) {
+			c.options.Logger.WarnContext(ctx, "an inherited pack is damaged, and the other packs lack an object that a ref needs", "repository", c.repository.Name, "error", readErrors)
+			return nil
 		}
 		if readErrors != nil && errors.Is(err, odb.ErrNotFound) {
 			return fmt.Errorf("%w; the other packs lack an object that a ref or the retention period needs: %w", readErrors, err)
@@ -29,6 +38,26 @@ func (c *collection) rewritePacks(ctx context.Context, shouldSettle bool) error 
 		c.reportProgress("pack %s is lost or damaged; continuing without it", key)
 		c.unreadableKeys, readErrors = append(c.unreadableKeys, key), errors.Join(readErrors, err)
 	}
+}
+
+// checkInheritedPacks reads the content of the inherited packs, which no merge does. That is costly, so it needs
+// an exhaustive run without retention, and a pack of the repository's own that may replace a damaged one.
+func (c *collection) checkInheritedPacks(ctx context.Context, state *repostate.State) error {
+	state, _ = c.omitUnreadablePacks(state)
+	inherited, own := splitPacks(state.Packs, state.IsInherited)
+	if !c.policy.Exhaustive || c.policy.Retention > 0 || len(own) == 0 {
+		return nil
+	}
+	for _, pack := range inherited {
+		content, err := c.repository.OpenObjects(state).OpenPack(ctx, pack)
+		if err == nil {
+			_, err = io.Copy(io.Discard, content)
+		}
+		if err != nil {
+			return ignoreSuperseded(classifyReadError(ctx, c.repository, state, inherited, err))
+		}
+	}
+	return nil
 }
 
 // omitUnreadablePacks returns a copy of state without the packs that the run could not read, and those packs.

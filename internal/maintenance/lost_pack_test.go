@@ -2,6 +2,7 @@ package maintenance_test
 
 import (
 	"bytes"
+	"crypto/sha1"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -21,7 +22,6 @@ import (
 )
 
 // runWithUnreadablePack calls test for each kind of damage to the pack of tip, which is the branch "topic" of names.
-// A corrupted pack has no fork, whose collection would read only its index.
 func runWithUnreadablePack(t *testing.T, test func(t *testing.T, store objstore.Store, tip maintenancetest.Commit, names []reponame.Name)) {
 	content := make([]byte, 200<<10)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
@@ -34,18 +34,14 @@ func runWithUnreadablePack(t *testing.T, test func(t *testing.T, store objstore.
 		t.Run(name, func(t *testing.T) {
 			runOnCluster(t, func(t *testing.T, c *cluster) {
 				key := c.Push(project, "topic", noCommit, tip).Pack.Key
-				names := []reponame.Name{project}
-				if name != "corrupted" {
-					c.forkRepository(project, fork)
-					names = []reponame.Name{fork, project}
-				}
+				c.forkRepository(project, fork)
 				data, err := c.store.Get(t.Context(), key, objstore.Range{})
 				require.NoError(t, err)
 				require.NoError(t, c.store.Delete(t.Context(), key))
 				if data = damagePack(data); data != nil {
 					require.NoError(t, c.store.Create(t.Context(), key, data))
 				}
-				test(t, c.store, tip, names)
+				test(t, c.store, tip, []reponame.Name{fork, project})
 			})
 		})
 	}
@@ -108,4 +104,35 @@ func TestCollectionDropsAnUnreadablePackOnlyIfNothingNeedsIt(t *testing.T) {
 		instance.RequireCollect(project, maintenance.Policy{Exhaustive: true})
 		require.False(t, instance.HasObject(project, tip.ID))
 	})
+}
+
+func TestPruningKeepsTheCopyThatReplacedADamagedObject(t *testing.T) {
+	for name, policy := range map[string]maintenance.Policy{"sweep": {}, "exhaustive": {Exhaustive: true}} {
+		t.Run(name, func(t *testing.T) {
+			runWithUnreadablePack(t, func(t *testing.T, store objstore.Store, tip maintenancetest.Commit, names []reponame.Name) {
+				child := maintenancetest.NewCommit("child", tip)
+				child.Pack = concatenatePacks(tip.Pack, child.Pack)
+				for _, name := range names {
+					instance := maintenancetest.StartInstance(t, store)
+					instance.Push(name, "copy", noCommit, child)
+					instance.Push(name, "copy", child, noCommit)
+
+					if _, err := instance.TryCollect(t.Context(), name, policy); policy.Exhaustive {
+						require.NoError(t, err)
+					}
+
+					require.NoError(t, cloneHistory(t, store, name, tip.ID))
+				}
+			})
+		})
+	}
+}
+
+// concatenatePacks returns a SHA-1 pack with the entries of first and second, which must number fewer than 256.
+func concatenatePacks(first, second []byte) []byte {
+	const headerSize = 12
+	data := slices.Concat(first[:len(first)-sha1.Size], second[headerSize:len(second)-sha1.Size])
+	data[headerSize-1] += second[headerSize-1]
+	checksum := sha1.Sum(data)
+	return append(data, checksum[:]...)
 }

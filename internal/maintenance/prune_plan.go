@@ -117,19 +117,27 @@ func (c *collection) shouldDropInherited(ctx context.Context, state *repostate.S
 	return c.isSoleUser(ctx, source)
 }
 
-func (p *prunePlan) divideObjects(ctx context.Context, state *repostate.State, survey packSurvey) error {
-	_, remainingPacks := splitPacks(state.Packs, newPackMatcher(p.inputs))
-	remaining, inherited, err := survey.readObjects(ctx, remainingPacks...)
-	if err != nil {
-		return err
-	}
-	kept, pruned, err := survey.readObjects(ctx, p.inputs...)
-	if err != nil {
-		return err
+// divideObjects keeps each reachable object of an input, unless a newer pack that stays has it. An older one
+// does not suffice: its content is not read here, and the object may have been pushed again because it is damaged.
+func (p *prunePlan) divideObjects(ctx context.Context, state *repostate.State, survey packSurvey) (err error) {
+	isInput := newPackMatcher(p.inputs)
+	remaining, kept, pruned := reach.NewSet(survey.objects), reach.NewSet(survey.objects), reach.NewSet(survey.objects)
+	for _, pack := range slices.Backward(slices.SortedFunc(slices.Values(state.Packs), compareAges)) {
+		members, unreachable, err := survey.readObjects(ctx, pack)
+		if err != nil {
+			return err
+		}
+		if isInput(pack) {
+			members.Subtract(remaining)
+			kept.AddSet(members)
+			pruned.AddSet(unreachable)
+		} else {
+			remaining.AddSet(members)
+		}
 	}
 	kept.Subtract(pruned)
-	kept.Subtract(remaining)
-	p.inheritedObjectCount = inherited.Len()
+	remaining.Subtract(survey.reachable)
+	p.inheritedObjectCount = remaining.Len()
 	if p.prunedObjects, err = pruned.ListIDs(ctx); err != nil {
 		return err
 	}

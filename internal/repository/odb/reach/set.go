@@ -71,6 +71,9 @@ func (s *Set) AddPresent(ctx context.Context, ids []object.ID) error {
 	return cmp.Or(s.err, err)
 }
 
+// AddSet adds the members of other.
+func (s *Set) AddSet(other *Set) { s.members.Or(s.getMembersOf(other)) }
+
 // Subtract removes the members of other, which may be nil.
 func (s *Set) Subtract(other *Set) { s.members.AndNot(s.getMembersOf(other)) }
 
