@@ -116,3 +116,27 @@ func TestRepairedSlotDoesNotCountAsOneOfAnEarlierRelease(t *testing.T) {
 		require.ErrorContains(t, err, "slot 7 follows a lost slot 6")
 	})
 }
+
+func TestWarmInstanceSkipsADamagedNextSlotThatACheckpointCovers(t *testing.T) {
+	for _, damagedSlots := range [][]uint64{{7}, {6, 7}} {
+		for _, lastSlot := range []int{8, 18} {
+			synctest.Test(t, func(t *testing.T) {
+				memory, warm := newHistory(t, 6)
+				writer, _ := openRecordedLog(t, memory)
+				createBranches(t, writer, 7, lastSlot)
+				time.Sleep(time.Second)
+				require.NoError(t, memory.Delete(t.Context(), keys.GetTailKey(testRepository)))
+				for _, slot := range damagedSlots {
+					overwriteWithZeros(t, memory, keys.GetSlotKey(testRepository, slot))
+				}
+				state, err := warm.ReadState(t.Context(), Fresh)
+				if len(damagedSlots) > 1 { // No slot links the cached state to the checkpoint.
+					require.True(t, warm.IsRolledBack(), "error: %v", err)
+					state, err = warm.client.Open(testRepository).ReadState(t.Context(), Fresh)
+				}
+				require.NoError(t, err)
+				assert.Equal(t, lastSlot, state.Refs.Len())
+			})
+		}
+	}
+}

@@ -2,12 +2,15 @@ package repolog
 
 import (
 	"context"
+	"errors"
+	"slices"
 
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // isCoveredByCheckpoint reports whether a cold reader skips damagedSlot, which is applied, by a checkpoint.
-// It fails the Reader if that checkpoint is of another history. See journal/bug-damaged-old-slot-blocks-pushes.md.
+// It fails the Reader if that checkpoint may be of another history. See journal/bug-damaged-old-slot-blocks-pushes.md.
 func (r *Reader) isCoveredByCheckpoint(ctx context.Context, damagedSlot uint64) (bool, error) {
 	listing, err := r.listLog(ctx)
 	names := listing.chooseCheckpoints(0, listing.head)
@@ -19,7 +22,7 @@ func (r *Reader) isCoveredByCheckpoint(ctx context.Context, damagedSlot uint64) 
 		return false, err
 	}
 	isSameHistory, err := r.sharesHistory(ctx, checkpoint)
-	if err == nil && !isSameHistory {
+	if err == nil && !isSameHistory || errors.Is(err, repostate.ErrDamaged) {
 		err = r.reportLostSlot(ctx, damagedSlot)
 	}
 	return err == nil, err
@@ -33,4 +36,12 @@ func (r *Reader) sharesHistory(ctx context.Context, checkpoint *repostate.Checkp
 	}
 	anchor, err := r.loadAnchor(checkpoint.Metadata.Slot)
 	return anchor == repostate.NewAnchor(checkpoint.Metadata.Slot, checkpoint.Metadata.Stamp), reportGap(err)
+}
+
+// skipToNewestCheckpoint applies the newest checkpoint, however few slots it saves, and reports whether it followed the state.
+func (r *Reader) skipToNewestCheckpoint(ctx context.Context) bool {
+	listing, err := r.listLog(ctx)
+	appliedSlot := r.getState().Slot
+	names := slices.DeleteFunc(listing.chooseCheckpoints(0, listing.head), func(name keys.Checkpoint) bool { return name.Slot <= appliedSlot })
+	return err == nil && len(names) > 0 && r.fetchCheckpoints(ctx, names) == nil
 }

@@ -145,6 +145,9 @@ func (r *Reader) runRound(ctx context.Context, round *syncRound, delay time.Dura
 	r.nextRound, r.runningRound, r.lastRoundStartAt = nil, round, time.Now()
 	r.mutex.Unlock()
 	round.err = r.catchUp(ctx)
+	if errors.Is(round.err, repostate.ErrDamaged) && r.skipToNewestCheckpoint(ctx) {
+		round.err = r.catchUp(ctx)
+	}
 	if round.err == nil {
 		round.err = r.applyBlockedRecords(ctx)
 	}
