@@ -7,7 +7,7 @@
 **Fix.** A restart of the store shows as a failed request, or as 12 round trips without a reply, which includes a cold start. An upload that was stored in an earlier second than the last such event is
 compared with the hash in its key. If it exceeds 64 KiB, or names a pack or Git LFS object under another key, it is left to its author.
 
-**What remains.** The rule compares timestamps of the store. An author that outlives the crash checks only that its pack exists.
+**What remains.** The rule compares timestamps of the store. An author [checks its own upload](bug-author-acknowledges-damaged-upload.md).
 
 **Test.** `TestCombinerSkipsADamagedUploadAfterAStoreRestart`, `TestCombinerSkipsAManifestWhosePackPrecedesAStoreRestart`.
 

@@ -37,9 +37,8 @@ type announcement struct {
 	manifestSize int
 	// storedAt is zero until the upload is stored. Only then may this Log propose it.
 	storedAt time.Time
-	// body is the content of key, and interruptionCount the Client's count before it was stored.
-	body              *io.SectionReader
-	interruptionCount uint64
+	// packSource is nil unless this submission stored the operation's pack.
+	packSource *packSource
 	// epoch starts with the announcement, and evidence ends with the slot of the verdict.
 	epoch    requestEpoch
 	evidence evidenceWindow
@@ -82,7 +81,9 @@ func (c *committer) announceOperation(ctx context.Context, operation repostate.O
 	if current, _ := c.reader.watchPosition(); !current.isPaced() {
 		c.startLookAhead(current)
 	}
-	announced.body, announced.interruptionCount = body, c.client.interruptionCount.Load()
+	if storedPack != nil {
+		announced.packSource = c.client.newPackSource(body, hash)
+	}
 	announced.epoch = epoch
 	awaitConfirmation := c.reader.startEarlyConfirmation(epoch)
 	if err = c.reader.store.Put(objstore.WithWriteCheck(queueContext, newUploadCheck(ctx, &operation)), announced.key, body); err == nil {

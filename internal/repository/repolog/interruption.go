@@ -66,7 +66,7 @@ func (r *Reader) writeOnConfirmedSlots(ctx context.Context, write, checkRetry fu
 }
 
 // confirmVerdict returns nil only if the verdict on announced is not detached, and no interruption has cost the store a slot up to it, or its pack.
-// It stores a lost upload again.
+// It stores a lost or damaged pack again.
 func (c *committer) confirmVerdict(ctx context.Context, announced *announcement) error {
 	r, pack := c.reader, announced.result.Pack
 	if err := r.confirmVerdictSlots(ctx, announced); err != nil {
@@ -75,11 +75,7 @@ func (c *committer) confirmVerdict(ctx context.Context, announced *announcement)
 	if err := r.confirmSuspectSlots(ctx); err != nil || pack == nil {
 		return err
 	}
-	// A pack under another key was stored at an unknown count.
-	if count := c.client.interruptionCount.Load(); count == 0 || count == announced.interruptionCount && pack.Key == announced.key {
-		return nil
-	}
-	if isLost, err := r.isPackLost(ctx, pack); err != nil || !isLost {
+	if isLost, err := r.isPackLostOrDamaged(ctx, pack, announced.packSource); err != nil || !isLost {
 		return err
 	}
 	// Collection deletes a pack only after a slot has replaced it.
@@ -87,10 +83,10 @@ func (c *committer) confirmVerdict(ctx context.Context, announced *announcement)
 		return err
 	}
 	c.client.options.Logger.ErrorContext(ctx, "the store has lost an acknowledged pack", "key", pack.Key)
-	if pack.Key != announced.key {
+	if announced.packSource == nil {
 		return fmt.Errorf("%w: it has lost the pack %s", objstore.ErrUnavailable, pack.Key)
 	}
-	return r.store.Put(ctx, announced.key, announced.body)
+	return r.store.Put(ctx, pack.Key, announced.packSource.body)
 }
 
 // checkNoLaterSlot returns objstore.ErrExists if the log continues after slot. A write of slot could then only fill a gap.

@@ -1,6 +1,7 @@
 package repolog
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -44,7 +45,7 @@ func (r Result) GetStateAfterOperation() *repostate.State {
 // Fenced. storedPack holds the bytes of operation.Pack, and is nil if that is.
 // They are stored under uploads/, in one object with the manifest.
 func (l *Log) Submit(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader) (Result, error) {
-	return l.submitUntilUnfenced(ctx, func() (Result, error) { return l.submitOnce(ctx, operation, storedPack) })
+	return l.submitUntilUnfenced(ctx, func() (Result, error) { return l.submitOnce(ctx, operation, storedPack, nil) })
 }
 
 // SubmitDurable is Submit, but stores the pack under packs/, where it may stay for good.
@@ -62,10 +63,11 @@ func (l *Log) SubmitDurable(ctx context.Context, operation repostate.Operation, 
 			return Result{}, err
 		}
 		operation := withPackKey(operation, keys.GetPackKey(l.name, base, hash), base)
+		source := l.client.newPackSource(storedPack, hash)
 		if err := l.store.Put(ctx, operation.Pack.Key, storedPack); err != nil {
 			return Result{}, fmt.Errorf("store pack %s: %w", operation.Pack.Key, err)
 		}
-		return l.submitOnce(ctx, *operation, nil)
+		return l.submitOnce(ctx, *operation, nil, source)
 	})
 }
 
@@ -90,12 +92,15 @@ func (l *Log) submitUntilUnfenced(ctx context.Context, submit func() (Result, er
 
 // submitOnce announces operation until a slot holds it. An announcement that
 // expires undecided can never be decided, so the next one cannot duplicate it.
-func (l *Log) submitOnce(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader) (Result, error) {
+// source is nil unless the caller has stored the pack.
+func (l *Log) submitOnce(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader, source *packSource) (Result, error) {
 	for window := l.client.options.Strategy.getInitialWindow(operation.Pack != nil); ; window = min(2*window, maxWindow) {
 		announced, err := l.committer.announceOperation(ctx, operation, storedPack, window)
 		if err != nil {
 			return Result{}, err
 		}
+		source = cmp.Or(source, announced.packSource)
+		announced.packSource = source
 		result, err := l.committer.awaitVerdict(ctx, announced)
 		if !errors.Is(err, errExpired) {
 			return result, err
