@@ -10,4 +10,4 @@
 - **Tests.** `TestPendingConnectionsAreLimited` and `TestConnectionLimitFailsNoRequestOfBurst`.
 - **Cost.** Beyond 2,048 idle connections per GiB, new connections close the oldest ones before `--idle-timeout`.
 - **HTTP/2.** A finished stream whose response waited for flow control kept its header too. The handler now drops it (`TestRefusedHTTP2StreamKeepsNoHeaderWhileItWaitsForFlowControl`).
-  The goroutines of such streams are still bounded only per connection; their memory was not measured.
+  Their goroutines [were bounded later](bug-unauthenticated-http2-streams-memory.md).

@@ -32,6 +32,9 @@ type Listener struct {
 	// backlogBytes is the sum of the connections' backlogs.
 	backlogBytes    atomic.Int64
 	maxBacklogBytes int64
+	// streamBytes is the sum of the charges of ChargeStream.
+	streamBytes    atomic.Int64
+	maxStreamBytes int64
 }
 
 // NewListener limits listener to a share of memoryLimit, the limit of the whole
@@ -41,7 +44,7 @@ func NewListener(listener net.Listener, memoryLimit int64, headerTimeout time.Du
 		return listener
 	}
 	return &Listener{
-		Listener: listener, headerTimeout: headerTimeout, maxBacklogBytes: memoryLimit / backlogShare,
+		Listener: listener, headerTimeout: headerTimeout, maxBacklogBytes: memoryLimit / backlogShare, maxStreamBytes: memoryLimit / streamShare,
 		connectionSlots: newSlotPool(memoryLimit / connectionSlotShare / connectionSlotBytes),
 		headerSlots:     newSlotPool(memoryLimit / headerSlotShare / headerSlotBytes),
 	}
@@ -66,6 +69,8 @@ type Connection struct {
 	listener *Listener
 	lifetime context.Context //nolint:containedctx // Close cancels it.
 	cancel   context.CancelCauseFunc
+	// streamCount counts the streams that ChargeStream has charged.
+	streamCount atomic.Int64
 
 	mutex sync.Mutex
 	// connectionSlot is nil unless the connection is pending.

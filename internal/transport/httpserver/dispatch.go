@@ -88,6 +88,7 @@ func (s *Server) routeRequest(current *exchange, request *http.Request) {
 			request = request.Clone(request.Context())
 			request.URL.Path, request.URL.RawPath = path, ""
 		}
+		chargeStream(current, request, operationalStreamBytes)
 		s.endpoints.ServeHTTP(current, request)
 	}
 }

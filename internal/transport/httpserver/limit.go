@@ -12,6 +12,12 @@ import (
 // maxHTTP2FrameBytes is the protocol's default. net/http allocates a whole frame when its header arrives.
 const maxHTTP2FrameBytes = 16 << 10
 
+// These approximate the memory of an HTTP/2 stream whose response waits for flow control.
+const (
+	errorStreamBytes       = 32 << 10
+	operationalStreamBytes = 128 << 10
+)
+
 func (s *Server) limitConnections(listener net.Listener) net.Listener {
 	return connlimit.NewListener(listener, s.options.MemoryLimit, s.options.HeaderTimeout)
 }
@@ -48,6 +54,20 @@ func (s *Server) routeLimitedRequest(current *exchange, request *http.Request) {
 		request.Body = streamBody{request.Body, connection}
 	}
 	s.routeRequest(current, request)
+	if current.status >= http.StatusBadRequest {
+		chargeStream(current, request, errorStreamBytes)
+	}
+}
+
+// chargeStream resets an HTTP/2 stream whose response needs no token, if such streams exceed their share of the memory.
+func chargeStream(current *exchange, request *http.Request, byteCount int64) {
+	if request.ProtoMajor != 2 {
+		return
+	}
+	closed := current.ResponseWriter.(http.CloseNotifier).CloseNotify() //nolint:staticcheck // The request's context ends before its stream.
+	if !getLimitedConnection(request.Context().Value(connectionKey{})).ChargeStream(byteCount, func() { <-closed }) {
+		panic(http.ErrAbortHandler)
+	}
 }
 
 // streamBody is the body of an HTTP/2 request.
