@@ -38,6 +38,16 @@ func UseSpareDisk(ctx context.Context, byteCount int64, grow func() error) (hasG
 	return meter.SetSize(byteCount) == nil && !exceedsShare(ctx, Disk, spareDiskShare) && grow() == nil
 }
 
+// HasSpareDisk reports whether byteCount more bytes fit the share of Disk that UseSpareDisk grants. It charges nothing.
+func HasSpareDisk(ctx context.Context, byteCount int64) bool {
+	pool := getClass(ctx).getPool(Disk)
+	if pool == nil {
+		return true
+	}
+	usage := pool.GetUsage()
+	return usage.Held+byteCount <= usage.Capacity/spareDiskShare
+}
+
 // NewRequestMeter returns a Meter of the resource Requests.
 func NewRequestMeter(ctx context.Context) *Meter {
 	return &Meter{ctx: ctx, resource: Requests, description: "memory for waiting requests"}

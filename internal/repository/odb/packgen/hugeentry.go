@@ -8,13 +8,14 @@ import (
 	"io"
 
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 )
 
 // writeHugeEntry reads an entry into a temporary file first, because the
-// replacement of a deleted pack may encode it differently. Without disk space
+// replacement of a deleted pack may encode it differently. Without spare disk space
 // it streams the entry, and the deletion of its pack meanwhile is an error.
 func (w *packWriter) writeHugeEntry(ctx context.Context, step *packStep) error {
 	header, body, err := w.splitStep(w.reader.Blocks.NewAccess(ctx), step)
@@ -24,9 +25,11 @@ func (w *packWriter) writeHugeEntry(ctx context.Context, step *packStep) error {
 	spool := pack.NewRequestSpool(ctx, w.reader.Blocks.GetTemporaryDirectory())
 	defer func() { _ = spool.Close() }() // The content is no longer needed.
 	source := blockcache.NewStreamReader(ctx, body)
-	if _, err := io.Copy(spool, blockcache.NewStreamReader(ctx, body)); err == nil {
+	if err := copyToSpareDisk(ctx, spool, body); err == nil {
 		source = spool.NewReader()
-	} else if !errors.Is(err, pack.ErrSpool) {
+	} else if errors.Is(err, pack.ErrSpool) {
+		_ = spool.Close() // A slow client must not hold the disk space of an incomplete copy.
+	} else {
 		return err
 	}
 	if err := w.beginStep(step, header); err != nil {
@@ -36,6 +39,20 @@ func (w *packWriter) writeHugeEntry(ctx context.Context, step *packStep) error {
 		return fmt.Errorf("pack %s was deleted or damaged while an entry of %d bytes was sent", body.File.GetKey(), body.Length)
 	}
 	return err
+}
+
+// copyToSpareDisk fails with pack.ErrSpool once the rest of body would take the disk space that pushes need.
+func copyToSpareDisk(ctx context.Context, spool *pack.Spool, body blockcache.Span) error {
+	for source := blockcache.NewStreamReader(ctx, body); spool.Size() < body.Length; {
+		remainingBytes := body.Length - spool.Size()
+		if !admission.HasSpareDisk(ctx, remainingBytes) {
+			return pack.ErrSpool
+		}
+		if _, err := io.CopyN(spool, source, min(remainingBytes, admission.MaxSmallRequestSize)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // recompressEntry also completes the entry in a temporary file before it writes any of it.
