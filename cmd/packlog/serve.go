@@ -7,6 +7,7 @@ import (
 	"net"
 	"os/signal"
 	"runtime"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -71,7 +72,11 @@ func (c *serveCommand) Run(ctx context.Context, output *console) error {
 	if err != nil {
 		return err
 	}
-	defer running.Close()
+	var sweeps sync.WaitGroup
+	defer limitCleanup(ctx, max(c.DrainTimeout, c.DrainDelay+c.DrainTimeout), running.logger, func() { // The sum may overflow.
+		sweeps.Wait()
+		running.Close()
+	})()
 	if err := objstore.Probe(ctx, running.Store); errors.Is(err, objstore.ErrUnsuitable) {
 		return withExitCode(exitcode.CheckFailed, err)
 	} else if err != nil {
@@ -84,11 +89,11 @@ func (c *serveCommand) Run(ctx context.Context, output *console) error {
 		return err
 	}
 	go heaptuner.Run(ctx, running.GetCachedBytes)
-	return c.serveClients(running.budget.NewContext(ctx, "", admission.High), running, loaded)
+	return c.serveClients(running.budget.NewContext(ctx, "", admission.High), running, loaded, &sweeps)
 }
 
 // serveClients returns once ctx is canceled and every transport has drained.
-func (c *serveCommand) serveClients(ctx context.Context, running *instance, loaded credentials) error {
+func (c *serveCommand) serveClients(ctx context.Context, running *instance, loaded credentials, sweeps *sync.WaitGroup) error {
 	httpListener, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
@@ -105,10 +110,7 @@ func (c *serveCommand) serveClients(ctx context.Context, running *instance, load
 	}
 	group.Go(func() error { return c.newHTTPServer(running, loaded, ctx.Done()).Serve(ctx, httpListener) })
 	if c.SweepInterval > 0 {
-		group.Go(func() error {
-			running.Maintainer.RunSweeps(ctx, c.getPolicy(), c.SweepInterval)
-			return nil
-		})
+		sweeps.Go(func() { running.Maintainer.RunSweeps(ctx, c.getPolicy(), c.SweepInterval) })
 	}
 	logger.Info("listening", "commit_strategy", c.CommitStrategy, "anonymous_access", c.AnonymousAccess, "memory_limit", int64(c.MemoryLimit))
 	defer running.logger.Info("stopped")
