@@ -10,3 +10,4 @@
   of a repository that has a pack of its own. It only warns of a damaged one that is still needed, so a purge does not fail.
 - **Test.** `TestRepeatedPushReplacesAnUnreadablePack`, `TestCollectionDropsAnUnreadablePackOnlyIfNothingNeedsIt`.
 - **Cost.** With intact packs, only that read. Until the pack is dropped, each request that reaches it fails one read and syncs once more.
+- **A regression of the first fix,** found by the fifteenth tester of changes (a model): the graph of a new pack skipped the first unreadable packs in its search (`TestPrependPackKeepsEveryGroupSearchable`).

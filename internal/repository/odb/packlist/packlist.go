@@ -109,7 +109,7 @@ func (l *List) PrependPack(format object.Format, first *repostate.Pack) *List {
 	list := &List{Format: format, Ordered: append([]*repostate.Pack{first}, l.Ordered...), groups: l.groups}
 	for index := range list.groups {
 		group := &list.groups[index]
-		group.first, group.firstFiltered, group.end = group.first+index, group.firstFiltered+1, group.end+1
+		group.first, group.firstFiltered, group.end = group.first+min(index, 1), group.firstFiltered+1, group.end+1
 	}
 	list.computeStarts()
 	return list

@@ -65,3 +65,18 @@ func TestSearchOrderAndLocations(t *testing.T) {
 	})
 	require.Equal(t, []int{0, 1, 2, 4, 5}, candidates)
 }
+
+func TestPrependPackKeepsEveryGroupSearchable(t *testing.T) {
+	list := packlist.New(object.SHA1, []*repostate.Pack{
+		{Key: "trusted", ObjectCount: 1}, {Key: "condemned", ObjectCount: 1, Condemned: true},
+		{Key: "lost", ObjectCount: 1}, {Key: "lost and condemned", ObjectCount: 1, Condemned: true},
+	}, "lost", "lost and condemned").PrependPack(object.SHA1, &repostate.Pack{ObjectCount: 1})
+
+	var isCondemned []bool
+	list.VisitCandidates(0, func(ordinal int, _ bool) bool {
+		isCondemned = append(isCondemned, list.IsCondemned(list.Starts[ordinal]))
+		return true
+	})
+
+	require.Equal(t, []bool{false, false, true, false, true}, isCondemned)
+}
