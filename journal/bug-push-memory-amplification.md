@@ -9,4 +9,7 @@
 - **Test.** `TestSmallDeltasOnWideTreeNeedLittleMemory`, `TestPushReservesMemoryForItsParents` and `TestWalkReservesMemoryForManyParents`.
 - **Cost.** None for real histories, which have less than one parent per object.
 - **Measured.** 270 crafted commits of 20,000 parents each, at a limit of 256 MiB. Under the fixed limit, 135 pushes of them reached 759 MiB, and a clone 3,059 MiB.
-  Now 30 pushes, their repacks and a clone peak at 183 to 241 MiB, and walks over all parents are refused as too large. One of four runs, which ended with a refused push, reached 311 MiB; that was not traced.
+  Now 30 pushes, their repacks and a clone peak at 183 to 241 MiB, and walks over all parents are refused as too large. One of four runs, which ended with a refused push, reached 311 MiB.
+- **That excess** repeated at 274 and 276 MiB, with under 128 MiB live: a repack parsed a commit again for each reference to it, and outran the collector. `ReadAll` now reads each commit once
+  (`TestReadAllDecodesARepeatedCommitOnce`), and four runs peak at 173 to 194 MiB. Not caching such commits gave 253 MiB and a far slower repack.
+  A repack reserves memory by objects and bytes, not by parents; larger histories, and distinct parents, were not measured.

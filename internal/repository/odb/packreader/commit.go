@@ -90,14 +90,24 @@ func (c *CommitReader) LocateAll(ctx context.Context, ids []object.ID) ([]packli
 func (c *CommitReader) ReadAll(ctx context.Context, locations []packlist.Location, maxParentCount int) ([]Commit, error) {
 	commits, order := make([]Commit, len(locations)), RankLocations(locations)
 	var record storedpack.Commit
-	return commits, c.index.Blocks.RunBatch(ctx, len(order), func(access *blockcache.Access, item int) (err error) {
-		if at := order[item].GetRank(); at != packlist.NoLocation {
-			commit := &commits[order[item].GetIndex()]
-			if *commit, err = c.readWithBuffer(access, at, &record); len(commit.Parents) > maxParentCount {
+	last, lastLocation := Commit{}, packlist.NoLocation // Many commits may share a parent that takes megabytes to parse.
+	return commits, c.index.Blocks.RunBatch(ctx, len(order), func(access *blockcache.Access, item int) error {
+		at := order[item].GetRank()
+		if at == packlist.NoLocation {
+			return nil
+		}
+		if at != lastLocation {
+			commit, err := c.readWithBuffer(access, at, &record)
+			if err != nil {
+				return err
+			}
+			if len(commit.Parents) > maxParentCount {
 				commit.Parents = append([]object.ID(nil), commit.Parents[:maxParentCount]...)
 			}
+			last, lastLocation = commit, at
 		}
-		return err
+		commits[order[item].GetIndex()] = last
+		return nil
 	})
 }
 
