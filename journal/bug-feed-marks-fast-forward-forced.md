@@ -7,4 +7,4 @@
   has become protected either. Existing slots keep their mark.
 - **Wrong guess:** Searching only in a push of at most 100 updates. That dropped the mark from the rewound tags of larger pushes, which 0.2.0 set.
 - **Test:** `TestFeedMarksOnlyARewoundTagAsForced`, `TestEveryTagOfALargePushIsForcedUnlessItIsAFastForward`.
-- **Cost:** One walk of the pushed commits per 64 moved tags, and one of stored commits per tag, which reads each commit once for the push.
+- **Cost:** One walk of the pushed commits per 64 moved tags. A walk of stored commits per tag [took quadratic time](bug-moved-tags-take-quadratic-time.md).

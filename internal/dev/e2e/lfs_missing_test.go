@@ -119,3 +119,15 @@ func TestMirrorPushLeavesNoLFSObjectMissing(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation, "^accepted without its object$")
 }
+
+func TestPushAfterAnUnappliedOneToAnotherRefRequiresItsLFSObjects(t *testing.T) {
+	t.Parallel()
+	cluster, workspace := GetSharedCluster(t), initLFSRepository(t, "model")
+	workspace.RunGit("remote", "add", "origin", cluster.GetRemote(NewRepositoryName()))
+	workspace.RunGit("push", "origin", "main")
+	workspace.RunGit("remote", "set-url", "origin", cluster.URL+"/"+NewRepositoryName()+".git")
+	workspace.RunGit("config", "http.extraHeader", "Authorization: Bearer "+cluster.Token)
+	workspace.RunGit("push", "--dry-run", "origin", "main")
+	require.Contains(t, workspace.RunGit("config", "--get-regexp", "locksverify"), "false")
+	requireFailure(t, workspace.TryGit("push", "origin", "main:import"), "missing Git LFS objects")
+}

@@ -119,7 +119,7 @@ func (t *transaction) expectsLargeObjects(ctx context.Context, push repolog.LFSP
 			return true, nil
 		}
 	}
-	return t.repo.Log.IsLFSClient(ctx, push)
+	return t.repo.Log.IsLFSClient(ctx, state, push)
 }
 
 // hasLFSServerURL reports whether the .lfsconfig file of a pushed ref sets a URL. It requires describeUpdates.
