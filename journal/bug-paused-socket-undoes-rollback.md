@@ -13,9 +13,10 @@ All other preconditions keep the handler's time, so a push that follows any othe
 **Test.** `TestPushThatWaitedInASocketDoesNotUndoARollback`, `TestPushAfterAPauseAppliesIfItUndoesNothing` and `TestDetectorReportsOnlyARecentPause`.
 
 **Rejected.** `TCP_INFO` gives the time of a connection's last segment. That dates neither a request that exceeds the receive buffer nor one stream of HTTP/2.
+It does tell [which requests are new](bug-resumed-instance-refuses-new-writes.md), and those are exempt from the costs below.
 
 **What remains.** A pause under 3 s, one that stops the monotonic clock, and a request that takes over 2 s to reach its handler after the pause. Creations, forks, renames and deletions
-of repositories are not covered: with the earlier time, a valid fork of a repository from that pause would get 404.
+of repositories have [their own check](bug-paused-lifecycle-call-applies-late.md): with the earlier time, a valid fork of a repository from that pause would get 404.
 
 **Cost.** Four timer wakeups per second. A deliberate repetition of a change that was rolled back during the pause, or in about 5 s before it, fails in those 2 s and can be sent again.
 So does a `restore-ref` after any change of its ref in that time. A write in those 2 s may read the slots of the pause and of the 2 minutes before it.

@@ -11,6 +11,8 @@ import (
 
 const (
 	heartbeatInterval = 250 * time.Millisecond
+	// MaxStartError is how long the result of GetRecentStart may precede the pause.
+	MaxStartError = heartbeatInterval
 	// minPauseDuration is above the scheduling delays of a loaded process.
 	minPauseDuration = 3 * time.Second
 	// backlogDuration is how long after a pause the process may still read requests that arrived during it.
@@ -22,7 +24,10 @@ type detector struct {
 	heartbeatAt, pausedAt, resumedAt time.Time
 }
 
-type detectorKey struct{}
+type (
+	detectorKey struct{}
+	startKey    struct{}
+)
 
 // StartDetector returns a context for GetRecentStart. The detector runs until stop is called, also after the end of ctx.
 func StartDetector(ctx context.Context) (_ context.Context, stop context.CancelFunc) {
@@ -38,14 +43,28 @@ func StartDetector(ctx context.Context) (_ context.Context, stop context.CancelF
 
 // GetRecentStart returns the start of a pause that ended within backlogDuration. It returns the zero time if there is none, or ctx has no detector.
 func GetRecentStart(ctx context.Context) time.Time {
+	if pausedAt, found := ctx.Value(startKey{}).(time.Time); found {
+		return pausedAt
+	}
+	pausedAt, _ := GetRecentInterval(ctx)
+	return pausedAt
+}
+
+// WithStart returns a context for which GetRecentStart always returns pausedAt.
+func WithStart(ctx context.Context, pausedAt time.Time) context.Context {
+	return context.WithValue(ctx, startKey{}, pausedAt)
+}
+
+// GetRecentInterval is GetRecentStart with the end of the pause. It ignores WithStart.
+func GetRecentInterval(ctx context.Context) (pausedAt, resumedAt time.Time) {
 	if started, found := ctx.Value(detectorKey{}).(*detector); found {
 		return started.recordHeartbeat() // The caller may resume before the detector's goroutine.
 	}
-	return time.Time{}
+	return time.Time{}, time.Time{}
 }
 
-// recordHeartbeat returns the result of GetRecentStart.
-func (d *detector) recordHeartbeat() time.Time {
+// recordHeartbeat returns the result of GetRecentInterval.
+func (d *detector) recordHeartbeat() (pausedAt, resumedAt time.Time) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := time.Now()
@@ -57,5 +76,5 @@ func (d *detector) recordHeartbeat() time.Time {
 		d.pausedAt = time.Time{}
 	}
 	d.heartbeatAt = now
-	return d.pausedAt
+	return d.pausedAt, d.resumedAt
 }

@@ -125,7 +125,13 @@ func (r *Reader) recordFirstFreshSlot(ctx context.Context, slot uint64) {
 // applyRequestLimit takes the arrival of the request of ctx, and makes its slotLimit the final observed slot if the head has reached it.
 func (o *Observation) applyRequestLimit(ctx context.Context) {
 	watched, found := ctx.Value(watchedBodyKey{}).(*watchedBody)
-	if !found || watched.name != o.log.name {
+	if !found {
+		return
+	}
+	if watched.name != o.log.name { // The request may have followed a rename.
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		o.arrival.pausedAt = watched.arrival.pausedAt
 		return
 	}
 	o.advanceSlot()

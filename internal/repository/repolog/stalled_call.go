@@ -80,8 +80,50 @@ func (x *requestIndex) findRefChange(ctx context.Context, refName string, isDisc
 	if err != nil {
 		return 0, err
 	}
-	wildcardSlot, err := x.findAcceptedSlot(ctx, getRefChangeID(anyRefName, isDiscard), lastSlot, cutoff)
-	return max(namedSlot, wildcardSlot), err
+	unindexedSlot, err := x.findUnindexedUpdate(ctx, lastSlot, cutoff, func(update *repostate.RefUpdate, mayDiscard bool) bool {
+		return update.Name == refName && mayDiscard == isDiscard
+	})
+	return max(namedSlot, unindexedSlot), err
+}
+
+func getUnindexedUpdates(push *repostate.Push) []repostate.RefUpdate {
+	return push.Updates[min(len(push.Updates), maxRepetitionRefCount):]
+}
+
+func isDiscardingUpdate(operation *repostate.Operation, update *repostate.RefUpdate) bool {
+	return operation.Merges == nil && update.MayDiscardObjects()
+}
+
+// findUnindexedUpdate is findAcceptedSlot for the updates that the index holds under anyRefName. It reads their slots.
+func (x *requestIndex) findUnindexedUpdate(
+	ctx context.Context, lastSlot uint64, cutoff time.Time, isMatch func(update *repostate.RefUpdate, isDiscard bool) bool,
+) (uint64, error) {
+	hasMatch := func(decision repostate.Decision) bool {
+		operation := decision.Operation
+		return decision.Verdict.IsAccepted() && operation.Push != nil && slices.ContainsFunc(getUnindexedUpdates(operation.Push), func(update repostate.RefUpdate) bool {
+			return update.Old != update.New && isMatch(&update, isDiscardingUpdate(operation, &update))
+		})
+	}
+	var matchedSlot uint64
+	for _, isDiscard := range []bool{false, true} {
+		for nextSlot := lastSlot; nextSlot > matchedSlot; {
+			slot, err := x.findAcceptedSlot(ctx, getRefChangeID(anyRefName, isDiscard), nextSlot, cutoff)
+			if err != nil {
+				return 0, err
+			}
+			if slot <= matchedSlot {
+				break
+			}
+			record, err := x.reader.ReadRecord(ctx, slot)
+			if err != nil {
+				return 0, reportGap(err)
+			}
+			if nextSlot = slot - 1; slices.ContainsFunc(record.Decisions, hasMatch) {
+				matchedSlot = slot
+			}
+		}
+	}
+	return matchedSlot, nil
 }
 
 // appendRefChangeIDs appends the distinct results of getRefChangeID for the updates of operation.
@@ -92,7 +134,7 @@ func appendRefChangeIDs(ids []repostate.RequestID, operation *repostate.Operatio
 		if index < maxRepetitionRefCount {
 			refName = update.Name
 		}
-		if id := getRefChangeID(refName, operation.Merges == nil && update.MayDiscardObjects()); update.Old != update.New && !slices.Contains(ids[firstIndex:], id) {
+		if id := getRefChangeID(refName, isDiscardingUpdate(operation, update)); update.Old != update.New && !slices.Contains(ids[firstIndex:], id) {
 			ids = append(ids, id)
 		}
 	}

@@ -140,16 +140,46 @@ func (o *Observation) findIndexedRepetition(ctx context.Context, operation *repo
 		return 0, err
 	}
 	cutoff := o.log.toWallTime(arrival.time).Add(-maxClockDifference)
-	for _, id := range appendRepetitionIDs(nil, operation) {
-		slot, err := o.log.requests.findAcceptedSlot(ctx, id, lastSlot, cutoff)
-		if err != nil {
-			return 0, err
-		}
+	slots, err := o.log.requests.findRepetitions(ctx, operation, lastSlot, cutoff)
+	if err != nil {
+		return 0, err
+	}
+	for _, slot := range slots {
 		if mayUndo, err := o.log.mayUndoRollback(ctx, slot, changedSlot, arrival); err != nil || mayUndo {
 			return slot, err
 		}
 	}
 	return 0, nil
+}
+
+// findRepetitions is findAcceptedSlot for the possible repetitions of operation. Its result is sorted, and may include 0.
+func (x *requestIndex) findRepetitions(ctx context.Context, operation *repostate.Operation, lastSlot uint64, cutoff time.Time) (slots []uint64, _ error) {
+	ids := appendRepetitionIDs(nil, operation)
+	if operation.Push != nil {
+		for _, update := range getUnindexedUpdates(operation.Push) {
+			if update.Old != update.New {
+				ids = append(ids, getRepetitionID(&update))
+			}
+		}
+		slices.Sort(ids)
+		slot, err := x.findUnindexedUpdate(ctx, lastSlot, cutoff, func(update *repostate.RefUpdate, _ bool) bool {
+			_, found := slices.BinarySearch(ids, getRepetitionID(update))
+			return found
+		})
+		if err != nil {
+			return nil, err
+		}
+		slots = append(slots, slot)
+	}
+	for _, id := range ids {
+		slot, err := x.findAcceptedSlot(ctx, id, lastSlot, cutoff)
+		if err != nil {
+			return nil, err
+		}
+		slots = append(slots, slot)
+	}
+	slices.Sort(slots)
+	return slices.Compact(slots), nil
 }
 
 var repetitionSeed = maphash.MakeSeed()
@@ -159,18 +189,22 @@ func appendRepetitionIDs(ids []repostate.RequestID, operation *repostate.Operati
 	if operation.Configure != nil {
 		return append(ids, repostate.RequestID(maphash.String(repetitionSeed, fmt.Sprint(*operation.Configure))))
 	}
+	for index := 0; operation.Push != nil && index < min(len(operation.Push.Updates), maxRepetitionRefCount); index++ {
+		if update := &operation.Push.Updates[index]; update.Old != update.New {
+			ids = append(ids, getRepetitionID(update))
+		}
+	}
+	return ids
+}
+
+func getRepetitionID(update *repostate.RefUpdate) repostate.RequestID {
 	type refValue struct {
 		name string
 		id   object.ID
 		// isDeletion stands for the new value, because a repetition may push a descendant or build another commit.
 		isDeletion bool
 	}
-	for index := 0; operation.Push != nil && index < min(len(operation.Push.Updates), maxRepetitionRefCount); index++ {
-		if update := &operation.Push.Updates[index]; update.Old != update.New {
-			ids = append(ids, repostate.RequestID(maphash.Comparable(repetitionSeed, refValue{update.Name, update.Old, update.New.IsZero()})))
-		}
-	}
-	return ids
+	return repostate.RequestID(maphash.Comparable(repetitionSeed, refValue{update.Name, update.Old, update.New.IsZero()}))
 }
 
 // findLastRefChange returns a slot after which no ref of push has changed.

@@ -99,5 +99,12 @@ func findSuccessorAtArrival(ctx context.Context, repo *repository.Repository) (r
 	if err != nil || state.Status != repostate.Redirected || state.DeletedSlot > head {
 		return repository.Successor{}, err
 	}
-	return repo.FindSuccessor(ctx, state)
+	successor, err := repo.FindSuccessor(ctx, state)
+	if err != nil || successor.Repository == nil {
+		return successor, err
+	}
+	if isLater, err := successor.Repository.Log.IsCreatedDuringPause(ctx, successor.State); err != nil || isLater {
+		return repository.Successor{}, err
+	}
+	return successor, nil
 }

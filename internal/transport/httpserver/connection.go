@@ -65,6 +65,7 @@ type connectionKey struct{}
 func withConnection(ctx context.Context, connection net.Conn) context.Context {
 	if limited := getLimitedConnection(connection); limited != nil {
 		limitUnsentBytes(limited.Conn)
+		ctx = withPauseBacklog(ctx, limited.Conn)
 	}
 	return context.WithValue(ctx, connectionKey{}, connection)
 }

@@ -77,7 +77,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, stopDetector := pause.StartDetector(ctx)
 	defer stopDetector()
 	server := &http.Server{
-		Handler:           s,
+		Handler:           markPausedRequests(s),
 		BaseContext:       func(net.Listener) context.Context { return context.WithoutCancel(ctx) },
 		ConnContext:       withConnection,
 		ConnState:         trackConnectionState,

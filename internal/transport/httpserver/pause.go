@@ -1,0 +1,59 @@
+package httpserver
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltrane/packlog/internal/process/pause"
+)
+
+// resumptionMargin is how long after a pause new input may still be the rest of a request that waited during it.
+const resumptionMargin = 100 * time.Millisecond
+
+// pauseBacklog records whether a connection had unread input at the end of a pause of the process.
+type pauseBacklog struct {
+	getLastInputTime func() time.Time
+	// resumedAt is nil, or the end of that pause.
+	resumedAt atomic.Pointer[time.Time]
+}
+
+type pauseBacklogKey struct{}
+
+// withPauseBacklog takes a socket that was just accepted, because a TLS handshake would renew the time of its last input.
+func withPauseBacklog(ctx context.Context, socket net.Conn) context.Context {
+	backlog := &pauseBacklog{getLastInputTime: func() time.Time { return getLastInputTime(socket) }}
+	if pausedAt, resumedAt := pause.GetRecentInterval(ctx); !pausedAt.IsZero() {
+		backlog.detectWaitingInput(resumedAt)
+	}
+	return context.WithValue(ctx, pauseBacklogKey{}, backlog)
+}
+
+// detectWaitingInput reports whether this call or an earlier one found input that may precede resumedAt.
+func (b *pauseBacklog) detectWaitingInput(resumedAt time.Time) bool {
+	if b.getLastInputTime().Before(resumedAt.Add(resumptionMargin)) {
+		b.resumedAt.Store(&resumedAt)
+	}
+	recorded := b.resumedAt.Load()
+	return recorded != nil && recorded.Equal(resumedAt)
+}
+
+// markPausedRequests makes pause.GetRecentStart report a pause only to the requests that may have waited during it.
+func markPausedRequests(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		ctx := request.Context()
+		backlog, found := ctx.Value(pauseBacklogKey{}).(*pauseBacklog)
+		if pausedAt, resumedAt := pause.GetRecentInterval(ctx); found && !pausedAt.IsZero() {
+			if !backlog.detectWaitingInput(resumedAt) {
+				pausedAt = time.Time{}
+			}
+			if request.ProtoMajor == 1 { // The next request follows this response, whereas several HTTP/2 streams may have waited.
+				backlog.resumedAt.Store(nil)
+			}
+			request = request.WithContext(pause.WithStart(ctx, pausedAt))
+		}
+		next.ServeHTTP(response, request)
+	})
+}

@@ -1,0 +1,61 @@
+package httpserver
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/process/pause"
+)
+
+func TestOnlyRequestsThatWaitedDateFromThePause(t *testing.T) {
+	for _, protocolVersion := range []int{1, 2} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, stopHeartbeats := pause.StartDetector(t.Context())
+			stopHeartbeats()
+			pausedAt := time.Now()
+			time.Sleep(time.Minute)
+			var inputAt, datedAt time.Time
+			handler := markPausedRequests(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { datedAt = pause.GetRecentStart(request.Context()) }))
+			sendRequest := func(backlog *pauseBacklog, sentAt time.Time) time.Time {
+				request := httptest.NewRequestWithContext(context.WithValue(ctx, pauseBacklogKey{}, backlog), http.MethodPost, "/", nil)
+				request.ProtoMajor, inputAt = protocolVersion, sentAt
+				handler.ServeHTTP(nil, request)
+				return datedAt
+			}
+			getInputTime := func() time.Time { return inputAt }
+			waiting, idle := &pauseBacklog{getLastInputTime: getInputTime}, &pauseBacklog{getLastInputTime: getInputTime}
+			require.Equal(t, pausedAt, sendRequest(waiting, pausedAt.Add(time.Second)))
+			time.Sleep(resumptionMargin)
+			require.Zero(t, sendRequest(idle, time.Now()))
+			require.Equal(t, protocolVersion == 1, sendRequest(waiting, time.Now()).IsZero())
+		})
+	}
+}
+
+func TestLastInputTimeDoesNotAdvanceWithARead(t *testing.T) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	client, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer client.Close()
+	_, err = client.Write([]byte("ab"))
+	require.NoError(t, err)
+	accepted, err := gatheringListener{listener}.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	_, err = accepted.Read(make([]byte, 1))
+	require.NoError(t, err)
+	deadline := time.Now().Add(resumptionMargin)
+	time.Sleep(10 * resumptionMargin)
+	_, err = accepted.Read(make([]byte, 1))
+	require.NoError(t, err)
+	require.WithinRange(t, getLastInputTime(accepted), deadline.Add(-time.Hour), deadline.Add(5*resumptionMargin))
+}

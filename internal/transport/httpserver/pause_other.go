@@ -1,0 +1,11 @@
+//go:build !linux
+
+package httpserver
+
+import (
+	"net"
+	"time"
+)
+
+// getLastInputTime returns the zero time, so every request after a pause counts as one that waited.
+func getLastInputTime(net.Conn) time.Time { return time.Time{} }

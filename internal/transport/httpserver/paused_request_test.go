@@ -1,0 +1,118 @@
+package httpserver_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/git/pktline"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/pause"
+	"github.com/veltrane/packlog/internal/transport/api"
+)
+
+type encodedWrite struct{ method, path, body string }
+
+func encodeCall(path, body string) encodedWrite {
+	return encodedWrite{http.MethodPost, api.BasePath + "/repositories" + path, body}
+}
+
+// encodeMainPush creates branchCount branches whose names start with prefix, and then updates main.
+func encodeMainPush(name string, from, to maintenancetest.Commit, prefix string, branchCount int) encodedWrite {
+	var commands []byte
+	capabilities := "\x00report-status agent=git/2.47.0"
+	for index := range branchCount {
+		commands = pktline.AppendLine(commands, fmt.Sprintf("%040d %s refs/heads/%s%d", 0, baseCommit.ID, prefix, index), capabilities)
+		capabilities = ""
+	}
+	commands = pktline.AppendLine(commands, from.ID.String(), " ", to.ID.String(), " refs/heads/main", capabilities)
+	return encodedWrite{http.MethodPost, "/acme/" + name + "/git-receive-pack", string(commands) + pktline.FlushPacket + string(to.Pack)}
+}
+
+// pauseScenario holds the writes of another instance before and during a pause, and the write that waits at the paused one.
+type pauseScenario struct {
+	before, during []encodedWrite
+	waiting        encodedWrite
+	isApplied      bool
+}
+
+func (s pauseScenario) sendWaitingWrite(t *testing.T) (isApplied bool) {
+	store := objstore.NewMemory()
+	paused, other := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store)
+	paused.Push("acme/app", "main", maintenancetest.Commit{}, baseCommit)
+	ctx := t.Context()
+	sendWrites := func(instance *maintenancetest.Instance, writes ...encodedWrite) bool {
+		for _, write := range writes {
+			request, response := httptest.NewRequestWithContext(ctx, write.method, write.path, strings.NewReader(write.body)), httptest.NewRecorder()
+			request.Header.Set("Content-Type", "application/x-git-receive-pack-request")
+			newAnonymousServer(t, instance.Node).ServeHTTP(fullDuplexRecorder{response}, request)
+			isSuccess := response.Code < 300 && (strings.HasPrefix(write.path, api.BasePath) || strings.Contains(response.Body.String(), "ok refs/heads/main"))
+			if !isSuccess {
+				t.Logf("%s: %d %s", write.path, response.Code, response.Body)
+				return false
+			}
+			time.Sleep(time.Second)
+		}
+		return true
+	}
+	time.Sleep(time.Second)
+	require.True(t, sendWrites(other, s.before...))
+	pausedCtx, stopHeartbeats := pause.StartDetector(ctx)
+	stopHeartbeats()
+	time.Sleep(time.Second)
+	require.True(t, sendWrites(other, s.during...))
+	time.Sleep(10 * time.Second)
+	ctx = pausedCtx
+	return sendWrites(paused, s.waiting)
+}
+
+func TestWriteAtAPausedInstanceAppliesUnlessItUndoesARollback(t *testing.T) {
+	type writes = []encodedWrite
+	advance, rewind := encodeMainPush("app", baseCommit, nextCommit, "", 0), encodeMainPush("app", nextCommit, baseCommit, "", 0)
+	renamedAdvance, renamedRewind := encodeMainPush("new", baseCommit, nextCommit, "", 0), encodeMainPush("new", nextCommit, baseCommit, "", 0)
+	largeAdvance := encodeMainPush("app", baseCommit, nextCommit, "a", 20)
+	rename, renameBack := encodeCall("/acme/app/rename", `{"name":"acme/new"}`), encodeCall("/acme/new/rename", `{"name":"acme/app"}`)
+	creation, restoration := encodeCall("", `{"name":"acme/app"}`), encodeCall("/acme/app/restore", "{}")
+	deletion := encodedWrite{http.MethodDelete, creation.path + "/acme/app", ""}
+	for name, scenario := range map[string]pauseScenario{
+		"push, rename before the pause": {before: writes{rename}, during: writes{renamedAdvance, renamedRewind}, waiting: advance},
+		"push, rename during the pause": {during: writes{advance, rewind, rename}, waiting: advance},
+		"push, repetition of many refs": {during: writes{largeAdvance, rewind}, waiting: advance},
+		"push of many refs":             {during: writes{advance, rewind}, waiting: encodeMainPush("app", baseCommit, nextCommit, "b", 20)},
+		"deletion of a reused name":     {during: writes{deletion, creation}, waiting: deletion},
+		"reverted rename":               {during: writes{rename, renameBack}, waiting: rename},
+		"reverted restoration":          {before: writes{deletion}, during: writes{restoration, deletion}, waiting: restoration},
+		"reverted creation":             {before: writes{deletion}, during: writes{creation, deletion}, waiting: creation},
+		"first push to the old name":    {before: writes{rename}, waiting: advance, isApplied: true},
+		"first push of many refs":       {waiting: largeAdvance, isApplied: true},
+		"first restoration":             {during: writes{deletion}, waiting: restoration, isApplied: true},
+		"first deletion":                {before: writes{deletion}, during: writes{creation}, waiting: deletion, isApplied: true},
+		"first rename to a former name": {during: writes{rename}, waiting: renameBack, isApplied: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { require.Equal(t, scenario.isApplied, scenario.sendWaitingWrite(t)) })
+		})
+	}
+}
+
+// The first copy of the restoration applies before the pause, and only its retry waits.
+func TestRetryAtAPausedInstanceDoesNotUndoADeletion(t *testing.T) {
+	restoration := encodeCall("/acme/app/restore", "{}")
+	deletion := encodedWrite{http.MethodDelete, encodeCall("/acme/app", "").path, ""}
+	scenario := pauseScenario{before: []encodedWrite{deletion, restoration}, during: []encodedWrite{deletion}, waiting: restoration}
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		if scenario.sendWaitingWrite(t) {
+			violation = errRollbackUndone
+		}
+	})
+	knownbug.ExpectFailure(t, violation, errRollbackUndone.Error())
+}

@@ -1,0 +1,16 @@
+# A deletion at a paused instance deleted a later repository
+
+**Found by** a tester (a model) of [the fix for paused instances](bug-paused-socket-undoes-rollback.md).
+
+**Symptom.** A deletion, a rename and a restoration without idempotency keys waited at a paused instance. Each was repeated elsewhere and reverted, and then applied again.
+
+**Cause.** These calls dated from the start of their handler.
+
+**Fix.** A call without a key that may have waited fails with status 503 if its name was both taken and freed since the start of the pause.
+
+**Test.** `TestWriteAtAPausedInstanceAppliesUnlessItUndoesARollback`.
+
+**What remains.** If the first copy applied before the pause and only its retry waits, the retry applies. It has the same bytes and meets the same log as a deliberate call,
+such as the restoration of a repository that was deleted during the pause, so only a key can tell them apart. `TestRetryAtAPausedInstanceDoesNotUndoADeletion` is expected to fail.
+
+**Cost.** Up to three reads of slots and their modification times, for a waiting call on a recently created name. A deliberate call that waited after both changes must be sent again.
