@@ -89,7 +89,7 @@ func (r *Reader) adoptUpload(ctx context.Context, listed listedUpload) (repostat
 		}
 	}
 	if r.mayBeDamaged(listed, operation) {
-		if err := r.verifyUploadContent(ctx, listed); err != nil {
+		if err := r.verifyUploadContent(ctx, listed, operation); err != nil {
 			return repostate.Proposal{}, err
 		}
 	}

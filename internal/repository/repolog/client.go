@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/growstack"
 	"github.com/veltrane/packlog/internal/repository/commitpolicy"
@@ -67,6 +69,8 @@ type Client struct {
 	mayIgnoreConditions atomic.Bool
 	// uploadWrites and manifestReads wait while the store throttles them.
 	uploadWrites, manifestReads objstore.Queue
+	// verificationBytes enforces maxVerificationBytes.
+	verificationBytes *semaphore.Weighted
 	// largeManifestBytes is the size of the large manifests in the uploadQueues of all repositories.
 	largeManifestBytes atomic.Int64
 
@@ -96,7 +100,7 @@ func NewClient(store objstore.Store, options Options) *Client {
 		options.RandomSeed = new([32]byte)
 		_, _ = cryptorand.Read(options.RandomSeed[:]) // It never returns an error.
 	}
-	client := &Client{options: options, random: rand.NewChaCha8(*options.RandomSeed)}
+	client := &Client{verificationBytes: semaphore.NewWeighted(maxVerificationBytes), options: options, random: rand.NewChaCha8(*options.RandomSeed)}
 	client.unmeteredStore = client.countInterruptions(store)
 	client.store = client.latency.wrapStore(client.unmeteredStore)
 	client.ctx, client.cancel = context.WithCancel(context.Background())

@@ -3,18 +3,24 @@ package repolog
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // A store's crash can leave an undecided upload with its key and size, but without its
 // content. See journal/bug-combiner-commits-damaged-upload.md.
 
-// maxVerifiedUploadSize bounds the memory of maxConcurrentManifestReads at 16 MiB.
-const maxVerifiedUploadSize = 64 << 10
+const (
+	// maxVerifiedUploadSize bounds the GET during which a combiner may be unable to write a slot.
+	maxVerifiedUploadSize = 4 << 20
+	// maxVerificationBytes bounds the memory of all such GETs of a Client.
+	maxVerificationBytes = 16 << 20
+)
 
 // recordPossibleRestart is called at the end of each period in which the store may have restarted.
 func (r *Reader) recordPossibleRestart() {
@@ -27,12 +33,31 @@ func (r *Reader) mayBeDamaged(listed listedUpload, operation *repostate.Operatio
 	return (operation.Pack != nil || operation.AddLargeObjects != nil) && restartAt != nil && restartAt.Sub(listed.storedAt) >= time.Second
 }
 
-// verifyUploadContent compares listed with the hash in its key. It returns errForeignHistory if the content is large or under other keys.
-func (r *Reader) verifyUploadContent(ctx context.Context, listed listedUpload) error {
+// verifyUploadContent compares the upload that holds the pack of operation with the hash in its key. If the content
+// is large or in no upload, it returns errForeignHistory for a first announcement, and nil for a later one, which would otherwise starve.
+func (r *Reader) verifyUploadContent(ctx context.Context, listed listedUpload, operation *repostate.Operation) error {
+	isRepeated := !listed.hasPack && listed.window.Expiry-listed.window.Base >= 2*cooperativeWindow
+	if pack := operation.Pack; pack != nil && !listed.hasPack {
+		if upload, isUpload := keys.ParseUploadKey(pack.Key); isUpload {
+			first := newListedUpload(pack.Key, upload)
+			first.size = pack.Size + listed.size // The two manifests have about the same size.
+			listed, isRepeated = first, true
+		}
+	}
 	if !listed.hasPack || listed.size > maxVerifiedUploadSize {
+		if isRepeated {
+			return nil
+		}
 		return errForeignHistory
 	}
+	if err := r.client.verificationBytes.Acquire(ctx, listed.size); err != nil {
+		return err
+	}
+	defer r.client.verificationBytes.Release(listed.size)
 	content, err := r.client.readUpload(ctx, listed)
+	if isRepeated && errors.Is(err, objstore.ErrNotFound) && listed.window.Base < r.getState().Floor {
+		return nil // Collection has deleted the pack, and its author waits for the verdict Fenced.
+	}
 	if hash := sha256.Sum256(content); err == nil && repostate.UploadID(hash[:]) != listed.window.ID {
 		return fmt.Errorf("%w: the content of %s does not match its key", repostate.ErrDamaged, listed.key)
 	}
