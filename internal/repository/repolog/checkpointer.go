@@ -112,7 +112,7 @@ func (c *checkpointer) writeCheckpoint(ctx context.Context, state *repostate.Sta
 		}
 		defer c.tablePermit.Release(1)
 	}
-	listing, err := c.reader.listLog(ctx)
+	listing, err := c.reader.listUnrepairedLog(ctx, state.Slot)
 	if err == nil {
 		err = c.reader.confirmListedSlots(ctx, listing, state.Slot)
 	}
@@ -135,6 +135,7 @@ func (c *checkpointer) writeCheckpoint(ctx context.Context, state *repostate.Sta
 		if err != nil {
 			return fmt.Errorf("write checkpoint %d of %s: %w", state.Slot, c.reader.name, err)
 		}
+		c.reader.hasSeenCheckpoint.Store(true)
 		listing.checkpoints, needsLatest = append([]keys.Checkpoint{name}, listing.checkpoints...), needsLatest && name.BaseSlot != 0
 	}
 	if obsoleteKeys := listing.listObsoleteKeys(c.reader.name, state, reason == reasonSettled); len(obsoleteKeys) > 0 {

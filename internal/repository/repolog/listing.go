@@ -67,6 +67,9 @@ func (r *Reader) listLog(ctx context.Context) (listing logListing, err error) {
 		}
 	}
 	listing.checkpoints = slices.DeleteFunc(listing.checkpoints, func(name keys.Checkpoint) bool { return r.isUnreadableKey(name.GetKey(r.name)) })
+	if len(listing.checkpoints) > 0 {
+		r.hasSeenCheckpoint.Store(true)
+	}
 	return listing, nil
 }
 

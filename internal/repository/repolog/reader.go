@@ -39,6 +39,8 @@ type Reader struct {
 	firstSlot atomic.Pointer[resolvedFirstSlot]
 	// appliedCheckpointSlot is the slot of the last checkpoint that was applied.
 	appliedCheckpointSlot atomic.Uint64
+	// hasSeenCheckpoint is true once the Reader has listed or stored a numbered checkpoint.
+	hasSeenCheckpoint atomic.Bool
 	// epoch is the current requestEpoch.
 	epoch atomic.Uint64
 	// syncPermits bounds the sync rounds in flight.

@@ -2,6 +2,7 @@ package repolog
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -40,7 +41,7 @@ func TestFirstReadAfterASilentLossShowsALaterPush(t *testing.T) {
 
 func TestRunningInstanceWritesNoCheckpointAfterARepair(t *testing.T) {
 	const slotCount = 30
-	settleAfterRepair := func(repairedSlot uint64) (violation error) {
+	settleAfterRepair := func(repairedSlot uint64, hasNewCheckpoint bool) (violation error) {
 		synctest.Test(t, func(t *testing.T) {
 			memory, warm := newHistory(t, slotCount)
 			record, err := warm.ReadRecord(t.Context(), repairedSlot)
@@ -48,12 +49,19 @@ func TestRunningInstanceWritesNoCheckpointAfterARepair(t *testing.T) {
 			record.Stamp, record.PredecessorDigest = repostate.Stamp{Time: record.Time}, 0
 			require.NoError(t, memory.Put(t.Context(), keys.GetSlotKey(testRepository, repairedSlot), objstore.NewBody(record.Encode())))
 			require.NoError(t, memory.Delete(t.Context(), append(listCheckpointKeys(t, memory), keys.GetLatestKey(testRepository))...))
-			if _ = warm.Settle(t.Context()); len(listCheckpointKeys(t, memory)) > 0 {
+			if hasNewCheckpoint {
+				restarted := openLog(t, memory, Options{Strategy: Group})
+				require.NoError(t, restarted.Settle(t.Context()))
+				createBranches(t, restarted, 101, 101)
+			}
+			expected := listCheckpointKeys(t, memory)
+			if _ = warm.Settle(t.Context()); !slices.Equal(expected, listCheckpointKeys(t, memory)) {
 				violation = errors.New("a checkpoint holds the state before the repair")
 			}
 		})
 		return violation
 	}
-	require.NoError(t, settleAfterRepair(slotCount-5))
-	knownbug.ExpectFailure(t, settleAfterRepair(2), "state before the repair")
+	require.NoError(t, settleAfterRepair(slotCount-5, false))
+	require.NoError(t, settleAfterRepair(2, false))
+	knownbug.ExpectFailure(t, settleAfterRepair(2, true), "state before the repair")
 }
