@@ -6,8 +6,16 @@
 
 **Fix.** A reader checks that in the background when it renews the evidence of its last slot, or if a listing does not show the slots before it. Until then it can answer from the lost history.
 
-**What remains.** `TestFirstReadAfterASilentLossShowsALaterPush` is expected to fail. A read of the last slot beside every probe would fix it, and double the
-requests of a warm read. That was not built.
+**What remains.** `TestFirstReadAfterASilentLossShowsALaterPush` is expected to fail. It applies to API reads, the advertisement of a push, and fetches from a busy or throttled log.
+A fetch's ref listing on a quiet log reads the last slot beside its probe, for one more GET of 128 bytes (`TestRefListingOfAQuietLogDetectsASilentLoss`).
+
+**Attempts.** Each made the expected failure pass, and was run in virtual time.
+
+| The last slot is read | Result |
+|---|---|
+| Beside every probe | `commitload` does not recover from an overload with serial listings: p99 of the tail is 54.6 round trips, limit 10. A throttled reader sends 37 GETs, limit 24. The burst costs $33.6 per million pushes, from $32.8, limit $33. `burstmodel` passes. |
+| Beside every probe of a quiet log | The burst costs $32.94 to $33.00, and fails at random. |
+| The same, but only when a caller waits, and not for a push | The burst passes. Settling takes 40 GETs and pruning 38, limit 35, and maintenance answers no client. |
 
 **Test.** `TestPolledReaderDetectsThatItsLastSlotIsDetached`.
 

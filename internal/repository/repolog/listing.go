@@ -189,7 +189,7 @@ func (r *Reader) startHeadProbe(known position) (awaitProbe func() (isHeadUnchan
 // probeUntilHead applies the slots after the state until one is absent.
 func (r *Reader) probeUntilHead(ctx context.Context) error {
 	for count := 1; ; count = min(count*widenedProbeCount, maxConcurrentReads) {
-		if reachedHead, err := r.probeSlots(ctx, count, 0); reachedHead || err != nil {
+		if reachedHead, err := r.probeSlots(ctx, count, 0, nil); reachedHead || err != nil {
 			return err
 		}
 	}

@@ -126,6 +126,8 @@ type position struct {
 	decisionCount float64
 	// pushAt is when a request of a push last arrived.
 	pushAt time.Time
+	// refListingAt is when a fetch last asked for the refs.
+	refListingAt time.Time
 	// floorRaisedAt is when a state with a higher floor last replaced another state.
 	floorRaisedAt time.Time
 }
@@ -208,6 +210,13 @@ func (r *Reader) ExpectPush() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.position.pushAt = time.Now()
+}
+
+// ExpectRefListing makes the next sync of a quiet log confirm the last slot, because no later step of a fetch does.
+func (r *Reader) ExpectRefListing() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.position.refListingAt = time.Now()
 }
 
 // ExpectUpload starts a sync for the request with the pack, which waits for it only if the head is too old for a base.

@@ -39,6 +39,30 @@ func TestFirstReadAfterASilentLossShowsALaterPush(t *testing.T) {
 	knownbug.ExpectFailure(t, violation, "omits refs/heads/101")
 }
 
+func TestRefListingOfAQuietLogDetectsASilentLoss(t *testing.T) {
+	for lostCount := range 3 {
+		synctest.Test(t, func(t *testing.T) {
+			memory, _ := newHistory(t, 6)
+			warm, recorder := openRecordedLog(t, memory)
+			syncLog(t, warm)
+			if lostCount > 0 {
+				deleteNewestSlots(t, memory, lostCount)
+				createBranches(t, openLog(t, memory, Options{Strategy: Group}), 101, 101)
+			}
+			recorder.Reset()
+			warm.ExpectRefListing()
+			_, err := warm.ReadState(t.Context(), Fresh)
+			if lostCount > 0 {
+				require.ErrorContains(t, err, "has lost slot 6")
+				return
+			}
+			require.NoError(t, err)
+			require.Len(t, recorder.GetStats().Requests, 2)
+			require.Equal(t, 1, recorder.GetStats().RoundTrips)
+		})
+	}
+}
+
 func TestRunningInstanceWritesNoCheckpointAfterARepair(t *testing.T) {
 	const slotCount = 30
 	settleAfterRepair := func(repairedSlot uint64, hasNewCheckpoint bool) (violation error) {

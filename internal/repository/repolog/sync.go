@@ -175,22 +175,32 @@ func (r *Reader) catchUp(ctx context.Context) error {
 		if attempt >= len(plan) {
 			return r.catchUpByListing(ctx)
 		}
+		awaitConfirmation := r.startLastSlotCheck(current)
 		r.renewEvidence(r.getMaxReaderEvidenceAge(current))
 		probeCount, sharedCount := plan[attempt], 0
 		if current.isPaced() {
 			// The last slot is expected to be absent, which a read in flight cannot prove.
 			sharedCount = probeCount - 1
 		}
-		if reachedHead, err := r.probeSlots(ctx, probeCount, sharedCount); reachedHead || err != nil {
+		if reachedHead, err := r.probeSlots(ctx, probeCount, sharedCount, awaitConfirmation); reachedHead || err != nil {
 			return err
 		}
 	}
 }
 
+// startLastSlotCheck reads the last slot beside a probe for a ref listing: an absent next slot does not show that the store has kept
+// it. It returns nil on a log that may be busy, whose rate has no room for that. See journal/bug-warm-reader-serves-detached-slot.md.
+func (r *Reader) startLastSlotCheck(current position) (awaitConfirmation func(context.Context) error) {
+	if current.refListingAt.Before(current.freshAt) || current.isPaced() || r.isBusy(current) || r.isThrottled() {
+		return nil
+	}
+	return r.startConfirmation(r.startEpoch(), current.evidence[0])
+}
+
 // probeSlots reads the next count slots at once and applies those that exist.
 // It returns as soon as the first absent one is known. The first sharedCount
-// slots are expected to exist, so their reads join those in flight.
-func (r *Reader) probeSlots(ctx context.Context, count, sharedCount int) (reachedHead bool, err error) {
+// slots are expected to exist, so their reads join those in flight. If none exists, it waits for awaitConfirmation, which may be nil.
+func (r *Reader) probeSlots(ctx context.Context, count, sharedCount int, awaitConfirmation func(context.Context) error) (reachedHead bool, err error) {
 	known, _ := r.watchPosition()
 	firstSlot, sentAt := known.state.Slot+1, time.Now()
 	results := make([]chan error, count)
@@ -209,6 +219,11 @@ func (r *Reader) probeSlots(ctx context.Context, count, sharedCount int) (reache
 			err = context.Cause(ctx)
 		}
 		if slot := firstSlot + uint64(index); errors.Is(err, objstore.ErrNotFound) && slot > known.head {
+			if index == 0 && awaitConfirmation != nil {
+				if err := awaitConfirmation(ctx); err != nil {
+					return false, err
+				}
+			}
 			r.observeHead(slot-1, sentAt)
 			return true, nil
 		} else if err != nil {
