@@ -13,7 +13,7 @@ A fetch's ref listing on a quiet log reads the last slot beside its probe, for o
 
 | The last slot is read | Result |
 |---|---|
-| Beside every probe | `commitload` does not recover from an overload with serial listings: p99 of the tail is 54.6 round trips, limit 10. A throttled reader sends 37 GETs, limit 24. The burst costs $33.6 per million pushes, from $32.8, limit $33. `burstmodel` passes. |
+| Beside every probe | `commitload` does not recover from an overload with serial listings: p99 of the tail is 54.6 round trips, from 6.1, limit 10. A throttled reader sends 37 GETs, limit 24. The burst costs $33.6 per million pushes, from $32.8, limit $33. `burstmodel` passes. |
 | Beside every probe of a quiet log | The burst costs $32.94 to $33.00, and fails at random. |
 | The same, but only when a caller waits, and not for a push | The burst passes. Settling takes 40 GETs and pruning 38, limit 35, and maintenance answers no client. |
 
