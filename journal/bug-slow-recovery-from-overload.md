@@ -18,7 +18,7 @@ covered. A combiner's first listing is whole, and so is one without a slot since
 
 **Still open.** Four seeds have 11-18 R after 5 s. Two of them, the worst included, were also run to 8 s, and then had 7 R.
 
-**Tests.** `TestMedianSeedRecoversWithListingsAtTheirCapacity` and the scenario `backlogged_listings.txt`. `TestLatencyRecoversWithListingsAtTheirCapacity` is expected to fail on the worst seed.
+**Tests.** `TestMedianSeedRecoversWithListingsAtTheirCapacity` and the scenario `backlogged_listings.txt`. `TestLatencyRecoversWithListingsAtTheirCapacity` is an intermittent expected failure over nine seeds, because a seed does not fix the scheduling: the worst one exceeded 10 R in 1 of 5 repetitions, and another once had 35 R.
 
 **Cost.** In that period an upload that takes more than about six slots may expire and be announced again, and a slow listing has no hedge. At 600 pushes a second, the p99 of an
 instance with 10 times the latency was 35-46 R against 35-37 before, and with 30 times 138-277 R against 231-357, on three seeds. All figures are from virtual time.

@@ -1,6 +1,6 @@
 # An unfinished rename occupied a name that reads called renamed
 
-**Found by** the checker of recorded requests, in a run of the lead (a model).
+**Found by** the checker of recorded requests, in a run by a developer (a model).
 
 **Symptom.** Between the creation of the target and the redirect, reads of the old name reported the new one. A create, fork or rename to the old name got 409,
 a restore got 409 in place of 404, and its feed lacked the last event.

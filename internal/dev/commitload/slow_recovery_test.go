@@ -40,10 +40,12 @@ func TestMedianSeedRecoversWithListingsAtTheirCapacity(t *testing.T) {
 }
 
 func TestLatencyRecoversWithListingsAtTheirCapacity(t *testing.T) {
-	const slowestSeed = 18 // Of the first 64.
+	const seedCount = 9 // A seed does not fix the scheduling, so any of them may exceed maxRecoveredP99.
 	var violation error
-	if tailP99 := measureRecoveredP99(t, slowestSeed); tailP99 >= maxRecoveredP99 {
-		violation = fmt.Errorf("p99 is %.1f round trips %s after the backlog, expected less than %g", tailP99, recoveryTime, maxRecoveredP99)
+	for seed := uint64(1); seed <= seedCount && violation == nil; seed++ {
+		if tailP99 := measureRecoveredP99(t, seed); tailP99 >= maxRecoveredP99 {
+			violation = fmt.Errorf("p99 is %.1f round trips %s after the backlog, expected less than %g", tailP99, recoveryTime, maxRecoveredP99)
+		}
 	}
 	knownbug.ExpectIntermittentFailure(t, violation, "round trips 5s after the backlog")
 }

@@ -44,7 +44,7 @@ func TestHunksTransformOneTextIntoTheOther(t *testing.T) {
 
 func TestQuadraticInputEndsTheExactSearch(t *testing.T) {
 	var before, after []byte
-	for index := range 20_000 {
+	for index := range 100_000 {
 		before, after = fmt.Appendf(before, "%d\nold\n", index/2), fmt.Appendf(after, "%d\nnew\n", index/2) // No line is unique.
 	}
 	c := compareTexts(before, after)

@@ -100,11 +100,15 @@ func TestCombinerSkipsRestoredUploadsWhateverTheirTimestamps(t *testing.T) {
 		{repostate.Operation{Pack: pack, Push: &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate(2, newID(2), newID(3))}}}, pack.Key},
 		{repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{largeObject}}}, largeObject.LFSPrefix + largeObject.OID},
 	} {
-		for _, origin := range []string{"incomplete backup", "complete backup", "live author"} {
+		for index, origin := range []string{"incomplete backup", "complete backup", "live author", "incomplete backup", "live author"} {
+			hasDefaultClock := index >= 3
 			synctest.Test(t, func(t *testing.T) {
 				memory, writer := newHistory(t, 2)
-				// With this clock, every upload appears to be newer than the combiner.
-				combiner := openLog(t, storetest.NewRecorder(memory, testLatency), Options{ReadWallClock: func() time.Time { return time.Now().Add(-time.Hour) }})
+				var options Options
+				if !hasDefaultClock { // With this clock, every upload appears to be newer than the combiner, so mayBeDamaged is false.
+					options.ReadWallClock = func() time.Time { return time.Now().Add(-time.Hour) }
+				}
+				combiner := openLog(t, storetest.NewRecorder(memory, testLatency), options)
 				isStored := origin == "complete backup" && test.requiredKey != ""
 				if isStored {
 					require.NoError(t, memory.Put(t.Context(), test.requiredKey, objstore.NewBody(nil)))
@@ -112,7 +116,9 @@ func TestCombinerSkipsRestoredUploadsWhateverTheirTimestamps(t *testing.T) {
 					syncLog(t, combiner)
 					createBranches(t, writer, 3, 3)
 				}
-				assert.Equal(t, isStored || origin == "live author", isOrphanAdopted(t, memory, test.operation, combiner), "%s, %s", test.operation.GetKind(), origin)
+				// With the default clock, verifyUploadContent excludes content under other keys.
+				expected := (isStored || origin == "live author") && (!hasDefaultClock || test.requiredKey == "")
+				assert.Equal(t, expected, isOrphanAdopted(t, memory, test.operation, combiner), "%s, %s", test.operation.GetKind(), origin)
 			})
 		}
 	}

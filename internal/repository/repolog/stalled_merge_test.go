@@ -36,7 +36,7 @@ func TestLateMergeFailsOnlyIfItsRefWasAdvancedAndRewound(t *testing.T) {
 		"known advance":           {known: updates{advance}, unknown: updates{rewind}, requestDelay: stallDuration},
 		"deletion of another ref": {unknown: updates{newBranchUpdate(2, newID(2), object.ID{}), advance}, requestDelay: stallDuration},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		runCase := func(t *testing.T, hasClockSample bool) {
 			memory, writer := newHistory(t, 2)
 			submitUpdates := func(pending updates) {
 				for _, update := range pending {
@@ -51,7 +51,9 @@ func TestLateMergeFailsOnlyIfItsRefWasAdvancedAndRewound(t *testing.T) {
 			}
 			submitUpdates(test.known)
 			log := openLog(t, memory, Options{})
-			log.client.options.StoreClock.AddSample(time.Now().Truncate(time.Second), time.Now())
+			if hasClockSample {
+				log.client.options.StoreClock.AddSample(time.Now().Truncate(time.Second), time.Now())
+			}
 			syncLog(t, log)
 			submitUpdates(test.unknown)
 			time.Sleep(test.age)
@@ -62,6 +64,10 @@ func TestLateMergeFailsOnlyIfItsRefWasAdvancedAndRewound(t *testing.T) {
 			ref, err := log.GetRef(ctx, state, advance.Name)
 			require.NoError(t, err, name)
 			require.ErrorIs(t, log.CheckMergeNotRolledBack(ctx, state, ref), test.expected, name)
-		})
+		}
+		synctest.Test(t, func(t *testing.T) { runCase(t, true) })
+		if name != "rollback before arrival" { // Only the store's clock proves that order.
+			synctest.Test(t, func(t *testing.T) { runCase(t, false) })
+		}
 	}
 }
