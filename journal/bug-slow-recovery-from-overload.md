@@ -17,6 +17,7 @@ covered. A combiner's first listing is whole, and so is one without a slot since
 | **Both, for a further window** | 60 of 64 | 18 | 395-614 |
 
 **Still open.** Four seeds have 11-18 R after 5 s. Two of them, the worst included, were also run to 8 s, and then had 7 R.
+Seeds do not replay exactly, and a later run had 35 R after 5 s.
 
 **Tests.** `TestMedianSeedRecoversWithListingsAtTheirCapacity` and the scenario `backlogged_listings.txt`. `TestLatencyRecoversWithListingsAtTheirCapacity` is an intermittent expected failure over nine seeds, because a seed does not fix the scheduling: the worst one exceeded 10 R in 1 of 5 repetitions, and another once had 35 R.
 
