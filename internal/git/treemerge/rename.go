@@ -42,14 +42,15 @@ type additions struct {
 // mayPairDifferently reports whether the sides may pair a file that both added with different sources. Git pairs by equal
 // content, then by base name, then by similarity. A file that one side alone deleted affects only the first two steps.
 func (a *additions) mayPairDifferently() bool {
-	hasUnpairedFile := false
+	sourceCount, destinationCount := 0, 0
 	for file, count := range a.unpairedCounts {
 		if a.isAddedByBoth[file.id] && a.isDeletedByOne[file.id] {
 			return true
 		}
-		hasUnpairedFile = hasUnpairedFile || count > 0
+		sourceCount, destinationCount = sourceCount+max(-count, 0), destinationCount+max(count, 0)
 	}
-	return hasUnpairedFile && a.mayPairNamesDifferently()
+	// With one source and one destination, a pair by base name is also the pair by similarity, whose threshold is lower.
+	return sourceCount*destinationCount > 1 && a.mayPairNamesDifferently()
 }
 
 // mayPairNamesDifferently reports whether the step by base name depends on the side. Git pairs a name that is

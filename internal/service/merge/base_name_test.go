@@ -1,0 +1,79 @@
+package merge_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/veltrane/packlog/internal/dev/knownbug"
+)
+
+// compareStackedRenames merges two sides that rename and edit the files of baseNames alike. One also deletes an unrelated index.js.
+func compareStackedRenames(t *testing.T, baseNames ...string) error {
+	t.Helper()
+	base := files{"button/unedited": "unedited", "legacy/index.js": "obsolete"}
+	ours, theirs := files{"ui/unedited": "unedited"}, files{"ui/unedited": "unedited", "legacy/index.js": "obsolete"}
+	for _, name := range baseNames {
+		text := generateSimilarText(name, 0)
+		base["button/"+name], ours["ui/"+name], theirs["ui/"+name] = text, "import\n"+text, "import\n"+text
+	}
+	var history historyWriter
+	history.addMerge("stacked", base, ours, theirs)
+	comparison := newMergeComparison(t, history.createRepository(t))
+	conflict := comparison.compareBranches(t, "stacked")
+	if comparison.extraConflictCount.Load() > 0 {
+		return fmt.Errorf("conflict that git does not report: %v", conflict)
+	}
+	assert.Zero(t, conflict)
+	return nil
+}
+
+func TestEditedRenameIsMergedBesideDeletionOfItsBaseName(t *testing.T) {
+	assert.NoError(t, compareStackedRenames(t, "index.js"))
+}
+
+func TestTwoEditedRenamesAreMergedBesideDeletionOfOneBaseName(t *testing.T) {
+	knownbug.ExpectFailure(t, compareStackedRenames(t, "index.js", "style.css"), `git does not report: .*button/index\.js`)
+}
+
+func TestSingleEditedRenameBesideOneSidedDeletionsAgreesWithGit(t *testing.T) {
+	t.Parallel()
+	mergeCount := 200
+	if os.Getenv("TEST_LONG") != "" {
+		mergeCount = 5000
+	}
+	paths := strings.Fields("a b d/a d/b d/e/a d/e/b f/a f/b g/a g/h/a i/a")
+	var history historyWriter
+	for seed := range mergeCount {
+		random := rand.New(rand.NewPCG(uint64(seed), 0))
+		trees := [3]files{{}, {}, {}}
+		order, renameCount := random.Perm(len(paths)), 1+random.IntN(3)
+		for index := range renameCount {
+			source, destination := paths[order[2*index]], paths[order[2*index+1]]
+			content := generateRevision(random.IntN(4))
+			trees[0][source] = content
+			if index == 0 {
+				content = generateSimilarText(destination, 8+random.IntN(12))
+			}
+			trees[1][destination], trees[2][destination] = content, content
+		}
+		for _, pathIndex := range order[2*renameCount:] {
+			content := generateSimilarText(paths[pathIndex], 8+random.IntN(12))
+			// The indexes select among base, ours and theirs.
+			for _, index := range [][]int{{}, {0, 1}, {0, 2}, {0, 1, 2}}[random.IntN(4)] {
+				trees[index][paths[pathIndex]] = content
+			}
+		}
+		history.addMerge(strconv.Itoa(seed), trees[0], trees[1], trees[2])
+	}
+	comparison := newMergeComparison(t, history.createRepository(t))
+	for seed := range mergeCount {
+		comparison.compareBranches(t, strconv.Itoa(seed))
+	}
+	assert.Zero(t, comparison.extraConflictCount.Load())
+}
