@@ -41,16 +41,19 @@ type additions struct {
 
 // mayPairDifferently reports whether the sides may pair a file that both added with different sources. Git pairs by equal
 // content, then by base name, then by similarity. A file that one side alone deleted affects only the first two steps.
-func (a *additions) mayPairDifferently() bool {
+func (m *merger) mayPairDifferently(ctx context.Context, a *additions) (bool, error) {
 	sourceCount, destinationCount := 0, 0
 	for file, count := range a.unpairedCounts {
 		if a.isAddedByBoth[file.id] && a.isDeletedByOne[file.id] {
-			return true
+			return true, nil
 		}
 		sourceCount, destinationCount = sourceCount+max(-count, 0), destinationCount+max(count, 0)
 	}
 	// With one source and one destination, a pair by base name is also the pair by similarity, whose threshold is lower.
-	return sourceCount*destinationCount > 1 && a.mayPairNamesDifferently()
+	if sourceCount*destinationCount <= 1 || !a.mayPairNamesDifferently() {
+		return false, nil
+	}
+	return m.hasAmbiguousRename(ctx, a.unpairedCounts)
 }
 
 // mayPairNamesDifferently reports whether the step by base name depends on the side. Git pairs a name that is
@@ -95,7 +98,14 @@ func (m *merger) checkRenameHazards(ctx context.Context, roots versions) error {
 	if err := m.findAdditions(ctx, "", roots, &added); err != nil {
 		return err
 	}
-	if added.byOursAlone || added.byTheirsAlone || added.mayPairDifferently() {
+	mayDiffer := added.byOursAlone || added.byTheirsAlone
+	if !mayDiffer {
+		var err error
+		if mayDiffer, err = m.mayPairDifferently(ctx, &added); err != nil {
+			return err
+		}
+	}
+	if mayDiffer {
 		m.conflicts.addList(hazards.deletedByBoth)
 	}
 	if added.byOursAlone || added.byBoth {

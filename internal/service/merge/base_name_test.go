@@ -38,11 +38,44 @@ func TestEditedRenameIsMergedBesideDeletionOfItsBaseName(t *testing.T) {
 }
 
 func TestTwoEditedRenamesAreMergedBesideDeletionOfOneBaseName(t *testing.T) {
-	knownbug.ExpectFailure(t, compareStackedRenames(t, "index.js", "style.css"), `git does not report: .*button/index\.js`)
+	assert.NoError(t, compareStackedRenames(t, "index.js", "style.css"))
+}
+
+func TestManyEditedRenamesAreMergedBesideDeletionOfOneBaseName(t *testing.T) {
+	baseNames := []string{"index.js"}
+	for index := range 32 {
+		baseNames = append(baseNames, fmt.Sprintf("module%d.js", index))
+	}
+	assert.NoError(t, compareStackedRenames(t, baseNames[:32]...))
+	knownbug.ExpectFailure(t, compareStackedRenames(t, baseNames...), `git does not report: .*button/index\.js`)
 }
 
 func TestSingleEditedRenameBesideOneSidedDeletionsAgreesWithGit(t *testing.T) {
 	t.Parallel()
+	comparison := compareCommonRenames(t, func(random *rand.Rand, index int, destination string) (string, string) {
+		content := generateRevision(random.IntN(4))
+		if index == 0 {
+			return content, generateSimilarText(destination, 8+random.IntN(12))
+		}
+		return content, content
+	})
+	assert.Zero(t, comparison.extraConflictCount.Load())
+}
+
+func TestSeveralEditedRenamesBesideOneSidedDeletionsAgreeWithGit(t *testing.T) {
+	t.Parallel()
+	generateContent := func(random *rand.Rand) string {
+		text := generateSimilarText(strconv.Itoa(random.IntN(4)), 14+random.IntN(6))
+		return strings.NewReplacer("shared", []string{"a common prefix", "other beginning"}[random.IntN(2)], "\n", []string{"\n", "\r\n"}[random.IntN(2)]).Replace(text)
+	}
+	compareCommonRenames(t, func(random *rand.Rand, _ int, _ string) (string, string) {
+		return generateContent(random), generateContent(random)
+	}).checkExtraConflicts(t, 0.7) // Most of these merges have several similar files.
+}
+
+// compareCommonRenames compares random merges with up to 3 common renames, whose old and new contents generateContents returns.
+func compareCommonRenames(t *testing.T, generateContents func(random *rand.Rand, index int, destination string) (string, string)) *mergeComparison {
+	t.Helper()
 	mergeCount := 200
 	if os.Getenv("TEST_LONG") != "" {
 		mergeCount = 5000
@@ -55,11 +88,8 @@ func TestSingleEditedRenameBesideOneSidedDeletionsAgreesWithGit(t *testing.T) {
 		order, renameCount := random.Perm(len(paths)), 1+random.IntN(3)
 		for index := range renameCount {
 			source, destination := paths[order[2*index]], paths[order[2*index+1]]
-			content := generateRevision(random.IntN(4))
-			trees[0][source] = content
-			if index == 0 {
-				content = generateSimilarText(destination, 8+random.IntN(12))
-			}
+			oldContent, content := generateContents(random, index, destination)
+			trees[0][source] = oldContent
 			trees[1][destination], trees[2][destination] = content, content
 		}
 		for _, pathIndex := range order[2*renameCount:] {
@@ -75,5 +105,5 @@ func TestSingleEditedRenameBesideOneSidedDeletionsAgreesWithGit(t *testing.T) {
 	for seed := range mergeCount {
 		comparison.compareBranches(t, strconv.Itoa(seed))
 	}
-	assert.Zero(t, comparison.extraConflictCount.Load())
+	return comparison
 }
