@@ -7,9 +7,11 @@ warning, and its clones failed.
 
 **Cause.** git-lfs sends `locks/verify` only in its first attempt, and the marker named that attempt's ref.
 
-**Fix.** A second marker holds the subject's last announced update. While that ref is unchanged, it covers all of the subject's pushes.
+**Fix.** A second marker holds the subject's last announced ref, and the slot. Until the log has that subject's update of the ref, it covers all of
+the subject's pushes.
 
-**Test.** `TestPushAfterAnUnappliedOneToAnotherRefRequiresItsLFSObjects`.
+**Test.** `TestPushAfterAnUnappliedOneToAnotherRefRequiresItsLFSObjects`, `TestDeletedBranchOfAnotherCloneDoesNotMakeLFSObjectsRequired`.
 
-**Notes.** It costs one more parallel PUT per `locks/verify`, and a GET for a missing object. For up to an hour after such an attempt, a push of that
-subject with `lfs.url` needs the push option.
+**Notes.** The first fix compared the ref's value. The next tester showed that another subject's push then ended the marker, and a deletion revived
+it. The fix costs one more parallel PUT per `locks/verify`, and a search of up to 256 slots for a missing object. For up to an hour after such an
+attempt, a push of that subject with `lfs.url` needs the push option.

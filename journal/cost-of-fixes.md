@@ -5,6 +5,11 @@
 
 | Commit | Workload | Figure | 0.2.0 | Fixed |
 |---|---|---|---|---|
+| `cdd8685` | `burst-clones` | push p99, ms | 691, 378, 392 | 390, 384, 391 |
+| | | push p50, ms | 438, 266, 259 | 295, 296, 283 |
+| | | full clone p50, ms | 315, 261, 228 | 341, 344, 322 |
+| | | full clone p99, ms | 1,494, 784, 791 | 1,748, 962, 857 |
+| | `burst-clones --stock-git` | push p99, ms | 427, 454, 405 | 483, 468, 472 |
 | `73fbdba` | `burst-clones` | push p99, ms | 419, 382, 356 | 416, 408, 407 |
 | | | push p50, ms | 276, 253, 255 | 294, 291, 297 |
 | | | full clone p50, ms | 291, 274, 259 | 336, 316, 328 |
@@ -26,7 +31,7 @@
 | | `land` | merge p99, ms | 4,829, 3,472, 2,483 | 2,990, 3,208, 4,475 |
 | `2c849ae` | `burst-clones` | push p99, ms | 355, 363, 374 | 403, 381, 373 |
 
-In the main job a push takes about 45 ms longer, and a full or blobless clone about 50 ms. That fits the round trips of two fixes: a verdict
+In the main job a push takes about 45 ms longer, and a full or blobless clone 50 to 85 ms. That fits the round trips of two fixes: a verdict
 [waits for evidence of the preceding slots](bug-lost-slots-under-busy-instance.md), and every fetch reads fresh state. Up to `d96de7b`, which
 has neither, there was no cost beyond the spread of the runs. In most runs on `a396b8d` the machine waited 70 to 170 CPU seconds for its host,
 so those rows cannot resolve a difference of less than about a half. Stock git looked slower there, which the quiet runs on `d96de7b` did not repeat.

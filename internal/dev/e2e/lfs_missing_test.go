@@ -129,5 +129,19 @@ func TestPushAfterAnUnappliedOneToAnotherRefRequiresItsLFSObjects(t *testing.T) 
 	workspace.RunGit("config", "http.extraHeader", "Authorization: Bearer "+cluster.Token)
 	workspace.RunGit("push", "--dry-run", "origin", "main")
 	require.Contains(t, workspace.RunGit("config", "--get-regexp", "locksverify"), "false")
+	token := workspace.WithEnv("PACKLOG_SIGNING_KEY="+cluster.Env["PACKLOG_SIGNING_KEY"]).RunPacklog("token", "create", "--subject", "other", "--scope", "write", "--repository", "*")
+	other := InitRepository(t)
+	other.CommitFile("README", "another history")
+	other.RunGit("-c", "http.extraHeader=Authorization: Bearer "+token, "push", workspace.RunGit("remote", "get-url", "origin"), "main")
 	requireFailure(t, workspace.TryGit("push", "origin", "main:import"), "missing Git LFS objects")
+}
+
+func TestDeletedBranchOfAnotherCloneDoesNotMakeLFSObjectsRequired(t *testing.T) {
+	t.Parallel()
+	cluster, workspace := GetSharedCluster(t), initLFSRepository(t, "model")
+	workspace.RunGit("remote", "add", "origin", cluster.GetRemote(NewRepositoryName()))
+	workspace.RunGit("push", "--no-verify", "origin", "main~:refs/heads/main")
+	workspace.RunGit("push", "origin", "main~:refs/heads/documentation")
+	workspace.RunGit("push", "--no-verify", "origin", ":documentation")
+	workspace.RunGit("-c", "lfs.url="+cluster.GetRemote(NewRepositoryName())+"/info/lfs", "push", "origin", "main")
 }

@@ -3,6 +3,9 @@ package repolog
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -16,12 +19,17 @@ import (
 
 const lastLFSUpdateMagic, lastLFSUpdateVersion = "PLLU", 1
 
+// maxLFSSearchSlotCount bounds the search for an announced push. After that many slots it counts as applied.
+const maxLFSSearchSlotCount = 256
+
 // LFSPush identifies a push for the markers of Git LFS clients, which are outside the log.
 type LFSPush struct {
 	Subject string
 	// RefName is any ref that the push does not delete, and OldID its value before the push.
 	RefName string
 	OldID   object.ID
+	// Slot is the head of the log before the push. Only MarkLFSClient needs it.
+	Slot uint64
 	// PointerID is the smallest ID of the new pointers whose objects are missing.
 	PointerID object.ID
 }
@@ -43,7 +51,7 @@ func (r *Reader) getLFSMarkerKeys(push LFSPush) (updateKey, subjectKey, pointerK
 // MarkLFSClient records that git-lfs uses this repository as its server for push, which needs no PointerID.
 func (r *Reader) MarkLFSClient(ctx context.Context, push LFSPush) error {
 	updateKey, _, _ := r.getLFSMarkerKeys(push)
-	lastUpdate := frame.Encode(lastLFSUpdateMagic, lastLFSUpdateVersion, []byte(push.formatUpdate()))
+	lastUpdate := frame.Encode(lastLFSUpdateMagic, lastLFSUpdateVersion, fmt.Append(nil, push.Slot, " ", push.RefName))
 	var group errgroup.Group
 	group.Go(func() error { return r.store.Put(ctx, updateKey, objstore.NewBody(nil)) })
 	group.Go(func() error {
@@ -74,7 +82,8 @@ func (r *Reader) IsLFSClient(ctx context.Context, state *repostate.State, push L
 	return r.hasUnappliedLFSPush(ctx, state, push.Subject)
 }
 
-// hasUnappliedLFSPush reports whether the ref of subject's last marker is unchanged. After a refused push or a dry run, git-lfs announces no other push.
+// hasUnappliedLFSPush reports whether subject has not updated the ref of its last marker since then.
+// After a refused push or a dry run, git-lfs announces no other push.
 func (r *Reader) hasUnappliedLFSPush(ctx context.Context, state *repostate.State, subject string) (bool, error) {
 	data, err := r.store.Get(ctx, keys.GetLFSClientKey(r.name, subject, false), objstore.Range{})
 	if err != nil && !errors.Is(err, objstore.ErrNotFound) {
@@ -84,7 +93,16 @@ func (r *Reader) hasUnappliedLFSPush(ctx context.Context, state *repostate.State
 	if err != nil {
 		return false, nil //nolint:nilerr // An absent or damaged marker applies to no push.
 	}
-	refName, _, _ := strings.Cut(string(lastUpdate), "\n")
-	ref, err := r.GetRef(ctx, state, refName)
-	return refName != "" && LFSPush{RefName: refName, OldID: ref.ID}.formatUpdate() == string(lastUpdate), err
+	slotText, refName, _ := strings.Cut(string(lastUpdate), " ")
+	slot, _ := strconv.ParseUint(slotText, 10, 64)
+	for record, err := range r.ReadRecords(ctx, slot+1, min(state.Slot, slot+maxLFSSearchSlotCount)) {
+		if err != nil || slices.ContainsFunc(record.Decisions, func(decision repostate.Decision) bool {
+			operation := decision.Operation
+			return decision.Verdict.IsAccepted() && operation.Actor == subject && operation.Push != nil &&
+				slices.ContainsFunc(operation.Push.Updates, func(update repostate.RefUpdate) bool { return update.Name == refName })
+		}) {
+			return false, err
+		}
+	}
+	return refName != "" && state.Slot <= slot+maxLFSSearchSlotCount, nil
 }

@@ -42,7 +42,7 @@ func (h *Handler) serveVerifyLocks(request Request) error {
 	ctx, log := request.Context(), request.Repository.Log
 	ref, err := log.GetRef(ctx, state, body.Ref.Name)
 	if err == nil {
-		err = log.MarkLFSClient(ctx, repolog.LFSPush{Subject: request.Grant.Subject, RefName: body.Ref.Name, OldID: ref.ID})
+		err = log.MarkLFSClient(ctx, repolog.LFSPush{Subject: request.Grant.Subject, RefName: body.Ref.Name, OldID: ref.ID, Slot: state.Slot})
 	}
 	return cmp.Or(err, errUnsupportedEndpoint)
 }
