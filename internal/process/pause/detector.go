@@ -68,7 +68,7 @@ func (d *detector) recordHeartbeat() (pausedAt, resumedAt time.Time) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := time.Now()
-	if now.Sub(d.heartbeatAt) >= minPauseDuration {
+	if gap := now.Sub(d.heartbeatAt); gap >= minPauseDuration || gap > backlogDuration && !d.pausedAt.IsZero() {
 		if d.resumedAt = now; d.pausedAt.IsZero() { // Otherwise the backlog of the previous pause may remain.
 			d.pausedAt = d.heartbeatAt
 		}

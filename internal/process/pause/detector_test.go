@@ -27,3 +27,15 @@ func TestDetectorReportsOnlyARecentPause(t *testing.T) {
 		require.Zero(t, GetRecentStart(ctx))
 	})
 }
+
+func TestShorterSecondPauseExtendsTheFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stopHeartbeats := StartDetector(t.Context())
+		stopHeartbeats()
+		pausedAt := time.Now()
+		for _, delay := range []time.Duration{time.Minute, backlogDuration + heartbeatInterval, heartbeatInterval} {
+			time.Sleep(delay)
+			require.Equal(t, pausedAt, GetRecentStart(ctx))
+		}
+	})
+}

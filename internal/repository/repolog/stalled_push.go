@@ -112,12 +112,31 @@ func (o *Observation) excludeRollback(ctx context.Context, operation repostate.O
 		return err
 	}
 	repeatedSlot, err := o.findIndexedRepetition(ctx, &operation, state, slot)
+	if err == nil && repeatedSlot > 0 && operation.Push != nil {
+		if mayUndo, err := o.mayUndoSingleRef(ctx, operation.Push.Updates, state, slot); err != nil || !mayUndo {
+			return err
+		}
+	}
 	if repeatedSlot > 0 {
 		o.mutex.Lock()
 		defer o.mutex.Unlock()
 		o.slot, o.isFresh, o.isLowered = repeatedSlot-1, false, true
 	}
 	return err
+}
+
+// mayUndoSingleRef confirms a match of findIndexedRepetition, which may pair an old repetition of one ref with a recent change of another.
+// Above maxRepetitionRefCount updates it reports true, to bound the store requests.
+func (o *Observation) mayUndoSingleRef(ctx context.Context, updates []repostate.RefUpdate, state *repostate.State, lastSlot uint64) (bool, error) {
+	if len(updates) == 1 || len(updates) > maxRepetitionRefCount {
+		return true, nil
+	}
+	for single := range slices.Chunk(updates, 1) {
+		if slot, err := o.findIndexedRepetition(ctx, &repostate.Operation{Push: &repostate.Push{Updates: single}}, state, lastSlot); err != nil || slot > 0 {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 // findIndexedRepetition returns a slot up to lastSlot with a possible repetition of operation whose rollback may follow the arrival, or 0.

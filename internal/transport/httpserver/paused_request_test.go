@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -48,6 +49,7 @@ func (s pauseScenario) sendWaitingWrite(t *testing.T) (isApplied bool) {
 	store := objstore.NewMemory()
 	paused, other := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store)
 	paused.Push("acme/app", "main", maintenancetest.Commit{}, baseCommit)
+	paused.Node.Clock.AddSample(time.Now().Truncate(time.Second), time.Now())
 	ctx := t.Context()
 	sendWrites := func(instance *maintenancetest.Instance, writes ...encodedWrite) bool {
 		for _, write := range writes {
@@ -115,4 +117,17 @@ func TestRetryAtAPausedInstanceDoesNotUndoADeletion(t *testing.T) {
 		}
 	})
 	knownbug.ExpectFailure(t, violation, errRollbackUndone.Error())
+}
+
+func TestPushAtAPausedInstanceIgnoresAnEarlierRollbackOfAnotherRef(t *testing.T) {
+	command := pktline.AppendLine(nil, fmt.Sprintf("%s %040d refs/heads/a0\x00report-status", baseCommit.ID, 0))
+	command = pktline.AppendLine(command, baseCommit.ID.String(), " ", baseCommit.ID.String(), " refs/heads/main")
+	noChange := encodeMainPush("app", baseCommit, baseCommit, "", 0)
+	deletion := encodedWrite{http.MethodPost, noChange.path, string(command) + pktline.FlushPacket + string(baseCommit.Pack)}
+	scenario := pauseScenario{ // Each write takes a second.
+		before:  append([]encodedWrite{encodeMainPush("app", baseCommit, baseCommit, "a", 1), deletion}, slices.Repeat([]encodedWrite{noChange}, 20)...),
+		during:  []encodedWrite{encodeMainPush("app", baseCommit, nextCommit, "", 0)},
+		waiting: encodeMainPush("app", nextCommit, baseCommit, "a", 1),
+	}
+	synctest.Test(t, func(t *testing.T) { require.True(t, scenario.sendWaitingWrite(t)) })
 }
