@@ -6,7 +6,8 @@
 
 **Cause.** These calls dated from the start of their handler.
 
-**Fix.** A call without a key that may have waited fails with status 503 if its name was both taken and freed since the start of the pause.
+**Fix.** A call that may have waited fails with status 503 (504 with a key) if its name was both taken and freed since the start of the pause.
+Exempting calls with a key was wrong, because HAProxy gives each repetition a new one.
 
 **Test.** `TestWriteAtAPausedInstanceAppliesUnlessItUndoesARollback`.
 

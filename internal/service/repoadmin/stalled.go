@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -27,10 +28,8 @@ func (s *Service) WithArrivalTime(arrivedAt time.Time) *Service {
 // checkCreatedBeforeArrival rejects a stalled request if the last repository of the name was created during the stall. The
 // request may have been repeated and undone by then. No observed slot can show that, because a stalled body may hold the name.
 func (s *Service) checkCreatedBeforeArrival(ctx context.Context, repo observedRepository) error {
-	if s.requestID == 0 { // Otherwise the log detects a repetition.
-		if err := repo.Log.CheckNameNotReusedDuringPause(ctx, repo.state); err != nil {
-			return err
-		}
+	if err := repo.Log.CheckNameNotReusedDuringPause(ctx, repo.state); err != nil {
+		return repolog.MarkUnknownIfKeyed(err, s.requestID)
 	}
 	if !repo.isStalled || repo.state.CreatedSlot == 0 {
 		return nil

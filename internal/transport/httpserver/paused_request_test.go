@@ -43,6 +43,8 @@ type pauseScenario struct {
 	before, during []encodedWrite
 	waiting        encodedWrite
 	isApplied      bool
+	// hasKeys gives each write its own idempotency key, as HAProxy does.
+	hasKeys bool
 }
 
 func (s pauseScenario) sendWaitingWrite(t *testing.T) (isApplied bool) {
@@ -55,6 +57,9 @@ func (s pauseScenario) sendWaitingWrite(t *testing.T) (isApplied bool) {
 		for _, write := range writes {
 			request, response := httptest.NewRequestWithContext(ctx, write.method, write.path, strings.NewReader(write.body)), httptest.NewRecorder()
 			request.Header.Set("Content-Type", "application/x-git-receive-pack-request")
+			if s.hasKeys {
+				request.Header.Set("Idempotency-Key", fmt.Sprintf("key-%d", time.Now().UnixNano()))
+			}
 			newAnonymousServer(t, instance.Node).ServeHTTP(fullDuplexRecorder{response}, request)
 			isSuccess := response.Code < 300 && (strings.HasPrefix(write.path, api.BasePath) || strings.Contains(response.Body.String(), "ok refs/heads/main"))
 			if !isSuccess {
@@ -90,6 +95,8 @@ func TestWriteAtAPausedInstanceAppliesUnlessItUndoesARollback(t *testing.T) {
 		"push, repetition of many refs": {during: writes{largeAdvance, rewind}, waiting: advance},
 		"push of many refs":             {during: writes{advance, rewind}, waiting: encodeMainPush("app", baseCommit, nextCommit, "b", 20)},
 		"deletion of a reused name":     {during: writes{deletion, creation}, waiting: deletion},
+		"keyed deletion":                {during: writes{deletion, creation}, waiting: deletion, hasKeys: true},
+		"keyed rename":                  {during: writes{rename, renameBack}, waiting: rename, hasKeys: true},
 		"reverted rename":               {during: writes{rename, renameBack}, waiting: rename},
 		"reverted restoration":          {before: writes{deletion}, during: writes{restoration, deletion}, waiting: restoration},
 		"reverted creation":             {before: writes{deletion}, during: writes{creation, deletion}, waiting: creation},
