@@ -12,7 +12,10 @@ at least 100 ms after the pause. The margin covers a body that continues once th
 A load test once saw a push of three refs refused beside a pause. That run was not reduced, but the search could pair an old rollback of one ref with a recent change of another.
 It now confirms a match ref by ref, for up to 16 refs. A second pause of 2 to 3 s now extends the first, where it used to end the 2 s.
 
-**Test.** `TestPushAtAPausedInstanceIgnoresAnEarlierRollbackOfAnotherRef`, `TestShorterSecondPauseExtendsTheFirst`, `TestOnlyRequestsThatWaitedDateFromThePause` and `TestLastInputTimeDoesNotAdvanceWithARead`.
+A tester (a model) then showed that a push above 1 MiB undid a rollback again, because only git's probe waits and the push follows its response.
+After a probe that waited, all chunked pushes of the 2 s date from the pause.
+
+**Test.** `TestChunkedPushDatesFromThePauseOfItsProbe`, `TestPushAtAPausedInstanceIgnoresAnEarlierRollbackOfAnotherRef`, `TestShorterSecondPauseExtendsTheFirst`, `TestOnlyRequestsThatWaitedDateFromThePause` and `TestLastInputTimeDoesNotAdvanceWithARead`.
 
 **Cost.** New requests still date from the pause in its first 100 ms. So do those of the 2 s on an HTTP/2 connection that had waiting input, and on systems other than Linux.
 A waiting request counts as new if its handler starts over 100 ms after the pause and its connection has received more data by then.

@@ -4,9 +4,11 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/process/pause"
 )
 
@@ -42,11 +44,17 @@ func (b *pauseBacklog) detectWaitingInput(resumedAt time.Time) bool {
 
 // markPausedRequests makes pause.GetRecentStart report a pause only to the requests that may have waited during it.
 func markPausedRequests(next http.Handler) http.Handler {
+	// Git sends a chunked push only after the response to a probe, possibly on another connection.
+	var probeResumedAt atomic.Value
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		ctx := request.Context()
 		backlog, found := ctx.Value(pauseBacklogKey{}).(*pauseBacklog)
 		if pausedAt, resumedAt := pause.GetRecentInterval(ctx); found && !pausedAt.IsZero() {
-			if !backlog.detectWaitingInput(resumedAt) {
+			hasWaited, isPush := backlog.detectWaitingInput(resumedAt), strings.HasSuffix(request.URL.Path, "/git-receive-pack")
+			if hasWaited && isPush && request.ContentLength == int64(len(pktline.FlushPacket)) {
+				probeResumedAt.Store(resumedAt)
+			}
+			if mayFollowProbe := isPush && request.ContentLength < 0 && probeResumedAt.Load() == any(resumedAt); !hasWaited && !mayFollowProbe {
 				pausedAt = time.Time{}
 			}
 			if request.ProtoMajor == 1 { // The next request follows this response, whereas several HTTP/2 streams may have waited.

@@ -59,3 +59,27 @@ func TestLastInputTimeDoesNotAdvanceWithARead(t *testing.T) {
 	require.NoError(t, err)
 	require.WithinRange(t, getLastInputTime(accepted), deadline.Add(-time.Hour), deadline.Add(5*resumptionMargin))
 }
+
+func TestChunkedPushDatesFromThePauseOfItsProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stopHeartbeats := pause.StartDetector(t.Context())
+		stopHeartbeats()
+		pausedAt := time.Now()
+		time.Sleep(time.Minute)
+		require.Equal(t, pausedAt, pause.GetRecentStart(ctx))
+		time.Sleep(resumptionMargin)
+		var datedAt time.Time
+		handler := markPausedRequests(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { datedAt = pause.GetRecentStart(request.Context()) }))
+		sendPush := func(contentLength int64, sentAt time.Time) time.Time {
+			backlog := &pauseBacklog{getLastInputTime: func() time.Time { return sentAt }}
+			request := httptest.NewRequestWithContext(context.WithValue(ctx, pauseBacklogKey{}, backlog), http.MethodPost, "/acme/app/git-receive-pack", nil)
+			request.ContentLength = contentLength
+			handler.ServeHTTP(nil, request)
+			return datedAt
+		}
+		require.Zero(t, sendPush(-1, time.Now()))
+		sendPush(4, pausedAt)
+		require.Equal(t, pausedAt, sendPush(-1, time.Now()))
+		require.Zero(t, sendPush(1000, time.Now()))
+	})
+}
