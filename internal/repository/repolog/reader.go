@@ -56,6 +56,8 @@ type Reader struct {
 	unapplied    map[uint64]receivedRecord
 	recentPushes recentPushes
 	anchors      anchorCache
+	// appliedRepairs holds the digests of the applied records that repair has rebuilt.
+	appliedRepairs []recordDigest
 	// recordsDuringReload holds the records that were applied while isReloading.
 	recordsDuringReload []*repostate.Record
 	isReloading         bool
@@ -286,6 +288,9 @@ func (r *Reader) applyRecordsAndUnlock() (missing []*repostate.RefBlock) {
 		delete(r.unapplied, record.Slot)
 		if r.isReloading {
 			r.recordsDuringReload = append(r.recordsDuringReload, record)
+		}
+		if record.WriterID == 0 {
+			r.appliedRepairs = append(r.appliedRepairs, computeRecordDigest(record))
 		}
 		if record.IsVersion1 {
 			r.position.lastVersion1Slot = record.Slot
