@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -83,12 +85,32 @@ func (o *Observation) observeOwnChange(ctx context.Context, operation *repostate
 
 // checkNotRolledBack returns ErrUnorderedChange if the change that rejected push may be its rollback, whatever the clocks say, or if a clock places it after the arrival.
 func (o *Observation) checkNotRolledBack(ctx context.Context, push stalledPush, result Result) error {
+	if err := o.log.checkClocksAgree(ctx, result.Verdict.ChangedSlot); err != nil {
+		return err
+	}
 	changedSlot, maxStoreTime := result.Verdict.ChangedSlot, o.log.client.options.StoreClock.GetMaxStoreTime(o.arrival.time)
 	if isLater, err := o.log.isSlotAfter(ctx, changedSlot, o.log.toWallTime(o.arrival.time), maxStoreTime); err != nil || isLater {
 		return cmp.Or(err, ErrUnorderedChange)
 	}
 	repeatedSlot, err := o.findRepetition(ctx, push, result.State, changedSlot)
 	if err == nil && repeatedSlot > 0 {
+		return ErrUnorderedChange
+	}
+	return err
+}
+
+// checkClocksAgree returns ErrUnorderedChange if the store's clock has no sample, and the two times of slot differ by over arrivalOrderMargin.
+// Without a sample, the local clock stands for the store's, which is wrong under skew.
+func (l *Log) checkClocksAgree(ctx context.Context, slot uint64) error {
+	if !l.client.options.StoreClock.GetMinStoreTime(time.Now()).IsZero() {
+		return nil
+	}
+	record, err := l.ReadRecord(ctx, slot)
+	if err != nil {
+		return reportGap(err)
+	}
+	modifiedAt, err := objstore.ReadModificationTime(ctx, l.store, keys.GetSlotKey(l.name, slot))
+	if err == nil && modifiedAt.Sub(record.Time.ToTime()).Abs() > arrivalOrderMargin {
 		return ErrUnorderedChange
 	}
 	return err
