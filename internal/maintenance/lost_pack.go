@@ -49,15 +49,30 @@ func (c *collection) checkInheritedPacks(ctx context.Context, state *repostate.S
 		return nil
 	}
 	for _, pack := range inherited {
-		content, err := c.repository.OpenObjects(state).OpenPack(ctx, pack)
-		if err == nil {
-			_, err = io.Copy(io.Discard, content)
-		}
-		if err != nil {
+		if err := checkPackContent(ctx, c.repository.OpenObjects(state), pack); err != nil {
 			return ignoreSuperseded(classifyReadError(ctx, c.repository, state, inherited, err))
 		}
 	}
 	return nil
+}
+
+// checkStoredPack reads pack from the store, because the shared cache may hold an intact copy of a damaged pack.
+func (c *collection) checkStoredPack(ctx context.Context, state *repostate.State, pack *repostate.Pack) error {
+	cache, err := odb.NewCache(c.options.Store, odb.CacheOptions{MemoryBytes: 1}) // A reader pins the blocks that it needs.
+	if err != nil {
+		return err
+	}
+	defer cache.Close()
+	return checkPackContent(ctx, cache.OpenSnapshot(state, nil), pack)
+}
+
+// checkPackContent verifies the block checksums of the entries of pack.
+func checkPackContent(ctx context.Context, objects *odb.Snapshot, pack *repostate.Pack) error {
+	content, err := objects.OpenPack(ctx, pack)
+	if err == nil {
+		_, err = io.Copy(io.Discard, content)
+	}
+	return err
 }
 
 // omitUnreadablePacks returns a copy of state without the packs that the run could not read, and those packs.

@@ -136,3 +136,39 @@ func concatenatePacks(first, second []byte) []byte {
 	checksum := sha1.Sum(data)
 	return append(data, checksum[:]...)
 }
+
+func TestPruningKeepsAnObjectWhoseNewerCopyIsDamaged(t *testing.T) {
+	content := make([]byte, 200<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	tip := maintenancetest.NewCommit(string(content))
+	child := maintenancetest.NewCommit("child", tip)
+	child.Pack = concatenatePacks(tip.Pack, child.Pack)
+	for name, test := range map[string]struct{ isExhaustive, isCached bool }{
+		"cold sweep": {}, "warm sweep": {isCached: true}, "cold exhaustive": {isExhaustive: true}, "warm exhaustive": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, c *cluster) {
+				instance := maintenancetest.StartInstance(t, c.store)
+				instance.Push(project, "topic", noCommit, child)
+				key := instance.Push(project, "copy", noCommit, tip).Pack.Key
+				instance.Push(project, "topic", child, noCommit)
+				data, err := c.store.Get(t.Context(), key, objstore.Range{})
+				require.NoError(t, err)
+				data = slices.Clone(data)
+				data[40<<10] ^= 1
+				require.NoError(t, c.store.Delete(t.Context(), key))
+				require.NoError(t, c.store.Create(t.Context(), key, data))
+				if !test.isCached {
+					instance = maintenancetest.StartInstance(t, c.store)
+				}
+
+				if _, err := instance.TryCollect(t.Context(), project, maintenance.Policy{Exhaustive: test.isExhaustive}); test.isExhaustive {
+					require.NoError(t, err)
+				}
+
+				require.False(t, instance.HasObject(project, child.ID))
+				require.NoError(t, cloneHistory(t, c.store, project, tip.ID))
+			})
+		})
+	}
+}

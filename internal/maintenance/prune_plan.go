@@ -45,7 +45,7 @@ func (c *collection) planPrune(ctx context.Context, state *repostate.State) (pru
 		if plan.inputs, err = c.choosePruneInputs(ctx, state, survey, slices.ContainsFunc(unreadablePacks, state.IsInherited)); err != nil {
 			return err
 		}
-		return plan.divideObjects(ctx, state, survey)
+		return plan.divideObjects(ctx, state, survey, c.checkStoredPack)
 	})
 	plan.inputs = append(plan.inputs, unreadablePacks...)
 	return plan, err
@@ -117,22 +117,28 @@ func (c *collection) shouldDropInherited(ctx context.Context, state *repostate.S
 	return c.isSoleUser(ctx, source)
 }
 
-// divideObjects keeps each reachable object of an input, unless a newer pack that stays has it. An older one
-// does not suffice: its content is not read here, and the object may have been pushed again because it is damaged.
-func (p *prunePlan) divideObjects(ctx context.Context, state *repostate.State, survey packSurvey) (err error) {
+// divideObjects keeps each reachable object of an input, unless a newer pack that stays has it and passes checkPack.
+// An older pack is typically too large to check for the few delta bases that it shares with an input.
+func (p *prunePlan) divideObjects(
+	ctx context.Context, state *repostate.State, survey packSurvey, checkPack func(context.Context, *repostate.State, *repostate.Pack) error,
+) (err error) {
 	isInput := newPackMatcher(p.inputs)
 	remaining, kept, pruned := reach.NewSet(survey.objects), reach.NewSet(survey.objects), reach.NewSet(survey.objects)
-	for _, pack := range slices.Backward(slices.SortedFunc(slices.Values(state.Packs), compareAges)) {
+	for _, pack := range slices.SortedFunc(slices.Values(state.Packs), compareAges) {
 		members, unreachable, err := survey.readObjects(ctx, pack)
 		if err != nil {
 			return err
 		}
 		if isInput(pack) {
-			members.Subtract(remaining)
 			kept.AddSet(members)
 			pruned.AddSet(unreachable)
-		} else {
-			remaining.AddSet(members)
+			continue
+		}
+		remaining.AddSet(members)
+		uncovered := kept.Clone()
+		uncovered.Subtract(members)
+		if uncovered.Len() < kept.Len() && checkPack(ctx, state, pack) == nil {
+			kept = uncovered
 		}
 	}
 	kept.Subtract(pruned)
