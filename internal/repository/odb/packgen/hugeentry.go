@@ -1,8 +1,10 @@
 package packgen
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -11,12 +13,13 @@ import (
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
+	"github.com/veltrane/packlog/internal/repository/odb/packreader"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 )
 
 // writeHugeEntry reads an entry into a temporary file first, because the
-// replacement of a deleted pack may encode it differently. Without spare disk space
-// it streams the entry, and the deletion of its pack meanwhile is an error.
+// replacement of a deleted pack may encode it differently. Without spare disk space it streams the entry.
 func (w *packWriter) writeHugeEntry(ctx context.Context, step *packStep) error {
 	header, body, err := w.splitStep(w.reader.Blocks.NewAccess(ctx), step)
 	if err != nil {
@@ -24,21 +27,77 @@ func (w *packWriter) writeHugeEntry(ctx context.Context, step *packStep) error {
 	}
 	spool := pack.NewRequestSpool(ctx, w.reader.Blocks.GetTemporaryDirectory())
 	defer func() { _ = spool.Close() }() // The content is no longer needed.
-	source := blockcache.NewStreamReader(ctx, body)
-	if err := copyToSpareDisk(ctx, spool, body); err == nil {
-		source = spool.NewReader()
-	} else if errors.Is(err, pack.ErrSpool) {
+	if err := copyToSpareDisk(ctx, spool, body); errors.Is(err, pack.ErrSpool) {
 		_ = spool.Close() // A slow client must not hold the disk space of an incomplete copy.
-	} else {
+		return w.streamHugeEntry(ctx, step, header, body)
+	} else if err != nil {
 		return err
 	}
 	if err := w.beginStep(step, header); err != nil {
 		return err
 	}
-	if _, err = io.Copy(w.stream, source); odb.NeedsOtherPack(err) {
+	_, err = io.Copy(w.stream, spool.NewReader())
+	return err
+}
+
+// errNoIdenticalEntry reports that no other pack can supply the rest of a partly written entry.
+var errNoIdenticalEntry = errors.New("no pack has an identical entry")
+
+// streamHugeEntry needs no disk space. If the pack of a whole object becomes
+// unreadable, it continues from another entry that starts with the written bytes.
+func (w *packWriter) streamHugeEntry(ctx context.Context, step *packStep, header pack.EntryHeader, body blockcache.Span) error {
+	var row storedpack.Row
+	if err := w.reader.ReadRow(w.reader.Blocks.NewAccess(ctx), step.first, &row); err != nil {
+		return err
+	}
+	if err := w.beginStep(step, header); err != nil {
+		return err
+	}
+	digest := sha256.New()
+	output := io.MultiWriter(w.stream, digest)
+	writtenBytes, err := io.Copy(output, blockcache.NewStreamReader(ctx, body))
+	if odb.NeedsOtherPack(err) && step.kind == stepCopy && row.Base == storedpack.NoBase && row.Length == body.Length {
+		snapshot := w.plan.source.OpenSnapshot()
+		err = snapshot.Retry(ctx, func() error {
+			suffix, err := openEntrySuffix(ctx, snapshot.GetReader(), &row, writtenBytes, digest.Sum(nil))
+			if err != nil {
+				return err
+			}
+			byteCount, err := io.Copy(output, suffix)
+			writtenBytes += byteCount
+			return err
+		})
+	}
+	if odb.NeedsOtherPack(err) || errors.Is(err, errNoIdenticalEntry) {
 		return fmt.Errorf("pack %s was deleted or damaged while an entry of %d bytes was sent", body.File.GetKey(), body.Length)
 	}
 	return err
+}
+
+// openEntrySuffix returns the entry of original's object from offset. It fails with errNoIdenticalEntry unless
+// the entry has the length of original, and its bytes before offset have the SHA-256 hash prefixDigest.
+func openEntrySuffix(ctx context.Context, reader *packreader.Reader, original *storedpack.Row, offset int64, prefixDigest []byte) (io.Reader, error) {
+	var row storedpack.Row
+	id := original.GetID()
+	location, err := reader.Locator.Locate(reader.Blocks.NewAccess(ctx), &id, &row)
+	if err != nil {
+		return nil, err
+	}
+	if location == packlist.NoLocation || row.Base != storedpack.NoBase || row.Length != original.Length {
+		return nil, errNoIdenticalEntry
+	}
+	stored, _, err := reader.OpenLocation(location)
+	if err != nil {
+		return nil, err
+	}
+	entry, digest := blockcache.NewStreamReader(ctx, stored.GetEntrySpan(&row)), sha256.New()
+	if _, err := io.CopyN(digest, entry, offset); err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(digest.Sum(nil), prefixDigest) {
+		return nil, errNoIdenticalEntry
+	}
+	return entry, nil
 }
 
 // copyToSpareDisk fails with pack.ErrSpool once the rest of body would take the disk space that pushes need.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/odbtest"
 	"github.com/veltrane/packlog/internal/repository/odb/packgen"
 )
@@ -39,4 +40,21 @@ func TestStalledFetchesOfALargeFileLeaveDiskSpaceToPushes(t *testing.T) {
 		require.NoError(t, err)
 		f.RequirePack(ids, append(prefix, suffix...))
 	}
+}
+
+func TestStreamedEntrySurvivesReplacements(t *testing.T) {
+	f := odbtest.NewFixture(t, object.SHA1, 1, 0)
+	ids := []object.ID{f.AddObject(object.TypeBlob, "large", f.GenerateBytes(40<<20)), f.AddObject(object.TypeBlob, "small", f.GenerateBytes(100))}
+	f.AddPack(ids, nil)
+	ctx := admission.NewBudget(admission.BudgetOptions{
+		Pools: map[admission.Resource]admission.PoolOptions{admission.Disk: {Capacity: 1 << 20}},
+	}).NewContext(f.Context, "acme/app", admission.Low)
+	plan, err := packgen.PlanPack(ctx, f.SelectHistory(f.OpenSnapshot(f.NewCache(odb.CacheOptions{MemoryBytes: 1})), ids, nil), packgen.Options{})
+	require.NoError(t, err)
+	output := &odbtest.ReplacingWriter{Fixture: f, IDs: ids, Interval: 14 << 20}
+	output.Grow(maxPackBytes)
+
+	require.NoError(t, plan.Write(ctx, output))
+
+	f.RequirePack(ids, output.Bytes())
 }
