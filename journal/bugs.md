@@ -45,6 +45,7 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [The source of a crashed rename served outdated refs](bug-crashed-rename-serves-stale-refs.md)
 - [One unanswered request to STS blocked an instance for a minute](bug-credential-renewal-has-no-timeout.md)
 - [A failed renewal of AWS credentials was not retried](bug-credential-renewal-not-retried.md)
+- [A damaged checkpoint made an instance report an old repair as a lost slot](bug-damaged-checkpoint-reports-old-repair.md)
 - [A damaged clone pack fails clones (partly fixed)](bug-damaged-clone-pack-fails-clones.md)
 - [A damaged log of a former name prevented a deletion](bug-damaged-former-log-blocks-deletion.md)
 - [The remedy for a damaged slot dropped its push if that slot was the newest](bug-damaged-head-remedy-drops-push.md)
@@ -123,7 +124,9 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [A restore-ref that changed nothing applied again](bug-keyed-restore-ref-applies-twice.md)
 - [A keyed API commit read 11 minutes of a busy log](bug-keyed-write-replays-busy-log.md)
 - [A thin push was rejected for a large base that the repository had](bug-large-base-read-from-stale-state.md)
+- [A clone of a large file failed during a collection](bug-large-entry-fails-without-spare-spool.md)
 - [A large merge that kept losing blocked later ones](bug-large-merge-blocks-small-merges.md)
+- [Pushes above 64 KiB starved on a slow store with failed requests](bug-large-pushes-starve-on-flaky-store.md)
 - [Pushes of many refs to many repositories take another instance past its memory limit (open)](bug-large-slots-of-many-repositories-memory.md)
 - [A Git LFS object in flight outlived a purge](bug-late-lfs-object-outlives-purge.md)
 - [After a stall, each push read two minutes of slots](bug-late-pushes-each-replay-log.md)
@@ -212,8 +215,10 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [After a stall, an earlier rollback failed the deletion of its branch](bug-own-rollback-fails-push-after-stall.md)
 - [Instances neither repack nor offer a pack that exceeds the spool (open)](bug-packs-above-spool-size.md)
 - [A push on a partitioned instance reverted a rollback](bug-partitioned-body-reverts-rollback.md)
+- [A deletion at a paused instance deleted a later repository](bug-paused-lifecycle-call-applies-late.md)
 - [A paused purge destroyed a later deleted repository](bug-paused-purge-destroys-later-deletion.md)
 - [A paused purge pruned a later repository](bug-paused-purge-prunes-later-repository.md)
+- [A push at a paused instance undid a rollback after a rename, or with many refs](bug-paused-push-still-undoes-rollback.md)
 - [A test of a paused push failed at random](bug-paused-push-test-fails-at-random.md)
 - [A paused repack stored a purged secret](bug-paused-repack-stores-purged-secret.md)
 - [A write in the socket of a paused instance undid a rollback](bug-paused-socket-undoes-rollback.md)
@@ -222,6 +227,7 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [A pruning was refused the disk space that it had reserved](bug-pruning-exhausts-own-spool-share.md)
 - [Pruning failed above one pack's objects](bug-pruning-fails-above-pack-limit.md)
 - [A pruning failed a merge from a fork](bug-pruning-fails-merge-from-fork.md)
+- [A pruning relied on a damaged copy in a newer pack](bug-pruning-relies-on-damaged-newer-pack.md)
 - [Concurrent prunings exceeded the memory limit](bug-pruning-sweep-exceeds-memory-limit.md)
 - [A fork's lost pack failed every purge of its source](bug-purge-fails-for-lost-pack-of-deleted-fork.md)
 - [A purge exited with 0 although it could not know a lost pack's objects](bug-purge-ignores-lost-pack.md)
@@ -291,6 +297,7 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [A restore used the deletion of another repository](bug-restore-selects-wrong-deletion.md)
 - [A restore to an earlier slot dropped Git LFS objects](bug-restore-to-slot-drops-lfs-uploads.md)
 - [A restored pin without a fork was never released](bug-restored-orphan-pin-is-never-released.md)
+- [A resumed instance refused new writes](bug-resumed-instance-refuses-new-writes.md)
 - [A resumed rename destroyed the last copy](bug-resumed-rename-destroys-repository.md)
 - [`--retention 3M` meant three minutes](bug-retention-months-read-as-minutes.md)
 - [A retried slot write could fill a lost slot below a surviving one](bug-retried-slot-write-fills-gap.md)
@@ -303,6 +310,7 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [Another call merged the stored request of a revoked subject](bug-revoked-merge-request-is-merged.md)
 - [A revoked push was uploaded again](bug-revoked-push-is-uploaded-again.md)
 - [An instance ignored a revocation list that reused a number](bug-rewritten-revocation-is-ignored.md)
+- [A running instance checkpointed its old state after a repair](bug-running-instance-checkpoints-after-repair.md)
 - [After the loss of the newest slot, the feed and `restore-ref` answered 500](bug-scan-of-lost-slot-answers-500.md)
 - [A scan of the log read 32 slots ahead, whatever their size](bug-scan-reads-large-slots-ahead.md)
 - [A slow `restore-ref` was taken for a stalled one](bug-second-restore-ref-is-refused.md)
@@ -320,6 +328,7 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [Slow fetches of a large file made a push fail](bug-slow-fetches-fill-spool.md)
 - [Sequential pushes starved a slow instance](bug-slow-instance-starved.md)
 - [Slow readers of a large listing blocked small pushes](bug-slow-listings-block-small-push.md)
+- [A slow merge starves beside instances that load checkpoints (open)](bug-slow-merge-starves-behind-checkpoints.md)
 - [Latency recovers slowly when listings are at their capacity](bug-slow-recovery-from-overload.md)
 - [The restore's collection deleted the packs of a fork](bug-slow-restore-deletes-packs-of-fork.md)
 - [Reads of a small repository exceeded the memory limit](bug-small-repository-reads-memory.md)
@@ -335,6 +344,7 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [Stalled SSH negotiations held the working memory](bug-ssh-negotiation-holds-memory.md)
 - [Concurrent pushes over SSH or HTTP/2 exceeded the memory limit](bug-ssh-pushes-exceed-memory-limit.md)
 - [An SSH session outlived its key](bug-ssh-session-outlives-key.md)
+- [A stacked merge conflicted beside the deletion of a common base name](bug-stacked-merge-conflicts-on-common-base-name.md)
 - [A stacked branch that replaced a file conflicted](bug-stacked-squash-still-conflicts.md)
 - [One wrong `Date` of the store made an instance refuse valid tokens](bug-stale-clock-sample.md)
 - [A fetch omitted a tag that was acknowledged before it began](bug-stale-include-tag.md)
@@ -357,6 +367,7 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [Unfinished request headers took an instance past the memory limit](bug-unauthenticated-headers-memory.md)
 - [HTTP/2 streams without a token exceeded the memory limit](bug-unauthenticated-http2-streams-memory.md)
 - [An unfinished rename occupied a name that reads called renamed](bug-unfinished-rename-occupies-old-name.md)
+- [A stalled push observed a later change, by a store clock without samples](bug-unsampled-clock-admits-later-change.md)
 - [A deepening after `--shallow-since` or `--shallow-exclude` fails in the client (open)](bug-unshallow-of-unsent-commit.md)
 - [A rolling upgrade from 0.1.0 fails pushes (open)](bug-upgrade-from-format-1-fails-pushes.md)
 - [The upgrade truncated the event feed of a restored repository](bug-upgrade-truncates-event-feed.md)
