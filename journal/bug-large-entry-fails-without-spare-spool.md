@@ -6,4 +6,4 @@
 - **Fix.** A whole object continues from another entry of the same length whose prefix has the SHA-256 hash of the written bytes.
 - **Test.** `TestStreamedEntrySurvivesReplacements`.
 - **Cost.** A streamed entry is hashed, and its index row is read. After a replacement its prefix is read again.
-- **Not covered.** The fetch still fails if the streamed entry is a delta, or if the replacement encodes the object differently. Neither case has a test.
+- **Not covered.** The fetch still fails if the streamed entry is a delta, or if the replacement encodes the object differently. `TestStreamedEntrySurvivesAReplacementThatStoresItAsADelta` is the expected failure of the second case.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/odb"
@@ -42,9 +43,8 @@ func TestStalledFetchesOfALargeFileLeaveDiskSpaceToPushes(t *testing.T) {
 	}
 }
 
-func TestStreamedEntrySurvivesReplacements(t *testing.T) {
-	f := odbtest.NewFixture(t, object.SHA1, 1, 0)
-	ids := []object.ID{f.AddObject(object.TypeBlob, "large", f.GenerateBytes(40<<20)), f.AddObject(object.TypeBlob, "small", f.GenerateBytes(100))}
+// streamDuringReplacements fetches ids without spare disk space, while their pack is replaced.
+func streamDuringReplacements(t *testing.T, f *odbtest.Fixture, ids ...object.ID) error {
 	f.AddPack(ids, nil)
 	ctx := admission.NewBudget(admission.BudgetOptions{
 		Pools: map[admission.Resource]admission.PoolOptions{admission.Disk: {Capacity: 1 << 20}},
@@ -54,7 +54,22 @@ func TestStreamedEntrySurvivesReplacements(t *testing.T) {
 	output := &odbtest.ReplacingWriter{Fixture: f, IDs: ids, Interval: 14 << 20}
 	output.Grow(maxPackBytes)
 
-	require.NoError(t, plan.Write(ctx, output))
-
+	if err := plan.Write(ctx, output); err != nil {
+		return err
+	}
 	f.RequirePack(ids, output.Bytes())
+	return nil
+}
+
+func TestStreamedEntrySurvivesReplacements(t *testing.T) {
+	f := odbtest.NewFixture(t, object.SHA1, 1, 0)
+	large, small := f.AddObject(object.TypeBlob, "large", f.GenerateBytes(40<<20)), f.AddObject(object.TypeBlob, "small", f.GenerateBytes(100))
+	require.NoError(t, streamDuringReplacements(t, f, large, small))
+}
+
+func TestStreamedEntrySurvivesAReplacementThatStoresItAsADelta(t *testing.T) {
+	f := odbtest.NewFixture(t, object.SHA1, 1, 0)
+	content := f.GenerateBytes(12 << 20)
+	err := streamDuringReplacements(t, f, f.AddObject(object.TypeBlob, "large", content), f.AddObject(object.TypeBlob, "large", content[:len(content)-1]))
+	knownbug.ExpectFailure(t, err, "was deleted or damaged while an entry")
 }
