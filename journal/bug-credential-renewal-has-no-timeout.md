@@ -11,4 +11,4 @@ a renewal. The attempt is then retried as usual, and the clone is served by the 
 
 **Test.** `TestStalledSTSRequestIsRetried`, `TestWaitForStalledRenewalTimesOut`.
 
-**Cost.** One timer per store request. While a `credential_process` needs over 15 s to replace expired credentials, requests get "unavailable" in place of a longer wait.
+**Cost.** One timer per store request. The first version [failed requests beside a slow `credential_process`](bug-slow-credential-process-fails-requests.md).

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials/endpointcreds"
+	"github.com/aws/aws-sdk-go-v2/credentials/processcreds"
 
 	"github.com/veltrane/packlog/internal/objstore"
 )
@@ -30,13 +32,22 @@ func loadAWSConfig(ctx context.Context, options Options, sourceTimeout time.Dura
 		config.WithEndpointCredentialOptions(func(endpointOptions *endpointcreds.Options) { endpointOptions.HTTPClient = httpClient }))
 }
 
-// retrieveCredentials waits at most stallTimeout for a renewal, which then continues
+// getRenewalTimeout returns how long an attempt waits for new credentials. A credential_process gets the SDK's
+// whole timeout: unlike a stalled request to STS, it is not repeated, and it may need longer than the retry period.
+func (c *client) getRenewalTimeout() time.Duration {
+	if provider, found := c.credentials.(aws.CredentialProviderSource); found && slices.Contains(provider.ProviderSources(), aws.CredentialSourceProcess) {
+		return processcreds.DefaultTimeout
+	}
+	return c.stallTimeout
+}
+
+// retrieveCredentials waits at most renewalTimeout for a renewal, which then continues
 // in the background. It marks a failed renewal as transient, as in an outage of STS.
-func (c *client) retrieveCredentials(ctx context.Context) (aws.Credentials, error) {
+func (c *client) retrieveCredentials(ctx context.Context, renewalTimeout time.Duration) (aws.Credentials, error) {
 	waitContext, isRenewal := ctx, c.hadCredentials.Load()
 	if isRenewal {
 		var cancel context.CancelFunc
-		waitContext, cancel = context.WithTimeout(ctx, c.stallTimeout)
+		waitContext, cancel = context.WithTimeout(ctx, renewalTimeout)
 		defer cancel()
 	}
 	credentials, err := c.credentials.Retrieve(waitContext)

@@ -98,3 +98,52 @@ func TestStalledSTSRequestIsRetried(t *testing.T) {
 	_, err = awsConfig.Credentials.Retrieve(ctx)
 	require.NoError(t, err)
 }
+
+// slowProvider has the credential sources of a real provider, and takes duration for each retrieval.
+type slowProvider struct {
+	aws.CredentialProviderSource
+	duration time.Duration
+}
+
+func (p slowProvider) Retrieve(context.Context) (aws.Credentials, error) {
+	time.Sleep(p.duration)
+	return aws.Credentials{AccessKeyID: "access", SecretAccessKey: "secret", CanExpire: true, Expires: time.Now().Add(time.Hour)}, nil
+}
+
+func TestRequestWaitsForSlowCredentialProcess(t *testing.T) {
+	configPath := filepath.Join(t.TempDir(), "config")
+	require.NoError(t, os.WriteFile(configPath, []byte("[profile direct]\ncredential_process = false\n"+
+		"[profile chained]\nsource_profile = direct\nrole_arn = arn:aws:iam::123456789012:role/packlog\n"), 0o600))
+	for name, value := range map[string]string{
+		"AWS_ACCESS_KEY_ID": "", "AWS_ACCESS_KEY": "", "AWS_WEB_IDENTITY_TOKEN_FILE": "",
+		"AWS_CONFIG_FILE": configPath, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull, "AWS_EC2_METADATA_DISABLED": "true",
+	} {
+		t.Setenv(name, value)
+	}
+	for _, profile := range []string{"direct", "chained"} {
+		t.Setenv("AWS_PROFILE", profile)
+		awsConfig, err := loadAWSConfig(t.Context(), Options{Region: "test"}, time.Second)
+		require.NoError(t, err)
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute) // A renewal outlives its callers.
+			options := getTestOptions("http://store.invalid")
+			options.Credentials = slowProvider{awsConfig.Credentials.(aws.CredentialProviderSource), 55 * time.Second}
+			signer, err := NewURLSigner(t.Context(), options)
+			require.NoError(t, err)
+			options.Credentials = signer.GetCredentials()
+			client, err := newClient(t.Context(), options)
+			require.NoError(t, err)
+			client.transport = absentKeyTransport(func() {})
+			for range 2 {
+				_, err = client.retrier.Wrap(client).Get(t.Context(), "key", objstore.Range{})
+				require.ErrorIs(t, err, objstore.ErrNotFound, profile)
+				time.Sleep(2 * time.Hour)
+			}
+
+			start := time.Now()
+			_, err = signer.SignURL(t.Context(), "key", time.Minute)
+			require.ErrorIs(t, err, errStalled)
+			assert.Equal(t, defaultStallTimeout, time.Since(start), "the wait of a clone, which needs no URL")
+		})
+	}
+}

@@ -35,7 +35,7 @@ func (s *URLSigner) GetCredentials() aws.CredentialsProvider { return s.client.c
 // SignURL returns a URL that allows GET of key for lifetime.
 func (s *URLSigner) SignURL(ctx context.Context, key string, lifetime time.Duration) (string, error) {
 	c, now := s.client, s.client.clock.ReadTime()
-	credentials, err := c.retrieveCredentials(ctx)
+	credentials, err := c.retrieveCredentials(ctx, c.stallTimeout)
 	if err != nil {
 		return "", fmt.Errorf("get AWS credentials: %w", err)
 	}

@@ -160,7 +160,7 @@ func (c *client) buildSignedRequest(ctx context.Context, r request) (*http.Reque
 	if err != nil {
 		return nil, fmt.Errorf("read the request body: %w", err)
 	}
-	credentials, err := c.retrieveCredentials(ctx)
+	credentials, err := c.retrieveCredentials(ctx, c.getRenewalTimeout())
 	if err != nil {
 		return nil, fmt.Errorf("get AWS credentials: %w", err)
 	}
