@@ -8,4 +8,4 @@
 - **Rejected.** Copying every reachable object: an interrupted pruning would never resume from its staged packs.
 - **Cost.** A pruning reads each newer pack that shares an object with an input, one after the other.
 - **Elsewhere (from the code).** Merges and repacks read each input whole, with checksums, before they drop duplicates.
-  `listRescuedObjects` still trusts an index, for a condemned object that a push makes reachable during the pruning.
+  [The retirement](bug-retirement-relies-on-damaged-pack.md) had the same mistake.

@@ -41,11 +41,11 @@ func (c *collection) rewritePacks(ctx context.Context, shouldSettle bool) error 
 }
 
 // checkInheritedPacks reads the content of the inherited packs, which no merge does. That is costly, so it needs
-// an exhaustive run without retention, and a pack of the repository's own that may replace a damaged one.
+// an exhaustive run without retention, and a second pack that may replace a damaged one.
 func (c *collection) checkInheritedPacks(ctx context.Context, state *repostate.State) error {
 	state, _ = c.omitUnreadablePacks(state)
-	inherited, own := splitPacks(state.Packs, state.IsInherited)
-	if !c.policy.Exhaustive || c.policy.Retention > 0 || len(own) == 0 {
+	inherited, _ := splitPacks(state.Packs, state.IsInherited)
+	if !c.policy.Exhaustive || c.policy.Retention > 0 || len(state.Packs) < 2 {
 		return nil
 	}
 	for _, pack := range inherited {
@@ -75,9 +75,11 @@ func checkPackContent(ctx context.Context, objects *odb.Snapshot, pack *repostat
 	return err
 }
 
-// omitUnreadablePacks returns a copy of state without the packs that the run could not read, and those packs.
+// omitUnreadablePacks returns a copy of state without the uncondemned packs that the run could not read, and those packs.
 func (c *collection) omitUnreadablePacks(state *repostate.State) (_ *repostate.State, unreadable []*repostate.Pack) {
 	readable := *state
-	unreadable, readable.Packs = splitPacks(state.Packs, func(pack *repostate.Pack) bool { return slices.Contains(c.unreadableKeys, pack.Key) })
+	unreadable, readable.Packs = splitPacks(state.Packs, func(pack *repostate.Pack) bool {
+		return !pack.Condemned && slices.Contains(c.unreadableKeys, pack.Key)
+	})
 	return &readable, unreadable
 }

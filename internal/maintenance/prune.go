@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -50,7 +51,7 @@ func (c *collection) resumePruning(ctx context.Context, state *repostate.State) 
 	if err := c.recordObjectsOfPacks(ctx, state, state.Slot, condemned); err != nil {
 		return err
 	}
-	return c.retireCondemnedPacks(ctx, state, nil)
+	return c.retireCondemnedPacks(ctx, state, nil, uncheckedObjects{packs: condemned})
 }
 
 // getPruneTime returns when pruning is due, or the zero time if no ref update has discarded objects since the last one.
@@ -132,7 +133,7 @@ func (c *collection) executePrune(ctx context.Context, state *repostate.State, p
 		if result.Pack != nil {
 			closed = append(closed, result.Pack)
 		}
-		err = c.retireCondemnedPacks(ctx, result.State, closed)
+		err = c.retireCondemnedPacks(ctx, result.State, closed, uncheckedObjects{ids: plan.prunedObjects, packs: plan.unreadablePacks})
 	}
 	// An input that compaction replaced before the Condemn has passed its unreachable objects on.
 	if err == nil && len(condemned) < len(plan.inputs) {
@@ -159,14 +160,14 @@ func (c *collection) stageKeptObjects(ctx context.Context, state *repostate.Stat
 
 // retireCondemnedPacks copies what is still needed out of the condemned packs of
 // state, and retires them. The packs in closed are known to need nothing from them.
-func (c *collection) retireCondemnedPacks(ctx context.Context, state *repostate.State, closed []*repostate.Pack) error {
+func (c *collection) retireCondemnedPacks(ctx context.Context, state *repostate.State, closed []*repostate.Pack, unchecked uncheckedObjects) error {
 	condemned, others := splitPacks(state.Packs, isCondemned)
 	if len(condemned) == 0 || c.policy.DryRun {
 		return nil
 	}
 	_, others = splitPacks(others, newPackMatcher(closed))
 	c.reportProgress("retiring %d condemned packs", len(condemned))
-	rescued, err := c.listRescuedObjects(ctx, state, others)
+	rescued, err := c.listRescuedObjects(ctx, state, others, unchecked)
 	if err != nil {
 		return classifyReadError(ctx, c.repository, state, state.Packs, err)
 	}
@@ -175,18 +176,22 @@ func (c *collection) retireCondemnedPacks(ctx context.Context, state *repostate.
 }
 
 // listRescuedObjects returns the objects that only condemned packs hold, and
-// that a ref, a retained ref value or any object in rootPacks reaches.
-func (c *collection) listRescuedObjects(ctx context.Context, state *repostate.State, rootPacks []*repostate.Pack) ([]object.ID, error) {
+// that a ref, a retained ref value or any object in rootPacks reaches. It adds those of unchecked that
+// a ref or a retained value reaches, if every other pack that holds them is damaged.
+func (c *collection) listRescuedObjects(ctx context.Context, state *repostate.State, rootPacks []*repostate.Pack, unchecked uncheckedObjects) ([]object.ID, error) {
 	lease, err := reserveSurveyMemory(ctx, state)
 	if err != nil {
 		return nil, err
 	}
 	defer lease.Release()
+	state, unreadablePacks := c.omitUnreadablePacks(state)
+	_, rootPacks = splitPacks(rootPacks, newPackMatcher(unreadablePacks))
 	objects := c.repository.OpenObjects(state)
-	roots, _, err := c.listRoots(ctx, state, objects, false)
+	roots, _, err := c.listRoots(ctx, state, objects, len(unreadablePacks) > 0)
 	if err != nil {
 		return nil, err
 	}
+	refValues := slices.Clone(roots)
 	for _, pack := range rootPacks {
 		ids, err := listPackObjects(ctx, objects, pack)
 		if err != nil {
@@ -197,13 +202,17 @@ func (c *collection) listRescuedObjects(ctx context.Context, state *repostate.St
 	var rescued []object.ID
 	err = objects.Retry(ctx, func() error {
 		reachable := reach.NewSet(objects)
-		err := reachable.AddHistory(ctx, roots)
+		if err := reachable.AddHistory(ctx, roots); err != nil {
+			return err
+		}
+		withoutIntactCopy, err := c.findObjectsWithoutIntactCopy(ctx, state, packSurvey{objects, reachable}, unchecked, refValues)
 		if err != nil {
 			return err
 		}
 		if err := reachable.Filter(ctx, func(info odb.Info) bool { return info.Condemned }); err != nil {
 			return err
 		}
+		reachable.AddSet(withoutIntactCopy)
 		rescued, err = reachable.ListIDs(ctx)
 		return err
 	})

@@ -45,7 +45,7 @@ func (c *collection) planPrune(ctx context.Context, state *repostate.State) (pru
 		if plan.inputs, err = c.choosePruneInputs(ctx, state, survey, slices.ContainsFunc(unreadablePacks, state.IsInherited)); err != nil {
 			return err
 		}
-		return plan.divideObjects(ctx, state, survey, c.checkStoredPack)
+		return plan.divideObjects(ctx, state, survey, c)
 	})
 	plan.inputs = append(plan.inputs, unreadablePacks...)
 	return plan, err
@@ -117,11 +117,9 @@ func (c *collection) shouldDropInherited(ctx context.Context, state *repostate.S
 	return c.isSoleUser(ctx, source)
 }
 
-// divideObjects keeps each reachable object of an input, unless a newer pack that stays has it and passes checkPack.
+// divideObjects keeps each reachable object of an input, unless a newer pack that stays has it and is intact.
 // An older pack is typically too large to check for the few delta bases that it shares with an input.
-func (p *prunePlan) divideObjects(
-	ctx context.Context, state *repostate.State, survey packSurvey, checkPack func(context.Context, *repostate.State, *repostate.Pack) error,
-) (err error) {
+func (p *prunePlan) divideObjects(ctx context.Context, state *repostate.State, survey packSurvey, run *collection) (err error) {
 	isInput := newPackMatcher(p.inputs)
 	remaining, kept, pruned := reach.NewSet(survey.objects), reach.NewSet(survey.objects), reach.NewSet(survey.objects)
 	for _, pack := range slices.SortedFunc(slices.Values(state.Packs), compareAges) {
@@ -135,11 +133,7 @@ func (p *prunePlan) divideObjects(
 			continue
 		}
 		remaining.AddSet(members)
-		uncovered := kept.Clone()
-		uncovered.Subtract(members)
-		if uncovered.Len() < kept.Len() && checkPack(ctx, state, pack) == nil {
-			kept = uncovered
-		}
+		run.subtractIfIntact(ctx, state, pack, kept, members)
 	}
 	kept.Subtract(pruned)
 	remaining.Subtract(survey.reachable)

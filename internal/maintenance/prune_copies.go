@@ -1,0 +1,81 @@
+package maintenance
+
+import (
+	"context"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/reach"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// uncheckedObjects names the objects of condemned packs for which no intact copy in another pack is known.
+type uncheckedObjects struct {
+	ids   []object.ID
+	packs []*repostate.Pack
+}
+
+// selectReachable returns the reachable ones among the objects. A pack with an unreadable index contributes none.
+func (u uncheckedObjects) selectReachable(ctx context.Context, survey packSurvey) (*reach.Set, error) {
+	selected := reach.NewSet(survey.objects)
+	if err := selected.AddPresent(ctx, u.ids); err != nil {
+		return nil, err
+	}
+	for _, pack := range u.packs {
+		ids, err := listPackObjects(ctx, survey.objects, pack)
+		if _, isUnreadable := odb.FindUnreadablePack(err); isUnreadable {
+			continue
+		}
+		if err == nil {
+			err = selected.AddPresent(ctx, ids)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return intersectSets(selected, survey.reachable), nil
+}
+
+func intersectSets(left, right *reach.Set) *reach.Set {
+	intersection, difference := left.Clone(), left.Clone()
+	difference.Subtract(right)
+	intersection.Subtract(difference)
+	return intersection
+}
+
+// findObjectsWithoutIntactCopy returns the objects of unchecked that refValues reach and that no intact, uncondemned pack of state holds.
+func (c *collection) findObjectsWithoutIntactCopy(
+	ctx context.Context, state *repostate.State, survey packSurvey, unchecked uncheckedObjects, refValues []object.ID,
+) (*reach.Set, error) {
+	remaining, err := unchecked.selectReachable(ctx, survey)
+	if err != nil {
+		return nil, err
+	}
+	_, uncondemned := splitPacks(state.Packs, isCondemned)
+	// The newest packs hold what the pruning has copied, so a large old pack is rarely read.
+	for _, pack := range slices.Backward(slices.SortedFunc(slices.Values(uncondemned), compareAges)) {
+		if remaining.Len() == 0 {
+			break
+		}
+		members, _, err := survey.readObjects(ctx, pack)
+		if err != nil {
+			return nil, err
+		}
+		c.subtractIfIntact(ctx, state, pack, remaining, members)
+	}
+	if remaining.Len() == 0 {
+		return remaining, nil
+	}
+	// If every copy of an object is damaged, the deletion of its refs must let the pruning end.
+	history := reach.NewSet(survey.objects)
+	err = history.AddHistory(ctx, refValues)
+	return intersectSets(remaining, history), err
+}
+
+// subtractIfIntact removes members, the objects of pack, from needed, unless the stored pack cannot be read whole.
+func (c *collection) subtractIfIntact(ctx context.Context, state *repostate.State, pack *repostate.Pack, needed, members *reach.Set) {
+	if intersectSets(needed, members).Len() > 0 && c.checkStoredPack(ctx, state, pack) == nil {
+		needed.Subtract(members)
+	}
+}
