@@ -9,7 +9,7 @@ import (
 )
 
 // deleteLFSPrefixes deletes the Git LFS objects of the repositories that held the
-// name before, unless a pin covers them or has within the grace period. It returns the count of the latter prefixes.
+// name before, unless a pin covers them or has within the grace period. It returns the count of the prefixes that a grace period keeps.
 func (c *collection) deleteLFSPrefixes(ctx context.Context) (deferredCount int, _ error) {
 	state := c.getState()
 	if state.Status == repostate.Absent || state.Exists() && state.CreatedSlot == 1 {
@@ -26,13 +26,14 @@ func (c *collection) deleteLFSPrefixes(ctx context.Context) (deferredCount int, 
 			}
 			isWithinGrace := false
 			err := c.visitRecentRetirements(ctx, 1, state.Slot, func(key string) { isWithinGrace = isWithinGrace || key == prefix })
-			if isWithinGrace {
-				deferredCount++
-			} else if err == nil {
-				err = c.deletePrefix(ctx, prefix)
+			if err == nil && !isWithinGrace {
+				isWithinGrace, err = c.deletePrefix(ctx, prefix)
 			}
 			if err != nil {
 				return 0, err
+			}
+			if isWithinGrace {
+				deferredCount++
 			}
 		}
 	}
@@ -47,20 +48,25 @@ func isLFSPrefixGarbage(prefix string, state *repostate.State) bool {
 	return ok && isDeleted && !state.GetProtectedKeys()[prefix]
 }
 
-func (c *collection) deletePrefix(ctx context.Context, prefix string) error {
+// deletePrefix keeps the objects that were written within the grace period, since a repair may restore their lost registration.
+func (c *collection) deletePrefix(ctx context.Context, prefix string) (hasYoungObject bool, _ error) {
 	for page, err := range objstore.ListPages(ctx, c.options.Store, objstore.ListQuery{Prefix: prefix}) {
 		if err != nil {
-			return err
+			return false, err
 		}
 		var objects []storedObject
 		for _, info := range page.Objects {
-			if keys.IsContentKey(info.Key) {
+			switch {
+			case !keys.IsContentKey(info.Key):
+			case hasElapsed(c.policy.Grace, info.ModifiedAt, c.readTime()):
 				objects = append(objects, storedObject{key: info.Key, size: info.Size})
+			default:
+				hasYoungObject = true
 			}
 		}
 		if err := c.deleteObjects(ctx, objects); err != nil {
-			return err
+			return false, err
 		}
 	}
-	return nil
+	return hasYoungObject, nil
 }
