@@ -30,6 +30,12 @@ func (m *Maintainer) putGuardMarker(ctx context.Context, repo *repository.Reposi
 	return key, m.options.Store.Put(ctx, key, objstore.NewBody(nil))
 }
 
+// putPurgeMarker covers the writes that are in flight during a purge. It has no nonce, so the purges of
+// one minute share it. That is safe because nobody deletes it before it is due.
+func (m *Maintainer) putPurgeMarker(ctx context.Context, name reponame.Name) error {
+	return m.options.Store.Put(ctx, keys.GetDueKey(m.readTime().Add(DefaultGrace), name, [8]byte{})+guardSuffix, objstore.NewBody(nil))
+}
+
 func (m *Maintainer) isPendingGuard(key string) bool {
 	return strings.HasSuffix(key, guardSuffix) && !m.isMarkerDue(key)
 }

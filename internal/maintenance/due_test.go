@@ -90,3 +90,18 @@ func pauseBeforeOutput(c *cluster, policy maintenance.Policy) (key string) {
 	<-pause.Reached
 	return key
 }
+
+func TestRepeatedPurgesLeaveOneMarkerPerMinuteAndRepository(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.forkRepository(project, fork)
+		startedAt := time.Now()
+		for range 20 {
+			assert.Empty(t, c.purge(project))
+		}
+		minuteCount := int(time.Since(startedAt)/time.Minute) + 2
+		assert.LessOrEqual(t, len(c.listKeys(keys.DueRoot)), 2*minuteCount)
+
+		c.runSweeps(3 * time.Hour)
+		assert.Empty(t, c.listKeys(keys.DueRoot))
+	})
+}

@@ -165,7 +165,7 @@ func (m *Maintainer) searchThenCollect(ctx context.Context, name reponame.Name, 
 // deleteCopies deletes every key of member that holds git objects and is not a protected pack, and then goneIDs from its
 // records. A merge in flight relies on the deleted uploads to lead a sweep to its output, so a marker takes their place.
 func (m *Maintainer) deleteCopies(ctx context.Context, member syncedRepository, goneIDs objectIDs) (Usage, error) {
-	if _, err := m.putGuardMarker(ctx, member.Repository); err != nil {
+	if err := m.putPurgeMarker(ctx, member.Name); err != nil {
 		return Usage{}, err
 	}
 	deleted, err := m.collectOnlyGarbage(ctx, member.Repository, 0, Observer{})
