@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
@@ -20,6 +21,13 @@ import (
 
 // maxIdleConnections covers the manifest reads of a combiner under sustained load.
 const maxIdleConnections = 1024
+
+// maxTLSRecordSize is the size up to which a request is one TLS record, which the store receives whole or not at all.
+// MinIO locks the key of a conditional PUT while it waits for the rest of the body. See journal/bug-minio-partial-slot.md.
+const maxTLSRecordSize = 16 << 10
+
+// requestWriters holds the write buffers, which a connection does not need while it waits.
+var requestWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, maxTLSRecordSize) }}
 
 // priorityTransport has a connection pool for each priority, so that clones
 // do not take the idle connections that spare a push its handshakes.
@@ -66,6 +74,7 @@ func newTransport(awsConfig aws.Config, bucketURL *url.URL) http.RoundTripper {
 	if bucketURL.Scheme == "https" {
 		direct.tlsConfig, defaultPort = tlsConfig.Clone(), "443"
 		direct.tlsConfig.ServerName = bucketURL.Hostname()
+		direct.tlsConfig.DynamicRecordSizingDisabled = true // The first records of a connection would have the size of one TCP segment.
 	}
 	direct.address = net.JoinHostPort(bucketURL.Hostname(), cmp.Or(bucketURL.Port(), defaultPort))
 	return direct
@@ -120,18 +129,25 @@ func (t *directTransport) acquireConnection(ctx context.Context) (*connection, e
 		}
 		stream = encrypted
 	}
-	return &connection{socket, bufio.NewReader(stream), bufio.NewWriter(stream)}, nil
+	return &connection{socket, bufio.NewReader(stream), stream}, nil
 }
 
-// connection is a socket with its buffered streams, which may be encrypted.
+// connection is a socket with its streams, which may be encrypted.
 type connection struct {
 	socket *batchingSocket
 	reader *bufio.Reader
-	writer *bufio.Writer
+	writer io.Writer
+}
+
+func (c *connection) writeRequest(request *http.Request) error {
+	buffered := requestWriters.Get().(*bufio.Writer)
+	defer requestWriters.Put(buffered)
+	buffered.Reset(c.writer)
+	return cmp.Or(request.Write(buffered), buffered.Flush())
 }
 
 func (c *connection) exchangeMessages(request *http.Request) (*http.Response, error) {
-	writeErr := cmp.Or(request.Write(c.writer), c.writer.Flush())
+	writeErr := c.writeRequest(request)
 	// A store that rejects a request may close the connection before it has read the body.
 	response, err := http.ReadResponse(c.reader, request)
 	for err == nil && response.StatusCode < http.StatusOK { // The final response follows an informational one.
