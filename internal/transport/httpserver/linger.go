@@ -1,13 +1,17 @@
 package httpserver
 
 import (
+	"context"
 	"io"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 )
 
 // net/http closes an HTTP/2 socket 1 s after GOAWAY and the last write, when the kernel may still hold the end
@@ -18,7 +22,8 @@ const (
 	minLingerBytes    = 16 << 10
 	maxLingeringCount = 1024
 	// maxLingerInputBytes covers the flow control of the queued output.
-	maxLingerInputBytes = 256 << 10
+	maxLingerInputBytes  = 256 << 10
+	deliveryPollInterval = 20 * time.Millisecond
 )
 
 // lingeringListener accepts lingeringConnections.
@@ -26,6 +31,8 @@ type lingeringListener struct {
 	net.Listener
 	timeout time.Duration
 	permits *semaphore.Weighted
+	// sockets has each lingering net.Conn as a key.
+	sockets sync.Map
 }
 
 func newLingeringListener(listener net.Listener, timeout time.Duration) *lingeringListener {
@@ -56,24 +63,43 @@ func (c *lingeringConnection) Write(data []byte) (int, error) {
 func (c *lingeringConnection) Close() error {
 	if c.writtenBytes.Load() >= minLingerBytes {
 		if duplicate, err := c.File(); err == nil {
-			defer func() { go c.listener.waitForClose(duplicate) }()
+			defer c.listener.startLinger(duplicate)
 		}
 	}
 	return c.TCPConn.Close()
 }
 
-func (l *lingeringListener) waitForClose(duplicate *os.File) {
+func (l *lingeringListener) startLinger(duplicate *os.File) {
 	socket, err := net.FileConn(duplicate)
 	_ = duplicate.Close()
 	if err != nil {
 		return
 	}
-	defer socket.Close()
 	if !l.permits.TryAcquire(1) {
+		_ = socket.Close()
 		return
 	}
+	l.sockets.Store(socket, nil)
+	go l.waitForClose(socket)
+}
+
+func (l *lingeringListener) waitForClose(socket net.Conn) {
+	defer socket.Close()
 	defer l.permits.Release(1)
+	defer l.sockets.Delete(socket)
 	if socket.(*net.TCPConn).CloseWrite() == nil && socket.SetReadDeadline(time.Now().Add(l.timeout)) == nil {
 		_, _ = io.CopyN(io.Discard, socket, maxLingerInputBytes)
 	}
+}
+
+// waitForDelivery waits until the clients have acknowledged the output of the lingering sockets, which an exit would close.
+func (l *lingeringListener) waitForDelivery(ctx context.Context) error {
+	for socket := range l.sockets.Range {
+		for hasUnacknowledgedOutput(socket.(net.Conn)) {
+			if ctxtime.Sleep(ctx, deliveryPollInterval); ctx.Err() != nil {
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
 }

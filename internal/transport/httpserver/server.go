@@ -89,10 +89,11 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		// The write deadline of a stream only queues a reset behind the blocked write to the socket.
 		HTTP2: &http.HTTP2Config{WriteByteTimeout: s.options.IdleTimeout, MaxReadFrameSize: maxHTTP2FrameBytes},
 	}
+	lingering := newLingeringListener(listener, s.options.IdleTimeout)
 	served := make(chan error, 1)
 	go func() {
 		if s.options.TLS != nil {
-			served <- server.ServeTLS(s.limitConnections(newLingeringListener(listener, s.options.IdleTimeout)), "", "")
+			served <- server.ServeTLS(s.limitConnections(lingering), "", "")
 		} else {
 			served <- server.Serve(s.limitConnections(gatheringListener{listener}))
 		}
@@ -115,7 +116,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.options.DrainTimeout)
 	defer cancel()
-	if err := server.Shutdown(drainContext); err != nil {
+	if server.Shutdown(drainContext) != nil || lingering.waitForDelivery(drainContext) != nil {
 		_ = server.Close()
 		return fmt.Errorf("HTTP requests were still in flight after the drain timeout of %s", s.options.DrainTimeout)
 	}
