@@ -1,0 +1,65 @@
+package e2e
+
+import (
+	"io"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	mockAdvertisementPath  = "/acme/app/info/refs?service=git-receive-pack"
+	largeAdvertisementSize = 1 << 20
+)
+
+// After its drain delay an instance closes its port, so its health checks fail.
+func TestHAProxyLeavesALargeAdvertisementToADrainingInstance(t *testing.T) {
+	t.Parallel()
+	var isPortClosed atomic.Bool
+	var failedCheckCount atomic.Int64
+	markedDown := make(chan struct{})
+	url := startHAProxyWithoutCheckTimeouts(t, []http.Handler{http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.URL.RequestURI() == mockAdvertisementPath:
+			_, _ = response.Write(make([]byte, largeAdvertisementSize))
+			select {
+			case <-markedDown:
+				_, _ = response.Write(make([]byte, largeAdvertisementSize))
+			case <-request.Context().Done():
+			}
+		case isPortClosed.Load():
+			if request.URL.Path == "/readyz" && failedCheckCount.Add(1) == 4 {
+				close(markedDown)
+			}
+			panic(http.ErrAbortHandler)
+		default:
+			writeOK(response, request)
+		}
+	})}, "set-timeout server 5s", "set-timeout server 60s")
+	response, err := http.Get(url + mockAdvertisementPath)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	isPortClosed.Store(true)
+	size, err := io.Copy(io.Discard, response.Body)
+	require.NoError(t, err)
+	require.EqualValues(t, 2*largeAdvertisementSize, size)
+}
+
+func TestHAProxyRetriesALargeAdvertisementThatDoesNotStart(t *testing.T) {
+	t.Parallel()
+	var isPaused atomic.Bool
+	url := startHAProxyWithoutCheckTimeouts(t, newHealthyHandlers(3, func(response http.ResponseWriter, request *http.Request) {
+		if isPaused.Swap(false) {
+			<-request.Context().Done()
+			panic(http.ErrAbortHandler)
+		}
+		_, _ = response.Write(make([]byte, largeAdvertisementSize))
+	}))
+	for _, pausesFirstAttempt := range []bool{false, true} {
+		isPaused.Store(pausesFirstAttempt)
+		response := sendHTTPRequest(t, "GET", url+mockAdvertisementPath, "", "")
+		require.Equal(t, [2]int{http.StatusOK, largeAdvertisementSize}, [2]int{response.status, len(response.body)})
+	}
+}
