@@ -7,5 +7,5 @@
 - **Fix:** If a common addition has no equal source, a base name that both sides added and deleted is a hazard when one side alone deletes that
   name too, or when it is ambiguous and one side alone removed a directory. The second case came from reading git's source, and was wrong too.
 - **Test:** `TestDeletionThatChangesGitsPairingByBaseNameConflicts`, `TestCommonRenamesBesideOneSidedDeletionsAgreeWithGit`.
-  In 5,000 merges of the second, no clean result differed from git 2.39 or 2.56. Of the 4,130 that git merges, 1,285 conflict.
-- **Cost:** Similarity is not measured, so such a merge conflicts even if git would choose equal sources.
+  In 5,000 merges of the second, no clean result differed from git 2.39 or 2.56.
+- **Cost:** Of the 4,130 that git merges, 1,285 conflicted, until [the pairing itself](bug-stacked-merge-conflicts-on-common-base-name.md) replaced this rule.

@@ -28,7 +28,7 @@ Merging by path gives git's result unless git finds a rename. A rename matters i
 | Case | By path | Git | packlog |
 |---|---|---|---|
 | Renamed on one side, changed on the other | conflict | often clean | conflict |
-| Deleted on both sides, and renamed by one or to two names | clean | conflict | conflict if one side alone added any file, or if both added one and one alone deleted [an equal one](bug-stacked-squash-still-conflicts.md) or changed [the pairing by base name](bug-merge-accepts-rename-delete-conflict.md) |
+| Deleted on both sides, and renamed by one or to two names | clean | conflict | conflict if one side alone added any file, or if git [pairs the files differently](bug-stacked-merge-conflicts-on-common-base-name.md) on each side |
 | A file is added to a directory that the other side renamed | clean | conflict | conflict if that side added any file |
 
 The guess was that following renames would be needed to stay under 5% of additional conflicts. It is not.

@@ -1,88 +1,226 @@
 package treemerge
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
+	"io"
 	"math/bits"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/process/admission"
 )
 
 const (
-	// maxComparedFileCount and maxComparedBytes bound the blobs that one merge reads to measure similarity.
-	maxComparedFileCount = 64
-	maxComparedBytes     = 1 << 20
-	// These three equal git's parameters, so that its hash collisions count as shared bytes here too.
+	// These four equal git's parameters, so that its hash collisions count as shared bytes here too.
+	maxScore          = 60000
 	maxSpanLength     = 64
 	spanHashModulus   = 107927
 	binaryProbeLength = 8000
+	// maxIndexedSpanCount is the size from which a spanIndex takes no further source. It then needs at most 4 MiB.
+	maxIndexedSpanCount = 128 << 10
+	// prefetchBatchSize is the number of blobs that load in parallel.
+	prefetchBatchSize = 64
 )
 
-// renameCandidate is the content of fileCount files that both sides deleted, or that both added.
-type renameCandidate struct {
-	fileCount, size int
-	// spanLengths is the total length of the spans with each hash. A span ends with a newline or at maxSpanLength.
-	spanLengths map[uint32]int
-	// similarFileCount counts the files that git could pair with this content.
-	similarFileCount int
+// fingerprint describes a content by its spans, each of which ends with a newline or at maxSpanLength.
+type fingerprint struct {
+	size int64
+	// spanLengths is the total length of the spans with each hash.
+	spanLengths map[uint32]uint32
 }
 
-func newRenameCandidate(content []byte, fileCount int) *renameCandidate {
-	candidate := &renameCandidate{fileCount: fileCount, size: len(content), spanLengths: map[uint32]int{}}
-	if bytes.IndexByte(content[:min(len(content), binaryProbeLength)], 0) < 0 {
-		content = bytes.ReplaceAll(content, []byte("\r\n"), []byte("\n"))
+// computeScore returns the share of the larger content that is in both, in units of 1/maxScore.
+func computeScore(sourceSize, destinationSize, sharedBytes int64) int {
+	maxSize := max(sourceSize, destinationSize)
+	if sharedBytes == 0 || 2*min(sourceSize, destinationSize) < maxSize {
+		return 0
 	}
-	hash, length := uint64(0), 0
-	for index, value := range content {
-		hash, length = bits.RotateLeft64(hash, 7)+uint64(value)<<32, length+1
-		if value == '\n' || length == maxSpanLength || index == len(content)-1 {
-			candidate.spanLengths[(uint32(hash>>32)+uint32(hash)*0x61)%spanHashModulus] += length
-			hash, length = 0, 0
-		}
-	}
-	return candidate
+	return int(sharedBytes * maxScore / maxSize)
 }
 
-// isSimilarTo reports whether the contents share half of the larger one, which is git's threshold for a rename.
-func (c *renameCandidate) isSimilarTo(other *renameCandidate) bool {
-	requiredBytes, sharedBytes := max(c.size, other.size)/2, 0
-	if min(c.size, other.size) < requiredBytes {
-		return false
-	}
-	for hash, length := range c.spanLengths {
-		sharedBytes += min(length, other.spanLengths[hash])
-	}
-	return sharedBytes >= requiredBytes
+// similarityScorer measures similarity as git does. Its memory does not depend on the sizes of the files.
+type similarityScorer struct {
+	objects Objects
+	// omitsPartialSpan ignores the bytes after the last complete span, as git 2.39 does and git 2.56 does not.
+	omitsPartialSpan bool
+	// hasPartialSpan means that a file which was read has such bytes.
+	hasPartialSpan bool
 }
 
-// hasAmbiguousRename reports whether a file of unpairedCounts may be similar to several on the other end of a rename.
-// If none is, git's steps by base name and by similarity find the same pairs. Past the limits above, it reports true.
-func (m *merger) hasAmbiguousRename(ctx context.Context, unpairedCounts map[version]int) (bool, error) {
-	var sources, destinations []*renameCandidate
-	remainingBytes := int64(maxComparedBytes)
-	for file, count := range unpairedCounts {
-		if count == 0 || !file.mode.IsRegularFile() {
-			continue
-		}
-		content, isWithinLimit, err := m.objects.ReadBlob(ctx, file.id, maxComparedBytes)
-		remainingBytes -= int64(len(content))
-		if err != nil || !isWithinLimit || remainingBytes < 0 || len(sources)+len(destinations) == maxComparedFileCount {
-			return true, err
-		}
-		if count < 0 {
-			sources = append(sources, newRenameCandidate(content, -count))
-		} else {
-			destinations = append(destinations, newRenameCandidate(content, count))
-		}
-	}
-	for _, source := range sources {
-		for _, destination := range destinations {
-			if source.isSimilarTo(destination) {
-				source.similarFileCount += destination.fileCount
-				destination.similarFileCount += source.fileCount
+// visitFingerprints calls visit for each of files, in order.
+func (s *similarityScorer) visitFingerprints(ctx context.Context, files []*changedFile, visit func(index int, content fingerprint) error) error {
+	ids := make([]object.ID, 0, prefetchBatchSize)
+	for index, file := range files {
+		if index%prefetchBatchSize == 0 {
+			ids = ids[:0]
+			for _, next := range files[index:min(index+prefetchBatchSize, len(files))] {
+				ids = append(ids, next.id)
 			}
-			if max(source.similarFileCount, destination.similarFileCount) > 1 {
-				return true, nil
+			if err := s.objects.PrefetchBlobs(ctx, slices.DeleteFunc(ids, object.ID.IsZero)); err != nil {
+				return err
 			}
 		}
+		content, err := s.readFingerprint(ctx, file.version)
+		if err != nil {
+			return err
+		}
+		if err := visit(index, content); err != nil {
+			return err
+		}
 	}
-	return false, nil
+	return nil
+}
+
+// readFingerprint returns the zero value for a symbolic link or a submodule, which is similar to nothing.
+func (s *similarityScorer) readFingerprint(ctx context.Context, file version) (fingerprint, error) {
+	if err := ctx.Err(); err != nil || !file.mode.IsRegularFile() {
+		return fingerprint{}, err
+	}
+	stream, err := s.objects.OpenBlob(ctx, file.id)
+	if err != nil {
+		return fingerprint{}, err
+	}
+	defer stream.Close()
+	reader := bufio.NewReaderSize(admission.NewYieldingReader(ctx, stream), binaryProbeLength)
+	prefix, err := reader.Peek(binaryProbeLength)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return fingerprint{}, err
+	}
+	hasher := &spanHasher{fingerprint: fingerprint{spanLengths: map[uint32]uint32{}}, isText: bytes.IndexByte(prefix, 0) < 0}
+	if _, err := reader.WriteTo(hasher); err != nil {
+		return fingerprint{}, err
+	}
+	if hasher.hasPendingReturn {
+		hasher.addByte('\r')
+	}
+	s.hasPartialSpan = s.hasPartialSpan || hasher.spanLength > 0
+	if hasher.spanLength > 0 && !s.omitsPartialSpan {
+		hasher.endSpan()
+	}
+	return hasher.fingerprint, nil
+}
+
+// spanHasher computes a fingerprint. In text it omits the carriage return of each CRLF.
+type spanHasher struct {
+	fingerprint
+	isText, hasPendingReturn bool
+	spanHash                 uint64
+	spanLength               uint32
+}
+
+func (h *spanHasher) Write(data []byte) (int, error) {
+	for _, value := range data {
+		if h.hasPendingReturn && value != '\n' {
+			h.addByte('\r')
+		}
+		if h.hasPendingReturn = h.isText && value == '\r'; !h.hasPendingReturn {
+			h.addByte(value)
+		}
+	}
+	h.size += int64(len(data))
+	return len(data), nil
+}
+
+func (h *spanHasher) addByte(value byte) {
+	h.spanHash, h.spanLength = bits.RotateLeft64(h.spanHash, 7)+uint64(value)<<32, h.spanLength+1
+	if value == '\n' || h.spanLength == maxSpanLength {
+		h.endSpan()
+	}
+}
+
+func (h *spanHasher) endSpan() {
+	h.spanLengths[(uint32(h.spanHash>>32)+uint32(h.spanHash)*0x61)%spanHashModulus] += h.spanLength
+	h.spanHash, h.spanLength = 0, 0
+}
+
+// scorePairs returns the score of each of pairs, which may have duplicates.
+func (s *similarityScorer) scorePairs(ctx context.Context, pairs []filePair) (map[filePair]int, error) {
+	scores := map[filePair]int{}
+	var files []*changedFile
+	for _, pair := range pairs {
+		if _, isListed := scores[pair]; !isListed {
+			scores[pair], files = 0, append(files, pair.source, pair.destination)
+		}
+	}
+	var source fingerprint
+	return scores, s.visitFingerprints(ctx, files, func(index int, content fingerprint) error {
+		if index%2 == 0 {
+			source = content
+			return nil
+		}
+		var sharedBytes int64
+		for hash, length := range content.spanLengths {
+			sharedBytes += int64(min(length, source.spanLengths[hash]))
+		}
+		scores[filePair{files[index-1], files[index]}] = computeScore(source.size, content.size, sharedBytes)
+		return nil
+	})
+}
+
+// scoreAllPairs calls visit for each source and destination. For one destination, it visits the sources in order.
+// It reads the destinations once for each spanIndex that the sources fill.
+func (s *similarityScorer) scoreAllPairs(ctx context.Context, sources, destinations []*changedFile, visit func(source *changedFile, destinationIndex, score int)) error {
+	spans := &spanIndex{}
+	return s.visitFingerprints(ctx, sources, func(sourceIndex int, source fingerprint) error {
+		if spans.addSource(source); len(spans.entries) < maxIndexedSpanCount && sourceIndex < len(sources)-1 {
+			return nil
+		}
+		spans.sortEntries()
+		defer spans.removeSources()
+		indexedSources := sources[sourceIndex+1-len(spans.sizes):]
+		return s.visitFingerprints(ctx, destinations, func(destinationIndex int, destination fingerprint) error {
+			for index, sharedBytes := range spans.countSharedBytes(destination) {
+				visit(indexedSources[index], destinationIndex, computeScore(spans.sizes[index], destination.size, sharedBytes))
+			}
+			return nil
+		})
+	})
+}
+
+// spanIndex is an inverted index of the fingerprints of several sources.
+type spanIndex struct {
+	sizes   []int64
+	entries []spanEntry
+	// offsets has, after sortEntries, the number of entries whose hash is below each value.
+	offsets []int32
+}
+
+type spanEntry struct {
+	hash, length uint32
+	sourceIndex  int32
+}
+
+func (x *spanIndex) addSource(source fingerprint) {
+	for hash, length := range source.spanLengths {
+		x.entries = append(x.entries, spanEntry{hash, length, int32(len(x.sizes))})
+	}
+	x.sizes = append(x.sizes, source.size)
+}
+
+func (x *spanIndex) sortEntries() {
+	slices.SortFunc(x.entries, func(a, b spanEntry) int { return cmp.Compare(a.hash, b.hash) })
+	x.offsets = make([]int32, spanHashModulus+1)
+	for _, entry := range x.entries {
+		x.offsets[entry.hash+1]++
+	}
+	for hash := range spanHashModulus {
+		x.offsets[hash+1] += x.offsets[hash]
+	}
+}
+
+func (x *spanIndex) removeSources() { x.sizes, x.entries = x.sizes[:0], x.entries[:0] }
+
+// countSharedBytes returns one count for each source.
+func (x *spanIndex) countSharedBytes(destination fingerprint) []int64 {
+	sharedBytes := make([]int64, len(x.sizes))
+	for hash, length := range destination.spanLengths {
+		for _, entry := range x.entries[x.offsets[hash]:x.offsets[hash+1]] {
+			sharedBytes[entry.sourceIndex] += int64(min(length, entry.length))
+		}
+	}
+	return sharedBytes
 }

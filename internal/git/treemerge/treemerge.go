@@ -5,6 +5,7 @@ package treemerge
 import (
 	"context"
 	"errors"
+	"io"
 	"maps"
 	"path"
 	"slices"
@@ -24,6 +25,10 @@ type Objects interface {
 	ReadTree(ctx context.Context, id object.ID) ([]object.TreeEntry, error)
 	// ReadBlob returns a stored or added blob, unless that has more than maxSize bytes.
 	ReadBlob(ctx context.Context, id object.ID, maxSize int64) (content []byte, isWithinLimit bool, err error)
+	// OpenBlob streams a stored or added blob of any size.
+	OpenBlob(ctx context.Context, id object.ID) (io.ReadCloser, error)
+	// PrefetchBlobs loads the stored blobs of ids in parallel.
+	PrefetchBlobs(ctx context.Context, ids []object.ID) error
 	AddObject(objectType object.Type, content []byte) object.ID
 }
 

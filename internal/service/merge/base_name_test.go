@@ -9,8 +9,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 )
 
 // compareStackedRenames merges two sides that rename and edit the files of baseNames alike. One also deletes an unrelated index.js.
@@ -47,7 +45,7 @@ func TestManyEditedRenamesAreMergedBesideDeletionOfOneBaseName(t *testing.T) {
 		baseNames = append(baseNames, fmt.Sprintf("module%d.js", index))
 	}
 	assert.NoError(t, compareStackedRenames(t, baseNames[:32]...))
-	knownbug.ExpectFailure(t, compareStackedRenames(t, baseNames...), `git does not report: .*button/index\.js`)
+	assert.NoError(t, compareStackedRenames(t, baseNames...))
 }
 
 func TestSingleEditedRenameBesideOneSidedDeletionsAgreesWithGit(t *testing.T) {
@@ -68,9 +66,10 @@ func TestSeveralEditedRenamesBesideOneSidedDeletionsAgreeWithGit(t *testing.T) {
 		text := generateSimilarText(strconv.Itoa(random.IntN(4)), 14+random.IntN(6))
 		return strings.NewReplacer("shared", []string{"a common prefix", "other beginning"}[random.IntN(2)], "\n", []string{"\n", "\r\n"}[random.IntN(2)]).Replace(text)
 	}
-	compareCommonRenames(t, func(random *rand.Rand, _ int, _ string) (string, string) {
+	comparison := compareCommonRenames(t, func(random *rand.Rand, _ int, _ string) (string, string) {
 		return generateContent(random), generateContent(random)
-	}).checkExtraConflicts(t, 0.7) // Most of these merges have several similar files.
+	})
+	assert.Zero(t, comparison.extraConflictCount.Load())
 }
 
 // compareCommonRenames compares random merges with up to 3 common renames, whose old and new contents generateContents returns.

@@ -2,6 +2,8 @@ package merge
 
 import (
 	"context"
+	"errors"
+	"io"
 
 	"golang.org/x/sync/errgroup"
 
@@ -46,4 +48,9 @@ type blobPrefetcher struct {
 
 func (p blobPrefetcher) ReadBlob(ctx context.Context, id object.ID, _ int64) (content []byte, isWithinLimit bool, err error) {
 	return nil, true, p.objects.Prefetch(ctx, []object.ID{id})
+}
+
+// OpenBlob ends the prefetch, because only the last step of a merge streams blobs.
+func (blobPrefetcher) OpenBlob(context.Context, object.ID) (io.ReadCloser, error) {
+	return nil, errors.ErrUnsupported
 }

@@ -103,5 +103,5 @@ func TestCommonRenamesBesideOneSidedDeletionsAgreeWithGit(t *testing.T) {
 	for seed := range mergeCount {
 		comparison.compareBranches(t, strconv.Itoa(seed))
 	}
-	comparison.checkExtraConflicts(t, 0.5) // Most of these merges have duplicate contents or base names.
+	assert.Zero(t, comparison.extraConflictCount.Load())
 }
