@@ -52,6 +52,7 @@ type Budget struct {
 	pools            map[Resource]*Pool
 	maxRequestMemory int64
 	cpu              cpuGate
+	revocable        revocableFiles
 }
 
 // account is the use of a Budget by one request or background job.

@@ -33,7 +33,7 @@ func NewDiskMeter(ctx context.Context) *Meter {
 // UseSpareDisk calls grow if a file that its request can do without may grow by byteCount. A push is
 // refused without disk space. byteCount is charged meanwhile, so concurrent calls cannot pass the limit together.
 func UseSpareDisk(ctx context.Context, byteCount int64, grow func() error) (hasGrown bool) {
-	meter := NewDiskMeter(ctx)
+	meter := NewDiskMeter(WithOptionalDisk(ctx))
 	defer meter.Close()
 	return meter.SetSize(byteCount) == nil && !exceedsShare(ctx, Disk, spareDiskShare) && grow() == nil
 }
@@ -70,7 +70,7 @@ func (m *Meter) SetSize(byteCount int64) error {
 		owner.repository = cmp.Or(owner.repository, jobMeterTenant)
 		m.lease = owner.getPool(m.resource).openEmptyLease(owner)
 	}
-	if !m.lease.tryResize(byteCount, false) { // A job that can wait must not make a request fail.
+	if !m.lease.tryResize(byteCount, false) && !m.resizeByRevocation(byteCount) { // A job that can wait must not make a request fail.
 		return NewOverloadError("this repository's share of the %s is in use", m.description)
 	}
 	return nil

@@ -10,7 +10,6 @@ import (
 	"io"
 
 	"github.com/veltrane/packlog/internal/git/pack"
-	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
@@ -19,33 +18,36 @@ import (
 )
 
 // writeHugeEntry reads an entry into a temporary file first, because the
-// replacement of a deleted pack may encode it differently. Without spare disk space it streams the entry.
+// replacement of a deleted pack may encode it differently. Without disk space it streams the entry.
 func (w *packWriter) writeHugeEntry(ctx context.Context, step *packStep) error {
 	header, body, err := w.splitStep(w.reader.Blocks.NewAccess(ctx), step)
 	if err != nil {
 		return err
 	}
-	spool := pack.NewRequestSpool(ctx, w.reader.Blocks.GetTemporaryDirectory())
-	defer func() { _ = spool.Close() }() // The content is no longer needed.
-	if err := copyToSpareDisk(ctx, spool, body); errors.Is(err, pack.ErrSpool) {
-		_ = spool.Close() // A slow client must not hold the disk space of an incomplete copy.
-		return w.streamHugeEntry(ctx, step, header, body)
-	} else if err != nil {
+	copied := newEntryCopy(ctx, w.reader.Blocks.GetTemporaryDirectory())
+	defer copied.releaseDisk()
+	switch err := copied.loadEntry(ctx, body); {
+	case errors.Is(err, pack.ErrSpool):
+		copied.closeFile() // A slow client must not hold the disk space of an incomplete copy.
+		return w.streamHugeEntry(ctx, step, header, body, copied)
+	case err != nil:
 		return err
+	case copied.isRevocable():
+		return w.streamHugeEntry(ctx, step, header, body, copied)
 	}
 	if err := w.beginStep(step, header); err != nil {
 		return err
 	}
-	_, err = io.Copy(w.stream, spool.NewReader())
+	_, err = io.Copy(w.stream, copied)
 	return err
 }
 
 // errNoIdenticalEntry reports that no other pack can supply the rest of a partly written entry.
 var errNoIdenticalEntry = errors.New("no pack has an identical entry")
 
-// streamHugeEntry needs no disk space. If the pack of a whole object becomes
+// streamHugeEntry writes prefix, and then the rest of body from its pack. If the pack of a whole object becomes
 // unreadable, it continues from another entry that starts with the written bytes.
-func (w *packWriter) streamHugeEntry(ctx context.Context, step *packStep, header pack.EntryHeader, body blockcache.Span) error {
+func (w *packWriter) streamHugeEntry(ctx context.Context, step *packStep, header pack.EntryHeader, body blockcache.Span, prefix io.Reader) error {
 	var row storedpack.Row
 	if err := w.reader.ReadRow(w.reader.Blocks.NewAccess(ctx), step.first, &row); err != nil {
 		return err
@@ -55,7 +57,12 @@ func (w *packWriter) streamHugeEntry(ctx context.Context, step *packStep, header
 	}
 	digest := sha256.New()
 	output := io.MultiWriter(w.stream, digest)
-	writtenBytes, err := io.Copy(output, blockcache.NewStreamReader(ctx, body))
+	writtenBytes, err := io.Copy(output, prefix)
+	if err == nil {
+		var byteCount int64
+		byteCount, err = io.Copy(output, blockcache.NewStreamReader(ctx, body.Slice(writtenBytes, body.Length-writtenBytes)))
+		writtenBytes += byteCount
+	}
 	if odb.NeedsOtherPack(err) && step.kind == stepCopy && row.Base == storedpack.NoBase && row.Length == body.Length {
 		snapshot := w.plan.source.OpenSnapshot()
 		err = snapshot.Retry(ctx, func() error {
@@ -98,20 +105,6 @@ func openEntrySuffix(ctx context.Context, reader *packreader.Reader, original *s
 		return nil, errNoIdenticalEntry
 	}
 	return entry, nil
-}
-
-// copyToSpareDisk fails with pack.ErrSpool once the rest of body would take the disk space that pushes need.
-func copyToSpareDisk(ctx context.Context, spool *pack.Spool, body blockcache.Span) error {
-	for source := blockcache.NewStreamReader(ctx, body); spool.Size() < body.Length; {
-		remainingBytes := body.Length - spool.Size()
-		if !admission.HasSpareDisk(ctx, remainingBytes) {
-			return pack.ErrSpool
-		}
-		if _, err := io.CopyN(spool, source, min(remainingBytes, admission.MaxSmallRequestSize)); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // recompressEntry also completes the entry in a temporary file before it writes any of it.

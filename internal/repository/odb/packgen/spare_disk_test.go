@@ -15,7 +15,7 @@ import (
 )
 
 func TestStalledFetchesOfALargeFileLeaveDiskSpaceToPushes(t *testing.T) {
-	const spoolSize, fetchCount = 40 << 20, 5
+	const spoolSize, fetchCount = 40 << 20, 5 // The third fetch has a revocable copy, and the later ones have none.
 	f := odbtest.NewFixture(t, object.SHA1, 1, 0)
 	ids := []object.ID{f.AddObject(object.TypeBlob, "large", f.GenerateBytes(9<<20))}
 	f.AddPack(ids, nil)
@@ -43,12 +43,13 @@ func TestStalledFetchesOfALargeFileLeaveDiskSpaceToPushes(t *testing.T) {
 	}
 }
 
-// streamDuringReplacements fetches ids without spare disk space, while their pack is replaced.
-func streamDuringReplacements(t *testing.T, f *odbtest.Fixture, ids ...object.ID) error {
+// streamDuringReplacements fetches ids while another repository holds half of spoolSize, and their pack is replaced.
+func streamDuringReplacements(t *testing.T, f *odbtest.Fixture, spoolSize int64, ids ...object.ID) error {
 	f.AddPack(ids, nil)
 	ctx := admission.NewBudget(admission.BudgetOptions{
-		Pools: map[admission.Resource]admission.PoolOptions{admission.Disk: {Capacity: 1 << 20}},
+		Pools: map[admission.Resource]admission.PoolOptions{admission.Disk: {Capacity: spoolSize}},
 	}).NewContext(f.Context, "acme/app", admission.Low)
+	require.NoError(t, admission.NewDiskMeter(admission.WithRepository(ctx, "other/app")).SetSize(spoolSize/2))
 	plan, err := packgen.PlanPack(ctx, f.SelectHistory(f.OpenSnapshot(f.NewCache(odb.CacheOptions{MemoryBytes: 1})), ids, nil), packgen.Options{})
 	require.NoError(t, err)
 	output := &odbtest.ReplacingWriter{Fixture: f, IDs: ids, Interval: 14 << 20}
@@ -64,12 +65,19 @@ func streamDuringReplacements(t *testing.T, f *odbtest.Fixture, ids ...object.ID
 func TestStreamedEntrySurvivesReplacements(t *testing.T) {
 	f := odbtest.NewFixture(t, object.SHA1, 1, 0)
 	large, small := f.AddObject(object.TypeBlob, "large", f.GenerateBytes(40<<20)), f.AddObject(object.TypeBlob, "small", f.GenerateBytes(100))
-	require.NoError(t, streamDuringReplacements(t, f, large, small))
+	require.NoError(t, streamDuringReplacements(t, f, 1<<20, large, small))
+}
+
+func fetchEntryThatBecomesADelta(t *testing.T, spoolSize int64) error {
+	f := odbtest.NewFixture(t, object.SHA1, 1, 0)
+	content := f.GenerateBytes(12 << 20)
+	return streamDuringReplacements(t, f, spoolSize, f.AddObject(object.TypeBlob, "large", content), f.AddObject(object.TypeBlob, "large", content[:len(content)-1]))
+}
+
+func TestEntrySurvivesAReplacementWithHalfOfTheSpoolInUse(t *testing.T) {
+	require.NoError(t, fetchEntryThatBecomesADelta(t, 256<<20))
 }
 
 func TestStreamedEntrySurvivesAReplacementThatStoresItAsADelta(t *testing.T) {
-	f := odbtest.NewFixture(t, object.SHA1, 1, 0)
-	content := f.GenerateBytes(12 << 20)
-	err := streamDuringReplacements(t, f, f.AddObject(object.TypeBlob, "large", content), f.AddObject(object.TypeBlob, "large", content[:len(content)-1]))
-	knownbug.ExpectFailure(t, err, "was deleted or damaged while an entry")
+	knownbug.ExpectFailure(t, fetchEntryThatBecomesADelta(t, 1<<20), "was deleted or damaged while an entry")
 }
