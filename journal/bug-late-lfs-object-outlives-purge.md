@@ -10,11 +10,15 @@
 
 **Test.** `TestLateLargeObjectIsDeletedOnlyIfItsRepositoryWasPurged`.
 
-**What remains.** If the writer crashes right after its PUT, the object stays until the sweep that the purge schedules for an hour later.
-`TestLateLargeObjectOfACrashedWriterDoesNotOutliveAPurge` is expected to fail, and requires that sweep to delete it.
+**Second fix.** If the writer crashed with its PUT in flight, the object still stayed for an hour: that PUT was the upload's first write, so a purge could not know of it.
+Each writer now stores a marker under `derived/` and then syncs, so it sees the deletion or the purge sees the marker. It repeats both every 15 s, and completes no request
+2 minutes after the last success. The purge waits until the marker is gone, or until the store would refuse the signature (15 minutes more; `globalMaxSkewTime` in MinIO's source), and collects afterwards.
 
-**Why.** A PUT can be conditional only on its own key, and the purge cannot know that key: the PUT is the upload's first write, so the bucket looks the same with and without it.
-Once the purge has exited and the writer has crashed, only a later collection can act. A fix would need a record before every PUT, and a permanent placeholder under the key of
-each open record, which keeps the ID of the purged content. That changes the format, and was not tried.
+**Tests.** `TestLateLargeObjectOfACrashedWriterDoesNotOutliveAPurge`, `TestPurgeWaitsOnlyUntilALargeObjectWriteHasEnded`, `TestSlowLargeObjectWriteOutlastsItsFirstMarker`.
 
-**Cost.** One sync after a failed copy or a rejected upload.
+**Wrong guess.** That a fix needs a new format version. Release 0.2.0 does not read the marker. It writes none, so its own uploads are not covered.
+
+**Rejected.** A check before the last byte alone does not cover a request that the network holds. A renewal inside that read could wait for the connection that the upload holds.
+
+**Cost.** One sync after a failed copy or a rejected upload. A PUT, a sync and a DELETE, one after the other, per uploaded object and per batch of a merge's copies.
+One LIST per related repository in a purge, and a wait of up to 17 minutes if the repository was deleted after a crash or a store failure during an upload.

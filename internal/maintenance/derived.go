@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
@@ -43,6 +44,9 @@ func isDerivedKeyExpired(info objstore.ObjectInfo, policy Policy, now time.Time)
 	}
 	if kind == keys.LFSClient { // It must outlast the push that follows it.
 		policy.Grace = DefaultGrace
+	}
+	if kind == keys.LFSWrite { // A purge waits for it.
+		policy.Grace = repository.MaxLargeObjectDelay
 	}
 	if kind == keys.RejectedLFSClient { // git-lfs does not identify itself when its user repeats the push.
 		policy.Grace = 30 * 24 * time.Hour

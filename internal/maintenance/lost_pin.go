@@ -103,10 +103,15 @@ func usesInheritedPacksOf(ancestor, descendant *repostate.State) bool {
 func (c *collection) copyInheritedLargeObjects(ctx context.Context, state *repostate.State) error {
 	inherited, _ := splitPacks(state.LFSPrefixes, state.IsInherited)
 	isInherited, ownPrefix := repostate.NewKeySet(inherited), keys.GetLFSPrefix(c.repository.Name, state.CreatedSlot)
+	writer, err := c.repository.OpenLargeObjectWriter(ctx, c.options.Store, state.Slot)
+	if err != nil {
+		return err
+	}
+	defer writer.Close(ctx)
 	var copies []repostate.LargeObject
 	for largeObject := range state.LargeObjects.All() {
 		if isInherited[largeObject.LFSPrefix] {
-			if err := c.copyLargeObject(ctx, largeObject, ownPrefix); err != nil {
+			if err := c.copyLargeObject(ctx, writer, largeObject, ownPrefix); err != nil {
 				return fmt.Errorf("copy Git LFS object %s: %w", largeObject.OID, err)
 			}
 			copies = append(copies, repostate.LargeObject{OID: largeObject.OID, Size: largeObject.Size, LFSPrefix: ownPrefix})
@@ -117,11 +122,11 @@ func (c *collection) copyInheritedLargeObjects(ctx context.Context, state *repos
 	}
 	operation := repostate.Operation{ValidatedAt: c.getState().Slot, AddLargeObjects: &repostate.AddLargeObjects{Objects: copies}}
 	operation.SetObservedSlot(state.Slot)
-	_, err := submitUpload(ctx, c.repository, operation, nil)
+	_, err = submitUpload(ctx, c.repository, operation, nil)
 	return err
 }
 
-func (c *collection) copyLargeObject(ctx context.Context, original repostate.LargeObject, destinationPrefix string) error {
+func (c *collection) copyLargeObject(ctx context.Context, writer *repository.LargeObjectWriter, original repostate.LargeObject, destinationPrefix string) error {
 	spool := pack.NewSpool(c.options.SpoolDirectory)
 	defer spool.Close()
 	for offset := int64(0); offset < original.Size; offset += largeObjectReadSize {
@@ -136,5 +141,5 @@ func (c *collection) copyLargeObject(ctx context.Context, original repostate.Lar
 	if spool.Size() != original.Size {
 		return fmt.Errorf("read %d bytes, expected %d", spool.Size(), original.Size)
 	}
-	return c.options.Store.Put(ctx, destinationPrefix+original.OID, spool.NewReader())
+	return writer.PutObject(ctx, destinationPrefix+original.OID, spool.NewReader())
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/veltrane/packlog/internal/maintenance/repack"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -22,32 +23,17 @@ func submitUnlessOutdated(ctx context.Context, log *repolog.Log, submit submitFu
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	operation.Pack = output.Pack
-	body := checkedReader{SectionReader: output.NewReader(), checkBeforeEnd: func() error {
+	body := objstore.NewCheckedBody(output.NewReader(), func() error {
 		state, err := log.ReadState(ctx, repolog.Bounded)
 		if err == nil && state.ValidationFloor > operation.ValidatedAt && !state.EvaluateOperation(&operation).IsAccepted() {
 			cancel(errSuperseded)
 			return errSuperseded
 		}
 		return err
-	}}
-	result, err := submit(ctx, operation, io.NewSectionReader(body, 0, body.Size()))
+	})
+	result, err := submit(ctx, operation, body)
 	if err != nil && errors.Is(context.Cause(ctx), errSuperseded) {
 		err = errSuperseded
 	}
 	return result, err
-}
-
-// checkedReader fails each read of its last byte unless checkBeforeEnd succeeds.
-type checkedReader struct {
-	*io.SectionReader
-	checkBeforeEnd func() error
-}
-
-func (r checkedReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	if offset+int64(len(buffer)) >= r.Size() {
-		if err := r.checkBeforeEnd(); err != nil {
-			return 0, err
-		}
-	}
-	return r.SectionReader.ReadAt(buffer, offset)
 }

@@ -57,6 +57,9 @@ func (m *Maintainer) Purge(ctx context.Context, name reponame.Name, statedIDs []
 		return result, err
 	}
 	uploadErr := err // It fails the purge only after the other steps.
+	if err := m.awaitLargeObjectWrites(ctx, record.Names, observer); err != nil {
+		return result, err
+	}
 	relativeCount, err := m.abortMultipartUploads(ctx, purgePolicy, slices.Sorted(slices.Values(record.Names))...)
 	if result.AbortedUploadCount += relativeCount; err != nil && !mayUploadRemain(err) {
 		return result, err

@@ -37,6 +37,9 @@ const LFSClient DerivedKind = "lfs-client"
 // RejectedLFSClient marks such a subject whose push lacked Git LFS objects.
 const RejectedLFSClient DerivedKind = "lfs-rejected"
 
+// LFSWrite marks a writer whose Git LFS objects may still reach the store.
+const LFSWrite DerivedKind = "lfs-write"
+
 // LogCopy is a copy of slots.
 const LogCopy DerivedKind = "log"
 
@@ -49,6 +52,7 @@ var derivedNameSyntax = map[DerivedKind]*regexp.Regexp{
 	FirstMergeRequest: regexp.MustCompile(`^[0-9a-f]{16}$`),
 	LFSClient:         regexp.MustCompile(`^[0-9a-f]{64}$`),
 	RejectedLFSClient: regexp.MustCompile(`^[0-9a-f]{64}$`),
+	LFSWrite:          regexp.MustCompile(`^[0-9a-f]{1,16}-[0-9a-f]{16}$`),
 	LogCopy:           regexp.MustCompile(`^tail$`),
 	MergeRequest:      regexp.MustCompile(`^[0-9a-f]{64}/[0-9a-f]{12}-`),
 	UnpinnedPacks:     regexp.MustCompile(`^[0-9a-f]{64}$`),
@@ -66,6 +70,19 @@ func GetLFSClientKey(repository reponame.Name, subject string, isRejected bool) 
 		kind = RejectedLFSClient
 	}
 	return GetDerivedKey(repository, kind, fmt.Sprintf("%x", sha256.Sum256([]byte(subject))))
+}
+
+// GetLFSWriteKey returns the key of an LFSWrite marker for the repository of slot.
+func GetLFSWriteKey(repository reponame.Name, slot uint64, nonce [8]byte) string {
+	return GetDerivedKey(repository, LFSWrite, fmt.Sprintf("%x-%x", slot, nonce))
+}
+
+// ParseLFSWriteKey is the inverse of GetLFSWriteKey.
+func ParseLFSWriteKey(key string) (slot uint64, ok bool) {
+	kind, name, isDerived := ParseDerivedKey(key)
+	digits, _, _ := strings.Cut(name, "-")
+	slot, ok = parseNumber(digits)
+	return slot, ok && isDerived && kind == LFSWrite
 }
 
 // ParseDerivedKey is the inverse of GetDerivedKey. It returns false for a key that packlog does not write.

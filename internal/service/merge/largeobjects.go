@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/panicguard"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -68,25 +70,38 @@ func (t *target) copyBatch(ctx context.Context, originals []repostate.LargeObjec
 	defer t.spoolBudget.Release(byteCount)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), copyBatchTimeout)
 	defer cancel()
-	var copies []repostate.LargeObject
-	group, groupContext := errgroup.WithContext(admission.WithPriority(ctx, admission.Low))
-	group.SetLimit(maxConcurrentCopies)
-	for _, original := range originals {
-		copied := repostate.LargeObject{OID: original.OID, Size: original.Size, LFSPrefix: keys.GetLFSPrefix(t.repo.Name, t.state.CreatedSlot)}
-		copies = append(copies, copied)
-		group.Go(panicguard.Wrap(func() error { return t.copyContent(groupContext, original, copied.LFSPrefix+copied.OID) }))
-	}
-	err := group.Wait()
+	copies, err := t.storeCopies(ctx, originals)
 	if err == nil {
 		err = t.registerLargeObjects(ctx, copies)
 	}
 	if err != nil {
 		_ = t.repo.DeleteLateLargeObjects(ctx, t.store, t.state.Slot, copies...) // Collection deletes those that remain.
 	}
+	if errors.Is(err, repository.ErrDeletedDuringWrite) {
+		deletedSlot := t.repo.Log.NewCursor().State.DeletedSlot
+		return repoadmin.CheckVerdict(t.repo.Name, repostate.Verdict{Code: repostate.NotFound, ChangedSlot: deletedSlot, Message: err.Error()})
+	}
 	return err
 }
 
-func (t *target) copyContent(ctx context.Context, original repostate.LargeObject, destinationKey string) error {
+// storeCopies returns the copies that it may have stored, also with an error.
+func (t *target) storeCopies(ctx context.Context, originals []repostate.LargeObject) (copies []repostate.LargeObject, _ error) {
+	writer, err := t.repo.OpenLargeObjectWriter(ctx, t.store, t.state.Slot)
+	if err != nil {
+		return nil, err
+	}
+	defer writer.Close(ctx)
+	group, groupContext := errgroup.WithContext(admission.WithPriority(ctx, admission.Low))
+	group.SetLimit(maxConcurrentCopies)
+	for _, original := range originals {
+		copied := repostate.LargeObject{OID: original.OID, Size: original.Size, LFSPrefix: keys.GetLFSPrefix(t.repo.Name, t.state.CreatedSlot)}
+		copies = append(copies, copied)
+		group.Go(panicguard.Wrap(func() error { return t.copyContent(groupContext, writer, original, copied.LFSPrefix+copied.OID) }))
+	}
+	return copies, group.Wait()
+}
+
+func (t *target) copyContent(ctx context.Context, writer *repository.LargeObjectWriter, original repostate.LargeObject, destinationKey string) error {
 	var reservation admission.Reservation
 	defer reservation.Release()
 	if err := reservation.Reserve(ctx, min(original.Size, copyChunkSize), admission.LFSTransfers); err != nil {
@@ -110,7 +125,7 @@ func (t *target) copyContent(ctx context.Context, original repostate.LargeObject
 	if actual := hex.EncodeToString(hash.Sum(nil)); actual != original.OID {
 		return fmt.Errorf("copy Git LFS object %s%s: the content has SHA-256 %s", original.LFSPrefix, original.OID, actual)
 	}
-	return t.store.Put(ctx, destinationKey, spool.NewReader())
+	return writer.PutObject(ctx, destinationKey, spool.NewReader())
 }
 
 // registerLargeObjects applies only to the repository of t.state, whose prefix holds copies.

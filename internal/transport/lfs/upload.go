@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/transport/auth"
@@ -86,7 +87,7 @@ func (h *Handler) addObject(request Request, oid string, content *io.SectionRead
 	}
 	for observedSlot := state.Slot; ; {
 		if stored, exists := state.LargeObjects.Get(oid); exists { // The store may have lost or damaged its copy.
-			return h.options.Store.Put(request.Context(), stored.LFSPrefix+oid, content)
+			return h.putObject(request, state.Slot, stored.LFSPrefix+oid, content)
 		}
 		operation, err := h.prepareOperation(request, state, observedSlot, oid, content)
 		if err != nil {
@@ -128,5 +129,18 @@ func (h *Handler) prepareOperation(request Request, state *repostate.State, obse
 	if operation.Create != nil {
 		return operation, nil
 	}
-	return operation, h.options.Store.Put(request.Context(), added.LFSPrefix+oid, content)
+	return operation, h.putObject(request, state.Slot, added.LFSPrefix+oid, content)
+}
+
+// putObject stores content under key, unless the repository of slot is deleted first.
+func (h *Handler) putObject(request Request, slot uint64, key string, content *io.SectionReader) error {
+	writer, err := request.Repository.OpenLargeObjectWriter(request.Context(), h.options.Store, slot)
+	if err == nil {
+		defer writer.Close(request.Context())
+		err = writer.PutObject(request.Context(), key, content)
+	}
+	if errors.Is(err, repository.ErrDeletedDuringWrite) {
+		return httperror.Errorf(http.StatusConflict, "%w", repository.ErrDeletedDuringWrite)
+	}
+	return err
 }

@@ -1,0 +1,81 @@
+package maintenance_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository/keys"
+)
+
+var writtenObjectKey = keys.GetLFSPrefix(project, 1) + strings.Repeat("b", 64)
+
+// writeLargeObject stores an object of project. The store reads its body after delayBeforeBody, and answers after a further second.
+func (c *cluster) writeLargeObject(ctx context.Context, delayBeforeBody time.Duration) error {
+	store := objstore.Intercept(c.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		if request.Key != writtenObjectKey {
+			return send(ctx)
+		}
+		if ctxtime.Sleep(ctx, delayBeforeBody) {
+			if response, err := send(ctx); ctxtime.Sleep(ctx, time.Second) {
+				return response, err
+			}
+		}
+		return objstore.Response{}, ctx.Err()
+	})
+	writer, err := c.Open(project).OpenLargeObjectWriter(ctx, store, 1)
+	if err != nil {
+		return err
+	}
+	defer writer.Close(ctx)
+	return writer.PutObject(ctx, writtenObjectKey, objstore.NewBody([]byte("secret")))
+}
+
+func TestSlowLargeObjectWriteOutlastsItsFirstMarker(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		require.NoError(t, c.writeLargeObject(t.Context(), time.Hour))
+		assert.Equal(t, []string{writtenObjectKey}, c.listKeys(keys.LFSRoot))
+		assert.Empty(t, c.listKeys(keys.GetDerivedKey(project, keys.LFSWrite, "")))
+	})
+}
+
+func TestPurgeWaitsOnlyUntilALargeObjectWriteHasEnded(t *testing.T) {
+	for name, test := range map[string]struct{ delayBeforeBody, clientTimeout time.Duration }{
+		"in flight":                 {8 * time.Second, time.Hour},
+		"renewed after deletion":    {20 * time.Second, time.Hour},
+		"canceled before last byte": {time.Hour, time.Second / 2},
+		"canceled after last byte":  {0, time.Second / 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, c *cluster) {
+				write := startTask(t, func(ctx context.Context) { _ = c.writeLargeObject(ctx, test.delayBeforeBody) })
+				defer time.AfterFunc(test.clientTimeout, write.cancel).Stop()
+				time.Sleep(time.Second)
+				deleteRepository(c, project)
+				startedAt := time.Now()
+
+				assert.Empty(t, c.purge(project))
+
+				assert.Less(t, time.Since(startedAt), time.Minute)
+				<-write.done
+				assert.Empty(t, c.listKeys(keys.LFSRoot))
+			})
+		})
+	}
+}
+
+func TestPurgeIgnoresTheWriteMarkerOfAnExistingRepository(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		deleteRepository(c, project)
+		c.putEmptyObject(keys.GetLFSWriteKey(project, c.Push(project, "main", noCommit, baseCommit).Slot, [8]byte{}))
+		startedAt := time.Now()
+		assert.Empty(t, c.purge(project))
+		assert.Less(t, time.Since(startedAt), time.Minute)
+	})
+}

@@ -1,0 +1,141 @@
+package repository
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository/keys"
+)
+
+const (
+	// writeMarkerValidity is how long after a renewal of its marker a writer may send the last byte of an object.
+	writeMarkerValidity   = 2 * time.Minute
+	markerRenewalInterval = 15 * time.Second
+	// maxSignatureAge is the age after which a store refuses a request.
+	maxSignatureAge = 15 * time.Minute
+	// MaxLargeObjectDelay is how long after the last write of a keys.LFSWrite marker its objects can reach the store.
+	MaxLargeObjectDelay = writeMarkerValidity + maxSignatureAge
+	// writeCleanupTimeout bounds each request that continues after its caller's context has ended.
+	writeCleanupTimeout = 5 * time.Second
+)
+
+// ErrDeletedDuringWrite reports that the repository of a LargeObjectWriter no longer has its name.
+var ErrDeletedDuringWrite = errors.New("repository was deleted or renamed during the request")
+
+var errWriteMarkerExpired = fmt.Errorf("%w: the marker of the Git LFS upload was not renewed for %s", objstore.ErrTransient, writeMarkerValidity)
+
+// LargeObjectWriter stores Git LFS objects under a keys.LFSWrite marker. It syncs after each write of that
+// marker, so either it sees a deletion, or the purge that follows the deletion sees the marker.
+// It is safe for concurrent use.
+type LargeObjectWriter struct {
+	repository  *Repository
+	store       objstore.Store
+	slot        uint64
+	markerKey   string
+	renewedAt   atomic.Pointer[time.Time]
+	isDeleted   atomic.Bool
+	stopRenewal context.CancelFunc
+	renewal     sync.WaitGroup
+	// mayArriveLate means that a request without an answer may still store an object.
+	mayArriveLate atomic.Bool
+}
+
+// OpenLargeObjectWriter returns a writer for the repository of slot. The caller must close it.
+func (r *Repository) OpenLargeObjectWriter(ctx context.Context, store objstore.Store, slot uint64) (*LargeObjectWriter, error) {
+	w := &LargeObjectWriter{repository: r, store: store, slot: slot, markerKey: keys.GetLFSWriteKey(r.Name, slot, r.Log.DrawNonce())}
+	ctx, w.stopRenewal = context.WithCancel(admission.WithPriority(ctx, admission.High)) // A renewal must not wait behind transfers.
+	if err := w.renewMarker(ctx); err != nil {
+		w.Close(ctx)
+		return nil, err
+	}
+	w.renewal.Go(func() {
+		for delay := markerRenewalInterval; !w.isDeleted.Load() && ctxtime.Sleep(ctx, delay); {
+			if delay = markerRenewalInterval; w.renewMarker(ctx) != nil {
+				delay = time.Second
+			}
+		}
+	})
+	return w, nil
+}
+
+func (w *LargeObjectWriter) renewMarker(ctx context.Context) error {
+	startedAt := time.Now()
+	if err := w.store.Put(ctx, w.markerKey, objstore.NewBody(nil)); err != nil {
+		return err
+	}
+	state, err := w.repository.readFreshState(ctx)
+	if err != nil {
+		return err
+	}
+	if state.DeletedSlot > w.slot {
+		w.isDeleted.Store(true)
+		return ErrDeletedDuringWrite
+	}
+	w.renewedAt.Store(&startedAt)
+	return nil
+}
+
+func (w *LargeObjectWriter) checkMarker() error {
+	if w.isDeleted.Load() {
+		return ErrDeletedDuringWrite
+	}
+	if time.Since(*w.renewedAt.Load()) >= writeMarkerValidity {
+		return errWriteMarkerExpired
+	}
+	return nil
+}
+
+// PutObject stores content under key. The marker must be valid both after a request is signed, and when the last byte is read.
+func (w *LargeObjectWriter) PutObject(ctx context.Context, key string, content *io.SectionReader) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	var isEndRead atomic.Bool
+	body := objstore.NewCheckedBody(content, func() error {
+		if err := w.checkMarker(); err != nil {
+			return err
+		}
+		isEndRead.Store(true)
+		return nil
+	})
+	recordFailure := func(err error) {
+		if err != nil && isEndRead.Load() {
+			w.mayArriveLate.Store(true)
+		}
+	}
+	putContext, cancel := context.WithCancel(objstore.WithWriteCheck(context.WithoutCancel(ctx), w.checkMarker))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		if isEndRead.Load() { // Without its answer, an interrupted push would delay a purge.
+			ctxtime.Sleep(putContext, writeCleanupTimeout)
+		}
+		cancel()
+	})()
+	err := w.store.Put(objstore.WithFailureHook(putContext, recordFailure), key, body)
+	if recordFailure(err); err != nil && w.isDeleted.Load() {
+		return ErrDeletedDuringWrite
+	}
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// Close deletes the marker, unless an object may still arrive. Collection deletes a marker that remains.
+func (w *LargeObjectWriter) Close(ctx context.Context) {
+	w.stopRenewal()
+	w.renewal.Wait()
+	if !w.mayArriveLate.Load() {
+		ctx, cancel := context.WithTimeout(admission.WithPriority(context.WithoutCancel(ctx), admission.High), writeCleanupTimeout)
+		defer cancel()
+		_ = w.store.Delete(ctx, w.markerKey)
+	}
+}
