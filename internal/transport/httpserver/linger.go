@@ -1,7 +1,6 @@
 package httpserver
 
 import (
-	"context"
 	"io"
 	"net"
 	"os"
@@ -10,8 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-
-	"github.com/veltrane/packlog/internal/process/ctxtime"
 )
 
 // net/http closes an HTTP/2 socket 1 s after GOAWAY and the last write, when the kernel may still hold the end
@@ -22,8 +19,7 @@ const (
 	minLingerBytes    = 16 << 10
 	maxLingeringCount = 1024
 	// maxLingerInputBytes covers the flow control of the queued output.
-	maxLingerInputBytes  = 256 << 10
-	deliveryPollInterval = 20 * time.Millisecond
+	maxLingerInputBytes = 256 << 10
 )
 
 // lingeringListener accepts lingeringConnections.
@@ -92,14 +88,12 @@ func (l *lingeringListener) waitForClose(socket net.Conn) {
 	}
 }
 
-// waitForDelivery waits until the clients have acknowledged the output of the lingering sockets, which an exit would close.
-func (l *lingeringListener) waitForDelivery(ctx context.Context) error {
+// hasUndeliveredOutput reports whether an exit, which closes the lingering sockets, could cut off a response.
+func (l *lingeringListener) hasUndeliveredOutput() bool {
 	for socket := range l.sockets.Range {
-		for hasUnacknowledgedOutput(socket.(net.Conn)) {
-			if ctxtime.Sleep(ctx, deliveryPollInterval); ctx.Err() != nil {
-				return ctx.Err()
-			}
+		if hasUnacknowledgedOutput(socket.(net.Conn)) {
+			return true
 		}
 	}
-	return nil
+	return false
 }

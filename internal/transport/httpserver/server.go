@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/process/pause"
 )
 
@@ -76,11 +77,15 @@ func New(options Options) *Server {
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, stopDetector := pause.StartDetector(ctx)
 	defer stopDetector()
+	var newConnections newConnectionSet
 	server := &http.Server{
-		Handler:           markPausedRequests(s),
-		BaseContext:       func(net.Listener) context.Context { return context.WithoutCancel(ctx) },
-		ConnContext:       withConnection,
-		ConnState:         trackConnectionState,
+		Handler:     markPausedRequests(s),
+		BaseContext: func(net.Listener) context.Context { return context.WithoutCancel(ctx) },
+		ConnContext: withConnection,
+		ConnState: func(connection net.Conn, state http.ConnState) {
+			newConnections.recordState(connection, state)
+			trackConnectionState(connection, state)
+		},
 		TLSConfig:         s.options.TLS,
 		ReadHeaderTimeout: s.options.HeaderTimeout,
 		IdleTimeout:       s.options.IdleTimeout,
@@ -116,7 +121,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.options.DrainTimeout)
 	defer cancel()
-	if server.Shutdown(drainContext) != nil || lingering.waitForDelivery(drainContext) != nil {
+	if newConnections.expectsRequest() && waitWhile(drainContext, newConnections.expectsRequest) == nil {
+		ctxtime.Sleep(drainContext, acceptedConnectionDelay) // net/http reports a request before it checks for a shutdown.
+	}
+	if server.Shutdown(drainContext) != nil || waitWhile(drainContext, lingering.hasUndeliveredOutput) != nil {
 		_ = server.Close()
 		return fmt.Errorf("HTTP requests were still in flight after the drain timeout of %s", s.options.DrainTimeout)
 	}
