@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,12 +68,9 @@ func (c *repoImportCommand) Run(ctx context.Context, output *console) error {
 	if err := c.createSpoolDirectory(); err != nil {
 		return err
 	}
-	source, err := repoimport.OpenSource(ctx, c.Source)
-	if errors.Is(err, fs.ErrNotExist) { // The message omits the argument, which may be a URL with a password.
-		err = errors.New("the source does not exist: expected a local repository or bundle; for a URL, run 'git clone --mirror' first")
-	}
+	source, err := c.openSource(ctx) // An invalid source is reported without a request to the store.
 	if err != nil {
-		return withExitCode(exitcode.Usage, err)
+		return err
 	}
 	for _, name := range source.ListOneLevelRefs() {
 		c.printProgress(output, c.Name, "importing "+name+" as "+repoimport.RenameOneLevelRef(name))
@@ -86,17 +84,29 @@ func (c *repoImportCommand) Run(ctx context.Context, output *console) error {
 		return err
 	}
 	defer bucket.Close()
-	result, err := c.importSource(ctx, bucket, source, progress)
+	result, err := c.importSource(ctx, bucket, progress)
 	if err != nil {
 		return withRejectionExitCode(err)
 	}
 	return c.printResult(output, result, "%supdated refs    %d\n", formatDescription(result.Description), result.UpdatedRefCount)
 }
 
-func (c *repoImportCommand) importSource(ctx context.Context, bucket *node.Node, source *repoimport.Source, progress *importProgress) (result importResult, err error) {
+func (c *repoImportCommand) openSource(ctx context.Context) (*repoimport.Source, error) {
+	source, err := repoimport.OpenSource(ctx, c.Source)
+	if errors.Is(err, fs.ErrNotExist) { // The message omits the argument, which may be a URL with a password.
+		err = errors.New("the source does not exist: expected a local repository or bundle; for a URL, run 'git clone --mirror' first")
+	}
+	if err != nil {
+		return nil, cmp.Or(ctx.Err(), withExitCode(exitcode.Usage, err))
+	}
+	return source, nil
+}
+
+func (c *repoImportCommand) importSource(ctx context.Context, bucket *node.Node, progress *importProgress) (result importResult, err error) {
 	importer := repoimport.Importer{
 		Ingester: bucket.Ingester, Repository: bucket.Repositories.Open(c.Name),
-		Source: source, Actor: c.Actor, Force: c.Force, Progress: progress, SpoolDirectory: c.SpoolDirectory,
+		OpenSource: func() (*repoimport.Source, error) { return c.openSource(ctx) },
+		Actor:      c.Actor, Force: c.Force, Progress: progress, SpoolDirectory: c.SpoolDirectory,
 	}
 	if c.AllowMalformedHistory {
 		importer.OnMalformedObject = func(cause error) { progress.printLine("accepting " + cause.Error()) }

@@ -1,6 +1,7 @@
 package repoimport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -101,7 +102,7 @@ func (r localRepository) runGit(ctx context.Context, input string, output io.Wri
 	// Grafts would hide parents that the pack needs, and readRefs needs untranslated warnings.
 	command.Env = slices.Concat(inherited, []string{"GIT_NO_LAZY_FETCH=1", "GIT_GRAFT_FILE=", "LC_ALL=C"})
 	if err := command.Run(); err != nil {
-		return "", fmt.Errorf("git %s in %s: %w: %s", arguments[0], r, err, strings.TrimSpace(diagnostics.String()))
+		return "", fmt.Errorf("git %s in %s: %w: %s", arguments[0], r, cmp.Or(ctx.Err(), err), strings.TrimSpace(diagnostics.String()))
 	}
 	return diagnostics.String(), nil
 }

@@ -1,11 +1,16 @@
 package repoimport
 
 import (
+	"context"
+	"crypto/rand"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -68,11 +73,10 @@ func TestEnclosingRepositoryIsNeverTheSource(t *testing.T) {
 	}
 }
 
-func importDirectory(t *testing.T, instance *maintenancetest.Instance, git gittest.Git) (err error) {
+func importDirectory(t *testing.T, instance *maintenancetest.Instance, git gittest.Git) error {
 	importer := newImporter(instance, trunk)
-	if importer.Source, err = OpenSource(t.Context(), git.Directory); err == nil {
-		_, err = importer.Run(t.Context())
-	}
+	importer.OpenSource = func() (*Source, error) { return OpenSource(t.Context(), git.Directory) }
+	_, err := importer.Run(t.Context())
 	return err
 }
 
@@ -134,11 +138,26 @@ func TestBundlePrefersAConventionalDefaultBranch(t *testing.T) {
 		git.Run(t, "", "branch", "develop")
 		git.Run(t, "", "bundle", "create", "all.bundle", "--all")
 		importer := newImporter(instance, "")
-		var err error
-		importer.Source, err = OpenSource(t.Context(), filepath.Join(git.Directory, "all.bundle"))
-		require.NoError(t, err)
-		_, err = importer.Run(t.Context())
+		importer.OpenSource = func() (*Source, error) { return OpenSource(t.Context(), filepath.Join(git.Directory, "all.bundle")) }
+		_, err := importer.Run(t.Context())
 		require.NoError(t, err)
 		assert.Equal(t, "refs/heads/master", instance.Sync(name).Head)
 	})
+}
+
+func TestInterruptedGitCommandReportsTheCancellation(t *testing.T) {
+	git := createWorkTree(t)
+	content := make([]byte, 1<<20) // It exceeds the buffer of a pipe, so git still runs at the first write.
+	_, _ = rand.Read(content)
+	require.NoError(t, os.WriteFile(filepath.Join(git.Directory, "large"), content, 0o600))
+	git.Run(t, "", "add", "large")
+	git.Run(t, "", "-c", "user.name=test", "-c", "user.email=test@example.com", "commit", "-m", "large")
+	source, err := OpenSource(t.Context(), git.Directory)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	output := progressFunc(func() {
+		cancel()
+		time.Sleep(time.Second)
+	})
+	require.ErrorIs(t, source.writePack(ctx, slices.Collect(maps.Values(source.refs)), nil, output), context.Canceled)
 }

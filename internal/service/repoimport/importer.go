@@ -21,7 +21,8 @@ import (
 type Importer struct {
 	Ingester   *ingest.Service
 	Repository *repository.Repository
-	Source     *Source
+	// OpenSource is called after the state is read. Refs that are older than the state would undo a concurrent import.
+	OpenSource func() (*Source, error)
 	Actor      string
 	// Force allows an update to discard commits that were pushed to Repository, and not imported.
 	Force bool
@@ -30,24 +31,30 @@ type Importer struct {
 	// Progress receives a copy of the pack while it is read.
 	Progress       io.Writer
 	SpoolDirectory string
+
+	source *Source
 }
 
 // Run updates the refs, all or none, and then the default branch. It returns the count
 // of updated refs. Repeating it is safe, and transfers only what the source has gained.
 func (i *Importer) Run(ctx context.Context) (updateCount int, err error) {
-	if len(i.Source.refs) == 0 {
-		return 0, repoadmin.CheckVerdict(i.Repository.Name, repostate.Verdict{Code: repostate.Invalid, Message: "the source has no refs"})
-	}
 	state, err := i.Repository.Log.ReadState(ctx, repolog.Fresh)
 	if err != nil {
 		return 0, err
 	}
-	planned, err := planUpdates(ctx, i.Repository.Log, state, i.Source)
+	pushContext := i.Repository.Log.LimitObservedSlot(ctx)
+	if i.source, err = i.OpenSource(); err != nil {
+		return 0, err
+	}
+	if len(i.source.refs) == 0 {
+		return 0, repoadmin.CheckVerdict(i.Repository.Name, repostate.Verdict{Code: repostate.Invalid, Message: "the source has no refs"})
+	}
+	planned, err := planUpdates(ctx, i.Repository.Log, state, i.source)
 	if err == nil && planned.deletesRef(state.Head) { // Only a push that replaces the default branch may delete it.
 		planned.configure = cmp.Or(i.planDefaultBranch(state), i.planFallbackBranch())
 	}
 	if err == nil && len(planned.updates) > 0 {
-		state, err = i.pushUpdates(ctx, planned)
+		state, err = i.pushUpdates(pushContext, planned)
 	}
 	if err != nil {
 		return 0, err
@@ -59,13 +66,12 @@ func (i *Importer) Run(ctx context.Context) (updateCount int, err error) {
 func (i *Importer) pushUpdates(ctx context.Context, planned *plan) (*repostate.State, error) {
 	spool := pack.NewSpool(i.SpoolDirectory)
 	defer spool.Close()
-	if err := i.Source.writePack(ctx, planned.wants, planned.haves, io.MultiWriter(spool, i.Progress)); err != nil {
+	if err := i.source.writePack(ctx, planned.wants, planned.haves, io.MultiWriter(spool, i.Progress)); err != nil {
 		return nil, err
 	}
 	result, err := i.Ingester.AllowImports().Push(ctx, i.Repository, ingest.Request{
-		Actor: i.Actor, Format: i.Source.format, Updates: planned.updates, Options: []string{repostate.ImportOption}, Pack: spool.NewReader(),
+		Actor: i.Actor, Format: i.source.format, Updates: planned.updates, Options: []string{repostate.ImportOption}, Pack: spool.NewReader(),
 		Configure:           planned.configure,
-		ObservedSlot:        planned.slot,
 		OnMalformedObject:   i.OnMalformedObject,
 		RequiresFastForward: func(refName string) bool { return planned.isPushed[refName] && !i.Force },
 	})
@@ -74,10 +80,10 @@ func (i *Importer) pushUpdates(ctx context.Context, planned *plan) (*repostate.S
 
 // planDefaultBranch returns the change that makes the default branch follow the source, or nil.
 func (i *Importer) planDefaultBranch(state *repostate.State) *repostate.Configure {
-	if len(i.Source.headCandidates) == 0 {
+	if len(i.source.headCandidates) == 0 {
 		return nil
 	}
-	head := i.Source.headCandidates[max(slices.Index(i.Source.headCandidates, state.Head), 0)]
+	head := i.source.headCandidates[max(slices.Index(i.source.headCandidates, state.Head), 0)]
 	if head == state.Head && state.HeadIsExplicit {
 		return nil
 	}
@@ -86,7 +92,7 @@ func (i *Importer) planDefaultBranch(state *repostate.State) *repostate.Configur
 
 // planFallbackBranch chooses a default branch as a first push does. It returns nil if the source has no branch.
 func (i *Importer) planFallbackBranch() *repostate.Configure {
-	if branches := i.Source.listBranchesByPreference(); len(branches) > 0 {
+	if branches := i.source.listBranchesByPreference(); len(branches) > 0 {
 		return &repostate.Configure{Head: branches[0]}
 	}
 	return nil

@@ -27,7 +27,7 @@ func newImporter(instance *maintenancetest.Instance, head string) *Importer {
 		_, err := output.Write(commit.Pack)
 		return err
 	}
-	return &Importer{Ingester: instance.Node.Ingester, Repository: instance.Open(name), Source: source, Progress: io.Discard}
+	return &Importer{Ingester: instance.Node.Ingester, Repository: instance.Open(name), OpenSource: func() (*Source, error) { return source, nil }, Progress: io.Discard}
 }
 
 func TestPausedImportDoesNotConfigureTheNextRepository(t *testing.T) {

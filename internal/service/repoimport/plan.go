@@ -17,8 +17,6 @@ const slotReadConcurrency = 64
 
 // plan holds the ref updates that bring a repository up to date with a source.
 type plan struct {
-	// slot is that of the state on which the plan relies.
-	slot    uint64
 	updates []repostate.RefUpdate
 	// configure is the repostate.Push.Configure of the import.
 	configure *repostate.Configure
@@ -33,7 +31,7 @@ func planUpdates(ctx context.Context, log *repolog.Log, state *repostate.State, 
 	if err != nil {
 		return nil, err
 	}
-	planned, missing := &plan{slot: state.Slot, isPushed: make(map[string]bool)}, maps.Clone(source.refs)
+	planned, missing := &plan{isPushed: make(map[string]bool)}, maps.Clone(source.refs)
 	var outdated []repostate.Ref
 	for ref := range refs.All() {
 		planned.haves = append(planned.haves, ref.ID)
