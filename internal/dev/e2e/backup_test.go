@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
@@ -145,16 +146,44 @@ func (l *backupLoad) runDuring(names []string, action func()) {
 	action()
 }
 
+func newRcloneWorkspace(t *testing.T, cluster *Cluster) *Workspace {
+	return cluster.NewWorkspace(t).WithEnv(
+		"RCLONE_CONFIG="+os.DevNull, "RCLONE_CONFIG_STORE_TYPE=s3", "RCLONE_CONFIG_STORE_PROVIDER=Other",
+		"RCLONE_CONFIG_STORE_ENDPOINT="+cluster.Env["PACKLOG_S3_ENDPOINT"], "RCLONE_CONFIG_STORE_REGION=us-east-1",
+		"RCLONE_CONFIG_STORE_ACCESS_KEY_ID="+devcluster.AccessKey, "RCLONE_CONFIG_STORE_SECRET_ACCESS_KEY="+devcluster.SecretKey,
+	)
+}
+
+func TestManualBackupNeitherChangesNorInheritsThePreviousOne(t *testing.T) {
+	SkipUnlessLong(t)
+	SkipUnlessInstalled(t, "rclone")
+	t.Parallel()
+	cluster, store := startFixtureCluster(t)
+	operator := newRcloneWorkspace(t, cluster)
+	var directories []string
+	names := []string{"purged", "later"}
+	for _, name := range names {
+		key := "live/packs/" + name
+		require.NoError(t, store.Create(t.Context(), key, []byte(name)))
+		runManualSection(t, operator, "Backup")
+		require.NoError(t, store.Delete(t.Context(), key))
+		directory, err := filepath.EvalSymlinks(filepath.Join(operator.Directory, "backup", "packs"))
+		require.NoError(t, err)
+		directories = append(directories, directory)
+	}
+	for index, directory := range directories {
+		paths, err := filepath.Glob(filepath.Join(directory, "*"))
+		require.NoError(t, err)
+		assert.Equal(t, []string{filepath.Join(directory, names[index])}, paths)
+	}
+}
+
 func TestManualBackupUnderLoadRestoresEveryEarlierPush(t *testing.T) {
 	SkipUnlessLong(t)
 	SkipUnlessInstalled(t, "rclone", "jq")
 	t.Parallel()
 	cluster := StartCluster(t, devcluster.Options{Faults: faultproxy.Faults{Latency: TestLatency}})
-	load := &backupLoad{t: t, token: cluster.Token, acknowledged: map[string]map[string]string{}, operator: cluster.NewWorkspace(t).WithEnv(
-		"RCLONE_CONFIG="+os.DevNull, "RCLONE_CONFIG_STORE_TYPE=s3", "RCLONE_CONFIG_STORE_PROVIDER=Other",
-		"RCLONE_CONFIG_STORE_ENDPOINT="+cluster.Env["PACKLOG_S3_ENDPOINT"], "RCLONE_CONFIG_STORE_REGION=us-east-1",
-		"RCLONE_CONFIG_STORE_ACCESS_KEY_ID="+devcluster.AccessKey, "RCLONE_CONFIG_STORE_SECRET_ACCESS_KEY="+devcluster.SecretKey,
-	)}
+	load := &backupLoad{t: t, token: cluster.Token, acknowledged: map[string]map[string]string{}, operator: newRcloneWorkspace(t, cluster)}
 	load.startServers(cluster, "live")
 	names := []string{NewRepositoryName(), NewRepositoryName()}
 	for _, name := range names {
