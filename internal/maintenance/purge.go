@@ -53,6 +53,9 @@ func (m *Maintainer) Purge(ctx context.Context, name reponame.Name, statedIDs []
 	if err != nil {
 		return result, err
 	}
+	if err := m.collectLostNames(ctx, record.Names); err != nil {
+		return result, err
+	}
 	if result.AbortedUploadCount, err = m.collectFromState(ctx, initial, purgePolicy, observer); err != nil && !mayUploadRemain(err) {
 		return result, err
 	}
@@ -173,7 +176,7 @@ func (m *Maintainer) deleteCopies(ctx context.Context, member syncedRepository, 
 	}
 	deleted, err := m.collectOnlyGarbage(ctx, member.Repository, 0, Observer{})
 	// The other keys of a repository that was never pruned or deleted hold only objects that are also live there.
-	if err != nil || member.state.ValidationFloor == 0 {
+	if err != nil || member.state.Exists() && member.state.ValidationFloor == 0 {
 		return deleted, err
 	}
 	return deleted, errors.Join(

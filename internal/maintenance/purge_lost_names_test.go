@@ -1,0 +1,39 @@
+package maintenance_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+)
+
+// A backup copied the logs before the renames, and the packs after them.
+func TestPurgeCollectsTheNamesWhoseLogsABackupLacks(t *testing.T) {
+	for _, targets := range [][]reponame.Name{{renamed}, {renamed, fork}} {
+		runOnCluster(t, func(t *testing.T, c *cluster) {
+			lastSlots, name := map[reponame.Name]uint64{project: c.Push(project, "topic", noCommit, topicCommit).Slot}, project
+			for _, target := range targets {
+				renameRepository(c, name, target)
+				lastSlots[target], name = 0, target
+			}
+			policy := defaultPolicy
+			policy.Exhaustive = true
+			c.RequireCollect(name, policy)
+			clonePackKey := keys.CloneFile{ExpiresAt: time.Now().Add(time.Hour), ID: strings.Repeat("a", 40), Type: keys.CloneContent}.GetKey(name)
+			c.truncateLogs(lastSlots)
+			c.putEmptyObject(clonePackKey)
+			c.Push(project, "topic", topicCommit, noCommit)
+
+			assert.Empty(t, c.purge(project))
+
+			assert.Empty(t, c.listKeys(keys.GetPrefix(keys.PacksRoot, name)))
+			assert.Empty(t, c.listKeys(keys.GetPrefix(keys.HintsRoot, name)))
+			assert.Empty(t, c.listKeys(clonePackKey))
+			c.requireIntact(project)
+		})
+	}
+}
