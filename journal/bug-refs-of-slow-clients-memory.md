@@ -10,6 +10,7 @@
   A few that are always busy would do the same. A repository is now charged at most 2 MiB.
 - **Still open.** So the refs beyond that stay uncharged. A subtest of `TestHugeRepositoryInUseTakesLittleOfTheShareForRefs` is expected to fail.
 - **Rejected.** Dropping the state before each wait for a client. A paused response, a negotiation and an idle SSH session still need theirs, so a bound is needed anyway.
+  Unloading the blocks of a state in use, by reading: states share them, and a view that finds one unloaded panics.
 - **Test.** `TestLongRequestBlocksNoLoad`, `TestColdReadWaitsWhileRefsInUseExceedTheirShare`.
 - **Cost.** In that overload, a read of another uncached repository with over 1,000 refs waits, and an HTTP fetch gets 503 after 50 s. One namespace leaves an eighth of the share to the others.
   Each repository with a running request has a timer.

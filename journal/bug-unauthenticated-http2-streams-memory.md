@@ -7,4 +7,4 @@
 - **Rejected.** Waiting for memory: the waiting goroutine is the memory. The request's context as the end of the charge: it ends before the stream does.
 - **Test.** `TestUnauthenticatedHTTP2StreamsShareAMemoryLimit`.
 - **Cost.** Two goroutines for each such response over HTTP/2.
-- **Not covered.** Finished successful responses, which need read access, are bounded only per connection. So are the two exempt streams. Neither was measured.
+- **What that left.** [Successful responses](bug-unread-http2-responses-memory.md).

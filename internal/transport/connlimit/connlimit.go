@@ -35,6 +35,9 @@ type Listener struct {
 	// streamBytes is the sum of the charges of ChargeStream.
 	streamBytes    atomic.Int64
 	maxStreamBytes int64
+	// responseBytes is the sum of the charges of ChargeResponse.
+	responseBytes    atomic.Int64
+	maxResponseBytes int64
 }
 
 // NewListener limits listener to a share of memoryLimit, the limit of the whole
@@ -45,8 +48,9 @@ func NewListener(listener net.Listener, memoryLimit int64, headerTimeout time.Du
 	}
 	return &Listener{
 		Listener: listener, headerTimeout: headerTimeout, maxBacklogBytes: memoryLimit / backlogShare, maxStreamBytes: memoryLimit / streamShare,
-		connectionSlots: newSlotPool(memoryLimit / connectionSlotShare / connectionSlotBytes),
-		headerSlots:     newSlotPool(memoryLimit / headerSlotShare / headerSlotBytes),
+		maxResponseBytes: memoryLimit / responseShare,
+		connectionSlots:  newSlotPool(memoryLimit / connectionSlotShare / connectionSlotBytes),
+		headerSlots:      newSlotPool(memoryLimit / headerSlotShare / headerSlotBytes),
 	}
 }
 
@@ -69,8 +73,8 @@ type Connection struct {
 	listener *Listener
 	lifetime context.Context //nolint:containedctx // Close cancels it.
 	cancel   context.CancelCauseFunc
-	// streamCount counts the streams that ChargeStream has charged.
-	streamCount atomic.Int64
+	// streamCount counts the streams that ChargeStream has charged, and responseCount those of ChargeResponse.
+	streamCount, responseCount atomic.Int64
 
 	mutex sync.Mutex
 	// connectionSlot is nil unless the connection is pending.

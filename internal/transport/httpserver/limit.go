@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -14,9 +15,12 @@ const maxHTTP2FrameBytes = 16 << 10
 
 // These approximate the memory of an HTTP/2 stream whose response waits for flow control.
 const (
+	successStreamBytes     = 16 << 10
 	errorStreamBytes       = 32 << 10
 	operationalStreamBytes = 128 << 10
 )
+
+var errUnreadResponses = errors.New("the stream was reset: unread HTTP/2 responses exceed their share of the memory limit")
 
 func (s *Server) limitConnections(listener net.Listener) net.Listener {
 	return connlimit.NewListener(listener, s.options.MemoryLimit, s.options.HeaderTimeout)
@@ -44,8 +48,9 @@ func trackConnectionState(connection net.Conn, state http.ConnState) {
 // response, and then make net/http keep the header while it waits for the body, so those responses are not protected.
 func (s *Server) routeLimitedRequest(current *exchange, request *http.Request) {
 	connection := getLimitedConnection(request.Context().Value(connectionKey{}))
+	isWithinShare := true
 	defer func() {
-		connection.EndRequest(current.operation != operationOther && current.status < http.StatusBadRequest)
+		connection.EndRequest(isWithinShare && current.operation != operationOther && current.status < http.StatusBadRequest)
 	}()
 	if connection.StartRequest() != nil { // The client may repeat this request on another connection.
 		panic(http.ErrAbortHandler)
@@ -56,6 +61,12 @@ func (s *Server) routeLimitedRequest(current *exchange, request *http.Request) {
 	s.routeRequest(current, request)
 	if current.status >= http.StatusBadRequest {
 		chargeStream(current, request, errorStreamBytes)
+	} else if request.ProtoMajor == 2 && current.operation != operationOther {
+		var isAccepted bool
+		if isAccepted, isWithinShare = connection.ChargeResponse(successStreamBytes+estimateURLBytes(request), watchStream(current)); !isAccepted {
+			current.err = errUnreadResponses
+			panic(http.ErrAbortHandler)
+		}
 	}
 }
 
@@ -64,10 +75,20 @@ func chargeStream(current *exchange, request *http.Request, byteCount int64) {
 	if request.ProtoMajor != 2 {
 		return
 	}
-	closed := current.ResponseWriter.(http.CloseNotifier).CloseNotify() //nolint:staticcheck // The request's context ends before its stream.
-	if !getLimitedConnection(request.Context().Value(connectionKey{})).ChargeStream(byteCount, func() { <-closed }) {
+	if !getLimitedConnection(request.Context().Value(connectionKey{})).ChargeStream(byteCount+estimateURLBytes(request), watchStream(current)) {
 		panic(http.ErrAbortHandler)
 	}
+}
+
+// watchStream returns a function that waits until the HTTP/2 stream of current is closed.
+func watchStream(current *exchange) (waitForClose func()) {
+	closed := current.ResponseWriter.(http.CloseNotifier).CloseNotify() //nolint:staticcheck // The request's context ends before its stream.
+	return func() { <-closed }
+}
+
+// estimateURLBytes covers the encoded and the decoded URL, in whole KiB. A shorter one is part of the charge for its stream.
+func estimateURLBytes(request *http.Request) int64 {
+	return int64(len(request.Host)+len(request.RequestURI)) / (1 << 10) * (2 << 10)
 }
 
 // streamBody is the body of an HTTP/2 request.
