@@ -58,7 +58,7 @@ func (r *Reader) loadAnchor(slot uint64) (repostate.Anchor, error) {
 // adoptFromKey returns the proposal for listed if that is adoptable, and no store request is needed to show it.
 func (r *Reader) adoptFromKey(listed listedUpload) (repostate.Proposal, bool) {
 	operation, err := listed.decodeInlineOperation()
-	if err != nil || r.client.mayBeRestored(listed, operation) || r.mayBeDamaged(listed, operation) || needsBaseCheck(operation) {
+	if err != nil || r.client.mayBeRestored(listed, operation) || r.mayBeDamaged(listed, operation) || r.mayBeInitialUpload(listed, operation) {
 		return repostate.Proposal{}, false
 	}
 	if requiredKeys, err := r.listRequiredKeys(listed, operation); err != nil || len(requiredKeys) > 0 {
@@ -83,8 +83,8 @@ func (r *Reader) adoptUpload(ctx context.Context, listed listedUpload) (repostat
 	if r.client.mayBeRestored(listed, operation) {
 		return repostate.Proposal{}, errForeignHistory
 	}
-	if needsBaseCheck(operation) {
-		if err := r.checkUploadBase(ctx, listed); err != nil {
+	if r.mayBeInitialUpload(listed, operation) {
+		if err := r.checkUnanchoredUpload(ctx, listed, operation); err != nil {
 			return repostate.Proposal{}, err
 		}
 	}

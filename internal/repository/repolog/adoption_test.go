@@ -105,8 +105,8 @@ func TestCombinerSkipsRestoredUploadsWhateverTheirTimestamps(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				memory, writer := newHistory(t, 2)
 				var options Options
-				if !hasDefaultClock { // With this clock, every upload appears to be newer than the combiner, so mayBeDamaged is false.
-					options.ReadWallClock = func() time.Time { return time.Now().Add(-time.Hour) }
+				if !hasDefaultClock { // With this clock, every upload appears to be recent and newer than the combiner, so mayBeDamaged is false.
+					options.ReadWallClock = func() time.Time { return time.Now().Add(-2 * time.Second) }
 				}
 				combiner := openLog(t, storetest.NewRecorder(memory, testLatency), options)
 				isStored := origin == "complete backup" && test.requiredKey != ""

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -20,17 +21,43 @@ const (
 	maxVerifiedUploadSize = 4 << 20
 	// maxVerificationBytes bounds the memory of all such GETs of a Client.
 	maxVerificationBytes = 16 << 20
+	// maxTrustedUploadAge bounds, in both directions, the distance from the current time at which a timestamp
+	// shows that an upload follows a restart: the store's clock may have stepped back then.
+	maxTrustedUploadAge = 5 * time.Second
 )
+
+// possibleRestart is the end of a period in which the store may have restarted.
+type possibleRestart struct {
+	// storeTime is recordedAt on the store's clock.
+	recordedAt, storeTime time.Time
+	// firstAbsentSlot is the first slot that a later request showed to be absent, or 0.
+	firstAbsentSlot atomic.Uint64
+}
+
+// precedesAnchor reports whether the slot of anchor, which may be nil, was written after the restart.
+func (p *possibleRestart) precedesAnchor(anchor *repostate.Anchor) bool {
+	firstAbsentSlot := p.firstAbsentSlot.Load()
+	return anchor != nil && firstAbsentSlot > 0 && anchor.Slot >= firstAbsentSlot
+}
 
 // recordPossibleRestart is called at the end of each period in which the store may have restarted.
 func (r *Reader) recordPossibleRestart() {
-	r.possibleRestartAt.Store(new(r.client.options.ReadWallClock()))
+	r.lastRestart.Store(&possibleRestart{recordedAt: time.Now(), storeTime: r.client.options.ReadWallClock()})
 }
 
-// mayBeDamaged reports whether listed adds content, and was stored before the last possible restart. Listings have whole seconds.
+// getUploadAge is negative if the timestamp of listed is in the future.
+func (c *Client) getUploadAge(listed listedUpload) time.Duration {
+	return c.options.ReadWallClock().Sub(listed.storedAt)
+}
+
+// mayBeDamaged reports whether listed adds content, and may have been stored before the last possible restart. Listings have whole seconds.
 func (r *Reader) mayBeDamaged(listed listedUpload, operation *repostate.Operation) bool {
-	restartAt := r.possibleRestartAt.Load()
-	return (operation.Pack != nil || operation.AddLargeObjects != nil) && restartAt != nil && restartAt.Sub(listed.storedAt) >= time.Second
+	restart := r.lastRestart.Load()
+	if restart == nil || operation.Pack == nil && operation.AddLargeObjects == nil {
+		return false
+	}
+	return restart.storeTime.Sub(listed.storedAt) >= time.Second ||
+		r.client.getUploadAge(listed).Abs() > maxTrustedUploadAge && !restart.precedesAnchor(operation.Anchor)
 }
 
 // verifyUploadContent compares the upload that holds the pack of operation with the hash in its key. If the content

@@ -29,10 +29,10 @@ type Reader struct {
 	reads singleflight.Group
 	// throttledAt is nil until the store has throttled a probe.
 	throttledAt atomic.Pointer[time.Time]
-	// possibleRestartAt is nil until recordPossibleRestart. It is on the store's clock.
-	possibleRestartAt atomic.Pointer[time.Time]
-	// maxInitialBase is nil until checkUploadBase has listed the uploads.
-	maxInitialBase atomic.Pointer[uint64]
+	// lastRestart is nil until recordPossibleRestart.
+	lastRestart atomic.Pointer[possibleRestart]
+	// initialUploadIDs is nil until loadInitialUploads.
+	initialUploadIDs atomic.Pointer[uploadIDSet]
 	// unreadableKeys holds the keys of the checkpoints during startDamageConfirmation.
 	unreadableKeys sync.Map
 	// firstSlot caches the last result of FindFirstSlot.
@@ -190,6 +190,9 @@ func (r *Reader) observeHead(head uint64, freshAt time.Time) {
 	r.position.raiseHead(head)
 	if freshAt.After(r.position.freshAt) {
 		r.position.freshAt, r.position.firstAbsentSlot = freshAt, cmp.Or(r.position.firstAbsentSlot, r.position.head+1)
+	}
+	if restart := r.lastRestart.Load(); restart != nil && !freshAt.Before(restart.recordedAt) {
+		restart.firstAbsentSlot.CompareAndSwap(0, r.position.head+1)
 	}
 	r.notifyLocked()
 }

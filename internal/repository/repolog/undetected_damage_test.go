@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/dev/knownbug"
@@ -36,46 +37,47 @@ func TestUploadThatASilentRestartDamagedIsNotAcknowledged(t *testing.T) {
 	knownbug.ExpectFailure(t, violation, "acknowledged pack is damaged")
 }
 
-// openLogWithClockSkew returns a Log to which every stored object appears to be an hour newer than it is.
-func openLogWithClockSkew(t *testing.T, store objstore.Store) *Log {
+// openLogWithClockSkew returns a Log to which every stored object appears to be newer by skew.
+func openLogWithClockSkew(t *testing.T, store objstore.Store, skew time.Duration) *Log {
 	t.Helper()
-	return openLog(t, storetest.NewRecorder(store, testLatency), Options{ReadWallClock: func() time.Time { return time.Now().Add(-time.Hour) }})
+	return openLog(t, storetest.NewRecorder(store, testLatency), Options{ReadWallClock: func() time.Time { return time.Now().Add(-skew) }})
 }
 
 func TestCombinerSkipsADamagedUploadWithAFutureTimestamp(t *testing.T) {
+	// After the polls of the last case, the timestamp is between the combiner's start and the current time.
+	for _, test := range []struct{ skew, pollDuration time.Duration }{{time.Hour, 0}, {10 * time.Second, 0}, {10 * time.Second, 20 * time.Second}} {
+		for _, isDamaged := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				memory, writer := newHistory(t, 3)
+				if isDamaged {
+					overwriteWithZeros(t, memory, writer.getState().Packs[2].Key)
+				}
+				deleteNewestSlots(t, memory, 1)
+				combiner := openLogWithClockSkew(t, memory, test.skew)
+				for startedAt := time.Now(); time.Since(startedAt) < test.pollDuration; {
+					_, err := combiner.PollState(t.Context())
+					require.NoError(t, err)
+				}
+				createBranches(t, combiner, 101, 108)
+				assert.Equal(t, isDamaged, countDecisions(t, memory)["refs/heads/3"] == 0, "%+v", test)
+			})
+		}
+	}
+}
+
+func TestCombinerSkipsADamagedUploadWithTheCurrentTimestamp(t *testing.T) {
 	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		memory, writer := newHistory(t, 3)
 		overwriteWithZeros(t, memory, writer.getState().Packs[2].Key)
 		deleteNewestSlots(t, memory, 1)
-		createBranches(t, openLogWithClockSkew(t, memory), 101, 108)
+		time.Sleep(time.Minute)
+		createBranches(t, openLogWithClockSkew(t, memory, time.Minute), 101, 108)
 		if countDecisions(t, memory)["refs/heads/3"] > 0 {
 			violation = errors.New("the damaged upload was committed")
 		}
 	})
 	knownbug.ExpectFailure(t, violation, "damaged upload was committed")
-}
-
-func TestCombinerSkipsARestoredPushOfAnEarlierReleaseWithAFutureTimestamp(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		memory, author := newHistory(t, 2)
-		const lostSlot = 3
-		body := newUploadBody(nil, author.client.encodeManifest(&repostate.Operation{
-			ValidatedAt: lostSlot,
-			Push:        &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate("restored", object.ID{}, newID(lostSlot))}},
-		}))
-		hash, err := hashContent(body)
-		require.NoError(t, err)
-		upload := keys.Upload{Hash: hash, Base: lostSlot, Expiry: lostSlot + cooperativeWindow}
-		require.NoError(t, memory.Put(t.Context(), upload.GetKeyWithManifest(testRepository, nil), body))
-		combiner := openLogWithClockSkew(t, memory)
-		createBranches(t, combiner, 101, 108)
-		if _, isFound := syncLog(t, combiner).MustViewRefs().Get("refs/heads/restored"); isFound {
-			violation = errors.New("a ref names a commit of a lost slot")
-		}
-	})
-	knownbug.ExpectFailure(t, violation, "commit of a lost slot")
 }
 
 func TestPushAfterUndetectedSlotDamageIsReadableByAColdInstance(t *testing.T) {

@@ -69,17 +69,32 @@ func (c *committer) selectCandidates(objects []objstore.ObjectInfo) []listedUplo
 	})
 }
 
+// listUndecidedUploads returns the uploads of all shards that a slot after state may decide.
+func (r *Reader) listUndecidedUploads(ctx context.Context, state *repostate.State) ([]listedUpload, error) {
+	queries := newUploadsQueries(r.name, []commitpolicy.ExpiryRange{{Expiry: state.Slot + 1, IncludesLater: true}}, true)
+	shards := make([][]listedUpload, len(queries))
+	var group errgroup.Group
+	for index, query := range queries {
+		group.Go(func() error {
+			for page, err := range objstore.ListPages(ctx, r.store, query) {
+				if err != nil {
+					return fmt.Errorf("list uploads of %s: %w", r.name, err)
+				}
+				shards[index] = append(shards[index], parseUndecidedUploads(page.Objects, state)...)
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	return slices.Concat(shards...), err
+}
+
 // ReadProposals returns the stored uploads that a slot after state and up to lastSlot may decide, oldest first.
 // Their operations keep their anchors, which the caller must remove. A damaged upload is omitted, like a lost one.
 func (l *Log) ReadProposals(ctx context.Context, state *repostate.State, lastSlot uint64) ([]repostate.Proposal, error) {
-	var listed []listedUpload
-	for _, query := range newUploadsQueries(l.name, []commitpolicy.ExpiryRange{{Expiry: state.Slot + 1, IncludesLater: true}}, true) {
-		for page, err := range objstore.ListPages(ctx, l.store, query) {
-			if err != nil {
-				return nil, fmt.Errorf("list uploads of %s: %w", l.name, err)
-			}
-			listed = append(listed, parseUndecidedUploads(page.Objects, state)...)
-		}
+	listed, err := l.listUndecidedUploads(ctx, state)
+	if err != nil {
+		return nil, err
 	}
 	listed = slices.DeleteFunc(listed, func(candidate listedUpload) bool { return candidate.window.Base >= lastSlot })
 	slices.SortStableFunc(listed, func(left, right listedUpload) int { return left.storedAt.Compare(right.storedAt) })
@@ -100,6 +115,6 @@ func (l *Log) ReadProposals(ctx context.Context, state *repostate.State, lastSlo
 			return err
 		})
 	}
-	err := group.Wait()
+	err = group.Wait()
 	return slices.DeleteFunc(proposals, func(proposal repostate.Proposal) bool { return proposal.Operation == nil }), err
 }
