@@ -119,10 +119,7 @@ func (c *checkpointer) writeCheckpoint(ctx context.Context, state *repostate.Sta
 	if err != nil {
 		return err
 	}
-	var newest keys.Checkpoint
-	if usable := listing.chooseCheckpoints(0, listing.head); len(usable) > 0 {
-		newest = usable[len(usable)-1]
-	}
+	newest := listing.findNewestCheckpoint()
 	needsLatest := reason != reasonTail && (!listing.isLatestCurrent || newest.Slot < state.Slot)
 	// The latest checkpoint shares the table of a numbered one.
 	needsTable := c.needsDetachedRefs(state) && (needsLatest || len(listing.tableSlots) == 0)
@@ -136,6 +133,7 @@ func (c *checkpointer) writeCheckpoint(ctx context.Context, state *repostate.Sta
 			return fmt.Errorf("write checkpoint %d of %s: %w", state.Slot, c.reader.name, err)
 		}
 		c.reader.hasSeenCheckpoint.Store(true)
+		c.reader.expectedCheckpointSlot.Store(state.Slot)
 		listing.checkpoints, needsLatest = append([]keys.Checkpoint{name}, listing.checkpoints...), needsLatest && name.BaseSlot != 0
 	}
 	if obsoleteKeys := listing.listObsoleteKeys(c.reader.name, state, reason == reasonSettled); len(obsoleteKeys) > 0 {

@@ -1,6 +1,7 @@
 package repolog
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -127,8 +128,15 @@ func (r *Reader) startEvidenceReadLocked(evidence *slotEvidence) {
 // confirmEvidence is confirmSlot, but accepts a damaged slot that a stored checkpoint covers, and
 // an absent one that it knows only from such a checkpoint: the log continues after that.
 func (r *Reader) confirmEvidence(ctx context.Context, evidence *slotEvidence) error {
-	prefix, err := r.tryReadDerivedObject(ctx, keys.GetSlotKey(r.name, evidence.slot), objstore.Range{Length: repostate.RecordPrefixSize})
+	var frame []byte
+	if r.isAfterCheckpoint(evidence.slot) {
+		frame = r.getUnverifiedFrame(evidence.slot)
+	}
+	prefix, err := r.tryReadDerivedObject(ctx, keys.GetSlotKey(r.name, evidence.slot), objstore.Range{Length: int64(max(repostate.RecordPrefixSize, len(frame)))})
 	isStored := repostate.HasStamp(prefix, evidence.slot, evidence.stamp)
+	if isStored && frame != nil {
+		r.recordComparison(ctx, evidence.slot, bytes.Equal(prefix, frame))
+	}
 	if err == nil && !isStored {
 		isStored, err = r.hasStoredStamp(ctx, evidence.appliedSlot)
 	}
@@ -152,11 +160,15 @@ func (r *Reader) confirmEvidence(ctx context.Context, evidence *slotEvidence) er
 // While a combiner is active it reads nothing, because the verdict is then in a later slot.
 func (r *Reader) startEarlyConfirmation(minEpoch requestEpoch) (awaitConfirmation func(context.Context) error) {
 	current, _ := r.watchPosition()
-	if current.state.Combining && time.Since(current.writtenAt) < current.slotInterval+r.client.toDuration(recentAge) {
+	if r.hasActiveCombiner(current) {
 		return r.startConfirmation(minEpoch)
 	}
 	r.startAttachmentCheck(current.evidence[MaxDetachedSlotCount])
 	return r.startConfirmation(minEpoch, current.evidence[:MaxDetachedSlotCount-min(MaxDetachedSlotCount, current.head-current.state.Slot)]...)
+}
+
+func (r *Reader) hasActiveCombiner(current position) bool {
+	return current.state.Combining && time.Since(current.writtenAt) < current.slotInterval+r.client.toDuration(recentAge)
 }
 
 // getMaxReaderEvidenceAge bounds how long probes alone sync a Reader: an absent next slot does not show that the last one exists.

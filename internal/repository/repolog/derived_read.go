@@ -48,14 +48,18 @@ func (r *Reader) tryReadDerivedObject(ctx context.Context, key string, byteRange
 // readUntilFailureCount counts the consecutive isolated failures: server errors after which the store served the first slot.
 func (r *Reader) readUntilFailureCount(ctx context.Context, key string, byteRange objstore.Range, maxCount int) (data []byte, failureCount int, err error) {
 	data, err = r.store.Get(objstore.WithRetryCondition(ctx, func(err error) bool {
-		// MinIO truncates the body if it finds the damage after it has sent the header.
-		isServerFailure := errors.Is(err, objstore.ErrServerFailure) || errors.Is(err, io.ErrUnexpectedEOF)
-		if failureCount++; !isServerFailure || !r.canReadFirstSlot(ctx) {
+		if failureCount++; !MayReportDamage(err) || !r.canReadFirstSlot(ctx) {
 			failureCount = 0
 		}
 		return failureCount < maxCount
 	}), key, byteRange)
 	return data, failureCount, err
+}
+
+// MayReportDamage reports whether err, the failure of one attempt of a read, is how a store that verifies
+// its own checksums answers for a damaged object. MinIO truncates the body if it has already sent the header.
+func MayReportDamage(err error) bool {
+	return errors.Is(err, objstore.ErrServerFailure) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
 func (r *Reader) isUnreadableKey(key string) bool {

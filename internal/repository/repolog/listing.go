@@ -70,6 +70,7 @@ func (r *Reader) listLog(ctx context.Context) (listing logListing, err error) {
 	if len(listing.checkpoints) > 0 {
 		r.hasSeenCheckpoint.Store(true)
 	}
+	r.expectedCheckpointSlot.Store(listing.findNewestCheckpoint().Slot)
 	return listing, nil
 }
 
@@ -114,6 +115,14 @@ func (g logListing) chooseCheckpoints(fromSlot, lastSlot uint64) []keys.Checkpoi
 		}
 	}
 	return nil
+}
+
+// findNewestCheckpoint returns the checkpoint from which a cold reader replays the log, or the zero value.
+func (g logListing) findNewestCheckpoint() (newest keys.Checkpoint) {
+	if usable := g.chooseCheckpoints(0, g.head); len(usable) > 0 {
+		newest = usable[len(usable)-1]
+	}
+	return newest
 }
 
 // catchUpByListing lists the log, then reads checkpoints and tail at once: two

@@ -39,6 +39,8 @@ type Reader struct {
 	firstSlot atomic.Pointer[resolvedFirstSlot]
 	// appliedCheckpointSlot is the slot of the last checkpoint that was applied.
 	appliedCheckpointSlot atomic.Uint64
+	// expectedCheckpointSlot is that of the checkpoint that was last listed as the newest, stored or due.
+	expectedCheckpointSlot atomic.Uint64
 	// hasSeenCheckpoint is true once the Reader has listed or stored a numbered checkpoint.
 	hasSeenCheckpoint atomic.Bool
 	// epoch is the current requestEpoch.
@@ -122,6 +124,8 @@ type position struct {
 	slotInterval time.Duration
 	// lastVersion1Slot is the slot of the last applied record of format version 1.
 	lastVersion1Slot uint64
+	// lastDamagedSlot is the newest applied slot that failed a comparison with its cached frame, or 0.
+	lastDamagedSlot uint64
 	// pushReadAt is when a push last asked for a fresh state, and readAt when any other request did.
 	readAt, pushReadAt time.Time
 	// decisionCount counts the applied decisions, and decays exponentially with the time constant tailRatePeriod.
@@ -319,6 +323,9 @@ func (r *Reader) setStateLocked(state *repostate.State, slotInterval time.Durati
 	r.position.evidence.addSlot(state, epoch, r.startEpoch())
 	r.position.raiseHead(state.Slot)
 	r.anchors.addAnchor(repostate.NewAnchor(state.Slot, state.Stamp))
+	if isCheckpointDue(state) {
+		r.expectedCheckpointSlot.Store(state.Slot)
+	}
 	if r.position.state.Slot > 0 && state.Floor > r.position.state.Floor {
 		r.position.floorRaisedAt = time.Now()
 	}

@@ -94,6 +94,10 @@ func (l *Log) submitUntilUnfenced(ctx context.Context, submit func() (Result, er
 // expires undecided can never be decided, so the next one cannot duplicate it.
 // source is nil unless the caller has stored the pack.
 func (l *Log) submitOnce(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader, source *packSource) (Result, error) {
+	var comparison <-chan struct{}
+	if operation.Push != nil {
+		comparison = l.startSlotComparison()
+	}
 	for window := l.client.options.Strategy.getInitialWindow(operation.Pack != nil); ; window = min(2*window, maxWindow) {
 		announced, err := l.committer.announceOperation(ctx, operation, storedPack, window)
 		if err != nil {
@@ -102,6 +106,9 @@ func (l *Log) submitOnce(ctx context.Context, operation repostate.Operation, sto
 		source = cmp.Or(source, announced.packSource)
 		announced.packSource = source
 		result, err := l.committer.awaitVerdict(ctx, announced)
+		if err == nil && comparison != nil {
+			l.checkpointer.coverDamagedSlots(ctx, result.State, comparison)
+		}
 		if !errors.Is(err, errExpired) {
 			return result, err
 		}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
@@ -70,23 +71,26 @@ func (t logTail) getFrame(slot uint64) []byte {
 
 // frameCache holds the stored bytes of the newest slots that a Reader has seen in the log. It is safe for concurrent use.
 type frameCache struct {
-	mutex     sync.Mutex
-	frames    map[uint64][]byte
-	byteCount int
+	mutex  sync.Mutex
+	frames map[uint64][]byte
+	// verifiedAt holds, for each of frames, when it was added or last compared with the store.
+	verifiedAt map[uint64]time.Time
+	byteCount  int
 }
 
 func (c *frameCache) addFrame(slot uint64, frame []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.frames == nil {
-		c.frames = map[uint64][]byte{}
+		c.frames, c.verifiedAt = map[uint64][]byte{}, map[uint64]time.Time{}
 	}
 	c.byteCount += len(frame) - len(c.frames[slot])
-	c.frames[slot] = frame
+	c.frames[slot], c.verifiedAt[slot] = frame, time.Now()
 	for c.byteCount > maxTailSize || len(c.frames) > maxTailSlotCount {
 		oldest := slices.Min(slices.Collect(maps.Keys(c.frames)))
 		c.byteCount -= len(c.frames[oldest])
 		delete(c.frames, oldest)
+		delete(c.verifiedAt, oldest)
 	}
 }
 
@@ -94,6 +98,20 @@ func (c *frameCache) getFrame(slot uint64) []byte {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.frames[slot]
+}
+
+func (c *frameCache) getVerificationTime(slot uint64) time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.verifiedAt[slot]
+}
+
+func (c *frameCache) markVerified(slot uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.frames[slot] != nil {
+		c.verifiedAt[slot] = time.Now()
+	}
 }
 
 // listFramesBefore returns the frames that directly precede slot, newest first.

@@ -15,7 +15,6 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/keys"
-	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 func TestUploadThatASilentRestartDamagedIsNotAcknowledged(t *testing.T) {
@@ -78,25 +77,4 @@ func TestCombinerSkipsADamagedUploadWithTheCurrentTimestamp(t *testing.T) {
 		}
 	})
 	knownbug.ExpectFailure(t, violation, "damaged upload was committed")
-}
-
-func TestPushAfterUndetectedSlotDamageIsReadableByAColdInstance(t *testing.T) {
-	for name, test := range map[string]struct {
-		slot            uint64
-		intactByteCount int
-	}{"older slot": {2, 0}, "end of the newest slot": {5, repostate.RecordPrefixSize}} {
-		t.Run(name, func(t *testing.T) {
-			var violation error
-			synctest.Test(t, func(t *testing.T) {
-				memory, warm := newHistory(t, 5)
-				frame := bytes.Clone(warm.frames.getFrame(test.slot))
-				clear(frame[test.intactByteCount:])
-				require.NoError(t, memory.Put(t.Context(), keys.GetSlotKey(testRepository, test.slot), objstore.NewBody(frame)))
-				if _, err := submitPush(t.Context(), warm, newBranchUpdate(6, object.ID{}, newID(6))); err == nil {
-					_, violation = openLog(t, memory, Options{}).ReadState(t.Context(), Fresh)
-				}
-			})
-			knownbug.ExpectFailure(t, violation, "slot [25] .*damaged")
-		})
-	}
 }

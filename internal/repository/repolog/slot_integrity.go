@@ -1,0 +1,97 @@
+package repolog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// A cold reader needs every slot after the newest checkpoint. So a push compares those slots with their cached
+// frames, and a checkpoint covers a damaged one before the push is answered. See journal/bug-push-follows-undetected-slot-damage.md.
+
+// maxComparisonAttemptCount keeps a slot that the store cannot read from delaying a push for the retry period.
+const maxComparisonAttemptCount = 2
+
+// getUnverifiedFrame returns the cached frame of slot, or nil if the store has shown all of it within maxProbeAge.
+func (r *Reader) getUnverifiedFrame(slot uint64) []byte {
+	if r.client.getAge(r.frames.getVerificationTime(slot)) <= maxProbeAge {
+		return nil
+	}
+	return r.frames.getFrame(slot)
+}
+
+// recordComparison takes the result of a comparison of slot with its cached frame.
+func (r *Reader) recordComparison(ctx context.Context, slot uint64, isIntact bool) {
+	if !isIntact {
+		r.client.options.Logger.WarnContext(ctx, "a slot is damaged or unreadable; run 'packlog verify'", "repository", r.name, "slot", slot)
+		r.mutex.Lock()
+		r.position.lastDamagedSlot = max(r.position.lastDamagedSlot, slot)
+		r.mutex.Unlock()
+	}
+	r.frames.markVerified(slot)
+}
+
+// isAfterCheckpoint reports whether a cold reader probably needs slot.
+func (r *Reader) isAfterCheckpoint(slot uint64) bool { return slot > r.expectedCheckpointSlot.Load() }
+
+// startSlotComparison reads the unverified slots after the newest checkpoint, except the
+// last ones, which confirmEvidence reads for every push. The result is closed when those reads have ended.
+func (r *Reader) startSlotComparison() <-chan struct{} {
+	current, _ := r.watchPosition()
+	var slots []uint64
+	for slot := max(current.state.Slot, MaxDetachedSlotCount) - MaxDetachedSlotCount; r.isAfterCheckpoint(slot) && slot+longTailLength > current.state.Slot; slot-- {
+		if r.getUnverifiedFrame(slot) != nil {
+			slots = append(slots, slot)
+		}
+	}
+	done := make(chan struct{})
+	if len(slots) == 0 || r.hasActiveCombiner(current) { // Its next checkpoint is near.
+		close(done)
+		return done
+	}
+	r.client.startTask(func(ctx context.Context) {
+		defer close(done)
+		var reads sync.WaitGroup
+		for _, slot := range slots {
+			reads.Go(func() {
+				_, _, _ = r.reads.Do(fmt.Sprint("compare ", slot), func() (any, error) { r.compareSlot(ctx, slot); return nil, nil })
+			})
+		}
+		reads.Wait()
+	})
+	return done
+}
+
+// compareSlot counts a slot as damaged without proof, because that costs only a checkpoint.
+func (r *Reader) compareSlot(ctx context.Context, slot uint64) {
+	frame, attemptCount := r.getUnverifiedFrame(slot), 0
+	if frame == nil {
+		return
+	}
+	stored, err := r.store.Get(objstore.WithRetryCondition(ctx, func(error) bool {
+		attemptCount++
+		return attemptCount < maxComparisonAttemptCount
+	}), keys.GetSlotKey(r.name, slot), objstore.Range{})
+	if err == nil || errors.Is(err, objstore.ErrNotFound) || MayReportDamage(err) {
+		r.recordComparison(ctx, slot, bytes.Equal(stored, frame))
+	}
+}
+
+// coverDamagedSlots waits for comparison, and writes a checkpoint of state if cold readers need a damaged slot. It logs a failure, because the verdict stands.
+func (c *checkpointer) coverDamagedSlots(ctx context.Context, state *repostate.State, comparison <-chan struct{}) {
+	select {
+	case <-comparison:
+	case <-ctx.Done():
+		return
+	}
+	if current, _ := c.reader.watchPosition(); c.reader.isAfterCheckpoint(current.lastDamagedSlot) {
+		_, err, _ := c.reader.reads.Do(fmt.Sprint("cover ", current.lastDamagedSlot), func() (any, error) { return nil, c.writeCheckpoint(ctx, state, reasonTail) })
+		c.logCheckpointError(ctx, state, err)
+	}
+}

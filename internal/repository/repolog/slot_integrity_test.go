@@ -1,0 +1,79 @@
+package repolog
+
+import (
+	"bytes"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// clearSlotSuffix overwrites all but the first intactByteCount bytes of slot with zeros.
+func clearSlotSuffix(t *testing.T, store objstore.Store, slot uint64, intactByteCount int) {
+	t.Helper()
+	frame, err := store.Get(t.Context(), keys.GetSlotKey(testRepository, slot), objstore.Range{})
+	require.NoError(t, err)
+	frame = bytes.Clone(frame)
+	clear(frame[intactByteCount:])
+	require.NoError(t, store.Put(t.Context(), keys.GetSlotKey(testRepository, slot), objstore.NewBody(frame)))
+}
+
+func TestPushAfterUndetectedSlotDamageIsReadableByAColdInstance(t *testing.T) {
+	for _, checkpointSlot := range []uint64{0, checkpointInterval} {
+		for _, test := range []struct {
+			slot            uint64
+			intactByteCount int
+		}{{1, 0}, {2, 0}, {3, repostate.RecordPrefixSize}, {4, repostate.RecordPrefixSize}, {5, repostate.RecordPrefixSize}} {
+			synctest.Test(t, func(t *testing.T) {
+				memory, warm := newHistory(t, int(checkpointSlot)+5)
+				clearSlotSuffix(t, memory, checkpointSlot+test.slot, test.intactByteCount)
+				createBranches(t, warm, 101, 101)
+				state, err := openLog(t, memory, Options{}).ReadState(t.Context(), Fresh)
+				require.NoError(t, err, "%+v", test)
+				assert.Equal(t, int(checkpointSlot)+6, state.Refs.Len())
+			})
+		}
+	}
+}
+
+func TestPushCoversASlotThatTheStoreFailsToRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		damagedAt := time.Now().Add(time.Minute)
+		store := failReads(objstore.NewMemory(), func(key string) bool {
+			return key == keys.GetSlotKey(testRepository, 2) && time.Now().After(damagedAt)
+		})
+		warm, _ := openRecordedLog(t, store)
+		createBranches(t, warm, 1, 5)
+		time.Sleep(time.Minute)
+		startedAt := time.Now()
+		createBranches(t, warm, 6, 6)
+		assert.Less(t, time.Since(startedAt), 2*time.Second)
+		assert.Equal(t, 6, syncLog(t, openLog(t, store, Options{})).Refs.Len())
+	})
+}
+
+func TestPushAfterDamageOfAnUncachedSlotIsReadableByAColdInstance(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		memory, warm := newHistory(t, 1)
+		updates := make([]repostate.RefUpdate, maxDeltaRefCount)
+		for index := range updates {
+			updates[index] = newBranchUpdate(newID(index), object.ID{}, newID(-index))
+		}
+		result, err := submitPush(t.Context(), warm, updates...)
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		clearSlotSuffix(t, memory, result.Slot, repostate.RecordPrefixSize)
+		createBranches(t, warm, 101, 101)
+		_, violation = openLog(t, memory, Options{}).ReadState(t.Context(), Fresh)
+	})
+	knownbug.ExpectFailure(t, violation, "slot 2 .*damaged")
+}
