@@ -6,8 +6,8 @@
 
 **Fix.** A reader checks that in the background when it renews the evidence of its last slot, or if a listing does not show the slots before it. Until then it can answer from the lost history.
 
-**What remains.** `TestFirstReadAfterASilentLossShowsALaterPush` is expected to fail. It applies to API reads, the advertisement of a push, and fetches from a busy or throttled log.
-A fetch's ref listing on a quiet log reads the last slot beside its probe, for one more GET of 128 bytes (`TestRefListingOfAQuietLogDetectsASilentLoss`).
+**What remains.** `TestFirstReadAfterASilentLossShowsALaterPush` is expected to fail. It applies to the advertisement of a push, the later polls of an event stream, and reads of a busy or throttled log.
+On a quiet log, a fetch's ref listing or an API read requests the last slot beside its probe, for one more GET of 128 bytes (`TestRefListingOfAQuietLogDetectsASilentLoss`, `TestReadOfAQuietLogDetectsASilentLoss`).
 
 **Attempts.** Each made the expected failure pass, and was run in virtual time.
 

@@ -109,8 +109,11 @@ func (h *Handler) authorizeAndServe(c *call, route route) (err error) {
 		}
 		c.ctx, c.repo = admission.WithRepository(c.ctx, string(name)), c.Repositories.Open(name)
 		c.recordAccess(name)
-		if route.method == http.MethodPost || route.method == http.MethodPatch {
+		switch route.method {
+		case http.MethodPost, http.MethodPatch:
 			c.ctx, c.request.Body = c.repo.Log.WatchBody(c.ctx, c.request.Body)
+		case http.MethodGet:
+			c.repo.Log.ExpectRefListing()
 		}
 	}
 	if c.query, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {

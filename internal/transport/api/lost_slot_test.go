@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -25,6 +26,18 @@ func TestScanOfALostLastSlotAsksForARetry(t *testing.T) {
 			for _, expected := range []int{http.StatusServiceUnavailable, call.expectedStatus} {
 				assert.Equal(t, expected, sendRequest(t.Context(), h.Instance, call.method, call.path, call.body).Code, call.path)
 			}
+		})
+	}
+}
+
+func TestReadOfAQuietLogDetectsASilentLoss(t *testing.T) {
+	for _, path := range []string{"", "/refs", "/commits", "/tree"} {
+		runWithHistory(t, func(t *testing.T, h *literalHistory) {
+			h.createTopicBranches(t)
+			time.Sleep(time.Second)
+			lastSlot := h.Sync(testRepository).Slot
+			require.NoError(t, h.Recorder.Delete(t.Context(), keys.GetSlotKey(testRepository, lastSlot), keys.GetLatestKey(testRepository)))
+			assert.Equal(t, http.StatusServiceUnavailable, sendRequest(t.Context(), h.Instance, http.MethodGet, path, "").Code, path)
 		})
 	}
 }
