@@ -7,11 +7,10 @@ and a push in flight got "outcome unknown". The instance then reloaded the log a
 
 **Cause.** A reader that had seen a checkpoint, and then listed none, took every rebuilt slot for a new repair, even one that it had replayed itself.
 
-**Fix.** The reader keeps the SHA-256 of each rebuilt record that it applies, and the scan skips those. A slot number would not do: a second repair can rebuild the same slot with other content.
+**Fix.** The scan is gone: a repair now stores a [marker](bug-running-instance-checkpoints-after-repair.md), and only a new marker counts.
 
-**Test.** `TestReplayedRepairIsNotReportedAsALostSlot`, which also checks that a second repair is detected.
+**Test.** `TestReplayedRepairIsNotReportedAsALostSlot`, which also checks that a second repair is detected, and `TestRepairBeforeALoadedCheckpointIsNotReportedAsALostSlot`.
 
-**What remains.** An instance that skipped the rebuilt slot through a checkpoint still reports it once if every checkpoint is then deleted or discarded
-(`TestRepairBeforeALoadedCheckpointIsNotReportedAsALostSlot` is expected to fail). A checkpoint does not record which repairs it includes. No fix was attempted for that case.
+**First fix.** The reader kept a hash of each rebuilt record that it applied. That missed the records that it had skipped through a checkpoint.
 
-**Cost.** No requests; one hash and 32 bytes per replayed rebuilt slot.
+**Cost.** None.

@@ -4,12 +4,15 @@
 
 **Cause.** The writer of a checkpoint compared only the slots of one listing page with its own.
 
-**Fix.** `repair` deletes every checkpoint. An instance that has seen one, and now lists none, reads the slots backward before it stores another. If one was rebuilt, it discards its state.
+**Fix.** `repair` stores an empty object `log/<repository>/repair-<nonce>`, before and after it deletes the checkpoints. Every listing of the log shows that key, and earlier releases ignore it. An instance that lists a new one
+stores no further checkpoint or tail of its state, and loads the log again for the next request. No request fails. The latest checkpoint after a repack is preceded by a listing if the last one is over 12 round trips old.
 
-**What remains.** If a restarted instance stores a checkpoint first, the listing looks as on any shared log. `TestRunningInstanceWritesNoCheckpointAfterARepair` asserts the fixed cases, and
-expects that one to fail. Closing it takes a repair counter in the format, or a read of the whole log for each checkpoint. Until its next checkpoint, the instance serves its old state.
-After it has replaced the largest pack, it also stores the latest checkpoint without a listing. One was added there and removed, because settling then took 16 PUT and LIST, and pruning 25, against limits of 15 and 23.
+**What remains.** A checkpoint that is in flight during the repair, or follows its listing within those 12 round trips, is still stored (`TestCheckpointInFlightDuringARepairIsNotLoaded` is expected to fail). No store request can
+cancel it, so the checkpoint would have to name the marker, which changes its format. An instance serves its old state until it lists the log.
 
-**Alternative.** Discarding the state without the scan would fail the pushes in flight whenever an operator deletes checkpoints.
+**First fix.** An instance that listed no checkpoint read the whole log backward in search of a rebuilt slot. That missed a repair after which another instance had stored a checkpoint, did not cover repacks, and
+[reported old repairs](bug-damaged-checkpoint-reports-old-repair.md). A listing before every latest checkpoint exceeded the request limits of settling and pruning.
 
-**Cost.** One GET per slot, in the background, after all checkpoints were deleted.
+**Test.** `repair/running_instance_test.go`, `repolog/repair_detection_test.go`, `TestRunningInstanceWritesNoCheckpointAfterARepair`.
+
+**Cost.** One LIST after a slow repack, or a slow first push, and one more empty object per repaired repository.

@@ -6,6 +6,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -134,8 +135,27 @@ func (p *Plan) Execute(ctx context.Context) error {
 	if len(p.checkpointKeys) == 0 {
 		return nil
 	}
+	if err := p.storeMarker(ctx); err != nil { // Running instances write no further checkpoint of their states.
+		return err
+	}
 	if err := p.store.Delete(ctx, p.checkpointKeys...); err != nil {
 		return fmt.Errorf("delete checkpoints of %s: %w", p.name, err)
+	}
+	return p.storeMarker(ctx) // An instance may have loaded a deleted checkpoint after the first marker.
+}
+
+// storeMarker replaces the repair marker, which makes running instances load the log again.
+func (p *Plan) storeMarker(ctx context.Context) error {
+	prefix := keys.GetRepairMarkerPrefix(p.name)
+	earlier, err := p.store.List(ctx, objstore.ListQuery{Prefix: prefix})
+	if err == nil {
+		err = p.store.Put(ctx, prefix+rand.Text(), objstore.NewBody(nil))
+	}
+	for index := 0; err == nil && index < len(earlier.Objects); index++ {
+		err = p.store.Delete(ctx, earlier.Objects[index].Key)
+	}
+	if err != nil {
+		return fmt.Errorf("replace the repair marker of %s: %w", p.name, err)
 	}
 	return nil
 }

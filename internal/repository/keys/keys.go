@@ -2,6 +2,7 @@
 //
 //	log/<repository>/checkpoints/<inverted slot>-<base slot>
 //	log/<repository>/latest
+//	log/<repository>/repair-<nonce>
 //	log/<repository>/slots/<inverted slot>
 //	uploads/<repository>[~<shard>]/<expiry>/<base>-<sha256>[.<manifest>].pack or .manifest
 //	packs/<repository>/<base>-<sha256>.pack

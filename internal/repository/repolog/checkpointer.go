@@ -88,8 +88,13 @@ func (c *checkpointer) startCheckpoint(state *repostate.State) {
 	})
 }
 
-// putDerivedObject stores data, unless it may derive from a slot that the store has lost.
+// putDerivedObject stores data, unless it may derive from a slot that the store has lost, or that was repaired.
 func (c *checkpointer) putDerivedObject(ctx context.Context, key string, data []byte) error {
+	if err := c.reader.renewRepairCheck(ctx); err != nil {
+		return err
+	} else if c.reader.repairs.isRepaired.Load() {
+		return errRepaired
+	}
 	if err := c.reader.confirmAttachment(ctx); err != nil {
 		return err
 	}
@@ -112,7 +117,7 @@ func (c *checkpointer) writeCheckpoint(ctx context.Context, state *repostate.Sta
 		}
 		defer c.tablePermit.Release(1)
 	}
-	listing, err := c.reader.listUnrepairedLog(ctx, state.Slot)
+	listing, err := c.reader.listLog(ctx)
 	if err == nil {
 		err = c.reader.confirmListedSlots(ctx, listing, state.Slot)
 	}
@@ -132,7 +137,6 @@ func (c *checkpointer) writeCheckpoint(ctx context.Context, state *repostate.Sta
 		if err != nil {
 			return fmt.Errorf("write checkpoint %d of %s: %w", state.Slot, c.reader.name, err)
 		}
-		c.reader.hasSeenCheckpoint.Store(true)
 		c.reader.expectedCheckpointSlot.Store(state.Slot)
 		listing.checkpoints, needsLatest = append([]keys.Checkpoint{name}, listing.checkpoints...), needsLatest && name.BaseSlot != 0
 	}

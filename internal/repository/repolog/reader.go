@@ -25,6 +25,7 @@ type Reader struct {
 	listener slotListener
 	frames   frameCache
 	tail     tailWriter
+	repairs  repairDetector
 	// reads merges concurrent reads of objects that are known to exist.
 	reads singleflight.Group
 	// throttledAt is nil until the store has throttled a probe.
@@ -41,8 +42,6 @@ type Reader struct {
 	appliedCheckpointSlot atomic.Uint64
 	// expectedCheckpointSlot is that of the checkpoint that was last listed as the newest, stored or due.
 	expectedCheckpointSlot atomic.Uint64
-	// hasSeenCheckpoint is true once the Reader has listed or stored a numbered checkpoint.
-	hasSeenCheckpoint atomic.Bool
 	// epoch is the current requestEpoch.
 	epoch atomic.Uint64
 	// syncPermits bounds the sync rounds in flight.
@@ -58,8 +57,6 @@ type Reader struct {
 	unapplied    map[uint64]receivedRecord
 	recentPushes recentPushes
 	anchors      anchorCache
-	// appliedRepairs holds the digests of the applied records that repair has rebuilt.
-	appliedRepairs []recordDigest
 	// recordsDuringReload holds the records that were applied while isReloading.
 	recordsDuringReload []*repostate.Record
 	isReloading         bool
@@ -132,7 +129,7 @@ type position struct {
 	decisionCount float64
 	// pushAt is when a request of a push last arrived.
 	pushAt time.Time
-	// refListingAt is when a fetch last asked for the refs.
+	// refListingAt is when a fetch or API read last asked for the refs.
 	refListingAt time.Time
 	// floorRaisedAt is when a state with a higher floor last replaced another state.
 	floorRaisedAt time.Time
@@ -221,7 +218,7 @@ func (r *Reader) ExpectPush() {
 	r.position.pushAt = time.Now()
 }
 
-// ExpectRefListing makes the next sync of a quiet log confirm the last slot, because no later step of a fetch does.
+// ExpectRefListing makes the next sync of a quiet log confirm the last slot, because no later step of a fetch or API read does.
 func (r *Reader) ExpectRefListing() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -295,9 +292,6 @@ func (r *Reader) applyRecordsAndUnlock() (missing []*repostate.RefBlock) {
 		delete(r.unapplied, record.Slot)
 		if r.isReloading {
 			r.recordsDuringReload = append(r.recordsDuringReload, record)
-		}
-		if record.WriterID == 0 {
-			r.appliedRepairs = append(r.appliedRepairs, computeRecordDigest(record))
 		}
 		if record.IsVersion1 {
 			r.position.lastVersion1Slot = record.Slot

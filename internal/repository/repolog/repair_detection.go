@@ -2,45 +2,70 @@ package repolog
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
-	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
-// recordDigest identifies the content of a rebuilt record, which has no writer ID.
-type recordDigest [sha256.Size]byte
+// A repair may rebuild a slot with other content than a running instance has applied. It stores a new repair
+// marker, whose key every listing of the log shows. See journal/bug-running-instance-checkpoints-after-repair.md.
 
-func computeRecordDigest(record *repostate.Record) recordDigest {
-	return sha256.Sum256(record.Encode())
+// maxRepairCheckAge is the age of the last listing up to which a checkpoint is stored without another.
+const maxRepairCheckAge = maxProbeAge
+
+var errRepaired = errors.New("the log was repaired after this process loaded it")
+
+// repairDetector compares the repair markers of each listing with those of the first. It is safe for concurrent use.
+type repairDetector struct {
+	isRepaired atomic.Bool
+
+	mutex       sync.Mutex
+	initialKeys []string
+	// listedAt is when the last listing was sent, or zero.
+	listedAt time.Time
 }
 
-// hasAppliedRepair reports whether the Reader has applied the rebuilt record with the same content.
-func (r *Reader) hasAppliedRepair(record *repostate.Record) bool {
-	digest := computeRecordDigest(record)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return slices.Contains(r.appliedRepairs, digest)
-}
-
-// listUnrepairedLog is listLog, but fails the Reader if repair has deleted the checkpoints and rebuilt
-// a slot up to lastSlot. See journal/bug-running-instance-checkpoints-after-repair.md.
-func (r *Reader) listUnrepairedLog(ctx context.Context, lastSlot uint64) (logListing, error) {
-	expectsCheckpoint := r.hasSeenCheckpoint.Load()
-	listing, err := r.listLog(ctx)
-	if err != nil || !expectsCheckpoint || len(listing.checkpoints) > 0 {
-		return listing, err
+// observeMarkers reports whether this call detected a repair.
+func (d *repairDetector) observeMarkers(markerKeys []string, sentAt time.Time) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.listedAt.IsZero() {
+		d.initialKeys = markerKeys
 	}
-	for record, err := range r.ReadRecordsBackward(ctx, 1, lastSlot) {
-		switch {
-		case errors.Is(err, repostate.ErrDamaged): // No repair has completed, and cold readers need a checkpoint.
-			return listing, nil
-		case err != nil:
-			return listing, err
-		case record.WriterID == 0 && !r.hasAppliedRepair(record):
-			return listing, r.reportLostSlot(ctx, record.Slot)
+	d.listedAt = sentAt
+	return slices.ContainsFunc(markerKeys, func(key string) bool { return !slices.Contains(d.initialKeys, key) }) && !d.isRepaired.Swap(true)
+}
+
+func (d *repairDetector) getListingTime() time.Time {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.listedAt
+}
+
+// observeRepairMarkers fails no request after a repair, but makes IsRolledBack true and ends the writes of checkpoints and tails.
+func (r *Reader) observeRepairMarkers(markerKeys []string, sentAt time.Time) {
+	if !r.repairs.observeMarkers(markerKeys, sentAt) {
+		return
+	}
+	r.client.startTask(func(ctx context.Context) {
+		r.client.options.Logger.InfoContext(ctx, "loading a repaired log again", "repository", r.name)
+		if !r.tail.hasWritten.Load() {
+			return
 		}
+		if err := r.store.Delete(ctx, keys.GetTailKey(r.name)); err != nil { // It may hold the former content of a rebuilt slot.
+			r.client.options.Logger.WarnContext(ctx, "deleting the tail failed", "repository", r.name, "error", err)
+		}
+	})
+}
+
+// renewRepairCheck lists the log if the last listing is older than maxRepairCheckAge.
+func (r *Reader) renewRepairCheck(ctx context.Context) (err error) {
+	if r.client.getAge(r.repairs.getListingTime()) > maxRepairCheckAge {
+		_, err = r.listLog(ctx)
 	}
-	return listing, nil
+	return err
 }

@@ -1,12 +1,13 @@
 package repolog
 
 import (
+	"crypto/rand"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -17,7 +18,7 @@ func deleteEveryCheckpoint(t *testing.T, store objstore.Store) {
 	require.NoError(t, store.Delete(t.Context(), append(listCheckpointKeys(t, store), keys.GetLatestKey(testRepository))...))
 }
 
-// simulateRepair rebuilds slot with its first decisionCount decisions, and deletes the checkpoints.
+// simulateRepair rebuilds slot with its first decisionCount decisions, deletes the checkpoints and stores the marker.
 func simulateRepair(t *testing.T, store objstore.Store, slot uint64, decisionCount int) {
 	t.Helper()
 	record, err := openLog(t, store, Options{}).ReadRecord(t.Context(), slot)
@@ -25,6 +26,7 @@ func simulateRepair(t *testing.T, store objstore.Store, slot uint64, decisionCou
 	rebuilt := repostate.Record{Slot: slot, Stamp: repostate.Stamp{Time: record.Time}, Decisions: record.Decisions[:decisionCount]}
 	require.NoError(t, store.Put(t.Context(), keys.GetSlotKey(testRepository, slot), objstore.NewBody(rebuilt.Encode())))
 	deleteEveryCheckpoint(t, store)
+	require.NoError(t, store.Put(t.Context(), keys.GetRepairMarkerPrefix(testRepository)+rand.Text(), objstore.NewBody(nil)))
 }
 
 func TestReplayedRepairIsNotReportedAsALostSlot(t *testing.T) {
@@ -42,22 +44,37 @@ func TestReplayedRepairIsNotReportedAsALostSlot(t *testing.T) {
 			require.NotEmpty(t, listCheckpointKeys(t, memory))
 
 			simulateRepair(t, memory, secondRepairedSlot, 0)
-			require.ErrorContains(t, restarted.Settle(t.Context()), "has lost slot")
+			require.ErrorIs(t, restarted.Settle(t.Context()), errRepaired)
+			require.True(t, restarted.IsRolledBack())
 			require.Empty(t, listCheckpointKeys(t, memory))
 		})
 	}
 }
 
 func TestRepairBeforeALoadedCheckpointIsNotReportedAsALostSlot(t *testing.T) {
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		memory, _ := newHistory(t, 30)
 		simulateRepair(t, memory, 3, 1)
 		require.NoError(t, openLog(t, memory, Options{}).Settle(t.Context()))
-		restarted := openLog(t, memory, Options{})
+		restarted, recorder := openRecordedLog(t, memory)
 		syncLog(t, restarted)
 		deleteEveryCheckpoint(t, memory)
-		violation = restarted.Settle(t.Context())
+		recorder.Reset()
+		require.NoError(t, restarted.Settle(t.Context()))
+		require.False(t, restarted.IsRolledBack())
+		require.Less(t, len(recorder.GetStats().Requests), checkpointInterval, "the requests must not grow with the log")
 	})
-	knownbug.ExpectFailure(t, violation, "has lost slot 3 ")
+}
+
+func TestRunningInstanceLeavesNoTailAfterARepair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, warm := newHistory(t, 30)
+		simulateRepair(t, memory, 2, 0)
+		for range 2 { // The first write precedes the detection, and the second follows it.
+			warm.tail.writeTail(t.Context(), logTail{lastSlot: 30, frames: warm.frames.listFramesBefore(31)})
+			syncLog(t, warm)
+			time.Sleep(time.Second)
+			require.Empty(t, listKeys(t, memory, keys.GetTailKey(testRepository)))
+		}
+	})
 }

@@ -10,8 +10,6 @@ import (
 
 	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/repository/keys"
-	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 func TestPushInFlightDuringASilentLossStaysReadable(t *testing.T) {
@@ -68,11 +66,7 @@ func TestRunningInstanceWritesNoCheckpointAfterARepair(t *testing.T) {
 	settleAfterRepair := func(repairedSlot uint64, hasNewCheckpoint bool) (violation error) {
 		synctest.Test(t, func(t *testing.T) {
 			memory, warm := newHistory(t, slotCount)
-			record, err := warm.ReadRecord(t.Context(), repairedSlot)
-			require.NoError(t, err)
-			record.Stamp, record.PredecessorDigest = repostate.Stamp{Time: record.Time}, 0
-			require.NoError(t, memory.Put(t.Context(), keys.GetSlotKey(testRepository, repairedSlot), objstore.NewBody(record.Encode())))
-			require.NoError(t, memory.Delete(t.Context(), append(listCheckpointKeys(t, memory), keys.GetLatestKey(testRepository))...))
+			simulateRepair(t, memory, repairedSlot, 1)
 			if hasNewCheckpoint {
 				restarted := openLog(t, memory, Options{Strategy: Group})
 				require.NoError(t, restarted.Settle(t.Context()))
@@ -87,5 +81,5 @@ func TestRunningInstanceWritesNoCheckpointAfterARepair(t *testing.T) {
 	}
 	require.NoError(t, settleAfterRepair(slotCount-5, false))
 	require.NoError(t, settleAfterRepair(2, false))
-	knownbug.ExpectFailure(t, settleAfterRepair(2, true), "state before the repair")
+	require.NoError(t, settleAfterRepair(2, true))
 }
