@@ -100,12 +100,14 @@ type repairReport struct {
 	Events     []logevent.Event `json:"events"`
 	Ambiguous  []logevent.Event `json:"ambiguous,omitempty"`
 	// AmbiguousSlots may have held an operation that Events lacks.
-	AmbiguousSlots []uint64        `json:"ambiguous_slots,omitempty"`
-	DamagedForks   []reponame.Name `json:"damaged_forks,omitempty"`
+	AmbiguousSlots  []uint64        `json:"ambiguous_slots,omitempty"`
+	DamagedForks    []reponame.Name `json:"damaged_forks,omitempty"`
+	UnreadableSlots []uint64        `json:"unreadable_slots,omitempty"`
 }
 
 func newRepairReport(name reponame.Name, plan *repair.Plan, isDryRun bool) repairReport {
 	report := repairReport{Repository: name, DryRun: isDryRun, Slots: []uint64{}, Events: []logevent.Event{}, AmbiguousSlots: plan.UnexplainedSlots, DamagedForks: plan.DamagedForks}
+	report.UnreadableSlots = plan.UnreadableSlots
 	for _, record := range plan.Records {
 		report.Slots = append(report.Slots, record.Slot)
 		if len(record.Decisions) == 0 {
@@ -137,6 +139,9 @@ func (r repairReport) formatText() string {
 	}
 	if len(r.DamagedForks) > 0 {
 		fmt.Fprintf(&text, "ambiguous: the logs of the forks %v are damaged, so their pins were not checked; repair them first if possible\n", r.DamagedForks)
+	}
+	if len(r.UnreadableSlots) > 0 {
+		fmt.Fprintf(&text, "ambiguous: the store fails the reads of slots %v, but serves other keys; --force overwrites them\n", r.UnreadableSlots)
 	}
 	if len(r.EmptySlots) > 0 {
 		fmt.Fprintf(&text, "slots %v are rebuilt without operations; any that they held is listed above, or its upload is lost\n", r.EmptySlots)

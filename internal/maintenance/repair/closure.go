@@ -21,7 +21,7 @@ func (p *Plan) CheckClosure(ctx context.Context, options verify.Options) error {
 	}
 	problems, err := verify.ListObjectProblems(ctx, p.name, p.state, options)
 	if err != nil {
-		return err
+		return p.explainReadError(ctx, err)
 	}
 	for _, problem := range problems {
 		if p.hasPackDecision(func(decision repostate.Decision) bool { return decision.Operation.Pack.Key == problem.Subject }) && problem.Kind == "pack" {

@@ -113,13 +113,16 @@ func (i *inventory) readSlotCopies(ctx context.Context, store objstore.Store, lo
 	return proven, nil
 }
 
-// scanSlots sets damagedSlots. It returns the replacements by slot, except those despite which instances serve the log.
-func (i *inventory) scanSlots(ctx context.Context, log *repolog.Log) (map[uint64]*repostate.Record, error) {
+// scanSlots sets damagedSlots, which include those that isUnreadable selects.
+// It returns the replacements by slot, except those despite which instances serve the log.
+func (i *inventory) scanSlots(ctx context.Context, log *repolog.Log, isUnreadable func(context.Context, uint64, error) bool) (map[uint64]*repostate.Record, error) {
 	replacements, previous := map[uint64]*repostate.Record{}, &repostate.Record{}
-	err := i.visitRecords(ctx, log, func(slot uint64, record *repostate.Record) error {
-		if record == nil {
+	err := i.visitRecords(ctx, log, func(slot uint64, record *repostate.Record, readErr error) error {
+		if errors.Is(readErr, repostate.ErrDamaged) || isUnreadable(ctx, slot, readErr) {
 			i.damagedSlots = append(i.damagedSlots, slot)
 			return nil
+		} else if readErr != nil {
+			return readErr
 		}
 		predecessor := previous
 		previous = record
@@ -141,15 +144,13 @@ func (i *inventory) withoutSlots(slots []uint64) *inventory {
 	return &inventory{head: i.head, missingSlots: slices.Sorted(slices.Values(slices.Concat(i.missingSlots, slots))), checkpoints: i.checkpoints}
 }
 
-// visitRecords calls visit for each slot that is not missing, oldest first. It passes a nil record for a damaged slot.
-func (i *inventory) visitRecords(ctx context.Context, log *repolog.Log, visit func(slot uint64, record *repostate.Record) error) error {
+// visitRecords calls visit for each slot that is not missing, oldest first.
+func (i *inventory) visitRecords(ctx context.Context, log *repolog.Log, visit func(slot uint64, record *repostate.Record, readErr error) error) error {
 	slot := uint64(1)
 	for _, endSlot := range append(slices.Clone(i.missingSlots), i.head+1) {
 		for slot < endSlot && slot <= i.head { // A scan ends at a damaged slot.
 			for record, err := range log.ReadRecords(ctx, slot, min(endSlot-1, i.head)) {
-				if err == nil || errors.Is(err, repostate.ErrDamaged) && !errors.Is(err, objstore.ErrNotFound) {
-					err = visit(slot, record)
-				}
+				err = visit(slot, record, err)
 				if slot++; err != nil {
 					return err
 				}

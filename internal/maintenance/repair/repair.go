@@ -33,6 +33,8 @@ type Plan struct {
 	UnexplainedSlots []uint64
 	// DamagedForks holds the forks that may contradict Records, but whose logs cannot be read.
 	DamagedForks []reponame.Name
+	// UnreadableSlots holds the slots of Records whose reads the store fails. They may be intact.
+	UnreadableSlots []uint64
 
 	store  objstore.Store
 	name   reponame.Name
@@ -49,7 +51,7 @@ type Plan struct {
 
 // IsAmbiguous reports whether Execute may lose an acknowledged operation, or apply a rejected one.
 func (p *Plan) IsAmbiguous() bool {
-	return len(p.Ambiguous)+len(p.UnexplainedSlots)+len(p.DamagedForks) > 0
+	return len(p.Ambiguous)+len(p.UnexplainedSlots)+len(p.DamagedForks)+len(p.UnreadableSlots) > 0
 }
 
 // NewPlan rebuilds the missing slots of the log in memory. Where the bucket does not show which of several conflicting
@@ -60,7 +62,7 @@ func NewPlan(ctx context.Context, store objstore.Store, logs *repolog.Client, na
 		return nil, err
 	}
 	plan := &Plan{store: store, name: name, stored: stored, checkpointKeys: append(stored.checkpointKeys, keys.GetLatestKey(name))}
-	replacements, err := stored.scanSlots(ctx, logs.Open(name))
+	replacements, err := stored.scanSlots(ctx, logs.Open(name), plan.addUnreadableSlot)
 	if err != nil {
 		return nil, err
 	} else if len(replacements) > 0 {
@@ -87,7 +89,7 @@ func NewPlan(ctx context.Context, store objstore.Store, logs *repolog.Client, na
 func (p *Plan) rebuildSlots(ctx context.Context, logs *repolog.Client, stored *inventory, preferredIDs []string) error {
 	tail, err := loadTail(ctx, p.store, logs, p.name, stored, p.copies)
 	if err != nil {
-		return err
+		return p.explainReadError(ctx, err)
 	}
 	if err := tail.applyEvidence(ctx, preferredIDs); err != nil {
 		return err
@@ -108,7 +110,7 @@ func (p *Plan) rebuildSlots(ctx context.Context, logs *repolog.Client, stored *i
 		}
 	}
 	p.Ambiguous, p.UnexplainedSlots = ambiguous, slices.Compact(slices.Sorted(slices.Values(append(unexplainedSlots, p.UnexplainedSlots...))))
-	return nil
+	return p.checkUnreadPacks(ctx, tail.packReadErrors)
 }
 
 // Execute creates the slots, and then deletes the checkpoints, which may hold the lost slots in another order. So may the
@@ -165,7 +167,7 @@ func (p *Plan) createSlot(ctx context.Context, slot uint64, content []byte) (err
 	isOverwritten := slices.Contains(p.replacedSlots, slot)
 	if slices.Contains(p.stored.damagedSlots, slot) {
 		stored, err := p.store.Get(ctx, key, objstore.Range{})
-		if err != nil {
+		if err != nil && (!slices.Contains(p.UnreadableSlots, slot) || !p.isUnreadable(ctx, key, err)) {
 			return fmt.Errorf("read slot %d of %s: %w", slot, p.name, err)
 		}
 		_, err = repostate.DecodeRecord(stored, slot)

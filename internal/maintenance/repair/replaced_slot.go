@@ -61,7 +61,7 @@ func (p *Plan) reportHistoryConflict(ctx context.Context, logs *repolog.Client) 
 
 // checkRemainingLog returns ErrUnrepairable unless the missing slots of remaining can be rebuilt, and the packs of the result exist.
 func (p *Plan) checkRemainingLog(ctx context.Context, logs *repolog.Client, remaining *inventory) error {
-	next := &Plan{store: p.store, name: p.name}
+	next := &Plan{store: p.store, name: p.name, stored: remaining}
 	if err := next.rebuildSlots(ctx, logs, remaining, nil); errors.Is(err, ErrUnrepairable) {
 		return p.newRestoreError("the uploads that remain do not explain the later slots, checkpoints and forks")
 	} else if err != nil {

@@ -38,6 +38,8 @@ type tail struct {
 	damagedForks []reponame.Name
 	// absentPackKeys holds the packs that the store lacks, of candidates and of copied slots.
 	absentPackKeys []string
+	// packReadErrors holds, by key, the errors of those packs whose reads failed for the whole retry period.
+	packReadErrors map[string]error
 }
 
 // loadTail reads every slot, because the log must be readable without its checkpoints after the repair.
@@ -64,10 +66,12 @@ func loadTail(ctx context.Context, store objstore.Store, logs *repolog.Client, n
 }
 
 func (t *tail) readRecords(ctx context.Context, log *repolog.Log) error {
-	return t.visitRecords(ctx, log, func(slot uint64, record *repostate.Record) error {
+	return t.visitRecords(ctx, log, func(slot uint64, record *repostate.Record, readErr error) error {
 		switch {
-		case record == nil:
+		case errors.Is(readErr, repostate.ErrDamaged):
 			return fmt.Errorf("slot %d is %w, but was intact at the first read; run repair again", slot, repostate.ErrDamaged)
+		case readErr != nil:
+			return readErr
 		case slot == t.start.Slot+1:
 			t.start = t.start.Apply(record)
 		default:
@@ -110,10 +114,11 @@ func (t *tail) readCandidates(ctx context.Context, log *repolog.Log) error {
 	return nil
 }
 
-// findAbsentPacks sets absentPackKeys. A manifest or a copy can outlive the pack that it names.
+// findAbsentPacks sets absentPackKeys and packReadErrors. A manifest or a copy can outlive the pack that it names.
 func (t *tail) findAbsentPacks(ctx context.Context, store objstore.Store) error {
 	const maxConcurrentReads = 32
 	var mutex sync.Mutex
+	t.packReadErrors = map[string]error{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentReads)
 	for _, c := range slices.Concat(t.candidates, t.recorded) {
@@ -121,12 +126,17 @@ func (t *tail) findAbsentPacks(ctx context.Context, store objstore.Store) error 
 			continue
 		}
 		group.Go(func() error {
-			if _, err := store.Get(ctx, c.Operation.Pack.Key, objstore.Range{Length: 1}); !errors.Is(err, objstore.ErrNotFound) {
-				return err
-			}
+			_, err := store.Get(ctx, c.Operation.Pack.Key, objstore.Range{Length: 1})
 			mutex.Lock()
 			defer mutex.Unlock()
-			t.absentPackKeys = append(t.absentPackKeys, c.Operation.Pack.Key)
+			switch {
+			case errors.Is(err, objstore.ErrNotFound):
+				t.absentPackKeys = append(t.absentPackKeys, c.Operation.Pack.Key)
+			case errors.Is(err, objstore.ErrUnavailable):
+				t.packReadErrors[c.Operation.Pack.Key] = err
+			default:
+				return err
+			}
 			return nil
 		})
 	}

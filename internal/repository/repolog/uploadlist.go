@@ -89,6 +89,28 @@ func (r *Reader) listUndecidedUploads(ctx context.Context, state *repostate.Stat
 	return slices.Concat(shards...), err
 }
 
+// UploadReadError reports that the store failed the read of an upload's manifest.
+type UploadReadError struct {
+	Key   string
+	cause error
+}
+
+func (e *UploadReadError) Error() string { return e.cause.Error() }
+
+func (e *UploadReadError) Unwrap() error { return e.cause }
+
+// readOperationOrKey is readOperation, but takes the manifest from the key if the store fails the read.
+func (c *Client) readOperationOrKey(ctx context.Context, listed listedUpload) (*repostate.Operation, error) {
+	operation, err := c.readOperation(ctx, listed)
+	if !errors.Is(err, objstore.ErrUnavailable) {
+		return operation, err
+	}
+	if operation, decodeErr := listed.decodeInlineOperation(); decodeErr == nil {
+		return operation, nil
+	}
+	return nil, &UploadReadError{Key: listed.key, cause: err}
+}
+
 // ReadProposals returns the stored uploads that a slot after state and up to lastSlot may decide, oldest first.
 // Their operations keep their anchors, which the caller must remove. A damaged upload is omitted, like a lost one.
 func (l *Log) ReadProposals(ctx context.Context, state *repostate.State, lastSlot uint64) ([]repostate.Proposal, error) {
@@ -103,7 +125,7 @@ func (l *Log) ReadProposals(ctx context.Context, state *repostate.State, lastSlo
 	group.SetLimit(maxConcurrentReads)
 	for index, candidate := range listed {
 		group.Go(func() error {
-			operation, err := l.client.readOperation(ctx, candidate)
+			operation, err := l.client.readOperationOrKey(ctx, candidate)
 			if errors.Is(err, repostate.ErrDamaged) || errors.Is(err, objstore.ErrNotFound) {
 				l.client.options.Logger.WarnContext(ctx, "skipping unreadable upload", "error", err)
 				return nil
