@@ -15,9 +15,14 @@ import (
 // resumptionMargin is how long after a pause new input may still be the rest of a request that waited during it.
 const resumptionMargin = 100 * time.Millisecond
 
+// minConnectionAge is how long the kernel may run at the end of a pause before the process does.
+const minConnectionAge = 2 * time.Second
+
 // pauseBacklog records whether a connection had unread input at the end of a pause of the process.
 type pauseBacklog struct {
 	getLastInputTime func() time.Time
+	// connectedAt is zero unless the kernel established the connection during a pause. None of its requests arrived earlier.
+	connectedAt time.Time
 	// resumedAt is nil, or the end of that pause.
 	resumedAt atomic.Pointer[time.Time]
 }
@@ -29,6 +34,10 @@ func withPauseBacklog(ctx context.Context, socket net.Conn) context.Context {
 	backlog := &pauseBacklog{getLastInputTime: func() time.Time { return getLastInputTime(socket) }}
 	if pausedAt, resumedAt := pause.GetRecentInterval(ctx); !pausedAt.IsZero() {
 		backlog.detectWaitingInput(resumedAt)
+		// The handshake of a later connection may have waited for the end of the pause, as in a suspended virtual machine.
+		if connectedAt := getConnectionTime(socket); connectedAt.Before(resumedAt.Add(-minConnectionAge)) {
+			backlog.connectedAt = connectedAt
+		}
 	}
 	return context.WithValue(ctx, pauseBacklogKey{}, backlog)
 }
@@ -56,6 +65,8 @@ func markPausedRequests(next http.Handler) http.Handler {
 			}
 			if mayFollowProbe := isPush && request.ContentLength < 0 && probeResumedAt.Load() == any(resumedAt); !hasWaited && !mayFollowProbe {
 				pausedAt = time.Time{}
+			} else if connectedAt := backlog.connectedAt.Add(-pause.MaxStartError); !mayFollowProbe && connectedAt.After(pausedAt) {
+				pausedAt = connectedAt
 			}
 			if request.ProtoMajor == 1 { // The next request follows this response, whereas several HTTP/2 streams may have waited.
 				backlog.resumedAt.Store(nil)

@@ -9,18 +9,27 @@ import (
 )
 
 // getLastInputTime returns when the kernel last received data on connection, or the zero time if that is unknown.
-func getLastInputTime(connection net.Conn) (receivedAt time.Time) {
+func getLastInputTime(connection net.Conn) time.Time {
+	return getSocketEventTime(connection, func(info *unix.TCPInfo) uint32 { return info.Last_data_recv })
+}
+
+// getConnectionTime takes a connection that has sent no data. It returns when the kernel established it, or the zero time if that is unknown.
+func getConnectionTime(connection net.Conn) time.Time {
+	return getSocketEventTime(connection, func(info *unix.TCPInfo) uint32 { return info.Last_data_sent })
+}
+
+func getSocketEventTime(connection net.Conn, getAgeMilliseconds func(*unix.TCPInfo) uint32) (eventTime time.Time) {
 	socket, isSocket := connection.(syscall.Conn)
 	if !isSocket {
-		return receivedAt
+		return eventTime
 	}
 	now := time.Now() // A delay before the system call can only make the result earlier.
 	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) {
 			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				receivedAt = now.Add(-time.Duration(info.Last_data_recv) * time.Millisecond)
+				eventTime = now.Add(-time.Duration(getAgeMilliseconds(info)) * time.Millisecond)
 			}
 		})
 	}
-	return receivedAt
+	return eventTime
 }

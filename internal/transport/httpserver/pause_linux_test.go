@@ -83,3 +83,42 @@ func TestChunkedPushDatesFromThePauseOfItsProbe(t *testing.T) {
 		require.Zero(t, sendPush(1000, time.Now()))
 	})
 }
+
+func TestWaitingRequestDatesFromItsConnectionUnlessItFollowsAProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stopHeartbeats := pause.StartDetector(t.Context())
+		stopHeartbeats()
+		pausedAt := time.Now()
+		connectedAt := pausedAt.Add(30 * time.Second)
+		time.Sleep(time.Minute)
+		var datedAt time.Time
+		handler := markPausedRequests(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { datedAt = pause.GetRecentStart(request.Context()) }))
+		sendPush := func(contentLength int64) time.Time {
+			backlog := &pauseBacklog{connectedAt: connectedAt, getLastInputTime: func() time.Time { return connectedAt }}
+			request := httptest.NewRequestWithContext(context.WithValue(ctx, pauseBacklogKey{}, backlog), http.MethodPost, "/acme/app/git-receive-pack", nil)
+			request.ContentLength = contentLength
+			handler.ServeHTTP(nil, request)
+			return datedAt
+		}
+		require.Equal(t, connectedAt.Add(-pause.MaxStartError), sendPush(4))
+		require.Equal(t, pausedAt, sendPush(-1))
+	})
+}
+
+func TestConnectionTimePrecedesInputAndAccept(t *testing.T) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	client, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer client.Close()
+	dialedAt := time.Now()
+	time.Sleep(time.Second)
+	_, err = client.Write([]byte("a"))
+	require.NoError(t, err)
+	accepted, err := gatheringListener{listener}.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	// A scheduling delay can only make the result earlier.
+	require.WithinRange(t, getConnectionTime(accepted), dialedAt.Add(-time.Hour), dialedAt.Add(500*time.Millisecond))
+}

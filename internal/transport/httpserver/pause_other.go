@@ -9,3 +9,5 @@ import (
 
 // getLastInputTime returns the zero time, so every request after a pause counts as one that waited.
 func getLastInputTime(net.Conn) time.Time { return time.Time{} }
+
+func getConnectionTime(net.Conn) time.Time { return time.Time{} }
