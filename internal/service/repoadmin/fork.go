@@ -67,7 +67,8 @@ func (s *Service) Fork(ctx context.Context, actor string, source, target reponam
 	if err := CheckExistence(ctx, pair.source.Repository, pair.source.state); err != nil {
 		return s.describeWrite(ctx, actor, target, nil, err)
 	}
-	if err := cmp.Or(s.checkCreatedBeforeArrival(ctx, pair.target), s.checkCreatedBeforeArrival(ctx, pair.source)); err != nil {
+	creation := &repostate.Operation{Actor: actor, Create: &repostate.Create{Settings: repostate.Settings{ForkedFrom: source}}}
+	if err := cmp.Or(s.checkDelayedOperation(ctx, pair.target, creation), s.checkCreatedBeforeArrival(ctx, pair.source)); err != nil {
 		return s.describeWrite(ctx, actor, target, nil, err)
 	}
 	state, err := pair.createCopy(ctx, pair.target.state.Slot, func(pinned *repostate.State) repostate.Settings {

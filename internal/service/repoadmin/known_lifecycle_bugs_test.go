@@ -10,22 +10,36 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-func TestStalledCreationIsRejectedForACreationInItsFirstSecond(t *testing.T) {
-	var violation error
-	runWithSource(t, func(t *testing.T, _ objstore.Store, other instance) {
+// resumeCreationAfterImmediateDeletion repeats and undoes a stalled creation in its first second.
+func resumeCreationAfterImmediateDeletion(t *testing.T, writerSkew time.Duration) (violation error) {
+	runWithSource(t, func(t *testing.T, store objstore.Store, other instance) {
+		writer, err := node.New(store, node.Options{Logs: repolog.Options{ReadWallClock: func() time.Time { return time.Now().Add(writerSkew) }}})
+		require.NoError(t, err)
+		defer writer.Close()
 		stalled := instance{other.Instance, other.admin.WithArrivalTime(time.Now())}
-		sendRequests(t, other, newCreateRequest(targetName), newDeleteRequest(targetName))
+		time.Sleep(time.Millisecond) // The resolution of timestamps.
+		sendRequests(t, instance{admin: writer.Admin}, newCreateRequest(targetName), newDeleteRequest(targetName))
 		time.Sleep(time.Minute)
 		other.Node.Clock.AddSample(time.Now().Truncate(time.Second), time.Now())
 		if newCreateRequest(targetName)(t.Context(), stalled) == nil {
 			violation = errors.New("the stalled creation was applied")
 		}
 	})
-	knownbug.ExpectFailure(t, violation, "was applied")
+	return violation
+}
+
+func TestStalledCreationIsRejectedForACreationInItsFirstSecond(t *testing.T) {
+	require.NoError(t, resumeCreationAfterImmediateDeletion(t, 0))
+}
+
+func TestStalledCreationIsRejectedForAnImmediateDeletionByASkewedWriter(t *testing.T) {
+	knownbug.ExpectFailure(t, resumeCreationAfterImmediateDeletion(t, -time.Second), "was applied")
 }
 
 // checkRedirectCost renames the source, runs prepare, and lets freeTarget rename the target before that name is reused.

@@ -46,7 +46,8 @@ func (s *Service) Rename(ctx context.Context, actor string, source, target repon
 	}
 	if r.source.state.Exists() && !r.target.state.Exists() {
 		verdict, err := r.target.Log.CheckNameIsListed(ctx)
-		r.startErr = cmp.Or(err, CheckVerdict(target, verdict), s.checkCreatedBeforeArrival(ctx, r.source), s.checkCreatedBeforeArrival(ctx, r.target))
+		creation := &repostate.Operation{Actor: actor, Create: &repostate.Create{Settings: repostate.Settings{RenamedFrom: source}}}
+		r.startErr = cmp.Or(err, CheckVerdict(target, verdict), s.checkCreatedBeforeArrival(ctx, r.source), s.checkDelayedOperation(ctx, r.target, creation))
 	}
 	initial := r.source.state
 	state, err := r.runRename(ctx)

@@ -25,6 +25,14 @@ func (s *Service) WithArrivalTime(arrivedAt time.Time) *Service {
 	return &service
 }
 
+// checkDelayedOperation takes the operation that creates, changes or deletes repo, and fails if that could undo a change during the request.
+func (s *Service) checkDelayedOperation(ctx context.Context, repo observedRepository, operation *repostate.Operation) error {
+	if err := s.checkCreatedBeforeArrival(ctx, repo); err != nil {
+		return err
+	}
+	return repolog.MarkUnknownIfKeyed(s.checkRepetitionNotUndone(ctx, repo, operation), s.requestID)
+}
+
 // checkCreatedBeforeArrival rejects a stalled request if the last repository of the name was created during the stall. The
 // request may have been repeated and undone by then. No observed slot can show that, because a stalled body may hold the name.
 func (s *Service) checkCreatedBeforeArrival(ctx context.Context, repo observedRepository) error {
@@ -53,11 +61,15 @@ func (s *Service) checkCreatedBeforeArrival(ctx context.Context, repo observedRe
 		return err
 	}
 	// Within the uncertainty, the instances' clocks decide.
-	arrivalTime := s.clock.ReadTime().Add(-time.Since(repo.arrivedAt))
-	if minDelay > 0 || record.Time.ToTime().Sub(arrivalTime) > minStallDuration {
+	if minDelay > 0 || s.measureWriterDelay(repo, record.Time) > minStallDuration {
 		return newRejection(repo.Name, repostate.AlreadyExists, "another repository took the name during the request")
 	}
 	return nil
+}
+
+// measureWriterDelay returns the time from the arrival to the timestamp of a slot, which includes the skew of its writer.
+func (s *Service) measureWriterDelay(repo observedRepository, timestamp repostate.Timestamp) time.Duration {
+	return timestamp.ToTime().Sub(s.clock.ReadTime().Add(-time.Since(repo.arrivedAt)))
 }
 
 // measureMinSlotDelay returns a lower bound of the time from the arrival to slot. It uses the store's clock, so the skew of an instance does not matter.

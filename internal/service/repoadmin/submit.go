@@ -85,7 +85,7 @@ func submitOperation(
 // commitRequest submits the only operation of a request, and returns the state after it.
 func (s *Service) commitRequest(ctx context.Context, repo observedRepository, operation repostate.Operation) (*repostate.State, error) {
 	if requiresFreeName := operation.Create != nil; requiresFreeName != repo.state.Exists() {
-		if err := s.checkCreatedBeforeArrival(ctx, repo); err != nil {
+		if err := s.checkDelayedOperation(ctx, repo, &operation); err != nil {
 			return nil, err
 		}
 	}

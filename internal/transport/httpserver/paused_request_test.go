@@ -1,6 +1,7 @@
 package httpserver_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -44,7 +45,10 @@ type pauseScenario struct {
 	waiting        encodedWrite
 	isApplied      bool
 	// hasKeys gives each write its own idempotency key, as HAProxy does.
-	hasKeys bool
+	hasKeys          bool
+	delayBeforePause time.Duration
+	// isConnectedLast means that the connection of the waiting write was established after the other writes.
+	isConnectedLast bool
 }
 
 func (s pauseScenario) sendWaitingWrite(t *testing.T) (isApplied bool) {
@@ -72,10 +76,14 @@ func (s pauseScenario) sendWaitingWrite(t *testing.T) (isApplied bool) {
 	}
 	time.Sleep(time.Second)
 	require.True(t, sendWrites(other, s.before...))
+	time.Sleep(s.delayBeforePause)
 	pausedCtx, stopHeartbeats := pause.StartDetector(ctx)
 	stopHeartbeats()
 	time.Sleep(time.Second)
 	require.True(t, sendWrites(other, s.during...))
+	if s.isConnectedLast {
+		pausedCtx = pause.WithStart(pausedCtx, time.Now())
+	}
 	time.Sleep(10 * time.Second)
 	ctx = pausedCtx
 	return sendWrites(paused, s.waiting)
@@ -103,7 +111,7 @@ func TestWriteAtAPausedInstanceAppliesUnlessItUndoesARollback(t *testing.T) {
 		"first push to the old name":    {before: writes{rename}, waiting: advance, isApplied: true},
 		"first push of many refs":       {waiting: largeAdvance, isApplied: true},
 		"first restoration":             {during: writes{deletion}, waiting: restoration, isApplied: true},
-		"first deletion":                {before: writes{deletion}, during: writes{creation}, waiting: deletion, isApplied: true},
+		"first deletion":                {before: writes{deletion}, during: writes{creation}, waiting: deletion, isApplied: true, delayBeforePause: 3 * time.Minute},
 		"first rename to a former name": {during: writes{rename}, waiting: renameBack, isApplied: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -112,18 +120,42 @@ func TestWriteAtAPausedInstanceAppliesUnlessItUndoesARollback(t *testing.T) {
 	}
 }
 
-// The first copy of the restoration applies before the pause, and only its retry waits.
-func TestRetryAtAPausedInstanceDoesNotUndoADeletion(t *testing.T) {
-	restoration := encodeCall("/acme/app/restore", "{}")
-	deletion := encodedWrite{http.MethodDelete, encodeCall("/acme/app", "").path, ""}
-	scenario := pauseScenario{before: []encodedWrite{deletion, restoration}, during: []encodedWrite{deletion}, waiting: restoration}
+// The first copy applies before the pause, and only its retry waits.
+func TestRetryAtAPausedInstanceDoesNotApplyTwice(t *testing.T) {
+	type writes = []encodedWrite
+	creation, restoration := encodeCall("", `{"name":"acme/app"}`), encodeCall("/acme/app/restore", "{}")
+	deletion := encodedWrite{http.MethodDelete, creation.path + "/acme/app", ""}
+	fork, rename := encodeCall("/acme/app/fork", `{"name":"acme/new"}`), encodeCall("/acme/app/rename", `{"name":"acme/new"}`)
+	for name, retry := range map[string]pauseScenario{
+		"restoration": {before: writes{deletion, restoration}, during: writes{deletion}, waiting: restoration},
+		"creation":    {before: writes{deletion, creation}, during: writes{deletion}, waiting: creation},
+		"deletion":    {before: writes{deletion}, during: writes{creation}, waiting: deletion},
+		"fork":        {before: writes{fork}, during: writes{{http.MethodDelete, creation.path + "/acme/new", ""}}, waiting: fork},
+		"rename":      {before: writes{rename}, during: writes{encodeCall("/acme/new/rename", `{"name":"acme/app"}`)}, waiting: rename},
+	} {
+		keyed, unrelated, deliberate := retry, retry, retry
+		keyed.hasKeys, unrelated.delayBeforePause, deliberate.isConnectedLast = true, 3*time.Minute, true
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { require.False(t, retry.sendWaitingWrite(t)) })
+			synctest.Test(t, func(t *testing.T) { require.False(t, keyed.sendWaitingWrite(t)) })
+			synctest.Test(t, func(t *testing.T) { require.True(t, unrelated.sendWaitingWrite(t)) })
+			synctest.Test(t, func(t *testing.T) { require.True(t, deliberate.sendWaitingWrite(t)) })
+		})
+	}
+}
+
+// Its connection precedes the pause, so it equals the retry of the first deletion. See journal/bug-paused-retry-applies-twice.md.
+func TestDeliberateSecondDeletionAtAPausedInstanceIsApplied(t *testing.T) {
+	creation := encodeCall("", `{"name":"acme/app"}`)
+	deletion := encodedWrite{http.MethodDelete, creation.path + "/acme/app", ""}
+	scenario := pauseScenario{before: []encodedWrite{deletion}, during: []encodedWrite{creation}, waiting: deletion}
 	var violation error
 	synctest.Test(t, func(t *testing.T) {
-		if scenario.sendWaitingWrite(t) {
-			violation = errRollbackUndone
+		if !scenario.sendWaitingWrite(t) {
+			violation = errors.New("the deletion was refused")
 		}
 	})
-	knownbug.ExpectFailure(t, violation, errRollbackUndone.Error())
+	knownbug.ExpectFailure(t, violation, "was refused")
 }
 
 func TestPushAtAPausedInstanceIgnoresAnEarlierRollbackOfAnotherRef(t *testing.T) {
