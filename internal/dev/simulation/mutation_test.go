@@ -112,7 +112,7 @@ var mutations = []struct {
 	{"restoration of a ref compares with cached state", []patch{{"service/repoadmin/restore_ref.go",
 		"state, err := LoadExisting(ctx, repo)", `if cached := repo.Log.NewCursor().State; cached.Exists() && cached.CreatedSlot <= slot && slot <= cached.Slot {
 			ref, _ := repo.Log.GetRef(ctx, cached, refName)
-			if id, _ := findPastValue(ctx, repo, cached, refName, slot); id == ref.ID && !id.IsZero() {
+			if id, _, _ := findPastValue(ctx, repo, cached, refName, slot); id == ref.ID && !id.IsZero() {
 				return &RefRestoration{Ref: refName, Old: id.String(), New: id.String(), Slot: cached.Slot}, nil
 			}
 		}

@@ -11,20 +11,15 @@ import (
 // A slot has two independent times: the timestamp of its writer, and its modification time on the store's clock.
 // A stalled request uses both to order the slots that its Log did not know at its arrival.
 
-// arrivalOrderMargin covers the whole seconds of modification times, and the lag of an instance that follows the store's Date header.
-const arrivalOrderMargin = 3 * time.Second
+// arrivalOrderMargin covers the whole seconds of modification times. The store's clock alone then orders a slot, whatever the skew of its writer.
+const arrivalOrderMargin = time.Second
 
 // mayFollowArrival reports false if slot was known at the arrival, or if both of its times precede that by arrivalOrderMargin.
 func (l *Log) mayFollowArrival(ctx context.Context, slot uint64, arrival arrival) (bool, error) {
 	if slot <= arrival.knownHead {
 		return false, nil
 	}
-	// The earlier of two estimates holds even if the store's clock was stepped during the stall.
-	minStoreTime := l.client.options.StoreClock.GetMinStoreTime(arrival.time)
-	if arrival.minStoreTime.Before(minStoreTime) {
-		minStoreTime = arrival.minStoreTime
-	}
-	return l.isSlotAfter(ctx, slot, l.toWallTime(arrival.time).Add(-arrivalOrderMargin), minStoreTime.Add(-arrivalOrderMargin))
+	return l.isSlotAfter(ctx, slot, l.toWallTime(arrival.time).Add(-arrivalOrderMargin), l.getMinModificationTime(arrival))
 }
 
 // mayUndoRollback reports whether a request may have arrived before rollbackSlot, which undid an equal request of repeatedSlot (0 if there is none).
@@ -33,9 +28,8 @@ func (l *Log) mayUndoRollback(ctx context.Context, repeatedSlot, rollbackSlot ui
 	if repeatedSlot == 0 || rollbackSlot <= arrival.knownHead {
 		return false, nil
 	}
-	if repeatedSlot <= arrival.knownHead { // A deliberate repetition is likelier, so the store's clock must prove the order.
-		modifiedAt, err := objstore.ReadModificationTime(ctx, l.store, keys.GetSlotKey(l.name, rollbackSlot))
-		return modifiedAt.After(l.client.options.StoreClock.GetMaxStoreTime(arrival.time)), err
+	if repeatedSlot <= arrival.knownHead { // A deliberate repetition is likelier, so a clock must show the order.
+		return l.followsArrival(ctx, rollbackSlot, arrival)
 	}
 	if mayFollow, err := l.mayFollowArrival(ctx, rollbackSlot, arrival); err != nil || mayFollow {
 		return mayFollow, err
@@ -53,11 +47,37 @@ func (l *Log) isSlotAfter(ctx context.Context, slot uint64, wallTime, storeTime 
 	return modifiedAt.After(storeTime), err
 }
 
-// checkPrecedesArrival returns ErrUnorderedChange if slot may follow the arrival.
-func (l *Log) checkPrecedesArrival(ctx context.Context, slot uint64, arrival arrival) error {
-	mayFollow, err := l.mayFollowArrival(ctx, slot, arrival)
-	if err == nil && mayFollow {
-		return ErrUnorderedChange
+// followsArrival reports whether the store's clock places slot after the arrival or, within the uncertainty of that clock, its timestamp does.
+func (l *Log) followsArrival(ctx context.Context, slot uint64, arrival arrival) (bool, error) {
+	if slot <= arrival.knownHead {
+		return false, nil
 	}
-	return err
+	record, err := l.ReadRecord(ctx, slot)
+	if err != nil {
+		return false, reportGap(err)
+	}
+	modifiedAt, err := objstore.ReadModificationTime(ctx, l.store, keys.GetSlotKey(l.name, slot))
+	if record.Time.ToTime().After(l.toWallTime(arrival.time)) {
+		return modifiedAt.After(l.getMinModificationTime(arrival)), err
+	}
+	return modifiedAt.After(l.client.options.StoreClock.GetMaxStoreTime(arrival.time)), err
+}
+
+// getMinModificationTime returns a time before the modification time of every slot that follows the arrival.
+func (l *Log) getMinModificationTime(arrival arrival) time.Time {
+	// The earlier of two estimates holds even if the store's clock was stepped during the stall.
+	minStoreTime := l.client.options.StoreClock.GetMinStoreTime(arrival.time)
+	if arrival.minStoreTime.Before(minStoreTime) {
+		minStoreTime = arrival.minStoreTime
+	}
+	return minStoreTime.Add(-arrivalOrderMargin)
+}
+
+func (l *Log) hasStoreClockSample() bool {
+	return !l.client.options.StoreClock.GetMinStoreTime(time.Now()).IsZero()
+}
+
+// isLateAt reports whether the request counts as stalled at instant.
+func (a arrival) isLateAt(instant time.Time) bool {
+	return !a.pausedAt.IsZero() || instant.Sub(a.time) > maxFirstHeadDelay
 }

@@ -24,6 +24,7 @@ func TestLateOperationIsOrderedAfterARollbackOnlyIfAllClocksAgree(t *testing.T) 
 		requestID                                           repostate.RequestID
 	}{
 		"earlier rollback":                      {rollbackAge: 6 * time.Second},
+		"recent rollback":                       {rollbackAge: 3100 * time.Millisecond},
 		"earlier rollback, keyed":               {rollbackAge: 6 * time.Second, requestID: 1},
 		"earlier rollback, writer behind":       {rollbackAge: 6 * time.Second, writerSkew: -skew},
 		"later rollback":                        {},

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -19,7 +20,7 @@ func (l *Log) CheckMergeNotRolledBack(ctx context.Context, state *repostate.Stat
 	if !isLate {
 		return nil
 	}
-	arrival := observation.arrival
+	arrival := observation.arrival.includePause()
 	cutoff, lastSlot := l.toWallTime(arrival.time).Add(-maxClockDifference), min(observation.slot, ref.Slot)
 	if min(lastSlot, max(state.LastDiscardSlot, state.DeletedSlot)) <= arrival.knownHead {
 		return nil
@@ -32,43 +33,59 @@ func (l *Log) CheckMergeNotRolledBack(ctx context.Context, state *repostate.Stat
 	if err != nil {
 		return err
 	}
-	if mayUndo, err := l.mayUndoRollback(ctx, advanceSlot, discardSlot, arrival); err != nil || mayUndo {
+	// A fast-forward to a stored commit has an unknown ancestry, and so counts as a discard.
+	unverifiedSlot, err := l.requests.findRefChange(ctx, ref.Name, true, discardSlot-1, cutoff)
+	if err != nil {
+		return err
+	}
+	if mayUndo, err := l.mayUndoRollback(ctx, max(advanceSlot, unverifiedSlot), discardSlot, arrival); err != nil || mayUndo {
 		return cmp.Or(err, ErrUnorderedChange)
 	}
 	return nil
 }
 
-// CheckRefPrecedesArrival takes the first fresh state of the request of ctx, which takes the old value of refName from it.
-// It returns ErrUnorderedChange if state was read late, and the ref changed in a slot that may follow the arrival.
-func (l *Log) CheckRefPrecedesArrival(ctx context.Context, state *repostate.State, refName string) error {
+// CheckRefPrecedesArrival takes the first fresh state of the request of ctx, which restores the value pastID that refName lost in replacedSlot.
+// It returns ErrUnorderedChange if state was read late, and the ref changed after the arrival, or left pastID again in a slot that may follow it.
+func (l *Log) CheckRefPrecedesArrival(ctx context.Context, state *repostate.State, refName string, pastID object.ID, replacedSlot uint64) error {
 	observation, isLate := l.observeFirstState(ctx, state)
 	if !isLate {
 		return nil
 	}
-	var lastSlot uint64
-	push, arrival := &repostate.Push{Updates: []repostate.RefUpdate{{Name: refName}}}, observation.arrival
+	var lastSlot, changedSlot uint64
+	push, arrival := &repostate.Push{Updates: []repostate.RefUpdate{{Name: refName}}}, observation.arrival.includePause()
 	err := l.ReadRefs(ctx, state, func(refs repostate.RefView) { lastSlot = min(observation.slot, findLastRefChange(refs, state, push)) })
 	if err != nil || lastSlot <= arrival.knownHead {
 		return err
 	}
-	for _, isDiscard := range []bool{false, true} {
-		slot, err := l.requests.findRefChange(ctx, refName, isDiscard, lastSlot, l.toWallTime(arrival.time).Add(-maxClockDifference))
+	cutoff, isLater := l.toWallTime(arrival.time).Add(-maxClockDifference), l.followsArrival
+	for _, newID := range []object.ID{pastID, {}} { // These stand for any update and for a deletion.
+		slot, err := l.requests.findRefChange(ctx, refName, newID.IsZero(), lastSlot, cutoff)
 		if err != nil {
 			return err
 		}
-		if err := l.checkPrecedesArrival(ctx, slot, arrival); err != nil { // A revoked credential must not be told to retry.
-			return cmp.Or(confirmAccess(ctx, &repostate.Operation{Push: push}), err)
+		changedSlot = max(changedSlot, slot)
+		slot, err = l.requests.findAcceptedSlot(ctx, getRepetitionID(&repostate.RefUpdate{Name: refName, Old: pastID, New: newID}), lastSlot, cutoff)
+		if err != nil {
+			return err
 		}
+		if isRepeated := slot > replacedSlot; isRepeated || !l.hasStoreClockSample() {
+			isLater = l.mayFollowArrival
+		}
+	}
+	if changedSlot == replacedSlot { // The request has an effect only after that change, so it did not wait from before it.
+		arrival = observation.arrival
+	}
+	if follows, err := isLater(ctx, changedSlot, arrival); err != nil || follows { // A revoked credential must not be told to retry.
+		return cmp.Or(confirmAccess(ctx, &repostate.Operation{Push: push}), err, ErrUnorderedChange)
 	}
 	return nil
 }
 
-// observeFirstState returns the Observation of the request of ctx, and whether it read state over maxFirstHeadDelay after its arrival.
+// observeFirstState returns the Observation of the request of ctx, and whether it read state late.
 func (l *Log) observeFirstState(ctx context.Context, state *repostate.State) (observation *Observation, isLate bool) {
 	observation = l.NewObservation(state.Slot)
 	observation.applyRequestLimit(ctx)
-	observation.arrival = observation.arrival.includePause()
-	return observation, observation.advancedAt.Sub(observation.arrival.time) > maxFirstHeadDelay
+	return observation, observation.arrival.isLateAt(observation.advancedAt)
 }
 
 // anyRefName stands for the refs after the first maxRepetitionRefCount of a push.

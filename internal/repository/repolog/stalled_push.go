@@ -23,6 +23,8 @@ const (
 	maxFirstHeadDelay = 2 * slowBodyDelay
 	// maxClockDifference bounds the search for a rollback. Each instance follows the store's clock once it is 30 s off.
 	maxClockDifference = 2 * time.Minute
+	// maxUnsampledClockSkew covers the whole seconds of modification times, and the duration of a write.
+	maxUnsampledClockSkew = 3 * time.Second
 	// maxRepetitionRefCount bounds the memory that a push takes in the requestIndex.
 	maxRepetitionRefCount = 16
 )
@@ -99,10 +101,10 @@ func (o *Observation) checkNotRolledBack(ctx context.Context, push stalledPush, 
 	return err
 }
 
-// checkClocksAgree returns ErrUnorderedChange if the store's clock has no sample, and the two times of slot differ by over arrivalOrderMargin.
+// checkClocksAgree returns ErrUnorderedChange if the store's clock has no sample, and the two times of slot differ by over maxUnsampledClockSkew.
 // Without a sample, the local clock stands for the store's, which is wrong under skew.
 func (l *Log) checkClocksAgree(ctx context.Context, slot uint64) error {
-	if !l.client.options.StoreClock.GetMinStoreTime(time.Now()).IsZero() {
+	if l.hasStoreClockSample() {
 		return nil
 	}
 	record, err := l.ReadRecord(ctx, slot)
@@ -110,17 +112,17 @@ func (l *Log) checkClocksAgree(ctx context.Context, slot uint64) error {
 		return reportGap(err)
 	}
 	modifiedAt, err := objstore.ReadModificationTime(ctx, l.store, keys.GetSlotKey(l.name, slot))
-	if err == nil && modifiedAt.Sub(record.Time.ToTime()).Abs() > arrivalOrderMargin {
+	if err == nil && modifiedAt.Sub(record.Time.ToTime()).Abs() > maxUnsampledClockSkew {
 		return ErrUnorderedChange
 	}
 	return err
 }
 
-// excludeRollback lowers the observed slot if it was read late, and may follow a rollback of operation.
+// excludeRollback lowers the observed slot of a stalled request if it may follow a rollback of operation.
 func (o *Observation) excludeRollback(ctx context.Context, operation repostate.Operation) error {
 	o.mutex.Lock()
 	arrival := o.arrival.includePause()
-	slot, isLate := o.slot, o.advancedAt.Sub(arrival.time) > maxFirstHeadDelay
+	slot, isLate := o.slot, o.arrival.isLateAt(time.Now())
 	o.mutex.Unlock()
 	if !isLate || o.isLowered || slot <= arrival.knownHead || operation.Push == nil && operation.Configure == nil || operation.Merges != nil {
 		return nil
@@ -176,6 +178,9 @@ func (o *Observation) findIndexedRepetition(ctx context.Context, operation *repo
 	if changedSlot = min(lastSlot, changedSlot); changedSlot <= arrival.knownHead {
 		return 0, nil
 	}
+	if isEarlier, err := o.precedesTimelyHead(ctx, changedSlot); err != nil || isEarlier {
+		return 0, err
+	}
 	lastSlot, err := o.CopyHints.limitHorizon(ctx, state, changedSlot)
 	if err != nil || lastSlot <= arrival.knownHead {
 		return 0, err
@@ -191,6 +196,22 @@ func (o *Observation) findIndexedRepetition(ctx context.Context, operation *repo
 		}
 	}
 	return 0, nil
+}
+
+// precedesTimelyHead reports whether the request stalled only after it had read its head, and the timestamp of slot is not between the arrival and that read.
+func (o *Observation) precedesTimelyHead(ctx context.Context, slot uint64) (bool, error) {
+	o.mutex.Lock()
+	readAt := o.advancedAt
+	o.mutex.Unlock()
+	if o.arrival.isLateAt(readAt) {
+		return false, nil
+	}
+	record, err := o.log.ReadRecord(ctx, slot)
+	if err != nil {
+		return false, reportGap(err)
+	}
+	writtenAt := record.Time.ToTime()
+	return !writtenAt.After(o.log.toWallTime(o.arrival.time)) || writtenAt.After(o.log.toWallTime(readAt)), nil
 }
 
 // findRepetitions is findAcceptedSlot for the possible repetitions of operation. Its result is sorted, and may include 0.

@@ -96,12 +96,16 @@ func (s *Service) mergeSources(
 	if err := target.setState(ctx, state); err != nil {
 		return nil, err
 	}
-	if err := repo.Log.CheckMergeNotRolledBack(ctx, state, target.ref); err != nil {
+	discardedTips, err := target.listDiscardedTips(ctx)
+	if err != nil {
 		return nil, repolog.MarkUnknownIfKeyed(err, request.ID)
 	}
 	own, err := s.resolveRequest(ctx, target, request)
 	if err == nil && own.Refusal.IsAccepted() && slices.ContainsFunc(request.Sources, func(source Source) bool { return source.Repository.Name != repo.Name }) {
 		err = target.syncState(ctx) // The state lacks the sources that were copied from forks.
+	}
+	if err == nil {
+		err = repolog.MarkUnknownIfKeyed(target.checkNotDiscarded(ctx, own, discardedTips), request.ID)
 	}
 	if err == nil {
 		decideEarly(ctx, target, own)

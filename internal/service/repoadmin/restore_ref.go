@@ -49,7 +49,7 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 	if err != nil {
 		return nil, err
 	}
-	pastID, err := findPastValue(ctx, repo, state, refName, slot)
+	pastID, replacedSlot, err := findPastValue(ctx, repo, state, refName, slot)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +60,7 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 		return &RefRestoration{Ref: refName, Old: pastID.String(), New: pastID.String(), Slot: state.Slot}, nil
 	}
 	if pastID != current.ID {
-		if err := repo.Log.CheckRefPrecedesArrival(ctx, state, refName); err != nil {
+		if err := repo.Log.CheckRefPrecedesArrival(ctx, state, refName, pastID, replacedSlot); err != nil {
 			return nil, repolog.MarkUnknownIfKeyed(err, s.requestID)
 		}
 	}
@@ -94,12 +94,12 @@ func describeRestoration(result repolog.Result, err error) (*RefRestoration, err
 	return &RefRestoration{Ref: update.Name, Old: push.Format.FormatID(update.Old), New: update.New.String(), Slot: result.Slot}, nil
 }
 
-// findPastValue returns the old value of the ref's first update after slot. It
-// needs no checkpoint, and reads only the slots up to that update.
-func findPastValue(ctx context.Context, repo *repository.Repository, state *repostate.State, refName string, slot uint64) (object.ID, error) {
+// findPastValue returns the old value of the ref's first update after slot, and the slot of that update.
+// It needs no checkpoint, and reads only the slots up to that update.
+func findPastValue(ctx context.Context, repo *repository.Repository, state *repostate.State, refName string, slot uint64) (object.ID, uint64, error) {
 	current, err := repo.Log.GetRef(ctx, state, refName)
 	if err != nil {
-		return object.ID{}, err
+		return object.ID{}, 0, err
 	}
 	lastSlot := state.Slot
 	if !current.ID.IsZero() {
@@ -107,7 +107,7 @@ func findPastValue(ctx context.Context, repo *repository.Repository, state *repo
 	}
 	for record, err := range repo.Log.ReadRecords(ctx, slot+1, lastSlot) {
 		if err != nil {
-			return object.ID{}, err
+			return object.ID{}, 0, err
 		}
 		for _, decision := range record.Decisions {
 			if decision.Operation.Push == nil || !decision.Verdict.IsAccepted() {
@@ -115,10 +115,10 @@ func findPastValue(ctx context.Context, repo *repository.Repository, state *repo
 			}
 			for _, update := range decision.Operation.Push.Updates {
 				if update.Name == refName {
-					return update.Old, nil
+					return update.Old, record.Slot, nil
 				}
 			}
 		}
 	}
-	return current.ID, nil
+	return current.ID, 0, nil
 }

@@ -11,8 +11,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/pause"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -68,4 +70,64 @@ func TestDelayedRefRestorationFailsOnlyAfterAnUnorderedChange(t *testing.T) {
 			})
 		})
 	}
+}
+
+// restoreAfterChanges moves a branch through the commits with the given indexes, of which 3 deletes it, and restores it to commit 0 right afterwards.
+// The request stalls, or with isPaused it waits at an instance that was paused before the changes.
+func restoreAfterChanges(t *testing.T, isPaused, isLastChangeLater bool, commitIndexes ...int) (err error) {
+	const name = "acme/app"
+	commits := []maintenancetest.Commit{maintenancetest.NewCommit("0"), maintenancetest.NewCommit("1"), maintenancetest.NewCommit("2"), {}}
+	synctest.Test(t, func(t *testing.T) {
+		store := objstore.NewMemory()
+		writer, restorer := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store)
+		writer.Push(name, "main", maintenancetest.Commit{}, commits[0])
+		slot := writer.Push(name, "topic", maintenancetest.Commit{}, commits[0]).Slot
+		time.Sleep(3 * time.Minute) // A recent creation of the branch equals its restoration after a deletion.
+		restorer.Sync(name)
+		restorer.Node.Clock.AddSample(time.Now().Truncate(time.Second), time.Now())
+		ctx, tip := t.Context(), commits[0]
+		if isPaused {
+			ctx = pause.WithStart(ctx, time.Now())
+		}
+		startRequest := func() {
+			var body io.Reader
+			ctx, body = restorer.Open(name).Log.WatchBody(ctx, http.NoBody)
+			_, _ = io.ReadAll(body)
+		}
+		for position, index := range commitIndexes {
+			if isLastChangeLater && position == len(commitIndexes)-1 {
+				startRequest()
+			}
+			time.Sleep(10 * time.Millisecond)
+			writer.Push(name, "topic", tip, commits[index])
+			tip = commits[index]
+		}
+		if !isLastChangeLater {
+			startRequest()
+		}
+		time.Sleep(4 * time.Second)
+		_, err = restorer.Node.Admin.RestoreRef(ctx, "operator", name, repoadmin.RestoreRefOptions{Ref: "topic", Slot: slot})
+	})
+	return err
+}
+
+func TestDelayedRefRestorationAppliesAfterEarlierChanges(t *testing.T) {
+	for _, commitIndexes := range [][]int{{1}, {3}, {1, 2}, {1, 3}} {
+		assert.NoError(t, restoreAfterChanges(t, false, false, commitIndexes...), commitIndexes)
+		assert.ErrorIs(t, restoreAfterChanges(t, false, true, commitIndexes...), repolog.ErrUnorderedChange, commitIndexes)
+	}
+	assert.NoError(t, restoreAfterChanges(t, true, false, 1))
+	assert.NoError(t, restoreAfterChanges(t, true, false, 3))
+	assert.ErrorIs(t, restoreAfterChanges(t, true, false, 1, 0, 2), repolog.ErrUnorderedChange)
+	assert.ErrorIs(t, restoreAfterChanges(t, false, true, 1, 0, 3), repolog.ErrUnorderedChange)
+}
+
+// See journal/bug-stall-check-refuses-valid-writes.md.
+func TestDelayedDeliberateRefRestorationIsApplied(t *testing.T) {
+	t.Run("after an undone restoration", func(t *testing.T) {
+		knownbug.ExpectFailure(t, restoreAfterChanges(t, false, false, 1, 0, 2), repolog.ErrUnorderedChange.Error())
+	})
+	t.Run("after two changes during a pause", func(t *testing.T) {
+		knownbug.ExpectFailure(t, restoreAfterChanges(t, true, false, 1, 2), repolog.ErrUnorderedChange.Error())
+	})
 }

@@ -79,7 +79,7 @@ func TestPushWithAStalledBodyDoesNotUndoAnImmediateRollback(t *testing.T) {
 }
 
 func TestPushWithAShortStoreStallDoesNotUndoAnImmediateRollback(t *testing.T) {
-	knownbug.ExpectFailure(t, rollBackDuringStalledBody(t, 800*time.Millisecond), errRollbackUndone.Error())
+	require.NoError(t, rollBackDuringStalledBody(t, 800*time.Millisecond))
 }
 
 // pushAfterPause serves a push from baseCommit to nextCommit right after a pause of the process, during which changeRefs runs on another instance.

@@ -1,0 +1,113 @@
+package merge
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/commitbuilder"
+)
+
+// A delayed request must not bring back what a rewind of its ref has removed. See journal/bug-stall-check-refuses-valid-writes.md.
+
+// Above either limit for one rewind, a delayed request is refused without the comparison.
+const (
+	maxDiscardedCommitCount = 1000
+	maxTrialMergeCount      = 64
+)
+
+// listDiscardedTips returns the values that the ref had before the rewinds that may follow the arrival of a delayed request.
+func (t *target) listDiscardedTips(ctx context.Context) ([]object.ID, error) {
+	refusal := t.repo.Log.CheckMergeNotRolledBack(ctx, t.state, t.ref)
+	if !errors.Is(refusal, repolog.ErrUnorderedChange) {
+		return nil, refusal
+	}
+	if tips, err := t.repo.Log.ListDiscardedTips(ctx, t.state, t.ref); err != nil || len(tips) > 0 {
+		return tips, err
+	}
+	return nil, refusal
+}
+
+// checkNotDiscarded returns ErrUnorderedChange unless it can show that no rewind from discardedTips has undone a repetition of request.
+func (t *target) checkNotDiscarded(ctx context.Context, request *repostate.MergeRequest, discardedTips []object.ID) error {
+	if len(discardedTips) == 0 || !request.Refusal.IsAccepted() {
+		return nil
+	}
+	err := runWithinBudget(ctx, t.repo.EstimateReadMemory(), 0, func(ctx context.Context, memory *memoryAccount) error {
+		merger := newCommitMerger(t.repo.OpenObjects(t.state), memory)
+		for _, tip := range discardedTips {
+			if err := merger.checkTipLacksRequest(ctx, t.ref, tip, request); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil { // A pruning may have removed the discarded commits.
+		return repolog.ErrUnorderedChange
+	}
+	return nil
+}
+
+// checkTipLacksRequest fails if the commits that tip has beyond ref include a commit or the changes of a source, or a message of request.
+func (m *commitMerger) checkTipLacksRequest(ctx context.Context, ref repostate.Ref, tip object.ID, request *repostate.MergeRequest) error {
+	discarded, err := m.walker.ListUnmergedCommits(ctx, ref.ID, []object.ID{tip})
+	if err != nil || len(discarded) == 0 {
+		return err
+	}
+	if len(discarded) > maxDiscardedCommitCount || len(request.Sources) > maxTrialMergeCount {
+		return repolog.ErrUnorderedChange
+	}
+	isOwnMessage := map[string]bool{}
+	for _, source := range request.Sources {
+		if err := m.checkTipLacksSource(ctx, tip, discarded, source.Commit); err != nil {
+			return err
+		}
+		commit, err := commitbuilder.NewCommitHeaders(describeCommit(request, ref.Name, source))
+		if err != nil {
+			return err
+		}
+		isOwnMessage[string(commit.Message)] = true
+	}
+	return m.checkMessagesDiffer(ctx, discarded, isOwnMessage)
+}
+
+func (m *commitMerger) checkTipLacksSource(ctx context.Context, tip object.ID, discarded []object.ID, source object.ID) error {
+	head, err := m.readHead(ctx, tip)
+	if err != nil {
+		return err
+	}
+	bases, err := m.walker.FindMergeBases(ctx, head.chain, source)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(bases, func(base object.ID) bool { return slices.Contains(discarded, base) }) {
+		return repolog.ErrUnorderedChange
+	}
+	merged, err := m.mergeIntoHead(ctx, head, source)
+	// A squash of source conflicts with it once a later commit edits the same lines.
+	if err == nil && (merged.status == repostate.Conflict || merged.status == repostate.Merged && merged.tree == head.tree) {
+		return repolog.ErrUnorderedChange
+	}
+	return err
+}
+
+// checkMessagesDiffer finds a repetition whose source has been rewritten since.
+func (m *commitMerger) checkMessagesDiffer(ctx context.Context, ids []object.ID, isOwnMessage map[string]bool) error {
+	if err := m.objects.Prefetch(ctx, ids); err != nil {
+		return err
+	}
+	for _, id := range ids {
+		_, content, err := m.objects.ReadObject(ctx, id)
+		if err != nil {
+			return err
+		}
+		if _, message, _ := bytes.Cut(content, []byte("\n\n")); isOwnMessage[string(message)] {
+			return repolog.ErrUnorderedChange
+		}
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package merge_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/merge"
+)
+
+// delayedMerge is a merge of the branch 0 that arrives right after a rewind of main, and reads its first state late.
+type delayedMerge struct {
+	// The rewind removes a merge of mergedBranch, or a push of pushedBranch.
+	mergedBranch, pushedBranch string
+	// laterSource, if not empty, is the branch whose commit replaces that of the branch 0 after the rewind.
+	laterSource string
+	expected    error
+}
+
+func exportDelayedMergeHistory(t *testing.T) func(*testing.T) objstore.Store {
+	history := newAgentHistory(2)
+	history.addCommit("descendant", files{"shared": "base", "agents/0": "work", "more": "work"}, "0")
+	history.addCommit("rebased", files{"shared": "base", "agents/0": "work", "agents/1": "work"}, "1")
+	history.addCommit("edited", files{"shared": "base", "agents/0": "edited", "agents/1": "work"}, "rebased")
+	history.addCommit("amended", files{"shared": "base", "agents/0": "work", "amended": "work"}, "main")
+	return exportBranches(t, history.createRepository(t))
+}
+
+func (d delayedMerge) sendRequest(t *testing.T, store objstore.Store, isSquash bool) error {
+	writer, stalled := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store)
+	readBranch := func(branch string) maintenancetest.Commit {
+		ref, err := writer.Open(testRepository).Log.GetRef(t.Context(), writer.Sync(testRepository), "refs/heads/"+branch)
+		require.NoError(t, err)
+		return maintenancetest.Commit{ID: ref.ID}
+	}
+	mergeBranch := func(ctx context.Context, instance *maintenancetest.Instance, branch string) error {
+		repo := instance.Open(testRepository)
+		results, err := instance.Node.Merger.MergeSources(ctx, repo, merge.Request{Actor: "agent", Ref: mainRef, IsSquash: isSquash, Sources: []merge.Source{{Repository: repo, Revision: branch}}})
+		require.True(t, err != nil || results[0].Status == repostate.Merged)
+		return err
+	}
+	stalled.Node.Clock.AddSample(time.Now().Truncate(time.Second), time.Now())
+	base := readMain(stalled)
+	if d.mergedBranch != "" {
+		require.NoError(t, mergeBranch(t.Context(), writer, d.mergedBranch))
+	} else {
+		writer.Push(testRepository, "main", base, readBranch(d.pushedBranch))
+	}
+	writer.Push(testRepository, "main", readMain(writer), base)
+	if d.laterSource != "" {
+		writer.Push(testRepository, "0", readBranch("0"), readBranch(d.laterSource))
+	}
+	ctx, body := stalled.Open(testRepository).Log.WatchBody(t.Context(), http.NoBody)
+	_, _ = io.ReadAll(body)
+	time.Sleep(4 * time.Second)
+	err := mergeBranch(ctx, stalled, "0")
+	require.Equal(t, err != nil, readMain(writer).ID == base.ID)
+	return err
+}
+
+func TestDelayedMergeFailsOnlyIfARewindRemovedItsSource(t *testing.T) {
+	newStore := exportDelayedMergeHistory(t)
+	for name, test := range map[string]delayedMerge{
+		"merge of another source":  {mergedBranch: "1"},
+		"push of another branch":   {pushedBranch: "1"},
+		"repetition":               {mergedBranch: "0", expected: repolog.ErrUnorderedChange},
+		"push of the source":       {pushedBranch: "0", expected: repolog.ErrUnorderedChange},
+		"push of an ancestor":      {pushedBranch: "0", laterSource: "descendant", expected: repolog.ErrUnorderedChange},
+		"merge of rebased source":  {mergedBranch: "rebased", expected: repolog.ErrUnorderedChange},
+		"edit of rebased source":   {mergedBranch: "edited", expected: repolog.ErrUnorderedChange},
+		"amended after repetition": {mergedBranch: "0", laterSource: "amended", expected: repolog.ErrUnorderedChange},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, isSquash := range []bool{false, true} {
+				synctest.Test(t, func(t *testing.T) { require.ErrorIs(t, test.sendRequest(t, newStore(t), isSquash), test.expected) })
+			}
+		})
+	}
+}
+
+// See journal/bug-stall-check-refuses-valid-writes.md.
+func TestDelayedDeliberateMergeOfARolledBackSourceIsApplied(t *testing.T) {
+	newStore := exportDelayedMergeHistory(t)
+	var violation error
+	synctest.Test(t, func(t *testing.T) { violation = delayedMerge{mergedBranch: "0"}.sendRequest(t, newStore(t), false) })
+	knownbug.ExpectFailure(t, violation, repolog.ErrUnorderedChange.Error())
+}
