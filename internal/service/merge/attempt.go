@@ -51,9 +51,9 @@ func (c *queuedCall) excludeIfIndivisible(requests []*repostate.MergeRequest, so
 }
 
 func (c *queuedCall) finishBatch(ctx context.Context, requests []*repostate.MergeRequest, outcomes []repostate.MergeOutcome) error {
-	c.history.addOutcomes(outcomes)
+	c.history.addOutcomes(c.target.state.Slot, outcomes...)
 	c.queue.deleteRequests(ctx, append(requests, c.mergeBacklog(ctx)...)...)
-	if c.history.isDecided(c.own.ID) {
+	if c.history.isDecided(c.own.MergeRequestHeader) {
 		return nil
 	}
 	return c.target.syncState(ctx)
@@ -72,7 +72,7 @@ func (c *queuedCall) mergeBacklog(ctx context.Context) (decided []*repostate.Mer
 		if err != nil { // The calls of those requests continue.
 			break
 		}
-		c.history.addOutcomes(outcomes)
+		c.history.addOutcomes(c.target.state.Slot, outcomes...)
 		decided = append(decided, requests[:len(outcomes)]...)
 	}
 	return decided
@@ -113,7 +113,7 @@ func (c *queuedCall) recordFailure(err error) {
 
 // selectRequests returns the oldest pending requests that fit one batch, which need not include the call's own.
 func (c *queuedCall) selectRequests(ctx context.Context) (requests []*repostate.MergeRequest, sourceCount int, err error) {
-	if !c.history.isDecided(c.own.ID) {
+	if !c.history.isDecided(c.own.MergeRequestHeader) {
 		requests = append(requests, c.own)
 	}
 	for _, other := range c.others {

@@ -71,7 +71,11 @@ func (c *queuedCall) run(ctx context.Context) (_ repostate.MergeOutcome, err err
 	} else {
 		err = c.adoptResults(ctx)
 	}
-	if outcome, isDecided := c.history.outcomes[c.own.ID]; isDecided {
+	if outcome, isDecided := c.history.findOutcome(c.own.MergeRequestHeader); isDecided {
+		if outcome.RequestID != c.own.ID {
+			c.isCopy = true
+			c.queue.deleteRequests(ctx, c.own)
+		}
 		if c.isCopy && c.history.isObsolete(c.own.MergeRequestHeader) {
 			return outcome, markOutcomeUnknown(errors.New("ref was rewound or deleted after the merge"))
 		}
@@ -91,7 +95,7 @@ func (c *queuedCall) adoptResults(ctx context.Context) error {
 		err = c.history.readMissingSlots(ctx, c.own.ObservedSlot)
 	}
 	if err == nil {
-		c.history.outcomes[c.own.ID] = repostate.MergeOutcome{Results: c.own.Results}
+		c.history.addOutcomes(c.own.ObservedSlot, repostate.MergeOutcome{RequestID: c.own.ID, Results: c.own.Results})
 	}
 	return err
 }
@@ -130,11 +134,11 @@ func (c *queuedCall) waitForDecision(ctx context.Context) error {
 }
 
 func (c *queuedCall) checkDecision(ctx context.Context) (isDecided bool, err error) {
-	if !c.history.isDecided(c.own.ID) {
+	if !c.history.isDecided(c.own.MergeRequestHeader) {
 		err = c.history.readMissingSlots(ctx, c.own.ObservedSlot)
 	}
 	switch {
-	case c.history.isDecided(c.own.ID):
+	case c.history.isDecided(c.own.MergeRequestHeader):
 		return true, nil
 	case err == nil && c.own.RequiresUnchangedRef && c.target.ref.Slot > c.own.ObservedSlot:
 		return false, c.target.newRejection(repostate.Stale, "ref was updated during the request")
@@ -173,14 +177,14 @@ func (c *queuedCall) scheduleMerge(ctx context.Context) error {
 
 // listOtherEntries returns the oldest pending requests of other calls, at most maxCount.
 func (c *queuedCall) listOtherEntries(ctx context.Context, maxCount int) (entries []queueEntry, err error) {
-	isListed := map[repostate.MergeRequestID]bool{c.own.ID: true}
+	isListed := map[copyGroupID]bool{getCopyGroupID(c.own.ID): true}
 	for entry, err := range c.queue.listEntries(ctx, max(maxCount, minPageSize)) {
 		if err != nil {
 			return nil, err
 		}
 		isPending, err := c.history.isPending(ctx, entry.MergeRequestHeader)
-		if isPending && !isListed[entry.ID] {
-			isListed[entry.ID], entries = true, append(entries, entry)
+		if groupID := getCopyGroupID(entry.ID); isPending && !isListed[groupID] {
+			isListed[groupID], entries = true, append(entries, entry)
 		}
 		if err != nil || len(entries) == maxCount {
 			return entries, err

@@ -14,14 +14,20 @@ import (
 type refHistory struct {
 	target              *target
 	afterSlot, lastSlot uint64
-	outcomes            map[repostate.MergeRequestID]repostate.MergeOutcome
+	outcomes            map[copyGroupID][]slotOutcome
 	// rewindSlot is the last slot that deleted the ref or removed commits from it.
 	rewindSlot uint64
 }
 
+// slotOutcome is an outcome and the slot that holds it.
+type slotOutcome struct {
+	repostate.MergeOutcome
+	slot uint64
+}
+
 func newRefHistory(target *target) *refHistory {
 	slot := target.state.Slot
-	return &refHistory{target: target, afterSlot: slot, lastSlot: slot, outcomes: map[repostate.MergeRequestID]repostate.MergeOutcome{}}
+	return &refHistory{target: target, afterSlot: slot, lastSlot: slot, outcomes: map[copyGroupID][]slotOutcome{}}
 }
 
 // readMissingSlots reads the slots that the history lacks after afterSlot, through the target's state.
@@ -57,7 +63,7 @@ func (h *refHistory) addRecord(ctx context.Context, record *repostate.Record) er
 			continue
 		}
 		if merges := decision.Operation.Merges; merges != nil {
-			h.addOutcomes(merges.Outcomes)
+			h.addOutcomes(record.Slot, merges.Outcomes...)
 		}
 		isFastForward, err := h.isFastForward(ctx, push.Updates[index])
 		if err != nil {
@@ -70,9 +76,10 @@ func (h *refHistory) addRecord(ctx context.Context, record *repostate.Record) er
 	return nil
 }
 
-func (h *refHistory) addOutcomes(outcomes []repostate.MergeOutcome) {
+func (h *refHistory) addOutcomes(slot uint64, outcomes ...repostate.MergeOutcome) {
 	for _, outcome := range outcomes {
-		h.outcomes[outcome.RequestID] = outcome
+		groupID := getCopyGroupID(outcome.RequestID)
+		h.outcomes[groupID] = append(h.outcomes[groupID], slotOutcome{outcome, slot})
 	}
 }
 
@@ -87,8 +94,19 @@ func (h *refHistory) isFastForward(ctx context.Context, update repostate.RefUpda
 	return isAncestor, err
 }
 
-func (h *refHistory) isDecided(id repostate.MergeRequestID) bool {
-	_, found := h.outcomes[id]
+// findOutcome returns the first outcome of request or of a concurrent copy. One up to its observed slot belongs to an earlier use of its key.
+func (h *refHistory) findOutcome(request repostate.MergeRequestHeader) (_ repostate.MergeOutcome, found bool) {
+	var first slotOutcome
+	for _, outcome := range h.outcomes[getCopyGroupID(request.ID)] {
+		if (outcome.RequestID == request.ID || outcome.slot > request.ObservedSlot) && (!found || outcome.slot < first.slot) {
+			first, found = outcome, true
+		}
+	}
+	return first.MergeOutcome, found
+}
+
+func (h *refHistory) isDecided(request repostate.MergeRequestHeader) bool {
+	_, found := h.findOutcome(request)
 	return found
 }
 
@@ -104,5 +122,5 @@ func (h *refHistory) isPending(ctx context.Context, entry repostate.MergeRequest
 		return false, nil
 	}
 	err := h.readMissingSlots(ctx, entry.ObservedSlot)
-	return !h.isDecided(entry.ID) && !h.isObsolete(entry), err
+	return !h.isDecided(entry) && !h.isObsolete(entry), err
 }

@@ -3,6 +3,8 @@ package merge
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -12,6 +14,21 @@ import (
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
+
+// copyGroupID is the prefix of a MergeRequestID. Copies of a keyed request share it, even if the store let each of them be the first.
+type copyGroupID uint64
+
+func getCopyGroupID(id repostate.MergeRequestID) copyGroupID {
+	return copyGroupID(binary.BigEndian.Uint64(id[:]))
+}
+
+func newMergeRequestID(requestID repostate.RequestID) (id repostate.MergeRequestID) {
+	_, _ = rand.Read(id[:]) // It never returns an error.
+	if requestID != 0 {
+		binary.BigEndian.PutUint64(id[:], uint64(requestID))
+	}
+	return id
+}
 
 // chooseFirstCopy returns the request that was stored first for requestID, which
 // may be own. Its copies share its ID, so one push decides them all.

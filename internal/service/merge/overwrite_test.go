@@ -16,6 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/merge"
 )
 
 // startOverwritingInstance returns an instance whose write of a first copy calls beforeWrite, and then ignores its condition.
@@ -63,5 +64,26 @@ func TestDelayedCopyOnAStoreThatIgnoresConditions(t *testing.T) {
 			}
 		})
 	}
-	knownbug.ExpectFailure(t, violation, "status up_to_date")
+	assert.NoError(t, violation)
+}
+
+// The first answer changes nothing, so only the overwritten key holds it.
+func TestDelayedCopyWithAnotherSourceCommitGetsTheFirstAnswer(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		store, base := objstore.NewMemory(), maintenancetest.NewCommit("base")
+		instance, topic := maintenancetest.StartInstance(t, store), maintenancetest.NewCommit("topic", base)
+		instance.Push(testRepository, "main", maintenancetest.Commit{}, base)
+		instance.Fork(testRepository, testFork)
+		instance.Push(testFork, "0", maintenancetest.Commit{}, topic)
+		var first []merge.Result
+		results, err := sendKeyedRequest(t, startOverwritingInstance(t, store, func() {
+			instance.Push(testFork, "0", topic, base)
+			first, _ = sendKeyedRequest(t, instance)
+		}))
+		if assert.NoError(t, err) && assert.Len(t, first, 1) && results[0].Status != first[0].Status {
+			violation = fmt.Errorf("the answers are %s and %s", first[0].Status, results[0].Status)
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "are up_to_date and merged")
 }

@@ -7,7 +7,6 @@ package merge
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -137,7 +136,7 @@ func (s *Service) resolveRequest(ctx context.Context, target *target, request Re
 		Credential: &request.Credential,
 	}
 	resolved.CreatedAt, resolved.ObservedSlot = repostate.NewTimestamp(s.clock.ReadTime()), min(target.state.Slot, target.repo.Log.GetMaxObservedSlot(ctx))
-	_, _ = rand.Read(resolved.ID[:]) // It never returns an error.
+	resolved.ID = newMergeRequestID(request.ID)
 	if _, err := commitbuilder.NewCommitHeaders(describeCommit(resolved, target.refName, repostate.MergeSource{})); err != nil {
 		return nil, err
 	}
