@@ -14,6 +14,8 @@ type CopyHints struct {
 	MayLackFingerprint bool
 	// LacksSharedObject, if not nil, reports whether state lacks an object that every accepted copy adds.
 	LacksSharedObject func(ctx context.Context, state *repostate.State) (bool, error)
+	// LacksNewValues, if not nil, reports whether state lacks the new value of each of updates, and none of them is a deletion.
+	LacksNewValues func(ctx context.Context, state *repostate.State, updates []repostate.RefUpdate) (bool, error)
 	// ReadFormerState, if not nil, returns a fresh state of a former name of the repository, whose rename has ended.
 	ReadFormerState func(ctx context.Context, name reponame.Name) (*repostate.State, error)
 }
@@ -55,4 +57,14 @@ func (h CopyHints) limitHorizon(ctx context.Context, state *repostate.State, hor
 		horizon = state.ValidationFloor
 	}
 	return horizon, err
+}
+
+// selectUpdates returns the hints for a repetition of any one update of push, which may be nil.
+func (h CopyHints) selectUpdates(push *repostate.Push) CopyHints {
+	if h.LacksNewValues != nil && push != nil && len(push.Updates) <= maxRepetitionRefCount {
+		h.LacksSharedObject = func(ctx context.Context, state *repostate.State) (bool, error) {
+			return h.LacksNewValues(ctx, state, push.Updates)
+		}
+	}
+	return h
 }

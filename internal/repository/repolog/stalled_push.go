@@ -181,7 +181,7 @@ func (o *Observation) findIndexedRepetition(ctx context.Context, operation *repo
 	if isEarlier, err := o.precedesTimelyHead(ctx, changedSlot); err != nil || isEarlier {
 		return 0, err
 	}
-	lastSlot, err := o.CopyHints.limitHorizon(ctx, state, changedSlot)
+	lastSlot, err := o.CopyHints.selectUpdates(operation.Push).limitHorizon(ctx, state, changedSlot)
 	if err != nil || lastSlot <= arrival.knownHead {
 		return 0, err
 	}

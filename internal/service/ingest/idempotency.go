@@ -27,9 +27,27 @@ const maxSharedBlobCount = 16
 
 func (t *transaction) newCopyHints() repolog.CopyHints {
 	movesRef := slices.ContainsFunc(t.request.Updates, func(update repostate.RefUpdate) bool { return update.Old != update.New })
-	return repolog.CopyHints{
+	hints := repolog.CopyHints{
 		MayLackFingerprint: !movesRef || t.request.CopyKind == SameNames, LacksSharedObject: t.lacksSharedObject, ReadFormerState: t.repo.ReadFormerState,
 	}
+	if t.request.CopyKind == SameUpdates {
+		hints.LacksNewValues = t.lacksNewValues
+	}
+	return hints
+}
+
+func (t *transaction) lacksNewValues(ctx context.Context, state *repostate.State, updates []repostate.RefUpdate) (bool, error) {
+	if state.Format != t.request.Format {
+		return true, nil
+	}
+	ids := make([]object.ID, len(updates))
+	for index, update := range updates {
+		if ids[index] = update.New; update.New.IsZero() {
+			return false, nil
+		}
+	}
+	infos, err := t.repo.OpenObjects(state).Lookup(ctx, ids)
+	return err == nil && !slices.ContainsFunc(infos, func(info odb.Info) bool { return !info.IsAbsent() }), err
 }
 
 func (t *transaction) lacksSharedObject(ctx context.Context, state *repostate.State) (bool, error) {

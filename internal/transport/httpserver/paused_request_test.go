@@ -170,3 +170,27 @@ func TestPushAtAPausedInstanceIgnoresAnEarlierRollbackOfAnotherRef(t *testing.T)
 	}
 	synctest.Test(t, func(t *testing.T) { require.True(t, scenario.sendWaitingWrite(t)) })
 }
+
+// The waiting push creates one branch at a stored commit, and one at a commit that only its own pack holds.
+func TestPushAtAPausedInstanceFailsOnlyForTheRefWithAStoredCommit(t *testing.T) {
+	encodePush := func(pack []byte, commands ...string) encodedWrite {
+		commands = append(commands, fmt.Sprintf("%s %[1]s refs/heads/main", baseCommit.ID))
+		encoded := pktline.AppendLine(nil, commands[0], "\x00report-status")
+		for _, command := range commands[1:] {
+			encoded = pktline.AppendLine(encoded, command)
+		}
+		return encodedWrite{http.MethodPost, "/acme/app/git-receive-pack", string(encoded) + pktline.FlushPacket + string(pack)}
+	}
+	stored, absent := fmt.Sprintf("%040d %s refs/heads/stored", 0, baseCommit.ID), fmt.Sprintf("%040d %s refs/heads/absent", 0, nextCommit.ID)
+	for _, waiting := range []encodedWrite{encodePush(nextCommit.Pack, stored, absent), encodePush(nextCommit.Pack, absent, stored)} {
+		for _, branch := range []string{"stored", "absent"} {
+			scenario := pauseScenario{waiting: waiting, during: []encodedWrite{
+				encodePush(baseCommit.Pack, fmt.Sprintf("%040d %s refs/heads/%s", 0, baseCommit.ID, branch)),
+				encodePush(baseCommit.Pack, fmt.Sprintf("%s %040d refs/heads/%s", baseCommit.ID, 0, branch)),
+			}}
+			t.Run(branch, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) { require.Equal(t, branch == "absent", scenario.sendWaitingWrite(t)) })
+			})
+		}
+	}
+}
