@@ -18,5 +18,7 @@ the push, so a client that disappears without a close still looks like a waiting
 
 **What remains.** The instance [detects its own pause](bug-paused-socket-undoes-rollback.md). A request that waits in a proxy or in the network reaches it as the same bytes,
 at the same time, as [a deliberate push after the rollback](bug-resent-push-reverts-rollback.md). `TestPushThatWaitedInTheNetworkDoesNotUndoARollback` is expected to fail.
+Only the sender knows when the request began. The prototype of that entry, which made git echo a nonce of its advertisement, would date a push, but broke pushes that work today.
+An API call follows no advertisement. A time that a proxy adds omits the delay before that proxy.
 
 **Cost.** A client that half-closes its connection gets no response through HAProxy, as on a direct connection.

@@ -11,12 +11,10 @@ elsewhere, and then applied.
 of its refs left its old value there, the push observes the slot before that, and fails with "nothing was changed".
 
 **Limits.** The search ends at slots that are stamped 2 minutes before the arrival, which is twice the difference that instances' clocks can have. A repetition and
-rollback within the first 2 s look like a request that arrived later. `TestPushWithAShortStoreStallDoesNotUndoAnImmediateRollback` is expected to fail.
-That limit can move, but cannot vanish. An instance gets the same replies whether the two changes came just after the arrival or just before it, and no
-clock orders them. In the second case the push is deliberate, and must not be refused on a store that merely has a slow request.
+rollback within the first 2 s needed [another fix](bug-early-rollback-is-undone.md).
 
 **Test.** `TestPushOnAPartitionedInstanceDoesNotUndoARollback`.
 
 **Rejected or wrong.** Always falling back to the cached head would fail every push on a cold instance that reads the log slowly.
 
-**Cost.** Only after such a stall: up to 2 minutes of slots are read, and a deliberate repetition of a push from [about the last 5 s](bug-stall-check-refuses-valid-writes.md) fails cleanly.
+**Cost.** Only after such a stall: up to 2 minutes of slots are read, and a deliberate repetition of a push from [about the last 2 s](bug-stall-check-refuses-valid-writes.md) fails cleanly.

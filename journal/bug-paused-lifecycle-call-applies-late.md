@@ -11,7 +11,6 @@ Exempting calls with a key was wrong, because HAProxy gives each repetition a ne
 
 **Test.** `TestWriteAtAPausedInstanceAppliesUnlessItUndoesARollback`.
 
-**What remains.** If the first copy applied before the pause and only its retry waits, the retry applies. It has the same bytes and meets the same log as a deliberate call,
-such as the restoration of a repository that was deleted during the pause, so only a key can tell them apart. `TestRetryAtAPausedInstanceDoesNotUndoADeletion` is expected to fail.
+A retry whose first copy applied before the pause needed [another fix](bug-paused-retry-applies-twice.md).
 
 **Cost.** Up to three reads of slots and their modification times, for a waiting call on a recently created name. A deliberate call that waited after both changes must be sent again.

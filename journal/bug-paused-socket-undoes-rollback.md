@@ -19,4 +19,4 @@ It does tell [which requests are new](bug-resumed-instance-refuses-new-writes.md
 of repositories have [their own check](bug-paused-lifecycle-call-applies-late.md): with the earlier time, a valid fork of a repository from that pause would get 404.
 
 **Cost.** Four timer wakeups per second. A deliberate repetition of a change that was rolled back during the pause, or in about 5 s before it, fails in those 2 s and can be sent again.
-So does a `restore-ref` after any change of its ref in that time. A write in those 2 s may read the slots of the pause and of the 2 minutes before it.
+So does a `restore-ref` after any change of its ref in that time. Both [were narrowed later](bug-stall-check-refuses-valid-writes.md). A write in those 2 s may read the slots of the pause and of the 2 minutes before it.

@@ -10,7 +10,7 @@ The repetitions of a merge have other request IDs and commits, so the index also
 
 **Test.** `TestLateOperationFailsOnlyIfItWasRepeatedAndUndone`, `TestLateMergeFailsOnlyIfItsRefWasAdvancedAndRewound`, `TestMergeOnAPartitionedInstanceDoesNotUndoARollback`.
 
-**Cost.** 8 more bytes per ref update, for 11 minutes. A late merge also gets 503 after an unrelated force push from [at most about 5 s before it](bug-stall-check-refuses-valid-writes.md).
+**Cost.** 8 more bytes per ref update, for 11 minutes. A late merge also got 503 after an unrelated force push, until [the check was narrowed](bug-stall-check-refuses-valid-writes.md).
 
 **Mistakes.** The twelfth tester of changes (a model) found two. The index covered only the first 16 refs of a push; the others now share a wildcard.
 A keyed copy of an applied merge or `restore-ref` got 503; a keyed call now gets 504. The table tests of the merge check and of `restore-ref` have a case for them.

@@ -13,10 +13,8 @@ instances' clocks narrow that to 1 s, and judge
 the deletion or rename that freed it: a rejection is true if the name was taken at any instant of the request. The check only adds rejections to the clock-free preconditions.
 
 **Test.** `repoadmin/stalled_test.go`, with skews of 25 s, and `TestStalledCreationDoesNotUndoADeletion`.
-`TestStalledCreationIsRejectedForACreationInItsFirstSecond` is expected to fail.
 
-**What remains.** A creation and a deletion that both fall into that first second. With clocks that differ by a second, the instance reads the same bytes as when
-both just preceded the call. That is an ordinary deletion and new creation, for which 409 would be a wrong answer.
+A creation and a deletion that both fall into that first second needed [another fix](bug-early-rollback-is-undone.md), because 409 would be a wrong answer under clock skew.
 
 **What failed.** The first version took an empty page with a token for a missing slot, and answered 503. The simulation found that; see `stalled_listing_test.go`.
 

@@ -8,4 +8,4 @@
 
 **Test.** `TestDelayedRefRestorationFailsOnlyAfterAnUnorderedChange`.
 
-**Cost.** A stalled call also gets 503 if that change preceded it by [less than about 5 s](bug-stall-check-refuses-valid-writes.md).
+**Cost.** That refused valid calls, and [was narrowed](bug-stall-check-refuses-valid-writes.md).

@@ -89,22 +89,21 @@ func restoreAfterChanges(t *testing.T, isPaused, isLastChangeLater bool, commitI
 		if isPaused {
 			ctx = pause.WithStart(ctx, time.Now())
 		}
-		startRequest := func() {
-			var body io.Reader
-			ctx, body = restorer.Open(name).Log.WatchBody(ctx, http.NoBody)
-			_, _ = io.ReadAll(body)
-		}
-		for position, index := range commitIndexes {
-			if isLastChangeLater && position == len(commitIndexes)-1 {
-				startRequest()
+		pushCommits := func(indexes []int) {
+			for _, index := range indexes {
+				time.Sleep(10 * time.Millisecond)
+				writer.Push(name, "topic", tip, commits[index])
+				tip = commits[index]
 			}
-			time.Sleep(10 * time.Millisecond)
-			writer.Push(name, "topic", tip, commits[index])
-			tip = commits[index]
 		}
-		if !isLastChangeLater {
-			startRequest()
+		earlierCount := len(commitIndexes)
+		if isLastChangeLater {
+			earlierCount--
 		}
+		pushCommits(commitIndexes[:earlierCount])
+		ctx, body := restorer.Open(name).Log.WatchBody(ctx, http.NoBody)
+		_, _ = io.ReadAll(body)
+		pushCommits(commitIndexes[earlierCount:])
 		time.Sleep(4 * time.Second)
 		_, err = restorer.Node.Admin.RestoreRef(ctx, "operator", name, repoadmin.RestoreRefOptions{Ref: "topic", Slot: slot})
 	})
