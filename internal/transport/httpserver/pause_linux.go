@@ -2,7 +2,6 @@ package httpserver
 
 import (
 	"net"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,17 +18,11 @@ func getConnectionTime(connection net.Conn) time.Time {
 }
 
 func getSocketEventTime(connection net.Conn, getAgeMilliseconds func(*unix.TCPInfo) uint32) (eventTime time.Time) {
-	socket, isSocket := connection.(syscall.Conn)
-	if !isSocket {
-		return eventTime
-	}
 	now := time.Now() // A delay before the system call can only make the result earlier.
-	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) {
-			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				eventTime = now.Add(-time.Duration(getAgeMilliseconds(info)) * time.Millisecond)
-			}
-		})
-	}
+	controlSocket(connection, func(descriptor int) {
+		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			eventTime = now.Add(-time.Duration(getAgeMilliseconds(info)) * time.Millisecond)
+		}
+	})
 	return eventTime
 }
