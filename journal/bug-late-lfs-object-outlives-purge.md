@@ -18,6 +18,8 @@ Each writer now stores a marker under `derived/` and then syncs, so it sees the 
 
 **Wrong guess.** That a fix needs a new format version. Release 0.2.0 does not read the marker. It writes none, so its own uploads are not covered.
 
+**Regression.** At first an expired marker failed the upload after the store's 10 s of retries, which simulation seed 1075 showed. The writer now renews it and starts again (`TestLargeObjectWriteContinuesAfterItsMarkerHasExpired`).
+
 **Rejected.** A check before the last byte alone does not cover a request that the network holds. A renewal inside that read could wait for the connection that the upload holds.
 
 **Cost.** One sync after a failed copy or a rejected upload. A PUT, a sync and a DELETE, one after the other, per uploaded object and per batch of a merge's copies.

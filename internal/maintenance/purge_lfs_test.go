@@ -79,3 +79,17 @@ func TestPurgeIgnoresTheWriteMarkerOfAnExistingRepository(t *testing.T) {
 		assert.Less(t, time.Since(startedAt), time.Minute)
 	})
 }
+
+func TestLargeObjectWriteContinuesAfterItsMarkerHasExpired(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		instance := c.startInstance()
+		writer, err := instance.Open(project).OpenLargeObjectWriter(t.Context(), c.store, 1)
+		require.NoError(t, err)
+		defer writer.Close(t.Context())
+		time.AfterFunc(10*time.Minute, instance.PauseAfterRequests(0).Resume) // Only the syncs stall.
+		time.Sleep(5 * time.Minute)
+
+		require.NoError(t, writer.PutObject(t.Context(), writtenObjectKey, objstore.NewBody([]byte("content"))))
+		assert.Equal(t, []string{writtenObjectKey}, c.listKeys(keys.LFSRoot))
+	})
+}

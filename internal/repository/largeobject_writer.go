@@ -30,7 +30,7 @@ const (
 // ErrDeletedDuringWrite reports that the repository of a LargeObjectWriter no longer has its name.
 var ErrDeletedDuringWrite = errors.New("repository was deleted or renamed during the request")
 
-var errWriteMarkerExpired = fmt.Errorf("%w: the marker of the Git LFS upload was not renewed for %s", objstore.ErrTransient, writeMarkerValidity)
+var errWriteMarkerExpired = fmt.Errorf("the marker of the Git LFS upload was not renewed for %s", writeMarkerValidity)
 
 // LargeObjectWriter stores Git LFS objects under a keys.LFSWrite marker. It syncs after each write of that
 // marker, so either it sees a deletion, or the purge that follows the deletion sees the marker.
@@ -93,8 +93,20 @@ func (w *LargeObjectWriter) checkMarker() error {
 	return nil
 }
 
-// PutObject stores content under key. The marker must be valid both after a request is signed, and when the last byte is read.
+// PutObject stores content under key. It starts again if a pause or a stalled renewal lets the marker expire.
 func (w *LargeObjectWriter) PutObject(ctx context.Context, key string, content *io.SectionReader) error {
+	for {
+		if err := w.putUnderMarker(ctx, key, content); !errors.Is(err, errWriteMarkerExpired) {
+			return err
+		}
+		if err := w.renewMarker(admission.WithPriority(ctx, admission.High)); err != nil {
+			return err
+		}
+	}
+}
+
+// putUnderMarker requires a valid marker both after a request is signed, and when the last byte is read.
+func (w *LargeObjectWriter) putUnderMarker(ctx context.Context, key string, content *io.SectionReader) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
