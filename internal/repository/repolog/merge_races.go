@@ -24,8 +24,9 @@ type mergeRace struct {
 	refName string
 	// lossCount counts the merges that other pushes have made stale since the last accepted one.
 	lossCount int
-	// isMergedLast means that the last update of the ref was a merge.
+	// isMergedLast means that the last update of the ref up to appliedSlot is known to be a merge.
 	isMergedLast bool
+	appliedSlot  uint64
 	// decidedAt is the time of the last slot with a merge, and seenAt is when this process applied that slot.
 	decidedAt, seenAt time.Time
 	requests          racingRequests
@@ -42,6 +43,9 @@ func (races mergeRaces) addRecord(record *repostate.Record) mergeRaces {
 	for len(races) > 0 && record.Time.ToTime().Sub(races[0].decidedAt) > races[0].requests.getRetentionTime() {
 		races = races[1:]
 	}
+	for index, race := range races { // A checkpoint may have skipped a push.
+		races[index].isMergedLast = race.isMergedLast && race.appliedSlot+1 == record.Slot
+	}
 	for _, decision := range record.Decisions {
 		switch push := decision.Operation.Push; {
 		case push == nil || len(push.Updates) == 0:
@@ -54,6 +58,9 @@ func (races mergeRaces) addRecord(record *repostate.Record) mergeRaces {
 				}
 			}
 		}
+	}
+	for index := range races {
+		races[index].appliedSlot = record.Slot
 	}
 	return races
 }

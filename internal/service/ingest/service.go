@@ -117,8 +117,12 @@ func (s *Service) Push(ctx context.Context, repo *repository.Repository, request
 	transaction := s.newTransaction(ctx, repo, request)
 	if request.Merges == nil {
 		repo.Log.YieldToMerges(ctx, request.Updates)
+		transaction.mustCheckMergeNotice = !repo.Log.YieldToMergeNotice(ctx, request.Updates)
 	}
 	result, err = transaction.run(ctx)
+	if merges := request.Merges; merges != nil && len(merges.Outcomes) > 0 && result.Verdict.Code == repostate.Stale {
+		repo.Log.SubmitMergeNotice(request.Actor, request.Updates[0], merges.Outcomes[0].RequestID)
+	}
 	if rejection, found := errors.AsType[*rejectionError](err); found {
 		result, err = repolog.Result{Verdict: rejection.verdict}, nil
 	}

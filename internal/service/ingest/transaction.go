@@ -42,6 +42,8 @@ type transaction struct {
 	tipTypes   map[object.ID]object.Type
 	phase      trace.Phase
 	phaseStart time.Time
+	// mustCheckMergeNotice means that the push has found no notice yet. Validation may load a newer state.
+	mustCheckMergeNotice bool
 }
 
 func (s *Service) newTransaction(ctx context.Context, repo *repository.Repository, request Request) *transaction {
@@ -82,6 +84,10 @@ func (t *transaction) run(ctx context.Context) (repolog.Result, error) {
 		}
 		if (t.upload == nil || t.upload.size <= maxUnadmittedSize) && len(t.request.Updates) <= maxSmallItemCount {
 			t.reservation.Release()
+			if t.mustCheckMergeNotice && t.repo.Log.YieldToMergeNotice(ctx, t.request.Updates) && ctx.Err() != nil {
+				return repolog.Result{}, context.Cause(ctx)
+			}
+			t.mustCheckMergeNotice = false
 		}
 		t.startPhase(ctx, trace.PhaseCommit)
 		result, err := t.submitPush(ctx)

@@ -4,36 +4,138 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
+// pushPastCheckpoints creates so many branches that an idle instance catches up by a checkpoint.
+func pushPastCheckpoints(instance *maintenancetest.Instance, round int) {
+	const slotsPerCheckpoint = 24
+	for index := range 2 * slotsPerCheckpoint {
+		branch := fmt.Sprintf("other-%d-%d", round, index)
+		instance.Push(testRepository, branch, maintenancetest.Commit{}, maintenancetest.NewCommit(branch))
+	}
+	synctest.Wait()
+}
+
+// pushToMain reads the tip on advertising, pushes a child on receiving, and returns the duration.
+func pushToMain(t *testing.T, advertising, receiving *maintenancetest.Instance, round int) time.Duration {
+	start, tip := time.Now(), readMain(advertising)
+	_, err := receiving.TryPush(t.Context(), testRepository, "main", tip, maintenancetest.NewCommit(strconv.Itoa(round), tip))
+	require.NoError(t, err)
+	return time.Since(start)
+}
+
 func TestSlowRequestIsMergedBesideInstancesThatLoadCheckpoints(t *testing.T) {
-	const attemptDuration, pushInterval, slotsPerCheckpoint = 70 * time.Second, 47 * time.Second, 24
-	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
-	var mergeError error
+	const attemptDuration, pushInterval = 70 * time.Second, 47 * time.Second
+	newStore := exportBranches(t, newAgentHistory(2).createRepository(t))
 	synctest.Test(t, func(t *testing.T) {
-		store, result := newStore(t), make(chan error, 1)
+		ctx, cancel := context.WithTimeout(t.Context(), 8*attemptDuration)
+		defer cancel()
+		store := newStore(t)
 		busy, idle := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store)
-		go func() { result <- squashSlowly(t, store, attemptDuration, 8*attemptDuration) }()
+		result := startSecondMerge(ctx, t, store, attemptDuration)
 		for round := 0; len(result) == 0; round++ {
 			time.Sleep(pushInterval)
-			for index := range 2 * slotsPerCheckpoint {
-				branch := fmt.Sprintf("other-%d-%d", round, index)
-				busy.Push(testRepository, branch, maintenancetest.Commit{}, maintenancetest.NewCommit(branch))
-			}
-			synctest.Wait()
-			tip := readMain(idle)
-			_, err := idle.TryPush(t.Context(), testRepository, "main", tip, maintenancetest.NewCommit(strconv.Itoa(round), tip))
-			require.NoError(t, err)
+			pushPastCheckpoints(busy, round)
+			pushToMain(t, idle, idle, round)
 		}
-		mergeError = <-result
+		require.NoError(t, <-result)
 	})
-	knownbug.ExpectFailure(t, mergeError, context.DeadlineExceeded.Error())
+}
+
+// startSecondMerge merges the branch 0, and starts a merge of the branch 1 on the same instance, whose uploads of packs then take attemptDuration.
+func startSecondMerge(ctx context.Context, t *testing.T, store objstore.Store, attemptDuration time.Duration) <-chan error {
+	var isSlow atomic.Bool
+	instance := maintenancetest.StartInstance(t, objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		if request.Kind == objstore.KindPut && strings.HasPrefix(request.Key, keys.UploadsRoot) && isSlow.Load() && strings.HasSuffix(request.Key, ".pack") {
+			ctxtime.Sleep(ctx, attemptDuration)
+		}
+		return send(ctx)
+	}))
+	_, err := squashBranch(ctx, instance, "0")
+	require.NoError(t, err)
+	isSlow.Store(true)
+	result := make(chan error, 1)
+	go func() {
+		_, err := squashBranch(ctx, instance, "1")
+		result <- err
+	}()
+	return result
+}
+
+func TestSlowRequestIsMergedIfAnotherInstanceServesEachAdvertisement(t *testing.T) {
+	newStore := exportBranches(t, newAgentHistory(2).createRepository(t))
+	for _, attemptDuration := range []time.Duration{2 * time.Second, 15 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 8*attemptDuration)
+			defer cancel()
+			store := newStore(t)
+			busy, result := maintenancetest.StartInstance(t, store), startSecondMerge(ctx, t, store, attemptDuration)
+			for round := 0; len(result) == 0; round++ {
+				time.Sleep(attemptDuration * 67 / 100)
+				pushToMain(t, busy, maintenancetest.StartInstance(t, store), round)
+				pushPastCheckpoints(busy, round)
+			}
+			require.NoError(t, <-result, attemptDuration)
+		})
+	}
+}
+
+func TestNoticeDelaysOnlyItsBranchAndOnlyWhileItsCallRuns(t *testing.T) {
+	const attemptDuration, remainingCallDuration = 100 * time.Second, 7 * time.Second
+	newStore := exportBranches(t, newAgentHistory(2).createRepository(t))
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		store := newStore(t)
+		busy, result := maintenancetest.StartInstance(t, store), startSecondMerge(ctx, t, store, attemptDuration)
+		time.Sleep(attemptDuration / 4)
+		for round := range 3 {
+			pushToMain(t, busy, busy, round)
+			time.Sleep(attemptDuration)
+		}
+		start := time.Now()
+		busy.Push(testRepository, "other", maintenancetest.Commit{}, maintenancetest.NewCommit("other"))
+		assert.Less(t, time.Since(start), time.Second, "the push to another branch")
+		pushPastCheckpoints(busy, 0)
+
+		time.AfterFunc(remainingCallDuration, cancel)
+		duration := pushToMain(t, busy, maintenancetest.StartInstance(t, store), 3)
+		assert.Greater(t, duration, remainingCallDuration)
+		assert.Less(t, duration, remainingCallDuration+35*time.Second, "the last key of the call expires within 30 s")
+		assert.Less(t, pushToMain(t, busy, maintenancetest.StartInstance(t, store), 4), time.Second)
+		require.ErrorContains(t, <-result, context.Canceled.Error())
+	})
+}
+
+func TestPushYieldsForLessThanTheTimeoutOfHAProxy(t *testing.T) {
+	const attemptDuration, proxyTimeout = 2 * time.Minute, 90 * time.Second
+	newStore := exportBranches(t, newAgentHistory(1).createRepository(t))
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		store, result := newStore(t), make(chan error, 1)
+		committer := maintenancetest.StartInstance(t, store)
+		go func() { result <- squashSlowly(t, store, attemptDuration, 8*attemptDuration) }()
+		for round := 0; len(result) == 0; round++ {
+			time.Sleep(17 * time.Second)
+			if duration := pushToMain(t, committer, committer, round); duration >= proxyTimeout {
+				violation = fmt.Errorf("a push yielded for %s, expected less than %s", duration, proxyTimeout)
+			}
+		}
+		require.NoError(t, <-result)
+	})
+	knownbug.ExpectFailure(t, violation, "^a push yielded for")
 }
