@@ -12,4 +12,4 @@
   Now 30 pushes, their repacks and a clone peak at 183 to 241 MiB, and walks over all parents are refused as too large. One of four runs, which ended with a refused push, reached 311 MiB.
 - **That excess** repeated at 274 and 276 MiB, with under 128 MiB live: a repack parsed a commit again for each reference to it, and outran the collector. `ReadAll` now reads each commit once
   (`TestReadAllDecodesARepeatedCommitOnce`), and four runs peak at 173 to 194 MiB. Not caching such commits gave 253 MiB and a far slower repack.
-  A repack reserves memory by objects and bytes, not by parents; larger histories, and distinct parents, were not measured.
+  Larger histories needed [a bound on the commit graph](bug-commit-graph-parents-memory.md).

@@ -22,6 +22,13 @@ import (
 // reverting large trees. Readers compute the lists that are omitted.
 const maxChangesPerObject = 16
 
+// The records of commits with more than maxOrdinaryParentCount parents hold at most
+// maxOctopusParentCount together. Readers parse the commits whose records are omitted.
+const (
+	maxOrdinaryParentCount = 8
+	maxOctopusParentCount  = 1 << 18
+)
+
 // graphBuilder computes the graph of a new pack, which is the first pack of its reader.
 type graphBuilder struct {
 	reader  *packreader.Reader
@@ -65,6 +72,7 @@ func (b *graphBuilder) addSections(ctx context.Context, input *GraphInput) error
 	if err := b.addCommits(ctx, commits); err != nil {
 		return err
 	}
+	commits = slices.DeleteFunc(commits, func(position packlist.Location) bool { return b.graph.Commits[position] == nil })
 	if err := b.addGenerations(ctx, commits); err != nil {
 		return err
 	}
@@ -104,10 +112,17 @@ func (b *graphBuilder) addReferences(ids []object.ID) []storedpack.Reference {
 }
 
 func (b *graphBuilder) addCommits(ctx context.Context, commits []packlist.Location) error {
+	remainingParentCount := maxOctopusParentCount
 	return b.reader.Blocks.RunBatch(ctx, len(commits), func(access *blockcache.Access, index int) error {
 		commit, err := b.reader.Commits.Parse(access, commits[index])
 		if err != nil {
 			return err
+		}
+		if parentCount := len(commit.Parents); parentCount > maxOrdinaryParentCount {
+			if parentCount > remainingParentCount {
+				return nil
+			}
+			remainingParentCount -= parentCount
 		}
 		references := b.addReferences(append([]object.ID{commit.Tree}, commit.Parents...))
 		b.graph.Commits[commits[index]] = &storedpack.Commit{Tree: references[0], Parents: references[1:], Time: commit.Time}
