@@ -12,4 +12,7 @@ Collection also aborts the recorded uploads. Those of earlier releases have no r
 **Test.** `TestAbortMultipartUploadsFindsThoseThatMinIOHasForgotten`. `TestAbortMultipartUploadsFindsAForgottenOneOfAnEarlierRelease` is expected to fail:
 an abort needs the key, which holds the hash of content that nothing else in the bucket names.
 
+**Why no fix exists for those.** After its restart, MinIO shows such an upload only to a request with its exact key, and a listing of objects omits it. So every request that
+a purge can form has the same answer with and without the upload. A purge could only fail on every MinIO for a day, whatever the bucket holds.
+
 **Cost.** On MinIO, two round trips for each object above 16 MiB, and three for each sweep.

@@ -126,9 +126,6 @@ func (s *Service) findOrAwaitOffer(ctx context.Context, clone Clone) (*Offer, er
 	if offer, err := search.findOffer(ctx); offer != nil || err != nil {
 		return offer, err
 	}
-	if clone.getRepositorySize() > admission.GetMaxAmount(s.writeContext, admission.Disk) { // The spool cannot hold the pack.
-		return nil, nil
-	}
 	claimedAt, err := search.recordDemand(ctx)
 	if err != nil {
 		return nil, err

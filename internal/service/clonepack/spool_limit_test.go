@@ -1,26 +1,34 @@
 package clonepack_test
 
 import (
-	"errors"
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/service/clonepack"
 )
 
-func TestPackLargerThanTheSpoolIsNotWritten(t *testing.T) {
-	var violation error
+func TestPackLargerThanTheSpoolIsOffered(t *testing.T) {
 	runOnServer(t, func(t *testing.T, s *server) {
 		budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{admission.Disk: {Capacity: 100}}})
 		s.packs = clonepack.NewService(clonepack.Options{Store: s.Recorder, Signer: keySigner{}, Clock: s.Node.Clock, MinRepositorySize: 1, Budget: budget})
 		defer s.packs.Close()
-		if s.createDemand(secretCommit) == nil {
-			violation = errors.New("the clone gets no URL")
-		}
-		assert.Empty(t, s.listClonePacks())
+
+		offer := s.createDemand(secretCommit)
+
+		require.NotNil(t, offer)
+		data, err := s.store.Get(t.Context(), offer.URL, objstore.Range{})
+		require.NoError(t, err)
+		indexed, err := pack.Index(t.Context(), bytes.NewReader(data), pack.IndexOptions{})
+		require.NoError(t, err)
+		defer indexed.Spool.Close()
+		assert.Len(t, indexed.Entries, 6)
+		maintenancetest.RequireIntact(t, s.store, project)
 	})
-	t.Run("clones get a URL", func(t *testing.T) { knownbug.ExpectFailure(t, violation, "gets no URL") })
 }

@@ -20,9 +20,16 @@ import (
 // minTipAge keeps work in progress out of a pack, which is useless once one of its branches is deleted or rewritten.
 const minTipAge = 24 * time.Hour
 
+// maxWindowSize is the disk space for a pack that exceeds the spool. The retry of a part may lag behind the other parts by that much.
+const maxWindowSize = 4 << 30
+
 // writePack stores the stable part of the history that clone asks for.
 func (s *Service) writePack(ctx context.Context, clone Clone) error {
-	disk, err := admission.Reserve(ctx, admission.Disk, clone.getRepositorySize())
+	diskSize := clone.getRepositorySize()
+	if maxDiskSize := admission.GetMaxAmount(ctx, admission.Disk); diskSize > maxDiskSize {
+		diskSize = min(maxDiskSize, maxWindowSize)
+	}
+	disk, err := admission.Reserve(ctx, admission.Disk, diskSize)
 	if err != nil {
 		return err
 	}
@@ -46,6 +53,14 @@ func (s *Service) writePack(ctx context.Context, clone Clone) error {
 	}
 	if err := memory.Reserve(ctx, plan.GetMemorySize()+plan.EstimateWriteMemory(), admission.None); err != nil {
 		return err
+	}
+	if diskSize < clone.getRepositorySize() {
+		content, err := newRegeneratedPack(ctx, plan.Write, s.options.SpoolDirectory, diskSize)
+		if err != nil {
+			return err
+		}
+		defer content.Close()
+		return s.publishPack(ctx, clone, tips, io.NewSectionReader(content, 0, content.size))
 	}
 	spool := pack.NewSpool(s.options.SpoolDirectory)
 	defer spool.Close()
