@@ -40,7 +40,7 @@ func (c *collection) releaseOrphanPins(ctx context.Context, state *repostate.Sta
 			lowestExpiredBase = min(lowestExpiredBase, stored.base)
 		}
 	}
-	var pinIDs []uint64
+	var duePins []repostate.Pin
 	for _, pin := range state.Pins {
 		if pin.Holder == "" || pin.Slot <= lowestBase && pin.Holder != state.RenameTarget && !c.policy.Exhaustive {
 			continue
@@ -53,6 +53,25 @@ func (c *collection) releaseOrphanPins(ctx context.Context, state *repostate.Sta
 		}
 		// A pin is slightly younger than its announcement, hence half the grace period.
 		if pin.Slot <= lowestExpiredBase && !c.policy.Exhaustive || !hasElapsed(c.policy.Grace/2, pin.Time.ToTime(), c.readTime()) {
+			continue
+		}
+		duePins = append(duePins, pin)
+	}
+	return c.releaseUnheldPins(ctx, duePins, objects)
+}
+
+// releaseUnheldPins removes the orphans among pins, and returns objects as releaseOrphanPins does.
+func (c *collection) releaseUnheldPins(ctx context.Context, pins []repostate.Pin, objects []storedObject) ([]storedObject, error) {
+	isHeld, err := mapConcurrently(ctx, c.options.CollectionConcurrency, pins, func(ctx context.Context, pin repostate.Pin) (bool, error) {
+		state, err := c.options.OpenRepository(pin.Holder).Log.ReadState(ctx, repolog.Fresh)
+		return err == nil && c.isPinHeld(state, pin), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	var pinIDs []uint64
+	for index, pin := range pins {
+		if isHeld[index] {
 			continue
 		}
 		isOrphan, err := c.fenceUnlessHeld(ctx, pin)

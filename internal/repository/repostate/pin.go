@@ -1,6 +1,7 @@
 package repostate
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -13,6 +14,8 @@ type RetainedPack struct {
 	// RemovedAt is the State.Sequence of the operation that removed the pack.
 	RemovedAt uint64
 }
+
+func (r RetainedPack) getLiveSince() uint64 { return max(r.Pack.AddedAt, r.Pack.RestoredAt) }
 
 // Pin protects from collection everything that was live when it was accepted.
 type Pin struct {
@@ -31,18 +34,20 @@ type Pin struct {
 
 // Covers reports whether the pin protects retained.
 func (p Pin) Covers(retained RetainedPack) bool {
-	liveSince := max(retained.Pack.AddedAt, retained.Pack.RestoredAt)
-	return liveSince <= p.ID && p.ID <= retained.RemovedAt && (!p.IsLFSOnly || retained.Pack.IsLFSPrefix())
+	return retained.getLiveSince() <= p.ID && p.ID <= retained.RemovedAt && (!p.IsLFSOnly || retained.Pack.IsLFSPrefix())
 }
 
 // GetPin returns the pin with the given ID.
 func (s *State) GetPin(id uint64) (Pin, bool) {
-	for _, pin := range s.Pins {
-		if pin.ID == id {
-			return pin, true
-		}
+	if index, found := s.searchPins(id); found {
+		return s.Pins[index], true
 	}
 	return Pin{}, false
+}
+
+// searchPins returns the index of the first pin with at least the given ID. addPin keeps the pins sorted by ID.
+func (s *State) searchPins(id uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(s.Pins, id, func(pin Pin, id uint64) int { return cmp.Compare(pin.ID, id) })
 }
 
 // GetDeletedPacks returns the packs and LFS prefixes that were live when the Delete
@@ -58,25 +63,20 @@ func (s *State) GetDeletedPacks(pinID uint64) []*Pack {
 }
 
 func (s *State) isPinned(retained RetainedPack) bool {
-	return slices.ContainsFunc(s.Pins, func(pin Pin) bool { return pin.Covers(retained) })
+	first, _ := s.searchPins(retained.getLiveSince())
+	for _, pin := range s.Pins[first:] {
+		if pin.ID > retained.RemovedAt || pin.Covers(retained) {
+			return pin.Covers(retained)
+		}
+	}
+	return false
 }
 
 func (s *State) addPin(holder reponame.Name, holderSlot uint64) {
 	s.Pins = append(s.Pins, Pin{ID: s.Sequence, Holder: holder, HolderSlot: holderSlot, Slot: s.Slot, Time: s.Time})
 }
 
-func (s *State) removePin(id uint64) {
-	s.Pins = copyWithout(s.Pins, func(pin Pin) bool { return pin.ID == id })
-	s.dropUnpinned()
-}
-
-func (s *State) narrowPin(id uint64) {
-	s.Pins = slices.Clone(s.Pins)
-	if index := slices.IndexFunc(s.Pins, func(pin Pin) bool { return pin.ID == id }); index >= 0 {
-		s.Pins[index].IsLFSOnly = true
-	}
-	s.dropUnpinned()
-}
+func (s *State) removePin(id uint64) { (&Unpin{PinIDs: []uint64{id}}).apply(s, nil) }
 
 func (s *State) dropUnpinned() {
 	s.Retained = copyWithout(s.Retained, func(retained RetainedPack) bool { return !s.isPinned(retained) })
@@ -108,11 +108,15 @@ type Unpin struct {
 func (*Unpin) evaluateOperation(*State, *Operation) Verdict { return Verdict{} }
 
 func (u *Unpin) apply(state *State, _ *Operation) {
+	isReleased := make(map[uint64]bool, len(u.PinIDs))
 	for _, id := range u.PinIDs {
-		if u.KeepsLFSPrefixes {
-			state.narrowPin(id)
-		} else {
-			state.removePin(id)
+		isReleased[id] = true
+	}
+	state.Pins = copyWithout(state.Pins, func(pin Pin) bool { return isReleased[pin.ID] && !u.KeepsLFSPrefixes })
+	for index, pin := range state.Pins {
+		if isReleased[pin.ID] {
+			state.Pins[index].IsLFSOnly = true
 		}
 	}
+	state.dropUnpinned()
 }

@@ -1,0 +1,28 @@
+package maintenance_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+)
+
+func TestExhaustiveCollectionReadsTheForksConcurrently(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		const forkCount = 64
+		for index := range forkCount {
+			c.Fork(project, reponame.Name(fmt.Sprint("sibling/fork-", index)))
+		}
+		c.StartFork(project, "acme/orphan")
+		collector := c.startInstance()
+		start := time.Now()
+		report := collector.RequireCollect(project, maintenance.Policy{Retention: maintenance.DefaultRetention, Exhaustive: true})
+		require.Equal(t, 1, report.ReleasedPinCount)
+		require.Less(t, time.Since(start), forkCount*maintenancetest.StoreLatency)
+	})
+}
