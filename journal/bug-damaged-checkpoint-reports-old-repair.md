@@ -7,7 +7,7 @@ and a push in flight got "outcome unknown". The instance then reloaded the log a
 
 **Cause.** A reader that had seen a checkpoint, and then listed none, took every rebuilt slot for a new repair, even one that it had replayed itself.
 
-**Fix.** The scan is gone: a repair now stores a [marker](bug-running-instance-checkpoints-after-repair.md), and only a new marker counts.
+**Fix.** A repair now stores a [marker](bug-running-instance-checkpoints-after-repair.md), and only a new marker counts. In a log [without one](bug-repair-without-marker-is-overwritten.md), a rebuilt slot counts only if a replay yields another state.
 
 **Test.** `TestReplayedRepairIsNotReportedAsALostSlot`, which also checks that a second repair is detected, and `TestRepairBeforeALoadedCheckpointIsNotReportedAsALostSlot`.
 

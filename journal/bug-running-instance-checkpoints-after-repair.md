@@ -5,7 +5,7 @@
 **Cause.** The writer of a checkpoint compared only the slots of one listing page with its own.
 
 **Fix.** `repair` stores an empty object `log/<repository>/repair-<nonce>`, before and after it deletes the checkpoints. Every listing of the log shows that key, and earlier releases ignore it. An instance that lists a new one
-stores no further checkpoint or tail of its state, and loads the log again for the next request. No request fails. The latest checkpoint after a repack is preceded by a listing if the last one is over 12 round trips old.
+stores no further checkpoint or tail of its state, and loads the log again for the next request. A write in progress [may fail](bug-first-write-after-repair-uses-old-state.md). The latest checkpoint after a repack is preceded by a listing if the last one is over 12 round trips old.
 
 **What remains.** A checkpoint that is in flight during the repair, or follows its listing within those 12 round trips, is still stored (`TestCheckpointInFlightDuringARepairIsNotLoaded` is expected to fail). No store request can
 cancel it, so the checkpoint would have to name the marker, which changes its format. An instance serves its old state until it lists the log.

@@ -40,6 +40,7 @@ func TestRunningInstanceLoadsARepairedLogAgain(t *testing.T) {
 				require.NoError(t, maintenancetest.StartInstance(t, f.store).Open(project).Log.Settle(t.Context()))
 			}
 			time.Sleep(time.Second)
+			f.Sync(project) // The ref advertisement of the first push detects the repair.
 			f.pushCommits(10)
 			assert.Equal(t, 2, f.Sync(project).Refs.Len())
 			maintenancetest.RequireIntact(t, f.store, project)
@@ -58,9 +59,8 @@ func TestRepackDuringARepairStoresNoCheckpointOfTheFormerState(t *testing.T) {
 		for _, pack := range state.Packs {
 			replace.Inputs = append(replace.Inputs, pack.Key)
 		}
-		result, err := log.SubmitDurable(t.Context(), repostate.Operation{ValidatedAt: state.Slot, Pack: &repostate.Pack{Size: 4}, Replace: replace}, objstore.NewBody([]byte("pack")))
-		require.NoError(t, err)
-		require.True(t, result.Verdict.IsAccepted(), result.Verdict.Message)
+		_, err := log.SubmitDurable(t.Context(), repostate.Operation{ValidatedAt: state.Slot, Pack: &repostate.Pack{Size: 4}, Replace: replace}, objstore.NewBody([]byte("pack")))
+		require.ErrorContains(t, err, "the log was repaired")
 		time.Sleep(time.Second)
 		assert.Equal(t, 2, maintenancetest.StartInstance(t, f.store).Sync(project).Refs.Len())
 	})

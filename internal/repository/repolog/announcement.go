@@ -74,6 +74,9 @@ func (c *committer) announceOperation(ctx context.Context, operation repostate.O
 	if _, err := c.reader.getRecentHead(ctx); err != nil {
 		return nil, err
 	}
+	if err := c.reader.confirmStateAfterRepair(ctx); err != nil {
+		return nil, err
+	}
 	if err := confirmAccess(ctx, &operation); err != nil {
 		return nil, err
 	}

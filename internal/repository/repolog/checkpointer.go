@@ -119,6 +119,9 @@ func (c *checkpointer) writeCheckpoint(ctx context.Context, state *repostate.Sta
 	}
 	listing, err := c.reader.listLog(ctx)
 	if err == nil {
+		err = c.reader.detectUnmarkedRepair(ctx, listing, state)
+	}
+	if err == nil {
 		err = c.reader.confirmListedSlots(ctx, listing, state.Slot)
 	}
 	if err != nil {
@@ -137,7 +140,7 @@ func (c *checkpointer) writeCheckpoint(ctx context.Context, state *repostate.Sta
 		if err != nil {
 			return fmt.Errorf("write checkpoint %d of %s: %w", state.Slot, c.reader.name, err)
 		}
-		c.reader.expectedCheckpointSlot.Store(state.Slot)
+		c.reader.observeCheckpoint(state.Slot)
 		listing.checkpoints, needsLatest = append([]keys.Checkpoint{name}, listing.checkpoints...), needsLatest && name.BaseSlot != 0
 	}
 	if obsoleteKeys := listing.listObsoleteKeys(c.reader.name, state, reason == reasonSettled); len(obsoleteKeys) > 0 {

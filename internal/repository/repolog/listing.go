@@ -70,7 +70,7 @@ func (r *Reader) listLog(ctx context.Context) (listing logListing, err error) {
 	}
 	listing.checkpoints = slices.DeleteFunc(listing.checkpoints, func(name keys.Checkpoint) bool { return r.isUnreadableKey(name.GetKey(r.name)) })
 	r.observeRepairMarkers(listing.repairMarkerKeys, sentAt)
-	r.expectedCheckpointSlot.Store(listing.findNewestCheckpoint().Slot)
+	r.observeCheckpoint(listing.findNewestCheckpoint().Slot)
 	return listing, nil
 }
 

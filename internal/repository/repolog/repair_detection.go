@@ -2,12 +2,13 @@ package repolog
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
@@ -17,11 +18,15 @@ import (
 // maxRepairCheckAge is the age of the last listing up to which a checkpoint is stored without another.
 const maxRepairCheckAge = maxProbeAge
 
-var errRepaired = errors.New("the log was repaired after this process loaded it")
+var errRepaired = fmt.Errorf("%w: the log was repaired after this process loaded it", objstore.ErrUnavailable)
 
 // repairDetector compares the repair markers of each listing with those of the first. It is safe for concurrent use.
 type repairDetector struct {
 	isRepaired atomic.Bool
+	// hasSeenCheckpoint is true once the Reader has listed or stored a numbered checkpoint.
+	hasSeenCheckpoint atomic.Bool
+	// stateComparison is nil until confirmStateAfterRepair starts it.
+	stateComparison atomic.Pointer[evidenceRead]
 
 	mutex       sync.Mutex
 	initialKeys []string
@@ -29,7 +34,7 @@ type repairDetector struct {
 	listedAt time.Time
 }
 
-// observeMarkers reports whether this call detected a repair.
+// observeMarkers reports whether markerKeys holds a key that the first listing lacked.
 func (d *repairDetector) observeMarkers(markerKeys []string, sentAt time.Time) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -37,7 +42,7 @@ func (d *repairDetector) observeMarkers(markerKeys []string, sentAt time.Time) b
 		d.initialKeys = markerKeys
 	}
 	d.listedAt = sentAt
-	return slices.ContainsFunc(markerKeys, func(key string) bool { return !slices.Contains(d.initialKeys, key) }) && !d.isRepaired.Swap(true)
+	return slices.ContainsFunc(markerKeys, func(key string) bool { return !slices.Contains(d.initialKeys, key) })
 }
 
 func (d *repairDetector) getListingTime() time.Time {
@@ -46,9 +51,15 @@ func (d *repairDetector) getListingTime() time.Time {
 	return d.listedAt
 }
 
-// observeRepairMarkers fails no request after a repair, but makes IsRolledBack true and ends the writes of checkpoints and tails.
 func (r *Reader) observeRepairMarkers(markerKeys []string, sentAt time.Time) {
-	if !r.repairs.observeMarkers(markerKeys, sentAt) {
+	if r.repairs.observeMarkers(markerKeys, sentAt) {
+		r.reportRepair()
+	}
+}
+
+// reportRepair makes IsRolledBack true and ends the writes of checkpoints and tails. Uploads and slots then need confirmStateAfterRepair.
+func (r *Reader) reportRepair() {
+	if r.repairs.isRepaired.Swap(true) {
 		return
 	}
 	r.client.startTask(func(ctx context.Context) {

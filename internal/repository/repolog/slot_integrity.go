@@ -37,6 +37,14 @@ func (r *Reader) recordComparison(ctx context.Context, slot uint64, isIntact boo
 	r.frames.markVerified(slot)
 }
 
+// observeCheckpoint takes the slot of the newest checkpoint that was listed or stored, or 0 if a listing has none.
+func (r *Reader) observeCheckpoint(slot uint64) {
+	r.expectedCheckpointSlot.Store(slot)
+	if slot > 0 {
+		r.repairs.hasSeenCheckpoint.Store(true)
+	}
+}
+
 // isAfterCheckpoint reports whether a cold reader probably needs slot.
 func (r *Reader) isAfterCheckpoint(slot uint64) bool { return slot > r.expectedCheckpointSlot.Load() }
 
@@ -78,8 +86,15 @@ func (r *Reader) compareSlot(ctx context.Context, slot uint64) {
 		attemptCount++
 		return attemptCount < maxComparisonAttemptCount
 	}), keys.GetSlotKey(r.name, slot), objstore.Range{})
+	isIntact := bytes.Equal(stored, frame)
+	if err == nil && !isIntact {
+		if _, err := repostate.DecodeRecord(stored, slot); err == nil { // A checkpoint would hide that valid record.
+			r.reportRepair()
+			return
+		}
+	}
 	if err == nil || errors.Is(err, objstore.ErrNotFound) || MayReportDamage(err) {
-		r.recordComparison(ctx, slot, bytes.Equal(stored, frame))
+		r.recordComparison(ctx, slot, isIntact)
 	}
 }
 
