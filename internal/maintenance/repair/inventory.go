@@ -2,6 +2,7 @@ package repair
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -12,6 +13,9 @@ import (
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
+
+// maxConfirmedMissingCount bounds the reads of slots that the listing lacks.
+const maxConfirmedMissingCount = 64
 
 // inventory is what remains of a log.
 type inventory struct {
@@ -48,11 +52,20 @@ func readInventory(ctx context.Context, store objstore.Store, log *repolog.Log, 
 			isPresent[slot], stored.head = true, max(stored.head, slot)
 		}
 	}
-	if stored.head == 0 {
-		return nil, repolog.ErrNoLog
+	var err error
+	listedHead := stored.head
+	if stored.head, err = log.SkipUnlistedSlots(ctx, listedHead); err != nil || stored.head == 0 {
+		return nil, cmp.Or(err, repolog.ErrNoLog)
 	}
 	for slot := uint64(1); slot <= stored.head; slot++ {
-		if !isPresent[slot] {
+		if !isPresent[slot] && (len(stored.missingSlots) < maxConfirmedMissingCount || slot > listedHead) {
+			if isPresent[slot], err = log.MayHaveSlot(ctx, slot); err != nil {
+				return nil, err
+			}
+		}
+		if !isPresent[slot] && slot > listedHead { // An outage has ended.
+			stored.head = slot - 1
+		} else if !isPresent[slot] {
 			stored.missingSlots = append(stored.missingSlots, slot)
 		}
 	}

@@ -94,14 +94,20 @@ func (c *checker) findLastSlot(ctx context.Context) (uint64, error) {
 }
 
 func (c *checker) replayNewSlots(ctx context.Context, checkpoints []storedCheckpoint) (isReplayed bool, err error) {
-	lastSlot, err := c.findLastSlot(ctx)
+	listedSlot, err := c.findLastSlot(ctx)
+	if err != nil {
+		return false, err
+	}
+	lastSlot, err := c.log.SkipUnlistedSlots(ctx, listedSlot)
 	if err != nil || lastSlot <= c.state.Slot {
 		return err == nil, err
 	}
 	c.reportProgress("replaying slots %d through %d", c.state.Slot+1, lastSlot)
 	var detachedSlots []uint64
 	for record, err := range c.log.ReadRecords(ctx, c.state.Slot+1, lastSlot) {
-		if errors.Is(err, repostate.ErrDamaged) || errors.Is(err, objstore.ErrNotFound) {
+		if errors.Is(err, objstore.ErrNotFound) && c.state.Slot >= listedSlot { // An outage has ended.
+			break
+		} else if errors.Is(err, repostate.ErrDamaged) || errors.Is(err, objstore.ErrNotFound) {
 			c.addProblem("slot", keys.GetSlotKey(c.name, c.state.Slot+1), "%v", err)
 			return false, nil
 		} else if err != nil {

@@ -1,0 +1,39 @@
+package repair_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+)
+
+// MinIO omits a key with damaged metadata from listings, and fails its reads.
+func TestUnlistedUnreadableSlotIsReportedAndRebuilt(t *testing.T) {
+	for _, slot := range []uint64{2, 3} {
+		runOnFixture(t, fmt.Sprint(slot), func(t *testing.T, f *fixture) {
+			f.pushCommits(3)
+			damagedKey := keys.GetSlotKey(project, slot)
+			intact := f.failReads(objstore.ErrServerFailure, func(key string) bool { return key == damagedKey })
+			f.store = objstore.Intercept(f.store, func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
+				response, err := send(ctx)
+				response.Page.Objects = slices.DeleteFunc(response.Page.Objects, func(info objstore.ObjectInfo) bool { return info.Key == damagedKey })
+				return response, err
+			})
+			_, err := maintenancetest.StartInstance(t, f.store).Verify(project)
+			assert.ErrorIs(t, err, objstore.ErrUnavailable)
+			plan, err := f.planRepair()
+			require.NoError(t, err)
+			require.Equal(t, []uint64{slot}, plan.UnreadableSlots)
+			require.NoError(t, plan.Execute(t.Context()))
+			maintenancetest.RequireIntact(t, intact, project)
+			assert.Equal(t, f.commits[3].ID, maintenancetest.StartInstance(t, intact).Sync(project).GetHeadID())
+		})
+	}
+}
