@@ -63,3 +63,23 @@ func TestHAProxyRetriesALargeAdvertisementThatDoesNotStart(t *testing.T) {
 		require.Equal(t, [2]int{http.StatusOK, largeAdvertisementSize}, [2]int{response.status, len(response.body)})
 	}
 }
+
+func TestHAProxyRetriesALargeAdvertisementThatIsRefused(t *testing.T) {
+	t.Parallel()
+	var refusalCount atomic.Int64
+	url := startHAProxyWithoutCheckTimeouts(t, newHealthyHandlers(3, func(response http.ResponseWriter, _ *http.Request) {
+		if refusalCount.Add(-1) >= 0 {
+			http.Error(response, "overloaded", http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = response.Write(make([]byte, largeAdvertisementSize))
+	}))
+	for _, count := range []int64{0, 3} {
+		refusalCount.Store(count)
+		require.Equal(t, http.StatusOK, sendHTTPRequest(t, "GET", url+mockAdvertisementPath, "", "").status)
+	}
+	refusalCount.Store(1000)
+	response := sendHTTPRequest(t, "GET", url+mockAdvertisementPath, "", "")
+	require.Equal(t, http.StatusServiceUnavailable, response.status)
+	require.Contains(t, response.body, "overloaded")
+}

@@ -107,7 +107,8 @@ func (c *checker) replayNewSlots(ctx context.Context, checkpoints []storedCheckp
 	for record, err := range c.log.ReadRecords(ctx, c.state.Slot+1, lastSlot) {
 		if errors.Is(err, objstore.ErrNotFound) && c.state.Slot >= listedSlot { // An outage has ended.
 			break
-		} else if errors.Is(err, repostate.ErrDamaged) || errors.Is(err, objstore.ErrNotFound) {
+		}
+		if errors.Is(err, repostate.ErrDamaged) || errors.Is(err, objstore.ErrNotFound) {
 			c.addProblem("slot", keys.GetSlotKey(c.name, c.state.Slot+1), "%v", err)
 			return false, nil
 		} else if err != nil {
