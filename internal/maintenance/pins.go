@@ -46,7 +46,7 @@ func (c *collection) releaseOrphanPins(ctx context.Context, state *repostate.Sta
 			continue
 		}
 		if err := c.recoverRenameTarget(ctx, state, pin); errors.Is(err, repository.ErrRenameTargetTaken) {
-			c.blockedRenameErr = err
+			objects, c.blockedRenameErr = omitPinAnnouncements(objects, pin), err
 			continue
 		} else if err != nil {
 			return nil, err
@@ -75,8 +75,8 @@ func (c *collection) releaseUnheldPins(ctx context.Context, pins []repostate.Pin
 			continue
 		}
 		isOrphan, err := c.fenceUnlessHeld(ctx, pin)
-		if errors.Is(err, errFenceLimit) && !c.policy.isPartOfPurge() { // The pin's announcement stays, and causes the next check.
-			objects = slices.DeleteFunc(objects, func(stored storedObject) bool { return stored.isManifest && stored.base < pin.Slot })
+		if errors.Is(err, errFenceLimit) && !c.policy.isPartOfPurge() {
+			objects = omitPinAnnouncements(objects, pin)
 			continue
 		}
 		if err == nil && isOrphan {
@@ -91,6 +91,11 @@ func (c *collection) releaseUnheldPins(ctx context.Context, pins []repostate.Pin
 		}
 	}
 	return objects, c.releasePins(ctx, pinIDs)
+}
+
+// omitPinAnnouncements keeps the announcement of pin from deletion, so that it causes the next check of pin.
+func omitPinAnnouncements(objects []storedObject, pin repostate.Pin) []storedObject {
+	return slices.DeleteFunc(objects, func(stored storedObject) bool { return stored.isManifest && stored.base < pin.Slot })
 }
 
 var errFenceLimit = errors.New("one collection has reached its limit of fences")

@@ -64,15 +64,18 @@ func (r *rename) recreateTarget(ctx context.Context, ended repository.Rename) er
 	if incarnation, _ := incarnations.FindBySequence(pin.ID); err != nil || incarnation.Rename != ended {
 		return err // The rename was canceled.
 	}
+	pinned, err := loadStateAtSequence(ctx, r.source.Repository, pin.Slot, pin.ID)
+	if err != nil {
+		return err
+	}
+	if hasReturned, err := r.hasReturned(ctx, ended, pinned, incarnations); err != nil || hasReturned {
+		return err // Collection releases the pin, which its holder does not use.
+	}
 	if r.target.state.Exists() {
 		return fmt.Errorf("%s was renamed to %s, whose log lacks it, and %w; rename or delete that one, then run: packlog gc %s",
 			ended.Source, ended.Target, repository.ErrRenameTargetTaken, ended.Source)
 	}
 	if r.actor, err = readRenameActor(ctx, r.source.Repository, ended); err != nil {
-		return err
-	}
-	pinned, err := loadStateAtSequence(ctx, r.source.Repository, pin.Slot, pin.ID)
-	if err != nil {
 		return err
 	}
 	// The creation counts only after the slots that the rename and its pin state, which the target's log may have lost too.

@@ -1,0 +1,74 @@
+package maintenance_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+)
+
+func TestRenameCycleDuringABackupDoesNotUndoADeletion(t *testing.T) {
+	const first, second = "team/first", "team/second"
+	for name, test := range map[string]struct{ isFork, isPushedTo bool }{
+		"unchanged": {false, false}, "with pushes": {false, true}, "unchanged fork": {true, false}, "fork with pushes": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, c *cluster) {
+				if test.isFork {
+					c.forkRepository(project, first)
+				} else {
+					c.Push(first, "main", noCommit, baseCommit)
+				}
+				for _, names := range [][2]reponame.Name{{first, second}, {second, first}} {
+					if renameRepository(c, names[0], names[1]); test.isPushedTo {
+						c.Push(names[1], string(names[1]), noCommit, topicCommit)
+					}
+				}
+				renameRepository(c, first, second)
+				c.truncateLogs(map[reponame.Name]uint64{first: 1})
+				assert.Empty(t, c.collectActive())
+				c.runSweeps(4 * time.Hour)
+
+				names := []reponame.Name{project, first, second}
+				for _, name := range names {
+					c.requireIntact(name)
+					deleteRepository(c, name)
+				}
+				time.Sleep(maintenance.DefaultRetention)
+				c.runSweeps(24 * time.Hour)
+				assert.Empty(t, append(c.listKeys(keys.PacksRoot), c.listKeys(keys.UploadsRoot)...))
+				c.RequireCollect(second, zeroGrace)
+				assert.False(t, c.Sync(first).Exists())
+			})
+		})
+	}
+}
+
+// The old name holds another fork of the same source, which shares a pack with the lost repository and came from its new name.
+func TestBlockedRenameOfAReusedNameStaysDue(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		const archive = "team/archive"
+		c.forkRepository(project, fork)
+		c.Push(fork, "topic", noCommit, topicCommit)
+		renameRepository(c, fork, renamed)
+		renameRepository(c, renamed, archive)
+		c.forkRepository(project, renamed)
+		renameRepository(c, renamed, fork)
+		c.truncateLogs(map[reponame.Name]uint64{renamed: 0, archive: 0})
+		c.Push(renamed, "main", noCommit, baseCommit)
+		for range 5 {
+			assert.Contains(t, strings.Join(c.collectActive(), "\n"), "another repository holds the new name")
+			time.Sleep(maintenance.DefaultRetention)
+		}
+		renameRepository(c, renamed, "team/other")
+		require.Empty(t, c.collectActive())
+		assert.True(t, c.HasObject(renamed, topicCommit.ID))
+		c.requireIntact(renamed)
+	})
+}
