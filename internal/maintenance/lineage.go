@@ -80,6 +80,8 @@ type ancestor struct {
 	syncedRepository
 	// pin is that of the next descendant, or zero if the log lacks it.
 	pin repostate.Pin
+	// isPinIncomplete means that the descendant has a replacement pin, or needs packs that pin has released.
+	isPinIncomplete bool
 }
 
 func (a ancestor) hasPin() bool { return a.pin.ID != 0 }
@@ -90,7 +92,7 @@ func (a ancestor) exists() bool {
 }
 
 // hasLostPin reports whether the descendant may have inherited something that pin does not cover.
-func (a ancestor) hasLostPin() bool { return !a.hasPin() || repository.IsReplacementPin(a.pin) }
+func (a ancestor) hasLostPin() bool { return !a.hasPin() || a.isPinIncomplete }
 
 // loadAncestor returns the ancestor in which holder holds the pin of source.
 func (m *Maintainer) loadAncestor(ctx context.Context, holder syncedRepository, source repostate.Source) (ancestor, error) {
@@ -98,7 +100,12 @@ func (m *Maintainer) loadAncestor(ctx context.Context, holder syncedRepository, 
 	if err != nil {
 		return ancestor{}, err
 	}
-	return ancestor{synced, repository.FindPinOfSource(synced.state, holder.Name, holder.state, source)}, nil
+	pins := repository.ListPinsOfSource(synced.state, holder.Name, holder.state, source)
+	if len(pins) == 0 {
+		return ancestor{syncedRepository: synced}, nil
+	}
+	isPinIncomplete := slices.ContainsFunc(pins, repository.IsReplacementPin) || repository.OmitsNeededPacks(pins[0], holder.state, source)
+	return ancestor{synced, pins[0], isPinIncomplete}, nil
 }
 
 // listAncestors returns source of the collected repository, the source of that, and so on. Only the last may have lost its pin.

@@ -30,10 +30,13 @@ func (c *collection) recoverLostPins(ctx context.Context, state *repostate.State
 
 func (c *collection) recoverSources(ctx context.Context, state *repostate.State) error {
 	for _, source := range state.Sources {
-		if !state.NeedsSource(source) {
-			continue
+		var err error
+		if state.NeedsSource(source) {
+			err = c.recoverLostPin(ctx, source)
+		} else if !source.IsLFSOnly {
+			err = c.reserveUnusedPinID(ctx, state, source)
 		}
-		if err := c.recoverLostPin(ctx, source); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -61,6 +64,9 @@ func (c *collection) recoverLostPin(ctx context.Context, source repostate.Source
 	c.reportProgress("protecting the inherited objects, whose pin %s has lost", ancestors[len(ancestors)-1].Name)
 	if c.policy.DryRun {
 		return nil
+	}
+	if err := c.reserveLostPinID(ctx, source, ancestors[0]); err != nil {
+		return err
 	}
 	if err := c.replaceLostPin(ctx, state, source, ancestors[0]); err != nil {
 		return err

@@ -23,7 +23,7 @@ func TestForkWithAReplacementPinReleasesOnlyThatPin(t *testing.T) {
 		c.forkRepository(project, fork)
 		lostPinID := c.Sync(fork).Sources[0].PinID
 		c.truncateLogs(map[reponame.Name]uint64{project: 1})
-		require.Empty(t, c.collectActive())
+		c.Submit(project, repostate.Operation{AddPin: repository.NewReplacementPin(fork, c.Sync(fork).Sources[0])})
 
 		var laterFork reponame.Name
 		for index := 0; c.Sync(project).Sequence < lostPinID; index++ {
@@ -32,9 +32,11 @@ func TestForkWithAReplacementPinReleasesOnlyThatPin(t *testing.T) {
 		}
 		require.Equal(t, lostPinID, c.Sync(laterFork).Sources[0].PinID)
 		expectedPin, _ := c.Sync(project).GetPin(lostPinID)
+		require.Empty(t, c.collectActive())
 		deleteRepository(c, fork)
 		c.runSweeps(maintenance.DefaultRetention + 24*time.Hour)
 
+		expectedPin.IsLFSOnly = c.Sync(laterFork).Sources[0].IsLFSOnly // Only its holder may have narrowed it.
 		assert.Contains(t, c.Sync(project).Pins, expectedPin)
 		for _, pin := range c.Sync(project).Pins {
 			assert.NotEqual(t, fork, pin.Holder)

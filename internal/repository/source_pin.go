@@ -30,12 +30,27 @@ func IsPinOfSource(pin repostate.Pin, holder reponame.Name, holderState *reposta
 	return pin.ID == source.PinID && pin.HolderSlot < holderState.CreatedSlot && !slices.ContainsFunc(holderState.Sources, hasReusedID)
 }
 
-// FindPinOfSource returns the pin in originState for which IsPinOfSource holds, or the zero value.
-func FindPinOfSource(originState *repostate.State, holder reponame.Name, holderState *repostate.State, source repostate.Source) repostate.Pin {
+// ListPinsOfSource returns the pins in originState for which IsPinOfSource holds, oldest first.
+func ListPinsOfSource(originState *repostate.State, holder reponame.Name, holderState *repostate.State, source repostate.Source) (pins []repostate.Pin) {
 	for _, pin := range originState.Pins {
 		if IsPinOfSource(pin, holder, holderState, source) {
+			pins = append(pins, pin)
+		}
+	}
+	return pins
+}
+
+// FindPinOfSource returns the first result of ListPinsOfSource for which OmitsNeededPacks does not hold, or the zero value.
+func FindPinOfSource(originState *repostate.State, holder reponame.Name, holderState *repostate.State, source repostate.Source) repostate.Pin {
+	for _, pin := range ListPinsOfSource(originState, holder, holderState, source) {
+		if !OmitsNeededPacks(pin, holderState, source) {
 			return pin
 		}
 	}
 	return repostate.Pin{}
+}
+
+// OmitsNeededPacks reports whether pin covers only Git LFS objects although holderState still needs packs of source.
+func OmitsNeededPacks(pin repostate.Pin, holderState *repostate.State, source repostate.Source) bool {
+	return pin.IsLFSOnly && !source.IsLFSOnly && !holderState.CanReleaseSource(source)
 }
