@@ -25,7 +25,7 @@ Seed 1256 of the simulation undid a rollback with that, and seed 143 accepted a 
 |---|---|---|
 | After a change up to about 5 s before the arrival | Up to about 2 s, or 3 s if the store caches its `Date`. The margin is 1 s, for the whole seconds of modification times. | the case "recent rollback" |
 | After a change since the start of a pause | Since the kernel established the connection (`TCP_INFO`), if that was at least 2 s before the end of the pause | `TestWaitingRequestDatesFromItsConnectionUnlessItFollowsAProbe` |
-| A merge after any rewind of its branch | If the removed commits share a commit with a source, hold or conflict with its changes, or have the merge's message. Also above 16 rewinds, 1,000 removed commits or 64 sources. | `TestDelayedMergeFailsOnlyIfARewindRemovedItsSource` |
+| A merge after any rewind of its branch | If the removed commits share a commit with a source, change one of its changed paths, conflict with it, or have the merge's message. Also above 16 rewinds, 1,000 removed commits or 64 sources. | `TestDelayedMergeFailsOnlyIfARewindRemovedItsSource` |
 | A `restore-ref` after any change of its ref | If the ref returned to the value and left it again, or a clock places a change after the arrival. In a pause, the change that replaced the value does not count. | `TestDelayedRefRestorationAppliesAfterEarlierChanges` |
 | A push of several refs, after a rollback of one that gets a new commit | Only for a ref whose commit the repository has | `TestPushAtAPausedInstanceFailsOnlyForTheRefWithAStoredCommit` |
 

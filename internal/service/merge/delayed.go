@@ -9,15 +9,17 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/repository/revwalk"
 	"github.com/veltrane/packlog/internal/service/commitbuilder"
 )
 
 // A delayed request must not bring back what a rewind of its ref has removed. See journal/bug-stall-check-refuses-valid-writes.md.
 
-// Above either limit for one rewind, a delayed request is refused without the comparison.
+// Above any of these limits for one rewind, a delayed request is refused without the comparison.
 const (
 	maxDiscardedCommitCount = 1000
 	maxTrialMergeCount      = 64
+	maxComparedPathCount    = 10_000
 )
 
 // listDiscardedTips returns the values that the ref had before the rewinds that may follow the arrival of a delayed request.
@@ -52,7 +54,7 @@ func (t *target) checkNotDiscarded(ctx context.Context, request *repostate.Merge
 	return nil
 }
 
-// checkTipLacksRequest fails if the commits that tip has beyond ref include a commit or the changes of a source, or a message of request.
+// checkTipLacksRequest fails if the commits that tip has beyond ref include a commit, the changes or a changed path of a source, or a message of request.
 func (m *commitMerger) checkTipLacksRequest(ctx context.Context, ref repostate.Ref, tip object.ID, request *repostate.MergeRequest) error {
 	discarded, err := m.walker.ListUnmergedCommits(ctx, ref.ID, []object.ID{tip})
 	if err != nil || len(discarded) == 0 {
@@ -72,7 +74,75 @@ func (m *commitMerger) checkTipLacksRequest(ctx context.Context, ref repostate.R
 		}
 		isOwnMessage[string(commit.Message)] = true
 	}
-	return m.checkMessagesDiffer(ctx, discarded, isOwnMessage)
+	if err := m.checkMessagesDiffer(ctx, discarded, isOwnMessage); err != nil {
+		return err
+	}
+	isDiscardedPath, err := m.collectDiscardedPaths(ctx, tip, discarded)
+	if err != nil {
+		return err
+	}
+	return m.checkPathsDiffer(ctx, ref.ID, request, isDiscardedPath)
+}
+
+// collectDiscardedPaths returns the paths that tip and its first-parent ancestors in discarded change, even if a later one reverts that change.
+func (m *commitMerger) collectDiscardedPaths(ctx context.Context, tip object.ID, discarded []object.ID) (map[string]bool, error) {
+	isDiscardedPath := map[string]bool{}
+	for id := tip; slices.Contains(discarded, id); {
+		chains, err := m.objects.ReadCommits(ctx, []object.ID{id}, 0)
+		if err != nil {
+			return nil, err
+		}
+		var parentID object.ID
+		if parents := chains[0][0].Parents; len(parents) > 0 {
+			parentID = parents[0]
+		}
+		changes, err := m.diffCommits(ctx, parentID, id, maxComparedPathCount-len(isDiscardedPath))
+		if err != nil {
+			return nil, err
+		}
+		for _, change := range changes {
+			isDiscardedPath[change.Path] = true
+		}
+		id = parentID
+	}
+	return isDiscardedPath, nil
+}
+
+// checkPathsDiffer fails if a source of request changes a path of isDiscardedPath after a merge base with refID.
+// A trial merge misses a rewind that removed only a part of the source's changes.
+func (m *commitMerger) checkPathsDiffer(ctx context.Context, refID object.ID, request *repostate.MergeRequest, isDiscardedPath map[string]bool) error {
+	for _, source := range request.Sources {
+		bases, err := m.walker.FindMergeBases(ctx, revwalk.CommitChain{Base: refID}, source.Commit)
+		if err != nil {
+			return err
+		}
+		for _, base := range bases {
+			changes, err := m.diffCommits(ctx, base, source.Commit, maxComparedPathCount)
+			if err != nil {
+				return err
+			}
+			if slices.ContainsFunc(changes, func(change revwalk.Change) bool { return isDiscardedPath[change.Path] }) {
+				return repolog.ErrUnorderedChange
+			}
+		}
+	}
+	return nil
+}
+
+// diffCommits is Walker.DiffTrees for two stored commits. A zero ID stands for the empty tree.
+func (m *commitMerger) diffCommits(ctx context.Context, oldID, newID object.ID, maxCount int) ([]revwalk.Change, error) {
+	var trees [2]object.ID
+	for index, id := range [...]object.ID{oldID, newID} {
+		if id.IsZero() {
+			continue
+		}
+		head, err := m.readHead(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		trees[index] = head.tree
+	}
+	return m.walker.DiffTrees(ctx, trees[0], trees[1], maxCount)
 }
 
 func (m *commitMerger) checkTipLacksSource(ctx context.Context, tip object.ID, discarded []object.ID, source object.ID) error {

@@ -33,6 +33,9 @@ func exportDelayedMergeHistory(t *testing.T) func(*testing.T) objstore.Store {
 	history.addCommit("rebased", files{"shared": "base", "agents/0": "work", "agents/1": "work"}, "1")
 	history.addCommit("edited", files{"shared": "base", "agents/0": "edited", "agents/1": "work"}, "rebased")
 	history.addCommit("amended", files{"shared": "base", "agents/0": "work", "amended": "work"}, "main")
+	history.addCommit("picked", files{"shared": "base", "agents/0": "work", "agents/1": "work", "more": "work"}, "1")
+	history.addCommit("hotfix", files{"shared": "base", "agents/0": "work", "agents/1": "work"}, "picked")
+	history.addCommit("reverted", files{"shared": "base", "agents/1": "work"}, "rebased")
 	return exportBranches(t, history.createRepository(t))
 }
 
@@ -78,6 +81,10 @@ func TestDelayedMergeFailsOnlyIfARewindRemovedItsSource(t *testing.T) {
 		"push of an ancestor":      {pushedBranch: "0", laterSource: "descendant", expected: repolog.ErrUnorderedChange},
 		"merge of rebased source":  {mergedBranch: "rebased", expected: repolog.ErrUnorderedChange},
 		"edit of rebased source":   {mergedBranch: "edited", expected: repolog.ErrUnorderedChange},
+		"commit after cherry-pick": {pushedBranch: "rebased", laterSource: "descendant", expected: repolog.ErrUnorderedChange},
+		"commit after squash":      {mergedBranch: "rebased", laterSource: "descendant", expected: repolog.ErrUnorderedChange},
+		"partly reverted source":   {pushedBranch: "hotfix", laterSource: "descendant", expected: repolog.ErrUnorderedChange},
+		"reverted source":          {pushedBranch: "reverted", expected: repolog.ErrUnorderedChange},
 		"amended after repetition": {mergedBranch: "0", laterSource: "amended", expected: repolog.ErrUnorderedChange},
 	} {
 		t.Run(name, func(t *testing.T) {
