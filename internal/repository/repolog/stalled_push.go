@@ -187,8 +187,16 @@ func (o *Observation) findIndexedRepetition(ctx context.Context, operation *repo
 	}
 	cutoff := o.log.toWallTime(arrival.time).Add(-maxClockDifference)
 	slots, err := o.log.requests.findRepetitions(ctx, operation, lastSlot, cutoff)
-	if err != nil {
+	if err != nil || len(slots) == 0 || slices.Max(slots) == 0 {
 		return 0, err
+	}
+	if operation.Push != nil && changedSlot <= state.DeltaHorizon { // changedSlot may be only an upper bound, with the times of an unrelated write.
+		if changedSlot, err = o.log.findExactRefChange(ctx, state, operation.Push, changedSlot, cutoff); err != nil || changedSlot <= arrival.knownHead {
+			return 0, err
+		}
+		if isEarlier, err := o.precedesTimelyHead(ctx, changedSlot); err != nil || isEarlier {
+			return 0, err
+		}
 	}
 	for _, slot := range slots {
 		if mayUndo, err := o.log.mayUndoRollback(ctx, slot, changedSlot, arrival); err != nil || mayUndo {
@@ -267,23 +275,6 @@ func getRepetitionID(update *repostate.RefUpdate) repostate.RequestID {
 		isDeletion bool
 	}
 	return repostate.RequestID(maphash.Comparable(repetitionSeed, refValue{update.Name, update.Old, update.New.IsZero()}))
-}
-
-// findLastRefChange returns a slot after which no ref of push has changed.
-func findLastRefChange(refs repostate.RefView, state *repostate.State, push *repostate.Push) (lastSlot uint64) {
-	isAbsent := map[string]bool{}
-	for _, update := range push.Updates {
-		ref, exists := refs.Get(update.Name)
-		if lastSlot = max(lastSlot, ref.Slot); !exists {
-			isAbsent[update.Name], lastSlot = true, max(lastSlot, state.DeltaHorizon, state.DeletedSlot)
-		}
-	}
-	for _, tombstone := range state.Tombstones {
-		if isAbsent[tombstone.Name] {
-			lastSlot = max(lastSlot, tombstone.Slot)
-		}
-	}
-	return lastSlot
 }
 
 func (l *Log) toWallTime(instant time.Time) time.Time {
