@@ -19,6 +19,8 @@ Each writer now stores a marker under `derived/` and then syncs, so it sees the 
 **Wrong guess.** That a fix needs a new format version. Release 0.2.0 does not read the marker. It writes none, so its own uploads are not covered.
 
 **Regression.** At first an expired marker failed the upload after the store's 10 s of retries, which simulation seed 1075 showed. The writer now renews it and starts again (`TestLargeObjectWriteContinuesAfterItsMarkerHasExpired`).
+A tester of changes (a model) found two more faults. The canceled copy of a hedged PUT arrived after a purge, so these PUTs are no longer hedged. And a throttled attempt kept the marker,
+for which the purge of a renamed repository then waited (`TestWriteMarkerRemainsOnlyAfterAnAttemptWithAnUnknownOutcome`, `TestPurgeIgnoresTheWriteMarkersOfRenamedAndRestorableRepositories`).
 
 **Rejected.** A check before the last byte alone does not cover a request that the network holds. A renewal inside that read could wait for the connection that the upload holds.
 

@@ -48,9 +48,33 @@ func (m *Maintainer) getLargeObjectDelay(ctx context.Context, name reponame.Name
 		if err != nil {
 			return 0, err
 		}
-		if slot, ok := keys.ParseLFSWriteKey(info.Key); ok && slot < repo.state.DeletedSlot {
-			delay = max(delay, info.ModifiedAt.Add(repository.MaxLargeObjectDelay).Sub(m.readTime()))
+		slot, isMarker := keys.ParseLFSWriteKey(info.Key)
+		markerDelay := info.ModifiedAt.Add(repository.MaxLargeObjectDelay).Sub(m.readTime())
+		if !isMarker || slot >= repo.state.DeletedSlot || markerDelay <= delay {
+			continue
+		}
+		if isKept, err := repo.isRepositoryKept(ctx, slot); err != nil {
+			return 0, err
+		} else if !isKept {
+			delay = markerDelay
 		}
 	}
 	return min(delay, repository.MaxLargeObjectDelay), nil
+}
+
+// isRepositoryKept reports whether the repository of slot exists under some name, or can be restored under this one.
+func (r syncedRepository) isRepositoryKept(ctx context.Context, slot uint64) (bool, error) {
+	incarnations, err := r.LoadIncarnations(ctx, r.state)
+	if err != nil {
+		return false, err
+	}
+	incarnation, isFound := incarnations.FindBySlot(slot)
+	if !isFound {
+		return false, nil
+	}
+	if _, isRestorable := r.state.GetPin(incarnation.DeletedSequence); isRestorable {
+		return true, nil
+	}
+	successor, err := r.LocateRepository(ctx, r.state, incarnation.CreatedSlot)
+	return successor.Repository != nil, err
 }

@@ -1,8 +1,10 @@
 package maintenance_test
 
 import (
+	"cmp"
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -92,4 +94,42 @@ func TestLargeObjectWriteContinuesAfterItsMarkerHasExpired(t *testing.T) {
 		require.NoError(t, writer.PutObject(t.Context(), writtenObjectKey, objstore.NewBody([]byte("content"))))
 		assert.Equal(t, []string{writtenObjectKey}, c.listKeys(keys.LFSRoot))
 	})
+}
+
+func TestPurgeIgnoresTheWriteMarkersOfRenamedAndRestorableRepositories(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		c.forkRepository(project, fork)
+		c.putEmptyObject(keys.GetLFSWriteKey(project, 1, [8]byte{}))
+		c.putEmptyObject(keys.GetLFSWriteKey(fork, 1, [8]byte{}))
+		deleteRepository(c, fork)
+		renameRepository(c, project, renamed)
+		startedAt := time.Now()
+		assert.Empty(t, c.purge(renamed))
+		assert.Less(t, time.Since(startedAt), time.Minute)
+
+		deleteRepository(c, renamed)
+		c.purge(renamed)
+		assert.Greater(t, time.Since(startedAt), 15*time.Minute)
+	})
+}
+
+func TestWriteMarkerRemainsOnlyAfterAnAttemptWithAnUnknownOutcome(t *testing.T) {
+	for firstErr, expectedMarkerCount := range map[error]int{objstore.ErrThrottled: 0, objstore.ErrTransient: 1} {
+		runOnCluster(t, func(t *testing.T, c *cluster) {
+			var hasFailed atomic.Bool
+			store := objstore.Intercept(c.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+				response, err := send(ctx)
+				if request.Key != writtenObjectKey || hasFailed.Swap(true) {
+					return response, err
+				}
+				ctxtime.Sleep(ctx, 5*time.Second) // A hedge would cancel this attempt.
+				return objstore.Response{}, cmp.Or(ctx.Err(), firstErr)
+			})
+			writer, err := c.Open(project).OpenLargeObjectWriter(t.Context(), new(objstore.Retrier).Wrap(objstore.WithHedging(store)), 1)
+			require.NoError(t, err)
+			require.NoError(t, writer.PutObject(t.Context(), writtenObjectKey, objstore.NewBody([]byte("content"))))
+			writer.Close(t.Context())
+			assert.Len(t, c.listKeys(keys.GetDerivedKey(project, keys.LFSWrite, "")), expectedMarkerCount, firstErr)
+		})
+	}
 }

@@ -119,7 +119,7 @@ func (w *LargeObjectWriter) putUnderMarker(ctx context.Context, key string, cont
 		return nil
 	})
 	recordFailure := func(err error) {
-		if err != nil && isEndRead.Load() {
+		if hasUnknownOutcome(err) && isEndRead.Load() {
 			w.mayArriveLate.Store(true)
 		}
 	}
@@ -131,7 +131,8 @@ func (w *LargeObjectWriter) putUnderMarker(ctx context.Context, key string, cont
 		}
 		cancel()
 	})()
-	err := w.store.Put(objstore.WithFailureHook(putContext, recordFailure), key, body)
+	// The canceled copy of a hedged request could arrive at any time.
+	err := w.store.Put(objstore.WithFailureHook(objstore.DisableHedging(putContext), recordFailure), key, body)
 	if recordFailure(err); err != nil && w.isDeleted.Load() {
 		return ErrDeletedDuringWrite
 	}
@@ -139,6 +140,12 @@ func (w *LargeObjectWriter) putUnderMarker(ctx context.Context, key string, cont
 		return context.Cause(ctx)
 	}
 	return err
+}
+
+// hasUnknownOutcome reports whether a write that failed with err may still take effect. A status 5xx may come from a proxy.
+func hasUnknownOutcome(err error) bool {
+	return errors.Is(err, objstore.ErrTransient) && !errors.Is(err, objstore.ErrThrottled) ||
+		errors.Is(err, objstore.ErrUnavailable) || errors.Is(err, context.Canceled)
 }
 
 // Close deletes the marker, unless an object may still arrive. Collection deletes a marker that remains.
