@@ -10,7 +10,6 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
-	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -132,7 +131,7 @@ func (r *Reader) confirmEvidence(ctx context.Context, evidence *slotEvidence) er
 	if r.isAfterCheckpoint(evidence.slot) {
 		frame = r.getUnverifiedFrame(evidence.slot)
 	}
-	prefix, err := r.tryReadDerivedObject(ctx, keys.GetSlotKey(r.name, evidence.slot), objstore.Range{Length: int64(max(repostate.RecordPrefixSize, len(frame)))})
+	prefix, err := r.tryReadSlotPrefix(ctx, evidence.slot, max(repostate.RecordPrefixSize, len(frame)+1)) // The extra byte detects appended data.
 	isStored := repostate.HasStamp(prefix, evidence.slot, evidence.stamp)
 	if isStored && frame != nil {
 		r.recordComparison(ctx, evidence.slot, bytes.Equal(prefix, frame))

@@ -18,8 +18,14 @@ import (
 func (r *Reader) confirmListedSlots(ctx context.Context, listing logListing, lastSlot uint64) error {
 	for slot := lastSlot; len(listing.slots) > 0 && slot >= listing.oldestSlot && slot+logPageSize > lastSlot && slot > 0; slot-- {
 		frame := r.frames.getFrame(slot)
-		if info, isListed := listing.slots[slot]; frame == nil || info.HasContent(frame) || isListed && !r.hasDigestETags(listing) {
+		info, isListed := listing.slots[slot]
+		if frame == nil || info.HasContent(frame) || isListed && !r.hasDigestETags(listing) {
 			continue
+		}
+		if !isListed { // MinIO omits a key whose metadata is damaged, and fails its reads.
+			if _, err := r.tryReadSlotPrefix(ctx, slot, repostate.RecordPrefixSize); errors.Is(err, repostate.ErrDamaged) {
+				continue
+			}
 		}
 		record, err := repostate.DecodeRecord(frame, slot)
 		if err == nil {

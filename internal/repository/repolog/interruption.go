@@ -20,7 +20,14 @@ func (c *Client) countInterruptions(store objstore.Store) objstore.Store {
 		}
 	}
 	return objstore.Intercept(store, func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
-		return send(objstore.WithFailureHook(ctx, handleFailure))
+		if ctx.Value(expectedDamageKey{}) == nil {
+			return send(objstore.WithFailureHook(ctx, handleFailure))
+		}
+		return send(objstore.WithFailureHook(ctx, func(err error) {
+			if !MayReportDamage(err) {
+				handleFailure(err)
+			}
+		}))
 	})
 }
 

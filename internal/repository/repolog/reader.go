@@ -36,12 +36,18 @@ type Reader struct {
 	initialUploadIDs atomic.Pointer[uploadIDSet]
 	// unreadableKeys holds the keys of the checkpoints during startDamageConfirmation.
 	unreadableKeys sync.Map
+	// unreadableSlots holds the slots for which tryReadSlotPrefix last returned an *unreadableError.
+	unreadableSlots sync.Map
+	// isSkippingToCheckpoint is true during the task of startCheckpointSkip.
+	isSkippingToCheckpoint atomic.Bool
 	// firstSlot caches the last result of FindFirstSlot.
 	firstSlot atomic.Pointer[resolvedFirstSlot]
 	// appliedCheckpointSlot is the slot of the last checkpoint that was applied.
 	appliedCheckpointSlot atomic.Uint64
 	// expectedCheckpointSlot is that of the checkpoint that was last listed as the newest, stored or due.
 	expectedCheckpointSlot atomic.Uint64
+	// storedCheckpointSlot is expectedCheckpointSlot without the checkpoints that are only due.
+	storedCheckpointSlot atomic.Uint64
 	// epoch is the current requestEpoch.
 	epoch atomic.Uint64
 	// syncPermits bounds the sync rounds in flight.

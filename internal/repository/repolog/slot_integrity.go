@@ -40,6 +40,7 @@ func (r *Reader) recordComparison(ctx context.Context, slot uint64, isIntact boo
 // observeCheckpoint takes the slot of the newest checkpoint that was listed or stored, or 0 if a listing has none.
 func (r *Reader) observeCheckpoint(slot uint64) {
 	r.expectedCheckpointSlot.Store(slot)
+	r.storedCheckpointSlot.Store(slot)
 	if slot > 0 {
 		r.repairs.hasSeenCheckpoint.Store(true)
 	}
@@ -105,7 +106,7 @@ func (c *checkpointer) coverDamagedSlots(ctx context.Context, state *repostate.S
 	case <-ctx.Done():
 		return
 	}
-	if current, _ := c.reader.watchPosition(); c.reader.isAfterCheckpoint(current.lastDamagedSlot) {
+	if current, _ := c.reader.watchPosition(); current.lastDamagedSlot > c.reader.storedCheckpointSlot.Load() {
 		_, err, _ := c.reader.reads.Do(fmt.Sprint("cover ", current.lastDamagedSlot), func() (any, error) { return nil, c.writeCheckpoint(ctx, state, reasonTail) })
 		c.logCheckpointError(ctx, state, err)
 	}

@@ -2,6 +2,8 @@ package repolog
 
 import (
 	"bytes"
+	"context"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,6 +44,35 @@ func TestPushAfterUndetectedSlotDamageIsReadableByAColdInstance(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestPushCoversASlotWithAppendedBytes(t *testing.T) {
+	for slot := uint64(1); slot <= 5; slot++ {
+		synctest.Test(t, func(t *testing.T) {
+			memory, warm := newHistory(t, 5)
+			frame := append(bytes.Clone(warm.frames.getFrame(slot)), 0)
+			require.NoError(t, memory.Put(t.Context(), keys.GetSlotKey(testRepository, slot), objstore.NewBody(frame)))
+			createBranches(t, warm, 6, 6)
+			assert.Equal(t, 6, syncLog(t, openLog(t, memory, Options{})).Refs.Len())
+		})
+	}
+}
+
+func TestPushWithADueCheckpointCoversDamageBeforeItsResult(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := objstore.NewMemory()
+		warm, _ := openRecordedLog(t, objstore.Intercept(memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if request.Kind == objstore.KindPut && strings.HasPrefix(request.Key, keys.GetCheckpointsPrefix(testRepository)) {
+				time.Sleep(time.Second)
+			}
+			return send(ctx)
+		}))
+		createBranches(t, warm, 1, checkpointInterval-1)
+		time.Sleep(time.Minute)
+		clearSlotSuffix(t, memory, 3, 0)
+		createBranches(t, warm, 101, 101)
+		assert.Equal(t, checkpointInterval, syncLog(t, openLog(t, memory, Options{})).Refs.Len())
+	})
 }
 
 func TestPushCoversASlotThatTheStoreFailsToRead(t *testing.T) {

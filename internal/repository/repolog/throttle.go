@@ -28,14 +28,20 @@ func (r *Reader) isThrottled() bool {
 	return r.wasThrottledWithin(r.client.toDuration(throttledPeriod))
 }
 
-// probeFrame is readFrame, but returns no frame instead of retrying once another read has supplied slot.
+// probeFrame is readFrame, but returns no frame instead of retrying once another read or a checkpoint has supplied slot.
 func (r *Reader) probeFrame(ctx context.Context, slot uint64) ([]byte, error) {
 	if current, _ := r.watchPosition(); current.isPaced() && r.wasThrottledWithin(unhedgedPeriod) {
 		ctx = objstore.DisableHedging(ctx)
 	}
+	serverErrorCount := 0
 	frame, err := r.readFrame(objstore.WithRetryCondition(ctx, func(err error) bool {
 		if errors.Is(err, objstore.ErrThrottled) {
 			r.throttledAt.Store(new(time.Now()))
+		}
+		if MayReportDamage(err) {
+			if serverErrorCount++; serverErrorCount%serverErrorsPerCheckpointSkip == 0 {
+				r.startCheckpointSkip()
+			}
 		}
 		return !r.hasRecord(slot)
 	}), slot)
