@@ -28,8 +28,8 @@ Merging by path gives git's result unless git finds a rename. A rename matters i
 | Case | By path | Git | packlog |
 |---|---|---|---|
 | Renamed on one side, changed on the other | conflict | often clean | conflict |
-| Deleted on both sides, and renamed by one or to two names | clean | conflict | conflict if one side alone added any file, or if git [pairs the files differently](bug-stacked-merge-conflicts-on-common-base-name.md) on each side |
-| A file is added to a directory that the other side renamed | clean | conflict | conflict if that side added any file |
+| Deleted on both sides, and renamed by one or to two names | clean | conflict | conflict if git [pairs the files differently](bug-stacked-merge-conflicts-on-common-base-name.md) on each side |
+| A file is added to a directory that the other side renamed | clean | conflict | conflict if a file of a removed directory, or one that both sides deleted, [resembles an addition](bug-merge-conflicts-on-common-deletion.md) |
 
 The guess was that following renames would be needed to stay under 5% of additional conflicts. It is not.
 

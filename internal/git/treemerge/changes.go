@@ -33,10 +33,10 @@ type changedDirectory struct {
 	subtree *deferredSubtree
 }
 
-// deferredSubtree holds the deletions below a directory that only one side changed. Git visits these last.
+// deferredSubtree holds the changes below a directory that only one side changed. Git visits these last.
 type deferredSubtree struct {
-	pathHash uint32
-	sources  []*changedFile
+	pathHash              uint32
+	sources, destinations []*changedFile
 }
 
 // changedFile is the source or the destination of a possible rename.
@@ -48,23 +48,23 @@ type changedFile struct {
 
 // changeList holds the deleted and the added files, in the order that breaks the ties of git's rename detection.
 type changeList struct {
-	hasOwnAddition    [sideCount]bool
-	hasCommonAddition bool
-	// sources has the deletions of each side, commonSources those of both, and destinations the additions of both.
-	sources                     [sideCount][]*changedFile
-	commonSources, destinations []*changedFile
-	subtrees                    [sideCount][]*deferredSubtree
+	root *changedDirectory
+	// sources has the deletions of each side, and destinations its additions. A change of both is the same pointer in both.
+	sources, destinations [sideCount][]*changedFile
+	commonSources         []*changedFile
+	subtrees              [sideCount][]*deferredSubtree
 }
 
 func (m *merger) listChanges(ctx context.Context, roots versions) (*changeList, error) {
-	changes := &changeList{}
-	if err := m.collectChanges(ctx, &changedDirectory{pathHash: fnvOffsetBasis, prefixHash: fnvOffsetBasis}, roots, changes); err != nil {
+	changes := &changeList{root: &changedDirectory{pathHash: fnvOffsetBasis, prefixHash: fnvOffsetBasis}}
+	if err := m.collectChanges(ctx, changes.root, roots, changes); err != nil {
 		return nil, err
 	}
 	for side, subtrees := range changes.subtrees {
 		sortInHashTableOrder(subtrees, func(subtree *deferredSubtree) uint32 { return subtree.pathHash })
 		for _, subtree := range subtrees {
 			changes.sources[side] = append(changes.sources[side], subtree.sources...)
+			changes.destinations[side] = append(changes.destinations[side], subtree.destinations...)
 		}
 	}
 	return changes, nil
@@ -81,7 +81,7 @@ func (m *merger) collectChanges(ctx context.Context, directory *changedDirectory
 		if directories.ours == directories.base && directories.theirs == directories.base {
 			continue
 		}
-		if err := m.collectChanges(ctx, changes.addDirectory(directory, name, directories), directories, changes); err != nil {
+		if err := m.collectChanges(ctx, changes.addDirectory(directory, name, children[name]), directories, changes); err != nil {
 			return err
 		}
 	}
@@ -89,36 +89,35 @@ func (m *merger) collectChanges(ctx context.Context, directory *changedDirectory
 }
 
 func (c *changeList) addFile(directory *changedDirectory, name string, files versions) {
-	isAbsent := [sideCount]bool{files.ours.isAbsent(), files.theirs.isAbsent()}
-	switch {
-	case files.base.isFile() && slices.Contains(isAbsent[:], true) && !slices.Contains(emptyBlobIDs, files.base.id):
-		source := &changedFile{files.base, name, directory}
-		for side := range sideCount {
-			if isAbsent[side] && directory.subtree != nil {
-				directory.subtree.sources = append(directory.subtree.sources, source)
-			} else if isAbsent[side] {
-				c.sources[side] = append(c.sources[side], source)
-			}
+	var file *changedFile
+	for side, current := range [sideCount]version{files.ours, files.theirs} {
+		changed := cmp.Or(files.base, current)
+		if current.isAbsent() == files.base.isAbsent() || slices.Contains(emptyBlobIDs, changed.id) {
+			continue
 		}
-		if isAbsent[ourSide] && isAbsent[theirSide] {
-			c.commonSources = append(c.commonSources, source)
+		if file == nil { // Two additions that differ are already a conflict.
+			file = &changedFile{changed, name, directory}
+		} else if current.isAbsent() {
+			c.commonSources = append(c.commonSources, file)
 		}
-	case files.base.isFile():
-	case isAbsent[ourSide] != isAbsent[theirSide]:
-		c.hasOwnAddition[slices.Index(isAbsent[:], false)] = true
-	case files.ours.isFile():
-		c.hasCommonAddition = true
-		if !slices.Contains(emptyBlobIDs, files.ours.id) {
-			c.destinations = append(c.destinations, &changedFile{files.ours, name, directory})
+		sources, destinations := &c.sources[side], &c.destinations[side]
+		if directory.subtree != nil {
+			sources, destinations = &directory.subtree.sources, &directory.subtree.destinations
+		}
+		if current.isAbsent() {
+			*sources = append(*sources, file)
+		} else {
+			*destinations = append(*destinations, file)
 		}
 	}
 }
 
-func (c *changeList) addDirectory(parent *changedDirectory, name string, sides versions) *changedDirectory {
+// addDirectory takes entries that may include files: git does not defer a directory that replaces a file which both sides deleted.
+func (c *changeList) addDirectory(parent *changedDirectory, name string, entries versions) *changedDirectory {
 	pathHash := extendPathHash(parent.prefixHash, name)
-	directory := &changedDirectory{pathHash, extendPathHash(pathHash, "/"), [sideCount]bool{sides.ours.isAbsent(), sides.theirs.isAbsent()}, parent.subtree}
-	for side, otherSide := range [sideCount]version{sides.theirs, sides.ours} {
-		if directory.subtree == nil && otherSide == sides.base {
+	directory := &changedDirectory{pathHash, extendPathHash(pathHash, "/"), [sideCount]bool{!entries.ours.isDirectory(), !entries.theirs.isDirectory()}, parent.subtree}
+	for side, otherSide := range [sideCount]version{entries.theirs, entries.ours} {
+		if directory.subtree == nil && otherSide == entries.base {
 			directory.subtree = &deferredSubtree{pathHash: pathHash}
 			c.subtrees[side] = append(c.subtrees[side], directory.subtree)
 		}

@@ -44,7 +44,7 @@ type renameDetector struct {
 }
 
 // comparePairings reports whether git gives a file that both sides deleted another destination on each side,
-// which is a conflict. Neither side may have an addition of its own: git would then also look for renamed directories.
+// which is a conflict. Neither side may add to a directory that the other removed: git would then also look for renamed directories.
 func comparePairings(ctx context.Context, objects Objects, changes *changeList) (isDifferent bool, err error) {
 	exact := renameDetector{changes, [sideCount]pairing{changes.pairByContent(ourSide), changes.pairByContent(theirSide)}}
 	candidates := [sideCount][]filePair{exact.listBaseNamePairs(ourSide), exact.listBaseNamePairs(theirSide)}
@@ -74,11 +74,11 @@ func (d *renameDetector) hasEqualRenames() bool {
 
 // hasEqualState reports whether the sides also have the same unpaired destinations.
 func (d *renameDetector) hasEqualState() bool {
-	return d.hasEqualRenames() && slices.Equal(listUnpaired(d.destinations, d.pairings[ourSide]), listUnpaired(d.destinations, d.pairings[theirSide]))
+	return d.hasEqualRenames() && slices.Equal(listUnpaired(d.destinations[ourSide], d.pairings[ourSide]), listUnpaired(d.destinations[theirSide], d.pairings[theirSide]))
 }
 
 func (d *renameDetector) countComparisons(side int) int64 {
-	return int64(len(listUnpaired(d.commonSources, d.pairings[side]))) * int64(len(listUnpaired(d.destinations, d.pairings[side])))
+	return int64(len(listUnpaired(d.commonSources, d.pairings[side]))) * int64(len(listUnpaired(d.destinations[side], d.pairings[side])))
 }
 
 // pairByContent is the only step that pairs a file which one side alone deleted.
@@ -93,7 +93,7 @@ func (c *changeList) pairByContent(side int) pairing {
 	for _, source := range c.sources[side] {
 		sourcesByContent[getKey(source)] = append(sourcesByContent[getKey(source)], source)
 	}
-	for _, destination := range c.destinations {
+	for _, destination := range c.destinations[side] {
 		if sources := sourcesByContent[getKey(destination)]; len(sources) > 0 {
 			hasEqualName := func(source *changedFile) bool { return source.name == destination.name }
 			index := max(slices.IndexFunc(sources[:min(len(sources), maxIdenticalSourceCount)], hasEqualName), 0)
@@ -116,7 +116,7 @@ func (d *renameDetector) listBaseNamePairs(side int) (candidates []filePair) {
 	for _, source := range listUnpaired(d.sources[side], d.pairings[side]) {
 		sourceCounts[source.name]++
 	}
-	for _, file := range listUnpaired(d.destinations, d.pairings[side]) {
+	for _, file := range listUnpaired(d.destinations[side], d.pairings[side]) {
 		destinationsByName[file.name], destinationsByPath[filePath{file.directory, file.name}] = append(destinationsByName[file.name], file), file
 	}
 	newDirectories := d.guessDirectoryRenames(side)
@@ -136,7 +136,7 @@ func (d *renameDetector) listBaseNamePairs(side int) (candidates []filePair) {
 func (d *renameDetector) guessDirectoryRenames(side int) map[*changedDirectory]*changedDirectory {
 	type directoryPair struct{ source, destination *changedDirectory }
 	fileCounts, candidates := map[directoryPair]int{}, map[*changedDirectory][]*changedDirectory{}
-	for _, destination := range d.destinations {
+	for _, destination := range d.destinations[side] {
 		if source := d.pairings[side][destination]; source != nil && source.directory.isRemoved[side] {
 			pair := directoryPair{source.directory, destination.directory}
 			if fileCounts[pair]++; fileCounts[pair] == 1 {
@@ -151,6 +151,8 @@ func (d *renameDetector) guessDirectoryRenames(side int) map[*changedDirectory]*
 			return cmp.Compare(fileCounts[directoryPair{source, a}], fileCounts[directoryPair{source, b}])
 		})
 	}
+	// For the root, git searches a path with a leading slash, which no file has.
+	maps.DeleteFunc(newDirectories, func(_, destination *changedDirectory) bool { return destination == d.root })
 	return newDirectories
 }
 
@@ -187,7 +189,7 @@ func (d *renameDetector) pairBySimilarity(ctx context.Context, scorer *similarit
 		if count := d.countComparisons(side); count == 0 || count > maxComparisonCount {
 			continue
 		}
-		sources, destinations := listUnpaired(d.commonSources, pairs), listUnpaired(d.destinations, pairs)
+		sources, destinations := listUnpaired(d.commonSources, pairs), listUnpaired(d.destinations[side], pairs)
 		candidates := make([]rankedPair, maxCandidateCount*len(destinations))
 		err := scorer.scoreAllPairs(ctx, sources, destinations, func(source *changedFile, destinationIndex, score int) {
 			destination, kept := destinations[destinationIndex], candidates[maxCandidateCount*destinationIndex:][:maxCandidateCount]

@@ -3,6 +3,9 @@ package treemerge
 import (
 	"context"
 	"path"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/git/object"
 )
 
 // renameHazards holds the paths that merge cleanly by name, but that git
@@ -23,30 +26,65 @@ func (h *renameHazards) addIfDirectoryIsRemoved(directoryPath, name string, dire
 	}
 }
 
-// checkRenameHazards makes a conflict of each hazard for which a side has added a possible destination.
+// checkRenameHazards makes a conflict of each hazard for which git may find a rename.
 func (m *merger) checkRenameHazards(ctx context.Context, roots versions) error {
 	hazards := m.renameHazards
-	if len(hazards.deletedByBoth.paths)+len(hazards.removedByOurs.paths)+len(hazards.removedByTheirs.paths) == 0 {
+	hasDirectoryHazard := len(hazards.removedByOurs.paths)+len(hazards.removedByTheirs.paths) > 0
+	if len(hazards.deletedByBoth.paths) == 0 && !hasDirectoryHazard {
 		return nil
 	}
 	changes, err := m.listChanges(ctx, roots)
 	if err != nil {
 		return err
 	}
-	mayDiffer := changes.hasOwnAddition[ourSide] || changes.hasOwnAddition[theirSide]
-	if !mayDiffer {
-		if mayDiffer, err = comparePairings(ctx, m.objects, changes); err != nil {
-			return err
-		}
+	var mayDiffer bool
+	if hasDirectoryHazard {
+		mayDiffer, err = m.checkDirectoryHazards(ctx, changes)
+	} else {
+		mayDiffer, err = comparePairings(ctx, m.objects, changes)
 	}
 	if mayDiffer {
 		m.conflicts.addList(hazards.deletedByBoth)
 	}
-	if changes.hasOwnAddition[ourSide] || changes.hasCommonAddition {
-		m.conflicts.addList(hazards.removedByOurs)
+	return err
+}
+
+// checkDirectoryHazards does not repeat git's search for renamed directories, which has more sources and breaks ties
+// in another order. It assumes a rename if any source of that search equals or resembles an addition.
+func (m *merger) checkDirectoryHazards(ctx context.Context, changes *changeList) (mayHaveRename bool, err error) {
+	for side, additions := range [sideCount]pathList{m.renameHazards.removedByOurs, m.renameHazards.removedByTheirs} {
+		sources := changes.commonSources
+		if len(additions.paths) > 0 {
+			sources = slices.Concat(
+				slices.DeleteFunc(slices.Clone(sources), func(file *changedFile) bool { return file.directory.isRemoved[side] }),
+				slices.DeleteFunc(slices.Clone(changes.sources[side]), func(file *changedFile) bool { return !file.directory.isRemoved[side] }))
+		}
+		isFound, err := hasRenameCandidate(ctx, m.objects, sources, changes.destinations[side])
+		if err != nil {
+			return false, err
+		}
+		if isFound {
+			mayHaveRename = true
+			m.conflicts.addList(additions)
+		}
 	}
-	if changes.hasOwnAddition[theirSide] || changes.hasCommonAddition {
-		m.conflicts.addList(hazards.removedByTheirs)
+	return mayHaveRename, nil
+}
+
+// hasRenameCandidate reports whether any version of git could pair one of sources with one of destinations.
+// It assumes so above maxComparisonCount.
+func hasRenameCandidate(ctx context.Context, objects Objects, sources, destinations []*changedFile) (isFound bool, err error) {
+	sourceIDs := map[object.ID]bool{}
+	for _, source := range sources {
+		sourceIDs[source.id] = true
 	}
-	return nil
+	comparisonCount := int64(len(sources)) * int64(len(destinations))
+	isFound = comparisonCount > maxComparisonCount || slices.ContainsFunc(destinations, func(file *changedFile) bool { return sourceIDs[file.id] })
+	if isFound || comparisonCount == 0 {
+		return isFound, nil
+	}
+	// A partial span can only raise a score.
+	scorer := &similarityScorer{objects: objects}
+	err = scorer.scoreAllPairs(ctx, sources, destinations, func(_ *changedFile, _, score int) { isFound = isFound || score >= minRenameScore })
+	return isFound, err
 }

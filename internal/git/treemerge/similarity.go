@@ -164,21 +164,49 @@ func (s *similarityScorer) scorePairs(ctx context.Context, pairs []filePair) (ma
 // scoreAllPairs calls visit for each source and destination. For one destination, it visits the sources in order.
 // It reads the destinations once for each spanIndex that the sources fill.
 func (s *similarityScorer) scoreAllPairs(ctx context.Context, sources, destinations []*changedFile, visit func(source *changedFile, destinationIndex, score int)) error {
-	spans := &spanIndex{}
-	return s.visitFingerprints(ctx, sources, func(sourceIndex int, source fingerprint) error {
+	var ids []object.ID
+	for _, file := range slices.Concat(sources, destinations) {
+		if file.mode.IsRegularFile() {
+			ids = append(ids, file.id)
+		}
+	}
+	sizes, err := s.objects.ReadSizes(ctx, ids)
+	if err != nil {
+		return err
+	}
+	spans, maskedDestinations := &spanIndex{}, maskUnmatchedSizes(destinations, sources, sizes)
+	return s.visitFingerprints(ctx, maskUnmatchedSizes(sources, destinations, sizes), func(sourceIndex int, source fingerprint) error {
 		if spans.addSource(source); len(spans.entries) < maxIndexedSpanCount && sourceIndex < len(sources)-1 {
 			return nil
 		}
 		spans.sortEntries()
 		defer spans.removeSources()
 		indexedSources := sources[sourceIndex+1-len(spans.sizes):]
-		return s.visitFingerprints(ctx, destinations, func(destinationIndex int, destination fingerprint) error {
+		return s.visitFingerprints(ctx, maskedDestinations, func(destinationIndex int, destination fingerprint) error {
 			for index, sharedBytes := range spans.countSharedBytes(destination) {
 				visit(indexedSources[index], destinationIndex, computeScore(spans.sizes[index], destination.size, sharedBytes))
 			}
 			return nil
 		})
 	})
+}
+
+// maskUnmatchedSizes returns files with an absent file, which is not read, in place of each whose size
+// is not within a factor of two of any of others. All scores of such a file are zero.
+func maskUnmatchedSizes(files, others []*changedFile, sizes map[object.ID]int64) []*changedFile {
+	otherSizes := make([]int64, len(others))
+	for index, other := range others {
+		otherSizes[index] = sizes[other.id]
+	}
+	slices.Sort(otherSizes)
+	masked, absentFile := slices.Clone(files), &changedFile{}
+	for index, file := range files {
+		size := sizes[file.id]
+		if first, _ := slices.BinarySearch(otherSizes, (size+1)/2); first == len(otherSizes) || otherSizes[first] > 2*size {
+			masked[index] = absentFile
+		}
+	}
+	return masked
 }
 
 // spanIndex is an inverted index of the fingerprints of several sources.

@@ -25,6 +25,8 @@ type Objects interface {
 	ReadTree(ctx context.Context, id object.ID) ([]object.TreeEntry, error)
 	// ReadBlob returns a stored or added blob, unless that has more than maxSize bytes.
 	ReadBlob(ctx context.Context, id object.ID, maxSize int64) (content []byte, isWithinLimit bool, err error)
+	// ReadSizes returns the size of each stored or added object of ids.
+	ReadSizes(ctx context.Context, ids []object.ID) (map[object.ID]int64, error)
 	// OpenBlob streams a stored or added blob of any size.
 	OpenBlob(ctx context.Context, id object.ID) (io.ReadCloser, error)
 	// PrefetchBlobs loads the stored blobs of ids in parallel.
