@@ -123,6 +123,8 @@ func (s *Service) execute(ctx context.Context, repo *repository.Repository, push
 	push.RequestID, push.CopyKind, push.MayBeResent = pusher.getRequestID(request), ingest.SameUpdates, pusher.MayResend
 	if request.hasPack() {
 		push.Pack, push.RequiresLargeObjects, push.Warning = input, true, &request.warning
+	} else {
+		push.RequiresRepository = true // It only deletes refs.
 	}
 	push.ConfirmAccess, push.ObservedSlot = pusher.confirmAccess, pusher.observedSlot
 	result, err := s.ingester.Push(ctx, repo, push)
