@@ -65,6 +65,7 @@ func (r *Repository) searchRename(ctx context.Context, state *repostate.State, c
 		if search.isInconclusive || batchCount == maxRenameSearchBatches {
 			return Rename{}, false, nil
 		}
+		search.skipPinnedSlots(state)
 	}
 	if search.rename.Target != "" {
 		search.rename.Source = r.Name
@@ -90,6 +91,20 @@ func (s *renameSearch) addRecord(record *repostate.Record) {
 	}
 	if s.nextSlot = record.Slot - 1; !s.needsFreeze() {
 		s.nextSlot = min(s.nextSlot, s.observedSlot)
+	}
+}
+
+// skipPinnedSlots continues at the oldest pack that the pin of the rename covers, since a later deletion would have removed that pack.
+// The redirect of release 0.2.0 has no useful observed slot.
+func (s *renameSearch) skipPinnedSlots(state *repostate.State) {
+	pin, isPinned := s.rename.FindPin(state)
+	if !isPinned || s.rename.FrozenSlot == 0 || pin.Slot <= s.nextSlot {
+		return
+	}
+	for _, retained := range state.Retained {
+		if pin.Covers(retained) && retained.Pack.Slot > 0 {
+			s.nextSlot = min(s.nextSlot, retained.Pack.Slot)
+		}
 	}
 }
 

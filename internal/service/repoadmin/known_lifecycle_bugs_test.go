@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/repolog"
@@ -67,13 +68,9 @@ func TestRedirectThroughARestoredAndReusedNameDoesNotReadItsWholeLog(t *testing.
 }
 
 func TestRedirectThroughARenameOfAnEarlierReleaseDoesNotReadItsWholeLog(t *testing.T) {
-	violation := checkRedirectCost(t, nil, func(_ context.Context, server instance) error {
-		frozenSlot := server.Submit(targetName, repostate.Operation{Freeze: &repostate.Freeze{Target: thirdName}}).Slot
-		creation := server.StartFork(targetName, thirdName)
-		creation.Create.Settings = repostate.Settings{RenamedFrom: targetName, OriginSlot: frozenSlot}
-		server.Submit(thirdName, creation)
-		server.Submit(targetName, repostate.Operation{Delete: &repostate.Delete{RedirectTo: thirdName}}) // Its observed slot is the newest.
-		return nil
+	violation := checkRedirectCost(t, nil, func(ctx context.Context, server instance) error {
+		server.RequireCollect(targetName, maintenance.Policy{UsesDefaultGrace: true, UsesDefaultRetention: true, Exhaustive: true}) // It replaces the oldest pack.
+		return renameTargetWithoutObservedSlot(ctx, server)
 	})
 	knownbug.ExpectFailure(t, violation, `the redirect took \d+ reads`)
 }
