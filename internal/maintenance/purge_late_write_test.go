@@ -2,6 +2,7 @@ package maintenance_test
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -72,4 +74,26 @@ func TestUploadMarkerDoesNotDeferAPurge(t *testing.T) {
 		assert.Empty(t, c.purge(project))
 		assert.Empty(t, c.listPacksWithSecret())
 	})
+}
+
+// The network delivers the first copy of a hedged or retried PUT after the purge.
+func TestDelayedCopyOfAPushDoesNotOutliveAPurge(t *testing.T) {
+	var violation error
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		key := c.Push(project, "topic", noCommit, topicCommit).Pack.Key
+		data, err := c.store.Get(t.Context(), key, objstore.Range{})
+		require.NoError(t, err)
+		delivery := startTask(t, func(ctx context.Context) {
+			time.Sleep(time.Minute)
+			assert.NoError(t, c.store.Put(ctx, key, objstore.NewBody(data)))
+		})
+		c.Push(project, "topic", topicCommit, noCommit)
+		require.Empty(t, c.purge(project))
+		if <-delivery.done; len(c.listKeys(key)) > 0 {
+			violation = errors.New("the upload exists after the purge")
+		}
+		c.runSweeps(maintenance.DefaultGrace + 2*maintenance.DefaultSweepInterval)
+		require.Empty(t, c.listKeys(key))
+	})
+	knownbug.ExpectFailure(t, violation, "exists after the purge")
 }
