@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"strings"
 	"time"
 
@@ -28,14 +27,20 @@ var errInvalidProcessOutput = errors.New("the output of credential_process is no
 
 func loadAWSConfig(ctx context.Context, options Options, sourceTimeout time.Duration) (aws.Config, error) {
 	httpClient := awshttp.NewBuildableClient().WithReadTimeout(sourceTimeout).WithDialerOptions(func(dialer *net.Dialer) { dialer.Timeout = sourceTimeout })
-	return config.LoadDefaultConfig(ctx, config.WithRegion(options.Region), config.WithCredentialsProvider(options.Credentials), config.WithHTTPClient(httpClient),
-		config.WithEndpointCredentialOptions(func(endpointOptions *endpointcreds.Options) { endpointOptions.HTTPClient = httpClient }))
+	loadConfig := func(ctx context.Context) (aws.Config, error) {
+		return config.LoadDefaultConfig(ctx, config.WithRegion(options.Region), config.WithCredentialsProvider(options.Credentials), config.WithHTTPClient(httpClient),
+			config.WithEndpointCredentialOptions(func(endpointOptions *endpointcreds.Options) { endpointOptions.HTTPClient = httpClient }))
+	}
+	if options.Credentials != nil { // A reload would return the same provider.
+		return loadConfig(ctx)
+	}
+	return loadWithProcessTimeout(ctx, loadConfig, processcreds.DefaultTimeout)
 }
 
 // getRenewalTimeout returns how long an attempt waits for new credentials. A credential_process gets the SDK's
 // whole timeout: unlike a stalled request to STS, it is not repeated, and it may need longer than the retry period.
 func (c *client) getRenewalTimeout() time.Duration {
-	if provider, found := c.credentials.(aws.CredentialProviderSource); found && slices.Contains(provider.ProviderSources(), aws.CredentialSourceProcess) {
+	if hasCredentialProcess(c.credentials) {
 		return processcreds.DefaultTimeout
 	}
 	return c.stallTimeout
