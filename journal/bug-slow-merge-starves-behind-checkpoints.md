@@ -13,5 +13,5 @@
   `TestLossAfterAMergeCountsOnlyIfSkippedSlotsMayHoldAPush`.
 - **Wrong guess:** The first test, as an expected failure, did not show this cause. It also delayed each repeated announcement, so an attempt took 210 s and its deadline came before the third loss. It now delays only packs.
 - **Cost:** None without a notice. A notice takes an upload, a decision that `log --all` shows, and one of the 64 receipts of rejections. A push to its branch reads that slot, and then syncs and lists once per 1.5 s.
-- **Limits:** Older instances ignore notices. A push misses one if it validates on an older state, or is large and reaches an idle instance; the merge then needs another attempt.
-  An attempt of over an hour can still lose every time, and [one of over 90 s outlasts HAProxy's timeout](bug-commit-yields-past-proxy-timeout.md).
+- **Limits:** Older instances ignore notices. A push misses one if it validates on an older state; the merge then needs another attempt.
+  [Large pushes and long attempts](bug-slow-merge-starves-behind-large-pushes.md) were fixed later. [An attempt of over 90 s outlasts HAProxy's timeout](bug-commit-yields-past-proxy-timeout.md).

@@ -50,6 +50,12 @@ func (r *Reader) findMergeNotice(updates []repostate.RefUpdate) (_ mergeNotice, 
 	return mergeNotice{}, repostate.RefUpdate{}, false
 }
 
+// HasMergeNotice reports whether the cached state has an unexpired notice for a ref of updates.
+func (r *Reader) HasMergeNotice(updates []repostate.RefUpdate) bool {
+	_, _, isFound := r.findMergeNotice(updates)
+	return isFound
+}
+
 // computeNoticeLifetime returns 0 unless the request id for refName keeps losing to pushes.
 func (r *Reader) computeNoticeLifetime(refName string, id repostate.MergeRequestID) time.Duration {
 	r.mutex.Lock()
@@ -70,18 +76,24 @@ func (r *Reader) computeNoticeLifetime(refName string, id repostate.MergeRequest
 }
 
 // SubmitMergeNotice follows a Stale verdict on update, whose first merge request was id. It logs a notice in the
-// background if that request keeps losing, and the last one has less than three quarters of the new lifetime left.
+// background if that request keeps losing, unless the last one has three quarters of the new lifetime left and its call runs.
 func (l *Log) SubmitMergeNotice(actor string, update repostate.RefUpdate, id repostate.MergeRequestID) {
 	lifetime, now := l.computeNoticeLifetime(update.Name, id), l.client.options.StoreClock.ReadTime()
-	if last, _, _ := l.findMergeNotice([]repostate.RefUpdate{update}); lifetime == 0 || last.expiresAt.Sub(now) >= lifetime*3/4 {
+	if lifetime == 0 {
 		return
 	}
+	last, _, _ := l.findMergeNotice([]repostate.RefUpdate{update})
 	verdict := repostate.Verdict{Code: repostate.Stale, Ref: update.Name, Message: fmt.Sprintf(mergeNoticeFormat, id)}
 	notice := mergeNotice{refName: update.Name, expiresAt: now.Add(lifetime)}
 	operation := repostate.Operation{Actor: actor, RequestID: notice.getRequestID(), Refusal: repostate.NewRefusal(verdict, nil)}
 	l.client.startTask(func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, lifetime)
 		defer cancel()
+		if last.expiresAt.Sub(now) >= lifetime*3/4 {
+			if request, isValid := l.readNoticedRequest(ctx, last); isValid && (request.id == id || l.isCallRunning(ctx, request)) {
+				return
+			}
+		}
 		_, _ = l.Submit(ctx, operation, nil) // The next loss repeats it.
 	})
 }

@@ -10,8 +10,9 @@ import (
 const (
 	// maxRequestYieldTime bounds the delay of a push for a slow merge request, whose call may have ended.
 	maxRequestYieldTime = time.Minute
-	// maxSlowRequestYieldTime replaces that bound while the call is known to run.
-	maxSlowRequestYieldTime = time.Hour
+	// maxSlowRequestYieldTime replaces that bound while the call is known to run. It exceeds any attempt, and only
+	// distinguishes the expiry of a notice from other request IDs, and ends the retention of an abandoned request.
+	maxSlowRequestYieldTime = 30 * 24 * time.Hour
 	// maxRacingRequestCount is the number of requests that a mergeRace holds.
 	maxRacingRequestCount = 32
 )

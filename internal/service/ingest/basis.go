@@ -18,12 +18,14 @@ type validationBasis struct {
 	firstUpdate repostate.RefUpdate
 	state       *repostate.State
 	objects     *repository.ValidationReader
+	// recentStateLoaded is closed when the background read of a recent state has ended.
+	recentStateLoaded chan struct{}
 }
 
 // startValidationBasis starts with the cached state. It loads a recent one in the
 // background, and then the pack indexes if request has a pack.
 func startValidationBasis(ctx context.Context, repo *repository.Repository, request Request) *validationBasis {
-	b := &validationBasis{repo: repo, cursor: repo.Log.NewCursor()}
+	b := &validationBasis{repo: repo, cursor: repo.Log.NewCursor(), recentStateLoaded: make(chan struct{})}
 	if len(request.Updates) > 0 {
 		b.firstUpdate = request.Updates[0]
 	}
@@ -34,7 +36,7 @@ func startValidationBasis(ctx context.Context, repo *repository.Repository, requ
 	b.setState(b.cursor.State)
 	cachedState, objects := b.state, b.objects
 	go panicguard.RunPrefetch(func() {
-		if state, err := repo.Log.ReadState(ctx, repolog.Recent); err == nil && ctx.Err() == nil && request.Pack != nil {
+		if state, err := b.loadRecentState(ctx); err == nil && ctx.Err() == nil && request.Pack != nil {
 			if state != cachedState {
 				objects = repo.NewValidationReader(state, b.firstUpdate)
 			}
@@ -42,6 +44,11 @@ func startValidationBasis(ctx context.Context, repo *repository.Repository, requ
 		}
 	})
 	return b
+}
+
+func (b *validationBasis) loadRecentState(ctx context.Context) (*repostate.State, error) {
+	defer close(b.recentStateLoaded)
+	return b.repo.Log.ReadState(ctx, repolog.Recent)
 }
 
 // setState moves to state, unless that is not newer.

@@ -28,6 +28,8 @@ type transaction struct {
 	basis       *validationBasis
 	graph       *objectGraph
 	reservation admission.Reservation
+	// classMemory is the memory that the sizeClass of the push reserves.
+	classMemory int64
 	// received is the client's pack, and upload is received or a superset of it. Both may be nil.
 	received, upload *spooledPack
 	// externalReferences holds what the received objects refer to outside their pack.
@@ -84,10 +86,9 @@ func (t *transaction) run(ctx context.Context) (repolog.Result, error) {
 		}
 		if (t.upload == nil || t.upload.size <= maxUnadmittedSize) && len(t.request.Updates) <= maxSmallItemCount {
 			t.reservation.Release()
-			if t.mustCheckMergeNotice && t.repo.Log.YieldToMergeNotice(ctx, t.request.Updates) && ctx.Err() != nil {
-				return repolog.Result{}, context.Cause(ctx)
-			}
-			t.mustCheckMergeNotice = false
+		}
+		if err := t.yieldAfterValidation(ctx); err != nil {
+			return repolog.Result{}, err
 		}
 		t.startPhase(ctx, trace.PhaseCommit)
 		result, err := t.submitPush(ctx)
