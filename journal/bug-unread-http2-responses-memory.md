@@ -9,4 +9,4 @@
 - **What failed.** A share of a quarter: 100,000 streams at once took 265 MiB.
 - **Rejected.** Refusing before the handler, which would spare the results of writes: a burst passes that check before any of its responses is charged.
 - **Test.** `TestUnreadHTTP2ResponsesShareAMemoryLimit`, `TestConnectionsWithUnreadHTTP2ResponsesAreLimited`.
-- **Cost.** Two goroutines for each response over HTTP/2. While the share is used up, a client that multiplexes can lose a response, also that of an applied write.
+- **Cost.** Two goroutines for each response over HTTP/2. The resets also hit clients that read, and [were replaced](bug-reading-http2-clients-lose-responses.md).

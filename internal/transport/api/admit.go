@@ -35,6 +35,11 @@ func (c *call) serveWithinBudget(serve func(*call) error) (err error) {
 		}
 		return serve(c)
 	}
+	if response, isLimited := c.response.(interface{ AdmitResponse() error }); isLimited {
+		if err := response.AdmitResponse(); err != nil {
+			return err
+		}
+	}
 	if c.repo != nil {
 		defer c.repo.AdmitWrite(c.ctx)()
 	}

@@ -12,15 +12,21 @@ const (
 // ChargeStream charges byteCount for an HTTP/2 stream that admission does not see, until
 // waitForClose returns. It returns false if the caller must reset the stream. c may be nil.
 func (c *Connection) ChargeStream(byteCount int64, waitForClose func()) bool {
-	if c == nil {
-		return true
-	}
+	return c == nil || c.chargeStreamWithin(c.listener.maxStreamBytes, byteCount, waitForClose)
+}
+
+// ChargeEmptyResponse is ChargeStream with half as much again, for a response without a body. Only a blocked socket delays that.
+func (c *Connection) ChargeEmptyResponse(byteCount int64, waitForClose func()) bool {
+	return c == nil || c.chargeStreamWithin(c.listener.maxStreamBytes*3/2, byteCount, waitForClose)
+}
+
+func (c *Connection) chargeStreamWithin(maxBytes, byteCount int64, waitForClose func()) bool {
 	releaseStream := func() {
 		c.streamCount.Add(-1)
 		c.listener.streamBytes.Add(-byteCount)
 	}
 	streamCount, streamBytes := c.streamCount.Add(1), c.listener.streamBytes.Add(byteCount)
-	if streamCount > minStreamCount && streamBytes > c.listener.maxStreamBytes {
+	if streamCount > minStreamCount && streamBytes > maxBytes {
 		releaseStream()
 		return false
 	}
@@ -48,6 +54,16 @@ func (c *Connection) ChargeResponse(byteCount int64, waitForClose func()) (isAcc
 		c.addResponses(-1, byteCount)
 	}()
 	return true, isWithinShare
+}
+
+// MayRefuseResponse predicts, for a running request, whether ChargeResponse will refuse byteCount. c may be nil.
+func (c *Connection) MayRefuseResponse(byteCount int64) bool {
+	if c == nil || c.listener.responseBytes.Load()+byteCount+connectionSlotBytes <= c.listener.maxResponseBytes {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return int64(c.requestCount)+c.responseCount.Load() > minStreamCount
 }
 
 // addResponses applies a countChange of 1 or -1. A connection that has responses is charged too.

@@ -27,6 +27,7 @@ type exchange struct {
 	// canceled is the Done channel of a request with an idempotency key, and otherwise nil.
 	canceled     <-chan struct{}
 	hasReadError atomic.Bool
+	charge       responseCharge
 
 	operation  string
 	repository string
@@ -58,11 +59,21 @@ func (e *exchange) hasResponded() bool { return e.status != 0 }
 
 func (e *exchange) WriteHeader(status int) {
 	e.status = status
+	e.startResponse() // It may change the header.
 	e.ResponseWriter.WriteHeader(status)
+	if e.charge.flushesWrites {
+		e.Flush()
+	}
 }
 
 func (e *exchange) Write(data []byte) (int, error) {
 	e.status = cmp.Or(e.status, http.StatusOK)
+	if e.startResponse(); e.charge.isRefused {
+		return 0, errUnreadResponses
+	}
+	if e.charge.omitsBody {
+		return len(data), nil
+	}
 	defer e.clearWriteDeadline()
 	total := 0
 	for total < len(data) {
@@ -73,6 +84,10 @@ func (e *exchange) Write(data []byte) (int, error) {
 		if err != nil {
 			return total, err
 		}
+	}
+	if e.charge.flushesWrites {
+		e.setWriteDeadline()
+		return total, e.controller.Flush()
 	}
 	return total, nil
 }

@@ -150,6 +150,9 @@ func (h *GitHandler) authorizeAndServe(current *exchange, request *http.Request,
 
 // serveAuthorized calls request.confirmAccess as late as the route allows.
 func (h *GitHandler) serveAuthorized(current *exchange, selected *route, request gitRequest) error {
+	if err := current.AdmitResponse(); err != nil {
+		return err
+	}
 	release, err := admitRequest(selected, request)
 	if err != nil {
 		return err

@@ -1,8 +1,8 @@
 package httpserver
 
 import (
+	"cmp"
 	"crypto/tls"
-	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -17,10 +17,9 @@ const maxHTTP2FrameBytes = 16 << 10
 const (
 	successStreamBytes     = 16 << 10
 	errorStreamBytes       = 32 << 10
+	runningStreamBytes     = 64 << 10
 	operationalStreamBytes = 128 << 10
 )
-
-var errUnreadResponses = errors.New("the stream was reset: unread HTTP/2 responses exceed their share of the memory limit")
 
 func (s *Server) limitConnections(listener net.Listener) net.Listener {
 	return connlimit.NewListener(listener, s.options.MemoryLimit, s.options.HeaderTimeout)
@@ -48,25 +47,21 @@ func trackConnectionState(connection net.Conn, state http.ConnState) {
 // response, and then make net/http keep the header while it waits for the body, so those responses are not protected.
 func (s *Server) routeLimitedRequest(current *exchange, request *http.Request) {
 	connection := getLimitedConnection(request.Context().Value(connectionKey{}))
-	isWithinShare := true
 	defer func() {
-		connection.EndRequest(isWithinShare && current.operation != operationOther && current.status < http.StatusBadRequest)
+		current.charge.tenantMeter.Close()
+		connection.EndRequest(!current.charge.exceedsShare && current.operation != operationOther && current.status < http.StatusBadRequest)
 	}()
 	if connection.StartRequest() != nil { // The client may repeat this request on another connection.
 		panic(http.ErrAbortHandler)
 	}
 	if request.ProtoMajor == 2 {
 		request.Body = streamBody{request.Body, connection}
+		current.charge.request = request
 	}
 	s.routeRequest(current, request)
-	if current.status >= http.StatusBadRequest {
-		chargeStream(current, request, errorStreamBytes)
-	} else if request.ProtoMajor == 2 && current.operation != operationOther {
-		var isAccepted bool
-		if isAccepted, isWithinShare = connection.ChargeResponse(successStreamBytes+estimateURLBytes(request), watchStream(current)); !isAccepted {
-			current.err = errUnreadResponses
-			panic(http.ErrAbortHandler)
-		}
+	if current.startResponse(); current.charge.isRefused { // The handler may have written nothing.
+		current.err = cmp.Or(current.err, errUnreadResponses)
+		panic(http.ErrAbortHandler)
 	}
 }
 
