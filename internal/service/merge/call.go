@@ -83,9 +83,9 @@ func (c *queuedCall) run(ctx context.Context) (_ repostate.MergeOutcome, err err
 	}
 	c.queue.deleteRequests(ctx, c.own)
 	if getRefusal(err).Code != repostate.Stale { // Only that stops every other call too.
-		err = markOutcomeUnknown(err)
+		return repostate.MergeOutcome{}, markOutcomeUnknown(err)
 	}
-	return repostate.MergeOutcome{}, err
+	return repostate.MergeOutcome{}, c.target.preferRenameRejection(ctx, err)
 }
 
 // adoptResults takes the outcome from a request that changes nothing.

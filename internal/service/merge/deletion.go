@@ -10,6 +10,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
 // classifyMissingObject replaces err, the failure to resolve or copy sources from state of repo, with a
@@ -23,7 +24,7 @@ func (t *target) classifyMissingObject(ctx context.Context, repo *repository.Rep
 		return syncErr
 	}
 	if current.state.DeletedSlot > t.state.Slot || current.ref.ID.IsZero() {
-		return t.newRejection(repostate.Stale, "ref was deleted during the request")
+		return t.preferRenameRejection(ctx, t.newRejection(repostate.Stale, "ref was deleted during the request"))
 	}
 	fresh, syncErr := repo.SyncExisting(ctx)
 	if syncErr != nil {
@@ -70,4 +71,12 @@ func (r *copyRetries) allowRetry(state *repostate.State) bool {
 	}
 	r.retryCount++
 	return r.retryCount <= maxCopyRetryCount
+}
+
+// preferRenameRejection returns rejection, unless a rename of the repository has removed the ref.
+func (t *target) preferRenameRejection(ctx context.Context, rejection error) error {
+	if err := repoadmin.CheckExistence(ctx, t.repo, t.repo.Log.NewCursor().State); getRefusal(err).Code == repostate.Renamed {
+		return err
+	}
+	return rejection
 }

@@ -79,7 +79,7 @@ func (t *target) copyBatch(ctx context.Context, originals []repostate.LargeObjec
 	}
 	if errors.Is(err, repository.ErrDeletedDuringWrite) {
 		deletedSlot := t.repo.Log.NewCursor().State.DeletedSlot
-		return repoadmin.CheckVerdict(t.repo.Name, repostate.Verdict{Code: repostate.NotFound, ChangedSlot: deletedSlot, Message: err.Error()})
+		return t.preferRenameRejection(ctx, repoadmin.CheckVerdict(t.repo.Name, repostate.Verdict{Code: repostate.NotFound, ChangedSlot: deletedSlot, Message: err.Error()}))
 	}
 	return err
 }
