@@ -11,9 +11,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/veltrane/packlog/internal/maintenance/verify"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -37,6 +39,7 @@ type Plan struct {
 	UnreadableSlots []uint64
 
 	store  objstore.Store
+	log    *repolog.Log
 	name   reponame.Name
 	stored *inventory
 	// state is that after the repaired log, or nil if it has no gap.
@@ -61,7 +64,7 @@ func NewPlan(ctx context.Context, store objstore.Store, logs *repolog.Client, na
 	if err != nil {
 		return nil, err
 	}
-	plan := &Plan{store: store, name: name, stored: stored, checkpointKeys: append(stored.checkpointKeys, keys.GetLatestKey(name))}
+	plan := &Plan{store: store, log: logs.Open(name), name: name, stored: stored, checkpointKeys: append(stored.checkpointKeys, keys.GetLatestKey(name))}
 	replacements, err := stored.scanSlots(ctx, logs.Open(name), plan.addUnreadableSlot)
 	if err != nil {
 		return nil, err
@@ -143,7 +146,27 @@ func (p *Plan) Execute(ctx context.Context) error {
 	if err := p.store.Delete(ctx, p.checkpointKeys...); err != nil {
 		return fmt.Errorf("delete checkpoints of %s: %w", p.name, err)
 	}
+	if len(p.Records) > 0 {
+		if err := p.deleteLateCheckpoints(ctx); err != nil {
+			return fmt.Errorf("delete late checkpoints of %s: %w", p.name, err)
+		}
+	}
 	return p.storeMarker(ctx) // An instance may have loaded a deleted checkpoint after the first marker.
+}
+
+// deleteLateCheckpoints deletes those that were stored since NewPlan. It first waits for the writers that will not list the marker.
+func (p *Plan) deleteLateCheckpoints(ctx context.Context) error {
+	if !ctxtime.Sleep(ctx, time.Second+2*p.log.GetRepairCheckInterval()) { // Each process measures its own round trips.
+		return context.Cause(ctx)
+	}
+	storeKeys := []string{keys.GetLatestKey(p.name)}
+	for info, err := range objstore.ListAll(ctx, p.store, objstore.ListQuery{Prefix: keys.GetCheckpointsPrefix(p.name)}) {
+		if err != nil {
+			return err
+		}
+		storeKeys = append(storeKeys, info.Key)
+	}
+	return p.store.Delete(ctx, storeKeys...)
 }
 
 // storeMarker replaces the repair marker, which makes running instances load the log again.

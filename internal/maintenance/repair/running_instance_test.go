@@ -3,7 +3,6 @@ package repair_test
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -66,19 +65,65 @@ func TestRepackDuringARepairStoresNoCheckpointOfTheFormerState(t *testing.T) {
 	})
 }
 
+// delayCheckpointPastRepair returns the pause of a write of the latest checkpoint that began before repairOldSlot.
+func (f *fixture) delayCheckpointPastRepair() (pause *maintenancetest.Pause) {
+	f.repairOldSlot(func() {
+		pause = f.PauseBefore(func(request objstore.Request) bool {
+			return request.Kind == objstore.KindPut && keys.IsLatestKey(request.Key)
+		})
+		go f.Open(project).Log.Settle(f.t.Context()) //nolint:errcheck // Only its write matters.
+		time.Sleep(time.Second)
+	})
+	return pause
+}
+
+// pauseAfterWrite resumes write, and stops the instance at its next request.
+func (f *fixture) pauseAfterWrite(write *maintenancetest.Pause) *maintenancetest.Pause {
+	next := f.PauseAfterRequests(0)
+	write.Resume()
+	time.Sleep(time.Second)
+	return next
+}
+
+func TestCheckpointInFlightDuringARepairIsDeletedByItsWriter(t *testing.T) {
+	runOnFixture(t, "slot 2", func(t *testing.T, f *fixture) {
+		pause := f.pauseAfterWrite(f.delayCheckpointPastRepair())
+		earlyReader := maintenancetest.StartInstance(t, f.store)
+		earlyReader.Sync(project)
+		pause.Resume()
+		time.Sleep(time.Minute)
+
+		assert.Equal(t, 2, maintenancetest.StartInstance(t, f.store).Sync(project).Refs.Len())
+		earlyReader.Sync(project) // This listing shows the new marker.
+		assert.Equal(t, 2, earlyReader.Sync(project).Refs.Len())
+		maintenancetest.RequireIntact(t, f.store, project)
+	})
+}
+
+func TestRepairDeletesACheckpointThatFollowsItsMarker(t *testing.T) {
+	runOnFixture(t, "slot 2", func(t *testing.T, f *fixture) {
+		f.pushCommits(3)
+		f.loseSlots(2)
+		plan, err := f.planRepair()
+		require.NoError(t, err)
+		key := keys.Checkpoint{Slot: 3}.GetKey(project)
+		go func() {
+			for len(maintenancetest.ListKeys(t, f.store, keys.GetRepairMarkerPrefix(project))) == 0 {
+				time.Sleep(time.Millisecond)
+			}
+			time.Sleep(f.Open(project).Log.GetRepairCheckInterval())
+			assert.NoError(t, f.store.Put(t.Context(), key, objstore.NewBody(nil)))
+		}()
+		require.NoError(t, plan.Execute(t.Context()))
+		time.Sleep(time.Minute)
+		assert.Empty(t, maintenancetest.ListKeys(t, f.store, key))
+	})
+}
+
 func TestCheckpointInFlightDuringARepairIsNotLoaded(t *testing.T) {
 	var violation error
 	runOnFixture(t, "slot 2", func(t *testing.T, f *fixture) {
-		var pause *maintenancetest.Pause
-		f.repairOldSlot(func() {
-			pause = f.PauseBefore(func(request objstore.Request) bool {
-				return request.Kind == objstore.KindPut && keys.IsLatestKey(request.Key)
-			})
-			go f.Open(project).Log.Settle(t.Context()) //nolint:errcheck // Only its write matters.
-			time.Sleep(time.Second)
-		})
-		pause.Resume()
-		synctest.Wait()
+		defer f.pauseAfterWrite(f.delayCheckpointPastRepair()).Resume()
 		if refCount := maintenancetest.StartInstance(t, f.store).Sync(project).Refs.Len(); refCount != 2 {
 			violation = fmt.Errorf("a cold instance has %d of 2 refs", refCount)
 		}

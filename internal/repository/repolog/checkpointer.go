@@ -49,6 +49,8 @@ type checkpointer struct {
 	reader *Reader
 	// isWriting is true while a background checkpoint is in progress.
 	isWriting atomic.Bool
+	// latestSlot is the slot of the last state that writeLatest has stored.
+	latestSlot atomic.Uint64
 	// tablePermit admits one writer of a large state at a time, so that the next finds its checkpoint.
 	tablePermit *semaphore.Weighted
 }
@@ -98,7 +100,11 @@ func (c *checkpointer) putDerivedObject(ctx context.Context, key string, data []
 	if err := c.reader.confirmAttachment(ctx); err != nil {
 		return err
 	}
-	return c.reader.writeOnConfirmedSlots(ctx, func(ctx context.Context) error { return c.reader.store.Put(ctx, key, objstore.NewBody(data)) }, nil)
+	err := c.reader.writeOnConfirmedSlots(ctx, func(ctx context.Context) error { return c.reader.store.Put(ctx, key, objstore.NewBody(data)) }, nil)
+	if err != nil {
+		return err
+	}
+	return c.reader.deleteIfRepaired(ctx, key)
 }
 
 func (c *checkpointer) logCheckpointError(ctx context.Context, state *repostate.State, err error) {
@@ -202,6 +208,7 @@ func (c *checkpointer) writeLatest(ctx context.Context, state *repostate.State) 
 	if err != nil {
 		return fmt.Errorf("write latest checkpoint of %s: %w", c.reader.name, err)
 	}
+	c.latestSlot.Store(state.Slot)
 	return nil
 }
 

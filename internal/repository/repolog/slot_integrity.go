@@ -18,6 +18,9 @@ import (
 // maxComparisonAttemptCount keeps a slot that the store cannot read from delaying a push for the retry period.
 const maxComparisonAttemptCount = 2
 
+// maxBurstVerificationAge replaces maxProbeAge while a combiner is active. Checkpoints usually cover its own slots before that age.
+const maxBurstVerificationAge = 4 * maxProbeAge
+
 // getUnverifiedFrame returns the cached frame of slot, or nil if the store has shown all of it within maxProbeAge.
 func (r *Reader) getUnverifiedFrame(slot uint64) []byte {
 	if r.client.getAge(r.frames.getVerificationTime(slot)) <= maxProbeAge {
@@ -30,11 +33,15 @@ func (r *Reader) getUnverifiedFrame(slot uint64) []byte {
 func (r *Reader) recordComparison(ctx context.Context, slot uint64, isIntact bool) {
 	if !isIntact {
 		r.client.options.Logger.WarnContext(ctx, "a slot is damaged or unreadable; run 'packlog verify'", "repository", r.name, "slot", slot)
-		r.mutex.Lock()
-		r.position.lastDamagedSlot = max(r.position.lastDamagedSlot, slot)
-		r.mutex.Unlock()
+		r.markDamaged(slot)
 	}
 	r.frames.markVerified(slot)
+}
+
+func (r *Reader) markDamaged(slot uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.position.lastDamagedSlot = max(r.position.lastDamagedSlot, slot)
 }
 
 // observeCheckpoint takes the slot of the newest checkpoint that was listed or stored, or 0 if a listing has none.
@@ -51,16 +58,22 @@ func (r *Reader) isAfterCheckpoint(slot uint64) bool { return slot > r.expectedC
 
 // startSlotComparison reads the unverified slots after the newest checkpoint, except the
 // last ones, which confirmEvidence reads for every push. The result is closed when those reads have ended.
-func (r *Reader) startSlotComparison() <-chan struct{} {
+func (l *Log) startSlotComparison() <-chan struct{} {
+	r := l.Reader
 	current, _ := r.watchPosition()
+	l.checkpointer.markUncachedSlotDamaged(current)
 	var slots []uint64
+	maxAge := maxProbeAge
+	if r.hasActiveCombiner(current) {
+		maxAge = maxBurstVerificationAge
+	}
 	for slot := max(current.state.Slot, MaxDetachedSlotCount) - MaxDetachedSlotCount; r.isAfterCheckpoint(slot) && slot+longTailLength > current.state.Slot; slot-- {
-		if r.getUnverifiedFrame(slot) != nil {
+		if r.frames.getFrame(slot) != nil && r.client.getAge(r.frames.getVerificationTime(slot)) > maxAge {
 			slots = append(slots, slot)
 		}
 	}
 	done := make(chan struct{})
-	if len(slots) == 0 || r.hasActiveCombiner(current) { // Its next checkpoint is near.
+	if len(slots) == 0 {
 		close(done)
 		return done
 	}
@@ -75,6 +88,17 @@ func (r *Reader) startSlotComparison() <-chan struct{} {
 		reads.Wait()
 	})
 	return done
+}
+
+// markUncachedSlotDamaged precedes a push to a quiet log. It makes that push cover a slot that was too large for the frame
+// cache, because one checkpoint costs less than a download of that slot for each push.
+func (c *checkpointer) markUncachedSlotDamaged(current position) {
+	r := c.reader
+	slot := max(r.expectedCheckpointSlot.Load(), r.appliedCheckpointSlot.Load(), c.latestSlot.Load()) + 1 // The cache evicts the oldest first.
+	isQuiet := !r.hasActiveCombiner(current) && r.client.getAge(current.writtenAt) > maxProbeAge && !c.isWriting.Load()
+	if isQuiet && slot <= current.state.Slot && r.frames.getFrame(slot) == nil {
+		r.markDamaged(slot)
+	}
 }
 
 // compareSlot counts a slot as damaged without proof, because that costs only a checkpoint.

@@ -91,19 +91,62 @@ func TestPushCoversASlotThatTheStoreFailsToRead(t *testing.T) {
 	})
 }
 
+func newHistoryWithDamagedLargeSlot(t *testing.T) (objstore.Store, *Log) {
+	t.Helper()
+	memory, warm := newHistory(t, 1)
+	updates := make([]repostate.RefUpdate, maxDeltaRefCount)
+	for index := range updates {
+		updates[index] = newBranchUpdate(newID(index), object.ID{}, newID(-index))
+	}
+	result, err := submitPush(t.Context(), warm, updates...)
+	require.NoError(t, err)
+	time.Sleep(time.Second)
+	clearSlotSuffix(t, memory, result.Slot, repostate.RecordPrefixSize)
+	return memory, warm
+}
+
+// startCombiner stores the next slot of follower as a combiner does, and lets follower apply it.
+func startCombiner(t *testing.T, store objstore.Store, follower *Log) {
+	t.Helper()
+	combined := repostate.Record{Slot: follower.getState().Slot + 1, Stamp: repostate.Stamp{Time: repostate.NewTimestamp(time.Now()), Combining: true}}
+	require.NoError(t, store.Create(t.Context(), keys.GetSlotKey(testRepository, combined.Slot), combined.Encode()))
+	syncLog(t, follower)
+	current, _ := follower.watchPosition()
+	require.True(t, follower.hasActiveCombiner(current))
+}
+
 func TestPushAfterDamageOfAnUncachedSlotIsReadableByAColdInstance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, warm := newHistoryWithDamagedLargeSlot(t)
+		createBranches(t, warm, 101, 101)
+		assert.EqualValues(t, 3, syncLog(t, openLog(t, memory, Options{})).Slot)
+
+		expectedKeys := listCheckpointKeys(t, memory)
+		time.Sleep(time.Second)
+		createBranches(t, warm, 102, 102)
+		assert.Equal(t, expectedKeys, listCheckpointKeys(t, memory), "only the first push must store a checkpoint")
+	})
+}
+
+func TestPushBesideACombinerCoversADamagedSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := objstore.NewMemory()
+		follower, _ := openRecordedLog(t, memory)
+		createBranches(t, follower, 1, 3)
+		time.Sleep(time.Minute)
+		clearSlotSuffix(t, memory, 2, repostate.RecordPrefixSize)
+		startCombiner(t, memory, follower)
+		createBranches(t, follower, 5, 5)
+		assert.Less(t, syncLog(t, openLog(t, memory, Options{})).Slot, uint64(checkpointInterval))
+	})
+}
+
+func TestPushBesideACombinerCoversAnUncachedSlot(t *testing.T) {
 	var violation error
 	synctest.Test(t, func(t *testing.T) {
-		memory, warm := newHistory(t, 1)
-		updates := make([]repostate.RefUpdate, maxDeltaRefCount)
-		for index := range updates {
-			updates[index] = newBranchUpdate(newID(index), object.ID{}, newID(-index))
-		}
-		result, err := submitPush(t.Context(), warm, updates...)
-		require.NoError(t, err)
-		time.Sleep(time.Second)
-		clearSlotSuffix(t, memory, result.Slot, repostate.RecordPrefixSize)
-		createBranches(t, warm, 101, 101)
+		memory, follower := newHistoryWithDamagedLargeSlot(t)
+		startCombiner(t, memory, follower)
+		createBranches(t, follower, 101, 101)
 		_, violation = openLog(t, memory, Options{}).ReadState(t.Context(), Fresh)
 	})
 	knownbug.ExpectFailure(t, violation, "slot 2 .*damaged")
