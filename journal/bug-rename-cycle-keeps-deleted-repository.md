@@ -8,8 +8,11 @@
 
 **Fix.** A lost target is not created if a later rename has brought the same repository back, and the pin is released as an orphan. Any other blocked rename keeps the announcement of its pin, so `gc` reports it until the name is free.
 
-**Wrong guess.** A later rename from A to B does not prove the return: A may have held another repository by then. No ID outlasts a rename, so the two must share a pack that no other fork has, or have equal refs and Git LFS objects.
-A repository that was both pushed to and fully repacked between the two renames is therefore restored under both names.
+**Wrong guess.** A later rename from A to B does not prove the return: A may have held another repository by then. No ID outlasts a rename, so the two must share a pack or Git LFS prefix, and neither may be a fork.
+
+**Regression.** The first fix also accepted forks with an equal `ForkedFrom`. A tester (a model) showed that it lost a repository whose fork took its name, if that repository was a promoted fork itself.
+
+**Limit.** A fork, an empty repository, or one that was fully repacked between the two renames has no such proof. `gc` reports its rename as blocked, and creates the outdated copy as soon as the name is free.
 
 **Test.** `maintenance/rename_cycle_test.go`.
 

@@ -15,18 +15,12 @@ import (
 
 func TestRenameCycleDuringABackupDoesNotUndoADeletion(t *testing.T) {
 	const first, second = "team/first", "team/second"
-	for name, test := range map[string]struct{ isFork, isPushedTo bool }{
-		"unchanged": {false, false}, "with pushes": {false, true}, "unchanged fork": {true, false}, "fork with pushes": {true, true},
-	} {
+	for name, isPushedTo := range map[string]bool{"unchanged": false, "with pushes": true} {
 		t.Run(name, func(t *testing.T) {
 			runOnCluster(t, func(t *testing.T, c *cluster) {
-				if test.isFork {
-					c.forkRepository(project, first)
-				} else {
-					c.Push(first, "main", noCommit, baseCommit)
-				}
+				c.Push(first, "main", noCommit, baseCommit)
 				for _, names := range [][2]reponame.Name{{first, second}, {second, first}} {
-					if renameRepository(c, names[0], names[1]); test.isPushedTo {
+					if renameRepository(c, names[0], names[1]); isPushedTo {
 						c.Push(names[1], string(names[1]), noCommit, topicCommit)
 					}
 				}
@@ -71,4 +65,27 @@ func TestBlockedRenameOfAReusedNameStaysDue(t *testing.T) {
 		assert.True(t, c.HasObject(renamed, topicCommit.ID))
 		c.requireIntact(renamed)
 	})
+}
+
+// From the second promotion on, the repository and its fork have an equal ForkedFrom, and share a pack of the former.
+func TestPromotedForkIsNotTakenForTheRenamedRepository(t *testing.T) {
+	for _, isSecondPromotion := range []bool{false, true} {
+		runOnCluster(t, func(t *testing.T, c *cluster) {
+			if isSecondPromotion {
+				c.forkRepository(project, fork)
+				renameRepository(c, project, "team/archive")
+				renameRepository(c, fork, project)
+			}
+			c.Push(project, "topic", noCommit, topicCommit)
+			c.forkRepository(project, fork)
+			c.Push(project, "topic", topicCommit, secondCommit)
+			renameRepository(c, project, renamed)
+			renameRepository(c, fork, project)
+			c.truncateLogs(map[reponame.Name]uint64{renamed: 0})
+			require.Empty(t, c.collectActive())
+			c.runSweeps(10 * time.Hour)
+			require.True(t, c.Sync(renamed).Exists())
+			assert.True(t, c.HasObject(renamed, secondCommit.ID))
+		})
+	}
 }

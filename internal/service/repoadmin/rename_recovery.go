@@ -68,7 +68,7 @@ func (r *rename) recreateTarget(ctx context.Context, ended repository.Rename) er
 	if err != nil {
 		return err
 	}
-	if hasReturned, err := r.hasReturned(ctx, ended, pinned, incarnations); err != nil || hasReturned {
+	if hasReturned, err := r.hasReturned(ctx, pinned, incarnations); err != nil || hasReturned {
 		return err // Collection releases the pin, which its holder does not use.
 	}
 	if r.target.state.Exists() {
