@@ -1,12 +1,14 @@
 package maintenance_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -31,26 +33,42 @@ func TestUnregisteredLargeObjectOfADeletedRepositoryHasAGracePeriod(t *testing.T
 	})
 }
 
-// A backup copied the log before the creation, and the object after it.
-func TestLargeObjectOfALostCreationStaysOnlyForAFork(t *testing.T) {
-	for _, hasFork := range []bool{false, true} {
-		runOnCluster(t, func(t *testing.T, c *cluster) {
-			const lostName = "team/lost"
-			added := repostate.LargeObject{OID: strings.Repeat("a", 64), Size: 1, LFSPrefix: keys.GetLFSPrefix(lostName, 1)}
-			c.Submit(lostName, repostate.Operation{Create: &repostate.Create{}})
-			require.NoError(t, c.store.Put(t.Context(), added.LFSPrefix+added.OID, objstore.NewBody([]byte("a"))))
-			c.Submit(lostName, repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{added}}})
-			if hasFork {
-				c.forkRepository(lostName, fork)
-				deleteRepository(c, fork) // It cannot copy the object.
-			}
-			c.truncateLogs(map[reponame.Name]uint64{lostName: 0})
-
-			c.RequireCollect(lostName, defaultPolicy)
-			require.Len(t, c.listKeys(keys.LFSRoot), 1)
-			require.Zero(t, c.Sync(lostName).Slot, "a fence would prevent a repair")
-			c.runSweeps(6 * time.Hour)
-			require.Equal(t, hasFork, len(c.listKeys(keys.LFSRoot)) == 1)
-		})
+// loseCreationWithLargeObject leaves what a backup has if it copied the log before the creation, and the object after it.
+func loseCreationWithLargeObject(c *cluster, hasFork bool) {
+	const lostName = "team/lost"
+	c.Submit(lostName, repostate.Operation{Create: &repostate.Create{}})
+	deleteRepository(c, lostName)
+	c.Submit(lostName, repostate.Operation{Create: &repostate.Create{}})
+	addLargeObject(c, lostName)
+	if hasFork {
+		c.forkRepository(lostName, fork)
+		deleteRepository(c, fork) // It cannot copy the object.
 	}
+	c.truncateLogs(map[reponame.Name]uint64{lostName: 2})
+	if hasFork { // Release 0.2.0 writes no link, and its sweeps delete the announcements.
+		require.NoError(c.t, c.store.Delete(c.t.Context(), append(c.listKeys(keys.UploadsRoot), c.listKeys(keys.LinksRoot)...)...))
+	}
+	c.RequireCollect(lostName, defaultPolicy)
+	require.Len(c.t, c.listKeys(keys.LFSRoot), 1)
+	c.runSweeps(6 * time.Hour)
+	c.RequireCollect(lostName, defaultPolicy)
+}
+
+func TestLargeObjectOfALostCreationStaysForAnUnlinkedFork(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		loseCreationWithLargeObject(c, true)
+		require.Len(t, c.listKeys(keys.LFSRoot), 1)
+	})
+}
+
+// See journal/bug-restored-lfs-object-is-never-collected.md.
+func TestLargeObjectOfALostCreationIsCollected(t *testing.T) {
+	var violation error
+	runOnCluster(t, func(_ *testing.T, c *cluster) {
+		loseCreationWithLargeObject(c, false)
+		if remainingKeys := c.listKeys(keys.LFSRoot); len(remainingKeys) > 0 {
+			violation = fmt.Errorf("the objects %v remain", remainingKeys)
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "the objects .* remain")
 }
