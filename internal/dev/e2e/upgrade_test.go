@@ -39,8 +39,8 @@ func startFleetWithRelease(t *testing.T, binaryVariable string) *mixedFleet {
 	return f
 }
 
-func (f *mixedFleet) startOldServer() {
-	f.oldServer = f.cluster.StartServerOf(f.t, f.oldBinary, "--sweep-interval=0s")
+func (f *mixedFleet) startOldServer(flags ...string) {
+	f.oldServer = f.cluster.StartServerOf(f.t, f.oldBinary, append(flags, "--sweep-interval=0s")...)
 	f.oldRemote = FormatRemote(f.oldServer.URL, f.cluster.Token, f.name)
 }
 
@@ -102,8 +102,24 @@ func TestCollectorOfThePreviousReleaseKeepsThePacksOfAnUpgradedFork(t *testing.T
 	f.operator.RunPacklog("verify", forkName)
 }
 
+// Of the uploads without an anchor that a combiner finds at first, it adopts only those with the long window of the strategy "group".
 func TestAbandonedPushOfThePreviousReleaseGetsPreconditions(t *testing.T) {
 	f := startMixedFleet(t)
+	f.startOldServer("--commit-strategy=group")
+	expected := f.combineAfterAbandonedPush(t)
+	waitUntil(t, "the abandoned push is decided", func() bool { return len(f.readEvents("--all", "--ref", "main")) == 4 })
+	assert.Subset(t, f.requireIntact().ListRefs("."), expected)
+}
+
+func TestAbandonedPushOfThePreviousReleaseUndoesNoRollback(t *testing.T) {
+	f := startMixedFleet(t)
+	expected := f.combineAfterAbandonedPush(t)
+	f.operator.RunPacklog("gc", f.name, "--grace=0s") // It closes the window of the abandoned push.
+	assert.Subset(t, f.requireIntact().ListRefs("."), expected)
+}
+
+// combineAfterAbandonedPush repeats and rolls back a push whose old instance crashed, and returns the refs after the rollback.
+func (f *mixedFleet) combineAfterAbandonedPush(t *testing.T) map[string]string {
 	time.Sleep(time.Second) // An instance adopts no such upload from the second of its start, since a restore may have stored it.
 	expected := f.ListRefs(".")
 	f.CommitFile("file", "rolled back")
@@ -125,8 +141,7 @@ func TestAbandonedPushOfThePreviousReleaseGetsPreconditions(t *testing.T) {
 	}
 	pushes.Wait()
 	f.cluster.SetFaults(t, faultproxy.Faults{})
-	waitUntil(t, "the abandoned push is decided", func() bool { return len(f.readEvents("--all", "--ref", "main")) == 4 })
-	assert.Subset(t, f.requireIntact().ListRefs("."), expected)
+	return expected
 }
 
 func TestRepairRebuildsASlotOfThePreviousRelease(t *testing.T) {
