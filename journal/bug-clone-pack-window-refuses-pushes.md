@@ -6,6 +6,6 @@
 
 **Cause.** A regression of [the fix for such packs](bug-packs-above-spool-size.md): the window took the repository's whole share.
 
-**Fix.** It takes a quarter of that share.
+**Fix.** It takes half of that share. With a quarter, the parts of an upload did not fit in a spool of 64 MiB.
 
 **Test.** `TestPackLargerThanTheSpoolLeavesMostOfItToPushes`.

@@ -8,5 +8,5 @@
   A repack between two passes would also change the bytes, and git does not fall back from a damaged pack.
 - **Fix for clone packs.** A first pass records a checksum per 64 KiB. A second one feeds the upload through a ring buffer on disk, and each block is checked when it is read.
   A changed block, or a third retry from before the buffer, ends the write, and clones are served as before. With a spool of 64 MiB, git cloned 200 MiB from such a pack and `git fsck` passed.
-- **Cost.** Such a pack is generated twice, and holds a quarter of its share of the spool, at most 4 GiB, meanwhile.
+- **Cost.** Such a pack is generated twice, and holds half of its share of the spool, at most 4 GiB, meanwhile.
 - **Test.** `TestPackLargerThanTheSpoolIsOffered`, `TestRegeneratedPackDetectsAChangedPassAndADamagedWindow`. A subtest of `TestSweepsLeavePackThatExceedsTheSpoolToTheCommand` is expected to fail.

@@ -51,6 +51,6 @@ func TestPackLargerThanTheSpoolLeavesMostOfItToPushes(t *testing.T) {
 		require.NotNil(t, s.createDemand(secretCommit))
 
 		assert.Positive(t, heldBytes.Load())
-		assert.LessOrEqual(t, heldBytes.Load(), int64(25))
+		assert.LessOrEqual(t, heldBytes.Load(), int64(50))
 	})
 }

@@ -27,7 +27,7 @@ const maxWindowSize = 4 << 30
 func (s *Service) writePack(ctx context.Context, clone Clone) error {
 	diskSize := clone.getRepositorySize()
 	if maxDiskSize := admission.GetMaxAmount(ctx, admission.Disk); diskSize > maxDiskSize {
-		diskSize = min(maxDiskSize/4, maxWindowSize) // Pushes cannot revoke it.
+		diskSize = min(maxDiskSize/2, maxWindowSize) // Pushes cannot revoke it.
 	}
 	disk, err := admission.Reserve(ctx, admission.Disk, diskSize)
 	if err != nil {
