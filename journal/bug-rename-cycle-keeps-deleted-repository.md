@@ -12,7 +12,8 @@
 
 **Regression.** The first fix also accepted forks with an equal `ForkedFrom`. A tester (a model) showed that it lost a repository whose fork took its name, if that repository was a promoted fork itself.
 
-**Limit.** A fork, an empty repository, or one that was fully repacked between the two renames has no such proof. `gc` reports its rename as blocked, and creates the outdated copy as soon as the name is free.
+**Limit.** A fork, an empty repository, or one that was fully repacked between the two renames has no such proof. `gc` reports its rename as blocked, and creates the outdated copy as soon as the name is free
+(`TestRenameCycleOfAForkDuringABackupDoesNotUndoADeletion` is expected to fail).
 
 **Test.** `maintenance/rename_cycle_test.go`.
 

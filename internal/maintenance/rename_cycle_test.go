@@ -1,6 +1,7 @@
 package maintenance_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -88,4 +90,22 @@ func TestPromotedForkIsNotTakenForTheRenamedRepository(t *testing.T) {
 			assert.True(t, c.HasObject(renamed, secondCommit.ID))
 		})
 	}
+}
+
+func TestRenameCycleOfAForkDuringABackupDoesNotUndoADeletion(t *testing.T) {
+	var violation error
+	runOnCluster(t, func(_ *testing.T, c *cluster) {
+		c.forkRepository(project, fork)
+		renameRepository(c, fork, renamed)
+		renameRepository(c, renamed, fork)
+		renameRepository(c, fork, renamed)
+		c.truncateLogs(map[reponame.Name]uint64{fork: 1})
+		c.collectActive()
+		deleteRepository(c, fork)
+		deleteRepository(c, renamed)
+		if c.runSweeps(4 * time.Hour); c.Sync(fork).Exists() {
+			violation = errors.New("the deleted repository exists again")
+		}
+	})
+	knownbug.ExpectFailure(t, violation, "deleted repository exists again")
 }
