@@ -95,8 +95,8 @@ func (a ancestor) exists() bool {
 func (a ancestor) hasLostPin() bool { return !a.hasPin() || a.isPinIncomplete }
 
 // loadAncestor returns the ancestor in which holder holds the pin of source.
-func (m *Maintainer) loadAncestor(ctx context.Context, holder syncedRepository, source repostate.Source) (ancestor, error) {
-	synced, err := m.syncRepository(ctx, source.Name)
+func (m *Maintainer) loadAncestor(ctx context.Context, cache stateCache, holder syncedRepository, source repostate.Source) (ancestor, error) {
+	synced, err := m.syncRepositoryOnce(ctx, cache, source.Name)
 	if err != nil {
 		return ancestor{}, err
 	}
@@ -109,10 +109,10 @@ func (m *Maintainer) loadAncestor(ctx context.Context, holder syncedRepository, 
 }
 
 // listAncestors returns source of the collected repository, the source of that, and so on. Only the last may have lost its pin.
-func (c *collection) listAncestors(ctx context.Context, source repostate.Source) ([]ancestor, error) {
+func (c *collection) listAncestors(ctx context.Context, cache stateCache, source repostate.Source) ([]ancestor, error) {
 	var ancestors []ancestor
 	for holder, found := (syncedRepository{c.repository, c.getState()}), true; found; {
-		next, err := c.loadAncestor(ctx, holder, source)
+		next, err := c.loadAncestor(ctx, cache, holder, source)
 		if err != nil {
 			return nil, err
 		}

@@ -29,12 +29,13 @@ func (c *collection) recoverLostPins(ctx context.Context, state *repostate.State
 }
 
 func (c *collection) recoverSources(ctx context.Context, state *repostate.State) error {
+	cache := stateCache{}
 	for _, source := range state.Sources {
 		var err error
 		if state.NeedsSource(source) {
-			err = c.recoverLostPin(ctx, source)
+			err = c.recoverLostPin(ctx, cache, source)
 		} else if !source.IsLFSOnly {
-			err = c.reserveUnusedPinID(ctx, state, source)
+			err = c.reserveUnusedPinID(ctx, cache, state, source)
 		}
 		if err != nil {
 			return err
@@ -44,14 +45,15 @@ func (c *collection) recoverSources(ctx context.Context, state *repostate.State)
 }
 
 // recoverLostPin adds a replacement pin, and copies what is live of source.
-func (c *collection) recoverLostPin(ctx context.Context, source repostate.Source) error {
-	ancestors, err := c.listAncestors(ctx, source)
+func (c *collection) recoverLostPin(ctx context.Context, cache stateCache, source repostate.Source) error {
+	ancestors, err := c.listAncestors(ctx, cache, source)
 	if errors.Is(err, repostate.ErrDamaged) { // No collection deletes a pack of that ancestor either.
 		return nil
 	}
 	if err != nil || !ancestors[len(ancestors)-1].hasLostPin() {
 		return err
 	}
+	clear(cache)
 	c.hasLostPin = true
 	// Another collection of this name may just have released the pin.
 	state, err := c.repository.Log.ReadState(ctx, repolog.Fresh)

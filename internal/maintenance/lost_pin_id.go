@@ -15,13 +15,14 @@ import (
 const fenceBatchSize = 256
 
 // reserveUnusedPinID is reserveLostPinID for a source of which nothing is live or pinned.
-func (c *collection) reserveUnusedPinID(ctx context.Context, state *repostate.State, source repostate.Source) error {
-	origin, err := c.loadAncestor(ctx, syncedRepository{c.repository, state}, source)
+func (c *collection) reserveUnusedPinID(ctx context.Context, cache stateCache, state *repostate.State, source repostate.Source) error {
+	origin, err := c.loadAncestor(ctx, cache, syncedRepository{c.repository, state}, source)
 	if errors.Is(err, repostate.ErrDamaged) {
 		return nil
-	} else if err != nil {
+	} else if err != nil || !origin.hasLostPin() {
 		return err
 	}
+	clear(cache)
 	return c.reserveLostPinID(ctx, source, origin)
 }
 

@@ -13,15 +13,16 @@ import (
 
 // releaseExpiredDeletions removes the pins that keep deleted repositories restorable.
 func (c *collection) releaseExpiredDeletions(ctx context.Context, state *repostate.State) error {
+	var expiredPins []repostate.Pin
 	var pinIDs []uint64
 	for _, pin := range state.Pins {
 		if pin.Holder == "" && pin.Slot <= c.initialState.Slot && hasElapsed(c.policy.getDeletionRetention(), pin.Time.ToTime(), c.readTime()) {
 			c.reportProgress("releasing the repository that was deleted in slot %d", pin.Slot)
-			if err := c.recordDeletedObjects(ctx, state, pin); err != nil {
-				return err
-			}
-			pinIDs = append(pinIDs, pin.ID)
+			expiredPins, pinIDs = append(expiredPins, pin), append(pinIDs, pin.ID)
 		}
+	}
+	if err := c.recordDeletedObjects(ctx, state, expiredPins); err != nil {
+		return err
 	}
 	return c.releasePins(ctx, pinIDs)
 }

@@ -15,8 +15,9 @@ func (c *collection) recordDroppedObjects(ctx context.Context, state *repostate.
 		return nil
 	}
 	record := purgeRecord{ObjectIDs: newObjectIDs(ids), Slot: slot}
+	cache := stateCache{}
 	for _, source := range state.Sources {
-		ancestors, err := c.listAncestors(ctx, source)
+		ancestors, err := c.listAncestors(ctx, cache, source)
 		if err != nil {
 			return err
 		}
@@ -27,20 +28,29 @@ func (c *collection) recordDroppedObjects(ctx context.Context, state *repostate.
 	return c.storePurgeRecord(ctx, c.repository.Name, record)
 }
 
-// recordDeletedObjects records the objects that pin keeps restorable, if the repository has forks. It cannot gain one later.
-func (c *collection) recordDeletedObjects(ctx context.Context, state *repostate.State, pin repostate.Pin) error {
+// recordDeletedObjects records the objects that pins keep restorable, if the repository has forks. It cannot gain one later.
+func (c *collection) recordDeletedObjects(ctx context.Context, state *repostate.State, pins []repostate.Pin) error {
+	if len(pins) == 0 {
+		return nil
+	}
 	if hasForks, err := c.hasForks(ctx, state); err != nil || !hasForks {
 		return err
 	}
-	// After errSuperseded, another collection has recorded the objects and released pin.
-	return ignoreSuperseded(c.recordObjectsOfPacks(ctx, state, pin.Slot-1, state.GetDeletedPacks(pin.ID)))
+	for _, pin := range pins {
+		// After errSuperseded, another collection has recorded the objects and released pin.
+		if err := ignoreSuperseded(c.recordObjectsOfPacks(ctx, state, pin.Slot-1, state.GetDeletedPacks(pin.ID))); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // hasForks reports whether a repository of the name has a fork, which may be of a former name.
 func (c *collection) hasForks(ctx context.Context, state *repostate.State) (bool, error) {
 	hasForks := hasForkBefore(state, state.Sequence+1)
+	cache := stateCache{}
 	for _, source := range state.Sources {
-		ancestors, err := c.listAncestors(ctx, source)
+		ancestors, err := c.listAncestors(ctx, cache, source)
 		if err != nil {
 			return false, err
 		}

@@ -128,7 +128,7 @@ func (c *collection) isSoleUser(ctx context.Context, source repostate.Source) (b
 }
 
 func (c *collection) isSoleHolder(ctx context.Context, holder syncedRepository, source repostate.Source) (bool, error) {
-	parent, err := c.loadAncestor(ctx, holder, source)
+	parent, err := c.loadAncestor(ctx, stateCache{}, holder, source)
 	if err != nil || !parent.hasPin() || parent.exists() {
 		return false, err
 	}
