@@ -124,6 +124,9 @@ func (a *Archive) writeEntry(archive *tar.Writer, entry Entry, size int64, conte
 	if entry.Mode == object.ModeSymlink {
 		target, err := io.ReadAll(content)
 		target, _, _ = bytes.Cut(target, []byte{0}) // So does git's checkout.
+		if len(target) == 0 {                       // No file system can store this link.
+			return err
+		}
 		header.Typeflag, header.Linkname, header.Mode = tar.TypeSymlink, string(target), 0o777
 		return cmp.Or(err, archive.WriteHeader(header))
 	}

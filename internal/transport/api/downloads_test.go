@@ -49,7 +49,8 @@ func TestArchiveHasTheSymbolicLinksThatGitChecksOut(t *testing.T) {
 		formatLink := func(name, target string) string {
 			return formatEntry(object.ModeSymlink, name, h.addObject(object.TypeBlob, target))
 		}
-		h.createBranch(t, "main", formatLink("long", strings.Repeat("x", 5000))+formatLink("nul", "a\x00b")+formatLink("plain", "c"))
+		h.createBranch(t, "main", formatLink("empty", "")+formatLink("long", strings.Repeat("x", 5000))+
+			formatLink("nul", "a\x00b")+formatLink("nul-first", "\x00b")+formatLink("plain", "c"))
 		response := sendRequest(t.Context(), h.Instance, http.MethodGet, "/archive", "")
 		require.Equal(t, http.StatusOK, response.Code)
 		decompressed, err := gzip.NewReader(response.Body)
