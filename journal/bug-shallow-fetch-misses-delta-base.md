@@ -6,3 +6,4 @@
 - **Tried.** A longer and an exact walk of the client's history changed nothing. Comparing with the client's first commit brought this case within the limit,
   but is only another guess at one commit, and was not kept: one of the two long comparisons with git did not finish within a timeout of 70 s. A fix needs several candidates for each path.
 - **Test.** `TestShallowFetchOfSkewedBranchesStaysWithinTheSizeLimit`, an expected failure.
+  [Copying stored entries](bug-fetch-enlarges-stored-entries.md) saves only 26 bytes here. That is 12 below the limit with its allowance of 1 KiB, so the test omits the allowance.

@@ -25,6 +25,10 @@ const (
 var (
 	inflaterPool = sync.Pool{New: func() any { return new(inflater) }}
 	deflaterPool = sync.Pool{New: func() any { return zlib.NewWriter(nil) }}
+	huffmanPool  = sync.Pool{New: func() any {
+		writer, _ := zlib.NewWriterLevel(nil, zlib.HuffmanOnly) // Only an invalid level fails.
+		return writer
+	}}
 )
 
 // inflater decodes a stream that is wholly in memory.
@@ -79,9 +83,18 @@ func Deflate(buffer, content []byte) []byte {
 	if len(content) < minDeflateSize {
 		return appendUncompressed(buffer, content)
 	}
+	output := appendCompressed(&deflaterPool, buffer, content)
+	// The default level stores a block without repetitions as it is, even hexadecimal text.
+	if len(output)-len(buffer) > len(content) {
+		return appendCompressed(&huffmanPool, output[:len(buffer)], content)
+	}
+	return output
+}
+
+func appendCompressed(writers *sync.Pool, buffer, content []byte) []byte {
 	output := bytes.NewBuffer(buffer)
-	writer := deflaterPool.Get().(*zlib.Writer)
-	defer deflaterPool.Put(writer)
+	writer := writers.Get().(*zlib.Writer)
+	defer writers.Put(writer)
 	writer.Reset(output)
 	_, _ = writer.Write(content) // A bytes.Buffer never fails.
 	_ = writer.Close()

@@ -11,6 +11,7 @@ import (
 )
 
 // See journal/bug-shallow-fetch-misses-delta-base.md. The sizes depend on the version of git.
+// The allowance for tiny responses is omitted, because it would hide the missed deltas.
 func TestShallowFetchOfSkewedBranchesStaysWithinTheSizeLimit(t *testing.T) {
 	t.Parallel()
 	history := repotest.GenerateHistory(t, repotest.HistoryOptions{Seed: 80, CommitCount: commitCount, Clock: repotest.Skewed})
@@ -33,7 +34,7 @@ func TestShallowFetchOfSkewedBranchesStaysWithinTheSizeLimit(t *testing.T) {
 	require.Zero(t, actual.ExitCode, stderr)
 	require.Equal(t, expected, actual)
 	var violation error
-	if actualBytes, gitBytes := c.packlog.fetchedBytes.Load(), c.reference.fetchedBytes.Load(); actualBytes > getSizeLimit(gitBytes) {
+	if actualBytes, gitBytes := c.packlog.fetchedBytes.Load(), c.reference.fetchedBytes.Load(); float64(actualBytes) > maxSizeRatio*float64(gitBytes) {
 		violation = fmt.Errorf("the response has %d bytes, and git's %d", actualBytes, gitBytes)
 	}
 	knownbug.ExpectIntermittentFailure(t, violation, `^the response has [56]\d{3} bytes`)

@@ -81,6 +81,9 @@ func (p *packPlanner) planEncoding(at packlist.Location, row *storedpack.Row) (e
 	if row.Size > p.maxEncodedSize {
 		return encoding, nil
 	}
+	if row.Base == storedpack.NoBase && row.Length <= maxComparedEntryBytes {
+		encoding.storedOffset, encoding.storedLength = row.Offset, row.Length
+	}
 	relative, err := p.findRelatedBase(at, row)
 	if err != nil {
 		return encoding, err

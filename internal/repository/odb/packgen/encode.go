@@ -4,15 +4,20 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packreader"
 )
 
 // maxDeltaObjectBytes is the largest object for which a request computes a delta.
 const maxDeltaObjectBytes = 64 << 20
+
+// maxComparedEntryBytes is the largest stored entry that replaces a longer new encoding.
+const maxComparedEntryBytes = 64 << 10
 
 // encodedEntry is a pack entry that is not stored.
 type encodedEntry struct {
@@ -62,8 +67,30 @@ func (e *entryEncoder) encodeEntry(ctx context.Context, access *blockcache.Acces
 	}
 	header.Size, e.compressionBuffer = int64(len(payload)), pack.Deflate(e.compressionBuffer[:0], payload)
 	entry := encodedEntry{header, bytes.Clone(e.compressionBuffer)}
+	if encoding.storedLength > 0 && encoding.storedLength <= int64(len(entry.compressed)) {
+		if entry, err = e.readStoredEntry(access, encoding); err != nil {
+			return encodedEntry{}, err
+		}
+	}
 	e.reader.Derived.Set(key, entry, len(entry.compressed)+(candidateCount+3)*packreader.IDBytes)
 	return entry, nil
+}
+
+// readStoredEntry requires that encoding has a storedLength.
+func (e *entryEncoder) readStoredEntry(access *blockcache.Access, encoding *encodingPlan) (encodedEntry, error) {
+	stored, _, err := e.reader.OpenLocation(encoding.at)
+	if err != nil {
+		return encodedEntry{}, err
+	}
+	data, err := access.Read(stored.File.GetSpan(encoding.storedOffset, encoding.storedLength))
+	if err != nil {
+		return encodedEntry{}, err
+	}
+	header, headerLength, err := pack.ParseEntryHeader(e.reader.Packs.Format, data)
+	if err != nil {
+		return encodedEntry{}, fmt.Errorf("%w: %s at offset %d: %w", odb.ErrDamaged, stored.File.GetKey(), encoding.storedOffset, err)
+	}
+	return encodedEntry{header, bytes.Clone(data[headerLength:])}, nil
 }
 
 // loadChains requests the delta chains of the object and of its bases in one round.

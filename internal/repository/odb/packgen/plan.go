@@ -99,6 +99,8 @@ type encodingPlan struct {
 	baseLocations [candidateCount]packlist.Location
 	// positions is parallel to bases. It is set for the bases that are named by offset.
 	positions [candidateCount]outputPosition
+	// storedOffset and storedLength locate the stored entry. They are zero unless it is whole, and within maxComparedEntryBytes.
+	storedOffset, storedLength int64
 }
 
 // outputPosition is an offset in the output of one step.
