@@ -14,4 +14,5 @@ the states that later steps read, and could lack the pins of their sources.
 
 **Test.** `TestExpiryOfManyForksOfOneNameIsNotQuadratic`, `TestCollectionAfterManyRenamesBetweenTwoNamesIsNotQuadratic`.
 
-**Notes.** The release of each source still takes two sequential commits.
+**Notes.** The release of each source still takes two sequential commits, and all instances can take part. The unrelated repository
+now waits 81 s, against 27 s with 200 different names (one run each).

@@ -57,3 +57,15 @@ func TestCollectionAfterManyRenamesBetweenTwoNamesIsNotQuadratic(t *testing.T) {
 		c.requireIntact(project)
 	})
 }
+
+func TestPurgeOfManyForksOfOneNameDoesNotCollectTheSourcePerFork(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		forkAndDeleteRepeatedly(c)
+		collector := c.startInstance()
+		collector.RequireCollect(fork, purgePolicy)
+		require.Empty(t, c.Sync(project).Pins)
+		require.Empty(t, c.Sync(fork).Sources)
+		assert.Equal(t, 1, countRequestsWithPrefix(collector, objstore.KindList, keys.GetPrefix(keys.PacksRoot, project)))
+		c.requireIntact(project)
+	})
+}

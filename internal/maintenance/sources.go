@@ -13,6 +13,7 @@ import (
 
 // releaseUnusedSources removes this repository's pins in the logs of the
 // sources whose packs it stopped using at least a grace period ago.
+// An exhaustive collection also collects each of those names, after its last release.
 func (c *collection) releaseUnusedSources(ctx context.Context) error {
 	state := c.getState()
 	repo := syncedRepository{c.repository, state}
@@ -31,10 +32,18 @@ func (c *collection) releaseUnusedSources(ctx context.Context) error {
 	if err != nil || isWithinGrace {
 		return err
 	}
-	for _, release := range unused {
+	for index, release := range unused {
 		c.reportProgress("releasing the pin in %s", release.Source.Name)
 		c.report.ReleasedPinCount++
 		if err := c.releaseSource(ctx, release.Source, release.KeepsLFSPrefixes); err != nil {
+			return err
+		}
+		hasSameOrigin := func(later repostate.ReleaseSource) bool { return later.Source.Name == release.Source.Name }
+		if c.policy.DryRun || !c.policy.Exhaustive || slices.ContainsFunc(unused[index+1:], hasSameOrigin) {
+			continue
+		}
+		deleted, err := c.collectOnlyGarbage(ctx, c.options.OpenRepository(release.Source.Name), c.policy.Grace, c.observer)
+		if c.report.Deleted.Add(deleted); err != nil {
 			return err
 		}
 	}
@@ -82,15 +91,7 @@ func (c *collection) releaseSource(ctx context.Context, source repostate.Source,
 		return err
 	}
 	release := &repostate.ReleaseSource{Source: source, KeepsLFSPrefixes: keepsLFSPrefixes}
-	if err := c.submitFinal(ctx, c.repository, repostate.Operation{ReleaseSource: release}); err != nil {
-		return err
-	}
-	if !c.policy.Exhaustive {
-		return nil
-	}
-	deleted, err := c.collectOnlyGarbage(ctx, origin.Repository, c.policy.Grace, c.observer)
-	c.report.Deleted.Add(deleted)
-	return err
+	return c.submitFinal(ctx, c.repository, repostate.Operation{ReleaseSource: release})
 }
 
 // collectOnlyGarbage deletes the packs of repo that are neither live nor pinned. It prunes nothing and releases
