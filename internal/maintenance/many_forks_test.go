@@ -26,3 +26,19 @@ func TestExhaustiveCollectionReadsTheForksConcurrently(t *testing.T) {
 		require.Less(t, time.Since(start), forkCount*maintenancetest.StoreLatency)
 	})
 }
+
+func TestCollectionOfARenamedSourceReadsTheForksConcurrently(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		const forkCount = 128
+		for index := range forkCount {
+			c.Fork(project, reponame.Name(fmt.Sprint("sibling/fork-", index)))
+		}
+		c.StartFork(project, "acme/orphan")
+		renameRepository(c, project, renamed)
+		collector := c.startInstance()
+		start := time.Now()
+		report := collector.RequireCollect(project, zeroGrace)
+		require.Equal(t, 1, report.ReleasedPinCount)
+		require.Less(t, time.Since(start), forkCount*maintenancetest.StoreLatency)
+	})
+}

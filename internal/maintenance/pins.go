@@ -41,16 +41,20 @@ func (c *collection) releaseOrphanPins(ctx context.Context, state *repostate.Sta
 			lowestExpiredBase = min(lowestExpiredBase, stored.base)
 		}
 	}
+	pins := slices.DeleteFunc(slices.Clone(state.Pins), func(pin repostate.Pin) bool {
+		return pin.Holder == "" || pin.Slot <= lowestBase && pin.Holder != state.RenameTarget && !c.policy.Exhaustive
+	})
+	holderStates := c.syncRenameCandidates(ctx, state, pins)
 	var duePins []repostate.Pin
-	for _, pin := range state.Pins {
-		if pin.Holder == "" || pin.Slot <= lowestBase && pin.Holder != state.RenameTarget && !c.policy.Exhaustive {
-			continue
-		}
-		if err := c.recoverRenameTarget(ctx, state, pin); errors.Is(err, repository.ErrRenameTargetTaken) {
-			objects, c.blockedRenameErr = omitPinAnnouncements(objects, pin), err
-			continue
-		} else if err != nil {
-			return nil, err
+	for _, pin := range pins {
+		if holderState := holderStates[pin.Holder]; holderState == nil || !c.isPinHeld(holderState, pin) {
+			delete(holderStates, pin.Holder) // recoverRenameTarget may write to its log.
+			if err := c.recoverRenameTarget(ctx, state, pin); errors.Is(err, repository.ErrRenameTargetTaken) {
+				objects, c.blockedRenameErr = omitPinAnnouncements(objects, pin), err
+				continue
+			} else if err != nil {
+				return nil, err
+			}
 		}
 		// A pin is slightly younger than its announcement, hence half the grace period.
 		if pin.Slot <= lowestExpiredBase && !c.policy.Exhaustive || !hasElapsed(c.policy.Grace/2, pin.Time.ToTime(), c.readTime()) {
