@@ -27,7 +27,7 @@ func (c *collection) deleteLFSPrefixes(ctx context.Context) (deferredCount int, 
 			isWithinGrace := false
 			err := c.visitRecentRetirements(ctx, 1, state.Slot, func(key string) { isWithinGrace = isWithinGrace || key == prefix })
 			if err == nil && !isWithinGrace {
-				isWithinGrace, err = c.deletePrefix(ctx, prefix)
+				isWithinGrace, err = c.deleteUnlinkedPrefix(ctx, prefix)
 			}
 			if err != nil {
 				return 0, err
@@ -38,6 +38,37 @@ func (c *collection) deleteLFSPrefixes(ctx context.Context) (deferredCount int, 
 		}
 	}
 	return deferredCount, nil
+}
+
+// deleteUnlinkedPrefix defers a prefix that a fork uses without a pin, which a backup can lack.
+func (c *collection) deleteUnlinkedPrefix(ctx context.Context, prefix string) (isDeferred bool, _ error) {
+	links, err := c.listLinks(ctx)
+	if err != nil {
+		return false, err
+	}
+	for _, link := range links[c.repository.Name] {
+		if link.Holder == c.repository.Name {
+			continue
+		}
+		holder, err := c.syncRepository(ctx, link.Holder)
+		if err != nil {
+			return false, err
+		}
+		if usesLFSPrefix(holder.state, prefix) {
+			return true, nil
+		}
+	}
+	return c.deletePrefix(ctx, prefix)
+}
+
+// usesLFSPrefix is false once the repository has copied its objects, unless a fork or a deleted repository may use the originals.
+func usesLFSPrefix(state *repostate.State, prefix string) bool {
+	for largeObject := range state.LargeObjects.All() {
+		if largeObject.LFSPrefix == prefix {
+			return true
+		}
+	}
+	return len(state.Pins) > 0 && state.GetProtectedKeys()[prefix]
 }
 
 // isLFSPrefixGarbage needs no fence: the Delete that ended the LFS prefix's repository

@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -71,4 +72,21 @@ func TestLargeObjectOfALostCreationIsCollected(t *testing.T) {
 		}
 	})
 	knownbug.ExpectFailure(t, violation, "the objects .* remain")
+}
+
+func TestReuseOfALostNameKeepsTheLargeObjectsOfItsDeletedFork(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		const lostName = "team/lost"
+		c.Submit(lostName, repostate.Operation{Create: &repostate.Create{}})
+		key := addLargeObject(c, lostName)
+		c.forkRepository(lostName, fork)
+		deleteRepository(c, fork)
+		c.truncateLogs(map[reponame.Name]uint64{lostName: 0})
+		c.runSweeps(6 * time.Hour)
+		c.Push(lostName, "main", noCommit, maintenancetest.NewCommit("reused name"))
+		c.runSweeps(6 * time.Hour)
+		require.Equal(t, []string{key}, c.listKeys(keys.LFSRoot))
+		c.runSweeps(2 * maintenance.DefaultRetention)
+		require.Empty(t, c.listKeys(keys.LFSRoot))
+	})
 }
