@@ -147,7 +147,7 @@ func (m *Manager) evictExcessStates() {
 	defer m.mutex.Unlock()
 	m.evictDownToLimitsLocked(maxMemoryOvershoot*m.options.MemoryLimit, func(cached *entry) bool {
 		log := cached.repository.Log
-		return cached.idleTrimCount > 0 || log.NewCursor().State.Refs.Len() > maxUnreservedRefCount && !log.IsBusy() && cached.repository.countRequests() == 0
+		return cached.idleTrimCount > 0 || isLargeState(log.NewCursor().State) && !log.IsBusy() && cached.repository.countRequests() == 0
 	})
 }
 
@@ -168,7 +168,8 @@ func (m *Manager) evictDownToLimitsLocked(memoryLimit int64, isEvictable func(*e
 		if isWithinLimits() {
 			return
 		}
-		if isEvictable(oldest) {
+		// A request that awaits its load may open the name again, and must get the Repository that holds its admission.
+		if isEvictable(oldest) && (!oldest.repository.isCold() || oldest.repository.countRequests() == 0) {
 			byteCount -= oldest.repository.estimateSize()
 			delete(m.entries, oldest.repository.Name)
 		}

@@ -40,15 +40,22 @@ func EstimateRefListMemory(ctx context.Context, state *repostate.State) int64 {
 	return admission.ClampMemory(ctx, memoryPerListedRef*int64(state.Refs.Len()))
 }
 
-// SyncWithinBudget returns the result of sync. If that had to load a large state, it evicts others and charges it to memory.
+// isLargeState reports whether state is too large to stay in memory until the Manager's periodic trim.
+func isLargeState(state *repostate.State) bool {
+	return state.Refs.Len()+state.LargeObjects.Len() > maxUnreservedRefCount
+}
+
+// SyncWithinBudget returns the result of sync. If that had to load a large state, it evicts others and charges its refs to memory.
 // A reservation before the load would be held during store requests: see journal/bug-cold-listings-starve-clones.md.
 func (r *Repository) SyncWithinBudget(ctx context.Context, memory *admission.Reservation, sync func(context.Context) (*repostate.State, error)) (*repostate.State, error) {
 	if r.Log.NewCursor().State.Slot > 0 || memory.IsHeld() {
 		return sync(ctx)
 	}
 	state, err := sync(ctx)
-	if err == nil && state.Refs.Len() > maxUnreservedRefCount {
+	if err == nil && isLargeState(state) {
 		r.evictExcessStates()
+	}
+	if err == nil && state.Refs.Len() > maxUnreservedRefCount {
 		err = memory.Reserve(admission.WithPriority(ctx, admission.High), admission.ClampMemory(ctx, state.Refs.EstimateSize()), admission.None)
 	}
 	return state, err

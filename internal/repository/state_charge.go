@@ -199,7 +199,7 @@ func (r *Repository) closeCharge(charge *stateCharge) {
 	if !isLastRequest {
 		return
 	}
-	if charge.wasCold && r.Log.NewCursor().State.Refs.Len() > maxUnreservedRefCount {
+	if charge.wasCold && isLargeState(r.Log.NewCursor().State) {
 		r.evictExcessStates()
 	}
 	charge.releaseLeases()

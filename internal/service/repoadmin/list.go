@@ -15,7 +15,6 @@ import (
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
-	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // maxListConcurrency bounds the namespaces and the repositories that one page reads at once.
@@ -57,15 +56,7 @@ func (s *Service) List(ctx context.Context, query ListQuery) (page ListPage, err
 		}
 		names = append(names, name)
 	}
-	page.Repositories, err = mapConcurrently(ctx, names, func(ctx context.Context, name reponame.Name) (*Description, error) {
-		description, err := s.describeListedName(ctx, name)
-		if errors.Is(err, repostate.ErrDamaged) || errors.Is(err, repostate.ErrUnknownVersion) {
-			return &Description{Name: name, Status: statusUnreadable, ProtectedRefs: []string{}}, nil
-		}
-		return description, err
-	})
-	page.Repositories = slices.DeleteFunc(page.Repositories, func(description *Description) bool { return description == nil })
-	return page, err
+	return s.describePage(ctx, names, page.Next)
 }
 
 // scanNames yields the names that have a log, after query.After.
