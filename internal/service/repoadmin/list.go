@@ -22,7 +22,7 @@ const maxListConcurrency = 100
 
 // ListQuery selects one page of repositories.
 type ListQuery struct {
-	// Prefixes holds name prefixes, of which a repository must have one. "" selects all.
+	// Prefixes holds name prefixes, of which a repository must have one. "" selects all, and "NAMESPACE/NAME/" only that name.
 	Prefixes []string
 	// Includes, if not nil, filters the names further.
 	Includes func(reponame.Name) bool
@@ -40,15 +40,12 @@ type ListPage struct {
 	Next reponame.Name
 }
 
-// List returns one page, at a cost that does not depend on the number of repositories.
+// List returns one page. Its cost does not depend on the number of repositories, except on those that query.Includes excludes.
 func (s *Service) List(ctx context.Context, query ListQuery) (page ListPage, err error) {
 	var names []reponame.Name
 	for name, err := range s.scanNames(ctx, query) {
 		if err != nil {
 			return page, err
-		}
-		if query.Includes != nil && !query.Includes(name) {
-			continue
 		}
 		if len(names) == query.Limit {
 			page.Next = names[len(names)-1]
@@ -59,7 +56,7 @@ func (s *Service) List(ctx context.Context, query ListQuery) (page ListPage, err
 	return s.describePage(ctx, names, page.Next)
 }
 
-// scanNames yields the names that have a log, after query.After.
+// scanNames yields the names that query selects, after query.After.
 func (s *Service) scanNames(ctx context.Context, query ListQuery) iter.Seq2[reponame.Name, error] {
 	return func(yield func(reponame.Name, error) bool) {
 		scan := &nameScan{store: s.store, query: query, yield: yield}
@@ -69,7 +66,7 @@ func (s *Service) scanNames(ctx context.Context, query ListQuery) iter.Seq2[repo
 				continue
 			}
 			previous = &prefix
-			if err := scan.scanPrefix(ctx, keys.LogRoot+prefix, strings.Contains(prefix, "/")); err != nil {
+			if err := scan.scanPrefix(ctx, prefix); err != nil {
 				if !errors.Is(err, errScanStopped) {
 					yield("", err)
 				}
@@ -85,20 +82,53 @@ type nameScan struct {
 	store objstore.Store
 	query ListQuery
 	yield func(reponame.Name, error) bool
+	// hasExcludedName is set once query.Includes has excluded a name.
+	hasExcludedName bool
 }
 
-// scanPrefix yields the names whose log has keyPrefix. It lists namespaces in
-// growing batches, since each may hold one repository or millions.
-func (n *nameScan) scanPrefix(ctx context.Context, keyPrefix string, isInsideNamespace bool) error {
-	if isInsideNamespace {
-		return n.scanNamespaces(ctx, []string{keyPrefix})
+// yieldIfIncluded reports whether the scan continues.
+func (n *nameScan) yieldIfIncluded(name reponame.Name) bool {
+	if n.query.Includes != nil && !n.query.Includes(name) {
+		n.hasExcludedName = true
+		return true
 	}
-	query := objstore.ListQuery{Prefix: keyPrefix, GroupByDirectory: true, MaxKeys: n.query.Limit + 1}
+	return n.yield(name, nil)
+}
+
+// getMaxKeys selects the store's limit after an excluded name, because any number of them may follow.
+func (n *nameScan) getMaxKeys() int {
+	if n.hasExcludedName {
+		return 0
+	}
+	return n.query.Limit + 1
+}
+
+// yieldExactName yields the name that precedes the final "/" of prefix, whether or not it has a log.
+func (n *nameScan) yieldExactName(prefix string) error {
+	if name, err := reponame.Parse(prefix); err == nil && string(name)+"/" == prefix &&
+		(n.query.After == "" || prefix > string(n.query.After)+"/") && !n.yieldIfIncluded(name) {
+		return errScanStopped
+	}
+	return nil
+}
+
+// scanPrefix yields the names that have prefix. It lists namespaces in
+// growing batches, since each may hold one repository or millions.
+func (n *nameScan) scanPrefix(ctx context.Context, prefix string) error {
+	keyPrefix := keys.LogRoot + prefix
+	switch strings.Count(prefix, "/") {
+	case 1:
+		return n.scanNamespaces(ctx, []string{keyPrefix})
+	case 2:
+		return n.yieldExactName(prefix)
+	}
+	query := objstore.ListQuery{Prefix: keyPrefix, GroupByDirectory: true, MaxKeys: n.getMaxKeys()}
 	if namespace, _, hasCursor := strings.Cut(string(n.query.After), "/"); hasCursor {
 		query.StartAfter = keys.LogRoot + namespace
 	}
 	batchSize := 2
-	for page, err := range objstore.ListPages(ctx, n.store, query) {
+	for {
+		page, err := n.store.List(ctx, query)
 		if err != nil {
 			return err
 		}
@@ -109,8 +139,11 @@ func (n *nameScan) scanPrefix(ctx context.Context, keyPrefix string, isInsideNam
 			}
 			namespaces = namespaces[len(batch):]
 		}
+		if page.NextPageToken == "" {
+			return nil
+		}
+		query.PageToken, query.MaxKeys = page.NextPageToken, n.getMaxKeys()
 	}
-	return nil
 }
 
 // scanNamespaces reads the first page of each of keyPrefixes concurrently.
@@ -124,7 +157,7 @@ func (n *nameScan) scanNamespaces(ctx context.Context, keyPrefixes []string) err
 	for index, page := range pages {
 		for {
 			for _, directory := range page.Directories {
-				if name, ok := keys.ParseRepository(directory); ok && !n.yield(name, nil) {
+				if name, ok := keys.ParseRepository(directory); ok && !n.yieldIfIncluded(name) {
 					return errScanStopped
 				}
 			}
@@ -140,7 +173,7 @@ func (n *nameScan) scanNamespaces(ctx context.Context, keyPrefixes []string) err
 }
 
 func (n *nameScan) listNames(ctx context.Context, keyPrefix, pageToken string) (objstore.ListPage, error) {
-	query := objstore.ListQuery{Prefix: keyPrefix, GroupByDirectory: true, MaxKeys: n.query.Limit + 1, PageToken: pageToken}
+	query := objstore.ListQuery{Prefix: keyPrefix, GroupByDirectory: true, MaxKeys: n.getMaxKeys(), PageToken: pageToken}
 	if n.query.After != "" {
 		// "0" is the successor of "/", so this skips exactly the keys of After and its predecessors.
 		query.StartAfter = keys.LogRoot + string(n.query.After) + "0"

@@ -46,7 +46,7 @@ func listRepositories(c *call) error {
 func narrowPrefix(prefix string, patterns []string) []string {
 	var prefixes []string
 	for _, pattern := range patterns {
-		literal, _, _ := strings.Cut(pattern, "*")
+		literal, _, _ := strings.Cut(pattern+"/", "*") // The "/" remains only after a whole name.
 		if strings.HasPrefix(literal, prefix) || strings.HasPrefix(prefix, literal) {
 			prefixes = append(prefixes, max(literal, prefix)) // The longer one.
 		}
