@@ -135,30 +135,75 @@ func getPinnedRename(name reponame.Name, state *repostate.State) Rename {
 }
 
 func (r *Repository) followRename(ctx context.Context, rename Rename) (successor Successor, _ error) {
+	lastVisits := make(map[reponame.Name]RenameTarget)
 	for isVisited := make(map[Rename]bool); rename.Target != "" && !isVisited[rename]; {
 		isVisited[rename] = true
+		if earlier, found := lastVisits[rename.Target]; found {
+			revisited, next, err := earlier.findCompletedVisit(ctx, rename)
+			if err != nil {
+				return Successor{}, err
+			}
+			if next.Target != "" {
+				successor.Targets, rename = append(successor.Targets, revisited), next
+				continue
+			}
+		}
 		target := r.openOther(rename.Target)
 		state, err := target.readFreshState(ctx)
 		if err != nil {
 			return Successor{}, err
 		}
-		created, err := rename.FindCreation(ctx, target.Log, state)
+		createdSlot, isCurrent, err := target.findRenameCreation(ctx, state, rename)
 		if err != nil {
 			return Successor{}, err
 		}
-		if created == nil {
+		if createdSlot == 0 {
 			successor.unfinished = rename
 			break
 		}
-		successor.Targets = append(successor.Targets, RenameTarget{target, state, created.CreatedSlot})
-		if created == state {
+		lastVisits[rename.Target] = RenameTarget{target, state, createdSlot}
+		successor.Targets = append(successor.Targets, lastVisits[rename.Target])
+		if isCurrent {
 			successor.Repository, successor.State = target, state
 		}
-		if rename, err = target.findNextRename(ctx, state, created.CreatedSlot); err != nil {
+		if rename, err = target.findNextRename(ctx, state, createdSlot); err != nil {
 			return Successor{}, err
 		}
 	}
 	return successor, nil
+}
+
+// findRenameCreation is Rename.FindCreation with a cache. createdSlot is 0 if rename has
+// created no repository under r, and isCurrent reports whether state holds that repository.
+func (r *Repository) findRenameCreation(ctx context.Context, state *repostate.State, rename Rename) (createdSlot uint64, isCurrent bool, _ error) {
+	if createdSlot, found := r.getFormerCreation(state, rename); found {
+		return createdSlot, false, nil
+	}
+	created, err := rename.FindCreation(ctx, r.Log, state)
+	if created == nil {
+		return 0, false, err
+	}
+	if created != state {
+		r.renameCreations.Store(rename, created.CreatedSlot)
+	}
+	return created.CreatedSlot, created == state, nil
+}
+
+// getFormerCreation returns the cached slot of the creation by rename, if a later repository has taken the name in state.
+func (r *Repository) getFormerCreation(state *repostate.State, rename Rename) (createdSlot uint64, found bool) {
+	cached, _ := r.renameCreations.Load(rename)
+	createdSlot, found = cached.(uint64)
+	return createdSlot, found && createdSlot < state.FirstSlot && !rename.IsOriginOf(state.Settings)
+}
+
+// findCompletedVisit returns the target of rename and the next rename, if t.State already includes both.
+// No later slot can change them. Otherwise next is zero, and the caller must read a fresh state.
+func (t RenameTarget) findCompletedVisit(ctx context.Context, rename Rename) (_ RenameTarget, next Rename, err error) {
+	var found bool
+	if t.CreatedSlot, found = t.Repository.getFormerCreation(t.State, rename); found {
+		next, err = t.Repository.findNextRename(ctx, t.State, t.CreatedSlot)
+	}
+	return t, next, err
 }
 
 // findNextRename returns the rename, if any, that moved the repository that was created or restored in createdSlot.

@@ -27,10 +27,25 @@ type renameSearch struct {
 	isInconclusive bool
 }
 
+// renameSearchResult is valid while lastSlot is the slot of the last creation, restore or deletion in the log.
+type renameSearchResult struct {
+	lastSlot uint64
+	rename   Rename
+}
+
 // findLastRename returns the rename, if any, that ended the repository that was created or restored in createdSlot.
 func (r *Repository) findLastRename(ctx context.Context, state *repostate.State, createdSlot uint64) (Rename, error) {
 	if r.scannedIncarnations.Load() == nil {
-		if rename, isConclusive, err := r.searchRename(ctx, state, createdSlot); err != nil || isConclusive {
+		lastSlot := max(state.CreatedSlot, state.DeletedSlot)
+		cached, _ := r.renameSearches.Load(createdSlot)
+		if result, found := cached.(renameSearchResult); found && result.lastSlot == lastSlot {
+			return result.rename, nil
+		}
+		rename, isConclusive, err := r.searchRename(ctx, state, createdSlot)
+		if isConclusive {
+			r.renameSearches.Store(createdSlot, renameSearchResult{lastSlot, rename})
+		}
+		if err != nil || isConclusive {
 			return rename, err
 		}
 	}

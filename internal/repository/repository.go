@@ -44,6 +44,10 @@ type Repository struct {
 	finishRename        func(context.Context, Rename) error
 	renameSemaphore     chan struct{}
 	scannedIncarnations atomic.Pointer[incarnationScan]
+	// renameCreations maps a Rename to the slot in which it created a repository under this name.
+	renameCreations sync.Map
+	// renameSearches maps the slot of a creation to its last renameSearchResult.
+	renameSearches sync.Map
 	// charge is nil while no request runs.
 	charge      *stateCharge
 	chargeMutex sync.Mutex

@@ -2,6 +2,8 @@ package repoadmin_test
 
 import (
 	"context"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -9,7 +11,10 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
 func TestRedirectThroughAReusedNameDoesNotReadItsWholeLog(t *testing.T) {
@@ -64,5 +69,72 @@ func TestRedirectIgnoresTheRenameOfALaterRepositoryByAnEarlierRelease(t *testing
 		}
 		sendRequests(t, other, renameTargetWithoutObservedSlot, newCreateRequest(targetName))
 		require.Empty(t, resolveName(t, startInstance(t, store), sourceName))
+	})
+}
+
+// renameBackAndForth moves the repository from targetName to thirdName and back, cycleCount times.
+func renameBackAndForth(t *testing.T, server instance, cycleCount int) {
+	for range cycleCount {
+		sendRequests(t, server, newRenameRequest(targetName, thirdName), newRenameRequest(thirdName, targetName))
+	}
+	time.Sleep(time.Minute)
+}
+
+func TestRepeatedRedirectTakesFewerRequestsThanRenames(t *testing.T) {
+	const renameCount = 20
+	runWithSource(t, func(t *testing.T, store objstore.Store, other instance) {
+		sendRequests(t, other, renameSource)
+		renameBackAndForth(t, other, renameCount/2)
+		server := startInstance(t, store)
+		require.Equal(t, targetName, resolveName(t, server, sourceName))
+		time.Sleep(10 * time.Second)
+		initialCount := len(server.Recorder.GetStats().Requests)
+		require.Equal(t, targetName, resolveName(t, server, sourceName))
+		require.Less(t, len(server.Recorder.GetStats().Requests)-initialCount, renameCount)
+	})
+}
+
+func TestCachedRedirectFollowsLaterChanges(t *testing.T) {
+	restoreTargetName := func(ctx context.Context, server instance) error {
+		_, err := server.admin.Restore(ctx, actor, targetName, repoadmin.RestoreOptions{})
+		return err
+	}
+	runWithSource(t, func(t *testing.T, store objstore.Store, other instance) {
+		sendRequests(t, other, renameSource)
+		renameBackAndForth(t, other, 2)
+		server := startInstance(t, store)
+		for index, step := range []struct {
+			change       request
+			expectedName reponame.Name
+		}{
+			{newRenameRequest(targetName, thirdName), thirdName},
+			{newRenameRequest(thirdName, targetName), targetName},
+			{newCreateRequest(thirdName), targetName},
+			{newDeleteRequest(targetName), ""},
+			{restoreTargetName, targetName},
+			{newRenameRequest(targetName, "team/fourth"), "team/fourth"},
+			{newCreateRequest(targetName), "team/fourth"},
+		} {
+			sendRequests(t, other, step.change)
+			require.Equal(t, step.expectedName, resolveName(t, server, sourceName), index)
+		}
+	})
+}
+
+func TestRedirectFollowsARenameToANameThatItHasAlreadyRead(t *testing.T) {
+	runWithSource(t, func(t *testing.T, store objstore.Store, other instance) {
+		sendRequests(t, other, renameSource, newRenameRequest(targetName, thirdName))
+		server := startInstance(t, store)
+		pause := server.PauseBefore(func(request objstore.Request) bool {
+			return strings.HasPrefix(request.Key, keys.GetPrefix(keys.LogRoot, thirdName))
+		})
+		var client sync.WaitGroup
+		var err error
+		client.Go(func() { _, err = server.Open(sourceName).SyncExisting(t.Context()) })
+		<-pause.Reached
+		sendRequests(t, other, newRenameRequest(thirdName, targetName))
+		pause.Resume()
+		client.Wait()
+		require.ErrorContains(t, err, "renamed to "+string(targetName))
 	})
 }
