@@ -7,10 +7,10 @@
 **Fix.** Beside its upload, a push compares each of those slots with the instance's cached copy, unless that was read within 12 round trips, or 48 while a combiner is active. If one differs, or gets two server errors,
 the instance logs a warning and stores a checkpoint before it answers. The slot itself is left for `repair`.
 
-The cache holds 256 KiB. Reading a slot that it lacks would make each push after a fork download all its refs, so the first push after a pause of 12 round trips covers that slot with a checkpoint unread.
+**What remains.** Damage within those 12 or 48 round trips, and damage of a slot that the cache of 256 KiB lacks. Reading such a slot would make each push after a fork download all its refs.
+`TestPushAfterDamageOfAnUncachedSlotIsReadableByAColdInstance` and `TestPushBesideACombinerCoversAnUncachedSlot` are expected to fail.
 
-**What remains.** Damage within those 12 or 48 round trips, and damage of an uncached slot while pushes arrive without such a pause (`TestPushBesideACombinerCoversAnUncachedSlot` is expected to fail).
-At high rates most slots are uncached, so every instance would write checkpoints.
+**Failed.** Covering an uncached slot with a checkpoint, unread, at the first push after a pause. [Every instance then rewrote the ref table](bug-small-pushes-each-rewrite-ref-table.md), so it was reverted.
 
 **Tried.** 12 round trips during a burst too. That passed every limit of `commitload`, but raised the GETs per push from 1.2 to 2.8 beside a combiner on a slow link (one seed).
 
@@ -19,4 +19,3 @@ At high rates most slots are uncached, so every instance would write checkpoints
 **Test.** `repolog/slot_integrity_test.go`.
 
 **Cost.** A push to a quiet repository on a warm instance sends up to 5 more GETs, 1.9 on average over the 8 slots between checkpoints, and takes no more round trips. From 1,024 packs on, it is up to 21.
-The push that covers an uncached slot waits for one checkpoint, about 3 round trips.

@@ -49,8 +49,6 @@ type checkpointer struct {
 	reader *Reader
 	// isWriting is true while a background checkpoint is in progress.
 	isWriting atomic.Bool
-	// latestSlot is the slot of the last state that writeLatest has stored.
-	latestSlot atomic.Uint64
 	// tablePermit admits one writer of a large state at a time, so that the next finds its checkpoint.
 	tablePermit *semaphore.Weighted
 }
@@ -208,7 +206,6 @@ func (c *checkpointer) writeLatest(ctx context.Context, state *repostate.State) 
 	if err != nil {
 		return fmt.Errorf("write latest checkpoint of %s: %w", c.reader.name, err)
 	}
-	c.latestSlot.Store(state.Slot)
 	return nil
 }
 

@@ -127,7 +127,7 @@ type position struct {
 	slotInterval time.Duration
 	// lastVersion1Slot is the slot of the last applied record of format version 1.
 	lastVersion1Slot uint64
-	// lastDamagedSlot is the newest applied slot that failed a comparison with its cached frame or has none, or 0.
+	// lastDamagedSlot is the newest applied slot that failed a comparison with its cached frame, or 0.
 	lastDamagedSlot uint64
 	// pushReadAt is when a push last asked for a fresh state, and readAt when any other request did.
 	readAt, pushReadAt time.Time

@@ -58,10 +58,8 @@ func (r *Reader) isAfterCheckpoint(slot uint64) bool { return slot > r.expectedC
 
 // startSlotComparison reads the unverified slots after the newest checkpoint, except the
 // last ones, which confirmEvidence reads for every push. The result is closed when those reads have ended.
-func (l *Log) startSlotComparison() <-chan struct{} {
-	r := l.Reader
+func (r *Reader) startSlotComparison() <-chan struct{} {
 	current, _ := r.watchPosition()
-	l.checkpointer.markUncachedSlotDamaged(current)
 	var slots []uint64
 	maxAge := maxProbeAge
 	if r.hasActiveCombiner(current) {
@@ -88,17 +86,6 @@ func (l *Log) startSlotComparison() <-chan struct{} {
 		reads.Wait()
 	})
 	return done
-}
-
-// markUncachedSlotDamaged precedes a push to a quiet log. It makes that push cover a slot that was too large for the frame
-// cache, because one checkpoint costs less than a download of that slot for each push.
-func (c *checkpointer) markUncachedSlotDamaged(current position) {
-	r := c.reader
-	slot := max(r.expectedCheckpointSlot.Load(), r.appliedCheckpointSlot.Load(), c.latestSlot.Load()) + 1 // The cache evicts the oldest first.
-	isQuiet := !r.hasActiveCombiner(current) && r.client.getAge(current.writtenAt) > maxProbeAge && !c.isWriting.Load()
-	if isQuiet && slot <= current.state.Slot && r.frames.getFrame(slot) == nil {
-		r.markDamaged(slot)
-	}
 }
 
 // compareSlot counts a slot as damaged without proof, because that costs only a checkpoint.
