@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -31,11 +32,23 @@ func (r *Reader) isCoveredByCheckpoint(ctx context.Context, damagedSlot uint64) 
 // sharesHistory reports whether checkpoint is of an applied slot, or of one that follows the applied slots.
 func (r *Reader) sharesHistory(ctx context.Context, checkpoint *repostate.Checkpoint) (bool, error) {
 	if state := r.getState(); state.Slot < checkpoint.Metadata.Slot {
-		next, err := r.ReadRecord(ctx, state.Slot+1)
+		next, err := r.readPossiblyDamagedRecord(ctx, state.Slot+1)
 		return err == nil && next.FollowsState(state), reportGap(err)
 	}
-	anchor, err := r.loadAnchor(checkpoint.Metadata.Slot)
-	return anchor == repostate.NewAnchor(checkpoint.Metadata.Slot, checkpoint.Metadata.Stamp), reportGap(err)
+	if anchor, isCached := r.findAnchor(checkpoint.Metadata.Slot); isCached {
+		return anchor == repostate.NewAnchor(checkpoint.Metadata.Slot, checkpoint.Metadata.Stamp), nil
+	}
+	record, err := r.readPossiblyDamagedRecord(ctx, checkpoint.Metadata.Slot)
+	return err == nil && record.Stamp == checkpoint.Metadata.Stamp, reportGap(err)
+}
+
+// readPossiblyDamagedRecord is ReadRecord, but returns repostate.ErrDamaged if the retry period ends with isolated server errors.
+func (r *Reader) readPossiblyDamagedRecord(ctx context.Context, slot uint64) (*repostate.Record, error) {
+	frame, err := r.ReadDerivedObject(ctx, keys.GetSlotKey(r.name, slot), objstore.Range{})
+	if err != nil {
+		return nil, r.wrapSlotError(slot, err)
+	}
+	return repostate.DecodeRecord(frame, slot)
 }
 
 // skipToNewestCheckpoint applies the newest checkpoint, however few slots it saves, and reports whether it followed the state.

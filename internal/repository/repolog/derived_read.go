@@ -46,9 +46,15 @@ func (r *Reader) tryReadDerivedObject(ctx context.Context, key string, byteRange
 }
 
 // readUntilFailureCount counts the consecutive isolated failures: server errors after which the store served the first slot.
+// Throttling resets the count only if maxCount is math.MaxInt, because that caller takes the count as proof of damage.
 func (r *Reader) readUntilFailureCount(ctx context.Context, key string, byteRange objstore.Range, maxCount int) (data []byte, failureCount int, err error) {
 	data, err = r.store.Get(objstore.WithRetryCondition(ctx, func(err error) bool {
-		if failureCount++; !MayReportDamage(err) || !r.canReadFirstSlot(ctx, key) {
+		if MayReportDamage(err) {
+			err = r.probeFirstSlot(ctx, key)
+		}
+		if err == nil {
+			failureCount++
+		} else if maxCount == math.MaxInt || !errors.Is(err, objstore.ErrThrottled) {
 			failureCount = 0
 		}
 		return failureCount < maxCount
@@ -80,13 +86,13 @@ func (r *Reader) startDamageConfirmation(checkpointKey, unreadableKey string) {
 	})
 }
 
-// canReadFirstSlot makes one attempt. It reads slot 2 if failingKey is that of slot 1.
-func (r *Reader) canReadFirstSlot(ctx context.Context, failingKey string) bool {
+// probeFirstSlot makes one attempt. It reads slot 2 if failingKey is that of slot 1.
+func (r *Reader) probeFirstSlot(ctx context.Context, failingKey string) error {
 	key := keys.GetSlotKey(r.name, 1)
 	if key == failingKey {
 		key = keys.GetSlotKey(r.name, 2)
 	}
 	ctx = objstore.WithRetryCondition(ctx, func(error) bool { return false })
 	_, err := r.store.Get(ctx, key, objstore.Range{Length: 1})
-	return err == nil
+	return err
 }

@@ -1,0 +1,15 @@
+# On MinIO, two adjacent damaged slots blocked a warm instance
+
+**Found by** a tester of the fixes (a model). The instance had applied slot 3 of 50, and slots 3 and 4 were damaged. Every request got 503 after 21 s, while cold instances served the repository.
+
+**Cause.** The instance reads the next slot to prove that a checkpoint continues its history, and discards its state if that slot is damaged too. It took MinIO's server errors for an outage, and kept the state.
+
+**Partial fix.** Server errors for that slot through the whole retry period, while slot 1 is readable, count as damage. Later requests load the checkpoint and succeed.
+
+**What remains.** The requests until then get 503, the first after about 60 s (`TestFirstPushAfterTwoCoveredUnreadableSlotsSucceeds` is expected to fail). With both slots damaged, the instance has no proof of continuity, and a running request keeps its log.
+
+**Not tried.** Repeating those requests on the new log. Giving up after seven errors would shorten the wait, but fail requests during a transient fault of two keys.
+
+**Test.** `TestWarmReaderWithTwoCoveredUnreadableSlotsIsInvalidated`.
+
+**Cost.** None on an intact log.
