@@ -1,0 +1,80 @@
+package httpserver
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/transport/auth"
+)
+
+// newSlowGitHandler serves acme/app from a store whose requests take 100 ms.
+func newSlowGitHandler(t *testing.T) *GitHandler {
+	memory := objstore.NewMemory()
+	maintenancetest.StartInstance(t, memory).Push("acme/app", "main", maintenancetest.Commit{}, maintenancetest.NewCommit("base"))
+	instance := maintenancetest.StartInstance(t, objstore.Intercept(memory, func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		time.Sleep(100 * time.Millisecond)
+		return send(ctx)
+	})).Node
+	revocations, err := auth.LoadRevocations(t.Context(), instance.Store, instance.Clock)
+	require.NoError(t, err)
+	return &GitHandler{Authenticator: auth.NewAuthenticator(nil, auth.ScopeRead), Revocations: revocations, Repositories: instance.Repositories, UploadPack: instance.UploadPack}
+}
+
+func TestRunningHTTP2AdvertisementsStayWithinTheMemoryLimit(t *testing.T) {
+	const memoryLimit, requestCount = 8 << 20, 200
+	template := httptest.NewTLSServer(nil)
+	template.Close()
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		listener := &pipeListener{connections: make(chan net.Conn), closed: make(chan struct{})}
+		transport := template.Client().Transport.(*http.Transport).Clone()
+		transport.ForceAttemptHTTP2, transport.DialContext = true, listener.dial
+		var finishedCount, successCount atomic.Int64
+		server := newTestServer(nil)
+		server.options.Git, server.options.OnRequest = newSlowGitHandler(t), func(string, int, time.Duration) { finishedCount.Add(1) }
+		server.options.MemoryLimit, server.options.TLS = memoryLimit, &tls.Config{Certificates: template.TLS.Certificates}
+		budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{admission.Requests: {Capacity: memoryLimit / 6}}})
+		result := make(chan error, 1)
+		go func() { result <- server.Serve(budget.NewContext(t.Context(), "", admission.High), listener) }()
+		t.Cleanup(func() { assert.NoError(t, <-result) })
+
+		var clients sync.WaitGroup
+		for range requestCount {
+			clients.Go(func() {
+				request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://example.com/acme/app.git/info/refs?service=git-upload-pack", nil)
+				response, err := transport.RoundTrip(request)
+				if err != nil {
+					return
+				}
+				defer func() { _ = response.Body.Close() }()
+				if _, err := io.Copy(io.Discard, response.Body); err == nil && response.StatusCode == http.StatusOK {
+					successCount.Add(1)
+				}
+			})
+			synctest.Wait()
+		}
+		if runningCount := requestCount - finishedCount.Load(); runningCount*runningStreamBytes > memoryLimit {
+			violation = fmt.Errorf("%d running advertisements of %d bytes each exceed MemoryLimit %d", runningCount, runningStreamBytes, memoryLimit)
+		}
+		clients.Wait()
+		assert.Positive(t, successCount.Load())
+	})
+	knownbug.ExpectFailure(t, violation, "^200 running advertisements")
+}
