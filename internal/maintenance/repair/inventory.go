@@ -54,18 +54,16 @@ func readInventory(ctx context.Context, store objstore.Store, log *repolog.Log, 
 	}
 	var err error
 	listedHead := stored.head
-	if stored.head, err = log.SkipUnlistedSlots(ctx, listedHead); err != nil || stored.head == 0 {
+	if stored.head, err = log.SkipUnlistedSlots(ctx, stored.head); err != nil || stored.head == 0 {
 		return nil, cmp.Or(err, repolog.ErrNoLog)
 	}
 	for slot := uint64(1); slot <= stored.head; slot++ {
-		if !isPresent[slot] && (len(stored.missingSlots) < maxConfirmedMissingCount || slot > listedHead) {
+		if !isPresent[slot] && slot <= listedHead && len(stored.missingSlots) < maxConfirmedMissingCount {
 			if isPresent[slot], err = log.MayHaveSlot(ctx, slot); err != nil {
 				return nil, err
 			}
 		}
-		if !isPresent[slot] && slot > listedHead { // An outage has ended.
-			stored.head = slot - 1
-		} else if !isPresent[slot] {
+		if !isPresent[slot] && slot <= listedHead {
 			stored.missingSlots = append(stored.missingSlots, slot)
 		}
 	}

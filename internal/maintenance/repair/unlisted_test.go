@@ -2,9 +2,12 @@ package repair_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -34,6 +37,31 @@ func TestUnlistedUnreadableSlotIsReportedAndRebuilt(t *testing.T) {
 			require.NoError(t, plan.Execute(t.Context()))
 			maintenancetest.RequireIntact(t, intact, project)
 			assert.Equal(t, f.commits[3].ID, maintenancetest.StartInstance(t, intact).Sync(project).GetHeadID())
+		})
+	}
+}
+
+func TestOutageAfterTheListingIsNotReportedAsDamage(t *testing.T) {
+	for duration := 5 * time.Second; duration < 100*time.Second; duration += 5 * time.Second {
+		runOnFixture(t, duration.String(), func(t *testing.T, f *fixture) {
+			f.pushCommits(3)
+			f.Stop()
+			var outageEnd atomic.Pointer[time.Time]
+			f.store = new(objstore.Retrier).Wrap(objstore.Intercept(f.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+				if slot, isSlot := keys.ParseSlotKey(request.Key); isSlot && slot > 3 && time.Now().Before(*outageEnd.Load()) {
+					return objstore.Response{}, objstore.ErrTransient
+				}
+				return send(ctx)
+			}))
+			outageEnd.Store(new(time.Now().Add(duration)))
+			report, err := maintenancetest.StartInstance(t, f.store).Verify(project)
+			assert.Empty(t, report.Problems)
+			assert.True(t, err == nil || errors.Is(err, objstore.ErrUnavailable), "verify: %v", err)
+			outageEnd.Store(new(time.Now().Add(duration)))
+			if plan, err := f.planRepair(); !errors.Is(err, objstore.ErrUnavailable) {
+				require.NoError(t, err)
+				assert.Empty(t, plan.Records)
+			}
 		})
 	}
 }

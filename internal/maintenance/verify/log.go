@@ -105,9 +105,6 @@ func (c *checker) replayNewSlots(ctx context.Context, checkpoints []storedCheckp
 	c.reportProgress("replaying slots %d through %d", c.state.Slot+1, lastSlot)
 	var detachedSlots []uint64
 	for record, err := range c.log.ReadRecords(ctx, c.state.Slot+1, lastSlot) {
-		if errors.Is(err, objstore.ErrNotFound) && c.state.Slot >= listedSlot { // An outage has ended.
-			break
-		}
 		if errors.Is(err, repostate.ErrDamaged) || errors.Is(err, objstore.ErrNotFound) {
 			c.addProblem("slot", keys.GetSlotKey(c.name, c.state.Slot+1), "%v", err)
 			return false, nil

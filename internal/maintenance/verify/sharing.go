@@ -2,10 +2,12 @@ package verify
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -30,6 +32,13 @@ func (c *checker) checkSources(ctx context.Context) error {
 			continue
 		case !origin.Exists(): // It can take no replacement pin.
 			exposed.Retained = nil
+		default: // A link shows that the name held no repository when this one was completed.
+			_, err := c.Store.Get(ctx, keys.Link{Owner: source.Name, Holder: c.name, AddedAt: source.AddedAt}.GetKey(), objstore.Range{})
+			if err == nil {
+				exposed.Retained = nil
+			} else if !errors.Is(err, objstore.ErrNotFound) {
+				return err
+			}
 		}
 		if usesUncoveredPack(&exposed, source, isCovered) {
 			c.addProblem("pin", string(source.Name), "has no pin %d for this repository, so it may delete the inherited packs; to copy them, run: packlog gc %s", source.PinID, c.name)

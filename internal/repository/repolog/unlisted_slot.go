@@ -8,19 +8,26 @@ import (
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
-// maxUnlistedSlotCount ends the search on a busy log, and during an outage.
+// maxUnlistedSlotCount ends the search on a busy log.
 const maxUnlistedSlotCount = 3
 
-// MayHaveSlot takes a slot that a listing lacks. MinIO omits a key with damaged metadata, and fails its reads.
+// MayHaveSlot takes a slot that a listing lacks. MinIO omits a key with damaged metadata, and fails its reads while it serves other keys.
 func (r *Reader) MayHaveSlot(ctx context.Context, slot uint64) (bool, error) {
-	switch _, err := r.store.Get(ctx, keys.GetSlotKey(r.name, slot), objstore.Range{}); {
-	case errors.Is(err, objstore.ErrNotFound):
-		return false, nil
-	case errors.Is(err, objstore.ErrUnavailable):
-		return true, nil
-	default:
-		return err == nil, err
+	key := keys.GetSlotKey(r.name, slot)
+	_, err := r.store.Get(ctx, key, objstore.Range{})
+	if errors.Is(err, objstore.ErrUnavailable) {
+		if _, err = r.store.List(ctx, objstore.ListQuery{Prefix: keys.GetSlotsPrefix(r.name), MaxKeys: 1}); err != nil {
+			return false, err
+		}
+		singleAttempt := objstore.WithRetryCondition(ctx, func(error) bool { return false })
+		if _, err = r.store.Get(singleAttempt, key, objstore.Range{}); MayReportDamage(err) {
+			return true, nil
+		}
 	}
+	if errors.Is(err, objstore.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // SkipUnlistedSlots returns the last of the slots from listedHead on that the log may have.

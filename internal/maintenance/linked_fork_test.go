@@ -1,0 +1,26 @@
+package maintenance_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+)
+
+func TestRenamedRepositoryWithAForkStaysIntactWhenItsLostNameIsReused(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		const lostName, newName = "team/lost", "team/renamed"
+		c.Push(lostName, "main", noCommit, maintenancetest.NewCommit("first"))
+		renameRepository(c, lostName, newName)
+		c.forkRepository(newName, fork)
+		c.truncateLogs(map[reponame.Name]uint64{lostName: 0})
+		c.RequireCollect(newName, defaultPolicy)
+		c.Push(lostName, "main", noCommit, maintenancetest.NewCommit("reused name"))
+		for range 2 {
+			maintenancetest.RequireIntact(t, c.store, newName)
+			maintenancetest.RequireIntact(t, c.store, fork)
+			c.runSweeps(6 * time.Hour)
+		}
+	})
+}
