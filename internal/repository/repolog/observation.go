@@ -131,9 +131,9 @@ func (o *Observation) Submit(ctx context.Context, operation repostate.Operation,
 		if err != nil || result.Verdict.ChangedSlot == 0 || result.IsReplayed() {
 			return result, err
 		}
-		slot, isFresh := o.fixSlot()
+		currentSlot, isFresh := o.fixSlot()
 		switch {
-		case result.Verdict.ChangedSlot <= slot:
+		case result.Verdict.ChangedSlot <= currentSlot:
 		case isFresh:
 			return result, nil
 		default:
