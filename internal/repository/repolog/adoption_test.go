@@ -3,6 +3,7 @@ package repolog
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -88,6 +89,8 @@ func TestCombinerSkipsUploadsFromBeforeItsProcess(t *testing.T) {
 }
 
 func TestCombinerSkipsRestoredUploadsWhateverTheirTimestamps(t *testing.T) {
+	const smallSkew = 2 * time.Second // Every upload appears to be recent and newer than the combiner, so mayBeDamaged is false.
+	origins, skews := []string{"incomplete backup", "complete backup", "live author"}, []time.Duration{0, smallSkew, time.Hour}
 	pack := &repostate.Pack{Key: keys.GetPackKey(testRepository, 2, [32]byte{}), Base: 2}
 	largeObject := repostate.LargeObject{OID: "oid", LFSPrefix: keys.GetLFSPrefix(testRepository, 1)}
 	for _, test := range []struct {
@@ -100,13 +103,13 @@ func TestCombinerSkipsRestoredUploadsWhateverTheirTimestamps(t *testing.T) {
 		{repostate.Operation{Pack: pack, Push: &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate(2, newID(2), newID(3))}}}, pack.Key},
 		{repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{largeObject}}}, largeObject.LFSPrefix + largeObject.OID},
 	} {
-		for index, origin := range []string{"incomplete backup", "complete backup", "live author", "incomplete backup", "live author"} {
-			hasDefaultClock := index >= 3
+		for index, origin := range slices.Repeat(origins, len(skews)) {
+			skew := skews[index/len(origins)]
 			synctest.Test(t, func(t *testing.T) {
 				memory, writer := newHistory(t, 2)
 				var options Options
-				if !hasDefaultClock { // With this clock, every upload appears to be recent and newer than the combiner, so mayBeDamaged is false.
-					options.ReadWallClock = func() time.Time { return time.Now().Add(-2 * time.Second) }
+				if skew > 0 {
+					options.ReadWallClock = func() time.Time { return time.Now().Add(-skew) }
 				}
 				combiner := openLog(t, storetest.NewRecorder(memory, testLatency), options)
 				isStored := origin == "complete backup" && test.requiredKey != ""
@@ -116,9 +119,10 @@ func TestCombinerSkipsRestoredUploadsWhateverTheirTimestamps(t *testing.T) {
 					syncLog(t, combiner)
 					createBranches(t, writer, 3, 3)
 				}
-				// With the default clock, verifyUploadContent excludes content under other keys.
-				expected := (isStored || origin == "live author") && (!hasDefaultClock || test.requiredKey == "")
-				assert.Equal(t, expected, isOrphanAdopted(t, memory, test.operation, combiner), "%s, %s", test.operation.GetKind(), origin)
+				// If mayBeDamaged is true, verifyUploadContent excludes content under other keys.
+				isTrusted := skew == smallSkew
+				expected := (isStored || origin == "live author") && (isTrusted || test.requiredKey == "")
+				assert.Equal(t, expected, isOrphanAdopted(t, memory, test.operation, combiner), "%s, %s, skew %s", test.operation.GetKind(), origin, skew)
 			})
 		}
 	}

@@ -22,11 +22,11 @@ import (
 )
 
 func TestLateLargeObjectOfACrashedWriterDoesNotOutliveAPurge(t *testing.T) {
-	const content = "secret"
+	const content, maxSignatureAge = "secret", 15 * time.Minute
 	oid := fmt.Sprintf("%x", sha256.Sum256([]byte(content)))
 	key := keys.GetLFSPrefix("acme/app", 1) + oid
 	// With a networkDelay of 0, the writer is paused before its PUT until the purge has ended.
-	for _, networkDelay := range []time.Duration{0, 8 * time.Second, 15 * time.Minute} {
+	for _, networkDelay := range []time.Duration{0, 8 * time.Second, maxSignatureAge, 20 * time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
 			store, done := objstore.NewMemory(), make(chan struct{})
 			other := maintenancetest.StartInstance(t, store)
@@ -40,8 +40,10 @@ func TestLateLargeObjectOfACrashedWriterDoesNotOutliveAPurge(t *testing.T) {
 					<-purged
 					_, err = send(ctx)
 				} else {
-					time.Sleep(networkDelay)
-					err = store.Put(ctx, key, objstore.NewBody([]byte(content)))
+					if time.Sleep(networkDelay); networkDelay > maxSignatureAge {
+						<-purged
+					}
+					assert.NoError(t, store.Put(t.Context(), key, objstore.NewBody([]byte(content)))) // The write check of ctx cannot stop a request in flight.
 				}
 				close(arrived)
 				<-finished // The writer runs no code after its PUT.
@@ -61,6 +63,11 @@ func TestLateLargeObjectOfACrashedWriterDoesNotOutliveAPurge(t *testing.T) {
 			require.NoError(t, err)
 			close(purged)
 			<-arrived
+			if networkDelay > maxSignatureAge { // The store accepted an expired signature, so only a sweep finds the object.
+				require.Equal(t, []string{key}, maintenancetest.ListKeys(t, store, key))
+				time.Sleep(maintenance.DefaultGrace + 2*time.Minute)
+				require.NoError(t, other.Sweep(t.Context(), maintenance.Policy{UsesDefaultGrace: true, UsesDefaultRetention: true}, time.Minute))
+			}
 			assert.Empty(t, maintenancetest.ListKeys(t, store, key), networkDelay)
 			assert.Empty(t, maintenancetest.ListKeys(t, store, keys.DerivedRoot))
 			crash.Resume()

@@ -31,15 +31,15 @@ func startStreamServer(t *testing.T, template *httptest.Server, path string, sta
 	}
 }
 
-func checkStreamLimit(t *testing.T, path string, status, expectedCount int) {
+func checkStreamLimit(t *testing.T, path string, status, connectionCount, expectedCount int) {
 	template := httptest.NewTLSServer(nil)
 	template.Close()
 	synctest.Test(t, func(t *testing.T) {
 		openStalledStreams := startStreamServer(t, template, path, status)
 		for range 2 { // The second round needs the memory of the first.
 			var bodies []io.ReadCloser
-			for range 7 {
-				bodies = append(bodies, openStalledStreams(expectedCount/8)...)
+			for range connectionCount - 1 {
+				bodies = append(bodies, openStalledStreams(expectedCount/connectionCount)...)
 			}
 			bodies = append(bodies, openStalledStreams(200)...)
 			require.Len(t, bodies, expectedCount)
@@ -55,13 +55,15 @@ func checkStreamLimit(t *testing.T, path string, status, expectedCount int) {
 }
 
 func TestUnauthenticatedHTTP2StreamsShareAMemoryLimit(t *testing.T) {
-	checkStreamLimit(t, "/api/", http.StatusUnauthorized, 256)
-	checkStreamLimit(t, "/livez", http.StatusUnauthorized, 64)
+	for _, connectionCount := range []int{2, 8} {
+		checkStreamLimit(t, "/api/", http.StatusUnauthorized, connectionCount, 256)
+		checkStreamLimit(t, "/livez", http.StatusUnauthorized, connectionCount, 64)
+	}
 }
 
 func TestUnreadHTTP2ResponsesShareAMemoryLimit(t *testing.T) {
-	checkStreamLimit(t, "/api/", http.StatusOK, 480) // 8 MiB, less 64 KiB for each of 8 connections.
-	checkStreamLimit(t, "/api/"+strings.Repeat("a", 24<<10), http.StatusOK, 120)
+	checkStreamLimit(t, "/api/", http.StatusOK, 8, 480) // 8 MiB, less 64 KiB for each of 8 connections.
+	checkStreamLimit(t, "/api/"+strings.Repeat("a", 24<<10), http.StatusOK, 8, 120)
 }
 
 func TestConnectionsWithUnreadHTTP2ResponsesAreLimited(t *testing.T) {

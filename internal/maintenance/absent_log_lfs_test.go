@@ -1,0 +1,35 @@
+package maintenance_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+func TestCollectionOfALogWithoutSlotsKeepsItsLargeObjectsAndWritesNoSlot(t *testing.T) {
+	const lostName = "team/lost"
+	for _, hasFork := range []bool{false, true} {
+		runOnCluster(t, func(t *testing.T, c *cluster) {
+			c.Submit(lostName, repostate.Operation{Create: &repostate.Create{}})
+			key := addLargeObject(c, lostName)
+			if hasFork {
+				c.forkRepository(lostName, fork)
+				deleteRepository(c, fork) // It cannot copy the object.
+			}
+			c.truncateLogs(map[reponame.Name]uint64{lostName: 0})
+
+			c.RequireCollect(lostName, defaultPolicy)
+
+			require.Zero(t, c.Sync(lostName).Slot, "a fence would prevent a repair")
+			if hasFork {
+				c.runSweeps(6 * time.Hour)
+			}
+			require.Equal(t, []string{key}, c.listKeys(keys.LFSRoot))
+		})
+	}
+}
