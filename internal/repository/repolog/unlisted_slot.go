@@ -16,11 +16,11 @@ func (r *Reader) MayHaveSlot(ctx context.Context, slot uint64) (bool, error) {
 	key := keys.GetSlotKey(r.name, slot)
 	_, err := r.store.Get(ctx, key, objstore.Range{})
 	if errors.Is(err, objstore.ErrUnavailable) {
-		if _, err = r.store.List(ctx, objstore.ListQuery{Prefix: keys.GetSlotsPrefix(r.name), MaxKeys: 1}); err != nil {
+		if _, err := r.store.List(ctx, objstore.ListQuery{Prefix: keys.GetSlotsPrefix(r.name), MaxKeys: 1}); err != nil {
 			return false, err
 		}
 		singleAttempt := objstore.WithRetryCondition(ctx, func(error) bool { return false })
-		if _, err = r.store.Get(singleAttempt, key, objstore.Range{}); MayReportDamage(err) {
+		if _, err := r.store.Get(singleAttempt, key, objstore.Range{}); MayReportDamage(err) {
 			return true, nil
 		}
 	}
