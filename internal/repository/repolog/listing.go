@@ -47,6 +47,8 @@ type logListing struct {
 	// tableSlots holds the slots of the detached ref tables, newest first.
 	tableSlots       []uint64
 	repairMarkerKeys []string
+	// repairedAt is the timestamp of the newest repair marker, or zero.
+	repairedAt time.Time
 }
 
 func (r *Reader) listLog(ctx context.Context) (listing logListing, err error) {
@@ -69,6 +71,9 @@ func (r *Reader) listLog(ctx context.Context) (listing logListing, err error) {
 		}
 	}
 	listing.checkpoints = slices.DeleteFunc(listing.checkpoints, func(name keys.Checkpoint) bool { return r.isUnreadableKey(name.GetKey(r.name)) })
+	if !listing.repairedAt.IsZero() {
+		r.repairs.firstListedRepair.CompareAndSwap(nil, &listedRepair{head: listing.head, storedAt: listing.repairedAt})
+	}
 	r.observeRepairMarkers(listing.repairMarkerKeys, sentAt)
 	r.observeCheckpoint(listing.findNewestCheckpoint().Slot)
 	return listing, nil
@@ -82,6 +87,9 @@ func parseLogListing(objects []objstore.ObjectInfo, isTruncated bool) (listing l
 			listing.hasLatest, listing.isLatestCurrent = true, !info.ModifiedAt.Before(newestStoredAt)
 		} else if keys.IsRepairMarkerKey(info.Key) {
 			listing.repairMarkerKeys = append(listing.repairMarkerKeys, info.Key)
+			if info.ModifiedAt.After(listing.repairedAt) {
+				listing.repairedAt = info.ModifiedAt
+			}
 		} else if checkpoint, ok := keys.ParseCheckpointKey(info.Key); ok {
 			if listing.checkpoints = append(listing.checkpoints, checkpoint); len(listing.checkpoints) == 1 {
 				listing.head, newestStoredAt = checkpoint.Slot, info.ModifiedAt

@@ -25,6 +25,8 @@ type repairDetector struct {
 	isRepaired atomic.Bool
 	// hasSeenCheckpoint is true once the Reader has listed or stored a numbered checkpoint.
 	hasSeenCheckpoint atomic.Bool
+	// firstListedRepair is nil until a listing shows a marker.
+	firstListedRepair atomic.Pointer[listedRepair]
 	// stateComparison is nil until confirmStateAfterRepair starts it.
 	stateComparison atomic.Pointer[evidenceRead]
 
