@@ -137,7 +137,7 @@ func (p *Plan) Execute(ctx context.Context) error {
 			return err
 		}
 	}
-	if len(p.checkpointKeys) == 0 {
+	if len(p.checkpointKeys) == 0 || p.preservesState(ctx) {
 		return nil
 	}
 	if err := p.storeMarker(ctx); err != nil { // Running instances write no further checkpoint of their states.
