@@ -56,7 +56,33 @@ func (p *Plan) reportHistoryConflict(ctx context.Context, logs *repolog.Client) 
 	if err := p.checkRemainingLog(ctx, logs, remaining); err != nil {
 		return err
 	}
-	return p.newHistoryConflictError(ctx, logs.Open(p.name), discardedSlots, deletedKeys)
+	var lostOperations string
+	if remaining.head < p.stored.head {
+		var err error
+		if lostOperations, err = p.describeLostOperations(ctx, logs, lastReplacedSlot); err != nil {
+			return err
+		}
+	}
+	return p.newHistoryConflictError(ctx, logs.Open(p.name), discardedSlots, deletedKeys, lostOperations)
+}
+
+// describeLostOperations returns the operations that the lost content of slot probably held, if the remaining uploads show them.
+func (p *Plan) describeLostOperations(ctx context.Context, logs *repolog.Client, slot uint64) (string, error) {
+	lost := &Plan{store: p.store, name: p.name, stored: p.stored.withoutSlots(p.replacedSlots)}
+	lost.stored.checkpoints = nil
+	if err := lost.rebuildSlots(ctx, logs, lost.stored, nil); err != nil && !errors.Is(err, ErrUnrepairable) && !errors.Is(err, repostate.ErrDamaged) {
+		return "", err
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "The operations of the lost slot %d stay lost. Ask the clients to repeat them first; any that the uploads show are listed here.\n", slot)
+	for _, record := range lost.Records {
+		if record.Slot == slot {
+			for _, event := range logevent.ListEvents(record) {
+				text.WriteString(event.FormatText())
+			}
+		}
+	}
+	return text.String(), nil
 }
 
 // checkRemainingLog returns ErrUnrepairable unless the missing slots of remaining can be rebuilt, and the packs of the result exist.
@@ -83,7 +109,7 @@ func (p *Plan) newRestoreError(reason string) error {
 }
 
 // newHistoryConflictError lists deletedKeys, and the keys of discardedSlots, for the operator to delete.
-func (p *Plan) newHistoryConflictError(ctx context.Context, log *repolog.Log, discardedSlots []uint64, deletedKeys []string) error {
+func (p *Plan) newHistoryConflictError(ctx context.Context, log *repolog.Log, discardedSlots []uint64, deletedKeys []string, lostOperations string) error {
 	var operations strings.Builder
 	for _, slot := range discardedSlots {
 		record, err := log.ReadRecord(ctx, slot)
@@ -98,8 +124,8 @@ func (p *Plan) newHistoryConflictError(ctx context.Context, log *repolog.Log, di
 		deletedKeys = append(deletedKeys, keys.GetSlotKey(p.name, slot))
 	}
 	return fmt.Errorf("%w of %s: slot %d follows a lost slot, and the stored slot %d and the uploads that remain do not explain it; nothing was changed. "+
-		"To discard slots %s, delete these keys, and run repair again:\n%s\n\nThen repeat their operations:\n%s",
-		ErrUnrepairable, p.name, p.replacedSlots[0]+1, p.replacedSlots[0], formatSlots(discardedSlots), strings.Join(deletedKeys, "\n"), operations.String())
+		"To discard slots %s, stop the instances, delete these keys, and run repair again:\n%s\n\n%sThen repeat the operations of the discarded slots:\n%s",
+		ErrUnrepairable, p.name, p.replacedSlots[0]+1, p.replacedSlots[0], formatSlots(discardedSlots), strings.Join(deletedKeys, "\n"), lostOperations, operations.String())
 }
 
 func formatSlots(slots []uint64) string {

@@ -141,3 +141,13 @@ func TestRepairReportsAConflictIfABranchNeedsTheRejectedPush(t *testing.T) {
 		assert.Equal(t, 1, f.requireRepaired(0).Refs.Len())
 	})
 }
+
+func TestHistoryConflictNamesEveryPushThatItsRemedyDrops(t *testing.T) {
+	runOnFixture(t, "main", func(t *testing.T, f *fixture) {
+		f.replaceSlots(5, "main")
+		_, err := f.planRepair()
+		for slot := 3; slot <= 5; slot++ {
+			assert.ErrorContains(t, err, fmt.Sprintf("%.12s..%.12s", f.commits[slot-1].ID, f.commits[slot].ID))
+		}
+	})
+}
