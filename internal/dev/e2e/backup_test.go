@@ -48,12 +48,16 @@ func TestReadingCommandsWriteNothing(t *testing.T) {
 // runManualSection runs the first shell block under a heading of the manual's page on backups.
 func runManualSection(t *testing.T, operator *Workspace, heading string) {
 	t.Helper()
+	operator.Run("", "bash", "-euo", "pipefail", "-c", readManualScript(t, heading))
+}
+
+func readManualScript(t *testing.T, heading string) string {
+	t.Helper()
 	page, err := os.ReadFile("../../../docs/backup-and-upgrade.md")
 	require.NoError(t, err)
 	match := regexp.MustCompile("(?s)\n## " + heading + "\n.*?```sh\n(.*?)```").FindSubmatch(page)
 	require.NotNil(t, match, heading)
-	script := strings.NewReplacer("BUCKET", devcluster.Bucket, "NEW_PREFIX", "restored", "PREFIX", "live", "packlog ", GetBinary(t)+" ").Replace(string(match[1]))
-	operator.Run("", "bash", "-euo", "pipefail", "-c", script)
+	return strings.NewReplacer("BUCKET", devcluster.Bucket, "NEW_PREFIX", "restored", "PREFIX", "live", "packlog ", GetBinary(t)+" ").Replace(string(match[1]))
 }
 
 // backupLoad pushes, forks and renames, and records what was acknowledged.
@@ -212,4 +216,23 @@ func TestManualBackupUnderLoadRestoresEveryEarlierPush(t *testing.T) {
 		load.operator.RunPacklog("verify", name)
 		assert.Subset(t, CloneRepository(t, load.getRemote(0, name), "--mirror").ListRefs("."), refs, name)
 	}
+}
+
+func TestManualBackupCheckDetectsASlotThatMinIOOmits(t *testing.T) {
+	SkipUnlessLong(t)
+	SkipUnlessInstalled(t, "jq")
+	t.Parallel()
+	cluster := StartCluster(t, devcluster.Options{MinIOBinary: GetMinIOBinary(t)})
+	name, operator := NewRepositoryName(), cluster.NewWorkspace(t).WithEnv("PACKLOG_STORE=s3://"+devcluster.Bucket+"/live")
+	operator.RunPacklog("repo", "create", name)
+	operator.RunPacklog("repo", "set-default-branch", name, "acknowledged")
+	runManualSection(t, operator, "Checking a backup")
+	slotKey := keys.GetSlotKey(reponame.Name(name), 2)
+	metadataPath := filepath.Join(cluster.StoreDirectory, devcluster.Bucket, "live", slotKey, "xl.meta")
+	metadata, err := os.ReadFile(metadataPath)
+	require.NoError(t, err)
+	metadata[20] ^= 1
+	require.NoError(t, os.WriteFile(metadataPath, metadata, 0o600))
+
+	requireFailure(t, operator.TryRun("", "bash", "-c", readManualScript(t, "Checking a backup")), slotKey)
 }
