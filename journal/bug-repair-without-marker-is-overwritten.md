@@ -10,6 +10,10 @@
 If there is one, it replays the log, and a different state counts as a repair. So an [old repair](bug-damaged-checkpoint-reports-old-repair.md) does not.
 
 **What remains.** A repair by 0.2.0 goes undetected if the log has a marker or a new checkpoint, and the rebuilt slot is an old one. That release's `repair` asks for a restart of the instances.
+`TestRepairWithoutMarkerIsDetectedOnALogWithAMarkerOrCheckpoint` is expected to fail.
+
+**Attempt.** Searching for a rebuilt slot before every checkpoint fixed both cases, but each checkpoint of every log then read all its slots. `TestRepairBeforeALoadedCheckpointIsNotReportedAsALostSlot`
+(64 requests, limit 7) and `TestColdSyncTakesTwoRoundTripsWhateverTheHistory` failed. The keys at the top of the log are the same as after a loss of checkpoints, or after another instance's ordinary checkpoint, so a listing cannot select the repaired logs.
 
 **Test.** `TestRepairWithoutMarkerIsNotOverwrittenByACheckpoint`, `TestEarlierRepairWithoutMarkerDoesNotBlockCheckpoints`.
 

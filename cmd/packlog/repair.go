@@ -31,8 +31,10 @@ type repairCommand struct {
 func (*repairCommand) Help() string {
 	return `A store that loses acknowledged writes can leave a gap in a log, and instances then refuse the repository.
 This command copies missing and damaged slots from the tail, or decides them again from the uploads that remain,
-and prints their operations. Run it before collection deletes those, then restart the instances
-and run 'packlog verify'.
+and prints their operations. Run it before collection deletes those.
+
+Stop the instances first: one that runs may commit a write that contradicts the rebuilt slots.
+Afterwards run 'packlog verify', and start them again.
 
 The exit code is 0 if the slots can be rebuilt, and 3 if the repository does not exist. It is 5, and nothing is
 changed, if the uploads do not explain the later slots, a slot's upload is lost, or nothing shows which of two
@@ -147,9 +149,9 @@ func (r repairReport) formatText() string {
 		fmt.Fprintf(&text, "slots %v are rebuilt without operations; any that they held is listed above, or its upload is lost\n", r.EmptySlots)
 	}
 	if r.DryRun {
-		fmt.Fprintf(&text, "%s: would rebuild slots %v\n", r.Repository, r.Slots)
+		fmt.Fprintf(&text, "%s: would rebuild slots %v; stop the instances before the repair\n", r.Repository, r.Slots)
 	} else {
-		fmt.Fprintf(&text, "%s: rebuilt slots %v; restart the instances, then run 'packlog verify %[1]s'\n", r.Repository, r.Slots)
+		fmt.Fprintf(&text, "%s: rebuilt slots %v; stop any instance that still runs, run 'packlog verify %[1]s', then start the instances\n", r.Repository, r.Slots)
 	}
 	return text.String()
 }
