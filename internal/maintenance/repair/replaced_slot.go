@@ -73,11 +73,18 @@ func (p *Plan) describeLostOperations(ctx context.Context, logs *repolog.Client,
 	if err := lost.rebuildSlots(ctx, logs, lost.stored, nil); err != nil && !errors.Is(err, ErrUnrepairable) && !errors.Is(err, repostate.ErrDamaged) {
 		return "", err
 	}
+	replacement, err := logs.Open(p.name).ReadRecord(ctx, slot)
+	if err != nil {
+		return "", err
+	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "The operations of the lost slot %d stay lost. Ask the clients to repeat them first; any that the uploads show are listed here.\n", slot)
 	for _, record := range lost.Records {
-		if record.Slot == slot {
-			for _, event := range logevent.ListEvents(record) {
+		for index, event := range logevent.ListEvents(record) {
+			isStored := slices.ContainsFunc(replacement.Decisions, func(decision repostate.Decision) bool {
+				return decision.ID == record.Decisions[index].ID && decision.Verdict.IsAccepted()
+			})
+			if record.Slot == slot && !isStored {
 				text.WriteString(event.FormatText())
 			}
 		}

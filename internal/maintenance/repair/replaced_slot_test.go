@@ -144,8 +144,9 @@ func TestRepairReportsAConflictIfABranchNeedsTheRejectedPush(t *testing.T) {
 
 func TestHistoryConflictNamesEveryPushThatItsRemedyDrops(t *testing.T) {
 	runOnFixture(t, "main", func(t *testing.T, f *fixture) {
-		f.replaceSlots(5, "main")
+		replacement := f.replaceSlots(5, "main")
 		_, err := f.planRepair()
+		assert.NotContains(t, fmt.Sprint(err), fmt.Sprintf("..%.12s", replacement.ID))
 		for slot := 3; slot <= 5; slot++ {
 			assert.ErrorContains(t, err, fmt.Sprintf("%.12s..%.12s", f.commits[slot-1].ID, f.commits[slot].ID))
 		}
