@@ -14,6 +14,7 @@ import (
 	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -94,14 +95,19 @@ func TestPushCoversASlotThatTheStoreFailsToRead(t *testing.T) {
 func newHistoryWithLargeSlot(t *testing.T) (objstore.Store, *Log) {
 	t.Helper()
 	memory, warm := newHistory(t, 1)
+	pushLargeSlot(t, warm)
+	return memory, warm
+}
+
+func pushLargeSlot(t *testing.T, log *Log) {
+	t.Helper()
 	updates := make([]repostate.RefUpdate, maxDeltaRefCount)
 	for index := range updates {
 		updates[index] = newBranchUpdate(newID(index), object.ID{}, newID(-index))
 	}
-	_, err := submitPush(t.Context(), warm, updates...)
+	_, err := submitPush(t.Context(), log, updates...)
 	require.NoError(t, err)
 	time.Sleep(time.Second)
-	return memory, warm
 }
 
 func newHistoryWithDamagedLargeSlot(t *testing.T) (objstore.Store, *Log) {
@@ -167,4 +173,28 @@ func TestPushBesideACombinerCoversAnUncachedSlot(t *testing.T) {
 		_, violation = openLog(t, memory, Options{}).ReadState(t.Context(), Fresh)
 	})
 	knownbug.ExpectFailure(t, violation, "slot 2 .*damaged")
+}
+
+func TestPushAfterCheckpointLossDoesNotWaitForAScanOfTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, writer := newHistory(t, 5*checkpointInterval+1)
+		warm, _ := openRecordedLog(t, objstore.Intercept(memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if request.Key == keys.GetSlotKey(testRepository, 3) {
+				_ = ctxtime.Sleep(ctx, 5*time.Second)
+			}
+			return send(ctx)
+		}))
+		syncLog(t, warm)
+		pushLargeSlot(t, writer)
+		syncLog(t, warm)
+		for _, key := range listCheckpointKeys(t, memory) {
+			require.NoError(t, memory.Delete(t.Context(), key))
+		}
+		time.Sleep(time.Minute)
+		_, err := warm.listLog(t.Context())
+		require.NoError(t, err)
+		startedAt := time.Now()
+		createBranches(t, warm, 101, 101)
+		require.Less(t, time.Since(startedAt), 5*time.Second, "the push waited for a read of slot 3")
+	})
 }
