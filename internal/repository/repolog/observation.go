@@ -18,7 +18,7 @@ const maxObservationDelay roundTrips = 16
 const observationSyncDelay = maxObservationDelay / 2
 
 // ErrUnorderedChange reports a change that may be older than the request, and so does not justify a rejection.
-var ErrUnorderedChange = errors.New("the repository changed while the request was delayed, and nothing was applied")
+var ErrUnorderedChange = errors.New("the repository changed while the request was delayed, and nothing was applied by this attempt")
 
 // Observation finds the slot at which the preconditions of a request are fixed: the first head that
 // the Log reads after the request arrived. A sync before the upload would cost a round trip, so the request

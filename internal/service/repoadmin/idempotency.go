@@ -1,6 +1,7 @@
 package repoadmin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -18,7 +19,12 @@ func (s *Service) WithRequestID(id repostate.RequestID) *Service {
 
 // ConfirmRejection takes the error of a write to name with updates, which may be empty. If that is
 // a rejection, it returns the outcome of an earlier copy, or else makes the rejection that of later ones.
+// The outcome of an earlier copy also replaces repolog.ErrUnorderedChange.
 func (s *Service) ConfirmRejection(ctx context.Context, actor string, name reponame.Name, updates []repostate.RefUpdate, writeErr error) (repolog.Result, error) {
+	if s.isDelayedCopy(writeErr) {
+		result, err := s.openRepository(name).Log.ReplayDelayedRequest(ctx, actor, s.requestID)
+		return result, cmp.Or(err, CheckVerdict(name, result.Verdict))
+	}
 	rejection, found := errors.AsType[*RejectionError](writeErr)
 	if !found || s.requestID == 0 {
 		return repolog.Result{}, writeErr
@@ -33,6 +39,11 @@ func (s *Service) ConfirmRejection(ctx context.Context, actor string, name repon
 		return repolog.Result{}, err
 	}
 	return result, CheckVerdict(rejection.Repository, result.Verdict)
+}
+
+// isDelayedCopy reports whether the request has an ID, and err refuses it because of a delay.
+func (s *Service) isDelayedCopy(err error) bool {
+	return s.requestID != 0 && errors.Is(err, repolog.ErrUnorderedChange)
 }
 
 // describeWrite is describeResult for the outcome of a write whose request ID is in the log of name.

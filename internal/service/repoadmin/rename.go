@@ -51,7 +51,7 @@ func (s *Service) Rename(ctx context.Context, actor string, source, target repon
 	}
 	initial := r.source.state
 	state, err := r.runRename(ctx)
-	if isRejection(err) && !r.isRecorded {
+	if (isRejection(err) || s.isDelayedCopy(err)) && !r.isRecorded {
 		earlierCopy, confirmErr := s.ConfirmRejection(ctx, actor, source, nil, err)
 		if confirmErr != nil {
 			return nil, confirmErr
