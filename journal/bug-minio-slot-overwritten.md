@@ -13,6 +13,10 @@ has built on its slot, [the next slot's digest](bug-lost-slots-under-busy-instan
 after the first writer's last read, however late that is. So no protocol in which two writers send different bytes to one key is safe. A key per writer would need
 listings, from which MinIO omits keys under the same fault. A store that loses writes in a power cut is similar: no request shows whether a write is synced.
 
+So the script still fails rarely on a loaded machine: 1 of about 800 races lost a push, and another run got status 500. That status follows if the delayed writer reads
+its competitor's slot and writes the next one before its own PUT arrives (`slot 3 follows a lost slot 2`). With the PUT held in a proxy, at a latency of 30 to 80 ms,
+no push was lost up to 0.15 s, and some from 0.2 s on. The comparison of cached slots was a wrong guess: both symptoms also occur in a build without it.
+
 **Test.** `TestRaceOnAStoreThatIgnoresConditionsLosesNoAcknowledgedPush`. `TestPushSurvivesAStoreThatOverwritesItsSlot`, which delays the PUT for a second, and
 `TestPushSurvivesAStoreThatLosesItsSlot` are expected to fail.
 
