@@ -86,6 +86,15 @@ func startTLSServer(t *testing.T, cluster *Cluster) (server *Server, certificate
 	return cluster.StartServer(t, "--tls-certificate", certificatePath, "--tls-key", filepath.Join(files.Directory, "key")), certificatePath
 }
 
+// chooseUploadVersion returns version, or HTTP/1.1 for a request that hangs at random in an old git's libcurl (docs/git-compatibility.md).
+// Every git that reports its libcurl has the fix. See journal/bug-http2-push-test-hangs.md.
+func chooseUploadVersion(workspace *Workspace, version string, size int) string {
+	if size >= 1<<20 && !strings.Contains(workspace.RunGit("version", "--build-options"), "libcurl") {
+		return "HTTP/1.1"
+	}
+	return version
+}
+
 func TestPushAndCloneOverTLS(t *testing.T) {
 	t.Parallel()
 	cluster := GetSharedCluster(t)
@@ -94,7 +103,7 @@ func TestPushAndCloneOverTLS(t *testing.T) {
 		remote := FormatRemote("https://"+server.Address, cluster.Token, NewRepositoryName())
 		workspace := InitRepository(t).WithEnv("GIT_SSL_CAINFO=" + certificatePath)
 		commit := workspace.CommitFile("large", generateRandomBytes(3<<20))
-		workspace.RunGit("-c", "http.version="+version, "push", remote, "main")
+		workspace.RunGit("-c", "http.version="+chooseUploadVersion(workspace, version, 3<<20), "push", remote, "main")
 		workspace.RunGit("-c", "http.version="+version, "clone", remote, "clone")
 		assert.Equal(t, commit, workspace.RunGit("-C", "clone", "rev-parse", "HEAD"))
 	}

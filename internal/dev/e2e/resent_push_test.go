@@ -22,10 +22,11 @@ var tracedRequestLine = regexp.MustCompile(`Send header: (GET|POST) `)
 
 // assertPushesUseNewConnections checks the condition under which libcurl never resends a request.
 // Git precedes a push above 1 MiB with a probe request.
-func assertPushesUseNewConnections(t *testing.T, workspace *Workspace, remote string) {
+func assertPushesUseNewConnections(t *testing.T, workspace *Workspace, remote, version string) {
 	t.Helper()
 	for _, size := range []int{1 << 10, 300 << 10, 2 << 20} {
 		workspace.CommitFile("file", generateRandomBytes(size))
+		workspace.RunGit("config", "http.version", chooseUploadVersion(workspace, version, size))
 		result := workspace.WithEnv("GIT_TRACE_CURL=1", "GIT_TRACE_CURL_NO_DATA=1").TryGit("push", remote, "main")
 		require.Zero(t, result.ExitCode, result.Stderr)
 		segments := tracedRequestLine.Split(result.Stderr, -1)
@@ -37,26 +38,25 @@ func assertPushesUseNewConnections(t *testing.T, workspace *Workspace, remote st
 func TestPushUsesANewConnection(t *testing.T) {
 	t.Parallel()
 	cluster := GetSharedCluster(t)
-	assertPushesUseNewConnections(t, InitRepository(t), cluster.GetRemote(NewRepositoryName()))
+	assertPushesUseNewConnections(t, InitRepository(t), cluster.GetRemote(NewRepositoryName()), "HTTP/1.1")
 	server, certificatePath := startTLSServer(t, cluster)
 	for _, version := range []string{"HTTP/1.1", "HTTP/2"} {
 		workspace := InitRepository(t).WithEnv("GIT_SSL_CAINFO=" + certificatePath)
-		workspace.RunGit("config", "http.version", version)
-		assertPushesUseNewConnections(t, workspace, FormatRemote("https://"+server.Address, cluster.Token, NewRepositoryName()))
+		assertPushesUseNewConnections(t, workspace, FormatRemote("https://"+server.Address, cluster.Token, NewRepositoryName()), version)
 	}
 }
 
 func TestPushThroughAProxyUsesANewConnection(t *testing.T) {
 	t.Parallel()
 	runBehindEachProxy(t, func(t *testing.T, proxied proxiedServer) {
-		assertPushesUseNewConnections(t, InitRepository(t), proxied.remote)
+		assertPushesUseNewConnections(t, InitRepository(t), proxied.remote, "HTTP/1.1")
 	})
 }
 
 func TestPushThroughHAProxyUsesANewConnection(t *testing.T) {
 	t.Parallel()
 	cluster, haproxy := startClusterWithHAProxy(t)
-	assertPushesUseNewConnections(t, InitRepository(t), FormatRemote(haproxy.URL, cluster.Token, "acme/app"))
+	assertPushesUseNewConnections(t, InitRepository(t), FormatRemote(haproxy.URL, cluster.Token, "acme/app"), "HTTP/1.1")
 }
 
 // pushWithLostResponse pushes main through a proxy that keeps its client's connection open,
