@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -25,6 +26,7 @@ func (s *Service) describePage(ctx context.Context, names []reponame.Name, next 
 	deadline := time.Now().Add(listAdmissionTimeout)
 	var hasTimedOut atomic.Bool
 	entries, err := mapConcurrently(ctx, names, func(ctx context.Context, name reponame.Name) (listEntry, error) {
+		ctx = admission.WithRepository(ctx, string(name))
 		if name == names[0] {
 			defer s.openRepository(name).AdmitWrite(ctx)()
 			return s.loadListEntry(ctx, name)

@@ -138,3 +138,25 @@ func TestListWaitsForMemoryAndThenEndsItsPage(t *testing.T) {
 		})
 	}
 }
+
+func TestListWaitsForMemoryInTheQueueOfEachName(t *testing.T) {
+	names := []reponame.Name{"quiet/a", "quiet/b"}
+	for index := range 60 {
+		names = append(names, reponame.Name(fmt.Sprint("busy/", index)))
+	}
+	synctest.Test(t, func(t *testing.T) {
+		instance := maintenancetest.StartInstance(t, createLFSRepositories(t, 2000, names...))
+		budget := admission.NewBudget(admission.BudgetOptions{Pools: map[admission.Resource]admission.PoolOptions{admission.States: {Capacity: 8 << 20}}})
+		measureList := func(prefix string) time.Duration {
+			startedAt := time.Now()
+			_, err := instance.Node.Admin.List(budget.NewContext(t.Context(), "", admission.High), repoadmin.ListQuery{Prefixes: []string{prefix}, Limit: 100})
+			assert.NoError(t, err)
+			return time.Since(startedAt)
+		}
+		busyDuration := make(chan time.Duration)
+		go func() { busyDuration <- measureList("busy/") }()
+		time.Sleep(4 * maintenancetest.StoreLatency)
+		quietDuration := measureList("quiet/")
+		assert.Less(t, quietDuration, <-busyDuration/4)
+	})
+}
