@@ -12,4 +12,5 @@ pin covered only packs.
 
 **Test.** `TestReuseOfALostNameKeepsTheLargeObjectsOfItsDeletedFork`.
 
-**Notes.** Cost: one LIST per deleted prefix.
+**Notes.** Cost: one LIST per deleted prefix. At first a linked fork's damaged log failed the whole collection; it now defers only the prefix
+(`TestDamagedLogOfALinkedForkDefersOnlyTheLargeObjects`).

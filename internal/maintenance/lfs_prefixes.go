@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"errors"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -51,7 +52,9 @@ func (c *collection) deleteUnlinkedPrefix(ctx context.Context, prefix string) (i
 			continue
 		}
 		holder, err := c.syncRepository(ctx, link.Holder)
-		if err != nil {
+		if errors.Is(err, repostate.ErrDamaged) {
+			return true, nil
+		} else if err != nil {
 			return false, err
 		}
 		if usesLFSPrefix(holder.state, prefix) {

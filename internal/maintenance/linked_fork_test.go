@@ -4,7 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
@@ -22,5 +26,17 @@ func TestRenamedRepositoryWithAForkStaysIntactWhenItsLostNameIsReused(t *testing
 			maintenancetest.RequireIntact(t, c.store, fork)
 			c.runSweeps(6 * time.Hour)
 		}
+	})
+}
+
+func TestDamagedLogOfALinkedForkDefersOnlyTheLargeObjects(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		key := addLargeObject(c, project)
+		deleteRepository(c, project)
+		require.NoError(t, c.store.Create(t.Context(), keys.GetSlotKey(fork, 1), []byte("damaged")))
+		require.NoError(t, c.store.Create(t.Context(), keys.Link{Owner: project, Holder: fork, AddedAt: 1}.GetKey(), nil))
+		c.runSweeps(2 * maintenance.DefaultRetention)
+		require.Empty(t, append(c.listKeys(keys.PacksRoot), c.listKeys(keys.UploadsRoot)...))
+		require.Equal(t, []string{key}, c.listKeys(keys.LFSRoot))
 	})
 }
