@@ -5,6 +5,13 @@
 
 | Commit | Workload | Figure | 0.2.0 | Fixed |
 |---|---|---|---|---|
+| `5d0d71d` | `burst-clones` | push p99, ms | 434, 392, 363 | 431, 414, 417 |
+| | | push p50, ms | 270, 260, 260 | 289, 292, 292 |
+| | | full clone p50, ms | 284, 272, 227 | 326, 332, 322 |
+| | | full clone p99, ms | 907, 833, 832 | 865, 863, 872 |
+| | `burst-clones --stock-git` | push p99, ms | 409, 470, 438 | 487, 465, 3,103 (the machine waited 154 CPU seconds for its host) |
+| | `wake` | push p50, ms | 265, 239, 249 | 260, 253, 268 |
+| | | full clone p50, ms | 182, 180, 187 | 251, 260, 262 |
 | `cdd8685` | `burst-clones` | push p99, ms | 691, 378, 392 | 390, 384, 391 |
 | | | push p50, ms | 438, 266, 259 | 295, 296, 283 |
 | | | full clone p50, ms | 315, 261, 228 | 341, 344, 322 |
@@ -31,7 +38,7 @@
 | | `land` | merge p99, ms | 4,829, 3,472, 2,483 | 2,990, 3,208, 4,475 |
 | `2c849ae` | `burst-clones` | push p99, ms | 355, 363, 374 | 403, 381, 373 |
 
-In the main job a push takes about 45 ms longer, and a full or blobless clone 50 to 85 ms. That fits the round trips of two fixes: a verdict
+In the main job a push takes 30 to 45 ms longer, and a full or blobless clone 50 to 85 ms. That fits the round trips of two fixes: a verdict
 [waits for evidence of the preceding slots](bug-lost-slots-under-busy-instance.md), and every fetch reads fresh state. Up to `d96de7b`, which
 has neither, there was no cost beyond the spread of the runs. In most runs on `a396b8d` the machine waited 70 to 170 CPU seconds for its host,
 so those rows cannot resolve a difference of less than about a half. Stock git looked slower there, which the quiet runs on `d96de7b` did not repeat.
