@@ -18,6 +18,7 @@ import (
 // Above any of these limits for one rewind, a delayed request is refused without the comparison.
 const (
 	maxDiscardedCommitCount = 1000
+	maxSourceCommitCount    = 1000
 	maxTrialMergeCount      = 64
 	maxComparedPathCount    = 10_000
 )
@@ -81,7 +82,10 @@ func (m *commitMerger) checkTipLacksRequest(ctx context.Context, ref repostate.R
 	if err != nil {
 		return err
 	}
-	return m.checkPathsDiffer(ctx, ref.ID, request, isDiscardedPath)
+	if err := m.checkPathsDiffer(ctx, ref.ID, request, isDiscardedPath); err != nil {
+		return err
+	}
+	return m.checkIntermediatePathsDiffer(ctx, ref.ID, request, isDiscardedPath)
 }
 
 // collectDiscardedPaths returns the paths that tip and its first-parent ancestors in discarded change, even if a later one reverts that change.
@@ -124,6 +128,40 @@ func (m *commitMerger) checkPathsDiffer(ctx context.Context, refID object.ID, re
 			if slices.ContainsFunc(changes, func(change revwalk.Change) bool { return isDiscardedPath[change.Path] }) {
 				return repolog.ErrUnorderedChange
 			}
+		}
+	}
+	return nil
+}
+
+// checkIntermediatePathsDiffer fails if a commit that the sources of request have beyond refID changes a path of isDiscardedPath.
+// The diff from a merge base lacks a path that one commit added and a later one renamed.
+func (m *commitMerger) checkIntermediatePathsDiffer(ctx context.Context, refID object.ID, request *repostate.MergeRequest, isDiscardedPath map[string]bool) error {
+	var sourceIDs []object.ID
+	for _, source := range request.Sources {
+		sourceIDs = append(sourceIDs, source.Commit)
+	}
+	commitIDs, err := m.walker.ListUnmergedCommits(ctx, refID, sourceIDs)
+	if err != nil || len(commitIDs) == 0 {
+		return err
+	}
+	if len(commitIDs) > maxSourceCommitCount {
+		return repolog.ErrUnorderedChange
+	}
+	chains, err := m.objects.ReadCommits(ctx, commitIDs, 0)
+	if err != nil {
+		return err
+	}
+	for index, id := range commitIDs {
+		parents := chains[index][0].Parents
+		if len(parents) != 1 { // The diff of a merge commit can hold the ref's own changes.
+			continue
+		}
+		changes, err := m.diffCommits(ctx, parents[0], id, maxComparedPathCount)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(changes, func(change revwalk.Change) bool { return isDiscardedPath[change.Path] }) {
+			return repolog.ErrUnorderedChange
 		}
 	}
 	return nil

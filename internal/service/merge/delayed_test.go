@@ -2,6 +2,7 @@ package merge_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"testing"
@@ -36,6 +37,9 @@ func exportDelayedMergeHistory(t *testing.T) func(*testing.T) objstore.Store {
 	history.addCommit("picked", files{"shared": "base", "agents/0": "work", "agents/1": "work", "more": "work"}, "1")
 	history.addCommit("hotfix", files{"shared": "base", "agents/0": "work", "agents/1": "work"}, "picked")
 	history.addCommit("reverted", files{"shared": "base", "agents/1": "work"}, "rebased")
+	history.addCommit("renamed", files{"shared": "base", "renamed": "work"}, "0")
+	history.addCommit("renamed-edited", files{"shared": "base", "renamed": "work\nedited"}, "0")
+	history.addCommit("rewritten", files{"shared": "base", "renamed": "work"}, "main")
 	return exportBranches(t, history.createRepository(t))
 }
 
@@ -85,6 +89,9 @@ func TestDelayedMergeFailsOnlyIfARewindRemovedItsSource(t *testing.T) {
 		"commit after squash":      {mergedBranch: "rebased", laterSource: "descendant", expected: repolog.ErrUnorderedChange},
 		"partly reverted source":   {pushedBranch: "hotfix", laterSource: "descendant", expected: repolog.ErrUnorderedChange},
 		"reverted source":          {pushedBranch: "reverted", expected: repolog.ErrUnorderedChange},
+		"rename after cherry-pick": {pushedBranch: "rebased", laterSource: "renamed", expected: repolog.ErrUnorderedChange},
+		"rename with an edit":      {mergedBranch: "rebased", laterSource: "renamed-edited", expected: repolog.ErrUnorderedChange},
+		"rename of another file":   {pushedBranch: "1", laterSource: "renamed"},
 		"amended after repetition": {mergedBranch: "0", laterSource: "amended", expected: repolog.ErrUnorderedChange},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -101,4 +108,18 @@ func TestDelayedDeliberateMergeOfARolledBackSourceIsApplied(t *testing.T) {
 	var violation error
 	synctest.Test(t, func(t *testing.T) { violation = delayedMerge{mergedBranch: "0"}.sendRequest(t, newStore(t), false) })
 	knownbug.ExpectFailure(t, violation, repolog.ErrUnorderedChange.Error())
+}
+
+// See journal/bug-paused-merge-undoes-rollback-of-renamed-file.md.
+func TestDelayedMergeOfARewrittenSourceWithARenamedFileIsRefused(t *testing.T) {
+	newStore := exportDelayedMergeHistory(t)
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		if err := (delayedMerge{pushedBranch: "rebased", laterSource: "rewritten"}).sendRequest(t, newStore(t), false); err != nil {
+			require.ErrorIs(t, err, repolog.ErrUnorderedChange)
+			return
+		}
+		violation = errors.New("the rolled-back file was merged under another path")
+	})
+	knownbug.ExpectFailure(t, violation, "merged under another path")
 }
