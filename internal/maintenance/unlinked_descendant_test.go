@@ -1,0 +1,64 @@
+package maintenance_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/knownbug"
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// namedCollectionPolicy is that of `packlog gc NAME`.
+var namedCollectionPolicy = maintenance.Policy{UsesDefaultGrace: true, UsesDefaultRetention: true, Exhaustive: true}
+
+var descendantCreations = map[string]func(c *cluster, source, target reponame.Name){"fork": (*cluster).forkRepository, "rename": renameRepository}
+
+// recreateLostName restores a backup that has the log of a descendant but not of its source, and creates the source's name again.
+func recreateLostName(t *testing.T, createDescendant func(c *cluster, source, target reponame.Name), collectsDescendant bool) (violation error) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		const lostName = "team/lost"
+		c.Submit(lostName, repostate.Operation{Create: &repostate.Create{}})
+		addLargeObject(c, lostName)
+		createDescendant(c, lostName, fork)
+		c.truncateLogs(map[reponame.Name]uint64{lostName: 0})
+		// Release 0.2.0 writes no link, and its sweeps fence the log and delete the announcements.
+		c.Submit(lostName, repostate.Operation{Fence: &repostate.Fence{}})
+		require.NoError(t, c.store.Delete(t.Context(), append(c.listKeys(keys.UploadsRoot), c.listKeys(keys.LinksRoot)...)...))
+		if collectsDescendant {
+			c.RequireCollect(fork, namedCollectionPolicy)
+		}
+
+		c.Submit(lostName, repostate.Operation{Create: &repostate.Create{}})
+		c.runSweeps(6 * time.Hour)
+		c.RequireCollect(lostName, namedCollectionPolicy)
+
+		largeObjects := slices.Collect(c.Sync(fork).LargeObjects.All())
+		require.Len(t, largeObjects, 1)
+		if key := largeObjects[0].LFSPrefix + largeObjects[0].OID; !slices.Contains(c.listKeys(keys.LFSRoot), key) {
+			violation = fmt.Errorf("the live Git LFS object %s was deleted", key)
+		}
+	})
+	return violation
+}
+
+// See journal/bug-reused-name-deletes-lfs-objects-of-unlinked-fork.md.
+func TestReuseOfALostNameKeepsTheLargeObjectsOfAnUnlinkedDescendant(t *testing.T) {
+	for name, createDescendant := range descendantCreations {
+		t.Run(name, func(t *testing.T) {
+			knownbug.ExpectFailure(t, recreateLostName(t, createDescendant, false), "^the live Git LFS object .* was deleted$")
+		})
+	}
+}
+
+func TestCollectionOfAnUnlinkedDescendantProtectsItsLargeObjects(t *testing.T) {
+	for name, createDescendant := range descendantCreations {
+		t.Run(name, func(t *testing.T) { require.NoError(t, recreateLostName(t, createDescendant, true)) })
+	}
+}
