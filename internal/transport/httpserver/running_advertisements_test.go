@@ -3,6 +3,7 @@ package httpserver
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -37,11 +38,12 @@ func newSlowGitHandler(t *testing.T) *GitHandler {
 	return &GitHandler{Authenticator: auth.NewAuthenticator(nil, auth.ScopeRead), Revocations: revocations, Repositories: instance.Repositories, UploadPack: instance.UploadPack}
 }
 
-func TestRunningHTTP2AdvertisementsStayWithinTheMemoryLimit(t *testing.T) {
+// readConcurrentAdvertisements returns the violation of the memory limit, and the transport errors of clients that read their responses.
+func readConcurrentAdvertisements(t *testing.T) (violation, clientErr error) {
 	const memoryLimit, requestCount = 8 << 20, 200
 	template := httptest.NewTLSServer(nil)
 	template.Close()
-	var violation error
+	clientErrors := make([]error, requestCount)
 	synctest.Test(t, func(t *testing.T) {
 		listener := &pipeListener{connections: make(chan net.Conn), closed: make(chan struct{})}
 		transport := template.Client().Transport.(*http.Transport).Clone()
@@ -56,15 +58,16 @@ func TestRunningHTTP2AdvertisementsStayWithinTheMemoryLimit(t *testing.T) {
 		t.Cleanup(func() { assert.NoError(t, <-result) })
 
 		var clients sync.WaitGroup
-		for range requestCount {
+		for index := range requestCount {
 			clients.Go(func() {
 				request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://example.com/acme/app.git/info/refs?service=git-upload-pack", nil)
 				response, err := transport.RoundTrip(request)
 				if err != nil {
+					clientErrors[index] = err
 					return
 				}
 				defer func() { _ = response.Body.Close() }()
-				if _, err := io.Copy(io.Discard, response.Body); err == nil && response.StatusCode == http.StatusOK {
+				if _, clientErrors[index] = io.Copy(io.Discard, response.Body); clientErrors[index] == nil && response.StatusCode == http.StatusOK {
 					successCount.Add(1)
 				}
 			})
@@ -76,5 +79,16 @@ func TestRunningHTTP2AdvertisementsStayWithinTheMemoryLimit(t *testing.T) {
 		clients.Wait()
 		assert.Positive(t, successCount.Load())
 	})
+	return violation, errors.Join(clientErrors...)
+}
+
+func TestRunningHTTP2AdvertisementsStayWithinTheMemoryLimit(t *testing.T) {
+	violation, _ := readConcurrentAdvertisements(t)
 	knownbug.ExpectFailure(t, violation, "^200 running advertisements")
+}
+
+// An overloaded instance may answer 503. See journal/bug-reading-http2-clients-lose-responses.md.
+func TestReadingHTTP2ClientsOfOneNamespaceGetNoStreamResets(t *testing.T) {
+	_, violation := readConcurrentAdvertisements(t)
+	knownbug.ExpectFailure(t, violation, `^(stream error: stream ID \d+; INTERNAL_ERROR; received from peer\n?)+$`)
 }
