@@ -10,3 +10,4 @@
 - **Test.** `TestRepeatedRedirectTakesFewerRequestsThanRenames`. `TestCachedRedirectFollowsLaterChanges` and
   `TestRedirectFollowsARenameToANameThatItHasAlreadyRead` check that the answer is fresh.
 - **Cost.** Two cache entries per rename while the repository is in memory. The first request on an instance still searches, and each distinct name still takes a sync.
+- **Open.** That first request takes about 34 store requests per rename. `TestFirstRedirectDoesNotSearchTheLogForEachRename` is expected to fail.

@@ -10,6 +10,6 @@
 
 **What remains.** Any other repair is followed by a replay on each instance, as a restore is. With several rebuilt slots, equal checkpoints do not prove that the states between those slots are unchanged.
 
-**Test.** `TestRepairThatPreservesTheCheckpointsCausesNoReplay`.
+**Test.** `TestRepairThatPreservesTheCheckpointsCausesNoReplay`. `TestFirstRequestAfterARepairOfTwoSlotsDoesNotReplayTheLog` is expected to fail.
 
 **Cost.** Such a repair reads every slot once more.
