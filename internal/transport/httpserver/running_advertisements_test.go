@@ -39,7 +39,8 @@ func newSlowGitHandler(t *testing.T) *GitHandler {
 }
 
 // readConcurrentAdvertisements returns the violation of the memory limit, and the transport errors of clients that read their responses.
-func readConcurrentAdvertisements(t *testing.T) (violation, clientErr error) {
+// A positive windowUpdateDelay makes each response wait that long for flow control.
+func readConcurrentAdvertisements(t *testing.T, windowUpdateDelay time.Duration) (violation, clientErr error) {
 	const memoryLimit, requestCount = 8 << 20, 200
 	template := httptest.NewTLSServer(nil)
 	template.Close()
@@ -48,6 +49,9 @@ func readConcurrentAdvertisements(t *testing.T) (violation, clientErr error) {
 		listener := &pipeListener{connections: make(chan net.Conn), closed: make(chan struct{})}
 		transport := template.Client().Transport.(*http.Transport).Clone()
 		transport.ForceAttemptHTTP2, transport.DialContext = true, listener.dial
+		if windowUpdateDelay > 0 {
+			transport.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 64}
+		}
 		var finishedCount, successCount atomic.Int64
 		server := newTestServer(nil)
 		server.options.Git, server.options.OnRequest = newSlowGitHandler(t), func(string, int, time.Duration) { finishedCount.Add(1) }
@@ -67,6 +71,7 @@ func readConcurrentAdvertisements(t *testing.T) (violation, clientErr error) {
 					return
 				}
 				defer func() { _ = response.Body.Close() }()
+				time.Sleep(windowUpdateDelay)
 				if _, clientErrors[index] = io.Copy(io.Discard, response.Body); clientErrors[index] == nil && response.StatusCode == http.StatusOK {
 					successCount.Add(1)
 				}
@@ -83,12 +88,12 @@ func readConcurrentAdvertisements(t *testing.T) (violation, clientErr error) {
 }
 
 func TestRunningHTTP2AdvertisementsStayWithinTheMemoryLimit(t *testing.T) {
-	violation, _ := readConcurrentAdvertisements(t)
+	violation, _ := readConcurrentAdvertisements(t, 0)
 	knownbug.ExpectFailure(t, violation, "^200 running advertisements")
 }
 
 // An overloaded instance may answer 503. See journal/bug-reading-http2-clients-lose-responses.md.
 func TestReadingHTTP2ClientsOfOneNamespaceGetNoStreamResets(t *testing.T) {
-	_, violation := readConcurrentAdvertisements(t)
+	_, violation := readConcurrentAdvertisements(t, 100*time.Millisecond)
 	knownbug.ExpectFailure(t, violation, `^(stream error: stream ID \d+; INTERNAL_ERROR; received from peer\n?)+$`)
 }
