@@ -115,6 +115,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [simulation](simulation.md) | The real server under seeded faults, in virtual time | A replayable run costs 44-63 ms |
 | [deterministic-replay](deterministic-replay.md) | One process per case, and margins over many seeds | Replay is partial, so no limit relies on it |
 | [history-checker](history-checker.md) | A search for a linearization of the clients' record | Checks the guarantees without the server's code |
+| [checker-blind-spots](checker-blind-spots.md) | Review of what the checkers excused (model-labelled) | A failure needs a matching fault |
 | [differential-testing](differential-testing.md) | One script against packlog and `git http-backend` | Compares output, refs and objects after each command |
 | [independent-promise-check](independent-promise-check.md) | A second recorder and checker (model-labelled) | After its findings were fixed, all 32 verdicts held |
 | [platform-check](platform-check.md) | An agent platform's work, from the docs alone (model-labelled) | Findings and fixes |

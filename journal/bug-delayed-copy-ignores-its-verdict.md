@@ -1,6 +1,6 @@
 # A delayed copy of an applied lifecycle call reported that nothing was applied
 
-**Found by** a fixer (a model), with seed 586 of the simulation.
+**Found by** a developer (a model), with seed 586 of the simulation.
 
 **Symptom.** A keyed deletion was accepted, and a push took the name again. A stalled copy of the deletion then failed with "outcome unknown: ... nothing was applied".
 It changed nothing. The API replaced that text, and answered 504 without saying that the key had been decided.

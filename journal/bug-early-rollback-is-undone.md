@@ -1,6 +1,6 @@
 # A stalled write undid a rollback from its first seconds (partly open)
 
-**Found by** fixers (models), as the remainder of the checks for [pushes](bug-partitioned-body-reverts-rollback.md) and [creations](bug-stalled-creation-undoes-deletion.md).
+**Found by** developers (models), as the remainder of the checks for [pushes](bug-partitioned-body-reverts-rollback.md) and [creations](bug-stalled-creation-undoes-deletion.md).
 Tests for [the narrower refusals](bug-stall-check-refuses-valid-writes.md) showed the last two rows.
 
 | A rollback was undone if | Cause | Fix |

@@ -10,7 +10,7 @@
 
 **Alternatives.** Failing every such write would fail pushes after a repair that changed nothing. Submitting the operation to the new `Log` is unsafe, because it was validated against packs that the repair may have dropped.
 
-**What remains.** A busy instance lists the log only for a checkpoint, and writes on its old state until then. So `repair` still asks for a restart.
+**What remains.** A busy instance lists the log only for a checkpoint, and writes on its old state until then. So the instances [must stop first](bug-busy-instance-decides-on-state-before-repair.md).
 
 **Test.** `TestPushThatDetectsARepairIsNotDecidedOnTheFormerState`, `TestRepairDetectedDuringAnUploadPreventsTheSlotWrite`, `TestRepairThatPreservesTheStateFailsNoPush`.
 

@@ -1,6 +1,6 @@
 # HAProxy resent a refused stalled call, which then undid a later change
 
-**Found by** a fixer (a model), with real HAProxy and the shipped file.
+**Found by** a developer (a model), with real HAProxy and the shipped file.
 
 **Symptom.** The reads of one log stalled for 4 s while `/storez` passed. A `PATCH` was repeated and undone elsewhere, and then got 200 and applied.
 

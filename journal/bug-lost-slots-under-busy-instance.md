@@ -12,7 +12,7 @@ an optional field that 0.2.0 ignores, and a slot that `repair` rebuilt matches a
 
 **What remains.** A push that is in flight during the loss can get `ok`: the loss may follow its last store request, whichever that is. If two writes are in flight, one may reuse a lost number
 while the other lands after it. The log is then reported as damaged, and needs an operator (`TestPushInFlightDuringASilentLossStaysReadable` is expected to fail).
-After a `repair`, a running instance can still [checkpoint its old state](bug-running-instance-checkpoints-after-repair.md) (`TestRunningInstanceWritesNoCheckpointAfterARepair`, likewise).
+A checkpoint of the state before a `repair` needed [another fix](bug-running-instance-checkpoints-after-repair.md).
 
 **Test.** `repolog/continuity_test.go` and `gap_test.go`. An experiment in virtual time deleted 1 to 3 slots under 5 pushing instances. In 1,500 runs it lost no push that began
 afterwards, and 57 logs needed an operator.

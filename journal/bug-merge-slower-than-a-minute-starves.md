@@ -8,4 +8,4 @@
 - **Fix:** The losses of an undecided request are remembered for an hour. After the third, a push waits past the minute for that one attempt, and only
   while the call renews its key in the queue, which expires within 30 s. A call that has outlived three such attempts is behind no shorter timeout.
 - **Test:** `TestRequestThatIsSlowerThanTheLongestYieldIsMerged`, `TestPushStopsYieldingToASlowCallThatHasEnded`.
-- **Cost:** That wait, with a sync and a listing per 1.5 s. An attempt that takes over an hour can still lose every time, as can one beside older instances.
+- **Cost:** That wait, with a sync and a listing per 1.5 s. An attempt beside older instances can still lose every time. The limit of an hour [was raised later](bug-slow-merge-starves-behind-large-pushes.md).

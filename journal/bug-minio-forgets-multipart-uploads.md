@@ -1,6 +1,6 @@
 # A purge left a multipart upload after a restart of MinIO
 
-**Found by** a fixer (a model), who added a restart to the case of [the first multipart bug](bug-minio-multipart-orphan.md).
+**Found by** a developer (a model), who added a restart to the case of [the first multipart bug](bug-minio-multipart-orphan.md).
 
 **Symptom.** A purge exited with 0 while the parts of a crashed push held the secret.
 

@@ -17,7 +17,7 @@ ends TLS in front of MinIO can also fail inside a request. With `MINIO_IDLE_TIME
 
 **Failed attempt: two winners.** In MinIO's source, only a PUT and the start and completion of a multipart upload evaluate `If-None-Match`; a copy and a form upload do not. So
 the only conditional write whose body precedes the lock is a multipart upload. Put-if-absent became one on MinIO, with a GET beside the part to keep the proof of absence recent.
-The start-up probe raced that form, and collection selected uploads of slots. The tester's script passed, as did four others for MinIO. Each cell counts the races with several winners, of 500 with eight writers:
+The start-up probe raced that form, and collection selected uploads of slots. The tester's reproduction passed, as did four others for MinIO. Each cell counts the races with several winners, of 500 with eight writers:
 
 | MinIO | PUTs | Four PUTs and four multipart uploads, as beside 0.2.0 | Multipart uploads |
 |---|---:|---:|---:|

@@ -1,6 +1,6 @@
 # A test of a paused push failed at random
 
-**Found by.** A fixer (a model), on a loaded machine.
+**Found by.** A developer (a model), on a loaded machine.
 
 **How it showed.** In `TestPusherStoppedAtEachStepSucceedsWithZeroGrace`, the paused push's upload existed after a purge.
 

@@ -1,6 +1,6 @@
 # The retry of a lifecycle call applied twice after a pause or stall
 
-**Found by** a fixer (a model), as the remainder of [the check for paused lifecycle calls](bug-paused-lifecycle-call-applies-late.md).
+**Found by** a developer (a model), as the remainder of [the check for paused lifecycle calls](bug-paused-lifecycle-call-applies-late.md).
 
 **Symptom.** A repository was deleted, and the retry of that call waited at a paused instance while the name was created again. The retry deleted the new repository.
 Creations, forks, renames and restorations likewise applied twice, also after a stall of their body or of the store.

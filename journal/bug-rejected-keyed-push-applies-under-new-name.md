@@ -1,6 +1,6 @@
 # The copy of a rejected keyed push applied under the new name
 
-**Found by** a fixer (a model), as what [the search of former names](bug-rename-forgets-idempotency-keys.md) left.
+**Found by** a developer (a model), as what [the search of former names](bug-rename-forgets-idempotency-keys.md) left.
 
 **Cause.** That search starts at the freeze, and for a new commit stops after 56 slots.
 

@@ -17,6 +17,6 @@ that proof, it reads one byte of each pack and Git LFS object that the upload na
 
 **Wrong guesses and alternatives.** Requiring the proof of every upload would leave the pushes of a cold burst to their authors. Uploads of 0.2.0 have no anchor: their keys are
 checked. At the first one that relies on another log or deletes data, the instance lists the uploads, and from then on adopts only those with a higher base, such as a second announcement
-(`TestDeletionOfAnEarlierReleaseIsAdoptedOnlyFromALiveAuthor`). Pushes of 0.2.0 got [a similar rule](bug-restored-push-with-later-timestamp.md) later.
+(`TestDeletionOfAnEarlierReleaseIsAdoptedOnlyFromALiveAuthor`). [A later rule](bug-restored-push-with-later-timestamp.md) replaced the comparison of bases, and covers pushes too.
 
 **Cost.** A combiner that has just opened a log leaves some operations to a takeover, or to a second announcement after 16 slots.

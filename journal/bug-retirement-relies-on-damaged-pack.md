@@ -1,6 +1,6 @@
 # The retirement of condemned packs relied on a damaged pack
 
-- **Found by** a fixer (a model), who read the code after [the same mistake in the plan](bug-pruning-relies-on-damaged-newer-pack.md).
+- **Found by** a developer (a model), who read the code after [the same mistake in the plan](bug-pruning-relies-on-damaged-newer-pack.md).
 - **Symptom.** The only intact copy of an object was deleted in three cases: a push during the pruning stored it again, and that pack was damaged; a pruning was resumed
   after its other copy was damaged; or `gc` dropped a damaged pack, and the second pack with the same objects was damaged elsewhere. A resumed pruning also failed for ever beside a lost pack.
 - **Cause.** `listRescuedObjects` copied only the objects that no index of an uncondemned pack listed.

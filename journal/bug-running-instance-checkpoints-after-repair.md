@@ -1,6 +1,6 @@
 # A running instance checkpointed its old state after a repair
 
-**Found by** the developers (models), who had documented it: the manual tells operators to restart the instances.
+**Found by** the developers (models), who had documented it: the manual told operators to restart the instances.
 
 **Cause.** The writer of a checkpoint compared only the slots of one listing page with its own.
 

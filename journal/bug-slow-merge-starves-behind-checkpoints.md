@@ -13,5 +13,7 @@
   `TestLossAfterAMergeCountsOnlyIfSkippedSlotsMayHoldAPush`.
 - **Wrong guess:** The first test, as an expected failure, did not show this cause. It also delayed each repeated announcement, so an attempt took 210 s and its deadline came before the third loss. It now delays only packs.
 - **Cost:** None without a notice. A notice takes an upload, a decision that `log --all` shows, and one of the 64 receipts of rejections. A push to its branch reads that slot, and then syncs and lists once per 1.5 s.
+- **Still open:** A notice follows the third loss, so the first test's workload finishes, but after its deadline. A subtest of
+  `TestRequestWithSlowAnnouncementsIsMergedBesideInstancesThatLoadCheckpoints` is expected to fail.
 - **Limits:** Older instances ignore notices. A push misses one if it validates on an older state; the merge then needs another attempt.
   [Large pushes and long attempts](bug-slow-merge-starves-behind-large-pushes.md) were fixed later. [An attempt of over 90 s outlasts HAProxy's timeout](bug-commit-yields-past-proxy-timeout.md).

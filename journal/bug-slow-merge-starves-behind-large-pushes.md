@@ -1,6 +1,6 @@
 # Three more ways to starve a slow merge
 
-**Found by** fixers (models), as the limits of [merge notices](bug-slow-merge-starves-behind-checkpoints.md). In virtual time, each kept a merge from finishing in eight attempts.
+**Found by** developers (models), as the limits of [merge notices](bug-slow-merge-starves-behind-checkpoints.md). In virtual time, each kept a merge from finishing in eight attempts.
 
 | Trigger | Cause | Fix | Test |
 |---|---|---|---|

@@ -6,7 +6,7 @@
 - **Cause:** [An earlier fix](bug-merge-accepts-rename-delete-conflict.md) reports a conflict whenever git's step by base name can depend on the side.
 - **What failed:** Two approximations. The first accepted one source with one destination, and still refused two edited moves. The second measured similarity, and
   conflicted if a file resembled several, or past 64 files or 1 MiB. Both also refused every addition that equals a one-sided deletion, such as an empty `__init__.py`.
-- **Fix:** If neither side has an addition of its own, git's three steps are repeated for each side, and the merge conflicts only if their renames differ.
+- **Fix:** If neither side has an addition of its own, git's three steps are repeated for each side, and the merge conflicts only if their renames differ. [Such additions](bug-merge-conflicts-on-common-deletion.md) followed.
   Ties follow git's order of paths, which for some directories is that of a hash table. Files are streamed, and none is read if both sides reach a step in the same state.
   Git 2.39 ignores a last partial span and 2.56 does not, so both are computed, and a conflict in either counts.
 - **Test:** `TestManyEditedRenamesAreMergedBesideDeletionOfOneBaseName`, `TestLargeEditedRenamesAgreeWithGit`, and four random comparisons that now allow no additional conflict.

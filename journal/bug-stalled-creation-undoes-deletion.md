@@ -1,6 +1,6 @@
 # A stalled create or fork call created a deleted repository again
 
-**Found by** a fixer (a model), from the [stalled fork](bug-stalled-fork-copies-later-repository.md).
+**Found by** a developer (a model), from the [stalled fork](bug-stalled-fork-copies-later-repository.md).
 
 **Symptom.** The body of a call stalled. The name was created and deleted, and the resumed call got 201. With a stalled first read of the log,
 a deletion, rename, restore or change of settings likewise applied to a later repository.

@@ -12,7 +12,7 @@ between its two reads of the logs. It now reads the source once more.
 
 **Test.** `TestOldNameAnswersAlikeBeforeAndAfterItsRedirect`, `TestMovedSourceIsNotServedIfItsTargetIsDeletedDuringTheRead`.
 
-**What failed.** An earlier fixer (a model) judged the 409 right. Letting a deletion finish the rename and remove the redirect failed the simulation's precondition check,
+**What failed.** An earlier developer (a model) judged the 409 right. Letting a deletion finish the rename and remove the redirect failed the simulation's precondition check,
 in seed 199. It still gets 409 `renamed`, which agrees with the reads, and its repetition removes the redirect.
 
 **Cost.** Only in that state: the call waits for one commit, and a read of the feed writes it.

@@ -78,7 +78,7 @@ Each had a failing test before its fix. None lost data or gave a wrong ref; four
 | After a rename from A to B and back, a purge kept the unreachable objects, and reported them as shared with the source | A counted as another user of its own packs | Reading | `TestPurgeAfterRenameToOriginalNameRemovesPacks` |
 | The objects of a purge that crashed between `condemn` and `retire` were never pruned | The sweep that resumed it rescued them for its own retention period, but the log already recorded them as pruned | Random life cycles with crashes: 1 of 300 seeds | `TestSweepsPruneTheObjectsOfCrashedPurge` |
 | A busy repository whose pinned uploads filled a sweep's page was visited as rarely as a quiet one: once a week after a month | The page showed only old uploads | Reading | `TestBusyRepositoryIsVisitedIfPinnedUploadsFillThePage` |
-| The API's history differed from `git log` for commits of equal time | The heap broke ties arbitrarily | Reading | `TestWalkHistoryHasGitLogOrder`, now with three clocks |
+| The API's history differed from `git log` for commits of equal time | The heap broke ties arbitrarily | Reading | `TestPagesOfHistoryHaveGitLogOrder`, now with three clocks |
 
 Reading had passed over the first bug twice. The tests of each step were right, and the simulation checks the garbage that a state
 no longer protects. No test had checked that sweeps alone release every pin after an arbitrary sequence of steps.
