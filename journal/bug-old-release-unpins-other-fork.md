@@ -13,6 +13,7 @@ also to the pin of a deletion or a rename.
 **Trap.** With several lost forks, the replacement pin of the first takes the ID of the second. It is duplicated by the same rule.
 
 **Limit.** A deletion or rename of the source between the copy and the `gc` of a restore can still take the ID, and a free name accepts no replacement pin. The manual's steps run `gc` before any instance starts.
+A deleted source then cannot be restored: `TestDeletionThatTakesALostPinIDStaysRestorable`, which imitates the unpin of 0.2.0, is expected to fail. A renamed source stayed intact in a like test, because this release's sweeps copied its packs.
 
 **Test.** `maintenance/lost_pin_id_test.go`.
 
