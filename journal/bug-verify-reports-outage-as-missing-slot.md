@@ -7,6 +7,8 @@
 **Cause.** A regression of [the search for unlisted slots](bug-minio-verify-misses-damaged-head.md): every failed read counted as a slot. A guard for
 that tested an error which the reader does not wrap.
 
-**Fix.** The slot counts only if the store then answers a listing, and again fails that key with a server error. Any other failure is returned.
+**Fix.** The slot counts only if the store then answers the read of another slot, and again fails that key with a server error. Any other failure is returned.
 
 **Test.** `TestOutageAfterTheListingIsNotReportedAsDamage`.
+
+**Wrong guess.** A listing served as that check at first. A second tester (a model) then failed only the reads, with the same result.

@@ -42,6 +42,11 @@ func TestUnlistedUnreadableSlotIsReportedAndRebuilt(t *testing.T) {
 }
 
 func TestOutageAfterTheListingIsNotReportedAsDamage(t *testing.T) {
+	t.Run("no response", func(t *testing.T) { checkOutagesAfterTheListing(t, objstore.ErrTransient) })
+	t.Run("server errors", func(t *testing.T) { checkOutagesAfterTheListing(t, objstore.ErrServerFailure) })
+}
+
+func checkOutagesAfterTheListing(t *testing.T, failure error) {
 	for duration := 5 * time.Second; duration < 100*time.Second; duration += 5 * time.Second {
 		runOnFixture(t, duration.String(), func(t *testing.T, f *fixture) {
 			f.pushCommits(3)
@@ -49,7 +54,7 @@ func TestOutageAfterTheListingIsNotReportedAsDamage(t *testing.T) {
 			var outageEnd atomic.Pointer[time.Time]
 			f.store = new(objstore.Retrier).Wrap(objstore.Intercept(f.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
 				if slot, isSlot := keys.ParseSlotKey(request.Key); isSlot && slot > 3 && time.Now().Before(*outageEnd.Load()) {
-					return objstore.Response{}, objstore.ErrTransient
+					return objstore.Response{}, failure
 				}
 				return send(ctx)
 			}))

@@ -11,12 +11,15 @@ import (
 // maxUnlistedSlotCount ends the search on a busy log.
 const maxUnlistedSlotCount = 3
 
+// controlSlotDistance selects a slot whose read shows that the store serves other keys. Damage may span adjacent ones.
+const controlSlotDistance = 1000
+
 // MayHaveSlot takes a slot that a listing lacks. MinIO omits a key with damaged metadata, and fails its reads while it serves other keys.
 func (r *Reader) MayHaveSlot(ctx context.Context, slot uint64) (bool, error) {
 	key := keys.GetSlotKey(r.name, slot)
 	_, err := r.store.Get(ctx, key, objstore.Range{})
 	if errors.Is(err, objstore.ErrUnavailable) {
-		if _, err := r.store.List(ctx, objstore.ListQuery{Prefix: keys.GetSlotsPrefix(r.name), MaxKeys: 1}); err != nil {
+		if _, err := r.store.Get(ctx, keys.GetSlotKey(r.name, slot+controlSlotDistance), objstore.Range{}); err != nil && !errors.Is(err, objstore.ErrNotFound) {
 			return false, err
 		}
 		singleAttempt := objstore.WithRetryCondition(ctx, func(error) bool { return false })
