@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -61,7 +62,28 @@ func (c *collection) deleteUnlinkedPrefix(ctx context.Context, prefix string) (i
 			return true, nil
 		}
 	}
+	if slices.ContainsFunc(links[c.repository.Name], func(link keys.Link) bool { return link.Owner == c.repository.Name }) {
+		return c.deletePrefix(ctx, prefix)
+	}
+	return c.deletePrefixOfLoggedCreation(ctx, prefix)
+}
+
+// deletePrefixOfLoggedCreation keeps the prefix of a creation that the log lacks. After sweeps by 0.2.0, no link leads to its forks.
+func (c *collection) deletePrefixOfLoggedCreation(ctx context.Context, prefix string) (isDeferred bool, _ error) {
+	createdSlot, _ := keys.ParseLFSKey(prefix)
+	if createdSlot < c.getState().CreatedSlot {
+		record, err := c.repository.Log.ReadRecord(ctx, createdSlot)
+		if errors.Is(err, repostate.ErrDamaged) {
+			return true, nil
+		} else if err != nil || !slices.ContainsFunc(record.Decisions, mayCreateRepository) {
+			return false, err
+		}
+	}
 	return c.deletePrefix(ctx, prefix)
+}
+
+func mayCreateRepository(decision repostate.Decision) bool {
+	return decision.Verdict.IsAccepted() && (decision.Operation.Create != nil || decision.Operation.Push != nil)
 }
 
 // usesLFSPrefix is false once the repository has copied its objects, unless a fork or a deleted repository may use the originals.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -48,11 +47,10 @@ func recreateLostName(t *testing.T, createDescendant func(c *cluster, source, ta
 	return violation
 }
 
-// See journal/bug-reused-name-deletes-lfs-objects-of-unlinked-fork.md.
 func TestReuseOfALostNameKeepsTheLargeObjectsOfAnUnlinkedDescendant(t *testing.T) {
 	for name, createDescendant := range descendantCreations {
 		t.Run(name, func(t *testing.T) {
-			knownbug.ExpectFailure(t, recreateLostName(t, createDescendant, false), "^the live Git LFS object .* was deleted$")
+			require.NoError(t, recreateLostName(t, createDescendant, false))
 		})
 	}
 }
