@@ -11,5 +11,5 @@ complete backup. After a purge and a complete backup, a restore returned the pur
 
 **Test.** `TestManualBackupNeitherChangesNorInheritsThePreviousOne` runs the manual's commands.
 
-**Notes.** The two scripts hard-code the former commands, so they still fail. Cost: each backup is a full copy. A later tester showed that the link cannot replace
+**Notes.** Cost: each backup is a full copy. A later tester (a model) showed that the link cannot replace
 a directory `backup` of the former commands. `ln` then fails, and the changelog says to rename it.
