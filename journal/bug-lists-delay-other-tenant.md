@@ -7,6 +7,8 @@
 **Cause.** A regression of [the admission of a list's loads](bug-lfs-states-exceed-memory-limit.md): a list names no repository, so all lists shared
 one queue.
 
-**Fix.** Each name waits in the queue of its own namespace.
+**Fix.** Each page waits in the queue of its first name.
 
-**Test.** `TestListWaitsForMemoryInTheQueueOfEachName`.
+**Test.** `TestEachListPageWaitsForMemoryInOneQueue`.
+
+**Notes.** The first fix gave each name its own queue. A second tester (a model) showed that a cold clone then waited 6.5 s behind 800 queues.

@@ -26,7 +26,7 @@ func (s *Service) describePage(ctx context.Context, names []reponame.Name, next 
 	deadline := time.Now().Add(listAdmissionTimeout)
 	var hasTimedOut atomic.Bool
 	entries, err := mapConcurrently(ctx, names, func(ctx context.Context, name reponame.Name) (listEntry, error) {
-		ctx = admission.WithRepository(ctx, string(name))
+		ctx = admission.WithRepository(ctx, string(names[0])) // A queue per name would outnumber those of other requests.
 		if name == names[0] {
 			defer s.openRepository(name).AdmitWrite(ctx)()
 			return s.loadListEntry(ctx, name)

@@ -139,10 +139,15 @@ func TestListWaitsForMemoryAndThenEndsItsPage(t *testing.T) {
 	}
 }
 
-func TestListWaitsForMemoryInTheQueueOfEachName(t *testing.T) {
+func TestEachListPageWaitsForMemoryInOneQueue(t *testing.T) {
+	t.Run("one namespace", func(t *testing.T) { checkListBesideABusyOne(t, "busy/%d") })
+	t.Run("many namespaces", func(t *testing.T) { checkListBesideABusyOne(t, "busy-%d/app") })
+}
+
+func checkListBesideABusyOne(t *testing.T, busyNameFormat string) {
 	names := []reponame.Name{"quiet/a", "quiet/b"}
 	for index := range 60 {
-		names = append(names, reponame.Name(fmt.Sprint("busy/", index)))
+		names = append(names, reponame.Name(fmt.Sprintf(busyNameFormat, index)))
 	}
 	synctest.Test(t, func(t *testing.T) {
 		instance := maintenancetest.StartInstance(t, createLFSRepositories(t, 2000, names...))
@@ -154,8 +159,8 @@ func TestListWaitsForMemoryInTheQueueOfEachName(t *testing.T) {
 			return time.Since(startedAt)
 		}
 		busyDuration := make(chan time.Duration)
-		go func() { busyDuration <- measureList("busy/") }()
-		time.Sleep(4 * maintenancetest.StoreLatency)
+		go func() { busyDuration <- measureList("busy") }()
+		require.Eventually(t, func() bool { return budget.GetPools()[admission.States].GetUsage().WaitingCount > 40 }, time.Minute, time.Millisecond)
 		quietDuration := measureList("quiet/")
 		assert.Less(t, quietDuration, <-busyDuration/4)
 	})
