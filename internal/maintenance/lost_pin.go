@@ -90,11 +90,24 @@ func (c *collection) replaceLostPin(ctx context.Context, state *repostate.State,
 		return nil
 	}
 	err := c.recordLinks(ctx, state, source)
-	if err == nil && origin.state.Exists() {
+	if err == nil && origin.state.Exists() && !c.isRetainedOnlyForOrigin(state, source, origin.state) {
 		operation := repostate.Operation{ValidatedAt: origin.state.Slot, AddPin: repository.NewReplacementPin(c.repository.Name, source)}
 		_, err = submitUpload(ctx, origin.Repository, operation, nil)
 	}
 	return err
+}
+
+// isRetainedOnlyForOrigin reports whether nothing from source is live in state, and source.Name holds every pin that covers it,
+// as after the rename of a fork to that name. originState protects what it needs itself, and a replacement pin would form a cycle.
+func (c *collection) isRetainedOnlyForOrigin(state *repostate.State, source repostate.Source, originState *repostate.State) bool {
+	isFromSource := func(protected *repostate.Pack) bool { return protected.AddedAt == source.AddedAt }
+	otherPins := slices.DeleteFunc(slices.Clone(state.Pins), func(pin repostate.Pin) bool {
+		return pin.Holder == source.Name && c.isPinHeld(originState, pin)
+	})
+	hasOtherPin := func(retained repostate.RetainedPack) bool {
+		return isFromSource(retained.Pack) && slices.ContainsFunc(otherPins, func(pin repostate.Pin) bool { return pin.Covers(retained) })
+	}
+	return !slices.ContainsFunc(slices.Concat(state.Packs, state.LFSPrefixes), isFromSource) && !slices.ContainsFunc(state.Retained, hasOtherPin)
 }
 
 // usesInheritedPacksOf reports whether a live pack or Git LFS object of descendant is one that ancestor has inherited too.

@@ -5,34 +5,79 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
+const promotedName, secondForkName = "team/source", "team/second-fork"
+
+// promoteForkDuringBackup renames fork to the name of its source, and removes the log of that name.
+// Unless secondForkSource is empty, it is forked to secondForkName before the rename.
+func promoteForkDuringBackup(c *cluster, secondForkSource reponame.Name) {
+	c.Push(promotedName, "main", noCommit, baseCommit)
+	c.Push(promotedName, "topic", noCommit, topicCommit)
+	addLargeObject(c, promotedName)
+	c.forkRepository(promotedName, fork)
+	if secondForkSource != "" {
+		c.forkRepository(secondForkSource, secondForkName)
+	}
+	deleteRepository(c, promotedName)
+	renameRepository(c, fork, promotedName)
+	c.truncateLogs(map[reponame.Name]uint64{promotedName: 0})
+}
+
+// listKeysAfterExpiry deletes names, and returns the Git LFS objects and the packs of topicCommit that outlast the retention.
+func listKeysAfterExpiry(c *cluster, names ...reponame.Name) []string {
+	for _, name := range names {
+		c.requireIntact(name)
+		require.True(c.t, c.HasObject(name, topicCommit.ID))
+		deleteRepository(c, name)
+	}
+	for range 2 {
+		time.Sleep(maintenance.DefaultRetention)
+		c.runSweeps(12 * time.Hour)
+	}
+	return append(c.listPacksWithSecret(), c.listKeys(keys.LFSRoot)...)
+}
+
 func TestPromotionOfAForkDuringABackupDoesNotPreventItsExpiry(t *testing.T) {
-	const source = "team/source"
-	var violation error
 	runOnCluster(t, func(t *testing.T, c *cluster) {
-		c.Push(source, "main", noCommit, baseCommit)
-		c.Push(source, "topic", noCommit, topicCommit)
-		c.forkRepository(source, fork)
-		deleteRepository(c, source)
-		renameRepository(c, fork, source)
-		c.truncateLogs(map[reponame.Name]uint64{source: 0})
+		promoteForkDuringBackup(c, "")
 		require.Empty(t, c.collectActive())
 		c.runSweeps(4 * time.Hour)
-		require.True(t, c.HasObject(source, topicCommit.ID))
-		c.requireIntact(source)
+		assert.Empty(t, listKeysAfterExpiry(c, promotedName))
+	})
+}
 
-		deleteRepository(c, source)
-		time.Sleep(maintenance.DefaultRetention)
-		c.runSweeps(24 * time.Hour)
-		if packKeys := c.listPacksWithSecret(); len(packKeys) > 0 {
-			violation = fmt.Errorf("packs of the expired repository remain: %v", packKeys)
+// promotedName is collected while the packs of its lost repository are live, and is renamed before it has a replacement pin.
+func TestPromotionOfAForkDuringABackupKeepsADeletedForkRestorable(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		promoteForkDuringBackup(c, promotedName)
+		deleteRepository(c, secondForkName)
+		c.RequireCollect(secondForkName, defaultPolicy)
+		c.RequireCollect(fork, defaultPolicy)
+		renameRepository(c, promotedName, renamed)
+		c.runSweeps(8 * time.Hour)
+		restoreRepository(c, secondForkName)
+		require.Empty(t, c.collectActive())
+		assert.Empty(t, listKeysAfterExpiry(c, secondForkName, renamed))
+	})
+}
+
+func TestPromotionOfAForkThatHasAForkDuringABackupDoesNotPreventItsExpiry(t *testing.T) {
+	var violation error
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		promoteForkDuringBackup(c, fork)
+		require.Empty(t, c.collectActive())
+		c.runSweeps(4 * time.Hour)
+		if remainingKeys := listKeysAfterExpiry(c, secondForkName, promotedName); len(remainingKeys) > 0 {
+			violation = fmt.Errorf("keys of the expired repository remain: %v", remainingKeys)
 		}
 	})
-	knownbug.ExpectFailure(t, violation, "packs of the expired repository remain")
+	knownbug.ExpectFailure(t, violation, "keys of the expired repository remain")
 }

@@ -31,10 +31,19 @@ func (c *collection) recoverUnpinnedForks(ctx context.Context, objects []storedO
 		return objects, err
 	}
 	isNeeded, err := c.recoverDescendants(ctx, slices.Sorted(maps.Values(holders))...)
-	if err != nil || !slices.ContainsFunc(listUnprotected(objects, c.getState()), func(stored storedObject) bool { return isNeeded[stored.key] }) {
+	if err != nil || !needsUnprotectedOrInheritedKey(isNeeded, objects, c.getState()) {
 		return objects, err
 	}
 	return slices.DeleteFunc(objects, func(stored storedObject) bool { return isNeeded[stored.key] || holders[stored.key] != "" }), nil
+}
+
+// needsUnprotectedOrInheritedKey reports whether isNeeded has a key of objects that state does not protect, or has inherited.
+// A name inherits its own key if a descendant of its lost repository is renamed to it. It may retire that key before any pin covers it.
+func needsUnprotectedOrInheritedKey(isNeeded map[string]bool, objects []storedObject, state *repostate.State) bool {
+	inherited, _ := splitPacks(state.GetProtectedPacks(), state.IsInherited)
+	isInherited := repostate.NewKeySet(inherited)
+	return slices.ContainsFunc(listUnprotected(objects, state), func(stored storedObject) bool { return isNeeded[stored.key] }) ||
+		slices.ContainsFunc(objects, func(stored storedObject) bool { return isNeeded[stored.key] && isInherited[stored.key] })
 }
 
 // confirmOrphanPin reports whether no descendant of the holder of pin needs a key of this repository, as one may if a
