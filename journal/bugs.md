@@ -260,6 +260,7 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [A push on a partitioned instance reverted a rollback](bug-partitioned-body-reverts-rollback.md)
 - [A deletion at a paused instance deleted a later repository](bug-paused-lifecycle-call-applies-late.md)
 - [A delayed merge undid the rollback of a part of its source](bug-paused-merge-undoes-rollback-of-rebased-source.md)
+- [A delayed merge undid the rollback of a file that its source had renamed (partly open)](bug-paused-merge-undoes-rollback-of-renamed-file.md)
 - [A paused purge destroyed a later deleted repository](bug-paused-purge-destroys-later-deletion.md)
 - [A paused purge pruned a later repository](bug-paused-purge-prunes-later-repository.md)
 - [A push at a paused instance undid a rollback after a rename, or with many refs](bug-paused-push-still-undoes-rollback.md)
@@ -269,6 +270,7 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [A write in the socket of a paused instance undid a rollback](bug-paused-socket-undoes-rollback.md)
 - [After a backup across the promotion of a fork, a cycle of pins kept a deleted repository](bug-pin-cycle-keeps-deleted-repository.md)
 - [A panic in a prefetch would have ended the instance](bug-prefetch-panic-ends-instance.md)
+- [After a backup across the promotion of a fork, a deleted fork lost its packs](bug-promoted-fork-loses-packs-of-deleted-fork.md)
 - [A pruning deleted the only intact copy of a reachable object](bug-pruning-deletes-only-intact-copy.md)
 - [A pruning was refused the disk space that it had reserved](bug-pruning-exhausts-own-spool-share.md)
 - [Pruning failed above one pack's objects](bug-pruning-fails-above-pack-limit.md)
@@ -364,6 +366,7 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [A retried slot write could fill a lost slot below a surviving one](bug-retried-slot-write-fills-gap.md)
 - [A retried upload was committed after its token was revoked](bug-retried-upload-follows-revocation.md)
 - [After a restore, reusing a lost name deleted the Git LFS objects of its restorable fork](bug-reused-name-deletes-lfs-objects-of-deleted-fork.md)
+- [After a restore under 0.2.0, reusing a lost name deleted the Git LFS objects of its fork](bug-reused-name-deletes-lfs-objects-of-unlinked-fork.md)
 - [A backup that overlapped a reverted rename lost the repository](bug-reverted-rename-loses-repository.md)
 - [Revocation failed at 10,000 entries](bug-revocation-list-is-full.md)
 - [A revocation missed a token from a fast clock (partly open)](bug-revocation-misses-token-of-fast-clock.md)
