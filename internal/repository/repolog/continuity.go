@@ -134,7 +134,7 @@ func (r *Reader) confirmEvidence(ctx context.Context, evidence *slotEvidence) er
 	prefix, err := r.tryReadSlotPrefix(ctx, evidence.slot, max(repostate.RecordPrefixSize, len(frame)+1)) // The extra byte detects appended data.
 	isStored := repostate.HasStamp(prefix, evidence.slot, evidence.stamp)
 	if isStored && frame != nil {
-		r.recordComparison(ctx, evidence.slot, bytes.Equal(prefix, frame))
+		r.recordComparison(ctx, evidence.slot, bytes.Equal(prefix, frame), nil)
 	}
 	if err == nil && !isStored {
 		isStored, err = r.hasStoredStamp(ctx, evidence.appliedSlot)

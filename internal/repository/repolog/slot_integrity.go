@@ -30,9 +30,13 @@ func (r *Reader) getUnverifiedFrame(slot uint64) []byte {
 }
 
 // recordComparison takes the result of a comparison of slot with its cached frame.
-func (r *Reader) recordComparison(ctx context.Context, slot uint64, isIntact bool) {
+func (r *Reader) recordComparison(ctx context.Context, slot uint64, isIntact bool, readErr error) {
 	if !isIntact {
-		r.client.options.Logger.WarnContext(ctx, "a slot is damaged or unreadable; run 'packlog verify'", "repository", r.name, "slot", slot)
+		if logger := r.client.options.Logger.With("repository", r.name, "slot", slot); MayReportDamage(readErr) {
+			logger.WarnContext(ctx, "the store failed the reads of a slot; if that recurs for this slot, run 'packlog verify'", "error", readErr)
+		} else {
+			logger.WarnContext(ctx, "a slot is damaged or missing; run 'packlog verify'")
+		}
 		r.markDamaged(slot)
 	}
 	r.frames.markVerified(slot)
@@ -106,7 +110,7 @@ func (r *Reader) compareSlot(ctx context.Context, slot uint64) {
 		}
 	}
 	if err == nil || errors.Is(err, objstore.ErrNotFound) || MayReportDamage(err) {
-		r.recordComparison(ctx, slot, isIntact)
+		r.recordComparison(ctx, slot, isIntact, err)
 	}
 }
 
