@@ -433,6 +433,7 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 - [A stalled retry undid the rollback of its first copy](bug-stalled-retry-undoes-rollback.md)
 - [The state cache did not count cached slots](bug-state-cache-omits-slot-frames.md)
 - [Timestamps let a stalled push revert a rollback](bug-store-clock-reverts-rollback.md)
+- [Store errors were logged as a damaged slot](bug-store-errors-log-damaged-slot.md)
 - [A push was refused for a malformed tree that the repository stored](bug-stored-malformed-tree-refuses-push.md)
 - [Sweeps skipped repositories that they had never visited](bug-sweeps-skip-unvisited-repositories.md)
 - [One page of a recursive tree exceeded the memory limit](bug-tree-page-memory.md)
