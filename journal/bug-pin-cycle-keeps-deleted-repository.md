@@ -15,3 +15,6 @@
 **Test.** `TestPromotionOfAForkDuringABackupDoesNotPreventItsExpiry`.
 
 **Cost.** No request.
+
+A later tester (a model) showed that the kept announcement lets one more sequence form the cycle: the promoted fork had a deleted fork, and both are restored and deleted again.
+That cycle covers only Git LFS prefixes, so a purge exits with 0 and leaves their objects. No test covers that exit code, and no fix was tried. The earlier code formed cycles in simpler sequences, so the fix stays.

@@ -464,6 +464,7 @@ The README's [known issues](../README.md#known-issues) are those that remain.
 
 ## Leads that were examined
 
+- [Leads on pins after a restore (open)](leads-blocked-rename.md)
 - [Leads on the default branch and on logged paths](leads-default-branch-and-logged-paths.md)
 - [Leads on fetches, hangs and memory](leads-fetch-and-memory.md)
 - [Leads on names, purges and retries that were no bugs](leads-lifecycle-and-retries.md)
