@@ -25,6 +25,9 @@ import (
 
 const importProgressInterval = time.Second
 
+const missingLFSWarningFormat = "warning: %s lacks %d of the Git LFS objects of this import, such as %s\n" +
+	"warning: checkouts fail until you " + ingest.UploadLFSObjectsAdvice + " in the source\n"
+
 // importLimits raises the limits on a whole push to those of the stored format: they protect a server from its clients.
 var importLimits = pack.Limits{MaxPackSize: 1 << 39, MaxInflatedSize: 1 << 60, MaxObjectCount: 1<<31 - 1}
 
@@ -51,6 +54,8 @@ type repoImportCommand struct {
 type importResult struct {
 	*repoadmin.Description
 	UpdatedRefCount int `json:"updated_refs"`
+	// MissingLFSOIDs holds the Git LFS objects that the newly imported pointers name and the repository lacks.
+	MissingLFSOIDs []string `json:"missing_lfs_oids,omitempty"`
 }
 
 func (*repoImportCommand) Help() string {
@@ -88,6 +93,9 @@ func (c *repoImportCommand) Run(ctx context.Context, output *console) error {
 	if err != nil {
 		return withRejectionExitCode(err)
 	}
+	if oids := result.MissingLFSOIDs; len(oids) > 0 {
+		_, _ = fmt.Fprintf(output.Stderr, missingLFSWarningFormat, c.Name, len(oids), oids[0])
+	}
 	return c.printResult(output, result, "%supdated refs    %d\n", formatDescription(result.Description), result.UpdatedRefCount)
 }
 
@@ -107,6 +115,7 @@ func (c *repoImportCommand) importSource(ctx context.Context, bucket *node.Node,
 		Ingester: bucket.Ingester, Repository: bucket.Repositories.Open(c.Name),
 		OpenSource: func() (*repoimport.Source, error) { return c.openSource(ctx) },
 		Actor:      c.Actor, Force: c.Force, Progress: progress, SpoolDirectory: c.SpoolDirectory,
+		OnMissingLargeObjects: func(oids []string) { result.MissingLFSOIDs = oids },
 	}
 	if c.AllowMalformedHistory {
 		importer.OnMalformedObject = func(cause error) { progress.printLine("accepting " + cause.Error()) }

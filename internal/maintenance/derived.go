@@ -42,14 +42,8 @@ func isDerivedKeyExpired(info objstore.ObjectInfo, policy Policy, now time.Time)
 	if kind == keys.FirstMergeRequest { // Without it, a copy of the request would be merged again. It holds no git object.
 		policy.Grace = DefaultGrace
 	}
-	if kind == keys.LFSClient { // It must outlast the push that follows it.
-		policy.Grace = DefaultGrace
-	}
 	if kind == keys.LFSWrite { // A purge waits for it.
 		policy.Grace = repository.MaxLargeObjectDelay
-	}
-	if kind == keys.RejectedLFSClient { // git-lfs does not identify itself when its user repeats the push.
-		policy.Grace = 30 * 24 * time.Hour
 	}
 	return isDerived && hasElapsed(policy.Grace, info.ModifiedAt, now)
 }

@@ -26,7 +26,10 @@ func TestDocumentedImportCopiesTheLFSObjectsOfEveryRef(t *testing.T) {
 
 	mirror := cluster.NewWorkspace(t)
 	mirror.RunGit("clone", "--mirror", upstream, ".")
-	mirror.RunPacklog("repo", "import", name, ".")
+	result := mirror.TryPacklog("repo", "import", name, ".", "--json")
+	require.Zero(t, result.ExitCode, result.Stderr)
+	assert.Contains(t, result.Stderr, "lacks 5 of the Git LFS objects")
+	assert.Regexp(t, fmt.Sprintf(`"missing_lfs_oids".*"%x"`, sha256.Sum256([]byte("first version"))), result.Stdout)
 	manual, err := os.ReadFile("../../../docs/import.md")
 	require.NoError(t, err)
 	for _, command := range regexp.MustCompile("git lfs [^`\n]*").FindAllString(string(manual), -1) {

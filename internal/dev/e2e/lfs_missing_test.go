@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
@@ -35,10 +34,7 @@ func pushAfterURLChange(t *testing.T, verifiesLocks bool) error {
 func TestPushToARepositoryWithoutLFSObjectsRequiresThem(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, pushAfterURLChange(t, true))
-	// This client sends the same requests as one with lfs.url; see journal/bug-lfs-check-rejects-complete-push.md.
-	t.Run("without lock verification", func(t *testing.T) {
-		knownbug.ExpectFailure(t, pushAfterURLChange(t, false), "^accepted without its object$")
-	})
+	require.NoError(t, pushAfterURLChange(t, false))
 }
 
 func TestPushWithLFSObjectsOnAnotherServerSucceeds(t *testing.T) {
@@ -47,16 +43,9 @@ func TestPushWithLFSObjectsOnAnotherServerSucceeds(t *testing.T) {
 	remote := cluster.GetRemote(NewRepositoryName())
 	workspace.RunGit("config", "--global", "lfs.url", cluster.GetRemote(NewRepositoryName())+"/info/lfs")
 	workspace.RunGit("remote", "add", "origin", remote)
-	workspace.RunGit("push", "origin", "main")
+	requireFailure(t, workspace.TryGit("push", "origin", "main"), "missing_lfs_objects")
+	workspace.RunGit("push", "-o", "allow-missing-lfs-objects", "origin", "main")
 	requireLFSClone(t, workspace, remote, "model")
-
-	workspace.RunGit("-c", "lfs.url="+remote+"/info/lfs", "lfs", "push", "--all", "origin")
-	workspace.CommitFile("model.bin", "second")
-	var violation error
-	if result := workspace.TryGit("push", "origin", "main"); result.ExitCode != 0 {
-		violation = errors.New(result.Stderr)
-	}
-	t.Run("repository with objects", func(t *testing.T) { knownbug.ExpectFailure(t, violation, "missing Git LFS objects") })
 }
 
 func TestRejectedLFSPushIsRejectedForAnotherSubject(t *testing.T) {
@@ -74,26 +63,17 @@ func TestRejectedLFSPushIsRejectedForAnotherSubject(t *testing.T) {
 	}
 }
 
-func TestPushOfAnotherCloneDoesNotMakeLFSObjectsRequired(t *testing.T) {
+func TestPushWithTheOptionWarnsOfMissingLFSObjects(t *testing.T) {
 	t.Parallel()
 	cluster, workspace := GetSharedCluster(t), initLFSRepository(t, "model")
-	workspace.RunGit("remote", "add", "origin", cluster.GetRemote(NewRepositoryName()))
-	workspace.RunGit("push", "origin", "main~:refs/heads/main", "main~:refs/heads/documentation")
-	workspace.RunGit("-c", "lfs.url="+cluster.GetRemote(NewRepositoryName())+"/info/lfs", "push", "origin", "main")
-}
+	remote := cluster.GetRemote(NewRepositoryName())
+	result := workspace.TryGit("push", "--no-verify", remote, "--all", "-o", "allow-missing-lfs-objects")
+	require.Zero(t, result.ExitCode, result.Stderr)
+	require.Regexp(t, "remote: warning: .*Git LFS(?s:.*)git lfs push --all", result.Stderr)
+	workspace.RunGit("lfs", "push", "--all", remote)
+	requireLFSClone(t, workspace, remote, "model")
 
-func TestPushWithoutTheLFSHookWarnsOfMissingObjects(t *testing.T) {
-	t.Parallel()
-	cluster, workspace := GetSharedCluster(t), initLFSRepository(t, "model")
-	for _, options := range [][]string{{"--mirror"}, {"--all", "-o", "allow-missing-lfs-objects"}} {
-		remote := cluster.GetRemote(NewRepositoryName())
-		result := workspace.TryGit(append([]string{"push", "--no-verify", remote}, options...)...)
-		require.Zero(t, result.ExitCode, result.Stderr)
-		require.Regexp(t, "remote: warning: .*Git LFS(?s:.*)git lfs push --all", result.Stderr)
-		workspace.RunGit("lfs", "push", "--all", remote)
-		requireLFSClone(t, workspace, remote, "model")
-	}
-	result := workspace.TryGit("push", cluster.GetRemote(NewRepositoryName()), "main")
+	result = workspace.TryGit("push", cluster.GetRemote(NewRepositoryName()), "main")
 	require.Zero(t, result.ExitCode, result.Stderr)
 	require.NotContains(t, result.Stderr, "remote: warning")
 }
@@ -109,15 +89,13 @@ func TestPushToAFormerNameRequiresItsLFSObjects(t *testing.T) {
 	requireFailure(t, workspace.TryGit("push", "origin", "main:refs/tags/v1", "main", "main:refs/pull/1/head"), "missing Git LFS objects")
 }
 
-// Its requests equal those of a mirror whose objects follow; see journal/bug-first-push-omits-lfs-objects-again.md.
 func TestMirrorPushLeavesNoLFSObjectMissing(t *testing.T) {
 	t.Parallel()
 	workspace, remote := initLFSRepository(t, "model"), GetSharedCluster(t).GetRemote(NewRepositoryName())
-	var violation error
-	if workspace.TryGit("push", "--no-verify", "--mirror", remote).ExitCode == 0 && workspace.TryGit("clone", remote, t.TempDir()).ExitCode != 0 {
-		violation = errors.New("accepted without its object")
-	}
-	knownbug.ExpectFailure(t, violation, "^accepted without its object$")
+	requireFailure(t, workspace.TryGit("push", "--no-verify", "--mirror", remote), "missing Git LFS objects")
+	workspace.RunGit("lfs", "push", "--all", remote)
+	workspace.RunGit("push", "--no-verify", "--mirror", remote)
+	requireLFSClone(t, workspace, remote, "model")
 }
 
 func TestPushAfterAnUnappliedOneToAnotherRefRequiresItsLFSObjects(t *testing.T) {
@@ -134,14 +112,4 @@ func TestPushAfterAnUnappliedOneToAnotherRefRequiresItsLFSObjects(t *testing.T) 
 	other.CommitFile("README", "another history")
 	other.RunGit("-c", "http.extraHeader=Authorization: Bearer "+token, "push", workspace.RunGit("remote", "get-url", "origin"), "main")
 	requireFailure(t, workspace.TryGit("push", "origin", "main:import"), "missing Git LFS objects")
-}
-
-func TestDeletedBranchOfAnotherCloneDoesNotMakeLFSObjectsRequired(t *testing.T) {
-	t.Parallel()
-	cluster, workspace := GetSharedCluster(t), initLFSRepository(t, "model")
-	workspace.RunGit("remote", "add", "origin", cluster.GetRemote(NewRepositoryName()))
-	workspace.RunGit("push", "--no-verify", "origin", "main~:refs/heads/main")
-	workspace.RunGit("push", "origin", "main~:refs/heads/documentation")
-	workspace.RunGit("push", "--no-verify", "origin", ":documentation")
-	workspace.RunGit("-c", "lfs.url="+cluster.GetRemote(NewRepositoryName())+"/info/lfs", "push", "origin", "main")
 }

@@ -1,7 +1,6 @@
 package keys
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"regexp"
 	"strings"
@@ -31,11 +30,8 @@ const MergeRequest DerivedKind = "merge"
 // FirstMergeRequest is the first copy of a merge request with an idempotency key, without its message.
 const FirstMergeRequest DerivedKind = "first-merge"
 
-// LFSClient marks a subject whose git-lfs has recently used the repository as its server.
-const LFSClient DerivedKind = "lfs-client"
-
-// RejectedLFSClient marks such a subject whose push lacked Git LFS objects.
-const RejectedLFSClient DerivedKind = "lfs-rejected"
+// A bucket of format version 2 may hold markers of these kinds. Nothing reads them, and collection deletes them.
+const obsoleteLFSClient, obsoleteLFSRejection DerivedKind = "lfs-client", "lfs-rejected"
 
 // LFSWrite marks a writer whose Git LFS objects may still reach the store.
 const LFSWrite DerivedKind = "lfs-write"
@@ -48,28 +44,19 @@ const UnpinnedPacks DerivedKind = "unpinned"
 
 // derivedNameSyntax holds the names of each kind that collection deletes. Other programs may share the bucket.
 var derivedNameSyntax = map[DerivedKind]*regexp.Regexp{
-	ClonePack:         regexp.MustCompile(`^[0-9a-f]+-[0-9a-f]+\.(demand|claim|pack|tips)$`),
-	FirstMergeRequest: regexp.MustCompile(`^[0-9a-f]{16}$`),
-	LFSClient:         regexp.MustCompile(`^[0-9a-f]{64}$`),
-	RejectedLFSClient: regexp.MustCompile(`^[0-9a-f]{64}$`),
-	LFSWrite:          regexp.MustCompile(`^[0-9a-f]{1,16}-[0-9a-f]{16}$`),
-	LogCopy:           regexp.MustCompile(`^tail$`),
-	MergeRequest:      regexp.MustCompile(`^[0-9a-f]{64}/[0-9a-f]{12}-`),
-	UnpinnedPacks:     regexp.MustCompile(`^[0-9a-f]{64}$`),
+	ClonePack:            regexp.MustCompile(`^[0-9a-f]+-[0-9a-f]+\.(demand|claim|pack|tips)$`),
+	FirstMergeRequest:    regexp.MustCompile(`^[0-9a-f]{16}$`),
+	obsoleteLFSClient:    regexp.MustCompile(`^[0-9a-f]{64}$`),
+	obsoleteLFSRejection: regexp.MustCompile(`^[0-9a-f]{64}$`),
+	LFSWrite:             regexp.MustCompile(`^[0-9a-f]{1,16}-[0-9a-f]{16}$`),
+	LogCopy:              regexp.MustCompile(`^tail$`),
+	MergeRequest:         regexp.MustCompile(`^[0-9a-f]{64}/[0-9a-f]{12}-`),
+	UnpinnedPacks:        regexp.MustCompile(`^[0-9a-f]{64}$`),
 }
 
 // GetDerivedKey returns the key of name, which may contain "/", among the keys of kind.
 func GetDerivedKey(repository reponame.Name, kind DerivedKind, name string) string {
 	return GetPrefix(DerivedRoot, repository) + string(kind) + "/" + name
-}
-
-// GetLFSClientKey returns the key of the LFSClient or RejectedLFSClient marker of subject.
-func GetLFSClientKey(repository reponame.Name, subject string, isRejected bool) string {
-	kind := LFSClient
-	if isRejected {
-		kind = RejectedLFSClient
-	}
-	return GetDerivedKey(repository, kind, fmt.Sprintf("%x", sha256.Sum256([]byte(subject))))
 }
 
 // GetLFSWriteKey returns the key of an LFSWrite marker for the repository of slot.

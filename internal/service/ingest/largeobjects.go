@@ -3,123 +3,74 @@ package ingest
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/veltrane/packlog/internal/git/lfspointer"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
-	"github.com/veltrane/packlog/internal/repository/keys"
-	"github.com/veltrane/packlog/internal/repository/repolog"
 )
 
 // AllowMissingLFSOption is the push option that admits Git LFS pointers whose objects the repository lacks.
 const AllowMissingLFSOption = "allow-missing-lfs-objects"
 
-const missingObjectsWarningFormat = "the repository lacks Git LFS objects of this push, such as %s\n" +
-	"unless they are on another server, checkouts fail until you run 'git lfs fetch --all OLD_URL' and 'git lfs push --all REMOTE'"
+// UploadLFSObjectsAdvice tells a client how to supply missing Git LFS objects.
+const UploadLFSObjectsAdvice = "run 'git lfs fetch --all OLD_URL' and 'git lfs push --all REMOTE'"
 
 // lfsURLSyntax matches lfs.url, lfs.pushurl and remote.NAME.lfsurl.
 var lfsURLSyntax = regexp.MustCompile(`(?im)^[^#;=\n]*url[ \t]*=`)
 
-// checkLargeObjects rejects a push that adds a Git LFS pointer whose object should be in the repository, and
-// is not. git-lfs uploads nothing that the client's remote-tracking refs reach, even if those describe another repository.
-// If the object may be elsewhere, it only sets the warning.
+// checkLargeObjects rejects a push that adds a Git LFS pointer whose object the repository lacks. git-lfs uploads
+// nothing that the client's remote-tracking refs reach, even if those describe another repository.
 func (t *transaction) checkLargeObjects(ctx context.Context) error {
-	t.setWarning("")
-	if !t.request.RequiresLargeObjects || t.basis.state.LargeObjects.Len() == 0 && len(t.graph.gitattributes) == 0 {
+	if !t.request.RequiresLargeObjects && t.request.OnMissingLargeObjects == nil {
 		return nil
 	}
-	isAllowed := slices.Contains(t.request.Options, AllowMissingLFSOption)
-	if isAllowed { // The client may have set lfs.url since its last request.
-		if err := t.repo.Log.UnmarkLFSClient(ctx, t.request.Actor); err != nil {
-			return err
-		}
-	}
-	missingOIDs := map[object.ID]string{}
-	err := t.received.visitSmallBlobs(ctx, lfspointer.MaxSize, func(id object.ID, content []byte) {
-		oid := lfspointer.ParseOID(content)
-		if _, exists := t.basis.state.LargeObjects.Get(oid); oid != "" && !exists {
-			missingOIDs[id] = oid
-		}
-	})
+	missingOIDs, err := t.listMissingLargeObjects(ctx)
 	if err != nil {
 		return err
 	}
-	added, err := t.selectNewObjects(ctx, slices.SortedFunc(maps.Keys(missingOIDs), object.ID.Compare))
-	if len(added) == 0 {
-		return err
+	if t.request.OnMissingLargeObjects != nil {
+		t.request.OnMissingLargeObjects(missingOIDs)
 	}
-	push, isRequired := t.describeLFSPush(added[0]), false
-	if !isAllowed {
-		if isRequired, err = t.expectsLargeObjects(ctx, push); err != nil {
-			return err
-		}
+	if len(missingOIDs) == 0 || !t.request.RequiresLargeObjects || slices.Contains(t.request.Options, AllowMissingLFSOption) {
+		return nil
 	}
-	pointer, err := t.findIncompletePointer(ctx, added)
-	if !isRequired {
-		if !pointer.IsZero() {
-			t.setWarning(fmt.Sprintf(missingObjectsWarningFormat, missingOIDs[pointer]))
-		}
-		return nil // A failed search only omits the warning.
-	}
-	if pointer.IsZero() {
-		return err
-	}
-	if t.repo.Log.NewCursor().State.LargeObjects.Len() == 0 {
-		if err := t.repo.Log.MarkLFSRejection(ctx, push); err != nil {
-			return err
-		}
-	}
-	return newRejection("", "missing Git LFS objects, such as %s; run 'git lfs fetch --all OLD_URL' and 'git lfs push --all REMOTE', and push again, "+
-		"or push with '-o %s' if they are stored elsewhere or lost", missingOIDs[pointer], AllowMissingLFSOption)
+	return newRejection("", "missing Git LFS objects, such as %s; %s, and push again; if they are stored elsewhere or lost, "+
+		"push with '-o %s', or set the repository's missing_lfs_objects to 'allow'",
+		missingOIDs[0], UploadLFSObjectsAdvice, AllowMissingLFSOption)
 }
 
-func (t *transaction) setWarning(message string) {
-	if t.request.Warning != nil {
-		*t.request.Warning = message
+// listMissingLargeObjects returns the sorted OIDs of the new pointers that a checkout would fail to resolve at this repository.
+func (t *transaction) listMissingLargeObjects(ctx context.Context) ([]string, error) {
+	if len(t.graph.gitattributes) == 0 { // Every tree above a new blob is a received one.
+		return nil, nil
 	}
-}
-
-func (t *transaction) describeLFSPush(pointerID object.ID) repolog.LFSPush {
-	push := repolog.LFSPush{Subject: t.request.Actor, PointerID: pointerID}
-	for _, update := range t.request.Updates {
-		if !update.New.IsZero() {
-			push.RefName, push.OldID = update.Name, update.Old
-			break
+	oidByPointer := map[object.ID]string{}
+	err := t.received.visitSmallBlobs(ctx, lfspointer.MaxSize, func(id object.ID, content []byte) {
+		oid := lfspointer.ParseOID(content)
+		if _, exists := t.basis.state.LargeObjects.Get(oid); oid != "" && !exists {
+			oidByPointer[id] = oid
 		}
+	})
+	if err != nil {
+		return nil, err
 	}
-	return push
-}
-
-// findIncompletePointer returns one of pointers that a checkout would resolve at this repository, or zero.
-func (t *transaction) findIncompletePointer(ctx context.Context, pointers []object.ID) (object.ID, error) {
+	pointers, err := t.selectNewObjects(ctx, slices.SortedFunc(maps.Keys(oidByPointer), object.ID.Compare))
+	if len(pointers) == 0 {
+		return nil, err
+	}
 	if hasURL, err := t.hasLFSServerURL(ctx); hasURL || err != nil {
-		return object.ID{}, err
+		return nil, err
 	}
-	return t.findFilteredPointer(ctx, pointers)
-}
-
-// expectsLargeObjects reports whether the repository has a Git LFS object, replaces a deleted one that had any, or is the server
-// of the actor's git-lfs. Otherwise the objects may be on a server that only the client's configuration names.
-func (t *transaction) expectsLargeObjects(ctx context.Context, push repolog.LFSPush) (bool, error) {
-	if t.basis.state.LargeObjects.Len() > 0 {
-		return true, nil
+	pointers, err = t.selectFilteredPointers(ctx, pointers)
+	var oids []string
+	for _, pointer := range pointers {
+		oids = append(oids, oidByPointer[pointer])
 	}
-	// The basis may be too old to accept the push. runCheck repeats a rejection on a fresh basis.
-	state, err := t.repo.Log.ReadState(ctx, repolog.Fresh)
-	if err != nil || state.LargeObjects.Len() > 0 {
-		return err == nil, err
-	}
-	for _, retained := range state.Retained {
-		if state.Refs.Len() == 0 && strings.HasPrefix(retained.Pack.Key, keys.LFSRoot) {
-			return true, nil
-		}
-	}
-	return t.repo.Log.IsLFSClient(ctx, state, push)
+	slices.Sort(oids)
+	return slices.Compact(oids), err
 }
 
 // hasLFSServerURL reports whether the .lfsconfig file of a pushed ref sets a URL. It requires describeUpdates.

@@ -25,7 +25,6 @@ func TestPointerSearchCoversManyVersionsOfTheAttributes(t *testing.T) {
 				}), history...)
 			}
 			server := startInstance(t, store, ingest.Options{})
-			server.markLFSClient(mainBranch)
 			message := server.createCheckedRef(mainBranch, history)
 			if isRejected {
 				require.Contains(t, message, modelOID, fileName)

@@ -34,60 +34,61 @@ type attributedDirectory struct {
 // pointerSearch walks the received trees, which are the only ones that can name a new blob.
 type pointerSearch struct {
 	*objectReader
-	isPointer map[object.ID]bool
-	pending   []attributedDirectory
-	isListed  map[attributedDirectory]bool
+	// candidates holds the pointers that the search has not found at a filtered path.
+	candidates map[object.ID]bool
+	pending    []attributedDirectory
+	isListed   map[attributedDirectory]bool
 	// parsedFiles maps a directory whose id is that of its .gitattributes blob to the same with that blob's rules.
 	parsedFiles map[attributedDirectory]attributedDirectory
 	usedMemory  int
 }
 
-// findFilteredPointer returns one of the new blobs pointers that a received commit has at a path with filter=lfs,
-// or the zero ID. No checkout downloads the object of another pointer. If the search exceeds its limits, every pointer counts.
-func (t *transaction) findFilteredPointer(ctx context.Context, pointers []object.ID) (object.ID, error) {
+// selectFilteredPointers returns those of the new blobs pointers that a received commit has at a path with filter=lfs.
+// No checkout downloads the object of another pointer. If the search exceeds its limits, every pointer counts.
+func (t *transaction) selectFilteredPointers(ctx context.Context, pointers []object.ID) ([]object.ID, error) {
 	search := &pointerSearch{
-		objectReader: t.newObjectReader(), isPointer: map[object.ID]bool{},
+		objectReader: t.newObjectReader(), candidates: map[object.ID]bool{},
 		isListed: map[attributedDirectory]bool{}, parsedFiles: map[attributedDirectory]attributedDirectory{},
 	}
 	search.remainingBytes = min(search.remainingBytes, maxPointerSearchReadBytes)
 	for _, id := range pointers {
-		search.isPointer[id] = true
+		search.candidates[id] = true
 	}
-	found, err := search.searchCommits(ctx)
+	err := search.searchCommits(ctx)
 	if _, exceedsLimit := errors.AsType[*pack.LimitError](err); exceedsLimit || errors.Is(err, errPointerSearchTooLarge) {
-		return pointers[0], nil
+		return pointers, nil
 	}
-	return found, err
+	return slices.DeleteFunc(pointers, func(id object.ID) bool { return search.candidates[id] }), err
 }
 
-func (s *pointerSearch) searchCommits(ctx context.Context) (found object.ID, err error) {
+func (s *pointerSearch) searchCommits(ctx context.Context) error {
 	for _, commit := range slices.SortedFunc(maps.Keys(s.graph.parents), object.ID.Compare) {
 		hasEarlierResults := s.usedMemory > 0
-		found, err = s.searchCommit(ctx, commit)
+		err := s.searchCommit(ctx, commit)
 		if hasEarlierResults && errors.Is(err, errPointerSearchTooLarge) { // The results of earlier commits only save reads.
 			clear(s.isListed)
 			clear(s.parsedFiles)
 			s.pending, s.usedMemory = nil, 0
-			found, err = s.searchCommit(ctx, commit)
+			err = s.searchCommit(ctx, commit)
 		}
-		if err != nil || !found.IsZero() {
-			return found, err
+		if err != nil || len(s.candidates) == 0 {
+			return err
 		}
 	}
-	return object.ID{}, nil
+	return nil
 }
 
-func (s *pointerSearch) searchCommit(ctx context.Context, commit object.ID) (found object.ID, err error) {
+func (s *pointerSearch) searchCommit(ctx context.Context, commit object.ID) error {
 	root, err := s.readRootTreeID(ctx, commit)
 	if err == nil {
 		err = s.addDirectory(attributedDirectory{id: root})
 	}
-	for err == nil && found.IsZero() && len(s.pending) > 0 {
+	for err == nil && len(s.candidates) > 0 && len(s.pending) > 0 {
 		directory := s.pending[0]
 		s.pending = s.pending[1:]
-		found, err = s.searchDirectory(ctx, directory)
+		err = s.searchDirectory(ctx, directory)
 	}
-	return found, err
+	return err
 }
 
 func (s *pointerSearch) chargeSearchMemory(byteCount int) error {
@@ -121,7 +122,7 @@ func (s *pointerSearch) addAttributesFile(ctx context.Context, directory attribu
 	return parsed, s.chargeSearchMemory(memoryPerRuleByte * len(content))
 }
 
-func (s *pointerSearch) searchDirectory(ctx context.Context, directory attributedDirectory) (object.ID, error) {
+func (s *pointerSearch) searchDirectory(ctx context.Context, directory attributedDirectory) error {
 	_, content, err := s.readObject(ctx, directory.id)
 	if entry := object.FindTreeEntry(s.request.Format, content, ".gitattributes"); err == nil && isBlobEntry(entry) {
 		directory, err = s.addAttributesFile(ctx, directory, entry.ID)
@@ -132,12 +133,12 @@ func (s *pointerSearch) searchDirectory(ctx context.Context, directory attribute
 			child := directory
 			child.id, child.prefix = entry.ID, directory.prefix+string(entry.Name)+"/"
 			err = s.addDirectory(child)
-		case s.isPointer[entry.ID]:
+		case s.candidates[entry.ID]:
 			filePath := directory.prefix + string(entry.Name)
 			if err = s.chargeRead(int64(directory.ruleByteCount+1) * int64(len(filePath))); err == nil && directory.rules.HasLFSFilter(filePath) {
-				return entry.ID, nil
+				delete(s.candidates, entry.ID)
 			}
 		}
 	}
-	return object.ID{}, err
+	return err
 }

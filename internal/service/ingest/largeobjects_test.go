@@ -13,7 +13,6 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
-	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
@@ -49,12 +48,6 @@ func (i *instance) registerLargeObject(oid string) {
 	i.submitOperation(repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{added}}})
 }
 
-// markLFSClient has the effect of the request that git-lfs sends before its first push to a URL.
-func (i *instance) markLFSClient(refName string) {
-	push := repolog.LFSPush{Subject: newRequest(i.t, refName, object.ID{}, object.ID{}).Actor, RefName: refName}
-	require.NoError(i.t, i.repo.Log.MarkLFSClient(i.t.Context(), push))
-}
-
 // createCheckedRef pushes objects[0] as git's transports do, and returns the message of a rejection.
 func (i *instance) createCheckedRef(refName string, objects []testObject, options ...string) string {
 	request := newRequest(i.t, refName, object.ID{}, objects[0].id, objects...)
@@ -80,7 +73,6 @@ func TestFirstPushRequiresItsLargeObjects(t *testing.T) {
 		runWithStore(t, func(t *testing.T, store objstore.Store) {
 			files := map[string]string{".gitattributes": cmp.Or(test.attributes, lfsAttributes), ".lfsconfig": test.config, "model.bin": formatPointer(modelOID)}
 			server := startInstance(t, store, ingest.Options{})
-			server.markLFSClient(cmp.Or(test.refName, mainBranch))
 			message := server.createCheckedRef(cmp.Or(test.refName, mainBranch), newFileSnapshot(files), test.options...)
 			if test.isRejected {
 				require.Contains(t, message, modelOID, name)
@@ -109,12 +101,12 @@ func TestLargeObjectsAreCheckedOnFreshState(t *testing.T) {
 	})
 }
 
-func TestHistoryWithoutLargeObjectsAcceptsPointers(t *testing.T) {
+func TestResentPointerIsNotCheckedAgain(t *testing.T) {
 	runWithStore(t, func(t *testing.T, store objstore.Store) {
 		server, base := startInstance(t, store, ingest.Options{}), newSnapshot("base")
 		server.updateRef(mainBranch, object.ID{}, base[0].id, base...)
 		objects := append(newLFSSnapshot(base[0]), base...)
-		require.Empty(t, server.createCheckedRef(topicBranch, objects))
+		require.Empty(t, server.createCheckedRef(topicBranch, objects, ingest.AllowMissingLFSOption))
 
 		server.registerLargeObject(strings.Repeat("b", 64))
 		require.Empty(t, server.createCheckedRef("refs/heads/resent", objects))
@@ -144,29 +136,33 @@ func TestPointerRequiresItsObjectOnlyAtAFilteredPath(t *testing.T) {
 	}
 }
 
-func TestFirstPushWithObjectsOnAnotherServerIsAccepted(t *testing.T) {
-	runWithStore(t, func(t *testing.T, store objstore.Store) {
-		server := startInstance(t, store, ingest.Options{})
-		require.NoError(t, server.repo.Log.MarkLFSClient(t.Context(), repolog.LFSPush{Subject: "another subject", RefName: mainBranch}))
-		require.Empty(t, server.createCheckedRef(mainBranch, newLFSSnapshot()))
-	})
-}
-
-func TestPushThatOmitsTheFirstLargeObjectOfAHistoryIsRejected(t *testing.T) {
+func TestPushOptionAdmitsMissingObjectsOnlyInItsOwnPush(t *testing.T) {
 	runWithStore(t, func(t *testing.T, store objstore.Store) {
 		server, base := startInstance(t, store, ingest.Options{}), newSnapshot("base")
 		server.updateRef(mainBranch, object.ID{}, base[0].id, base...)
-		startInstance(t, store, ingest.Options{}).markLFSClient(topicBranch)
-		require.Contains(t, server.createCheckedRef(topicBranch, newLFSSnapshot(base[0])), modelOID)
-
-		// The user repeats the push after that marker has expired.
-		page, err := store.List(t.Context(), objstore.ListQuery{Prefix: keys.GetDerivedKey(server.repo.Name, keys.LFSClient, "")})
-		require.NoError(t, err)
-		require.NoError(t, store.Delete(t.Context(), page.Objects[0].Key))
-		require.Contains(t, server.createCheckedRef(topicBranch, newLFSSnapshot(base[0])), modelOID)
-
+		message := server.createCheckedRef(topicBranch, newLFSSnapshot(base[0]))
+		require.Regexp(t, modelOID+".*-o allow-missing-lfs-objects.*missing_lfs_objects", message)
 		require.Empty(t, server.createCheckedRef(topicBranch, newLFSSnapshot(base[0]), ingest.AllowMissingLFSOption))
-		files := map[string]string{".gitattributes": lfsAttributes, "other.bin": formatPointer(strings.Repeat("b", 64))}
-		require.Empty(t, server.createCheckedRef("refs/heads/other", newFileSnapshot(files, base[0])))
+		otherOID := strings.Repeat("b", 64)
+		files := map[string]string{".gitattributes": lfsAttributes, "other.bin": formatPointer(otherOID)}
+		require.Contains(t, server.createCheckedRef("refs/heads/other", newFileSnapshot(files, base[0])), otherOID)
+	})
+}
+
+func TestEveryMissingLargeObjectIsReported(t *testing.T) {
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		server, base := startInstance(t, store, ingest.Options{}), newSnapshot("base")
+		server.updateRef(mainBranch, object.ID{}, base[0].id, base...)
+		server.registerLargeObject(modelOID)
+		files := map[string]string{".gitattributes": lfsAttributes}
+		for name, digit := range map[string]string{"stored.bin": "a", "first.bin": "b", "copy.bin": "b", "second.bin": "c", "fixture.txt": "d"} {
+			files[name] = formatPointer(strings.Repeat(digit, 64))
+		}
+		objects := newFileSnapshot(files, base[0])
+		var actual []string
+		request := newRequest(t, topicBranch, object.ID{}, objects[0].id, objects...)
+		request.OnMissingLargeObjects = func(oids []string) { actual = oids }
+		require.True(t, server.push(request).Verdict.IsAccepted())
+		require.Equal(t, []string{strings.Repeat("b", 64), strings.Repeat("c", 64)}, actual)
 	})
 }

@@ -79,8 +79,8 @@ type Request struct {
 	RequiresRepository bool
 	// RequiresLargeObjects rejects new Git LFS pointers whose objects the client has not uploaded.
 	RequiresLargeObjects bool
-	// Warning, if not nil, receives the message that the client should get if the push is accepted, or "".
-	Warning *string
+	// OnMissingLargeObjects, if not nil, receives the OIDs of those objects, possibly none, in each validation.
+	OnMissingLargeObjects func(oids []string)
 	// RestoresRefs means that the refs have existed before, possibly under a higher Limits.MaxRefNameLength.
 	RestoresRefs bool
 	// RequiresFastForward, if not nil, selects refs whose update is rejected if it discards commits.

@@ -28,8 +28,8 @@ type request struct {
 	format       object.Format
 	updates      []repostate.RefUpdate
 	options      []string
-	// warning is set by the validation.
-	warning string
+	// missingLargeObjects is set by the validation.
+	missingLargeObjects []string
 }
 
 // hasPack reports whether a pack follows: git sends none if it only deletes.

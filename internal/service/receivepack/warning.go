@@ -1,18 +1,21 @@
 package receivepack
 
 import (
-	"strings"
+	"fmt"
 
 	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/ingest"
 )
 
-// writeWarning sends the warning of the request if the push was accepted.
+const missingObjectsWarningFormat = "warning: the repository lacks Git LFS objects of this push, such as %s\n" +
+	"warning: unless they are on another server, checkouts fail until you " + ingest.UploadLFSObjectsAdvice + "\n"
+
+// writeWarning reports the missing Git LFS objects of an accepted push.
 func (r *reporter) writeWarning(verdict repostate.Verdict, err error) {
-	if err != nil || !verdict.IsAccepted() || r.sideband == nil {
+	if err != nil || !verdict.IsAccepted() || r.sideband == nil || len(r.request.missingLargeObjects) == 0 {
 		return
 	}
 	r.stopKeepalive()
-	for line := range strings.Lines(r.request.warning) {
-		_ = r.sideband.WriteProgress("warning: " + strings.TrimSpace(line) + "\n") // After a failure, writing the report fails too.
-	}
+	// After a failure, writing the report fails too.
+	_ = r.sideband.WriteProgress(fmt.Sprintf(missingObjectsWarningFormat, r.request.missingLargeObjects[0]))
 }

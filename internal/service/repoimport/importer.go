@@ -17,7 +17,7 @@ import (
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
-// Importer describes one import. Force, OnMalformedObject and SpoolDirectory are optional.
+// Importer describes one import. Force, SpoolDirectory and the On fields are optional.
 type Importer struct {
 	Ingester   *ingest.Service
 	Repository *repository.Repository
@@ -28,6 +28,8 @@ type Importer struct {
 	Force bool
 	// OnMalformedObject is that of ingest.Request.
 	OnMalformedObject func(error)
+	// OnMissingLargeObjects is that of ingest.Request. An import copies no Git LFS object, so none rejects it.
+	OnMissingLargeObjects func(oids []string)
 	// Progress receives a copy of the pack while it is read.
 	Progress       io.Writer
 	SpoolDirectory string
@@ -71,9 +73,10 @@ func (i *Importer) pushUpdates(ctx context.Context, planned *plan) (*repostate.S
 	}
 	result, err := i.Ingester.AllowImports().Push(ctx, i.Repository, ingest.Request{
 		Actor: i.Actor, Format: i.source.format, Updates: planned.updates, Options: []string{repostate.ImportOption}, Pack: spool.NewReader(),
-		Configure:           planned.configure,
-		OnMalformedObject:   i.OnMalformedObject,
-		RequiresFastForward: func(refName string) bool { return planned.isPushed[refName] && !i.Force },
+		Configure:             planned.configure,
+		OnMalformedObject:     i.OnMalformedObject,
+		OnMissingLargeObjects: i.OnMissingLargeObjects,
+		RequiresFastForward:   func(refName string) bool { return planned.isPushed[refName] && !i.Force },
 	})
 	return result.State, cmp.Or(err, repoadmin.CheckVerdict(i.Repository.Name, result.Verdict))
 }

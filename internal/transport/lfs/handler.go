@@ -80,10 +80,8 @@ func (h *Handler) Serve(response http.ResponseWriter, request Request) error {
 	switch {
 	case !isWithinTransfer(request):
 		return errOtherTransfer
-	case request.Endpoint == verifyLocksPath && request.Method == http.MethodPost:
-		return h.serveVerifyLocks(request)
 	case !isObjectPath:
-		return errUnsupportedEndpoint
+		return httperror.Errorf(http.StatusNotFound, "only the batch API is supported, without file locking")
 	case oid == "batch" && request.Method == http.MethodPost:
 		return h.serveBatch(response, request)
 	case oid == verifyAction && request.Method == http.MethodPost:
