@@ -38,6 +38,10 @@ func TestWriteBucketFixture(t *testing.T) {
 		Refs: map[string]map[string]string{}, DeletedRefs: map[string]map[string]string{},
 		EventCounts: map[string]int{}, LargeObjects: map[string]string{},
 	}}
+	writer.writeReplacementPin(store)
+	writer.writeRepairedSlot(store)
+	writer.writeReusedNames()
+	writer.writeMergeNotice(store)
 	writer.writeUnfinishedPurge()
 	writer.writeImports()
 	writer.writeShardedUpload(store)
@@ -49,6 +53,8 @@ func TestWriteBucketFixture(t *testing.T) {
 	writer.operator.RunPacklog("token", "revoke", "--subject", "revoked")
 	writer.writeSweepClaim(store)
 	writer.writeClonePack(store)
+	writer.writeDerivedMarkers(store)
+	writer.writeFrozenRenames(store)
 	require.NoError(t, cluster.RestartInstances(t.Context())) // It waits for background merges and checkpoints.
 
 	files := writer.readBucket(store)
@@ -315,6 +321,7 @@ func requireEveryStoredKind(t *testing.T, files fstest.MapFS) {
 		`/latest$`, `/checkpoints/.*-0$`, `/checkpoints/.*-[1-9a-f]`, `^uploads/.*\.pack$`, `\.manifest$`, `^packs/`, `^lfs/`, `^due/`, `^sweeps/`,
 		`-[0-9a-f]{64}\..+\.pack$`, `\.refs$`, `/log/tail$`, `/first-merge/`, `^hints/.*/tip$`, `^periods/`, `^revocations/`,
 		`^uploads/.*~[1-3]/`, `/clone/.*\.pack$`, `/clone/.*\.tips$`, `/clone/.*\.demand$`, `/clone/.*\.claim$`, `^purges/`,
+		`^links/`, `/repair-`, `/unpinned/`, `/lfs-client/`, `/lfs-rejected/`, `/lfs-write/`,
 	} {
 		assert.True(t, slices.ContainsFunc(storeKeys, regexp.MustCompile(pattern).MatchString), "no key matches %s", pattern)
 	}
