@@ -125,7 +125,7 @@ func (w *fixtureWriter) writeFrozenRenames(store objstore.Store) {
 	require.Equal(w.t, repostate.Frozen, w.readState(store, late).Status)
 }
 
-// writeDerivedMarkers leaves the record of a released pin, and the markers of Git LFS clients and writers.
+// writeDerivedMarkers leaves the record of a released pin, and the marker of a Git LFS writer.
 func (w *fixtureWriter) writeDerivedMarkers(store objstore.Store) {
 	const name, fork = "fixture/markers", "fixture/expired-fork"
 	w.pushNewRepository(name, name)
@@ -136,10 +136,5 @@ func (w *fixtureWriter) writeDerivedMarkers(store objstore.Store) {
 		w.operator.RunPacklog("gc", fork, "--grace", "2s", "--retention", "2s")
 		return w.hasKey(store, "^derived/"+name+"/unpinned/")
 	})
-	logs := repolog.NewClient(store, repolog.Options{})
-	defer logs.Close()
-	push := repolog.LFSPush{Subject: "fixture", RefName: "refs/heads/main", Slot: 1}
-	require.NoError(w.t, logs.Open(name).MarkLFSClient(w.t.Context(), push))
-	require.NoError(w.t, logs.Open(name).MarkLFSRejection(w.t.Context(), push))
 	require.NoError(w.t, store.Create(w.t.Context(), keys.GetLFSWriteKey(name, 1, [8]byte{1}), nil))
 }

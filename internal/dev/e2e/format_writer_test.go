@@ -321,7 +321,7 @@ func requireEveryStoredKind(t *testing.T, files fstest.MapFS) {
 		`/latest$`, `/checkpoints/.*-0$`, `/checkpoints/.*-[1-9a-f]`, `^uploads/.*\.pack$`, `\.manifest$`, `^packs/`, `^lfs/`, `^due/`, `^sweeps/`,
 		`-[0-9a-f]{64}\..+\.pack$`, `\.refs$`, `/log/tail$`, `/first-merge/`, `^hints/.*/tip$`, `^periods/`, `^revocations/`,
 		`^uploads/.*~[1-3]/`, `/clone/.*\.pack$`, `/clone/.*\.tips$`, `/clone/.*\.demand$`, `/clone/.*\.claim$`, `^purges/`,
-		`^links/`, `/repair-`, `/unpinned/`, `/lfs-client/`, `/lfs-rejected/`, `/lfs-write/`,
+		`^links/`, `/repair-`, `/unpinned/`, `/lfs-write/`,
 	} {
 		assert.True(t, slices.ContainsFunc(storeKeys, regexp.MustCompile(pattern).MatchString), "no key matches %s", pattern)
 	}
