@@ -32,19 +32,17 @@ func (m *Maintainer) RecordPeriods(ctx context.Context, policy Policy) error {
 type serverPolicies []Policy
 
 func (m *Maintainer) loadServerPolicies(ctx context.Context) (policies serverPolicies, _ error) {
-	mayOmitKeys := false
 	for page, err := range objstore.ListPages(ctx, m.options.Store, objstore.ListQuery{Prefix: keys.PeriodsRoot}) {
 		if err != nil {
 			return nil, fmt.Errorf("list the servers' periods: %w", err)
 		}
-		mayOmitKeys = page.MayOmitKeys
 		for _, info := range page.Objects {
 			if grace, retention, ok := keys.ParsePeriodsKey(info.Key); ok {
 				policies = append(policies, Policy{Grace: grace, Retention: retention})
 			}
 		}
 	}
-	if mayOmitKeys && len(policies) == 0 {
+	if m.options.Store.GetProfile().MayOmitKeys && len(policies) == 0 {
 		if _, err := m.options.Store.Get(ctx, periodsSentinelKey, objstore.Range{}); !errors.Is(err, objstore.ErrNotFound) {
 			return nil, fmt.Errorf("confirm the empty listing of %s: %w", keys.PeriodsRoot, cmp.Or(err, objstore.ErrUnavailable))
 		}

@@ -49,9 +49,11 @@ func TestDefaultNeverShortensTheRetentionOfAServer(t *testing.T) {
 // emptyPeriodsListing omits every key under periods/, as MinIO does at its limit of open files.
 type emptyPeriodsListing struct{ objstore.Store }
 
+func (emptyPeriodsListing) GetProfile() objstore.Profile { return objstore.PatchedMinIOProfile }
+
 func (s emptyPeriodsListing) List(ctx context.Context, query objstore.ListQuery) (objstore.ListPage, error) {
 	if query.Prefix == keys.PeriodsRoot {
-		return objstore.ListPage{MayOmitKeys: true}, nil
+		return objstore.ListPage{}, nil
 	}
 	return s.Store.List(ctx, query)
 }

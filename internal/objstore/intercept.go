@@ -86,3 +86,5 @@ func (s *interceptedStore) AbortMultipartUploads(ctx context.Context, prefix str
 	})
 	return response.AbortedCount, err
 }
+
+func (s *interceptedStore) GetProfile() Profile { return s.store.GetProfile() }

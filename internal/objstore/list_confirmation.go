@@ -8,13 +8,13 @@ import (
 	"strings"
 )
 
-// confirmationKey is never written.
-const confirmationKey = probeDirectory + "absent"
+// absentKey is never written.
+const absentKey = probeDirectory + "absent"
 
 // mergedTokenPrefix precedes a key in the token of a merged page. The store's own token may continue an incomplete listing.
 const mergedTokenPrefix = "after key "
 
-// ConfirmListings returns a Store that lists twice if a page has MayOmitKeys, and merges the results. Between the two it
+// ConfirmListings returns a Store that lists twice if its profile has MayOmitKeys, and merges the results. Between the two it
 // reads a key, which fails while the store cannot open files. So one such period causes an error or a delay, and omits no key.
 func ConfirmListings(store Store) Store { return confirmingStore{store} }
 
@@ -25,10 +25,10 @@ func (s confirmingStore) List(ctx context.Context, query ListQuery) (ListPage, e
 		query.StartAfter, query.PageToken = startAfter, ""
 	}
 	first, err := s.Store.List(ctx, query)
-	if err != nil || !first.MayOmitKeys {
+	if err != nil || !s.GetProfile().MayOmitKeys {
 		return first, err
 	}
-	if _, err := s.Get(ctx, confirmationKey, Range{}); err != nil && !errors.Is(err, ErrNotFound) {
+	if _, err := s.Get(ctx, absentKey, Range{}); err != nil && !errors.Is(err, ErrNotFound) {
 		return ListPage{}, fmt.Errorf("confirm the listing of %s: %w", query.Prefix, err)
 	}
 	if first.getLastKey() == "" { // MinIO ends a listing at a page whose keys are all unreadable.

@@ -33,10 +33,10 @@ func (s *exhaustedStore) List(ctx context.Context, query objstore.ListQuery) (ob
 	if s.requestCount++; s.isExhausted(s.requestCount - 1) {
 		listed = s.partial
 	}
-	page, err := listed.List(ctx, query)
-	page.MayOmitKeys = true
-	return page, err
+	return listed.List(ctx, query)
 }
+
+func (*exhaustedStore) GetProfile() objstore.Profile { return objstore.MinIOProfile }
 
 // listExhaustedStore lists confirmedKeys. During an exhaustion, the store omits those whose bit is set in omittedMask.
 func listExhaustedStore(t *testing.T, query objstore.ListQuery, omittedMask int, isExhausted func(int) bool) (listedKeys []string, _ error) {

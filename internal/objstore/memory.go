@@ -137,3 +137,6 @@ func (m *Memory) Delete(ctx context.Context, keys ...string) error {
 func (m *Memory) AbortMultipartUploads(ctx context.Context, _ string, _ UploadFilter) (int, error) {
 	return 0, ctx.Err()
 }
+
+// GetProfile implements Store. Tests inject lost writes and corrupt objects into a Memory.
+func (*Memory) GetProfile() Profile { return GenericProfile }

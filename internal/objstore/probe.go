@@ -73,7 +73,7 @@ func checkWrites(ctx context.Context, store Store, prefix string, keys []string)
 	}
 	var oldestPage ListPage
 	group.Go(func() (err error) {
-		if oldestPage, err = listOldestProbeObjects(ctx, store); err == nil && oldestPage.MayOmitKeys {
+		if oldestPage, err = listOldestProbeObjects(ctx, store); err == nil && store.GetProfile().MayOmitKeys {
 			err = checkExtraRaces(ctx, store)
 		}
 		return err

@@ -13,9 +13,8 @@ import (
 func TestProbeRefusesMinIOOnWhichOnlySomeRacesHaveTwoWinners(t *testing.T) {
 	for _, expected := range []error{nil, objstore.ErrUnsuitable} {
 		memory := objstore.NewMemory()
-		store := objstore.Intercept(memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+		store := objstore.Intercept(objstore.WithProfile(memory, objstore.MinIOProfile), func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
 			response, err := send(ctx)
-			response.Page.MayOmitKeys = true
 			if expected != nil && request.Kind == objstore.KindCreate && strings.HasSuffix(request.Key, "7") { // One key in ten.
 				return response, nil
 			}

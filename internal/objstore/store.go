@@ -56,6 +56,9 @@ type Store interface {
 	// AbortMultipartUploads aborts the incomplete multipart uploads under
 	// prefix that filter selects, and returns their count.
 	AbortMultipartUploads(ctx context.Context, prefix string, filter UploadFilter) (int, error)
+	// GetProfile returns the store's deviations from this contract. It sends no request.
+	// The store's first response may change the result, so callers must not cache it.
+	GetProfile() Profile
 }
 
 // UploadFilter selects incomplete multipart uploads. startedAt is read from the store's clock.
@@ -112,10 +115,6 @@ type ListPage struct {
 	Directories []string
 	// NextPageToken is empty on the last page.
 	NextPageToken string
-	// MayOmitKeys reports a store that skips the keys which it fails to read, and returns no error.
-	MayOmitKeys bool
-	// MayIgnoreConditions reports a store whose Create overwrites an object that it fails to read.
-	MayIgnoreConditions bool
 }
 
 // ObjectInfo describes a stored object.

@@ -93,3 +93,5 @@ func describeStatus(err error) string {
 		return "200"
 	}
 }
+
+func (connection) GetProfile() objstore.Profile { return objstore.GenericProfile }

@@ -27,10 +27,12 @@ func (s unreadableKeyStore) Get(ctx context.Context, key string, byteRange objst
 	return s.Store.Get(ctx, key, byteRange)
 }
 
+func (unreadableKeyStore) GetProfile() objstore.Profile { return objstore.PatchedMinIOProfile }
+
 func (s unreadableKeyStore) List(ctx context.Context, query objstore.ListQuery) (objstore.ListPage, error) {
 	page, err := s.Store.List(ctx, query)
 	page.Objects = slices.DeleteFunc(page.Objects, func(info objstore.ObjectInfo) bool { return slices.Contains(s.unreadableKeys, info.Key) })
-	if page.MayOmitKeys = true; len(page.Objects)+len(page.Directories) == 0 {
+	if len(page.Objects)+len(page.Directories) == 0 {
 		page.NextPageToken = ""
 	}
 	return page, err

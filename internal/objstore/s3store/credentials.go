@@ -29,6 +29,7 @@ func loadAWSConfig(ctx context.Context, options Options, sourceTimeout time.Dura
 	httpClient := awshttp.NewBuildableClient().WithReadTimeout(sourceTimeout).WithDialerOptions(func(dialer *net.Dialer) { dialer.Timeout = sourceTimeout })
 	loadConfig := func(ctx context.Context) (aws.Config, error) {
 		return config.LoadDefaultConfig(ctx, config.WithRegion(options.Region), config.WithCredentialsProvider(options.Credentials), config.WithHTTPClient(httpClient),
+			config.WithSharedConfigProfile(options.AWSProfile),
 			config.WithEndpointCredentialOptions(func(endpointOptions *endpointcreds.Options) { endpointOptions.HTTPClient = httpClient }))
 	}
 	if options.Credentials != nil { // A reload would return the same provider.

@@ -19,9 +19,6 @@ import (
 // object, while a repeated PUT replaces a key. The number is a Unix time in nanoseconds.
 var temporaryFileSyntax = regexp.MustCompile(`^\..+\.sgwtmp\.[0-9]{19}$`)
 
-// minioHostIDSyntax identifies MinIO behind a proxy that replaces the Server header. The host ID of AWS is in base64.
-var minioHostIDSyntax = regexp.MustCompile(`^[0-9a-f]{64}$`)
-
 // List implements objstore.Store.
 func (c *client) List(ctx context.Context, query objstore.ListQuery) (objstore.ListPage, error) {
 	parameters := url.Values{
@@ -45,8 +42,6 @@ func (c *client) List(ctx context.Context, query objstore.ListQuery) (objstore.L
 	if err != nil {
 		return objstore.ListPage{}, fmt.Errorf("list %s: %w: %w", query.Prefix, objstore.ErrTransient, err)
 	}
-	page.MayOmitKeys = isFromMinIO(result.header)
-	page.MayIgnoreConditions = page.MayOmitKeys || result.header.Get("Server") == "VERSITYGW"
 	return page, nil
 }
 

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"net/http"
 	"regexp"
 	"strings"
 
@@ -19,10 +18,6 @@ const uploadRecordsRoot = "multipart/"
 const uploadRecordMagic, uploadRecordVersion = "PLMU", 1
 
 var uploadRecordSyntax = regexp.MustCompile(`^` + uploadRecordsRoot + `[0-9a-f]{64}\.upload$`)
-
-func isFromMinIO(header http.Header) bool {
-	return strings.HasPrefix(header.Get("Server"), "MinIO") || minioHostIDSyntax.MatchString(header.Get("X-Amz-Id-2"))
-}
 
 // uploadRecord identifies a multipart upload.
 type uploadRecord struct{ key, uploadID string }

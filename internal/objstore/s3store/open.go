@@ -28,6 +28,10 @@ type Options struct {
 	Region string
 	// Credentials defaults to the AWS SDK's credential chain.
 	Credentials aws.CredentialsProvider
+	// AWSProfile selects a profile of the AWS configuration files, in place of AWS_PROFILE.
+	AWSProfile string
+	// ProfileName names the store's objstore.Profile. If it is empty or "auto", the client recognizes the store.
+	ProfileName string
 	// Clock dates the signatures, and gets a sample from every answer. Nil selects a private one.
 	Clock *objstore.Clock
 	// Observe is called after every attempt of every request.
@@ -78,7 +82,7 @@ func newClient(ctx context.Context, options Options) (*client, error) {
 	if awsConfig.AppID != "" {
 		userAgent += " app/" + awsConfig.AppID
 	}
-	return &client{
+	c := &client{
 		bucketURL:    *bucketURL,
 		keyPrefix:    keyPrefix,
 		region:       region,
@@ -88,5 +92,6 @@ func newClient(ctx context.Context, options Options) (*client, error) {
 		transport:    priorityTransport{admission.High: newTransport(awsConfig, bucketURL), admission.Low: newTransport(awsConfig, bucketURL)},
 		stallTimeout: defaultStallTimeout,
 		clock:        cmp.Or(options.Clock, new(objstore.Clock)),
-	}, nil
+	}
+	return c, c.profile.configure(options.ProfileName, bucketURL.Hostname())
 }

@@ -40,6 +40,7 @@ type client struct {
 	clock        *objstore.Clock
 	congestion   congestionDetector
 	retrier      objstore.Retrier
+	profile      profileResolver
 	// hadCredentials means that a failure of the provider is no error of configuration.
 	hadCredentials atomic.Bool
 }
@@ -119,6 +120,7 @@ func (c *client) exchangeWithTimeout(httpRequest *http.Request, processingTime t
 		return response{}, err
 	}
 	defer httpResponse.Body.Close()
+	c.profile.observeResponse(httpResponse.Header)
 	if storeTime, err := http.ParseTime(httpResponse.Header.Get("Date")); err == nil {
 		c.clock.AddSample(storeTime, sentAt)
 	}

@@ -63,10 +63,6 @@ type Client struct {
 	latency               latencyMeter
 	// interruptionCount only rises. See countInterruptions.
 	interruptionCount atomic.Uint64
-	// mayOmitListedKeys is set by the first page with objstore.ListPage.MayOmitKeys.
-	mayOmitListedKeys atomic.Bool
-	// mayIgnoreConditions is the same for objstore.ListPage.MayIgnoreConditions.
-	mayIgnoreConditions atomic.Bool
 	// uploadWrites and manifestReads wait while the store throttles them.
 	uploadWrites, manifestReads objstore.Queue
 	// verificationBytes enforces maxVerificationBytes.

@@ -59,12 +59,6 @@ func (r *Reader) listLog(ctx context.Context) (listing logListing, err error) {
 		if err != nil {
 			return listing, fmt.Errorf("list log of %s: %w", r.name, err)
 		}
-		if page.MayOmitKeys {
-			r.client.mayOmitListedKeys.Store(true)
-		}
-		if page.MayIgnoreConditions {
-			r.client.mayIgnoreConditions.Store(true)
-		}
 		objects = append(objects, page.Objects...)
 		if listing = parseLogListing(objects, page.NextPageToken != ""); listing.newestSlot.Key != "" {
 			break
@@ -164,7 +158,7 @@ func (r *Reader) catchUpByListing(ctx context.Context) error {
 			listing.checkpoints = nil
 		}
 		early.handleListing(listing)
-		provesHead := listing.isComplete && listing.head >= known.head && !r.client.mayOmitListedKeys.Load()
+		provesHead := listing.isComplete && listing.head >= known.head && !r.store.GetProfile().MayOmitKeys
 		if latestRead != nil && (listing.hasLatest || !provesHead) {
 			if latest := <-latestRead; latest != nil {
 				r.publishCheckpoint(latest)
@@ -188,7 +182,7 @@ func (r *Reader) catchUpByListing(ctx context.Context) error {
 // startHeadProbe saves a warm Reader a round trip on a store whose listings never prove the head. The
 // returned function waits, and reports whether the slot after known was absent. It then records that.
 func (r *Reader) startHeadProbe(known position) (awaitProbe func() (isHeadUnchanged bool)) {
-	if known.state.Slot == 0 || !r.client.mayOmitListedKeys.Load() {
+	if known.state.Slot == 0 || !r.store.GetProfile().MayOmitKeys {
 		return func() bool { return false }
 	}
 	result, sentAt := make(chan error, 1), time.Now()

@@ -58,11 +58,7 @@ func TestIncompleteListingDoesNotProveTheHead(t *testing.T) {
 func TestListingOfAStoreThatOmitsKeysNeverProvesTheHead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, writer := newHistory(t, 3)
-		store := objstore.Intercept(omitFromListings(memory, selectSlotKeys(4)), func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
-			response, err := send(ctx)
-			response.Page.MayOmitKeys = true
-			return response, err
-		})
+		store := objstore.WithProfile(omitFromListings(memory, selectSlotKeys(4)), objstore.PatchedMinIOProfile)
 		warm, recorder := openRecordedLog(t, store)
 		syncLog(t, warm)
 		time.Sleep(time.Minute)

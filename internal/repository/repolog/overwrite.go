@@ -23,7 +23,7 @@ const (
 // probeBeforeWrite applies slot and returns objstore.ErrExists if a store that may overwrite it has it.
 func (r *Reader) probeBeforeWrite(ctx context.Context, slot uint64) error {
 	current, _ := r.watchPosition()
-	if !r.client.mayIgnoreConditions.Load() || current.head < slot && r.client.getAge(current.freshAt) <= maxAbsenceProofAge {
+	if !r.store.GetProfile().MayOverwrite || current.head < slot && r.client.getAge(current.freshAt) <= maxAbsenceProofAge {
 		return nil
 	}
 	switch err := r.requestSlot(ctx, slot); {
@@ -39,7 +39,7 @@ func (r *Reader) probeBeforeWrite(ctx context.Context, slot uint64) error {
 // confirmVerdictSlots returns nil only if the slot of the verdict on announced is not detached, and was not seen overwritten.
 func (r *Reader) confirmVerdictSlots(ctx context.Context, announced *announcement) error {
 	awaitPredecessors := r.startConfirmation(announced.epoch, announced.evidence[1:]...)
-	if r.client.mayIgnoreConditions.Load() {
+	if r.store.GetProfile().MayOverwrite {
 		if !ctxtime.Sleep(ctx, r.getReadBackDelay()) {
 			return context.Cause(ctx)
 		}
@@ -52,7 +52,7 @@ func (r *Reader) confirmVerdictSlots(ctx context.Context, announced *announcemen
 
 // confirmReplayedSlot is confirmVerdictSlots for a copy of a request that was decided in record, which the caller has just read.
 func (r *Reader) confirmReplayedSlot(ctx context.Context, record *repostate.Record) error {
-	if err := r.confirmAttachment(ctx); err != nil || !r.client.mayIgnoreConditions.Load() {
+	if err := r.confirmAttachment(ctx); err != nil || !r.store.GetProfile().MayOverwrite {
 		return err
 	}
 	if !ctxtime.Sleep(ctx, r.getReadBackDelay()) {

@@ -16,15 +16,14 @@ import (
 
 // newOverwritingStore returns a store that ignores every condition, and whose listings identify it.
 func newOverwritingStore(memory objstore.Store) objstore.Store {
+	memory = objstore.WithProfile(memory, objstore.VersityProfile)
 	return storetest.NewRecorder(objstore.Intercept(memory, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
 		if request.Kind == objstore.KindCreate {
 			if err := memory.Delete(ctx, request.Key); err != nil {
 				return objstore.Response{}, err
 			}
 		}
-		response, err := send(ctx)
-		response.Page.MayIgnoreConditions = true
-		return response, err
+		return send(ctx)
 	}), testLatency)
 }
 

@@ -32,9 +32,10 @@ func TestNameIsRefusedOnlyIfTheStoreDoesNotListIt(t *testing.T) {
 // emptyFirstListing answers the first listing of prefix as MinIO does at its limit of open files.
 func emptyFirstListing(store objstore.Store, prefix string) objstore.Store {
 	var wasListed atomic.Bool
+	store = objstore.WithProfile(store, objstore.PatchedMinIOProfile)
 	return objstore.Intercept(store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
 		if request.Kind == objstore.KindList && request.Key == prefix && !wasListed.Swap(true) {
-			return objstore.Response{Page: objstore.ListPage{MayOmitKeys: true}}, nil
+			return objstore.Response{}, nil
 		}
 		return send(ctx)
 	})

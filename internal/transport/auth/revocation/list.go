@@ -66,8 +66,6 @@ type List struct {
 	storedEntries, lostEntries map[Target][]Entry
 	// trailer is the end of the stored bytes, with their checksum.
 	trailer []byte
-	// mayIgnoreConditions is objstore.ListPage.MayIgnoreConditions of the listing that preceded the read.
-	mayIgnoreConditions bool
 }
 
 func (l List) groupEntries() map[Target][]Entry {

@@ -38,11 +38,7 @@ func (s *overwritingStore) Create(ctx context.Context, key string, data []byte) 
 	return errors.Join(s.Put(ctx, key, objstore.NewBody(data)), s.createErr)
 }
 
-func (s *overwritingStore) List(ctx context.Context, query objstore.ListQuery) (objstore.ListPage, error) {
-	page, err := s.Store.List(ctx, query)
-	page.MayIgnoreConditions = true
-	return page, err
-}
+func (*overwritingStore) GetProfile() objstore.Profile { return objstore.VersityProfile }
 
 func TestRaceOnAStoreThatIgnoresConditionsLosesNoEntry(t *testing.T) {
 	const writerCount = 6

@@ -54,7 +54,7 @@ func AddEntry(ctx context.Context, store objstore.Store, target Target, entry En
 			continue
 		}
 		// Every other writer omits an expired entry, so it could not be confirmed.
-		if err != nil || !newest.mayIgnoreConditions || entry.hasExpired(entry.getStoreTime()) {
+		if err != nil || !store.GetProfile().MayOverwrite || entry.hasExpired(entry.getStoreTime()) {
 			return err
 		}
 		isWritten = true
@@ -92,7 +92,7 @@ func probeRevisions(ctx context.Context, store objstore.Store, known List) (isSt
 	})
 	listingContext, cancel := context.WithTimeout(ctx, listingTimeout)
 	defer cancel()
-	listedRevision, _, _ := findNewestRevision(listingContext, store)
+	listedRevision, _ := findNewestRevision(listingContext, store)
 	if err := group.Wait(); err != nil {
 		return false, false, fmt.Errorf("read the revocation list: %w", err)
 	}
@@ -114,14 +114,13 @@ func readTrailer(ctx context.Context, store objstore.Store, revision uint32) ([]
 // readNewestList returns known or a later revision. It starts at the newest listed one, since
 // earlier ones may be lost, and ends at an absent successor, since a listing may omit keys.
 func readNewestList(ctx context.Context, store objstore.Store, known List) (List, error) {
-	listedRevision, mayIgnoreConditions, err := findNewestRevision(ctx, objstore.ConfirmListings(store))
+	listedRevision, err := findNewestRevision(ctx, objstore.ConfirmListings(store))
 	if err != nil {
 		return List{}, fmt.Errorf("read the revocation list: %w", err)
 	}
 	for revision := max(listedRevision, known.Revision+1); ; revision++ {
 		data, err := store.Get(ctx, keys.GetRevocationKey(revision), objstore.Range{})
 		if errors.Is(err, objstore.ErrNotFound) && revision > listedRevision {
-			known.mayIgnoreConditions = mayIgnoreConditions
 			return known, nil
 		}
 		if err != nil {
@@ -133,18 +132,12 @@ func readNewestList(ctx context.Context, store objstore.Store, known List) (List
 	}
 }
 
-// findNewestRevision returns the newest listed revision, or 0, and objstore.ListPage.MayIgnoreConditions.
-func findNewestRevision(ctx context.Context, store objstore.Store) (_ uint32, mayIgnoreConditions bool, _ error) {
-	for page, err := range objstore.ListPages(ctx, store, objstore.ListQuery{Prefix: keys.RevocationsRoot, MaxKeys: 1}) {
-		if err != nil {
-			return 0, false, err
-		}
-		mayIgnoreConditions = page.MayIgnoreConditions
-		for _, info := range page.Objects {
-			if revision, ok := keys.ParseRevocationKey(info.Key); ok {
-				return revision, mayIgnoreConditions, nil
-			}
+// findNewestRevision returns the newest listed revision, or 0.
+func findNewestRevision(ctx context.Context, store objstore.Store) (uint32, error) {
+	for info, err := range objstore.ListAll(ctx, store, objstore.ListQuery{Prefix: keys.RevocationsRoot, MaxKeys: 1}) {
+		if revision, ok := keys.ParseRevocationKey(info.Key); ok || err != nil {
+			return revision, err
 		}
 	}
-	return 0, mayIgnoreConditions, nil
+	return 0, nil
 }

@@ -1,0 +1,75 @@
+package objstore
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// Profile says where a store may deviate from the contract of Store. Each defense
+// against a defect runs only if the profile has that defect. See journal/store-profiles.md.
+type Profile struct {
+	Name string
+	// MayLoseWrites: an acknowledged write may be absent or truncated after a restart of the store.
+	MayLoseWrites bool
+	// MayOverwrite: Create replaces an existing object if the store fails to read that object.
+	MayOverwrite bool
+	// MayOmitKeys: List skips the keys that the store fails to read, and returns no error.
+	MayOmitKeys bool
+	// MayFailCorruptReads: Get of a corrupt object fails like a request during an outage.
+	MayFailCorruptReads bool
+	// MinKeyWriteInterval, unless 0, is the interval below which the store throttles the writes of one key.
+	MinKeyWriteInterval time.Duration
+}
+
+// The profiles of the known stores.
+var (
+	// AWSProfile has no defect.
+	AWSProfile = Profile{Name: "aws"}
+	// GenericProfile applies to every store that is not recognized.
+	GenericProfile = Profile{Name: "generic", MayLoseWrites: true, MayFailCorruptReads: true}
+	MinIOProfile   = Profile{Name: "minio", MayLoseWrites: true, MayFailCorruptReads: true, MayOmitKeys: true, MayOverwrite: true}
+	// PatchedMinIOProfile is for a MinIO that fails a conditional write if it cannot read the existing object.
+	PatchedMinIOProfile = Profile{Name: "minio-patched", MayLoseWrites: true, MayFailCorruptReads: true, MayOmitKeys: true}
+	R2Profile           = Profile{Name: "r2", MayLoseWrites: true, MayFailCorruptReads: true, MinKeyWriteInterval: time.Second}
+	VersityProfile      = Profile{Name: "versitygw", MayLoseWrites: true, MayFailCorruptReads: true, MayOverwrite: true}
+)
+
+// FindProfile returns the profile with name, in any letter case.
+func FindProfile(name string) (Profile, error) {
+	var names []string
+	for _, profile := range []Profile{AWSProfile, GenericProfile, MinIOProfile, PatchedMinIOProfile, R2Profile, VersityProfile} {
+		if strings.EqualFold(strings.TrimSpace(name), profile.Name) {
+			return profile, nil
+		}
+		names = append(names, profile.Name)
+	}
+	return Profile{}, fmt.Errorf("unknown store profile %q, expected one of %s", name, strings.Join(names, ", "))
+}
+
+// String returns the name and the defects of p.
+func (p Profile) String() string {
+	var defects []string
+	addDefect := func(isPresent bool, description string) {
+		if isPresent {
+			defects = append(defects, description)
+		}
+	}
+	addDefect(p.MayLoseWrites, "may lose acknowledged writes")
+	addDefect(p.MayOverwrite, "may overwrite despite put-if-absent")
+	addDefect(p.MayOmitKeys, "may omit keys from listings")
+	addDefect(p.MayFailCorruptReads, "may answer 5xx for a corrupt object")
+	addDefect(p.MinKeyWriteInterval > 0, fmt.Sprintf("admits one write per key in %s", p.MinKeyWriteInterval))
+	addDefect(len(defects) == 0, "no known defect")
+	return p.Name + ": " + strings.Join(defects, ", ")
+}
+
+// WithProfile returns store with another Profile.
+func WithProfile(store Store, profile Profile) Store { return profiledStore{store, profile} }
+
+type profiledStore struct {
+	Store
+	profile Profile
+}
+
+func (s profiledStore) GetProfile() Profile { return s.profile }
