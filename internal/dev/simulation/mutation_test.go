@@ -35,7 +35,7 @@ var mutations = []struct {
 			if stored, err := c.reader.ReadRecord(ctx, record.Slot); err == nil && stored.Stamp == record.Stamp {
 				c.mutex.Lock()
 				for _, announced := range c.listStoredLocked() {
-					c.resolveLocked(announced, Result{}, errExpired)
+					c.resolveLocked(announced, Result{}, ErrExpired)
 				}
 				c.mutex.Unlock()
 			}
@@ -118,7 +118,7 @@ var mutations = []struct {
 		}
 		state, err := LoadExisting(ctx, repo)`}}},
 	{"base-in-name", []patch{
-		{"repository/repolog/submit.go", "keys.GetPackKey(l.name, base, hash)", "keys.GetPackKey(l.name, 0, hash)"},
+		{"repository/repolog/submission.go", "keys.GetPackKey(l.name, base, hash)", "keys.GetPackKey(l.name, 0, hash)"},
 		{"maintenance/garbage.go", "objects = append(objects, stored)", `if !stored.isUpload {
 				stored.base = c.getState().Slot
 			}

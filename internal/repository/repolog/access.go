@@ -2,9 +2,7 @@ package repolog
 
 import (
 	"context"
-	"errors"
 
-	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -27,18 +25,6 @@ func confirmAccess(ctx context.Context, operation *repostate.Operation) error {
 		return check(ctx)
 	}
 	return nil
-}
-
-// newUploadCheck returns confirmAccess for an upload in progress. Its error wraps no refusal,
-// which would tell the client that nothing was changed: an earlier attempt may have stored the upload.
-func newUploadCheck(ctx context.Context, operation *repostate.Operation) func() error {
-	return func() error {
-		err := confirmAccess(ctx, operation)
-		if err == nil || errors.Is(err, objstore.ErrUnavailable) {
-			return err
-		}
-		return errors.New(err.Error())
-	}
 }
 
 // startsChange is false for maintenance, and for the steps of a rename after its freeze, which must finish.

@@ -59,7 +59,7 @@ func (r *Reader) loadAnchor(slot uint64) (repostate.Anchor, error) {
 func (r *Reader) adoptFromKey(listed listedUpload) (repostate.Proposal, bool) {
 	operation, err := listed.decodeInlineOperation()
 	if err != nil || r.client.mayBeRestored(listed, operation) || r.mayPrecedeRepair(listed, operation) ||
-		r.mayBeDamaged(listed, operation) || r.mayBeInitialUpload(listed, operation) {
+		r.mayBeDamaged(listed, operation) || operation.Anchor == nil {
 		return repostate.Proposal{}, false
 	}
 	if requiredKeys, err := r.listRequiredKeys(listed, operation); err != nil || len(requiredKeys) > 0 {
@@ -83,11 +83,6 @@ func (r *Reader) adoptUpload(ctx context.Context, listed listedUpload) (repostat
 	}
 	if r.client.mayBeRestored(listed, operation) || r.mayPrecedeRepair(listed, operation) {
 		return repostate.Proposal{}, errForeignHistory
-	}
-	if r.mayBeInitialUpload(listed, operation) {
-		if err := r.checkUnanchoredUpload(ctx, listed, operation); err != nil {
-			return repostate.Proposal{}, err
-		}
 	}
 	if r.mayBeDamaged(listed, operation) {
 		if err := r.verifyUploadContent(ctx, listed, operation); err != nil {
@@ -145,7 +140,7 @@ func (r *Reader) checkRequiredKeys(ctx context.Context, listed listedUpload, ope
 // checkAnchor returns errForeignHistory unless the log has the slot of expected. Earlier releases wrote no anchor.
 func (r *Reader) checkAnchor(expected *repostate.Anchor) error {
 	if expected == nil {
-		return nil
+		return errForeignHistory
 	}
 	actual, err := r.loadAnchor(expected.Slot)
 	if errors.Is(err, objstore.ErrNotFound) || err == nil && actual != *expected {

@@ -27,8 +27,8 @@ const (
 // minSlotPeriod is the shortest time between two listings of a combiner, and so between its batches.
 const minSlotPeriod roundTrips = 0.25
 
-// errExpired reports that every slot of an announcement's window was written without it.
-var errExpired = errors.New("announcement expired")
+// ErrExpired reports that every slot of an announcement's window was written without it.
+var ErrExpired = errors.New("announcement expired")
 
 // announcement is an upload of this Log that waits for its verdict.
 type announcement struct {
@@ -50,7 +50,10 @@ type announcement struct {
 
 // announceOperation stores an upload, after which any instance may decide it. A crash
 // before the PUT leaves nothing; after it, an upload that is decided or collected.
-func (c *committer) announceOperation(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader, window uint64) (*announcement, error) {
+func (c *committer) announceOperation(ctx context.Context, operation repostate.Operation, storedPack *io.SectionReader, window uint64, checkAccess func(context.Context) error) (*announcement, error) {
+	if checkAccess == nil {
+		checkAccess = func(context.Context) error { return nil }
+	}
 	applied, epoch := c.reader.getState(), c.reader.startEpoch()
 	operation.Anchor = new(repostate.NewAnchor(applied.Slot, applied.Stamp))
 	manifest := c.client.encodeManifest(&operation)
@@ -77,7 +80,7 @@ func (c *committer) announceOperation(ctx context.Context, operation repostate.O
 	if err := c.reader.confirmStateAfterRepair(ctx); err != nil {
 		return nil, err
 	}
-	if err := confirmAccess(ctx, &operation); err != nil {
+	if err := checkAccess(ctx); err != nil {
 		return nil, err
 	}
 	announced := c.registerAnnouncement(keys.Upload{Hash: hash, HasPack: storedPack != nil}, &operation, len(manifest), window)
@@ -89,7 +92,7 @@ func (c *committer) announceOperation(ctx context.Context, operation repostate.O
 	}
 	announced.epoch = epoch
 	awaitConfirmation := c.reader.startEarlyConfirmation(epoch)
-	if err = c.reader.store.Put(objstore.WithWriteCheck(queueContext, newUploadCheck(ctx, &operation)), announced.key, body); err == nil {
+	if err = c.reader.store.Put(objstore.WithWriteCheck(queueContext, newUploadCheck(ctx, checkAccess)), announced.key, body); err == nil {
 		err = awaitConfirmation(ctx)
 	}
 
@@ -201,7 +204,7 @@ func (c *committer) deliverVerdicts(previous *repostate.State, record *repostate
 			announced.evidence = c.reader.position.evidence
 			c.resolveLocked(announced, Result{
 				Verdict: decision.Verdict, Slot: record.Slot, Pack: decision.Operation.Pack, State: state,
-				UploadKey: announced.key, previous: previous, record: record, decisionIndex: index,
+				UploadKey: announced.key, Previous: previous, Record: record, DecisionIndex: index,
 			}, nil)
 		}
 	}
@@ -214,7 +217,7 @@ func (c *committer) deliverVerdicts(previous *repostate.State, record *repostate
 	// The order of a map would keep a simulation from replaying.
 	slices.SortFunc(expired, func(left, right *announcement) int { return cmp.Compare(left.key, right.key) })
 	for _, announced := range expired {
-		c.resolveLocked(announced, Result{}, errExpired)
+		c.resolveLocked(announced, Result{}, ErrExpired)
 	}
 }
 

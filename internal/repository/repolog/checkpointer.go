@@ -123,9 +123,6 @@ func (c *checkpointer) writeCheckpoint(ctx context.Context, state *repostate.Sta
 	}
 	listing, err := c.reader.listLog(ctx)
 	if err == nil {
-		err = c.reader.detectUnmarkedRepair(ctx, listing, state)
-	}
-	if err == nil {
 		err = c.reader.confirmListedSlots(ctx, listing, state.Slot)
 	}
 	if err != nil {

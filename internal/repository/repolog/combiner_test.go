@@ -2,9 +2,7 @@ package repolog
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,7 +18,6 @@ import (
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
-	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 func TestCombinerWithStalledListingsDoesNotStarveFollowers(t *testing.T) {
@@ -54,35 +51,6 @@ func TestCombinerWithStalledListingsDoesNotStarveFollowers(t *testing.T) {
 		createBranches(t, follower, 2, 2)
 		assert.Less(t, time.Since(start), maxDelay)
 		group.Wait()
-	})
-}
-
-// encodeVersion1Slot returns a slot without decisions, as a combiner of format version 1 stores it.
-func encodeVersion1Slot(slot uint64) []byte {
-	frame := (&repostate.Record{Slot: slot, Stamp: repostate.Stamp{Time: repostate.NewTimestamp(time.Now()), Combining: true}}).Encode()
-	frame = frame[:len(frame)-crc32.Size]
-	frame[len("PLSL")] = 1
-	return binary.BigEndian.AppendUint32(frame, crc32.Checksum(frame, crc32.MakeTable(crc32.Castagnoli)))
-}
-
-func TestCombinerOfVersion1DoesNotStarveAPush(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		memory := objstore.NewMemory()
-		var combiner sync.WaitGroup
-		defer combiner.Wait()
-		combiner.Go(func() {
-			for slot := uint64(1); slot <= 1000; slot++ {
-				if err := memory.Create(t.Context(), keys.GetSlotKey(testRepository, slot), encodeVersion1Slot(slot)); err != nil {
-					return
-				}
-				time.Sleep(testLatency * 11 / 10)
-			}
-		})
-		time.Sleep(time.Second)
-		log, _ := openRecordedLog(t, memory)
-		start := time.Now()
-		createBranches(t, log, 1, 1)
-		assert.Less(t, time.Since(start), 50*testLatency)
 	})
 }
 

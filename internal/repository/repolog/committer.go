@@ -28,9 +28,7 @@ type committer struct {
 	proposedSlot atomic.Uint64
 	// lastBatchSize is the number of decisions in the last applied record.
 	lastBatchSize atomic.Int64
-	// isPreempting is true during preemptVersion1Combiner.
-	isPreempting atomic.Bool
-	events       *eventQueue
+	events        *eventQueue
 	// uploadPermits admits maxConcurrentUploads small uploads.
 	uploadPermits *semaphore.Weighted
 

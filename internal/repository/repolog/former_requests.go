@@ -57,7 +57,7 @@ func (o *Observation) replayCopyUnderFormerName(ctx context.Context, state *repo
 	if record.Decisions[index].Verdict.IsRedirect() { // It sends the push to this name.
 		return Result{}, errNoEarlierCopy
 	}
-	return Result{Verdict: record.Decisions[index].Verdict, State: state, record: record, decisionIndex: index}, nil
+	return Result{Verdict: record.Decisions[index].Verdict, State: state, Record: record, DecisionIndex: index}, nil
 }
 
 func (o *Observation) findCopyUnderFormerName(ctx context.Context, state *repostate.State, id repostate.RequestID) (*slotAddress, error) {

@@ -24,16 +24,16 @@ var (
 
 // IsReplayed reports whether r is the result of an earlier copy of the request. It then
 // has no Pack or UploadKey, and its State is a fresh one, in which the effect still holds.
-func (r Result) IsReplayed() bool { return r.record != nil && r.previous == nil }
+func (r Result) IsReplayed() bool { return r.Record != nil && r.Previous == nil }
 
 // EndsRequest reports whether the log gives every copy of the request this verdict.
 func (r Result) EndsRequest() bool {
-	return r.record != nil && r.record.Decisions[r.decisionIndex].EndsRequest()
+	return r.Record != nil && r.Record.Decisions[r.DecisionIndex].EndsRequest()
 }
 
 // GetOperation returns the operation that the log holds.
 func (r Result) GetOperation() *repostate.Operation {
-	return r.record.Decisions[r.decisionIndex].Operation
+	return r.Record.Decisions[r.DecisionIndex].Operation
 }
 
 // Refuse returns the result of a request that this instance rejects on fresh state. With a request
@@ -157,7 +157,7 @@ func (o *Observation) replayRequest(ctx context.Context, id repostate.RequestID,
 	if !isCurrent {
 		return Result{}, ErrChangedAgain
 	}
-	return Result{Verdict: decision.Verdict, Slot: slot, State: state, record: record, decisionIndex: index}, nil
+	return Result{Verdict: decision.Verdict, Slot: slot, State: state, Record: record, DecisionIndex: index}, nil
 }
 
 // findFinalDecision returns the index in record of the decision that ends the request with id, or -1.

@@ -21,6 +21,8 @@ type Log struct {
 	committer    *committer
 	checkpointer *checkpointer
 	requests     *requestIndex
+	// recordHandler may be nil.
+	recordHandler func(*repostate.Record)
 }
 
 // Open returns a cold Log for the repository. It sends no request.
@@ -56,6 +58,9 @@ func (l *Log) StoreRefTable(ctx context.Context, state *repostate.State) {
 func (l *Log) handleRecord(previous *repostate.State, record *repostate.Record, state *repostate.State) (followUp func()) {
 	l.requests.addRecord(record)
 	l.requests.evictEntries(record.Time.ToTime().Add(-maxSearchedAge))
+	if l.recordHandler != nil {
+		l.recordHandler(record)
+	}
 	l.committer.deliverVerdicts(previous, record, state)
 	switch {
 	case record.WriterID == l.committer.writerID:

@@ -60,7 +60,7 @@ func (c *committer) proposeSlot(ctx context.Context, state *repostate.State, pla
 		return true, nil
 	case err == nil:
 		c.reader.observeHead(record.Slot, time.Time{})
-		return false, c.preemptVersion1Combiner(ctx)
+		return false, nil
 	default:
 		_, syncErr := c.reader.ReadState(ctx, Fresh)
 		return false, errors.Join(fmt.Errorf("create slot %d of %s: %w", record.Slot, c.reader.name, err), syncErr)
@@ -108,9 +108,6 @@ func (c *committer) newStamp(mark commitpolicy.Mark) repostate.Stamp {
 
 // getMark is the inverse of newStamp, for the last applied slot.
 func getMark(current position) commitpolicy.Mark {
-	if current.isVersion1() {
-		return commitpolicy.Mark{}
-	}
 	stamp := current.state.Stamp
 	return commitpolicy.Mark{
 		IsCombining: stamp.Combining, IsTakeover: stamp.IsTakeover, SlotInterval: current.slotInterval, LastShardedSlot: stamp.LastShardedSlot,

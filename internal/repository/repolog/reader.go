@@ -32,8 +32,6 @@ type Reader struct {
 	throttledAt atomic.Pointer[time.Time]
 	// lastRestart is nil until recordPossibleRestart.
 	lastRestart atomic.Pointer[possibleRestart]
-	// initialUploadIDs is nil until loadInitialUploads.
-	initialUploadIDs atomic.Pointer[uploadIDSet]
 	// unreadableKeys holds the keys of the checkpoints during startDamageConfirmation.
 	unreadableKeys sync.Map
 	// unreadableSlots holds the slots for which tryReadSlotPrefix last returned an *unreadableError.
@@ -125,8 +123,6 @@ type position struct {
 	writtenAt time.Time
 	// slotInterval is the interval that the record of state.Slot states, if that was read.
 	slotInterval time.Duration
-	// lastVersion1Slot is the slot of the last applied record of format version 1.
-	lastVersion1Slot uint64
 	// lastDamagedSlot is the newest applied slot that failed a comparison with its cached frame, or 0.
 	lastDamagedSlot uint64
 	// pushReadAt is when a push last asked for a fresh state, and readAt when any other request did.
@@ -298,9 +294,6 @@ func (r *Reader) applyRecordsAndUnlock() (missing []*repostate.RefBlock) {
 		delete(r.unapplied, record.Slot)
 		if r.isReloading {
 			r.recordsDuringReload = append(r.recordsDuringReload, record)
-		}
-		if record.IsVersion1 {
-			r.position.lastVersion1Slot = record.Slot
 		}
 		r.position.decisionCount = r.countDecisions(r.position, record)
 		r.setStateLocked(state, time.Duration(record.IntervalMilliseconds)*time.Millisecond, received.epoch)

@@ -23,8 +23,6 @@ var errRepaired = fmt.Errorf("%w: the log was repaired after this process loaded
 // repairDetector compares the repair markers of each listing with those of the first. It is safe for concurrent use.
 type repairDetector struct {
 	isRepaired atomic.Bool
-	// hasSeenCheckpoint is true once the Reader has listed or stored a numbered checkpoint.
-	hasSeenCheckpoint atomic.Bool
 	// firstListedRepair is nil until a listing shows a marker.
 	firstListedRepair atomic.Pointer[listedRepair]
 	// stateComparison is nil until confirmStateAfterRepair starts it.

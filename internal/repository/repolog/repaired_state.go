@@ -3,7 +3,6 @@ package repolog
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -46,30 +45,4 @@ func (r *Reader) compareWithReplay(ctx context.Context, state *repostate.State) 
 		return errRepaired
 	}
 	return nil
-}
-
-// detectUnmarkedRepair returns errRepaired if a repair by release 0.2.0 has changed state. That release stores no marker, so the
-// only sign in listing is that the checkpoints were deleted. See journal/bug-repair-without-marker-is-overwritten.md.
-func (r *Reader) detectUnmarkedRepair(ctx context.Context, listing logListing, state *repostate.State) error {
-	if !r.repairs.hasSeenCheckpoint.Load() || len(listing.checkpoints) > 0 || len(listing.repairMarkerKeys) > 0 || !r.hasRebuiltSlot(ctx, state.Slot) {
-		return nil
-	}
-	err := r.compareWithReplay(ctx, state)
-	if errors.Is(err, errRepaired) {
-		r.reportRepair()
-	} else if errors.Is(err, repostate.ErrDamaged) {
-		return nil
-	}
-	return err
-}
-
-// hasRebuiltSlot reports whether a repair has written a slot up to lastSlot. It returns false
-// at a slot that it cannot read: no repair has completed then, and cold readers need a checkpoint.
-func (r *Reader) hasRebuiltSlot(ctx context.Context, lastSlot uint64) bool {
-	for record, err := range r.ReadRecordsBackward(ctx, 1, lastSlot) {
-		if err != nil || record.WriterID == 0 {
-			return err == nil
-		}
-	}
-	return false
 }

@@ -2,7 +2,6 @@ package repolog
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
@@ -21,29 +19,6 @@ func simulateRepairWithoutMarker(t *testing.T, store objstore.Store, slot uint64
 	t.Helper()
 	simulateRepair(t, store, slot, decisionCount)
 	require.NoError(t, store.Delete(t.Context(), listKeys(t, store, keys.GetRepairMarkerPrefix(testRepository))...))
-}
-
-func TestRepairWithoutMarkerIsNotOverwrittenByACheckpoint(t *testing.T) {
-	for _, test := range []struct {
-		slotCount    int
-		repairedSlot uint64
-	}{{5, 2}, {25, 10}, {2 * longTailLength, 10}} {
-		t.Run(fmt.Sprint(test), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				memory, warm := newHistory(t, test.slotCount)
-				simulateRepairWithoutMarker(t, memory, test.repairedSlot, 0)
-				for branch := 101; branch <= 100+checkpointInterval && !warm.IsRolledBack(); branch++ {
-					syncLog(t, warm)
-					if _, err := submitPush(t.Context(), warm, newBranchUpdate(branch, object.ID{}, newID(branch))); err != nil {
-						require.ErrorIs(t, err, errRepaired)
-					}
-					time.Sleep(5 * time.Second)
-				}
-				require.Empty(t, listCheckpointKeys(t, memory))
-				require.True(t, warm.IsRolledBack())
-			})
-		})
-	}
 }
 
 func TestEarlierRepairWithoutMarkerDoesNotBlockCheckpoints(t *testing.T) {

@@ -52,9 +52,6 @@ func (r *Reader) markDamaged(slot uint64) {
 func (r *Reader) observeCheckpoint(slot uint64) {
 	r.expectedCheckpointSlot.Store(slot)
 	r.storedCheckpointSlot.Store(slot)
-	if slot > 0 {
-		r.repairs.hasSeenCheckpoint.Store(true)
-	}
 }
 
 // isAfterCheckpoint reports whether a cold reader probably needs slot.

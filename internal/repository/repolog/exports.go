@@ -1,0 +1,46 @@
+package repolog
+
+import (
+	"context"
+	"time"
+
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// Head is what a Reader knows about the end of the log at one instant.
+type Head struct {
+	// State is the last applied state, and Slot the newest slot that is known to exist.
+	State *repostate.State
+	Slot  uint64
+	// FreshAt is an instant at which no later slot existed.
+	FreshAt time.Time
+}
+
+// WatchHead returns the Head, and a channel that is closed at its next change.
+func (r *Reader) WatchHead() (Head, <-chan struct{}) {
+	current, changed := r.watchPosition()
+	return Head{State: current.state, Slot: current.head, FreshAt: current.freshAt}, changed
+}
+
+// GetState returns the last applied state, which may be of any age.
+func (r *Reader) GetState() *repostate.State { return r.getState() }
+
+// ReadRecentHead returns a slot that exists and was the newest moments ago.
+func (r *Reader) ReadRecentHead(ctx context.Context) (uint64, error) { return r.getRecentHead(ctx) }
+
+// StartSync starts a sync whose first request follows the call, and does not wait for it.
+func (r *Reader) StartSync() { r.joinNextRound() }
+
+// GetRoundTrip returns the mean duration of a store request.
+func (r *Reader) GetRoundTrip() time.Duration { return r.client.toDuration(1) }
+
+// ReadWallClock calls Options.ReadWallClock.
+func (r *Reader) ReadWallClock() time.Time { return r.client.options.ReadWallClock() }
+
+// ConfirmRecord returns nil only if a verdict in record, which the caller has just read, may be sent to a client.
+func (r *Reader) ConfirmRecord(ctx context.Context, record *repostate.Record) error {
+	return r.confirmReplayedSlot(ctx, record)
+}
+
+// SetRecordHandler must precede the first read. handler receives each applied record in order, and must not call the Log.
+func (l *Log) SetRecordHandler(handler func(*repostate.Record)) { l.recordHandler = handler }
