@@ -135,8 +135,11 @@ func readNewestList(ctx context.Context, store objstore.Store, known List) (List
 // findNewestRevision returns the newest listed revision, or 0.
 func findNewestRevision(ctx context.Context, store objstore.Store) (uint32, error) {
 	for info, err := range objstore.ListAll(ctx, store, objstore.ListQuery{Prefix: keys.RevocationsRoot, MaxKeys: 1}) {
-		if revision, ok := keys.ParseRevocationKey(info.Key); ok || err != nil {
-			return revision, err
+		if err != nil {
+			return 0, err
+		}
+		if revision, ok := keys.ParseRevocationKey(info.Key); ok {
+			return revision, nil
 		}
 	}
 	return 0, nil
