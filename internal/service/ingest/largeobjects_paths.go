@@ -26,7 +26,7 @@ var errPointerSearchTooLarge = errors.New("search for Git LFS pointers exceeds m
 type attributedDirectory struct {
 	id     object.ID
 	prefix string
-	rules  *gitattributes.FilterRules
+	rules  *gitattributes.Rules
 	// ruleByteCount is the size of the files of rules.
 	ruleByteCount int
 }
