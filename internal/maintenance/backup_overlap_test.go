@@ -217,7 +217,7 @@ func TestRecreatedTargetHoldsAPinThatObservedLaterSlotsThanItsFreeze(t *testing.
 func TestReplacementPinIsNotThePinOfARename(t *testing.T) {
 	replacement := repository.NewReplacementPin(renamed, repostate.Source{AddedAt: 1})
 	state := &repostate.State{Metadata: repostate.Metadata{Pins: []repostate.Pin{
-		{ID: 3, Slot: 3, Holder: renamed, HolderSlot: replacement.HolderSlot}, {ID: 4, Slot: 4, Holder: renamed},
+		{ID: 3, Slot: 3, Holder: renamed, Kind: replacement.Kind, SourceAddedAt: replacement.SourceAddedAt}, {ID: 4, Slot: 4, Holder: renamed},
 	}}}
 	pin, _ := repository.Rename{Source: project, Target: renamed, FrozenSlot: 2}.FindPin(state)
 	assert.EqualValues(t, 4, pin.ID)

@@ -19,7 +19,7 @@ type version1History struct {
 
 func readVersion1History(ctx context.Context, repo syncedRepository) (history version1History, _ error) {
 	for record, err := range repo.Log.ReadRecords(ctx, 1, repo.state.Slot) {
-		if err != nil || !record.IsVersion1 {
+		if err != nil || record.LegacyVersion != 1 {
 			return history, err
 		}
 		for _, decision := range record.Decisions {

@@ -100,7 +100,7 @@ func (c *collection) listUnpinnedHolders(ctx context.Context, objects []storedOb
 	operations, err := mapConcurrently(ctx, c.options.CollectionConcurrency, announcementKeys, c.repository.Log.ReadAnnouncement)
 	isPlaced := make(map[repostate.AddPin]bool)
 	for _, pin := range state.Pins {
-		isPlaced[repostate.AddPin{Holder: pin.Holder, HolderSlot: pin.HolderSlot}] = true
+		isPlaced[repostate.AddPin{Holder: pin.Holder, HolderSlot: pin.HolderSlot, Kind: pin.Kind, SourceAddedAt: pin.SourceAddedAt}] = true
 	}
 	holders := make(map[string]reponame.Name)
 	for index, operation := range operations {

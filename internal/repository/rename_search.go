@@ -63,7 +63,7 @@ func (r *Repository) searchRename(ctx context.Context, state *repostate.State, c
 		return Rename{}, false, err
 	}
 	for _, decision := range created.Decisions {
-		if create := decision.Operation.Create; create != nil && decision.Verdict.IsAccepted() && !created.IsVersion1 {
+		if create := decision.Operation.Create; create != nil && decision.Verdict.IsAccepted() && created.LegacyVersion != 1 {
 			search.origin = create.Settings
 		}
 	}
@@ -93,7 +93,7 @@ func (s *renameSearch) addRecord(record *repostate.Record) {
 		operation := decision.Operation
 		switch isRestore := operation.Create != nil && operation.Create.RestoredPinID != 0; {
 		case !decision.Verdict.IsAccepted():
-		case record.IsVersion1, isRestore && s.origin.RenamedFrom == "":
+		case record.LegacyVersion == 1, isRestore && s.origin.RenamedFrom == "":
 			s.isInconclusive = true
 		case isRestore && Rename{Source: s.origin.RenamedFrom, FrozenSlot: s.origin.OriginSlot}.IsOriginOf(operation.Create.Settings):
 			s.nextSlot = 0 // This is the last restore of the repository.

@@ -8,21 +8,20 @@ import (
 )
 
 // A backup may hold a fork's log without its pin. The source's restored log then assigns that ID to another
-// pin, and collection adds a replacement pin. The HolderSlot of that is replacementHolderSlot + Source.AddedAt.
-const replacementHolderSlot = 1 << 62
+// pin, and collection adds a replacement pin.
 
 // NewReplacementPin returns the operation that replaces the lost pin of source for the name holder.
 func NewReplacementPin(holder reponame.Name, source repostate.Source) *repostate.AddPin {
-	return &repostate.AddPin{Holder: holder, HolderSlot: replacementHolderSlot + source.AddedAt}
+	return &repostate.AddPin{Holder: holder, Kind: repostate.ReplacementPin, SourceAddedAt: source.AddedAt}
 }
 
 // IsReplacementPin reports whether pin came from NewReplacementPin. It need not cover all that its holder inherited.
-func IsReplacementPin(pin repostate.Pin) bool { return pin.HolderSlot >= replacementHolderSlot }
+func IsReplacementPin(pin repostate.Pin) bool { return pin.Kind == repostate.ReplacementPin }
 
 // IsPinOfSource reports whether pin, of the log source.Name, is that of source in holderState of the name holder.
 func IsPinOfSource(pin repostate.Pin, holder reponame.Name, holderState *repostate.State, source repostate.Source) bool {
 	if pin.Holder != holder || IsReplacementPin(pin) {
-		return pin.Holder == holder && pin.HolderSlot == replacementHolderSlot+source.AddedAt
+		return pin.Holder == holder && pin.SourceAddedAt == source.AddedAt
 	}
 	hasReusedID := func(other repostate.Source) bool {
 		return other.Name == source.Name && other.PinID == source.PinID && other.AddedAt > source.AddedAt

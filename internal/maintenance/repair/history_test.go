@@ -80,7 +80,7 @@ func TestRepairOmitsAnUploadOfALostHistory(t *testing.T) {
 	runOnGeneratedLog(t, func(_ *testing.T, g *generatedLog) {
 		g.commitToBranches("main", "first")
 		foreign := g.newCommit(g.state, "child")
-		foreign.Anchor = new(repostate.NewAnchor(g.state.Slot, repostate.Stamp{WriterID: 8}))
+		foreign.Position = &repostate.Position{Slot: g.state.Slot, Hash: repostate.SlotHash{8}}
 		g.storeUpload(foreign)
 		g.commitToBranches("second", "third")
 		g.loseSlotRange(3, 3)

@@ -137,7 +137,7 @@ func (i *inventory) scanSlots(ctx context.Context, log *repolog.Log, isUnreadabl
 		}
 		predecessor := previous
 		previous = record
-		if predecessor.Slot+1 < slot || record.FollowsState(&repostate.State{Metadata: repostate.Metadata{Slot: predecessor.Slot, Stamp: predecessor.Stamp}}) {
+		if predecessor.Slot+1 < slot || record.FollowsState(&repostate.State{Metadata: repostate.Metadata{Slot: predecessor.Slot, Stamp: predecessor.Stamp, Hash: predecessor.GetPosition().Hash}}) {
 			return nil
 		}
 		isContinued, err := log.IsContinuedByEarlierRelease(ctx, slot)

@@ -101,7 +101,7 @@ func (o *outcome) decideSlot(state *repostate.State, stamp repostate.Stamp) *rep
 			return o.isAccepted(c)
 		})
 	}
-	next := state.Apply(state.DecideAgain(accepted, stamp))
+	next := state.Apply(state.Decide(accepted, stamp))
 	for _, c := range expiring {
 		if o.isAccepted(c) {
 			continue
@@ -114,7 +114,7 @@ func (o *outcome) decideSlot(state *repostate.State, stamp repostate.Stamp) *rep
 			accepted = append(accepted, c.Proposal)
 		}
 	}
-	return state.DecideAgain(accepted, stamp)
+	return state.Decide(accepted, stamp)
 }
 
 // evaluateAfter returns the verdicts of pending in a slot that starts with accepted.
@@ -127,7 +127,7 @@ func (o *outcome) evaluateAfter(state *repostate.State, accepted []repostate.Pro
 		proposals = append(proposals, c.Proposal)
 	}
 	o.stepCount += len(proposals)
-	for index, decision := range state.DecideAgain(proposals, repostate.Stamp{}).Decisions[len(accepted):] {
+	for index, decision := range state.Decide(proposals, repostate.Stamp{}).Decisions[len(accepted):] {
 		verdicts[pending[index]] = decision.Verdict
 	}
 	return verdicts

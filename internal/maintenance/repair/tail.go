@@ -25,7 +25,7 @@ type tail struct {
 	// records holds the later slots that remain, and the missing ones that have a copy.
 	records map[uint64]*repostate.Record
 	// anchors holds the anchor of each stored slot.
-	anchors map[uint64]repostate.Anchor
+	anchors map[uint64]repostate.Position
 	// unknownSlots holds the other missing slots, oldest first.
 	unknownSlots []uint64
 	// candidates are the uploads that an unknown slot may have held, oldest first.
@@ -45,7 +45,7 @@ type tail struct {
 // loadTail reads every slot, because the log must be readable without its checkpoints after the repair.
 func loadTail(ctx context.Context, store objstore.Store, logs *repolog.Client, name reponame.Name, stored *inventory, copies map[uint64][]byte) (t *tail, err error) {
 	log := logs.Open(name)
-	t = &tail{inventory: stored, start: &repostate.State{}, records: map[uint64]*repostate.Record{}, anchors: map[uint64]repostate.Anchor{}}
+	t = &tail{inventory: stored, start: &repostate.State{}, records: map[uint64]*repostate.Record{}, anchors: map[uint64]repostate.Position{}}
 	if err := t.readRecords(ctx, log); err != nil {
 		return nil, err
 	}
@@ -78,7 +78,7 @@ func (t *tail) readRecords(ctx context.Context, log *repolog.Log) error {
 			t.records[record.Slot] = record
 		}
 		if record.WriterID != 0 { // A rebuilt slot has lost its stamp.
-			t.anchors[record.Slot] = repostate.NewAnchor(record.Slot, record.Stamp)
+			t.anchors[record.Slot] = record.GetPosition()
 		}
 		return nil
 	})
@@ -104,9 +104,9 @@ func (t *tail) readCandidates(ctx context.Context, log *repolog.Log) error {
 	for _, proposal := range proposals {
 		if slots := t.listWindow(proposal.UploadWindow); len(slots) > 0 && !isDecided[proposal.UploadWindow.ID] {
 			c := newCandidate(proposal, slots)
-			if anchor := c.Operation.Anchor; anchor != nil {
+			if anchor := c.Operation.Position; anchor != nil {
 				stored, isStored := t.anchors[anchor.Slot]
-				c.isForeign, c.Operation.Anchor = isStored && stored != *anchor, nil
+				c.isForeign, c.Operation.Position = isStored && stored != *anchor, nil
 			}
 			t.candidates = append(t.candidates, c)
 		}

@@ -26,10 +26,11 @@ func TestDetachedSlotThatAnEarlierReleaseContinuedIsAccepted(t *testing.T) {
 	runOnFixture(t, func(t *testing.T, f *fixture) {
 		state := f.Sync(project)
 		detached := state.Decide(nil, repostate.Stamp{WriterID: 1})
-		detached.PredecessorDigest++
+		detached.PredecessorHash[0]++
 		f.writeKey(keys.GetSlotKey(project, detached.Slot), detached.Encode())
 		f.requireProblemKind(project, "slot")
-		continued := state.Apply(detached).DecideAgain(nil, repostate.Stamp{WriterID: 2})
+		continued := state.Apply(detached).Decide(nil, repostate.Stamp{WriterID: 2})
+		continued.PredecessorHash = repostate.SlotHash{}
 		f.writeKey(keys.GetSlotKey(project, continued.Slot), continued.Encode())
 		report, err := maintenancetest.StartInstance(t, f.store).Verify(project)
 		require.NoError(t, err)

@@ -39,6 +39,8 @@ type SettingsChange struct {
 	DefaultBranch string   `json:"default_branch,omitempty"`
 	Protect       []string `json:"protect,omitempty"`
 	Unprotect     []string `json:"unprotect,omitempty"`
+	// MissingLFSObjects is "reject" or "allow" if the event sets that policy.
+	MissingLFSObjects string `json:"missing_lfs_objects,omitempty"`
 	// At most one of ForkedFrom, RenamedFrom and Restored tells how a create came about.
 	ForkedFrom  reponame.Name `json:"forked_from,omitempty"`
 	RenamedFrom reponame.Name `json:"renamed_from,omitempty"`
@@ -134,6 +136,9 @@ func describeSettingsChange(operation *repostate.Operation) (change SettingsChan
 	case operation.GetConfigure() != nil:
 		configure := operation.GetConfigure()
 		change = SettingsChange{DefaultBranch: configure.Head, Protect: configure.Protect, Unprotect: configure.Unprotect}
+		if configure.MissingLFSObjects != nil {
+			change.MissingLFSObjects = configure.MissingLFSObjects.String()
+		}
 	case operation.Freeze != nil:
 		change.RenameTarget = operation.Freeze.Target
 	case operation.Delete != nil:

@@ -43,6 +43,7 @@ func (c *SettingsChange) appendSettings(text *strings.Builder) {
 	appendSetting("default branch", c.DefaultBranch)
 	appendSetting("protect", c.Protect...)
 	appendSetting("unprotect", c.Unprotect...)
+	appendSetting("missing LFS objects", c.MissingLFSObjects)
 }
 
 func (u RefUpdate) describeChange() string {

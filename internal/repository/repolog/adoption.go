@@ -24,14 +24,14 @@ const maxRequiredKeyCount = 8
 var errForeignHistory = errors.New("the upload belongs to another history of the log")
 
 // anchorCache holds the anchors of recent slots by their number modulo its size.
-type anchorCache map[uint64]repostate.Anchor
+type anchorCache map[uint64]repostate.Position
 
-func (c anchorCache) addAnchor(anchor repostate.Anchor) { c[anchor.Slot%anchorCacheSize] = anchor }
+func (c anchorCache) addAnchor(anchor repostate.Position) { c[anchor.Slot%anchorCacheSize] = anchor }
 
 // findAnchor returns the anchor of slot if it is cached.
-func (r *Reader) findAnchor(slot uint64) (anchor repostate.Anchor, isCached bool) {
+func (r *Reader) findAnchor(slot uint64) (anchor repostate.Position, isCached bool) {
 	if slot == 0 {
-		return repostate.NewAnchor(0, repostate.Stamp{}), true
+		return repostate.Position{}, true
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -40,15 +40,15 @@ func (r *Reader) findAnchor(slot uint64) (anchor repostate.Anchor, isCached bool
 }
 
 // loadAnchor returns the anchor of slot, or objstore.ErrNotFound.
-func (r *Reader) loadAnchor(slot uint64) (repostate.Anchor, error) {
+func (r *Reader) loadAnchor(slot uint64) (repostate.Position, error) {
 	if anchor, isCached := r.findAnchor(slot); isCached {
 		return anchor, nil
 	}
 	record, err, _ := r.reads.Do(fmt.Sprint("anchor ", slot), func() (any, error) { return r.ReadRecord(r.client.ctx, slot) })
 	if err != nil {
-		return repostate.Anchor{}, err
+		return repostate.Position{}, err
 	}
-	anchor := repostate.NewAnchor(slot, record.(*repostate.Record).Stamp)
+	anchor := record.(*repostate.Record).GetPosition()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.anchors.addAnchor(anchor)
@@ -59,16 +59,14 @@ func (r *Reader) loadAnchor(slot uint64) (repostate.Anchor, error) {
 func (r *Reader) adoptFromKey(listed listedUpload) (repostate.Proposal, bool) {
 	operation, err := listed.decodeInlineOperation()
 	if err != nil || r.client.mayBeRestored(listed, operation) || r.mayPrecedeRepair(listed, operation) ||
-		r.mayBeDamaged(listed, operation) || operation.Anchor == nil {
+		r.mayBeDamaged(listed, operation) || operation.Position == nil {
 		return repostate.Proposal{}, false
 	}
 	if requiredKeys, err := r.listRequiredKeys(listed, operation); err != nil || len(requiredKeys) > 0 {
 		return repostate.Proposal{}, false
 	}
-	if operation.Anchor != nil {
-		if anchor, _ := r.findAnchor(operation.Anchor.Slot); anchor != *operation.Anchor {
-			return repostate.Proposal{}, false
-		}
+	if anchor, _ := r.findAnchor(operation.Position.Slot); anchor != *operation.Position {
+		return repostate.Proposal{}, false
 	}
 	return listed.newProposal(operation), true
 }
@@ -81,7 +79,7 @@ func (r *Reader) adoptUpload(ctx context.Context, listed listedUpload) (repostat
 			return repostate.Proposal{}, err
 		}
 	}
-	if r.client.mayBeRestored(listed, operation) || r.mayPrecedeRepair(listed, operation) {
+	if operation.Position == nil || r.client.mayBeRestored(listed, operation) || r.mayPrecedeRepair(listed, operation) {
 		return repostate.Proposal{}, errForeignHistory
 	}
 	if r.mayBeDamaged(listed, operation) {
@@ -92,17 +90,17 @@ func (r *Reader) adoptUpload(ctx context.Context, listed listedUpload) (repostat
 	if err := r.checkRequiredKeys(ctx, listed, operation); err != nil {
 		return repostate.Proposal{}, err
 	}
-	return listed.newProposal(operation), r.checkAnchor(operation.Anchor)
+	return listed.newProposal(operation), r.checkAnchor(operation.Position)
 }
 
 // listRequiredKeys returns the keys that operation names and that a backup may lack, or errForeignHistory if it relies on
 // more than that. An anchor in a slot that the Reader has seen absent proves that the upload is from no backup.
 func (r *Reader) listRequiredKeys(listed listedUpload, operation *repostate.Operation) (requiredKeys []string, err error) {
 	current, _ := r.watchPosition()
-	if operation.Anchor != nil && current.firstAbsentSlot > 0 && operation.Anchor.Slot >= current.firstAbsentSlot {
+	if current.firstAbsentSlot > 0 && operation.Position.Slot >= current.firstAbsentSlot {
 		return nil, nil
 	}
-	if operation.Anchor != nil && requiresLiveAuthor(operation) {
+	if requiresLiveAuthor(operation) {
 		return nil, errForeignHistory
 	}
 	if operation.Pack != nil && !listed.hasPack {
@@ -137,8 +135,8 @@ func (r *Reader) checkRequiredKeys(ctx context.Context, listed listedUpload, ope
 	return err
 }
 
-// checkAnchor returns errForeignHistory unless the log has the slot of expected. Earlier releases wrote no anchor.
-func (r *Reader) checkAnchor(expected *repostate.Anchor) error {
+// checkAnchor returns errForeignHistory unless the log has the slot of expected.
+func (r *Reader) checkAnchor(expected *repostate.Position) error {
 	if expected == nil {
 		return errForeignHistory
 	}
@@ -155,7 +153,7 @@ func (c *Client) getStartSecond() time.Time { return c.options.GetStartTime().Tr
 // mayBeRestored reports whether listed may have been stored before the process started, as every upload of a backup is.
 // Within the start second, it exempts the pushes that rely on nothing but their upload and their anchor.
 func (c *Client) mayBeRestored(listed listedUpload, operation *repostate.Operation) bool {
-	if operation.Anchor != nil && operation.Push != nil && listed.hasPack == (operation.Pack != nil) {
+	if operation.Push != nil && listed.hasPack == (operation.Pack != nil) {
 		return listed.storedAt.Before(c.getStartSecond())
 	}
 	return listed.storedAt.Before(c.options.GetStartTime())
@@ -174,5 +172,5 @@ type listedRepair struct {
 // before its anchor. See journal/bug-upload-refused-after-repair-is-adopted.md.
 func (r *Reader) mayPrecedeRepair(listed listedUpload, operation *repostate.Operation) bool {
 	repair := r.repairs.firstListedRepair.Load()
-	return repair != nil && operation.Anchor != nil && operation.Anchor.Slot <= repair.head && listed.storedAt.Sub(repair.storedAt) < maxUploadDelayAfterRepair
+	return repair != nil && operation.Position.Slot <= repair.head && listed.storedAt.Sub(repair.storedAt) < maxUploadDelayAfterRepair
 }

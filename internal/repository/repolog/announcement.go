@@ -55,7 +55,7 @@ func (c *committer) announceOperation(ctx context.Context, operation repostate.O
 		checkAccess = func(context.Context) error { return nil }
 	}
 	applied, epoch := c.reader.getState(), c.reader.startEpoch()
-	operation.Anchor = new(repostate.NewAnchor(applied.Slot, applied.Stamp))
+	operation.Position = new(applied.GetPosition())
 	manifest := c.client.encodeManifest(&operation)
 	body := newUploadBody(storedPack, manifest)
 	hash, err := hashContent(body)

@@ -260,7 +260,7 @@ func (r *Reader) checkNextRecord(ctx context.Context) error {
 		return err
 	} else if isContinued {
 		unchecked := *next
-		unchecked.PredecessorDigest = 0
+		unchecked.PredecessorHash = repostate.SlotHash{}
 		r.publishRecord(&unchecked, 0)
 		return r.applyBlockedRecords(ctx)
 	}
@@ -276,7 +276,7 @@ func (r *Reader) IsContinuedByEarlierRelease(ctx context.Context, detachedSlot u
 		switch record, err := r.ReadRecord(ctx, slot); {
 		case errors.Is(err, objstore.ErrNotFound):
 			return false, nil
-		case err != nil || record.PredecessorDigest == 0 && record.WriterID != 0: // A slot that repair rebuilt has neither.
+		case err != nil || record.PredecessorHash.IsZero() && record.WriterID != 0: // A slot that repair rebuilt has neither.
 			return err == nil, err
 		}
 	}

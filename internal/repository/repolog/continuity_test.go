@@ -112,7 +112,8 @@ func TestLogThatAnEarlierReleaseContinuedAfterADetachedSlotIsServed(t *testing.T
 		memory, busy := writeSlotAcrossALoss(t, 1, func(store objstore.Store, _ *Log) {
 			createBranches(t, openLog(t, store, Options{Strategy: Group}), 101, 101)
 		})
-		continued := busy.getState().DecideAgain(nil, repostate.Stamp{WriterID: 1})
+		continued := busy.getState().Decide(nil, repostate.Stamp{WriterID: 1})
+		continued.PredecessorHash = repostate.SlotHash{}
 		require.NoError(t, memory.Create(t.Context(), keys.GetSlotKey(testRepository, continued.Slot), continued.Encode()))
 		assert.Equal(t, continued.Slot, syncLog(t, openLog(t, memory, Options{})).Slot)
 	})

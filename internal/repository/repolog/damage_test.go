@@ -110,7 +110,7 @@ func TestRepairedSlotDoesNotCountAsOneOfAnEarlierRelease(t *testing.T) {
 		memory, busy := writeSlotAcrossALoss(t, 1, func(store objstore.Store, _ *Log) {
 			createBranches(t, openLog(t, store, Options{Strategy: Group}), 101, 101)
 		})
-		repaired := busy.getState().DecideAgain(nil, repostate.Stamp{})
+		repaired := busy.getState().Decide(nil, repostate.Stamp{})
 		require.NoError(t, memory.Create(t.Context(), keys.GetSlotKey(testRepository, repaired.Slot), repaired.Encode()))
 		_, err := openLog(t, memory, Options{}).ReadState(t.Context(), Fresh)
 		require.ErrorContains(t, err, "slot 7 follows a lost slot 6")

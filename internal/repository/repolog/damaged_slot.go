@@ -36,7 +36,7 @@ func (r *Reader) sharesHistory(ctx context.Context, checkpoint *repostate.Checkp
 		return err == nil && next.FollowsState(state), reportGap(err)
 	}
 	if anchor, isCached := r.findAnchor(checkpoint.Metadata.Slot); isCached {
-		return anchor == repostate.NewAnchor(checkpoint.Metadata.Slot, checkpoint.Metadata.Stamp), nil
+		return anchor == checkpoint.Metadata.GetPosition(), nil
 	}
 	record, err := r.readPossiblyDamagedRecord(ctx, checkpoint.Metadata.Slot)
 	return err == nil && record.Stamp == checkpoint.Metadata.Stamp, reportGap(err)

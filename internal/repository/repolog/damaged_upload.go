@@ -35,7 +35,7 @@ type possibleRestart struct {
 }
 
 // precedesAnchor reports whether the slot of anchor, which may be nil, was written after the restart.
-func (p *possibleRestart) precedesAnchor(anchor *repostate.Anchor) bool {
+func (p *possibleRestart) precedesAnchor(anchor *repostate.Position) bool {
 	firstAbsentSlot := p.firstAbsentSlot.Load()
 	return anchor != nil && firstAbsentSlot > 0 && anchor.Slot >= firstAbsentSlot
 }
@@ -57,7 +57,7 @@ func (r *Reader) mayBeDamaged(listed listedUpload, operation *repostate.Operatio
 		return false
 	}
 	return restart.storeTime.Sub(listed.storedAt) >= time.Second ||
-		r.client.getUploadAge(listed).Abs() > maxTrustedUploadAge && !restart.precedesAnchor(operation.Anchor)
+		r.client.getUploadAge(listed).Abs() > maxTrustedUploadAge && !restart.precedesAnchor(operation.Position)
 }
 
 // verifyUploadContent compares the upload that holds the pack of operation with the hash in its key. If the content

@@ -26,7 +26,7 @@ func (s restartScenario) adoptUpload(t *testing.T) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, combiner := newHistory(t, 2)
 		storeUpload := func(operation *repostate.Operation, packSize int64, window uint64) listedUpload {
-			operation.Anchor = new(repostate.NewAnchor(2, combiner.getState().Stamp))
+			operation.Position = new(combiner.getState().GetPosition())
 			body := newUploadBody(objstore.NewBody(make([]byte, packSize)), combiner.client.encodeManifest(operation))
 			hash, err := hashContent(body)
 			require.NoError(t, err)

@@ -33,7 +33,7 @@ type resolvedFirstSlot struct{ stated, actual uint64 }
 // loadStateBeforeVersion1Restore returns the state before slot if that has format version 1 and undoes the last deletion, or nil.
 func (r *Reader) loadStateBeforeVersion1Restore(ctx context.Context, slot uint64) (*repostate.State, error) {
 	record, err := r.ReadRecord(ctx, slot)
-	if err != nil || !record.IsVersion1 {
+	if err != nil || record.LegacyVersion != 1 {
 		return nil, reportGap(err)
 	}
 	var restored *repostate.State

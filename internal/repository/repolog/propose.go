@@ -43,7 +43,7 @@ func (c *committer) proposeSlot(ctx context.Context, state *repostate.State, pla
 	}
 	record.IntervalMilliseconds = toMilliseconds(planned.mark.SlotInterval)
 	c.proposedSlot.Store(record.Slot)
-	encoded := record.Encode()
+	encoded := record.Seal()
 	c.reader.tail.publishProposal(record, encoded)
 	var duplicate errgroup.Group
 	var isDuplicateWon bool

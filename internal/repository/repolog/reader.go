@@ -315,7 +315,7 @@ func (r *Reader) applyRecordsAndUnlock() (missing []*repostate.RefBlock) {
 func (r *Reader) setStateLocked(state *repostate.State, slotInterval time.Duration, epoch requestEpoch) {
 	r.position.evidence.addSlot(state, epoch, r.startEpoch())
 	r.position.raiseHead(state.Slot)
-	r.anchors.addAnchor(repostate.NewAnchor(state.Slot, state.Stamp))
+	r.anchors.addAnchor(state.GetPosition())
 	if isCheckpointDue(state) {
 		r.expectedCheckpointSlot.Store(state.Slot)
 	}

@@ -68,7 +68,7 @@ func (u listedUpload) newProposal(operation *repostate.Operation) repostate.Prop
 	if u.hasPack {
 		proposed = withPackKey(*operation, u.key, u.window.Base)
 	}
-	proposed.Anchor = nil
+	proposed.CutPosition()
 	return repostate.Proposal{UploadWindow: u.window, Operation: proposed}
 }
 

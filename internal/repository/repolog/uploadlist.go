@@ -132,7 +132,7 @@ func (l *Log) ReadProposals(ctx context.Context, state *repostate.State, lastSlo
 			}
 			if err == nil {
 				proposals[index] = candidate.newProposal(operation)
-				proposals[index].Operation.Anchor = operation.Anchor
+				proposals[index].Operation.Position = operation.CutPosition()
 			}
 			return err
 		})

@@ -53,8 +53,9 @@ func (w *fieldWriter) writeBytes(value []byte) {
 }
 
 // readBytes returns a part of the input, which the caller must not retain.
-func (r *fieldReader) readBytes() []byte {
-	length := r.readInteger(math.MaxUint64)
+func (r *fieldReader) readBytes() []byte { return r.readFixedBytes(r.readInteger(math.MaxUint64)) }
+
+func (r *fieldReader) readFixedBytes(length uint64) []byte {
 	if length > uint64(len(r.data)) {
 		r.setError(errMalformedField)
 		return nil

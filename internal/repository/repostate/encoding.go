@@ -14,6 +14,13 @@ import (
 )
 
 const (
+	// FormatVersion is the version of the slots, checkpoints and manifests that this release writes.
+	FormatVersion = 3
+	// oldestFormatVersion is the oldest version that it reads.
+	oldestFormatVersion = 1
+)
+
+const (
 	recordMagic     = "PLSL"
 	checkpointMagic = "PLCP"
 	manifestMagic   = "PLMF"
@@ -53,11 +60,21 @@ func (m *Manifest) Encode() []byte { return encodeFrame(manifestMagic, m) }
 
 // DecodeRecord parses the stored form of the record of slot.
 func DecodeRecord(data []byte, slot uint64) (*Record, error) {
-	return decodeFrame(recordMagic, data, func(record *Record) bool {
+	record, err := decodeFrame(recordMagic, data, func(record *Record) bool {
 		return record.Slot == slot && !slices.ContainsFunc(record.Decisions, func(decision Decision) bool {
 			return !decision.Operation.isWellFormed() || decision.Verdict.Code >= verdictCodeCount
 		})
 	})
+	if err != nil || record.LegacyVersion != 0 {
+		return record, err
+	}
+	if reset := record.GetReset(); reset != nil {
+		if err := reset.State.openRefs(); err != nil {
+			return nil, err
+		}
+	}
+	record.hash = hashSlot(data)
+	return record, nil
 }
 
 // RecordPrefixSize is enough of a stored record to hold its slot and its stamp.
@@ -87,17 +104,25 @@ func DecodeFullCheckpoint(data []byte) (*Checkpoint, error) {
 
 func decodeCheckpoint(data []byte, isExpected func(*Checkpoint) bool) (*Checkpoint, error) {
 	checkpoint, err := decodeFrame(checkpointMagic, data, func(checkpoint *Checkpoint) bool { return isExpected(checkpoint) && checkpoint.isWellFormed() })
+	if err == nil {
+		err = checkpoint.openRefs()
+	}
 	if err != nil {
 		return nil, err
 	}
-	if len(checkpoint.Version1Refs) > 0 {
-		return nil, fmt.Errorf("%w: a checkpoint of version %d has refs of version 1", ErrDamaged, FormatVersion)
-	}
-	_, headErr := checkpoint.parseHead()
-	if err := cmp.Or(headErr, checkpoint.Refs.openBlocks(checkpoint.Metadata.Slot)); err != nil {
-		return nil, fmt.Errorf("%w refs: %w", ErrDamaged, err)
-	}
 	return checkpoint, nil
+}
+
+// openRefs validates and indexes the refs of a decoded checkpoint.
+func (c *Checkpoint) openRefs() error {
+	if len(c.Version1Refs) > 0 {
+		return fmt.Errorf("%w: a checkpoint of a later version has refs of version 1", ErrDamaged)
+	}
+	_, headErr := c.parseHead()
+	if err := cmp.Or(headErr, c.Refs.openBlocks(c.Metadata.Slot)); err != nil {
+		return fmt.Errorf("%w refs: %w", ErrDamaged, err)
+	}
+	return nil
 }
 
 func (c *Checkpoint) isWellFormed() bool {
@@ -113,6 +138,9 @@ func DecodeManifest(data []byte) (*Manifest, error) {
 
 func (o *Operation) isWellFormed() bool {
 	if o == nil || (o.Create != nil && slices.Contains(o.Create.Packs, nil)) {
+		return false
+	}
+	if o.Reset != nil && (o.Reset.State == nil || o.Reset.State.BaseSlot != 0 || !o.Reset.State.isWellFormed()) {
 		return false
 	}
 	change, _ := o.getChange()
@@ -132,7 +160,7 @@ func encodeFrame(magic string, value any) []byte {
 	return frame.Encode(magic, FormatVersion, encodeValue(value))
 }
 
-func decodeFrame[T any, P frameContent[T]](magic string, data []byte, isValid func(*T) bool) (*T, error) {
+func decodeFrame[T any](magic string, data []byte, isValid func(*T) bool) (*T, error) {
 	version, body, err := frame.Decode(magic, oldestFormatVersion, FormatVersion, data)
 	if err != nil {
 		return nil, err
@@ -144,8 +172,8 @@ func decodeFrame[T any, P frameContent[T]](magic string, data []byte, isValid fu
 	if !isValid(value) {
 		return nil, fmt.Errorf("%w: content is incomplete or belongs to another key", ErrDamaged)
 	}
-	if version == oldestFormatVersion {
-		P(value).upgradeFromVersion1()
+	if legacy, hasConversion := any(value).(legacyContent); hasConversion && version < FormatVersion {
+		legacy.upgradeFromVersion(version)
 	}
 	return value, nil
 }

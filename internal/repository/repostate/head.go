@@ -19,11 +19,6 @@ func (s *State) chooseHead(push *Push, operation *Operation) string {
 			return name
 		}
 	}
-	if operation.IsVersion1 {
-		for _, branch := range s.Refs.listFirst(NewPrefixRange(branchPrefix), 1) {
-			return branch.Name
-		}
-	}
 	return cmp.Or(push.findFirstBranch(), DefaultHead)
 }
 

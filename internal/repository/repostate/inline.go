@@ -10,17 +10,25 @@ import (
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
+// oldestInlineVersion is the first format version with manifests in the keys of packs. Stored slots repeat those keys.
+const oldestInlineVersion = 2
+
 // EncodeInlineManifest returns the compact form of operation for the key of its upload. If
 // isPackInUpload, it may omit the pack's Key and Base, which follow from that key.
 func EncodeInlineManifest(operation *Operation, isPackInUpload bool) []byte {
 	writer := fieldWriter{data: []byte{FormatVersion}}
-	if isPackInUpload && operation.fitsPushForm() {
+	bare := *operation
+	if position := bare.CutPosition(); isPackInUpload && bare.fitsPushForm() {
 		writer.writeInteger(formPush)
 		writer.writeBytes([]byte(operation.Actor))
 		writer.writeInteger(operation.ValidatedAt)
 		writer.writePackContent(operation.Pack)
 		writer.writeUpdates(operation.Push)
 		writer.writeRequest(operation)
+		if position != nil {
+			writer.writeInteger(position.Slot)
+			writer.data = append(writer.data, position.Hash[:]...)
+		}
 	} else {
 		writer.writeInteger(formCBOR)
 		writer.writeBytes(encodeValue(operation))
@@ -34,7 +42,7 @@ func DecodeInlineManifest(data []byte) (*Operation, error) {
 	switch {
 	case bodyEnd < 1 || binary.BigEndian.Uint32(data[bodyEnd:]) != crc32.Checksum(data[:bodyEnd], checksumTable):
 		return nil, fmt.Errorf("%w: checksum mismatch", ErrDamaged)
-	case data[0] != FormatVersion:
+	case data[0] < oldestInlineVersion || data[0] > FormatVersion:
 		return nil, fmt.Errorf("%w %d of a manifest in a key", ErrUnknownVersion, data[0])
 	}
 	reader, operation := fieldReader{data: data[1:bodyEnd]}, &Operation{}
@@ -42,11 +50,18 @@ func DecodeInlineManifest(data []byte) (*Operation, error) {
 		operation.Actor, operation.ValidatedAt = string(reader.readBytes()), reader.readInteger(math.MaxUint64)
 		operation.Pack, operation.Push = reader.readPackContent(), reader.readUpdates()
 		reader.readRequest(operation)
+		if len(reader.data) > 0 {
+			operation.Position = &Position{Slot: reader.readInteger(math.MaxUint64)}
+			copy(operation.Position.Hash[:], reader.readFixedBytes(uint64(len(SlotHash{}))))
+		}
 	} else {
 		reader.setError(decoder.Unmarshal(reader.readBytes(), operation))
 	}
 	if reader.err != nil || len(reader.data) > 0 || !operation.isWellFormed() {
 		return nil, fmt.Errorf("%w: manifest in a key is malformed", ErrDamaged)
+	}
+	if data[0] < FormatVersion {
+		operation.upgradeFromVersion(data[0])
 	}
 	return operation, nil
 }
@@ -58,7 +73,7 @@ func (o *Operation) isInPackKey() bool {
 	if err != nil {
 		return false
 	}
-	inline.Anchor = nil
+	inline.CutPosition()
 	return bytes.Equal(EncodeInlineManifest(inline, true), EncodeInlineManifest(o, true))
 }
 
@@ -77,5 +92,6 @@ func (r *fieldReader) readInlinePush(decision *Decision) {
 		return
 	}
 	operation.Pack.Key, operation.Pack.Base = keys.InsertManifest(shortKey, manifest), r.readInteger(math.MaxUint64)
-	decision.Operation, operation.Anchor = operation, nil
+	operation.CutPosition()
+	decision.Operation = operation
 }

@@ -43,7 +43,7 @@ func TestSlotStoresTheManifestOfAKeyOnce(t *testing.T) {
 		push := newInlinePush()
 		push.Pack.Key, push.Pack.Base = keys.Upload{Base: 9, Expiry: 25, HasPack: true}.GetKeyWithManifest("acme/app.js", manifest), 9
 		record := &Record{Slot: 10, Decisions: DecisionList{{Expiry: 25, Operation: push}}}
-		decoded, err := DecodeRecord(record.Encode(), record.Slot)
+		decoded, err := DecodeRecord(record.Seal(), record.Slot)
 		require.NoError(t, err)
 		assert.Equal(t, record, decoded)
 		sizes = append(sizes, len(record.Encode()))
@@ -51,13 +51,13 @@ func TestSlotStoresTheManifestOfAKeyOnce(t *testing.T) {
 	assert.Less(t, sizes[1], sizes[0]+10)
 }
 
-func TestSlotOmitsTheAnchorOfAKey(t *testing.T) {
-	anchored, push := newInlinePush(), newInlinePush()
-	anchored.Anchor = new(NewAnchor(9, Stamp{Time: 1, WriterID: 2}))
-	manifest := EncodeInlineManifest(anchored, true)
+func TestSlotOmitsThePositionOfAKey(t *testing.T) {
+	positioned, push := newInlinePush(), newInlinePush()
+	positioned.Position = &Position{Slot: 9, Hash: SlotHash{1}}
+	manifest := EncodeInlineManifest(positioned, true)
 	push.Pack.Key, push.Pack.Base = keys.Upload{Base: 9, Expiry: 25, HasPack: true}.GetKeyWithManifest("acme/app", manifest), 9
 	record := &Record{Slot: 10, Decisions: DecisionList{{Expiry: 25, Operation: push}}}
-	decoded, err := DecodeRecord(record.Encode(), record.Slot)
+	decoded, err := DecodeRecord(record.Seal(), record.Slot)
 	require.NoError(t, err)
 	assert.Equal(t, record, decoded)
 	assert.Less(t, len(record.Encode()), 2*len(manifest))

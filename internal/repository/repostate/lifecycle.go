@@ -43,6 +43,11 @@ func (c *Create) evaluateOperation(state *State, operation *Operation) Verdict {
 	if pin, found := state.GetPin(c.RestoredPinID); c.RestoredPinID != 0 && (!found || pin.Holder != "") {
 		return reject(NotFound, "deleted repository is past its retention period")
 	}
+	for _, pack := range c.Packs {
+		if c.Source == nil && !pack.IsLFSPrefix() && pack.Base < state.Floor { // Collection may have deleted it.
+			return reject(Revalidate, "pack base %d is below floor %d", pack.Base, state.Floor)
+		}
+	}
 	return getFirstRejection(checkSettings(c.Settings.Head, c.Settings.Protected), state.checkValidation(operation))
 }
 
@@ -53,7 +58,7 @@ func (c *Create) apply(state *State, _ *Operation) {
 	}
 	state.activate(c.Settings)
 	for _, ref := range c.Refs {
-		ref.Slot, ref.RequestIDs = state.Slot, ""
+		ref.Slot, ref.RequestIDs, ref.PackSequence = state.Slot, "", 0
 		state.Refs.add(state.Slot, ref)
 	}
 	state.addLargeObjects(c.LargeObjects)
@@ -103,7 +108,7 @@ func (d *Delete) evaluateOperation(state *State, operation *Operation) Verdict {
 
 func (d *Delete) apply(state *State, _ *Operation) {
 	if state.Status == Active {
-		state.addPin("", 0)
+		state.addPin(Pin{Kind: DeletionPin})
 	}
 	matchesAll := func(*Pack) bool { return true }
 	state.Packs = state.removePacks(state.Packs, matchesAll)
@@ -111,7 +116,7 @@ func (d *Delete) apply(state *State, _ *Operation) {
 	state.Settings, state.Refs, state.LargeObjects = Settings{}, RefMap{}, Map[LargeObject]{}
 	state.Floor, state.ValidationFloor, state.PrunedThroughSlot = state.Slot, state.Slot, state.Slot
 	state.Tombstones, state.DeltaHorizon, state.DeletedSlot = nil, state.Slot, state.Slot
-	state.Status, state.RenameTarget = Redirected, d.RedirectTo
+	state.Status, state.RenameTarget, state.Reservations = Redirected, d.RedirectTo, nil
 	if d.RedirectTo == "" {
 		state.Status, state.FrozenSlot = Deleted, 0
 	}
@@ -133,7 +138,7 @@ func (f *Freeze) evaluateOperation(state *State, operation *Operation) Verdict {
 }
 
 func (f *Freeze) apply(state *State, _ *Operation) {
-	state.ConfiguredSlot, state.RenameTargetSlot = state.Slot, f.TargetSlot
+	state.ConfiguredSlot, state.RenameTargetSlot, state.Reservations = state.Slot, f.TargetSlot, nil
 	state.Status, state.RenameTarget, state.FrozenSlot = Frozen, f.Target, state.Slot
 	if f.Target == "" {
 		state.Status, state.FrozenSlot = Active, 0
@@ -164,6 +169,8 @@ type Configure struct {
 	// Protect and Unprotect hold the patterns to add to and remove from Settings.Protected.
 	Protect   []string `cbor:"2,keyasint,omitempty"`
 	Unprotect []string `cbor:"3,keyasint,omitempty"`
+	// MissingLFSObjects is the new value of that setting.
+	MissingLFSObjects *MissingLFSPolicy `cbor:"4,keyasint,omitzero"`
 }
 
 func (c *Configure) evaluateOperation(state *State, _ *Operation) Verdict {
@@ -175,6 +182,9 @@ func (c *Configure) apply(state *State, _ *Operation) {
 	if c.Head != "" {
 		state.setHead(c.Head)
 		state.HeadIsExplicit = true
+	}
+	if c.MissingLFSObjects != nil {
+		state.MissingLFSObjects = *c.MissingLFSObjects
 	}
 	kept := copyWithout(state.Protected, func(pattern string) bool { return slices.Contains(c.Unprotect, pattern) })
 	state.Protected = slices.Compact(slices.Sorted(slices.Values(append(kept, c.Protect...))))

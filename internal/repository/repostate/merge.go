@@ -34,6 +34,15 @@ type MergeOutcome struct {
 	Results []MergeResult `cbor:"3,keyasint"`
 	// Refusal, unless it accepts, says why no source was merged. Results is then empty.
 	Refusal Verdict `cbor:"4,keyasint,omitzero"`
+	// Sources is parallel to Results. It is empty in format version 2.
+	Sources []MergedSource `cbor:"5,keyasint,omitempty"`
+}
+
+// MergedSource is one source of a decided merge request.
+type MergedSource struct {
+	Commit object.ID `cbor:"1,keyasint"`
+	// Ref is a full ref name, after "namespace/name:" if it is of another repository, or empty if the request named Commit.
+	Ref string `cbor:"2,keyasint,omitempty"`
 }
 
 // MergeResult is the answer for one source.

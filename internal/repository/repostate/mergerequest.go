@@ -53,6 +53,3 @@ func (r *MergeRequest) Encode() []byte { return encodeFrame(mergeRequestMagic, r
 func DecodeMergeRequest(data []byte) (*MergeRequest, error) {
 	return decodeFrame(mergeRequestMagic, data, func(*MergeRequest) bool { return true })
 }
-
-// Version 1 has no merge requests.
-func (*MergeRequest) upgradeFromVersion1() {}

@@ -23,5 +23,3 @@ func (l *ObjectList) Encode() []byte { return encodeFrame(objectListMagic, l) }
 func DecodeObjectList(data []byte) (*ObjectList, error) {
 	return decodeFrame(objectListMagic, data, func(*ObjectList) bool { return true })
 }
-
-func (*ObjectList) upgradeFromVersion1() {}

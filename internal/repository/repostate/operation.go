@@ -19,12 +19,15 @@ type Operation struct {
 	// Pack becomes live if the operation is accepted. Push, Replace, Condemn
 	// and Retire may carry one. The log assigns its Key and Base.
 	Pack *Pack `cbor:"3,keyasint,omitempty"`
-	// IsVersion1 selects the rules of format version 1, whose release built the operation.
+	// IsVersion1 gives a Push the effect that it has in format version 1.
 	IsVersion1 bool `cbor:"17,keyasint,omitempty"`
 	// Merges is set on a Push of one ref that decides merge requests.
 	Merges *MergeBatch `cbor:"40,keyasint,omitempty"`
-	// Anchor names the last slot that the uploader had applied. Only manifests have one, and no rule reads it.
-	Anchor *Anchor `cbor:"0,keyasint,omitempty"`
+	// Position names the last slot that the uploader had applied. Only manifests have one, and no rule reads it.
+	// It is nil in an upload of an earlier format version, which must not be proposed.
+	Position *Position `cbor:"24,keyasint,omitempty"`
+	// Version2Position is read only by CutPosition.
+	Version2Position *legacyPosition `cbor:"0,keyasint,omitempty"`
 
 	Push            *Push            `cbor:"4,keyasint,omitempty"`
 	Replace         *Replace         `cbor:"5,keyasint,omitempty"`
@@ -41,6 +44,8 @@ type Operation struct {
 	AddLargeObjects *AddLargeObjects `cbor:"16,keyasint,omitempty"`
 	Refusal         *Refusal         `cbor:"22,keyasint,omitempty"`
 	JoinRename      *JoinRename      `cbor:"23,keyasint,omitempty"`
+	ReserveRef      *ReserveRef      `cbor:"25,keyasint,omitempty"`
+	Reset           *Reset           `cbor:"26,keyasint,omitempty"`
 }
 
 // change is the rule and the effect of one kind of operation.
@@ -54,6 +59,8 @@ type change interface {
 // getChange returns the field that is set and its name, or a nil change.
 func (o *Operation) getChange() (change, string) {
 	switch {
+	case o.Push != nil && o.IsVersion1:
+		return version1Push{o.Push}, "push"
 	case o.Push != nil:
 		return o.Push, "push"
 	case o.Replace != nil:
@@ -84,6 +91,10 @@ func (o *Operation) getChange() (change, string) {
 		return o.Refusal, "refusal"
 	case o.JoinRename != nil:
 		return o.JoinRename, "join_rename"
+	case o.ReserveRef != nil:
+		return o.ReserveRef, "reserve_ref"
+	case o.Reset != nil:
+		return o.Reset, "reset"
 	}
 	return nil, "unknown"
 }

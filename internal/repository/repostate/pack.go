@@ -26,6 +26,8 @@ type Pack struct {
 	Slot uint64 `cbor:"8,keyasint,omitempty"`
 	// RestoredAt is the State.Sequence of the Create that made the pack live again after a Delete, or 0.
 	RestoredAt uint64 `cbor:"9,keyasint,omitempty"`
+	// Contents is set if the pack replaced others. It spans the AddedAt of the packs that first held its objects.
+	Contents SequenceRange `cbor:"10,keyasint,omitzero"`
 }
 
 // IsLFSPrefix reports whether Key is a prefix of Git LFS objects.
@@ -61,18 +63,21 @@ func NewKeySet(packs []*Pack) map[string]bool {
 	return keySet
 }
 
-// addPack makes a copy of pack live, as a pack or as an LFS prefix.
-func (s *State) addPack(pack *Pack, addedAt uint64) {
+// addPack makes a copy of pack live, as a pack or as an LFS prefix, and returns that copy.
+func (s *State) addPack(pack *Pack, addedAt uint64) *Pack {
 	added := *pack
 	added.Condemned, added.AddedAt, added.Slot, added.RestoredAt = false, addedAt, s.Slot, 0
 	if addedAt < s.Sequence {
 		added.RestoredAt = s.Sequence
+	} else {
+		added.Contents = SequenceRange{} // Those of an inherited pack refer to another log.
 	}
 	if added.IsLFSPrefix() {
 		s.LFSPrefixes = append(s.LFSPrefixes, &added)
 	} else {
 		s.Packs = append(s.Packs, &added)
 	}
+	return &added
 }
 
 // removePacks returns packs without those that match, and retains the pinned ones among them.

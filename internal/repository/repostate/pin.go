@@ -17,12 +17,25 @@ type RetainedPack struct {
 
 func (r RetainedPack) getLiveSince() uint64 { return max(r.Pack.AddedAt, r.Pack.RestoredAt) }
 
+// PinKind is the reason for a pin.
+type PinKind uint8
+
+// The values are stored in the bucket.
+const (
+	// ForkPin protects what a fork or a renamed repository inherited.
+	ForkPin PinKind = iota
+	// DeletionPin keeps a deleted repository restorable. It has no holder.
+	DeletionPin
+	// ReplacementPin stands for a ForkPin that a restored log lacks. It need not cover all that its holder inherited.
+	ReplacementPin
+)
+
 // Pin protects from collection everything that was live when it was accepted.
 type Pin struct {
 	_ struct{} `cbor:",toarray"`
 	// ID is the State.Sequence of the operation that placed the pin.
 	ID uint64
-	// Holder is the fork. It is empty for the pin that keeps a deleted repository restorable.
+	// Holder is the fork. It is empty in a DeletionPin.
 	Holder reponame.Name
 	// HolderSlot is the ValidatedAt of the Create operation in the holder's log.
 	HolderSlot uint64
@@ -30,6 +43,9 @@ type Pin struct {
 	Time       Timestamp
 	// IsLFSOnly means that the holder still uses Git LFS objects, but no pack.
 	IsLFSOnly bool
+	Kind      PinKind
+	// SourceAddedAt is set in a ReplacementPin, instead of HolderSlot. It is the Source.AddedAt in the holder's state.
+	SourceAddedAt uint64
 }
 
 // Covers reports whether the pin protects retained.
@@ -72,8 +88,9 @@ func (s *State) isPinned(retained RetainedPack) bool {
 	return false
 }
 
-func (s *State) addPin(holder reponame.Name, holderSlot uint64) {
-	s.Pins = append(s.Pins, Pin{ID: s.Sequence, Holder: holder, HolderSlot: holderSlot, Slot: s.Slot, Time: s.Time})
+func (s *State) addPin(pin Pin) {
+	pin.ID, pin.Slot, pin.Time = s.Sequence, s.Slot, s.Time
+	s.Pins = append(s.Pins, pin)
 }
 
 func (s *State) removePin(id uint64) { (&Unpin{PinIDs: []uint64{id}}).apply(s, nil) }
@@ -85,8 +102,10 @@ func (s *State) dropUnpinned() {
 // AddPin pins the live packs and LFS prefixes for a fork. The pin's ID is the
 // Sequence of the state right after the operation.
 type AddPin struct {
-	Holder     reponame.Name `cbor:"1,keyasint"`
-	HolderSlot uint64        `cbor:"2,keyasint,omitempty"`
+	Holder        reponame.Name `cbor:"1,keyasint"`
+	HolderSlot    uint64        `cbor:"2,keyasint,omitempty"`
+	Kind          PinKind       `cbor:"3,keyasint,omitempty"`
+	SourceAddedAt uint64        `cbor:"4,keyasint,omitempty"`
 }
 
 func (a *AddPin) evaluateOperation(state *State, _ *Operation) Verdict {
@@ -96,7 +115,9 @@ func (a *AddPin) evaluateOperation(state *State, _ *Operation) Verdict {
 	return state.checkExists()
 }
 
-func (a *AddPin) apply(state *State, _ *Operation) { state.addPin(a.Holder, a.HolderSlot) }
+func (a *AddPin) apply(state *State, _ *Operation) {
+	state.addPin(Pin{Kind: a.Kind, Holder: a.Holder, HolderSlot: a.HolderSlot, SourceAddedAt: a.SourceAddedAt})
+}
 
 // Unpin removes pins. It is valid in every Status, and ignores unknown IDs.
 type Unpin struct {

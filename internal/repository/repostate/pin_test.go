@@ -15,7 +15,7 @@ func TestUnpinKeepsExactlyThePacksThatAPinCovers(t *testing.T) {
 		state, unpin := &State{}, &Unpin{PinIDs: []uint64{random.Uint64N(20), random.Uint64N(20)}, KeepsLFSPrefixes: random.IntN(2) == 0}
 		for state.Sequence = range 20 {
 			if random.IntN(3) == 0 {
-				state.addPin("acme/fork", 0)
+				state.addPin(Pin{Holder: "acme/fork"})
 			}
 			pack := &Pack{Key: []string{"packs/key", "lfs/prefix/"}[random.IntN(2)], AddedAt: state.Sequence, RestoredAt: random.Uint64N(state.Sequence + 3)}
 			state.Retained = append(state.Retained, RetainedPack{Pack: pack, RemovedAt: state.Sequence + random.Uint64N(5)})
@@ -34,7 +34,7 @@ func TestUnpinIsNotQuadraticInTheForks(t *testing.T) {
 	const forkCount = 500_000
 	state := &State{}
 	for state.Sequence = range forkCount {
-		state.addPin("acme/fork", 0)
+		state.addPin(Pin{Holder: "acme/fork"})
 		state.Retained = append(state.Retained, RetainedPack{Pack: &Pack{AddedAt: state.Sequence}, RemovedAt: state.Sequence})
 	}
 	finished := make(chan struct{})

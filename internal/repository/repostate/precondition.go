@@ -25,8 +25,6 @@ func (o *Operation) SetObservedSlot(slot uint64) {
 func (s *State) checkPreconditions(operation *Operation) Verdict {
 	observedSlot := operation.GetObservedSlot()
 	switch {
-	case operation.IsVersion1:
-		return Verdict{}
 	case operation.Fence != nil, operation.Unpin != nil, operation.ReleaseSource != nil, operation.JoinRename != nil:
 		return Verdict{} // Floors only rise, and slots and the IDs of pins and sources are never reused.
 	case operation.Create != nil:
@@ -157,7 +155,9 @@ func (p *Push) findRefChangedBy(other *Push) string {
 
 // contradicts reports whether the two operations give some setting different values.
 func (c *Configure) contradicts(other *Configure) bool {
-	return c.Head != "" && other.Head != "" && c.Head != other.Head || intersects(c.Protect, other.Unprotect) || intersects(c.Unprotect, other.Protect)
+	return c.Head != "" && other.Head != "" && c.Head != other.Head ||
+		c.MissingLFSObjects != nil && other.MissingLFSObjects != nil && *c.MissingLFSObjects != *other.MissingLFSObjects ||
+		intersects(c.Protect, other.Unprotect) || intersects(c.Unprotect, other.Protect)
 }
 
 func intersects(left, right []string) bool {

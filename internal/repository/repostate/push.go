@@ -171,23 +171,22 @@ func (s *State) checkProtection(update *RefUpdate, requiredHead string) Verdict 
 }
 
 func (p *Push) apply(state *State, operation *Operation) {
-	if !state.Exists() {
-		state.FirstSlot = state.Slot
-		state.activate(Settings{})
-	}
-	state.Format, state.FormatIsUndecided = p.Format, false
-	fingerprint := operation.RequestID.getFingerprint()
+	state.activateForPush(p.Format)
+	entry := state.newRefEntry(operation)
 	for index := range p.Updates {
 		// An update to the same value must not violate the preconditions of a concurrent push.
-		if update := &p.Updates[index]; update.Old != update.New || operation.IsVersion1 {
-			state.applyUpdate(update, fingerprint)
-			fingerprint = "" // See findMarkedUpdate.
+		if update := &p.Updates[index]; update.Old != update.New {
+			state.applyUpdate(update, entry)
+			entry.RequestIDs = "" // See findMarkedUpdate.
 		} else if operation.Merges != nil {
 			state.EmptyMergeSlot = state.Slot
 		}
 	}
-	if len(p.Updates) == 0 && operation.Pack != nil && !operation.IsVersion1 {
+	if len(p.Updates) == 0 && operation.Pack != nil {
 		state.recordDiscard() // No ref reaches the copied source of a merge after a squash or a conflict.
+	}
+	if operation.Merges != nil {
+		state.dropDecidedReservations(operation.Merges)
 	}
 	if p.Configure != nil {
 		p.Configure.apply(state, operation)
@@ -197,17 +196,40 @@ func (p *Push) apply(state *State, operation *Operation) {
 	}
 }
 
-func (s *State) applyUpdate(update *RefUpdate, fingerprint string) {
+// activateForPush creates the repository if the name is free, and fixes its object format.
+func (s *State) activateForPush(format object.Format) {
+	if !s.Exists() {
+		s.FirstSlot = s.Slot
+		s.activate(Settings{})
+	}
+	s.Format, s.FormatIsUndecided = format, false
+}
+
+// newRefEntry returns the fields that describe operation in the refs that it updates.
+func (s *State) newRefEntry(operation *Operation) Ref {
+	entry := Ref{RequestIDs: operation.RequestID.getFingerprint()}
+	if !s.isLegacy() {
+		entry.UpdatedAt, entry.UpdatedBy = s.Time, operation.Actor
+		if operation.Pack != nil {
+			entry.PackSequence = s.Sequence
+		}
+	}
+	return entry
+}
+
+// applyUpdate completes and stores ref, a result of newRefEntry.
+func (s *State) applyUpdate(update *RefUpdate, ref Ref) {
 	if update.MayDiscardObjects() {
 		s.recordDiscard()
 	}
-	switch ref := (Ref{Name: update.Name, ID: update.New, Peeled: update.Peeled, Slot: s.Slot, RequestIDs: fingerprint}); {
+	ref.Name, ref.ID, ref.Peeled, ref.Slot = update.Name, update.New, update.Peeled, s.Slot
+	switch {
 	case update.Old.IsZero() && update.New.IsZero():
 	case update.Old.IsZero():
 		s.Refs.add(s.Slot, ref)
 	case !update.New.IsZero():
 		s.Refs.update(s.Slot, ref)
 	default:
-		s.removeRef(update.Name, fingerprint)
+		s.removeRef(update.Name, ref.RequestIDs)
 	}
 }

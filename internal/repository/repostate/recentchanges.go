@@ -113,7 +113,8 @@ func (o *Operation) isIndependentOf(record *Record) bool {
 	isRepetition := func(decision Decision) bool {
 		other := decision.Operation.GetConfigure()
 		return other != nil && decision.Verdict.IsAccepted() &&
-			(own.Head != "" && other.Head != "" || intersects(own.Protect, other.Protect) || intersects(own.Unprotect, other.Unprotect))
+			(own.Head != "" && other.Head != "" || own.MissingLFSObjects != nil && other.MissingLFSObjects != nil ||
+				intersects(own.Protect, other.Protect) || intersects(own.Unprotect, other.Unprotect))
 	}
 	return o.CheckRecord(record).IsAccepted() && (own == nil || !slices.ContainsFunc(record.Decisions, isRepetition))
 }

@@ -12,7 +12,7 @@ type UploadWindow struct {
 	Expiry uint64
 }
 
-// Stamp describes the writing of a slot. No rule reads it.
+// Stamp describes the writing of a slot. No verdict depends on it.
 // It has no "toarray" field, which would also apply to the structs that embed it.
 type Stamp struct {
 	Time Timestamp `cbor:"1,keyasint"`
@@ -34,10 +34,18 @@ type Record struct {
 	Decisions DecisionList `cbor:"3,keyasint"`
 	// IntervalMilliseconds, unless 0, is how long the writer waits before it writes the next slot. No rule reads it.
 	IntervalMilliseconds uint16 `cbor:"4,keyasint,omitempty"`
-	// PredecessorDigest, unless 0, is the Anchor.Digest of the slot on which this one was written. No rule reads it.
-	PredecessorDigest uint32 `cbor:"5,keyasint,omitempty"`
-	// IsVersion1 means that the slot is stored in format version 1.
-	IsVersion1 bool `cbor:"-"`
+	// PredecessorHash is the hash of the slot on which this one was written. It is zero in the first slot.
+	PredecessorHash SlotHash `cbor:"6,keyasint,omitzero"`
+	// IsPlaceholder means that the record only occupies the key of a lost slot. Readers stop at it.
+	IsPlaceholder bool `cbor:"7,keyasint,omitempty"`
+
+	// LegacyVersion is the format version of the stored slot if that is not FormatVersion, and otherwise 0.
+	LegacyVersion byte `cbor:"-"`
+	// Version2Digest is how format version 2 stores PredecessorHash. Decoding converts it.
+	Version2Digest uint32 `cbor:"5,keyasint,omitempty"`
+
+	// hash is set by Seal, and by DecodeRecord unless the record has a LegacyVersion.
+	hash SlotHash
 }
 
 // Decision is an operation with its verdict.
@@ -54,16 +62,20 @@ func (s *State) NeedsDecision(window UploadWindow) bool {
 	return s.Slot < window.Expiry && !s.decided.contains(window.ID)
 }
 
-// Apply returns the state after record, which must be that of slot s.Slot+1.
+// Apply returns the state after record, which must be that of slot s.Slot+1 unless it holds a Reset.
 func (s *State) Apply(record *Record) *State {
-	next := s.beginSlot(record.Slot, record.Stamp)
+	var hash SlotHash
+	if record.LegacyVersion == 0 {
+		hash = record.GetPosition().Hash
+	}
+	next := s.beginSlot(record.Slot, record.Stamp, hash)
 	for _, decision := range record.Decisions {
 		next.applyDecision(decision)
 	}
-	next.decided = s.decided.add(record.Slot, record.Decisions)
-	next.recent = s.recent.addRecord(record)
-	if record.IsVersion1 {
-		next.upgradeFromVersion1()
+	next.decided = next.decided.add(record.Slot, record.Decisions)
+	next.recent = next.recent.addRecord(record)
+	if record.LegacyVersion == 1 {
+		next.completeVersion1()
 	}
 	return next
 }
@@ -76,13 +88,14 @@ func (s *State) ApplyThrough(record *Record, sequence uint64) *State {
 }
 
 // beginSlot returns an unpublished copy of s whose appends cannot reach s.
-func (s *State) beginSlot(slot uint64, stamp Stamp) *State {
+func (s *State) beginSlot(slot uint64, stamp Stamp, hash SlotHash) *State {
 	next := *s
-	next.Slot, next.Stamp = slot, stamp
+	next.Slot, next.Stamp, next.Hash = slot, stamp, hash
 	next.HasUploadShards = s.HasUploadShards || stamp.LastShardedSlot > 0
 	next.Packs, next.LFSPrefixes, next.Retained = slices.Clip(s.Packs), slices.Clip(s.LFSPrefixes), slices.Clip(s.Retained)
 	next.Pins, next.Sources, next.Tombstones = slices.Clip(s.Pins), slices.Clip(s.Sources), slices.Clip(s.Tombstones)
 	next.Receipts = s.Receipts.clip()
+	next.dropExpiredReservations()
 	return &next
 }
 
@@ -95,13 +108,14 @@ func (s *State) applyDecision(decision Decision) {
 	}
 	s.Sequence++
 	change, _ := decision.Operation.getChange()
+	contents := s.getContentRange(decision.Operation)
 	change.apply(s, decision.Operation)
 	if pack := decision.Operation.Pack; pack != nil {
 		if decision.Operation.Push == nil {
 			// Two instances may build the same bytes on the same base, and so under one key.
 			s.Packs = s.removePacks(s.Packs, func(live *Pack) bool { return live.Key == pack.Key })
 		}
-		s.addPack(pack, s.Sequence)
+		s.addPack(pack, s.Sequence).Contents = contents
 	}
 }
 
@@ -114,6 +128,9 @@ type Proposal struct {
 // CountContradictions decides the operations of record again, which no reader does. It counts
 // those that were decided twice or too late, or whose verdict does not follow from s.
 func (s *State) CountContradictions(record *Record) int {
+	if record.LegacyVersion == 1 || record.GetReset() != nil { // The current rules did not decide these.
+		return 0
+	}
 	proposals := make([]Proposal, len(record.Decisions))
 	wasAccepted := make(map[UploadID]bool, len(record.Decisions))
 	for index, decision := range record.Decisions {
@@ -131,33 +148,16 @@ func (s *State) CountContradictions(record *Record) int {
 
 // Decide evaluates proposals in order, each on the state that the earlier ones
 // left, and returns the record for slot s.Slot+1. It omits proposals that the
-// slot may not hold, and repeated ones. An operation of version 1 gets the
-// current rules, with its preconditions fixed at its ValidatedAt.
+// slot may not hold, and repeated ones.
 func (s *State) Decide(proposals []Proposal, stamp Stamp) *Record {
-	proposals = slices.Clone(proposals)
-	for index, proposal := range proposals {
-		if proposal.Operation.IsVersion1 {
-			upgraded := *proposal.Operation
-			upgraded.IsVersion1, proposals[index].Operation = false, &upgraded
-		}
-	}
-	record := s.DecideAgain(proposals, stamp)
-	if s.Slot > 0 {
-		record.PredecessorDigest = NewAnchor(s.Slot, s.Stamp).Digest
-	}
-	return record
-}
-
-// DecideAgain is Decide for a slot that was written before. Each operation gets the rules of its own version.
-func (s *State) DecideAgain(proposals []Proposal, stamp Stamp) *Record {
 	return s.decideProposals(proposals, stamp, true)
 }
 
 // decideProposals with resolvesUnverified moves the observed slot of an Unverified operation to the
 // record's, if its preconditions are known to hold. The stored operation then gets its verdict from the rules alone.
 func (s *State) decideProposals(proposals []Proposal, stamp Stamp, resolvesUnverified bool) *Record {
-	record := &Record{Slot: s.Slot + 1, Stamp: stamp}
-	scratch := s.beginSlot(record.Slot, stamp)
+	record := &Record{Slot: s.Slot + 1, Stamp: stamp, PredecessorHash: s.GetPosition().Hash}
+	scratch := s.beginSlot(record.Slot, stamp, SlotHash{}) // No rule reads the hash, or a field that depends on it.
 	isIncluded := make(map[UploadID]bool, len(proposals))
 	for _, proposal := range proposals {
 		window := proposal.UploadWindow

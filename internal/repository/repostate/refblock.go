@@ -2,7 +2,6 @@ package repostate
 
 import (
 	"bytes"
-	"math"
 	"sort"
 	"strings"
 
@@ -25,15 +24,10 @@ func encodeRefs(refs []Ref) []byte {
 	}
 	firstName := []byte(refs[0].Name)
 	prefixLength := bytematch.CountCommonPrefix(firstName, []byte(refs[len(refs)-1].Name))
-	writer := fieldWriter{data: make([]byte, 0, 48*len(refs))}
+	writer := blockWriter{fieldWriter{data: make([]byte, 0, 48*len(refs))}, map[string]int{}}
 	writer.writeBytes(firstName[:prefixLength])
 	for index := range refs {
-		ref := &refs[index]
-		writer.writeBytes([]byte(ref.Name[prefixLength:]))
-		writer.writeBytes(ref.ID.Bytes())
-		writer.writeBytes(ref.Peeled.Bytes())
-		writer.writeInteger(ref.Slot)
-		writer.writeBytes([]byte(ref.RequestIDs))
+		writer.writeRefEntry(&refs[index], prefixLength)
 	}
 	return writer.data
 }
@@ -46,32 +40,26 @@ func parseRefs(data []byte) (*packedRefs, error) {
 	}
 	var previousSuffix []byte
 	for len(reader.data) > 0 {
-		var ref Ref
+		var entry refEntry
 		offset := len(data) - len(reader.data)
-		suffix := reader.readRef(&ref)
-		if ref.ID.IsZero() || len(packed.offsets) > 0 && bytes.Compare(previousSuffix, suffix) >= 0 {
+		reader.readRefEntry(data, &entry)
+		if entry.id.IsZero() || len(packed.offsets) > 0 && bytes.Compare(previousSuffix, entry.nameSuffix) >= 0 {
 			reader.setError(errMalformedField)
 		}
-		packed.offsets, previousSuffix = append(packed.offsets, uint32(offset)), suffix
+		packed.offsets, previousSuffix = append(packed.offsets, uint32(offset)), entry.nameSuffix
 	}
 	return packed, reader.err
 }
 
-// readRef sets every field of ref except Name.
-func (r *fieldReader) readRef(ref *Ref) (nameSuffix []byte) {
-	nameSuffix = r.readBytes()
-	r.readID(&ref.ID)
-	r.readID(&ref.Peeled)
-	ref.Slot = r.readInteger(math.MaxUint64)
-	ref.RequestIDs = string(r.readBytes())
-	return nameSuffix
+func (p *packedRefs) getEntry(index int) (entry refEntry) {
+	reader := fieldReader{data: p.data[p.offsets[index]:]}
+	reader.readRefEntry(p.data, &entry)
+	return entry
 }
 
-func (p *packedRefs) getRef(index int) (ref Ref) {
-	reader := fieldReader{data: p.data[p.offsets[index]:]}
-	suffix := reader.readRef(&ref)
-	ref.Name = p.prefix + string(suffix)
-	return ref
+func (p *packedRefs) getRef(index int) Ref {
+	entry := p.getEntry(index)
+	return entry.toRef(p.prefix)
 }
 
 func (p *packedRefs) getSuffix(index int) []byte {
@@ -79,14 +67,7 @@ func (p *packedRefs) getSuffix(index int) []byte {
 	return reader.readBytes()
 }
 
-func (p *packedRefs) getRequestIDs(index int) string {
-	reader := fieldReader{data: p.data[p.offsets[index]:]}
-	reader.readBytes() // The name, the ID and the peeled ID.
-	reader.readBytes()
-	reader.readBytes()
-	reader.readInteger(math.MaxUint64)
-	return string(reader.readBytes())
-}
+func (p *packedRefs) getRequestIDs(index int) string { return string(p.getEntry(index).requestIDs) }
 
 // scanToName is searchName for a result that is at or shortly after index.
 func (p *packedRefs) scanToName(index int, name string) (_ int, found bool) {

@@ -106,6 +106,12 @@ type Metadata struct {
 	HasUploadShards bool `cbor:"39,keyasint,omitempty"`
 	// EmptyMergeSlot is the last slot that decided merge requests without moving their ref.
 	EmptyMergeSlot uint64 `cbor:"40,keyasint,omitempty"`
+
+	// Hash is that of Slot, or zero if that has an earlier format version. Compare states by GetPosition.
+	Hash      SlotHash     `cbor:"26,keyasint,omitzero"`
+	LastReset ResetSummary `cbor:"27,keyasint,omitzero"`
+	// Reservations holds those that had not expired at Time, oldest first.
+	Reservations []ReserveRef `cbor:"28,keyasint,omitempty"`
 }
 
 // Settings is the configuration of a repository.
@@ -123,7 +129,27 @@ type Settings struct {
 	RenamedFrom reponame.Name `cbor:"6,keyasint,omitempty"`
 	OriginSlot  uint64        `cbor:"7,keyasint,omitempty"`
 	// FormatIsUndecided leaves Format to the first push. Git LFS sets it, as its uploads precede that push.
-	FormatIsUndecided bool `cbor:"8,keyasint,omitempty"`
+	FormatIsUndecided bool             `cbor:"8,keyasint,omitempty"`
+	MissingLFSObjects MissingLFSPolicy `cbor:"9,keyasint,omitempty"`
+}
+
+// MissingLFSPolicy decides a push with a Git LFS pointer whose object the repository lacks.
+type MissingLFSPolicy uint8
+
+// The values are stored in the bucket.
+const (
+	// RejectMissingLFS rejects the push.
+	RejectMissingLFS MissingLFSPolicy = iota
+	// AllowMissingLFS accepts it, for a repository whose objects are on another server.
+	AllowMissingLFS
+)
+
+// String returns "reject" or "allow".
+func (p MissingLFSPolicy) String() string {
+	if p == AllowMissingLFS {
+		return "allow"
+	}
+	return "reject"
 }
 
 // Ref is one named object ID.
@@ -135,6 +161,12 @@ type Ref struct {
 	Peeled object.ID
 	// Slot is the slot of the last update.
 	Slot uint64
+	// UpdatedAt and UpdatedBy are the time and actor of the last update. A fork, rename or restore keeps
+	// them. They are zero if that update has an earlier format version.
+	UpdatedAt Timestamp
+	UpdatedBy string
+	// PackSequence is the State.Sequence of the last update if that carried a pack, and otherwise 0. See State.ListTipPacks.
+	PackSequence uint64 `cbor:"-"`
 	// RequestIDs identifies the requests of the last updates.
 	RequestIDs string `cbor:"-"`
 	// isPartial marks, inside a RefMap, a change that lacks the RequestIDs of the stored ref that it replaced.

@@ -1,7 +1,5 @@
 package repostate
 
-import "slices"
-
 // maxTombstoneCount bounds the deletions that delta checkpoints can express.
 const maxTombstoneCount = 512
 
@@ -14,22 +12,12 @@ type Tombstone struct {
 	RequestIDs string
 }
 
-// UnmarshalCBOR implements cbor.Unmarshaler. The array of version 1 lacks the last field.
-func (t *Tombstone) UnmarshalCBOR(data []byte) error {
-	const arrayOfTwo, arrayOfThree, emptyString = 0x82, 0x83, 0x60
-	if data[0] == arrayOfTwo {
-		data = slices.Concat([]byte{arrayOfThree}, data[1:], []byte{emptyString})
-	}
-	type plainTombstone Tombstone
-	return decoder.Unmarshal(data, (*plainTombstone)(t))
-}
-
 // removeRef deletes the existing ref name for the request with fingerprint, which may be empty.
 func (s *State) removeRef(name, fingerprint string) {
 	ref, _ := s.Refs.get(name)
 	s.Refs.remove(s.Slot, name)
 	s.Tombstones = append(s.Tombstones, Tombstone{Name: name, Slot: s.Slot, RequestIDs: joinRequestIDs(fingerprint, ref.RequestIDs)})
 	if len(s.Tombstones) > maxTombstoneCount {
-		s.DeltaHorizon, s.Tombstones = s.Tombstones[0].Slot, s.Tombstones[1:]
+		s.DeltaHorizon, s.Tombstones = max(s.DeltaHorizon, s.Tombstones[0].Slot), s.Tombstones[1:]
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestManifestOfVersion1GetsPreconditionsUnlessItsSlotIsDecidedAgain(t *testing.T) {
+func TestManifestOfVersion1GetsPreconditions(t *testing.T) {
 	machine := newMachine(t)
 	machine.accept(newPush(newUpdate("topic", 0, 1)), "")
 	abandoned := newPush(newUpdate("topic", 1, 2))
@@ -21,5 +21,5 @@ func TestManifestOfVersion1GetsPreconditionsUnlessItsSlotIsDecidedAgain(t *testi
 	require.NoError(t, err)
 	proposals := []Proposal{{UploadWindow: newWindow(machine.state, 0), Operation: manifest.Operation}}
 	assert.Equal(t, Stale, machine.state.Decide(proposals, Stamp{}).Decisions[0].Verdict.Code)
-	assert.Equal(t, Accepted, machine.state.DecideAgain(proposals, Stamp{}).Decisions[0].Verdict.Code)
+
 }

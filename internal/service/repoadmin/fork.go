@@ -73,7 +73,7 @@ func (s *Service) Fork(ctx context.Context, actor string, source, target reponam
 	}
 	state, err := pair.createCopy(ctx, pair.target.state.Slot, func(pinned *repostate.State) repostate.Settings {
 		return repostate.Settings{
-			Format: pinned.Format, FormatIsUndecided: pinned.FormatIsUndecided,
+			Format: pinned.Format, FormatIsUndecided: pinned.FormatIsUndecided, MissingLFSObjects: pinned.MissingLFSObjects,
 			Head: pinned.Head, HeadIsExplicit: pinned.HeadIsExplicit, ForkedFrom: source, OriginSlot: pinned.Slot,
 		}
 	})

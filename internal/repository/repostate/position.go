@@ -1,0 +1,68 @@
+package repostate
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+)
+
+// SlotHash is the start of the SHA-256 of a slot's stored bytes.
+type SlotHash [16]byte
+
+func hashSlot(data []byte) SlotHash {
+	sum := sha256.Sum256(data)
+	return SlotHash(sum[:])
+}
+
+// IsZero reports whether h is absent.
+func (h SlotHash) IsZero() bool { return h == SlotHash{} }
+
+// String returns h in hexadecimal.
+func (h SlotHash) String() string { return hex.EncodeToString(h[:]) }
+
+// Position identifies a slot of one history. After a restore from a backup or a loss of slots, the
+// log reuses slot numbers, and those slots have other hashes. The zero value precedes the first slot.
+type Position struct {
+	_    struct{} `cbor:",toarray"`
+	Slot uint64
+	Hash SlotHash
+}
+
+// GetPosition returns the position of the last applied slot.
+func (m *Metadata) GetPosition() Position {
+	if m.isLegacy() {
+		return newLegacyPosition(m.Slot, m.Stamp)
+	}
+	return Position{Slot: m.Slot, Hash: m.Hash}
+}
+
+// GetPosition returns the position of the record. It encodes a record that is from neither DecodeRecord nor Seal.
+func (r *Record) GetPosition() Position {
+	switch {
+	case r.LegacyVersion != 0:
+		return newLegacyPosition(r.Slot, r.Stamp)
+	case r.hash.IsZero():
+		return Position{Slot: r.Slot, Hash: hashSlot(r.Encode())}
+	default:
+		return Position{Slot: r.Slot, Hash: r.hash}
+	}
+}
+
+// Seal is Encode for the writer of the slot. It retains the hash, so the record must not change afterwards.
+func (r *Record) Seal() []byte {
+	data := r.Encode()
+	r.hash = hashSlot(data)
+	return data
+}
+
+// FollowsState reports whether r, the record of slot state.Slot+1, may be applied to state. That
+// is false if r was written on other content of the slot of state, or is a placeholder.
+func (r *Record) FollowsState(state *State) bool {
+	switch {
+	case r.IsPlaceholder:
+		return false
+	case r.GetReset() != nil, r.acceptsAnyPredecessor(state):
+		return true
+	default:
+		return r.PredecessorHash == state.GetPosition().Hash
+	}
+}
