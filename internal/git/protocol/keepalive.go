@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// DefaultKeepaliveInterval is the default of git's receive.keepAlive and uploadpack.keepAlive.
-const DefaultKeepaliveInterval = 5 * time.Second
+// DefaultKeepaliveInterval is under half of the shortest known idle timeout, the 5 s of Node's default HTTP agent.
+const DefaultKeepaliveInterval = 2 * time.Second
 
 // StartKeepalive calls send, usually SidebandWriter.WriteKeepalive, at every
 // interval until it fails or stop is called. No call of send is in progress or

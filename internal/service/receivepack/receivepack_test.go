@@ -202,7 +202,7 @@ func TestQueuedPushGetsKeepalives(t *testing.T) {
 		request := encodeRequest(t, createPrefix+"refs/tags/a\x00report-status side-band-64k", "")
 		err := server.service.ServeStateless(ctx, server.repo, server.pusher, bytes.NewReader(request), &response)
 		require.NoError(t, err)
-		require.Equal(t, "0005\x010005\x01002a\x01000eunpack ok\n0013ok refs/tags/a\n00000000", response.String())
+		require.Equal(t, strings.Repeat("0005\x01", 6)+"002a\x01000eunpack ok\n0013ok refs/tags/a\n00000000", response.String())
 	})
 }
 

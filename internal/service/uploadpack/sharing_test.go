@@ -54,7 +54,7 @@ func TestQueuedIdenticalRequestsShareOnePack(t *testing.T) {
 				actual, err := sendRequest(budgetedTest{t, ctx}, service, history.repo, requestV2, history.encodeFetch("want <5>|have <1>"))
 				assert.NoError(t, err)
 				assert.Equal(t, 12, actual.countObjects(t))
-				assert.Equal(t, 2, actual.keepaliveCount)
+				assert.Equal(t, 6, actual.keepaliveCount)
 			})
 		}
 		clients.Wait()

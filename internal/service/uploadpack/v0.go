@@ -76,9 +76,11 @@ func (s *session) serveV0(ctx context.Context) error {
 		readRound = sync.OnceValues(readRound)
 	}
 	var negotiated *fetch
-	err := s.followRenames(func() (err error) {
-		negotiated, err = s.prepareFetchV0(ctx, &request, readRound)
-		return err
+	err := s.negotiateWithKeepalives(request.capabilities, func() error {
+		return s.followRenames(func() (err error) {
+			negotiated, err = s.prepareFetchV0(ctx, &request, readRound)
+			return err
+		})
 	})
 	if err != nil {
 		return err

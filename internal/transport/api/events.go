@@ -20,7 +20,7 @@ const (
 	// multiples of it, so that those of one repository share one store request.
 	pollInterval = 500 * time.Millisecond
 	// heartbeatInterval is below the interval of git's keepalives, which a balancer must tolerate.
-	heartbeatInterval = 4 * time.Second
+	heartbeatInterval = 1800 * time.Millisecond
 )
 
 // openFeed returns the fresh state, and the position that text names: "now",

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/crypto/ssh"
 
+	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/process/trace"
 )
@@ -20,6 +21,8 @@ const maxWriteSize = 256 << 10
 
 // maxHookDuration limits the wait for the commands of a push whose client still answers.
 const maxHookDuration = 24 * time.Hour
+
+const keepaliveRequestType = "keepalive@openssh.com"
 
 // session is one SSH channel, which runs one command. Its Read and Write
 // close it if the client makes no progress for the idle timeout.
@@ -83,7 +86,7 @@ func (s *session) startHookTimer() (stop func()) {
 	var mutex sync.Mutex
 	go func() {
 		for ctxtime.Sleep(ctx, s.options.IdleTimeout/3); ctx.Err() == nil && !time.Now().After(deadline); ctxtime.Sleep(ctx, s.options.IdleTimeout/3) {
-			if _, err := s.channel.SendRequest("keepalive@openssh.com", true, nil); err != nil {
+			if _, err := s.channel.SendRequest(keepaliveRequestType, true, nil); err != nil {
 				return
 			}
 			mutex.Lock()
@@ -133,11 +136,17 @@ func (c *connection) serveSession(ctx context.Context, request ssh.NewChannel) {
 		ssh.DiscardRequests(requests)
 		cancel()
 	}()
+	// Git's protocols have no keepalive before an advertisement or during a negotiation.
+	stopKeepalive := protocol.StartKeepalive(protocol.DefaultKeepaliveInterval, func() error {
+		_, err := channel.SendRequest(keepaliveRequestType, false, nil)
+		return err
+	})
 	var exit struct{ Status uint32 }
 	if !current.runAndLog(ctx, commandLine) {
 		exit.Status = 1
 	}
 	defer current.startIdleTimer().Stop()
+	stopKeepalive() // It blocks while the client does not read.
 	_ = channel.CloseWrite()
 	_, _ = channel.SendRequest("exit-status", false, ssh.Marshal(exit))
 	_ = channel.Close()

@@ -3,10 +3,6 @@ const fs = require("node:fs");
 const git = require("isomorphic-git");
 const http = require("isomorphic-git/http/node");
 
-// Node's default agent fails a request after 5 s of silence. The test has its own timeout.
-const nodeHTTP = require("node:http");
-nodeHTTP.globalAgent = new nodeHTTP.Agent({ keepAlive: true });
-
 const [command, dir, ...parameters] = process.argv.slice(2);
 const options = { fs, http, dir };
 const commands = {
