@@ -19,7 +19,8 @@ type storeFlags struct {
 	isReadOnly bool
 }
 
-// openNode returns a node on the bucket. It sends no request. Only a server has observers.
+// openNode returns a node on the bucket. Only a server has observers.
+// For any other command that writes, it checks that no restore is unfinished.
 func (f *storeFlags) openNode(ctx context.Context, options node.Options, observers *s3store.Options) (*node.Node, error) {
 	options.Clock = cmp.Or(options.Clock, new(objstore.Clock))
 	options.Logs.GetStartTime, options.Logs.IsShortLived = options.Clock.GetStartTime, observers == nil
@@ -32,6 +33,10 @@ func (f *storeFlags) openNode(ctx context.Context, options node.Options, observe
 	}
 	if f.isReadOnly {
 		store = objstore.WithoutWrites(store)
+	} else if observers == nil {
+		if err := checkRestoreFinished(ctx, store); err != nil {
+			return nil, err
+		}
 	}
 	return node.New(store, options)
 }

@@ -24,6 +24,7 @@ type commandLine struct {
 	GC     gcCommand     `cmd:"" name:"gc" help:"Compact repositories and delete their garbage."`
 	Verify verifyCommand `cmd:"" help:"Check a repository's log, checkpoints and packs."`
 	Repair repairCommand `cmd:"" help:"Rebuild log slots that the store has lost."`
+	Backup backupCommand `cmd:"" help:"Create, list, verify, prune and restore snapshots in a second store."`
 	Log    logCommand    `cmd:"" help:"Show who changed which ref, when, and in which slot."`
 	Token  tokenCommand  `cmd:"" help:"Manage access tokens."`
 	Key    keyCommand    `cmd:"" help:"Manage the keys that sign and verify tokens."`

@@ -82,6 +82,9 @@ func (c *serveCommand) Run(ctx context.Context, output *console) error {
 	} else if err != nil {
 		return fmt.Errorf("%w; 'packlog doctor' diagnoses the store", err)
 	}
+	if err := checkRestoreFinished(ctx, running.Store); err != nil {
+		return err
+	}
 	if err := running.Maintainer.RecordPeriods(ctx, c.getPolicy()); err != nil {
 		return err
 	}

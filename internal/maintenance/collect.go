@@ -27,6 +27,8 @@ type collection struct {
 	obsoleteManifestKeys []string
 	// dueMarkers holds the markers that were listed before the run started, which it deletes last.
 	dueMarkers []string
+	// markedSlot is the slot of the last head marker that this run has stored.
+	markedSlot uint64
 	// hasShards is visit.hasShards.
 	hasShards bool
 	// initialState is the first fresh state of the run. The policy applies only to the repository

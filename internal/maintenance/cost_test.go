@@ -13,8 +13,9 @@ import (
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
-// billedRequests counts requests by price. DELETE is free.
-type billedRequests struct{ putAndListCount, getCount int }
+// billedRequests counts requests by price. DELETE is free. headMarkerCount counts the PUT and LIST requests
+// under keys.HeadsRoot, which putAndListCount omits.
+type billedRequests struct{ putAndListCount, getCount, headMarkerCount int }
 
 // countProjectRequests runs sweeps for duration, each on a cold instance, and counts those that name project.
 func countProjectRequests(c *cluster, duration time.Duration) (billed billedRequests) {
@@ -24,6 +25,8 @@ func countProjectRequests(c *cluster, duration time.Duration) (billed billedRequ
 			case !strings.Contains(request.Key, string(project)) || request.Kind == objstore.KindDelete:
 			case request.Kind == objstore.KindGet:
 				billed.getCount++
+			case strings.HasPrefix(request.Key, keys.HeadsRoot):
+				billed.headMarkerCount++
 			default:
 				billed.putAndListCount++
 			}
@@ -39,14 +42,14 @@ func TestRequestsOfMaintenance(t *testing.T) {
 		limit  billedRequests
 	}{
 		"idle":   {change: func(*cluster) {}},
-		"settle": {change: func(c *cluster) { pushBranches(c, 5) }, limit: billedRequests{15, 35}},
+		"settle": {change: func(c *cluster) { pushBranches(c, 5) }, limit: billedRequests{15, 35, 2}},
 		"prune": {
 			change: func(c *cluster) {
 				discardTopic(c)
 				c.RequireCollect(project, zeroGrace)
 				time.Sleep(2 * maintenance.DefaultRetention)
 			},
-			limit: billedRequests{23, 35}, // Usually 33 GETs. Scheduling decides how many confirmations share a read.
+			limit: billedRequests{23, 35, 2}, // Usually 33 GETs. Scheduling decides how many confirmations share a read.
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -57,6 +60,7 @@ func TestRequestsOfMaintenance(t *testing.T) {
 				billed := countProjectRequests(c, 6*time.Hour)
 				assert.LessOrEqual(t, billed.putAndListCount, test.limit.putAndListCount)
 				assert.LessOrEqual(t, billed.getCount, test.limit.getCount)
+				assert.Equal(t, test.limit.headMarkerCount, billed.headMarkerCount)
 				assert.Empty(t, maintenancetest.ListKeys(t, c.store, keys.UploadsRoot))
 			})
 		})

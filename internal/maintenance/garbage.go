@@ -181,6 +181,9 @@ func (c *collection) deleteKeys(ctx context.Context, storeKeys []string) error {
 	if c.policy.DryRun || len(storeKeys) == 0 {
 		return nil
 	}
+	if err := c.markHeadBeforeDeletion(ctx, storeKeys); err != nil {
+		return err
+	}
 	return c.options.Store.Delete(ctx, storeKeys...)
 }
 

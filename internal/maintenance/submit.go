@@ -74,6 +74,9 @@ func (c *collection) submitFinal(ctx context.Context, repo *repository.Repositor
 		return nil
 	}
 	result, err := submitUpload(ctx, repo, operation, nil)
+	if err == nil && repo.Name != c.repository.Name { // deleteKeys marks only this collection's own log.
+		err = c.putHeadMarker(ctx, repo.Name, result.State)
+	}
 	if err == nil {
 		c.obsoleteManifestKeys = append(c.obsoleteManifestKeys, result.UploadKey)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/process/parallel"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -25,7 +26,8 @@ type listEntry struct {
 func (s *Service) describePage(ctx context.Context, names []reponame.Name, next reponame.Name) (ListPage, error) {
 	deadline := time.Now().Add(listAdmissionTimeout)
 	var hasTimedOut atomic.Bool
-	entries, err := mapConcurrently(ctx, names, func(ctx context.Context, name reponame.Name) (listEntry, error) {
+	pool := parallel.NewPool(maxListConcurrency)
+	entries, err := parallel.Map(ctx, pool, names, func(ctx context.Context, name reponame.Name) (listEntry, error) {
 		ctx = admission.WithRepository(ctx, string(names[0])) // A queue per name would outnumber those of other requests.
 		if name == names[0] {
 			defer s.openRepository(name).AdmitWrite(ctx)()

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/veltrane/packlog/internal/maintenance/backup/prune"
+	"github.com/veltrane/packlog/internal/maintenance/backup/transfer"
+	"github.com/veltrane/packlog/internal/process/exitcode"
+)
+
+type backupPruneCommand struct {
+	backupFlags
+	unusedStoreFlags
+	KeepLast   int           `positive:"" placeholder:"COUNT" help:"Keep this many of the latest snapshots."`
+	KeepWithin time.Duration `positive:"" placeholder:"DURATION" help:"Keep the snapshots that began at most this long before the latest."`
+	KeepDaily  int           `positive:"" placeholder:"COUNT" help:"Keep the last snapshot of each of this many days, in UTC, that have one."`
+	DryRun     bool          `help:"Print what would be removed, and change nothing."`
+}
+
+func (*backupPruneCommand) Help() string {
+	return `Keeps the latest snapshot, and each that any --keep flag selects. It is safe beside 'backup create' and another prune.
+A restore or check of a snapshot that it removes fails with exit code 3. After a kill, run it again.
+
+Examples:
+
+	packlog backup prune --backup-store s3://backups/git --keep-within 1d --keep-daily 30
+	packlog backup prune --keep-last 1 --dry-run`
+}
+
+func (c *backupPruneCommand) Run(ctx context.Context, output *console) error {
+	policy := prune.Policy{KeepLast: c.KeepLast, KeepWithin: c.KeepWithin, KeepDaily: c.KeepDaily}
+	if policy == (prune.Policy{}) {
+		return withExitCode(exitcode.Usage, errors.New("expected at least one of --keep-last, --keep-within and --keep-daily"))
+	}
+	backup, err := c.openBackup(ctx)
+	if err != nil {
+		return err
+	}
+	var result prune.Result
+	err = c.runWithProgress(ctx, output, func(options transfer.Options) (err error) {
+		result, err = prune.PruneBackup(ctx, backup, prune.Options{Options: options, Policy: policy, DryRun: c.DryRun})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	format := "removed %d snapshots, kept %d, and deleted %d objects of %s"
+	if c.DryRun {
+		format = "would remove %d snapshots, keep %d, and delete %d objects of %s"
+	}
+	summary := fmt.Sprintf(format,
+		len(result.RemovedNumbers), len(result.KeptNumbers), result.DeletedBlobCount, formatByteCount(result.DeletedByteCount))
+	return c.printWithProblems(output, result, summary, result.Problems, "no object of the repositories with a damaged backup was deleted")
+}

@@ -1,0 +1,55 @@
+package archive
+
+import (
+	"context"
+	"maps"
+	"slices"
+)
+
+// Manifest describes one repository at one slot. The zero value is that of a name without a log.
+type Manifest struct {
+	Log Log `cbor:"1,keyasint"`
+	// Files holds the packs and Git LFS objects that are live or pinned in that slot, and the purge records, by key.
+	// What a fork has inherited is in the manifest of its source, unless the snapshot lacks the source's pin.
+	Files []File `cbor:"2,keyasint,omitempty"`
+}
+
+// File is an object of the source whose key holds the SHA-256 of its content.
+type File struct {
+	_   struct{} `cbor:",toarray"`
+	Key string
+	// Blob has no generation if the source had lost the object.
+	Blob BlobRef
+}
+
+// ReadManifest returns the manifest of entry.
+func (d Directory) ReadManifest(ctx context.Context, entry Entry) (*Manifest, error) {
+	manifest := new(Manifest)
+	if entry.Manifest.IsZero() {
+		return manifest, nil
+	}
+	return manifest, d.readValue(ctx, entry.Manifest, manifestMagic, manifest)
+}
+
+// WriteManifest stores manifest, and returns entry with the fields that describe it.
+func (w Writer) WriteManifest(ctx context.Context, entry Entry, manifest *Manifest) (_ Entry, err error) {
+	entry.Manifest, err = w.WriteBlob(ctx, encodeFrame(manifestMagic, manifest))
+	entry.BlobCount, entry.ByteCount = 1, entry.Manifest.Size
+	for _, ref := range manifest.ListBlobs() {
+		entry.BlobCount++
+		entry.ByteCount += ref.Size
+	}
+	return entry, err
+}
+
+// ListBlobs returns the distinct blobs that the manifest refers to.
+func (m *Manifest) ListBlobs() []BlobRef {
+	isUsed := map[BlobRef]bool{m.Log.Checkpoint: true}
+	for _, bundle := range m.Log.Bundles {
+		isUsed[bundle.Blob] = true
+	}
+	for _, file := range m.Files {
+		isUsed[file.Blob] = true
+	}
+	return slices.DeleteFunc(slices.Collect(maps.Keys(isUsed)), BlobRef.IsZero)
+}

@@ -1,0 +1,234 @@
+// Package capture creates snapshots. It only reads the source, and pins nothing there.
+package capture
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltrane/packlog/internal/maintenance/backup/archive"
+	"github.com/veltrane/packlog/internal/maintenance/backup/restore"
+	"github.com/veltrane/packlog/internal/maintenance/backup/transfer"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/parallel"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+)
+
+// ErrOtherSource reports that the newest snapshot is of another bucket.
+var ErrOtherSource = errors.New("the backup belongs to another store")
+
+// Options configures Create.
+type Options struct {
+	transfer.Options
+	// Source describes the source to later commands. Create sets its RestoreID.
+	Source archive.Source
+	// ExportRevocations returns the source's list of revoked credentials, or nothing.
+	ExportRevocations func(context.Context, objstore.Store) ([]byte, error)
+	// Rescan compares every log with the backup, and so finds changes that were made without packlog. It is off
+	// because it costs four requests for each unchanged repository. See journal/backup.md.
+	Rescan bool
+	// Full copies everything again, and Recopy only those repositories. They replace damaged blobs.
+	Full   bool
+	Recopy []reponame.Name
+	// ShardSize defaults to archive.DefaultShardSize.
+	ShardSize int
+}
+
+// Result describes a new snapshot.
+type Result struct {
+	archive.Snapshot
+	// ChangedCount counts the manifests that this call wrote.
+	ChangedCount int64 `json:"changed_repositories"`
+	// Problems describes damage of the source. The snapshot is complete for every other repository.
+	Problems []archive.Problem `json:"problems"`
+	// Warnings names the repositories that were copied again from their first slot.
+	Warnings []archive.Problem `json:"warnings"`
+}
+
+// attempt builds the successor of one snapshot.
+type attempt struct {
+	*transfer.Engine
+	options Options
+	source  objstore.Store
+	backup  archive.Archive
+	// snapshot and index describe the new snapshot.
+	snapshot archive.Snapshot
+	index    *archive.Index
+	// isNewSource means that the predecessor is of another bucket, so that a log which only it has is not lost.
+	isNewSource  bool
+	requirements requirementQueue
+
+	changedCount atomic.Int64
+	// hasOldFormat means that a captured log ends in a slot of a release that stores no head markers.
+	hasOldFormat atomic.Bool
+	warnings     archive.ProblemList
+}
+
+// Create returns a snapshot that began after the call did. Any number of calls may run at once: one that
+// loses the race for a number builds on the winner, and after a second loss returns the winner's snapshot.
+func Create(ctx context.Context, source, backupStore objstore.Store, options Options) (Result, error) {
+	options.ShardSize = cmp.Or(options.ShardSize, archive.DefaultShardSize)
+	source = markReadErrors(objstore.ConfirmListings(source))
+	var err error
+	if options.Source.RestoreID, err = restore.CheckFinished(ctx, source); err != nil {
+		return Result{}, err
+	}
+	backup, engine := archive.Open(backupStore), transfer.NewEngine(options.Options)
+	needsOwnSnapshot := options.Rescan || options.Full || len(options.Recopy) > 0
+	for lossCount := 0; ; lossCount++ {
+		current := &attempt{Engine: engine, options: options, source: source, backup: backup}
+		if lossCount < 2 || needsOwnSnapshot {
+			err = current.createSnapshot(ctx)
+		} else {
+			err = current.adoptNewestSnapshot(ctx)
+		}
+		if err == nil {
+			return current.describeResult(ctx)
+		} else if !errors.Is(err, archive.ErrSuperseded) {
+			return Result{}, err
+		}
+	}
+}
+
+// createSnapshot writes blobs, and last the record that refers to them. A crash before that
+// leaves only blobs, which the next attempt uses or a prune after the next snapshot deletes.
+func (a *attempt) createSnapshot(ctx context.Context) error {
+	defer a.requirements.close()
+	parentNumber, err := a.backup.FindNewestNumber(ctx)
+	if err != nil {
+		return err
+	}
+	a.snapshot = archive.Snapshot{Number: parentNumber + 1, StartedAt: time.Now().UTC(), Source: a.options.Source}
+	for _, step := range []func(context.Context) error{
+		a.loadParent, a.captureChanges, a.meetRequirements, a.captureSharedKeys, a.commitSnapshot,
+	} {
+		if err := step(ctx); transfer.IsLost(err) || errors.Is(err, archive.ErrNoSnapshot) {
+			return cmp.Or(a.checkNotSuperseded(ctx),
+				fmt.Errorf("snapshot %d is damaged, so pass --full to copy everything again: %w", parentNumber, err))
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkNotSuperseded returns archive.ErrSuperseded if the parent has a successor, and so may have been pruned.
+func (a *attempt) checkNotSuperseded(ctx context.Context) error {
+	newestNumber, err := a.backup.FindNewestNumber(ctx)
+	if err == nil && newestNumber >= a.snapshot.Number {
+		return archive.ErrSuperseded
+	}
+	return err
+}
+
+func (a *attempt) loadParent(ctx context.Context) error {
+	if a.snapshot.Number == 1 || a.options.Full {
+		return a.planShards(ctx)
+	}
+	parent, err := a.backup.ReadSnapshot(ctx, a.snapshot.Number-1)
+	if err != nil {
+		return err
+	}
+	source := a.options.Source
+	a.isNewSource = parent.Source.URL != source.URL || parent.Source.RestoreID != source.RestoreID
+	if a.isNewSource && source.RestoreID == "" && parent.RepositoryCount > 0 && !a.options.Rescan {
+		return fmt.Errorf("%w: snapshot %d is of %s; use another --backup-store, or pass --rescan if %s has replaced that",
+			ErrOtherSource, parent.Number, parent.Source.URL, source.URL)
+	}
+	if parent.RepositoryCount == 0 {
+		return a.planShards(ctx)
+	}
+	a.Progress.TotalRepositoryCount.Store(parent.RepositoryCount)
+	a.index, err = a.backup.ReadIndex(ctx, parent)
+	return err
+}
+
+func (a *attempt) commitSnapshot(ctx context.Context) (err error) {
+	if a.snapshot.Index, err = a.newIndexWriter().WriteIndex(ctx, a.index); err != nil {
+		return err
+	}
+	a.snapshot.Totals, a.snapshot.FinishedAt = a.index.SumTotals(), time.Now().UTC()
+	return a.backup.CommitSnapshot(ctx, a.snapshot)
+}
+
+// adoptNewestSnapshot follows two lost races. The second winner read the first, which did not exist when Create began.
+func (a *attempt) adoptNewestSnapshot(ctx context.Context) (err error) {
+	if a.snapshot, err = a.backup.ReadSnapshot(ctx, 0); err == nil {
+		a.index, err = a.backup.ReadIndex(ctx, a.snapshot)
+	}
+	if errors.Is(err, archive.ErrNoSnapshot) {
+		return archive.ErrSuperseded
+	}
+	return err
+}
+
+func (a *attempt) describeResult(ctx context.Context) (Result, error) {
+	var problems archive.ProblemList
+	for _, shard := range a.index.Shards {
+		if shard.Totals.DamagedCount == 0 {
+			continue
+		}
+		entries, err := a.backup.ReadShard(ctx, shard)
+		if err != nil {
+			return Result{}, fmt.Errorf("list the damaged repositories of snapshot %d: %w", a.snapshot.Number, err)
+		}
+		for name, entry := range entries {
+			problems.Add(name, entry.Problem)
+		}
+	}
+	return Result{a.snapshot, a.changedCount.Load(), problems.ListSorted(), a.warnings.ListSorted()}, nil
+}
+
+func (a *attempt) newIndexWriter() archive.Writer {
+	return a.backup.OpenIndex().NewWriter(a.snapshot.Number)
+}
+
+// shardUpdate changes the entries of the shard with the given index in place.
+type shardUpdate func(ctx context.Context, shardIndex int, entries archive.Entries) error
+
+// updateShards applies update to the shards for which isSelected holds, and stores the entries that it changes.
+func (a *attempt) updateShards(ctx context.Context, isSelected func(shardIndex int) bool, update shardUpdate) error {
+	replaceShard := func(ctx context.Context, shardIndex int) ([]archive.Shard, error) {
+		shard := a.index.Shards[shardIndex]
+		if !isSelected(shardIndex) {
+			return []archive.Shard{shard}, nil
+		}
+		previous, err := a.backup.ReadShard(ctx, shard)
+		if err != nil {
+			return nil, err
+		}
+		current := maps.Clone(previous)
+		if err := update(ctx, shardIndex, current); err != nil {
+			return nil, err
+		}
+		return a.newIndexWriter().UpdateShard(ctx, shard, previous, current, a.options.ShardSize)
+	}
+	pool := parallel.NewPool(archive.MaxConcurrentShards)
+	replacements, err := parallel.Map(ctx, pool, a.index.ListShardIndexes(), replaceShard)
+	a.index.Shards = slices.Concat(replacements...)
+	return err
+}
+
+// updateEntries replaces the entries of names with the results of update. The entry of a name without a log is dropped.
+func (a *attempt) updateEntries(
+	ctx context.Context, entries archive.Entries, names []reponame.Name,
+	update func(context.Context, archive.Entry) (archive.Entry, error),
+) error {
+	updateEntry := func(ctx context.Context, name reponame.Name) (archive.Entry, error) {
+		entry := entries[name]
+		entry.Name = name
+		return a.containDamage(ctx, entry, update)
+	}
+	updated, err := parallel.Map(ctx, a.Repositories, names, updateEntry)
+	for _, entry := range updated {
+		if entries[entry.Name] = entry; entry.Slot == 0 && entry.Problem == "" {
+			delete(entries, entry.Name)
+		}
+	}
+	return err
+}

@@ -1,0 +1,248 @@
+package capture
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/maintenance/backup/archive"
+	"github.com/veltrane/packlog/internal/maintenance/backup/transfer"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/parallel"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// minResumedSize is the size of the files from which one listing for the blobs of an interrupted attempt pays off.
+const minResumedSize = 256 << 10
+
+// sourcePin identifies a pin in the log of source.
+type sourcePin struct {
+	source reponame.Name
+	pinID  uint64
+}
+
+// fileSet copies the files of one repository.
+type fileSet struct {
+	engine *transfer.Engine
+	source objstore.Store
+	writer archive.Writer
+	name   reponame.Name
+	// missingPins names the pins of this repository that the snapshot lacks. It copies the files that they covered.
+	missingPins []sourcePin
+	// largeObjectSizes has, by key, each Git LFS object that the log has registered. A state omits those of deleted repositories.
+	largeObjectSizes map[string]int64
+	// required is the result of the last copyFiles.
+	required []archive.File
+
+	mutex sync.Mutex
+	// blobs has, by key, each file of the former manifest, and each that was copied since.
+	blobs map[string]archive.BlobRef
+	// losses has the error of each file that was absent or damaged before the last read of the log.
+	losses map[string]error
+}
+
+func newFileSet(
+	engine *transfer.Engine, source objstore.Store, writer archive.Writer, name reponame.Name, files []archive.File,
+) *fileSet {
+	s := &fileSet{
+		engine: engine, source: source, writer: writer, name: name,
+		largeObjectSizes: map[string]int64{}, blobs: map[string]archive.BlobRef{}, losses: map[string]error{},
+	}
+	for _, file := range files {
+		if s.blobs[file.Key] = file.Blob; strings.HasPrefix(file.Key, keys.LFSRoot) {
+			s.largeObjectSizes[file.Key] = file.Blob.Size
+		}
+	}
+	return s
+}
+
+func (s *fileSet) addLargeObjects(operation *repostate.Operation) {
+	var largeObjects []repostate.LargeObject
+	switch {
+	case operation.AddLargeObjects != nil:
+		largeObjects = operation.AddLargeObjects.Objects
+	case operation.Create != nil:
+		largeObjects = operation.Create.LargeObjects
+	case operation.Reset != nil:
+		for _, largeObject := range operation.Reset.State.LargeObjects {
+			largeObjects = append(largeObjects, *largeObject)
+		}
+	}
+	for _, largeObject := range largeObjects {
+		s.largeObjectSizes[largeObject.LFSPrefix+largeObject.OID] = largeObject.Size
+	}
+}
+
+// copyFiles copies the files of state that the backup lacks. Unless isComplete, one of them was
+// absent or damaged, and the caller must call it again with a state that it reads afterwards.
+func (s *fileSet) copyFiles(ctx context.Context, state *repostate.State) (isComplete bool, _ error) {
+	objects, err := s.listRequiredObjects(ctx, state)
+	if err != nil {
+		return false, err
+	}
+	if err := s.adoptWrittenBlobs(ctx, s.listUncopied(objects)); err != nil {
+		return false, err
+	}
+	lossCount := len(s.losses)
+	if lossCount == 0 {
+		err = s.copyEach(ctx, s.listUncopied(objects))
+	} else {
+		err = s.downloadAllThenUpload(ctx, s.listUncopied(objects))
+	}
+	s.required = nil
+	for _, object := range objects {
+		blob := cmp.Or(s.blobs[object.Key], archive.BlobRef{Size: object.MinSize})
+		s.required = append(s.required, archive.File{Key: object.Key, Blob: blob})
+	}
+	return len(s.losses) == lossCount, err
+}
+
+// listRequiredObjects returns the files of state, ordered by key.
+func (s *fileSet) listRequiredObjects(ctx context.Context, state *repostate.State) (objects []transfer.Object, _ error) {
+	sizes, err := s.listPurgeRecords(ctx, state)
+	if err != nil {
+		return nil, err
+	}
+	isCapturedBySource := make(map[uint64]bool)
+	for _, source := range state.Sources {
+		isCapturedBySource[source.AddedAt] = !slices.Contains(s.missingPins, sourcePin{source.Name, source.PinID})
+	}
+	isRequired := func(key string, protected *repostate.Pack) bool {
+		_, isKnown := s.blobs[key]
+		return isKnown || !isCapturedBySource[protected.AddedAt]
+	}
+	for _, protected := range state.GetProtectedPacks() {
+		if !protected.IsLFSPrefix() {
+			if isRequired(protected.Key, protected) {
+				sizes[protected.Key] = protected.Size
+			}
+			continue
+		}
+		for key, size := range s.largeObjectSizes {
+			if strings.HasPrefix(key, protected.Key) && isRequired(key, protected) {
+				sizes[key] = size
+			}
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(sizes)) {
+		objects = append(objects, transfer.Object{Key: key, Hash: parseContentHash(key), MinSize: sizes[key]})
+	}
+	return objects, nil
+}
+
+// parseContentHash returns the SHA-256 in the key of a pack, a Git LFS object or a purge record.
+func parseContentHash(key string) (hash [sha256.Size]byte) {
+	name := path.Base(keys.GetIdentity(key))
+	decoded, _ := hex.DecodeString(name[strings.LastIndexByte(name, '-')+1:])
+	copy(hash[:], decoded)
+	return hash
+}
+
+// listPurgeRecords returns their sizes by key. Only a repository that has discarded objects has any.
+func (s *fileSet) listPurgeRecords(ctx context.Context, state *repostate.State) (map[string]int64, error) {
+	sizes := make(map[string]int64)
+	if state.LastDiscardSlot == 0 && state.ValidationFloor == 0 {
+		return sizes, nil
+	}
+	for info, err := range objstore.ListAll(ctx, s.source, objstore.ListQuery{Prefix: keys.GetPrefix(keys.PurgesRoot, s.name)}) {
+		if err != nil {
+			return nil, err
+		}
+		sizes[info.Key] = info.Size
+	}
+	return sizes, nil
+}
+
+func (s *fileSet) listUncopied(objects []transfer.Object) []transfer.Object {
+	return slices.DeleteFunc(slices.Clone(objects), func(object transfer.Object) bool {
+		return !s.blobs[object.Key].IsZero() || s.losses[object.Key] != nil
+	})
+}
+
+// adoptWrittenBlobs uses the copies of objects that an interrupted or concurrent attempt has stored.
+func (s *fileSet) adoptWrittenBlobs(ctx context.Context, objects []transfer.Object) error {
+	totalSize := int64(0)
+	for _, object := range objects {
+		totalSize += object.MinSize
+	}
+	if totalSize < minResumedSize || len(s.losses) > 0 {
+		return nil
+	}
+	written, err := s.writer.ListWrittenBlobs(ctx)
+	for _, object := range objects {
+		if blob, found := written[object.Hash]; found {
+			s.blobs[object.Key] = blob
+		}
+	}
+	return err
+}
+
+func (s *fileSet) copyEach(ctx context.Context, objects []transfer.Object) error {
+	return parallel.ForEach(ctx, transfer.NewRequestPool(), objects, func(ctx context.Context, object transfer.Object) error {
+		upload := func(content *io.SectionReader) error { return s.uploadObject(ctx, object, content) }
+		return s.recordLoss(object, s.engine.CopyObject(ctx, s.source, object, upload))
+	})
+}
+
+// downloadAllThenUpload copies what replaced the files that collection has deleted. It waits neither for memory nor
+// for the backup before it has them all. So it outruns the next repack, which must also read them, and then write its output.
+func (s *fileSet) downloadAllThenUpload(ctx context.Context, objects []transfer.Object) error {
+	type download struct {
+		object transfer.Object
+		spool  *pack.Spool
+	}
+	pool := transfer.NewRequestPool()
+	downloads, err := parallel.Map(ctx, pool, objects, func(ctx context.Context, object transfer.Object) (download, error) {
+		spool, err := s.engine.DownloadObject(ctx, s.source, object)
+		return download{object, spool}, s.recordLoss(object, err)
+	})
+	downloads = slices.DeleteFunc(downloads, func(done download) bool { return done.spool == nil })
+	for _, done := range downloads {
+		defer done.spool.Close()
+	}
+	if err != nil {
+		return err
+	}
+	return parallel.ForEach(ctx, pool, downloads, func(ctx context.Context, done download) error {
+		return s.uploadObject(ctx, done.object, done.spool.NewReader())
+	})
+}
+
+func (s *fileSet) uploadObject(ctx context.Context, object transfer.Object, content *io.SectionReader) error {
+	blob, err := s.writer.WriteContent(ctx, object.Hash, content)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.blobs[object.Key] = blob
+	return err
+}
+
+// recordLoss returns err, unless that means that object is absent or damaged.
+func (s *fileSet) recordLoss(object transfer.Object, err error) error {
+	if !transfer.IsLost(err) {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.losses[object.Key] = err
+	return nil
+}
+
+// describeLoss returns the Entry.Problem for the required files that have no blob.
+func (s *fileSet) describeLoss() string {
+	lost := slices.DeleteFunc(slices.Clone(s.required), func(file archive.File) bool { return !file.Blob.IsZero() })
+	if len(lost) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the store has lost %d of its files: %v", len(lost), s.losses[lost[0].Key])
+}

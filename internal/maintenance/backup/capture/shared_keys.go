@@ -1,0 +1,30 @@
+package capture
+
+import (
+	"context"
+	"crypto/sha256"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+)
+
+// captureSharedKeys captures what belongs to no repository. It runs last, so the revocations are newer than every log.
+func (a *attempt) captureSharedKeys(ctx context.Context) error {
+	a.index.EmptyKeys = nil
+	for _, root := range []string{keys.PeriodsRoot, keys.LinksRoot} {
+		for info, err := range objstore.ListAll(ctx, a.source, objstore.ListQuery{Prefix: root}) {
+			if err != nil {
+				return err
+			}
+			_, _, isPeriods := keys.ParsePeriodsKey(info.Key)
+			if _, isLink := keys.ParseLinkKey(info.Key); isPeriods || isLink {
+				a.index.EmptyKeys = append(a.index.EmptyKeys, info.Key)
+			}
+		}
+	}
+	revocations, err := a.options.ExportRevocations(ctx, a.source)
+	if err == nil && len(revocations) > 0 && sha256.Sum256(revocations) != a.index.Revocations.Hash {
+		a.index.Revocations, err = a.newIndexWriter().WriteBlob(ctx, revocations)
+	}
+	return err
+}

@@ -1,0 +1,16 @@
+package keys
+
+import "fmt"
+
+// The keys with which the workers of a restore from a backup record their progress.
+const (
+	RestoreRoot = "restore/"
+	// RestorePlanKey precedes every other write of the restore, and RestoreFinishedKey follows them.
+	RestorePlanKey     = RestoreRoot + "plan"
+	RestoreFinishedKey = RestoreRoot + "finished"
+)
+
+// GetRestoredShardKey returns the key that records that one shard of the snapshot is restored.
+func GetRestoredShardKey(shardIndex int) string {
+	return fmt.Sprintf("%sshards/%x", RestoreRoot, shardIndex)
+}
