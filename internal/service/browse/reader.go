@@ -24,6 +24,8 @@ const maxTagDepth = 1000
 var (
 	// ErrNotFound reports a revision or path that names nothing.
 	ErrNotFound = errors.New("not found")
+	// ErrInvalidRevision reports a revision that is ambiguous, or has an unsupported syntax.
+	ErrInvalidRevision = errors.New("invalid revision")
 	// ErrWrongType reports a revision or path that names another kind of object than the caller needs.
 	ErrWrongType = errors.New("wrong object type")
 )

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/veltrane/packlog/internal/git/gitattributes"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
 )
@@ -68,11 +69,17 @@ func Build(ctx context.Context, objects *odb.Snapshot, request Request) (*Result
 	if err != nil {
 		return nil, err
 	}
-	entries, err := stage.applyEdits(ctx, root)
+	if commit.Tree, err = stage.writeRootTree(ctx, root); err != nil {
+		return nil, err
+	}
+	// The attributes are those of the new tree, since the commit may change them.
+	isChanged, err := convertContents(ctx, gitattributes.NewTree(stage, commit.Tree), root)
+	if isChanged {
+		commit.Tree, err = stage.writeRootTree(ctx, root)
+	}
 	if err != nil {
 		return nil, err
 	}
-	commit.Tree = stage.AddObject(object.TypeTree, object.EncodeTree(entries))
 	return &Result{ID: stage.AddObject(object.TypeCommit, object.EncodeCommit(commit)), Commit: commit, stage: stage}, nil
 }
 
@@ -93,9 +100,4 @@ func NewCommitHeaders(request Request) (object.Commit, error) {
 	}
 	message := strings.TrimSuffix(request.Message, "\n") + "\n"
 	return object.Commit{Parents: request.Parents, Author: author, Committer: committer, Message: []byte(message)}, nil
-}
-
-// FormatActorName returns the name of actor in a signature. Like git, it removes angle brackets.
-func FormatActorName(actor string) string {
-	return strings.NewReplacer("<", "", ">", "").Replace(actor)
 }

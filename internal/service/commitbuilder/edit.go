@@ -11,8 +11,11 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 )
 
-// maxPathLength is PATH_MAX, past which git cannot check a path out.
-const maxPathLength = 4096
+// Git cannot check out a longer path or name. The values are PATH_MAX, less the terminator, and NAME_MAX.
+const (
+	maxPathLength = 4095
+	maxNameLength = 255
+)
 
 // edit is a node of the trie of changed paths.
 type edit struct {
@@ -25,6 +28,8 @@ type edit struct {
 	entries map[string]object.TreeEntry
 	// isDeleted means that a change deletes the path or a parent. Only a deletion below it still refers to entries.
 	isDeleted bool
+	// writtenMode is the mode of the file that change has written, or zero.
+	writtenMode object.Mode
 }
 
 func newChangeError(path, problem string) error {
@@ -103,6 +108,11 @@ func (s *Stage) loadDirectory(ctx context.Context, directory *edit, tree object.
 	return err
 }
 
+func (s *Stage) writeRootTree(ctx context.Context, root *edit) (object.ID, error) {
+	entries, err := s.applyEdits(ctx, root)
+	return s.AddObject(object.TypeTree, object.EncodeTree(entries)), err
+}
+
 // applyEdits returns the new entries of directory, in any order.
 func (s *Stage) applyEdits(ctx context.Context, directory *edit) ([]object.TreeEntry, error) {
 	var entries []object.TreeEntry
@@ -123,6 +133,9 @@ func (s *Stage) applyEdits(ctx context.Context, directory *edit) ([]object.TreeE
 		if entry.Name = []byte(name); !entry.ID.IsZero() {
 			if err := object.ValidateEntryName(entry.Name, entry.Mode); err != nil {
 				return nil, fmt.Errorf("%w: %w", ErrInvalidChange, err)
+			}
+			if len(name) > maxNameLength && directory.entries[name].Name == nil {
+				return nil, newChangeError(directory.children[name].path, fmt.Sprintf("ends in a name of more than %d bytes", maxNameLength))
 			}
 			entries = append(entries, entry)
 		}
@@ -160,6 +173,9 @@ func (s *Stage) writeFile(ctx context.Context, node *edit, existing object.TreeE
 	if len(remaining) > 0 {
 		return existing, newChangeError(node.path, "is a directory; delete every file in it in the same commit")
 	}
+	if existing.Mode == object.ModeSymlink && node.change.Mode == 0 {
+		return existing, newChangeError(node.path, "is a symbolic link; set mode to 120000 to change its target, or to 100644 to replace it by a file")
+	}
 	movesSubmodule := existing.Mode == object.ModeSubmodule && !node.change.ID.IsZero()
 	if existing.Mode.GetType() != object.TypeBlob && !movesSubmodule {
 		existing.Mode = object.ModeFile
@@ -170,6 +186,9 @@ func (s *Stage) writeFile(ctx context.Context, node *edit, existing object.TreeE
 			return existing, newChangeError(node.path, "is a submodule, which needs a commit ID instead of content")
 		}
 		entry.ID, err = s.addFile(ctx, node.change)
+	}
+	if node.writtenMode = entry.Mode; err == nil && entry.Mode == object.ModeSymlink {
+		err = s.checkLinkTarget(ctx, node.path, entry.ID)
 	}
 	return entry, err
 }

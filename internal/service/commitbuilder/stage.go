@@ -77,7 +77,9 @@ func (s *Stage) ReadTree(ctx context.Context, id object.ID) (entries []object.Tr
 
 // ReadSize returns the size of a new or stored object.
 func (s *Stage) ReadSize(ctx context.Context, id object.ID) (int64, error) {
-	if staged, isAdded := s.added[id]; isAdded {
+	if staged, isAdded := s.added[id]; staged.source != nil {
+		return staged.source.Size(), nil
+	} else if isAdded {
 		return int64(len(staged.content)), nil
 	}
 	infos, err := s.stored.Lookup(ctx, []object.ID{id})
@@ -90,7 +92,7 @@ func (s *Stage) ReadSize(ctx context.Context, id object.ID) (int64, error) {
 // ReadBlob returns a new or stored blob.
 func (s *Stage) ReadBlob(ctx context.Context, id object.ID) ([]byte, error) {
 	if blob, isAdded := s.added[id]; isAdded {
-		return blob.content, nil
+		return readContent(blob.content, blob.source)
 	}
 	return s.stored.ReadTypedObject(ctx, id, object.TypeBlob)
 }

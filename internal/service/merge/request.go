@@ -23,7 +23,7 @@ func describeCommit(request *repostate.MergeRequest, refName string, source repo
 	if request.IsSquash {
 		verb = "Squash"
 	}
-	signature := object.Signature{Name: commitbuilder.FormatActorName(request.Actor), Time: request.CreatedAt.ToTime().UTC()}
+	signature := commitbuilder.NewActorSignature(request.Actor, request.CreatedAt.ToTime().UTC())
 	message := cmp.Or(request.Message, fmt.Sprintf("%s %s into %s", verb, source.Label, strings.TrimPrefix(refName, "refs/heads/")))
 	return commitbuilder.Request{Author: signature, Committer: signature, Message: message}
 }

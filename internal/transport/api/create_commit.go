@@ -196,11 +196,12 @@ func (r *commitRequest) getParents(state *repostate.State, oldID object.ID) []st
 	return nil
 }
 
-func (s signatureBody) applyDefaults(defaultName string, now time.Time) object.Signature {
-	if s.Time.IsZero() {
-		s.Time = now
-	}
-	return object.Signature{Name: cmp.Or(strings.TrimSpace(s.Name), commitbuilder.FormatActorName(defaultName)), Email: strings.TrimSpace(s.Email), Time: s.Time}
+// applyDefaults takes each missing field from the signature of actor at now.
+func (s signatureBody) applyDefaults(actor string, now time.Time) object.Signature {
+	signature := commitbuilder.NewActorSignature(actor, cmp.Or(s.Time, now))
+	signature.Name = cmp.Or(strings.TrimSpace(s.Name), signature.Name)
+	signature.Email = cmp.Or(strings.TrimSpace(s.Email), signature.Email)
+	return signature
 }
 
 func (f *fileChange) parseChange(format object.Format) (change commitbuilder.Change, err error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/veltrane/packlog/internal/git/gitattributes"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -29,14 +30,15 @@ var statusByVerdict = map[repostate.VerdictCode]int{
 }
 
 var codeByStatus = map[int]string{
-	http.StatusBadRequest:            "invalid",
-	http.StatusUnauthorized:          "unauthenticated",
-	http.StatusForbidden:             "forbidden",
-	http.StatusNotFound:              "not_found",
-	http.StatusMethodNotAllowed:      "method_not_allowed",
-	http.StatusRequestTimeout:        "timeout",
-	http.StatusRequestEntityTooLarge: "limit_exceeded",
-	http.StatusServiceUnavailable:    "unavailable",
+	http.StatusBadRequest:                   "invalid",
+	http.StatusUnauthorized:                 "unauthenticated",
+	http.StatusForbidden:                    "forbidden",
+	http.StatusNotFound:                     "not_found",
+	http.StatusMethodNotAllowed:             "method_not_allowed",
+	http.StatusRequestTimeout:               "timeout",
+	http.StatusRequestEntityTooLarge:        "limit_exceeded",
+	http.StatusRequestedRangeNotSatisfiable: "range_not_satisfiable",
+	http.StatusServiceUnavailable:           "unavailable",
 }
 
 func newBadRequest(format string, arguments ...any) error {
@@ -77,9 +79,10 @@ func assignStatus(err error) error {
 	switch {
 	case errors.Is(err, browse.ErrNotFound):
 		return httperror.Errorf(http.StatusNotFound, "%w", err)
-	case exceedsLimit || errors.Is(err, revwalk.ErrTooManyChanges):
+	case exceedsLimit || errors.Is(err, revwalk.ErrTooManyChanges) || errors.Is(err, gitattributes.ErrTooLarge):
 		return httperror.Errorf(http.StatusRequestEntityTooLarge, "%w", err)
-	case isInvalidPack || errors.Is(err, browse.ErrWrongType) || errors.Is(err, commitbuilder.ErrInvalidChange):
+	case isInvalidPack, errors.Is(err, browse.ErrWrongType), errors.Is(err, browse.ErrInvalidRevision),
+		errors.Is(err, commitbuilder.ErrInvalidChange):
 		return newBadRequest("%w", err)
 	default:
 		return err

@@ -249,7 +249,7 @@ paths:
       operationId: getRef
       summary: Show one ref
       parameters:
-        - { name: ref, in: path, required: true, description: "Name after refs/, such as heads/main, a branch or a full name. If the first two name different existing refs, the status is 400.", schema: { type: string } }
+        - { name: ref, in: path, required: true, description: "Name after refs/, such as heads/main, a branch or a full name. The name after refs/ takes precedence over the branch.", schema: { type: string } }
       responses:
         "200":
           description: The ref.
@@ -265,7 +265,7 @@ paths:
       description: With a path, one page examines 1,000 commits, so only a missing next_cursor ends the list.
       parameters:
         - $ref: "#/components/parameters/revision"
-        - { name: path, in: query, description: Only commits in which this path differs from every parent., schema: { type: string } }
+        - { name: path, in: query, description: "Only the commits that git log -- PATH lists.", schema: { type: string } }
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
       responses:
@@ -372,7 +372,15 @@ paths:
       parameters:
         - $ref: "#/components/parameters/revision"
         - { name: path, in: query, required: true, schema: { type: string } }
+        - { name: Range, in: header, description: One range of bytes. Several ranges give the whole file., schema: { type: string } }
+        - { name: If-Range, in: header, description: The ETag that Range refers to., schema: { type: string } }
       responses:
+        "206":
+          description: The bytes that Range selects.
+          headers:
+            Packlog-Commit: { $ref: "#/components/headers/Commit" }
+            Content-Range: { required: true, schema: { type: string } }
+          content: { application/octet-stream: { schema: { type: string, format: binary } } }
         "200":
           description: The stored bytes, as an attachment. The ETag is the blob ID.
           headers: { Packlog-Commit: { $ref: "#/components/headers/Commit" } }
@@ -580,7 +588,7 @@ components:
     RefName: { type: string, description: "A full ref name, or a branch.", example: main }
     RefPatterns: { type: array, items: { type: string }, description: "Full ref names or branches, in which * stands for any text." }
     RefValue: { type: string, description: 'An object ID. "" and all zeros mean that the ref is absent.' }
-    Revision: { type: string, description: "A branch, a tag, a full ref name, a full commit ID, or HEAD (the default)." }
+    Revision: { type: string, description: "A branch, a tag, a full ref name, a commit ID of 7 or more digits, or HEAD (the default), with any of git's suffixes ~N, ^N, ^{} and ^{commit}." }
     ObjectID: { type: string, pattern: "^([0-9a-f]{40}|[0-9a-f]{64})$" }
     Slot: { type: integer, minimum: 1, description: A position in the repository's log. }
     Cursor: { type: string, description: "The next_cursor of the previous page, to send with the same other parameters." }
@@ -598,8 +606,13 @@ components:
         code:
           type: string
           enum:
-            [invalid, unauthenticated, forbidden, not_found, method_not_allowed, timeout, limit_exceeded, stale,
-             name_conflict, protected, already_exists, renamed, unavailable, outcome_unknown, internal]
+            [invalid, unauthenticated, forbidden, not_found, method_not_allowed, timeout, limit_exceeded, range_not_satisfiable, stale,
+             name_conflict, protected, already_exists, renamed, superseded, unavailable, outcome_unknown, internal]
+          x-statuses:
+            { invalid: 400, unauthenticated: 401, forbidden: 403, not_found: 404, method_not_allowed: 405, timeout: 408,
+              stale: 409, name_conflict: 409, protected: 409, already_exists: 409, renamed: 409, superseded: 409,
+              limit_exceeded: 413, range_not_satisfiable: 416, internal: 500, unavailable: 503, outcome_unknown: 504 }
+          description: x-statuses has the HTTP status of each code.
         message: { type: string }
         ref: { type: string, description: The ref that caused the rejection. }
 
@@ -636,7 +649,7 @@ components:
     Signature:
       type: object
       additionalProperties: false
-      description: In a request, name defaults to the token's subject, time to now, and the committer to the author.
+      description: In a request, name and email default to those derived from the token's subject, time to now, and the committer to the author.
       properties:
         name: { type: string }
         email: { type: string }
@@ -660,7 +673,7 @@ components:
       required: [path]
       properties:
         path: { type: string }
-        mode: { type: string, enum: ["100644", "100755", "120000", "160000"], description: "The default is the file's current mode, or 100644." }
+        mode: { type: string, enum: ["100644", "100755", "120000", "160000"], description: "The default is the file's current mode, or 100644. Required at a symbolic link." }
         content: { type: string }
         content_base64: { type: string, format: byte }
         id: { type: string, description: "A blob of the repository, or the commit of a submodule." }

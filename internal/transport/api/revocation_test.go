@@ -119,7 +119,7 @@ func TestSubjectWithAnAddressCanBeTheAuthor(t *testing.T) {
 		<-client.startRequest(http.MethodPost, "/merges", `{"ref": "main", "sources": ["a"]}`)
 		<-client.startRequest(http.MethodPost, "/commits", `{"ref": "new", "old": "", "message": "m"}`)
 		for _, branch := range []string{"main", "new"} {
-			assert.Contains(t, (<-client.startRequest(http.MethodGet, "/commits/"+branch, "")).Body.String(), `"name":"Build Bot bot@example.com"`, branch)
+			assert.Contains(t, (<-client.startRequest(http.MethodGet, "/commits/"+branch, "")).Body.String(), `"name":"Build Bot","email":"bot@example.com"`, branch)
 		}
 	})
 }
