@@ -101,3 +101,20 @@ func (w *Walker) RemoveKnownParents(ids []object.ID) []object.ID {
 	}
 	return slices.DeleteFunc(ids, func(id object.ID) bool { return isParent[id] })
 }
+
+// ParentStep moves Count times from a commit to its parent at ParentIndex.
+type ParentStep struct{ ParentIndex, Count int }
+
+// FindAncestor returns the commit that steps lead to from id, or the zero ID if there is none.
+func (w *Walker) FindAncestor(ctx context.Context, id object.ID, steps []ParentStep) (object.ID, error) {
+	for _, step := range steps {
+		for range step.Count {
+			commit, err := w.readCommit(ctx, id)
+			if err != nil || step.ParentIndex >= len(commit.Parents) {
+				return object.ID{}, err
+			}
+			id = commit.Parents[step.ParentIndex]
+		}
+	}
+	return id, nil
+}

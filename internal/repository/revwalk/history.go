@@ -32,10 +32,12 @@ type historyEntry struct {
 	id object.ID
 	// isRestart reports that the rest of the order is the history of this commit.
 	isRestart bool
+	// isHidden reports that the walk visits the commit without listing it.
+	isHidden bool
 }
 
 // historyVariant keys the historyOrder of a commit.
-type historyVariant struct{}
+type historyVariant struct{ path string }
 
 // ListHistory returns up to count commits from start on, and the position after them, which
 // is zero at the end. The order is the default one of git log: always the newest commit of those
@@ -44,13 +46,25 @@ type historyVariant struct{}
 // The next position starts from the last commit through which all the remaining history
 // passes, so that its offset stays small: see journal/api-paging.md.
 func (w *Walker) ListHistory(ctx context.Context, start HistoryPosition, count int) (ids []object.ID, next HistoryPosition, err error) {
-	end := start.Offset + count
-	order, err := w.findHistoryOrder(ctx, start, end+1)
-	if err != nil || start.Offset >= len(order.entries) {
+	return w.listPage(ctx, start, &historySimplifier{}, count, count)
+}
+
+// listPage returns up to count of the next scanCount commits that the walk visits.
+func (w *Walker) listPage(
+	ctx context.Context, start HistoryPosition, simplifier *historySimplifier, count, scanCount int,
+) (ids []object.ID, next HistoryPosition, err error) {
+	order, err := w.findHistoryOrder(ctx, start, simplifier, start.Offset+scanCount+1)
+	if err != nil {
 		return nil, next, err
 	}
-	for _, entry := range order.entries[start.Offset:min(end, len(order.entries))] {
-		ids = append(ids, entry.id)
+	end := start.Offset
+	for ; end < min(start.Offset+scanCount, len(order.entries)); end++ {
+		if entry := order.entries[end]; !entry.isHidden {
+			if len(ids) == count {
+				break
+			}
+			ids = append(ids, entry.id)
+		}
 	}
 	if end >= len(order.entries) {
 		return ids, next, nil
@@ -64,29 +78,29 @@ func (w *Walker) ListHistory(ctx context.Context, start HistoryPosition, count i
 }
 
 // findHistoryOrder returns at least count commits of the history of start.Tip, or all of them.
-func (w *Walker) findHistoryOrder(ctx context.Context, start HistoryPosition, count int) (historyOrder, error) {
+func (w *Walker) findHistoryOrder(ctx context.Context, start HistoryPosition, simplifier *historySimplifier, count int) (historyOrder, error) {
 	if start.Offset < minCachedOffset {
-		return w.computeHistoryOrder(ctx, start.Tip, count)
+		return w.computeHistoryOrder(ctx, start.Tip, simplifier, count)
 	}
 	return odb.RetryWithResult(ctx, w.objects, func(reader *packreader.Reader) (historyOrder, error) {
 		locations, err := reader.Locator.RequireAll(ctx, []object.ID{start.Tip})
 		if err != nil {
 			return historyOrder{}, err
 		}
-		key := packreader.NewDerivedKey(reader.Packs, locations[0], historyVariant{})
+		key := packreader.NewDerivedKey(reader.Packs, locations[0], historyVariant{simplifier.Path})
 		order, _ := packreader.GetDerived[historyOrder](reader.Derived, key)
 		if order.isComplete || len(order.entries) >= count {
 			return order, nil
 		}
-		order, err = w.computeHistoryOrder(ctx, start.Tip, orderGrowth*count)
+		order, err = w.computeHistoryOrder(ctx, start.Tip, simplifier, orderGrowth*count)
 		if err == nil {
-			reader.Derived.Set(key, order, cap(order.entries)*int(unsafe.Sizeof(historyEntry{})))
+			reader.Derived.Set(key, order, len(simplifier.Path)+cap(order.entries)*int(unsafe.Sizeof(historyEntry{})))
 		}
 		return order, err
 	})
 }
 
-func (w *Walker) computeHistoryOrder(ctx context.Context, tipID object.ID, count int) (order historyOrder, _ error) {
+func (w *Walker) computeHistoryOrder(ctx context.Context, tipID object.ID, simplifier *historySimplifier, count int) (order historyOrder, _ error) {
 	w.graph.reserveNodes(count)
 	tip, err := w.readCommit(ctx, tipID)
 	if err != nil {
@@ -98,10 +112,14 @@ func (w *Walker) computeHistoryOrder(ctx context.Context, tipID object.ID, count
 	}}
 	for arrivalCount, hasListedRoot := 0, false; queue.Len() > 0 && len(order.entries) < count; {
 		commit := queue.popCommit()
+		parents, isHidden, err := simplifier.selectParents(ctx, w, commit)
+		if err != nil {
+			return order, err
+		}
 		// Until a root is listed, each listed commit descends from a queued one. So the only queued one reaches none of them.
-		order.entries = append(order.entries, historyEntry{id: commit.ID, isRestart: queue.Len() == 0 && !hasListedRoot})
+		order.entries = append(order.entries, historyEntry{id: commit.ID, isRestart: queue.Len() == 0 && !hasListedRoot, isHidden: isHidden})
 		hasListedRoot = hasListedRoot || len(commit.parents) == 0
-		for _, parent := range commit.parents {
+		for _, parent := range parents {
 			if arrivalNumbers.get(parent) != 0 {
 				continue
 			}
@@ -115,18 +133,4 @@ func (w *Walker) computeHistoryOrder(ctx context.Context, tipID object.ID, count
 	}
 	order.isComplete = queue.Len() == 0
 	return order, nil
-}
-
-// ListRootTrees returns for each of the commits ids its tree, and then those of its parents.
-func (w *Walker) ListRootTrees(ctx context.Context, ids []object.ID) ([][]object.ID, error) {
-	commits, err := w.readCommits(ctx, ids)
-	trees := make([][]object.ID, len(commits))
-	for index := 0; err == nil && index < len(commits); index++ {
-		trees[index] = append(make([]object.ID, 0, 1+len(commits[index].parents)), commits[index].Tree)
-		for _, parent := range commits[index].parents {
-			err = cmp.Or(err, w.graph.readNode(ctx, parent))
-			trees[index] = append(trees[index], parent.Tree)
-		}
-	}
-	return trees, err
 }

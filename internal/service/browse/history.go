@@ -4,19 +4,17 @@ import (
 	"context"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
 )
 
-// filteredScanSize is the number of commits that one page examines for changes to a path.
-const filteredScanSize = 1000
-
 // HistoryQuery selects one page of a history, in the order of git log.
 type HistoryQuery struct {
 	Start revwalk.HistoryPosition
-	// Path, if not empty, selects the commits in which it differs from every parent.
+	// Path, if not empty, selects the commits that "git log -- PATH" lists.
 	Path  string
 	Limit int
 }
@@ -35,7 +33,11 @@ func (r *Reader) ListHistory(ctx context.Context, query HistoryQuery) (ids []obj
 		return r.reserveIfLarge(reservedBytes)
 	})
 	if names := SplitPath(query.Path); len(names) > 0 {
-		return r.listPathHistory(ctx, query.Start, names, query.Limit)
+		filter := revwalk.PathFilter{Path: strings.Join(names, "/")}
+		filter.FindEqualParents = func(ctx context.Context, roots [][]object.ID) ([]int, error) {
+			return r.findEqualParents(ctx, roots, names)
+		}
+		return revwalk.NewWalker(r.objects).ListPathHistory(ctx, query.Start, filter, query.Limit)
 	}
 	return revwalk.NewWalker(r.objects).ListHistory(ctx, query.Start, query.Limit)
 }
@@ -48,7 +50,7 @@ func (r *Reader) VisitCommits(ctx context.Context, ids []object.ID, visit func(*
 	var commit Commit
 	return r.objects.VisitInOrder(ctx, ids, object.TypeCommit, func(index int, content []byte) (err error) {
 		commit.ID = ids[index]
-		commit.Commit, err = object.ParseCommit(r.state.Format, content)
+		commit.Commit, err = parseCommitAsUTF8(r.state.Format, content)
 		if err == nil {
 			visit(&commit)
 		}
@@ -56,58 +58,32 @@ func (r *Reader) VisitCommits(ctx context.Context, ids []object.ID, visit func(*
 	})
 }
 
-func (r *Reader) listPathHistory(ctx context.Context, start revwalk.HistoryPosition, names []string, limit int) (ids []object.ID, next revwalk.HistoryPosition, err error) {
-	walker := revwalk.NewWalker(r.objects)
-	scanned, next, err := walker.ListHistory(ctx, start, filteredScanSize)
-	if err != nil {
-		return nil, next, err
-	}
-	roots, err := walker.ListRootTrees(ctx, scanned)
-	if err != nil {
-		return nil, next, err
-	}
-	changes, err := r.findPathChanges(ctx, roots, names)
-	if len(changes) > limit {
-		_, next, err = walker.ListHistory(ctx, start, changes[limit].index)
-		changes = changes[:limit]
-	}
-	for _, change := range changes {
-		ids = append(ids, scanned[change.index])
-	}
-	return ids, next, err
-}
-
-// pathVersions holds what one path names in the commit at index, and then in each of its parents.
-type pathVersions struct {
-	index   int
-	entries []Entry
-}
-
-func (v pathVersions) isUnchanged() bool {
-	return slices.Contains(v.entries[1:], v.entries[0]) || len(v.entries) == 1 && v.entries[0].ID.IsZero()
-}
-
-// findPathChanges returns the members of roots whose first tree differs from all others at the
-// path names. It drops a member at the first directory of that path that is unchanged.
-func (r *Reader) findPathChanges(ctx context.Context, roots [][]object.ID, names []string) ([]pathVersions, error) {
-	changes := make([]pathVersions, len(roots))
+// findEqualParents is the revwalk.PathFilter.FindEqualParents of the path names.
+// It reads no further trees of a commit once a directory of that path equals the first parent's.
+func (r *Reader) findEqualParents(ctx context.Context, roots [][]object.ID, names []string) ([]int, error) {
+	versionsByCommit := make([][]Entry, len(roots))
 	for index, trees := range roots {
-		changes[index] = pathVersions{index: index, entries: make([]Entry, len(trees))}
+		versionsByCommit[index] = make([]Entry, len(trees))
 		for treeIndex, tree := range trees {
-			changes[index].entries[treeIndex] = Entry{Mode: object.ModeTree, ID: tree}
+			if !tree.IsZero() {
+				versionsByCommit[index][treeIndex] = Entry{Mode: object.ModeTree, ID: tree}
+			}
 		}
 	}
 	for _, name := range names {
 		var entries []*Entry
-		for _, change := range changes {
-			for index := range change.entries {
-				entries = append(entries, &change.entries[index])
+		for _, versions := range versionsByCommit {
+			for index := 0; index < len(versions) && versions[0] != versions[1]; index++ {
+				entries = append(entries, &versions[index])
 			}
 		}
 		if err := r.descendEntries(ctx, entries, name); err != nil {
 			return nil, err
 		}
-		changes = slices.DeleteFunc(changes, pathVersions.isUnchanged)
 	}
-	return changes, nil
+	parentIndexes := make([]int, len(roots))
+	for index, versions := range versionsByCommit {
+		parentIndexes[index] = slices.Index(versions[1:], versions[0])
+	}
+	return parentIndexes, nil
 }

@@ -55,8 +55,9 @@ type Commit struct {
 }
 
 // ResolveCommit returns the commit that revision names, after it peels tags. A
-// revision is "" or "HEAD", a full object ID, a full ref name, a branch or a
-// tag. Unlike in git, a tag cannot shadow the branch of the same name.
+// revision is "" or "HEAD", an object ID or its abbreviation, a full ref name, a branch or a
+// tag, with any of git's suffixes "~N", "^N", "^{}" and "^{commit}".
+// Unlike in git, a tag cannot shadow the branch of the same name.
 func (r *Reader) ResolveCommit(ctx context.Context, revision string) (*Commit, error) {
 	id, err := r.ResolveCommitID(ctx, revision)
 	if err != nil {
@@ -67,11 +68,19 @@ func (r *Reader) ResolveCommit(ctx context.Context, revision string) (*Commit, e
 
 // ResolveCommitID is ResolveCommit without the content. A branch always names a commit.
 func (r *Reader) ResolveCommitID(ctx context.Context, revision string) (object.ID, error) {
-	ref, err := r.resolveRevision(ctx, revision)
-	if err != nil || strings.HasPrefix(ref.Name, "refs/heads/") {
-		return ref.ID, err
+	name, steps, err := parseRevision(revision)
+	if err != nil {
+		return object.ID{}, err
 	}
-	return r.peelToCommit(ctx, revision, cmp.Or(ref.Peeled, ref.ID))
+	ref, err := r.resolveRevision(ctx, name)
+	id := ref.ID
+	if err == nil && !strings.HasPrefix(ref.Name, "refs/heads/") {
+		id, err = r.peelToCommit(ctx, name, cmp.Or(ref.Peeled, ref.ID))
+	}
+	if err != nil || len(steps) == 0 {
+		return id, err
+	}
+	return r.findAncestor(ctx, revision, id, steps)
 }
 
 func (r *Reader) peelToCommit(ctx context.Context, revision string, id object.ID) (object.ID, error) {
@@ -103,13 +112,14 @@ func (r *Reader) resolveRevision(ctx context.Context, revision string) (repostat
 	}
 	// The ref that a write to revision would update comes first.
 	names := slices.Compact([]string{refname.Qualify(revision), "refs/heads/" + revision, "refs/tags/" + revision, "refs/" + revision})
-	if revision == "" || revision == "HEAD" {
+	if revision == "" || revision == "HEAD" || revision == "@" {
 		revision, names = r.state.Head, []string{r.state.Head}
 	}
 	if ref, err := r.log.GetRef(ctx, r.state, names...); err != nil || !ref.ID.IsZero() {
 		return ref, err
 	}
-	return repostate.Ref{}, fmt.Errorf("revision %.200q %w: expected a branch, a tag, a full ref name or a full commit ID", revision, ErrNotFound)
+	id, err := r.expandAbbreviation(ctx, revision)
+	return repostate.Ref{ID: id}, err
 }
 
 func (r *Reader) readTagTarget(ctx context.Context, id object.ID) (object.ID, error) {
@@ -129,7 +139,7 @@ func (r *Reader) readCommit(ctx context.Context, id object.ID) (*Commit, error) 
 	if err != nil {
 		return nil, err
 	}
-	commit, err := object.ParseCommit(r.state.Format, content)
+	commit, err := parseCommitAsUTF8(r.state.Format, content)
 	return &Commit{ID: id, Commit: commit}, err
 }
 

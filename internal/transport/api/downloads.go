@@ -10,8 +10,10 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/service/browse"
 	"github.com/veltrane/packlog/internal/service/clientio"
@@ -19,6 +21,7 @@ import (
 
 const (
 	commitHeader    = "Packlog-Commit"
+	modeHeader      = "Packlog-Mode"
 	maxPrefixLength = 1024
 	// downloadBufferSize exceeds the buffers of net/http, whose content an aborted response discards with its status.
 	downloadBufferSize = 16 << 10
@@ -40,12 +43,18 @@ func (c *call) openEntry(expectedType object.Type) (*browse.Reader, *browse.Comm
 func (c *call) sendDownload(contentType, fileName string, writeBody func(io.Writer) error) error {
 	c.response.Header().Set("Content-Type", contentType)
 	c.response.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": fileName}))
+	sendStatus := sync.OnceFunc(func() {
+		if c.response.Header().Get("Content-Range") != "" {
+			c.response.WriteHeader(http.StatusPartialContent)
+		}
+	})
 	if c.request.Method == http.MethodHead {
+		sendStatus()
 		return nil
 	}
 	trace.StartPhase(c.ctx, trace.PhaseSend)
 	c.reservation.ReleaseCount()
-	output := &downloadOutput{Output: clientio.NewOutput(c.ctx, c.SpoolDirectory, c.response)}
+	output := &downloadOutput{Output: clientio.NewOutput(c.ctx, c.SpoolDirectory, c.response), sendStatus: sendStatus}
 	buffered := bufio.NewWriterSize(output, downloadBufferSize)
 	err := writeBody(buffered)
 	c.reservation.Release()
@@ -53,6 +62,7 @@ func (c *call) sendDownload(contentType, fileName string, writeBody func(io.Writ
 		err = buffered.Flush()
 	} else if !output.hasStarted {
 		c.response.Header().Del("Content-Disposition")
+		c.response.Header().Del("Content-Range")
 		return err
 	}
 	c.abortOnError(cmp.Or(err, output.Drain()))
@@ -62,11 +72,13 @@ func (c *call) sendDownload(contentType, fileName string, writeBody func(io.Writ
 // downloadOutput records whether the status of the response can still change.
 type downloadOutput struct {
 	*clientio.Output
+	sendStatus func()
 	hasStarted bool
 }
 
 func (o *downloadOutput) Write(data []byte) (int, error) {
 	o.hasStarted = true
+	o.sendStatus()
 	return o.Output.Write(data)
 }
 
@@ -82,7 +94,13 @@ func getRawFile(c *call) error {
 	if err != nil {
 		return err
 	}
-	c.response.Header().Set("Content-Length", strconv.FormatInt(sizes[0], 10))
+	offset, length, err := c.selectRange(sizes[0])
+	if err != nil {
+		return err
+	}
+	c.response.Header().Set("Accept-Ranges", "bytes")
+	c.response.Header().Set(modeHeader, fmt.Sprintf("%06o", file.Mode))
+	c.response.Header().Set("Content-Length", strconv.FormatInt(length, 10))
 	return c.sendDownload("application/octet-stream", path.Base(file.Path), func(output io.Writer) error {
 		// The stream pins pack blocks, so it must be unreachable while sendDownload waits for the client.
 		_, content, err := reader.OpenBlob(c.ctx, file.ID)
@@ -90,7 +108,10 @@ func getRawFile(c *call) error {
 			return err
 		}
 		defer content.Close()
-		_, err = io.Copy(output, content)
+		if _, err := admission.Copy(c.ctx, io.Discard, io.LimitReader(content, offset)); err != nil {
+			return err
+		}
+		_, err = io.CopyN(output, content, length)
 		return cmp.Or(err, content.Close())
 	})
 }

@@ -1,0 +1,45 @@
+package browse
+
+import (
+	"bytes"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/ianaindex"
+
+	"github.com/veltrane/packlog/internal/git/object"
+)
+
+// parseCommitAsUTF8 converts the identities and the message from the encoding that the commit declares, as git log does.
+func parseCommitAsUTF8(format object.Format, content []byte) (object.Commit, error) {
+	commit, err := object.ParseCommit(format, content)
+	var declared encoding.Encoding
+	for line := range bytes.Lines(commit.ExtraHeaders) {
+		switch name, value, _ := bytes.Cut(bytes.TrimSuffix(line, []byte("\n")), []byte(" ")); string(name) {
+		case "author": // Git shows the last one, in any position.
+			commit.Author = value
+		case "committer":
+			commit.Committer = value
+		case "encoding":
+			declared = findEncoding(string(value))
+		}
+	}
+	if declared == nil {
+		return commit, err
+	}
+	for _, text := range []*[]byte{&commit.Author, &commit.Committer, &commit.Message} {
+		if decoded, err := declared.NewDecoder().Bytes(*text); err == nil {
+			*text = decoded
+		}
+	}
+	return commit, err
+}
+
+// findEncoding returns nil for an unknown name. The HTML index adds aliases such as "cp1251" and "sjis".
+func findEncoding(name string) encoding.Encoding {
+	found, _ := ianaindex.IANA.Encoding(name)
+	if found == nil {
+		found, _ = htmlindex.Get(name)
+	}
+	return found
+}
