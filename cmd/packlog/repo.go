@@ -14,16 +14,17 @@ import (
 const listPageSize = 500
 
 type repoCommand struct {
-	Create           repoCreateCommand           `cmd:"" help:"Create an empty repository."`
-	Import           repoImportCommand           `cmd:"" help:"Copy a local repository or a bundle, or catch up with it."`
-	Show             repoShowCommand             `cmd:"" help:"Show a repository's settings and size."`
-	List             repoListCommand             `cmd:"" help:"List repositories."`
-	Fork             repoForkCommand             `cmd:"" help:"Fork a repository without copying its objects."`
-	Rename           repoRenameCommand           `cmd:"" help:"Rename a repository, or resume an interrupted rename."`
-	Protect          repoProtectCommand          `cmd:"" help:"Make refs refuse deletes and forced updates."`
-	SetDefaultBranch repoSetDefaultBranchCommand `cmd:"" help:"Change the branch that a clone checks out."`
-	Delete           repoDeleteCommand           `cmd:"" help:"Delete a repository. It stays restorable for the retention period."`
-	Restore          repoRestoreCommand          `cmd:"" help:"Restore a deleted repository, or one ref."`
+	Create               repoCreateCommand           `cmd:"" help:"Create an empty repository."`
+	Import               repoImportCommand           `cmd:"" help:"Copy a local repository or a bundle, or catch up with it."`
+	Show                 repoShowCommand             `cmd:"" help:"Show a repository's settings and size."`
+	List                 repoListCommand             `cmd:"" help:"List repositories."`
+	Fork                 repoForkCommand             `cmd:"" help:"Fork a repository without copying its objects."`
+	Rename               repoRenameCommand           `cmd:"" help:"Rename a repository, or resume an interrupted rename."`
+	Protect              repoProtectCommand          `cmd:"" help:"Make refs refuse deletes and forced updates."`
+	SetDefaultBranch     repoSetDefaultBranchCommand `cmd:"" help:"Change the branch that a clone checks out."`
+	SetMissingLFSObjects repoSetMissingLFSCommand    `cmd:"" name:"set-missing-lfs-objects" help:"Reject or allow pushes whose Git LFS objects are missing."`
+	Delete               repoDeleteCommand           `cmd:"" help:"Delete a repository. It stays restorable for the retention period."`
+	Restore              repoRestoreCommand          `cmd:"" help:"Restore a deleted repository, or one ref."`
 }
 
 func (*repoCommand) Help() string {
@@ -142,6 +143,20 @@ func (c *repoSetDefaultBranchCommand) Run(ctx context.Context, output *console) 
 	}
 	return c.runAndDescribe(ctx, output, func(admin *repoadmin.Service) (*repoadmin.Description, error) {
 		return admin.Configure(ctx, c.Actor, c.Name, repoadmin.Changes{DefaultBranch: c.Branch})
+	})
+}
+
+type repoSetMissingLFSCommand struct {
+	nameArgument
+	Policy string `arg:"" help:"'reject', the default, or 'allow' if the objects are on another server."`
+}
+
+func (c *repoSetMissingLFSCommand) Run(ctx context.Context, output *console) error {
+	if c.Policy == "" {
+		return withExitCode(exitcode.Usage, errors.New("the policy is empty"))
+	}
+	return c.runAndDescribe(ctx, output, func(admin *repoadmin.Service) (*repoadmin.Description, error) {
+		return admin.Configure(ctx, c.Actor, c.Name, repoadmin.Changes{MissingLFSObjects: c.Policy})
 	})
 }
 

@@ -40,12 +40,23 @@ func TestPushToARepositoryWithoutLFSObjectsRequiresThem(t *testing.T) {
 func TestPushWithLFSObjectsOnAnotherServerSucceeds(t *testing.T) {
 	t.Parallel()
 	cluster, workspace := GetSharedCluster(t), initLFSRepository(t, "model")
-	remote := cluster.GetRemote(NewRepositoryName())
+	name := NewRepositoryName()
+	remote := cluster.GetRemote(name)
 	workspace.RunGit("config", "--global", "lfs.url", cluster.GetRemote(NewRepositoryName())+"/info/lfs")
 	workspace.RunGit("remote", "add", "origin", remote)
 	requireFailure(t, workspace.TryGit("push", "origin", "main"), "missing_lfs_objects")
 	workspace.RunGit("push", "-o", "allow-missing-lfs-objects", "origin", "main")
 	requireLFSClone(t, workspace, remote, "model")
+
+	admin := cluster.NewWorkspace(t)
+	requireFailure(t, admin.TryPacklog("repo", "set-missing-lfs-objects", name, "yes"), `expected "reject" or "allow"`)
+	admin.RunPacklog("repo", "set-missing-lfs-objects", name, "Allow")
+	workspace.RunGit("-c", "lfs.url="+remote+"/info/lfs", "lfs", "push", "--all", "origin")
+	workspace.CommitFile("model.bin", "second")
+	result := workspace.TryGit("push", "origin", "main")
+	require.Zero(t, result.ExitCode, result.Stderr)
+	require.NotContains(t, result.Stderr, "remote: warning")
+	requireLFSClone(t, workspace, remote, "second")
 }
 
 func TestRejectedLFSPushIsRejectedForAnotherSubject(t *testing.T) {

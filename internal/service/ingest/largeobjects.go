@@ -10,6 +10,8 @@ import (
 	"github.com/veltrane/packlog/internal/git/lfspointer"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // AllowMissingLFSOption is the push option that admits Git LFS pointers whose objects the repository lacks.
@@ -61,6 +63,9 @@ func (t *transaction) listMissingLargeObjects(ctx context.Context) ([]string, er
 	if len(pointers) == 0 {
 		return nil, err
 	}
+	if isAllowed, err := t.allowsMissingLargeObjects(ctx); isAllowed || err != nil {
+		return nil, err
+	}
 	if hasURL, err := t.hasLFSServerURL(ctx); hasURL || err != nil {
 		return nil, err
 	}
@@ -71,6 +76,15 @@ func (t *transaction) listMissingLargeObjects(ctx context.Context) ([]string, er
 	}
 	slices.Sort(oids)
 	return slices.Compact(oids), err
+}
+
+// allowsMissingLargeObjects confirms that setting on fresh state, since the log does not check it again.
+func (t *transaction) allowsMissingLargeObjects(ctx context.Context) (bool, error) {
+	if t.basis.state.MissingLFSObjects != repostate.AllowMissingLFS { // runCheck repeats a rejection on a fresh basis.
+		return false, nil
+	}
+	state, err := t.repo.Log.ReadState(ctx, repolog.Fresh)
+	return err == nil && state.Exists() && state.MissingLFSObjects == repostate.AllowMissingLFS, err
 }
 
 // hasLFSServerURL reports whether the .lfsconfig file of a pushed ref sets a URL. It requires describeUpdates.

@@ -166,3 +166,26 @@ func TestEveryMissingLargeObjectIsReported(t *testing.T) {
 		require.Equal(t, []string{strings.Repeat("b", 64), strings.Repeat("c", 64)}, actual)
 	})
 }
+
+func TestSettingForMissingLargeObjectsAppliesAtOnceOnEveryInstance(t *testing.T) {
+	runWithStore(t, func(t *testing.T, store objstore.Store) {
+		server, admin := startInstance(t, store, ingest.Options{}), startInstance(t, store, ingest.Options{})
+		base := newSnapshot("base")
+		server.updateRef(mainBranch, object.ID{}, base[0].id, base...)
+		setPolicy := func(policy repostate.MissingLFSPolicy) {
+			admin.submitOperation(repostate.Operation{Configure: &repostate.Configure{MissingLFSObjects: &policy}})
+		}
+		setPolicy(repostate.AllowMissingLFS)
+		require.Empty(t, server.createCheckedRef(topicBranch, newLFSSnapshot(base[0])))
+
+		setPolicy(repostate.RejectMissingLFS)
+		otherOID := strings.Repeat("b", 64)
+		files := map[string]string{".gitattributes": lfsAttributes, "other.bin": formatPointer(otherOID)}
+		require.Contains(t, server.createCheckedRef("refs/heads/other", newFileSnapshot(files, base[0])), otherOID)
+
+		setPolicy(repostate.AllowMissingLFS)
+		admin.submitOperation(repostate.Operation{Delete: &repostate.Delete{}})
+		time.Sleep(time.Second)
+		require.Contains(t, server.createCheckedRef(mainBranch, newFileSnapshot(files)), otherOID, "a new repository of that name")
+	})
+}

@@ -43,6 +43,8 @@ func (s *Service) Create(ctx context.Context, actor string, name reponame.Name, 
 type Changes struct {
 	DefaultBranch      string
 	Protect, Unprotect []string
+	// MissingLFSObjects is "reject", "allow" or empty.
+	MissingLFSObjects string
 }
 
 // Configure applies changes atomically.
@@ -50,8 +52,13 @@ func (s *Service) Configure(ctx context.Context, actor string, name reponame.Nam
 	if err := checkNamesAreNotHead(name, append([]string{changes.DefaultBranch}, changes.Protect...)...); err != nil {
 		return nil, err
 	}
+	missingLFSPolicy, err := parseMissingLFSPolicy(name, changes.MissingLFSObjects)
+	if err != nil {
+		return nil, err
+	}
 	configure := &repostate.Configure{
-		Head: refname.Qualify(changes.DefaultBranch), Protect: qualifyRefs(changes.Protect), Unprotect: qualifyRefs(changes.Unprotect),
+		MissingLFSObjects: missingLFSPolicy,
+		Head:              refname.Qualify(changes.DefaultBranch), Protect: qualifyRefs(changes.Protect), Unprotect: qualifyRefs(changes.Unprotect),
 	}
 	if err := s.checkNameLengths(name, slices.Concat([]string{configure.Head}, configure.Protect, configure.Unprotect)...); err != nil {
 		return nil, err
@@ -61,7 +68,8 @@ func (s *Service) Configure(ctx context.Context, actor string, name reponame.Nam
 		return nil, err
 	}
 	state := repo.state
-	if err := CheckExistence(ctx, repo.Repository, state); err != nil || configure.Head == "" && len(configure.Protect)+len(configure.Unprotect) == 0 {
+	isEmpty := configure.Head == "" && missingLFSPolicy == nil && len(configure.Protect)+len(configure.Unprotect) == 0
+	if err := CheckExistence(ctx, repo.Repository, state); err != nil || isEmpty {
 		return s.describeWrite(ctx, actor, name, state, err)
 	}
 	if max(len(configure.Protect), len(configure.Unprotect)) > maxProtectedCount || countProtectedAfter(state, configure) > max(maxProtectedCount, len(state.Protected)) {

@@ -95,9 +95,10 @@ func getRepository(c *call) error {
 
 func configureRepository(c *call) error {
 	var body struct {
-		DefaultBranch string   `json:"default_branch"`
-		Protect       []string `json:"protect"`
-		Unprotect     []string `json:"unprotect"`
+		DefaultBranch     string   `json:"default_branch"`
+		Protect           []string `json:"protect"`
+		Unprotect         []string `json:"unprotect"`
+		MissingLFSObjects string   `json:"missing_lfs_objects"`
 	}
 	if err := c.decodeBody(&body); err != nil {
 		return err
