@@ -21,7 +21,7 @@ func (m *Maintainer) RecordPeriods(ctx context.Context, policy Policy) error {
 		return nil
 	}
 	for _, key := range []string{periodsSentinelKey, keys.GetPeriodsKey(policy.Grace, policy.Retention)} {
-		if err := m.options.Store.Put(ctx, key, objstore.NewBody(nil)); err != nil {
+		if err := objstore.EnsureMarker(ctx, m.options.Store, key); err != nil {
 			return fmt.Errorf("store %s: %w", key, err)
 		}
 	}

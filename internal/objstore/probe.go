@@ -33,7 +33,8 @@ func Probe(ctx context.Context, store Store) error {
 	// A hedge could create a key again after its deletion.
 	ctx = DisableHedging(ctx)
 	prefix := NewProbeKeyPrefix()
-	keys := []string{prefix + "a", prefix + "b", prefix + "c"}
+	// A store that walks a directory tree lists b/c before b-c.
+	keys := []string{prefix + "a", prefix + "b-c", prefix + "b/c"}
 	if err := checkAbsentKey(ctx, store, keys[0]); err != nil {
 		return err
 	}
@@ -74,7 +75,7 @@ func checkWrites(ctx context.Context, store Store, prefix string, keys []string)
 	var oldestPage ListPage
 	group.Go(func() (err error) {
 		if oldestPage, err = listOldestProbeObjects(ctx, store); err == nil && store.GetProfile().MayOmitKeys {
-			err = checkExtraRaces(ctx, store)
+			err = checkRaces(ctx, store, extraRaceCount)
 		}
 		return err
 	})
@@ -94,9 +95,10 @@ func checkWrites(ctx context.Context, store Store, prefix string, keys []string)
 	return selectAbandonedKeys(oldestPage.Objects, storeTime), err
 }
 
-func checkExtraRaces(ctx context.Context, store Store) error {
+// checkRaces races the writes of raceCount new keys, and deletes them.
+func checkRaces(ctx context.Context, store Store, raceCount int) error {
 	var group errgroup.Group
-	prefix, keys := NewProbeKeyPrefix(), make([]string, extraRaceCount)
+	prefix, keys := NewProbeKeyPrefix(), make([]string, raceCount)
 	for index := range keys {
 		keys[index] = fmt.Sprint(prefix, index)
 		group.Go(func() error {
@@ -170,7 +172,7 @@ func checkListing(ctx context.Context, store Store, query ListQuery, expected []
 	}
 	// A file-backed store may list a key twice while a hedged PUT replaces it.
 	if !slices.Equal(slices.Compact(listed), expected) {
-		return time.Time{}, fmt.Errorf("%w: LIST must be ordered and consistent and honor start-after: listed %q, expected %q", ErrUnsuitable, listed, expected)
+		return time.Time{}, fmt.Errorf("%w: LIST must be in byte order, also across \"/\", and consistent and honor start-after: listed %q, expected %q", ErrUnsuitable, listed, expected)
 	}
 	return storeTime, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,6 +41,17 @@ func (s unorderedStore) List(ctx context.Context, query objstore.ListQuery) (obj
 	return page, err
 }
 
+// directoryOrderStore lists a directory before its siblings that have its name as a prefix, as SeaweedFS does.
+type directoryOrderStore struct{ objstore.Store }
+
+func (s directoryOrderStore) List(ctx context.Context, query objstore.ListQuery) (objstore.ListPage, error) {
+	page, err := s.Store.List(ctx, query)
+	slices.SortFunc(page.Objects, func(left, right objstore.ObjectInfo) int {
+		return slices.Compare(strings.Split(left.Key, "/"), strings.Split(right.Key, "/"))
+	})
+	return page, err
+}
+
 func countObjects(t *testing.T, store objstore.Store) int {
 	page, err := store.List(t.Context(), objstore.ListQuery{})
 	require.NoError(t, err)
@@ -47,7 +59,10 @@ func countObjects(t *testing.T, store objstore.Store) int {
 }
 
 func TestProbeRefusesUnsuitableStores(t *testing.T) {
-	for _, store := range []objstore.Store{racyStore{objstore.NewMemory()}, unconditionalStore{objstore.NewMemory()}, unorderedStore{objstore.NewMemory()}} {
+	for _, store := range []objstore.Store{
+		racyStore{objstore.NewMemory()}, unconditionalStore{objstore.NewMemory()},
+		unorderedStore{objstore.NewMemory()}, directoryOrderStore{objstore.NewMemory()},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			require.ErrorIsf(t, objstore.Probe(t.Context(), store), objstore.ErrUnsuitable, "%T", store)
 			assert.Zero(t, countObjects(t, store))

@@ -39,3 +39,19 @@ func (g *processGroup) killMembers() {
 	_ = g.input.Close()
 	_ = g.leader.Wait()
 }
+
+// StartDaemon starts command, which runs until stop is called or this process dies.
+func StartDaemon(command *exec.Cmd) (stop func(), _ error) {
+	group, err := startProcessGroup()
+	if err != nil {
+		return nil, err
+	}
+	if err := group.startMember(command); err != nil {
+		group.killMembers()
+		return nil, err
+	}
+	return func() {
+		group.killMembers()
+		_ = command.Wait()
+	}, nil
+}

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/stretchr/testify/require"
@@ -52,4 +53,13 @@ func TestClustersShareAnExternalStore(t *testing.T) {
 	second := StartCluster(t, devcluster.Options{InstanceCount: 1, ExternalStore: strings.TrimPrefix(first.DirectStoreURL, "http://")})
 	source := pushInitialCommit(t, first.GetRemote(repository))
 	require.Equal(t, source.ListRefs("."), source.ListRefs(second.GetRemote(repository)))
+}
+
+func TestBurstOnAStoreThatAdmitsOneWritePerKeyAndSecond(t *testing.T) {
+	t.Parallel()
+	requireBurstIsStored(t, StartCluster(t, devcluster.Options{
+		InstanceCount: 4,
+		Faults:        faultproxy.Faults{Latency: TestLatency, MinKeyWriteInterval: time.Second},
+		Env:           []string{"PACKLOG_STORE_PROFILE=r2"},
+	}))
 }

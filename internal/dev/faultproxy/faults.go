@@ -34,6 +34,8 @@ type Faults struct {
 	ThrottleBucket bool `json:"throttle_bucket,omitzero"`
 	// QuotaOwner, unless empty, is the control URL of another proxy, whose quotas this one shares.
 	QuotaOwner string `json:"quota_owner,omitzero"`
+	// MinKeyWriteInterval answers 429 to a PUT that follows another of its key within that time, as Cloudflare R2 does.
+	MinKeyWriteInterval time.Duration `json:"min_key_write_interval_ns,omitzero"`
 	// Outage resets every request.
 	Outage bool `json:"outage"`
 	// CutOffClients get no reply, and their requests have no effect. A client's
@@ -58,6 +60,7 @@ const (
 	FaultLostReply     Fault = "lost_reply"
 	FaultDelayedEffect Fault = "delayed_effect"
 	FaultThrottle      Fault = "throttle"
+	FaultKeyRate       Fault = "key_rate"
 	FaultOutage        Fault = "outage"
 	FaultCutOff        Fault = "cut_off"
 )
@@ -88,7 +91,7 @@ func (f *Faults) drawLatency(kind string) time.Duration {
 	return f.Latency.drawDelay(kind)
 }
 
-func (f *Faults) drawFault(request *storeRequest, limiter *prefixLimiter) Fault {
+func (f *Faults) drawFault(request *storeRequest, limiter *prefixLimiter, keyLimiter *keyLimiter) Fault {
 	switch {
 	case f.Outage:
 		return FaultOutage
@@ -96,6 +99,8 @@ func (f *Faults) drawFault(request *storeRequest, limiter *prefixLimiter) Fault 
 		return FaultCutOff
 	case (f.Throttle || f.ThrottleBucket) && !limiter.allowRequest(getQuota(request, f.ThrottleBucket)):
 		return FaultThrottle
+	case f.MinKeyWriteInterval > 0 && request.isObjectPut() && !keyLimiter.allowWrite(request.key, f.MinKeyWriteInterval):
+		return FaultKeyRate
 	case isDrawn(f.UnavailableRate):
 		return FaultUnavailable
 	case isDrawn(f.ConflictRate) && request.head.GetHeader("If-None-Match") != "":

@@ -22,10 +22,11 @@ const (
 
 // Proxy forwards requests to one store, unchanged, so that their signatures stay valid.
 type Proxy struct {
-	store    httprelay.Pool
-	faults   atomic.Pointer[Faults]
-	limiter  *prefixLimiter
-	recorder *recorder
+	store      httprelay.Pool
+	faults     atomic.Pointer[Faults]
+	limiter    *prefixLimiter
+	keyLimiter keyLimiter
+	recorder   *recorder
 	// stalls has a key for each *activeStall.
 	stalls sync.Map
 }
@@ -52,7 +53,7 @@ func (p *Proxy) handleRequest(client *httprelay.Connection, head *httprelay.Head
 	faults := p.faults.Load()
 	entry := &TraceEntry{
 		Kind: request.kind, Key: request.key, Client: request.client, Start: start,
-		Fault: faults.drawFault(request, p.limiter), BytesWritten: int64(len(request.body)),
+		Fault: faults.drawFault(request, p.limiter, &p.keyLimiter), BytesWritten: int64(len(request.body)),
 	}
 	p.recorder.recordArrival(entry)
 	defer p.recorder.recordCompletion(entry)
@@ -106,6 +107,9 @@ func (p *Proxy) injectFault(client *httprelay.Connection, request *storeRequest,
 	case FaultUnavailable, FaultThrottle:
 		time.Sleep(latency)
 		return client.WriteResponse(http.StatusServiceUnavailable, formatError("SlowDown", "injected by the fault proxy"), true) == nil
+	case FaultKeyRate:
+		time.Sleep(latency)
+		return client.WriteResponse(http.StatusTooManyRequests, formatError("TooManyRequests", "injected by the fault proxy"), true) == nil
 	case FaultConflict:
 		time.Sleep(latency)
 		return client.WriteResponse(http.StatusConflict, formatError("ConditionalRequestConflict", "injected by the fault proxy"), true) == nil

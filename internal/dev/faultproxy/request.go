@@ -44,3 +44,8 @@ func parseStoreRequest(head *httprelay.Head) *storeRequest {
 func (r *storeRequest) isWrite() bool {
 	return r.head.Method != http.MethodGet && r.head.Method != http.MethodHead
 }
+
+// isObjectPut is false for a part of a multipart upload.
+func (r *storeRequest) isObjectPut() bool {
+	return r.head.Method == http.MethodPut && !strings.Contains(r.head.Target, "partNumber=")
+}

@@ -55,6 +55,10 @@ func (e *examination) checkList(ctx context.Context) (string, error) {
 	return "", err
 }
 
+func (e *examination) describeProfile(context.Context) (string, error) {
+	return e.store.GetProfile().String(), nil
+}
+
 func (e *examination) checkWrite(ctx context.Context) (string, error) {
 	err := e.putObject(ctx, "sample", []byte(sampleContent))
 	e.writtenAt = time.Now()

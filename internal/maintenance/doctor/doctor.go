@@ -41,6 +41,7 @@ type check struct {
 
 var checks = []check{
 	{"list", (*examination).checkList, StatusFailed, true, "check the store URL, the endpoint, the region and the credentials, and allow s3:ListBucket on the bucket"},
+	{"profile", (*examination).describeProfile, StatusWarning, false, ""},
 	{"write", (*examination).checkWrite, StatusFailed, true, "allow s3:PutObject under the prefix"},
 	{"read", (*examination).checkRead, StatusFailed, true, "allow s3:GetObject under the prefix, and pass Range headers through any proxy"},
 	{"clock", (*examination).checkClock, StatusWarning, false, "synchronize this machine's clock: S3 refuses signatures that are 15 minutes off"},
@@ -48,7 +49,7 @@ var checks = []check{
 	{"multipart upload", (*examination).checkMultipartUpload, StatusFailed, false, "use a store with multipart uploads, and allow requests of 16 MiB through any proxy"},
 	{"multipart cleanup", (*examination).checkMultipartCleanup, StatusWarning, false, "allow s3:ListBucketMultipartUploads and s3:AbortMultipartUpload, without which incomplete uploads remain and no purge completes"},
 	{"delete", (*examination).checkDelete, StatusFailed, true, "allow s3:DeleteObject under the prefix"},
-	{"conditional writes", (*examination).checkGuarantees, StatusFailed, false, "use a store that enforces If-None-Match on PUT and lists in key order; see docs/stores.md"},
+	{"conditional writes", (*examination).checkGuarantees, StatusFailed, false, "use a store that enforces If-None-Match on PUT (Ceph does not in a versioned bucket) and lists in key order; see docs/stores.md"},
 }
 
 // Examine runs every check on store. It writes only under the probe's key prefix.

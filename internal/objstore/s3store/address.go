@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"net/url"
 	"regexp"
 	"strings"
@@ -65,17 +66,39 @@ func getConfiguredEndpoint(ctx context.Context, awsConfig aws.Config) string {
 	return cmp.Or(endpoints...)
 }
 
-// resolveBucketURL returns the URL of bucket, whose path has no trailing slash.
-func resolveBucketURL(endpoint, region, bucket string) (*url.URL, error) {
+// resolveBucketURL returns the URL of bucket, whose path has no trailing slash. An empty endpoint selects AWS.
+func resolveBucketURL(endpoint, region, bucket, addressing string) (*url.URL, error) {
+	resolved, err := parseEndpoint(endpoint, region)
+	if err != nil {
+		return nil, err
+	}
+	if addressing = strings.ToLower(strings.TrimSpace(addressing)); isAuto(addressing) {
+		// S3's wildcard certificate covers only one label.
+		if addressing = "path"; endpoint == "" && !strings.Contains(bucket, ".") {
+			addressing = "virtual-hosted"
+		}
+	}
+	switch addressing {
+	case "path":
+		resolved.Path += "/" + bucket
+	case "virtual-hosted", "virtual": // The AWS configuration has the short name.
+		if net.ParseIP(resolved.Hostname()) != nil {
+			return nil, fmt.Errorf("virtual-hosted addressing needs a host name, but the S3 endpoint %q has an IP address", endpoint)
+		}
+		resolved.Host = bucket + "." + resolved.Host
+	default:
+		return nil, fmt.Errorf("unknown S3 addressing %q, expected auto, path or virtual-hosted", addressing)
+	}
+	return resolved, nil
+}
+
+func parseEndpoint(endpoint, region string) (*url.URL, error) {
 	if endpoint == "" {
 		host := "s3." + region + ".amazonaws.com"
 		if strings.HasPrefix(region, "cn-") {
 			host += ".cn"
 		}
-		if strings.Contains(bucket, ".") { // S3's wildcard certificate covers only one label.
-			return &url.URL{Scheme: "https", Host: host, Path: "/" + bucket}, nil
-		}
-		return &url.URL{Scheme: "https", Host: bucket + "." + host}, nil
+		return &url.URL{Scheme: "https", Host: host}, nil
 	}
 	if err := checkHasNoPassword("S3 endpoint", endpoint); err != nil {
 		return nil, err
@@ -84,5 +107,5 @@ func resolveBucketURL(endpoint, region, bucket string) (*url.URL, error) {
 	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
 		return nil, fmt.Errorf("S3 endpoint %q does not have the form http://HOST[:PORT] or https://HOST[:PORT]", endpoint)
 	}
-	return &url.URL{Scheme: parsed.Scheme, Host: parsed.Host, Path: strings.TrimRight(parsed.Path, "/") + "/" + bucket}, nil
+	return &url.URL{Scheme: parsed.Scheme, Host: parsed.Host, Path: strings.TrimRight(parsed.Path, "/")}, nil
 }

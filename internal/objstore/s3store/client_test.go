@@ -57,7 +57,7 @@ func TestErrorClasses(t *testing.T) {
 		{429, "", objstore.ErrThrottled, objstore.ErrThrottled},
 		{400, "ExpiredToken", objstore.ErrTransient, objstore.ErrTransient},
 		{400, "TokenRefreshRequired", objstore.ErrTransient, objstore.ErrTransient},
-		{400, "KMS.ThrottlingException", objstore.ErrTransient, objstore.ErrTransient},
+		{400, "KMS.ThrottlingException", objstore.ErrThrottled, objstore.ErrThrottled},
 		{503, "SlowDown", objstore.ErrThrottled, objstore.ErrThrottled},
 		{501, "NotImplemented", nil, nil},
 	} {

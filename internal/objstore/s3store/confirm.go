@@ -17,8 +17,11 @@ type confirmFunc func(response) error
 
 var errErrorDocument = errors.New("the response is an Error document")
 
-// confirmResponse classifies a response with status 2xx.
-func (c *client) confirmResponse(r request, result response) error {
+// checkResponse returns nil only if result has status 2xx and r.confirm accepts it.
+func (c *client) checkResponse(r request, result response) error {
+	if result.status/100 != 2 {
+		return c.classifyResponse(r.method, result)
+	}
 	err := r.confirm(result)
 	switch {
 	case err == nil:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 
@@ -22,7 +23,7 @@ type responseError struct {
 
 // hintsByCode names the usual cause of the errors that come from configuration.
 var hintsByCode = map[string]string{
-	"AccessDenied":                 "packlog needs GetObject, PutObject, DeleteObject and ListBucket; without ListBucket an absent key is 403",
+	"AccessDenied":                 "packlog needs GetObject, PutObject, DeleteObject and ListBucket; without ListBucket an absent key is 403; a bucket policy may also require --s3-encryption",
 	"AuthorizationHeaderMalformed": "check AWS_REGION",
 	"InvalidAccessKeyId":           "check AWS_ACCESS_KEY_ID",
 	"NoSuchBucket":                 "create the bucket or check the store URL",
@@ -31,6 +32,9 @@ var hintsByCode = map[string]string{
 	"RequestTimeTooSkewed":         "check this machine's clock",
 	"SignatureDoesNotMatch":        "check AWS_SECRET_ACCESS_KEY",
 }
+
+// throttlingCodes includes those with which S3 passes on the throttling of KMS, with status 400.
+var throttlingCodes = []string{"SlowDown", "ThrottlingException", "KMS.ThrottlingException"}
 
 func (e *responseError) Error() string {
 	text := fmt.Sprintf("HTTP %d %s: %s", e.status, e.code, e.message)
@@ -67,7 +71,7 @@ func (c *client) classifyResponse(method string, result response) error {
 	case err.code == "RequestTimeTooSkewed" && result.header.Get("Date") != "":
 		// This answer has corrected the clock.
 		err.class = objstore.ErrTransient
-	case err.code == "SlowDown" || err.status == http.StatusTooManyRequests:
+	case slices.Contains(throttlingCodes, err.code) || err.status == http.StatusTooManyRequests:
 		err.class = objstore.ErrThrottled
 	case isTransient(method, err) && err.status >= http.StatusInternalServerError:
 		err.class = objstore.ErrServerFailure
@@ -88,7 +92,7 @@ func isTransient(method string, err *responseError) bool {
 	case "InternalError", "ServiceUnavailable", "OperationAborted", "ConditionalRequestConflict", "PreconditionFailed":
 		// These also arrive inside a 200 response.
 		return true
-	case "RequestTimeout", "IncompleteBody", "XAmzContentSHA256Mismatch", "ThrottlingException", "KMS.ThrottlingException":
+	case "RequestTimeout", "IncompleteBody", "XAmzContentSHA256Mismatch":
 		return true
 	case "AccessDenied", "NoSuchKey":
 		// File-backed stores fail a PUT this way while its siblings are deleted.

@@ -48,6 +48,7 @@ func (c *client) putMultipart(ctx context.Context, key string, body *io.SectionR
 		method:  http.MethodPost,
 		key:     key,
 		query:   url.Values{"uploads": {""}},
+		header:  c.encryptionHeader,
 		confirm: expectDocument("InitiateMultipartUploadResult"),
 	})
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"encoding/xml"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -51,14 +52,22 @@ func (c *client) Put(ctx context.Context, key string, body *io.SectionReader) er
 }
 
 func (c *client) putWhole(ctx context.Context, key string, body *io.SectionReader) error {
-	_, err := c.send(ctx, request{method: http.MethodPut, key: key, body: body, confirm: confirmWrite})
-	return err
+	return c.sendObject(ctx, key, c.encryptionHeader, body)
 }
 
 // Create implements objstore.Store.
 func (c *client) Create(ctx context.Context, key string, data []byte) error {
-	condition := http.Header{"If-None-Match": {"*"}}
-	_, err := c.send(ctx, request{method: http.MethodPut, key: key, header: condition, body: objstore.NewBody(data), confirm: confirmWrite})
+	header := http.Header{"If-None-Match": {"*"}}
+	maps.Copy(header, c.encryptionHeader)
+	return c.sendObject(ctx, key, header, objstore.NewBody(data))
+}
+
+func (c *client) sendObject(ctx context.Context, key string, header http.Header, body *io.SectionReader) error {
+	result, err := c.send(ctx, request{method: http.MethodPut, key: key, header: header, body: body, confirm: confirmWrite})
+	if err == nil && c.guard != nil {
+		versionID := result.header.Get("X-Amz-Version-Id")
+		c.guard.ObserveWrite(versionID != "" && versionID != "null") // "null" is the ID while versioning is suspended.
+	}
 	return err
 }
 

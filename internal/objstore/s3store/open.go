@@ -21,9 +21,14 @@ const defaultRegion = "us-east-1"
 type Options struct {
 	// URL has the form s3://BUCKET or s3://BUCKET/PREFIX.
 	URL string
-	// Endpoint is the URL of an S3-compatible store, addressed in path style.
-	// It defaults to the AWS configuration's, and then to AWS S3.
+	// Endpoint is the URL of an S3-compatible store. It defaults to the AWS configuration's, and then to AWS S3.
 	Endpoint string
+	// Addressing is "path" or "virtual-hosted". If it is empty or "auto", only a store without an Endpoint is virtual-hosted.
+	Addressing string
+	// Encryption is "sse-s3" or "sse-kms". If it is empty, the bucket's default applies.
+	Encryption string
+	// KMSKeyID selects the key of "sse-kms", which it implies.
+	KMSKeyID string
 	// Region defaults to the AWS configuration's, and then to us-east-1.
 	Region string
 	// Credentials defaults to the AWS SDK's credential chain.
@@ -42,6 +47,8 @@ type Options struct {
 	// hedging cuts the latency tail; turn it on to measure or test the store
 	// itself. See journal/store-hedging.md.
 	DisableHedging bool
+	// DisableGuard omits the objstore.Guard, for a caller that diagnoses an unsuitable store.
+	DisableGuard bool
 }
 
 // Open returns the store that options selects, with retries and hedging. It
@@ -57,6 +64,10 @@ func Open(ctx context.Context, options Options) (objstore.Store, error) {
 	}
 	if options.Monitor != nil {
 		store = options.Monitor.Wrap(store)
+	}
+	if !options.DisableGuard {
+		client.guard = new(objstore.Guard)
+		store = client.guard.Wrap(store)
 	}
 	if !options.DisableHedging {
 		store = objstore.WithHedging(store)
@@ -74,7 +85,11 @@ func newClient(ctx context.Context, options Options) (*client, error) {
 		return nil, fmt.Errorf("load the AWS configuration: %w", err)
 	}
 	region := cmp.Or(awsConfig.Region, defaultRegion)
-	bucketURL, err := resolveBucketURL(cmp.Or(options.Endpoint, getConfiguredEndpoint(ctx, awsConfig)), region, bucket)
+	bucketURL, err := resolveBucketURL(cmp.Or(options.Endpoint, getConfiguredEndpoint(ctx, awsConfig)), region, bucket, options.Addressing)
+	if err != nil {
+		return nil, err
+	}
+	encryptionHeader, err := buildEncryptionHeader(options.Encryption, options.KMSKeyID)
 	if err != nil {
 		return nil, err
 	}
@@ -83,15 +98,16 @@ func newClient(ctx context.Context, options Options) (*client, error) {
 		userAgent += " app/" + awsConfig.AppID
 	}
 	c := &client{
-		bucketURL:    *bucketURL,
-		keyPrefix:    keyPrefix,
-		region:       region,
-		userAgent:    []string{userAgent},
-		credentials:  awsConfig.Credentials,
-		signer:       v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }),
-		transport:    priorityTransport{admission.High: newTransport(awsConfig, bucketURL), admission.Low: newTransport(awsConfig, bucketURL)},
-		stallTimeout: defaultStallTimeout,
-		clock:        cmp.Or(options.Clock, new(objstore.Clock)),
+		bucketURL:        *bucketURL,
+		keyPrefix:        keyPrefix,
+		region:           region,
+		userAgent:        []string{userAgent},
+		encryptionHeader: encryptionHeader,
+		credentials:      awsConfig.Credentials,
+		signer:           v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }),
+		transport:        priorityTransport{admission.High: newTransport(awsConfig, bucketURL), admission.Low: newTransport(awsConfig, bucketURL)},
+		stallTimeout:     defaultStallTimeout,
+		clock:            cmp.Or(options.Clock, new(objstore.Clock)),
 	}
 	return c, c.profile.configure(options.ProfileName, bucketURL.Hostname())
 }

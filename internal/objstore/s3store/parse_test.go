@@ -34,18 +34,18 @@ func TestResolveBucketURL(t *testing.T) {
 		{"", "cn-north-1", "a.b", "https://s3.cn-north-1.amazonaws.com.cn/a.b"},
 		{"http://store.test:9000/", "", "bucket", "http://store.test:9000/bucket"},
 	} {
-		bucketURL, err := resolveBucketURL(test[0], test[1], test[2])
+		bucketURL, err := resolveBucketURL(test[0], test[1], test[2], "")
 		require.NoError(t, err)
 		assert.Equal(t, test[3], bucketURL.String())
 	}
-	_, err := resolveBucketURL("store.test:9000", "", "bucket")
+	_, err := resolveBucketURL("store.test:9000", "", "bucket", "")
 	assert.ErrorContains(t, err, "http://HOST")
 }
 
 func TestCredentialsInAnAddressAreRefusedAndNotQuoted(t *testing.T) {
 	for _, password := range []string{"hunter2", "hunter2/+x"} {
 		_, _, storeErr := parseStoreURL("s3://access:" + password + "@bucket/git")
-		_, endpointErr := resolveBucketURL("https://access:"+password+"@store.test", "", "bucket")
+		_, endpointErr := resolveBucketURL("https://access:"+password+"@store.test", "", "bucket", "")
 		for _, err := range []error{storeErr, endpointErr} {
 			require.ErrorContains(t, err, "AWS_SECRET_ACCESS_KEY")
 			assert.NotContains(t, err.Error(), password)

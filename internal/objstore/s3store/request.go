@@ -29,18 +29,21 @@ const (
 // client implements objstore.Store with one attempt per call. Only the requests
 // of a multipart upload are retried here, so that a failure costs one part.
 type client struct {
-	bucketURL    url.URL
-	keyPrefix    string
-	region       string
-	userAgent    []string
-	credentials  aws.CredentialsProvider
-	signer       *v4.Signer
-	transport    http.RoundTripper
-	stallTimeout time.Duration
-	clock        *objstore.Clock
-	congestion   congestionDetector
-	retrier      objstore.Retrier
-	profile      profileResolver
+	bucketURL        url.URL
+	keyPrefix        string
+	region           string
+	userAgent        []string
+	encryptionHeader http.Header
+	credentials      aws.CredentialsProvider
+	signer           *v4.Signer
+	transport        http.RoundTripper
+	stallTimeout     time.Duration
+	clock            *objstore.Clock
+	congestion       congestionDetector
+	retrier          objstore.Retrier
+	profile          profileResolver
+	// guard is nil with Options.DisableGuard.
+	guard *objstore.Guard
 	// hadCredentials means that a failure of the provider is no error of configuration.
 	hadCredentials atomic.Bool
 }
@@ -63,6 +66,8 @@ type response struct {
 	body   []byte
 	// mayBeTruncated is set if only the end of the connection delimited body.
 	mayBeTruncated bool
+	// err is the failure that the response reports, or nil.
+	err error
 }
 
 // send makes one attempt of r. A response is an error unless its status is 2xx and r.confirm accepts it.
@@ -81,7 +86,7 @@ func (c *client) send(ctx context.Context, r request) (response, error) {
 	if err != nil {
 		return response{}, c.describeError(r, err)
 	}
-	result, err := c.exchangeWithTimeout(httpRequest, r.processingTime, cancel)
+	result, err := c.exchangeWithTimeout(r, httpRequest, cancel)
 	switch {
 	case err != nil && ctx.Err() != nil:
 		err = ctx.Err()
@@ -89,10 +94,8 @@ func (c *client) send(ctx context.Context, r request) (response, error) {
 		err = fmt.Errorf("%w: %w", objstore.ErrCongested, err)
 	case err != nil:
 		err = classifyTransportError(err)
-	case result.status/100 != 2:
-		err = c.classifyResponse(r.method, result)
 	default:
-		err = c.confirmResponse(r, result)
+		err = result.err
 	}
 	if err != nil {
 		return result, c.describeError(r, err)
@@ -107,8 +110,8 @@ func (c *client) describeError(r request, err error) error {
 	return fmt.Errorf("%s %s%s: %w", r.method, c.keyPrefix, r.key, err)
 }
 
-func (c *client) exchangeWithTimeout(httpRequest *http.Request, processingTime time.Duration, cancel context.CancelCauseFunc) (response, error) {
-	timeout := c.stallTimeout + processingTime
+func (c *client) exchangeWithTimeout(r request, httpRequest *http.Request, cancel context.CancelCauseFunc) (response, error) {
+	timeout := c.stallTimeout + r.processingTime
 	requestTimeout := timeout + getDrainTime(httpRequest.ContentLength)
 	sentAt, timer := time.Now(), time.AfterFunc(requestTimeout, func() { cancel(errStalled) })
 	defer timer.Stop()
@@ -129,7 +132,21 @@ func (c *client) exchangeWithTimeout(httpRequest *http.Request, processingTime t
 		c.congestion.recordProgress(sentAt)
 	}
 	recordProgress()
-	return readResponse(httpResponse, progressReader{httpResponse.Body, recordProgress})
+	result, err := readResponse(httpResponse, progressReader{httpResponse.Body, recordProgress})
+	if err != nil {
+		return result, err
+	}
+	result.err = c.checkResponse(r, result)
+	if body, isPooled := httpResponse.Body.(pooledBody); isPooled && result.mayDependOnConnection() {
+		body.discardConnection()
+	}
+	return result, nil
+}
+
+// mayDependOnConnection reports a failure that another front end of the store might not
+// have. Throttling and conflicts concern the key, and a handshake per retry would add to the load.
+func (r response) mayDependOnConnection() bool {
+	return errors.Is(r.err, objstore.ErrTransient) && !errors.Is(r.err, objstore.ErrThrottled) && r.status != http.StatusConflict
 }
 
 func readResponse(httpResponse *http.Response, body io.Reader) (result response, err error) {

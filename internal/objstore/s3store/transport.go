@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"sync"
 
@@ -37,6 +38,30 @@ func (t priorityTransport) RoundTrip(request *http.Request) (*http.Response, err
 	return t[admission.GetPriority(request.Context())].RoundTrip(request)
 }
 
+// pooledBody is the body of a response whose connection would serve later requests.
+type pooledBody interface{ discardConnection() }
+
+// standardTransport is an http.Transport whose responses have a pooledBody.
+type standardTransport struct{ *http.Transport }
+
+func (t standardTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	var body standardBody
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { body.connection = info.Conn }}
+	response, err := t.Transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
+	if err == nil {
+		body.ReadCloser, response.Body = response.Body, &body
+	}
+	return response, err
+}
+
+type standardBody struct {
+	io.ReadCloser
+	connection net.Conn
+}
+
+// discardConnection may fail a request that has already taken the connection from the pool. That request is retried.
+func (b *standardBody) discardConnection() { _ = b.connection.Close() }
+
 // directTransport writes a request and reads its response on the calling
 // goroutine. An http.Transport passes both through two more, and
 // wakes a thread for each handover. See journal/server-cpu.md.
@@ -46,7 +71,7 @@ type directTransport struct {
 	tlsConfig *tls.Config
 	idle      connpool.Pool[*connection]
 	// standard sends the large bodies, because the store may reject one before it has read it.
-	standard *http.Transport
+	standard standardTransport
 }
 
 // newTransport returns the transport for requests to the host of bucketURL.
@@ -58,7 +83,7 @@ func newTransport(awsConfig aws.Config, bucketURL *url.URL) http.RoundTripper {
 	tlsConfig.NextProtos = nil // Both transports speak only HTTP/1.1.
 	// The timeouts of requests and of idle connections are shorter than that of TCP's keepalive.
 	dialer := &net.Dialer{Timeout: defaultStallTimeout, KeepAlive: -1}
-	standard := &http.Transport{
+	standard := standardTransport{&http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		DialContext:         dialer.DialContext,
 		TLSClientConfig:     tlsConfig,
@@ -66,7 +91,7 @@ func newTransport(awsConfig aws.Config, bucketURL *url.URL) http.RoundTripper {
 		MaxIdleConnsPerHost: maxIdleConnections,
 		IdleConnTimeout:     connpool.MaxIdleTime,
 		DisableCompression:  true,
-	}
+	}}
 	if proxyURL, err := standard.Proxy(&http.Request{URL: bucketURL}); proxyURL != nil || err != nil {
 		return standard
 	}
@@ -98,8 +123,8 @@ func (t *directTransport) RoundTrip(request *http.Request) (*http.Response, erro
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	used.socket.unreadBodySize = response.ContentLength
-	response.Body = &responseBody{ctx: ctx, source: response.Body, socket: used.socket, release: func(isComplete bool) {
-		if stopWatching() && isComplete && !response.Close {
+	response.Body = &responseBody{ctx: ctx, source: response.Body, socket: used.socket, release: func(isReusable bool) {
+		if stopWatching() && isReusable && !response.Close {
 			t.idle.AddConnection(used)
 		} else {
 			used.Close()
@@ -173,10 +198,13 @@ type responseBody struct {
 	ctx     context.Context
 	source  io.Reader
 	socket  *batchingSocket
-	release func(isComplete bool)
+	release func(isReusable bool)
 	// isComplete is set once source has returned io.EOF.
-	isComplete bool
+	isComplete  bool
+	isDiscarded bool
 }
+
+func (b *responseBody) discardConnection() { b.isDiscarded = true }
 
 func (b *responseBody) Read(buffer []byte) (int, error) {
 	length, err := b.source.Read(buffer)
@@ -189,6 +217,6 @@ func (b *responseBody) Read(buffer []byte) (int, error) {
 }
 
 func (b *responseBody) Close() error {
-	b.release(b.isComplete || b.source == http.NoBody)
+	b.release(!b.isDiscarded && (b.isComplete || b.source == http.NoBody))
 	return nil
 }
