@@ -21,7 +21,7 @@ func (m *Maintainer) RecordPeriods(ctx context.Context, policy Policy) error {
 		return nil
 	}
 	for _, key := range []string{periodsSentinelKey, keys.GetPeriodsKey(policy.Grace, policy.Retention)} {
-		if err := objstore.EnsureMarker(ctx, m.options.Store, key); err != nil {
+		if err := objstore.PutShared(ctx, m.options.Store, key, objstore.NewBody(nil)); err != nil {
 			return fmt.Errorf("store %s: %w", key, err)
 		}
 	}

@@ -2,8 +2,6 @@ package objstore_test
 
 import (
 	"context"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -58,22 +56,19 @@ func TestOnlyIsolatedServerFailuresAreCorruption(t *testing.T) {
 	}
 }
 
-func TestWritersOfOneMarkerNeedOneAdmittedWrite(t *testing.T) {
+func TestPutSharedAcceptsOnlyAWriteDuringTheCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var isWritten atomic.Bool
-		limited := objstore.Intercept(objstore.NewMemory(), func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
-			if request.Kind == objstore.KindPut && isWritten.Swap(true) {
+		bucket, body := objstore.NewMemory(), objstore.NewBody([]byte("content"))
+		throttled := objstore.Intercept(bucket, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if request.Kind == objstore.KindPut {
 				return objstore.Response{}, objstore.ErrThrottled
 			}
 			return send(ctx)
 		})
-		var writers sync.WaitGroup
-		for range 200 {
-			writers.Go(func() {
-				assert.NoError(t, objstore.EnsureMarker(t.Context(), new(objstore.Retrier).Wrap(limited), "key"))
-			})
-		}
-		writers.Wait()
-		require.ErrorIs(t, objstore.EnsureMarker(t.Context(), new(objstore.Retrier).Wrap(limited), "absent"), objstore.ErrUnavailable)
+		store := new(objstore.Retrier).Wrap(throttled)
+		require.NoError(t, bucket.Put(t.Context(), "key", body))
+		require.ErrorIs(t, objstore.PutShared(t.Context(), store, "key", body), objstore.ErrUnavailable)
+		time.AfterFunc(time.Second, func() { assert.NoError(t, bucket.Put(t.Context(), "key", body)) })
+		require.NoError(t, objstore.PutShared(t.Context(), store, "key", body))
 	})
 }

@@ -81,7 +81,7 @@ func (r *Retrier) Run(ctx context.Context, attempt func(context.Context) error) 
 	}
 	firstFailureAt := time.Now()
 	retryContext := context.WithValue(ctx, retriedKey{}, true)
-	for backoff := initialBackoff; r.isInRetryPeriod(firstFailureAt); backoff = min(2*backoff, maxBackoff) {
+	for backoff := initialBackoff; r.isInRetryPeriod(firstFailureAt, err); backoff = min(2*backoff, maxBackoff) {
 		if !ctxtime.Sleep(ctx, backoff/2+r.drawJitter(backoff/2)) {
 			return fmt.Errorf("%w; last attempt: %s", ctx.Err(), err.Error())
 		}
@@ -99,10 +99,13 @@ func (r *Retrier) Run(ctx context.Context, attempt func(context.Context) error) 
 	return fmt.Errorf("%w after %s of retries: %s", ErrUnavailable, time.Since(firstFailureAt).Round(time.Second), err.Error())
 }
 
-func (r *Retrier) isInRetryPeriod(firstFailureAt time.Time) bool {
+func (r *Retrier) isInRetryPeriod(firstFailureAt time.Time, lastErr error) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	elapsed := time.Since(firstFailureAt)
+	if errors.Is(lastErr, ErrConflict) { // Answers to other calls do not suggest that it will end.
+		return elapsed < retryPeriod
+	}
 	return elapsed < retryPeriod || elapsed < maxRetryPeriod && time.Since(r.lastAnswerAt) < retryPeriod
 }
 

@@ -25,6 +25,8 @@ var (
 	ErrCongested = fmt.Errorf("%w on a congested link", ErrTransient)
 	// ErrThrottled is an ErrTransient from a store that limits the request rate.
 	ErrThrottled = fmt.Errorf("%w above the request rate limit", ErrTransient)
+	// ErrConflict is an ErrTransient from a store that has met a concurrent write of the key, and decided nothing.
+	ErrConflict = fmt.Errorf("%w beside another write", ErrTransient)
 	// ErrServerFailure is an ErrTransient from a store that answered with an error of its own.
 	ErrServerFailure = fmt.Errorf("%w on the server", ErrTransient)
 	// ErrUnavailable reports that a Retrier has stopped repeating a request.

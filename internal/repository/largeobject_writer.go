@@ -132,7 +132,7 @@ func (w *LargeObjectWriter) putUnderMarker(ctx context.Context, key string, cont
 		cancel()
 	})()
 	// The canceled copy of a hedged request could arrive at any time.
-	err := w.store.Put(objstore.WithFailureHook(objstore.DisableHedging(putContext), recordFailure), key, body)
+	err := objstore.PutShared(objstore.WithFailureHook(objstore.DisableHedging(putContext), recordFailure), w.store, key, body)
 	if recordFailure(err); err != nil && w.isDeleted.Load() {
 		return ErrDeletedDuringWrite
 	}

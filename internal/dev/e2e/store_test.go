@@ -8,6 +8,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/dev/devcluster"
 	"github.com/veltrane/packlog/internal/dev/faultproxy"
@@ -62,4 +63,34 @@ func TestBurstOnAStoreThatAdmitsOneWritePerKeyAndSecond(t *testing.T) {
 		Faults:        faultproxy.Faults{Latency: TestLatency, MinKeyWriteInterval: time.Second},
 		Env:           []string{"PACKLOG_STORE_PROFILE=r2"},
 	}))
+}
+
+func TestEndlessConflictsEndAPush(t *testing.T) {
+	t.Parallel()
+	cluster := StartCluster(t, devcluster.Options{InstanceCount: 2})
+	repository := NewRepositoryName()
+	source := pushInitialCommit(t, cluster.GetRemote(repository))
+	cluster.SetFaults(t, faultproxy.Faults{ConflictRate: 1})
+	startedAt := time.Now()
+	for _, result := range pushConcurrently(cluster, source, repository, source.CreateBranches("agent-", 2)) {
+		require.Contains(t, result.Stderr, "unknown")
+	}
+	require.Less(t, time.Since(startedAt), time.Minute)
+}
+
+func TestWritersOfOneKeyDoNotQueueForItsWriteLimit(t *testing.T) {
+	t.Parallel()
+	cluster := StartCluster(t, devcluster.Options{Faults: faultproxy.Faults{MinKeyWriteInterval: time.Second}})
+	options := getEmptyStoreOptions(cluster)
+	var writers errgroup.Group
+	startedAt := time.Now()
+	for range 30 {
+		store, err := s3store.Open(t.Context(), options)
+		require.NoError(t, err)
+		writers.Go(func() error {
+			return objstore.PutShared(t.Context(), store, "key", objstore.NewBody([]byte("content")))
+		})
+	}
+	require.NoError(t, writers.Wait())
+	require.Less(t, time.Since(startedAt), 10*time.Second)
 }

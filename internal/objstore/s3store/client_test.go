@@ -53,7 +53,7 @@ func TestErrorClasses(t *testing.T) {
 		{403, "AccessDenied", nil, objstore.ErrTransient},
 		{403, "SignatureDoesNotMatch", nil, nil},
 		{412, "PreconditionFailed", objstore.ErrExists, objstore.ErrExists},
-		{409, "ConditionalRequestConflict", objstore.ErrTransient, objstore.ErrTransient},
+		{409, "ConditionalRequestConflict", objstore.ErrConflict, objstore.ErrConflict},
 		{429, "", objstore.ErrThrottled, objstore.ErrThrottled},
 		{400, "ExpiredToken", objstore.ErrTransient, objstore.ErrTransient},
 		{400, "TokenRefreshRequired", objstore.ErrTransient, objstore.ErrTransient},

@@ -73,6 +73,8 @@ func (c *client) classifyResponse(method string, result response) error {
 		err.class = objstore.ErrTransient
 	case slices.Contains(throttlingCodes, err.code) || err.status == http.StatusTooManyRequests:
 		err.class = objstore.ErrThrottled
+	case err.status == http.StatusConflict || err.code == "ConditionalRequestConflict":
+		err.class = objstore.ErrConflict
 	case isTransient(method, err) && err.status >= http.StatusInternalServerError:
 		err.class = objstore.ErrServerFailure
 	case isTransient(method, err):
@@ -83,13 +85,13 @@ func (c *client) classifyResponse(method string, result response) error {
 
 func isTransient(method string, err *responseError) bool {
 	switch err.status {
-	case http.StatusRequestTimeout, http.StatusConflict:
+	case http.StatusRequestTimeout:
 		return true
 	case http.StatusNotImplemented:
 		return false
 	}
 	switch err.code {
-	case "InternalError", "ServiceUnavailable", "OperationAborted", "ConditionalRequestConflict", "PreconditionFailed":
+	case "InternalError", "ServiceUnavailable", "OperationAborted", "PreconditionFailed":
 		// These also arrive inside a 200 response.
 		return true
 	case "RequestTimeout", "IncompleteBody", "XAmzContentSHA256Mismatch":

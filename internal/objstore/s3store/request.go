@@ -146,7 +146,7 @@ func (c *client) exchangeWithTimeout(r request, httpRequest *http.Request, cance
 // mayDependOnConnection reports a failure that another front end of the store might not
 // have. Throttling and conflicts concern the key, and a handshake per retry would add to the load.
 func (r response) mayDependOnConnection() bool {
-	return errors.Is(r.err, objstore.ErrTransient) && !errors.Is(r.err, objstore.ErrThrottled) && r.status != http.StatusConflict
+	return errors.Is(r.err, objstore.ErrTransient) && !errors.Is(r.err, objstore.ErrThrottled) && !errors.Is(r.err, objstore.ErrConflict)
 }
 
 func readResponse(httpResponse *http.Response, body io.Reader) (result response, err error) {
