@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -23,10 +24,12 @@ func TestCollectionOfALogWithoutSlotsKeepsItsLargeObjectsAndWritesNoSlot(t *test
 			}
 			c.truncateLogs(map[reponame.Name]uint64{lostName: 0})
 
-			c.RequireCollect(lostName, defaultPolicy)
+			_, err := c.TryCollect(t.Context(), lostName, defaultPolicy)
+			require.ErrorIs(t, err, maintenance.ErrNeedsRecovery)
 
 			require.Zero(t, c.Sync(lostName).Slot, "a fence would prevent a repair")
 			if hasFork {
+				c.recoverBucket()
 				c.runSweeps(6 * time.Hour)
 			}
 			require.Equal(t, []string{key}, c.listKeys(keys.LFSRoot))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/maintenance/recovery"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -38,6 +39,21 @@ func (c *cluster) truncateLogs(lastSlots map[reponame.Name]uint64) {
 	c.Instance = c.startInstance()
 }
 
+// restoreCopy is truncateLogs, followed by `packlog recover`.
+func (c *cluster) restoreCopy(lastSlots map[reponame.Name]uint64) {
+	c.truncateLogs(lastSlots)
+	c.recoverBucket()
+}
+
+// recoverBucket runs `packlog recover`, requires that a second run finds nothing, and restarts the instance.
+func (c *cluster) recoverBucket() []recovery.Report {
+	c.Stop()
+	reports := maintenancetest.RequireRecover(c.t, c.store, recovery.Options{})
+	require.Empty(c.t, maintenancetest.RequireRecover(c.t, c.store, recovery.Options{DryRun: true}))
+	c.Instance = c.startInstance()
+	return reports
+}
+
 // collectActive runs `packlog gc`, and returns the errors of the repositories.
 func (c *cluster) collectActive() (messages []string) {
 	failures := make(chan error, 100)
@@ -61,7 +77,7 @@ func TestBackupThatOverlapsARenameKeepsTheRepository(t *testing.T) {
 					renameRepository(c, project, renamed)
 					_, err := c.Node.Admin.Create(t.Context(), "tester", project, repoadmin.CreateOptions{})
 					require.NoError(t, err)
-					c.truncateLogs(map[reponame.Name]uint64{project: sourceSlot, renamed: targetSlot})
+					c.restoreCopy(map[reponame.Name]uint64{project: sourceSlot, renamed: targetSlot})
 
 					require.Empty(t, c.collectActive())
 
@@ -80,7 +96,7 @@ func TestBackupThatOverlapsARenameKeepsTheRepository(t *testing.T) {
 	}
 }
 
-func TestLostRenameTargetIsListedReportedAndRecreatedByARead(t *testing.T) {
+func TestLostRenameTargetIsListedReportedAndRecovered(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		renameRepository(c, project, renamed)
 		c.truncateLogs(map[reponame.Name]uint64{renamed: 0})
@@ -93,7 +109,10 @@ func TestLostRenameTargetIsListedReportedAndRecreatedByARead(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, report.Problems, 1)
 		assert.Equal(t, "pin", report.Problems[0].Kind)
+		_, err = c.Open(project).SyncExisting(t.Context())
+		require.ErrorContains(t, err, "packlog recover")
 
+		c.recoverBucket()
 		_, err = c.Open(project).SyncExisting(t.Context())
 		target, _ := repository.GetRenameTarget(err)
 		assert.Equal(t, renamed, target)
@@ -108,10 +127,11 @@ func TestLostRenameTargetIsKeptWhileItsNameIsTaken(t *testing.T) {
 		c.truncateLogs(map[reponame.Name]uint64{renamed: 0})
 		c.Push(renamed, "main", noCommit, maintenancetest.NewCommit("unrelated"))
 		for range 3 {
-			assert.Contains(t, strings.Join(c.collectActive(), "\n"), "another repository holds the new name")
+			assert.Contains(t, strings.Join(c.collectActive(), "\n"), "packlog recover")
 			time.Sleep(maintenance.DefaultRetention)
 		}
 		renameRepository(c, renamed, fork)
+		c.recoverBucket()
 		require.Empty(t, c.collectActive())
 		assert.True(t, c.HasObject(renamed, baseCommit.ID))
 		c.requireIntact(renamed)
@@ -123,6 +143,7 @@ func TestForkWithoutAPinDoesNotReleaseAnotherPinWithItsID(t *testing.T) {
 		c.forkRepository(project, fork)
 		c.truncateLogs(map[reponame.Name]uint64{project: 1})
 		deleteRepository(c, project)
+		c.recoverBucket()
 		require.Equal(t, c.Sync(fork).Sources[0].PinID, c.Sync(project).Pins[0].ID)
 		deleteRepository(c, fork)
 		c.RequireCollect(fork, purgePolicy)
@@ -137,6 +158,7 @@ func TestRepeatedForkKeepsAPinWithTheIDOfALostOne(t *testing.T) {
 		c.truncateLogs(map[reponame.Name]uint64{project: 2})
 		deleteRepository(c, fork)
 		c.forkRepository(project, fork)
+		c.recoverBucket()
 		require.Equal(t, c.Sync(fork).Sources[0].PinID, c.Sync(fork).Sources[1].PinID)
 		deleteRepository(c, project)
 		c.runSweeps(maintenance.DefaultRetention + 24*time.Hour)
@@ -148,7 +170,7 @@ func TestPurgeFindsAForkWhosePinWasLost(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		c.Push(project, "topic", noCommit, topicCommit)
 		c.forkRepository(project, fork)
-		c.truncateLogs(map[reponame.Name]uint64{project: 2})
+		c.restoreCopy(map[reponame.Name]uint64{project: 2})
 		require.Empty(t, c.collectActive())
 		c.runSweeps(6 * time.Hour)
 		c.Push(project, "topic", topicCommit, noCommit)
@@ -165,7 +187,7 @@ func TestDeletedForkWhosePinWasLostStaysRestorable(t *testing.T) {
 		addLargeObject(c, project)
 		c.forkRepository(project, fork)
 		deleteRepository(c, fork)
-		c.truncateLogs(map[reponame.Name]uint64{project: 2})
+		c.restoreCopy(map[reponame.Name]uint64{project: 2})
 		require.Empty(t, c.collectActive())
 		c.runSweeps(8 * time.Hour)
 		c.requireIntact(fork)
@@ -184,6 +206,7 @@ func TestRecreatedTargetIsRecognizedIfItsLogLostEarlierSlotsToo(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, "frozen", description.Status)
 
+		c.recoverBucket()
 		_, err = c.Open(project).SyncExisting(t.Context())
 		target, _ := repository.GetRenameTarget(err)
 		require.Equal(t, renamed, target)
@@ -196,7 +219,7 @@ func TestRecreatedTargetIsRecognizedIfItsLogLostEarlierSlotsToo(t *testing.T) {
 func TestDamagedLogOfAFormerNameDoesNotPreventADeletion(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		renameRepository(c, project, renamed)
-		c.truncateLogs(nil)
+		c.restoreCopy(nil)
 		c.putEmptyObject(keys.GetSlotKey(project, 1))
 		_, err := c.Node.Admin.Delete(t.Context(), "tester", renamed)
 		assert.NoError(t, err)
@@ -208,14 +231,14 @@ func TestRecreatedTargetHoldsAPinThatObservedLaterSlotsThanItsFreeze(t *testing.
 		c.Submit(project, repostate.Operation{Freeze: &repostate.Freeze{Target: renamed}})
 		c.Submit(renamed, repostate.Operation{Fence: &repostate.Fence{}})
 		renameRepository(c, project, renamed)
-		c.truncateLogs(map[reponame.Name]uint64{renamed: 0})
+		c.restoreCopy(map[reponame.Name]uint64{renamed: 0})
 		c.RequireCollect(project, zeroGrace)
 		assert.Equal(t, 3, maintenancetest.RequireIntact(t, c.store, renamed).ReachableObjectCount)
 	})
 }
 
 func TestReplacementPinIsNotThePinOfARename(t *testing.T) {
-	replacement := repository.NewReplacementPin(renamed, repostate.Source{AddedAt: 1})
+	replacement := newReplacementPin(renamed, repostate.Source{AddedAt: 1})
 	state := &repostate.State{Metadata: repostate.Metadata{Pins: []repostate.Pin{
 		{ID: 3, Slot: 3, Holder: renamed, Kind: replacement.Kind, SourceAddedAt: replacement.SourceAddedAt}, {ID: 4, Slot: 4, Holder: renamed},
 	}}}

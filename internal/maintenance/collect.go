@@ -34,10 +34,7 @@ type collection struct {
 	// initialState is the first fresh state of the run. The policy applies only to the repository
 	// and the deletions in it, and not to those that the name gains while the run is paused.
 	initialState *repostate.State
-	// blockedRenameErr reports a rename whose lost target cannot be created again. The other steps still run.
-	blockedRenameErr error
-	// hasLostPin means that the run found a source, or an ancestor of one, without its pin.
-	hasLostPin bool
+	links        repository.Links
 	// unreadableKeys names the live packs that the run found lost or damaged.
 	unreadableKeys []string
 }
@@ -67,7 +64,11 @@ func (m *Maintainer) collectFromState(ctx context.Context, repo syncedRepository
 	if err != nil {
 		return 0, err
 	}
-	report, err := m.collectRepository(ctx, visit{name: name, dueMarkers: markers, initialState: repo.state}, policy, observer)
+	links, err := m.prepareCollections(ctx)
+	if err != nil {
+		return 0, err
+	}
+	report, err := m.collectRepository(ctx, visit{name: name, dueMarkers: markers, initialState: repo.state}, links, policy, observer)
 	if err != nil {
 		return 0, err
 	}
@@ -86,10 +87,10 @@ func (m *Maintainer) collectFromState(ctx context.Context, repo syncedRepository
 	return abortedUploadCount, nil
 }
 
-func (m *Maintainer) collectRepository(ctx context.Context, visit visit, policy Policy, observer Observer) (Report, error) {
+func (m *Maintainer) collectRepository(ctx context.Context, visit visit, links repository.Links, policy Policy, observer Observer) (Report, error) {
 	report := Report{Repository: visit.name}
 	run := &collection{
-		Maintainer: m, repository: m.options.OpenRepository(visit.name), policy: policy, observer: observer, report: &report,
+		Maintainer: m, repository: m.options.OpenRepository(visit.name), policy: policy, observer: observer, report: &report, links: links,
 		dueMarkers: slices.DeleteFunc(visit.dueMarkers, m.isPendingGuard), hasShards: visit.hasShards, initialState: visit.initialState,
 	}
 	err := panicguard.Wrap(func() error { return run.runSteps(ctx) })()
@@ -111,7 +112,7 @@ func (c *collection) runSteps(ctx context.Context) error {
 	c.initialState = cmp.Or(c.initialState, state)
 	isQuiet := hasElapsed(c.policy.Grace, state.Time.ToTime(), c.readTime())
 	if state.Status == repostate.Frozen {
-		if err := c.finishRename(ctx, repository.GetRename(c.repository.Name, state)); err != nil {
+		if err := c.finishRename(ctx, state); err != nil {
 			return err
 		}
 	}
@@ -129,7 +130,15 @@ func (c *collection) runSteps(ctx context.Context) error {
 		}
 	}
 	// collectGarbage has written a marker for the work that failed, so the old ones would only accumulate.
-	return errors.Join(rewriteErr, c.blockedRenameErr, c.deleteKeys(ctx, c.dueMarkers))
+	return errors.Join(rewriteErr, c.deleteKeys(ctx, c.dueMarkers))
+}
+
+func (c *collection) finishRename(ctx context.Context, frozen *repostate.State) error {
+	c.reportProgress("finishing the rename to %s", frozen.RenameTarget)
+	if c.policy.DryRun {
+		return nil
+	}
+	return c.repository.FinishRename(ctx, repository.GetRename(c.repository.Name, frozen))
 }
 
 // getState returns the newest state that this process knows. Every step may start from a stale one.

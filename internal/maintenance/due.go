@@ -85,7 +85,7 @@ func (c *collection) listDueTimes(ctx context.Context, state *repostate.State) (
 		return nil, err
 	}
 	isUnsettled := len(planSettlement(listMergeablePacks(state), false, c.getMaxJobSize())) > 0
-	if c.report.Deferred.KeyCount > 0 || len(unusedSources) > 0 || isUnsettled || state.HasCondemnedPacks() || state.Status == repostate.Frozen || c.blockedRenameErr != nil {
+	if c.report.Deferred.KeyCount > 0 || len(unusedSources) > 0 || isUnsettled || state.HasCondemnedPacks() || state.Status == repostate.Frozen {
 		dueTimes = append(dueTimes, c.readTime().Add(c.policy.Grace))
 	}
 	for _, pin := range state.Pins {

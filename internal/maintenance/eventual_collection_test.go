@@ -53,7 +53,7 @@ func TestUploadFromBeyondTheEndOfARestoredLogIsCollected(t *testing.T) {
 					c.Submit(project, repostate.Operation{Fence: &repostate.Fence{}})
 				}
 				c.Push(project, "topic", noCommit, topicCommit)
-				c.truncateLogs(map[reponame.Name]uint64{project: 1})
+				c.restoreCopy(map[reponame.Name]uint64{project: 1})
 				collect(c)
 				assert.Empty(t, c.listPacksWithSecret())
 				c.requireIntact(project)

@@ -16,7 +16,11 @@ const maxListedKeys = 200_000
 // collectGarbage deletes what is neither live nor pinned, and releases the pins that nothing needs.
 func (c *collection) collectGarbage(ctx context.Context) error {
 	for {
+		state := c.getState()
 		objects, isTruncated, err := c.listStoredObjects(ctx)
+		if err == nil && !c.policy.isPartOfPurge() { // A damaged repository must not keep a secret in the bucket.
+			err = c.checkLivePacks(ctx, state, objects)
+		}
 		if err != nil {
 			return err
 		}
@@ -79,24 +83,25 @@ func (c *collection) collectListedObjects(ctx context.Context, objects []storedO
 	if _, err := c.repository.Log.ReadState(ctx, repolog.Fresh); err != nil {
 		return err
 	}
-	if err := c.advanceToRequiredSlots(ctx, objects); err != nil {
-		return err
-	}
 	state := c.getState()
-	if err := c.recoverLostPins(ctx, state, objects); err != nil {
+	if err := c.checkConsistency(ctx, state, objects); err != nil {
 		return err
 	}
-	objects, err := c.recoverUnpinnedForks(ctx, objects)
+	isLinked, err := c.loadLinkedKeys(ctx)
 	if err != nil {
 		return err
 	}
-	if objects, err = c.releaseOrphanPins(ctx, state, objects); err != nil {
+	objects = slices.DeleteFunc(objects, func(stored storedObject) bool { return isLinked[stored.key] })
+	if err := c.closeUploadWindows(ctx, objects); err != nil {
+		return err
+	}
+	if err := c.releaseOrphanPins(ctx, c.getState(), objects); err != nil {
 		return err
 	}
 	if err := c.releaseUnusedSources(ctx); err != nil {
 		return err
 	}
-	deferredPrefixCount, err := c.deleteLFSPrefixes(ctx)
+	deferredPrefixCount, err := c.deleteLFSPrefixes(ctx, isLinked)
 	if err != nil {
 		return err
 	}

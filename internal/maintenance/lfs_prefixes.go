@@ -12,9 +12,9 @@ import (
 
 // deleteLFSPrefixes deletes the Git LFS objects of the repositories that held the
 // name before, unless a pin covers them or has within the grace period. It returns the count of the prefixes that a grace period keeps.
-func (c *collection) deleteLFSPrefixes(ctx context.Context) (deferredCount int, _ error) {
+func (c *collection) deleteLFSPrefixes(ctx context.Context, isLinked map[string]bool) (deferredCount int, _ error) {
 	state := c.getState()
-	if state.Status == repostate.Absent || state.Exists() && state.CreatedSlot == 1 {
+	if (state.Status == repostate.Absent || state.Exists() && state.CreatedSlot == 1) && !c.ownsLinks() {
 		return 0, nil
 	}
 	query := objstore.ListQuery{Prefix: keys.GetPrefix(keys.LFSRoot, c.repository.Name), GroupByDirectory: true}
@@ -23,13 +23,13 @@ func (c *collection) deleteLFSPrefixes(ctx context.Context) (deferredCount int, 
 			return 0, err
 		}
 		for _, prefix := range page.Directories {
-			if !isLFSPrefixGarbage(prefix, state) {
+			if !isLFSPrefixGarbage(prefix, state) || isLinked[prefix] {
 				continue
 			}
 			isWithinGrace := false
 			err := c.visitRecentRetirements(ctx, 1, state.Slot, func(key string) { isWithinGrace = isWithinGrace || key == prefix })
 			if err == nil && !isWithinGrace {
-				isWithinGrace, err = c.deleteUnlinkedPrefix(ctx, prefix)
+				isWithinGrace, err = c.deletePrefixOfLoggedCreation(ctx, prefix)
 			}
 			if err != nil {
 				return 0, err
@@ -42,41 +42,17 @@ func (c *collection) deleteLFSPrefixes(ctx context.Context) (deferredCount int, 
 	return deferredCount, nil
 }
 
-// deleteUnlinkedPrefix defers a prefix that a fork uses without a pin, which a backup can lack.
-func (c *collection) deleteUnlinkedPrefix(ctx context.Context, prefix string) (isDeferred bool, _ error) {
-	links, err := c.listLinks(ctx)
-	if err != nil {
-		return false, err
-	}
-	for _, link := range links[c.repository.Name] {
-		if link.Holder == c.repository.Name {
-			continue
-		}
-		holder, err := c.syncRepository(ctx, link.Holder)
+// deletePrefixOfLoggedCreation fails for the prefix of a creation that the log lacks, unless links lead to its forks.
+func (c *collection) deletePrefixOfLoggedCreation(ctx context.Context, prefix string) (isDeferred bool, _ error) {
+	createdSlot, _ := keys.ParseLFSKey(prefix)
+	if createdSlot != c.getState().CreatedSlot && !c.ownsLinks() {
+		record, err := c.repository.Log.ReadRecord(ctx, createdSlot)
 		if errors.Is(err, repostate.ErrDamaged) {
 			return true, nil
 		} else if err != nil {
 			return false, err
-		}
-		if usesLFSPrefix(holder.state, prefix) {
-			return true, nil
-		}
-	}
-	if slices.ContainsFunc(links[c.repository.Name], func(link keys.Link) bool { return link.Owner == c.repository.Name }) {
-		return c.deletePrefix(ctx, prefix)
-	}
-	return c.deletePrefixOfLoggedCreation(ctx, prefix)
-}
-
-// deletePrefixOfLoggedCreation keeps the prefix of a creation that the log lacks. After sweeps by 0.2.0, no link leads to its forks.
-func (c *collection) deletePrefixOfLoggedCreation(ctx context.Context, prefix string) (isDeferred bool, _ error) {
-	createdSlot, _ := keys.ParseLFSKey(prefix)
-	if createdSlot < c.getState().CreatedSlot {
-		record, err := c.repository.Log.ReadRecord(ctx, createdSlot)
-		if errors.Is(err, repostate.ErrDamaged) {
-			return true, nil
-		} else if err != nil || !slices.ContainsFunc(record.Decisions, mayCreateRepository) {
-			return false, err
+		} else if !slices.ContainsFunc(record.Decisions, mayCreateRepository) {
+			return false, newRecoveryError("the log lacks the repository that stored %s", prefix)
 		}
 	}
 	return c.deletePrefix(ctx, prefix)
@@ -86,21 +62,11 @@ func mayCreateRepository(decision repostate.Decision) bool {
 	return decision.Verdict.IsAccepted() && (decision.Operation.Create != nil || decision.Operation.Push != nil)
 }
 
-// usesLFSPrefix is false once the repository has copied its objects, unless a fork or a deleted repository may use the originals.
-func usesLFSPrefix(state *repostate.State, prefix string) bool {
-	for largeObject := range state.LargeObjects.All() {
-		if largeObject.LFSPrefix == prefix {
-			return true
-		}
-	}
-	return len(state.Pins) > 0 && state.GetProtectedKeys()[prefix]
-}
-
 // isLFSPrefixGarbage needs no fence: the Delete that ended the LFS prefix's repository
 // raised the validation floor, so nothing can register the LFS prefix again.
 func isLFSPrefixGarbage(prefix string, state *repostate.State) bool {
 	createdSlot, ok := keys.ParseLFSKey(prefix)
-	isDeleted := createdSlot < state.CreatedSlot || createdSlot == state.CreatedSlot && !state.Exists()
+	isDeleted := createdSlot <= state.Slot && (createdSlot != state.CreatedSlot || !state.Exists())
 	return ok && isDeleted && !state.GetProtectedKeys()[prefix]
 }
 

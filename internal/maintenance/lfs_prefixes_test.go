@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
@@ -49,8 +48,9 @@ func loseCreationWithLargeObject(c *cluster, hasFork bool) {
 	if hasFork { // Release 0.2.0 writes no link, and its sweeps delete the announcements.
 		require.NoError(c.t, c.store.Delete(c.t.Context(), append(c.listKeys(keys.UploadsRoot), c.listKeys(keys.LinksRoot)...)...))
 	}
-	c.RequireCollect(lostName, defaultPolicy)
+	c.collectActive()
 	require.Len(c.t, c.listKeys(keys.LFSRoot), 1)
+	c.recoverBucket()
 	c.runSweeps(6 * time.Hour)
 	c.RequireCollect(lostName, defaultPolicy)
 }
@@ -62,7 +62,6 @@ func TestLargeObjectOfALostCreationStaysForAnUnlinkedFork(t *testing.T) {
 	})
 }
 
-// See journal/bug-restored-lfs-object-is-never-collected.md.
 func TestLargeObjectOfALostCreationIsCollected(t *testing.T) {
 	var violation error
 	runOnCluster(t, func(_ *testing.T, c *cluster) {
@@ -71,7 +70,7 @@ func TestLargeObjectOfALostCreationIsCollected(t *testing.T) {
 			violation = fmt.Errorf("the objects %v remain", remainingKeys)
 		}
 	})
-	knownbug.ExpectFailure(t, violation, "the objects .* remain")
+	require.NoError(t, violation)
 }
 
 func TestReuseOfALostNameKeepsTheLargeObjectsOfItsDeletedFork(t *testing.T) {
@@ -81,7 +80,7 @@ func TestReuseOfALostNameKeepsTheLargeObjectsOfItsDeletedFork(t *testing.T) {
 		key := addLargeObject(c, lostName)
 		c.forkRepository(lostName, fork)
 		deleteRepository(c, fork)
-		c.truncateLogs(map[reponame.Name]uint64{lostName: 0})
+		c.restoreCopy(map[reponame.Name]uint64{lostName: 0})
 		c.runSweeps(6 * time.Hour)
 		c.Push(lostName, "main", noCommit, maintenancetest.NewCommit("reused name"))
 		c.runSweeps(6 * time.Hour)

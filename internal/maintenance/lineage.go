@@ -80,8 +80,6 @@ type ancestor struct {
 	syncedRepository
 	// pin is that of the next descendant, or zero if the log lacks it.
 	pin repostate.Pin
-	// isPinIncomplete means that the descendant has a replacement pin, or needs packs that pin has released.
-	isPinIncomplete bool
 }
 
 func (a ancestor) hasPin() bool { return a.pin.ID != 0 }
@@ -90,9 +88,6 @@ func (a ancestor) hasPin() bool { return a.pin.ID != 0 }
 func (a ancestor) exists() bool {
 	return a.hasPin() && a.state.Exists() && a.state.CreatedSlot <= a.pin.Slot
 }
-
-// hasLostPin reports whether the descendant may have inherited something that pin does not cover.
-func (a ancestor) hasLostPin() bool { return !a.hasPin() || a.isPinIncomplete }
 
 // loadAncestor returns the ancestor in which holder holds the pin of source.
 func (m *Maintainer) loadAncestor(ctx context.Context, cache stateCache, holder syncedRepository, source repostate.Source) (ancestor, error) {
@@ -104,8 +99,7 @@ func (m *Maintainer) loadAncestor(ctx context.Context, cache stateCache, holder 
 	if len(pins) == 0 {
 		return ancestor{syncedRepository: synced}, nil
 	}
-	isPinIncomplete := slices.ContainsFunc(pins, repository.IsReplacementPin) || repository.OmitsNeededPacks(pins[0], holder.state, source)
-	return ancestor{synced, pins[0], isPinIncomplete}, nil
+	return ancestor{synced, pins[0]}, nil
 }
 
 // listAncestors returns source of the collected repository, the source of that, and so on. Only the last may have lost its pin.
@@ -116,7 +110,7 @@ func (c *collection) listAncestors(ctx context.Context, cache stateCache, source
 		if err != nil {
 			return nil, err
 		}
-		if ancestors, holder = append(ancestors, next), next.syncedRepository; next.hasLostPin() {
+		if ancestors, holder = append(ancestors, next), next.syncedRepository; !next.hasPin() || next.pin.Kind == repostate.ReplacementPin {
 			break
 		}
 		if source, found, err = next.findSourceOfPin(ctx, next.pin); err != nil {
@@ -128,7 +122,7 @@ func (c *collection) listAncestors(ctx context.Context, cache stateCache, source
 
 // loadForkNetwork returns the given names, and every name that redirects, links, or pins in either direction, connect to them.
 func (m *Maintainer) loadForkNetwork(ctx context.Context, names []reponame.Name) ([]syncedRepository, error) {
-	links, err := m.listLinks(ctx)
+	links, err := repository.ListLinks(ctx, m.options.Store)
 	if err != nil {
 		return nil, err
 	}

@@ -18,7 +18,7 @@ func TestRenamedRepositoryWithAForkStaysIntactWhenItsLostNameIsReused(t *testing
 		c.Push(lostName, "main", noCommit, maintenancetest.NewCommit("first"))
 		renameRepository(c, lostName, newName)
 		c.forkRepository(newName, fork)
-		c.truncateLogs(map[reponame.Name]uint64{lostName: 0})
+		c.restoreCopy(map[reponame.Name]uint64{lostName: 0})
 		c.RequireCollect(newName, defaultPolicy)
 		c.Push(lostName, "main", noCommit, maintenancetest.NewCommit("reused name"))
 		for range 2 {

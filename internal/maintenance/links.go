@@ -2,46 +2,47 @@ package maintenance
 
 import (
 	"context"
-	"maps"
+	"fmt"
 	"slices"
 
-	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// recordLinks connects the repository to source and to the owners of what it inherited from
-// that, for a purge. A replacement pin cannot, if the restored log of source holds no repository.
-func (c *collection) recordLinks(ctx context.Context, state *repostate.State, source repostate.Source) error {
-	owners := map[reponame.Name]bool{source.Name: true}
-	for _, protected := range state.GetProtectedPacks() {
-		if owner, ok := keys.ParseRepository(protected.Key); ok && protected.AddedAt == source.AddedAt {
-			owners[owner] = true
+// loadLinkedKeys returns the keys and LFS prefixes that the holders of the name's links protect. A holder
+// gains such a key only from another name that protects it, so their states may be read in any order.
+func (c *collection) loadLinkedKeys(ctx context.Context) (map[string]bool, error) {
+	isLinked := make(map[string]bool)
+	for _, link := range c.links[c.repository.Name] {
+		if link.Holder == c.repository.Name {
+			continue
+		}
+		holder, err := c.syncRepository(ctx, link.Holder)
+		if err != nil {
+			return nil, fmt.Errorf("read what %s has inherited: %w", link.Holder, err)
+		}
+		for _, protected := range holder.state.GetProtectedPacks() {
+			isLinked[protected.Key] = isLinked[protected.Key] || protected.AddedAt == link.AddedAt
 		}
 	}
-	for _, owner := range slices.Sorted(maps.Keys(owners)) {
-		link := keys.Link{Owner: owner, Holder: c.repository.Name, AddedAt: source.AddedAt}
-		if err := c.options.Store.Put(ctx, link.GetKey(), objstore.NewBody(nil)); err != nil {
-			return err
+	return isLinked, nil
+}
+
+func (c *collection) ownsLinks() bool {
+	return slices.ContainsFunc(c.links[c.repository.Name], func(link keys.Link) bool { return link.Owner == c.repository.Name })
+}
+
+// markLinkedOwnersDue leads a sweep to each name that has kept keys for source because of a link.
+func (c *collection) markLinkedOwnersDue(ctx context.Context, source repostate.Source) error {
+	for _, link := range c.links[c.repository.Name] {
+		if link.Holder == c.repository.Name && link.AddedAt == source.AddedAt {
+			if err := c.putDueMarker(ctx, c.options.OpenRepository(link.Owner), c.readTime().Add(minDueDelay)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
-}
-
-// listLinks returns the links of the bucket, each under both of its names.
-func (m *Maintainer) listLinks(ctx context.Context) (map[reponame.Name][]keys.Link, error) {
-	links := make(map[reponame.Name][]keys.Link)
-	for info, err := range objstore.ListAll(ctx, m.options.Store, objstore.ListQuery{Prefix: keys.LinksRoot}) {
-		if err != nil {
-			return nil, err
-		}
-		if link, ok := keys.ParseLinkKey(info.Key); ok {
-			links[link.Owner] = append(links[link.Owner], link)
-			links[link.Holder] = append(links[link.Holder], link)
-		}
-	}
-	return links, nil
 }
 
 // listNamesOfLinks returns both names of each link whose holder still has that source.

@@ -30,6 +30,8 @@ const defaultCollectionConcurrency = 16
 type Options struct {
 	Store          objstore.Store
 	OpenRepository func(reponame.Name) *repository.Repository
+	// Location is the bucket and prefix of Store. Unless it is empty, collection refuses a bucket that records another.
+	Location string
 	// MemoryLimit bounds, in bytes, the memory of all merges and repacks together.
 	MemoryLimit int64
 	// Budget, if not nil, admits the background merges.

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -28,7 +27,7 @@ func promoteForkDuringBackup(c *cluster, secondForkSource reponame.Name) {
 	}
 	deleteRepository(c, promotedName)
 	renameRepository(c, fork, promotedName)
-	c.truncateLogs(map[reponame.Name]uint64{promotedName: 0})
+	c.restoreCopy(map[reponame.Name]uint64{promotedName: 0})
 }
 
 // listKeysAfterExpiry deletes names, and returns the Git LFS objects and the packs of topicCommit that outlast the retention.
@@ -79,5 +78,5 @@ func TestPromotionOfAForkThatHasAForkDuringABackupDoesNotPreventItsExpiry(t *tes
 			violation = fmt.Errorf("keys of the expired repository remain: %v", remainingKeys)
 		}
 	})
-	knownbug.ExpectFailure(t, violation, "keys of the expired repository remain")
+	require.NoError(t, violation)
 }

@@ -1,13 +1,14 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -30,8 +31,7 @@ func (c *collection) releaseExpiredDeletions(ctx context.Context, state *reposta
 // releaseOrphanPins removes the pins of forks that crashed before they were
 // created. A pin is checked when its announcement is about to be deleted, so a
 // template with many forks does not pay for all of them in every collection.
-// It returns objects without those that must stay with such a pin.
-func (c *collection) releaseOrphanPins(ctx context.Context, state *repostate.State, objects []storedObject) ([]storedObject, error) {
+func (c *collection) releaseOrphanPins(ctx context.Context, state *repostate.State, objects []storedObject) error {
 	lowestBase, lowestExpiredBase := state.Slot, state.Slot
 	for _, stored := range objects {
 		if stored.isManifest {
@@ -41,98 +41,72 @@ func (c *collection) releaseOrphanPins(ctx context.Context, state *repostate.Sta
 			lowestExpiredBase = min(lowestExpiredBase, stored.base)
 		}
 	}
-	pins := slices.DeleteFunc(slices.Clone(state.Pins), func(pin repostate.Pin) bool {
-		return pin.Holder == "" || pin.Slot <= lowestBase && pin.Holder != state.RenameTarget && !c.policy.Exhaustive
-	})
-	holderStates := c.syncRenameCandidates(ctx, state, pins)
-	var duePins []repostate.Pin
-	for _, pin := range pins {
-		if holderState := holderStates[pin.Holder]; holderState == nil || !c.isPinHeld(holderState, pin) {
-			delete(holderStates, pin.Holder) // recoverRenameTarget may write to its log.
-			if err := c.recoverRenameTarget(ctx, state, pin); errors.Is(err, repository.ErrRenameTargetTaken) {
-				objects, c.blockedRenameErr = omitPinAnnouncements(objects, pin), err
-				continue
-			} else if err != nil {
-				return nil, err
-			}
-		}
-		// A pin is slightly younger than its announcement, hence half the grace period.
-		if pin.Slot <= lowestExpiredBase && !c.policy.Exhaustive || !hasElapsed(c.policy.Grace/2, pin.Time.ToTime(), c.readTime()) {
-			continue
-		}
-		duePins = append(duePins, pin)
+	// A pin is slightly younger than its announcement, hence half the grace period.
+	isDue := func(pin repostate.Pin) bool {
+		return (pin.Slot > lowestExpiredBase || c.policy.Exhaustive) && hasElapsed(c.policy.Grace/2, pin.Time.ToTime(), c.readTime())
 	}
-	return c.releaseUnheldPins(ctx, duePins, objects)
-}
-
-// releaseUnheldPins removes the orphans among pins, and returns objects as releaseOrphanPins does.
-func (c *collection) releaseUnheldPins(ctx context.Context, pins []repostate.Pin, objects []storedObject) ([]storedObject, error) {
-	isHeld, err := mapConcurrently(ctx, c.options.CollectionConcurrency, pins, func(ctx context.Context, pin repostate.Pin) (bool, error) {
-		state, err := c.options.OpenRepository(pin.Holder).Log.ReadState(ctx, repolog.Fresh)
-		return err == nil && c.isPinHeld(state, pin), err
+	pins := slices.DeleteFunc(slices.Clone(state.Pins), func(pin repostate.Pin) bool {
+		mayBeOfRecentRename := pin.Slot <= state.DeletedSlot && !pin.IsLFSOnly && (pin.Slot > lowestBase || c.policy.Exhaustive)
+		return pin.Holder == "" || !isDue(pin) && !mayBeOfRecentRename
 	})
+	holders, err := c.syncHolders(ctx, pins)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var pinIDs []uint64
-	for index, pin := range pins {
-		if isHeld[index] {
+	for _, pin := range pins {
+		if repository.IsPinHeld(c.repository.Name, pin, holders[pin.Holder]) {
 			continue
 		}
-		isOrphan, err := c.fenceUnlessHeld(ctx, pin)
-		if errors.Is(err, errFenceLimit) && !c.policy.isPartOfPurge() {
-			objects = omitPinAnnouncements(objects, pin)
+		if err := cmp.Or(c.checkUnheldPin(ctx, state, pin), c.checkDescendants(ctx, pin.Holder)); err != nil {
+			return err
+		} else if !isDue(pin) {
 			continue
 		}
-		if err == nil && isOrphan {
-			objects, isOrphan, err = c.confirmOrphanPin(ctx, pin, objects)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if isOrphan {
+		if isOrphan, err := c.fenceUnlessHeld(ctx, pin); err != nil {
+			return err
+		} else if isOrphan {
 			c.reportProgress("releasing the pin of %s, which does not use it", pin.Holder)
 			pinIDs = append(pinIDs, pin.ID)
 		}
 	}
-	return objects, c.releasePins(ctx, pinIDs)
+	return c.releasePins(ctx, pinIDs)
 }
 
-// omitPinAnnouncements keeps the announcement of pin from deletion, so that it causes the next check of pin.
-func omitPinAnnouncements(objects []storedObject, pin repostate.Pin) []storedObject {
-	return slices.DeleteFunc(objects, func(stored storedObject) bool { return stored.isManifest && stored.base < pin.Slot })
+// syncHolders reads the state of each holder of pins once.
+func (c *collection) syncHolders(ctx context.Context, pins []repostate.Pin) (map[reponame.Name]*repostate.State, error) {
+	states := make(map[reponame.Name]*repostate.State)
+	for _, pin := range pins {
+		states[pin.Holder] = nil
+	}
+	holders, err := mapConcurrently(ctx, c.options.CollectionConcurrency, slices.Sorted(maps.Keys(states)), c.syncRepository)
+	if err != nil {
+		return nil, err
+	}
+	for _, holder := range holders {
+		states[holder.Name] = holder.state
+	}
+	return states, nil
 }
-
-var errFenceLimit = errors.New("one collection has reached its limit of fences")
 
 // fenceUnlessHeld reports whether the holder does not have pin and never will.
 // The fence makes the Create of a fork that is only paused fail and start again.
 func (c *collection) fenceUnlessHeld(ctx context.Context, pin repostate.Pin) (isOrphan bool, err error) {
 	holder := c.options.OpenRepository(pin.Holder)
 	state, err := holder.Log.ReadState(ctx, repolog.Fresh)
-	if err != nil || c.isPinHeld(state, pin) {
+	if err != nil || repository.IsPinHeld(c.repository.Name, pin, state) {
 		return false, err
 	}
-	if c.policy.DryRun || state.ValidationFloor > pin.HolderSlot || repository.IsReplacementPin(pin) {
+	if c.policy.DryRun || state.ValidationFloor > pin.HolderSlot || pin.Kind == repostate.ReplacementPin {
 		return true, nil
 	}
-	// A fence cannot pass its own slot, so a restored log that ends before pin.HolderSlot needs several.
-	for fenceCount := 0; state.ValidationFloor <= pin.HolderSlot; fenceCount++ {
-		if fenceCount == maxPurgeAdvancedSlotCount || fenceCount == maxAdvancedSlotCount && !c.policy.isPartOfPurge() {
-			return false, fmt.Errorf("%w: the log of %s ends at slot %d, and its pin needs slot %d; run the purge again", errFenceLimit, pin.Holder, state.Slot, pin.HolderSlot)
-		}
-		if err := c.submitFinal(ctx, holder, repostate.Operation{Fence: &repostate.Fence{ValidationFloor: pin.HolderSlot + 1}}); err != nil {
-			return false, err
-		}
-		state = holder.Log.NewCursor().State
+	if state.Slot < pin.HolderSlot {
+		return false, newRecoveryError("the log of %s ends at slot %d, and its pin follows slot %d", pin.Holder, state.Slot, pin.HolderSlot)
 	}
-	return !c.isPinHeld(state, pin), nil
-}
-
-func (c *collection) isPinHeld(holderState *repostate.State, pin repostate.Pin) bool {
-	return slices.ContainsFunc(holderState.Sources, func(source repostate.Source) bool {
-		return source.Name == c.repository.Name && repository.IsPinOfSource(pin, pin.Holder, holderState, source)
-	})
+	if err := c.submitFinal(ctx, holder, repostate.Operation{Fence: &repostate.Fence{ValidationFloor: pin.HolderSlot + 1}}); err != nil {
+		return false, err
+	}
+	return !repository.IsPinHeld(c.repository.Name, pin, holder.Log.NewCursor().State), nil
 }
 
 func (c *collection) releasePins(ctx context.Context, pinIDs []uint64) error {

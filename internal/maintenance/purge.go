@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -51,9 +52,6 @@ func (m *Maintainer) Purge(ctx context.Context, name reponame.Name, statedIDs []
 	}
 	record, recordKeys, err := m.preparePurge(ctx, name, statedIDs, slices.Sorted(maps.Keys(histories)))
 	if err != nil {
-		return result, err
-	}
-	if err := m.collectLostNames(ctx, record.Names); err != nil {
 		return result, err
 	}
 	if result.AbortedUploadCount, err = m.collectFromState(ctx, initial, purgePolicy, observer); err != nil && !mayUploadRemain(err) {
@@ -162,19 +160,23 @@ func (m *Maintainer) searchThenCollect(ctx context.Context, name reponame.Name, 
 	if len(holders) > 0 {
 		ids = nil
 	}
+	links, err := m.prepareCollections(ctx)
+	if err != nil {
+		return nil, err
+	}
 	_, err = mapConcurrently(ctx, m.options.CollectionConcurrency, network, func(ctx context.Context, member syncedRepository) (Usage, error) {
-		return m.deleteCopies(ctx, member, ids)
+		return m.deleteCopies(ctx, member, links, ids)
 	})
 	return holders, err
 }
 
 // deleteCopies deletes every key of member that holds git objects and is not a protected pack, and then goneIDs from its
 // records. A merge in flight relies on the deleted uploads to lead a sweep to its output, so a marker takes their place.
-func (m *Maintainer) deleteCopies(ctx context.Context, member syncedRepository, goneIDs objectIDs) (Usage, error) {
+func (m *Maintainer) deleteCopies(ctx context.Context, member syncedRepository, links repository.Links, goneIDs objectIDs) (Usage, error) {
 	if err := m.putPurgeMarker(ctx, member.Name); err != nil {
 		return Usage{}, err
 	}
-	deleted, err := m.collectOnlyGarbage(ctx, member.Repository, 0, Observer{})
+	deleted, err := m.collectOnlyGarbage(ctx, member.Repository, links, 0, Observer{})
 	// The other keys of a repository that was never pruned or deleted hold only objects that are also live there.
 	if err != nil || member.state.Exists() && member.state.ValidationFloor == 0 {
 		return deleted, err

@@ -24,7 +24,7 @@ func TestPurgeCollectsTheNamesWhoseLogsABackupLacks(t *testing.T) {
 			policy.Exhaustive = true
 			c.RequireCollect(name, policy)
 			clonePackKey := keys.CloneFile{ExpiresAt: time.Now().Add(time.Hour), ID: strings.Repeat("a", 40), Type: keys.CloneContent}.GetKey(name)
-			c.truncateLogs(lastSlots)
+			c.restoreCopy(lastSlots)
 			c.putEmptyObject(clonePackKey)
 			c.Push(project, "topic", topicCommit, noCommit)
 

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -27,7 +26,7 @@ func TestRenameCycleDuringABackupDoesNotUndoADeletion(t *testing.T) {
 					}
 				}
 				renameRepository(c, first, second)
-				c.truncateLogs(map[reponame.Name]uint64{first: 1})
+				c.restoreCopy(map[reponame.Name]uint64{first: 1})
 				assert.Empty(t, c.collectActive())
 				c.runSweeps(4 * time.Hour)
 
@@ -59,10 +58,11 @@ func TestBlockedRenameOfAReusedNameStaysDue(t *testing.T) {
 		c.truncateLogs(map[reponame.Name]uint64{renamed: 0, archive: 0})
 		c.Push(renamed, "main", noCommit, baseCommit)
 		for range 5 {
-			assert.Contains(t, strings.Join(c.collectActive(), "\n"), "another repository holds the new name")
+			assert.Contains(t, strings.Join(c.collectActive(), "\n"), "packlog recover")
 			time.Sleep(maintenance.DefaultRetention)
 		}
 		renameRepository(c, renamed, "team/other")
+		c.recoverBucket()
 		require.Empty(t, c.collectActive())
 		assert.True(t, c.HasObject(renamed, topicCommit.ID))
 		c.requireIntact(renamed)
@@ -83,7 +83,7 @@ func TestPromotedForkIsNotTakenForTheRenamedRepository(t *testing.T) {
 			c.Push(project, "topic", topicCommit, secondCommit)
 			renameRepository(c, project, renamed)
 			renameRepository(c, fork, project)
-			c.truncateLogs(map[reponame.Name]uint64{renamed: 0})
+			c.restoreCopy(map[reponame.Name]uint64{renamed: 0})
 			require.Empty(t, c.collectActive())
 			c.runSweeps(10 * time.Hour)
 			require.True(t, c.Sync(renamed).Exists())
@@ -99,7 +99,7 @@ func TestRenameCycleOfAForkDuringABackupDoesNotUndoADeletion(t *testing.T) {
 		renameRepository(c, fork, renamed)
 		renameRepository(c, renamed, fork)
 		renameRepository(c, fork, renamed)
-		c.truncateLogs(map[reponame.Name]uint64{fork: 1})
+		c.restoreCopy(map[reponame.Name]uint64{fork: 1})
 		c.collectActive()
 		deleteRepository(c, fork)
 		deleteRepository(c, renamed)
@@ -107,5 +107,5 @@ func TestRenameCycleOfAForkDuringABackupDoesNotUndoADeletion(t *testing.T) {
 			violation = errors.New("the deleted repository exists again")
 		}
 	})
-	knownbug.ExpectFailure(t, violation, "deleted repository exists again")
+	require.NoError(t, violation)
 }

@@ -30,7 +30,7 @@ func TestOrphanPinStaysWhileADeletedDescendantNeedsIt(t *testing.T) {
 		c.forkRepository(project, lostName)
 		renameRepository(c, lostName, fork)
 		deleteRepository(c, fork)
-		c.truncateLogs(map[reponame.Name]uint64{lostName: 0})
+		c.restoreCopy(map[reponame.Name]uint64{lostName: 0})
 		require.Empty(t, c.collectActive())
 		c.requireIntact(fork)
 		c.runSweeps(12 * time.Hour)

@@ -10,10 +10,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/maintenance"
-	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
+
+// newReplacementPin returns the pin that release 0.3.0 added in place of a lost one.
+func newReplacementPin(holder reponame.Name, source repostate.Source) *repostate.AddPin {
+	return &repostate.AddPin{Holder: holder, Kind: repostate.ReplacementPin, SourceAddedAt: source.AddedAt}
+}
 
 func TestForkWithAReplacementPinReleasesOnlyThatPin(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, c *cluster) {
@@ -23,7 +27,7 @@ func TestForkWithAReplacementPinReleasesOnlyThatPin(t *testing.T) {
 		c.forkRepository(project, fork)
 		lostPinID := c.Sync(fork).Sources[0].PinID
 		c.truncateLogs(map[reponame.Name]uint64{project: 1})
-		c.Submit(project, repostate.Operation{AddPin: repository.NewReplacementPin(fork, c.Sync(fork).Sources[0])})
+		c.Submit(project, repostate.Operation{AddPin: newReplacementPin(fork, c.Sync(fork).Sources[0])})
 
 		var laterFork reponame.Name
 		for index := 0; c.Sync(project).Sequence < lostPinID; index++ {
@@ -32,6 +36,7 @@ func TestForkWithAReplacementPinReleasesOnlyThatPin(t *testing.T) {
 		}
 		require.Equal(t, lostPinID, c.Sync(laterFork).Sources[0].PinID)
 		expectedPin, _ := c.Sync(project).GetPin(lostPinID)
+		c.recoverBucket()
 		require.Empty(t, c.collectActive())
 		deleteRepository(c, fork)
 		c.runSweeps(maintenance.DefaultRetention + 24*time.Hour)
@@ -51,10 +56,10 @@ func TestForkOfARecoveredForkCopiesNothing(t *testing.T) {
 		addLargeObject(c, project)
 		c.forkRepository(project, fork)
 		c.forkRepository(fork, earlierFork)
-		c.truncateLogs(map[reponame.Name]uint64{project: 2})
+		c.restoreCopy(map[reponame.Name]uint64{project: 2})
 		require.Empty(t, c.collectActive())
 		c.runSweeps(8 * time.Hour)
-		assert.False(t, c.Sync(earlierFork).IsInherited(c.Sync(earlierFork).Packs[0]), "no pin protects the pack that this fork inherited")
+		c.requireIntact(earlierFork)
 
 		c.forkRepository(fork, laterFork)
 		expectedKeys := c.Sync(laterFork).GetProtectedKeys()
@@ -77,7 +82,7 @@ func TestBackupThatOverlapsTheExpiryOfAForkLeadsASweepToIt(t *testing.T) {
 			time.Sleep(10 * time.Minute)
 		}
 		require.Empty(t, c.Sync(fork).Pins)
-		c.truncateLogs(copiedSlots)
+		c.restoreCopy(copiedSlots)
 
 		require.Empty(t, c.collectActive())
 		assert.Empty(t, c.Sync(fork).Pins)
@@ -101,7 +106,7 @@ func TestSourceThatIsCollectedFirstKeepsThePacksOfUnpinnedDescendants(t *testing
 					derive(c)
 					lastSlots := map[reponame.Name]uint64{lostLog: 0}
 					lastSlots[project] = 1
-					c.truncateLogs(lastSlots)
+					c.restoreCopy(lastSlots)
 					time.Sleep(2 * maintenance.DefaultGrace)
 					c.RequireCollect(project, defaultPolicy)
 					c.Stop()
@@ -127,6 +132,7 @@ func TestPinThatIsPlacedAgainWithAnotherIDKeepsThePacksOfItsHolder(t *testing.T)
 		c.forkRepository(project, fork)
 		c.truncateLogs(map[reponame.Name]uint64{project: 1})
 		c.Submit(project, repostate.Operation{AddPin: &repostate.AddPin{Holder: fork}})
+		c.recoverBucket()
 		time.Sleep(2 * maintenance.DefaultGrace)
 		c.RequireCollect(project, defaultPolicy)
 		c.requireIntact(fork)
@@ -140,7 +146,7 @@ func TestPurgeFindsAForkOfANameThatTheBackupLacks(t *testing.T) {
 			c.Push(project, "topic", noCommit, topicCommit)
 			renameRepository(c, project, lostName)
 			c.forkRepository(lostName, fork)
-			c.truncateLogs(map[reponame.Name]uint64{project: 2, lostName: 0})
+			c.restoreCopy(map[reponame.Name]uint64{project: 2, lostName: 0})
 			require.Empty(t, c.collectActive())
 			c.runSweeps(6 * time.Hour)
 			if isNameReused {
@@ -162,7 +168,7 @@ func TestDeletedForkKeepsAPackThatTheLogOfItsSourceLacks(t *testing.T) {
 			c.forkRepository(project, fork)
 			c.Push(fork, "topic", topicCommit, secondCommit)
 			deleteRepository(c, fork)
-			c.truncateLogs(map[reponame.Name]uint64{project: 1})
+			c.restoreCopy(map[reponame.Name]uint64{project: 1})
 			require.Empty(t, c.collectActive())
 			c.runSweeps(8 * time.Hour)
 			c.requireIntact(fork)
@@ -190,7 +196,7 @@ func TestPinOfARenameOutlivesItsUseByTheGracePeriod(t *testing.T) {
 			policy := defaultPolicy
 			policy.Exhaustive = true
 			c.RequireCollect(name, policy)
-			c.truncateLogs(map[reponame.Name]uint64{name: copiedSlot})
+			c.restoreCopy(map[reponame.Name]uint64{name: copiedSlot})
 
 			require.Empty(t, c.collectActive())
 			c.runSweeps(8 * time.Hour)
@@ -206,7 +212,7 @@ func TestConcurrentRecoveriesOfAForkSucceedAndLeaveNoPin(t *testing.T) {
 		c.Push(project, "topic", noCommit, topicCommit)
 		c.forkRepository(project, fork)
 		c.forkRepository(fork, grandchild)
-		c.truncateLogs(map[reponame.Name]uint64{project: 1})
+		c.restoreCopy(map[reponame.Name]uint64{project: 1})
 		time.Sleep(2 * maintenance.DefaultGrace)
 		var collections sync.WaitGroup
 		for _, name := range []reponame.Name{project, fork, fork, fork} {
@@ -219,7 +225,7 @@ func TestConcurrentRecoveriesOfAForkSucceedAndLeaveNoPin(t *testing.T) {
 		collections.Wait()
 		c.requireIntact(fork)
 
-		c.Submit(project, repostate.Operation{AddPin: repository.NewReplacementPin(fork, c.Sync(fork).Sources[0])})
+		c.Submit(project, repostate.Operation{AddPin: newReplacementPin(fork, c.Sync(fork).Sources[0])})
 		deleteRepository(c, fork)
 		deleteRepository(c, grandchild)
 		c.runSweeps(maintenance.DefaultRetention + 24*time.Hour)

@@ -42,7 +42,7 @@ func (c *collection) releaseUnusedSources(ctx context.Context) error {
 		if c.policy.DryRun || !c.policy.Exhaustive || slices.ContainsFunc(unused[index+1:], hasSameOrigin) {
 			continue
 		}
-		deleted, err := c.collectOnlyGarbage(ctx, c.options.OpenRepository(release.Source.Name), c.policy.Grace, c.observer)
+		deleted, err := c.collectOnlyGarbage(ctx, c.options.OpenRepository(release.Source.Name), c.links, c.policy.Grace, c.observer)
 		if c.report.Deleted.Add(deleted); err != nil {
 			return err
 		}
@@ -76,7 +76,7 @@ func (c *collection) releaseSource(ctx context.Context, source repostate.Source,
 	if err != nil {
 		return err
 	}
-	var pinIDs []uint64 // Concurrent collections may each have added a replacement pin.
+	var pinIDs []uint64 // It may have several replacement pins.
 	for _, pin := range origin.state.Pins {
 		if repository.IsPinOfSource(pin, c.repository.Name, holderState, source) {
 			pinIDs = append(pinIDs, pin.ID)
@@ -87,6 +87,9 @@ func (c *collection) releaseSource(ctx context.Context, source repostate.Source,
 		unpin := &repostate.Unpin{PinIDs: pinIDs, KeepsLFSPrefixes: keepsLFSPrefixes}
 		_, err = submitUpload(ctx, origin.Repository, repostate.Operation{Unpin: unpin}, nil)
 	}
+	if err == nil {
+		err = c.markLinkedOwnersDue(ctx, source)
+	}
 	if err != nil {
 		return err
 	}
@@ -96,12 +99,14 @@ func (c *collection) releaseSource(ctx context.Context, source repostate.Source,
 
 // collectOnlyGarbage deletes the packs of repo that are neither live nor pinned. It prunes nothing and releases
 // no deleted repository, so the retention decides only when a sweep looks at repo next.
-func (m *Maintainer) collectOnlyGarbage(ctx context.Context, repo *repository.Repository, grace time.Duration, observer Observer) (deleted Usage, err error) {
+func (m *Maintainer) collectOnlyGarbage(
+	ctx context.Context, repo *repository.Repository, links repository.Links, grace time.Duration, observer Observer,
+) (deleted Usage, err error) {
 	policy := Policy{Grace: grace, Retention: DefaultRetention, Exhaustive: true}
 	if policy, err = m.resolveCommandPolicy(ctx, policy); err != nil {
 		return deleted, err
 	}
-	run := &collection{Maintainer: m, repository: repo, policy: policy, observer: observer, report: &Report{}}
+	run := &collection{Maintainer: m, repository: repo, policy: policy, observer: observer, report: &Report{}, links: links}
 	err = run.collectGarbage(ctx)
 	return run.report.Deleted, err
 }

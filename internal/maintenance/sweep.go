@@ -58,7 +58,9 @@ func (m *Maintainer) Sweep(ctx context.Context, policy Policy, interval time.Dur
 		if err != nil {
 			return err
 		}
-		m.collectVisits(ctx, visits, policy, observer)
+		if err := m.collectVisits(ctx, visits, policy, observer); err != nil {
+			return err
+		}
 		if page.nextCursor == endCursor {
 			_, err := m.abortMultipartUploads(ctx, policy)
 			return errors.Join(err, m.deleteDerivedKeys(ctx, keys.DerivedRoot, policy), round.deleteOldClaims(ctx))
@@ -85,7 +87,9 @@ func (m *Maintainer) CollectActive(ctx context.Context, policy Policy, observer 
 		if err != nil {
 			return 0, err
 		}
-		m.collectVisits(ctx, page.visits, policy, observer)
+		if err := m.collectVisits(ctx, page.visits, policy, observer); err != nil {
+			return 0, err
+		}
 		cursor = page.nextCursor
 	}
 	if err := m.deleteDerivedKeys(ctx, keys.DerivedRoot, policy); err != nil {
@@ -94,16 +98,24 @@ func (m *Maintainer) CollectActive(ctx context.Context, policy Policy, observer 
 	return m.abortMultipartUploads(ctx, policy)
 }
 
-func (m *Maintainer) collectVisits(ctx context.Context, visits []visit, policy Policy, observer Observer) {
+// collectVisits passes the error of each repository to observer.
+func (m *Maintainer) collectVisits(ctx context.Context, visits []visit, policy Policy, observer Observer) error {
+	if len(visits) == 0 {
+		return nil
+	}
+	links, err := m.prepareCollections(ctx)
+	if err != nil {
+		return err
+	}
 	m.stats.pendingRepositoryCount.Add(int64(len(visits)))
 	var group errgroup.Group
 	group.SetLimit(m.options.CollectionConcurrency)
 	for _, visit := range visits {
 		group.Go(func() error {
 			defer m.stats.pendingRepositoryCount.Add(-1)
-			_, _ = m.collectRepository(ctx, visit, policy, observer) // The observer gets the result.
+			_, _ = m.collectRepository(ctx, visit, links, policy, observer) // The observer gets the result.
 			return nil
 		})
 	}
-	_ = group.Wait() // The goroutines return no error.
+	return group.Wait()
 }

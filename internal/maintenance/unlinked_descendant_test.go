@@ -20,7 +20,7 @@ var namedCollectionPolicy = maintenance.Policy{UsesDefaultGrace: true, UsesDefau
 var descendantCreations = map[string]func(c *cluster, source, target reponame.Name){"fork": (*cluster).forkRepository, "rename": renameRepository}
 
 // recreateLostName restores a backup that has the log of a descendant but not of its source, and creates the source's name again.
-func recreateLostName(t *testing.T, createDescendant func(c *cluster, source, target reponame.Name), collectsDescendant bool) (violation error) {
+func recreateLostName(t *testing.T, createDescendant func(c *cluster, source, target reponame.Name), isRecovered bool) (violation error) {
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		const lostName = "team/lost"
 		c.Submit(lostName, repostate.Operation{Create: &repostate.Create{}})
@@ -30,13 +30,16 @@ func recreateLostName(t *testing.T, createDescendant func(c *cluster, source, ta
 		// Release 0.2.0 writes no link, and its sweeps fence the log and delete the announcements.
 		c.Submit(lostName, repostate.Operation{Fence: &repostate.Fence{}})
 		require.NoError(t, c.store.Delete(t.Context(), append(c.listKeys(keys.UploadsRoot), c.listKeys(keys.LinksRoot)...)...))
-		if collectsDescendant {
-			c.RequireCollect(fork, namedCollectionPolicy)
+		if isRecovered {
+			c.recoverBucket()
 		}
 
 		c.Submit(lostName, repostate.Operation{Create: &repostate.Create{}})
-		c.runSweeps(6 * time.Hour)
-		c.RequireCollect(lostName, namedCollectionPolicy)
+		for range 6 {
+			time.Sleep(time.Hour)
+			_, err := c.TryCollect(t.Context(), lostName, namedCollectionPolicy)
+			require.ErrorIs(t, err, map[bool]error{false: maintenance.ErrNeedsRecovery}[isRecovered])
+		}
 
 		largeObjects := slices.Collect(c.Sync(fork).LargeObjects.All())
 		require.Len(t, largeObjects, 1)
@@ -55,7 +58,7 @@ func TestReuseOfALostNameKeepsTheLargeObjectsOfAnUnlinkedDescendant(t *testing.T
 	}
 }
 
-func TestCollectionOfAnUnlinkedDescendantProtectsItsLargeObjects(t *testing.T) {
+func TestRecoveryOfAnUnlinkedDescendantProtectsItsLargeObjects(t *testing.T) {
 	for name, createDescendant := range descendantCreations {
 		t.Run(name, func(t *testing.T) { require.NoError(t, recreateLostName(t, createDescendant, true)) })
 	}

@@ -20,9 +20,14 @@ type MissingError struct {
 	RenameTarget reponame.Name
 	// HasDanglingRedirect means that Name holds the redirect of a repository that no name holds.
 	HasDanglingRedirect bool
+	// needsRecovery means that the bucket, as a copy may, has that repository only in the pin of its rename.
+	needsRecovery bool
 }
 
 func (e *MissingError) Error() string {
+	if e.needsRecovery {
+		return fmt.Sprintf("repository %s was renamed, and this copy of the bucket lacks its new name; an operator must run: packlog recover", e.Name)
+	}
 	if e.HasDanglingRedirect {
 		return fmt.Sprintf("repository %s does not exist: it was renamed, and no longer has its new name; create or delete %s to remove the redirect", e.Name, e.Name)
 	}
@@ -49,11 +54,6 @@ func (r *Repository) CheckExistence(ctx context.Context, state *repostate.State)
 		return nil
 	}
 	successor, err := r.FindSuccessor(ctx, state)
-	if lost := successor.unfinished; !state.Exists() && successor.Repository == nil && lost.Target != "" {
-		if err = r.openOther(lost.Source).FinishRename(ctx, lost); err == nil || errors.Is(err, ErrRenameTargetTaken) {
-			successor, err = r.FindSuccessor(ctx, state)
-		}
-	}
 	switch {
 	case err != nil:
 		return err
@@ -64,9 +64,24 @@ func (r *Repository) CheckExistence(ctx context.Context, state *repostate.State)
 			return err
 		}
 		return &MissingError{Name: r.Name, HasDanglingRedirect: true}
+	case successor.unfinished.Target != "":
+		return r.describeUnfinishedRename(ctx, successor.unfinished)
 	default:
 		return &MissingError{Name: r.Name, HasDanglingRedirect: state.Status == repostate.Redirected}
 	}
+}
+
+// describeUnfinishedRename returns the error for a redirect that leads to rename, whose target lacks the creation.
+func (r *Repository) describeUnfinishedRename(ctx context.Context, rename Rename) error {
+	sourceState, err := r.openOther(rename.Source).readFreshState(ctx)
+	if err != nil {
+		return err
+	}
+	isLost, err := rename.IsTargetLost(ctx, sourceState, r.openOther(rename.Target).Log)
+	if err != nil {
+		return err
+	}
+	return &MissingError{Name: r.Name, HasDanglingRedirect: true, needsRecovery: isLost}
 }
 
 // SyncExisting returns a fresh state, or a *MissingError if that holds no repository.

@@ -2,16 +2,12 @@ package repository
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
-
-// ErrRenameTargetTaken reports that the lost target of a rename cannot be created again until its name is free.
-var ErrRenameTargetTaken = errors.New("another repository holds the new name")
 
 // Rename identifies one rename. Its names alone do not, because each can be used again.
 type Rename struct {
@@ -33,7 +29,7 @@ func (r Rename) IsOriginOf(settings repostate.Settings) bool {
 // FindPin returns the first pin that r has placed in sourceState.
 func (r Rename) FindPin(sourceState *repostate.State) (repostate.Pin, bool) {
 	for _, pin := range sourceState.Pins {
-		if pin.Holder == r.Target && pin.Slot >= r.FrozenSlot && !IsReplacementPin(pin) {
+		if pin.Holder == r.Target && pin.Slot >= r.FrozenSlot && pin.Kind != repostate.ReplacementPin {
 			return pin, true
 		}
 	}

@@ -7,20 +7,12 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// A backup may hold a fork's log without its pin. The source's restored log then assigns that ID to another
-// pin, and collection adds a replacement pin.
-
-// NewReplacementPin returns the operation that replaces the lost pin of source for the name holder.
-func NewReplacementPin(holder reponame.Name, source repostate.Source) *repostate.AddPin {
-	return &repostate.AddPin{Holder: holder, Kind: repostate.ReplacementPin, SourceAddedAt: source.AddedAt}
-}
-
-// IsReplacementPin reports whether pin came from NewReplacementPin. It need not cover all that its holder inherited.
-func IsReplacementPin(pin repostate.Pin) bool { return pin.Kind == repostate.ReplacementPin }
+// A copy of a bucket may hold a fork's log without its pin, and the source's log then assigns that ID to another pin.
+// Format version 2 added a ReplacementPin for it, which need not cover all that its holder inherited.
 
 // IsPinOfSource reports whether pin, of the log source.Name, is that of source in holderState of the name holder.
 func IsPinOfSource(pin repostate.Pin, holder reponame.Name, holderState *repostate.State, source repostate.Source) bool {
-	if pin.Holder != holder || IsReplacementPin(pin) {
+	if pin.Holder != holder || pin.Kind == repostate.ReplacementPin {
 		return pin.Holder == holder && pin.SourceAddedAt == source.AddedAt
 	}
 	hasReusedID := func(other repostate.Source) bool {
@@ -39,17 +31,16 @@ func ListPinsOfSource(originState *repostate.State, holder reponame.Name, holder
 	return pins
 }
 
-// FindPinOfSource returns the first result of ListPinsOfSource for which OmitsNeededPacks does not hold, or the zero value.
-func FindPinOfSource(originState *repostate.State, holder reponame.Name, holderState *repostate.State, source repostate.Source) repostate.Pin {
-	for _, pin := range ListPinsOfSource(originState, holder, holderState, source) {
-		if !OmitsNeededPacks(pin, holderState, source) {
-			return pin
-		}
-	}
-	return repostate.Pin{}
+// IsPinHeld reports whether pin, of the log owner, is that of a source in holderState.
+func IsPinHeld(owner reponame.Name, pin repostate.Pin, holderState *repostate.State) bool {
+	return slices.ContainsFunc(holderState.Sources, func(source repostate.Source) bool {
+		return source.Name == owner && IsPinOfSource(pin, pin.Holder, holderState, source)
+	})
 }
 
-// OmitsNeededPacks reports whether pin covers only Git LFS objects although holderState still needs packs of source.
-func OmitsNeededPacks(pin repostate.Pin, holderState *repostate.State, source repostate.Source) bool {
-	return pin.IsLFSOnly && !source.IsLFSOnly && !holderState.CanReleaseSource(source)
+// HasCompletePin reports whether a pin in originState covers everything that holderState needs from source.
+func HasCompletePin(originState *repostate.State, holder reponame.Name, holderState *repostate.State, source repostate.Source) bool {
+	pin, isFound := originState.GetPin(source.PinID)
+	needsPacks := !source.IsLFSOnly && !holderState.CanReleaseSource(source)
+	return isFound && pin.Kind != repostate.ReplacementPin && IsPinOfSource(pin, holder, holderState, source) && (!pin.IsLFSOnly || !needsPacks)
 }

@@ -1,6 +1,7 @@
 package storedpack
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -157,6 +158,24 @@ func (b *Builder) WriteTrailer(output io.Writer, graph *Graph) (summary []byte, 
 // EncodeFooter returns the end of a stored pack, which makes it readable without the log.
 func EncodeFooter(summary []byte) []byte {
 	return append(appendPair(slices.Clone(summary), uint32(len(summary)), blockcache.ComputeChecksum(summary)), Magic...)
+}
+
+// ReadFooter returns the summary at the end of a stored pack of size bytes, or nil if there is no intact one.
+func ReadFooter(size int64, readRange func(offset, length int64) ([]byte, error)) (summary []byte, _ error) {
+	fixedSize := int64(len(EncodeFooter(nil)))
+	if size < fixedSize {
+		return nil, nil
+	}
+	fixed, err := readRange(size-fixedSize, fixedSize)
+	if err != nil || !bytes.HasSuffix(fixed, []byte(Magic)) {
+		return nil, err
+	}
+	footerSize := min(fixedSize+int64(binary.BigEndian.Uint32(fixed)), size)
+	footer, err := readRange(size-footerSize, footerSize)
+	if err != nil || !bytes.Equal(footer, EncodeFooter(footer[:footerSize-fixedSize])) {
+		return nil, err
+	}
+	return footer[:footerSize-fixedSize], nil
 }
 
 func (b *Builder) encodeGraph(graph *Graph) (sections [][]byte, err error) {

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/veltrane/packlog/internal/maintenance/recovery"
+	"github.com/veltrane/packlog/internal/node"
+	"github.com/veltrane/packlog/internal/objstore/s3store"
+	"github.com/veltrane/packlog/internal/process/exitcode"
+)
+
+type recoverCommand struct {
+	storeFlags
+	outputFlags
+	progressFlags
+	DryRun      bool          `help:"Print the plan, and change nothing."`
+	MaxLag      time.Duration `default:"24h" help:"Discard no slot that is this much older than the bucket's newest one. Report its repository as damaged instead."`
+	Concurrency int           `default:"32" help:"Repositories that are read at once."`
+}
+
+func (*recoverCommand) Help() string {
+	return `Run it on an rclone copy or a replica of a bucket, before an instance writes to that. Stop the replication first.
+It brings each repository to its last complete state, completes forks and renames of which the copy has one half,
+and prints what was lost. If it is interrupted, run it again.
+
+The exit code is 0 if every repository is whole afterwards, and 5 if some are damaged and were left unchanged.
+
+Examples:
+
+	packlog recover --store s3://replica/git --dry-run
+	packlog recover --store s3://replica/git --json > lost.json`
+}
+
+func (c *recoverCommand) Run(ctx context.Context, output *console) error {
+	if c.MaxLag <= 0 || c.Concurrency <= 0 {
+		return withExitCode(exitcode.Usage, errors.New("--max-lag and --concurrency must be positive"))
+	}
+	c.isReadOnly = c.DryRun
+	bucket, err := c.openNode(ctx, node.Options{}, nil)
+	if err != nil {
+		return err
+	}
+	defer bucket.Close()
+	var changedCount, damagedCount int
+	nameCount, err := recovery.Run(ctx, recovery.Options{
+		Store: bucket.Store, Objects: bucket.Objects, Clock: bucket.Clock, Location: s3store.GetLocation(c.Store),
+		MaxLag: c.MaxLag, Concurrency: c.Concurrency, DryRun: c.DryRun,
+		OnProgress: func(message string) { c.printProgress(output, "recover", message) },
+		OnReport: func(report recovery.Report) error {
+			if report.Damage != "" {
+				damagedCount++
+			} else {
+				changedCount++
+			}
+			return c.printResult(output, report, "%s", formatRecoveryReport(report))
+		},
+	})
+	if err == nil && !c.JSON {
+		verb := map[bool]string{false: "changed", true: "would change"}[c.DryRun]
+		err = output.printf("read %d names, %s %d\n", nameCount, verb, changedCount)
+	}
+	if err != nil || damagedCount == 0 {
+		return err
+	}
+	return withExitCode(exitcode.CheckFailed, fmt.Errorf("%d repositories are damaged and were left unchanged: "+
+		"copy their missing keys, run 'packlog repair', or raise --max-lag to roll them back", damagedCount))
+}
+
+func formatRecoveryReport(report recovery.Report) string {
+	const maxPrintedKeys = 3
+	lines := []string{fmt.Sprintf("%s: %s, keeps %d of at least %d slots", report.Repository, report.Status, report.KeptSlot, report.LastKnownSlot)}
+	if report.Damage != "" {
+		lines[0] = fmt.Sprintf("%s: damaged: %s", report.Repository, report.Damage)
+	}
+	for _, key := range report.MissingKeys[:min(len(report.MissingKeys), maxPrintedKeys)] {
+		lines = append(lines, "missing: "+key)
+	}
+	if omittedCount := len(report.MissingKeys) - maxPrintedKeys; omittedCount > 0 {
+		lines = append(lines, fmt.Sprintf("missing: %d more keys", omittedCount))
+	}
+	for _, event := range report.Lost {
+		lines = append(lines, "lost: "+strings.TrimSpace(event.FormatText()))
+	}
+	for _, event := range report.PossiblyLost {
+		lines = append(lines, "possibly lost: "+strings.TrimSpace(event.FormatText()))
+	}
+	return strings.Join(append(lines, report.Actions...), "\n  ") + "\n"
+}

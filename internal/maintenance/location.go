@@ -1,0 +1,66 @@
+package maintenance
+
+import (
+	"context"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/keys"
+)
+
+// A replica may lack the only keys that would show it to be inconsistent. So a bucket
+// records its own location, and a process that finds another one knows that it has a copy.
+
+// RecordLocation stores Options.Location unless the bucket has a location. For a copy it returns ErrNeedsRecovery.
+func (m *Maintainer) RecordLocation(ctx context.Context) error {
+	isRecorded, err := m.checkLocation(ctx)
+	if err != nil || isRecorded {
+		return err
+	}
+	return ReplaceLocation(ctx, m.options.Store, m.options.Location)
+}
+
+func (m *Maintainer) checkLocation(ctx context.Context) (isRecorded bool, _ error) {
+	if m.options.Location == "" {
+		return false, nil
+	}
+	storeKeys, err := listLocationKeys(ctx, m.options.Store)
+	if slices.ContainsFunc(storeKeys, func(key string) bool { return key != keys.GetLocationKey(m.options.Location) }) {
+		err = newRecoveryError("the keys under %s were written to another bucket or prefix", m.options.Location)
+	}
+	return len(storeKeys) > 0, err
+}
+
+// ReplaceLocation makes location, unless that is empty, the only one that the bucket records.
+func ReplaceLocation(ctx context.Context, store objstore.Store, location string) error {
+	storeKeys, err := listLocationKeys(ctx, store)
+	if err != nil || location == "" {
+		return err
+	}
+	ownKey := keys.GetLocationKey(location)
+	if err := store.Put(ctx, ownKey, objstore.NewBody(nil)); err != nil {
+		return err
+	}
+	return store.Delete(ctx, slices.DeleteFunc(storeKeys, func(key string) bool { return key == ownKey })...)
+}
+
+func listLocationKeys(ctx context.Context, store objstore.Store) (storeKeys []string, _ error) {
+	for info, err := range objstore.ListAll(ctx, store, objstore.ListQuery{Prefix: keys.LocationRoot}) {
+		if err != nil {
+			return nil, err
+		}
+		if keys.IsLocationKey(info.Key) {
+			storeKeys = append(storeKeys, info.Key)
+		}
+	}
+	return storeKeys, nil
+}
+
+// prepareCollections returns the links of the bucket, or ErrNeedsRecovery if nothing in it may be deleted.
+func (m *Maintainer) prepareCollections(ctx context.Context) (repository.Links, error) {
+	if _, err := m.checkLocation(ctx); err != nil {
+		return nil, err
+	}
+	return repository.ListLinks(ctx, m.options.Store)
+}

@@ -1,0 +1,123 @@
+package recovery
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// ErrBucketInUse reports a log that has grown since it was read.
+var ErrBucketInUse = errors.New("another process writes to the bucket; stop every instance, and run the command again")
+
+// executePlan takes each step for all names before the next. After a crash anywhere, the bucket is
+// again a copy that lacks some recent keys, and still has everything that the plan keeps.
+func (p *planner) executePlan(ctx context.Context) error {
+	drafts := p.listUndamagedDrafts()
+	p.reportProgress("writing the changes")
+	if err := runConcurrently(ctx, p.Concurrency, drafts, p.checkLogIsUnchanged); err != nil {
+		return err
+	}
+	if err := runConcurrently(ctx, p.Concurrency, p.listDrafts(), p.storeLinks); err != nil {
+		return err
+	}
+	for _, step := range []func(context.Context, *draft) error{
+		p.storeDueMarker,
+		p.truncateLog,
+		func(ctx context.Context, d *draft) error { return p.createSlots(ctx, d, d.appended[:d.releaseIndex]) },
+		func(ctx context.Context, d *draft) error { return p.createSlots(ctx, d, d.appended[d.releaseIndex:]) },
+		func(ctx context.Context, d *draft) error { return p.deleteKeys(ctx, d.garbageKeys) },
+	} {
+		if err := runConcurrently(ctx, p.Concurrency, drafts, step); err != nil {
+			return err
+		}
+	}
+	return maintenance.ReplaceLocation(ctx, p.Store, p.Location)
+}
+
+// checkLogIsUnchanged also protects against a listing that has omitted a key, as MinIO's may.
+func (p *planner) checkLogIsUnchanged(ctx context.Context, d *draft) error {
+	if d.report.isEmpty() {
+		return nil
+	}
+	nextSlotKey := keys.GetSlotKey(d.name, slices.Max(append([]uint64{0}, d.slots...))+1)
+	for _, key := range append([]string{nextSlotKey}, d.report.MissingKeys...) {
+		if slot, isSlot := keys.ParseSlotKey(key); isSlot && slices.Contains(d.slots, slot) { // It is damaged.
+			continue
+		}
+		if _, err := p.Store.Get(ctx, key, objstore.Range{Length: 1}); err == nil {
+			return fmt.Errorf("%s exists and was not listed: %w", key, ErrBucketInUse)
+		} else if !errors.Is(err, objstore.ErrNotFound) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *planner) storeLinks(ctx context.Context, d *draft) error {
+	for _, link := range d.links {
+		if err := p.Store.Put(ctx, link.GetKey(), objstore.NewBody(nil)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *planner) storeDueMarker(ctx context.Context, d *draft) error {
+	if d.report.isEmpty() && !d.needsCollection() {
+		return nil
+	}
+	return p.Store.Put(ctx, keys.GetDueKey(p.Clock.ReadTime().Truncate(time.Minute), d.name, [8]byte{}), objstore.NewBody(nil))
+}
+
+// truncateLog deletes what may have been computed from a lost slot, and then the discarded slots.
+func (p *planner) truncateLog(ctx context.Context, d *draft) error {
+	if d.report.isEmpty() && len(d.appended) == 0 && !d.hasTail() {
+		return nil
+	}
+	staleKeys := slices.DeleteFunc(d.derivedKeys, func(key string) bool {
+		slot := parseCheckpointSlot(key)
+		return slot > 0 && slot <= d.report.KeptSlot
+	})
+	var slotKeys []string
+	for _, slot := range d.listDiscardedSlots() {
+		slotKeys = append(slotKeys, keys.GetSlotKey(d.name, slot))
+	}
+	if err := p.deleteKeys(ctx, staleKeys); err != nil {
+		return err
+	}
+	return p.deleteKeys(ctx, slotKeys)
+}
+
+func (p *planner) createSlots(ctx context.Context, d *draft, records []*repostate.Record) error {
+	for _, record := range records {
+		key, data := keys.GetSlotKey(d.name, record.Slot), record.Encode()
+		err := p.Store.Create(ctx, key, data)
+		if errors.Is(err, objstore.ErrExists) { // An earlier attempt of the same request may have succeeded.
+			var stored []byte
+			if stored, err = p.Store.Get(ctx, key, objstore.Range{}); err == nil && !bytes.Equal(stored, data) {
+				err = ErrBucketInUse
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("create %s: %w", key, err)
+		}
+	}
+	return nil
+}
+
+func (p *planner) deleteKeys(ctx context.Context, storeKeys []string) error {
+	for batch := range slices.Chunk(storeKeys, objstore.MaxPageKeys) {
+		if err := p.Store.Delete(ctx, batch...); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,45 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"strings"
+
+	"github.com/veltrane/packlog/internal/repository/keys"
+)
+
+// planGarbage disposes of the keys that lost slots wrote. Their slot numbers will be used again,
+// so none of them may ever be committed: each is deleted, or fenced if a fork has inherited it.
+func (p *planner) planGarbage(context.Context) error {
+	isProtected := make(map[string]bool)
+	for _, d := range p.drafts {
+		maps.Copy(isProtected, d.state.GetProtectedKeys())
+	}
+	for _, d := range p.listUndamagedDrafts() {
+		if err := d.planGarbage(isProtected); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *draft) planGarbage(isProtected map[string]bool) (err error) {
+	for _, key := range d.listUndecidedKeys() {
+		if !isProtected[getProtectionKey(key)] {
+			d.garbageKeys = append(d.garbageKeys, key)
+		} else if strings.HasPrefix(key, keys.UploadsRoot) && parseBaseSlot(key) >= d.state.Floor {
+			err = cmp.Or(err, d.fencePast(parseBaseSlot(key)))
+		}
+	}
+	for key := range d.content { // Collection takes a key from beyond the end of the log as the sign of a copy.
+		if isProtected[getProtectionKey(key)] {
+			err = cmp.Or(err, d.extendTo(parseBaseSlot(key)))
+		}
+	}
+	if err != nil || len(d.garbageKeys) == 0 {
+		return err
+	}
+	d.report.addAction("delete %d keys that no slot refers to", len(d.garbageKeys))
+	return d.fencePast(d.state.Slot)
+}

@@ -1,0 +1,144 @@
+package recovery
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// repositoryRoots holds the top-level prefixes whose keys belong to one history of a log.
+var repositoryRoots = []string{keys.LogRoot, keys.UploadsRoot, keys.PacksRoot, keys.LFSRoot, keys.DerivedRoot, keys.HintsRoot}
+
+// inventory lists the keys of the copy, one name at a time.
+type inventory struct {
+	store objstore.Store
+	// prefixes holds the prefixes under which each name has keys, that of its log first.
+	prefixes map[reponame.Name][]string
+	// ownerListings caches, by name, a function that returns the listing of a name whose packs others have inherited.
+	ownerListings sync.Map
+}
+
+// listing holds the keys of one name.
+type listing struct {
+	name reponame.Name
+	// slots is ascending, and may have gaps.
+	slots []uint64
+	// content holds the uploads, packs and Git LFS objects.
+	content map[string]objstore.ObjectInfo
+	// derivedKeys holds what was computed from some state: checkpoints, hints and the keys under derived/.
+	derivedKeys []string
+}
+
+func listInventory(ctx context.Context, store objstore.Store) (*inventory, error) {
+	result := &inventory{store: store, prefixes: make(map[reponame.Name][]string)}
+	for _, root := range repositoryRoots {
+		for prefix, err := range repository.ListPrefixes(ctx, store, root, "") {
+			if err != nil {
+				return nil, err
+			}
+			name, _ := keys.ParseRepository(prefix)
+			result.prefixes[name] = append(result.prefixes[name], prefix)
+		}
+	}
+	return result, nil
+}
+
+func (i *inventory) listName(ctx context.Context, name reponame.Name) (*listing, error) {
+	result := &listing{name: name, content: make(map[string]objstore.ObjectInfo)}
+	for _, prefix := range i.prefixes[name] {
+		for info, err := range objstore.ListAll(ctx, i.store, objstore.ListQuery{Prefix: prefix}) {
+			if err != nil {
+				return nil, err
+			}
+			result.addKey(info)
+		}
+	}
+	slices.Sort(result.slots)
+	return result, nil
+}
+
+// addKey ignores a key that packlog does not write.
+func (l *listing) addKey(info objstore.ObjectInfo) {
+	_, _, isDerived := keys.ParseDerivedKey(info.Key)
+	isFixedKey := info.Key == keys.GetLatestKey(l.name) || slices.Contains(keys.ListHintKeys(l.name), info.Key)
+	switch slot, isSlot := keys.ParseSlotKey(info.Key); {
+	case isSlot:
+		l.slots = append(l.slots, slot)
+	case isDerived || isFixedKey || parseCheckpointSlot(info.Key) > 0:
+		l.derivedKeys = append(l.derivedKeys, info.Key)
+	case keys.IsContentKey(info.Key):
+		l.content[info.Key] = info
+	}
+}
+
+// hasTail reports whether the name has a copy of its last slots, which may be ahead of every other key.
+func (l *listing) hasTail() bool { return slices.Contains(l.derivedKeys, keys.GetTailKey(l.name)) }
+
+// findLastKnownSlot returns the highest slot that a key names.
+func (l *listing) findLastKnownSlot() (slot uint64) {
+	if len(l.slots) > 0 {
+		slot = l.slots[len(l.slots)-1]
+	}
+	for _, key := range l.derivedKeys {
+		slot = max(slot, parseCheckpointSlot(key))
+	}
+	for key := range l.content {
+		slot = max(slot, parseBaseSlot(key))
+	}
+	return slot
+}
+
+// parseCheckpointSlot returns 0 unless key is that of a checkpoint or ref table.
+func parseCheckpointSlot(key string) uint64 {
+	if checkpoint, ok := keys.ParseCheckpointKey(key); ok {
+		return checkpoint.Slot
+	} else if slot, ok := keys.ParseRefTableKey(key); ok {
+		return slot
+	}
+	return 0
+}
+
+// parseBaseSlot returns the slot that the writer of an upload, pack or Git LFS object has put in its key.
+func parseBaseSlot(key string) uint64 {
+	if upload, ok := keys.ParseUploadKey(key); ok {
+		return upload.Base
+	} else if base, ok := keys.ParsePackKey(key); ok {
+		return base
+	}
+	createdSlot, _ := keys.ParseLFSKey(key)
+	return createdSlot
+}
+
+// listMissingKeys returns the live packs and Git LFS objects of state, a state of own.name, that the copy lacks.
+func (i *inventory) listMissingKeys(ctx context.Context, own *listing, state *repostate.State) (missingKeys []string, _ error) {
+	neededKeys := slices.Sorted(maps.Keys(repostate.NewKeySet(state.Packs)))
+	for largeObject := range state.LargeObjects.All() {
+		neededKeys = append(neededKeys, largeObject.LFSPrefix+largeObject.OID)
+	}
+	for _, key := range neededKeys {
+		if isStored, err := i.hasContent(ctx, own, key); err != nil {
+			return nil, err
+		} else if !isStored {
+			missingKeys = append(missingKeys, key)
+		}
+	}
+	return missingKeys, nil
+}
+
+func (i *inventory) hasContent(ctx context.Context, own *listing, key string) (isStored bool, err error) {
+	if owner, _ := keys.ParseRepository(key); owner != own.name {
+		getListing, _ := i.ownerListings.LoadOrStore(owner, sync.OnceValues(func() (*listing, error) { return i.listName(ctx, owner) }))
+		if own, err = getListing.(func() (*listing, error))(); err != nil {
+			return false, err
+		}
+	}
+	_, isStored = own.content[key]
+	return isStored, nil
+}
