@@ -25,6 +25,7 @@ func (f *storeFlags) openNode(ctx context.Context, options node.Options, observe
 	options.Clock = cmp.Or(options.Clock, new(objstore.Clock))
 	options.Logs.GetStartTime, options.Logs.IsShortLived = options.Clock.GetStartTime, observers == nil
 	options.Logs.ManifestInBodyOnly = !f.ManifestInKey
+	options.Maintenance.Location = s3store.NormalizeURL(f.Store)
 	storeOptions := *cmp.Or(observers, new(s3store.Options))
 	storeOptions.URL, storeOptions.Endpoint, storeOptions.Clock = f.Store, f.S3Endpoint, options.Clock
 	store, err := s3store.Open(ctx, storeOptions)

@@ -47,7 +47,7 @@ func (c *recoverCommand) Run(ctx context.Context, output *console) error {
 	defer bucket.Close()
 	var changedCount, damagedCount int
 	nameCount, err := recovery.Run(ctx, recovery.Options{
-		Store: bucket.Store, Objects: bucket.Objects, Clock: bucket.Clock, Location: s3store.GetLocation(c.Store),
+		Store: bucket.Store, Objects: bucket.Objects, Clock: bucket.Clock, Location: s3store.NormalizeURL(c.Store),
 		MaxLag: c.MaxLag, Concurrency: c.Concurrency, DryRun: c.DryRun,
 		OnProgress: func(message string) { c.printProgress(output, "recover", message) },
 		OnReport: func(report recovery.Report) error {

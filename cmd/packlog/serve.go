@@ -25,6 +25,7 @@ import (
 
 type serveCommand struct {
 	storeFlags
+	ReadOnly       bool             `help:"Refuse every write, and send the store only reads and listings."`
 	CommitStrategy repolog.Strategy `default:"cooperative" enum:"cooperative,group,backoff" help:"How contending pushes share slots: cooperative, or for comparison group or backoff."`
 
 	httpFlags        `group:"HTTP"`
@@ -62,6 +63,9 @@ func (c *serveCommand) Run(ctx context.Context, output *console) error {
 	if err = errors.Join(err, c.checkPeriods(), c.checkStorePrefix()); err != nil {
 		return withExitCode(exitcode.Usage, err)
 	}
+	if c.ReadOnly {
+		c.applyReadOnly(loaded)
+	}
 	signal.Ignore(syscall.SIGPIPE) // Otherwise the exit of the log's reader would end the process at its next line.
 	if c.HugePages {
 		if err := heaptuner.EnableHugePages(); err != nil {
@@ -77,7 +81,7 @@ func (c *serveCommand) Run(ctx context.Context, output *console) error {
 		sweeps.Wait()
 		running.Close()
 	})()
-	if err := objstore.Probe(ctx, running.Store); errors.Is(err, objstore.ErrUnsuitable) {
+	if err := c.probeStore(ctx, running); errors.Is(err, objstore.ErrUnsuitable) {
 		return withExitCode(exitcode.CheckFailed, err)
 	} else if err != nil {
 		return fmt.Errorf("%w; 'packlog doctor' diagnoses the store", err)
@@ -85,7 +89,7 @@ func (c *serveCommand) Run(ctx context.Context, output *console) error {
 	if err := checkRestoreFinished(ctx, running.Store); err != nil {
 		return err
 	}
-	if err := running.Maintainer.RecordPeriods(ctx, c.getPolicy()); err != nil {
+	if err := c.recordSettings(ctx, running); err != nil {
 		return err
 	}
 	if err := loaded.loadRevocations(ctx, running); err != nil {

@@ -141,7 +141,7 @@ func (c *collection) listAnnouncedHolders(ctx context.Context, objects []storedO
 	operations, err := mapConcurrently(ctx, c.options.CollectionConcurrency, announcementKeys, c.repository.Log.ReadAnnouncement)
 	isPlaced := make(map[repostate.AddPin]bool)
 	for _, pin := range state.Pins {
-		isPlaced[repostate.AddPin{Holder: pin.Holder, HolderSlot: pin.HolderSlot}] = true
+		isPlaced[repostate.AddPin{Holder: pin.Holder, HolderSlot: pin.HolderSlot, Kind: pin.Kind, SourceAddedAt: pin.SourceAddedAt}] = true
 	}
 	for _, operation := range operations {
 		if operation != nil && operation.AddPin != nil && !isPlaced[*operation.AddPin] {

@@ -8,20 +8,23 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-func TestOrphanPinIsFencedOverSeveralCollections(t *testing.T) {
+func TestOrphanPinPastTheEndOfItsHoldersLogNeedsRecovery(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		const holderSlot = 700
 		c.Submit(project, repostate.Operation{AddPin: &repostate.AddPin{Holder: fork, HolderSlot: holderSlot}})
 		time.Sleep(2 * time.Hour)
-		c.RequireCollect(project, defaultPolicy)
+		_, err := c.TryCollect(t.Context(), project, defaultPolicy)
+		require.ErrorIs(t, err, maintenance.ErrNeedsRecovery)
 		require.Less(t, c.Sync(fork).Slot, uint64(holderSlot))
 		require.NotEmpty(t, c.Sync(project).Pins)
+		c.recoverBucket()
 		c.runSweeps(12 * time.Hour)
 		require.Empty(t, c.Sync(project).Pins)
 		require.Greater(t, c.Sync(fork).ValidationFloor, uint64(holderSlot))

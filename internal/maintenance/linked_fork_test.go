@@ -10,6 +10,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 func TestRenamedRepositoryWithAForkStaysIntactWhenItsLostNameIsReused(t *testing.T) {
@@ -29,14 +30,16 @@ func TestRenamedRepositoryWithAForkStaysIntactWhenItsLostNameIsReused(t *testing
 	})
 }
 
-func TestDamagedLogOfALinkedForkDefersOnlyTheLargeObjects(t *testing.T) {
+func TestDamagedLogOfALinkedForkDefersEveryDeletion(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, c *cluster) {
-		key := addLargeObject(c, project)
+		key, packKey := addLargeObject(c, project), c.Sync(project).Packs[0].Key
 		deleteRepository(c, project)
 		require.NoError(t, c.store.Create(t.Context(), keys.GetSlotKey(fork, 1), []byte("damaged")))
 		require.NoError(t, c.store.Create(t.Context(), keys.Link{Owner: project, Holder: fork, AddedAt: 1}.GetKey(), nil))
-		c.runSweeps(2 * maintenance.DefaultRetention)
-		require.Empty(t, append(c.listKeys(keys.PacksRoot), c.listKeys(keys.UploadsRoot)...))
+		time.Sleep(2 * maintenance.DefaultRetention)
+		_, err := c.TryCollect(t.Context(), project, zeroGrace)
+		require.ErrorIs(t, err, repostate.ErrDamaged)
+		require.Contains(t, c.listKeys(keys.UploadsRoot), packKey)
 		require.Equal(t, []string{key}, c.listKeys(keys.LFSRoot))
 	})
 }

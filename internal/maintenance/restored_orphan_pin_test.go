@@ -17,6 +17,7 @@ func TestPinWhoseHolderSlotIsPastTheHoldersLogIsReleased(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		const holderSlot = 7
 		c.Submit(project, repostate.Operation{AddPin: &repostate.AddPin{Holder: fork, HolderSlot: holderSlot}})
+		c.recoverBucket()
 		c.runSweeps(6 * time.Hour)
 		assert.Empty(t, c.Sync(project).Pins)
 		assert.Greater(t, c.Sync(fork).ValidationFloor, uint64(holderSlot))

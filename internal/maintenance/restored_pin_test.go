@@ -174,6 +174,9 @@ func TestDeletedForkKeepsAPackThatTheLogOfItsSourceLacks(t *testing.T) {
 			c.requireIntact(fork)
 			if isRestored {
 				restoreRepository(c, fork)
+				c.runSweeps(3 * maintenance.DefaultRetention)
+				c.requireIntact(fork)
+				deleteRepository(c, fork)
 			}
 			c.runSweeps(3 * maintenance.DefaultRetention)
 			c.requireIntact(fork)

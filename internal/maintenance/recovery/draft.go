@@ -94,7 +94,7 @@ func (d *draft) isDamaged() bool { return d.report.Damage != "" }
 
 // isSettled reports whether the name is whole, needs no collection, and shares nothing with another name.
 func (d *draft) isSettled() bool {
-	return d.report.isEmpty() && !d.hasTail() && !d.needsCollection() && len(d.state.Pins)+len(d.state.Sources) == 0
+	return d.report.isEmpty() && !d.hasUncheckedCopies() && !d.needsCollection() && len(d.state.Pins)+len(d.state.Sources) == 0
 }
 
 // needsCollection reports whether a due marker, which the copy may lack, must lead a sweep to the name.
@@ -116,4 +116,11 @@ func getProtectionKey(key string) string {
 		return path.Dir(key) + "/"
 	}
 	return key
+}
+
+// hasUncheckedCopies reports whether the name has copies of slots or objects that may be ahead of every other key.
+func (d *draft) hasUncheckedCopies() bool {
+	return slices.ContainsFunc(d.derivedKeys, func(key string) bool {
+		return strings.HasPrefix(key, keys.DerivedRoot) || strings.HasPrefix(key, keys.HintsRoot) && !d.state.Exists()
+	})
 }

@@ -47,7 +47,7 @@ func (p *planner) checkLogIsUnchanged(ctx context.Context, d *draft) error {
 	if d.report.isEmpty() {
 		return nil
 	}
-	nextSlotKey := keys.GetSlotKey(d.name, slices.Max(append([]uint64{0}, d.slots...))+1)
+	nextSlotKey := keys.GetSlotKey(d.name, d.getLastSlot()+1)
 	for _, key := range append([]string{nextSlotKey}, d.report.MissingKeys...) {
 		if slot, isSlot := keys.ParseSlotKey(key); isSlot && slices.Contains(d.slots, slot) { // It is damaged.
 			continue
@@ -79,7 +79,7 @@ func (p *planner) storeDueMarker(ctx context.Context, d *draft) error {
 
 // truncateLog deletes what may have been computed from a lost slot, and then the discarded slots.
 func (p *planner) truncateLog(ctx context.Context, d *draft) error {
-	if d.report.isEmpty() && len(d.appended) == 0 && !d.hasTail() {
+	if d.report.isEmpty() && len(d.appended) == 0 && !d.hasUncheckedCopies() {
 		return nil
 	}
 	staleKeys := slices.DeleteFunc(d.derivedKeys, func(key string) bool {

@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"time"
 
@@ -50,10 +51,8 @@ func newHistory(state *repostate.State) *history {
 // visit, unless nil, receives each state.
 func (p *planner) replayLog(ctx context.Context, name reponame.Name, lastSlot uint64, visit func(*repostate.State) error) (*history, error) {
 	h := newHistory(&repostate.State{})
-	for record, err := range p.logs.Open(name).ReadRecords(ctx, 1, lastSlot) {
-		if isMissingOrDamaged(err) || err == nil && !record.FollowsState(h.state) {
-			break
-		} else if err != nil {
+	for record, err := range p.readChain(ctx, name, lastSlot, func() *repostate.State { return h.state }) {
+		if err != nil {
 			return nil, err
 		}
 		if h.applyRecord(name, record); visit != nil {
@@ -63,6 +62,28 @@ func (p *planner) replayLog(ctx context.Context, name reponame.Name, lastSlot ui
 		}
 	}
 	return h, nil
+}
+
+// readChain yields each record that follows the result of getState. After a break it continues at the next Reset.
+func (p *planner) readChain(
+	ctx context.Context, name reponame.Name, lastSlot uint64, getState func() *repostate.State,
+) iter.Seq2[*repostate.Record, error] {
+	return func(yield func(*repostate.Record, error) bool) {
+		for slot := uint64(1); slot <= lastSlot; {
+			for record, err := range p.logs.Open(name).ReadRecords(ctx, slot, lastSlot) {
+				if slot++; isMissingOrDamaged(err) {
+					break
+				} else if err != nil {
+					yield(nil, err)
+					return
+				}
+				follows := record.GetReset() != nil || record.Slot == getState().Slot+1 && record.FollowsState(getState())
+				if follows && !yield(record, nil) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (h *history) applyRecord(name reponame.Name, record *repostate.Record) {

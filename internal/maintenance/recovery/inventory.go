@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -21,8 +23,9 @@ type inventory struct {
 	store objstore.Store
 	// prefixes holds the prefixes under which each name has keys, that of its log first.
 	prefixes map[reponame.Name][]string
-	// ownerListings caches, by name, a function that returns the listing of a name whose packs others have inherited.
+	// ownerListings caches the *listing of each name whose packs others have inherited.
 	ownerListings sync.Map
+	ownerReads    singleflight.Group
 }
 
 // listing holds the keys of one name.
@@ -78,14 +81,16 @@ func (l *listing) addKey(info objstore.ObjectInfo) {
 	}
 }
 
-// hasTail reports whether the name has a copy of its last slots, which may be ahead of every other key.
-func (l *listing) hasTail() bool { return slices.Contains(l.derivedKeys, keys.GetTailKey(l.name)) }
+func (l *listing) getLastSlot() uint64 {
+	if len(l.slots) == 0 {
+		return 0
+	}
+	return l.slots[len(l.slots)-1]
+}
 
 // findLastKnownSlot returns the highest slot that a key names.
-func (l *listing) findLastKnownSlot() (slot uint64) {
-	if len(l.slots) > 0 {
-		slot = l.slots[len(l.slots)-1]
-	}
+func (l *listing) findLastKnownSlot() uint64 {
+	slot := l.getLastSlot()
 	for _, key := range l.derivedKeys {
 		slot = max(slot, parseCheckpointSlot(key))
 	}
@@ -134,11 +139,24 @@ func (i *inventory) listMissingKeys(ctx context.Context, own *listing, state *re
 
 func (i *inventory) hasContent(ctx context.Context, own *listing, key string) (isStored bool, err error) {
 	if owner, _ := keys.ParseRepository(key); owner != own.name {
-		getListing, _ := i.ownerListings.LoadOrStore(owner, sync.OnceValues(func() (*listing, error) { return i.listName(ctx, owner) }))
-		if own, err = getListing.(func() (*listing, error))(); err != nil {
+		if own, err = i.loadOwnerListing(ctx, owner); err != nil {
 			return false, err
 		}
 	}
 	_, isStored = own.content[key]
 	return isStored, nil
+}
+
+func (i *inventory) loadOwnerListing(ctx context.Context, owner reponame.Name) (*listing, error) {
+	result, err, _ := i.ownerReads.Do(string(owner), func() (any, error) {
+		if cached, isCached := i.ownerListings.Load(owner); isCached {
+			return cached, nil
+		}
+		listed, err := i.listName(ctx, owner)
+		if err == nil {
+			i.ownerListings.Store(owner, listed)
+		}
+		return listed, err
+	})
+	return result.(*listing), err
 }

@@ -39,6 +39,9 @@ func (p *planner) recreateTarget(ctx context.Context, source *draft, rename depa
 	if !isPinned || pin.IsLFSOnly || pin.Slot > rename.redirectSlot {
 		return nil
 	}
+	if holder, err := p.loadDraft(ctx, rename.Target); err != nil || repository.IsPinHeld(source.name, pin, holder.state) {
+		return err
+	}
 	target, err := p.findFreeName(ctx, rename.Rename)
 	if err != nil || target.isDamaged() || target.hasArrival(rename.Rename) {
 		return err

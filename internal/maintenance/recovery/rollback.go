@@ -22,7 +22,7 @@ func (p *planner) scanName(ctx context.Context, name reponame.Name) (*draft, err
 	if err != nil {
 		return nil, err
 	}
-	head, err := p.newDraft(ctx, listed, uint64(len(listed.slots)))
+	head, err := p.newDraft(ctx, listed, listed.getLastSlot())
 	if err != nil {
 		return nil, err
 	}

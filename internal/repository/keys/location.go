@@ -10,7 +10,7 @@ import (
 // LocationRoot is the prefix of the key that names the bucket and prefix to which the other keys were written.
 const LocationRoot = "location/"
 
-// GetLocationKey returns the key, whose value is empty, for location, which is "BUCKET/PREFIX".
+// GetLocationKey returns the key, whose value is empty, for location, which is "s3://BUCKET/PREFIX".
 func GetLocationKey(location string) string {
 	return fmt.Sprintf("%s%x", LocationRoot, sha256.Sum256([]byte(location)))
 }

@@ -46,7 +46,7 @@ type Grant struct {
 	// TokenID is empty unless the grant comes from a token.
 	TokenID string
 
-	isAnonymous bool
+	isAnonymous, isReadOnly bool
 	// tokenRepositories holds the Repositories of the token that signed a transfer credential.
 	tokenRepositories []string
 }
@@ -105,6 +105,8 @@ func (g *Grant) Allows(name reponame.Name, scope Scope) bool {
 // ErrUnauthenticated for an anonymous client and ErrForbidden otherwise.
 func (g *Grant) Authorize(name reponame.Name, scope Scope) error {
 	switch {
+	case g.isReadOnly && scope > ScopeRead:
+		return ErrReadOnly
 	case g.Allows(name, scope):
 		return nil
 	case g.isAnonymous:

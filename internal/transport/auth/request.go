@@ -15,7 +15,7 @@ func (a *Authenticator) AuthenticateRequest(request *http.Request) (*Grant, erro
 	if err == nil && grant.IsLFSOnly {
 		return nil, fmt.Errorf("%w: the token is limited to Git LFS", ErrForbidden)
 	}
-	return grant, err
+	return a.limitGrant(grant, err)
 }
 
 // AuthenticateLFSRequest is AuthenticateRequest for a Git LFS endpoint.
@@ -27,7 +27,7 @@ func (a *Authenticator) AuthenticateLFSRequest(request *http.Request) (*Grant, e
 	if err != nil {
 		return nil, err
 	}
-	return grant, nil
+	return a.limitGrant(grant, nil)
 }
 
 func (a *Authenticator) authenticateTokenOrTransfer(request *http.Request) (*Grant, error) {

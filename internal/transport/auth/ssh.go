@@ -21,6 +21,7 @@ const sourceAddressOption = "source-address"
 // SSHAuthenticator maps SSH keys and certificates to grants. It reads its files
 // again when they change, so that removing a key needs no restart.
 type SSHAuthenticator struct {
+	readOnlySwitch
 	authorities    *keyFile
 	authorizedKeys *keyFile
 	getTime        func() time.Time
@@ -49,7 +50,7 @@ func (a *SSHAuthenticator) SetClock(getTime func() time.Time) { a.getTime = getT
 func (a *SSHAuthenticator) Authenticate(key ssh.PublicKey) (*Grant, error) {
 	certificate, isCertificate := key.(*ssh.Certificate)
 	if !isCertificate {
-		return a.authorizedKeys.findKey(key)
+		return a.limitGrant(a.authorizedKeys.findKey(key))
 	}
 	if _, err := a.authorities.findKey(certificate.SignatureKey); err != nil {
 		return nil, fmt.Errorf("certificate authority: %w", err)
@@ -58,7 +59,7 @@ func (a *SSHAuthenticator) Authenticate(key ssh.PublicKey) (*Grant, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: certificate %.80q: %w", ErrUnauthenticated, certificate.KeyId, err)
 	}
-	return grant, nil
+	return a.limitGrant(grant, nil)
 }
 
 // ConfirmKey returns an error unless the files still give key, which had grant, scope on the repository name and

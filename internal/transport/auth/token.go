@@ -33,6 +33,7 @@ func SignToken(key ed25519.PrivateKey, grant *Grant) (string, error) {
 
 // Authenticator maps tokens to grants without I/O. It is safe for concurrent use.
 type Authenticator struct {
+	readOnlySwitch
 	keys      jwt.VerificationKeySet
 	parser    *jwt.Parser
 	validator *jwt.Validator
