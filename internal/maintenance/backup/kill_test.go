@@ -162,7 +162,7 @@ func TestKilledRestoreIsRefusedUntilItIsRepeated(t *testing.T) {
 	})
 }
 
-func TestKilledRestoreOfOneRepositoryLeavesItWholeOrAbsent(t *testing.T) {
+func TestKilledRestoreOfOneRepositoryIsCompletedByItsRepetition(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.populateBucket()
 		f.createSnapshot()

@@ -31,7 +31,7 @@ func (f *fixture) revokeSubject(subject string) {
 }
 
 func isRevoked(t *testing.T, store objstore.Store, subject string) bool {
-	list, err := revocation.NewCache(store).GetList(t.Context())
+	list, err := revocation.NewCache(store).LoadRecentList(t.Context())
 	require.NoError(t, err)
 	_, found := list.FindEntry(revocation.NewSubjectTarget(subject), time.Now())
 	return found
@@ -155,6 +155,8 @@ func TestRestoredForkHasItsSettingsAndSharesNothing(t *testing.T) {
 				maintenancetest.RequireIntact(t, f.source, target)
 				tip := maintenancetest.Commit{ID: listRefs(actual)["refs/heads/topic"]}
 				f.Push(target, "topic", tip, maintenancetest.NewCommit("child", tip))
+				_, err = f.restoreRepository(t.Context(), fork, target)
+				require.ErrorIs(t, err, restore.ErrTargetInUse)
 				f.RequireCollect(target, purgePolicy)
 				assert.Equal(t, 2, maintenancetest.RequireIntact(t, f.source, target).LargeObjectCount)
 

@@ -54,11 +54,13 @@ type importer struct {
 	content *content
 	// actor is the Operation.Actor of the creation, by which a repeated call recognizes it.
 	actor string
+	// hasCreated means that this call has committed the creation.
+	hasCreated bool
 }
 
 // RestoreRepository creates a repository with the refs, settings, objects and Git LFS objects of one in a snapshot.
-// The result shares nothing with any other, also if the original was a fork. It appears with one operation in the
-// log of the target name, so instances may be serving, and a crash leaves only garbage.
+// The result shares nothing with any other, also if the original was a fork. One operation in the log of the
+// target name creates it, so instances may be serving. The Git LFS objects follow, since their keys hold that slot.
 func RestoreRepository(ctx context.Context, backupStore objstore.Store, options RepositoryOptions) (RepositoryResult, error) {
 	i := &importer{Engine: transfer.NewEngine(options.Options), options: options, backup: archive.Open(backupStore)}
 	i.Progress.TotalRepositoryCount.Store(1)
@@ -71,7 +73,7 @@ func RestoreRepository(ctx context.Context, backupStore objstore.Store, options 
 	}
 	if i.content, err = loadContent(ctx, i.backup, snapshot, options.Name); err == nil {
 		i.actor = fmt.Sprintf("backup:%s@%d", options.Name, i.content.state.Slot)
-		err = i.createRepository(ctx)
+		err = i.runSteps(ctx)
 	}
 	if err != nil {
 		return RepositoryResult{}, i.backup.ExplainLoss(ctx, snapshot.Number, err)
@@ -86,61 +88,79 @@ func RestoreRepository(ctx context.Context, backupStore objstore.Store, options 
 	}, nil
 }
 
-var errRejected = errors.New("the log rejected the creation")
+var errOutdated = errors.New("the log has changed during the copy")
 
-// createRepository starts again if collection fences the copied packs, or a concurrent call takes the name.
-func (i *importer) createRepository(ctx context.Context) error {
+// runSteps takes the step that a fresh state calls for, until none is left. So it also continues an earlier call,
+// and starts again if collection has fenced the copied packs.
+func (i *importer) runSteps(ctx context.Context) error {
 	target := i.options.Target
 	for {
 		state, err := target.Log.ReadState(ctx, repolog.Fresh)
 		if err == nil {
 			state, err = target.RedirectIfMoved(ctx, state)
 		}
-		if err != nil {
-			return err
+		switch {
+		case err != nil:
+		case state.Exists():
+			if err = i.finishRepository(ctx, state); err == nil {
+				return nil
+			}
+		case i.hasCreated:
+			err = repository.ErrDeletedDuringWrite
+		default:
+			err = i.options.Maintainer.GuardWrites(ctx, target, func() error { return i.createRepository(ctx, state) })
+			i.hasCreated = err == nil
 		}
-		if state.Exists() {
-			return i.checkIsRestored(ctx, state)
-		}
-		err = i.options.Maintainer.GuardWrites(ctx, target, func() error { return i.copyAndCreate(ctx, state) })
-		if !errors.Is(err, errRejected) {
+		if err != nil && !errors.Is(err, errOutdated) {
 			return err
 		}
 	}
 }
 
-func (i *importer) checkIsRestored(ctx context.Context, state *repostate.State) error {
-	record, err := i.options.Target.Log.ReadRecord(ctx, state.CreatedSlot)
-	isOwnCreation := func(decision repostate.Decision) bool {
-		return decision.Verdict.IsAccepted() && decision.Operation.Create != nil && decision.Operation.Actor == i.actor
-	}
-	if err != nil || slices.ContainsFunc(record.Decisions, isOwnCreation) {
+func (i *importer) createRepository(ctx context.Context, free *repostate.State) error {
+	create, blobs := i.planCreation(free)
+	if err := i.copyBlobs(ctx, blobs, i.options.TargetStore.Put); err != nil {
 		return err
 	}
-	return fmt.Errorf("%w: repository %s exists; choose a free name with --as", ErrTargetInUse, i.options.Target.Name)
+	return i.submitOperation(ctx, free, repostate.Operation{Create: create})
 }
 
-func (i *importer) copyAndCreate(ctx context.Context, free *repostate.State) error {
-	create, blobs := i.planCreation(free)
-	err := parallel.ForEach(ctx, transfer.NewRequestPool(), slices.Collect(maps.Keys(blobs)), func(ctx context.Context, key string) error {
-		return i.CopyObject(ctx, i.backup.Store, blobs[key], func(content *io.SectionReader) error {
-			return i.options.TargetStore.Put(ctx, key, content)
-		})
-	})
+// finishRepository returns ErrTargetInUse unless a restore of the same state has created the repository of state.
+func (i *importer) finishRepository(ctx context.Context, state *repostate.State) error {
+	record, err := i.options.Target.Log.ReadRecord(ctx, state.CreatedSlot)
 	if err != nil {
 		return err
 	}
-	log := i.options.Target.Log
-	result, err := log.Submit(ctx, repostate.Operation{Actor: i.actor, ValidatedAt: free.Slot, Create: create}, nil)
-	switch code := result.Verdict.Code; {
-	case err != nil:
-		return err
-	case code == repostate.Revalidate || code == repostate.AlreadyExists:
-		return errRejected
-	case !result.Verdict.IsAccepted():
-		return fmt.Errorf("create %s: %s", i.options.Target.Name, result.Verdict.Message)
+	isOwnCreation := func(decision repostate.Decision) bool {
+		return decision.Verdict.IsAccepted() && decision.Operation.Create != nil && decision.Operation.Actor == i.actor
 	}
-	return log.Settle(ctx)
+	if !slices.ContainsFunc(record.Decisions, isOwnCreation) {
+		return fmt.Errorf("%w: repository %s exists; choose a free name with --as", ErrTargetInUse, i.options.Target.Name)
+	}
+	if err := i.addLargeObjects(ctx, state); err != nil {
+		return err
+	}
+	if err := i.checkRefsUnchanged(ctx, state); err != nil {
+		return err
+	}
+	return i.options.Target.Log.Settle(ctx)
+}
+
+// checkRefsUnchanged keeps a repeated call from reporting the refs of the snapshot after pushes have moved them.
+func (i *importer) checkRefsUnchanged(ctx context.Context, state *repostate.State) error {
+	if i.hasCreated {
+		return nil
+	}
+	refs, err := i.options.Target.Log.LoadAllRefs(ctx, state)
+	if err != nil {
+		return err
+	}
+	isSame := func(left, right repostate.Ref) bool { return left.Name == right.Name && left.ID == right.ID }
+	if !slices.EqualFunc(slices.Collect(refs.All()), slices.Collect(i.content.state.MustViewRefs().All()), isSame) {
+		return fmt.Errorf("%w: repository %s was restored earlier, and its refs have changed since; choose a free name with --as",
+			ErrTargetInUse, i.options.Target.Name)
+	}
+	return nil
 }
 
 // planCreation returns the operation that follows the state free, and the blob to copy to each key that it names.
@@ -162,15 +182,53 @@ func (i *importer) planCreation(free *repostate.State) (*repostate.Create, map[s
 			create.Packs = append(create.Packs, copied)
 		}
 	}
-	// Collection keeps a prefix that follows the last creation. Any later creation but this one rejects this one.
-	lfsPrefix := keys.GetLFSPrefix(name, free.Slot+1)
-	for largeObject := range state.LargeObjects.All() {
-		blobs[lfsPrefix+largeObject.OID] = i.content.blobs[largeObject.LFSPrefix+largeObject.OID]
-		largeObject.LFSPrefix = lfsPrefix
-		create.LargeObjects = append(create.LargeObjects, largeObject)
-	}
-	if len(create.LargeObjects) > 0 {
-		create.Packs = append(create.Packs, &repostate.Pack{Key: lfsPrefix})
-	}
 	return create, blobs
+}
+
+// addLargeObjects stores and registers the Git LFS objects that the repository of state lacks, as an upload does.
+func (i *importer) addLargeObjects(ctx context.Context, state *repostate.State) error {
+	target := i.options.Target
+	var missing []repostate.LargeObject
+	blobs, lfsPrefix := make(map[string]transfer.Object), keys.GetLFSPrefix(target.Name, state.CreatedSlot)
+	for original := range i.content.state.LargeObjects.All() {
+		if _, isRegistered := state.LargeObjects.Get(original.OID); !isRegistered {
+			blobs[lfsPrefix+original.OID] = i.content.blobs[original.LFSPrefix+original.OID]
+			missing = append(missing, repostate.LargeObject{OID: original.OID, Size: original.Size, LFSPrefix: lfsPrefix})
+		}
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	writer, err := target.OpenLargeObjectWriter(ctx, i.options.TargetStore, state.Slot)
+	if err != nil {
+		return err
+	}
+	defer writer.Close(ctx)
+	if err := i.copyBlobs(ctx, blobs, writer.PutObject); err != nil {
+		return err
+	}
+	return i.submitOperation(ctx, state, repostate.Operation{AddLargeObjects: &repostate.AddLargeObjects{Objects: missing}})
+}
+
+func (i *importer) copyBlobs(
+	ctx context.Context, blobs map[string]transfer.Object, put func(context.Context, string, *io.SectionReader) error,
+) error {
+	copyBlob := func(ctx context.Context, key string) error {
+		write := func(content *io.SectionReader) error { return put(ctx, key, content) }
+		return i.CopyObject(ctx, i.backup.Store, blobs[key], write)
+	}
+	return parallel.ForEach(ctx, transfer.NewRequestPool(), slices.Collect(maps.Keys(blobs)), copyBlob)
+}
+
+// submitOperation commits operation, which was built on state. It returns errOutdated if a later slot caused its rejection.
+func (i *importer) submitOperation(ctx context.Context, state *repostate.State, operation repostate.Operation) error {
+	operation.Actor, operation.ValidatedAt = i.actor, state.Slot
+	if verdict := state.EvaluateOperation(&operation); !verdict.IsAccepted() {
+		return fmt.Errorf("%w: %s: %s", ErrTargetInUse, i.options.Target.Name, verdict.Message)
+	}
+	result, err := i.options.Target.Log.Submit(ctx, operation, nil)
+	if err == nil && !result.Verdict.IsAccepted() {
+		return errOutdated
+	}
+	return err
 }
