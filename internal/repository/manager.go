@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -78,8 +79,10 @@ func (m *Manager) Open(name reponame.Name) *Repository {
 	}
 	opened := m.entries[name]
 	if opened == nil || opened.repository.Log.IsRolledBack() {
+		log := m.logs.Open(name)
 		opened = &entry{repository: &Repository{
-			Name: name, Log: m.logs.Open(name), objects: m.objects, openOther: m.Open, expectsMerges: m.options.ExpectsMerges,
+			Name: name, Log: log, Committer: commit.NewCommitter(log, m.logs.Open),
+			objects: m.objects, openOther: m.Open, expectsMerges: m.options.ExpectsMerges,
 			finishRename: m.options.FinishRename, renameSemaphore: make(chan struct{}, 1), evictExcessStates: m.evictExcessStates,
 		}}
 		m.entries[name] = opened

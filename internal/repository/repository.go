@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"weak"
 
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -26,10 +27,11 @@ const (
 // Repository is a name in the bucket, which need not hold a repository yet.
 // It stays usable after the Manager has evicted it.
 type Repository struct {
-	Name    reponame.Name
-	Log     *repolog.Log
-	objects *odb.Cache
-	tip     tipLoad
+	Name      reponame.Name
+	Log       *repolog.Log
+	Committer *commit.Committer
+	objects   *odb.Cache
+	tip       tipLoad
 	// openOther is Manager.Open.
 	openOther func(reponame.Name) *Repository
 	// evictExcessStates is Manager.evictExcessStates.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -21,7 +22,7 @@ import (
 // sendAdminRequest runs a call whose success means that the log has accepted an operation of the given kind.
 func (c *client) sendAdminRequest(ctx context.Context, description, kind string, call func(context.Context, *repoadmin.Service) (any, error)) {
 	request := c.sendRequest(ctx, description, func(ctx context.Context, server *instance) error {
-		_, err := call(ctx, server.Admin.WithRequestID(c.requestID))
+		_, err := call(ctx, server.Admin.WithRequest(commit.Request{ID: c.requestID}))
 		return err
 	})
 	c.checkWrite(request, kind, getRejection(request.err))
@@ -87,7 +88,7 @@ func (c *client) renameRepository(ctx context.Context) {
 
 func (c *client) sendRename(ctx context.Context, target reponame.Name) {
 	request := c.sendRequest(ctx, "rename to "+string(target), func(ctx context.Context, server *instance) error {
-		_, err := server.Admin.WithRequestID(c.requestID).Rename(ctx, c.actor, c.repository, target)
+		_, err := server.Admin.WithRequest(commit.Request{ID: c.requestID}).Rename(ctx, c.actor, c.repository, target)
 		return err
 	})
 	isRedirected := func(v *version) bool { return v.status == repostate.Redirected && v.renameTarget == target }

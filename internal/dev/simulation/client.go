@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -82,7 +83,7 @@ type exchange struct {
 	isLost bool
 	// versions holds each version that the repository had during the request.
 	versions []*version
-	// hasUnseenConflict means that a push conflicts with a change that its instance had not cached when it arrived.
+	// hasUnseenConflict means that a write may conflict with a change that its instance had not cached when it arrived.
 	hasUnseenConflict bool
 }
 
@@ -105,7 +106,10 @@ func (c *client) sendRequest(ctx context.Context, description string, serve func
 	result := exchange{description: fmt.Sprintf("%s %s on %s: %s", c.actor, c.repository, server.name, description)}
 	c.recorder.addEvent("%s", result.description)
 	if result.err = server.waitWhilePaused(c.random); result.err == nil {
+		startedAt := time.Now()
 		result.err = serve(ctx, server)
+		// The store has no clock, so a late call cannot order the slots of a name. Ref updates replace this with an exact value.
+		result.hasUnseenConflict = time.Since(startedAt) >= time.Second
 	}
 	if result.isLost = ctx.Err() != nil || server.ctx.Err() != nil; result.isLost {
 		c.recorder.incrementCount("reply: lost")
@@ -129,9 +133,9 @@ func (c *client) getLatest() (latest *version) {
 // checkError requires a failure that is no rejection to come from an injected fault.
 func (c *client) checkError(request exchange, check string) {
 	switch {
-	case errors.Is(request.err, repolog.ErrUnorderedChange) && request.hasUnseenConflict:
+	case errors.Is(request.err, commit.ErrUnorderedChange) && request.hasUnseenConflict:
 		c.recorder.incrementCount("reply: delayed past a change")
-	case c.requestID != 0 && errors.Is(request.err, repolog.ErrChangedAgain):
+	case c.requestID != 0 && errors.Is(request.err, commit.ErrChangedAgain):
 	case request.err != nil && !request.isLost && !hasInjectedCause(request.err.Error()):
 		c.recorder.reportViolation(check, "%s failed without a fault: %v", request.description, request.err)
 	}

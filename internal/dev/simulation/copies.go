@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/process/ctxtime"
-	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -17,7 +17,7 @@ import (
 func (c *client) sendCopiesAndUndo(ctx context.Context, send, undo func(*client, context.Context)) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer time.AfterFunc(repolog.RequestLifetime/2, cancel).Stop()
+	defer time.AfterFunc(commit.RequestLifetime/2, cancel).Stop()
 	first := c.newClient(c.repository)
 	first.requestID, first.firstVersion = repostate.NewRequestID(first.actor, "key"), c.getLatest()
 	sendCopy := func(index int) {
@@ -64,7 +64,7 @@ func (c *client) checkCopyLocked(request exchange, kind string, isSuccess bool) 
 	switch {
 	case isSuccess && isUndoneAt(request.versions[0]):
 		c.recorder.reportViolation(checkIdempotent, "%s succeeded after its effect was undone", request.description)
-	case errors.Is(request.err, repolog.ErrChangedAgain):
+	case errors.Is(request.err, commit.ErrChangedAgain):
 		c.recorder.incrementCount("reply: copy of an undone request")
 		if index < 0 || kind == "push" && !isUndoneAt(c.getLog().getLatest()) {
 			c.recorder.reportViolation(checkIdempotent, "%s did not get the verdict of its first copy", request.description)

@@ -91,8 +91,9 @@ var mutations = []struct {
 	{"invariant 10 settings are not checked", []patch{{"repository/repostate/precondition.go", "s.ConfiguredSlot > observedSlot", "false"}}},
 	{"invariant 10 merge applies to the next repository", []patch{{"repository/repostate/precondition.go",
 		"case operation.Fence != nil,", "case operation.Fence != nil, operation.Replace != nil,"}}},
-	{"invariant 10 paused push renews its preconditions", []patch{{"repository/repolog/observation.go",
-		"if o.isFresh || !o.submittedAt.IsZero()", "if false && !o.submittedAt.IsZero()"}}},
+	{"invariant 10 paused push renews its preconditions", []patch{{"repository/commit/first_head.go",
+		"if !h.isFinal {", "if true {"},
+		{"repository/commit/late_write.go", "return precondition.head != nil &&", "return false &&"}}},
 	{"invariant 10 rename creates its target again", []patch{{"service/repoadmin/rename.go",
 		"r.frozen, r.source.state = frozen, frozen", `r.frozen, r.source.state = new(*frozen), frozen
 		if !r.target.state.Exists() {
@@ -104,10 +105,10 @@ var mutations = []struct {
 			state, err = s.syncExisting(ctx)
 		}`}}},
 	{"copy of a request is decided again", []patch{{"repository/repostate/record.go", "FindRequest(proposal.Operation); slot != 0", "FindRequest(proposal.Operation); false"}}},
-	{"copy of an undone request succeeds", []patch{{"repository/repolog/idempotency.go", "if !isCurrent {", "if !isCurrent && false {"}}},
-	{"rejection of a copy is not recorded", []patch{{"repository/repolog/idempotency.go", "refusal.Verdict.Code == repostate.Invalid", "true"}}},
-	{"copy of an accepted request is rejected as invalid", []patch{{"repository/repolog/idempotency.go",
-		"if refusal.Verdict.Code == repostate.Invalid {", "if refusal.Verdict.Code == repostate.Invalid {\nreturn Result{Verdict: refusal.Verdict}, nil"}}},
+	{"copy of an undone request succeeds", []patch{{"repository/commit/idempotency.go", "if !isCurrent {", "if !isCurrent && false {"}}},
+	{"rejection of a copy is not recorded", []patch{{"repository/commit/idempotency.go", "refusal.Verdict.Code == repostate.Invalid", "true"}}},
+	{"copy of an accepted request is rejected as invalid", []patch{{"repository/commit/idempotency.go",
+		"if refusal.Verdict.Code == repostate.Invalid {", "if refusal.Verdict.Code == repostate.Invalid {\nreturn repolog.Result{Verdict: refusal.Verdict}, nil"}}},
 	{"absent object is reported as another error", []patch{{"service/uploadpack/wants.go", `"not our ref %s"`, `"cannot read %s"`}}},
 	{"restoration of a ref compares with cached state", []patch{{"service/repoadmin/restore_ref.go",
 		"state, err := LoadExisting(ctx, repo)", `if cached := repo.Log.NewCursor().State; cached.Exists() && cached.CreatedSlot <= slot && slot <= cached.Slot {

@@ -11,7 +11,7 @@ import (
 
 const (
 	heartbeatInterval = 250 * time.Millisecond
-	// MaxStartError is how long the result of GetRecentStart may precede the pause.
+	// MaxStartError is how long the reported start of a pause may precede it.
 	MaxStartError = heartbeatInterval
 	// minPauseDuration is above the scheduling delays of a loaded process.
 	minPauseDuration = 3 * time.Second
@@ -19,52 +19,27 @@ const (
 	backlogDuration = 2 * time.Second
 )
 
-type detector struct {
+// Detector is safe for concurrent use.
+type Detector struct {
 	mutex                            sync.Mutex
 	heartbeatAt, pausedAt, resumedAt time.Time
 }
 
-type (
-	detectorKey struct{}
-	startKey    struct{}
-)
-
-// StartDetector returns a context for GetRecentStart. The detector runs until stop is called, also after the end of ctx.
-func StartDetector(ctx context.Context) (_ context.Context, stop context.CancelFunc) {
-	started := &detector{heartbeatAt: time.Now()}
+// StartDetector returns a Detector that runs until stop is called, also after the end of ctx.
+func StartDetector(ctx context.Context) (_ *Detector, stop context.CancelFunc) {
+	started := &Detector{heartbeatAt: time.Now()}
 	heartbeatCtx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	go func() {
 		for ctxtime.Sleep(heartbeatCtx, heartbeatInterval) {
-			started.recordHeartbeat()
+			started.GetRecentInterval()
 		}
 	}()
-	return context.WithValue(ctx, detectorKey{}, started), stop
+	return started, stop
 }
 
-// GetRecentStart returns the start of a pause that ended within backlogDuration. It returns the zero time if there is none, or ctx has no detector.
-func GetRecentStart(ctx context.Context) time.Time {
-	if pausedAt, found := ctx.Value(startKey{}).(time.Time); found {
-		return pausedAt
-	}
-	pausedAt, _ := GetRecentInterval(ctx)
-	return pausedAt
-}
-
-// WithStart returns a context for which GetRecentStart always returns pausedAt.
-func WithStart(ctx context.Context, pausedAt time.Time) context.Context {
-	return context.WithValue(ctx, startKey{}, pausedAt)
-}
-
-// GetRecentInterval is GetRecentStart with the end of the pause. It ignores WithStart.
-func GetRecentInterval(ctx context.Context) (pausedAt, resumedAt time.Time) {
-	if started, found := ctx.Value(detectorKey{}).(*detector); found {
-		return started.recordHeartbeat() // The caller may resume before the detector's goroutine.
-	}
-	return time.Time{}, time.Time{}
-}
-
-// recordHeartbeat returns the result of GetRecentInterval.
-func (d *detector) recordHeartbeat() (pausedAt, resumedAt time.Time) {
+// GetRecentInterval returns a pause that ended within backlogDuration, or zero times.
+// It counts as a heartbeat, because the caller may resume before the goroutine of the Detector.
+func (d *Detector) GetRecentInterval() (pausedAt, resumedAt time.Time) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := time.Now()

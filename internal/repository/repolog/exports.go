@@ -2,8 +2,11 @@ package repolog
 
 import (
 	"context"
+	"iter"
 	"time"
 
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -44,3 +47,38 @@ func (r *Reader) ConfirmRecord(ctx context.Context, record *repostate.Record) er
 
 // SetRecordHandler must precede the first read. handler receives each applied record in order, and must not call the Log.
 func (l *Log) SetRecordHandler(handler func(*repostate.Record)) { l.recordHandler = handler }
+
+// GetStoreClock returns Options.StoreClock.
+func (r *Reader) GetStoreClock() *objstore.Clock { return r.client.options.StoreClock }
+
+// SlotTime is the modification time of a slot, on the store's clock.
+type SlotTime struct {
+	Slot       uint64
+	ModifiedAt time.Time
+}
+
+// ListSlotTimes yields the slots from lastSlot backward. It may omit some.
+func (r *Reader) ListSlotTimes(ctx context.Context, lastSlot uint64) iter.Seq2[SlotTime, error] {
+	query := objstore.ListQuery{Prefix: keys.GetSlotsPrefix(r.name), StartAfter: keys.GetSlotKey(r.name, lastSlot+1)}
+	return func(yield func(SlotTime, error) bool) {
+		for info, err := range objstore.ListAll(ctx, r.store, query) {
+			if slot, isSlot := keys.ParseSlotKey(info.Key); (isSlot || err != nil) && !yield(SlotTime{slot, info.ModifiedAt}, err) {
+				return
+			}
+		}
+	}
+}
+
+// IsReplayed reports whether r is the result of an earlier copy of the request. It then has
+// no Previous, Pack or UploadKey, and its State is a fresh one, in which the effect still holds.
+func (r Result) IsReplayed() bool { return r.Record != nil && r.Previous == nil }
+
+// EndsRequest reports whether the log gives every copy of the request this verdict.
+func (r Result) EndsRequest() bool {
+	return r.Record != nil && r.Record.Decisions[r.DecisionIndex].EndsRequest()
+}
+
+// GetOperation returns the operation that the log holds.
+func (r Result) GetOperation() *repostate.Operation {
+	return r.Record.Decisions[r.DecisionIndex].Operation
+}

@@ -51,9 +51,6 @@ func (r *Reader) NewCursor() *Cursor {
 func (r *Reader) ReadState(ctx context.Context, freshness Freshness) (*repostate.State, error) {
 	cursor := r.NewCursor()
 	err := cursor.Advance(ctx, freshness)
-	if err == nil && freshness == Fresh {
-		r.recordFirstFreshSlot(ctx, cursor.State.Slot)
-	}
 	return cursor.State, err
 }
 

@@ -20,7 +20,6 @@ type Log struct {
 	*Reader
 	committer    *committer
 	checkpointer *checkpointer
-	requests     *requestIndex
 	// recordHandler may be nil.
 	recordHandler func(*repostate.Record)
 }
@@ -30,7 +29,6 @@ func (c *Client) Open(name reponame.Name) *Log {
 	log := &Log{}
 	log.Reader = newReader(c, name, log)
 	log.committer, log.checkpointer = newCommitter(log.Reader), &checkpointer{reader: log.Reader, tablePermit: semaphore.NewWeighted(1)}
-	log.requests = newRequestIndex(log.Reader)
 	return log
 }
 
@@ -56,8 +54,6 @@ func (l *Log) StoreRefTable(ctx context.Context, state *repostate.State) {
 }
 
 func (l *Log) handleRecord(previous *repostate.State, record *repostate.Record, state *repostate.State) (followUp func()) {
-	l.requests.addRecord(record)
-	l.requests.evictEntries(record.Time.ToTime().Add(-maxSearchedAge))
 	if l.recordHandler != nil {
 		l.recordHandler(record)
 	}

@@ -124,7 +124,9 @@ func (l *Log) readNoticedRequest(ctx context.Context, notice mergeNotice) (_ slo
 	if err != nil {
 		return slowRequest{}, false
 	}
-	index := findFinalDecision(record, notice.getRequestID())
+	index := slices.IndexFunc(record.Decisions, func(decision repostate.Decision) bool {
+		return decision.Operation.RequestID == notice.getRequestID() && decision.EndsRequest()
+	})
 	if index < 0 {
 		return slowRequest{}, false
 	}

@@ -14,16 +14,16 @@ import (
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// storeKeyedPush creates the slot after state, with a push that has a request ID, and returns that push.
-func storeKeyedPush(t *testing.T, store objstore.Store, state *repostate.State) repostate.Operation {
+// storeKeyedPush creates the slot after state, with a push that has a request ID, and returns its record.
+func storeKeyedPush(t *testing.T, store objstore.Store, state *repostate.State) *repostate.Record {
 	t.Helper()
-	operation := newUpdateOperation(100, object.ID{}, newID(100))
+	operation := repostate.Operation{Push: &repostate.Push{Updates: []repostate.RefUpdate{newBranchUpdate(100, object.ID{}, newID(100))}}}
 	operation.RequestID, operation.ValidatedAt = 1, state.Slot
 	proposal := repostate.Proposal{UploadWindow: repostate.UploadWindow{Expiry: state.Slot + 1}, Operation: &operation}
 	record := state.Decide([]repostate.Proposal{proposal}, repostate.Stamp{Time: repostate.NewTimestamp(time.Now()), WriterID: 1})
 	require.True(t, record.Decisions[0].Verdict.IsAccepted())
 	require.NoError(t, store.Create(t.Context(), keys.GetSlotKey(testRepository, record.Slot), record.Encode()))
-	return operation
+	return record
 }
 
 func TestKeyedCopyIsNotAcknowledgedInADetachedSlot(t *testing.T) {
@@ -39,29 +39,27 @@ func TestKeyedCopyIsNotAcknowledgedInADetachedSlot(t *testing.T) {
 		state := syncLog(t, warm)
 		deleteNewestSlots(t, memory, 1)
 		createBranches(t, openLog(t, memory, Options{Strategy: Group}), 101, 101)
-		operation := storeKeyedPush(t, memory, state)
-		_, err := warm.NewObservation(syncLog(t, warm).Slot).Submit(t.Context(), operation, nil)
-		require.ErrorIs(t, err, ErrOutcomeUnknown)
+		record := storeKeyedPush(t, memory, state)
+		syncLog(t, warm)
+		err := warm.ConfirmRecord(t.Context(), record)
 		require.ErrorContains(t, err, "has lost slot 3")
 	})
 }
 
 func TestKeyedCopyReadsItsSlotBack(t *testing.T) {
-	for _, expected := range []error{nil, ErrOutcomeUnknown} {
+	for _, isOverwritten := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			memory, writer := newHistory(t, 3)
 			competing := writer.getState().Decide(nil, repostate.Stamp{WriterID: 2})
-			operation := storeKeyedPush(t, memory, writer.getState())
+			record := storeKeyedPush(t, memory, writer.getState())
 			log := openLog(t, newOverwritingStore(memory), Options{})
-			observation := log.NewObservation(syncLog(t, log).Slot)
-			if expected != nil {
+			syncLog(t, log)
+			if isOverwritten {
 				time.AfterFunc(3*testLatency/2, func() {
 					assert.NoError(t, memory.Put(t.Context(), keys.GetSlotKey(testRepository, competing.Slot), objstore.NewBody(competing.Encode())))
 				})
 			}
-			result, err := observation.Submit(t.Context(), operation, nil)
-			require.ErrorIs(t, err, expected)
-			assert.Equal(t, expected == nil, result.IsReplayed())
+			assert.Equal(t, isOverwritten, log.ConfirmRecord(t.Context(), record) != nil)
 		})
 	}
 }

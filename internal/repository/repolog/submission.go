@@ -112,6 +112,9 @@ func (s *Submission) Attempt(ctx context.Context, operation repostate.Operation)
 	case err == nil && comparison != nil:
 		l.checkpointer.coverDamagedSlots(ctx, result.State, comparison)
 	}
+	if onResult := l.client.options.OnResult; onResult != nil && err == nil && result.Verdict.Code != repostate.Fenced {
+		onResult(l.name, result)
+	}
 	return result, err
 }
 

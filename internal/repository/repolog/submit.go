@@ -22,14 +22,10 @@ func (l *Log) SubmitDurable(ctx context.Context, operation repostate.Operation, 
 
 // submitUntilUnfenced repeats the attempt while its upload expires or collection fences its pack.
 func (l *Log) submitUntilUnfenced(ctx context.Context, operation repostate.Operation, options SubmissionOptions) (Result, error) {
-	options.CheckAccess = func(ctx context.Context) error { return confirmAccess(ctx, &operation) }
 	for submission := l.NewSubmission(options); ; {
 		result, err := submission.Attempt(ctx, operation)
 		if errors.Is(err, ErrExpired) || result.Verdict.Code == repostate.Fenced {
 			continue
-		}
-		if onResult := l.client.options.OnResult; err == nil && onResult != nil {
-			onResult(l.name, result)
 		}
 		return result, err
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -25,9 +26,9 @@ const (
 // maxSharedBlobCount bounds the lookups that show that a request is new.
 const maxSharedBlobCount = 16
 
-func (t *transaction) newCopyHints() repolog.CopyHints {
+func (t *transaction) newCopyHints() commit.CopyHints {
 	movesRef := slices.ContainsFunc(t.request.Updates, func(update repostate.RefUpdate) bool { return update.Old != update.New })
-	hints := repolog.CopyHints{
+	hints := commit.CopyHints{
 		MayLackFingerprint: !movesRef || t.request.CopyKind == SameNames, LacksSharedObject: t.lacksSharedObject, ReadFormerState: t.repo.ReadFormerState,
 	}
 	if t.request.CopyKind == SameUpdates {
@@ -79,7 +80,7 @@ func (t *transaction) refusePush(ctx context.Context, rejection repostate.Verdic
 	if err := t.request.ConfirmAccess(); err != nil {
 		return repolog.Result{}, err
 	}
-	return t.observation.Refuse(ctx, t.request.Actor, t.request.RequestID, repostate.NewRefusal(rejection, t.request.Updates))
+	return t.write.Refuse(ctx, repostate.NewRefusal(rejection, t.request.Updates))
 }
 
 // refusePack returns the result of an earlier copy, or else packErr. The bases of a thin pack may have been deleted since that copy.
@@ -102,5 +103,5 @@ func (t *transaction) checkNotResent(ctx context.Context) error {
 	if err := t.request.ConfirmAccess(); err != nil {
 		return err
 	}
-	return t.observation.CheckNotResent(ctx, t.request.Actor, t.request.Updates)
+	return t.write.CheckNotResent(ctx, t.request.Updates)
 }

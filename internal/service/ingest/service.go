@@ -13,6 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/clientio"
@@ -95,8 +96,8 @@ type Request struct {
 	CopyKind  CopyKind
 	// MayBeResent means that the client's HTTP library may have sent an earlier copy, also without a RequestID.
 	MayBeResent bool
-	// ObservedSlot, unless 0, is the slot of the first fresh state that the caller read for this request.
-	ObservedSlot uint64
+	// Precondition tells which slots the sender has observed.
+	Precondition commit.Precondition
 }
 
 // Push validates and commits request, and returns its final verdict: never
@@ -119,7 +120,7 @@ func (s *Service) Push(ctx context.Context, repo *repository.Repository, request
 		repo.Log.YieldToMerges(ctx, request.Updates)
 		transaction.mustCheckMergeNotice = !repo.Log.YieldToMergeNotice(ctx, request.Updates)
 	}
-	result, err = transaction.run(ctx)
+	result, err = transaction.commitPush(ctx)
 	if merges := request.Merges; merges != nil && len(merges.Outcomes) > 0 && result.Verdict.Code == repostate.Stale {
 		repo.Log.SubmitMergeNotice(request.Actor, request.Updates[0], merges.Outcomes[0].RequestID)
 	}

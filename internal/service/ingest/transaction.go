@@ -10,6 +10,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -20,11 +21,10 @@ const maxUnadmittedSize = 256 << 10
 
 // transaction is one push in progress. Only one goroutine uses it at a time.
 type transaction struct {
-	options *Options
-	repo    *repository.Repository
-	request Request
-	// observation fixes the preconditions, whichever state the push is validated on.
-	observation *repolog.Observation
+	options     *Options
+	repo        *repository.Repository
+	request     Request
+	write       *commit.Write
 	basis       *validationBasis
 	graph       *objectGraph
 	reservation admission.Reservation
@@ -55,23 +55,17 @@ func (s *Service) newTransaction(ctx context.Context, repo *repository.Repositor
 	}
 	t := &transaction{
 		options: &s.options, repo: repo, request: request,
-		observation: startObservation(ctx, repo, request),
-		basis:       startValidationBasis(ctx, repo, request),
 	}
-	t.observation.CopyHints = t.newCopyHints()
+	t.write = repo.Committer.StartWrite(ctx, commit.Request{
+		Actor: request.Actor, ID: request.RequestID, Precondition: request.Precondition, CopyHints: t.newCopyHints(),
+		CheckAccess: func(context.Context) error { return request.ConfirmAccess() },
+	})
+	t.basis = startValidationBasis(ctx, repo, request)
 	return t
 }
 
-func startObservation(ctx context.Context, repo *repository.Repository, request Request) *repolog.Observation {
-	if request.ObservedSlot != 0 {
-		return repo.Log.NewObservation(request.ObservedSlot)
-	}
-	return repo.Log.StartObservation(ctx)
-}
-
-// run leaves nothing in the bucket if it stops before Submit. After that the
-// upload is announced, and any instance may commit it.
-func (t *transaction) run(ctx context.Context) (repolog.Result, error) {
+// commitPush indexes the pack once, and validates it as often as the commit requires.
+func (t *transaction) commitPush(ctx context.Context) (repolog.Result, error) {
 	defer t.reservation.Release()
 	defer t.closePacks()
 	defer t.startPhase(ctx, trace.PhaseOther)
@@ -79,24 +73,35 @@ func (t *transaction) run(ctx context.Context) (repolog.Result, error) {
 	if err != nil {
 		return repolog.Result{}, err
 	}
-	for {
-		t.startPhase(ctx, trace.PhaseValidate)
-		if err := t.basis.runCheck(ctx, func() error { return t.validatePush(ctx) }); err != nil {
-			return repolog.Result{}, err
-		}
-		if (t.upload == nil || t.upload.size <= maxUnadmittedSize) && len(t.request.Updates) <= maxSmallItemCount {
-			t.reservation.Release()
-		}
-		if err := t.yieldAfterValidation(ctx); err != nil {
-			return repolog.Result{}, err
-		}
-		t.startPhase(ctx, trace.PhaseCommit)
-		result, err := t.submitPush(ctx)
-		if err != nil || result.Verdict.Code != repostate.Revalidate {
-			return result, err
-		}
-		t.basis.setState(result.State)
+	result, err := t.write.Commit(ctx, t.preparePush)
+	if err == nil && result.Verdict.IsAccepted() && result.Pack != nil {
+		_, stored := t.upload.getStoredPack()
+		t.repo.SeedCache(result.Pack, stored)
 	}
+	return result, err
+}
+
+// preparePush is the commit.PrepareFunc of the push.
+func (t *transaction) preparePush(ctx context.Context, minState *repostate.State) (commit.Upload, error) {
+	if minState != nil {
+		t.basis.setState(minState)
+	}
+	t.startPhase(ctx, trace.PhaseValidate)
+	if err := t.basis.runCheck(ctx, func() error { return t.validatePush(ctx) }); err != nil {
+		return commit.Upload{}, err
+	}
+	if (t.upload == nil || t.upload.size <= maxUnadmittedSize) && len(t.request.Updates) <= maxSmallItemCount {
+		t.reservation.Release()
+	}
+	if err := t.yieldAfterValidation(ctx); err != nil {
+		return commit.Upload{}, err
+	}
+	t.startPhase(ctx, trace.PhaseCommit)
+	upload := commit.Upload{Operation: t.buildOperation()}
+	// The log retains the operation, and another validation modifies the updates.
+	upload.Operation.Push.Updates = slices.Clone(t.request.Updates)
+	upload.Operation.Pack, upload.StoredPack = t.upload.getStoredPack()
+	return upload, t.request.ConfirmAccess()
 }
 
 // validatePush checks the push against the basis, completes t.request.Updates and prepares t.upload.
@@ -157,23 +162,6 @@ func (t *transaction) buildOperation() repostate.Operation {
 		ValidatedAt:  t.basis.state.Slot,
 		Push:         &repostate.Push{Format: t.request.Format, Updates: t.request.Updates, Options: t.request.Options, Configure: t.request.Configure},
 	}
-}
-
-func (t *transaction) submitPush(ctx context.Context) (repolog.Result, error) {
-	if err := t.request.ConfirmAccess(); err != nil {
-		return repolog.Result{}, err
-	}
-	operation := t.buildOperation()
-	// The log retains the operation, and another validation modifies the updates.
-	operation.Push.Updates = slices.Clone(operation.Push.Updates)
-	descriptor, stored := t.upload.getStoredPack()
-	operation.Pack = descriptor
-	ctx = repolog.WithAccessCheck(ctx, func(context.Context) error { return t.request.ConfirmAccess() })
-	result, err := t.observation.Submit(ctx, operation, stored)
-	if err == nil && result.Verdict.IsAccepted() && result.Pack != nil {
-		t.repo.SeedCache(result.Pack, stored)
-	}
-	return result, err
 }
 
 func (t *transaction) startPhase(ctx context.Context, phase trace.Phase) {

@@ -2,15 +2,16 @@ package merge
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
-	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
 	"github.com/veltrane/packlog/internal/service/commitbuilder"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
 // A delayed request must not bring back what a rewind of its ref has removed. See journal/bug-stall-check-refuses-valid-writes.md.
@@ -23,16 +24,21 @@ const (
 	maxComparedPathCount    = 10_000
 )
 
-// listDiscardedTips returns the values that the ref had before the rewinds that may follow the arrival of a delayed request.
-func (t *target) listDiscardedTips(ctx context.Context) ([]object.ID, error) {
-	refusal := t.repo.Log.CheckMergeNotRolledBack(ctx, t.state, t.ref)
-	if !errors.Is(refusal, repolog.ErrUnorderedChange) {
-		return nil, refusal
+// checkNotRewound fails if a slot that the request may not have observed deleted the repository, or undid a repetition of request.
+func (t *target) checkNotRewound(ctx context.Context, write *commit.Write, request *repostate.MergeRequest) error {
+	if !request.Refusal.IsAccepted() {
+		return nil
 	}
-	if tips, err := t.repo.Log.ListDiscardedTips(ctx, t.state, t.ref); err != nil || len(tips) > 0 {
-		return tips, err
-	}
-	return nil, refusal
+	verdict, err := write.CheckRecords(ctx, max(t.state.LastDiscardSlot, t.state.DeletedSlot), func(record *repostate.Record) (bool, error) {
+		return slices.ContainsFunc(record.Decisions, func(decision repostate.Decision) bool {
+			operation := decision.Operation
+			isRewind := func(update repostate.RefUpdate) bool {
+				return update.Name == t.refName && update.MayDiscardObjects() && t.checkNotDiscarded(ctx, request, []object.ID{update.Old}) != nil
+			}
+			return decision.Verdict.IsAccepted() && (operation.Delete != nil || operation.Push != nil && slices.ContainsFunc(operation.Push.Updates, isRewind))
+		}), nil
+	})
+	return cmp.Or(err, repoadmin.CheckVerdict(t.repo.Name, verdict))
 }
 
 // checkNotDiscarded returns ErrUnorderedChange unless it can show that no rewind from discardedTips has undone a repetition of request.
@@ -50,7 +56,7 @@ func (t *target) checkNotDiscarded(ctx context.Context, request *repostate.Merge
 		return nil
 	})
 	if err != nil { // A pruning may have removed the discarded commits.
-		return repolog.ErrUnorderedChange
+		return commit.ErrUnorderedChange
 	}
 	return nil
 }
@@ -62,7 +68,7 @@ func (m *commitMerger) checkTipLacksRequest(ctx context.Context, ref repostate.R
 		return err
 	}
 	if len(discarded) > maxDiscardedCommitCount || len(request.Sources) > maxTrialMergeCount {
-		return repolog.ErrUnorderedChange
+		return commit.ErrUnorderedChange
 	}
 	isOwnMessage := map[string]bool{}
 	for _, source := range request.Sources {
@@ -126,7 +132,7 @@ func (m *commitMerger) checkPathsDiffer(ctx context.Context, refID object.ID, re
 				return err
 			}
 			if slices.ContainsFunc(changes, func(change revwalk.Change) bool { return isDiscardedPath[change.Path] }) {
-				return repolog.ErrUnorderedChange
+				return commit.ErrUnorderedChange
 			}
 		}
 	}
@@ -145,7 +151,7 @@ func (m *commitMerger) checkIntermediatePathsDiffer(ctx context.Context, refID o
 		return err
 	}
 	if len(commitIDs) > maxSourceCommitCount {
-		return repolog.ErrUnorderedChange
+		return commit.ErrUnorderedChange
 	}
 	chains, err := m.objects.ReadCommits(ctx, commitIDs, 0)
 	if err != nil {
@@ -161,7 +167,7 @@ func (m *commitMerger) checkIntermediatePathsDiffer(ctx context.Context, refID o
 			return err
 		}
 		if slices.ContainsFunc(changes, func(change revwalk.Change) bool { return isDiscardedPath[change.Path] }) {
-			return repolog.ErrUnorderedChange
+			return commit.ErrUnorderedChange
 		}
 	}
 	return nil
@@ -193,12 +199,12 @@ func (m *commitMerger) checkTipLacksSource(ctx context.Context, tip object.ID, d
 		return err
 	}
 	if slices.ContainsFunc(bases, func(base object.ID) bool { return slices.Contains(discarded, base) }) {
-		return repolog.ErrUnorderedChange
+		return commit.ErrUnorderedChange
 	}
 	merged, err := m.mergeIntoHead(ctx, head, source)
 	// A squash of source conflicts with it once a later commit edits the same lines.
 	if err == nil && (merged.status == repostate.Conflict || merged.status == repostate.Merged && merged.tree == head.tree) {
-		return repolog.ErrUnorderedChange
+		return commit.ErrUnorderedChange
 	}
 	return err
 }
@@ -214,7 +220,7 @@ func (m *commitMerger) checkMessagesDiffer(ctx context.Context, ids []object.ID,
 			return err
 		}
 		if _, message, _ := bytes.Cut(content, []byte("\n\n")); isOwnMessage[string(message)] {
-			return repolog.ErrUnorderedChange
+			return commit.ErrUnorderedChange
 		}
 	}
 	return nil

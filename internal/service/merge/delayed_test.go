@@ -1,10 +1,7 @@
 package merge_test
 
 import (
-	"context"
 	"errors"
-	"io"
-	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,7 +11,7 @@ import (
 	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/merge"
 )
@@ -50,16 +47,16 @@ func (d delayedMerge) sendRequest(t *testing.T, store objstore.Store, isSquash b
 		require.NoError(t, err)
 		return maintenancetest.Commit{ID: ref.ID}
 	}
-	mergeBranch := func(ctx context.Context, instance *maintenancetest.Instance, branch string) error {
+	mergeBranch := func(precondition commit.Precondition, instance *maintenancetest.Instance, branch string) error {
 		repo := instance.Open(testRepository)
-		results, err := instance.Node.Merger.MergeSources(ctx, repo, merge.Request{Actor: "agent", Ref: mainRef, IsSquash: isSquash, Sources: []merge.Source{{Repository: repo, Revision: branch}}})
+		results, err := instance.Node.Merger.MergeSources(t.Context(), repo, merge.Request{Precondition: precondition, Actor: "agent", Ref: mainRef, IsSquash: isSquash, Sources: []merge.Source{{Repository: repo, Revision: branch}}})
 		require.True(t, err != nil || results[0].Status == repostate.Merged)
 		return err
 	}
 	stalled.Node.Clock.AddSample(time.Now().Truncate(time.Second), time.Now())
 	base := readMain(stalled)
 	if d.mergedBranch != "" {
-		require.NoError(t, mergeBranch(t.Context(), writer, d.mergedBranch))
+		require.NoError(t, mergeBranch(commit.Precondition{}, writer, d.mergedBranch))
 	} else {
 		writer.Push(testRepository, "main", base, readBranch(d.pushedBranch))
 	}
@@ -67,10 +64,9 @@ func (d delayedMerge) sendRequest(t *testing.T, store objstore.Store, isSquash b
 	if d.laterSource != "" {
 		writer.Push(testRepository, "0", readBranch("0"), readBranch(d.laterSource))
 	}
-	ctx, body := stalled.Open(testRepository).Log.WatchBody(t.Context(), http.NoBody)
-	_, _ = io.ReadAll(body)
+	precondition := stalled.Open(testRepository).Committer.Observe(t.Context(), commit.Precondition{})
 	time.Sleep(4 * time.Second)
-	err := mergeBranch(ctx, stalled, "0")
+	err := mergeBranch(precondition, stalled, "0")
 	require.Equal(t, err != nil, readMain(writer).ID == base.ID)
 	return err
 }
@@ -80,19 +76,19 @@ func TestDelayedMergeFailsOnlyIfARewindRemovedItsSource(t *testing.T) {
 	for name, test := range map[string]delayedMerge{
 		"merge of another source":  {mergedBranch: "1"},
 		"push of another branch":   {pushedBranch: "1"},
-		"repetition":               {mergedBranch: "0", expected: repolog.ErrUnorderedChange},
-		"push of the source":       {pushedBranch: "0", expected: repolog.ErrUnorderedChange},
-		"push of an ancestor":      {pushedBranch: "0", laterSource: "descendant", expected: repolog.ErrUnorderedChange},
-		"merge of rebased source":  {mergedBranch: "rebased", expected: repolog.ErrUnorderedChange},
-		"edit of rebased source":   {mergedBranch: "edited", expected: repolog.ErrUnorderedChange},
-		"commit after cherry-pick": {pushedBranch: "rebased", laterSource: "descendant", expected: repolog.ErrUnorderedChange},
-		"commit after squash":      {mergedBranch: "rebased", laterSource: "descendant", expected: repolog.ErrUnorderedChange},
-		"partly reverted source":   {pushedBranch: "hotfix", laterSource: "descendant", expected: repolog.ErrUnorderedChange},
-		"reverted source":          {pushedBranch: "reverted", expected: repolog.ErrUnorderedChange},
-		"rename after cherry-pick": {pushedBranch: "rebased", laterSource: "renamed", expected: repolog.ErrUnorderedChange},
-		"rename with an edit":      {mergedBranch: "rebased", laterSource: "renamed-edited", expected: repolog.ErrUnorderedChange},
+		"repetition":               {mergedBranch: "0", expected: commit.ErrUnorderedChange},
+		"push of the source":       {pushedBranch: "0", expected: commit.ErrUnorderedChange},
+		"push of an ancestor":      {pushedBranch: "0", laterSource: "descendant", expected: commit.ErrUnorderedChange},
+		"merge of rebased source":  {mergedBranch: "rebased", expected: commit.ErrUnorderedChange},
+		"edit of rebased source":   {mergedBranch: "edited", expected: commit.ErrUnorderedChange},
+		"commit after cherry-pick": {pushedBranch: "rebased", laterSource: "descendant", expected: commit.ErrUnorderedChange},
+		"commit after squash":      {mergedBranch: "rebased", laterSource: "descendant", expected: commit.ErrUnorderedChange},
+		"partly reverted source":   {pushedBranch: "hotfix", laterSource: "descendant", expected: commit.ErrUnorderedChange},
+		"reverted source":          {pushedBranch: "reverted", expected: commit.ErrUnorderedChange},
+		"rename after cherry-pick": {pushedBranch: "rebased", laterSource: "renamed", expected: commit.ErrUnorderedChange},
+		"rename with an edit":      {mergedBranch: "rebased", laterSource: "renamed-edited", expected: commit.ErrUnorderedChange},
 		"rename of another file":   {pushedBranch: "1", laterSource: "renamed"},
-		"amended after repetition": {mergedBranch: "0", laterSource: "amended", expected: repolog.ErrUnorderedChange},
+		"amended after repetition": {mergedBranch: "0", laterSource: "amended", expected: commit.ErrUnorderedChange},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, isSquash := range []bool{false, true} {
@@ -107,7 +103,7 @@ func TestDelayedDeliberateMergeOfARolledBackSourceIsApplied(t *testing.T) {
 	newStore := exportDelayedMergeHistory(t)
 	var violation error
 	synctest.Test(t, func(t *testing.T) { violation = delayedMerge{mergedBranch: "0"}.sendRequest(t, newStore(t), false) })
-	knownbug.ExpectFailure(t, violation, repolog.ErrUnorderedChange.Error())
+	knownbug.ExpectFailure(t, violation, commit.ErrUnorderedChange.Error())
 }
 
 // See journal/bug-paused-merge-undoes-rollback-of-renamed-file.md.
@@ -116,7 +112,7 @@ func TestDelayedMergeOfARewrittenSourceWithARenamedFileIsRefused(t *testing.T) {
 	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		if err := (delayedMerge{pushedBranch: "rebased", laterSource: "rewritten"}).sendRequest(t, newStore(t), false); err != nil {
-			require.ErrorIs(t, err, repolog.ErrUnorderedChange)
+			require.ErrorIs(t, err, commit.ErrUnorderedChange)
 			return
 		}
 		violation = errors.New("the rolled-back file was merged under another path")

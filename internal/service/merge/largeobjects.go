@@ -16,6 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -131,11 +132,6 @@ func (t *target) copyContent(ctx context.Context, writer *repository.LargeObject
 // registerLargeObjects applies only to the repository of t.state, whose prefix holds copies.
 func (t *target) registerLargeObjects(ctx context.Context, copies []repostate.LargeObject) error {
 	operation := repostate.Operation{Actor: t.actor, ValidatedAt: t.state.Slot, AddLargeObjects: &repostate.AddLargeObjects{Objects: copies}}
-	for {
-		result, err := t.repo.Log.NewObservation(t.state.Slot).Submit(ctx, operation, nil)
-		if err != nil || result.Verdict.Code != repostate.Revalidate {
-			return cmp.Or(err, repoadmin.CheckVerdict(t.repo.Name, result.Verdict))
-		}
-		operation.ValidatedAt = result.Slot
-	}
+	result, err := t.repo.Committer.StartWrite(ctx, commit.Request{Actor: t.actor, Precondition: commit.AtSlot(t.state.Slot), CheckAccess: t.checkAccess}).CommitOperation(ctx, operation)
+	return cmp.Or(err, repoadmin.CheckVerdict(t.repo.Name, result.Verdict))
 }

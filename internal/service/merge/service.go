@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/treemerge"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -59,6 +60,9 @@ type Request struct {
 	IsRefLimited bool
 	// ID, unless 0, gives the copies of a request the answer to the first.
 	ID repostate.RequestID
+	// Precondition and CheckAccess are those of the commit.Request.
+	Precondition commit.Precondition
+	CheckAccess  func(context.Context) error
 	// Credential is that of Actor. CheckCredential, if not nil, fails for a revoked one, also of another call's request.
 	Credential      repostate.MergeCredential
 	CheckCredential func(ctx context.Context, actor string, credential repostate.MergeCredential) error
@@ -86,7 +90,10 @@ func (s *Service) MergeSources(ctx context.Context, repo *repository.Repository,
 func (s *Service) mergeSources(
 	ctx context.Context, repo *repository.Repository, request Request, decideEarly func(context.Context, *target, *repostate.MergeRequest),
 ) ([]Result, error) {
-	state, err := repo.Log.ReadState(ctx, repolog.Fresh)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	write := repo.Committer.StartWrite(ctx, commit.Request{ID: request.ID, Precondition: request.Precondition, CheckAccess: request.CheckAccess})
+	state, err := write.ReadState(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -95,16 +102,13 @@ func (s *Service) mergeSources(
 	if err := target.setState(ctx, state); err != nil {
 		return nil, err
 	}
-	discardedTips, err := target.listDiscardedTips(ctx)
-	if err != nil {
-		return nil, repolog.MarkUnknownIfKeyed(err, request.ID)
-	}
-	own, err := s.resolveRequest(ctx, target, request)
+	target.checkAccess = request.CheckAccess
+	own, err := s.resolveRequest(ctx, target, request, write.GetObservedSlot())
 	if err == nil && own.Refusal.IsAccepted() && slices.ContainsFunc(request.Sources, func(source Source) bool { return source.Repository.Name != repo.Name }) {
 		err = target.syncState(ctx) // The state lacks the sources that were copied from forks.
 	}
 	if err == nil {
-		err = repolog.MarkUnknownIfKeyed(target.checkNotDiscarded(ctx, own, discardedTips), request.ID)
+		err = target.checkNotRewound(ctx, write, own)
 	}
 	if err == nil {
 		decideEarly(ctx, target, own)
@@ -130,12 +134,12 @@ func (s *Service) mergeSources(
 }
 
 // resolveRequest fixes the commits and the preconditions of request, or the reason for its refusal.
-func (s *Service) resolveRequest(ctx context.Context, target *target, request Request) (*repostate.MergeRequest, error) {
+func (s *Service) resolveRequest(ctx context.Context, target *target, request Request, observedSlot uint64) (*repostate.MergeRequest, error) {
 	resolved := &repostate.MergeRequest{
 		Actor: request.Actor, IsSquash: request.IsSquash, Message: request.Message, RequiresUnchangedRef: !request.Old.IsZero(),
 		Credential: &request.Credential,
 	}
-	resolved.CreatedAt, resolved.ObservedSlot = repostate.NewTimestamp(s.clock.ReadTime()), min(target.state.Slot, target.repo.Log.GetMaxObservedSlot(ctx))
+	resolved.CreatedAt, resolved.ObservedSlot = repostate.NewTimestamp(s.clock.ReadTime()), min(target.state.Slot, observedSlot)
 	resolved.ID = newMergeRequestID(request.ID)
 	if _, err := commitbuilder.NewCommitHeaders(describeCommit(resolved, target.refName, repostate.MergeSource{})); err != nil {
 		return nil, err

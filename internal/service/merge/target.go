@@ -8,6 +8,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
@@ -16,6 +17,7 @@ import (
 
 // target is the ref that a call merges into, in the newest state that the call has read.
 type target struct {
+	checkAccess  func(context.Context) error
 	repo         *repository.Repository
 	store        objstore.Store
 	ingester     *ingest.Service
@@ -92,7 +94,15 @@ func (t *target) confirmAccess(ctx context.Context, requests ...*repostate.Merge
 // commitPush commits request if its refs have not changed since t.state, and returns the state after it.
 func (t *target) commitPush(ctx context.Context, request ingest.Request) (*repostate.State, error) {
 	request.Actor, request.IsRefLimited, request.RequiresRepository = t.actor, t.isRefLimited, true
-	request.Format, request.ObservedSlot = t.state.Format, t.state.Slot
+	request.Format, request.Precondition = t.state.Format, commit.AtSlot(t.state.Slot)
+	if confirmAccess := request.ConfirmAccess; t.checkAccess != nil {
+		request.ConfirmAccess = func() error {
+			if err := t.checkAccess(ctx); err != nil || confirmAccess == nil {
+				return err
+			}
+			return confirmAccess()
+		}
+	}
 	result, err := t.ingester.Push(ctx, t.repo, request)
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -27,8 +28,8 @@ type Pusher struct {
 	IdempotencyKey string
 	// MayResend means that the client repeats a request without a response, and does not tell its user.
 	MayResend bool
-	// observedSlot is ingest.Request.ObservedSlot for a push that has followed a rename.
-	observedSlot uint64
+	// Precondition applies unless the push states its observed slot.
+	Precondition commit.Precondition
 }
 
 func (p Pusher) getRequestID(request *request) repostate.RequestID {

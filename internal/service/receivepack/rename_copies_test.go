@@ -9,7 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
-	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/receivepack"
@@ -70,7 +70,7 @@ func TestKeyOfAPushOutlivesRenames(t *testing.T) {
 				}
 				require.Contains(t, sendPush(t, cached, currentName, "key", pushedCommit.Pack), "unknown")
 				require.Equal(t, initialCommit.ID, other.Sync(currentName).GetHeadID())
-				time.Sleep(repolog.RequestLifetime)
+				time.Sleep(commit.RequestLifetime)
 				require.Contains(t, sendPush(t, cached, currentName, "key", pushedCommit.Pack), "ok refs/heads/main")
 			})
 		})
@@ -164,7 +164,7 @@ func TestRejectionHoldsUnderEveryLaterName(t *testing.T) {
 				renameRepository(t, other, names[0], names[1])
 				require.Equal(t, rejection, sendPush(t, cached, names[1], "key", pushedCommit.Pack))
 			}
-			time.Sleep(repolog.RequestLifetime)
+			time.Sleep(commit.RequestLifetime)
 			require.Contains(t, sendPush(t, cached, thirdName, "key", pushedCommit.Pack), "ok refs/heads/main")
 		})
 	}

@@ -108,7 +108,7 @@ func TestPushThatFollowsARenameKeepsThePreconditionsOfItsArrival(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		other.Push(newName, "main", initialCommit, pushedCommit)
 		other.Push(newName, "main", pushedCommit, initialCommit)
-		require.Contains(t, <-response, "ng refs/heads/main")
+		require.Contains(t, <-response, "could undo a change")
 		require.Equal(t, initialCommit.ID, other.Sync(newName).GetHeadID())
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
@@ -39,7 +40,7 @@ func describeFailure(err error) string {
 	if errors.Is(err, errConcurrentRename) {
 		return errConcurrentRename.Error()
 	}
-	if errors.Is(err, repolog.ErrUnorderedChange) {
+	if errors.Is(err, commit.ErrUnorderedChange) {
 		return "the server was delayed, and the push could undo a change of its refs or repository that may be newer"
 	}
 	if errors.Is(err, pack.ErrSpool) {
@@ -105,9 +106,9 @@ func (r *reporter) writeOutcome(verdict repostate.Verdict, err error) error {
 		return r.writeRejection(packErr.Error(), repostate.Verdict{Code: repostate.Invalid, Message: packErr.Error()})
 	}
 	switch {
-	case errors.Is(err, repolog.ErrChangedAgain):
+	case errors.Is(err, commit.ErrChangedAgain):
 		return r.writeFatalError(changedAgainMessage)
-	case errors.Is(err, repolog.ErrPossibleResend):
+	case errors.Is(err, commit.ErrPossibleResend):
 		return r.writeFatalError(possibleResendMessage)
 	case errors.Is(err, repolog.ErrOutcomeUnknown):
 		return r.writeFatalError(fmt.Sprintf(unknownOutcomeFormat, describeFailure(err)))

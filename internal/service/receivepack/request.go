@@ -11,9 +11,13 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/git/protocol"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 )
+
+// observedSlotOption is the push option that states commit.Precondition.ObservedSlot.
+const observedSlotOption = "observed-slot"
 
 var errEmptyRequest = errors.New("the client ended its input without a command list")
 
@@ -28,6 +32,8 @@ type request struct {
 	format       object.Format
 	updates      []repostate.RefUpdate
 	options      []string
+	// observedSlot is nil without the observedSlotOption.
+	observedSlot *uint64
 	// missingLargeObjects is set by the validation.
 	missingLargeObjects []string
 }
@@ -86,12 +92,27 @@ func (r *request) readOptions(packets *pktline.Reader, limits ingest.Limits) err
 		if err := limits.CheckReservedOptions(line); err != nil {
 			return err
 		}
+		if err := r.parseObservedSlot(line); err != nil {
+			return err
+		}
 		r.options = append(r.options, line)
 		if size += len(line) + 1; size <= limits.MaxOptionsSize {
 			return nil
 		}
 		return limits.CheckOptions(r.options)
 	})
+}
+
+func (r *request) parseObservedSlot(option string) (err error) {
+	name, value, _ := strings.Cut(option, "=")
+	if strings.ReplaceAll(name, "_", "-") != observedSlotOption { // The API's spelling must not be ignored.
+		return nil
+	}
+	if r.observedSlot != nil {
+		return fmt.Errorf("push option %s is repeated", observedSlotOption)
+	}
+	r.observedSlot, err = commit.ParseObservedSlot(value)
+	return err
 }
 
 // addCommand parses "<old> <new> <name>", which the first time may be followed by NUL and capabilities.

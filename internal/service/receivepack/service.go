@@ -58,8 +58,9 @@ func (s *Service) Advertise(ctx context.Context, repo *repository.Repository, cl
 // response, and would report the rejection of the copy. With an idempotency key it
 // starts with the report or the first keepalive, until which a load balancer can retry.
 func (s *Service) ServeStateless(ctx context.Context, repo *repository.Repository, pusher Pusher, body io.Reader, response io.Writer) error {
-	search, cancelSearch := scheduleSuccessorSearch(ctx, repo, pusher)
-	defer cancelSearch()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pusher.Precondition = repo.Committer.Observe(ctx, pusher.Precondition)
 	input := acquireReader(body)
 	defer releaseReader(input)
 	commands := clientio.NewMeteredReader(ctx, input)
@@ -85,7 +86,7 @@ func (s *Service) ServeStateless(ctx context.Context, repo *repository.Repositor
 			_ = protocol.FlushOutput(response) // After a failure, writing the report fails too.
 		}
 		reporter.startKeepalive()
-		verdict, err = s.executeFollowingRename(ctx, repo, pusher, request, received, search)
+		verdict, err = s.executeFollowingRename(ctx, repo, pusher, request, received)
 	}
 	reporter.writeWarning(verdict, err)
 	return reporter.finishPush(ctx, input, verdict, err)
@@ -127,7 +128,10 @@ func (s *Service) execute(ctx context.Context, repo *repository.Repository, push
 	} else {
 		push.RequiresRepository = true // It only deletes refs.
 	}
-	push.ConfirmAccess, push.ObservedSlot = pusher.confirmAccess, pusher.observedSlot
+	push.ConfirmAccess, push.Precondition = pusher.confirmAccess, pusher.Precondition
+	if request.observedSlot != nil {
+		push.Precondition.ObservedSlot = request.observedSlot
+	}
 	result, err := s.ingester.Push(ctx, repo, push)
 	if _, isPackError := errors.AsType[*ingest.PackError](err); isPackError || err == nil && !result.Verdict.IsAccepted() {
 		err = cmp.Or(pusher.confirmAccess(), err) // A rejection reveals refs, and which objects exist.

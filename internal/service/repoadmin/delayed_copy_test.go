@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -23,12 +24,12 @@ func TestStalledKeyedCallReportsWhetherItsKeyWasDecided(t *testing.T) {
 		"rename":  {renameSource, newRenameRequest(targetName, sourceName)},
 		"delete":  {newDeleteRequest(sourceName), newCreateRequest(sourceName)},
 	} {
-		for requestID, expected := range map[repostate.RequestID]error{decidedID: repolog.ErrChangedAgain, unusedID: repolog.ErrUnorderedChange} {
+		for requestID, expected := range map[repostate.RequestID]error{decidedID: commit.ErrChangedAgain, unusedID: commit.ErrUnorderedChange} {
 			t.Run(fmt.Sprint(name, ", request ID ", requestID), func(t *testing.T) {
 				runWithSource(t, func(t *testing.T, _ objstore.Store, other instance) {
 					sendRequests(t, other, newCreateRequest(targetName), deleteTarget)
-					sendRequests(t, instance{other.Instance, other.admin.WithRequestID(decidedID)}, test.send)
-					stalled := instance{other.Instance, other.admin.WithRequestID(requestID).WithArrivalTime(time.Now())}
+					sendRequests(t, instance{other.Instance, other.admin.WithRequest(commit.Request{ID: decidedID})}, test.send)
+					stalled := instance{other.Instance, other.admin.WithRequest(commit.Request{ID: requestID, Precondition: commit.Precondition{ArrivedAt: time.Now()}})}
 					time.Sleep(10 * time.Millisecond)
 					sendRequests(t, other, test.undo)
 					time.Sleep(time.Minute)

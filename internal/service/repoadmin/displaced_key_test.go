@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -31,7 +32,7 @@ func newBusySettingsRequest(name reponame.Name) request {
 	return func(ctx context.Context, i instance) (err error) {
 		for index := 0; index < displacingCount && err == nil; index++ {
 			pattern := fmt.Sprint("release-", index)
-			_, err = i.admin.WithRequestID(repostate.NewRequestID(actor, pattern)).Configure(ctx, actor, name, repoadmin.Changes{Protect: []string{pattern}})
+			_, err = i.admin.WithRequest(commit.Request{ID: repostate.NewRequestID(actor, pattern)}).Configure(ctx, actor, name, repoadmin.Changes{Protect: []string{pattern}})
 		}
 		return err
 	}
@@ -90,10 +91,10 @@ func TestDisplacedCopyIsNeitherAppliedNorRejected(t *testing.T) {
 				resume := pauseBeforeWrite(t, store, keys.UploadsRoot, requests[0])
 				sendRequests(t, other, requests...)
 				events := listEventKinds(t, other)
-				time.Sleep(repolog.RequestLifetime / 2)
-				require.ErrorIs(t, resume(), repolog.ErrChangedAgain)
+				time.Sleep(commit.RequestLifetime / 2)
+				require.ErrorIs(t, resume(), commit.ErrChangedAgain)
 				for _, server := range []instance{outdated, startInstance(t, store), other} {
-					require.ErrorIs(t, requests[0](t.Context(), server), repolog.ErrChangedAgain)
+					require.ErrorIs(t, requests[0](t.Context(), server), commit.ErrChangedAgain)
 				}
 				require.Equal(t, events, listEventKinds(t, other))
 				require.False(t, other.Sync(targetName).Exists())
@@ -134,7 +135,7 @@ func TestDisplacedKeyLastsForItsLifetimeEvenIfItsSlotIsUnreadable(t *testing.T) 
 		})
 		require.ErrorIs(t, requests[0](t.Context(), startInstance(t, failingStore)), repolog.ErrOutcomeUnknown)
 		require.True(t, other.Sync(sourceName).Exists())
-		time.Sleep(repolog.RequestLifetime + time.Second)
+		time.Sleep(commit.RequestLifetime + time.Second)
 		sendRequests(t, startInstance(t, store), requests[0])
 		require.False(t, other.Sync(sourceName).Exists())
 	})

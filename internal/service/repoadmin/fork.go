@@ -1,7 +1,6 @@
 package repoadmin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
@@ -10,6 +9,7 @@ import (
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -18,8 +18,9 @@ import (
 type repositoryPair struct {
 	actor          string
 	source, target observedRepository
-	// creationID is the request ID of the target's Create.
-	creationID repostate.RequestID
+	// creationID and checkCreationAccess are for the target's Create. A rename has neither.
+	creationID          repostate.RequestID
+	checkCreationAccess func(context.Context) error
 }
 
 func checkNamesDiffer(source, target reponame.Name) error {
@@ -48,14 +49,14 @@ func (s *Service) Fork(ctx context.Context, actor string, source, target reponam
 	if err := checkNamesDiffer(source, target); err != nil {
 		return nil, err
 	}
-	pair := repositoryPair{actor: actor, creationID: s.requestID}
+	pair := repositoryPair{actor: actor, creationID: s.request.ID, checkCreationAccess: s.request.CheckAccess}
 	var group errgroup.Group
 	group.Go(panicguard.Wrap(func() (err error) {
 		pair.source, err = s.observeRepository(ctx, source)
 		return err
 	}))
 	group.Go(panicguard.Wrap(func() (err error) {
-		pair.target, err = s.observeName(ctx, target)
+		pair.target, err = s.withoutStatedSlot().observeName(ctx, target)
 		return err
 	}))
 	if err := group.Wait(); err != nil {
@@ -68,10 +69,10 @@ func (s *Service) Fork(ctx context.Context, actor string, source, target reponam
 		return s.describeWrite(ctx, actor, target, nil, err)
 	}
 	creation := &repostate.Operation{Actor: actor, Create: &repostate.Create{Settings: repostate.Settings{ForkedFrom: source}}}
-	if err := cmp.Or(s.checkDelayedOperation(ctx, pair.target, creation), s.checkCreatedBeforeArrival(ctx, pair.source)); err != nil {
+	if err := pair.target.write.CheckOrder(ctx, creation); err != nil {
 		return s.describeWrite(ctx, actor, target, nil, err)
 	}
-	state, err := pair.createCopy(ctx, pair.target.state.Slot, func(pinned *repostate.State) repostate.Settings {
+	state, err := pair.createCopy(ctx, pair.target.observedSlot, pair.source.commitFirstStep, func(pinned *repostate.State) repostate.Settings {
 		return repostate.Settings{
 			Format: pinned.Format, FormatIsUndecided: pinned.FormatIsUndecided, MissingLFSObjects: pinned.MissingLFSObjects,
 			Head: pinned.Head, HeadIsExplicit: pinned.HeadIsExplicit, ForkedFrom: source, OriginSlot: pinned.Slot,
@@ -83,7 +84,10 @@ func (s *Service) Fork(ctx context.Context, actor string, source, target reponam
 // createCopy pins the source and creates the target from the pinned state, unless its name was taken
 // after freeSlot. A crash between the two leaves a pin, which collection removes after it has
 // fenced the target. A paused call then gets Revalidate, and needs a new pin.
-func (p *repositoryPair) createCopy(ctx context.Context, freeSlot uint64, getSettings func(pinned *repostate.State) repostate.Settings) (*repostate.State, error) {
+func (p *repositoryPair) createCopy(
+	ctx context.Context, freeSlot uint64, commitPin func(context.Context, repostate.Operation) (*repostate.State, error),
+	getSettings func(pinned *repostate.State) repostate.Settings,
+) (*repostate.State, error) {
 	if memory := repository.EstimateRefListMemory(ctx, p.source.state); memory > 0 {
 		lease, err := admission.Reserve(admission.Demote(ctx), admission.Memory, memory)
 		if err != nil {
@@ -94,7 +98,7 @@ func (p *repositoryPair) createCopy(ctx context.Context, freeSlot uint64, getSet
 	for {
 		targetState := p.target.Log.NewCursor().State
 		addPin := &repostate.AddPin{Holder: p.target.Name, HolderSlot: targetState.Slot}
-		pinned, err := p.source.commitOperation(ctx, repostate.Operation{Actor: p.actor, AddPin: addPin})
+		pinned, err := commitPin(ctx, repostate.Operation{Actor: p.actor, AddPin: addPin})
 		if err != nil {
 			return nil, err
 		}
@@ -105,7 +109,7 @@ func (p *repositoryPair) createCopy(ctx context.Context, freeSlot uint64, getSet
 		create := refs.NewCopy(p.source.Name)
 		create.Settings = getSettings(pinned)
 		operation := repostate.Operation{Actor: p.actor, RequestID: p.creationID, Create: create}
-		created, err := submitOperation(ctx, p.target.Repository, targetState, freeSlot, operation)
+		created, err := p.commitCreation(ctx, targetState, freeSlot, operation)
 		if err == nil {
 			p.target.Log.StoreRefTable(ctx, p.target.Log.NewCursor().State)
 		} else if isRejection(err) {
@@ -116,6 +120,15 @@ func (p *repositoryPair) createCopy(ctx context.Context, freeSlot uint64, getSet
 			return created, err
 		}
 	}
+}
+
+// commitCreation returns a Revalidate verdict as a rejection, because the creation then needs another pin.
+func (p *repositoryPair) commitCreation(ctx context.Context, state *repostate.State, freeSlot uint64, operation repostate.Operation) (*repostate.State, error) {
+	if err := p.target.evaluateOperation(state, freeSlot, &operation); err != nil {
+		return nil, err
+	}
+	write := p.target.startWrite(ctx, &operation, p.checkCreationAccess)
+	return p.target.getStateAfter(write.CommitOnce(ctx, commit.Upload{Operation: operation}))
 }
 
 func (p *repositoryPair) checkTargetIsFree() error {

@@ -5,36 +5,31 @@ import (
 	"context"
 	"errors"
 
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// WithRequestID returns a Service for one write, which applies at most once among the requests with id, unless that is 0.
-func (s *Service) WithRequestID(id repostate.RequestID) *Service {
-	service := *s
-	service.requestID = id
-	return &service
-}
-
 // ConfirmRejection takes the error of a write to name with updates, which may be empty. If that is
 // a rejection, it returns the outcome of an earlier copy, or else makes the rejection that of later ones.
-// The outcome of an earlier copy also replaces repolog.ErrUnorderedChange.
+// The outcome of an earlier copy also replaces commit.ErrUnorderedChange.
 func (s *Service) ConfirmRejection(ctx context.Context, actor string, name reponame.Name, updates []repostate.RefUpdate, writeErr error) (repolog.Result, error) {
-	if s.isDelayedCopy(writeErr) {
-		result, err := s.openRepository(name).Log.ReplayDelayedRequest(ctx, actor, s.requestID)
-		return result, cmp.Or(err, CheckVerdict(name, result.Verdict))
-	}
-	rejection, found := errors.AsType[*RejectionError](writeErr)
-	if !found || s.requestID == 0 {
+	if s.request.ID == 0 || !isRejection(writeErr) && !s.isDelayedCopy(writeErr) {
 		return repolog.Result{}, writeErr
 	}
-	log := s.openRepository(name).Log
-	state, err := log.ReadState(ctx, repolog.Fresh) // The Log that the write read may have been evicted since.
-	if err != nil {
+	request := commit.Request{Actor: actor, ID: s.request.ID, Precondition: s.request.Precondition}
+	request.Precondition.ObservedSlot = new(uint64) // A refusal depends on no slot.
+	write := s.openRepository(name).Committer.StartWrite(ctx, request)
+	rejection, found := errors.AsType[*RejectionError](writeErr)
+	if !found {
+		result, err := write.ReplayLateWrite(ctx)
+		return result, cmp.Or(err, CheckVerdict(name, result.Verdict))
+	}
+	if _, err := write.ReadState(ctx); err != nil { // The Log that the write read may have been evicted since.
 		return repolog.Result{}, err
 	}
-	result, err := log.NewObservation(state.Slot).Refuse(ctx, actor, s.requestID, repostate.NewRefusal(rejection.Verdict, updates))
+	result, err := write.Refuse(ctx, repostate.NewRefusal(rejection.Verdict, updates))
 	if err != nil {
 		return repolog.Result{}, err
 	}
@@ -43,7 +38,7 @@ func (s *Service) ConfirmRejection(ctx context.Context, actor string, name repon
 
 // isDelayedCopy reports whether the request has an ID, and err refuses it because of a delay.
 func (s *Service) isDelayedCopy(err error) bool {
-	return s.requestID != 0 && errors.Is(err, repolog.ErrUnorderedChange)
+	return s.request.ID != 0 && errors.Is(err, commit.ErrUnorderedChange)
 }
 
 // describeWrite is describeResult for the outcome of a write whose request ID is in the log of name.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -33,7 +33,7 @@ func newKeyedPushRequest(key, branch string, from, to maintenancetest.Commit) re
 
 func addKey(send request) request {
 	return func(ctx context.Context, i instance) error {
-		i.admin = i.admin.WithRequestID(repostate.NewRequestID(actor, "key"))
+		i.admin = i.admin.WithRequest(commit.Request{ID: repostate.NewRequestID(actor, "key")})
 		return send(ctx, i)
 	}
 }
@@ -78,7 +78,7 @@ func TestRacingCopiesApplyOnceAndALateOneIsNotAppliedAgain(t *testing.T) {
 				copies.Wait()
 				sendRequests(t, other, requests...)
 				events := listEventKinds(t, other)
-				require.ErrorIs(t, send(t.Context(), startInstance(t, store)), repolog.ErrChangedAgain)
+				require.ErrorIs(t, send(t.Context(), startInstance(t, store)), commit.ErrChangedAgain)
 				require.Equal(t, events, listEventKinds(t, other))
 				require.False(t, other.Sync(targetName).Exists())
 				maintenancetest.RequireIntact(t, store, sourceName)
@@ -103,7 +103,7 @@ func TestCopyOfARejectedPushIsRejectedUntilItsKeyExpires(t *testing.T) {
 		requireCode(t, repostate.Stale, send(t.Context(), other))
 		sendRequests(t, other, newPushRequest("main", firstCommit, secondCommit))
 		requireCode(t, repostate.Stale, send(t.Context(), startInstance(t, store)))
-		time.Sleep(repolog.RequestLifetime)
+		time.Sleep(commit.RequestLifetime)
 		sendRequests(t, other, send, send)
 		require.Equal(t, firstCommit.ID, other.Sync(sourceName).GetHeadID())
 	})

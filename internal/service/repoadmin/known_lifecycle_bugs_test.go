@@ -13,6 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance"
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -23,7 +24,7 @@ func resumeCreationAfterImmediateDeletion(t *testing.T, writerSkew time.Duration
 		writer, err := node.New(store, node.Options{Logs: repolog.Options{ReadWallClock: func() time.Time { return time.Now().Add(writerSkew) }}})
 		require.NoError(t, err)
 		defer writer.Close()
-		stalled := instance{other.Instance, other.admin.WithArrivalTime(time.Now())}
+		stalled := instance{other.Instance, other.admin.WithRequest(commit.Request{Precondition: commit.Precondition{ArrivedAt: time.Now()}})}
 		time.Sleep(time.Millisecond) // The resolution of timestamps.
 		sendRequests(t, instance{admin: writer.Admin}, newCreateRequest(targetName), newDeleteRequest(targetName))
 		time.Sleep(time.Minute)
@@ -40,7 +41,7 @@ func TestStalledCreationIsRejectedForACreationInItsFirstSecond(t *testing.T) {
 }
 
 func TestStalledCreationIsRejectedForAnImmediateDeletionByASkewedWriter(t *testing.T) {
-	knownbug.ExpectFailure(t, resumeCreationAfterImmediateDeletion(t, -time.Second), "was applied")
+	require.NoError(t, resumeCreationAfterImmediateDeletion(t, -time.Second))
 }
 
 // checkRedirectCost renames the source, runs prepare, and lets freeTarget rename the target before that name is reused.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -33,21 +34,19 @@ func (s *Service) Rename(ctx context.Context, actor string, source, target repon
 	if err := checkNamesDiffer(source, target); err != nil {
 		return nil, err
 	}
-	r := &rename{repositoryPair: repositoryPair{actor: actor}, requestID: s.requestID}
+	r := &rename{repositoryPair: repositoryPair{actor: actor}, requestID: s.request.ID}
 	// In this order, the target's state includes every step that the source's state implies.
 	if r.source, err = s.observeRepository(ctx, source); err != nil {
 		return nil, err
 	}
-	if r.target, err = s.observeName(ctx, target); err != nil {
+	if r.target, err = s.withoutStatedSlot().observeName(ctx, target); err != nil {
 		return nil, err
 	}
 	if err := s.finishIncomingRename(ctx, r.source); err != nil {
 		return nil, err
 	}
 	if r.source.state.Exists() && !r.target.state.Exists() {
-		verdict, err := r.target.Log.CheckNameIsListed(ctx)
-		creation := &repostate.Operation{Actor: actor, Create: &repostate.Create{Settings: repostate.Settings{RenamedFrom: source}}}
-		r.startErr = cmp.Or(err, CheckVerdict(target, verdict), s.checkCreatedBeforeArrival(ctx, r.source), s.checkDelayedOperation(ctx, r.target, creation))
+		r.startErr = r.checkTarget(ctx)
 	}
 	initial := r.source.state
 	state, err := r.runRename(ctx)
@@ -57,7 +56,7 @@ func (s *Service) Rename(ctx context.Context, actor string, source, target repon
 			return nil, confirmErr
 		}
 		if r.frozen == nil && initial.Status == repostate.Redirected && initial.FrozenSlot == earlierCopy.State.FrozenSlot {
-			return nil, repolog.ErrChangedAgain // The call would have joined that rename if the target still held the repository.
+			return nil, commit.ErrChangedAgain // The call would have joined that rename if the target still held the repository.
 		}
 		state, err = r.finishRename(ctx, earlierCopy.State) // A redirect keeps the fields of its freeze.
 	}
@@ -65,6 +64,17 @@ func (s *Service) Rename(ctx context.Context, actor string, source, target repon
 		err = fmt.Errorf("%w: rename is incomplete: %w", repolog.ErrOutcomeUnknown, err)
 	}
 	return describeResult(target, state, err)
+}
+
+// checkTarget returns the reason, if any, why the call may not take the free name of the target.
+func (r *rename) checkTarget(ctx context.Context) error {
+	if verdict, err := r.target.Log.CheckNameIsListed(ctx); err != nil || !verdict.IsAccepted() {
+		return cmp.Or(err, CheckVerdict(r.target.Name, verdict))
+	}
+	if r.target.state.CreatedSlot > r.target.observedSlot {
+		return r.newTargetTakenError()
+	}
+	return r.target.write.CheckOrder(ctx, &repostate.Operation{Create: &repostate.Create{Settings: repostate.Settings{RenamedFrom: r.source.Name}}})
 }
 
 // freezeSource starts the rename, or joins the same one, and returns the frozen or redirected state.
@@ -77,7 +87,7 @@ func (r *rename) freezeSource(ctx context.Context) (*repostate.State, error) {
 	operation := repostate.Operation{Actor: r.actor, RequestID: r.requestID, ValidatedAt: r.source.state.Slot, Freeze: freeze}
 	rejection := cmp.Or(CheckVerdict(r.source.Name, r.source.state.EvaluateOperation(&operation)), r.checkTargetIsFree(), r.startErr)
 	if rejection == nil {
-		frozen, err := r.source.commitOperation(ctx, operation)
+		frozen, err := r.source.commitFirstStep(ctx, operation)
 		if !isRejection(err) {
 			r.isRecorded = r.isRecorded || err == nil
 			return frozen, err
@@ -101,7 +111,7 @@ func (r *rename) joinRename(ctx context.Context, frozen *repostate.State) (*repo
 		}
 	}
 	join := repostate.Operation{Actor: r.actor, RequestID: r.requestID, ValidatedAt: frozen.Slot, JoinRename: &repostate.JoinRename{FrozenSlot: frozen.FrozenSlot}}
-	result, err := r.source.Log.NewObservation(frozen.Slot).Submit(ctx, join, nil)
+	result, err := r.source.startWrite(ctx, &join, nil).CommitOperation(ctx, join)
 	if err := cmp.Or(err, CheckVerdict(r.source.Name, result.Verdict)); err != nil {
 		return nil, err
 	}
@@ -144,6 +154,7 @@ func (r *rename) runRename(ctx context.Context) (*repostate.State, error) {
 func (r *rename) finishRename(ctx context.Context, frozen *repostate.State) (*repostate.State, error) {
 	created, err := r.endRename(ctx, frozen)
 	if isRejection(err) && r.source.state != nil && !r.target.state.Exists() && r.target.state.CreatedSlot > frozen.RenameTargetSlot {
+		r.source.observedSlot = r.source.state.Slot
 		return r.runRename(ctx)
 	}
 	return created, err
@@ -176,7 +187,7 @@ func (r *rename) createTarget(ctx context.Context) (*repostate.State, error) {
 			return nil, err
 		}
 	}
-	created, err := r.createCopy(ctx, r.frozen.RenameTargetSlot, func(pinned *repostate.State) repostate.Settings {
+	created, err := r.createCopy(ctx, r.frozen.RenameTargetSlot, r.source.commitOperation, func(pinned *repostate.State) repostate.Settings {
 		return getRenamedSettings(pinned, repository.GetRename(r.source.Name, r.frozen))
 	})
 	if !isRejection(err) {

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/keys"
-	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -73,7 +73,7 @@ func TestNoCopyIsRejectedAfterOneHasStartedOrJoinedARename(t *testing.T) {
 func TestCopyOfARenameThatFoundItsRedirectIsNotAppliedLater(t *testing.T) {
 	runWithSource(t, func(t *testing.T, store objstore.Store, other instance) {
 		sendRequests(t, other, renameSource, renameSourceWithKey, newRenameRequest(targetName, sourceName))
-		require.ErrorIs(t, renameSourceWithKey(t.Context(), other), repolog.ErrChangedAgain)
+		require.ErrorIs(t, renameSourceWithKey(t.Context(), other), commit.ErrChangedAgain)
 		requireFirstCommit(t, store, sourceName)
 	})
 }
@@ -91,7 +91,7 @@ func TestCopyOfARenameDoesNotDescribeATargetThatIsGone(t *testing.T) {
 	for _, change := range []request{newDeleteRequest(targetName), newRenameRequest(targetName, "team/third")} {
 		runWithSource(t, func(t *testing.T, _ objstore.Store, other instance) {
 			sendRequests(t, other, addKey(renameSource), addKey(renameSource), change)
-			require.ErrorIs(t, addKey(renameSource)(t.Context(), other), repolog.ErrChangedAgain)
+			require.ErrorIs(t, addKey(renameSource)(t.Context(), other), commit.ErrChangedAgain)
 		})
 	}
 }

@@ -36,6 +36,7 @@ func (s *Service) finishIncomingRename(ctx context.Context, repo observedReposit
 	if repo.state.RenamedFrom == "" {
 		return nil
 	}
+	s = s.withoutStatedSlot()
 	source, err := s.observeRepository(ctx, repo.state.RenamedFrom)
 	if errors.Is(err, repostate.ErrDamaged) { // That name serves nothing.
 		return nil

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
@@ -37,7 +37,7 @@ func TestLimitOfProtectedPatternsCountsTheResultingSet(t *testing.T) {
 		sendRequests(t, other, addKey(protectAll), addKey(protectAll), protectAll)
 		requireCode(t, repostate.Invalid, newConfigureRequest(repoadmin.Changes{Protect: patterns[1000:]})(t.Context(), other))
 		sendRequests(t, other, newConfigureRequest(repoadmin.Changes{Protect: patterns[1000:], Unprotect: patterns[:1]}))
-		require.ErrorIs(t, addKey(protectAll)(t.Context(), other), repolog.ErrChangedAgain)
+		require.ErrorIs(t, addKey(protectAll)(t.Context(), other), commit.ErrChangedAgain)
 		require.Len(t, other.Sync(sourceName).Protected, 1000)
 	})
 }

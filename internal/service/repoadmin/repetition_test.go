@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/commit"
 )
 
 func TestStalledCopyFailsOnlyIfItsRepetitionIsUndoneAfterItsArrival(t *testing.T) {
@@ -25,14 +25,16 @@ func TestStalledCopyFailsOnlyIfItsRepetitionIsUndoneAfterItsArrival(t *testing.T
 				runWithSource(t, func(t *testing.T, _ objstore.Store, other instance) {
 					sendRequests(t, other, newCreateRequest(targetName), deleteTarget, test.send)
 					time.Sleep(retryDelay)
-					earlier := instance{other.Instance, other.admin.WithArrivalTime(time.Now())}
+					earlier := instance{other.Instance, other.admin.WithRequest(commit.Request{Precondition: commit.Precondition{ArrivedAt: time.Now()}})}
 					time.Sleep(10 * time.Millisecond)
 					sendRequests(t, other, test.undo)
-					later := instance{other.Instance, other.admin.WithArrivalTime(time.Now())}
+					time.Sleep(orderMargin)
+					sampleStoreClock(other)
+					later := instance{other.Instance, other.admin.WithRequest(commit.Request{Precondition: commit.Precondition{ArrivedAt: time.Now()}})}
 					time.Sleep(time.Minute)
-					other.Node.Clock.AddSample(time.Now().Truncate(time.Second), time.Now())
+					sampleStoreClock(other)
 
-					require.ErrorIs(t, test.send(t.Context(), earlier), repolog.ErrUnorderedChange)
+					require.ErrorIs(t, test.send(t.Context(), earlier), commit.ErrUnorderedChange)
 					require.NoError(t, test.send(t.Context(), later))
 				})
 			})

@@ -37,7 +37,10 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 	if err := cmp.Or(refname.Validate(refName), refname.ValidateFetchable(refName)); err != nil {
 		return nil, newRejection(name, repostate.Invalid, "%v", err)
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	repo := s.openRepository(name)
+	precondition := repo.Committer.Observe(ctx, s.request.Precondition)
 	state, err := LoadExisting(ctx, repo)
 	if err == nil && (slot < state.CreatedSlot || slot > state.Slot) {
 		err = newRejection(name, repostate.Invalid, "slot %d is outside the repository's history, slots %d to %d", slot, state.CreatedSlot, state.Slot)
@@ -49,32 +52,28 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 	if err != nil {
 		return nil, err
 	}
-	pastID, replacedSlot, err := findPastValue(ctx, repo, state, refName, slot)
+	pastID, err := findPastValue(ctx, repo, state, refName, slot)
 	if err != nil {
 		return nil, err
 	}
 	if pastID.IsZero() {
 		return describeRestoration(s.ConfirmRejection(ctx, actor, name, nil, newRejection(name, repostate.NotFound, "%s did not exist after slot %d", refName, slot)))
 	}
-	if pastID == current.ID && s.requestID == 0 {
+	if pastID == current.ID && s.request.ID == 0 {
 		return &RefRestoration{Ref: refName, Old: pastID.String(), New: pastID.String(), Slot: state.Slot}, nil
-	}
-	if pastID != current.ID {
-		if err := repo.Log.CheckRefPrecedesArrival(ctx, state, refName, pastID, replacedSlot); err != nil {
-			return nil, repolog.MarkUnknownIfKeyed(err, s.requestID)
-		}
 	}
 	result, err := s.ingester.Push(ctx, repo, ingest.Request{
 		Actor:              actor,
 		IsRefLimited:       options.IsRefLimited,
 		Format:             state.Format,
 		Updates:            []repostate.RefUpdate{{Name: refName, Old: current.ID, New: pastID}},
-		Options:            []string{fmt.Sprintf("restore-slot=%d", slot)},
+		Options:            []string{fmt.Sprint(repostate.RestoreOptionPrefix, slot)},
 		RequiresRepository: true,
 		RestoresRefs:       true,
-		RequestID:          s.requestID,
+		RequestID:          s.request.ID,
 		CopyKind:           ingest.SameNames,
-		ObservedSlot:       state.Slot,
+		Precondition:       precondition.WithFreshState(state),
+		ConfirmAccess:      func() error { return s.checkAccess(ctx) },
 	})
 	if err != nil {
 		return nil, err
@@ -83,6 +82,13 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 		return nil, newRejection(name, repostate.NotFound, "the value of %s after slot %d is past its retention period: %s", refName, slot, result.Verdict.Message)
 	}
 	return describeRestoration(result, CheckVerdict(name, result.Verdict))
+}
+
+func (s *Service) checkAccess(ctx context.Context) error {
+	if s.request.CheckAccess == nil {
+		return nil
+	}
+	return s.request.CheckAccess(ctx)
 }
 
 func describeRestoration(result repolog.Result, err error) (*RefRestoration, error) {
@@ -94,12 +100,12 @@ func describeRestoration(result repolog.Result, err error) (*RefRestoration, err
 	return &RefRestoration{Ref: update.Name, Old: push.Format.FormatID(update.Old), New: update.New.String(), Slot: result.Slot}, nil
 }
 
-// findPastValue returns the old value of the ref's first update after slot, and the slot of that update.
+// findPastValue returns the old value of the ref's first update after slot.
 // It needs no checkpoint, and reads only the slots up to that update.
-func findPastValue(ctx context.Context, repo *repository.Repository, state *repostate.State, refName string, slot uint64) (object.ID, uint64, error) {
+func findPastValue(ctx context.Context, repo *repository.Repository, state *repostate.State, refName string, slot uint64) (object.ID, error) {
 	current, err := repo.Log.GetRef(ctx, state, refName)
 	if err != nil {
-		return object.ID{}, 0, err
+		return object.ID{}, err
 	}
 	lastSlot := state.Slot
 	if !current.ID.IsZero() {
@@ -107,7 +113,7 @@ func findPastValue(ctx context.Context, repo *repository.Repository, state *repo
 	}
 	for record, err := range repo.Log.ReadRecords(ctx, slot+1, lastSlot) {
 		if err != nil {
-			return object.ID{}, 0, err
+			return object.ID{}, err
 		}
 		for _, decision := range record.Decisions {
 			if decision.Operation.Push == nil || !decision.Verdict.IsAccepted() {
@@ -115,10 +121,10 @@ func findPastValue(ctx context.Context, repo *repository.Repository, state *repo
 			}
 			for _, update := range decision.Operation.Push.Updates {
 				if update.Name == refName {
-					return update.Old, record.Slot, nil
+					return update.Old, nil
 				}
 			}
 		}
 	}
-	return current.ID, 0, nil
+	return current.ID, nil
 }

@@ -6,10 +6,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -22,9 +22,16 @@ type Service struct {
 	clock          *objstore.Clock
 	openRepository func(reponame.Name) *repository.Repository
 	ingester       *ingest.Service
-	requestID      repostate.RequestID
-	// arrivedAt is zero if a request starts with its call.
-	arrivedAt time.Time
+	// request describes the write that the Service is for. Its Actor is unused.
+	request commit.Request
+}
+
+// WithRequest returns a Service for one write. A stated slot is one of the
+// repository that the call names first, which is the source of a fork or rename.
+func (s *Service) WithRequest(request commit.Request) *Service {
+	service := *s
+	service.request = request
+	return &service
 }
 
 // NewService returns a Service for the repositories in store.

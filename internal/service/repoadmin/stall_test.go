@@ -8,11 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/keys"
-	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -29,7 +28,7 @@ func writeCreationAndDeletion(t *testing.T, store objstore.Store, state *reposta
 	}
 }
 
-func TestStalledPushConflictsOnlyWithChangesAfterItsArrival(t *testing.T) {
+func TestStalledPushFailsOnlyIfItMayBeARepetition(t *testing.T) {
 	for name, scenario := range map[string]struct {
 		// changeDelay is the time from the arrival to the changes, or 0 if they precede it.
 		stallDuration, changeDelay, clockOffset time.Duration
@@ -38,16 +37,20 @@ func TestStalledPushConflictsOnlyWithChangesAfterItsArrival(t *testing.T) {
 		isRepeated bool
 		expected   error
 	}{
-		"another actor, short stall":        {stallDuration: 20 * time.Second},
-		"another actor, long stall":         {stallDuration: 3 * time.Minute},
-		"earlier changes, short stall":      {stallDuration: 20 * time.Second, actor: "tester"},
-		"earlier changes, long stall":       {stallDuration: 3 * time.Minute, actor: "tester"},
-		"earlier equal push":                {stallDuration: 20 * time.Second, actor: "tester", isRepeated: true},
-		"later changes":                     {20 * time.Second, 10 * time.Millisecond, 0, "", false, repolog.ErrUnorderedChange},
-		"later changes, within the skew":    {20 * time.Second, 10 * time.Millisecond, -time.Second, "", false, repolog.ErrUnorderedChange},
-		"later changes, with clock skew":    {time.Minute, 5 * time.Second, -time.Hour, "", false, repolog.ErrUnorderedChange},
-		"later own changes":                 {20 * time.Second, 10 * time.Millisecond, 0, "tester", false, repolog.ErrUnorderedChange},
-		"later repetition, with clock skew": {time.Minute, 5 * time.Second, -time.Hour, "tester", true, repolog.ErrUnorderedChange},
+		"another actor, short stall":                 {stallDuration: 20 * time.Second},
+		"another actor, long stall":                  {stallDuration: 3 * time.Minute},
+		"earlier changes, short stall":               {stallDuration: 20 * time.Second, actor: "tester"},
+		"earlier changes, long stall":                {stallDuration: 3 * time.Minute, actor: "tester"},
+		"equal push of unproven order":               {stallDuration: 20 * time.Second, actor: "tester", isRepeated: true, expected: commit.ErrUnorderedChange},
+		"later changes":                              {20 * time.Second, 10 * time.Millisecond, 0, "", true, commit.ErrUnorderedChange},
+		"later changes, new commit":                  {20 * time.Second, 10 * time.Millisecond, 0, "", false, nil},
+		"later changes, within the skew":             {20 * time.Second, 10 * time.Millisecond, -time.Second, "", true, commit.ErrUnorderedChange},
+		"later changes, within the skew, new commit": {20 * time.Second, 10 * time.Millisecond, -time.Second, "", false, nil},
+		"later changes, with clock skew":             {time.Minute, 5 * time.Second, -time.Hour, "", true, commit.ErrUnorderedChange},
+		"later changes, with clock skew, new commit": {time.Minute, 5 * time.Second, -time.Hour, "", false, nil},
+		"later own changes":                          {20 * time.Second, 10 * time.Millisecond, 0, "tester", true, commit.ErrUnorderedChange},
+		"later own changes, new commit":              {20 * time.Second, 10 * time.Millisecond, 0, "tester", false, nil},
+		"later repetition, with clock skew":          {time.Minute, 5 * time.Second, -time.Hour, "tester", true, commit.ErrUnorderedChange},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var pushErr error
@@ -76,9 +79,6 @@ func TestStalledPushConflictsOnlyWithChangesAfterItsArrival(t *testing.T) {
 				}
 				pushErr = <-done
 			})
-			if scenario.expected == nil && scenario.isRepeated {
-				knownbug.ExpectFailure(t, pushErr, "the repository changed while the request was delayed")
-			}
 			require.ErrorIs(t, pushErr, scenario.expected)
 		})
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/commit"
 )
 
 // emptyPageStore starts each listing with a page that has only a token.
@@ -31,7 +32,7 @@ func TestStalledRequestContinuesAfterAnEmptyPage(t *testing.T) {
 		require.NoError(t, err)
 		defer server.Close()
 		time.Sleep(time.Minute)
-		stalled := instance{admin: server.Admin.WithArrivalTime(time.Now())}
+		stalled := instance{admin: server.Admin.WithRequest(commit.Request{Precondition: commit.Precondition{ArrivedAt: time.Now()}})}
 		time.Sleep(time.Minute)
 		require.NoError(t, newDeleteRequest(sourceName)(t.Context(), stalled))
 	})

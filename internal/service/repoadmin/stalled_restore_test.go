@@ -2,8 +2,6 @@ package repoadmin_test
 
 import (
 	"context"
-	"io"
-	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,10 +9,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/process/pause"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -35,7 +32,7 @@ func TestDelayedRefRestorationFailsOnlyAfterAnUnorderedChange(t *testing.T) {
 	}{
 		"keyed, stall and push":      {stallDuration: delay, unknownValues: []maintenancetest.Commit{third}, requestID: 1, expected: repolog.ErrOutcomeUnknown},
 		"stall":                      {stallDuration: delay},
-		"stall, repetition and push": {stallDuration: delay, unknownValues: []maintenancetest.Commit{base, third}, expected: repolog.ErrUnorderedChange},
+		"stall, repetition and push": {stallDuration: delay, unknownValues: []maintenancetest.Commit{base, third}, expected: commit.ErrUnorderedChange},
 		"rollback and slow search":   {searchDuration: delay, unknownValues: []maintenancetest.Commit{third, second}},
 	} {
 		t.Run(description, func(t *testing.T) {
@@ -58,10 +55,10 @@ func TestDelayedRefRestorationFailsOnlyAfterAnUnorderedChange(t *testing.T) {
 					writer.Push(name, "main", tip, next)
 					tip = next
 				}
-				ctx, body := restorer.Open(name).Log.WatchBody(context.WithValue(t.Context(), requestKey{}, true), http.NoBody)
-				_, _ = io.ReadAll(body)
+				ctx := context.WithValue(t.Context(), requestKey{}, true)
+				precondition := restorer.Open(name).Committer.Observe(t.Context(), commit.Precondition{})
 				time.Sleep(test.stallDuration)
-				_, err := restorer.Node.Admin.WithRequestID(test.requestID).RestoreRef(ctx, "operator", name, repoadmin.RestoreRefOptions{Ref: "main", Slot: 1})
+				_, err := restorer.Node.Admin.WithRequest(commit.Request{ID: test.requestID, Precondition: precondition}).RestoreRef(ctx, "operator", name, repoadmin.RestoreRefOptions{Ref: "main", Slot: 1})
 				require.ErrorIs(t, err, test.expected)
 				if err == nil {
 					tip = base
@@ -86,8 +83,9 @@ func restoreAfterChanges(t *testing.T, isPaused, isLastChangeLater bool, commitI
 		restorer.Sync(name)
 		restorer.Node.Clock.AddSample(time.Now().Truncate(time.Second), time.Now())
 		ctx, tip := t.Context(), commits[0]
+		var precondition commit.Precondition
 		if isPaused {
-			ctx = pause.WithStart(ctx, time.Now())
+			precondition.PausedAt = time.Now()
 		}
 		pushCommits := func(indexes []int) {
 			for _, index := range indexes {
@@ -101,11 +99,11 @@ func restoreAfterChanges(t *testing.T, isPaused, isLastChangeLater bool, commitI
 			earlierCount--
 		}
 		pushCommits(commitIndexes[:earlierCount])
-		ctx, body := restorer.Open(name).Log.WatchBody(ctx, http.NoBody)
-		_, _ = io.ReadAll(body)
+		time.Sleep(orderMargin)
+		precondition = restorer.Open(name).Committer.Observe(ctx, precondition)
 		pushCommits(commitIndexes[earlierCount:])
 		time.Sleep(4 * time.Second)
-		_, err = restorer.Node.Admin.RestoreRef(ctx, "operator", name, repoadmin.RestoreRefOptions{Ref: "topic", Slot: slot})
+		_, err = restorer.Node.Admin.WithRequest(commit.Request{Precondition: precondition}).RestoreRef(ctx, "operator", name, repoadmin.RestoreRefOptions{Ref: "topic", Slot: slot})
 	})
 	return err
 }
@@ -113,20 +111,15 @@ func restoreAfterChanges(t *testing.T, isPaused, isLastChangeLater bool, commitI
 func TestDelayedRefRestorationAppliesAfterEarlierChanges(t *testing.T) {
 	for _, commitIndexes := range [][]int{{1}, {3}, {1, 2}, {1, 3}} {
 		assert.NoError(t, restoreAfterChanges(t, false, false, commitIndexes...), commitIndexes)
-		assert.ErrorIs(t, restoreAfterChanges(t, false, true, commitIndexes...), repolog.ErrUnorderedChange, commitIndexes)
+		assert.ErrorIs(t, restoreAfterChanges(t, false, true, commitIndexes...), commit.ErrUnorderedChange, commitIndexes)
 	}
-	assert.NoError(t, restoreAfterChanges(t, true, false, 1))
-	assert.NoError(t, restoreAfterChanges(t, true, false, 3))
-	assert.ErrorIs(t, restoreAfterChanges(t, true, false, 1, 0, 2), repolog.ErrUnorderedChange)
-	assert.ErrorIs(t, restoreAfterChanges(t, false, true, 1, 0, 3), repolog.ErrUnorderedChange)
+	assert.ErrorIs(t, restoreAfterChanges(t, true, false, 1), commit.ErrUnorderedChange)
+	assert.ErrorIs(t, restoreAfterChanges(t, true, false, 3), commit.ErrUnorderedChange)
+	assert.ErrorIs(t, restoreAfterChanges(t, true, false, 1, 2), commit.ErrUnorderedChange)
+	assert.ErrorIs(t, restoreAfterChanges(t, true, false, 1, 0, 2), commit.ErrUnorderedChange)
+	assert.ErrorIs(t, restoreAfterChanges(t, false, true, 1, 0, 3), commit.ErrUnorderedChange)
 }
 
-// See journal/bug-stall-check-refuses-valid-writes.md.
 func TestDelayedDeliberateRefRestorationIsApplied(t *testing.T) {
-	t.Run("after an undone restoration", func(t *testing.T) {
-		knownbug.ExpectFailure(t, restoreAfterChanges(t, false, false, 1, 0, 2), repolog.ErrUnorderedChange.Error())
-	})
-	t.Run("after two changes during a pause", func(t *testing.T) {
-		knownbug.ExpectFailure(t, restoreAfterChanges(t, true, false, 1, 2), repolog.ErrUnorderedChange.Error())
-	})
+	require.NoError(t, restoreAfterChanges(t, false, false, 1, 0, 2))
 }

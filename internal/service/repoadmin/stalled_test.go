@@ -10,10 +10,17 @@ import (
 
 	"github.com/veltrane/packlog/internal/node"
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repolog"
-	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
+
+// orderMargin is the age from which the store's clock proves that a slot precedes a request.
+const orderMargin = 2 * time.Second
+
+func sampleStoreClock(i instance) {
+	i.Node.Clock.AddSample(time.Now().Truncate(time.Second), time.Now())
+}
 
 func restoreTarget(ctx context.Context, i instance) error {
 	_, err := i.admin.Restore(ctx, actor, targetName, repoadmin.RestoreOptions{})
@@ -24,18 +31,17 @@ func TestStalledRequestIsRejectedOnlyForACreationAfterItsArrival(t *testing.T) {
 	reuseTarget := []request{newCreateRequest(targetName), newDeleteRequest(targetName)}
 	reuseSource := []request{newDeleteRequest(sourceName), newCreateRequest(sourceName)}
 	for name, testCase := range map[string]struct {
-		send         request
-		conflict     []request
-		expectedCode repostate.VerdictCode
+		send     request
+		conflict []request
 	}{
-		"create":        {newCreateRequest(targetName), reuseTarget, repostate.AlreadyExists},
-		"restore":       {restoreTarget, reuseTarget, repostate.AlreadyExists},
-		"fork target":   {forkSource, reuseTarget, repostate.AlreadyExists},
-		"rename target": {renameSource, reuseTarget, repostate.AlreadyExists},
-		"fork source":   {forkSource, reuseSource, repostate.NotFound},
-		"rename source": {renameSource, reuseSource, repostate.NotFound},
-		"delete":        {newDeleteRequest(sourceName), reuseSource, repostate.NotFound},
-		"configure":     {newConfigureRequest(repoadmin.Changes{DefaultBranch: "next"}), reuseSource, repostate.NotFound},
+		"create":        {newCreateRequest(targetName), reuseTarget},
+		"restore":       {restoreTarget, reuseTarget},
+		"fork target":   {forkSource, reuseTarget},
+		"rename target": {renameSource, reuseTarget},
+		"fork source":   {forkSource, reuseSource},
+		"rename source": {renameSource, reuseSource},
+		"delete":        {newDeleteRequest(sourceName), reuseSource},
+		"configure":     {newConfigureRequest(repoadmin.Changes{DefaultBranch: "next"}), reuseSource},
 	} {
 		for _, skew := range []time.Duration{-25 * time.Second, 0, 25 * time.Second} {
 			t.Run(fmt.Sprint(name, ", skew ", skew), func(t *testing.T) {
@@ -43,14 +49,15 @@ func TestStalledRequestIsRejectedOnlyForACreationAfterItsArrival(t *testing.T) {
 					writer, err := node.New(store, node.Options{Logs: repolog.Options{ReadWallClock: func() time.Time { return time.Now().Add(skew) }}})
 					require.NoError(t, err)
 					defer writer.Close()
-					earlier := instance{stalled.Instance, stalled.admin.WithArrivalTime(time.Now())}
+					sampleStoreClock(stalled)
+					earlier := instance{stalled.Instance, stalled.admin.WithRequest(commit.Request{Precondition: commit.Precondition{ArrivedAt: time.Now()}})}
 					time.Sleep(2 * time.Second)
 					sendRequests(t, instance{admin: writer.Admin}, testCase.conflict...)
 					time.Sleep(5 * time.Second)
-					later := instance{stalled.Instance, stalled.admin.WithArrivalTime(time.Now())}
+					later := instance{stalled.Instance, stalled.admin.WithRequest(commit.Request{Precondition: commit.Precondition{ArrivedAt: time.Now()}})}
 					time.Sleep(time.Minute)
 
-					requireCode(t, testCase.expectedCode, testCase.send(t.Context(), earlier))
+					require.ErrorIs(t, testCase.send(t.Context(), earlier), commit.ErrUnorderedChange)
 					require.NoError(t, testCase.send(t.Context(), later))
 				})
 			})
@@ -60,14 +67,16 @@ func TestStalledRequestIsRejectedOnlyForACreationAfterItsArrival(t *testing.T) {
 
 func TestStalledCreationWithinTheResolutionOfTheStoreClock(t *testing.T) {
 	runWithSource(t, func(t *testing.T, _ objstore.Store, other instance) {
-		earlier := instance{other.Instance, other.admin.WithArrivalTime(time.Now())}
+		earlier := instance{other.Instance, other.admin.WithRequest(commit.Request{Precondition: commit.Precondition{ArrivedAt: time.Now()}})}
 		time.Sleep(time.Second)
 		sendRequests(t, other, newCreateRequest(targetName), newDeleteRequest(targetName))
-		later := instance{other.Instance, other.admin.WithArrivalTime(time.Now())}
+		time.Sleep(orderMargin)
+		sampleStoreClock(other)
+		later := instance{other.Instance, other.admin.WithRequest(commit.Request{Precondition: commit.Precondition{ArrivedAt: time.Now()}})}
 		time.Sleep(time.Minute)
-		other.Node.Clock.AddSample(time.Now().Truncate(time.Second), time.Now())
+		sampleStoreClock(other)
 
-		requireCode(t, repostate.AlreadyExists, newCreateRequest(targetName)(t.Context(), earlier))
+		require.ErrorIs(t, newCreateRequest(targetName)(t.Context(), earlier), commit.ErrUnorderedChange)
 		sendRequests(t, later, newCreateRequest(targetName))
 	})
 }
@@ -76,12 +85,12 @@ func TestStalledCreationIsRejectedIfAnImmediateRepetitionIsUndoneLater(t *testin
 	for _, send := range []request{newCreateRequest(targetName), forkSource} {
 		for _, undo := range []request{newDeleteRequest(targetName), newRenameRequest(targetName, thirdName)} {
 			runWithSource(t, func(t *testing.T, _ objstore.Store, other instance) {
-				stalled := instance{other.Instance, other.admin.WithArrivalTime(time.Now())}
+				stalled := instance{other.Instance, other.admin.WithRequest(commit.Request{Precondition: commit.Precondition{ArrivedAt: time.Now()}})}
 				sendRequests(t, other, send)
 				time.Sleep(2 * time.Second)
 				sendRequests(t, other, undo)
-				other.Node.Clock.AddSample(time.Now().Truncate(time.Second), time.Now())
-				requireCode(t, repostate.AlreadyExists, send(t.Context(), stalled))
+				sampleStoreClock(other)
+				require.ErrorIs(t, send(t.Context(), stalled), commit.ErrUnorderedChange)
 			})
 		}
 	}

@@ -3,28 +3,42 @@ package repoadmin
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // observedRepository is a repository with the first fresh state that a request read of it.
-// The preconditions of the request's operations are fixed at that state.
 type observedRepository struct {
 	*repository.Repository
 	state *repostate.State
-	// isStalled means that state was read long after arrivedAt, the arrival of the request.
-	arrivedAt time.Time
-	isStalled bool
+	// write orders the request among the slots. The preconditions of its first operation are fixed at observedSlot.
+	write        *commit.Write
+	observedSlot uint64
+	checkAccess  func(context.Context) error
 }
 
-func (s *Service) observeRepository(ctx context.Context, name reponame.Name) (observedRepository, error) {
-	repo, arrivedAt := s.openRepository(name), cmp.Or(s.arrivedAt, time.Now())
-	state, err := repo.Log.ReadState(ctx, repolog.Fresh)
-	return observedRepository{Repository: repo, state: state, arrivedAt: arrivedAt, isStalled: time.Since(arrivedAt) > minStallDuration}, err
+func (s *Service) observeRepository(ctx context.Context, name reponame.Name) (repo observedRepository, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	repo = observedRepository{Repository: s.openRepository(name), checkAccess: s.request.CheckAccess}
+	repo.write = repo.Committer.StartWrite(ctx, s.request)
+	if repo.state, err = repo.write.ReadState(ctx); err != nil {
+		return repo, err
+	}
+	repo.observedSlot = repo.write.GetObservedSlot()
+	verdict, err := repo.write.CheckStatedSlot(ctx)
+	return repo, cmp.Or(err, CheckVerdict(name, verdict))
+}
+
+// withoutStatedSlot returns the Service for the other names that a write involves.
+func (s *Service) withoutStatedSlot() *Service {
+	request := s.request
+	request.Precondition.ObservedSlot = nil
+	return s.WithRequest(request)
 }
 
 // observeName is observeRepository for a request whose answer depends on whether a rename has freed name.
@@ -41,14 +55,24 @@ func (s *Service) observeName(ctx context.Context, name reponame.Name) (observed
 	return repo, err
 }
 
-// commitOperation submits an operation that relies on no object, and returns the state after it.
-func (r observedRepository) commitOperation(ctx context.Context, operation repostate.Operation) (*repostate.State, error) {
-	for state := r.state; ; state = r.Log.NewCursor().State {
-		next, err := submitOperation(ctx, r.Repository, state, chooseObservedSlot(r.state, operation), operation)
-		if !hasCode(err, repostate.Revalidate) {
-			return next, err
-		}
+// commitFirstStep commits the operation with which a request starts its change, and returns the state after it.
+func (r observedRepository) commitFirstStep(ctx context.Context, operation repostate.Operation) (*repostate.State, error) {
+	observedSlot := min(r.observedSlot, chooseObservedSlot(r.state, operation))
+	if err := r.evaluateOperation(r.state, observedSlot, &operation); err != nil {
+		return nil, err
 	}
+	if err := r.write.CheckOrder(ctx, &operation); err != nil {
+		return nil, err
+	}
+	return r.getStateAfter(r.startWrite(ctx, &operation, r.checkAccess).CommitOperation(ctx, operation))
+}
+
+// commitOperation is commitFirstStep for a later step, which must finish whatever the delay or the credential.
+func (r observedRepository) commitOperation(ctx context.Context, operation repostate.Operation) (*repostate.State, error) {
+	if err := r.evaluateOperation(r.state, chooseObservedSlot(r.state, operation), &operation); err != nil {
+		return nil, err
+	}
+	return r.getStateAfter(r.startWrite(ctx, &operation, nil).CommitOperation(ctx, operation))
 }
 
 // chooseObservedSlot gives a deletion the earliest slot with the same verdict as that of state, so that a search of the log can skip those in between.
@@ -59,21 +83,25 @@ func chooseObservedSlot(state *repostate.State, operation repostate.Operation) u
 	return state.Slot
 }
 
-// submitOperation commits operation, which was built on state, and returns the state after it. It writes
-// nothing if state rejects it, so state must be fresh. Every rejection is a *RejectionError.
-func submitOperation(
-	ctx context.Context, repo *repository.Repository, state *repostate.State, observedSlot uint64, operation repostate.Operation,
-) (*repostate.State, error) {
+// evaluateOperation bases operation on state and observedSlot. It returns a *RejectionError if state, which must be fresh, rejects it.
+func (r observedRepository) evaluateOperation(state *repostate.State, observedSlot uint64, operation *repostate.Operation) error {
 	operation.ValidatedAt = state.Slot
 	operation.SetObservedSlot(observedSlot)
-	if verdict := state.EvaluateOperation(&operation); !verdict.IsAccepted() && verdict.Code != repostate.Unverified {
-		return nil, CheckVerdict(repo.Name, verdict)
+	if verdict := state.EvaluateOperation(operation); verdict.Code != repostate.Unverified {
+		return CheckVerdict(r.Name, verdict)
 	}
-	result, err := repo.Log.NewObservation(observedSlot).Submit(ctx, operation, nil)
-	if err != nil {
-		return nil, err
-	}
-	if err := CheckVerdict(repo.Name, result.Verdict); err != nil {
+	return nil
+}
+
+func (r observedRepository) startWrite(ctx context.Context, operation *repostate.Operation, checkAccess func(context.Context) error) *commit.Write {
+	request := commit.NewRequest(operation)
+	request.CheckAccess = checkAccess
+	return r.Committer.StartWrite(ctx, request)
+}
+
+// getStateAfter returns the state after a committed operation. Every rejection is a *RejectionError.
+func (r observedRepository) getStateAfter(result repolog.Result, err error) (*repostate.State, error) {
+	if err := cmp.Or(err, CheckVerdict(r.Name, result.Verdict)); err != nil {
 		return nil, err
 	}
 	if result.IsReplayed() {
@@ -84,11 +112,6 @@ func submitOperation(
 
 // commitRequest submits the only operation of a request, and returns the state after it.
 func (s *Service) commitRequest(ctx context.Context, repo observedRepository, operation repostate.Operation) (*repostate.State, error) {
-	if requiresFreeName := operation.Create != nil; requiresFreeName != repo.state.Exists() {
-		if err := s.checkDelayedOperation(ctx, repo, &operation); err != nil {
-			return nil, err
-		}
-	}
-	operation.RequestID = s.requestID
-	return repo.commitOperation(ctx, operation)
+	operation.RequestID = s.request.ID
+	return repo.commitFirstStep(ctx, operation)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/ingest"
@@ -44,7 +45,6 @@ func (i *Importer) Run(ctx context.Context) (updateCount int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	pushContext := i.Repository.Log.LimitObservedSlot(ctx)
 	if i.source, err = i.OpenSource(); err != nil {
 		return 0, err
 	}
@@ -56,7 +56,7 @@ func (i *Importer) Run(ctx context.Context) (updateCount int, err error) {
 		planned.configure = cmp.Or(i.planDefaultBranch(state), i.planFallbackBranch())
 	}
 	if err == nil && len(planned.updates) > 0 {
-		state, err = i.pushUpdates(pushContext, planned)
+		state, err = i.pushUpdates(ctx, planned, commit.AtSlot(state.Slot))
 	}
 	if err != nil {
 		return 0, err
@@ -65,7 +65,7 @@ func (i *Importer) Run(ctx context.Context) (updateCount int, err error) {
 }
 
 // pushUpdates returns the state after the push.
-func (i *Importer) pushUpdates(ctx context.Context, planned *plan) (*repostate.State, error) {
+func (i *Importer) pushUpdates(ctx context.Context, planned *plan, precondition commit.Precondition) (*repostate.State, error) {
 	spool := pack.NewSpool(i.SpoolDirectory)
 	defer spool.Close()
 	if err := i.source.writePack(ctx, planned.wants, planned.haves, io.MultiWriter(spool, i.Progress)); err != nil {
@@ -74,6 +74,7 @@ func (i *Importer) pushUpdates(ctx context.Context, planned *plan) (*repostate.S
 	result, err := i.Ingester.AllowImports().Push(ctx, i.Repository, ingest.Request{
 		Actor: i.Actor, Format: i.source.format, Updates: planned.updates, Options: []string{repostate.ImportOption}, Pack: spool.NewReader(),
 		Configure:             planned.configure,
+		Precondition:          precondition,
 		OnMalformedObject:     i.OnMalformedObject,
 		OnMissingLargeObjects: i.OnMissingLargeObjects,
 		RequiresFastForward:   func(refName string) bool { return planned.isPushed[refName] && !i.Force },
@@ -113,6 +114,6 @@ func (i *Importer) setDefaultBranch(ctx context.Context, state *repostate.State)
 	if operation.Configure == nil {
 		return nil
 	}
-	result, err := i.Repository.Log.NewObservation(state.Slot).Submit(ctx, operation, nil)
+	result, err := i.Repository.Committer.StartWrite(ctx, commit.NewRequest(&operation)).CommitOperation(ctx, operation)
 	return cmp.Or(err, repoadmin.CheckVerdict(i.Repository.Name, result.Verdict))
 }

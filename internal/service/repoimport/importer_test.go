@@ -18,13 +18,13 @@ import (
 
 const name, trunk = "acme/app", "refs/heads/trunk"
 
-var commit = maintenancetest.NewCommit("imported")
+var testCommit = maintenancetest.NewCommit("imported")
 
 // newImporter returns the import of a source whose only ref is head.
 func newImporter(instance *maintenancetest.Instance, head string) *Importer {
-	source := &Source{refs: map[string]object.ID{head: commit.ID}, headCandidates: []string{head}, hasAllRefs: true}
+	source := &Source{refs: map[string]object.ID{head: testCommit.ID}, headCandidates: []string{head}, hasAllRefs: true}
 	source.writePack = func(_ context.Context, _, _ []object.ID, output io.Writer) error {
-		_, err := output.Write(commit.Pack)
+		_, err := output.Write(testCommit.Pack)
 		return err
 	}
 	return &Importer{Ingester: instance.Node.Ingester, Repository: instance.Open(name), OpenSource: func() (*Source, error) { return source, nil }, Progress: io.Discard}
@@ -76,7 +76,7 @@ func TestImportReplacesDefaultBranchOnlyTogetherWithRefs(t *testing.T) {
 		updateCount, err := newImporter(instance, trunk).Run(t.Context())
 		require.NoError(t, err)
 		state := instance.Sync(name)
-		require.Equal(t, []any{2, slot + 1, trunk, commit.ID}, []any{updateCount, state.Slot, state.Head, state.GetHeadID()})
+		require.Equal(t, []any{2, slot + 1, trunk, testCommit.ID}, []any{updateCount, state.Slot, state.Head, state.GetHeadID()})
 	})
 }
 

@@ -34,7 +34,7 @@ func TestDelayedImportDoesNotUndoALaterOne(t *testing.T) {
 			require.NoError(t, err)
 		}))
 		state := other.Sync(name)
-		require.Equal(t, []any{laterBranch, commit.ID}, []any{state.Head, state.GetHeadID()})
+		require.Equal(t, []any{laterBranch, testCommit.ID}, []any{state.Head, state.GetHeadID()})
 	})
 }
 

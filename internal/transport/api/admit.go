@@ -116,9 +116,7 @@ func withAdmission(serve func(*call) error) func(*call) error {
 
 // reserveInQueue is Reservation.Reserve for a call that has not read the log yet.
 func (c *call) reserveInQueue(memory int64, resource admission.Resource) error {
-	if c.repo != nil {
-		defer c.repo.Log.WatchQueueWait(c.ctx)()
-	}
+	defer c.precondition.WatchWait()()
 	return c.reservation.Reserve(c.ctx, memory, resource)
 }
 

@@ -6,13 +6,13 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/singleflight"
 
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -29,8 +29,8 @@ type call struct {
 	request  *http.Request
 	query    url.Values
 	grant    *auth.Grant
-	// arrivedAt precedes the read of the body.
-	arrivedAt time.Time
+	// precondition is set for a write.
+	precondition commit.Precondition
 	// bodyHash is the SHA-256 of the request body, once decodeBody has read that.
 	bodyHash [sha256.Size]byte
 	// repo is the repository in the path, if the route has one.
@@ -56,7 +56,7 @@ func (c *call) confirmAccess() error { return c.Revocations.FinishCheck(c.ctx, c
 
 // getAdmin returns the service for the call's write.
 func (c *call) getAdmin() *repoadmin.Service {
-	return c.Admin.WithRequestID(c.getRequestID()).WithArrivalTime(c.arrivedAt)
+	return c.Admin.WithRequest(commit.Request{ID: c.getRequestID(), Precondition: c.precondition, CheckAccess: c.newAccessCheck()})
 }
 
 // openReader returns a reader of the repository's fresh state.

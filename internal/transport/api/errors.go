@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/gitattributes"
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
@@ -58,12 +59,12 @@ func describeError(err error) (int, errorBody) {
 		verdict := rejection.Verdict
 		return cmp.Or(statusByVerdict[verdict.Code], http.StatusConflict), errorBody{verdict.Code.String(), err.Error(), verdict.Ref}
 	}
-	if errors.Is(err, repolog.ErrChangedAgain) {
-		return http.StatusGatewayTimeout, errorBody{Code: "outcome_unknown", Message: repolog.ErrChangedAgain.Error() + "; this copy was not applied"}
+	if errors.Is(err, commit.ErrChangedAgain) {
+		return http.StatusGatewayTimeout, errorBody{Code: "outcome_unknown", Message: commit.ErrChangedAgain.Error() + "; this copy was not applied"}
 	}
 	if errors.Is(err, repolog.ErrOutcomeUnknown) {
 		message := "the object store did not confirm the change, which may still be applied; read the current state before you retry"
-		if errors.Is(err, repolog.ErrUnorderedChange) {
+		if errors.Is(err, commit.ErrUnorderedChange) {
 			message = "the repository changed while the request was delayed; this copy was not applied, but another with its idempotency key may be; read the current state before you retry"
 		}
 		return http.StatusGatewayTimeout, errorBody{Code: "outcome_unknown", Message: message}

@@ -2,19 +2,16 @@
 package api
 
 import (
-	"context"
 	_ "embed"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/singleflight"
 
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
-	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/merge"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
@@ -62,7 +59,7 @@ func NewHandler(options Options) *Handler {
 	h := &Handler{options: options, mux: http.NewServeMux()}
 	for _, route := range routes {
 		h.mux.HandleFunc(route.method+" "+BasePath+route.path, func(response http.ResponseWriter, request *http.Request) {
-			current := &call{Options: &h.options, response: response, request: request, ctx: request.Context(), arrivedAt: time.Now(), eventPageReads: &h.eventPageReads}
+			current := &call{Options: &h.options, response: response, request: request, ctx: request.Context(), eventPageReads: &h.eventPageReads}
 			if err := h.authorizeAndServe(current, route); err != nil {
 				writeError(response, err)
 			}
@@ -109,12 +106,12 @@ func (h *Handler) authorizeAndServe(c *call, route route) (err error) {
 		}
 		c.ctx, c.repo = admission.WithRepository(c.ctx, string(name)), c.Repositories.Open(name)
 		c.recordAccess(name)
-		switch route.method {
-		case http.MethodPost, http.MethodPatch:
-			c.ctx, c.request.Body = c.repo.Log.WatchBody(c.ctx, c.request.Body)
-		case http.MethodGet:
+		if route.method == http.MethodGet {
 			c.repo.Log.ExpectRefListing()
 		}
+	}
+	if route.method != http.MethodGet {
+		c.recordArrival()
 	}
 	if c.query, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {
 		return newBadRequest("invalid query: %w", err)
@@ -125,8 +122,6 @@ func (h *Handler) authorizeAndServe(c *call, route route) (err error) {
 	if err := c.confirmAccess(); err != nil {
 		return err
 	}
-	revocations, grant := c.Revocations, c.grant // Background work may keep the context, and must not keep the call.
-	c.ctx = repolog.WithAccessCheck(c.ctx, func(ctx context.Context) error { return revocations.FinishCheck(ctx, grant) })
 	return c.serveWithinBudget(route.serve)
 }
 

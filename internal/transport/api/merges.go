@@ -49,6 +49,7 @@ func mergeSources(c *call) error {
 	if err != nil {
 		return err
 	}
+	request.Precondition, request.CheckAccess = c.precondition, c.newAccessCheck()
 	results, err := c.Merger.MergeSources(c.ctx, c.repo, request)
 	response := mergeResponse{Ref: request.Ref}
 	for index, result := range results {

@@ -163,7 +163,7 @@ func parseRefValue(format object.Format, field string, text *string) (object.ID,
 // pushUpdates commits request. state is the call's first fresh state.
 func (c *call) pushUpdates(state *repostate.State, request ingest.Request) (repolog.Result, error) {
 	request.Actor, request.IsRefLimited, request.RequestID = c.grant.Subject, c.grant.IsRefLimited(), c.getRequestID()
-	request.Format, request.ObservedSlot, request.RequiresRepository = state.Format, state.Slot, true
+	request.Format, request.Precondition, request.RequiresRepository = state.Format, c.precondition.WithFreshState(state), true
 	request.ConfirmAccess = c.confirmAccess
 	c.reservation.Release() // The push waits for its own memory.
 	result, err := c.Ingester.Push(c.ctx, c.repo, request)

@@ -12,7 +12,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
-	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/transport/auth"
 )
@@ -50,8 +50,8 @@ func Describe(err error) (status int, message string) {
 		return http.StatusRequestEntityTooLarge, admission.DescribeRefusal(err)
 	case errors.Is(err, objstore.ErrUnavailable), errors.Is(err, context.DeadlineExceeded):
 		return http.StatusServiceUnavailable, "the object store is unavailable; retry later"
-	case errors.Is(err, repolog.ErrUnorderedChange):
-		return http.StatusServiceUnavailable, repolog.ErrUnorderedChange.Error()
+	case errors.Is(err, commit.ErrUnorderedChange):
+		return http.StatusServiceUnavailable, commit.ErrUnorderedChange.Error()
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return http.StatusRequestTimeout, "the request exceeded the idle timeout"
 	case errors.Is(err, context.Canceled):

@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/transport/httperror"
 )
 
 func TestUnorderedChangeAsksForARetry(t *testing.T) {
-	status, message := httperror.Describe(fmt.Errorf("update refs: %w", repolog.ErrUnorderedChange))
+	status, message := httperror.Describe(fmt.Errorf("update refs: %w", commit.ErrUnorderedChange))
 	assert.Equal(t, http.StatusServiceUnavailable, status)
 	assert.Contains(t, message, "nothing was applied")
 }

@@ -62,10 +62,10 @@ func (c *gatheringConnection) writeGathered(response io.Writer, data []byte) (in
 
 type connectionKey struct{}
 
-func withConnection(ctx context.Context, connection net.Conn) context.Context {
+func withConnection(ctx context.Context, connection net.Conn, pauses *pauseTracker) context.Context {
 	if limited := getLimitedConnection(connection); limited != nil {
 		limitUnsentBytes(limited.Conn)
-		ctx = withPauseBacklog(ctx, limited.Conn)
+		ctx = pauses.withPauseBacklog(ctx, limited.Conn)
 	}
 	return context.WithValue(ctx, connectionKey{}, connection)
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/veltrane/packlog/internal/process/growstack"
 	"github.com/veltrane/packlog/internal/process/trace"
@@ -27,6 +28,11 @@ var requestIDSyntax = regexp.MustCompile(`^[A-Za-z0-9_=-]{1,64}$`)
 
 // ServeHTTP routes one request, and then logs and counts it.
 func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	s.ServeAfterPause(response, request, time.Time{})
+}
+
+// ServeAfterPause is ServeHTTP for a request that may have waited unread since pausedAt, unless that is zero.
+func (s *Server) ServeAfterPause(response http.ResponseWriter, request *http.Request, pausedAt time.Time) {
 	growstack.Grow()
 	if request.ProtoMajor == 2 { // net/http keeps the request while the end of its response waits for flow control.
 		defer func(original *http.Request) { original.Header = nil }(request)
@@ -43,6 +49,7 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 		connection:     getGatheringConnection(ctx),
 		idleTimeout:    s.options.IdleTimeout,
 		operation:      operationOther,
+		pausedAt:       pausedAt,
 	}
 	if request.Header.Get(idempotencyKeyHeader) != "" {
 		current.canceled = ctx.Done()

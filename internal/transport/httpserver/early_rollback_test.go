@@ -20,7 +20,6 @@ import (
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/process/pause"
 )
 
 var errRollbackUndone = errors.New("the rollback was undone")
@@ -90,12 +89,12 @@ func pushAfterPause(t *testing.T, changeRefs func(*testing.T, *maintenancetest.I
 		paused.Push("acme/app", "main", maintenancetest.Commit{}, baseCommit)
 		advanceAndRollBack(t, paused)
 		time.Sleep(5 * time.Minute)
-		ctx, stopHeartbeats := pause.StartDetector(t.Context())
-		stopHeartbeats()
+		paused.Node.Clock.AddSample(time.Now().Truncate(time.Second), time.Now())
+		pausedAt := time.Now()
 		changeRefs(t, other)
 		time.Sleep(10 * time.Minute)
-		request := newReceivePackRequest(t, strings.NewReader(encodeAdvancingPush())).WithContext(ctx)
-		newAnonymousServer(t, paused.Node).ServeHTTP(fullDuplexRecorder{httptest.NewRecorder()}, request)
+		request := newReceivePackRequest(t, strings.NewReader(encodeAdvancingPush()))
+		newAnonymousServer(t, paused.Node).ServeAfterPause(fullDuplexRecorder{httptest.NewRecorder()}, request, pausedAt)
 		isApplied = other.Sync("acme/app").GetHeadID() == nextCommit.ID
 	})
 	return isApplied

@@ -24,6 +24,7 @@ type exchange struct {
 	connection   *gatheringConnection
 	idleTimeout  time.Duration
 	isFullDuplex bool
+	pausedAt     time.Time
 	// canceled is the Done channel of a request with an idempotency key, and otherwise nil.
 	canceled     <-chan struct{}
 	hasReadError atomic.Bool
@@ -38,6 +39,9 @@ type exchange struct {
 	bytesRead    atomic.Int64
 	bytesWritten int64
 }
+
+// GetPauseStart returns the PausedAt of the commit.Precondition of the request.
+func (e *exchange) GetPauseStart() time.Time { return e.pausedAt }
 
 // Unwrap supports http.ResponseController.
 func (e *exchange) Unwrap() http.ResponseWriter { return e.ResponseWriter }

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/process/pause"
 )
 
@@ -27,12 +26,21 @@ type pauseBacklog struct {
 	resumedAt atomic.Pointer[time.Time]
 }
 
+// pauseBacklogKey leads from a request to its connection, for which net/http has no other way.
 type pauseBacklogKey struct{}
 
+// pauseTracker tells which requests may have waited during a pause of the process.
+type pauseTracker struct {
+	detector *pause.Detector
+	// probeResumedAt is the end of the last pause in which git's probe waited. Git sends a
+	// chunked push only after the response to that, possibly on another connection.
+	probeResumedAt atomic.Value
+}
+
 // withPauseBacklog takes a socket that was just accepted, because a TLS handshake would renew the time of its last input.
-func withPauseBacklog(ctx context.Context, socket net.Conn) context.Context {
+func (t *pauseTracker) withPauseBacklog(ctx context.Context, socket net.Conn) context.Context {
 	backlog := &pauseBacklog{getLastInputTime: func() time.Time { return getLastInputTime(socket) }}
-	if pausedAt, resumedAt := pause.GetRecentInterval(ctx); !pausedAt.IsZero() {
+	if pausedAt, resumedAt := t.detector.GetRecentInterval(); !pausedAt.IsZero() {
 		backlog.detectWaitingInput(resumedAt)
 		// The handshake of a later connection may have waited for the end of the pause, as in a suspended virtual machine.
 		if connectedAt := getConnectionTime(socket); connectedAt.Before(resumedAt.Add(-minConnectionAge)) {
@@ -51,28 +59,28 @@ func (b *pauseBacklog) detectWaitingInput(resumedAt time.Time) bool {
 	return recorded != nil && recorded.Equal(resumedAt)
 }
 
-// markPausedRequests makes pause.GetRecentStart report a pause only to the requests that may have waited during it.
-func markPausedRequests(next http.Handler) http.Handler {
-	// Git sends a chunked push only after the response to a probe, possibly on another connection.
-	var probeResumedAt atomic.Value
-	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		ctx := request.Context()
-		backlog, found := ctx.Value(pauseBacklogKey{}).(*pauseBacklog)
-		if pausedAt, resumedAt := pause.GetRecentInterval(ctx); found && !pausedAt.IsZero() {
-			hasWaited, isPush := backlog.detectWaitingInput(resumedAt), strings.HasSuffix(request.URL.Path, "/git-receive-pack")
-			if hasWaited && isPush && request.ContentLength == int64(len(pktline.FlushPacket)) {
-				probeResumedAt.Store(resumedAt)
-			}
-			if mayFollowProbe := isPush && request.ContentLength < 0 && probeResumedAt.Load() == any(resumedAt); !hasWaited && !mayFollowProbe {
-				pausedAt = time.Time{}
-			} else if connectedAt := backlog.connectedAt.Add(-pause.MaxStartError); !mayFollowProbe && connectedAt.After(pausedAt) {
-				pausedAt = connectedAt
-			}
-			if request.ProtoMajor == 1 { // The next request follows this response, whereas several HTTP/2 streams may have waited.
-				backlog.resumedAt.Store(nil)
-			}
-			request = request.WithContext(pause.WithStart(ctx, pausedAt))
-		}
-		next.ServeHTTP(response, request)
-	})
+// getPauseStart returns the earliest arrival of a request that may have waited during a pause, and otherwise the zero time.
+func (t *pauseTracker) getPauseStart(request *http.Request) time.Time {
+	backlog, found := request.Context().Value(pauseBacklogKey{}).(*pauseBacklog)
+	pausedAt, resumedAt := t.detector.GetRecentInterval()
+	if !found || pausedAt.IsZero() {
+		return pausedAt
+	}
+	hasWaited, isPush := backlog.detectWaitingInput(resumedAt), strings.HasSuffix(request.URL.Path, "/git-receive-pack")
+	if request.ProtoMajor == 1 { // The next request follows this response, whereas several HTTP/2 streams may have waited.
+		backlog.resumedAt.Store(nil)
+	}
+	if hasWaited && isPush && isProbe(request) {
+		t.probeResumedAt.Store(resumedAt)
+	}
+	switch connectedAt := backlog.connectedAt.Add(-pause.MaxStartError); {
+	case isPush && request.ContentLength < 0 && t.probeResumedAt.Load() == any(resumedAt):
+		return pausedAt
+	case !hasWaited:
+		return time.Time{}
+	case connectedAt.After(pausedAt):
+		return connectedAt
+	default:
+		return pausedAt
+	}
 }

@@ -17,17 +17,16 @@ import (
 func TestOnlyRequestsThatWaitedDateFromThePause(t *testing.T) {
 	for _, protocolVersion := range []int{1, 2} {
 		synctest.Test(t, func(t *testing.T) {
-			ctx, stopHeartbeats := pause.StartDetector(t.Context())
+			detector, stopHeartbeats := pause.StartDetector(t.Context())
 			stopHeartbeats()
 			pausedAt := time.Now()
 			time.Sleep(time.Minute)
-			var inputAt, datedAt time.Time
-			handler := markPausedRequests(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { datedAt = pause.GetRecentStart(request.Context()) }))
+			var inputAt time.Time
+			pauses := &pauseTracker{detector: detector}
 			sendRequest := func(backlog *pauseBacklog, sentAt time.Time) time.Time {
-				request := httptest.NewRequestWithContext(context.WithValue(ctx, pauseBacklogKey{}, backlog), http.MethodPost, "/", nil)
+				request := httptest.NewRequestWithContext(context.WithValue(t.Context(), pauseBacklogKey{}, backlog), http.MethodPost, "/", nil)
 				request.ProtoMajor, inputAt = protocolVersion, sentAt
-				handler.ServeHTTP(nil, request)
-				return datedAt
+				return pauses.getPauseStart(request)
 			}
 			getInputTime := func() time.Time { return inputAt }
 			waiting, idle := &pauseBacklog{getLastInputTime: getInputTime}, &pauseBacklog{getLastInputTime: getInputTime}
@@ -62,20 +61,19 @@ func TestLastInputTimeDoesNotAdvanceWithARead(t *testing.T) {
 
 func TestChunkedPushDatesFromThePauseOfItsProbe(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, stopHeartbeats := pause.StartDetector(t.Context())
+		detector, stopHeartbeats := pause.StartDetector(t.Context())
 		stopHeartbeats()
 		pausedAt := time.Now()
 		time.Sleep(time.Minute)
-		require.Equal(t, pausedAt, pause.GetRecentStart(ctx))
+		detectedAt, _ := detector.GetRecentInterval()
+		require.Equal(t, pausedAt, detectedAt)
 		time.Sleep(resumptionMargin)
-		var datedAt time.Time
-		handler := markPausedRequests(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { datedAt = pause.GetRecentStart(request.Context()) }))
+		pauses := &pauseTracker{detector: detector}
 		sendPush := func(contentLength int64, sentAt time.Time) time.Time {
 			backlog := &pauseBacklog{getLastInputTime: func() time.Time { return sentAt }}
-			request := httptest.NewRequestWithContext(context.WithValue(ctx, pauseBacklogKey{}, backlog), http.MethodPost, "/acme/app/git-receive-pack", nil)
+			request := httptest.NewRequestWithContext(context.WithValue(t.Context(), pauseBacklogKey{}, backlog), http.MethodPost, "/acme/app/git-receive-pack", nil)
 			request.ContentLength = contentLength
-			handler.ServeHTTP(nil, request)
-			return datedAt
+			return pauses.getPauseStart(request)
 		}
 		require.Zero(t, sendPush(-1, time.Now()))
 		sendPush(4, pausedAt)
@@ -86,19 +84,17 @@ func TestChunkedPushDatesFromThePauseOfItsProbe(t *testing.T) {
 
 func TestWaitingRequestDatesFromItsConnectionUnlessItFollowsAProbe(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, stopHeartbeats := pause.StartDetector(t.Context())
+		detector, stopHeartbeats := pause.StartDetector(t.Context())
 		stopHeartbeats()
 		pausedAt := time.Now()
 		connectedAt := pausedAt.Add(30 * time.Second)
 		time.Sleep(time.Minute)
-		var datedAt time.Time
-		handler := markPausedRequests(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { datedAt = pause.GetRecentStart(request.Context()) }))
+		pauses := &pauseTracker{detector: detector}
 		sendPush := func(contentLength int64) time.Time {
 			backlog := &pauseBacklog{connectedAt: connectedAt, getLastInputTime: func() time.Time { return connectedAt }}
-			request := httptest.NewRequestWithContext(context.WithValue(ctx, pauseBacklogKey{}, backlog), http.MethodPost, "/acme/app/git-receive-pack", nil)
+			request := httptest.NewRequestWithContext(context.WithValue(t.Context(), pauseBacklogKey{}, backlog), http.MethodPost, "/acme/app/git-receive-pack", nil)
 			request.ContentLength = contentLength
-			handler.ServeHTTP(nil, request)
-			return datedAt
+			return pauses.getPauseStart(request)
 		}
 		require.Equal(t, connectedAt.Add(-pause.MaxStartError), sendPush(4))
 		require.Equal(t, pausedAt, sendPush(-1))

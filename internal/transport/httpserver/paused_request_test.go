@@ -17,9 +17,11 @@ import (
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/process/pause"
 	"github.com/veltrane/packlog/internal/transport/api"
 )
+
+// orderMargin is the age from which the store's clock proves that a slot precedes a request.
+const orderMargin = 2 * time.Second
 
 type encodedWrite struct{ method, path, body string }
 
@@ -56,15 +58,15 @@ func (s pauseScenario) sendWaitingWrite(t *testing.T) (isApplied bool) {
 	paused, other := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store)
 	paused.Push("acme/app", "main", maintenancetest.Commit{}, baseCommit)
 	paused.Node.Clock.AddSample(time.Now().Truncate(time.Second), time.Now())
-	ctx := t.Context()
+	var pausedAt time.Time
 	sendWrites := func(instance *maintenancetest.Instance, writes ...encodedWrite) bool {
 		for _, write := range writes {
-			request, response := httptest.NewRequestWithContext(ctx, write.method, write.path, strings.NewReader(write.body)), httptest.NewRecorder()
+			request, response := httptest.NewRequestWithContext(t.Context(), write.method, write.path, strings.NewReader(write.body)), httptest.NewRecorder()
 			request.Header.Set("Content-Type", "application/x-git-receive-pack-request")
 			if s.hasKeys {
 				request.Header.Set("Idempotency-Key", fmt.Sprintf("key-%d", time.Now().UnixNano()))
 			}
-			newAnonymousServer(t, instance.Node).ServeHTTP(fullDuplexRecorder{response}, request)
+			newAnonymousServer(t, instance.Node).ServeAfterPause(fullDuplexRecorder{response}, request, pausedAt)
 			isSuccess := response.Code < 300 && (strings.HasPrefix(write.path, api.BasePath) || strings.Contains(response.Body.String(), "ok refs/heads/main"))
 			if !isSuccess {
 				t.Logf("%s: %d %s", write.path, response.Code, response.Body)
@@ -74,18 +76,18 @@ func (s pauseScenario) sendWaitingWrite(t *testing.T) (isApplied bool) {
 		}
 		return true
 	}
-	time.Sleep(time.Second)
+	time.Sleep(orderMargin)
 	require.True(t, sendWrites(other, s.before...))
 	time.Sleep(s.delayBeforePause)
-	pausedCtx, stopHeartbeats := pause.StartDetector(ctx)
-	stopHeartbeats()
+	earliestArrival := time.Now()
 	time.Sleep(time.Second)
 	require.True(t, sendWrites(other, s.during...))
 	if s.isConnectedLast {
-		pausedCtx = pause.WithStart(pausedCtx, time.Now())
+		time.Sleep(orderMargin - time.Second) // The last write has taken the rest.
+		earliestArrival = time.Now()
 	}
 	time.Sleep(10 * time.Second)
-	ctx = pausedCtx
+	pausedAt = earliestArrival
 	return sendWrites(paused, s.waiting)
 }
 

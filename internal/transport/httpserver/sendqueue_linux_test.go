@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/process/pause"
 )
 
 // Linux wakes a blocked writer only after the client has accepted a third of this queue, which must take less than one idle timeout.
@@ -21,7 +23,9 @@ func TestKernelQueuesFewUnsentBytes(t *testing.T) {
 	accepted, err := (&Server{options: Options{MemoryLimit: testMemoryLimit}}).limitConnections(gatheringListener{listener}).Accept()
 	require.NoError(t, err)
 	defer accepted.Close()
-	withConnection(t.Context(), accepted)
+	detector, stopDetector := pause.StartDetector(t.Context())
+	defer stopDetector()
+	withConnection(t.Context(), accepted, &pauseTracker{detector: detector})
 	require.NoError(t, accepted.SetWriteDeadline(time.Now().Add(200*time.Millisecond)))
 
 	queuedBytes, err := accepted.Write(make([]byte, 16<<20))

@@ -75,13 +75,18 @@ func New(options Options) *Server {
 // Serve answers requests on listener until ctx is canceled, and then drains:
 // it returns nil once every request in flight has its response. The requests use the admission.Budget of ctx.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	ctx, stopDetector := pause.StartDetector(ctx)
+	detector, stopDetector := pause.StartDetector(ctx)
 	defer stopDetector()
+	pauses := &pauseTracker{detector: detector}
 	var newConnections newConnectionSet
 	server := &http.Server{
-		Handler:     markPausedRequests(s),
+		Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			s.ServeAfterPause(response, request, pauses.getPauseStart(request))
+		}),
 		BaseContext: func(net.Listener) context.Context { return context.WithoutCancel(ctx) },
-		ConnContext: withConnection,
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return withConnection(ctx, connection, pauses)
+		},
 		ConnState: func(connection net.Conn, state http.ConnState) {
 			newConnections.recordState(connection, state)
 			trackConnectionState(connection, state)

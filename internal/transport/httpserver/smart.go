@@ -14,6 +14,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/pktline"
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/service/advertise"
 	"github.com/veltrane/packlog/internal/service/receivepack"
@@ -98,9 +99,8 @@ func (h *GitHandler) serveFetch(response http.ResponseWriter, request gitRequest
 }
 
 func (h *GitHandler) servePush(response http.ResponseWriter, request gitRequest) error {
-	ctx, watchedBody := request.repository.Log.WatchBody(request.Context(), request.Body)
-	request.Request = request.WithContext(ctx)
-	request.Body = watchedBody
+	precondition := request.repository.Committer.Observe(request.Context(), commit.Precondition{PausedAt: request.pausedAt})
+	request.Body = precondition.WatchBody(request.Body)
 	body, err := startServiceRequest(response, request.Request, receivePackService)
 	if err != nil {
 		return err
@@ -110,7 +110,7 @@ func (h *GitHandler) servePush(response http.ResponseWriter, request gitRequest)
 		return err
 	}
 	pusher := receivepack.Pusher{Actor: request.grant.Subject, AuthorizeRef: request.grant.AuthorizeRef, ConfirmAccess: request.confirmAccess, IsRefLimited: request.grant.IsRefLimited()}
-	pusher.IdempotencyKey = request.Header.Get(idempotencyKeyHeader)
+	pusher.Precondition, pusher.IdempotencyKey = precondition, request.Header.Get(idempotencyKeyHeader)
 	pusher.MayResend = isGitWithLibcurl(request.Request) // A proxy may defeat preventResend.
 	pusher.OpenRenameTarget = h.newAuthorizedOpener(request.grant, auth.ScopeWrite)
 	return h.ReceivePack.ServeStateless(request.Context(), request.repository, pusher, body, response)

@@ -4,7 +4,6 @@
 package lfs
 
 import (
-	"context"
 	"encoding/json"
 	"net/http"
 	"regexp"
@@ -14,7 +13,6 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
-	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/transport/auth"
 	"github.com/veltrane/packlog/internal/transport/httperror"
@@ -59,6 +57,8 @@ type Request struct {
 	RemainingTime time.Duration
 	// Revocations is checked again once the body has arrived.
 	Revocations *auth.Revocations
+	// PausedAt is that of the commit.Precondition of an upload.
+	PausedAt time.Time
 	// Endpoint is the path relative to the repository's URL. It starts with PathPrefix.
 	Endpoint string
 	// OpenRepository opens the new name of a renamed Repository.
@@ -73,8 +73,6 @@ func (h *Handler) Serve(response http.ResponseWriter, request Request) error {
 		return err
 	}
 	defer endRequest()
-	revocations, grant := request.Revocations, request.Grant
-	ctx = repolog.WithAccessCheck(ctx, func(ctx context.Context) error { return revocations.FinishCheck(ctx, grant) })
 	request.Request = request.WithContext(ctx)
 	oid, isObjectPath := strings.CutPrefix(request.Endpoint, objectsPath)
 	switch {

@@ -2,6 +2,7 @@ package lfs
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/transport/auth"
@@ -27,14 +29,16 @@ func (h *Handler) serveUpload(response http.ResponseWriter, request Request, oid
 	if err := h.checkSize(request.ContentLength); err != nil {
 		return err
 	}
-	ctx, body := request.Repository.Log.WatchBody(request.Context(), request.Body)
-	request.Request = request.WithContext(ctx)
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	precondition := request.Repository.Committer.Observe(ctx, commit.Precondition{PausedAt: request.PausedAt})
+	body := precondition.WatchBody(request.Body)
 	spool := pack.NewRequestSpool(request.Context(), h.options.SpoolDirectory)
 	defer spool.Close()
 	if err := h.copyVerified(spool, body, oid); err != nil {
 		return err
 	}
-	storeObject := func() error { return h.addObject(request, oid, spool.NewReader()) }
+	storeObject := func() error { return h.addObject(request, precondition, oid, spool.NewReader()) }
 	if request.URL.Query().Has(verifyAction) {
 		return runWithKeepalive(response, storeObject)
 	}
@@ -67,10 +71,10 @@ func (h *Handler) copyVerified(spool io.Writer, body io.Reader, oid string) erro
 	return nil
 }
 
-// addObject submits operations until the log registers the object. Each round
-// that repeats follows a committed change: the repository's creation, or a step of pruning.
-func (h *Handler) addObject(request Request, oid string, content *io.SectionReader) error {
-	turn, err := admission.Reserve(request.Context(), admission.LFSTransfers, 1)
+// addObject stores the object and registers it in the log. It creates the repository if the name is free.
+func (h *Handler) addObject(request Request, precondition commit.Precondition, oid string, content *io.SectionReader) error {
+	ctx, repo := request.Context(), request.Repository
+	turn, err := admission.Reserve(ctx, admission.LFSTransfers, 1)
 	if err != nil {
 		return err
 	}
@@ -79,57 +83,75 @@ func (h *Handler) addObject(request Request, oid string, content *io.SectionRead
 	if err != nil {
 		return err
 	}
-	if state.DeletedSlot > request.Repository.Log.GetMaxObservedSlot(request.Context()) {
-		return httperror.Errorf(http.StatusConflict, "repository was deleted or renamed during the request")
+	write := repo.Committer.StartWrite(ctx, commit.Request{
+		Actor: request.Grant.Subject, Precondition: precondition.WithFreshState(state),
+		CheckAccess: func(ctx context.Context) error { return request.Revocations.FinishCheck(ctx, request.Grant) },
+	})
+	if state.DeletedSlot > write.GetObservedSlot() {
+		return httperror.Errorf(http.StatusConflict, "%w", repository.ErrDeletedDuringWrite)
 	}
-	if verdict, err := request.Repository.Log.CheckNameIsListed(request.Context()); err != nil || !verdict.IsAccepted() {
-		return cmp.Or(err, httperror.Errorf(http.StatusBadRequest, "%s", verdict.Message))
+	// A late upload must neither create the repository nor store bytes that a purge has removed.
+	operation := newRegistration(request, state, oid, content.Size())
+	if err := write.CheckOrder(ctx, &operation); err != nil {
+		return err
 	}
-	for observedSlot := state.Slot; ; {
-		if stored, exists := state.LargeObjects.Get(oid); exists { // The store may have lost or damaged its copy.
-			return h.putObject(request, state.Slot, stored.LFSPrefix+oid, content)
+	if state, err = createRepositoryIfAbsent(request, write, state); err != nil {
+		return err
+	}
+	if stored, exists := state.LargeObjects.Get(oid); exists { // The store may have lost or damaged its copy.
+		return h.putObject(request, state.Slot, stored.LFSPrefix+oid, content)
+	}
+	// A crash between the object and its registration leaves bytes that no request can read.
+	result, err := write.Commit(ctx, func(_ context.Context, minState *repostate.State) (commit.Upload, error) {
+		state = cmp.Or(minState, state)
+		operation = newRegistration(request, state, oid, content.Size())
+		operation.SetObservedSlot(write.GetObservedSlot())
+		if err := checkVerdict(state.EvaluateOperation(&operation)); err != nil {
+			return commit.Upload{}, err
 		}
-		operation, err := h.prepareOperation(request, state, observedSlot, oid, content)
-		if err != nil {
-			return err
-		}
-		result, err := request.Repository.Log.Submit(request.Context(), operation, nil)
-		if err != nil {
-			return err
-		}
-		state = result.State
-		switch code := result.Verdict.Code; {
-		case code == repostate.Accepted && operation.AddLargeObjects != nil:
-			return nil
-		case code == repostate.Accepted, code == repostate.AlreadyExists, code == repostate.Revalidate:
-		default:
-			if added := operation.AddLargeObjects; added != nil { // Collection deletes what remains after an error.
-				_ = request.Repository.DeleteLateLargeObjects(request.Context(), h.options.Store, operation.ValidatedAt, added.Objects...)
-			}
-			return httperror.Errorf(http.StatusConflict, "%s", result.Verdict.Message)
-		}
+		return commit.Upload{Operation: operation}, h.putObject(request, state.Slot, operation.AddLargeObjects.Objects[0].LFSPrefix+oid, content)
+	})
+	if err == nil && !result.Verdict.IsAccepted() { // Collection deletes what remains after an error.
+		_ = repo.DeleteLateLargeObjects(ctx, h.options.Store, operation.ValidatedAt, operation.AddLargeObjects.Objects...)
+	}
+	return cmp.Or(err, checkVerdict(result.Verdict))
+}
+
+func newRegistration(request Request, state *repostate.State, oid string, size int64) repostate.Operation {
+	added := repostate.LargeObject{OID: oid, Size: size, LFSPrefix: keys.GetLFSPrefix(request.Repository.Name, state.CreatedSlot)}
+	return repostate.Operation{
+		IsRefLimited: request.Grant.IsRefLimited(), ValidatedAt: state.Slot,
+		AddLargeObjects: &repostate.AddLargeObjects{Objects: []repostate.LargeObject{added}},
 	}
 }
 
-// prepareOperation returns the next step: the creation of the repository, or
-// the registration of the object, which it stores first. A crash after that
-// leaves an unregistered object, which no request can read.
-func (h *Handler) prepareOperation(request Request, state *repostate.State, observedSlot uint64, oid string, content *io.SectionReader) (repostate.Operation, error) {
-	operation := repostate.Operation{Actor: request.Grant.Subject, IsRefLimited: request.Grant.IsRefLimited(), ValidatedAt: state.Slot}
-	operation.SetObservedSlot(observedSlot)
-	added := repostate.LargeObject{OID: oid, Size: content.Size(), LFSPrefix: keys.GetLFSPrefix(request.Repository.Name, state.CreatedSlot)}
-	if state.Status == repostate.Absent || state.Status == repostate.Deleted {
-		operation.Create = &repostate.Create{Settings: repostate.Settings{FormatIsUndecided: true}}
-	} else {
-		operation.AddLargeObjects = &repostate.AddLargeObjects{Objects: []repostate.LargeObject{added}}
+// createRepositoryIfAbsent returns state, or a later one in which this or a concurrent request has taken its free name.
+func createRepositoryIfAbsent(request Request, write *commit.Write, state *repostate.State) (*repostate.State, error) {
+	if state.Status != repostate.Absent && state.Status != repostate.Deleted {
+		return state, nil
 	}
-	if verdict := state.EvaluateOperation(&operation); !verdict.IsAccepted() {
-		return operation, httperror.Errorf(http.StatusConflict, "%s", verdict.Message)
+	operation := repostate.Operation{
+		IsRefLimited: request.Grant.IsRefLimited(), ValidatedAt: state.Slot,
+		Create: &repostate.Create{Settings: repostate.Settings{FormatIsUndecided: true}},
 	}
-	if operation.Create != nil {
-		return operation, nil
+	if err := checkVerdict(state.EvaluateOperation(&operation)); err != nil {
+		return nil, err
 	}
-	return operation, h.putObject(request, state.Slot, added.LFSPrefix+oid, content)
+	switch result, err := write.CommitOperation(request.Context(), operation); {
+	case err != nil, result.Verdict.Code == repostate.AlreadyExists:
+		return result.State, err
+	case result.Verdict.Code == repostate.Invalid:
+		return nil, httperror.Errorf(http.StatusBadRequest, "%s", result.Verdict.Message)
+	default:
+		return result.State, checkVerdict(result.Verdict)
+	}
+}
+
+func checkVerdict(verdict repostate.Verdict) error {
+	if verdict.IsAccepted() {
+		return nil
+	}
+	return httperror.Errorf(http.StatusConflict, "%s", verdict.Message)
 }
 
 // putObject stores content under key, unless the repository of slot is deleted first.

@@ -10,6 +10,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/service/advertise"
 	"github.com/veltrane/packlog/internal/service/receivepack"
@@ -126,11 +127,12 @@ func (s *session) servePush(ctx context.Context, output *confirmedOutput, name r
 	if err != nil {
 		return s.reportError(err)
 	}
-	ctx = target.Log.LimitObservedSlot(ctx) // The commands may arrive after the client has repeated them and rolled them back.
+	precondition := commit.AtSlot(target.Log.GetState().Slot) // The commands may arrive after the client has repeated them and rolled them back.
 	if _, err := advertisement.WriteTo(output); err != nil {
 		return err
 	}
 	pusher := receivepack.Pusher{Actor: grant.Subject, AuthorizeRef: grant.AuthorizeRef, ConfirmAccess: output.confirmAccess, IsRefLimited: grant.IsRefLimited()}
+	pusher.Precondition = precondition
 	return s.options.ReceivePack.ServeStateful(ctx, target, pusher, s)
 }
 

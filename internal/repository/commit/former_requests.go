@@ -1,4 +1,4 @@
-package repolog
+package commit
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -21,6 +22,7 @@ type slotAddress struct {
 }
 
 // formerRequests is a backward scan of the logs of a repository's former names. A rename copies no request IDs.
+// The loadPermit of Committer.requests guards its fields.
 type formerRequests struct {
 	// origin is the freeze of the last rename. next has the slot 0 once the scan has reached the creation of the repository.
 	origin, next slotAddress
@@ -35,76 +37,76 @@ type formerRequests struct {
 }
 
 // replayCopyUnderFormerName is replayRequest for a copy of a push that was decided before the repository of state was renamed.
-func (o *Observation) replayCopyUnderFormerName(ctx context.Context, state *repostate.State, operation *repostate.Operation) (Result, error) {
+func (w *Write) replayCopyUnderFormerName(ctx context.Context, state *repostate.State, operation *repostate.Operation) (repolog.Result, error) {
 	if isPush := operation.Push != nil || operation.Refusal != nil && operation.Refusal.Ref != ""; !isPush || state.RenamedFrom == "" {
-		return Result{}, errNoEarlierCopy
+		return repolog.Result{}, errNoEarlierCopy
 	}
-	address, err := o.findCopyUnderFormerName(ctx, state, operation.RequestID)
+	address, err := w.findCopyUnderFormerName(ctx, state, operation.RequestID)
 	var record *repostate.Record
 	if address != nil {
-		record, err = o.log.client.Open(address.name).ReadRecord(ctx, address.slot)
+		record, err = w.committer.openLog(address.name).ReadRecord(ctx, address.slot)
 	}
 	if err != nil {
-		return Result{}, markOutcomeUnknown(err)
+		return repolog.Result{}, markOutcomeUnknown(err)
 	}
-	if record == nil || o.isExpired(record) {
-		return Result{}, errNoEarlierCopy
+	if record == nil || w.isExpired(record) {
+		return repolog.Result{}, errNoEarlierCopy
 	}
 	index := findFinalDecision(record, operation.RequestID)
 	if index < 0 || record.Decisions[index].Verdict.IsAccepted() {
-		return Result{}, ErrChangedAgain
+		return repolog.Result{}, ErrChangedAgain
 	}
 	if record.Decisions[index].Verdict.IsRedirect() { // It sends the push to this name.
-		return Result{}, errNoEarlierCopy
+		return repolog.Result{}, errNoEarlierCopy
 	}
-	return Result{Verdict: record.Decisions[index].Verdict, State: state, Record: record, DecisionIndex: index}, nil
+	return repolog.Result{Verdict: record.Decisions[index].Verdict, State: state, Record: record, DecisionIndex: index}, nil
 }
 
-func (o *Observation) findCopyUnderFormerName(ctx context.Context, state *repostate.State, id repostate.RequestID) (*slotAddress, error) {
-	index, cutoff := o.log.requests, o.getArrivalTime().Add(-maxSearchedAge)
+func (w *Write) findCopyUnderFormerName(ctx context.Context, state *repostate.State, id repostate.RequestID) (*slotAddress, error) {
+	cutoff := w.getArrivalTime().Add(-maxSearchedAge)
 	if state.CreatedAt.ToTime().Before(cutoff) {
-		index.former.Store(nil)
+		w.committer.formerScan.Store(nil)
 		return nil, nil
 	}
 	maxSlotCount := math.MaxInt
-	if horizon, err := o.CopyHints.limitHorizon(ctx, state, state.CreatedSlot); err != nil {
+	if horizon, err := w.request.CopyHints.limitSearch(ctx, state, state.CreatedSlot); err != nil {
 		return nil, err
 	} else if horizon < state.CreatedSlot {
 		maxSlotCount = minFormerSlotCount
 	}
 	// A request keeps its scan, although one with the state of another rename may replace the shared one.
-	scan := index.openFormerScan(slotAddress{state.RenamedFrom, state.OriginSlot})
+	scan := w.committer.openFormerScan(slotAddress{state.RenamedFrom, state.OriginSlot})
 	for {
-		address, isComplete, err := index.searchFormerNames(ctx, scan, id, cutoff, maxSlotCount)
+		address, isComplete, err := w.committer.searchFormerNames(ctx, scan, id, cutoff, maxSlotCount)
 		if err != nil || address != nil {
 			return address, err
 		}
 		if isComplete {
-			return o.findRejectionUnderFormerName(ctx, scan, id, cutoff)
+			return w.findRejectionUnderFormerName(ctx, scan, id, cutoff)
 		}
 	}
 }
 
 // openFormerScan returns the shared scan, which it replaces unless that starts at origin.
-func (x *requestIndex) openFormerScan(origin slotAddress) *formerRequests {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	scan := x.former.Load()
+func (c *Committer) openFormerScan(origin slotAddress) *formerRequests {
+	c.formerScanMutex.Lock()
+	defer c.formerScanMutex.Unlock()
+	scan := c.formerScan.Load()
 	if scan == nil || scan.origin != origin {
 		scan = &formerRequests{origin: origin, next: origin, lastFreeze: origin, verdictSlots: make(map[repostate.RequestID]*slotAddress)}
-		x.former.Store(scan)
+		c.formerScan.Store(scan)
 	}
 	return scan
 }
 
 // searchFormerNames looks id up in scan. If the result is not complete, it extends scan by one batch.
-func (x *requestIndex) searchFormerNames(
+func (c *Committer) searchFormerNames(
 	ctx context.Context, scan *formerRequests, id repostate.RequestID, cutoff time.Time, maxSlotCount int,
 ) (_ *slotAddress, isComplete bool, _ error) {
-	if err := x.loadPermit.Acquire(ctx, 1); err != nil {
+	if err := c.requests.loadPermit.Acquire(ctx, 1); err != nil {
 		return nil, false, context.Cause(ctx)
 	}
-	defer x.loadPermit.Release(1)
+	defer c.requests.loadPermit.Release(1)
 	isFinished := func() bool {
 		return scan.next.slot == 0 || scan.slotCount >= maxSlotCount || scan.slotCount > 0 && scan.oldestTime.Before(cutoff)
 	}
@@ -113,7 +115,7 @@ func (x *requestIndex) searchFormerNames(
 	}
 	start := scan.next
 	batchSize := min(start.slot, maxSearchBatchSize, uint64(maxSlotCount-scan.slotCount))
-	for record, err := range x.reader.client.Open(start.name).ReadRecordsBackward(ctx, start.slot-batchSize+1, start.slot) {
+	for record, err := range c.openLog(start.name).ReadRecordsBackward(ctx, start.slot-batchSize+1, start.slot) {
 		if err != nil {
 			return nil, false, err
 		}

@@ -1,4 +1,4 @@
-package repolog
+package commit
 
 import (
 	"context"
@@ -6,16 +6,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // findRejectionUnderFormerName looks id up in the receipts of the former names of scan, which outlast a rename.
 // They cover the rejections that follow a freeze, and those that precede the scanned slots.
-func (o *Observation) findRejectionUnderFormerName(ctx context.Context, scan *formerRequests, id repostate.RequestID, cutoff time.Time) (*slotAddress, error) {
+func (w *Write) findRejectionUnderFormerName(ctx context.Context, scan *formerRequests, id repostate.RequestID, cutoff time.Time) (*slotAddress, error) {
 	isVisited := make(map[slotAddress]bool)
-	for freeze := scan.origin; freeze.name != "" && !isVisited[freeze] && o.CopyHints.ReadFormerState != nil; {
+	for freeze := scan.origin; freeze.name != "" && !isVisited[freeze] && w.request.CopyHints.ReadFormerState != nil; {
 		isVisited[freeze] = true
-		state, err := o.CopyHints.ReadFormerState(ctx, freeze.name)
+		state, err := w.request.CopyHints.ReadFormerState(ctx, freeze.name)
 		if errors.Is(err, repostate.ErrDamaged) { // That name replays no rejection either.
 			break
 		} else if err != nil {
@@ -26,13 +27,13 @@ func (o *Observation) findRejectionUnderFormerName(ctx context.Context, scan *fo
 			if receipt.RequestID != id || isReused && receipt.Slot >= state.CreatedSlot {
 				continue
 			}
-			if isInherited, err := o.log.client.Open(freeze.name).isInheritedRejection(ctx, receipt, freeze.slot); err != nil {
+			if isInherited, err := isInheritedRejection(ctx, w.committer.openLog(freeze.name), receipt, freeze.slot); err != nil {
 				return nil, err
 			} else if isInherited {
 				return &slotAddress{freeze.name, receipt.Slot}, nil
 			}
 		}
-		if freeze, err = o.findPreviousFreeze(ctx, scan, freeze, state, cutoff); err != nil {
+		if freeze, err = w.findPreviousFreeze(ctx, scan, freeze, state, cutoff); err != nil {
 			return nil, err
 		}
 	}
@@ -41,8 +42,8 @@ func (o *Observation) findRejectionUnderFormerName(ctx context.Context, scan *fo
 
 // isInheritedRejection reports whether receipt holds under the later names of the repository that was frozen in frozenSlot.
 // A redirect does not, nor does a rejection after the deletion of the redirect.
-func (l *Log) isInheritedRejection(ctx context.Context, receipt repostate.Receipt, frozenSlot uint64) (bool, error) {
-	record, err := l.ReadRecord(ctx, receipt.Slot)
+func isInheritedRejection(ctx context.Context, log *repolog.Log, receipt repostate.Receipt, frozenSlot uint64) (bool, error) {
+	record, err := log.ReadRecord(ctx, receipt.Slot)
 	if err != nil {
 		return false, err
 	}
@@ -52,7 +53,7 @@ func (l *Log) isInheritedRejection(ctx context.Context, receipt repostate.Receip
 	if receipt.Slot <= frozenSlot+1 {
 		return true, nil
 	}
-	for record, err := range l.ReadRecords(ctx, frozenSlot+1, receipt.Slot-1) {
+	for record, err := range log.ReadRecords(ctx, frozenSlot+1, receipt.Slot-1) {
 		if err != nil || slices.ContainsFunc(record.Decisions, isDeletionWithoutRedirect) {
 			return false, err
 		}
@@ -65,12 +66,12 @@ func isDeletionWithoutRedirect(decision repostate.Decision) bool {
 }
 
 // findPreviousFreeze takes a state of the name of freeze. It returns the freeze of the rename to that name after cutoff, or the zero value.
-func (o *Observation) findPreviousFreeze(ctx context.Context, scan *formerRequests, freeze slotAddress, state *repostate.State, cutoff time.Time) (previous slotAddress, _ error) {
+func (w *Write) findPreviousFreeze(ctx context.Context, scan *formerRequests, freeze slotAddress, state *repostate.State, cutoff time.Time) (previous slotAddress, _ error) {
 	cached, _ := scan.previousFreezes.Load(freeze)
 	if previous, found := cached.(slotAddress); found || state.CreatedSlot > freeze.slot || state.CreatedAt.ToTime().Before(cutoff) {
 		return previous, nil
 	}
-	record, err := o.log.client.Open(freeze.name).ReadRecord(ctx, state.CreatedSlot)
+	record, err := w.committer.openLog(freeze.name).ReadRecord(ctx, state.CreatedSlot)
 	if err != nil {
 		return previous, err
 	}

@@ -1,10 +1,11 @@
-package repolog
+package commit
 
 import (
 	"context"
 	"fmt"
 	"slices"
 
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -12,17 +13,17 @@ import (
 const maxResendSlotCount = 4096
 
 // ErrPossibleResend reports a stale push that may be the copy of an applied one, or another client's equal push.
-var ErrPossibleResend = fmt.Errorf("%w: a push with the same actor and updates was applied", ErrOutcomeUnknown)
+var ErrPossibleResend = fmt.Errorf("%w: a push with the same actor and updates was applied", repolog.ErrOutcomeUnknown)
 
 // CheckNotResent takes the updates of a stale push without an idempotency key. It returns
 // ErrPossibleResend if the last push to move its stale ref from the old value has the same actor and updates.
-func (o *Observation) CheckNotResent(ctx context.Context, actor string, updates []repostate.RefUpdate) error {
-	state := o.log.getState()
-	stale, err := o.findStaleUpdate(ctx, state, updates)
+func (w *Write) CheckNotResent(ctx context.Context, updates []repostate.RefUpdate) error {
+	state := w.log.GetState()
+	stale, err := w.findStaleUpdate(ctx, state, updates)
 	if err != nil {
 		return markOutcomeUnknown(err)
 	}
-	lastSlot, err := o.CopyHints.limitHorizon(ctx, state, state.Slot)
+	lastSlot, err := w.request.CopyHints.limitSearch(ctx, state, state.Slot)
 	if err != nil {
 		return markOutcomeUnknown(err)
 	}
@@ -32,17 +33,17 @@ func (o *Observation) CheckNotResent(ctx context.Context, actor string, updates 
 	isEqual := func(left, right repostate.RefUpdate) bool {
 		return left.Name == right.Name && left.Old == right.Old && left.New == right.New
 	}
-	for record, err := range o.log.ReadRecordsBackward(ctx, state.Slot-min(state.Slot, maxResendSlotCount), lastSlot) {
+	for record, err := range w.log.ReadRecordsBackward(ctx, state.Slot-min(state.Slot, maxResendSlotCount), lastSlot) {
 		if err != nil {
 			return markOutcomeUnknown(err)
 		}
-		if o.isExpired(record) {
+		if w.isExpired(record) {
 			break
 		}
 		for _, decision := range record.Decisions {
 			switch push := decision.Operation.Push; {
 			case push == nil || !decision.Verdict.IsAccepted() || !slices.ContainsFunc(push.Updates, isCompeting):
-			case decision.Operation.Actor == actor && slices.EqualFunc(push.Updates, updates, isEqual):
+			case decision.Operation.Actor == w.request.Actor && slices.EqualFunc(push.Updates, updates, isEqual):
 				return ErrPossibleResend
 			default:
 				return nil
@@ -53,10 +54,10 @@ func (o *Observation) CheckNotResent(ctx context.Context, actor string, updates 
 }
 
 // findStaleUpdate returns the update that state rejects. Its ref has just moved, so a search for that move ends early.
-func (o *Observation) findStaleUpdate(ctx context.Context, state *repostate.State, updates []repostate.RefUpdate) (repostate.RefUpdate, error) {
-	observedSlot, _ := o.fixSlot()
+func (w *Write) findStaleUpdate(ctx context.Context, state *repostate.State, updates []repostate.RefUpdate) (repostate.RefUpdate, error) {
+	observedSlot := w.GetObservedSlot()
 	operation := &repostate.Operation{ValidatedAt: state.Slot, ObservedAt: &observedSlot, Push: &repostate.Push{Format: state.Format, Updates: updates}}
 	var verdict repostate.Verdict
-	err := o.log.ReadRefs(ctx, state, func(refs repostate.RefView) { verdict = refs.EvaluateOperation(operation) })
+	err := w.log.ReadRefs(ctx, state, func(refs repostate.RefView) { verdict = refs.EvaluateOperation(operation) })
 	return updates[max(0, slices.IndexFunc(updates, func(update repostate.RefUpdate) bool { return update.Name == verdict.Ref }))], err
 }

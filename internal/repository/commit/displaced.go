@@ -1,4 +1,4 @@
-package repolog
+package commit
 
 import (
 	"context"
@@ -22,33 +22,34 @@ type CopyHints struct {
 
 // findDisplacedCopy returns the slot of an accepted copy of operation that state has forgotten, or 0. For a
 // push that has no verdict yet, it finds only a copy after which the old values can hold again.
-func (o *Observation) findDisplacedCopy(ctx context.Context, state *repostate.State, operation *repostate.Operation, isRejected bool) (uint64, error) {
-	cutoff := o.getArrivalTime().Add(-maxSearchedAge)
+func (w *Write) findDisplacedCopy(ctx context.Context, state *repostate.State, operation *repostate.Operation, isRejected bool) (uint64, error) {
+	cutoff := w.getArrivalTime().Add(-maxSearchedAge)
 	if state.Time.ToTime().Before(cutoff) {
 		return 0, nil
 	}
 	horizon := state.GetPushHorizon()
-	if !o.CopyHints.MayLackFingerprint {
-		if err := o.log.ReadRefs(ctx, state, func(refs repostate.RefView) { horizon = refs.GetRequestHorizon(operation) }); err != nil {
+	if !w.request.CopyHints.MayLackFingerprint {
+		if err := w.log.ReadRefs(ctx, state, func(refs repostate.RefView) { horizon = refs.GetRequestHorizon(operation) }); err != nil {
 			return 0, err
 		}
 		if operation.Push != nil && !isRejected { // Fast-forward updates never return to a value.
 			horizon = min(horizon, max(state.LastDiscardSlot, state.DeletedSlot))
 		}
 	}
-	acceptedSlot, missingSlot := o.log.requests.scanEntries(operation.RequestID, horizon, cutoff)
+	query := slotQuery{ids: appendRequestID(nil, operation), cutoff: cutoff}
+	acceptedSlot, missingSlot := w.committer.requests.scanEntries(query, horizon)
 	if missingSlot == 0 {
 		return acceptedSlot, nil
 	}
-	horizon, err := o.CopyHints.limitHorizon(ctx, state, missingSlot)
+	horizon, err := w.request.CopyHints.limitSearch(ctx, state, missingSlot)
 	if err != nil {
 		return 0, err
 	}
-	return o.log.requests.findAcceptedSlot(ctx, operation.RequestID, horizon, cutoff)
+	return w.committer.requests.findSlot(ctx, query, horizon)
 }
 
-// limitHorizon returns the last slot up to horizon in which a copy may have added its objects.
-func (h CopyHints) limitHorizon(ctx context.Context, state *repostate.State, horizon uint64) (uint64, error) {
+// limitSearch returns the last slot up to horizon in which a copy may have added its objects.
+func (h CopyHints) limitSearch(ctx context.Context, state *repostate.State, horizon uint64) (uint64, error) {
 	if h.LacksSharedObject == nil || horizon <= state.ValidationFloor {
 		return horizon, nil
 	}
@@ -59,12 +60,15 @@ func (h CopyHints) limitHorizon(ctx context.Context, state *repostate.State, hor
 	return horizon, err
 }
 
-// selectUpdates returns the hints for a repetition of any one update of push, which may be nil.
-func (h CopyHints) selectUpdates(push *repostate.Push) CopyHints {
-	if h.LacksNewValues != nil && push != nil && len(push.Updates) <= maxRepetitionRefCount {
+// selectUpdates returns the hints for a copy of any one of updates.
+func (h CopyHints) selectUpdates(updates []repostate.RefUpdate) CopyHints {
+	if h.LacksNewValues != nil {
 		h.LacksSharedObject = func(ctx context.Context, state *repostate.State) (bool, error) {
-			return h.LacksNewValues(ctx, state, push.Updates)
+			return h.LacksNewValues(ctx, state, updates)
 		}
+	}
+	if len(updates) == 0 {
+		h.LacksSharedObject = nil
 	}
 	return h
 }

@@ -1,0 +1,177 @@
+package commit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// RequestLifetime is the time after a verdict from which a request with the same ID is a new one.
+const RequestLifetime = 10 * time.Minute
+
+var (
+	// ErrChangedAgain reports a copy of an accepted request whose effect may no longer hold.
+	ErrChangedAgain = fmt.Errorf("%w: a request with this idempotency key was decided, and the repository has changed since", repolog.ErrOutcomeUnknown)
+
+	errNoEarlierCopy = errors.New("request has no unexpired copy")
+)
+
+// Refuse returns the result of a write that this instance rejects on fresh state. With a request
+// ID it returns that of an earlier copy, or else makes the rejection that of every later one.
+// An Invalid verdict is not recorded, because a copy may carry the objects that this one lacked.
+func (w *Write) Refuse(ctx context.Context, refusal *repostate.Refusal) (repolog.Result, error) {
+	if w.request.ID == 0 {
+		return repolog.Result{Verdict: refusal.Verdict}, nil
+	}
+	operation := repostate.Operation{RequestID: w.request.ID, Refusal: refusal}
+	if refusal.Verdict.Code == repostate.Invalid {
+		if result, err := w.replayEarlierCopy(ctx, w.log.GetState(), &operation); !errors.Is(err, errNoEarlierCopy) {
+			return result, err
+		}
+		return repolog.Result{Verdict: refusal.Verdict}, nil
+	}
+	return w.CommitOperation(ctx, operation)
+}
+
+// ReplayLateWrite takes a write with a request ID that failed with ErrUnorderedChange outside Commit. It returns the result
+// of an earlier copy, or else that error as an unknown outcome. It writes nothing, so that a retry can be applied.
+func (w *Write) ReplayLateWrite(ctx context.Context) (repolog.Result, error) {
+	if _, err := w.ReadState(ctx); err != nil {
+		return repolog.Result{}, markOutcomeUnknown(err)
+	}
+	result, err := w.Refuse(ctx, repostate.NewRefusal(repostate.Verdict{Code: repostate.Invalid}, nil))
+	if err == nil && !result.IsReplayed() {
+		return repolog.Result{}, markOutcomeUnknown(ErrUnorderedChange)
+	}
+	return result, err
+}
+
+// replayDuplicate is replayEarlierCopy for the copy that gave operation the Duplicate verdict of duplicate.
+func (w *Write) replayDuplicate(ctx context.Context, operation *repostate.Operation, duplicate repolog.Result) (repolog.Result, error) {
+	return w.replayCopyAt(ctx, duplicate.State, operation, duplicate.Verdict.ChangedSlot)
+}
+
+// replayCopyAt is replayEarlierCopy for the copy that state remembers in slot, which may be 0.
+func (w *Write) replayCopyAt(ctx context.Context, state *repostate.State, operation *repostate.Operation, slot uint64) (repolog.Result, error) {
+	result, err := w.replayRequest(ctx, operation.RequestID, slot)
+	if err != nil {
+		operation.ExpiredSlot = max(operation.ExpiredSlot, slot)
+		return repolog.Result{}, err
+	}
+	return w.preferAcceptedCopy(ctx, state, operation, result)
+}
+
+// replayEarlierCopy returns the result of a copy of operation that was decided up to state. Without
+// one it returns errNoEarlierCopy, and sets the ExpiredSlot of operation.
+func (w *Write) replayEarlierCopy(ctx context.Context, state *repostate.State, operation *repostate.Operation) (repolog.Result, error) {
+	var slot uint64
+	if err := w.log.ReadRefs(ctx, state, func(refs repostate.RefView) { slot = refs.FindRequest(operation) }); err != nil {
+		return repolog.Result{}, markOutcomeUnknown(err)
+	}
+	if result, err := w.replayCopyAt(ctx, state, operation, slot); !errors.Is(err, errNoEarlierCopy) {
+		return result, err
+	}
+	if result, err := w.replayDisplacedCopy(ctx, state, operation, operation.Refusal != nil); !errors.Is(err, errNoEarlierCopy) {
+		return result, err
+	}
+	return w.replayCopyUnderFormerName(ctx, state, operation)
+}
+
+// preferAcceptedCopy returns result, unless that is a rejection by a writer that had forgotten an accepted copy.
+func (w *Write) preferAcceptedCopy(ctx context.Context, state *repostate.State, operation *repostate.Operation, result repolog.Result) (repolog.Result, error) {
+	if result.Verdict.IsAccepted() {
+		return result, nil
+	}
+	if accepted, err := w.replayDisplacedCopy(ctx, state, operation, true); !errors.Is(err, errNoEarlierCopy) {
+		return accepted, err
+	}
+	return result, nil
+}
+
+func (w *Write) replayDisplacedCopy(ctx context.Context, state *repostate.State, operation *repostate.Operation, isRejected bool) (repolog.Result, error) {
+	slot, err := w.findDisplacedCopy(ctx, state, operation, isRejected)
+	if err != nil {
+		return repolog.Result{}, markOutcomeUnknown(err)
+	}
+	return w.replayRequest(ctx, operation.RequestID, slot)
+}
+
+// replayRequest returns the result of the request that was decided in slot or, for a result
+// of State.FindRequest, before it. It returns errNoEarlierCopy if slot is 0 or has expired.
+func (w *Write) replayRequest(ctx context.Context, id repostate.RequestID, slot uint64) (repolog.Result, error) {
+	if slot == 0 {
+		return repolog.Result{}, errNoEarlierCopy
+	}
+	var record *repostate.Record
+	var readErr error
+	var read sync.WaitGroup
+	read.Go(func() { record, readErr = w.log.ReadRecord(ctx, slot) })
+	state, err := w.log.ReadState(ctx, repolog.Fresh)
+	read.Wait()
+	if err := errors.Join(err, readErr); err != nil {
+		return repolog.Result{}, markOutcomeUnknown(err)
+	}
+	if w.isExpired(record) {
+		return repolog.Result{}, errNoEarlierCopy
+	}
+	index := findFinalDecision(record, id)
+	if index < 0 {
+		return repolog.Result{}, ErrChangedAgain
+	}
+	decision, isCurrent := record.Decisions[index], true
+	if decision.Verdict.IsAccepted() {
+		isCurrent, err = w.keepsEffect(ctx, state, decision.Operation, slot)
+	}
+	if err == nil && isCurrent {
+		err = w.log.ConfirmRecord(ctx, record)
+	}
+	if err != nil {
+		return repolog.Result{}, markOutcomeUnknown(err)
+	}
+	if !isCurrent {
+		return repolog.Result{}, ErrChangedAgain
+	}
+	return repolog.Result{Verdict: decision.Verdict, Slot: slot, State: state, Record: record, DecisionIndex: index}, nil
+}
+
+// findFinalDecision returns the index in record of the decision that ends the request with id, or -1.
+func findFinalDecision(record *repostate.Record, id repostate.RequestID) int {
+	return slices.IndexFunc(record.Decisions, func(decision repostate.Decision) bool {
+		return decision.Operation.RequestID == id && decision.EndsRequest()
+	})
+}
+
+// keepsEffect reports whether nothing that operation changed in slot has changed again up to state.
+func (w *Write) keepsEffect(ctx context.Context, state *repostate.State, operation *repostate.Operation, slot uint64) (bool, error) {
+	var verdict repostate.Verdict
+	err := w.log.ReadRefs(ctx, state, func(refs repostate.RefView) { verdict = refs.CheckEffect(operation, slot) })
+	if err == nil && verdict.Code == repostate.Unverified {
+		verdict, err = w.findConflict(ctx, operation, slot, state.Slot)
+	}
+	return verdict.IsAccepted(), err
+}
+
+// getArrivalTime returns the wall time at which the request arrived.
+func (w *Write) getArrivalTime() time.Time {
+	return w.log.ReadWallClock().Add(-time.Since(w.request.Precondition.getEarliestArrival()))
+}
+
+// isExpired counts the age of record until this copy arrived, so that a pause does not make the copy a new request.
+func (w *Write) isExpired(record *repostate.Record) bool {
+	return w.getArrivalTime().Sub(record.Time.ToTime()) > RequestLifetime
+}
+
+func markOutcomeUnknown(err error) error { return fmt.Errorf("%w: %w", repolog.ErrOutcomeUnknown, err) }
+
+func appendRequestID(ids []uint64, operation *repostate.Operation) []uint64 {
+	if operation.RequestID == 0 {
+		return ids
+	}
+	return append(ids, uint64(operation.RequestID))
+}

@@ -1,0 +1,193 @@
+package commit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"hash/maphash"
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// A request that waited at a paused or cut-off instance may have been repeated elsewhere, and that copy rolled back.
+// Its first head then includes slots that its client never observed. See journal/late-writes.md.
+
+const (
+	// maxWriteDelay is the age from which a write no longer takes its first head for the one at its arrival.
+	maxWriteDelay = 2 * time.Second
+	// maxLifecycleDelay replaces it for a write that concerns a whole repository.
+	maxLifecycleDelay = time.Second
+)
+
+// ErrUnorderedChange refuses a late write. It rests on clocks, so it is no final verdict, and the client may retry.
+var ErrUnorderedChange = errors.New("the repository changed while the request was delayed, and nothing was applied by this attempt")
+
+// CheckOrder returns ErrUnorderedChange if the write is late, and a dependency of operation changed in a slot that
+// follows the arrival, or in a slot of unproven order that operation could undo. Commit calls it before each attempt.
+// It sends no store request unless the write is late and a dependency changed after the head known at the arrival.
+func (w *Write) CheckOrder(ctx context.Context, operation *repostate.Operation) error {
+	headSlot := w.GetObservedSlot()
+	if !w.isLate(getMaxDelay(operation)) || headSlot == w.request.Precondition.head.knownSlot || operation.Refusal != nil {
+		return nil
+	}
+	state, err := w.log.GetState(), error(nil)
+	if state.Slot < headSlot {
+		if state, err = w.log.ReadState(ctx, repolog.Fresh); err != nil {
+			return err
+		}
+	}
+	var dependencies []repostate.Dependency
+	knownSlot := w.request.Precondition.head.knownSlot
+	err = w.log.ReadRefs(ctx, state, func(refs repostate.RefView) { dependencies = refs.ListDependencies(operation, knownSlot) })
+	if err != nil || len(dependencies) == 0 {
+		return err
+	}
+	order, err := w.orderSlots(ctx, headSlot)
+	if err != nil {
+		return err
+	}
+	for _, dependency := range dependencies {
+		if isViolated, err := w.mayViolate(ctx, state, order, dependency); err != nil {
+			return err
+		} else if isViolated {
+			return w.refuseLateWrite(ctx)
+		}
+	}
+	return nil
+}
+
+// mayViolate is the rule for late writes.
+func (w *Write) mayViolate(ctx context.Context, state *repostate.State, order *slotOrder, dependency repostate.Dependency) (bool, error) {
+	changedSlot, err := w.findChange(ctx, order, dependency)
+	if err != nil || changedSlot <= order.lastEarlierSlot {
+		return false, err
+	}
+	followsArrival := changedSlot > order.lastUnorderedSlot
+	switch {
+	case dependency.IsOverwritten, followsArrival && !dependency.IsRef:
+		return true, nil
+	case len(dependency.CopyEffects) == 0:
+		return false, nil
+	}
+	// A push of a commit that the repository never had repeats nothing, whatever happened to its ref.
+	hints := w.request.CopyHints.selectUpdates(dependency.Updates)
+	lastSlot, err := hints.limitSearch(ctx, state, changedSlot)
+	if err != nil || followsArrival && lastSlot == changedSlot {
+		return true, err
+	}
+	query := slotQuery{ids: hashEffects(dependency.CopyEffects), afterSlot: order.lastOldSlot}
+	for current := state; ; {
+		copySlot, err := w.committer.effects.findSlot(ctx, query, lastSlot)
+		if err != nil || copySlot == 0 || !isRestorableAfter(current, state, copySlot) || len(dependency.Updates) == 0 {
+			return copySlot > 0, err
+		}
+		// The slot belongs to a deleted repository, whose objects show whether it can hold a copy.
+		if state, err = w.log.LoadStateAt(ctx, state.DeletedSlot-1); err != nil {
+			return false, err
+		}
+		if lastSlot, err = hints.limitSearch(ctx, state, copySlot); err != nil {
+			return false, err
+		}
+	}
+}
+
+// findChange returns the last slot up to the first head that changed dependency. It may return 0 for one that precedes the arrival.
+func (w *Write) findChange(ctx context.Context, order *slotOrder, dependency repostate.Dependency) (uint64, error) {
+	if dependency.Change != nil {
+		query := slotQuery{ids: hashEffects([]repostate.Effect{*dependency.Change}), afterSlot: order.lastEarlierSlot}
+		return w.committer.effects.findSlot(ctx, query, min(dependency.ChangedSlot, order.headSlot))
+	}
+	if dependency.ChangedSlot > order.headSlot { // The log rejects the write.
+		return 0, nil
+	}
+	return dependency.ChangedSlot, nil
+}
+
+// isRestorableAfter reports whether the last loss of objects up to past is a deletion after slot, which current still pins.
+func isRestorableAfter(current, past *repostate.State, slot uint64) bool {
+	isOfDeletion := func(pin repostate.Pin) bool { return pin.Holder == "" && pin.Slot == past.DeletedSlot }
+	return slot < past.DeletedSlot && past.ValidationFloor == past.DeletedSlot && slices.ContainsFunc(current.Pins, isOfDeletion)
+}
+
+// CheckRecords is CheckOrder for a dependency that needs git objects, as that of a merge does. It calls isConflict,
+// newest first, for the slots up to lastSlot that follow the stated slot or, for a late write, that are
+// up to the first head and do not provably precede the arrival. Only a stated slot gives a rejection.
+func (w *Write) CheckRecords(ctx context.Context, lastSlot uint64, isConflict func(*repostate.Record) (bool, error)) (repostate.Verdict, error) {
+	afterSlot, isStated := w.GetObservedSlot(), w.request.Precondition.ObservedSlot != nil
+	if verdict, err := w.CheckStatedSlot(ctx); err != nil || !verdict.IsAccepted() {
+		return verdict, err
+	}
+	if !isStated {
+		if lastSlot = min(lastSlot, afterSlot); !w.isLate(maxWriteDelay) || lastSlot <= w.request.Precondition.head.knownSlot {
+			return repostate.Verdict{}, nil
+		}
+		order, err := w.orderSlots(ctx, afterSlot)
+		if err != nil {
+			return repostate.Verdict{}, err
+		}
+		afterSlot = order.lastEarlierSlot
+	}
+	for record, err := range w.log.ReadRecordsBackward(ctx, afterSlot+1, lastSlot) {
+		hasConflict := false
+		if err == nil {
+			hasConflict, err = isConflict(record)
+		}
+		switch {
+		case err != nil:
+			return repostate.Verdict{}, err
+		case hasConflict && isStated:
+			const message = "stale info: a conflicting change follows the observed slot"
+			return repostate.Verdict{Code: repostate.Stale, ChangedSlot: record.Slot, Message: message}, nil
+		case hasConflict:
+			return repostate.Verdict{}, w.refuseLateWrite(ctx)
+		}
+	}
+	return repostate.Verdict{}, nil
+}
+
+func (w *Write) isLate(maxDelay time.Duration) bool {
+	precondition := w.request.Precondition
+	return precondition.head != nil && (!precondition.PausedAt.IsZero() || precondition.head.isLate(precondition.ArrivedAt, maxDelay))
+}
+
+func getMaxDelay(operation *repostate.Operation) time.Duration {
+	if operation.Push != nil || operation.AddLargeObjects != nil || operation.Configure != nil {
+		return maxWriteDelay
+	}
+	return maxLifecycleDelay
+}
+
+// refuseLateWrite returns ErrUnorderedChange. With an idempotency key the outcome is unknown, because another copy
+// may be applied. A balancer would also resend the request after status 503, and that copy would arrive in time.
+func (w *Write) refuseLateWrite(ctx context.Context) error {
+	refusal := ErrUnorderedChange
+	if w.request.ID != 0 {
+		refusal = markOutcomeUnknown(refusal)
+	}
+	if w.request.CheckAccess != nil { // A revoked credential must not be told to retry.
+		return cmp.Or(w.request.CheckAccess(ctx), refusal)
+	}
+	return refusal
+}
+
+var effectSeed = maphash.MakeSeed()
+
+func hashEffect(effect repostate.Effect) uint64 { return maphash.Comparable(effectSeed, effect) }
+
+func hashEffects(effects []repostate.Effect) []uint64 {
+	hashes := make([]uint64, len(effects))
+	for index, effect := range effects {
+		hashes[index] = hashEffect(effect)
+	}
+	return hashes
+}
+
+func appendEffectHashes(hashes []uint64, operation *repostate.Operation) []uint64 {
+	for effect := range operation.IterateEffects() {
+		hashes = append(hashes, hashEffect(effect))
+	}
+	return hashes
+}

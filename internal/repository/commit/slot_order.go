@@ -1,0 +1,60 @@
+package commit
+
+import (
+	"context"
+	"time"
+
+	"github.com/veltrane/packlog/internal/objstore"
+)
+
+const (
+	// storeTimeResolution is the amount by which a listed modification time may be early.
+	storeTimeResolution = time.Second
+	// maxRetryDelay is how long before a request an equal write may be its first copy.
+	maxRetryDelay = 2 * time.Minute
+)
+
+// storeInterval bounds an instant on the store's clock. Without a sample of that clock, earliest is the zero time.
+type storeInterval struct{ earliest, latest time.Time }
+
+func estimateArrival(clock *objstore.Clock, precondition Precondition) storeInterval {
+	return storeInterval{clock.GetMinStoreTime(precondition.getEarliestArrival()), clock.GetMaxStoreTime(precondition.ArrivedAt)}
+}
+
+// slotOrder divides the slots up to the first head of a late request. Its fields do not decrease.
+type slotOrder struct {
+	// The slots up to lastOldSlot precede the arrival by maxRetryDelay, and those up to lastEarlierSlot precede it.
+	lastOldSlot, lastEarlierSlot uint64
+	// The slots after lastUnorderedSlot follow the arrival.
+	lastUnorderedSlot, headSlot uint64
+}
+
+// orderSlots compares the age of each slot up to headSlot, on the store's clock, with the age
+// of the request, on the local monotonic clock. No instance's wall clock can make a slot count as earlier.
+func (w *Write) orderSlots(ctx context.Context, headSlot uint64) (*slotOrder, error) {
+	if w.order != nil && w.order.headSlot == headSlot {
+		return w.order, nil
+	}
+	// The union of two estimates holds even if the store's clock was stepped during the stall.
+	head := w.request.Precondition.head
+	before, after := head.arrival, estimateArrival(w.log.GetStoreClock(), w.request.Precondition)
+	precedesArrival := func(instant time.Time) bool { return !instant.After(before.earliest) && !instant.After(after.earliest) }
+	order := &slotOrder{lastEarlierSlot: head.knownSlot, lastUnorderedSlot: head.knownSlot, headSlot: headSlot}
+	for listed, err := range w.log.ListSlotTimes(ctx, headSlot) {
+		if err != nil {
+			return nil, err
+		}
+		if !listed.ModifiedAt.After(before.latest) || !listed.ModifiedAt.After(after.latest) {
+			order.lastUnorderedSlot = max(order.lastUnorderedSlot, listed.Slot)
+		}
+		if precedesArrival(listed.ModifiedAt.Add(storeTimeResolution)) {
+			order.lastEarlierSlot = max(order.lastEarlierSlot, listed.Slot)
+		}
+		if precedesArrival(listed.ModifiedAt.Add(maxRetryDelay)) {
+			order.lastOldSlot = listed.Slot
+			break
+		}
+	}
+	w.order = order
+	return order, nil
+}
