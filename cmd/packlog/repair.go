@@ -22,10 +22,11 @@ import (
 type repairCommand struct {
 	storeFlags
 	outputFlags
-	Name   reponame.Name `arg:"" placeholder:"NAMESPACE/NAME" help:"Repository."`
-	Prefer []string      `placeholder:"COMMIT" help:"Among conflicting pushes, accept the one with this new value (7 or more digits). Repeatable."`
-	Force  bool          `help:"Apply the printed verdicts even where they are ambiguous."`
-	DryRun bool          `help:"Print the operations of the rebuilt slots, and change nothing."`
+	Name    reponame.Name `arg:"" placeholder:"NAMESPACE/NAME" help:"Repository."`
+	Prefer  []string      `placeholder:"COMMIT" help:"Among conflicting pushes, accept the one with this new value (7 or more digits). Repeatable."`
+	Force   bool          `help:"Apply the printed verdicts even where they are ambiguous."`
+	Discard bool          `help:"If the log has two conflicting histories, discard one and print its operations."`
+	DryRun  bool          `help:"Print the operations of the rebuilt slots, and change nothing."`
 }
 
 func (*repairCommand) Help() string {
@@ -33,12 +34,12 @@ func (*repairCommand) Help() string {
 This command copies missing and damaged slots from the tail, or decides them again from the uploads that remain,
 and prints their operations. Run it before collection deletes those.
 
-Stop the instances first: one that runs may commit a write that contradicts the rebuilt slots.
-Afterwards run 'packlog verify', and start them again.
+It changes no stored slot: it appends one with the repaired state, so instances may keep running.
+Afterwards run 'packlog verify'.
 
 The exit code is 0 if the slots can be rebuilt, and 3 if the repository does not exist. It is 5, and nothing is
-changed, if the uploads do not explain the later slots, a slot's upload is lost, or nothing shows which of two
-conflicting operations won.
+changed, if the uploads do not explain the later slots, a slot's upload is lost, nothing shows which of two
+conflicting operations won, or operations must be discarded.
 
 Examples:
 
@@ -64,10 +65,34 @@ func (c *repairCommand) Run(ctx context.Context, output *console) error {
 		return err
 	}
 	defer bucket.Close()
+	for attemptCount := 1; ; attemptCount++ {
+		if err := c.repairLog(ctx, bucket, output); !errors.Is(err, repair.ErrPlanOutdated) {
+			return err
+		} else if attemptCount == maxRepairAttemptCount {
+			return fmt.Errorf("%w; run repair again", err)
+		}
+	}
+}
+
+// maxRepairAttemptCount bounds the plans that running instances may outdate.
+const maxRepairAttemptCount = 5
+
+func (c *repairCommand) planRepair(ctx context.Context, bucket *node.Node) (*repair.Plan, error) {
+	options := verify.Options{Store: bucket.Store, Logs: bucket.Logs, Objects: bucket.Objects}
 	plan, err := repair.NewPlan(ctx, bucket.Store, bucket.Logs, c.Name, c.Prefer)
 	if err == nil && (!c.Force || plan.ReplacesSlot()) {
-		err = plan.CheckClosure(ctx, verify.Options{Store: bucket.Store, Logs: bucket.Logs, Objects: bucket.Objects})
+		err = plan.CheckClosure(ctx, options)
 	}
+	if conflict, isConflict := errors.AsType[*repair.ConflictError](err); isConflict && c.Discard {
+		if plan, err = conflict.Plan, nil; !c.Force {
+			err = plan.CheckClosure(ctx, options)
+		}
+	}
+	return plan, err
+}
+
+func (c *repairCommand) repairLog(ctx context.Context, bucket *node.Node, output *console) error {
+	plan, err := c.planRepair(ctx, bucket)
 	switch {
 	case errors.Is(err, repolog.ErrNoLog):
 		return newNotFoundError(c.Name)
@@ -85,6 +110,7 @@ func (c *repairCommand) Run(ctx context.Context, output *console) error {
 		if err := plan.Execute(ctx); err != nil {
 			return err
 		}
+		report.ResetSlot = plan.ResetSlot
 	}
 	if err := c.printResult(output, report, "%s", report.formatText()); err != nil || !isAmbiguous {
 		return err
@@ -105,6 +131,10 @@ type repairReport struct {
 	AmbiguousSlots  []uint64        `json:"ambiguous_slots,omitempty"`
 	DamagedForks    []reponame.Name `json:"damaged_forks,omitempty"`
 	UnreadableSlots []uint64        `json:"unreadable_slots,omitempty"`
+	// Discarded holds the accepted operations that --discard drops.
+	Discarded []logevent.Event `json:"discarded,omitempty"`
+	// ResetSlot is the slot that the repair appended.
+	ResetSlot uint64 `json:"reset_slot,omitempty"`
 }
 
 func newRepairReport(name reponame.Name, plan *repair.Plan, isDryRun bool) repairReport {
@@ -122,6 +152,9 @@ func newRepairReport(name reponame.Name, plan *repair.Plan, isDryRun bool) repai
 			}
 		}
 	}
+	for _, record := range plan.DiscardedRecords {
+		report.Discarded = append(report.Discarded, logevent.ListEvents(record)...)
+	}
 	return report
 }
 
@@ -136,6 +169,9 @@ func (r repairReport) formatText() string {
 	for _, event := range r.Ambiguous {
 		text.WriteString("ambiguous: " + event.FormatText())
 	}
+	for _, event := range r.Discarded {
+		text.WriteString("discarded: " + event.FormatText())
+	}
 	if len(r.AmbiguousSlots) > 0 {
 		fmt.Fprintf(&text, "ambiguous: slots %v may have held operations that are not listed, such as one whose upload is lost\n", r.AmbiguousSlots)
 	}
@@ -143,15 +179,15 @@ func (r repairReport) formatText() string {
 		fmt.Fprintf(&text, "ambiguous: the logs of the forks %v are damaged, so their pins were not checked; repair them first if possible\n", r.DamagedForks)
 	}
 	if len(r.UnreadableSlots) > 0 {
-		fmt.Fprintf(&text, "ambiguous: the store fails the reads of slots %v, but serves other keys; --force overwrites them\n", r.UnreadableSlots)
+		fmt.Fprintf(&text, "ambiguous: the store fails the reads of slots %v, but serves other keys; --force supersedes them\n", r.UnreadableSlots)
 	}
 	if len(r.EmptySlots) > 0 {
 		fmt.Fprintf(&text, "slots %v are rebuilt without operations; any that they held is listed above, or its upload is lost\n", r.EmptySlots)
 	}
 	if r.DryRun {
-		fmt.Fprintf(&text, "%s: would rebuild slots %v; stop the instances before the repair\n", r.Repository, r.Slots)
+		fmt.Fprintf(&text, "%s: would rebuild slots %v\n", r.Repository, r.Slots)
 	} else {
-		fmt.Fprintf(&text, "%s: rebuilt slots %v; stop any instance that still runs, run 'packlog verify %[1]s', then start the instances\n", r.Repository, r.Slots)
+		fmt.Fprintf(&text, "%s: rebuilt slots %v; run 'packlog verify %[1]s'\n", r.Repository, r.Slots)
 	}
 	return text.String()
 }

@@ -31,7 +31,12 @@ func TestReadingCommandsWriteNothing(t *testing.T) {
 	operator.RunPacklog("repo", "create", name)
 	// A restored log has many slots and no checkpoint.
 	for slot := uint64(2); slot <= 40; slot++ {
-		require.NoError(t, store.Create(t.Context(), keys.GetSlotKey(reponame.Name(name), slot), (&repostate.Record{Slot: slot}).Encode()))
+		frame, err := store.Get(t.Context(), keys.GetSlotKey(reponame.Name(name), slot-1), objstore.Range{})
+		require.NoError(t, err)
+		predecessor, err := repostate.DecodeRecord(frame, slot-1)
+		require.NoError(t, err)
+		record := &repostate.Record{Slot: slot, PredecessorHash: predecessor.GetPosition().Hash}
+		require.NoError(t, store.Create(t.Context(), keys.GetSlotKey(reponame.Name(name), slot), record.Encode()))
 	}
 	require.NoError(t, store.Put(t.Context(), keys.GetLatestKey(reponame.Name(name)), objstore.NewBody([]byte("damaged"))))
 	query := objstore.ListQuery{Prefix: keys.LogRoot}

@@ -14,6 +14,11 @@ import (
 // that finds no other order proves nothing.
 func (t *tail) findAmbiguity(result outcome) (uploadIDs []repostate.UploadID, slots []uint64) {
 	isChecked, isDecided := t.findCheckedSlots(result), map[repostate.UploadID]bool{}
+	for slot, isEqual := range t.compareDigests(result) {
+		if !isEqual && !isChecked[slot] {
+			slots = append(slots, slot)
+		}
+	}
 	for _, record := range result.rebuilt {
 		for _, decision := range record.Decisions {
 			isDecided[decision.ID] = true
@@ -59,7 +64,7 @@ func (t *tail) listSlotsWithUnprovenFence(result outcome, isChecked map[uint64]b
 	return slots
 }
 
-// findCheckedSlots returns the slots whose effect a later checkpoint confirms. One that follows a deletion lacks the refs that a restore replays.
+// findCheckedSlots returns the slots whose effect the digests or a later checkpoint confirm. A checkpoint that follows a deletion lacks the refs that a restore replays.
 func (t *tail) findCheckedSlots(result outcome) map[uint64]bool {
 	records, isChecked := maps.Clone(t.records), map[uint64]bool{}
 	for _, record := range result.rebuilt {
@@ -70,7 +75,32 @@ func (t *tail) findCheckedSlots(result outcome) map[uint64]bool {
 			return decision.Verdict.IsAccepted() && decision.Operation.Delete != nil && decision.Operation.Delete.RedirectTo == ""
 		})
 	}
+	if t.isProvenByDigests(result) && !slices.ContainsFunc(t.candidates, func(c *candidate) bool { return c.Operation.Delete != nil && result.isAccepted(c) }) {
+		for _, slot := range t.unknownSlots { // Only a deletion gives the same operations different results in another order.
+			isChecked[slot] = true
+		}
+	}
 	return isChecked
+}
+
+// isProvenByDigests reports whether result accepts exactly the uploads that the lost slots did.
+func (t *tail) isProvenByDigests(result outcome) bool {
+	isEqual := t.compareDigests(result)
+	return len(t.replacements) == 0 && !slices.ContainsFunc(t.unknownSlots, func(slot uint64) bool { return !isEqual[slot] })
+}
+
+// findLastUnprovenSlot returns the last unknown slot, or 0 if the digests or a later checkpoint show that result has the lost history's packs.
+func (t *tail) findLastUnprovenSlot(result outcome) uint64 {
+	if t.isProvenByDigests(result) {
+		return 0
+	}
+	lastSlot := slices.Max(t.unknownSlots)
+	for slot := range t.checkpoints {
+		if slot >= lastSlot {
+			return 0
+		}
+	}
+	return lastSlot
 }
 
 // listSlotsWithoutUpload assigns a candidate to as many unknown slots as possible, and returns the others. Each slot held some operation.

@@ -20,6 +20,8 @@ type candidate struct {
 	confirmedGroup []*candidate
 	// isForeign means that its author had another history of the log. Only a combiner of 0.2.0 may have adopted it.
 	isForeign bool
+	// isLegacy means that its upload has an earlier format version.
+	isLegacy bool
 	// isFromReplacement means that a replacement decided it.
 	isFromReplacement bool
 	// effect is equal for copies: operations that make the same change, such as the attempts of one request.

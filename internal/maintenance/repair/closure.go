@@ -19,6 +19,7 @@ func (p *Plan) CheckClosure(ctx context.Context, options verify.Options) error {
 	if p.state == nil {
 		return nil
 	}
+	p.isClosureChecked = true
 	problems, err := verify.ListObjectProblems(ctx, p.name, p.state, options)
 	if err != nil {
 		return p.explainReadError(ctx, err)

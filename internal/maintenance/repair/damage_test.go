@@ -79,6 +79,7 @@ func TestRepairAsksForAPreferenceIfABranchNeedsAnAmbiguousPush(t *testing.T) {
 		f.abandonPush("main", f.commits[2])
 		f.pushCommits(1)
 		f.Push(project, "topic", maintenancetest.Commit{}, maintenancetest.NewCommit("topic", f.commits[3]))
+		f.removeDigest(4)
 		f.loseSlots(3)
 		err := f.checkPlanClosure()
 		require.ErrorContains(t, err, "--prefer")
@@ -98,7 +99,7 @@ func TestRepairDiscardsTheCheckpointOfAConflictingOverwrite(t *testing.T) {
 		g.state, g.records = state, g.records[:1]
 		g.commitToBranches("main", "main", "main", "main")
 		g.storeRecord(&replacement)
-		(&fixture{t: t, store: g.store}).deleteReportedKeys("discard slots 2 through 2")
+		(&fixture{t: t, store: g.store}).discardHistory("discard slots 2 through 2")
 		g.requireOriginalContent()
 	})
 }

@@ -12,11 +12,13 @@ import (
 // applyEvidence confirms and excludes candidates, and narrows their slots. Each conclusion holds for every
 // order that the lost slots can have had, provided that the pushes of preferredIDs were acknowledged.
 func (t *tail) applyEvidence(ctx context.Context, preferredIDs []string) error {
+	t.applyDigests()
 	packs, histories := newPackEvidence(t), t.buildRefHistories()
 	for _, prefixes := range [][]string{nil, preferredIDs} { // The bucket's evidence overrules a preference.
 		t.confirmPreferred(prefixes, histories)
 		for previous := []uint64(nil); !slices.Equal(previous, t.describeConclusions()); {
 			previous = t.describeConclusions()
+			t.applyDigests()
 			packs.drawConclusions()
 			for _, history := range histories {
 				if err := history.drawConclusions(ctx); err != nil {

@@ -192,7 +192,7 @@ func TestRepairOfABurstEndsInBoundedTime(t *testing.T) {
 	require.ErrorIs(t, err, repair.ErrUnrepairable)
 }
 
-func TestSecondRepairDeletesTheCheckpointsOfTheLostOrder(t *testing.T) {
+func TestCheckpointOfTheLostOrderDoesNotChangeTheRepairedState(t *testing.T) {
 	runOnGeneratedLog(t, func(t *testing.T, g *generatedLog) {
 		late := g.uploadCommit("topic")
 		g.commitToBranches("main")
@@ -200,8 +200,12 @@ func TestSecondRepairDeletesTheCheckpointsOfTheLostOrder(t *testing.T) {
 		g.commitToBranches("main")
 		g.loseSlotRange(1, 2)
 		require.NoError(t, g.requireOriginalContent().Execute(t.Context()))
-		g.writeCheckpoint() // By an instance that was not restarted, or left by a crash of the first repair.
-		require.NoError(t, g.requireOriginalContent().Execute(t.Context()))
-		assert.Empty(t, maintenancetest.ListKeys(t, g.store, keys.GetCheckpointsPrefix(project)))
+		readState := func() []byte {
+			return maintenancetest.StartInstance(t, g.store).Sync(project).NewCheckpoint(0).Encode()
+		}
+		expected := readState()
+		(&fixture{t: t, store: g.store}).deleteCheckpoints()
+		g.writeCheckpoint() // By an instance that has not read the reset yet.
+		assert.Equal(t, expected, readState())
 	})
 }

@@ -25,6 +25,8 @@ type generatedLog struct {
 	// uploadKeys holds the key of each upload.
 	uploadKeys  map[repostate.UploadID]string
 	commitCount int
+	// hasDigests is false if the uploads look like those of format version 2, for which a repair uses no digest.
+	hasDigests bool
 }
 
 func newGeneratedLog(t *testing.T) *generatedLog {
@@ -41,7 +43,10 @@ func (g *generatedLog) storeRecord(record *repostate.Record) {
 
 // storeUpload announces operation, whose ValidatedAt is set, at the head.
 func (g *generatedLog) storeUpload(operation repostate.Operation) repostate.Proposal {
-	manifest := repostate.Manifest{Operation: &operation}
+	manifest := repostate.Manifest{Operation: new(operation)}
+	if g.hasDigests {
+		manifest.Operation.Position = new(g.state.GetPosition())
+	}
 	binary.BigEndian.PutUint32(manifest.Nonce[:], uint32(len(g.uploadKeys)))
 	body := binary.BigEndian.AppendUint32(manifest.Encode(), uint32(len(manifest.Encode())))
 	upload := keys.Upload{Base: g.state.Slot, Expiry: g.state.Slot + 16, Hash: sha256.Sum256(body), HasPack: operation.Pack != nil}

@@ -23,7 +23,14 @@ type inventory struct {
 	head uint64
 	// missingSlots holds the absent slots up to head and damagedSlots, oldest first.
 	missingSlots, damagedSlots []uint64
-	checkpointKeys             []string
+	// absentSlots holds those of missingSlots that have no key.
+	absentSlots    []uint64
+	checkpointKeys []string
+	// hasLatest reports that the latest checkpoint is readable.
+	hasLatest bool
+	// log reads the history as lastReset has repaired it.
+	log       *repolog.Log
+	lastReset repostate.ResetSummary
 	// checkpoints holds the readable checkpoints, by slot.
 	checkpoints map[uint64]*checkpointSummary
 	// replacements holds the stored records of those missingSlots that have one.
@@ -39,7 +46,7 @@ type checkpointSummary struct {
 
 // readInventory reads the checkpoints before it lists the slots, so that a concurrent writer cannot cause a gap.
 func readInventory(ctx context.Context, store objstore.Store, log *repolog.Log, name reponame.Name) (*inventory, error) {
-	stored := &inventory{checkpoints: map[uint64]*checkpointSummary{}}
+	stored := &inventory{log: log, checkpoints: map[uint64]*checkpointSummary{}}
 	if err := stored.readCheckpoints(ctx, store, log, name); err != nil {
 		return nil, err
 	}
@@ -67,7 +74,24 @@ func readInventory(ctx context.Context, store objstore.Store, log *repolog.Log, 
 			stored.missingSlots = append(stored.missingSlots, slot)
 		}
 	}
+	stored.absentSlots = stored.missingSlots
+	stored.loadLastReset(ctx)
 	return stored, nil
+}
+
+// loadLastReset asks the newest readable slot. It leaves errors to scanSlots, which reads every slot.
+func (i *inventory) loadLastReset(ctx context.Context) {
+	const maxAttemptCount = 4
+	for slot, attemptCount := i.head, 0; slot > 0 && attemptCount < maxAttemptCount; slot-- {
+		if i.isMissing(slot) {
+			continue
+		}
+		var err error
+		if i.lastReset, err = i.log.LoadLastReset(ctx, slot); err == nil {
+			return
+		}
+		attemptCount++
+	}
 }
 
 func (i *inventory) readCheckpoints(ctx context.Context, store objstore.Store, log *repolog.Log, name reponame.Name) error {
@@ -88,6 +112,7 @@ func (i *inventory) readCheckpoints(ctx context.Context, store objstore.Store, l
 	if err != nil {
 		return i.addCheckpoint(nil, err)
 	}
+	i.hasLatest = true
 	return i.addCheckpoint(new(repostate.State).ApplyCheckpoint(latest), nil)
 }
 
@@ -126,9 +151,9 @@ func (i *inventory) readSlotCopies(ctx context.Context, store objstore.Store, lo
 
 // scanSlots sets damagedSlots, which include those that isUnreadable selects.
 // It returns the replacements by slot, except those despite which instances serve the log.
-func (i *inventory) scanSlots(ctx context.Context, log *repolog.Log, isUnreadable func(context.Context, uint64, error) bool) (map[uint64]*repostate.Record, error) {
+func (i *inventory) scanSlots(ctx context.Context, isUnreadable func(context.Context, uint64, error) bool) (map[uint64]*repostate.Record, error) {
 	replacements, previous := map[uint64]*repostate.Record{}, &repostate.Record{}
-	err := i.visitRecords(ctx, log, func(slot uint64, record *repostate.Record, readErr error) error {
+	err := i.visitRecords(ctx, func(slot uint64, record *repostate.Record, readErr error) error {
 		if errors.Is(readErr, repostate.ErrDamaged) || isUnreadable(ctx, slot, readErr) {
 			i.damagedSlots = append(i.damagedSlots, slot)
 			return nil
@@ -137,10 +162,10 @@ func (i *inventory) scanSlots(ctx context.Context, log *repolog.Log, isUnreadabl
 		}
 		predecessor := previous
 		previous = record
-		if predecessor.Slot+1 < slot || record.FollowsState(&repostate.State{Metadata: repostate.Metadata{Slot: predecessor.Slot, Stamp: predecessor.Stamp, Hash: predecessor.GetPosition().Hash}}) {
+		if slot == 1 || predecessor.Slot+1 < slot || record.FollowsRecord(predecessor) || i.lastReset.InterruptsChainAt(slot) {
 			return nil
 		}
-		isContinued, err := log.IsContinuedByEarlierRelease(ctx, slot)
+		isContinued, err := i.log.IsContinuedByEarlierRelease(ctx, slot)
 		if !isContinued {
 			replacements[predecessor.Slot] = predecessor
 		}
@@ -152,15 +177,17 @@ func (i *inventory) scanSlots(ctx context.Context, log *repolog.Log, isUnreadabl
 
 // withoutSlots returns the inventory after a deletion of slots.
 func (i *inventory) withoutSlots(slots []uint64) *inventory {
-	return &inventory{head: i.head, missingSlots: slices.Sorted(slices.Values(slices.Concat(i.missingSlots, slots))), checkpoints: i.checkpoints}
+	remaining := *i
+	remaining.missingSlots = slices.Sorted(slices.Values(slices.Concat(i.missingSlots, slots)))
+	return &remaining
 }
 
 // visitRecords calls visit for each slot that is not missing, oldest first.
-func (i *inventory) visitRecords(ctx context.Context, log *repolog.Log, visit func(slot uint64, record *repostate.Record, readErr error) error) error {
+func (i *inventory) visitRecords(ctx context.Context, visit func(slot uint64, record *repostate.Record, readErr error) error) error {
 	slot := uint64(1)
 	for _, endSlot := range append(slices.Clone(i.missingSlots), i.head+1) {
 		for slot < endSlot && slot <= i.head { // A scan ends at a damaged slot.
-			for record, err := range log.ReadRecords(ctx, slot, min(endSlot-1, i.head)) {
+			for record, err := range i.log.ReadRecords(ctx, slot, min(endSlot-1, i.head)) {
 				err = visit(slot, record, err)
 				if slot++; err != nil {
 					return err

@@ -1,11 +1,11 @@
 package repair_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
-	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -33,13 +33,13 @@ func (r *randomLog) followRemedies(replacements []*repostate.Record) (result str
 		plan, err := r.planRepair()
 		if err != nil {
 			require.ErrorIs(r.t, err, repair.ErrUnrepairable)
-			instructions, _, hasRemedy := strings.Cut(err.Error(), "\n\n")
+			conflict, hasRemedy := errors.AsType[*repair.ConflictError](err)
 			if !hasRemedy {
 				require.NotEqual(r.t, "discarded", result, "slots were discarded in vain: %v", err)
 				return "refused"
 			}
 			result = "discarded"
-			require.NoError(r.t, r.store.Delete(r.t.Context(), strings.Split(instructions, "\n")[1:]...))
+			require.NoError(r.t, conflict.Plan.Execute(r.t.Context()))
 			continue
 		}
 		if len(plan.Records) == 0 {

@@ -121,8 +121,9 @@ func (r *randomLog) checkVerdicts(plan *repair.Plan, checkpointSlot uint64) {
 	}
 }
 
-func repairRandomLog(t *testing.T, seed uint64) (result string) {
+func repairRandomLog(t *testing.T, seed uint64, hasDigests bool) (result string) {
 	r := &randomLog{generatedLog: newGeneratedLog(t), random: rand.New(rand.NewPCG(seed, 0)), states: []*repostate.State{{}}}
+	r.hasDigests = hasDigests
 	firstLostSlot, maxArrivalCount := 1+r.random.Uint64N(10), 1+r.random.IntN(5)
 	lastLostSlot := firstLostSlot + r.random.Uint64N(6)
 	head := lastLostSlot + 1 + r.random.Uint64N(8)
@@ -145,7 +146,13 @@ func repairRandomLog(t *testing.T, seed uint64) (result string) {
 	return "rebuilt"
 }
 
-func TestRepairOfRandomLogsAgreesWithTheOriginalSlots(t *testing.T) {
+func TestRepairOfRandomLogsAgreesWithTheOriginalSlots(t *testing.T) { repairRandomLogs(t, false) }
+
+func TestRepairOfRandomLogsWithDigestsAgreesWithTheOriginalSlots(t *testing.T) {
+	repairRandomLogs(t, true)
+}
+
+func repairRandomLogs(t *testing.T, hasDigests bool) {
 	seedCount, seedsByResult := 400, map[string][]uint64{}
 	if os.Getenv("TEST_LONG") != "" {
 		seedCount = 10_000
@@ -153,7 +160,7 @@ func TestRepairOfRandomLogsAgreesWithTheOriginalSlots(t *testing.T) {
 	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				result := repairRandomLog(t, seed)
+				result := repairRandomLog(t, seed, hasDigests)
 				seedsByResult[result] = append(seedsByResult[result], seed)
 			})
 		})
@@ -165,16 +172,20 @@ func TestRepairOfRandomLogsAgreesWithTheOriginalSlots(t *testing.T) {
 
 func TestRepairFindsTheOrderOfTwoPinsAmongPushesWithoutPacks(t *testing.T) {
 	for _, seed := range []uint64{1654, 7961, 34295} {
-		synctest.Test(t, func(t *testing.T) { assert.NotEqual(t, "refused", repairRandomLog(t, seed), "seed %d", seed) })
+		synctest.Test(t, func(t *testing.T) { assert.NotEqual(t, "refused", repairRandomLog(t, seed, false), "seed %d", seed) })
 	}
 }
 
 func TestRepairLeavesEveryLocalMinimum(t *testing.T) {
 	var violation error
 	synctest.Test(t, func(t *testing.T) {
-		if repairRandomLog(t, 14976) == "refused" {
+		if repairRandomLog(t, 14976, false) == "refused" {
 			violation = errors.New("a log with intact uploads is refused")
 		}
 	})
 	knownbug.ExpectFailure(t, violation, "intact uploads is refused")
+}
+
+func TestDigestsAvoidALocalMinimum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { assert.Equal(t, "rebuilt", repairRandomLog(t, 14976, true)) })
 }

@@ -67,6 +67,15 @@ func (f *fixture) loseSlots(slots ...uint64) {
 	}
 }
 
+// removeDigest stores the newest slot without the digest of accepted uploads, which earlier format versions lack.
+func (f *fixture) removeDigest(slot uint64) {
+	record, err := f.Open(project).Log.ReadRecord(f.t.Context(), slot)
+	require.NoError(f.t, err)
+	f.Stop()
+	record.AcceptedDigest = repostate.UploadDigest{}
+	require.NoError(f.t, f.store.Put(f.t.Context(), keys.GetSlotKey(project, slot), objstore.NewBody(record.Encode())))
+}
+
 func (f *fixture) planRepair(preferredIDs ...string) (*repair.Plan, error) {
 	logs := repolog.NewClient(f.store, repolog.Options{})
 	defer logs.Close()
@@ -126,6 +135,7 @@ func TestRepairReportsConflictingPushesThatNothingDecides(t *testing.T) {
 		abandoned := f.abandonPush("main", f.commits[2])
 		f.pushCommits(1)
 		f.Push(project, "topic", maintenancetest.Commit{}, maintenancetest.NewCommit("topic"))
+		f.removeDigest(4)
 		f.loseSlots(3)
 		plan, err := f.planRepair()
 		require.NoError(t, err)
@@ -246,5 +256,32 @@ func TestRepairRefusesWhatTheUploadsDoNotExplain(t *testing.T) {
 	runOnFixture(t, "no log", func(t *testing.T, f *fixture) {
 		_, err := f.planRepair()
 		require.ErrorIs(t, err, repolog.ErrNoLog)
+	})
+}
+
+func TestDigestShowsWhichOfTwoConflictingPushesWasAccepted(t *testing.T) {
+	runOnFixture(t, "two pushes of main", func(_ *testing.T, f *fixture) {
+		f.pushCommits(2)
+		f.abandonPush("main", f.commits[2])
+		f.pushCommits(1)
+		f.Push(project, "topic", maintenancetest.Commit{}, maintenancetest.NewCommit("topic"))
+		f.Stop()
+		f.loseSlots(3)
+		f.requireRepaired(1)
+	})
+}
+
+func TestRepairReportsALostUploadInASlotWithOtherOperations(t *testing.T) {
+	runOnGeneratedLog(t, func(t *testing.T, g *generatedLog) {
+		g.hasDigests = true
+		g.commitToBranches("main")
+		lost := g.uploadCommit("lost")
+		g.writeSlot(g.uploadCommit("kept"), lost)
+		g.commitToBranches("main")
+		g.loseSlotRange(2, 2)
+		g.loseUpload(lost)
+		plan, err := g.planRepair()
+		require.NoError(t, err)
+		assert.Equal(t, []uint64{2}, plan.UnexplainedSlots)
 	})
 }

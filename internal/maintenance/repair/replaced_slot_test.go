@@ -2,7 +2,6 @@ package repair_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -48,19 +47,20 @@ func (f *fixture) replaceHistory(writeHistory func(), branches ...string) mainte
 	return commit
 }
 
-// deleteReportedKeys requires that repair refuses the log, and deletes the keys that its error lists.
-func (f *fixture) deleteReportedKeys(expectedMessage string) {
+// discardHistory requires that repair refuses the log, and executes the plan that its error offers.
+func (f *fixture) discardHistory(expectedMessage string) {
 	_, err := f.planRepair()
-	f.deleteKeysInError(err, expectedMessage)
+	f.executeConflictPlan(err, expectedMessage)
 }
 
-// deleteKeysInError requires that err is an ErrUnrepairable with expectedMessage, and deletes the keys that it lists.
-func (f *fixture) deleteKeysInError(err error, expectedMessage string) {
+// executeConflictPlan requires that err is a ConflictError with expectedMessage, and executes its plan.
+func (f *fixture) executeConflictPlan(err error, expectedMessage string) {
+	var conflict *repair.ConflictError
+	require.ErrorAs(f.t, err, &conflict)
 	require.ErrorIs(f.t, err, repair.ErrUnrepairable)
 	require.ErrorContains(f.t, err, expectedMessage)
-	instructions, operations, _ := strings.Cut(err.Error(), "\n\n")
-	require.Contains(f.t, operations, "refs/heads/")
-	require.NoError(f.t, f.store.Delete(f.t.Context(), strings.Split(instructions, "\n")[1:]...))
+	require.ErrorContains(f.t, err, "refs/heads/")
+	require.NoError(f.t, conflict.Plan.Execute(f.t.Context()))
 }
 
 func getBranchID(state *repostate.State, branch string) object.ID {
@@ -83,7 +83,7 @@ func TestRepairKeepsThePushesOfALostSlotAndOfItsReplacement(t *testing.T) {
 func TestRepairKeepsSeveralReplacements(t *testing.T) {
 	runOnFixture(t, "two slots", func(t *testing.T, f *fixture) {
 		commit := f.replaceSlots(5, "first", "second")
-		f.deleteReportedKeys("discard slots 5 through 5")
+		f.discardHistory("discard slots 5 through 5")
 		f.commits = f.commits[:3]
 		state := f.requireRepaired(0)
 		assert.Equal(t, []object.ID{commit.ID, commit.ID}, []object.ID{getBranchID(state, "first"), getBranchID(state, "second")})
@@ -100,7 +100,7 @@ func TestRepairPrefersAReplacementToDetachedSlots(t *testing.T) {
 				} else {
 					f.commits = append(f.commits, commit)
 				}
-				f.deleteReportedKeys(fmt.Sprint("discard slots 4 through ", slotCount))
+				f.discardHistory(fmt.Sprint("discard slots 4 through ", slotCount))
 				assert.Equal(t, commit.ID, getBranchID(f.requireRepaired(0), branch))
 			})
 		}
@@ -110,8 +110,8 @@ func TestRepairPrefersAReplacementToDetachedSlots(t *testing.T) {
 func TestRepairPrefersALongHistoryToAConflictingOverwrite(t *testing.T) {
 	runOnFixture(t, "main", func(_ *testing.T, f *fixture) {
 		f.replaceSlots(12, "main")
-		f.deleteReportedKeys("discard slots 3 through 3")
-		f.requireRepaired(1)
+		f.discardHistory("discard slots 3 through 3")
+		f.requireRepaired(0)
 	})
 }
 
@@ -137,7 +137,7 @@ func TestRepairReportsAConflictIfABranchNeedsTheRejectedPush(t *testing.T) {
 		require.True(t, plan.ReplacesSlot(), "--force would skip CheckClosure")
 		node := maintenancetest.StartInstance(t, f.store).Node
 		err = plan.CheckClosure(t.Context(), verify.Options{Store: node.Store, Logs: node.Logs, Objects: node.Objects})
-		f.deleteKeysInError(err, "discard slots 4 through 4")
+		f.executeConflictPlan(err, "discard slots 4 through 4")
 		assert.Equal(t, 1, f.requireRepaired(0).Refs.Len())
 	})
 }

@@ -1,25 +1,21 @@
 package repair_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 )
 
-// See journal/bug-repair-stalls-pushes-for-full-replay.md.
 func TestFirstRequestAfterARepairOfTwoSlotsDoesNotReplayTheLog(t *testing.T) {
 	const slotCount = 100
-	var violation error
 	runOnFixture(t, "slots 2 and 3", func(t *testing.T, f *fixture) {
 		countColdReads := func() int {
 			cold := maintenancetest.StartInstance(t, f.store)
 			defer cold.Stop()
-			require.EqualValues(t, slotCount, cold.Sync(project).Slot)
+			require.Equal(t, f.commits[slotCount].ID, cold.Sync(project).GetHeadID())
 			return cold.Recorder.GetStats().Counts[objstore.KindGet]
 		}
 		f.pushCommits(slotCount)
@@ -29,9 +25,6 @@ func TestFirstRequestAfterARepairOfTwoSlotsDoesNotReplayTheLog(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, plan.Records, 2)
 		require.NoError(t, plan.Execute(t.Context()))
-		if readCount := countColdReads(); readCount >= slotCount {
-			violation = fmt.Errorf("the first request took %d reads for %d slots", readCount, slotCount)
-		}
+		require.Less(t, countColdReads(), slotCount/2)
 	})
-	knownbug.ExpectFailure(t, violation, `^the first request took \d+ reads`)
 }

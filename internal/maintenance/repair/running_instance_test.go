@@ -1,132 +1,218 @@
 package repair_test
 
 import (
+	"context"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/maintenance/repair"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
-// repairOldSlot rebuilds a slot that no listing of the log shows, with an operation that the lost slot lacked.
-// It calls beforeRepair when the fixture's instance has applied every slot.
-func (f *fixture) repairOldSlot(beforeRepair func()) {
-	f.pushCommits(1)
-	f.abandonPush("abandoned", maintenancetest.Commit{})
-	f.pushCommits(20)
-	beforeRepair()
-	f.loseSlots(2)
+const lostBranch = "lost"
+
+var lostCommit = maintenancetest.NewCommit(lostBranch)
+
+func (f *fixture) deleteCheckpoints() {
 	checkpointKeys := maintenancetest.ListKeys(f.t, f.store, keys.GetCheckpointsPrefix(project))
 	require.NoError(f.t, f.store.Delete(f.t.Context(), append(checkpointKeys, keys.GetLatestKey(project))...))
+}
+
+// planBranchLoss returns a repair without lostBranch, which the state of the fixture's instance has.
+func (f *fixture) planBranchLoss() *repair.Plan {
+	f.pushCommits(1)
+	lost := f.Push(project, lostBranch, maintenancetest.Commit{}, lostCommit)
+	f.pushCommits(20)
+	f.loseSlots(lost.Slot)
+	require.NoError(f.t, f.store.Delete(f.t.Context(), lost.UploadKey))
+	f.deleteCheckpoints()
 	plan, err := f.planRepair()
 	require.NoError(f.t, err)
-	require.Len(f.t, plan.Records[0].Decisions, 2)
-	require.NoError(f.t, plan.Execute(f.t.Context()))
+	require.Equal(f.t, []uint64{lost.Slot}, plan.UnexplainedSlots)
+	return plan
 }
 
-func TestRunningInstanceLoadsARepairedLogAgain(t *testing.T) {
-	for _, hasNewCheckpoint := range []bool{false, true} {
-		runOnFixture(t, fmt.Sprint(hasNewCheckpoint), func(t *testing.T, f *fixture) {
-			f.repairOldSlot(func() {})
-			if hasNewCheckpoint {
-				require.NoError(t, maintenancetest.StartInstance(t, f.store).Open(project).Log.Settle(t.Context()))
-			}
-			time.Sleep(time.Second)
-			f.Sync(project) // The ref advertisement of the first push detects the repair.
-			f.pushCommits(10)
-			assert.Equal(t, 2, f.Sync(project).Refs.Len())
-			maintenancetest.RequireIntact(t, f.store, project)
-			assert.Len(t, maintenancetest.ListKeys(t, f.store, keys.GetRepairMarkerPrefix(project)), 1)
-		})
-	}
+func (f *fixture) updateLostBranch() (repolog.Result, error) {
+	return f.TryPush(f.t.Context(), project, lostBranch, lostCommit, maintenancetest.NewCommit("next"))
 }
 
-func TestRepackDuringARepairStoresNoCheckpointOfTheFormerState(t *testing.T) {
+func (f *fixture) readColdState() *repostate.State {
+	return maintenancetest.StartInstance(f.t, f.store).Sync(project)
+}
+
+func TestRunningInstanceDecidesOnTheRepairedState(t *testing.T) {
 	runOnFixture(t, "slot 2", func(t *testing.T, f *fixture) {
-		log := f.Open(project).Log
-		f.repairOldSlot(func() { log = f.Open(project).Log })
-		time.Sleep(time.Second)
-		state := log.NewCursor().State
-		replace := &repostate.Replace{}
-		for _, pack := range state.Packs {
-			replace.Inputs = append(replace.Inputs, pack.Key)
-		}
-		_, err := log.SubmitDurable(t.Context(), repostate.Operation{ValidatedAt: state.Slot, Pack: &repostate.Pack{Size: 4}, Replace: replace}, objstore.NewBody([]byte("pack")))
-		require.ErrorContains(t, err, "the log was repaired")
-		time.Sleep(time.Second)
-		assert.Equal(t, 2, maintenancetest.StartInstance(t, f.store).Sync(project).Refs.Len())
-	})
-}
-
-// delayCheckpointPastRepair returns the pause of a write of the latest checkpoint that began before repairOldSlot.
-func (f *fixture) delayCheckpointPastRepair() (pause *maintenancetest.Pause) {
-	f.repairOldSlot(func() {
-		pause = f.PauseBefore(func(request objstore.Request) bool {
-			return request.Kind == objstore.KindPut && keys.IsLatestKey(request.Key)
-		})
-		go f.Open(project).Log.Settle(f.t.Context()) //nolint:errcheck // Only its write matters.
-		time.Sleep(time.Second)
-	})
-	return pause
-}
-
-// pauseAfterWrite resumes write, and stops the instance at its next request.
-func (f *fixture) pauseAfterWrite(write *maintenancetest.Pause) *maintenancetest.Pause {
-	next := f.PauseAfterRequests(0)
-	write.Resume()
-	time.Sleep(time.Second)
-	return next
-}
-
-func TestCheckpointInFlightDuringARepairIsDeletedByItsWriter(t *testing.T) {
-	runOnFixture(t, "slot 2", func(t *testing.T, f *fixture) {
-		pause := f.pauseAfterWrite(f.delayCheckpointPastRepair())
-		earlyReader := maintenancetest.StartInstance(t, f.store)
-		earlyReader.Sync(project)
-		pause.Resume()
-		time.Sleep(time.Minute)
-
-		assert.Equal(t, 2, maintenancetest.StartInstance(t, f.store).Sync(project).Refs.Len())
-		earlyReader.Sync(project) // This listing shows the new marker.
-		assert.Equal(t, 2, earlyReader.Sync(project).Refs.Len())
+		plan := f.planBranchLoss()
+		require.Equal(t, 2, f.Sync(project).Refs.Len())
+		require.NoError(t, plan.Execute(t.Context()))
+		result, err := f.updateLostBranch()
+		require.NoError(t, err)
+		assert.Equal(t, repostate.Stale, result.Verdict.Code)
+		f.pushCommits(10)
+		assert.Equal(t, 1, f.Sync(project).Refs.Len())
 		maintenancetest.RequireIntact(t, f.store, project)
 	})
 }
 
-func TestRepairDeletesACheckpointThatFollowsItsMarker(t *testing.T) {
-	runOnFixture(t, "slot 2", func(t *testing.T, f *fixture) {
-		f.pushCommits(3)
-		f.loseSlots(2)
-		plan, err := f.planRepair()
-		require.NoError(t, err)
-		key := keys.Checkpoint{Slot: 3}.GetKey(project)
-		go func() {
-			for len(maintenancetest.ListKeys(t, f.store, keys.GetRepairMarkerPrefix(project))) == 0 {
-				time.Sleep(time.Millisecond)
-			}
-			time.Sleep(f.Open(project).Log.GetRepairCheckInterval())
-			assert.NoError(t, f.store.Put(t.Context(), key, objstore.NewBody(nil)))
-		}()
+func TestRepairAgreesWithAPushThatFollowsItsPlan(t *testing.T) {
+	runOnFixture(t, "independent", func(t *testing.T, f *fixture) {
+		plan := f.planBranchLoss()
+		f.pushCommits(10)
 		require.NoError(t, plan.Execute(t.Context()))
-		time.Sleep(time.Minute)
-		assert.Empty(t, maintenancetest.ListKeys(t, f.store, key))
+		assert.Equal(t, f.commits[len(f.commits)-1].ID, f.readColdState().GetHeadID())
+		maintenancetest.RequireIntact(t, f.store, project)
+	})
+	runOnFixture(t, "contradicting", func(t *testing.T, f *fixture) {
+		plan := f.planBranchLoss()
+		result, err := f.updateLostBranch()
+		require.NoError(t, err)
+		require.True(t, result.Verdict.IsAccepted())
+		require.ErrorIs(t, plan.Execute(t.Context()), repair.ErrPlanOutdated)
 	})
 }
 
-func TestCheckpointInFlightDuringARepairIsNotLoaded(t *testing.T) {
-	var violation error
+func TestCheckpointInFlightDuringARepairIsNotServed(t *testing.T) {
 	runOnFixture(t, "slot 2", func(t *testing.T, f *fixture) {
-		defer f.pauseAfterWrite(f.delayCheckpointPastRepair()).Resume()
-		if refCount := maintenancetest.StartInstance(t, f.store).Sync(project).Refs.Len(); refCount != 2 {
-			violation = fmt.Errorf("a cold instance has %d of 2 refs", refCount)
+		plan := f.planBranchLoss()
+		write := f.PauseBefore(func(request objstore.Request) bool { return request.Kind == objstore.KindPut })
+		go f.Open(project).Log.Settle(t.Context()) //nolint:errcheck // Only its writes matter.
+		time.Sleep(time.Second)
+		require.NoError(t, plan.Execute(t.Context()))
+		f.deleteCheckpoints()
+		write.Resume()
+		time.Sleep(time.Second)
+		require.NotEmpty(t, maintenancetest.ListKeys(t, f.store, keys.GetCheckpointsPrefix(project)))
+		assert.Equal(t, 1, f.readColdState().Refs.Len())
+		maintenancetest.RequireIntact(t, f.store, project)
+	})
+}
+
+func TestReaderBeforeTheDamageFindsTheResetWithoutACheckpoint(t *testing.T) {
+	for _, isAbsent := range []bool{true, false} {
+		runOnFixture(t, fmt.Sprint("absent ", isAbsent), func(t *testing.T, f *fixture) {
+			f.pushCommits(1)
+			behind := maintenancetest.StartInstance(t, f.store)
+			behind.Sync(project)
+			f.pushCommits(4)
+			if f.loseSlots(3); !isAbsent {
+				require.NoError(t, f.store.Create(t.Context(), keys.GetSlotKey(project, 3), []byte("damaged")))
+			}
+			f.requireRepaired(1)
+			f.Instance = maintenancetest.StartInstance(t, f.store)
+			f.pushCommits(1)
+			f.deleteCheckpoints()
+			assert.Equal(t, f.commits[6].ID, behind.Sync(project).GetHeadID())
+			assert.Equal(t, f.commits[6].ID, f.readColdState().GetHeadID())
+		})
+	}
+}
+
+func TestHistoryHasTheRebuiltSlotsOfEveryRepair(t *testing.T) {
+	runOnFixture(t, "slots 4 and 2", func(t *testing.T, f *fixture) {
+		f.pushCommits(7)
+		for _, slot := range []uint64{4, 2} {
+			f.loseSlots(slot)
+			f.requireRepaired(1)
+		}
+		f.requireRepaired(0)
+		cold := maintenancetest.StartInstance(t, f.store)
+		require.Equal(t, []uint64{2, 4}, cold.Sync(project).LastReset.SupersededSlots)
+		for slot := uint64(1); slot <= 7; slot++ {
+			state, err := cold.Open(project).Log.LoadStateAt(t.Context(), slot)
+			require.NoError(t, err)
+			assert.Equal(t, f.commits[slot].ID, state.GetHeadID())
 		}
 	})
-	knownbug.ExpectFailure(t, violation, "has 1 of 2 refs")
+}
+
+func TestRepairThatCrashesBeforeItsResetLeavesDamageAndCanBeRepeated(t *testing.T) {
+	runOnFixture(t, "slot 3", func(t *testing.T, f *fixture) {
+		f.pushCommits(5)
+		f.loseSlots(3)
+		crashing := *f
+		crashing.store = objstore.Intercept(f.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			if request.Kind == objstore.KindCreate && request.Key == keys.GetSlotKey(project, 6) {
+				return objstore.Response{}, assert.AnError
+			}
+			return send(ctx)
+		})
+		plan, err := crashing.planRepair()
+		require.NoError(t, err)
+		require.ErrorIs(t, plan.Execute(t.Context()), assert.AnError)
+		_, err = maintenancetest.StartInstance(t, f.store).Open(project).Log.ReadState(t.Context(), repolog.Fresh)
+		require.ErrorIs(t, err, repolog.ErrPlaceholder)
+		f.requireRepaired(1)
+	})
+}
+
+func TestUnprovenRepairSurvivesACollectorWithTheLostState(t *testing.T) {
+	runOnFixture(t, "slot 2", func(t *testing.T, f *fixture) {
+		require.NoError(t, f.planBranchLoss().Execute(t.Context()))
+		require.NoError(t, f.store.Delete(t.Context(), f.uploadKeys[1])) // The lost slot may have replaced this pack.
+		maintenancetest.RequireIntact(t, f.store, project)
+	})
+}
+
+func TestCopiedPackStaysPinnedForAFork(t *testing.T) {
+	runOnFixture(t, "fork before the gap", func(t *testing.T, f *fixture) {
+		f.pushCommits(1)
+		f.Fork(project, "team/fork")
+		require.NoError(t, f.planBranchLoss().Execute(t.Context()))
+		state := f.readColdState()
+		assert.NotEqual(t, f.uploadKeys[1], state.Packs[0].Key)
+		assert.True(t, state.GetProtectedKeys()[f.uploadKeys[1]])
+		maintenancetest.RequireIntact(t, f.store, "team/fork")
+	})
+}
+
+func TestRepairUnderLoadFailsAndLosesNoPush(t *testing.T) {
+	const instanceCount, latency = 8, 20 * time.Millisecond
+	runOnFixture(t, "slot 3", func(t *testing.T, f *fixture) {
+		f.pushCommits(20)
+		f.loseSlots(3)
+		f.store = objstore.Intercept(f.store, func(ctx context.Context, _ objstore.Request, send objstore.Sender) (objstore.Response, error) {
+			time.Sleep(latency / 2)
+			defer time.Sleep(latency / 2)
+			return send(ctx)
+		})
+		var pushers sync.WaitGroup
+		var pushCount atomic.Int64
+		load, stopLoad := context.WithTimeout(t.Context(), time.Minute)
+		defer stopLoad()
+		for range instanceCount {
+			instance := maintenancetest.StartInstance(t, f.store)
+			pushers.Go(func() {
+				for load.Err() == nil {
+					branch := fmt.Sprint("branch-", pushCount.Add(1))
+					result, err := instance.TryPush(t.Context(), project, branch, maintenancetest.Commit{}, maintenancetest.NewCommit(branch))
+					if err == nil && result.Verdict.Code == repostate.Revalidate {
+						result, err = instance.TryPush(t.Context(), project, branch, maintenancetest.Commit{}, maintenancetest.NewCommit(branch))
+					}
+					assert.NoError(t, err)
+					assert.True(t, result.Verdict.IsAccepted(), result.Verdict)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		plan, err := f.planRepair()
+		require.NoError(t, err)
+		startedAt := time.Now()
+		require.NoError(t, plan.Execute(t.Context()))
+		assert.Less(t, time.Since(startedAt), 20*time.Second)
+		time.Sleep(time.Second)
+		stopLoad()
+		pushers.Wait()
+		assert.EqualValues(t, 1+pushCount.Load(), f.readColdState().Refs.Len())
+		maintenancetest.RequireIntact(t, f.store, project)
+	})
 }

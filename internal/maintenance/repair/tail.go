@@ -24,8 +24,11 @@ type tail struct {
 	start *repostate.State
 	// records holds the later slots that remain, and the missing ones that have a copy.
 	records map[uint64]*repostate.Record
-	// anchors holds the anchor of each stored slot.
-	anchors map[uint64]repostate.Position
+	// positions holds the position of each stored slot.
+	positions map[uint64]repostate.Position
+	// digests holds the Record.AcceptedDigest of each stored slot that has one.
+	digests map[uint64]repostate.UploadDigest
+	gaps    []gap
 	// unknownSlots holds the other missing slots, oldest first.
 	unknownSlots []uint64
 	// candidates are the uploads that an unknown slot may have held, oldest first.
@@ -45,8 +48,9 @@ type tail struct {
 // loadTail reads every slot, because the log must be readable without its checkpoints after the repair.
 func loadTail(ctx context.Context, store objstore.Store, logs *repolog.Client, name reponame.Name, stored *inventory, copies map[uint64][]byte) (t *tail, err error) {
 	log := logs.Open(name)
-	t = &tail{inventory: stored, start: &repostate.State{}, records: map[uint64]*repostate.Record{}, anchors: map[uint64]repostate.Position{}}
-	if err := t.readRecords(ctx, log); err != nil {
+	t = &tail{inventory: stored, start: &repostate.State{}, records: map[uint64]*repostate.Record{}, positions: map[uint64]repostate.Position{}}
+	t.digests = map[uint64]repostate.UploadDigest{0: {}}
+	if err := t.readRecords(ctx); err != nil {
 		return nil, err
 	}
 	for _, slot := range t.missingSlots {
@@ -59,14 +63,15 @@ func loadTail(ctx context.Context, store objstore.Store, logs *repolog.Client, n
 	if err := t.readCandidates(ctx, log); err != nil {
 		return nil, err
 	}
+	t.findGaps()
 	if err := t.readForks(ctx, logs, name); err != nil {
 		return nil, err
 	}
 	return t, t.findAbsentPacks(ctx, store)
 }
 
-func (t *tail) readRecords(ctx context.Context, log *repolog.Log) error {
-	return t.visitRecords(ctx, log, func(slot uint64, record *repostate.Record, readErr error) error {
+func (t *tail) readRecords(ctx context.Context) error {
+	return t.visitRecords(ctx, func(slot uint64, record *repostate.Record, readErr error) error {
 		switch {
 		case errors.Is(readErr, repostate.ErrDamaged):
 			return fmt.Errorf("slot %d is %w, but was intact at the first read; run repair again", slot, repostate.ErrDamaged)
@@ -77,8 +82,11 @@ func (t *tail) readRecords(ctx context.Context, log *repolog.Log) error {
 		default:
 			t.records[record.Slot] = record
 		}
+		if record.WriterID != 0 && record.LegacyVersion == 0 {
+			t.digests[slot] = record.AcceptedDigest
+		}
 		if record.WriterID != 0 { // A rebuilt slot has lost its stamp.
-			t.anchors[record.Slot] = record.GetPosition()
+			t.positions[record.Slot] = record.GetPosition()
 		}
 		return nil
 	})
@@ -104,9 +112,10 @@ func (t *tail) readCandidates(ctx context.Context, log *repolog.Log) error {
 	for _, proposal := range proposals {
 		if slots := t.listWindow(proposal.UploadWindow); len(slots) > 0 && !isDecided[proposal.UploadWindow.ID] {
 			c := newCandidate(proposal, slots)
-			if anchor := c.Operation.Position; anchor != nil {
-				stored, isStored := t.anchors[anchor.Slot]
-				c.isForeign, c.Operation.Position = isStored && stored != *anchor, nil
+			c.isLegacy = c.Operation.Position == nil
+			if position := c.Operation.CutPosition(); position != nil {
+				stored, isStored := t.positions[position.Slot]
+				c.isForeign = isStored && stored != *position
 			}
 			t.candidates = append(t.candidates, c)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -103,6 +104,12 @@ func (c *checker) replayNewSlots(ctx context.Context, checkpoints []storedCheckp
 		return err == nil, err
 	}
 	c.reportProgress("replaying slots %d through %d", c.state.Slot+1, lastSlot)
+	lastReset, err := c.log.LoadLastReset(ctx, lastSlot)
+	if err != nil && !errors.Is(err, repostate.ErrDamaged) { // The replay reports damage.
+		return false, err
+	}
+	// Every reader of an earlier checkpoint goes on to the Reset, which replaces its state.
+	checkpoints = slices.DeleteFunc(slices.Clone(checkpoints), func(stored storedCheckpoint) bool { return stored.Metadata.Slot < lastReset.Slot })
 	var detachedSlots []uint64
 	for record, err := range c.log.ReadRecords(ctx, c.state.Slot+1, lastSlot) {
 		if errors.Is(err, repostate.ErrDamaged) || errors.Is(err, objstore.ErrNotFound) {
@@ -114,7 +121,7 @@ func (c *checker) replayNewSlots(ctx context.Context, checkpoints []storedCheckp
 		if c.state.CountContradictions(record) > 0 {
 			c.addProblem("slot", keys.GetSlotKey(c.name, record.Slot), "the verdicts of slot %d do not follow from the earlier slots", record.Slot)
 		}
-		if !record.FollowsState(c.state) {
+		if !record.FollowsState(c.state) && !lastReset.InterruptsChainAt(record.Slot) {
 			detachedSlots = append(detachedSlots, record.Slot)
 		}
 		previous := c.state

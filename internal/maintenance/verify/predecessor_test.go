@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/process/frame"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -24,17 +25,14 @@ func TestReplacedSlotBelowACheckpointIsReported(t *testing.T) {
 
 func TestDetachedSlotThatAnEarlierReleaseContinuedIsAccepted(t *testing.T) {
 	runOnFixture(t, func(t *testing.T, f *fixture) {
-		state := f.Sync(project)
-		detached := state.Decide(nil, repostate.Stamp{WriterID: 1})
-		detached.PredecessorHash[0]++
-		f.writeKey(keys.GetSlotKey(project, detached.Slot), detached.Encode())
-		f.requireProblemKind(project, "slot")
-		continued := state.Apply(detached).Decide(nil, repostate.Stamp{WriterID: 2})
-		continued.PredecessorHash = repostate.SlotHash{}
-		f.writeKey(keys.GetSlotKey(project, continued.Slot), continued.Encode())
-		report, err := maintenancetest.StartInstance(t, f.store).Verify(project)
-		require.NoError(t, err)
-		require.Empty(t, report.Problems)
+		const name = "team/legacy"
+		f.writeKey(keys.GetSlotKey(name, 1), encodeVersion2Slot(1, 0))
+		f.writeKey(keys.GetSlotKey(name, 2), encodeVersion2Slot(2, 1))
+		f.writeKey(keys.GetSlotKey(name, 3), encodeVersion2Slot(3, 0))
+		f.Submit(name, repostate.Operation{Create: &repostate.Create{}})
+		maintenancetest.RequireIntact(t, f.store, name)
+		f.writeKey(keys.GetSlotKey(name, 3), encodeVersion2Slot(3, 1))
+		f.requireProblemKind(name, "slot")
 	})
 }
 
@@ -52,4 +50,10 @@ func TestCheckpointOfALostHistoryIsNotReportedAsSafeToDelete(t *testing.T) {
 		require.Contains(t, fmt.Sprint(report.Problems), "do not delete it")
 		require.NotContains(t, fmt.Sprint(report.Problems), "safe")
 	})
+}
+
+// encodeVersion2Slot returns a slot without decisions. A predecessorDigest of 0 is absent, as in release 0.2.0.
+func encodeVersion2Slot(slot uint64, predecessorDigest uint32) []byte {
+	data := (&repostate.Record{Slot: slot, Stamp: repostate.Stamp{WriterID: 1}, Version2Digest: predecessorDigest}).Encode()
+	return frame.Encode("PLSL", 2, data[5:len(data)-4])
 }

@@ -76,6 +76,7 @@ func (f *fixture) forgeSlot(operation repostate.Operation) {
 	slot := f.Sync(project).Slot + 1
 	operation.ValidatedAt = slot - 1
 	record := repostate.Record{Slot: slot, Decisions: []repostate.Decision{{ID: repostate.UploadID{byte(slot)}, Expiry: slot, Operation: &operation}}}
+	record.PredecessorHash = f.Sync(project).Hash
 	f.writeKey(keys.GetSlotKey(project, slot), record.Encode())
 }
 

@@ -15,7 +15,6 @@ const maxSlot = 1<<40 - 1
 const (
 	checkpointsDirectory = "checkpoints/"
 	latestName           = "latest"
-	repairMarkerPrefix   = "repair-"
 	refTableSuffix       = ".refs"
 	slotsDirectory       = "slots/"
 )
@@ -29,17 +28,6 @@ func GetLatestKey(repository reponame.Name) string {
 func IsLatestKey(key string) bool {
 	_, rest, _ := splitKey(key)
 	return rest == latestName
-}
-
-// GetRepairMarkerPrefix returns the start of the key that each repair stores with a new random suffix.
-func GetRepairMarkerPrefix(repository reponame.Name) string {
-	return GetPrefix(LogRoot, repository) + repairMarkerPrefix
-}
-
-// IsRepairMarkerKey reports whether key, which is under LogRoot, starts with a result of GetRepairMarkerPrefix.
-func IsRepairMarkerKey(key string) bool {
-	_, rest, _ := splitKey(key)
-	return strings.HasPrefix(rest, repairMarkerPrefix)
 }
 
 // GetTailKey returns the key of the copy of the last slots, which a reader can request before it has listed the log.

@@ -58,7 +58,7 @@ func (r *Reader) loadAnchor(slot uint64) (repostate.Position, error) {
 // adoptFromKey returns the proposal for listed if that is adoptable, and no store request is needed to show it.
 func (r *Reader) adoptFromKey(listed listedUpload) (repostate.Proposal, bool) {
 	operation, err := listed.decodeInlineOperation()
-	if err != nil || r.client.mayBeRestored(listed, operation) || r.mayPrecedeRepair(listed, operation) ||
+	if err != nil || r.client.mayBeRestored(listed, operation) ||
 		r.mayBeDamaged(listed, operation) || operation.Position == nil {
 		return repostate.Proposal{}, false
 	}
@@ -79,7 +79,7 @@ func (r *Reader) adoptUpload(ctx context.Context, listed listedUpload) (repostat
 			return repostate.Proposal{}, err
 		}
 	}
-	if operation.Position == nil || r.client.mayBeRestored(listed, operation) || r.mayPrecedeRepair(listed, operation) {
+	if operation.Position == nil || r.client.mayBeRestored(listed, operation) {
 		return repostate.Proposal{}, errForeignHistory
 	}
 	if r.mayBeDamaged(listed, operation) {
@@ -157,20 +157,4 @@ func (c *Client) mayBeRestored(listed listedUpload, operation *repostate.Operati
 		return listed.storedAt.Before(c.getStartSecond())
 	}
 	return listed.storedAt.Before(c.options.GetStartTime())
-}
-
-// maxUploadDelayAfterRepair is how long after a repair an upload may arrive that was validated before it. A store accepts a request for 15 minutes.
-const maxUploadDelayAfterRepair = time.Hour
-
-// listedRepair holds the timestamp of a repair marker, and the head of the listing that showed it.
-type listedRepair struct {
-	head     uint64
-	storedAt time.Time
-}
-
-// mayPrecedeRepair reports whether operation may rely on packs that a repair has dropped from a slot
-// before its anchor. See journal/bug-upload-refused-after-repair-is-adopted.md.
-func (r *Reader) mayPrecedeRepair(listed listedUpload, operation *repostate.Operation) bool {
-	repair := r.repairs.firstListedRepair.Load()
-	return repair != nil && operation.Position.Slot <= repair.head && listed.storedAt.Sub(repair.storedAt) < maxUploadDelayAfterRepair
 }

@@ -77,9 +77,6 @@ func (c *committer) announceOperation(ctx context.Context, operation repostate.O
 	if _, err := c.reader.getRecentHead(ctx); err != nil {
 		return nil, err
 	}
-	if err := c.reader.confirmStateAfterRepair(ctx); err != nil {
-		return nil, err
-	}
 	if err := checkAccess(ctx); err != nil {
 		return nil, err
 	}

@@ -88,21 +88,12 @@ func (c *checkpointer) startCheckpoint(state *repostate.State) {
 	})
 }
 
-// putDerivedObject stores data, unless it may derive from a slot that the store has lost, or that was repaired.
+// putDerivedObject stores data, unless it may derive from a slot that the store has lost.
 func (c *checkpointer) putDerivedObject(ctx context.Context, key string, data []byte) error {
-	if err := c.reader.renewRepairCheck(ctx); err != nil {
-		return err
-	} else if c.reader.repairs.isRepaired.Load() {
-		return errRepaired
-	}
 	if err := c.reader.confirmAttachment(ctx); err != nil {
 		return err
 	}
-	err := c.reader.writeOnConfirmedSlots(ctx, func(ctx context.Context) error { return c.reader.store.Put(ctx, key, objstore.NewBody(data)) }, nil)
-	if err != nil {
-		return err
-	}
-	return c.reader.deleteIfRepaired(ctx, key)
+	return c.reader.writeOnConfirmedSlots(ctx, func(ctx context.Context) error { return c.reader.store.Put(ctx, key, objstore.NewBody(data)) }, nil)
 }
 
 func (c *checkpointer) logCheckpointError(ctx context.Context, state *repostate.State, err error) {

@@ -253,6 +253,14 @@ func (r *Reader) checkNextRecord(ctx context.Context) error {
 	if next == nil || next.FollowsState(state) {
 		return nil
 	}
+	switch isSkipped, err := r.skipToReset(ctx, state.Slot); {
+	case err != nil:
+		return err
+	case isSkipped:
+		return r.applyBlockedRecords(ctx)
+	case next.IsPlaceholder:
+		return r.wrapSlotError(next.Slot, ErrPlaceholder)
+	}
 	if err := r.confirmSlot(ctx, getAppliedSlot(state)); err != nil {
 		return err
 	}
@@ -276,7 +284,7 @@ func (r *Reader) IsContinuedByEarlierRelease(ctx context.Context, detachedSlot u
 		switch record, err := r.ReadRecord(ctx, slot); {
 		case errors.Is(err, objstore.ErrNotFound):
 			return false, nil
-		case err != nil || record.PredecessorHash.IsZero() && record.WriterID != 0: // A slot that repair rebuilt has neither.
+		case err != nil || record.LegacyVersion != 0 && record.PredecessorHash.IsZero() && record.WriterID != 0: // A slot that repair rebuilt has neither.
 			return err == nil, err
 		}
 	}

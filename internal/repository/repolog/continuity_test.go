@@ -14,6 +14,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
+	"github.com/veltrane/packlog/internal/process/frame"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -109,13 +110,11 @@ func TestWritesStopAfterTwoDetachedSlots(t *testing.T) {
 
 func TestLogThatAnEarlierReleaseContinuedAfterADetachedSlotIsServed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		memory, busy := writeSlotAcrossALoss(t, 1, func(store objstore.Store, _ *Log) {
-			createBranches(t, openLog(t, store, Options{Strategy: Group}), 101, 101)
-		})
-		continued := busy.getState().Decide(nil, repostate.Stamp{WriterID: 1})
-		continued.PredecessorHash = repostate.SlotHash{}
-		require.NoError(t, memory.Create(t.Context(), keys.GetSlotKey(testRepository, continued.Slot), continued.Encode()))
-		assert.Equal(t, continued.Slot, syncLog(t, openLog(t, memory, Options{})).Slot)
+		memory := objstore.NewMemory()
+		for slot, predecessorDigest := range map[uint64]uint32{1: 0, 2: 1, 3: 0} {
+			require.NoError(t, memory.Create(t.Context(), keys.GetSlotKey(testRepository, slot), encodeVersion2Slot(slot, predecessorDigest)))
+		}
+		assert.EqualValues(t, 3, syncLog(t, openLog(t, memory, Options{})).Slot)
 	})
 }
 
@@ -159,4 +158,10 @@ func TestPolledReaderDetectsThatItsLastSlotIsDetached(t *testing.T) {
 			assert.True(t, warm.IsRolledBack(), interval)
 		})
 	}
+}
+
+// encodeVersion2Slot returns a slot without decisions. A predecessorDigest of 0 is absent, as in release 0.2.0.
+func encodeVersion2Slot(slot uint64, predecessorDigest uint32) []byte {
+	data := (&repostate.Record{Slot: slot, Stamp: repostate.Stamp{WriterID: 1}, Version2Digest: predecessorDigest}).Encode()
+	return frame.Encode("PLSL", 2, data[5:len(data)-4])
 }

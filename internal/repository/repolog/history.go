@@ -19,16 +19,19 @@ const maxConcurrentReads = 32
 // maxReadAheadBytes reduces those reads after a large slot, whose size is the estimate for the next ones.
 const maxReadAheadBytes = 8 << 20
 
-// ReadRecord returns the record of slot, or objstore.ErrNotFound.
+// ReadRecord returns the record of slot or its substitute, or objstore.ErrNotFound.
 func (r *Reader) ReadRecord(ctx context.Context, slot uint64) (*repostate.Record, error) {
 	record, _, err := r.readSizedRecord(ctx, slot)
 	return record, err
 }
 
 func (r *Reader) readSizedRecord(ctx context.Context, slot uint64) (record *repostate.Record, frameSize int, _ error) {
-	frame, err := r.readFrame(ctx, slot)
+	frame, err := r.readHistoryFrame(ctx, slot)
 	if err == nil {
 		record, err = repostate.DecodeRecord(frame, slot)
+	}
+	if err == nil && record.IsPlaceholder {
+		record, err = nil, ErrPlaceholder
 	}
 	return record, len(frame), r.wrapSlotError(slot, err)
 }

@@ -45,16 +45,12 @@ type logListing struct {
 	// checkpoints is ordered newest first.
 	checkpoints []keys.Checkpoint
 	// tableSlots holds the slots of the detached ref tables, newest first.
-	tableSlots       []uint64
-	repairMarkerKeys []string
-	// repairedAt is the timestamp of the newest repair marker, or zero.
-	repairedAt time.Time
+	tableSlots []uint64
 }
 
 func (r *Reader) listLog(ctx context.Context) (listing logListing, err error) {
 	query := objstore.ListQuery{Prefix: keys.GetPrefix(keys.LogRoot, r.name), MaxKeys: logPageSize}
 	var objects []objstore.ObjectInfo
-	sentAt := time.Now()
 	for page, err := range objstore.ListPages(ctx, r.store, query) {
 		if err != nil {
 			return listing, fmt.Errorf("list log of %s: %w", r.name, err)
@@ -65,10 +61,6 @@ func (r *Reader) listLog(ctx context.Context) (listing logListing, err error) {
 		}
 	}
 	listing.checkpoints = slices.DeleteFunc(listing.checkpoints, func(name keys.Checkpoint) bool { return r.isUnreadableKey(name.GetKey(r.name)) })
-	if !listing.repairedAt.IsZero() {
-		r.repairs.firstListedRepair.CompareAndSwap(nil, &listedRepair{head: listing.head, storedAt: listing.repairedAt})
-	}
-	r.observeRepairMarkers(listing.repairMarkerKeys, sentAt)
 	r.observeCheckpoint(listing.findNewestCheckpoint().Slot)
 	return listing, nil
 }
@@ -79,11 +71,6 @@ func parseLogListing(objects []objstore.ObjectInfo, isTruncated bool) (listing l
 	for _, info := range objects {
 		if keys.IsLatestKey(info.Key) {
 			listing.hasLatest, listing.isLatestCurrent = true, !info.ModifiedAt.Before(newestStoredAt)
-		} else if keys.IsRepairMarkerKey(info.Key) {
-			listing.repairMarkerKeys = append(listing.repairMarkerKeys, info.Key)
-			if info.ModifiedAt.After(listing.repairedAt) {
-				listing.repairedAt = info.ModifiedAt
-			}
 		} else if checkpoint, ok := keys.ParseCheckpointKey(info.Key); ok {
 			if listing.checkpoints = append(listing.checkpoints, checkpoint); len(listing.checkpoints) == 1 {
 				listing.head, newestStoredAt = checkpoint.Slot, info.ModifiedAt

@@ -31,9 +31,6 @@ func (c *committer) proposeSlot(ctx context.Context, state *repostate.State, pla
 	if err := c.reader.limitDetachedSlots(ctx); err != nil || c.reader.getState().Slot > state.Slot {
 		return false, err
 	}
-	if err := c.reader.confirmStateAfterRepair(ctx); err != nil {
-		return false, err
-	}
 	var record *repostate.Record
 	if err := c.reader.ReadRefs(ctx, state, func(refs repostate.RefView) { record = refs.Decide(planned.listProposals(), c.newStamp(planned.mark)) }); err != nil {
 		return false, err

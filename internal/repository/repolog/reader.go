@@ -25,7 +25,10 @@ type Reader struct {
 	listener slotListener
 	frames   frameCache
 	tail     tailWriter
-	repairs  repairDetector
+	// lastReset caches the result of loadReset.
+	lastReset atomic.Pointer[loadedReset]
+	// isOutdated is true once a Reset has replaced a state that was read, or the store has replaced an applied slot.
+	isOutdated atomic.Bool
 	// reads merges concurrent reads of objects that are known to exist.
 	reads singleflight.Group
 	// throttledAt is nil until the store has throttled a probe.
@@ -315,6 +318,9 @@ func (r *Reader) applyRecordsAndUnlock() (missing []*repostate.RefBlock) {
 func (r *Reader) setStateLocked(state *repostate.State, slotInterval time.Duration, epoch requestEpoch) {
 	r.position.evidence.addSlot(state, epoch, r.startEpoch())
 	r.position.raiseHead(state.Slot)
+	if r.position.state.Slot > 0 && state.LastReset.Slot != r.position.state.LastReset.Slot && r.completedRoundNumber > 0 {
+		r.isOutdated.Store(true)
+	}
 	r.anchors.addAnchor(state.GetPosition())
 	if isCheckpointDue(state) {
 		r.expectedCheckpointSlot.Store(state.Slot)

@@ -108,8 +108,8 @@ func (g *rollbackGuard) listSuspects() []suspectSlot {
 	return slices.Clone(g.suspects)
 }
 
-// IsRolledBack reports whether the store has lost a slot that the Reader has applied, or a repair may have rebuilt one. The caller then opens a new Log.
-func (r *Reader) IsRolledBack() bool { return r.guard.getError() != nil || r.repairs.isRepaired.Load() }
+// IsRolledBack reports whether the store has lost a slot that the Reader has applied, or a Reset has replaced its state. The caller then opens a new Log.
+func (r *Reader) IsRolledBack() bool { return r.guard.getError() != nil || r.isOutdated.Load() }
 
 // suspectAfterSlowRequest covers a request that was sent on state and may have been retried across an outage.
 func (r *Reader) suspectAfterSlowRequest(state *repostate.State, sentAt time.Time) {

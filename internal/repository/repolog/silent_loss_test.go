@@ -2,7 +2,6 @@ package repolog
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -59,27 +58,4 @@ func TestRefListingOfAQuietLogDetectsASilentLoss(t *testing.T) {
 			require.Equal(t, 1, recorder.GetStats().RoundTrips)
 		})
 	}
-}
-
-func TestRunningInstanceWritesNoCheckpointAfterARepair(t *testing.T) {
-	const slotCount = 30
-	settleAfterRepair := func(repairedSlot uint64, hasNewCheckpoint bool) (violation error) {
-		synctest.Test(t, func(t *testing.T) {
-			memory, warm := newHistory(t, slotCount)
-			simulateRepair(t, memory, repairedSlot, 1)
-			if hasNewCheckpoint {
-				restarted := openLog(t, memory, Options{Strategy: Group})
-				require.NoError(t, restarted.Settle(t.Context()))
-				createBranches(t, restarted, 101, 101)
-			}
-			expected := listCheckpointKeys(t, memory)
-			if _ = warm.Settle(t.Context()); !slices.Equal(expected, listCheckpointKeys(t, memory)) {
-				violation = errors.New("a checkpoint holds the state before the repair")
-			}
-		})
-		return violation
-	}
-	require.NoError(t, settleAfterRepair(slotCount-5, false))
-	require.NoError(t, settleAfterRepair(2, false))
-	require.NoError(t, settleAfterRepair(2, true))
 }

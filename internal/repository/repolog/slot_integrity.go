@@ -102,7 +102,7 @@ func (r *Reader) compareSlot(ctx context.Context, slot uint64) {
 	isIntact := bytes.Equal(stored, frame)
 	if err == nil && !isIntact {
 		if _, err := repostate.DecodeRecord(stored, slot); err == nil { // A checkpoint would hide that valid record.
-			r.reportRepair()
+			r.isOutdated.Store(true)
 			return
 		}
 	}

@@ -121,6 +121,7 @@ func newHistoryWithDamagedLargeSlot(t *testing.T) (objstore.Store, *Log) {
 func startCombiner(t *testing.T, store objstore.Store, follower *Log) {
 	t.Helper()
 	combined := repostate.Record{Slot: follower.getState().Slot + 1, Stamp: repostate.Stamp{Time: repostate.NewTimestamp(time.Now()), Combining: true}}
+	combined.PredecessorHash = follower.getState().Hash
 	require.NoError(t, store.Create(t.Context(), keys.GetSlotKey(testRepository, combined.Slot), combined.Encode()))
 	syncLog(t, follower)
 	current, _ := follower.watchPosition()

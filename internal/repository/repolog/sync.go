@@ -148,6 +148,11 @@ func (r *Reader) runRound(ctx context.Context, round *syncRound, delay time.Dura
 	if errors.Is(round.err, repostate.ErrDamaged) && r.skipToNewestCheckpoint(ctx) {
 		round.err = r.catchUp(ctx)
 	}
+	if errors.Is(round.err, repostate.ErrDamaged) {
+		if isSkipped, _ := r.skipToReset(ctx, r.getState().Slot); isSkipped {
+			round.err = r.catchUp(ctx)
+		}
+	}
 	if round.err == nil {
 		round.err = r.applyBlockedRecords(ctx)
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
@@ -31,8 +30,6 @@ const (
 // tailWriter stores the tail beside the slots that this process proposes. It is safe for concurrent use.
 type tailWriter struct {
 	reader *Reader
-	// hasWritten is true from the first write on.
-	hasWritten atomic.Bool
 
 	mutex sync.Mutex
 	// proposal is the last proposed record, and proposalFrame its encoding.
@@ -85,8 +82,7 @@ func (w *tailWriter) writeTail(ctx context.Context, tail logTail) {
 	ctx, cancel := context.WithTimeout(ctx, r.client.toDuration(tailWriteTimeout))
 	defer cancel()
 	err := r.confirmSuspectSlots(ctx)
-	if err == nil && !r.repairs.isRepaired.Load() {
-		w.hasWritten.Store(true)
+	if err == nil {
 		err = r.store.Put(ctx, keys.GetTailKey(r.name), objstore.NewBody(tail.encode(r.name)))
 	}
 	w.mutex.Lock()

@@ -54,7 +54,7 @@ func TestThrottledReaderSharesEveryProbe(t *testing.T) {
 func TestProbeOfAppliedSlotIsNotRetried(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log, recorder := openThrottledLog(t, 5)
-		time.AfterFunc(testLatency/4, func() { log.publishRecord(&repostate.Record{Slot: 2}, 0) })
+		time.AfterFunc(testLatency/4, func() { log.publishRecord(&repostate.Record{Slot: 2, PredecessorHash: log.getState().Hash}, 0) })
 		require.NoError(t, log.fetchSlot(t.Context(), 2))
 		assert.Len(t, recorder.GetStats().Requests, 1)
 	})

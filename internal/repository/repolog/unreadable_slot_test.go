@@ -96,3 +96,9 @@ func TestReaderRetriesATemporarilyUnreadableSlotWithoutACheckpoint(t *testing.T)
 		require.Equal(t, 5, syncLog(t, openLog(t, store, Options{})).Refs.Len())
 	})
 }
+
+func deleteEveryCheckpoint(t *testing.T, store objstore.Store) {
+	t.Helper()
+	checkpointKeys := listKeys(t, store, keys.GetCheckpointsPrefix(testRepository))
+	require.NoError(t, store.Delete(t.Context(), append(checkpointKeys, keys.GetLatestKey(testRepository))...))
+}

@@ -132,7 +132,8 @@ func (l *Log) ReadProposals(ctx context.Context, state *repostate.State, lastSlo
 			}
 			if err == nil {
 				proposals[index] = candidate.newProposal(operation)
-				proposals[index].Operation.Position = operation.CutPosition()
+				proposed := proposals[index].Operation
+				proposed.Position, proposed.Version2Position = operation.Position, operation.Version2Position
 			}
 			return err
 		})

@@ -32,7 +32,7 @@ func expandDigest(digest uint32) (hash SlotHash) {
 
 // acceptsAnyPredecessor is true of a legacy slot that names no predecessor, or whose predecessor a repair has rewritten.
 func (r *Record) acceptsAnyPredecessor(state *State) bool {
-	return r.PredecessorHash.IsZero() || state.WriterID == 0
+	return r.LegacyVersion != 0 && state.Hash.IsZero() && (r.PredecessorHash.IsZero() || state.WriterID == 0)
 }
 
 // CutPosition removes the Position from the operation of a manifest of any version, and returns it or nil.

@@ -24,7 +24,7 @@ type Pack struct {
 	AddedAt uint64 `cbor:"7,keyasint,omitempty"`
 	// Slot is the slot in which the pack became live.
 	Slot uint64 `cbor:"8,keyasint,omitempty"`
-	// RestoredAt is the State.Sequence of the Create that made the pack live again after a Delete, or 0.
+	// RestoredAt is the State.Sequence of the Create that made the pack live again, or of the Reset that copied it, or 0.
 	RestoredAt uint64 `cbor:"9,keyasint,omitempty"`
 	// Contents is set if the pack replaced others. It spans the AddedAt of the packs that first held its objects.
 	Contents SequenceRange `cbor:"10,keyasint,omitzero"`

@@ -66,3 +66,16 @@ func (r *Record) FollowsState(state *State) bool {
 		return r.PredecessorHash == state.GetPosition().Hash
 	}
 }
+
+// FollowsRecord is FollowsState for the state after predecessor.
+func (r *Record) FollowsRecord(predecessor *Record) bool {
+	return r.FollowsState(new(State).beginSlot(predecessor.Slot, predecessor.Stamp, predecessor.getStateHash()))
+}
+
+// getStateHash returns the Metadata.Hash of the state after r.
+func (r *Record) getStateHash() SlotHash {
+	if r.LegacyVersion != 0 {
+		return SlotHash{}
+	}
+	return r.GetPosition().Hash
+}

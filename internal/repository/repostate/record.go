@@ -38,6 +38,10 @@ type Record struct {
 	PredecessorHash SlotHash `cbor:"6,keyasint,omitzero"`
 	// IsPlaceholder means that the record only occupies the key of a lost slot. Readers stop at it.
 	IsPlaceholder bool `cbor:"7,keyasint,omitempty"`
+	// LastResetSlot is the slot of the last Reset up to this one, or 0.
+	LastResetSlot uint64 `cbor:"8,keyasint,omitempty"`
+	// AcceptedDigest covers the uploads that this and the earlier slots of version 3 accepted after LastResetSlot.
+	AcceptedDigest UploadDigest `cbor:"9,keyasint,omitzero"`
 
 	// LegacyVersion is the format version of the stored slot if that is not FormatVersion, and otherwise 0.
 	LegacyVersion byte `cbor:"-"`
@@ -64,14 +68,11 @@ func (s *State) NeedsDecision(window UploadWindow) bool {
 
 // Apply returns the state after record, which must be that of slot s.Slot+1 unless it holds a Reset.
 func (s *State) Apply(record *Record) *State {
-	var hash SlotHash
-	if record.LegacyVersion == 0 {
-		hash = record.GetPosition().Hash
-	}
-	next := s.beginSlot(record.Slot, record.Stamp, hash)
+	next := s.beginSlot(record.Slot, record.Stamp, record.getStateHash())
 	for _, decision := range record.Decisions {
 		next.applyDecision(decision)
 	}
+	next.AcceptedDigest = record.AcceptedDigest
 	next.decided = next.decided.add(record.Slot, record.Decisions)
 	next.recent = next.recent.addRecord(record)
 	if record.LegacyVersion == 1 {
@@ -135,6 +136,9 @@ func (s *State) CountContradictions(record *Record) int {
 	wasAccepted := make(map[UploadID]bool, len(record.Decisions))
 	for index, decision := range record.Decisions {
 		proposals[index] = Proposal{UploadWindow: UploadWindow{ID: decision.ID, Expiry: decision.Expiry}, Operation: decision.Operation}
+		if decision.Verdict.Code != Fenced { // A slot does not store the base of a window.
+			proposals[index].UploadWindow.Base = s.Slot
+		}
 		wasAccepted[decision.ID] = decision.Verdict.IsAccepted()
 	}
 	count := len(record.Decisions)
@@ -156,7 +160,7 @@ func (s *State) Decide(proposals []Proposal, stamp Stamp) *Record {
 // decideProposals with resolvesUnverified moves the observed slot of an Unverified operation to the
 // record's, if its preconditions are known to hold. The stored operation then gets its verdict from the rules alone.
 func (s *State) decideProposals(proposals []Proposal, stamp Stamp, resolvesUnverified bool) *Record {
-	record := &Record{Slot: s.Slot + 1, Stamp: stamp, PredecessorHash: s.GetPosition().Hash}
+	record := &Record{Slot: s.Slot + 1, Stamp: stamp, PredecessorHash: s.GetPosition().Hash, LastResetSlot: s.LastReset.Slot}
 	scratch := s.beginSlot(record.Slot, stamp, SlotHash{}) // No rule reads the hash, or a field that depends on it.
 	isIncluded := make(map[UploadID]bool, len(proposals))
 	for _, proposal := range proposals {
@@ -172,11 +176,15 @@ func (s *State) decideProposals(proposals []Proposal, stamp Stamp, resolvesUnver
 			decision.Operation.SetObservedSlot(record.Slot)
 			decision.Verdict = scratch.EvaluateOperation(decision.Operation)
 		}
+		if window.Base < s.LastReset.Slot {
+			decision.Verdict = reject(Fenced, "upload base %d precedes the reset in slot %d", window.Base, s.LastReset.Slot)
+		}
 		if slot := scratch.FindRequest(proposal.Operation); slot != 0 {
 			decision.Verdict = Verdict{Code: Duplicate, ChangedSlot: slot, Message: "a copy of the request has a verdict"}
 		}
 		scratch.applyDecision(decision)
 		record.Decisions = append(record.Decisions, decision)
 	}
+	record.AcceptedDigest = s.AcceptedDigest.Xor(record.Decisions.ComputeDigest())
 	return record
 }

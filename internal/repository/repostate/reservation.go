@@ -3,6 +3,7 @@ package repostate
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // maxReservationCount bounds Metadata.Reservations. Beyond it, the reservation with the earliest expiry is dropped.
@@ -13,42 +14,50 @@ const maxReservationCount = 64
 type ReserveRef struct {
 	Ref    string         `cbor:"1,keyasint"`
 	Holder MergeRequestID `cbor:"2,keyasint"`
-	// ExpiresAt is 0 to release the reservation.
-	ExpiresAt Timestamp `cbor:"3,keyasint,omitempty"`
+	// LifetimeSeconds counts from the time of the slot. It is 0 to release the reservation.
+	LifetimeSeconds uint16 `cbor:"3,keyasint,omitempty"`
+}
+
+// Reservation is the effect of a ReserveRef.
+type Reservation struct {
+	Ref       string         `cbor:"1,keyasint"`
+	Holder    MergeRequestID `cbor:"2,keyasint"`
+	ExpiresAt Timestamp      `cbor:"3,keyasint"`
 }
 
 func (*ReserveRef) evaluateOperation(state *State, _ *Operation) Verdict { return state.checkActive() }
 
 func (r *ReserveRef) apply(state *State, _ *Operation) {
+	added := Reservation{r.Ref, r.Holder, NewTimestamp(state.Time.ToTime().Add(time.Duration(r.LifetimeSeconds) * time.Second))}
 	reservations := slices.Clone(state.Reservations)
-	isRenewed := func(other ReserveRef) bool { return other.Ref == r.Ref && other.Holder == r.Holder }
+	isRenewed := func(other Reservation) bool { return other.Ref == r.Ref && other.Holder == r.Holder }
 	if index := slices.IndexFunc(reservations, isRenewed); index >= 0 {
-		reservations[index] = *r
+		reservations[index] = added
 	} else {
-		reservations = append(reservations, *r)
+		reservations = append(reservations, added)
 	}
 	state.Reservations = reservations
 	state.dropExpiredReservations()
 	if len(state.Reservations) > maxReservationCount {
-		earliest := slices.MinFunc(state.Reservations, func(left, right ReserveRef) int {
+		earliest := slices.MinFunc(state.Reservations, func(left, right Reservation) int {
 			return cmp.Compare(left.ExpiresAt, right.ExpiresAt)
 		})
-		state.dropReservations(func(other ReserveRef) bool { return other == earliest })
+		state.dropReservations(func(other Reservation) bool { return other == earliest })
 	}
 }
 
 func (s *State) dropExpiredReservations() {
-	s.dropReservations(func(reservation ReserveRef) bool { return reservation.ExpiresAt <= s.Time })
+	s.dropReservations(func(reservation Reservation) bool { return reservation.ExpiresAt <= s.Time })
 }
 
 // dropDecidedReservations drops the reservations of the merge requests that batch decides.
 func (s *State) dropDecidedReservations(batch *MergeBatch) {
 	for _, outcome := range batch.Outcomes {
-		s.dropReservations(func(reservation ReserveRef) bool { return reservation.Holder == outcome.RequestID })
+		s.dropReservations(func(reservation Reservation) bool { return reservation.Holder == outcome.RequestID })
 	}
 }
 
-func (s *State) dropReservations(matches func(ReserveRef) bool) {
+func (s *State) dropReservations(matches func(Reservation) bool) {
 	if slices.ContainsFunc(s.Reservations, matches) {
 		s.Reservations = copyWithout(s.Reservations, matches)
 	}

@@ -1,14 +1,67 @@
 package repostate
 
-// Reset replaces the state of a log whose slots no longer yield one. Only a repair writes it, alone in its slot.
+import "slices"
+
+// Reset replaces the state of a log whose stored slots no longer yield it. Only a repair writes one, alone in
+// its slot. It holds the whole state, so a reader can apply it to any earlier one. See journal/repair-by-reset.md.
 type Reset struct {
 	// State is a full checkpoint of the repaired history at the preceding slot.
 	State *Checkpoint `cbor:"1,keyasint"`
+	// Substitutes holds the slots in which the repaired history differs from the
+	// stored one, including those of earlier Resets. It is sorted by slot.
+	Substitutes []Substitute `cbor:"2,keyasint,omitempty"`
+	// PackCopies holds a new key for each live pack that a collector with the lost state may delete.
+	PackCopies []PackCopy `cbor:"3,keyasint,omitempty"`
+}
+
+// Substitute is the record that the history of a repaired log has in place of a stored slot.
+type Substitute struct {
+	Slot uint64 `cbor:"1,keyasint"`
+	// Frame is an argument for DecodeRecord.
+	Frame []byte `cbor:"2,keyasint"`
+}
+
+// PackCopy replaces the live pack SourceKey with an equal one under Key.
+type PackCopy struct {
+	SourceKey string `cbor:"1,keyasint"`
+	Key       string `cbor:"2,keyasint"`
+	Base      uint64 `cbor:"3,keyasint"`
 }
 
 // ResetSummary describes the last Reset of a log. It is the zero value if there was none.
 type ResetSummary struct {
 	Slot uint64 `cbor:"1,keyasint"`
+	// SupersededSlots holds the slots of Reset.Substitutes.
+	SupersededSlots []uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// SupersedesSlot reports whether the stored content of slot is not part of the history.
+func (s ResetSummary) SupersedesSlot(slot uint64) bool {
+	_, found := slices.BinarySearch(s.SupersededSlots, slot)
+	return found
+}
+
+// InterruptsChainAt reports whether, in the repaired history, slot need not hold the hash of its predecessor.
+func (s ResetSummary) InterruptsChainAt(slot uint64) bool {
+	return s.SupersedesSlot(slot) || s.SupersedesSlot(slot-1)
+}
+
+// NewRecord returns the record of the slot after r.State, which holds r as an operation of actor.
+func (r *Reset) NewRecord(actor string, stamp Stamp) *Record {
+	slot := r.State.Metadata.Slot + 1
+	return &Record{
+		Slot: slot, Stamp: stamp, LastResetSlot: slot,
+		Decisions: DecisionList{{Expiry: slot, Operation: &Operation{Actor: actor, ValidatedAt: slot - 1, Reset: r}}},
+	}
+}
+
+// GetSummary returns the Metadata.LastReset of the states from r on.
+func (r *Reset) GetSummary() ResetSummary {
+	summary := ResetSummary{Slot: r.State.Metadata.Slot + 1}
+	for _, substitute := range r.Substitutes {
+		summary.SupersededSlots = append(summary.SupersededSlots, substitute.Slot)
+	}
+	return summary
 }
 
 // GetReset returns the Reset that the record holds, or nil.
@@ -19,15 +72,37 @@ func (r *Record) GetReset() *Reset {
 	return r.Decisions[0].Operation.Reset
 }
 
+// GetLastResetSlot returns the slot of the last Reset up to the record, or 0.
+func (r *Record) GetLastResetSlot() uint64 { return r.LastResetSlot }
+
 func (*Reset) evaluateOperation(*State, *Operation) Verdict {
 	return reject(Invalid, "a reset cannot be proposed")
 }
 
-// apply raises both floors to its own slot, which no floor of a lost slot exceeds.
+// apply raises both floors to its own slot, which no floor of a lost slot exceeds. No delta checkpoint spans it.
 func (r *Reset) apply(state *State, _ *Operation) {
 	next := new(State).ApplyCheckpoint(r.State).beginSlot(state.Slot, state.Stamp, state.Hash)
 	next.Sequence++
 	next.Floor, next.ValidationFloor, next.DeltaHorizon = next.Slot, next.Slot, next.Slot
-	next.LastReset = ResetSummary{Slot: next.Slot}
+	next.LastReset = r.GetSummary()
+	next.replaceWithCopies(r.PackCopies)
 	*state = *next
+}
+
+// replaceWithCopies keeps the order of the live packs, and retains the pinned sources for the forks that name them.
+func (s *State) replaceWithCopies(copies []PackCopy) {
+	copiesBySource := make(map[string]*PackCopy, len(copies))
+	for index := range copies {
+		copiesBySource[copies[index].SourceKey] = &copies[index]
+	}
+	s.removePacks(s.Packs, func(pack *Pack) bool { return copiesBySource[pack.Key] != nil })
+	s.Packs = slices.Clone(s.Packs)
+	for index, source := range s.Packs {
+		if packCopy := copiesBySource[source.Key]; packCopy != nil {
+			pack := *source
+			pack.Key, pack.Base, pack.Contents = packCopy.Key, packCopy.Base, source.getContents()
+			pack.RestoredAt = s.Sequence // Earlier pins do not cover the copy.
+			s.Packs[index] = &pack
+		}
+	}
 }

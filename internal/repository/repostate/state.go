@@ -111,7 +111,9 @@ type Metadata struct {
 	Hash      SlotHash     `cbor:"26,keyasint,omitzero"`
 	LastReset ResetSummary `cbor:"27,keyasint,omitzero"`
 	// Reservations holds those that had not expired at Time, oldest first.
-	Reservations []ReserveRef `cbor:"28,keyasint,omitempty"`
+	Reservations []Reservation `cbor:"28,keyasint,omitempty"`
+	// AcceptedDigest is that of the record in Slot.
+	AcceptedDigest UploadDigest `cbor:"29,keyasint,omitzero"`
 }
 
 // Settings is the configuration of a repository.

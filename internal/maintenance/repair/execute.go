@@ -1,0 +1,168 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// ErrPlanOutdated reports that a running instance has written a slot with which the Plan does not agree.
+var ErrPlanOutdated = errors.New("the log has changed since the repair was planned")
+
+// Execute repairs the log while instances run. It changes no stored slot. model_test.go checks the order of its steps.
+//
+// A crash before the Reset leaves placeholders, at which readers report the same damage as at
+// the gap, and copies of packs, which are collected. A crash after it leaves a repaired log.
+func (p *Plan) Execute(ctx context.Context) error {
+	logs := repolog.NewClient(p.store, repolog.Options{})
+	defer logs.Close()
+	substitutes, err := p.fillGaps(ctx)
+	if err != nil {
+		return err
+	}
+	if len(substitutes) == 0 && !p.hasInvalidCheckpoint {
+		return p.deleteCheckpoints(ctx, p.invalidKeys)
+	}
+	reset := &repostate.Reset{}
+	p.isPackAbsent = map[string]bool{}
+	if reset.Substitutes, err = p.addEarlierSubstitutes(ctx, logs.Open(p.name), substitutes); err != nil {
+		return err
+	}
+	if err := p.appendReset(ctx, logs.Open(p.name), reset); err != nil {
+		return err
+	}
+	// The checkpoints hold the lost history, which a restore of a deleted repository would read.
+	return p.deleteCheckpoints(ctx, p.stored.checkpointKeys)
+}
+
+// fillGaps creates each absent slot, so that no instance takes it for the end of the
+// log. It returns the Records that the store then does not hold with their original bytes.
+func (p *Plan) fillGaps(ctx context.Context) (substitutes []repostate.Substitute, _ error) {
+	for _, record := range p.Records {
+		original, isRestored := p.copies[record.Slot], false
+		if slices.Contains(p.stored.absentSlots, record.Slot) {
+			content := original
+			if isRestored = original != nil; !isRestored {
+				content = (&repostate.Record{Slot: record.Slot, IsPlaceholder: true, LastResetSlot: p.stored.lastReset.Slot}).Encode()
+			}
+			if isStored, err := p.createSlot(ctx, record.Slot, content); err != nil {
+				return nil, err
+			} else if !isStored {
+				return nil, fmt.Errorf("%w: slot %d of %s: %w", ErrPlanOutdated, record.Slot, p.name, objstore.ErrExists)
+			}
+		} else if slices.Contains(p.stored.damagedSlots, record.Slot) && p.isSlotIntact(ctx, record.Slot) {
+			return nil, fmt.Errorf("%w: slot %d of %s is intact again: %w", ErrPlanOutdated, record.Slot, p.name, objstore.ErrExists)
+		}
+		switch {
+		case original == nil:
+			substitutes = append(substitutes, repostate.Substitute{Slot: record.Slot, Frame: record.Encode()})
+		case !isRestored:
+			substitutes = append(substitutes, repostate.Substitute{Slot: record.Slot, Frame: original})
+		}
+	}
+	return substitutes, nil
+}
+
+// isSlotIntact reports whether one read of slot returns a record that readers can apply.
+func (p *Plan) isSlotIntact(ctx context.Context, slot uint64) bool {
+	ctx = objstore.WithRetryCondition(ctx, func(error) bool { return false })
+	stored, _ := p.store.Get(ctx, keys.GetSlotKey(p.name, slot), objstore.Range{})
+	record, err := repostate.DecodeRecord(stored, slot)
+	return err == nil && !record.IsPlaceholder
+}
+
+// addEarlierSubstitutes returns substitutes with those of the last Reset, so that readers need only one Reset.
+func (p *Plan) addEarlierSubstitutes(ctx context.Context, log *repolog.Log, substitutes []repostate.Substitute) ([]repostate.Substitute, error) {
+	if p.stored.lastReset.Slot == 0 {
+		return substitutes, nil
+	}
+	record, err := log.ReadRecord(ctx, p.stored.lastReset.Slot)
+	if err != nil {
+		return nil, err
+	}
+	substitutes = append(substitutes, record.GetReset().Substitutes...)
+	slices.SortStableFunc(substitutes, func(left, right repostate.Substitute) int { return cmp.Compare(left.Slot, right.Slot) })
+	return slices.CompactFunc(substitutes, func(left, right repostate.Substitute) bool { return left.Slot == right.Slot }), nil
+}
+
+// appendReset completes reset and creates the slot after the head with it. That is the commit point: every
+// instance must read that slot before it can write. If an instance wins the slot, the repaired state follows it.
+func (p *Plan) appendReset(ctx context.Context, log *repolog.Log, reset *repostate.Reset) error {
+	for {
+		if err := p.catchUp(ctx, log); err != nil {
+			return err
+		}
+		copiedCount, err := p.copyRevivedPacks(ctx, reset)
+		if err != nil {
+			return err
+		} else if copiedCount > 0 {
+			continue
+		}
+		reset.State = p.state.NewCheckpoint(0)
+		record := reset.NewRecord(repairActor, repostate.Stamp{Time: repostate.NewTimestamp(time.Now()), WriterID: rand.Uint64()})
+		isStored, err := p.createSlot(ctx, record.Slot, record.Seal())
+		if err != nil {
+			return err
+		} else if isStored {
+			p.ResetSlot, p.state = record.Slot, p.state.Apply(record)
+			return log.SettleAfterReset(ctx, record)
+		}
+	}
+}
+
+// catchUp applies to the repaired state the slots that running instances have written on the lost one.
+func (p *Plan) catchUp(ctx context.Context, log *repolog.Log) error {
+	head, err := p.findListedHead(ctx)
+	if err != nil {
+		return err
+	}
+	if head, err = log.SkipUnlistedSlots(ctx, max(head, p.state.Slot)); err != nil {
+		return err
+	}
+	for record, err := range log.ReadRecords(ctx, p.state.Slot+1, head) {
+		if err != nil {
+			return err
+		}
+		if record.GetReset() != nil || !record.FollowsState(p.state) || p.state.CountContradictions(record) > 0 {
+			return fmt.Errorf("%w: slot %d of %s does not follow from the rebuilt slots", ErrPlanOutdated, record.Slot, p.name)
+		}
+		p.state = p.state.Apply(record)
+	}
+	return nil
+}
+
+func (p *Plan) findListedHead(ctx context.Context) (uint64, error) {
+	for info, err := range objstore.ListAll(ctx, p.store, objstore.ListQuery{Prefix: keys.GetSlotsPrefix(p.name), MaxKeys: 1}) {
+		if slot, ok := keys.ParseSlotKey(info.Key); ok || err != nil {
+			return slot, err
+		}
+	}
+	return 0, nil
+}
+
+// createSlot reports whether slot holds content afterwards.
+func (p *Plan) createSlot(ctx context.Context, slot uint64, content []byte) (isStored bool, err error) {
+	if isStored, err = objstore.CreateOrCompare(ctx, p.store, keys.GetSlotKey(p.name, slot), content); err != nil {
+		return false, fmt.Errorf("create slot %d of %s: %w", slot, p.name, err)
+	}
+	return isStored, nil
+}
+
+func (p *Plan) deleteCheckpoints(ctx context.Context, storeKeys []string) error {
+	if len(storeKeys) == 0 {
+		return nil
+	}
+	if err := p.store.Delete(ctx, storeKeys...); err != nil {
+		return fmt.Errorf("delete checkpoints of %s: %w", p.name, err)
+	}
+	return nil
+}

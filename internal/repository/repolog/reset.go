@@ -1,0 +1,127 @@
+package repolog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// A repair changes no stored slot. It fills each gap with placeholders, and appends a Reset
+// with the repaired state and a substitute for each superseded slot. See journal/repair-by-reset.md.
+
+// ErrPlaceholder reports a placeholder that no known Reset supersedes.
+var ErrPlaceholder = fmt.Errorf("%w: the slot is lost, and its repair is unfinished (run 'packlog repair')", repostate.ErrDamaged)
+
+// loadedReset is what reads of the history need of a Reset.
+type loadedReset struct {
+	repostate.ResetSummary
+	substitutes []repostate.Substitute
+}
+
+// LoadLastReset reads the last Reset up to headSlot, which must exist, for the reads of the history that follow.
+// A Reader needs that only if it has not read a state.
+func (r *Reader) LoadLastReset(ctx context.Context, headSlot uint64) (repostate.ResetSummary, error) {
+	head, err := r.readStoredRecord(ctx, headSlot)
+	if err != nil {
+		return repostate.ResetSummary{}, err
+	}
+	reset, err := r.loadReset(ctx, head.LastResetSlot)
+	return reset.ResetSummary, err
+}
+
+// loadReset returns the Reset of slot or a later one. If slot is 0 and none is cached, it returns the zero value.
+func (r *Reader) loadReset(ctx context.Context, slot uint64) (loadedReset, error) {
+	if cached := r.lastReset.Load(); cached != nil && cached.Slot >= slot {
+		return *cached, nil
+	} else if slot == 0 {
+		return loadedReset{}, nil
+	}
+	record, err := r.readResetRecord(ctx, slot)
+	if err != nil {
+		return loadedReset{}, err
+	}
+	loaded := loadedReset{record.GetReset().GetSummary(), record.GetReset().Substitutes}
+	r.lastReset.Store(&loaded)
+	return loaded, nil
+}
+
+func (r *Reader) readResetRecord(ctx context.Context, slot uint64) (*repostate.Record, error) {
+	record, err := r.readStoredRecord(ctx, slot)
+	if err == nil && record.GetReset() == nil {
+		err = r.wrapSlotError(slot, fmt.Errorf("%w: a later slot expects a reset in it", repostate.ErrDamaged))
+	}
+	return record, err
+}
+
+// readStoredRecord is ReadRecord for a slot that must exist, without substitution.
+func (r *Reader) readStoredRecord(ctx context.Context, slot uint64) (record *repostate.Record, _ error) {
+	frame, err := r.readFrame(ctx, slot)
+	if err == nil {
+		record, err = repostate.DecodeRecord(frame, slot)
+	}
+	return record, reportGap(r.wrapSlotError(slot, err))
+}
+
+// readHistoryFrame is readFrame, but returns the substitute of a superseded slot.
+func (r *Reader) readHistoryFrame(ctx context.Context, slot uint64) ([]byte, error) {
+	var requiredSlot uint64
+	if applied := r.getState().LastReset; applied.SupersedesSlot(slot) {
+		requiredSlot = applied.Slot
+	}
+	reset, err := r.loadReset(ctx, requiredSlot)
+	if err != nil {
+		return nil, err
+	}
+	if index, isSuperseded := slices.BinarySearch(reset.SupersededSlots, slot); isSuperseded {
+		return reset.substitutes[index].Frame, nil
+	}
+	return r.readFrame(ctx, slot)
+}
+
+// skipToReset applies the last Reset of the log if that follows blockedSlot, and reports whether it does.
+func (r *Reader) skipToReset(ctx context.Context, blockedSlot uint64) (bool, error) {
+	isSkipped, err, _ := r.reads.Do(fmt.Sprint("reset after ", blockedSlot), func() (any, error) {
+		record, err := r.findResetAfter(r.client.ctx, blockedSlot)
+		if errors.Is(err, repostate.ErrDamaged) {
+			return false, nil // The caller reports the earlier damage.
+		} else if err != nil || record == nil {
+			return false, err
+		}
+		if r.publishCheckpoint(new(repostate.State).Apply(record).NewCheckpoint(0)) != 0 {
+			return false, r.failAfterReset()
+		}
+		return true, nil
+	})
+	return isSkipped.(bool), errors.Join(err, ctx.Err())
+}
+
+// findResetAfter returns the record of the last Reset if that follows slot, and otherwise nil.
+func (r *Reader) findResetAfter(ctx context.Context, slot uint64) (*repostate.Record, error) {
+	listing, err := r.listLog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	head, err := r.readPossiblyDamagedRecord(ctx, listing.head)
+	if err != nil || head.LastResetSlot <= slot {
+		return nil, reportGap(err)
+	}
+	return r.readResetRecord(ctx, head.LastResetSlot)
+}
+
+// failAfterReset fails a Reader with an announcement whose verdict may be in a slot that it cannot apply.
+func (r *Reader) failAfterReset() error {
+	err := fmt.Errorf("%w: the log of %s was repaired during the request", objstore.ErrUnavailable, r.name)
+	r.guard.setError(err)
+	r.expirePosition()
+	return err
+}
+
+// SettleAfterReset is Settle for the writer of record, which holds a Reset. It reads no earlier slot.
+func (l *Log) SettleAfterReset(ctx context.Context, record *repostate.Record) error {
+	l.publishCheckpoint(new(repostate.State).Apply(record).NewCheckpoint(0))
+	return l.Settle(ctx)
+}
