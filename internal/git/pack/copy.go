@@ -46,7 +46,7 @@ func (s *scanner) skipEntry(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := s.addInflatedSize(header.Size); err != nil {
+	if err := s.addEntrySize(&header); err != nil {
 		return err
 	}
 	if s.inflatedSize.Load() > largeObjectSize && s.stream.ctx == ctx {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"runtime"
 	"sync/atomic"
@@ -179,7 +180,7 @@ func (ix *indexer) newHasher() *object.Hasher {
 // addInflatedSize counts size bytes of work against the limits.
 func (ix *indexer) addInflatedSize(size int64) error {
 	if err := checkLimit(LimitObjectSize, size, ix.Limits.MaxObjectSize); err != nil {
-		return err
+		return fmt.Errorf("%w: an object has %d bytes", err, size)
 	}
 	return checkLimit(LimitInflatedSize, ix.inflatedSize.Add(size), ix.Limits.MaxInflatedSize)
 }

@@ -15,6 +15,8 @@ import (
 const (
 	// largeObjectSize is the size above which a blob or a delta is never held in memory.
 	largeObjectSize = 4 << 20
+	// maxNamedBlobSize bounds the time that hashing a refused blob takes to a few seconds.
+	maxNamedBlobSize = 2 << 30
 	// maxDeltaHeaderSize bounds the two sizes at the start of a delta.
 	maxDeltaHeaderSize = 2 * binary.MaxVarintLen64
 )
@@ -79,7 +81,7 @@ func (s *scanner) scanEntry(offset int64) error {
 	if err != nil {
 		return err
 	}
-	if err := s.addInflatedSize(header.Size); err != nil {
+	if err := s.addEntrySize(&header); err != nil {
 		return err
 	}
 	entry := Entry{Type: header.Type, Size: header.Size, Offset: offset}
@@ -97,6 +99,20 @@ func (s *scanner) scanEntry(offset int64) error {
 		s.finishEntry(entry, payload, &header)
 	}
 	return err
+}
+
+// addEntrySize is addInflatedSize for the entry whose payload follows. It reads an oversized blob, so that the error can name it.
+func (s *scanner) addEntrySize(header *EntryHeader) error {
+	limitErr := checkLimit(LimitObjectSize, header.Size, s.Limits.MaxObjectSize)
+	if limitErr != nil && header.Type == object.TypeBlob && header.Size <= min(maxNamedBlobSize, s.Limits.MaxInflatedSize) {
+		hasher := object.NewHasher(s.Format)
+		hasher.BeginObject(header.Type, header.Size)
+		if s.stream.decodeChunks(header.Size, func(chunk []byte) { _, _ = hasher.Write(chunk) }) == nil {
+			id, _ := hasher.ComputeID() // Only collision detection fails.
+			return fmt.Errorf("%w: blob %s has %d bytes", limitErr, id, header.Size)
+		}
+	}
+	return s.addInflatedSize(header.Size)
 }
 
 func (s *scanner) readEntryHeader() (EntryHeader, error) {

@@ -29,8 +29,10 @@ func describeError(err error) string {
 		return repository.ErrNotFound.Error()
 	case errors.Is(err, ErrInvalidRequest):
 		return err.Error()
+	case repository.IsDamaged(err):
+		return "upload-pack: the server could not read the repository: " + repository.DamageMessage
 	case errors.Is(err, objstore.ErrUnavailable):
 		return "upload-pack: the object store is unavailable; retry later"
 	}
-	return "upload-pack: the server could not read the repository; try again"
+	return "upload-pack: the server could not read the repository; its log has the cause"
 }

@@ -128,7 +128,7 @@ func describeJSONType(goType reflect.Type) string {
 
 func (c *call) parseBoolParameter(name string) (bool, error) {
 	text := c.query.Get(name)
-	if text == "" {
+	if text == "" && !slices.Contains(strings.Split(c.request.URL.RawQuery, "&"), name+"=") {
 		return c.query.Has(name), nil
 	}
 	value, err := strconv.ParseBool(text)

@@ -47,7 +47,10 @@ var routes = []route{
 	{http.MethodGet, repositoryPath + "/events/stream", auth.ScopeRead, streamEvents, "after"},
 }
 
-// checkParameters refuses unknown and repeated query parameters. Ignoring one,
+// parametersWithEmptyValue holds those for which "" is the root, the start of a list, or a flag without "=".
+var parametersWithEmptyValue = []string{"path", "prefix", "cursor", "after", "recursive", "merge_base"}
+
+// checkParameters refuses unknown, repeated and empty query parameters. Ignoring one,
 // such as "ref" in place of "revision", would answer for the wrong commit.
 func (r *route) checkParameters(query url.Values) error {
 	accepted := strings.Fields(r.parameters)
@@ -57,6 +60,9 @@ func (r *route) checkParameters(query url.Values) error {
 		}
 		if len(values) > 1 {
 			return newBadRequest("query parameter %q is repeated: expected one value", name)
+		}
+		if values[0] == "" && !slices.Contains(parametersWithEmptyValue, name) {
+			return newBadRequest("query parameter %q is empty: expected a value, or no such parameter for the default", name)
 		}
 	}
 	return nil

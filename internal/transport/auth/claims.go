@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -80,13 +81,15 @@ func (c *tokenClaims) buildGrant(token *jwt.Token) *Grant {
 // parsedClaims is a tokenClaims that knows which names the token has.
 type parsedClaims struct {
 	tokenClaims
-	valuesByName   map[string]json.RawMessage
-	hasUniqueNames bool
+	valuesByName    map[string]json.RawMessage
+	hasUniqueNames  bool
+	hasInvalidValue bool
 }
 
 func (c *parsedClaims) UnmarshalJSON(payload []byte) error {
 	c.hasUniqueNames = jsontext.Value(payload).IsValid(jsontext.AllowInvalidUTF8(true))
-	return errors.Join(json.Unmarshal(payload, &c.tokenClaims), json.Unmarshal(payload, &c.valuesByName))
+	c.hasInvalidValue = json.Unmarshal(payload, &c.tokenClaims) != nil
+	return json.Unmarshal(payload, &c.valuesByName)
 }
 
 // Validate refuses the claims that an issuer may have meant as a restriction, and
@@ -100,6 +103,9 @@ func (c *parsedClaims) Validate() error {
 			return fmt.Errorf("unsupported claim %.40q: expected only %s", name, strings.Join(supportedClaims, ", "))
 		}
 	}
+	if c.hasInvalidValue {
+		return c.describeInvalidValue()
+	}
 	var notBefore json.Number // The parser would wrap a huge value around to the past.
 	if json.Unmarshal(c.valuesByName["nbf"], &notBefore) == nil {
 		if seconds, _ := notBefore.Float64(); seconds > maxClaimSeconds {
@@ -110,4 +116,21 @@ func (c *parsedClaims) Validate() error {
 		return errors.New(`claim "refs" is empty: expected at least one pattern, or no such claim to allow every ref`)
 	}
 	return nil
+}
+
+// invalidValueError reports a claim that cannot be decoded. The claims after it may then be undecoded too.
+type invalidValueError struct{ error }
+
+// describeInvalidValue names the first claim that cannot be decoded.
+func (c *parsedClaims) describeInvalidValue() error {
+	const number, list = "a number of seconds since 1970", "an array of strings"
+	expectedByName := map[string]string{
+		"scope": "one of read, write and admin", "repositories": list, "refs": list, "exp": number, "nbf": number, "iat": number,
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.valuesByName)) {
+		if json.Unmarshal(fmt.Appendf(nil, "{%q:%s}", name, c.valuesByName[name]), new(tokenClaims)) != nil {
+			return invalidValueError{fmt.Errorf("claim %q is invalid: expected %s", name, cmp.Or(expectedByName[name], "a string"))}
+		}
+	}
+	return invalidValueError{errMalformedToken}
 }

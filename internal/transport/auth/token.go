@@ -113,6 +113,9 @@ func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 func (a *Authenticator) verifyToken(token string) (*Grant, error) {
 	var claims parsedClaims
 	parsed, err := a.parser.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return a.keys, nil })
+	if invalidValue, found := errors.AsType[invalidValueError](err); found {
+		return nil, invalidValue
+	}
 	switch {
 	case errors.Is(err, jwt.ErrTokenExpired):
 		return nil, fmt.Errorf("the token expired at %s", claims.ExpiresAt.UTC().Format(time.RFC3339))
