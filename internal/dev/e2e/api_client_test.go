@@ -1,18 +1,17 @@
 package e2e
 
 import (
-	"cmp"
 	"encoding/json"
-	"maps"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
-	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/transport/api/apitest"
 )
 
 // jsonObject is a request body, or a decoded response.
@@ -41,7 +40,7 @@ func listField(items []jsonObject, field string) []string {
 	return values
 }
 
-// apiClient calls the API through the balancer, and validates every JSON
+// apiClient calls the API through the balancer, and validates every
 // response against the description that the server publishes.
 type apiClient struct {
 	t           *testing.T
@@ -68,7 +67,11 @@ func (c *apiClient) withToken(token string) *apiClient {
 func (c *apiClient) sendRequest(request, body string, headers ...string) httpResponse {
 	c.t.Helper()
 	method, path, _ := strings.Cut(request, " ")
-	return sendHTTPRequest(c.t, method, c.baseURL+"/repositories"+path, c.token, body, headers...)
+	target := c.baseURL + "/repositories" + path
+	response := sendHTTPRequest(c.t, method, target, c.token, body, headers...)
+	sent := httptest.NewRequestWithContext(c.t.Context(), method, target, nil)
+	require.NoError(c.t, apitest.ValidateResponse(c.description, sent, response.status, response.header, []byte(response.body)), request)
+	return response
 }
 
 // call requires expectedStatus, and returns the decoded response.
@@ -80,9 +83,6 @@ func (c *apiClient) call(expectedStatus int, request string, body jsonObject) js
 	require.Equal(c.t, expectedStatus, response.status, "%s: %s", request, response.body)
 	var decoded map[string]any
 	require.NoError(c.t, json.Unmarshal([]byte(response.body), &decoded))
-	responses := c.findOperation(request).Responses
-	schema := cmp.Or(responses.Status(response.status), responses.Default()).Value.Content.Get("application/json").Schema.Value
-	require.NoError(c.t, schema.VisitJSON(decoded), request)
 	return decoded
 }
 
@@ -113,16 +113,4 @@ func (c *apiClient) commitFile(name, branch, oldID, path, content string) string
 	c.t.Helper()
 	body := jsonObject{"ref": branch, "old": oldID, "message": "Write " + path, "changes": []jsonObject{{"path": path, "content": content}}}
 	return c.call(http.StatusCreated, "POST /"+name+"/commits", body).getValue("commit", "id").(string)
-}
-
-func (c *apiClient) findOperation(request string) *openapi3.Operation {
-	method, path, _ := strings.Cut(request, " ")
-	path, _, _ = strings.Cut("/repositories"+path, "?")
-	toPattern := strings.NewReplacer("{namespace}", "[^/]+", "{name}", "[^/]+", "{ref}", ".+", "{revision}", ".+")
-	templates := slices.Collect(maps.Keys(c.description.Paths.Map()))
-	index := slices.IndexFunc(templates, func(template string) bool {
-		return regexp.MustCompile("^" + toPattern.Replace(template) + "/?$").MatchString(path)
-	})
-	require.NotEqual(c.t, -1, index, request)
-	return c.description.Paths.Value(templates[index]).GetOperation(method)
 }

@@ -20,8 +20,16 @@ const (
 	base85Digits  = "0123456789" + lengthLetters + "!#$%&()*+-;<=>?@^_`{|}~"
 )
 
-// writeBinary writes header, and the whole content of the blob id, which is empty for the zero ID.
-func (w *Writer) writeBinary(header []byte, id object.ID) (err error) {
+// writeBinary writes header and both blobs, so that the patch can also be applied in reverse.
+func (w *Writer) writeBinary(header []byte, oldID, newID object.ID) error {
+	if err := w.writeLiteral(append(header, "GIT binary patch\n"...), newID); err != nil {
+		return err
+	}
+	return w.writeLiteral(nil, oldID)
+}
+
+// writeLiteral writes header, and the whole content of the blob id, which is empty for the zero ID.
+func (w *Writer) writeLiteral(header []byte, id object.ID) (err error) {
 	size, content := int64(0), io.NopCloser(strings.NewReader(""))
 	if !id.IsZero() {
 		if size, content, err = w.OpenBlob(id); err != nil {
@@ -30,7 +38,7 @@ func (w *Writer) writeBinary(header []byte, id object.ID) (err error) {
 	}
 	defer content.Close()
 	output := bufio.NewWriter(w.Output) // Flush reports its first error.
-	fmt.Fprintf(output, "%sGIT binary patch\nliteral %d\n", header, size)
+	fmt.Fprintf(output, "%sliteral %d\n", header, size)
 	compressor := zlib.NewWriter(base85Writer{output})
 	_, copyErr := io.Copy(compressor, content)
 	closeErr := compressor.Close()

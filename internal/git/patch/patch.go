@@ -67,7 +67,7 @@ func (w *Writer) writeSection(path string, before, after Version) error {
 	case err != nil:
 		return err
 	case !isText:
-		return w.writeBinary(section, after.ID)
+		return w.writeBinary(section, before.ID, after.ID)
 	case len(oldText)+len(newText) > 0:
 		section = fmt.Appendf(section, "--- %s\n+++ %s\n", formatFileName("a/"+path, before), formatFileName("b/"+path, after))
 		section = linediff.AppendUnified(section, oldText, newText)

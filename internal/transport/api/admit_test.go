@@ -24,12 +24,16 @@ import (
 const testRepository = "acme/app"
 
 // sendRequest serves a request to path, which is relative to testRepository.
-func sendRequest(ctx context.Context, instance *maintenancetest.Instance, method, path, body string) *httptest.ResponseRecorder {
+func sendRequest(ctx context.Context, instance *maintenancetest.Instance, method, path, body string, headers ...string) *httptest.ResponseRecorder {
+	request := httptest.NewRequestWithContext(ctx, method, BasePath+"/repositories/"+testRepository+path, strings.NewReader(body))
+	for index := 0; index < len(headers); index += 2 {
+		request.Header.Set(headers[index], headers[index+1])
+	}
 	node, response := instance.Node, httptest.NewRecorder()
 	NewHandler(Options{
 		Authenticator: auth.NewAuthenticator(nil, auth.ScopeAdmin), Repositories: node.Repositories,
 		Admin: node.Admin, Ingester: node.Ingester, Merger: node.Merger, MaxRequestSize: 4 << 20,
-	}).ServeHTTP(response, httptest.NewRequestWithContext(ctx, method, BasePath+"/repositories/"+testRepository+path, strings.NewReader(body)))
+	}).serveAndValidate(response, request)
 	return response
 }
 

@@ -5,10 +5,15 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
+	"github.com/veltrane/packlog/internal/transport/api/apitest"
 )
 
 // The end-to-end tests validate every response against the same description.
@@ -49,5 +54,38 @@ func TestDescriptionHasAnETag(t *testing.T) {
 		NewHandler(Options{}).ServeHTTP(response, request)
 		require.Equal(t, expectedStatus, response.Code)
 		request.Header.Set("If-None-Match", response.Header().Get("ETag"))
+	}
+}
+
+var loadDescription = sync.OnceValue(func() *openapi3.T {
+	description, _ := openapi3.NewLoader().LoadFromData(openAPIDescription) // TestOpenAPIDescribesExactlyTheRoutes reports the error.
+	return description
+})
+
+// serveAndValidate is ServeHTTP that panics if the client receives a response that openapi.yaml does not describe.
+func (h *Handler) serveAndValidate(response *httptest.ResponseRecorder, request *http.Request) {
+	h.ServeHTTP(response, request)
+	err := apitest.ValidateResponse(loadDescription(), request, response.Code, response.Header(), response.Body.Bytes())
+	if err != nil && request.Context().Err() == nil {
+		panic(err)
+	}
+}
+
+func TestOpenAPIDescribesEveryErrorCode(t *testing.T) {
+	statusByCode := map[string]int{"internal": http.StatusInternalServerError, "outcome_unknown": http.StatusGatewayTimeout}
+	for status, code := range codeByStatus {
+		statusByCode[code] = status
+	}
+	for _, code := range []repostate.VerdictCode{
+		repostate.Stale, repostate.NameConflict, repostate.Protected, repostate.AlreadyExists, repostate.Renamed, repostate.Superseded,
+	} {
+		status, body := describeError(&repoadmin.RejectionError{Verdict: repostate.Verdict{Code: code}})
+		statusByCode[body.Code] = status
+	}
+	described := apitest.GetStatusByCode(loadDescription())
+	require.Len(t, described, len(statusByCode))
+	for code, status := range statusByCode {
+		require.EqualValues(t, status, described[code], code)
+		require.Contains(t, loadDescription().Components.Schemas["Error"].Value.Properties["code"].Value.Enum, code)
 	}
 }

@@ -37,7 +37,7 @@ func TestLaterPageUsesFreshState(t *testing.T) {
 			link, response, startedAt := cursor{From: from.String(), To: to.String()}.toLink(), httptest.NewRecorder(), time.Now()
 			request := httptest.NewRequest(http.MethodGet, BasePath+"/repositories/acme/app/changes?cursor="+link.NextCursor, nil)
 			request.SetBasicAuth("user", token)
-			handler.ServeHTTP(response, request)
+			handler.serveAndValidate(response, request)
 			require.Equal(t, expectedStatus, response.Code, response.Body)
 			require.Positive(t, time.Since(startedAt))
 		}

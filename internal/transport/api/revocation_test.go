@@ -47,7 +47,7 @@ func (c *tokenClient) startRequest(method, path, body string) <-chan *httptest.R
 	request.SetBasicAuth("user", c.token)
 	go func() {
 		response := httptest.NewRecorder()
-		c.handler.ServeHTTP(response, request)
+		c.handler.serveAndValidate(response, request)
 		result <- response
 	}()
 	return result
