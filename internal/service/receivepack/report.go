@@ -15,6 +15,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/protocol"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -49,7 +50,7 @@ func describeFailure(err error) string {
 	if errors.Is(err, objstore.ErrUnavailable) {
 		return "the object store is unavailable"
 	}
-	if errors.Is(err, repostate.ErrDamaged) {
+	if repository.IsDamaged(err) {
 		return "stored data is damaged, and an operator must run 'packlog verify'"
 	}
 	return "the server could not complete the push"
@@ -116,6 +117,8 @@ func (r *reporter) writeOutcome(verdict repostate.Verdict, err error) error {
 		return r.writeFatalError(admission.DescribeRefusal(err))
 	case err != nil && r.mayBeCopy:
 		return r.writeFatalError(fmt.Sprintf(unknownOutcomeFormat, describeFailure(err)))
+	case repository.IsDamaged(err):
+		return r.writeFatalError(describeFailure(err) + "; nothing was changed")
 	case err != nil:
 		return r.writeFatalError(fmt.Sprintf(failureFormat, describeFailure(err)))
 	case !verdict.IsAccepted():

@@ -79,7 +79,7 @@ func (s *Service) RestoreRef(ctx context.Context, actor string, name reponame.Na
 		return nil, err
 	}
 	if result.Verdict.Code == repostate.Invalid { // The name was valid, and so were the objects.
-		return nil, newRejection(name, repostate.NotFound, "the value of %s after slot %d is past its retention period: %s", refName, slot, result.Verdict.Message)
+		return nil, newRejection(name, repostate.NotFound, "the value of %s after slot %d is past its retention period", refName, slot)
 	}
 	return describeRestoration(result, CheckVerdict(name, result.Verdict))
 }

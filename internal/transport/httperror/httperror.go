@@ -13,7 +13,6 @@ import (
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/commit"
-	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/transport/auth"
 )
 
@@ -56,8 +55,8 @@ func Describe(err error) (status int, message string) {
 		return http.StatusRequestTimeout, "the request exceeded the idle timeout"
 	case errors.Is(err, context.Canceled):
 		return statusClientClosedRequest, "the request was canceled"
-	case errors.Is(err, repostate.ErrDamaged):
-		return http.StatusInternalServerError, "stored data is damaged; an operator must run 'packlog verify'"
+	case repository.IsDamaged(err):
+		return http.StatusInternalServerError, repository.DamageMessage
 	default:
 		return http.StatusInternalServerError, "internal error; the server's log has the cause"
 	}

@@ -68,7 +68,7 @@ func (s *Server) ServeAfterPause(response http.ResponseWriter, request *http.Req
 			current.status, _ = httperror.Describe(current.err)
 		}
 		summary := recorded.Finish()
-		s.options.OnRequest(current.operation, current.status, summary.GetDuration())
+		s.options.OnRequest(current.getReportedOperation(), current.status, summary.GetDuration())
 		s.logRequest(current, request, summary)
 	}()
 	s.routeLimitedRequest(current, request)
@@ -100,6 +100,18 @@ func (s *Server) routeRequest(current *exchange, request *http.Request) {
 	}
 }
 
+// getReportedOperation separates the API responses whose duration depends on the client from those that measure the server.
+func (e *exchange) getReportedOperation() string {
+	switch {
+	case e.operation == "api" && e.Header().Get("Content-Type") == "text/event-stream":
+		return "api_stream"
+	case e.operation == "api" && e.Header().Get("Content-Disposition") != "":
+		return "api_download"
+	default:
+		return e.operation
+	}
+}
+
 // getRequestID returns the ID that a proxy or client assigned, or a new one.
 func getRequestID(request *http.Request) string {
 	if id := request.Header.Get(requestIDHeader); id != "" && requestIDSyntax.MatchString(id) {
@@ -117,7 +129,7 @@ func (s *Server) logRequest(current *exchange, request *http.Request, summary tr
 	}
 	attributes := append(make([]slog.Attr, 0, 16),
 		slog.String("request_id", trace.GetRequestID(request.Context())),
-		slog.String("operation", current.operation),
+		slog.String("operation", current.getReportedOperation()),
 		slog.String("method", request.Method),
 		slog.String("path", request.URL.Path[:min(len(request.URL.Path), maxLoggedPathLength)]),
 		slog.Int("status", current.status),
