@@ -79,6 +79,13 @@ func preparePushes(ctx context.Context, agents []*agent) error {
 	return runWorkers(ctx, runtime.GOMAXPROCS(0), len(agents), func(index int) error { return agents[index].preparePush() })
 }
 
+// pushOnce sends the prepared push of each of agents, at the offset in arrivals with the same index.
+func pushOnce(ctx context.Context, results *recorder, agents []*agent, arrivals []time.Duration) {
+	runOpenLoop(ctx, results.startedAt, arrivals, func(index int, scheduledAt time.Time) {
+		results.recordOperation(pushOperation, scheduledAt, agents[index].push(ctx, agents[index].fixture.client))
+	})
+}
+
 // preparePush creates the agent's next commit. The previous one must have been acknowledged.
 func (a *agent) preparePush() (err error) {
 	if a.next.Parent != nil {

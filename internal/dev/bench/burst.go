@@ -17,6 +17,8 @@ const (
 	faultStream
 	creationStream
 	cutOffStream
+	popularityStream
+	listingStream
 )
 
 const largePushSize = 10 << 20

@@ -86,9 +86,31 @@ func (h *Harness) importFixtures(ctx context.Context, fixtures ...*fixture) erro
 			if err := f.importRepository(ctx, f.getInstanceClient(0)); err != nil {
 				return err
 			}
-			return f.server.Settle(ctx, f.name)
+			if err := f.server.Settle(ctx, f.name); err != nil {
+				return err
+			}
+			return h.ageFixture(ctx, f)
 		})
 	})
+}
+
+// ageFixture pushes the commits of Options.Age, and waits for the compactions that they start.
+func (h *Harness) ageFixture(ctx context.Context, f *fixture) error {
+	if h.options.Age == 0 {
+		return nil
+	}
+	aged, requests, err := f.repository.AdvanceDefaultBranch(f.seed, h.options.Age)
+	if err != nil {
+		return err
+	}
+	for _, request := range requests {
+		if err := getPushError(f.getInstanceClient(0).SendPush(ctx, f.name, request)); err != nil {
+			return fmt.Errorf("advance the default branch of %s: %w", f.name, err)
+		}
+	}
+	f.repository = aged
+	f.setExpectedHead(aged.GetHead().ID)
+	return h.cluster.WaitUntilQuiet(ctx)
 }
 
 // runOnEachTarget sets up the servers, and calls run with a settled copy of the

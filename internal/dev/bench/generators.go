@@ -28,8 +28,8 @@ func (o GeneratorOptions) validate(options Options, cloneGeneratorCount int) err
 	switch count := o.PushGenerators + cloneGeneratorCount; {
 	case o.Generator >= count:
 		return fmt.Errorf("--generator is %d, but --push-generators and --clone-generators add up to %d", o.Generator, count)
-	case count > 1 && (options.StartAt.IsZero() || !options.Cluster.IsRunning() || options.Peer):
-		return errors.New("--push-generators or --clone-generators needs --start-at and a running cluster, and excludes --peer")
+	case count > 1 && (options.StartAt.IsZero() || !options.Cluster.IsRunning() || options.Peer || options.Age > 0):
+		return errors.New("--push-generators or --clone-generators needs --start-at and a running cluster, and excludes --peer and --age")
 	}
 	return nil
 }

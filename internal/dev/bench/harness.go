@@ -28,6 +28,7 @@ type Options struct {
 	Shape       string        `help:"Shape of the generated repository: ${shapes}. The default depends on the workload." placeholder:"NAME"`
 	Objects     int           `help:"Override the shape's object count." placeholder:"N"`
 	Branches    int           `help:"Override the shape's branch count." placeholder:"N"`
+	Age         int           `help:"Push this many commits to the default branch, one at a time, after the repository is repacked." placeholder:"N"`
 	Repository  string        `help:"Use this local repository instead of a generated one." type:"existingdir" placeholder:"DIR"`
 	Peer        bool          `help:"Also run the workload on git http-backend."`
 	Maintenance bool          `help:"Also report the cost of the maintenance that follows the pushes."`

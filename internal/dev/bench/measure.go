@@ -33,7 +33,9 @@ type recorder struct {
 	startedAt time.Time
 	mutex     sync.Mutex
 	samples   map[string][]sample
-	run       *report.Run
+	// failedLatencies holds those of the operations that failed.
+	failedLatencies map[string][]time.Duration
+	run             *report.Run
 }
 
 // recordOperation adds an operation that was due at scheduledAt and has just ended with err.
@@ -43,6 +45,7 @@ func (r *recorder) recordOperation(operation string, scheduledAt time.Time, err 
 	defer r.mutex.Unlock()
 	if err != nil {
 		r.run.AddFailure(fmt.Errorf("%s: %w", operation, err))
+		r.failedLatencies[operation] = append(r.failedLatencies[operation], now.Sub(scheduledAt))
 		return
 	}
 	r.samples[operation] = append(r.samples[operation], sample{finishedAt: now, latency: now.Sub(scheduledAt)})
@@ -65,12 +68,15 @@ func (r *recorder) formatProgress() string {
 	return fmt.Sprintf("%sfailures %d", text.String(), r.run.FailureCount)
 }
 
-func summarizeSamples(operation string, samples []sample, elapsed time.Duration) report.Operation {
-	latencies := make([]time.Duration, len(samples))
-	for i, sample := range samples {
-		latencies[i] = sample.latency
+// summarizeSamples counts only samples, but its percentiles cover failedLatencies too.
+func summarizeSamples(operation string, samples []sample, elapsed time.Duration, failedLatencies ...time.Duration) report.Operation {
+	latencies := slices.Clone(failedLatencies)
+	for _, sample := range samples {
+		latencies = append(latencies, sample.latency)
 	}
-	return report.Summarize(operation, latencies, elapsed)
+	summary := report.Summarize(operation, latencies, elapsed)
+	summary.Count, summary.PerSecond = len(samples), float64(len(samples))/elapsed.Seconds()
+	return summary
 }
 
 // measureRun runs load against server, and adds a run with its latencies and resource use to the report.
@@ -85,7 +91,7 @@ func (h *Harness) measureRun(ctx context.Context, server target.Target, label st
 	if err != nil {
 		return nil, err
 	}
-	results := &recorder{samples: map[string][]sample{}, run: run}
+	results := &recorder{samples: map[string][]sample{}, failedLatencies: map[string][]time.Duration{}, run: run}
 	var elapsed time.Duration
 	err = h.runWithBreakdown(ctx, server, run, func() {
 		results.startedAt = time.Now()
@@ -102,7 +108,7 @@ func (h *Harness) measureRun(ctx context.Context, server target.Target, label st
 	run.Seconds, run.CPUSeconds, run.Memory = elapsed.Seconds(), after.GetCPUSecondsSince(before), after.Memory
 	run.MachineLoad = min((after.MachineCPUSeconds-before.MachineCPUSeconds)/run.Seconds/float64(runtime.NumCPU()), 1)
 	for _, operation := range slices.Sorted(maps.Keys(results.samples)) {
-		run.Operations = append(run.Operations, summarizeSamples(operation, results.samples[operation], elapsed))
+		run.Operations = append(run.Operations, summarizeSamples(operation, results.samples[operation], elapsed, results.failedLatencies[operation]...))
 	}
 	if after.Store != nil {
 		run.Store = summarizeStore(after.Store.Subtract(*before.Store), countPushes(run))
@@ -141,6 +147,21 @@ func (h *Harness) runWithProgress(formatProgress func() string, work func()) {
 	work()
 	close(done)
 	logger.Wait()
+}
+
+// addCostPerPush records the store requests and the server CPU of run, divided by its pushes.
+func addCostPerPush(run *report.Run) {
+	pushCount := float64(countPushes(run))
+	if pushCount == 0 || run.Store == nil {
+		return
+	}
+	var requestCount int64
+	for _, count := range run.Store.Requests {
+		requestCount += count
+	}
+	run.AddMetric("store requests per push", float64(requestCount)/pushCount, "")
+	run.AddMetric("GETs and LISTs per push", float64(run.Store.Requests["GET"]+run.Store.Requests["LIST"])/pushCount, "")
+	run.AddMetric("server CPU per push", 1000*run.CPUSeconds[target.ComponentServer]/pushCount, "ms")
 }
 
 func countPushes(run *report.Run) int {

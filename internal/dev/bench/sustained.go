@@ -58,6 +58,11 @@ func (w *Sustained) Run(ctx context.Context, h *Harness) error {
 
 // prepareAgents returns nil for each agent of another generator.
 func (w *Sustained) prepareAgents(ctx context.Context, h *Harness, f *fixture) ([]*agent, error) {
+	if w.Generator == 0 {
+		if err := h.importFixtures(ctx, f); err != nil {
+			return nil, err
+		}
+	}
 	agents, err := f.addAgents(ctx, w.Agents)
 	for index, foreign := range agents {
 		if !w.ownsAgent(index) {
@@ -68,9 +73,6 @@ func (w *Sustained) prepareAgents(ctx context.Context, h *Harness, f *fixture) (
 	if err != nil || w.Generator > 0 {
 		f.server = unmeteredTarget{f.server}
 		return agents, err
-	}
-	if err := h.importFixtures(ctx, f); err != nil {
-		return nil, err
 	}
 	return agents, h.resetInstances(ctx, f, "", true)
 }
@@ -98,11 +100,13 @@ func (w *Sustained) runOnFixture(ctx context.Context, h *Harness, f *fixture, ra
 			})
 		})
 		sampler.Wait()
-		w.addWindows(results)
+		results.addWindows(w.Windows, w.Duration)
+		addDrift(results.run)
 	})
 	if err != nil {
 		return err
 	}
+	addCostPerPush(run)
 	if run.OfferedRate = rate; len(packCounts) > 0 {
 		run.AddRange("live packs", packCounts)
 		run.AddMetric("live packs after the last window", float64(packCounts[len(packCounts)-1]), "")
@@ -156,30 +160,5 @@ func (a *agent) pushRepeatedly(ctx context.Context, results *recorder, getDueTim
 			results.recordFailure(err)
 			return
 		}
-	}
-}
-
-// addWindows summarizes the pushes by the interval in which they ended.
-func (w *Sustained) addWindows(results *recorder) {
-	if w.Windows < 2 {
-		return
-	}
-	run, length := results.run, w.Duration/time.Duration(w.Windows)
-	samplesByWindow := map[int][]sample{}
-	for _, sample := range results.samples[pushOperation] {
-		index := int(sample.finishedAt.Sub(results.startedAt) / length)
-		samplesByWindow[index] = append(samplesByWindow[index], sample)
-	}
-	for index := range w.Windows {
-		if samples := samplesByWindow[index]; len(samples) > 0 {
-			name := fmt.Sprintf("until %s", length*time.Duration(index+1))
-			run.Windows = append(run.Windows, summarizeSamples(name, samples, length))
-		}
-	}
-	// The first window holds the ramp-up, so drift is counted from the second.
-	if len(run.Windows) > 2 {
-		second, last := run.Windows[1], run.Windows[len(run.Windows)-1]
-		run.AddMetric("drift of p50, last window / second", last.P50/second.P50, "x")
-		run.AddMetric("drift of p99, last window / second", last.P99/second.P99, "x")
 	}
 }

@@ -46,7 +46,8 @@ type Run struct {
 	Failures     []string `json:"failures,omitempty"`
 }
 
-// Operation summarizes the latencies of one kind of successful operation, in milliseconds.
+// Operation summarizes the latencies of one kind of operation, in milliseconds.
+// The percentiles cover the failed operations too; Count and PerSecond do not.
 type Operation struct {
 	Name      string  `json:"name"`
 	Count     int     `json:"count"`

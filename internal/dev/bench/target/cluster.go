@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/veltrane/packlog/internal/dev/devcluster"
 	"github.com/veltrane/packlog/internal/dev/faultproxy"
@@ -17,6 +18,7 @@ import (
 type ClusterOptions struct {
 	Instances      int                `help:"Instances to start, or to use of a running cluster. The default depends on the workload: usually 200." placeholder:"N"`
 	StoreLatency   faultproxy.Latency `help:"Latency of each store request in a new cluster: a range, or s3." default:"30ms-80ms" placeholder:"RANGE"`
+	StoreTail      float64            `help:"Fraction of the store requests in a new cluster that take 0.5 to 3 s." placeholder:"FRACTION"`
 	Throttle       bool               `help:"Enforce S3's request rates per prefix in a new cluster."`
 	ThrottleBucket bool               `help:"Enforce those rates for the whole bucket, as S3 does before it has split the prefixes."`
 	Binary         string             `help:"The packlog executable. By default it is built from the source tree, or found beside this program or in PATH." type:"existingfile" placeholder:"FILE"`
@@ -89,7 +91,10 @@ func (c *Cluster) start(ctx context.Context, instanceCount int) (err error) {
 	}
 	c.proxies = []*faultproxy.Client{c.Processes.Proxy}
 	c.endpoints.Strategy = os.Getenv(strategyVariable)
-	return c.Processes.Proxy.SetFaults(ctx, faultproxy.Faults{Latency: c.options.StoreLatency, Throttle: c.options.Throttle, ThrottleBucket: c.options.ThrottleBucket})
+	return c.Processes.Proxy.SetFaults(ctx, faultproxy.Faults{
+		Latency: c.options.StoreLatency, Throttle: c.options.Throttle, ThrottleBucket: c.options.ThrottleBucket,
+		SlowRate: c.options.StoreTail, SlowLatency: faultproxy.DurationRange{Min: 500 * time.Millisecond, Max: 3 * time.Second},
+	})
 }
 
 func (c *Cluster) connect(ctx context.Context) (err error) {

@@ -47,7 +47,9 @@ func (c *Cluster) Restart(ctx context.Context, strategy string) error {
 // RestartWithEnvironment restarts the instances that the benchmark started, with empty caches and with additional variables.
 func (c *Cluster) RestartWithEnvironment(ctx context.Context, environment ...string) error {
 	defer c.endpoints.Client.Close()
-	return c.RunWithoutLatency(ctx, func() error { return c.Processes.RestartInstances(ctx, environment...) })
+	// An instance takes its first estimate of the store's latency from its start-up probe.
+	keepOnlyLatency := func(faults *faultproxy.Faults) { *faults = faultproxy.Faults{Latency: c.options.StoreLatency} }
+	return c.RunWithFaults(ctx, keepOnlyLatency, func() error { return c.Processes.RestartInstances(ctx, environment...) })
 }
 
 // RunWithoutLatency runs set-up work with the store's faults and latency switched
