@@ -10,6 +10,7 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/maintenance/repack"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -30,9 +31,9 @@ func ignoreSuperseded(err error) error {
 // submitUpload commits operation. Its output, which may be nil, is stored under uploads/.
 func submitUpload(ctx context.Context, repo *repository.Repository, operation repostate.Operation, output *repack.Result) (repolog.Result, error) {
 	if operation.Actor = actor; output == nil {
-		return checkVerdict(repo.Log.Submit(ctx, operation, nil))
+		return checkVerdict(repo.Committer.CommitUpload(ctx, commit.Upload{Operation: operation}))
 	}
-	return checkVerdict(submitUnlessOutdated(ctx, repo.Log, repo.Log.Submit, operation, output))
+	return checkVerdict(submitUnlessOutdated(ctx, repo, commit.Upload{Operation: operation}, output))
 }
 
 // submitDurable commits operation, and stores its output under packs/. Sweeps do
@@ -43,13 +44,13 @@ func (m *Maintainer) submitDurable(
 ) (repolog.Result, error) {
 	operation.Actor = actor
 	if isMarked {
-		return checkVerdict(submitUnlessOutdated(ctx, repo.Log, repo.Log.SubmitDurable, operation, output))
+		return checkVerdict(submitUnlessOutdated(ctx, repo, commit.Upload{Operation: operation, IsDurable: true}, output))
 	}
 	markerKey, err := m.putGuardMarker(ctx, repo)
 	if err != nil {
 		return repolog.Result{}, err
 	}
-	result, err := submitUnlessOutdated(ctx, repo.Log, repo.Log.SubmitDurable, operation, output)
+	result, err := submitUnlessOutdated(ctx, repo, commit.Upload{Operation: operation, IsDurable: true}, output)
 	if ignoreSuperseded(err) == nil {
 		err = cmp.Or(m.options.Store.Delete(ctx, markerKey), err)
 	}

@@ -134,7 +134,7 @@ var mutations = []struct {
 	{"no-condemned-input", []patch{{"repository/repostate/maintenance.go", "isInput(pack) && !pack.Condemned", "isInput(pack)"}}},
 	{"retention", []patch{{"maintenance/reachability.go", "if update.MayDiscardObjects() {", "if update.New.IsZero() {"}}},
 	{"reader does not follow a replaced pack", []patch{{"repository/odb/snapshot.go", "s.refresh == nil ||", "true ||"}}},
-	{"fenced push is refused", []patch{{"repository/repolog/submit.go", "result.Verdict.Code == repostate.Fenced", "result.Verdict.Code == repostate.Fenced && false"}}},
+	{"fenced push is refused", []patch{{"repository/commit/commit.go", "verdict.Code == repostate.Fenced", "verdict.Code == repostate.Fenced && false"}}},
 	{"follower never takes over", []patch{{"repository/commitpolicy/follower.go", "case f.hasTimedOut(s):", "case false:"}}},
 }
 

@@ -16,6 +16,8 @@ type Upload struct {
 	StoredPack *io.SectionReader
 	// IsDurable stores them under packs/, where they may stay for good.
 	IsDurable bool
+	// isFinal makes Revalidate a final verdict.
+	isFinal bool
 }
 
 // PrepareFunc validates a write. minState is nil in the first call. In a later call it is the
@@ -27,6 +29,7 @@ type PrepareFunc func(ctx context.Context, minState *repostate.State) (Upload, e
 // most once. Each repetition follows a slot that another write has committed, so the log as a whole makes progress.
 func (w *Write) Commit(ctx context.Context, prepare PrepareFunc) (repolog.Result, error) {
 	var (
+		upload     Upload
 		operation  repostate.Operation
 		submission *repolog.Submission // It is nil while the operation needs a validation.
 		minState   *repostate.State
@@ -36,8 +39,8 @@ func (w *Write) Commit(ctx context.Context, prepare PrepareFunc) (repolog.Result
 	for {
 		// 1. Validate. A crash here, or in steps 2 and 3, leaves nothing that can apply.
 		if submission == nil {
-			upload, err := prepare(ctx, minState)
-			if err != nil {
+			var err error
+			if upload, err = prepare(ctx, minState); err != nil {
 				return repolog.Result{}, err
 			}
 			operation, submission = upload.Operation, w.log.NewSubmission(repolog.SubmissionOptions{
@@ -86,7 +89,7 @@ func (w *Write) Commit(ctx context.Context, prepare PrepareFunc) (repolog.Result
 			}
 		case result.EndsRequest():
 			return w.preferAcceptedCopy(ctx, result.State, &operation, result)
-		case verdict.Code == repostate.Revalidate: // A pruning, a deletion or a protection followed the validation.
+		case verdict.Code == repostate.Revalidate && !upload.isFinal: // A pruning, deletion or protection intervened.
 			submission, minState = nil, result.State
 		case verdict.Code == repostate.Unverified: // The state has forgotten changes, which the slots still hold.
 			afterSlot := max(observedSlot, w.GetObservedSlot())
@@ -104,24 +107,15 @@ func (w *Write) Commit(ctx context.Context, prepare PrepareFunc) (repolog.Result
 	}
 }
 
-// errOutdated ends CommitOnce.
-var errOutdated = errors.New("the operation needs another validation")
-
 // CommitOnce is Commit for a write that cannot be validated again. Its verdict may be Revalidate.
 func (w *Write) CommitOnce(ctx context.Context, upload Upload) (repolog.Result, error) {
-	var outdated repolog.Result
-	result, err := w.Commit(ctx, func(_ context.Context, minState *repostate.State) (Upload, error) {
-		if minState == nil {
-			return upload, nil
-		}
-		outdated = repolog.Result{Slot: minState.Slot, State: minState}
-		return Upload{}, errOutdated
-	})
-	if errors.Is(err, errOutdated) {
-		outdated.Verdict = repostate.Verdict{Code: repostate.Revalidate, Message: err.Error()}
-		return outdated, nil
-	}
-	return result, err
+	upload.isFinal = true
+	return w.Commit(ctx, func(context.Context, *repostate.State) (Upload, error) { return upload, nil })
+}
+
+// CommitUpload is CommitOnce with NewRequest, for a write that no client waits for.
+func (c *Committer) CommitUpload(ctx context.Context, upload Upload) (repolog.Result, error) {
+	return c.StartWrite(ctx, NewRequest(&upload.Operation)).CommitOnce(ctx, upload)
 }
 
 // CommitOperation is Commit for an operation that relies on no git object, and so is valid on any later state.

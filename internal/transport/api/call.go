@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sync/singleflight"
@@ -48,7 +49,11 @@ type call struct {
 // getRequestID returns the ID that the copies of a write share, or 0 if it has no idempotency key.
 func (c *call) getRequestID() repostate.RequestID {
 	key := c.request.Header.Get("Idempotency-Key")
-	return repostate.NewRequestID(c.grant.Subject, key, []byte(c.request.Method), []byte(strings.ToLower(c.request.URL.Path)), c.bodyHash[:])
+	commands := [][]byte{[]byte(c.request.Method), []byte(strings.ToLower(c.request.URL.Path)), c.bodyHash[:]}
+	if slot := c.precondition.ObservedSlot; slot != nil {
+		commands = append(commands, strconv.AppendUint(nil, *slot, 10))
+	}
+	return repostate.NewRequestID(c.grant.Subject, key, commands...)
 }
 
 // confirmAccess fails if the call's credential is revoked.
@@ -61,7 +66,7 @@ func (c *call) getAdmin() *repoadmin.Service {
 
 // openReader returns a reader of the repository's fresh state.
 func (c *call) openReader() (*browse.Reader, error) {
-	state, err := repoadmin.LoadExisting(c.ctx, c.repo)
+	state, err := c.loadState()
 	if err != nil {
 		return nil, err
 	}

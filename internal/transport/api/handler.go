@@ -110,11 +110,13 @@ func (h *Handler) authorizeAndServe(c *call, route route) (err error) {
 			c.repo.Log.ExpectRefListing()
 		}
 	}
-	if route.method != http.MethodGet {
-		c.recordArrival()
-	}
 	if c.query, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {
 		return newBadRequest("invalid query: %w", err)
+	}
+	if route.method != http.MethodGet {
+		if err := c.takePrecondition(); err != nil {
+			return err
+		}
 	}
 	if err := route.checkParameters(c.query); err != nil {
 		return err

@@ -7,6 +7,7 @@ info:
     and a write is an operation in the repository's log, like a push. Responses to GET have an ETag and
     answer If-None-Match with status 304. Request bodies are JSON, and unknown fields are refused.
     Equal writes with the same Idempotency-Key header apply at most once, and get the verdict of the first.
+    A read of a repository, its refs or its content has the header Packlog-Slot, which a write can pass as observed_slot.
 servers:
   - url: /api/v1
 security:

@@ -3,22 +3,55 @@ package api
 import (
 	"context"
 	"net/http"
+	"strconv"
+	"strings"
 	"time"
+
+	"github.com/veltrane/packlog/internal/repository/commit"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+	"github.com/veltrane/packlog/internal/service/repoadmin"
 )
 
-// recordArrival sets the precondition of a write whose body has not been read yet.
-func (c *call) recordArrival() {
+const (
+	// observedSlotParameter states commit.Precondition.ObservedSlot. Every write accepts it.
+	observedSlotParameter = "observed_slot"
+	// slotHeader gives the slot of the state that a read reflects.
+	slotHeader = "Packlog-Slot"
+)
+
+// loadState returns the fresh state of the repository, which must exist.
+func (c *call) loadState() (*repostate.State, error) {
+	state, err := repoadmin.LoadExisting(c.ctx, c.repo)
+	if err == nil && (c.request.Method == http.MethodGet || c.request.Method == http.MethodHead) {
+		c.reportSlot(state.Slot)
+	}
+	return state, err
+}
+
+func (c *call) reportSlot(slot uint64) {
+	c.response.Header().Set(slotHeader, strconv.FormatUint(slot, 10))
+}
+
+// takePrecondition sets the precondition of a write whose body has not been read yet, and removes its parameter from c.query.
+func (c *call) takePrecondition() (err error) {
+	if values, found := c.query[observedSlotParameter]; found {
+		if c.precondition.ObservedSlot, err = commit.ParseObservedSlot(strings.Join(values, ",")); err != nil {
+			return newBadRequest("%w", err)
+		}
+		c.query.Del(observedSlotParameter)
+	}
 	if exchange, found := c.response.(interface{ GetPauseStart() time.Time }); found {
 		c.precondition.PausedAt = exchange.GetPauseStart()
 	}
 	if c.repo == nil { // The body names the repository.
 		c.precondition.ArrivedAt = time.Now()
-		return
+		return nil
 	}
 	c.precondition = c.repo.Committer.Observe(c.ctx, c.precondition)
 	if c.request.Method != http.MethodDelete {
 		c.request.Body = c.precondition.WatchBody(c.request.Body)
 	}
+	return nil
 }
 
 // newAccessCheck returns confirmAccess for work that may outlast the call, and must not keep it in memory.

@@ -42,7 +42,7 @@ func listRefs(c *call) error {
 	if err != nil {
 		return err
 	}
-	state, err := repoadmin.LoadExisting(c.ctx, c.repo)
+	state, err := c.loadState()
 	if err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func qualifyPrefix(prefix string) string {
 
 // getRef serves ".../refs/heads/main", and also ".../refs/" followed by a full name, a branch or HEAD.
 func getRef(c *call) error {
-	state, err := repoadmin.LoadExisting(c.ctx, c.repo)
+	state, err := c.loadState()
 	if err != nil {
 		return err
 	}
@@ -122,7 +122,7 @@ func updateRefs(c *call) error {
 			return err
 		}
 	}
-	state, err := repoadmin.LoadExisting(c.ctx, c.repo)
+	state, err := c.loadState()
 	if err != nil {
 		result, err := c.getAdmin().ConfirmRejection(c.ctx, c.grant.Subject, c.repo.Name, nil, err)
 		return c.writeResult(http.StatusOK, slotBody{result.Slot}, err)

@@ -90,6 +90,9 @@ func (c *call) authorizeCreation(text string) (reponame.Name, error) {
 
 func getRepository(c *call) error {
 	description, err := c.Admin.Describe(c.ctx, c.repo.Name)
+	if err == nil {
+		c.reportSlot(description.Slot)
+	}
 	return c.writeResult(http.StatusOK, description, err)
 }
 

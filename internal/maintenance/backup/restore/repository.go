@@ -14,6 +14,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/parallel"
 	"github.com/veltrane/packlog/internal/repository"
+	"github.com/veltrane/packlog/internal/repository/commit"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -226,7 +227,7 @@ func (i *importer) submitOperation(ctx context.Context, state *repostate.State, 
 	if verdict := state.EvaluateOperation(&operation); !verdict.IsAccepted() {
 		return fmt.Errorf("%w: %s: %s", ErrTargetInUse, i.options.Target.Name, verdict.Message)
 	}
-	result, err := i.options.Target.Log.Submit(ctx, operation, nil)
+	result, err := i.options.Target.Committer.CommitUpload(ctx, commit.Upload{Operation: operation})
 	if err == nil && !result.Verdict.IsAccepted() {
 		return errOutdated
 	}
