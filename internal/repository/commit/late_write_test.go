@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -232,7 +233,7 @@ func TestLatePushFindsADeletionWithoutItsTombstone(t *testing.T) {
 			operation: push, earlier: operations{newPush(1000, unrelatedRefCount, 0, 1), push}, earlierAge: 10 * time.Second,
 			afterHead: operations{newPush(1000, unrelatedRefCount, 1, 0)}, commitDelay: stallDuration,
 		}
-		for _, write.headDelay = range []time.Duration{10 * time.Millisecond, stallDuration} {
+		for _, write.headDelay = range []time.Duration{500 * time.Millisecond, stallDuration} {
 			earlier, later := write, write
 			earlier.earlier, earlier.later = slices.Concat(write.earlier, rollback), operations{newPush(3, 1, 0, 3)}
 			later.later = slices.Concat(rollback, earlier.later)
@@ -291,4 +292,15 @@ func TestWaitDoesNotMakeAWriteLate(t *testing.T) {
 			require.Equal(t, !test.isRollbackLater, result.Verdict.IsAccepted(), name)
 		})
 	}
+}
+
+// The rollback is between the arrival and a first head within promptRoundTrips. See journal/late-writes.md.
+func TestSlowWriteDoesNotUndoARollbackBeforeItsPromptHead(t *testing.T) {
+	push := newPush(3, 1, 0, 3)
+	write := lateWrite{operation: push, earlier: operations{push}, later: operations{newPush(3, 1, 3, 0)}, commitDelay: stallDuration}
+	var violation error
+	if result, err := write.commitWrite(t); err == nil && result.Verdict.IsAccepted() {
+		violation = errors.New("the rollback was undone")
+	}
+	knownbug.ExpectFailure(t, violation, "was undone")
 }

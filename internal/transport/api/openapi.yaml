@@ -40,7 +40,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: createRepository
-      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }]
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }, { $ref: "#/components/parameters/observedSlot" }]
       summary: Create an empty repository
       description: Requires scope write on the name, without ref patterns.
       requestBody:
@@ -71,7 +71,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     patch:
       operationId: configureRepository
-      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }]
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }, { $ref: "#/components/parameters/observedSlot" }]
       summary: Change the default branch and the protected refs
       description: Requires scope admin. A protected ref refuses deletes and forced updates.
       requestBody:
@@ -89,7 +89,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: deleteRepository
-      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }]
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }, { $ref: "#/components/parameters/observedSlot" }]
       summary: Delete a repository
       description: >
         Requires scope admin. The repository can be restored during the retention period.
@@ -112,7 +112,7 @@ paths:
     parameters: *repository
     post:
       operationId: forkRepository
-      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }]
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }, { $ref: "#/components/parameters/observedSlot" }]
       summary: Fork a repository without copying its objects
       description: Requires scope read on the source, and scope write without ref patterns on the new name.
       requestBody: { $ref: "#/components/requestBodies/NewName" }
@@ -124,7 +124,7 @@ paths:
     parameters: *repository
     post:
       operationId: renameRepository
-      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }]
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }, { $ref: "#/components/parameters/observedSlot" }]
       summary: Rename a repository
       description: Requires scope admin on both names. Repeating the request resumes an interrupted rename.
       requestBody: { $ref: "#/components/requestBodies/NewName" }
@@ -136,7 +136,7 @@ paths:
     parameters: *repository
     post:
       operationId: restoreRepository
-      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }]
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }, { $ref: "#/components/parameters/observedSlot" }]
       summary: Restore a deleted repository
       description: Requires scope admin.
       requestBody:
@@ -154,7 +154,7 @@ paths:
     parameters: *repository
     post:
       operationId: restoreRef
-      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }]
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }, { $ref: "#/components/parameters/observedSlot" }]
       summary: Set a ref to the value that it had after a slot
       description: Requires scope write on the ref. The update obeys protection, like a push.
       requestBody:
@@ -209,7 +209,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: updateRefs
-      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }]
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }, { $ref: "#/components/parameters/observedSlot" }]
       summary: Create, move and delete refs atomically
       description: Requires scope write on every ref. Each new value must be an object of the repository.
       requestBody:
@@ -285,7 +285,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: createCommit
-      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }]
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }, { $ref: "#/components/parameters/observedSlot" }]
       summary: Create a commit from file changes and point a ref to it
       description: Requires scope write on the ref.
       requestBody:
@@ -436,7 +436,7 @@ paths:
     parameters: *repository
     post:
       operationId: mergeSources
-      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }]
+      parameters: [{ $ref: "#/components/parameters/idempotencyKey" }, { $ref: "#/components/parameters/observedSlot" }]
       summary: Merge branches into a ref
       description: Requires scope write on the ref, and scope read on the repository of each source. A conflict skips only its source.
       requestBody:
@@ -549,6 +549,11 @@ components:
     cursor: { name: cursor, in: query, schema: { $ref: "#/components/schemas/Cursor" } }
     revision: { name: revision, in: query, schema: { $ref: "#/components/schemas/Revision" } }
     directory: { name: path, in: query, description: The default is the root directory., schema: { type: string } }
+    observedSlot:
+      name: observed_slot
+      in: query
+      description: The write applies only if nothing that it depends on has changed after this slot. For a fork or rename, it is a slot of the source.
+      schema: { type: integer, format: int64, minimum: 0 }
     idempotencyKey:
       name: Idempotency-Key
       in: header

@@ -28,9 +28,11 @@ func TestOpenAPIDescribesExactlyTheRoutes(t *testing.T) {
 		for method, operation := range item.Operations() {
 			hasKey := operation.Parameters.GetByInAndName(openapi3.ParameterInHeader, "Idempotency-Key") != nil
 			require.Equal(t, method != http.MethodGet, hasKey, "Idempotency-Key of %s %s", method, path)
+			hasSlot := operation.Parameters.GetByInAndName(openapi3.ParameterInQuery, observedSlotParameter) != nil
+			require.Equal(t, method != http.MethodGet, hasSlot, "%s of %s %s", observedSlotParameter, method, path)
 			var names []string
 			for _, parameter := range operation.Parameters {
-				if parameter.Value.In == openapi3.ParameterInQuery {
+				if parameter.Value.In == openapi3.ParameterInQuery && parameter.Value.Name != observedSlotParameter {
 					names = append(names, parameter.Value.Name)
 				}
 			}
