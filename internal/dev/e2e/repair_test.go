@@ -16,7 +16,7 @@ import (
 	"github.com/veltrane/packlog/internal/repository/reponame"
 )
 
-func TestRepairChoosesAmongConflictingPushesOnlyWithForce(t *testing.T) {
+func TestRepairFindsTheAcknowledgedPushAndOmitsItOnlyWithForce(t *testing.T) {
 	t.Parallel()
 	cluster, store := startFixtureCluster(t)
 	r := createPausableRepository(t, cluster)
@@ -34,17 +34,22 @@ func TestRepairChoosesAmongConflictingPushesOnlyWithForce(t *testing.T) {
 	require.NoError(t, store.Put(t.Context(), uploadKey, objstore.NewBody(upload)))
 	require.NoError(t, store.Delete(t.Context(), keys.GetSlotKey(reponame.Name(r.name), 2)))
 
+	var report struct {
+		Events         []logevent.Event
+		AmbiguousSlots []uint64 `json:"ambiguous_slots"`
+	}
+	require.NoError(t, json.Unmarshal([]byte(r.operator.RunPacklog("repair", r.name, "--dry-run", "--json")), &report))
+	require.Equal(t, acknowledgedID, report.Events[0].Updates[0].New)
+	require.NoError(t, store.Delete(t.Context(), report.Events[0].Pack))
+
 	refusal := r.operator.TryPacklog("repair", r.name)
 	requireFailure(t, refusal, "--force")
 	assert.Equal(t, exitcode.CheckFailed, refusal.ExitCode)
 	assert.Contains(t, r.operator.RunPacklog("repair", r.name, "--force", "--dry-run"), "would rebuild slots [2]")
 	requireFailure(t, r.operator.TryPacklog("log", r.name), "packlog repair")
 
-	var report struct{ Events, Ambiguous []logevent.Event }
 	require.NoError(t, json.Unmarshal([]byte(r.operator.RunPacklog("repair", r.name, "--force", "--json")), &report))
-	require.Len(t, report.Ambiguous, 1)
-	acceptedID := report.Events[0].Updates[0].New
-	assert.ElementsMatch(t, []string{abandonedID, acknowledgedID}, []string{acceptedID, report.Ambiguous[0].Updates[0].New})
+	require.Equal(t, []uint64{2}, report.AmbiguousSlots)
 	r.remote = FormatRemote(cluster.StartServer(t).URL, cluster.Token, r.name)
-	assert.Equal(t, acceptedID, r.requireIntact().RunGit("rev-parse", "main"))
+	assert.Equal(t, abandonedID, r.requireIntact().RunGit("rev-parse", "main"))
 }

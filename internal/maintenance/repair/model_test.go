@@ -110,7 +110,7 @@ func (m model) stepCollector(w *modelWorld, collector *modelActor) {
 	if collector.phase == 1 {
 		belowFloor := packBase | packMerged | packEarly | (packCopy<<collector.state.floor - packCopy)
 		if collector.state.floor > 3 {
-			belowFloor |= packIndependent | packDependent
+			belowFloor |= packIndependent
 		}
 		w.stored &^= belowFloor &^ collector.state.live
 		collector.phase = finishedPhase
@@ -187,7 +187,7 @@ func newModelWorld() modelWorld {
 		pushers: [3]modelActor{
 			{state: first, pack: packEarly, base: 1, validatedAt: 255}, // It relies on no earlier object.
 			{state: lostHead, pack: packIndependent, base: 3, validatedAt: 3},
-			{state: lostHead, pack: packDependent, base: 3, validatedAt: 3},
+			{state: lostHead, pack: packDependent, base: 255, validatedAt: 3}, // It is uploaded after every fence.
 		},
 		collectors: [2]modelActor{{state: lostHead, phase: 1}, {state: lostHead}},
 		repair:     modelActor{state: modelState{slot: 3, live: packBase}},

@@ -1,0 +1,47 @@
+# A repair appends a reset
+
+## Problem
+
+`repair` wrote rebuilt slots in place. An instance that had applied the lost ones kept its state until a listing showed it a marker key, and
+could decide a push on that state: three tests of known bugs showed it, and the manual told operators to stop every instance. Afterwards
+the first request replayed the whole log. For conflicting histories, the operator had to delete slots by hand.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep markers, and list before each write | One more round trip per slot, and still a race. A hash chain also rules out rewriting a slot. |
+| A reset that names a permanent checkpoint | Not built. Backups, retention and readers would each need an exception for that key. |
+| A reset that holds only the rebuilt slots | Not built. Each running instance would replay the log from before the gap. |
+| **A reset that holds the state and the rebuilt slots** | `State.Apply` stays a pure function that works from any state. The slot is as large as a fork's first one. |
+
+Put-if-absent orders the reset with every write, so no clock or listing is involved. If an instance wins the slot, `repair` applies that
+slot to the repaired state and tries the next; if it contradicts the rebuilt slots, the command plans again.
+
+## Hazards
+
+`repair/model_test.go` explores 3,000 to 4,000 states of three pushers, two collectors and a repair, and fails without each of seven rules.
+It was written after the code, from a list of hazards that preceded both. It does not model an instance that is ahead of the stored head,
+which the confirmation of predecessors covers, or a second repair.
+
+A lost slot may have replaced any pack, and a collector may act on that much later. So `repair` copies the repository's own live packs from before the gap,
+unless a later checkpoint or the digests prove that it has the lost history's packs. Packs that only a pin retains are not copied.
+
+## Digests
+
+A hash chain shows that a slot is missing, but not what it held: its time and writer ID cannot be guessed. Each slot therefore also has the XOR of
+all accepted upload IDs, for 18 bytes. The slots around a gap give the XOR for the gap, and Gaussian elimination finds that subset of up to 96 doubtful uploads.
+If there is none, an upload is lost, and `repair` says so.
+
+| 400 random logs | Rebuilt | Ambiguous |
+|---|---:|---:|
+| Without digests | 366 | 34 |
+| With digests | 400 | 0 |
+
+The one known log on which the search fails (seed 14976) is rebuilt with digests. The search still chooses the order, so it is not complete.
+
+## Limits
+
+- `repair` must win one slot, and has no priority. With 8 instances that push without a pause it does so within the test's bound of 20 s, and no push fails.
+  A busy repository with very many refs was not measured.
+- If the reset's own slot is lost, its substitutes must be rebuilt from uploads again. That is untested.
