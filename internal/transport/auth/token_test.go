@@ -116,6 +116,9 @@ func TestClaimThatWouldRestrictNothingIsRefused(t *testing.T) {
 	require.NoError(t, authenticateWithClaim("refs", patterns))
 	require.ErrorContains(t, authenticateWithClaim("refs", []string{}), `claim "refs" is empty`)
 	require.ErrorContains(t, authenticateWithClaim("refs", nil), `claim "refs" is empty`)
+	require.ErrorContains(t, authenticateWithClaim("scope", "openid read"), `claim "scope" is invalid`)
+	require.ErrorContains(t, authenticateWithClaim("refs", "main"), `claim "refs" is invalid`)
+	require.ErrorContains(t, authenticateWithClaim("exp", "tomorrow"), `claim "exp" is invalid`)
 	require.ErrorContains(t, authenticateWithClaim("refs", []string{""}), "invalid ref pattern")
 	for _, name := range []string{"ref", "Refs", "branches"} {
 		require.ErrorContains(t, authenticateWithClaim(name, patterns), `unsupported claim "`+name)
