@@ -83,6 +83,7 @@ paths:
               properties:
                 default_branch: { type: string }
                 protect: { $ref: "#/components/schemas/RefPatterns" }
+                missing_lfs_objects: { type: string, enum: [reject, allow] }
                 unprotect: { $ref: "#/components/schemas/RefPatterns" }
       responses:
         "200": { $ref: "#/components/responses/Repository" }
@@ -384,7 +385,7 @@ paths:
           content: { application/octet-stream: { schema: { type: string, format: binary } } }
         "200":
           description: The stored bytes, as an attachment. The ETag is the blob ID.
-          headers: { Packlog-Commit: { $ref: "#/components/headers/Commit" } }
+          headers: { Packlog-Mode: { schema: { $ref: "#/components/schemas/Mode" } }, Packlog-Commit: { $ref: "#/components/headers/Commit" } }
           content: { application/octet-stream: { schema: { type: string, format: binary } } }
         "304": { $ref: "#/components/responses/NotModified" }
         default: { $ref: "#/components/responses/Error" }
@@ -632,6 +633,7 @@ components:
         default_branch: { type: string }
         object_format: { type: string, enum: [sha1, sha256, ""] }
         protected_refs: { $ref: "#/components/schemas/RefPatterns" }
+        missing_lfs_objects: { type: string, enum: [reject, allow] }
         ref_count: { type: integer }
         pack_count: { type: integer, description: "Live packs. Under a constant load it grows only if compaction falls behind." }
         size: { type: integer, description: "Bytes of the live packs, including those shared with other repositories." }
@@ -749,6 +751,7 @@ components:
           items: { type: object, required: [id, actor], properties: { id: { $ref: "#/components/schemas/ObjectID" }, actor: { type: string } } }
         default_branch: { type: string }
         protect: { $ref: "#/components/schemas/RefPatterns" }
+        missing_lfs_objects: { type: string, enum: [reject, allow] }
         unprotect: { $ref: "#/components/schemas/RefPatterns" }
         forked_from: { $ref: "#/components/schemas/RepositoryName" }
         renamed_from: { $ref: "#/components/schemas/RepositoryName" }

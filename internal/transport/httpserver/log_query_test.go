@@ -29,7 +29,7 @@ func TestLoggedErrorOmitsQueryValues(t *testing.T) {
 		server := &Server{options: Options{Logger: slog.New(slog.NewJSONHandler(&output, nil))}}
 		ctx, recorded := trace.Start(t.Context(), "id")
 		request := httptest.NewRequestWithContext(ctx, http.MethodGet, "/api/v1/repositories/acme/app/blob"+test.query, nil)
-		server.logRequest(&exchange{operation: "api", status: test.status, err: fmt.Errorf("cause %d", test.status)}, request, recorded.Finish())
+		server.logRequest(&exchange{ResponseWriter: httptest.NewRecorder(), operation: "api", status: test.status, err: fmt.Errorf("cause %d", test.status)}, request, recorded.Finish())
 		assert.Contains(t, output.String(), fmt.Sprintf(`"error":%q`, test.expectedError))
 	}
 }
