@@ -26,3 +26,5 @@ refused under pauses of 1 to 5 s. A push also passed six nested retry loops, and
   So is a late `restore-ref` right after the change that it reverses.
 - A rollback within 4 round trips after the arrival, and before the first head, counts as observed. Release 0.3.0 caught it by its timestamp if the write then
   took over 2 s. Treating every such write as late would close that, but would refuse valid pushes on an instance that is only overloaded.
+
+**Measured.** One run of 60 s on 6 instances, on a shared machine, with 12 pauses of 1 to 5 s: 8 of 3,453 writes failed because of a pause, 5 pushes and 3 deletions.

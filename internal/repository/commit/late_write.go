@@ -33,7 +33,8 @@ func (w *Write) CheckOrder(ctx context.Context, operation *repostate.Operation) 
 	if !w.isLate(getMaxDelay(operation)) || headSlot == w.request.Precondition.head.knownSlot || operation.Refusal != nil {
 		return nil
 	}
-	state, err := w.log.GetState(), error(nil)
+	var err error
+	state := w.log.GetState()
 	if state.Slot < headSlot {
 		if state, err = w.log.ReadState(ctx, repolog.Fresh); err != nil {
 			return err
