@@ -81,14 +81,18 @@ func (c *Cache) LoadRecentList(ctx context.Context) (List, error) {
 // the store's retry period bounds it.
 func (c *Cache) startRefresh() <-chan singleflight.Result {
 	return c.refreshes.DoChan("", func() (any, error) {
-		readAt, current, readList := time.Now(), c.current.Load(), refreshList
-		if current.readAt.IsZero() {
-			readList = readNewestList
-		}
-		list, err := readList(context.Background(), c.store, current.list)
+		readAt := time.Now()
+		list, err := c.readCurrentList(context.Background())
 		if err == nil {
 			c.current.Store(&snapshot{list: list, readAt: readAt})
 		}
 		return nil, err
 	})
+}
+
+func (c *Cache) readCurrentList(ctx context.Context) (List, error) {
+	if current := c.current.Load(); !current.readAt.IsZero() {
+		return refreshList(ctx, c.store, current.list)
+	}
+	return readList(ctx, c.store)
 }

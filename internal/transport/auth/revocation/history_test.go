@@ -1,6 +1,8 @@
 package revocation
 
 import (
+	"bytes"
+	"compress/gzip"
 	"context"
 	"slices"
 	"testing"
@@ -111,4 +113,20 @@ func TestShortRevocationKeepsAPermanentEntryOfALostRevision(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		assert.NotZero(t, findRevocationTime(t, cache, "target", time.Now().Unix()))
 	})
+}
+
+func TestListOfVersion2KeepsEveryEntry(t *testing.T) {
+	var encoded bytes.Buffer
+	compressor, store := gzip.NewWriter(&encoded), objstore.NewMemory()
+	_, err := compressor.Write([]byte(`{"version": 2, "revision": 1, "entries": {
+		"target": {"revoked_at": "1970-01-01T00:00:20Z", "expires_at": "1970-01-01T00:00:30Z"},
+		"target\n": {"revoked_at": "1970-01-01T00:00:10Z"}}}`))
+	require.NoError(t, err)
+	require.NoError(t, compressor.Close())
+	require.NoError(t, store.Create(t.Context(), keys.GetRevocationKey(1), encoded.Bytes()))
+	for range 2 {
+		assert.EqualValues(t, 20, findRevocationTime(t, NewCache(store), "target", 25))
+		assert.EqualValues(t, 10, findRevocationTime(t, NewCache(store), "target", 35))
+		require.NoError(t, AddEntry(t.Context(), store, "other", Entry{RevokedAt: time.Unix(25, 0)}))
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	formatVersion = 2
+	formatVersion = 3
 	// trailerSize covers the CRC-32 and the length that end a gzip stream.
 	trailerSize = 8
 )
@@ -52,56 +53,31 @@ func (e Entry) expiresAfter(other Entry) bool {
 	return !other.ExpiresAt.IsZero() && (e.ExpiresAt.IsZero() || e.ExpiresAt.After(other.ExpiresAt))
 }
 
-// earlierEntrySuffix, which no Target has, is appended once for each later entry of the same target.
-// Release 0.2.0 thus applies the newest entry, and copies the others to the revisions that it writes.
-const earlierEntrySuffix = "\n"
-
 // List is one revision, and is immutable. The zero value is the empty revision 0, which is not stored.
 type List struct {
-	Version  int              `json:"version"`
-	Revision uint32           `json:"revision"`
-	Entries  map[Target]Entry `json:"entries"`
+	Version  int      `json:"version"`
+	Revision uint32   `json:"revision"`
+	Entries  entrySet `json:"targets"`
 
-	// storedEntries is the result of groupEntries, and lostEntries that of revisions which the store no longer has.
-	storedEntries, lostEntries map[Target][]Entry
+	// lostEntries is from revisions that the store no longer has.
+	lostEntries entrySet
+	// copies is the result of readCopies.
+	copies map[string]List
 	// trailer is the end of the stored bytes, with their checksum.
 	trailer []byte
 }
 
-func (l List) groupEntries() map[Target][]Entry {
-	groups := make(map[Target][]Entry, len(l.Entries))
-	for key, entry := range l.Entries {
-		target := Target(strings.TrimRight(string(key), earlierEntrySuffix))
-		groups[target] = append(groups[target], entry)
-	}
-	return groups
-}
-
-// coversEntry reports whether a stored entry of target replaces entry, or revokes the same credentials for at least as long.
-func (l List) coversEntry(target Target, entry Entry) bool {
-	return slices.ContainsFunc(l.storedEntries[target], func(stored Entry) bool {
-		return !stored.RevokedAt.Before(entry.RevokedAt) && (stored.ReplacesEarlier || !entry.expiresAfter(stored))
-	})
-}
-
-// withLostEntries returns l with the entries of groups, except those that a stored one replaces or covers.
-func (l List) withLostEntries(groups ...map[Target][]Entry) List {
-	l.lostEntries = map[Target][]Entry{}
-	for _, group := range groups {
-		for target, entries := range group {
-			for _, lost := range entries {
-				if !l.coversEntry(target, lost) {
-					l.lostEntries[target] = append(l.lostEntries[target], lost)
-				}
+// FindEntry returns the newest entry of target that has not expired at now.
+func (l List) FindEntry(target Target, now time.Time) (newest Entry, found bool) {
+	entries := slices.Concat(l.Entries[target], l.lostEntries[target])
+	for _, copied := range l.copies {
+		for _, entry := range copied.Entries[target] {
+			if !l.Entries.coversEntry(target, entry) {
+				entries = append(entries, entry)
 			}
 		}
 	}
-	return l
-}
-
-// FindEntry returns the newest entry of target that has not expired at now.
-func (l List) FindEntry(target Target, now time.Time) (newest Entry, found bool) {
-	for _, entry := range slices.Concat(l.storedEntries[target], l.lostEntries[target]) {
+	for _, entry := range entries {
 		if !entry.hasExpired(now) && (!found || entry.RevokedAt.After(newest.RevokedAt)) {
 			newest, found = entry, true
 		}
@@ -109,29 +85,13 @@ func (l List) FindEntry(target Target, now time.Time) (newest Entry, found bool)
 	return newest, found
 }
 
-// buildSuccessor returns the next revision, with entry. It omits the entries
-// that have expired, and those that a newer one covers for at least as long.
-func (l List) buildSuccessor(target Target, entry Entry) List {
-	groups, entries := l.groupEntries(), map[Target]Entry{}
-	for other, group := range groups {
-		groups[other] = slices.DeleteFunc(group, func(earlier Entry) bool {
-			return earlier.hasExpired(entry.getStoreTime()) || entry.ReplacesEarlier && other == target
-		})
+// mergeCopies returns every stored entry.
+func (l List) mergeCopies() entrySet {
+	var copied []entrySet
+	for _, list := range l.copies {
+		copied = append(copied, list.Entries)
 	}
-	groups[target] = append(groups[target], entry)
-	for key, group := range groups {
-		slices.Reverse(group) // Of two in the same second, the added one is newer.
-		slices.SortStableFunc(group, func(left, right Entry) int { return right.RevokedAt.Compare(left.RevokedAt) })
-		for _, member := range group {
-			if newer, hasNewer := entries[key]; !hasNewer {
-				entries[key] = member
-			} else if member.expiresAfter(newer) {
-				key += earlierEntrySuffix
-				entries[key] = member
-			}
-		}
-	}
-	return List{Version: formatVersion, Revision: l.Revision + 1, Entries: entries}
+	return l.Entries.mergeWith(copied...)
 }
 
 // encodeList returns JSON in gzip, which supplies the magic number and the checksum.
@@ -142,7 +102,7 @@ func encodeList(list List) ([]byte, error) {
 	return encoded.Bytes(), err
 }
 
-func decodeList(data []byte, expectedRevision uint32) (List, error) {
+func decodeList(data []byte) (List, error) {
 	decompressor, err := gzip.NewReader(bytes.NewReader(data))
 	if err != nil {
 		return List{}, err
@@ -151,13 +111,25 @@ func decodeList(data []byte, expectedRevision uint32) (List, error) {
 	if err != nil {
 		return List{}, err
 	}
-	var list List
-	if err := json.Unmarshal(text, &list); err != nil {
+	var stored struct {
+		List
+		// Version2Entries has one more newline after a target for each earlier entry.
+		Version2Entries map[string]Entry `json:"entries"`
+	}
+	if err := json.Unmarshal(text, &stored); err != nil {
 		return List{}, err
 	}
-	if list.Version != formatVersion || list.Revision != expectedRevision {
-		return List{}, fmt.Errorf("found version %d and revision %d, expected %d and %d", list.Version, list.Revision, formatVersion, expectedRevision)
+	switch stored.Version {
+	case formatVersion:
+	case 2:
+		stored.Entries = entrySet{}
+		for _, key := range slices.Sorted(maps.Keys(stored.Version2Entries)) {
+			target := Target(strings.TrimRight(key, "\n"))
+			stored.Entries[target] = append(stored.Entries[target], stored.Version2Entries[key])
+		}
+	default:
+		return List{}, fmt.Errorf("found version %d, expected 2 or %d", stored.Version, formatVersion)
 	}
-	list.storedEntries, list.trailer = list.groupEntries(), bytes.Clone(data[len(data)-trailerSize:])
-	return list, nil
+	stored.trailer = bytes.Clone(data[len(data)-trailerSize:])
+	return stored.List, nil
 }

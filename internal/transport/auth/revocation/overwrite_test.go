@@ -11,13 +11,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 )
 
-// overwritingStore ignores the condition of every Create, and its listings identify it.
+// overwritingStore ignores the condition of every Create, and its profile says so.
 type overwritingStore struct {
 	objstore.Store
 	// createDelays has the delays of the first calls of Create.
@@ -53,7 +53,7 @@ func TestRaceOnAStoreThatIgnoresConditionsLosesNoEntry(t *testing.T) {
 				time.Sleep(drawDelay())
 			}
 			writers.Wait()
-			assert.Len(t, loadEntries(t, NewCache(bucket)), writerCount, "seed %d", seed)
+			assert.Len(t, loadEntries(t, NewCache(newOverwritingStore(bucket))), writerCount, "seed %d", seed)
 		})
 	}
 }
@@ -69,7 +69,7 @@ func TestEntrySurvivesOneOverwriteWithAnyDelay(t *testing.T) {
 				delayed.createErr = createErr
 				assert.ErrorIs(t, AddEntry(t.Context(), delayed, "delayed", Entry{RevokedAt: time.Now()}), createErr)
 				writers.Wait()
-				entries := loadEntries(t, NewCache(bucket))
+				entries := loadEntries(t, NewCache(newOverwritingStore(bucket)))
 				assert.Contains(t, entries, Target("first"), "delay %s", delay)
 				if createErr == nil {
 					assert.Contains(t, entries, Target("delayed"), "delay %s", delay)
@@ -100,18 +100,14 @@ func TestConflictingEntriesOfOneTargetAreConfirmed(t *testing.T) {
 
 // See journal/bug-minio-revocation-overwritten.md.
 func TestEntrySurvivesTwoDelayedOverwrites(t *testing.T) {
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		bucket := objstore.NewMemory()
 		var writers sync.WaitGroup
 		writers.Go(func() { revokeTarget(t, newOverwritingStore(bucket, 0, time.Minute), "first") })
 		revokeTarget(t, newOverwritingStore(bucket, 10*time.Second), "second")
 		writers.Wait()
-		if entryCount := len(loadEntries(t, NewCache(bucket))); entryCount != 2 {
-			violation = fmt.Errorf("the list has %d of 2 entries", entryCount)
-		}
+		assert.Len(t, loadEntries(t, NewCache(newOverwritingStore(bucket))), 2)
 	})
-	knownbug.ExpectFailure(t, violation, "has 1 of 2 entries")
 }
 
 func TestConcurrentRevocationsOfExpiredTokensFinish(t *testing.T) {
@@ -128,6 +124,36 @@ func TestConcurrentRevocationsOfExpiredTokensFinish(t *testing.T) {
 			time.Sleep(2*roundTrip + time.Millisecond)
 		}
 		writers.Wait()
-		assert.Contains(t, loadEntries(t, NewCache(bucket)), NewTokenTarget("0"))
+		assert.Contains(t, loadEntries(t, NewCache(newOverwritingStore(bucket))), NewTokenTarget("0"))
 	})
+}
+
+func TestAcknowledgedEntryAppliesAtEveryMomentUnderAnyDelays(t *testing.T) {
+	for seed := range uint64(100) {
+		synctest.Test(t, func(t *testing.T) {
+			bucket, random := objstore.NewMemory(), rand.New(rand.NewPCG(seed, 0))
+			drawDelay := func() time.Duration { return time.Millisecond << random.IntN(16) }
+			var writers sync.WaitGroup
+			for index := range 5 {
+				store, target := newOverwritingStore(bucket, drawDelay(), drawDelay(), drawDelay()), NewTokenTarget(fmt.Sprint(index))
+				if random.IntN(3) == 0 {
+					store.createErr = objstore.ErrUnavailable
+				}
+				writers.Go(func() {
+					if AddEntry(t.Context(), store, target, Entry{RevokedAt: time.Now()}) != nil {
+						return
+					}
+					for range 40 {
+						assert.NotZero(t, findRevocationTime(t, NewCache(store), target, 0), "seed %d", seed)
+						time.Sleep(time.Second)
+					}
+				})
+			}
+			writers.Wait()
+			revokeTarget(t, newOverwritingStore(bucket), "last")
+			copies, err := readCopies(t.Context(), newOverwritingStore(bucket), nil)
+			require.NoError(t, err)
+			assert.Len(t, copies, 1)
+		})
+	}
 }

@@ -24,10 +24,10 @@ func revokeTarget(t *testing.T, store objstore.Store, target Target) {
 	assert.NoError(t, AddEntry(t.Context(), store, target, Entry{RevokedAt: time.Now()}))
 }
 
-func loadEntries(t *testing.T, cache *Cache) map[Target]Entry {
+func loadEntries(t *testing.T, cache *Cache) entrySet {
 	list, err := cache.LoadRecentList(t.Context())
 	require.NoError(t, err)
-	return list.Entries
+	return list.mergeCopies()
 }
 
 func TestBusyCacheNeverWaitsAndIdleCacheSendsNothing(t *testing.T) {
@@ -110,15 +110,15 @@ func TestDamagedRevisionIsAnErrorUntilItIsDeleted(t *testing.T) {
 
 func TestDelayedWriterDoesNotReplaceALaterRevocation(t *testing.T) {
 	later := Entry{RevokedAt: time.Unix(200, 0)}
-	list := List{Entries: map[Target]Entry{"target": later}}.buildSuccessor("target", Entry{RevokedAt: time.Unix(100, 0), ExpiresAt: time.Unix(101, 0)})
-	assert.Equal(t, later, list.Entries["target"])
+	entries := entrySet{"target": {later}}.withEntry("target", Entry{RevokedAt: time.Unix(100, 0), ExpiresAt: time.Unix(101, 0)})
+	assert.Equal(t, []Entry{later}, entries["target"])
 }
 
 func TestLongListAcceptsEveryEntryAndOmitsExpiredOnes(t *testing.T) {
 	const entryCount = 20_000
-	long := List{Version: formatVersion, Revision: 1, Entries: map[Target]Entry{}}
+	long := List{Version: formatVersion, Revision: 1, Entries: entrySet{}}
 	for index := range entryCount {
-		long.Entries[NewTokenTarget(fmt.Sprint(index))] = Entry{ExpiresAt: time.Unix(100, 0)}
+		long.Entries[NewTokenTarget(fmt.Sprint(index))] = []Entry{{ExpiresAt: time.Unix(100, 0)}}
 	}
 	data, err := encodeList(long)
 	require.NoError(t, err)

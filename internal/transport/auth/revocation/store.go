@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/objstore"
-	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
@@ -23,58 +23,76 @@ const (
 	maxReadBackDelay = 2 * time.Second
 )
 
-// AddEntry stores a revision in which target has entry. A writer that loses the
-// race for a revision builds on the winner's, so no entry is lost.
-//
-// On a store that may ignore the condition of Create, it returns only after it has read the entry in two revisions.
-// A delayed write that replaces the second was built on the first. See journal/bug-minio-revocation-overwritten.md.
+// AddEntry stores a revision in which target has entry.
 func AddEntry(ctx context.Context, store objstore.Store, target Target, entry Entry) error {
-	var confirmedRevision uint32
-	for isWritten := false; ; {
+	return storeRevision(ctx, store, func(entries entrySet) entrySet { return entries.withEntry(target, entry) })
+}
+
+// storeRevision stores the result of update. A writer that loses the race for a revision builds on the winner's, so no entry is lost.
+func storeRevision(ctx context.Context, store objstore.Store, update func(entrySet) entrySet) error {
+	for {
 		startedAt := time.Now()
-		newest, err := readNewestList(ctx, store, List{})
+		newest, err := readList(ctx, store)
 		if err != nil {
 			return err
 		}
-		successor := newest.buildSuccessor(target, entry)
-		switch {
-		case !isWritten || !newest.coversEntry(target, entry):
-			confirmedRevision = 0
-		case confirmedRevision == 0 || newest.Revision <= confirmedRevision:
-			confirmedRevision, successor.Entries = newest.Revision, newest.Entries
-		default:
-			return nil
-		}
-		data, err := encodeList(successor)
+		data, err := encodeList(List{Version: formatVersion, Revision: newest.Revision + 1, Entries: update(newest.mergeCopies())})
 		if err != nil {
 			return err
 		}
-		err = store.Create(ctx, keys.GetRevocationKey(successor.Revision), data)
-		if errors.Is(err, objstore.ErrExists) {
-			continue
+		key := keys.GetRevocationKey(newest.Revision + 1)
+		if err = store.Create(ctx, key, data); err == nil {
+			err = objstore.ConfirmCreate(ctx, store, key, data, min(max(time.Since(startedAt), minReadBackDelay), maxReadBackDelay))
 		}
-		// Every other writer omits an expired entry, so it could not be confirmed.
-		if err != nil || !store.GetProfile().MayOverwrite || entry.hasExpired(entry.getStoreTime()) {
+		if err == nil {
+			return replaceCopies(ctx, store, data, newest.copies)
+		}
+		if !errors.Is(err, objstore.ErrExists) && !errors.Is(err, objstore.ErrOverwritten) {
 			return err
 		}
-		isWritten = true
-		ctxtime.Sleep(ctx, min(max(time.Since(startedAt), minReadBackDelay), maxReadBackDelay))
 	}
 }
 
-// refreshList is readNewestList for a known list that the store may have lost, or an operator deleted.
-// Another one may then have its number. The result still applies the entries of the lost list.
+// readList returns the newest revision with its copies.
+func readList(ctx context.Context, store objstore.Store) (List, error) {
+	list, err := readNewestRevision(ctx, store, List{})
+	if err == nil {
+		list.copies, err = readCopies(ctx, objstore.ConfirmListings(store), nil)
+	}
+	return list, err
+}
+
+// refreshList is readList in one round trip if known is unchanged. It keeps the known copies if their listing fails or is empty.
 func refreshList(ctx context.Context, store objstore.Store, known List) (List, error) {
+	copies := known.copies
+	var listing sync.WaitGroup
+	listing.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, listingTimeout)
+		defer cancel()
+		if listed, _ := readCopies(ctx, store, known.copies); len(listed) > 0 {
+			copies = listed
+		}
+	})
+	list, err := refreshRevision(ctx, store, known)
+	listing.Wait()
+	list.copies = copies
+	return list, err
+}
+
+// refreshRevision is readNewestRevision for a known list that the store may have lost, or an operator deleted.
+// Another one may then have its number. The result still applies the entries of the lost list.
+func refreshRevision(ctx context.Context, store objstore.Store, known List) (List, error) {
 	isStored, isSuperseded, err := probeRevisions(ctx, store, known)
 	if err != nil || isStored && !isSuperseded {
 		return known, err
 	}
-	if isStored {
-		list, err := readNewestList(ctx, store, known)
-		return list.withLostEntries(known.lostEntries), err
+	lost := []entrySet{known.lostEntries}
+	if !isStored {
+		lost, known = append(lost, known.Entries), List{}
 	}
-	list, err := readNewestList(ctx, store, List{})
-	return list.withLostEntries(known.lostEntries, known.storedEntries), err
+	list, err := readNewestRevision(ctx, store, known)
+	list.lostEntries = list.Entries.selectUncovered(lost...)
+	return list, err
 }
 
 // probeRevisions reports, in one round trip, whether the store has known and whether it has a later revision.
@@ -111,9 +129,9 @@ func readTrailer(ctx context.Context, store objstore.Store, revision uint32) ([]
 	return append([]byte{}, trailer...), err
 }
 
-// readNewestList returns known or a later revision. It starts at the newest listed one, since
+// readNewestRevision returns known or a later revision. It starts at the newest listed one, since
 // earlier ones may be lost, and ends at an absent successor, since a listing may omit keys.
-func readNewestList(ctx context.Context, store objstore.Store, known List) (List, error) {
+func readNewestRevision(ctx context.Context, store objstore.Store, known List) (List, error) {
 	listedRevision, err := findNewestRevision(ctx, objstore.ConfirmListings(store))
 	if err != nil {
 		return List{}, fmt.Errorf("read the revocation list: %w", err)
@@ -126,7 +144,10 @@ func readNewestList(ctx context.Context, store objstore.Store, known List) (List
 		if err != nil {
 			return List{}, fmt.Errorf("read the revocation list: %w", err)
 		}
-		if known, err = decodeList(data, revision); err != nil {
+		if known, err = decodeList(data); err == nil && known.Revision != revision {
+			err = fmt.Errorf("found revision %d, expected %d", known.Revision, revision)
+		}
+		if err != nil {
 			return List{}, fmt.Errorf("revocation list %s is damaged: %w; delete that key, and repeat the last successful 'packlog token revoke' and every later one", keys.GetRevocationKey(revision), err)
 		}
 	}
