@@ -36,11 +36,14 @@ type backupCommand struct {
 type backupFlags struct {
 	outputFlags
 	progressFlags
-	BackupStore      string `required:"" placeholder:"s3://BUCKET/PREFIX" help:"Bucket and key prefix that hold the backup."`
-	BackupS3Endpoint string `name:"backup-s3-endpoint" placeholder:"URL" help:"Endpoint of the backup's S3-compatible store. The default is AWS, whatever --s3-endpoint is."`
-	BackupRegion     string `placeholder:"REGION" help:"Region of the backup's bucket. The default is the AWS configuration's."`
-	BackupProfile    string `placeholder:"NAME" help:"Profile in the AWS configuration files with the backup's credentials. The default is the credentials of --store."`
-	Concurrency      int    `default:"256" positive:"" help:"Repositories in progress, and requests in flight to each store."`
+	BackupStore        string `required:"" placeholder:"s3://BUCKET/PREFIX" help:"Bucket and key prefix that hold the backup."`
+	BackupS3Endpoint   string `name:"backup-s3-endpoint" placeholder:"URL" help:"Endpoint of the backup's S3-compatible store. The default is AWS, whatever --s3-endpoint is."`
+	BackupS3Addressing string `name:"backup-s3-addressing" default:"auto" help:"--s3-addressing for the backup's store."`
+	BackupS3Encryption string `name:"backup-s3-encryption" placeholder:"MODE" help:"--s3-encryption for the backup's store."`
+	BackupS3KMSKeyID   string `name:"backup-s3-kms-key-id" placeholder:"ARN" help:"--s3-kms-key-id for the backup's store."`
+	BackupRegion       string `placeholder:"REGION" help:"Region of the backup's bucket. The default is the AWS configuration's."`
+	BackupProfile      string `placeholder:"NAME" help:"Profile in the AWS configuration files with the backup's credentials. The default is the credentials of --store."`
+	Concurrency        int    `default:"256" positive:"" help:"Repositories in progress, and requests in flight to each store."`
 }
 
 // openStore returns a store with at most --concurrency requests in flight. It sends no request.
@@ -56,6 +59,7 @@ func (f *backupFlags) openStore(ctx context.Context, options s3store.Options) (o
 func (f *backupFlags) openBackup(ctx context.Context) (objstore.Store, error) {
 	store, err := f.openStore(ctx, s3store.Options{
 		URL: f.BackupStore, Endpoint: f.BackupS3Endpoint, Region: f.BackupRegion, AWSProfile: f.BackupProfile,
+		Addressing: f.BackupS3Addressing, Encryption: f.BackupS3Encryption, KMSKeyID: f.BackupS3KMSKeyID,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("--backup-store: %w", err)
@@ -65,7 +69,7 @@ func (f *backupFlags) openBackup(ctx context.Context) (objstore.Store, error) {
 
 // openBoth returns the store of bucket and the backup, of which neither may lie inside the other.
 func (f *backupFlags) openBoth(ctx context.Context, bucket *storeFlags) (store, backup objstore.Store, err error) {
-	if store, err = f.openStore(ctx, s3store.Options{URL: bucket.Store, Endpoint: bucket.S3Endpoint}); err != nil {
+	if store, err = f.openStore(ctx, bucket.completeOptions(s3store.Options{})); err != nil {
 		return nil, nil, err
 	}
 	if backup, err = f.openBackup(ctx); err != nil {

@@ -10,11 +10,27 @@ import (
 	"github.com/veltrane/packlog/internal/process/exitcode"
 )
 
+// connectionFlags selects one store. A command with a second store embeds it again, with a prefix.
+type connectionFlags struct {
+	Store        string `required:"" placeholder:"s3://BUCKET/PREFIX" help:"Bucket and key prefix that hold all state."`
+	S3Endpoint   string `name:"s3-endpoint" placeholder:"URL" help:"Endpoint of an S3-compatible store. The default is AWS."`
+	S3Addressing string `name:"s3-addressing" default:"auto" help:"Where a URL has the bucket: path or virtual-hosted. auto selects path with an endpoint."`
+	S3Encryption string `name:"s3-encryption" placeholder:"MODE" help:"Encryption to request for each object: sse-s3 or sse-kms. The default is the bucket's."`
+	S3KMSKeyID   string `name:"s3-kms-key-id" placeholder:"ARN" help:"KMS key for sse-kms, which it implies."`
+	StoreProfile string `default:"auto" help:"Defects to defend against: aws, generic, minio, minio-patched, r2 or versitygw. auto recognizes the store."`
+}
+
+// completeOptions returns options with the values of f.
+func (f *connectionFlags) completeOptions(options s3store.Options) s3store.Options {
+	options.URL, options.Endpoint, options.Addressing = f.Store, f.S3Endpoint, f.S3Addressing
+	options.Encryption, options.KMSKeyID, options.ProfileName = f.S3Encryption, f.S3KMSKeyID, f.StoreProfile
+	return options
+}
+
 // storeFlags is embedded by the commands that use the bucket.
 type storeFlags struct {
-	Store         string `required:"" placeholder:"s3://BUCKET/PREFIX" help:"Bucket and key prefix that hold all state."`
-	S3Endpoint    string `name:"s3-endpoint" placeholder:"URL" help:"Endpoint of an S3-compatible store. The default is AWS."`
-	ManifestInKey bool   `default:"true" negatable:"" help:"Repeat a push's manifest, with its ref names and actor, in the key of its upload. That saves a contended push one round trip."`
+	connectionFlags
+	ManifestInKey bool `default:"true" negatable:"" help:"Repeat a push's manifest, with its ref names and actor, in the key of its upload. That saves a contended push one round trip."`
 	// isReadOnly makes openNode refuse every write, also the checkpoints that a reader of a log would store or delete.
 	isReadOnly bool
 }
@@ -26,8 +42,8 @@ func (f *storeFlags) openNode(ctx context.Context, options node.Options, observe
 	options.Logs.GetStartTime, options.Logs.IsShortLived = options.Clock.GetStartTime, observers == nil
 	options.Logs.ManifestInBodyOnly = !f.ManifestInKey
 	options.Maintenance.Location = s3store.NormalizeURL(f.Store)
-	storeOptions := *cmp.Or(observers, new(s3store.Options))
-	storeOptions.URL, storeOptions.Endpoint, storeOptions.Clock = f.Store, f.S3Endpoint, options.Clock
+	storeOptions := f.completeOptions(*cmp.Or(observers, new(s3store.Options)))
+	storeOptions.Clock = options.Clock
 	store, err := s3store.Open(ctx, storeOptions)
 	if err != nil {
 		return nil, withExitCode(exitcode.Usage, err)

@@ -25,7 +25,7 @@ Examples:
 }
 
 func (c *doctorCommand) Run(ctx context.Context, output *console) error {
-	store, err := s3store.Open(ctx, s3store.Options{URL: c.Store, Endpoint: c.S3Endpoint, DisableHedging: true})
+	store, err := s3store.Open(ctx, c.completeOptions(s3store.Options{DisableHedging: true, DisableGuard: true}))
 	if err != nil {
 		return withExitCode(exitcode.Usage, err)
 	}

@@ -119,7 +119,8 @@ func (c *serveCommand) serveClients(ctx context.Context, running *instance, load
 	if c.SweepInterval > 0 {
 		sweeps.Go(func() { running.Maintainer.RunSweeps(ctx, c.getPolicy(), c.SweepInterval) })
 	}
-	logger.Info("listening", "commit_strategy", c.CommitStrategy, "anonymous_access", c.AnonymousAccess, "memory_limit", int64(c.MemoryLimit))
+	logger.Info("listening", "store_profile", running.Store.GetProfile().Name,
+		"commit_strategy", c.CommitStrategy, "anonymous_access", c.AnonymousAccess, "memory_limit", int64(c.MemoryLimit))
 	defer running.logger.Info("stopped")
 	return group.Wait()
 }

@@ -24,7 +24,9 @@ func (c *serveCommand) addClonePackOptions(ctx context.Context, options *node.Op
 		return nil
 	}
 	options.Clock = new(objstore.Clock)
-	signer, err := s3store.NewURLSigner(ctx, s3store.Options{URL: c.Store, Endpoint: cmp.Or(c.PackfileURIEndpoint, c.S3Endpoint), Clock: options.Clock})
+	signerOptions := c.completeOptions(s3store.Options{Clock: options.Clock})
+	signerOptions.Endpoint = cmp.Or(c.PackfileURIEndpoint, c.S3Endpoint)
+	signer, err := s3store.NewURLSigner(ctx, signerOptions)
 	if err != nil {
 		return withExitCode(exitcode.Usage, err)
 	}

@@ -33,7 +33,8 @@ func TestSignerFollowsTheStoreAfterExpiredToken(t *testing.T) {
 	} {
 		t.Setenv(name, value)
 	}
-	command := &serveCommand{storeFlags: storeFlags{Store: "s3://bucket", S3Endpoint: server.URL}, packfileURIFlags: packfileURIFlags{PackfileURIs: true}}
+	command := &serveCommand{packfileURIFlags: packfileURIFlags{PackfileURIs: true}}
+	command.Store, command.S3Endpoint = "s3://bucket", server.URL
 	options, storeOptions := node.Options{}, s3store.Options{URL: command.Store, Endpoint: server.URL}
 	require.NoError(t, command.addClonePackOptions(t.Context(), &options, &storeOptions))
 	store, err := s3store.Open(t.Context(), storeOptions)
