@@ -197,7 +197,7 @@ func TestInterruptedPackNamesTheCause(t *testing.T) {
 func TestQueuedPushGetsKeepalives(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := startServer(t, objstore.NewMemory(), ingest.Options{})
-		ctx, _ := admissiontest.NewBusyContext(t, admission.Pushes, 12*time.Second)
+		ctx, _ := admissiontest.NewBusyContext(t, admission.Pushes, 13*time.Second)
 		var response strings.Builder
 		request := encodeRequest(t, createPrefix+"refs/tags/a\x00report-status side-band-64k", "")
 		err := server.service.ServeStateless(ctx, server.repo, server.pusher, bytes.NewReader(request), &response)

@@ -46,7 +46,7 @@ func (h *linearHistory) encodeFetch(arguments string) string {
 func TestQueuedIdenticalRequestsShareOnePack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var planCount atomic.Int32
-		ctx, _ := admissiontest.NewBusyContext(t, admission.Fetches, 12*time.Second)
+		ctx, _ := admissiontest.NewBusyContext(t, admission.Fetches, 13*time.Second)
 		history, service := storeLinearHistory(t, 5), newCountingService(&planCount)
 		var clients sync.WaitGroup
 		for range 10 {
