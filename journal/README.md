@@ -108,6 +108,19 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [congested-store](congested-store.md) | A timeout after a slow response is congestion | Failed pushes and clones: 286 to 0 |
 | [clock-skew](clock-skew.md) | Follow the store's `Date` header | An instance whose clock is hours off keeps serving |
 
+## Format version 3, stores and backups
+
+| Entry | Decision |
+|---|---|
+| [format-3](format-3.md) | Record the facts that version 2 had to infer |
+| [late-writes](late-writes.md) | Declared dependencies, and one retry loop |
+| [repair-by-reset](repair-by-reset.md) | A repair appends, so instances keep running |
+| [store-profiles](store-profiles.md) | One profile names a store's defects |
+| [store-guard](store-guard.md) | Probe again when the store changes |
+| [backup](backup.md) | Head markers find the changed repositories |
+| [missing-lfs-objects](missing-lfs-objects.md) | A setting replaces the markers |
+| [keepalives](keepalives.md) | Every 2 s, wherever the protocol allows one |
+
 ## Tests and reviews
 
 | Entry | Method | Result |
