@@ -112,7 +112,9 @@ func TestBucketsOfReleasedFormatsAreBackedUpAndRestored(t *testing.T) {
 			}
 			requireExpectedContent(t, serving, existing)
 
-			target, _ := startFixtureCluster(t)
+			target, targetStore := startFixtureCluster(t)
+			// The instances have recorded their location, and a restore needs an empty prefix.
+			require.NoError(t, targetStore.Delete(t.Context(), maintenancetest.ListKeys(t, targetStore, keys.LocationRoot)...))
 			operator = target.NewWorkspace(t).WithEnv(backupEnv...)
 			operator.RunPacklog("backup", "restore")
 			for name, eventCount := range expected.EventCounts {
