@@ -47,11 +47,12 @@ func (c *collection) deletePrefixOfLoggedCreation(ctx context.Context, prefix st
 	createdSlot, _ := keys.ParseLFSKey(prefix)
 	if createdSlot != c.getState().CreatedSlot && !c.ownsLinks() {
 		record, err := c.repository.Log.ReadRecord(ctx, createdSlot)
-		if errors.Is(err, repostate.ErrDamaged) {
+		switch {
+		case errors.Is(err, repostate.ErrDamaged):
 			return true, nil
-		} else if err != nil {
+		case err != nil:
 			return false, err
-		} else if !slices.ContainsFunc(record.Decisions, mayCreateRepository) {
+		case !slices.ContainsFunc(record.Decisions, mayCreateRepository):
 			return false, newRecoveryError("the log lacks the repository that stored %s", prefix)
 		}
 	}

@@ -24,8 +24,9 @@ func TestPurgeCollectsTheNamesWhoseLogsABackupLacks(t *testing.T) {
 			policy.Exhaustive = true
 			c.RequireCollect(name, policy)
 			clonePackKey := keys.CloneFile{ExpiresAt: time.Now().Add(time.Hour), ID: strings.Repeat("a", 40), Type: keys.CloneContent}.GetKey(name)
-			c.restoreCopy(lastSlots)
+			c.truncateLogs(lastSlots)
 			c.putEmptyObject(clonePackKey)
+			c.recoverBucket()
 			c.Push(project, "topic", topicCommit, noCommit)
 
 			assert.Empty(t, c.purge(project))
