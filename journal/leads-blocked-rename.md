@@ -1,4 +1,4 @@
-# Leads on pins after a restore (open)
+# Leads on pins after a restore
 
 A tester (a model) saw both on real processes. Neither is minimized, has a test, or had a fix attempt.
 
@@ -12,3 +12,5 @@ A tester (a model) saw both on real processes. Neither is minimized, has a test,
 `verify B` then reports a missing pack, and later purges exit with 1. The live B and D still clone.
 
 **`verify` reports `has no pin`** right after `repo restore` of a deleted fork whose pin a backup lacked. The fork clones, and in the cases that were followed, sweeps cleared the report.
+
+Both concern repairs by the collector, which [an offline command](recovery.md) has replaced. Collection now deletes nothing under the old name of a blocked rename.

@@ -16,7 +16,10 @@ type verifyCommand struct {
 	storeFlags
 	outputFlags
 	progressFlags
-	Name reponame.Name `arg:"" placeholder:"NAMESPACE/NAME" help:"Repository."`
+	Name        reponame.Name `arg:"" optional:"" placeholder:"NAMESPACE/NAME" help:"Repository."`
+	Prefix      *string       `placeholder:"TEXT" help:"Check every name that starts with this instead. '' selects all."`
+	Quick       bool          `help:"Check only that each pack is stored, and read none."`
+	Concurrency int           `default:"16" help:"Repositories that are checked at once."`
 }
 
 func (*verifyCommand) Help() string {
@@ -29,20 +32,27 @@ and 1 if the check could not finish.
 Examples:
 
 	packlog verify acme/web
-	packlog verify acme/web --json`
+	packlog verify --prefix acme/ --quick --json`
 }
 
 func (c *verifyCommand) Run(ctx context.Context, output *console) error {
+	if (c.Name == "") == (c.Prefix == nil) {
+		return withExitCode(exitcode.Usage, errors.New("expected either a repository or --prefix"))
+	} else if c.Concurrency <= 0 {
+		return withExitCode(exitcode.Usage, errors.New("--concurrency must be positive"))
+	}
 	c.isReadOnly = true
 	bucket, err := c.openNode(ctx, node.Options{}, nil)
 	if err != nil {
 		return err
 	}
 	defer bucket.Close()
-	report, err := verify.Check(ctx, c.Name, verify.Options{
-		Store: bucket.Store, Logs: bucket.Logs, Objects: bucket.Objects,
-		OnProgress: func(message string) { c.printProgress(output, c.Name, message) },
-	})
+	if c.Prefix != nil {
+		return c.verifyPrefix(ctx, bucket, output)
+	}
+	options := c.getOptions(bucket)
+	options.OnProgress = func(message string) { c.printProgress(output, c.Name, message) }
+	report, err := verify.Check(ctx, c.Name, options)
 	if errors.Is(err, repolog.ErrNoLog) {
 		return newNotFoundError(c.Name)
 	} else if err != nil {
@@ -54,17 +64,27 @@ func (c *verifyCommand) Run(ctx context.Context, output *console) error {
 	return withExitCode(exitcode.CheckFailed, fmt.Errorf("repository %s is damaged", c.Name))
 }
 
+func (c *verifyCommand) getOptions(bucket *node.Node) verify.Options {
+	return verify.Options{Store: bucket.Store, Logs: bucket.Logs, Objects: bucket.Objects, Quick: c.Quick}
+}
+
 func (c *verifyCommand) printReport(output *console, report verify.Report) error {
 	if c.JSON {
 		return output.printJSON(report)
 	}
 	for _, problem := range report.Problems {
+		if c.Prefix != nil {
+			problem.Kind = fmt.Sprint(report.Repository, ": ", problem.Kind)
+		}
 		if err := output.printf("%s %s: %s\n", problem.Kind, problem.Subject, problem.Message); err != nil {
 			return err
 		}
 	}
 	if len(report.Problems) > 0 {
 		return nil
+	}
+	if c.Quick {
+		return output.printf("%s: ok (%s, %d slots, %d packs that were not read)\n", report.Repository, report.Status, report.Slot, report.PackCount)
 	}
 	return output.printf("%s: ok (%s, %d slots, %d checkpoints, %d packs, %d refs, %d objects of which %d reachable, %d LFS objects)\n",
 		report.Repository, report.Status, report.Slot, report.CheckpointCount, report.PackCount, report.RefCount,

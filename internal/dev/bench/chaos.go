@@ -27,7 +27,6 @@ type Chaos struct {
 	Clients        int           `help:"Concurrent clients." default:"96"`
 	Window         time.Duration `help:"Report latencies for each window of this length. The default is a tenth of the duration."`
 	History        string        `help:"Write every operation to this file, as JSON lines, for check-history." type:"path" placeholder:"FILE"`
-	Upgrade        bool          `help:"Some instances run 0.1.0: repeat a request after a server error of those, and abandon none. Each URL must be one instance."`
 	ExpectNoFaults bool          `help:"Nothing injects faults into the running cluster, so any failed request is a violation."`
 }
 
@@ -71,7 +70,7 @@ func (c *Chaos) Run(ctx context.Context, h *Harness) error {
 	run := &report.Run{Label: "chaos", Server: endpoints.ServerName, Strategy: endpoints.Strategy, InstanceCount: len(endpoints.InstanceURLs)}
 	operations := c.recordTraffic(ctx, h, run, chaos.NewTraffic(chaos.TrafficOptions{
 		URLs: endpoints.RequestURLs, Token: endpoints.Token, SecondActorToken: secondActorToken, Namespace: "chaos-" + h.runID,
-		ClientCount: c.Clients, Seed: h.options.Seed, Cluster: h.cluster.Processes, IsUpgrade: c.Upgrade,
+		ClientCount: c.Clients, Seed: h.options.Seed, Cluster: h.cluster.Processes,
 	}))
 	var writeErr error
 	if c.History != "" {

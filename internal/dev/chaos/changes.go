@@ -36,7 +36,7 @@ type change struct {
 
 func (c *client) pickChange(model *repositoryModel) change {
 	switch choice := c.random.IntN(100); {
-	case model.isDeleted && choice < 20 && !c.options.IsUpgrade:
+	case model.isDeleted && choice < 20:
 		return c.prepareCreate(model)
 	case model.isDeleted && choice < 50:
 		model.reset()

@@ -50,7 +50,7 @@ func (c *client) applyChange(ctx context.Context, model *repositoryModel, next c
 	if c.isDrawn(25) {
 		c.lastChangeURL = ""
 	}
-	isInterrupted := !c.options.IsUpgrade && (c.canStall() || c.isDrawn(40))
+	isInterrupted := c.canStall() || c.isDrawn(40)
 	if !isInterrupted {
 		c.preferredURL = c.lastChangeURL
 	}

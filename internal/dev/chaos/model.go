@@ -99,11 +99,8 @@ func (c *client) compareObjectFormats(ctx context.Context, model *repositoryMode
 // compareRedirect requires that the former name leads to the repository that left it, and to no other.
 func (c *client) compareRedirect(ctx context.Context, url string, model *repositoryModel) error {
 	send := func() error { return c.callAPI(ctx, url, http.MethodGet, model.formerName, nil, nil) }
-	switch {
-	case !model.isDeleted && !model.isNameReused:
+	if !model.isDeleted && !model.isNameReused {
 		return expectStatus(send(), http.StatusConflict)
-	case c.options.IsUpgrade: // 0.1.0 redirects to whatever holds the name.
-		return c.expectStatusOfRelease(ctx, url, send, http.StatusConflict, http.StatusNotFound)
 	}
 	return expectStatus(send(), http.StatusNotFound)
 }

@@ -48,9 +48,6 @@ type TrafficOptions struct {
 	// Cluster is nil unless an Injector runs on it. Clients then stall store writes, and one repository
 	// is collected with zero retention, where a request for an unreachable commit may fail cleanly.
 	Cluster *devcluster.Cluster
-	// IsUpgrade means that some instances run 0.1.0. Clients then repeat a request after a server error of those, which is
-	// how they refuse a newer format, and abandon none, since those can apply it to a later state.
-	IsUpgrade bool
 }
 
 // Repository is a repository that gets traffic.
@@ -101,10 +98,8 @@ func (t *Traffic) SendTraffic(ctx context.Context, stop <-chan struct{}) {
 	for index := range 1 + t.options.ClientCount/clientsPerLifecycleClient {
 		clients.Go(func() { t.newClient(t.options.ClientCount+index).runLifecycles(ctx, stop) })
 	}
-	if !t.options.IsUpgrade { // 0.1.0 has neither merges nor keys.
-		for index := range 1 + t.options.ClientCount/clientsPerKeyedClient {
-			clients.Go(func() { t.newClient(2*t.options.ClientCount+index).runKeyedWrites(ctx, stop) })
-		}
+	for index := range 1 + t.options.ClientCount/clientsPerKeyedClient {
+		clients.Go(func() { t.newClient(2*t.options.ClientCount+index).runKeyedWrites(ctx, stop) })
 	}
 	clients.Wait()
 	t.lastGeneration = t.getGeneration()
@@ -197,11 +192,7 @@ func (c *client) recordOperation(ctx context.Context, operation *historycheck.Op
 	defer cancel()
 
 	operation.Instance, operation.Actor, operation.Call = c.options.URLs[instance], c.actor, time.Since(c.startedAt)
-	if c.options.IsUpgrade {
-		c.sendDuringUpgrade(ctx, operation, send)
-	} else {
-		send(ctx, operation.Instance)
-	}
+	send(ctx, operation.Instance)
 	operation.Return = time.Since(c.startedAt)
 	c.mutex.Lock()
 	c.operations = append(c.operations, operation)

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -48,21 +47,6 @@ func TestReadingCommandsWriteNothing(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, actual, command)
 	}
-}
-
-// runManualSection runs the first shell block under a heading of the manual's page on backups.
-func runManualSection(t *testing.T, operator *Workspace, heading string) {
-	t.Helper()
-	operator.Run("", "bash", "-euo", "pipefail", "-c", readManualScript(t, heading))
-}
-
-func readManualScript(t *testing.T, heading string) string {
-	t.Helper()
-	page, err := os.ReadFile("../../../docs/backup-and-upgrade.md")
-	require.NoError(t, err)
-	match := regexp.MustCompile("(?s)\n## " + heading + "\n.*?```sh\n(.*?)```").FindSubmatch(page)
-	require.NotNil(t, match, heading)
-	return strings.NewReplacer("BUCKET", devcluster.Bucket, "NEW_PREFIX", "restored", "PREFIX", "live", "packlog ", GetBinary(t)+" ").Replace(string(match[1]))
 }
 
 // backupLoad pushes, forks and renames, and records what was acknowledged.
@@ -163,31 +147,7 @@ func newRcloneWorkspace(t *testing.T, cluster *Cluster) *Workspace {
 	)
 }
 
-func TestManualBackupNeitherChangesNorInheritsThePreviousOne(t *testing.T) {
-	SkipUnlessLong(t)
-	SkipUnlessInstalled(t, "rclone")
-	t.Parallel()
-	cluster, store := startFixtureCluster(t)
-	operator := newRcloneWorkspace(t, cluster)
-	var directories []string
-	names := []string{"purged", "later"}
-	for _, name := range names {
-		key := "live/packs/" + name
-		require.NoError(t, store.Create(t.Context(), key, []byte(name)))
-		runManualSection(t, operator, "Backup")
-		require.NoError(t, store.Delete(t.Context(), key))
-		directory, err := filepath.EvalSymlinks(filepath.Join(operator.Directory, "backup", "packs"))
-		require.NoError(t, err)
-		directories = append(directories, directory)
-	}
-	for index, directory := range directories {
-		paths, err := filepath.Glob(filepath.Join(directory, "*"))
-		require.NoError(t, err)
-		assert.Equal(t, []string{filepath.Join(directory, names[index])}, paths)
-	}
-}
-
-func TestManualBackupUnderLoadRestoresEveryEarlierPush(t *testing.T) {
+func TestRcloneCopyUnderLoadRestoresEveryEarlierPush(t *testing.T) {
 	SkipUnlessLong(t)
 	SkipUnlessInstalled(t, "rclone", "jq")
 	t.Parallel()
@@ -198,17 +158,21 @@ func TestManualBackupUnderLoadRestoresEveryEarlierPush(t *testing.T) {
 	for _, name := range names {
 		load.acknowledged[name] = pushInitialCommit(t, load.getRemote(0, name)).ListRefs(".")
 	}
+	const live, restored = "store:" + devcluster.Bucket + "/live", "store:" + devcluster.Bucket + "/restored"
 	var expected map[string]map[string]string
 	load.runDuring(names, func() {
 		expected = load.copyAcknowledged()
-		runManualSection(t, load.operator, "Backup")
+		load.operator.Run("", "rclone", "copy", live, "backup", "--include", "/log/*/*/slots/**")
+		load.operator.Run("", "rclone", "copy", live, "backup", "--exclude", "/{log,hints,derived,sweeps,probe}/**")
 	})
 
 	revokedToken := cluster.CreateToken(t, "--repository", "*")
 	load.operator.RunPacklog("token", "revoke", revokedToken)
 
-	runManualSection(t, load.operator, "Restore")
-	runManualSection(t, load.operator, "Revocations after the backup")
+	load.operator.Run("", "rclone", "copy", "backup", restored, "--exclude", "*.partial")
+	load.operator.Run("", "rclone", "copy", live, "backup", "--include", "/revocations/**")
+	load.operator.Run("", "rclone", "copy", "backup", restored, "--include", "/revocations/**")
+	runRecoverySteps(t, load.operator.WithEnv("PACKLOG_STORE=s3://"+devcluster.Bucket+"/restored"), "Use a copy of the bucket")
 	load.acknowledged = expected
 	load.startServers(cluster, "restored")
 	assert.NotZero(t, load.operator.TryRun("", "git", "ls-remote", FormatRemote(load.servers[0].URL, revokedToken, names[0])).ExitCode)
@@ -223,7 +187,7 @@ func TestManualBackupUnderLoadRestoresEveryEarlierPush(t *testing.T) {
 	}
 }
 
-func TestManualBackupCheckDetectsASlotThatMinIOOmits(t *testing.T) {
+func TestVerifyOfAPrefixDetectsASlotThatMinIOOmits(t *testing.T) {
 	SkipUnlessLong(t)
 	SkipUnlessInstalled(t, "jq")
 	t.Parallel()
@@ -231,7 +195,7 @@ func TestManualBackupCheckDetectsASlotThatMinIOOmits(t *testing.T) {
 	name, operator := NewRepositoryName(), cluster.NewWorkspace(t).WithEnv("PACKLOG_STORE=s3://"+devcluster.Bucket+"/live")
 	operator.RunPacklog("repo", "create", name)
 	operator.RunPacklog("repo", "set-default-branch", name, "acknowledged")
-	runManualSection(t, operator, "Checking a backup")
+	runRecoverySteps(t, operator, "Find the damage")
 	slotKey := keys.GetSlotKey(reponame.Name(name), 2)
 	metadataPath := filepath.Join(cluster.StoreDirectory, devcluster.Bucket, "live", slotKey, "xl.meta")
 	metadata, err := os.ReadFile(metadataPath)
@@ -239,5 +203,5 @@ func TestManualBackupCheckDetectsASlotThatMinIOOmits(t *testing.T) {
 	metadata[20] ^= 1
 	require.NoError(t, os.WriteFile(metadataPath, metadata, 0o600))
 
-	requireFailure(t, operator.TryRun("", "bash", "-c", readManualScript(t, "Checking a backup")), slotKey)
+	requireFailure(t, tryRecoverySteps(t, operator, "Find the damage"), slotKey)
 }

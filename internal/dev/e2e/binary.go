@@ -19,10 +19,8 @@ import (
 const (
 	// MinIOVariable names a MinIO executable.
 	MinIOVariable = "TEST_MINIO_BINARY"
-	// PreviousReleaseVariable names the executable of release 0.1.0.
-	PreviousReleaseVariable = "TEST_PREVIOUS_BINARY"
-	// Format2ReleaseVariable names the executable of release 0.2.0.
-	Format2ReleaseVariable = "TEST_FORMAT_2_BINARY"
+	// PreviousReleaseVariable names the executable of release 0.3.0.
+	PreviousReleaseVariable = "TEST_LAST_RELEASE_BINARY"
 	// LongVariable, if set, enables the tests that take more than a few seconds.
 	LongVariable = "TEST_LONG"
 	// RaceVariable, if set, builds the executable with the race detector.

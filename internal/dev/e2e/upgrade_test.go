@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/dev/faultproxy"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/reponame"
@@ -23,11 +24,7 @@ type mixedFleet struct {
 }
 
 func startMixedFleet(t *testing.T) *mixedFleet {
-	return startFleetWithRelease(t, PreviousReleaseVariable)
-}
-
-func startFleetWithRelease(t *testing.T, binaryVariable string) *mixedFleet {
-	oldBinary := GetVariableOrSkip(t, binaryVariable)
+	oldBinary := GetVariableOrSkip(t, PreviousReleaseVariable)
 	t.Parallel()
 	cluster, store := startFixtureCluster(t)
 	name := NewRepositoryName()
@@ -40,11 +37,11 @@ func startFleetWithRelease(t *testing.T, binaryVariable string) *mixedFleet {
 }
 
 func (f *mixedFleet) startOldServer(flags ...string) {
-	f.oldServer = f.cluster.StartServerOf(f.t, f.oldBinary, append(flags, "--sweep-interval=0s")...)
+	f.oldServer = f.cluster.StartServerOf(f.t, f.oldBinary, append([]string{"--sweep-interval=0s"}, flags...)...)
 	f.oldRemote = FormatRemote(f.oldServer.URL, f.cluster.Token, f.name)
 }
 
-func TestRollingUpgradeLosesNoAcknowledgedPush(t *testing.T) {
+func TestPreviousReleaseRefusesAnUpgradedRepository(t *testing.T) {
 	f := startMixedFleet(t)
 	branches := f.CreateBranches("agent-", 40)
 	results := make([]Result, len(branches))
@@ -102,15 +99,6 @@ func TestCollectorOfThePreviousReleaseKeepsThePacksOfAnUpgradedFork(t *testing.T
 	f.operator.RunPacklog("verify", forkName)
 }
 
-// Of the uploads without an anchor that a combiner finds at first, it adopts only those with the long window of the strategy "group".
-func TestAbandonedPushOfThePreviousReleaseGetsPreconditions(t *testing.T) {
-	f := startMixedFleet(t)
-	f.startOldServer("--commit-strategy=group")
-	expected := f.combineAfterAbandonedPush(t)
-	waitUntil(t, "the abandoned push is decided", func() bool { return len(f.readEvents("--all", "--ref", "main")) == 4 })
-	assert.Subset(t, f.requireIntact().ListRefs("."), expected)
-}
-
 func TestAbandonedPushOfThePreviousReleaseUndoesNoRollback(t *testing.T) {
 	f := startMixedFleet(t)
 	expected := f.combineAfterAbandonedPush(t)
@@ -153,4 +141,28 @@ func TestRepairRebuildsASlotOfThePreviousRelease(t *testing.T) {
 	f.operator.RunPacklog("repair", f.name)
 	assert.Equal(t, "accepted", f.readEvents("--all")[1].Verdict)
 	assert.Equal(t, f.ListRefs("."), f.requireIntact().ListRefs("."))
+}
+
+func TestCollectorOfThePreviousReleaseKeepsTheSourceOfANewFork(t *testing.T) {
+	f, forkName := startMixedFleet(t), NewRepositoryName()
+	f.operator.Run("", f.oldBinary, "gc", f.name) // It leaves a due marker and a checkpoint.
+	f.operator.RunPacklog("repo", "fork", f.name, forkName)
+	for _, arguments := range [][]string{{"repo", "delete", "--yes", f.name}, {"gc", "--grace=0s", "--retention=0s"}} {
+		assert.NotZero(t, f.operator.TryRun("", f.oldBinary, arguments...).ExitCode, arguments)
+	}
+	assert.NotEmpty(t, maintenancetest.ListKeys(t, f.store, keys.DueRoot))
+	f.operator.RunPacklog("verify", "--prefix", "")
+}
+
+func TestPreviousReleaseDoesNotUndoARenameThatThisOneHalfFinished(t *testing.T) {
+	f := startMixedFleet(t)
+	const source, target = "fixture/frozen-late", "fixture/frozen-late-target"
+	expected := loadBucketFixture(t, "testdata/bucket-format-2b.zip", f.store).Refs[target]
+	f.RunGit("push", f.cluster.GetRemote(target), "main:later")
+	expected["refs/heads/later"] = f.RunGit("rev-parse", "main")
+	assert.NotZero(t, f.TryGit("push", FormatRemote(f.oldServer.URL, f.cluster.Token, source), "main:refused").ExitCode)
+	f.operator.TryRun("", f.oldBinary, "gc", source, "--grace=0s")
+	f.operator.RunPacklog("gc", source, "--grace=0s")
+	assert.Equal(t, expected, CloneRepository(t, f.cluster.GetRemote(source), "--mirror").ListRefs("."))
+	f.operator.RunPacklog("verify", "--prefix", source)
 }

@@ -52,7 +52,7 @@ func (c *checker) checkRenameTarget(ctx context.Context) error {
 func (c *checker) checkLargeObjects(ctx context.Context) error {
 	storedSizes := make(map[string]int64)
 	for _, lfsPrefix := range c.state.LFSPrefixes {
-		if err := c.listSizes(ctx, lfsPrefix, storedSizes); err != nil {
+		if err := c.listSizes(ctx, lfsPrefix.Key, storedSizes); err != nil {
 			return err
 		}
 	}
@@ -67,8 +67,8 @@ func (c *checker) checkLargeObjects(ctx context.Context) error {
 	return nil
 }
 
-func (c *checker) listSizes(ctx context.Context, lfsPrefix *repostate.Pack, sizes map[string]int64) error {
-	for info, err := range objstore.ListAll(ctx, c.Store, objstore.ListQuery{Prefix: lfsPrefix.Key}) {
+func (c *checker) listSizes(ctx context.Context, prefix string, sizes map[string]int64) error {
+	for info, err := range objstore.ListAll(ctx, c.Store, objstore.ListQuery{Prefix: prefix}) {
 		if err != nil {
 			return err
 		}

@@ -31,6 +31,8 @@ type Options struct {
 	// Objects must not have cached the repository, or its content would hide damage in the bucket.
 	Objects        *odb.Cache
 	SpoolDirectory string
+	// Quick checks only that each pack is stored, and reads none.
+	Quick bool
 	// OnProgress, if set, receives a one-line description of each step before it starts.
 	OnProgress func(message string)
 }
@@ -89,7 +91,7 @@ func Check(ctx context.Context, name reponame.Name, options Options) (Report, er
 	if err == nil && isReplayed && len(c.report.Problems) < maxProblemCount {
 		err = c.checkCurrentContent(ctx)
 	}
-	if err == nil && isReplayed {
+	if err == nil && isReplayed && !c.Quick {
 		err = c.checkClonePacks(ctx)
 	}
 	c.report.Status, c.report.Slot = c.state.Status.String(), c.state.Slot
@@ -130,6 +132,9 @@ func (c *checker) checkContent(ctx context.Context) error {
 	}
 	if err := c.checkDeletedLargeObjects(ctx); err != nil {
 		return err
+	}
+	if c.Quick {
+		return c.checkPacksAreListed(ctx)
 	}
 	return c.checkObjects(ctx)
 }

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"net/http"
 	"sync"
 	"testing"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltrane/packlog/internal/dev/faultproxy"
-	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
 // upgradeLoad pushes one more commit to each agent's branch in every round, and races for one shared branch.
@@ -20,10 +18,6 @@ type upgradeLoad struct {
 	// acknowledged holds the last acknowledged value of each ref.
 	acknowledged map[string]string
 	roundCount   int
-}
-
-func startFormat2Fleet(t *testing.T) *mixedFleet {
-	return startFleetWithRelease(t, Format2ReleaseVariable)
 }
 
 // runRound spreads the pushes over remotes, while each of collectorBinaries collects without a grace period.
@@ -60,20 +54,21 @@ func (l *upgradeLoad) runRound(remotes, collectorBinaries []string) {
 	require.Subset(l.t, l.ListRefs(l.remote), l.acknowledged)
 }
 
-// pushWithFailover repeats a push on this release if 0.2.0 may refuse the repository's format.
+// pushWithFailover repeats a push on this release if the previous one may refuse the repository's format.
 func (l *upgradeLoad) pushWithFailover(remote, refspec string) Result {
 	result := l.TryGit("push", remote, refspec)
-	if result.ExitCode != 0 && remote != l.remote && repostate.FormatVersion > 2 {
+	if result.ExitCode != 0 && remote != l.remote {
 		return l.TryGit("push", l.remote, refspec)
 	}
 	return result
 }
 
-func TestRollingUpgradeFromFormat2UnderLoadLosesNothing(t *testing.T) {
-	f := startFormat2Fleet(t)
+// The previous release combines, sweeps and writes checkpoints when this one starts to write.
+func TestPreviousReleaseUnderLoadBesideThisOneLosesNothing(t *testing.T) {
+	f := startMixedFleet(t)
 	f.cluster.SetFaults(t, faultproxy.Faults{Latency: TestLatency})
 	firstOldServer, firstOldRemote := f.oldServer, f.oldRemote
-	f.startOldServer()
+	f.startOldServer("--sweep-interval=1s", "--grace=1s")
 	load := &upgradeLoad{mixedFleet: f, acknowledged: f.ListRefs("."), branches: f.CreateBranches("agent-", 16)}
 
 	load.runRound([]string{firstOldRemote, f.oldRemote}, []string{f.oldBinary})
@@ -85,13 +80,35 @@ func TestRollingUpgradeFromFormat2UnderLoadLosesNothing(t *testing.T) {
 	load.runRound([]string{f.remote}, []string{GetBinary(t)})
 
 	assert.Equal(t, load.acknowledged, f.requireIntact().ListRefs("."))
-	if f.TryGit("ls-remote", f.oldRemote).ExitCode == 0 || repostate.FormatVersion == 2 {
-		assert.Equal(t, load.acknowledged, f.ListRefs(f.oldRemote), "0.2.0 must serve the current refs or refuse")
+	for range 2 { // With warm caches, and then from the checkpoints, the latest one and the tail.
+		assert.NotZero(t, f.TryGit("ls-remote", f.oldRemote).ExitCode, "the previous release must not serve old refs")
+		f.startOldServer()
 	}
 }
 
+// It follows docs/upgrade.md.
+func TestUpgradeStepsLoseNothing(t *testing.T) {
+	f := startMixedFleet(t)
+	f.cluster.SetFaults(t, faultproxy.Faults{Latency: TestLatency})
+	load := &upgradeLoad{mixedFleet: f, acknowledged: f.ListRefs("."), branches: f.CreateBranches("agent-", 16)}
+	load.runRound([]string{f.oldRemote}, []string{f.oldBinary})
+	require.Equal(t, load.acknowledged, f.ListRefs(f.oldRemote), "a new fleet without sweeps and traffic must not upgrade a repository")
+
+	load.runRound([]string{f.oldRemote, f.remote}, nil) // Half of the requests reached the old fleet before the switch.
+	f.oldServer.StartDraining()
+	require.Zero(t, f.oldServer.Wait())
+
+	server, revokedToken := f.cluster.StartServer(t, "--sweep-interval=1s", "--grace=1s"), f.cluster.CreateToken(t, "--repository", "*")
+	load.runRound([]string{f.remote, FormatRemote(server.URL, f.cluster.Token, f.name)}, []string{GetBinary(t)})
+	f.operator.RunPacklog("token", "revoke", revokedToken)
+	waitUntil(t, "the token is refused", func() bool {
+		return f.TryGit("ls-remote", FormatRemote(server.URL, revokedToken, f.name)).ExitCode != 0
+	})
+	assert.Equal(t, load.acknowledged, f.requireIntact().ListRefs("."))
+}
+
 func TestLifecycleOfFormat2OpensWhole(t *testing.T) {
-	f := startFormat2Fleet(t)
+	f := startMixedFleet(t)
 	forkName, formerName, renamedName, deletedName := NewRepositoryName(), NewRepositoryName(), NewRepositoryName(), NewRepositoryName()
 	for _, arguments := range [][]string{
 		{"repo", "protect", f.name, "main"},
@@ -112,12 +129,4 @@ func TestLifecycleOfFormat2OpensWhole(t *testing.T) {
 		f.operator.RunPacklog("verify", name)
 		assert.Equal(t, f.ListRefs("."), CloneRepository(t, f.cluster.GetRemote(name), "--mirror").ListRefs("."), name)
 	}
-}
-
-func TestFormat2AcceptsTheLFSTokenThatSSHIssues(t *testing.T) {
-	f, fixture := startFormat2Fleet(t), newSSHFixture(t)
-	fixture.files.WriteFile("authorized_keys", `repositories="*" `+fixture.generateKey("agent"))
-	server := fixture.startServer(t, f.cluster, "--public-url", f.oldServer.URL, "--ssh-lfs-signing-key", f.cluster.Env["PACKLOG_SIGNING_KEY"])
-	url, token := fixture.authenticateLFS(t, server, "agent", f.name)
-	assert.Equal(t, http.StatusOK, sendHTTPRequest(t, "POST", url+"/objects/batch", token, `{"operation":"upload"}`).status)
 }

@@ -1,0 +1,161 @@
+package maintenance_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/maintenance/recovery"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+)
+
+var replicaNames = []reponame.Name{project, fork, renamed, "team/other"}
+
+func (c *cluster) readBucket() map[string][]byte {
+	contents := make(map[string][]byte)
+	for _, key := range c.listKeys("") {
+		contents[key], _ = c.store.Get(c.t.Context(), key, objstore.Range{})
+	}
+	return contents
+}
+
+// replaceWithLaggingReplica makes random changes, and then removes a random subset of the keys that they wrote.
+func (c *cluster) replaceWithLaggingReplica(random *rand.Rand) {
+	contents, ctx := c.readBucket(), c.t.Context()
+	isReplicated := maps.Clone(contents)
+	for step := range 14 {
+		name, other := replicaNames[random.IntN(len(replicaNames))], replicaNames[random.IntN(len(replicaNames))]
+		switch choice := random.IntN(7); { // Rejections are expected.
+		case !c.Sync(name).Exists() && choice < 4:
+			_, _ = c.Node.Admin.Fork(ctx, "tester", other, name)
+		case !c.Sync(name).Exists() || choice == 0:
+			_, _ = c.Node.Admin.Rename(ctx, "tester", other, name)
+		case choice == 1:
+			deleteRepository(c, name)
+		case choice == 2:
+			addLargeObject(c, name)
+		case choice == 3:
+			c.RequireCollect(name, zeroGrace)
+		default:
+			c.Push(name, fmt.Sprint("step-", step), noCommit, maintenancetest.NewCommit(fmt.Sprint(step), baseCommit))
+		}
+		maps.Copy(contents, c.readBucket())
+	}
+	c.Stop()
+	time.Sleep(10 * time.Minute)
+	c.store = objstore.NewMemory()
+	for _, key := range slices.Sorted(maps.Keys(contents)) {
+		if _, isOld := isReplicated[key]; isOld || random.IntN(8) > 0 {
+			require.NoError(c.t, c.store.Create(ctx, key, contents[key]))
+		}
+	}
+	c.Instance = c.startInstance()
+}
+
+func (c *cluster) requireReplicaIsWhole() {
+	for _, name := range replicaNames {
+		if c.Sync(name).Sequence > 0 {
+			c.requireIntact(name)
+		}
+	}
+}
+
+func TestLaggingReplicaIsWholeAfterAnInterruptedRecovery(t *testing.T) {
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			runOnCluster(t, func(t *testing.T, c *cluster) {
+				random := rand.New(rand.NewPCG(seed, 0))
+				c.replaceWithLaggingReplica(random)
+				expected := c.readBucket()
+				maintenancetest.RequireRecover(t, c.store, recovery.Options{DryRun: true})
+				require.Equal(t, expected, c.readBucket())
+				var remainingWrites atomic.Int64
+				remainingWrites.Store(random.Int64N(20))
+				crashing := objstore.Intercept(c.store, func(ctx context.Context, request objstore.Request, send objstore.Sender) (objstore.Response, error) {
+					if request.Kind != objstore.KindGet && request.Kind != objstore.KindList && remainingWrites.Add(-1) < 0 {
+						return objstore.Response{}, errors.New("the process has crashed")
+					}
+					return send(ctx)
+				})
+				_, _ = maintenancetest.StartInstance(t, crashing).TryRecover(t.Context(), recovery.Options{})
+
+				c.recoverBucket()
+				c.requireReplicaIsWhole()
+				c.runSweeps(4 * time.Hour)
+				c.requireReplicaIsWhole()
+			})
+		})
+	}
+}
+
+func TestRecoveryLosesNothingOfAReplicaWithHalfOfARepack(t *testing.T) {
+	for _, hasSlot := range []bool{true, false} {
+		runOnCluster(t, func(t *testing.T, c *cluster) {
+			slot := c.Push(project, "topic", noCommit, topicCommit).Slot
+			if hasSlot {
+				c.RequireCollect(project, namedCollectionPolicy)
+				c.Push(project, "topic", topicCommit, secondCommit)
+				require.NoError(t, c.store.Delete(t.Context(), c.listKeys(keys.PacksRoot)...))
+				c.truncateLogs(nil)
+			} else {
+				c.RequireCollect(project, zeroGrace)
+				c.truncateLogs(map[reponame.Name]uint64{project: slot})
+			}
+			_, err := c.TryCollect(t.Context(), project, zeroGrace)
+			require.ErrorIs(t, err, maintenance.ErrNeedsRecovery)
+			assert.Empty(t, c.recoverBucket()[0].Lost)
+			c.runSweeps(4 * time.Hour)
+			assert.Equal(t, 2, maintenancetest.RequireIntact(t, c.store, project).RefCount)
+		})
+	}
+}
+
+func TestRecoveryDoesNotRollBackFurtherThanTheMaximumLag(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		lostKey := c.Push(project, "topic", noCommit, topicCommit).Pack.Key
+		time.Sleep(2 * recovery.DefaultMaxLag)
+		c.Push(project, "topic", topicCommit, secondCommit)
+		c.Stop()
+		require.NoError(t, c.store.Delete(t.Context(), lostKey))
+		expected := c.readBucket()
+		assert.NotEmpty(t, maintenancetest.RequireRecover(t, c.store, recovery.Options{})[0].Damage)
+		require.Equal(t, expected, c.readBucket())
+		assert.Len(t, maintenancetest.RequireRecover(t, c.store, recovery.Options{MaxLag: 3 * recovery.DefaultMaxLag})[0].Lost, 2)
+		c.requireIntact(project)
+	})
+}
+
+func TestCollectionOfAnUnrecoveredCopyKeepsThePacksOfUnpinnedDescendants(t *testing.T) {
+	for projectSlot := uint64(1); projectSlot <= 3; projectSlot++ {
+		for forkSlot := range uint64(2) {
+			runOnCluster(t, func(t *testing.T, c *cluster) {
+				c.Push(project, "topic", noCommit, topicCommit)
+				c.forkRepository(project, fork)
+				c.forkRepository(fork, renamed)
+				c.truncateLogs(map[reponame.Name]uint64{project: projectSlot, fork: forkSlot})
+				pushBranches(c, 4)
+				for range 3 {
+					time.Sleep(maintenance.DefaultRetention)
+					assert.Contains(t, strings.Join(c.collectActive(), "\n"), "packlog recover")
+				}
+				c.recoverBucket()
+				assert.Equal(t, 2, maintenancetest.RequireIntact(t, c.store, renamed).RefCount)
+			})
+		}
+	}
+}
