@@ -35,6 +35,8 @@ type collection struct {
 	// and the deletions in it, and not to those that the name gains while the run is paused.
 	initialState *repostate.State
 	links        repository.Links
+	// toleratesMissingPacks lets the run delete garbage although a live pack is missing.
+	toleratesMissingPacks bool
 	// unreadableKeys names the live packs that the run found lost or damaged.
 	unreadableKeys []string
 }
@@ -121,6 +123,8 @@ func (c *collection) runSteps(ctx context.Context) error {
 	}
 	// A pack that cannot be rewritten must not keep garbage in the bucket.
 	rewriteErr := c.rewritePacks(ctx, isQuiet || c.policy.Exhaustive || c.isFirstRepackRequested())
+	// A damaged repository must not keep a secret. Otherwise the exhaustive pruning must have found all that the refs need.
+	c.toleratesMissingPacks = c.policy.IsPurge() || c.policy.isPartOfPurge() && rewriteErr == nil
 	if err := c.collectGarbage(ctx); err != nil || c.policy.DryRun {
 		return errors.Join(rewriteErr, err)
 	}

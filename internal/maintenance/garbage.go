@@ -18,7 +18,7 @@ func (c *collection) collectGarbage(ctx context.Context) error {
 	for {
 		state := c.getState()
 		objects, isTruncated, err := c.listStoredObjects(ctx)
-		if err == nil && !c.policy.IsPurge() { // A damaged repository must not keep a secret in the bucket.
+		if err == nil && !c.toleratesMissingPacks {
 			err = c.checkLivePacks(ctx, state, objects)
 		}
 		if err != nil {

@@ -67,7 +67,7 @@ func TestRecoveryStepsMakeAReplicaWhole(t *testing.T) {
 	expectedRefs, lostID := source.ListRefs("."), source.CommitFile("file", "lost")
 	source.RunGit("push", cluster.GetRemote(name), "main")
 	for _, key := range maintenancetest.ListKeys(t, store, "") {
-		if upload, _ := keys.ParseUploadKey(key); upload.Base == 0 && !strings.HasPrefix(key, "probe/") {
+		if upload, isUpload := keys.ParseUploadKey(key); (!isUpload || upload.Base == 0) && !strings.HasPrefix(key, "probe/") {
 			content, err := store.Get(t.Context(), key, objstore.Range{})
 			require.NoError(t, errors.Join(err, store.Create(t.Context(), "replica/"+key, content)))
 		}

@@ -145,6 +145,9 @@ func TestRepairRebuildsASlotOfThePreviousRelease(t *testing.T) {
 
 func TestCollectorOfThePreviousReleaseKeepsTheSourceOfANewFork(t *testing.T) {
 	f, forkName := startMixedFleet(t), NewRepositoryName()
+	f.CommitFile("file", "discarded")
+	f.RunGit("push", f.oldRemote, "main:topic")
+	f.RunGit("push", f.oldRemote, ":topic")
 	f.operator.Run("", f.oldBinary, "gc", f.name) // It leaves a due marker and a checkpoint.
 	f.operator.RunPacklog("repo", "fork", f.name, forkName)
 	for _, arguments := range [][]string{{"repo", "delete", "--yes", f.name}, {"gc", "--grace=0s", "--retention=0s"}} {
