@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -43,7 +44,8 @@ func (c *collection) releaseUnusedSources(ctx context.Context) error {
 			continue
 		}
 		deleted, err := c.collectOnlyGarbage(ctx, c.options.OpenRepository(release.Source.Name), c.links, c.policy.Grace, c.observer)
-		if c.report.Deleted.Add(deleted); err != nil {
+		// The source's own collection reports if it needs recovery.
+		if c.report.Deleted.Add(deleted); err != nil && !errors.Is(err, ErrNeedsRecovery) {
 			return err
 		}
 	}

@@ -145,15 +145,14 @@ func TestRepairRebuildsASlotOfThePreviousRelease(t *testing.T) {
 
 func TestCollectorOfThePreviousReleaseKeepsTheSourceOfANewFork(t *testing.T) {
 	f, forkName := startMixedFleet(t), NewRepositoryName()
-	f.CommitFile("file", "discarded")
-	f.RunGit("push", f.oldRemote, "main:topic")
-	f.RunGit("push", f.oldRemote, ":topic")
-	f.operator.Run("", f.oldBinary, "gc", f.name) // It leaves a due marker and a checkpoint.
+	f.operator.Run("", f.oldBinary, "gc", f.name) // It leaves a checkpoint, and a retired pack.
+	dueKey := keys.GetDueKey(time.Now().Add(-time.Hour), reponame.Name(f.name), [8]byte{})
+	require.NoError(t, f.store.Create(t.Context(), dueKey, nil))
 	f.operator.RunPacklog("repo", "fork", f.name, forkName)
 	for _, arguments := range [][]string{{"repo", "delete", "--yes", f.name}, {"gc", "--grace=0s", "--retention=0s"}} {
 		assert.NotZero(t, f.operator.TryRun("", f.oldBinary, arguments...).ExitCode, arguments)
 	}
-	assert.NotEmpty(t, maintenancetest.ListKeys(t, f.store, keys.DueRoot))
+	assert.Contains(t, maintenancetest.ListKeys(t, f.store, keys.DueRoot), dueKey)
 	f.operator.RunPacklog("verify", "--prefix", "")
 }
 
