@@ -205,7 +205,7 @@ func (s *Settings) hasSetting(assignment Effect) bool {
 	}
 }
 
-// RestoreOptionPrefix, followed by a slot, is the push option of the restoration of a ref.
+// RestoreOptionPrefix and a slot form the push option of the restoration of a ref.
 const RestoreOptionPrefix = "restore-slot="
 
 // IsRestoration reports whether the push sets a ref to a former value, whatever the current one is.

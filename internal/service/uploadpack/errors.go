@@ -34,5 +34,5 @@ func describeError(err error) string {
 	case errors.Is(err, objstore.ErrUnavailable):
 		return "upload-pack: the object store is unavailable; retry later"
 	}
-	return "upload-pack: the server could not read the repository; its log has the cause"
+	return "upload-pack: the server could not read the repository; try again, or see its log for the cause"
 }
