@@ -1,7 +1,5 @@
 package linediff
 
-import "slices"
-
 // group is the changed lines, possibly none, between two unchanged lines. Both
 // texts have the same unchanged lines, so their groups correspond one to one.
 type group struct {
@@ -73,24 +71,15 @@ func (s *slider) settleGroup() {
 	}
 }
 
-// hasCommonLine reports whether the two groups have a line in common.
-func (s *slider) hasCommonLine() bool {
-	sorted := slices.Sorted(slices.Values(s.opposite.getSymbols(s.opposite.span)))
-	return slices.ContainsFunc(s.moved.getSymbols(s.moved.span), func(symbol rune) bool {
-		_, found := slices.BinarySearch(sorted, symbol)
-		return found
-	})
-}
-
-// alignGroups gives each group of moved its canonical position. The result is ambiguous if a group has come
-// to face one of its own lines: git 2.56 then compares the two groups again, and git 2.39 does not.
-func alignGroups(moved, opposite *text) (isAmbiguous bool) {
+// alignGroups gives each group of moved its canonical position. It compares a group that has moved with the one that it then faces.
+func (c *comparison) alignGroups(moved, opposite *text) {
 	for s := (slider{getFirstGroup(moved), getFirstGroup(opposite)}); ; s = (slider{s.moved.getNext(), s.opposite.getNext()}) {
 		original := s.moved.span
-		s.settleGroup()
-		isAmbiguous = isAmbiguous || s.moved.span != original && s.hasCommonLine()
+		if s.settleGroup(); s.moved.span != original && !s.opposite.isEmpty() {
+			c.markByMyers(moved, opposite, hunk{s.moved.span, s.opposite.span})
+		}
 		if s.moved.isLast() {
-			return isAmbiguous
+			return
 		}
 	}
 }

@@ -1,10 +1,6 @@
 package linediff
 
-import (
-	"math"
-
-	"github.com/aymanbagabas/go-udiff/lcs"
-)
+import "math"
 
 const (
 	// maxOccurrenceCount is git's limit on the occurrences of a line that anchors a match.
@@ -22,7 +18,6 @@ type matcher struct {
 	oldLines, newLines lineIndex
 	// maxUniqueRunLength is an upper bound on the length of the current region's runs of rarity 1.
 	maxUniqueRunLength int
-	remainingSteps     int
 }
 
 // anchor is a run of common lines. rarity is the lowest occurrence count among them.
@@ -32,9 +27,9 @@ type anchor struct {
 }
 
 func newMatcher(c *comparison, symbolCount int) *matcher {
+	c.remainingSteps = baseStepCount + stepsPerLine*(c.before.getLineCount()+c.after.getLineCount())
 	return &matcher{
 		comparison: c, oldLines: newLineIndex(c.before, symbolCount), newLines: newLineIndex(c.after, symbolCount),
-		remainingSteps: baseStepCount + stepsPerLine*(c.before.getLineCount()+c.after.getLineCount()),
 	}
 }
 
@@ -64,7 +59,7 @@ func (m *matcher) divideRegion(region hunk, pending []hunk) []hunk {
 		m.before.markChanged(region.before)
 		m.after.markChanged(region.after)
 	} else {
-		m.markApproximately(region)
+		m.markByMyers(m.before, m.after, region)
 	}
 	return pending
 }
@@ -123,13 +118,4 @@ func (m *matcher) extendRun(region hunk, oldIndex, newIndex int) anchor {
 		rarity = min(rarity, m.oldLines.occurrences[symbol].count)
 	}
 	return anchor{hunk{run, span{run.start + shift, run.end + shift}}, rarity}
-}
-
-// markApproximately uses a Myers search of bounded depth. Git does too, but with other heuristics.
-func (m *matcher) markApproximately(region hunk) {
-	m.isApproximate = true
-	for _, edit := range lcs.DiffRunes(m.before.getSymbols(region.before), m.after.getSymbols(region.after)) {
-		m.before.markChanged(span{region.before.start + edit.Start, region.before.start + edit.End})
-		m.after.markChanged(span{region.after.start + edit.ReplStart, region.after.start + edit.ReplEnd})
-	}
 }

@@ -21,8 +21,12 @@ const (
 
 // IsText reports whether content can be compared by line.
 func IsText(content []byte) bool {
-	return len(content) <= MaxTextSize && bytes.IndexByte(content[:min(len(content), binaryProbeSize)], 0) < 0 &&
-		bytes.Count(content, []byte{'\n'}) <= maxLineCount
+	return len(content) <= MaxTextSize && !IsBinary(content) && bytes.Count(content, []byte{'\n'}) <= maxLineCount
+}
+
+// IsBinary reports whether git takes content for binary data.
+func IsBinary(content []byte) bool {
+	return bytes.IndexByte(content[:min(len(content), binaryProbeSize)], 0) >= 0
 }
 
 // EstimateMemory returns the most memory that a file of size bytes adds to a comparison.
@@ -38,6 +42,8 @@ type span struct{ start, end int }
 
 func (s span) getLength() int { return s.end - s.start }
 func (s span) isEmpty() bool  { return s.end == s.start }
+
+func (s span) addOffset(offset int) span { return span{s.start + offset, s.end + offset} }
 
 // hunk replaces the lines before of one text with the lines after of another.
 type hunk struct{ before, after span }
@@ -84,16 +90,17 @@ func (t *text) markChanged(lines span) {
 type comparison struct {
 	before, after *text
 	hunks         []hunk
-	// isApproximate means that hunks is correct, but that git may choose other hunks.
-	isApproximate bool
+	// isApproximate means that the steps were used up: hunks is correct, but git may choose other hunks.
+	isApproximate  bool
+	remainingSteps int
 }
 
 func compareTexts(before, after []byte) *comparison {
 	symbolByLine := map[string]rune{}
 	c := &comparison{before: splitText(before, symbolByLine), after: splitText(after, symbolByLine)}
 	newMatcher(c, len(symbolByLine)).markChanges()
-	c.isApproximate = alignGroups(c.before, c.after) || c.isApproximate
-	c.isApproximate = alignGroups(c.after, c.before) || c.isApproximate
+	c.alignGroups(c.before, c.after)
+	c.alignGroups(c.after, c.before)
 	for removed, added := getFirstGroup(c.before), getFirstGroup(c.after); ; {
 		if !removed.isEmpty() || !added.isEmpty() {
 			c.hunks = append(c.hunks, hunk{removed.span, added.span})

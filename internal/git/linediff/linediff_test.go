@@ -100,6 +100,7 @@ func TestBoundedSearchFindsTheAnchorsOfAFullSearch(t *testing.T) {
 		actual, expected := newComparison(), newComparison()
 		newMatcher(actual, symbolCount).markChanges()
 		markByFullSearch(expected, symbolCount, hunk{span{0, len(before)}, span{0, len(after)}})
+		actual.remainingSteps = expected.remainingSteps
 		require.Equal(t, expected, actual, "%s to %s", before, after)
 	}
 }

@@ -22,45 +22,90 @@ func (s *mergeSide) consumeHunk() (baseEnd int) {
 	return next.before.end
 }
 
+// resolution says which lines of a region the result has.
+type resolution uint8
+
+const (
+	takeOurs resolution = iota
+	takeTheirs
+	takeBoth
+)
+
+// region holds the lines of each side for hunks that overlap or touch.
+type region struct {
+	ours, theirs span
+	resolution   resolution
+}
+
+// textMerge holds the regions of a merge in order. The other lines of the result are ours.
+type textMerge struct {
+	base, ours, theirs *text
+	regions            []region
+}
+
 // MergeTexts applies the changes from base to ours and from base to theirs together. It is not
 // clean if a file is not text, if changes overlap or touch and differ, or if git might merge otherwise.
 func MergeTexts(base, ours, theirs []byte) (merged []byte, isClean bool) {
+	merge, isExact := newTextMerge(base, ours, theirs)
+	if !isExact {
+		return nil, false
+	}
+	for _, current := range merge.regions {
+		if current.resolution == takeBoth {
+			return nil, false
+		}
+	}
+	return merge.buildResult(Markers{}), true
+}
+
+func newTextMerge(base, ours, theirs []byte) (_ *textMerge, isExact bool) {
 	if !IsText(base) || !IsText(ours) || !IsText(theirs) {
 		return nil, false
 	}
 	left, right := &mergeSide{comparison: compareTexts(base, ours)}, &mergeSide{comparison: compareTexts(base, theirs)}
-	if left.isApproximate || right.isApproximate {
-		return nil, false
-	}
-	merged = make([]byte, 0, max(len(ours), len(theirs)))
-	copiedEnd := 0
+	merge := &textMerge{base: left.before, ours: left.after, theirs: right.after}
 	for len(left.hunks)+len(right.hunks) > 0 {
-		replaced, replacement, isClean := mergeNextRegion(left, right)
-		if !isClean {
-			return nil, false
-		}
-		merged = append(append(merged, left.before.getContent(span{copiedEnd, replaced.start})...), replacement...)
-		copiedEnd = replaced.end
+		merge.addNextRegion(left, right)
 	}
-	return append(merged, left.before.getContent(span{copiedEnd, left.before.getLineCount()})...), true
+	return merge, !left.isApproximate && !right.isApproximate
 }
 
-// mergeNextRegion consumes the first hunk and all hunks that are connected to it.
-func mergeNextRegion(first, second *mergeSide) (replaced span, replacement []byte, isClean bool) {
-	if second.getNextStart() < first.getNextStart() {
-		first, second = second, first
-	}
-	start := first.getNextStart()
-	firstStart, secondStart, secondHunkCount := start+first.shift, start+second.shift, len(second.hunks)
-	end := first.consumeHunk()
-	for min(first.getNextStart(), second.getNextStart()) <= end {
-		if first.getNextStart() <= end {
-			end = max(end, first.consumeHunk())
+// addNextRegion consumes the first hunk and all hunks that are connected to it.
+func (m *textMerge) addNextRegion(ours, theirs *mergeSide) {
+	start, ourHunks, theirHunks := min(ours.getNextStart(), theirs.getNextStart()), ours.hunks, theirs.hunks
+	added, end := region{ours: span{start: start + ours.shift}, theirs: span{start: start + theirs.shift}}, start
+	for min(ours.getNextStart(), theirs.getNextStart()) <= end {
+		if ours.getNextStart() <= end {
+			end = max(end, ours.consumeHunk())
 		} else {
-			end = max(end, second.consumeHunk())
+			end = max(end, theirs.consumeHunk())
 		}
 	}
-	replacement = first.after.getContent(span{firstStart, end + first.shift})
-	isClean = len(second.hunks) == secondHunkCount || bytes.Equal(replacement, second.after.getContent(span{secondStart, end + second.shift}))
-	return span{start, end}, replacement, isClean
+	added.ours.end, added.theirs.end = end+ours.shift, end+theirs.shift
+	switch ourCount, theirCount := len(ourHunks)-len(ours.hunks), len(theirHunks)-len(theirs.hunks); {
+	case theirCount == 0:
+	case ourCount == 0:
+		added.resolution = takeTheirs
+	case !bytes.Equal(m.ours.getContent(added.ours), m.theirs.getContent(added.theirs)):
+		added.resolution = takeBoth
+	case ourCount == 1 && theirCount == 1 && ourHunks[0].before == theirHunks[0].before:
+		return // In git, a hunk that both sides have does not separate two conflicts.
+	}
+	m.regions = append(m.regions, added)
+}
+
+func (m *textMerge) buildResult(markers Markers) []byte {
+	merged, copiedEnd := make([]byte, 0, max(len(m.ours.content), len(m.theirs.content))), 0
+	for _, current := range m.regions {
+		if current.resolution == takeOurs {
+			continue
+		}
+		merged, copiedEnd = append(merged, m.ours.getContent(span{copiedEnd, current.ours.start})...), current.ours.end
+		if current.resolution == takeTheirs {
+			merged = append(merged, m.theirs.getContent(current.theirs)...)
+		} else {
+			merged = m.appendConflict(merged, current, markers)
+		}
+	}
+	return append(merged, m.ours.getContent(span{copiedEnd, m.ours.getLineCount()})...)
 }

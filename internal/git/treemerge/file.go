@@ -2,44 +2,84 @@ package treemerge
 
 import (
 	"context"
+	"slices"
 
 	"github.com/veltrane/packlog/internal/git/linediff"
 	"github.com/veltrane/packlog/internal/git/object"
 )
 
-// mergeFile merges files, symbolic links and submodules. After a conflict it returns the absent version.
-func (m *merger) mergeFile(ctx context.Context, filePath string, sides versions) (version, error) {
-	if sides.base.isFile() && sides.ours.isAbsent() && sides.theirs.isAbsent() {
-		m.renameHazards.deletedByBoth.addPath(filePath)
-	}
-	merged, isClean := chooseChanged(sides.base, sides.ours, sides.theirs)
-	var err error
-	if !isClean && sides.base.mode.IsRegularFile() && sides.ours.mode.IsRegularFile() && sides.theirs.mode.IsRegularFile() {
-		merged.mode, _ = chooseChanged(sides.base.mode, sides.ours.mode, sides.theirs.mode) // There are only two modes.
-		merged.id, isClean, err = m.mergeContent(ctx, sides)
+// virtualBranchNames are git's names for the sides of a merge of merge bases.
+var virtualBranchNames = [sideCount]string{"Temporary merge branch 1", "Temporary merge branch 2"}
+
+// mergeFile merges files, symbolic links and submodules. After a conflict it returns what a merge of merge bases keeps.
+func (m *merger) mergeFile(ctx context.Context, entry *changedEntry) (merged version, err error) {
+	merged, isClean := chooseChanged(entry.files[mergeBase], entry.files[ourSide], entry.files[theirSide])
+	if !isClean || entry.hasMovedBase {
+		merged, isClean, err = m.mergeVersions(ctx, entry, entry.files)
 	}
 	if !isClean {
-		m.conflicts.addPath(filePath)
-		return version{}, err
+		m.addConflict(entry)
 	}
-	return merged, nil
+	return merged, err
 }
 
-func (m *merger) mergeContent(ctx context.Context, sides versions) (id object.ID, isClean bool, err error) {
-	if id, isClean = chooseChanged(sides.base.id, sides.ours.id, sides.theirs.id); isClean {
-		return id, true, nil
+// mergeVersions merges the modes and the contents of files, with the attributes of entry.
+func (m *merger) mergeVersions(ctx context.Context, entry *changedEntry, files versions) (_ version, isClean bool, err error) {
+	base, ours, theirs := files[mergeBase], files[ourSide], files[theirSide]
+	if !ours.hasTypeOf(theirs) {
+		return base, false, nil
 	}
-	var contents [3][]byte
-	for index, side := range []version{sides.base, sides.ours, sides.theirs} {
-		content, isWithinLimit, err := m.objects.ReadBlob(ctx, side.id, linediff.MaxTextSize)
-		if err != nil || !isWithinLimit {
-			return id, false, err
-		}
-		contents[index] = content
-	}
-	merged, isClean := linediff.MergeTexts(contents[0], contents[1], contents[2])
+	mode, isModeClean := chooseChanged(base.mode, ours.mode, theirs.mode)
+	id, isClean := chooseChanged(base.id, ours.id, theirs.id)
 	if !isClean {
-		return id, false, nil
+		if !mode.IsRegularFile() {
+			return base, false, nil
+		}
+		id, isClean, err = m.mergeContents(ctx, entry, files)
 	}
-	return m.objects.AddObject(object.TypeBlob, merged), true, nil
+	return version{mode, id}, isClean && isModeClean, err
+}
+
+func (m *merger) mergeContents(ctx context.Context, entry *changedEntry, files versions) (_ object.ID, isClean bool, err error) {
+	driver, err := m.readMergeDriver(ctx, entry.getPath())
+	if err != nil || driver == binaryDriver && m.depth == 0 {
+		return files[ourSide].id, false, err
+	}
+	var contents [inputCount][]byte
+	isKnown := true
+	for input, file := range files {
+		if isKnown && file.mode.IsRegularFile() { // Another base counts as an empty file.
+			if contents[input], isKnown, err = m.objects.ReadBlob(ctx, file.id, linediff.MaxTextSize); err != nil {
+				return object.ID{}, false, err
+			}
+		}
+	}
+	var merged []byte
+	if isKnown {
+		merged, isKnown = m.runDriver(driver, contents)
+	}
+	if isKnown {
+		return m.objects.AddObject(object.TypeBlob, merged), true, nil
+	}
+	if m.depth > 0 {
+		m.conflicts.addPath(entry.getPath)
+	}
+	return files[ourSide].id, false, nil
+}
+
+// runDriver fails after a conflict that the merge does not tolerate, or if git's result is unknown.
+func (m *merger) runDriver(driver mergeDriver, contents [inputCount][]byte) (merged []byte, ok bool) {
+	base, ours, theirs := contents[mergeBase], contents[ourSide], contents[theirSide]
+	switch {
+	case driver == binaryDriver || slices.ContainsFunc(contents[:], linediff.IsBinary):
+		return base, m.depth > 0
+	case driver == unionDriver:
+		return linediff.MergeConflictingTexts(base, ours, theirs, linediff.Markers{})
+	case m.depth > 0:
+		const markerLength, markerLengthPerDepth = 7, 2
+		markers := linediff.NewMarkers(markerLength+markerLengthPerDepth*m.depth, virtualBranchNames)
+		return linediff.MergeConflictingTexts(base, ours, theirs, markers)
+	default:
+		return linediff.MergeTexts(base, ours, theirs)
+	}
 }

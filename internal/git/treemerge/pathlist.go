@@ -10,17 +10,12 @@ type pathList struct {
 	isTruncated bool
 }
 
-func (l *pathList) addPath(path string) {
+// addPath calls getPath only if the list has room.
+func (l *pathList) addPath(getPath func() string) {
 	if l.byteCount >= MaxPathBytes {
 		l.isTruncated = true
 		return
 	}
+	path := getPath()
 	l.paths, l.byteCount = append(l.paths, path), l.byteCount+len(path)
-}
-
-func (l *pathList) addList(other pathList) {
-	l.isTruncated = l.isTruncated || other.isTruncated
-	for _, path := range other.paths {
-		l.addPath(path)
-	}
 }

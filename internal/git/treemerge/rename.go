@@ -1,90 +1,99 @@
 package treemerge
 
-import (
-	"context"
-	"path"
-	"slices"
+import "context"
 
-	"github.com/veltrane/packlog/internal/git/object"
-)
-
-// renameHazards holds the paths that merge cleanly by name, but that git
-// reports as conflicts or moves if it finds a rename.
-type renameHazards struct {
-	// deletedByBoth holds files that one side may have renamed.
-	deletedByBoth pathList
-	// removedByOurs and removedByTheirs hold additions of the other side to a directory that this side may have renamed.
-	removedByOurs, removedByTheirs pathList
-}
-
-func (h *renameHazards) addIfDirectoryIsRemoved(directoryPath, name string, directories versions) {
-	switch {
-	case directories.ours.isAbsent():
-		h.removedByOurs.addPath(path.Join(directoryPath, name))
-	case directories.theirs.isAbsent():
-		h.removedByTheirs.addPath(path.Join(directoryPath, name))
-	}
-}
-
-// checkRenameHazards makes a conflict of each hazard for which git may find a rename.
-func (m *merger) checkRenameHazards(ctx context.Context, roots versions) error {
-	hazards := m.renameHazards
-	hasDirectoryHazard := len(hazards.removedByOurs.paths)+len(hazards.removedByTheirs.paths) > 0
-	if len(hazards.deletedByBoth.paths) == 0 && !hasDirectoryHazard {
+// followRenames moves the versions of each renamed file to its new entry, and reports the conflicts of renames.
+func (m *merger) followRenames(ctx context.Context, root *directory) (err error) {
+	if !root.hasRelevantDeletion(ourSide) && !root.hasRelevantDeletion(theirSide) {
 		return nil
 	}
-	changes, err := m.listChanges(ctx, roots)
-	if err != nil {
-		return err
+	var sides [sideCount]*sideChanges
+	var sources []*changedEntry
+	destinationsBySource := map[*changedEntry][sideCount]*changedEntry{}
+	for side := range sides {
+		if sides[side], err = m.detectRenames(ctx, root, side); err != nil {
+			return err
+		}
+		for _, rename := range sides[side].detected.Files {
+			source := sides[side].entryByFile[rename.Source]
+			if !source.files.isChangedBy(getOtherSide(side)) { // A deletion and an addition give the same result.
+				continue
+			}
+			destinations, isListed := destinationsBySource[source]
+			if !isListed {
+				sources = append(sources, source)
+			}
+			destinations[side] = sides[side].entryByFile[rename.Destination]
+			destinations[side].parent.markRename()
+			destinationsBySource[source] = destinations
+		}
 	}
-	var mayDiffer bool
-	if hasDirectoryHazard {
-		mayDiffer, err = m.checkDirectoryHazards(ctx, changes)
-	} else {
-		mayDiffer, err = comparePairings(ctx, m.objects, changes)
+	if m.depth == 0 {
+		m.checkDirectoryRenames(sides)
 	}
-	if mayDiffer {
-		m.conflicts.addList(hazards.deletedByBoth)
+	for _, source := range sources {
+		if err := m.followRename(ctx, source, destinationsBySource[source]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// followRename takes the destination of source on each side, which is nil if that side has not renamed it.
+func (m *merger) followRename(ctx context.Context, source *changedEntry, destinations [sideCount]*changedEntry) error {
+	ours, theirs := destinations[ourSide], destinations[theirSide]
+	switch {
+	case theirs == nil:
+		return m.followRenameOfOneSide(ctx, source, ours, ourSide)
+	case ours == nil:
+		return m.followRenameOfOneSide(ctx, source, theirs, theirSide)
+	case ours == theirs:
+		ours.takeBase(source)
+		return nil
+	}
+	m.addConflict(source)
+	merged, _, err := m.mergeVersions(ctx, source, versions{
+		ourSide: ours.files[ourSide], theirSide: theirs.files[theirSide], mergeBase: source.files[mergeBase],
+	})
+	ours.files[ourSide], theirs.files[theirSide] = merged, merged
+	return err
+}
+
+func (m *merger) followRenameOfOneSide(ctx context.Context, source, destination *changedEntry, side int) error {
+	otherSide := getOtherSide(side)
+	switch other := source.files[otherSide]; {
+	case other.isAbsent():
+		m.addConflict(source)
+		if destination.files[otherSide].isAbsent() {
+			destination.files[side] = source.files[mergeBase]
+		}
+	case other.mode.IsRegularFile() != destination.files[side].mode.IsRegularFile():
+		// The other side has deleted the file, and added one of another type at its path.
+		destination.takeBase(source)
+	case destination.files[otherSide].isAbsent():
+		destination.takeBase(source)
+		destination.files[otherSide], source.files[otherSide] = other, version{}
+	default:
+		return m.followRenameOntoAddition(ctx, source, destination, side)
+	}
+	return nil
+}
+
+// followRenameOntoAddition merges the renamed file first. The result is side's version of a file that both sides added.
+func (m *merger) followRenameOntoAddition(ctx context.Context, source, destination *changedEntry, side int) error {
+	isCommonAddition := destination.files[ourSide] == destination.files[theirSide]
+	source.files[side] = destination.files[side]
+	merged, isClean, err := m.mergeVersions(ctx, source, source.files)
+	if !isClean {
+		m.addConflict(destination)
+	}
+	source.files, destination.files[side] = versions{}, merged
+	if isCommonAddition { // Git has decided to take our version before it searches for renames.
+		destination.files[theirSide] = destination.files[ourSide]
 	}
 	return err
 }
 
-// checkDirectoryHazards does not repeat git's search for renamed directories, which has more sources and breaks ties
-// in another order. It assumes a rename if any source of that search equals or resembles an addition.
-func (m *merger) checkDirectoryHazards(ctx context.Context, changes *changeList) (mayHaveRename bool, err error) {
-	for side, additions := range [sideCount]pathList{m.renameHazards.removedByOurs, m.renameHazards.removedByTheirs} {
-		sources := changes.commonSources
-		if len(additions.paths) > 0 {
-			sources = slices.Concat(
-				slices.DeleteFunc(slices.Clone(sources), func(file *changedFile) bool { return file.directory.isRemoved[side] }),
-				slices.DeleteFunc(slices.Clone(changes.sources[side]), func(file *changedFile) bool { return !file.directory.isRemoved[side] }))
-		}
-		isFound, err := hasRenameCandidate(ctx, m.objects, sources, changes.destinations[side])
-		if err != nil {
-			return false, err
-		}
-		if isFound {
-			mayHaveRename = true
-			m.conflicts.addList(additions)
-		}
-	}
-	return mayHaveRename, nil
-}
-
-// hasRenameCandidate reports whether any version of git could pair one of sources with one of destinations.
-// It assumes so above maxComparisonCount.
-func hasRenameCandidate(ctx context.Context, objects Objects, sources, destinations []*changedFile) (isFound bool, err error) {
-	sourceIDs := map[object.ID]bool{}
-	for _, source := range sources {
-		sourceIDs[source.id] = true
-	}
-	comparisonCount := int64(len(sources)) * int64(len(destinations))
-	isFound = comparisonCount > maxComparisonCount || slices.ContainsFunc(destinations, func(file *changedFile) bool { return sourceIDs[file.id] })
-	if isFound || comparisonCount == 0 {
-		return isFound, nil
-	}
-	// A partial span can only raise a score.
-	scorer := &similarityScorer{objects: objects}
-	err = scorer.scoreAllPairs(ctx, sources, destinations, func(_ *changedFile, _, score int) { isFound = isFound || score >= minRenameScore })
-	return isFound, err
+func (e *changedEntry) takeBase(source *changedEntry) {
+	e.files[mergeBase], e.hasMovedBase, source.files[mergeBase] = source.files[mergeBase], true, version{}
 }

@@ -21,8 +21,8 @@ func (s *Stage) OpenBlob(ctx context.Context, id object.ID) (io.ReadCloser, erro
 	return content, err
 }
 
-// PrefetchBlobs loads the stored blobs of ids in parallel.
-func (s *Stage) PrefetchBlobs(ctx context.Context, ids []object.ID) error {
+// PrefetchObjects loads the stored objects of ids in parallel.
+func (s *Stage) PrefetchObjects(ctx context.Context, ids []object.ID) error {
 	return s.stored.Prefetch(ctx, ids)
 }
 

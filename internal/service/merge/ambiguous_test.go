@@ -20,7 +20,8 @@ func newLetterFile(letters string) files {
 }
 
 // Git 2.56 compares a group of changed lines again after it has moved the group, and git 2.39 does not.
-func TestMergeThatDependsOnGitsVersionConflicts(t *testing.T) {
+func TestMergeThatDependsOnGitsVersionFollowsTheReference(t *testing.T) {
+	requireReferenceGit(t)
 	tests := [][3]string{{"aaaaa", "aaabaaaa", "aaa"}, {"abaabaab", "abaaaabaab", "abaaaabaaabba"}}
 	var history historyWriter
 	for _, sides := range tests {
@@ -28,8 +29,9 @@ func TestMergeThatDependsOnGitsVersionConflicts(t *testing.T) {
 	}
 	comparison := newMergeComparison(t, history.createRepository(t))
 	for _, sides := range tests {
-		assert.Equal(t, []string{"a"}, comparison.compareBranches(t, sides[0]).Paths, sides)
+		comparison.compareBranches(t, sides[0])
 	}
+	assert.EqualValues(t, 1, comparison.gitCleanCount.Load())
 }
 
 // compareDrawnMerges gives both sides a common change, and then each its own.
@@ -49,6 +51,7 @@ func compareDrawnMerges(t *testing.T, drawBase func(*rand.Rand) files, drawChang
 }
 
 func TestMergesOfRepetitiveTextAgreeWithGit(t *testing.T) {
+	requireReferenceGit(t)
 	t.Parallel()
 	drawBinaryLines := func(random *rand.Rand, count int) (lines []string) {
 		for range count {
@@ -63,6 +66,26 @@ func TestMergesOfRepetitiveTextAgreeWithGit(t *testing.T) {
 		start := random.IntN(len(lines) + 1)
 		lines = slices.Replace(lines, start, min(start+random.IntN(3), len(lines)), drawBinaryLines(random, random.IntN(4))...)
 		return files{"a": strings.Join(lines, "")}
+	})
+}
+
+// No line of these texts is rare, so git compares them by Myers' algorithm. A union merge shows each hunk in its result.
+func TestUnionMergesOfLongRepetitiveTextAgreeWithGit(t *testing.T) {
+	requireReferenceGit(t)
+	t.Parallel()
+	compareDrawnMerges(t, func(random *rand.Rand) files {
+		return files{".gitattributes": "* merge=union", "a": strings.Join(drawLines(random, 200<<random.IntN(9)), "")}
+	}, func(random *rand.Rand, base files) files {
+		changed, lines := maps.Clone(base), slices.Collect(strings.Lines(base["a"]))
+		for range 1 << random.IntN(9) {
+			start, added := random.IntN(len(lines)+1), drawLines(random, random.IntN(6))
+			for range max(random.IntN(60)-45, 0) {
+				added = slices.Insert(added, random.IntN(len(added)+1), fmt.Sprintln(random.Uint32()))
+			}
+			lines = slices.Replace(lines, start, min(start+random.IntN(6), len(lines)), added...)
+		}
+		changed["a"] = strings.Join(lines, "")
+		return changed
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/veltrane/packlog/internal/git/gitattributes"
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/treemerge"
 	"github.com/veltrane/packlog/internal/repository/odb"
@@ -84,16 +85,17 @@ func (m *commitMerger) mergeIntoCommit(ctx context.Context, ours, theirs object.
 }
 
 func (m *commitMerger) mergeIntoHead(ctx context.Context, ours mergeHead, theirs object.ID) (mergedTree, error) {
-	merged, err := m.mergeRecursively(ctx, ours, theirs, new(maxMergeBaseCount))
-	if errors.Is(err, treemerge.ErrTooLarge) {
+	merged, err := m.mergeRecursively(ctx, ours, theirs, treemerge.Input{Checkout: ours.tree}, new(maxMergeBaseCount))
+	if errors.Is(err, treemerge.ErrTooLarge) || errors.Is(err, gitattributes.ErrTooLarge) {
 		merged, err = newConflict(err.Error()), nil
 	}
 	return merged, cmp.Or(err, m.stage.releaseReads())
 }
 
-// mergeRecursively merges several merge bases with each other first, as git does. Git
-// continues with conflict markers if that fails, and this reports a conflict.
-func (m *commitMerger) mergeRecursively(ctx context.Context, ours mergeHead, theirs object.ID, remainingBaseCount *int) (mergedTree, error) {
+// mergeRecursively merges several merge bases with each other first, as git does. It sets the trees of input.
+func (m *commitMerger) mergeRecursively(
+	ctx context.Context, ours mergeHead, theirs object.ID, input treemerge.Input, remainingBaseCount *int,
+) (mergedTree, error) {
 	bases, err := m.walker.FindMergeBases(ctx, ours.chain, theirs)
 	*remainingBaseCount -= len(bases)
 	switch err = cmp.Or(err, m.chargeCommitGraph()); {
@@ -111,23 +113,26 @@ func (m *commitMerger) mergeRecursively(ctx context.Context, ours mergeHead, the
 	if err != nil {
 		return mergedTree{}, err
 	}
+	innerInput := treemerge.Input{Checkout: input.Checkout, Depth: input.Depth + 1}
 	for _, other := range bases[1:] {
-		merged, err := m.mergeRecursively(ctx, base, other, remainingBaseCount)
+		merged, err := m.mergeRecursively(ctx, base, other, innerInput, remainingBaseCount)
 		if err != nil || merged.status == repostate.Conflict {
 			merged.Reason = "the merge bases conflict with each other"
 			return merged, err
 		}
 		base.addCommit(merged.tree, revwalk.UnstoredCommit{SecondParent: other}) // Git's virtual commit has time 0.
 	}
-	return m.mergeTrees(ctx, base.tree, ours.tree, theirs)
+	input.Base, input.Ours = base.tree, ours.tree
+	return m.mergeTrees(ctx, input, theirs)
 }
 
-func (m *commitMerger) mergeTrees(ctx context.Context, baseTree, ourTree, theirs object.ID) (mergedTree, error) {
+func (m *commitMerger) mergeTrees(ctx context.Context, input treemerge.Input, theirs object.ID) (mergedTree, error) {
 	theirHead, err := m.readHead(ctx, theirs)
 	if err != nil {
 		return mergedTree{}, err
 	}
-	result, err := treemerge.MergeTrees(ctx, m.stage, baseTree, ourTree, theirHead.tree)
+	input.Theirs = theirHead.tree
+	result, err := treemerge.MergeTrees(ctx, m.stage, input)
 	if len(result.Conflicts) > 0 {
 		return mergedTree{status: repostate.Conflict, Conflict: Conflict{Paths: result.Conflicts}, isTruncated: result.IsTruncated}, err
 	}

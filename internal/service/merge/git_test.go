@@ -22,10 +22,15 @@ import (
 	"github.com/veltrane/packlog/internal/service/merge"
 )
 
+// ignoredConflictMessage is the one conflict after which git may exit with status 0. Its tree then has markers, or lacks an edit.
+const ignoredConflictMessage = "CONFLICT (rename involved in collision)"
+
 // mergeComparison counts how packlog's merges differ from those of "git merge-tree".
 type mergeComparison struct {
 	git     gittest.Git
 	objects func() *odb.Snapshot
+	// isReferenceGit means that no difference is allowed.
+	isReferenceGit bool
 	// extraConflictCount counts the merges that only git finds clean.
 	mergeCount, gitCleanCount, extraConflictCount atomic.Int64
 }
@@ -34,22 +39,47 @@ func newMergeComparison(t *testing.T, git gittest.Git) *mergeComparison {
 	repo := startNode(t, exportBranches(t, git)(t)).Repositories.Open(testRepository)
 	state, err := repo.Log.ReadState(t.Context(), repolog.Fresh)
 	require.NoError(t, err)
-	return &mergeComparison{git: git, objects: func() *odb.Snapshot { return repo.OpenObjects(state) }}
+	return &mergeComparison{
+		git: git, isReferenceGit: isReferenceGit(t), objects: func() *odb.Snapshot { return repo.OpenObjects(state) },
+	}
+}
+
+// isReferenceGit reports whether git has at least the version whose merges packlog reproduces.
+func isReferenceGit(t *testing.T) bool {
+	var major, minor int
+	_, err := fmt.Sscanf(gittest.Git{Directory: t.TempDir()}.Run(t, "", "version"), "git version %d.%d", &major, &minor)
+	require.NoError(t, err)
+	return slices.Compare([]int{major, minor}, []int{2, 56}) >= 0
+}
+
+func requireReferenceGit(t *testing.T) {
+	if !isReferenceGit(t) {
+		t.Skip("requires git 2.56 or later")
+	}
 }
 
 // compareMerge requires a clean result to be git's, and returns the conflict otherwise.
 func (c *mergeComparison) compareMerge(t *testing.T, ours, theirs object.ID) merge.Conflict {
+	hadFailed := t.Failed()
 	tree, conflict, err := merge.MergeCommits(t.Context(), c.objects(), ours, theirs)
 	require.NoError(t, err)
-	output, _, gitErr := c.git.TryRun(t, "", "merge-tree", "--write-tree", ours.String(), theirs.String())
+	arguments := []string{"merge-tree", "--write-tree", ours.String(), theirs.String()}
+	if c.isReferenceGit {
+		arguments = slices.Insert(arguments, 0, "--attr-source="+ours.String())
+	}
+	output, _, gitErr := c.git.TryRun(t, "", arguments...)
 	c.mergeCount.Add(1)
 	if gitErr == nil {
 		c.gitCleanCount.Add(1)
 	}
 	if !tree.IsZero() {
 		assert.Equal(t, tree.String()+"\n", output, "merge of %s and %s", ours, theirs)
-	} else if gitErr == nil {
+	} else if gitErr == nil && !strings.Contains(c.git.Run(t, "", slices.Insert(arguments, len(arguments)-2, "--messages")...), ignoredConflictMessage) {
 		c.extraConflictCount.Add(1)
+		assert.False(t, c.isReferenceGit, "git merges %s and %s, got the conflict %+v", ours, theirs, conflict)
+	}
+	if t.Failed() && !hadFailed {
+		t.Log(c.git.Run(t, "", "log", "--raw", "--diff-merges=first-parent", "--format=%s", ours.String(), theirs.String()), output)
 	}
 	return conflict
 }
@@ -77,21 +107,23 @@ func TestEachKindOfMergeAgreesWithGit(t *testing.T) {
 		base, ours, theirs files
 		expectedConflicts  string
 	}{
-		"lines":                    {files{"d/a": text}, files{"d/a": firstChanged}, files{"d/a": lastChanged}, ""},
-		"mode-and-content":         {files{"a": text}, files{"a": "100755:" + text}, files{"a": lastChanged}, ""},
-		"everything-deleted":       {files{"d/a": "a", "d/b": "b"}, files{"d/a": "a"}, files{"d/b": "b"}, ""},
-		"same-rename":              {files{"a": text, "b": "b"}, files{"c": text, "b": "x"}, files{"c": text, "b": "b"}, ""},
-		"same-rename-and-deletion": {files{"a": text, "b": "b"}, files{"c": text, "b": "b"}, files{"c": text}, ""},
-		"file-becomes-directory":   {files{"a": "a", "b": "b"}, files{"a/c": "c", "b": "b"}, files{"a": "a", "b": "x"}, ""},
-		"same-line":                {files{"a": "a"}, files{"a": "x"}, files{"a": "y"}, "a"},
-		"added-twice":              {files{}, files{"d/a": "x"}, files{"d/a": "y"}, "d/a"},
-		"changed-and-deleted":      {files{"d/a": "a"}, files{}, files{"d/a": "y"}, "d/a"},
-		"file-and-directory":       {files{}, files{"a": "x"}, files{"a/b": "y"}, "a"},
-		"symbolic-link":            {files{"a": text}, files{"a": "120000:" + firstChanged}, files{"a": lastChanged}, "a"},
-		"binary":                   {files{"a": text + "\x00"}, files{"a": firstChanged + "\x00"}, files{"a": text + "\x00y"}, "a"},
-		"renamed-and-deleted":      {files{"d/a": text, "d/b": "b"}, files{"c": text, "d/b": "b"}, files{"d/b": "b"}, "d/a"},
-		"renamed-twice":            {files{"a": text}, files{"b": text}, files{"c": text}, "a"},
-		"into-a-renamed-directory": {files{"d/a": text}, files{"e/a": text}, files{"d/a": text, "d/b": "b"}, "d/b"},
+		"lines":                          {files{"d/a": text}, files{"d/a": firstChanged}, files{"d/a": lastChanged}, ""},
+		"mode-and-content":               {files{"a": text}, files{"a": "100755:" + text}, files{"a": lastChanged}, ""},
+		"everything-deleted":             {files{"d/a": "a", "d/b": "b"}, files{"d/a": "a"}, files{"d/b": "b"}, ""},
+		"same-rename":                    {files{"a": text, "b": "b"}, files{"c": text, "b": "x"}, files{"c": text, "b": "b"}, ""},
+		"same-rename-and-deletion":       {files{"a": text, "b": "b"}, files{"c": text, "b": "b"}, files{"c": text}, ""},
+		"file-becomes-directory":         {files{"a": "a", "b": "b"}, files{"a/c": "c", "b": "b"}, files{"a": "a", "b": "x"}, ""},
+		"renamed-and-changed":            {files{"a": text}, files{"b": firstChanged}, files{"a": lastChanged}, ""},
+		"changed-in-a-renamed-directory": {files{"d/a": text}, files{"e/a": text}, files{"d/a": lastChanged}, ""},
+		"same-line":                      {files{"a": "a"}, files{"a": "x"}, files{"a": "y"}, "a"},
+		"added-twice":                    {files{}, files{"d/a": "x"}, files{"d/a": "y"}, "d/a"},
+		"changed-and-deleted":            {files{"d/a": "a"}, files{}, files{"d/a": "y"}, "d/a"},
+		"file-and-directory":             {files{}, files{"a": "x"}, files{"a/b": "y"}, "a"},
+		"symbolic-link":                  {files{"a": text}, files{"a": "120000:" + firstChanged}, files{"a": lastChanged}, "a"},
+		"binary":                         {files{"a": text + "\x00"}, files{"a": firstChanged + "\x00"}, files{"a": text + "\x00y"}, "a"},
+		"renamed-and-deleted":            {files{"d/a": text, "d/b": "b"}, files{"c": text, "d/b": "b"}, files{"d/b": "b"}, "d/a"},
+		"renamed-twice":                  {files{"a": text}, files{"b": text}, files{"c": text}, "a"},
+		"into-a-renamed-directory":       {files{"d/a": text}, files{"e/a": text}, files{"d/a": text, "d/b": "b"}, "d/b"},
 	}
 	var history historyWriter
 	for name, test := range tests {

@@ -92,6 +92,8 @@ type meteredStage struct {
 	chargedBytes int64
 	// treeBytes is the size of the trees that the current source has read, and maxTextSize that of its largest text.
 	treeBytes, maxTextSize int64
+	// tableBytes is what the merge of the current source has charged itself.
+	tableBytes int64
 }
 
 func newMeteredStage(objects *odb.Snapshot, memory *memoryAccount) *meteredStage {
@@ -124,9 +126,14 @@ func (s *meteredStage) ReadBlob(ctx context.Context, id object.ID, maxSize int64
 	return content, true, errors.Join(err, ctx.Err())
 }
 
+func (s *meteredStage) ChargeMemory(byteCount int64) error {
+	s.tableBytes += byteCount
+	return s.updateCharge()
+}
+
 // releaseReads keeps only the charge for the new objects.
 func (s *meteredStage) releaseReads() error {
-	s.treeBytes, s.maxTextSize = 0, 0
+	s.treeBytes, s.maxTextSize, s.tableBytes = 0, 0, 0
 	return s.updateCharge()
 }
 
@@ -137,7 +144,7 @@ func (s *meteredStage) updateCharge() error {
 		return errTooLarge
 	}
 	// The estimate is an upper bound, so a merge is refused only if the texts themselves exceed the limit.
-	otherBytes := stagedBytes + memoryPerTreeByte*s.treeBytes - s.chargedBytes
+	otherBytes := stagedBytes + memoryPerTreeByte*s.treeBytes + s.tableBytes - s.chargedBytes
 	estimate := min(otherBytes+sideCount*linediff.EstimateMemory(s.maxTextSize), s.memory.getRemainingBytes())
 	addedBytes := max(otherBytes+sideCount*s.maxTextSize, estimate)
 	err := s.memory.chargeMemory(addedBytes)

@@ -125,7 +125,8 @@ func TestLargeEditedRenamesAgreeWithGit(t *testing.T) {
 }
 
 // Git 2.56 counts a last line without a newline, and git 2.39 does not. That line decides which source is the most similar.
-func TestRenameThatDependsOnGitsVersionConflicts(t *testing.T) {
+func TestRenameThatDependsOnGitsVersionFollowsTheReference(t *testing.T) {
+	requireReferenceGit(t)
 	lastLine := strings.Repeat("x", 20)
 	added := generateSimilarText("new", 20) + lastLine
 	contents := []string{generateSimilarText("other", 18) + lastLine, generateSimilarText("other", 19)}
@@ -135,7 +136,7 @@ func TestRenameThatDependsOnGitsVersionConflicts(t *testing.T) {
 	}
 	comparison := newMergeComparison(t, history.createRepository(t))
 	for index := range contents {
-		assert.NotZero(t, comparison.compareBranches(t, strconv.Itoa(index)), index)
+		comparison.compareBranches(t, strconv.Itoa(index))
 	}
 	assert.EqualValues(t, 1, comparison.gitCleanCount.Load())
 }

@@ -32,7 +32,8 @@ func (m *commitMerger) prefetchSources(ctx context.Context, tip object.ID, reque
 	for _, trees := range merges {
 		group.Go(panicguard.Wrap(func() error {
 			stage := newMeteredStage(m.objects, m.stage.memory)
-			_, err := treemerge.MergeTrees(ctx, blobPrefetcher{stage, m.objects}, trees.Base, trees.Ours, trees.Theirs)
+			input := treemerge.Input{Base: trees.Base, Ours: trees.Ours, Theirs: trees.Theirs, Checkout: trees.Ours}
+			_, err := treemerge.MergeTrees(ctx, blobPrefetcher{stage, m.objects}, input)
 			stage.memory.refundMemory(stage.chargedBytes)
 			return err
 		}))
@@ -50,7 +51,7 @@ func (p blobPrefetcher) ReadBlob(ctx context.Context, id object.ID, _ int64) (co
 	return nil, true, p.objects.Prefetch(ctx, []object.ID{id})
 }
 
-// OpenBlob ends the prefetch, because only the last step of a merge streams blobs.
+// OpenBlob ends the prefetch, because the search for similar files would take as long as in the merge.
 func (blobPrefetcher) OpenBlob(context.Context, object.ID) (io.ReadCloser, error) {
 	return nil, errors.ErrUnsupported
 }

@@ -1,4 +1,4 @@
-package treemerge
+package renames
 
 import (
 	"bufio"
@@ -45,26 +45,26 @@ func computeScore(sourceSize, destinationSize, sharedBytes int64) int {
 // similarityScorer measures similarity as git does. Its memory does not depend on the sizes of the files.
 type similarityScorer struct {
 	objects Objects
-	// omitsPartialSpan ignores the bytes after the last complete span, as git 2.39 does and git 2.56 does not.
-	omitsPartialSpan bool
-	// hasPartialSpan means that a file which was read has such bytes.
-	hasPartialSpan bool
+	// classifyText is that of the Changes.
+	classifyText func(context.Context, *File, bool) (bool, error)
 }
 
 // visitFingerprints calls visit for each of files, in order.
-func (s *similarityScorer) visitFingerprints(ctx context.Context, files []*changedFile, visit func(index int, content fingerprint) error) error {
+func (s *similarityScorer) visitFingerprints(
+	ctx context.Context, files []*File, visit func(index int, content fingerprint) error,
+) error {
 	ids := make([]object.ID, 0, prefetchBatchSize)
 	for index, file := range files {
 		if index%prefetchBatchSize == 0 {
 			ids = ids[:0]
 			for _, next := range files[index:min(index+prefetchBatchSize, len(files))] {
-				ids = append(ids, next.id)
+				ids = append(ids, next.ID)
 			}
-			if err := s.objects.PrefetchBlobs(ctx, slices.DeleteFunc(ids, object.ID.IsZero)); err != nil {
+			if err := s.objects.PrefetchObjects(ctx, slices.DeleteFunc(ids, object.ID.IsZero)); err != nil {
 				return err
 			}
 		}
-		content, err := s.readFingerprint(ctx, file.version)
+		content, err := s.readFingerprint(ctx, file)
 		if err != nil {
 			return err
 		}
@@ -76,11 +76,11 @@ func (s *similarityScorer) visitFingerprints(ctx context.Context, files []*chang
 }
 
 // readFingerprint returns the zero value for a symbolic link or a submodule, which is similar to nothing.
-func (s *similarityScorer) readFingerprint(ctx context.Context, file version) (fingerprint, error) {
-	if err := ctx.Err(); err != nil || !file.mode.IsRegularFile() {
+func (s *similarityScorer) readFingerprint(ctx context.Context, file *File) (fingerprint, error) {
+	if err := ctx.Err(); err != nil || !file.Mode.IsRegularFile() {
 		return fingerprint{}, err
 	}
-	stream, err := s.objects.OpenBlob(ctx, file.id)
+	stream, err := s.objects.OpenBlob(ctx, file.ID)
 	if err != nil {
 		return fingerprint{}, err
 	}
@@ -91,14 +91,18 @@ func (s *similarityScorer) readFingerprint(ctx context.Context, file version) (f
 		return fingerprint{}, err
 	}
 	hasher := &spanHasher{fingerprint: fingerprint{spanLengths: map[uint32]uint32{}}, isText: bytes.IndexByte(prefix, 0) < 0}
+	if s.classifyText != nil {
+		if hasher.isText, err = s.classifyText(ctx, file, hasher.isText); err != nil {
+			return fingerprint{}, err
+		}
+	}
 	if _, err := reader.WriteTo(hasher); err != nil {
 		return fingerprint{}, err
 	}
 	if hasher.hasPendingReturn {
 		hasher.addByte('\r')
 	}
-	s.hasPartialSpan = s.hasPartialSpan || hasher.spanLength > 0
-	if hasher.spanLength > 0 && !s.omitsPartialSpan {
+	if hasher.spanLength > 0 {
 		hasher.endSpan()
 	}
 	return hasher.fingerprint, nil
@@ -137,17 +141,14 @@ func (h *spanHasher) endSpan() {
 	h.spanHash, h.spanLength = 0, 0
 }
 
-// scorePairs returns the score of each of pairs, which may have duplicates.
-func (s *similarityScorer) scorePairs(ctx context.Context, pairs []filePair) (map[filePair]int, error) {
-	scores := map[filePair]int{}
-	var files []*changedFile
+// scorePairs returns the score of each of pairs.
+func (s *similarityScorer) scorePairs(ctx context.Context, pairs []Rename) (scores []int, err error) {
+	var files []*File
 	for _, pair := range pairs {
-		if _, isListed := scores[pair]; !isListed {
-			scores[pair], files = 0, append(files, pair.source, pair.destination)
-		}
+		files = append(files, pair.Source, pair.Destination)
 	}
 	var source fingerprint
-	return scores, s.visitFingerprints(ctx, files, func(index int, content fingerprint) error {
+	err = s.visitFingerprints(ctx, files, func(index int, content fingerprint) error {
 		if index%2 == 0 {
 			source = content
 			return nil
@@ -156,18 +157,21 @@ func (s *similarityScorer) scorePairs(ctx context.Context, pairs []filePair) (ma
 		for hash, length := range content.spanLengths {
 			sharedBytes += int64(min(length, source.spanLengths[hash]))
 		}
-		scores[filePair{files[index-1], files[index]}] = computeScore(source.size, content.size, sharedBytes)
+		scores = append(scores, computeScore(source.size, content.size, sharedBytes))
 		return nil
 	})
+	return scores, err
 }
 
 // scoreAllPairs calls visit for each source and destination. For one destination, it visits the sources in order.
 // It reads the destinations once for each spanIndex that the sources fill.
-func (s *similarityScorer) scoreAllPairs(ctx context.Context, sources, destinations []*changedFile, visit func(source *changedFile, destinationIndex, score int)) error {
+func (s *similarityScorer) scoreAllPairs(
+	ctx context.Context, sources, destinations []*File, visit func(source *File, destinationIndex, score int),
+) error {
 	var ids []object.ID
 	for _, file := range slices.Concat(sources, destinations) {
-		if file.mode.IsRegularFile() {
-			ids = append(ids, file.id)
+		if file.Mode.IsRegularFile() {
+			ids = append(ids, file.ID)
 		}
 	}
 	sizes, err := s.objects.ReadSizes(ctx, ids)
@@ -193,15 +197,15 @@ func (s *similarityScorer) scoreAllPairs(ctx context.Context, sources, destinati
 
 // maskUnmatchedSizes returns files with an absent file, which is not read, in place of each whose size
 // is not within a factor of two of any of others. All scores of such a file are zero.
-func maskUnmatchedSizes(files, others []*changedFile, sizes map[object.ID]int64) []*changedFile {
+func maskUnmatchedSizes(files, others []*File, sizes map[object.ID]int64) []*File {
 	otherSizes := make([]int64, len(others))
 	for index, other := range others {
-		otherSizes[index] = sizes[other.id]
+		otherSizes[index] = sizes[other.ID]
 	}
 	slices.Sort(otherSizes)
-	masked, absentFile := slices.Clone(files), &changedFile{}
+	masked, absentFile := slices.Clone(files), &File{}
 	for index, file := range files {
-		size := sizes[file.id]
+		size := sizes[file.ID]
 		if first, _ := slices.BinarySearch(otherSizes, (size+1)/2); first == len(otherSizes) || otherSizes[first] > 2*size {
 			masked[index] = absentFile
 		}

@@ -1,0 +1,53 @@
+package treemerge
+
+import (
+	"context"
+
+	"github.com/veltrane/packlog/internal/git/gitattributes"
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/renames"
+)
+
+// memoryPerRuleByte covers the parsed form of a .gitattributes file.
+const memoryPerRuleByte = 32
+
+// mergeDriver is one of git's built-in ways to merge the contents of a file.
+type mergeDriver uint8
+
+const (
+	textDriver mergeDriver = iota
+	binaryDriver
+	unionDriver
+)
+
+// readMergeDriver returns textDriver for a custom driver, as git does if its configuration lacks that driver.
+func (m *merger) readMergeDriver(ctx context.Context, filePath string) (mergeDriver, error) {
+	rules, err := m.attributes.ReadRules(ctx, filePath)
+	switch value := rules.GetValue(filePath, "merge"); {
+	case value.State == gitattributes.Unset || value.Text == "binary":
+		return binaryDriver, err
+	case value.Text == "union":
+		return unionDriver, err
+	default:
+		return textDriver, err
+	}
+}
+
+// classifyText applies the attribute diff, which decides whether line endings count for similarity.
+func (m *merger) classifyText(ctx context.Context, file *renames.File, isText bool) (bool, error) {
+	filePath := file.GetPath()
+	rules, err := m.attributes.ReadRules(ctx, filePath)
+	state := rules.GetValue(filePath, "diff").State
+	return state == gitattributes.Set || isText && state != gitattributes.Unset, err
+}
+
+// attributeReader is a gitattributes.Objects that charges the memory of the rules.
+type attributeReader struct{ Objects }
+
+func (r attributeReader) ReadBlob(ctx context.Context, id object.ID) ([]byte, error) {
+	content, _, err := r.Objects.ReadBlob(ctx, id, gitattributes.MaxTotalSize)
+	if err != nil {
+		return nil, err
+	}
+	return content, r.ChargeMemory(memoryPerRuleByte * int64(len(content)))
+}
