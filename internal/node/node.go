@@ -82,6 +82,7 @@ func New(store objstore.Store, options Options) (*Node, error) {
 	n.Repositories = repository.NewManager(n.Logs, objects, options.Repositories)
 	n.Maintainer = n.newMaintainer(options.Maintenance, logger)
 	n.Advertisements = advertise.NewCache(cmp.Or(options.AdvertisementCacheSize, defaultAdvertisementCacheSize))
+	options.Ingest.Clock = n.Clock
 	n.Ingester = ingest.NewService(options.Ingest)
 	n.ReceivePack = receivepack.NewService(n.Ingester, n.Advertisements)
 	if packs := options.ClonePacks; packs.Signer != nil {

@@ -35,8 +35,6 @@ type recentPushes struct {
 	// slots is ordered oldest first.
 	slots     []recentSlot
 	pushCount int
-	// mergeRaces is the exception: it is modified in place.
-	mergeRaces mergeRaces
 }
 
 func hashRefName(name string) uint32 { return uint32(maphash.String(refNameSeed, name)) }
@@ -57,7 +55,6 @@ func newRecentSlot(record *repostate.Record) recentSlot {
 }
 
 func (r *recentPushes) addRecord(record *repostate.Record, refCount int) {
-	r.mergeRaces = r.mergeRaces.addRecord(record)
 	if added := newRecentSlot(record); len(added.packs) > 0 {
 		r.slots, r.pushCount = append(r.slots, added), r.pushCount+len(added.packs)
 	}

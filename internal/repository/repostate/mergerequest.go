@@ -19,7 +19,7 @@ type MergeRequest struct {
 	Credential *MergeCredential `cbor:"8,keyasint,omitempty"`
 	// Results, unless empty, is the answer to every copy: no source changes the ref as it was at ObservedSlot.
 	Results []MergeResult `cbor:"9,keyasint,omitempty"`
-	// Decided, if not nil, is a first copy with Results, and replaces the other fields. Those are for release 0.2.0, which ignores it.
+	// Decided, if not nil, replaces the other fields. Release 0.3.0 stored a first copy with Results in this way.
 	Decided *MergeRequest `cbor:"10,keyasint,omitempty"`
 }
 

@@ -82,9 +82,6 @@ func (t *transaction) indexWithAdmission(ctx context.Context, source completePac
 		}
 		t.graph = nil // A waiting push has no memory for it.
 		t.startPhase(ctx, trace.PhaseQueue)
-		if !class.isSmall {
-			t.yieldBeforeAdmission(ctx)
-		}
 		t.classMemory = class.memory + class.extraGraphMemory
 		if err := t.reservation.Reserve(classContext, t.classMemory, admission.Pushes); err != nil {
 			return nil, err

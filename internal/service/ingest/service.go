@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/trace"
 	"github.com/veltrane/packlog/internal/repository"
 	"github.com/veltrane/packlog/internal/repository/commit"
@@ -22,6 +23,8 @@ import (
 // Options configures a Service. The zero value is valid.
 type Options struct {
 	Limits Limits
+	// Clock follows the store's clock. Nil selects the system clock.
+	Clock *objstore.Clock
 	// SpoolDirectory holds the temporary files of large packs; empty selects os.TempDir.
 	SpoolDirectory string
 	// MaxIndexMemory limits the inflated objects that one push holds; 0 selects 256 MiB.
@@ -39,6 +42,7 @@ type Service struct {
 func NewService(options Options) *Service {
 	options.Limits.applyDefaults()
 	options.MaxIndexMemory = cmp.Or(options.MaxIndexMemory, pack.DefaultMemoryLimit)
+	options.Clock = cmp.Or(options.Clock, new(objstore.Clock))
 	if options.OnPhase == nil {
 		options.OnPhase = func(trace.Phase, time.Duration) {}
 	}
@@ -69,8 +73,6 @@ type Request struct {
 	Configure *repostate.Configure
 	// Merges is that of the repostate.Operation.
 	Merges *repostate.MergeBatch
-	// LogsStaleVerdict submits the push even if validation finds it stale, so that every instance sees the lost race.
-	LogsStaleVerdict bool
 	// Pack is a git pack, possibly thin, or nil. It need not end after the pack.
 	// One that has arrived in full should be an io.ReaderAt with a Size method, which saves a copy.
 	Pack io.Reader
@@ -116,14 +118,7 @@ func (s *Service) Push(ctx context.Context, repo *repository.Repository, request
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	transaction := s.newTransaction(ctx, repo, request)
-	if request.Merges == nil {
-		repo.Log.YieldToMerges(ctx, request.Updates)
-		transaction.mustCheckMergeNotice = !repo.Log.YieldToMergeNotice(ctx, request.Updates)
-	}
 	result, err = transaction.commitPush(ctx)
-	if merges := request.Merges; merges != nil && len(merges.Outcomes) > 0 && result.Verdict.Code == repostate.Stale {
-		repo.Log.SubmitMergeNotice(request.Actor, request.Updates[0], merges.Outcomes[0].RequestID)
-	}
 	if rejection, found := errors.AsType[*rejectionError](err); found {
 		result, err = repolog.Result{Verdict: rejection.verdict}, nil
 	}

@@ -44,8 +44,6 @@ type transaction struct {
 	tipTypes   map[object.ID]object.Type
 	phase      trace.Phase
 	phaseStart time.Time
-	// mustCheckMergeNotice means that the push has found no notice yet. Validation may load a newer state.
-	mustCheckMergeNotice bool
 }
 
 func (s *Service) newTransaction(ctx context.Context, repo *repository.Repository, request Request) *transaction {
@@ -93,7 +91,7 @@ func (t *transaction) preparePush(ctx context.Context, minState *repostate.State
 	if (t.upload == nil || t.upload.size <= maxUnadmittedSize) && len(t.request.Updates) <= maxSmallItemCount {
 		t.reservation.Release()
 	}
-	if err := t.yieldAfterValidation(ctx); err != nil {
+	if err := t.waitForReservedRefs(ctx); err != nil {
 		return commit.Upload{}, err
 	}
 	t.startPhase(ctx, trace.PhaseCommit)
@@ -146,8 +144,7 @@ func (t *transaction) evaluateOnBasis() error {
 	var verdict repostate.Verdict
 	missing := state.ReadRefs(func(refs repostate.RefView) { verdict = refs.EvaluateOperation(&operation) })
 	t.repo.Log.PrefetchRefs(missing)
-	isLeftToLog := verdict.Code == repostate.Revalidate || verdict.Code == repostate.Stale && t.request.LogsStaleVerdict
-	if len(missing) == 0 && !verdict.IsAccepted() && !isLeftToLog {
+	if len(missing) == 0 && !verdict.IsAccepted() && verdict.Code != repostate.Revalidate {
 		return &rejectionError{verdict}
 	}
 	return nil

@@ -5,15 +5,10 @@ import (
 	"sync/atomic"
 )
 
-// minSourceLimit is the batch size below which building is negligible beside the round trips of a push.
-const minSourceLimit = 16
-
 // batchBuilder lets one call of this process at a time build batches for a ref. The log accepts
 // only one of concurrent batches, and the others would take the CPU time that it needs to win against pushes.
 type batchBuilder struct {
 	owner atomic.Pointer[queuedCall]
-	// sourceLimit is the size of a batch of several requests. Only owner uses it.
-	sourceLimit int
 	// callCount is guarded by the mutex of the builderTable.
 	callCount int
 }
@@ -23,13 +18,6 @@ func (b *batchBuilder) tryAcquire(call *queuedCall) bool {
 }
 
 func (b *batchBuilder) releaseIfOwned(call *queuedCall) { b.owner.CompareAndSwap(call, nil) }
-
-// recordLoss makes the next batch small enough, eventually, to be built between two pushes to the ref.
-func (b *batchBuilder) recordLoss(sourceCount int) {
-	b.sourceLimit = max(sourceCount/2, minSourceLimit)
-}
-
-func (b *batchBuilder) recordWin() { b.sourceLimit = min(2*b.sourceLimit, MaxSourceCount) }
 
 // builderTable holds the batchBuilder of each queue that has a call. The zero value is empty.
 type builderTable struct {
@@ -45,7 +33,7 @@ func (t *builderTable) openBuilder(prefix string, call *queuedCall) (builder *ba
 		t.builderByPrefix = map[string]*batchBuilder{}
 	}
 	if builder = t.builderByPrefix[prefix]; builder == nil {
-		builder = &batchBuilder{sourceLimit: MaxSourceCount}
+		builder = &batchBuilder{}
 		t.builderByPrefix[prefix] = builder
 	}
 	builder.callCount++

@@ -54,6 +54,8 @@ type queuedCall struct {
 	isAlone bool
 	// failure is the error of a batch of own alone. Another call may have decided own meanwhile.
 	failure error
+	// stopReservation is nil until the call has tried to merge.
+	stopReservation func()
 }
 
 func (s *Service) newQueuedCall(target *target, own *repostate.MergeRequest, sources []Source) *queuedCall {
@@ -112,6 +114,11 @@ func (c *queuedCall) enqueueAndWait(ctx context.Context) error {
 	}
 	builder, closeBuilder := c.builders.openBuilder(c.queue.prefix, c)
 	defer closeBuilder()
+	defer func() {
+		if c.stopReservation != nil {
+			c.stopReservation()
+		}
+	}()
 	c.builder = builder
 	return c.waitForDecision(ctx)
 }

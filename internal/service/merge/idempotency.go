@@ -7,9 +7,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
+	"time"
 
-	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -37,9 +36,7 @@ func (s *Service) chooseFirstCopy(ctx context.Context, target *target, requestID
 	// The read precedes the write, since a store may ignore the condition of Create.
 	first, err := readRequest(ctx, s.store, key)
 	if errors.Is(err, objstore.ErrNotFound) {
-		stored := *own
-		stored.Message = "" // The key outlives a purge, and every copy has the message.
-		if err := s.store.Create(ctx, key, wrapIfDecided(&stored, target.state.Format).Encode()); !errors.Is(err, objstore.ErrExists) {
+		if err := s.createFirstCopy(ctx, key, *own); !errors.Is(err, objstore.ErrExists) && !errors.Is(err, objstore.ErrOverwritten) {
 			return own, err
 		}
 		first, err = readRequest(ctx, s.store, key)
@@ -52,13 +49,11 @@ func (s *Service) chooseFirstCopy(ctx context.Context, target *target, requestID
 	return first, nil
 }
 
-// wrapIfDecided keeps release 0.2.0, which finds outcomes only in the log, from deciding a request with Results again. For that release
-// the wrapper is never queued or stale, and its source is never stored, so the answer is an unknown outcome and nothing is applied.
-func wrapIfDecided(request *repostate.MergeRequest, format object.Format) *repostate.MergeRequest {
-	if len(request.Results) == 0 {
-		return request
+func (s *Service) createFirstCopy(ctx context.Context, key string, request repostate.MergeRequest) error {
+	request.Message = "" // The key outlives a purge, and every copy has the message.
+	data, startedAt := request.Encode(), time.Now()
+	if err := s.store.Create(ctx, key, data); err != nil {
+		return err
 	}
-	wrapper := &repostate.MergeRequest{MergeRequestHeader: request.MergeRequestHeader, Decided: request, RequiresUnchangedRef: true}
-	wrapper.ObservedSlot, wrapper.Sources = math.MaxInt64, []repostate.MergeSource{{Commit: format.HashObject(object.TypeCommit, nil)}}
-	return wrapper
+	return objstore.ConfirmCreate(ctx, s.store, key, data, 2*time.Since(startedAt))
 }

@@ -11,15 +11,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
-	"github.com/veltrane/packlog/internal/repository/repolog"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/service/merge"
 )
@@ -132,7 +129,7 @@ func runBesideCommitter(t *testing.T, branchCount int, delayPerByte time.Duratio
 	})
 }
 
-func TestBatchesShrinkUntilTheyFitBetweenPushes(t *testing.T) {
+func TestBatchThatIsSlowerThanTheIntervalBetweenPushesIsMerged(t *testing.T) {
 	const callCount = 100
 	runBesideCommitter(t, callCount, 50*time.Microsecond, func(ctx context.Context, instance *maintenancetest.Instance) {
 		var calls errgroup.Group
@@ -165,48 +162,18 @@ func TestPushesYieldToAMergeThatKeepsLosing(t *testing.T) {
 	})
 }
 
-func TestRequestThatLosesEveryRaceDoesNotBlockLaterCalls(t *testing.T) {
+func TestSlowRequestDoesNotBlockLaterCalls(t *testing.T) {
 	const branchCount = 30
 	runBesideCommitter(t, branchCount+1, 300*time.Microsecond, func(ctx context.Context, instance *maintenancetest.Instance) {
 		largeContext, cancel := context.WithCancel(ctx)
 		var call sync.WaitGroup
 		defer call.Wait()
 		defer cancel()
-		call.Go(func() { _ = mergeBranches(largeContext, instance, branchCount, merge.MaxSourceCount) }) // It may starve.
+		call.Go(func() { _ = mergeBranches(largeContext, instance, branchCount, merge.MaxSourceCount) })
 		time.Sleep(5 * time.Second)
 		repo := instance.Open(testRepository)
 		request := merge.Request{Actor: "small", Ref: mainRef, Sources: []merge.Source{{Repository: repo, Revision: strconv.Itoa(branchCount)}}}
 		_, err := instance.Node.Merger.MergeSources(ctx, repo, request)
 		assert.NoError(t, err)
 	})
-}
-
-// Release 0.2.0 ignores the field Decided of the stored first copy, so the test removes it.
-func TestPreviousReleaseDoesNotDecideAnUnchangingMergeAgain(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		store, base := objstore.NewMemory(), maintenancetest.NewCommit("base")
-		instance := maintenancetest.StartInstance(t, store)
-		instance.Push(testRepository, "main", maintenancetest.Commit{}, base)
-		instance.Push(testFork, "0", maintenancetest.Commit{}, base)
-		_, err := sendKeyedRequest(t, instance)
-		require.NoError(t, err)
-
-		key := maintenancetest.ListKeys(t, store, keys.GetDerivedKey(testRepository, keys.FirstMergeRequest, ""))[0]
-		data, err := store.Get(t.Context(), key, objstore.Range{})
-		require.NoError(t, err)
-		first, err := repostate.DecodeMergeRequest(data)
-		require.NoError(t, err)
-		first.Decided, first.Results = nil, nil
-		require.NoError(t, store.Put(t.Context(), key, objstore.NewBody(first.Encode())))
-		slot := instance.Sync(testRepository).Slot
-		_, err = sendKeyedRequest(t, instance)
-		require.ErrorIs(t, err, repolog.ErrOutcomeUnknown)
-		require.Equal(t, slot, instance.Sync(testRepository).Slot)
-
-		instance.Push(testRepository, "main", base, maintenancetest.NewCommit("later", base))
-		_, violation = sendKeyedRequest(t, instance)
-	})
-	// The copy still does not get the first answer; see journal/bug-keyed-merge-copy-differs-on-last-release.md.
-	knownbug.ExpectFailure(t, violation, "^outcome unknown")
 }

@@ -2,18 +2,20 @@ package merge
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"iter"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/process/panicguard"
-	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -21,9 +23,7 @@ const (
 	// entryFormat is the end of a request's key: the time of its creation, its observed slot and its ID.
 	entryFormat = "%012x-%x-%x"
 	// maxRequestAge is the age of a key from which other calls ignore it.
-	maxRequestAge = repolog.MaxMergeRequestAge
-	// renewalSuffix ends the later keys of a request. Release 0.2.0, which would merge a request once per key, ignores those.
-	renewalSuffix = ".renewed"
+	maxRequestAge = time.Minute
 )
 
 // queue is the stored requests for one ref, oldest first. It only announces
@@ -41,7 +41,8 @@ type queueEntry struct {
 }
 
 func (s *Service) openQueue(target *target) *queue {
-	return &queue{store: s.store, clock: s.clock, prefix: repolog.GetMergeQueuePrefix(target.repo.Name, target.refName)}
+	prefix := keys.GetDerivedKey(target.repo.Name, keys.MergeRequest, fmt.Sprintf("%x/", sha256.Sum256([]byte(target.refName))))
+	return &queue{store: s.store, clock: s.clock, prefix: prefix}
 }
 
 func (q *queue) getKey(entry repostate.MergeRequestHeader) string {
@@ -53,7 +54,7 @@ func (q *queue) parseKey(key string) (entry queueEntry, ok bool) {
 	_, err := fmt.Sscanf(strings.TrimPrefix(key, q.prefix), entryFormat, &entry.CreatedAt, &entry.ObservedSlot, &id)
 	copy(entry.ID[:], id)
 	entry.key = key
-	return entry, err == nil && q.getKey(entry.MergeRequestHeader) == strings.TrimSuffix(key, renewalSuffix)
+	return entry, err == nil && q.getKey(entry.MergeRequestHeader) == key
 }
 
 func (q *queue) storeRequest(ctx context.Context, request *repostate.MergeRequest) error {
@@ -69,7 +70,7 @@ func (q *queue) startRenewals(ctx context.Context, request *repostate.MergeReque
 		for ctxtime.Sleep(renewalContext, maxRequestAge*3/4); renewalContext.Err() == nil; ctxtime.Sleep(renewalContext, maxRequestAge/4) {
 			header := request.MergeRequestHeader
 			header.CreatedAt = repostate.NewTimestamp(q.clock.ReadTime().Add(-maxRequestAge / 2))
-			key := q.getKey(header) + renewalSuffix
+			key := q.getKey(header)
 			renewedKeys = append(renewedKeys, key)
 			_ = q.store.Put(renewalContext, key, objstore.NewBody(request.Encode())) // The next renewal comes in time.
 		}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 )
 
@@ -36,5 +35,5 @@ func TestRequestWithSlowAnnouncementsIsMergedBesideInstancesThatLoadCheckpoints(
 		}
 		require.NoError(t, <-result)
 	})
-	t.Run("duration", func(t *testing.T) { knownbug.ExpectFailure(t, violation, "^the merge took") })
+	require.NoError(t, violation)
 }

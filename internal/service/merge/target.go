@@ -32,8 +32,6 @@ type target struct {
 	state *repostate.State
 	// ref is zero if state lacks it.
 	ref repostate.Ref
-	// hasFailedAttempt means that the last push of commitRequests failed.
-	hasFailedAttempt bool
 }
 
 func (t *target) setState(ctx context.Context, state *repostate.State) error {
@@ -132,10 +130,8 @@ func (t *target) commitRequests(ctx context.Context, requests []*repostate.Merge
 	state, err := t.commitPush(ctx, ingest.Request{
 		Updates: []repostate.RefUpdate{update}, Merges: &repostate.MergeBatch{Outcomes: outcomes}, Pack: spool.NewReader(),
 		ConfirmAccess: func() error { return t.confirmAccess(ctx, requests...) },
-		// Pushes yield only to the losses in the log. Validation would hide those of an instance whose readers keep its state fresh.
-		LogsStaleVerdict: t.hasFailedAttempt,
 	})
-	if t.hasFailedAttempt = err != nil; err != nil {
+	if err != nil {
 		return nil, err
 	}
 	t.state, t.ref = state, repostate.Ref{} // A call that reads more than objects syncs first.

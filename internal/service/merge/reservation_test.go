@@ -50,7 +50,7 @@ func TestRequestWhoseAttemptsTakeOverAnHourIsMerged(t *testing.T) {
 	})
 }
 
-func TestNoticeOfAnEndedCallDoesNotSuppressTheNextNotice(t *testing.T) {
+func TestReservationOfAnEndedCallDoesNotSuppressTheNextOne(t *testing.T) {
 	const firstAttemptDuration, attemptDuration = 20 * time.Minute, 15 * time.Second
 	newStore := exportBranches(t, newAgentHistory(2).createRepository(t))
 	synctest.Test(t, func(t *testing.T) {
@@ -61,7 +61,6 @@ func TestNoticeOfAnEndedCallDoesNotSuppressTheNextNotice(t *testing.T) {
 		time.Sleep(firstAttemptDuration / 4)
 		for round := range 3 {
 			pushToMain(t, busy, busy, round)
-			time.Sleep(firstAttemptDuration)
 		}
 		cancelFirst()
 		require.ErrorContains(t, <-result, context.Canceled.Error())

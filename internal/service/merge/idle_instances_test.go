@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
@@ -94,7 +93,7 @@ func TestSlowRequestIsMergedIfAnotherInstanceServesEachAdvertisement(t *testing.
 	}
 }
 
-func TestNoticeDelaysOnlyItsBranchAndOnlyWhileItsCallRuns(t *testing.T) {
+func TestReservationDelaysOnlyItsBranchAndOnlyWhileItsCallRuns(t *testing.T) {
 	const attemptDuration, remainingCallDuration = 100 * time.Second, 7 * time.Second
 	newStore := exportBranches(t, newAgentHistory(2).createRepository(t))
 	synctest.Test(t, func(t *testing.T) {
@@ -103,10 +102,6 @@ func TestNoticeDelaysOnlyItsBranchAndOnlyWhileItsCallRuns(t *testing.T) {
 		store := newStore(t)
 		busy, result := maintenancetest.StartInstance(t, store), startSecondMerge(ctx, t, store, attemptDuration)
 		time.Sleep(attemptDuration / 4)
-		for round := range 3 {
-			pushToMain(t, busy, busy, round)
-			time.Sleep(attemptDuration)
-		}
 		start := time.Now()
 		busy.Push(testRepository, "other", maintenancetest.Commit{}, maintenancetest.NewCommit("other"))
 		assert.Less(t, time.Since(start), time.Second, "the push to another branch")
@@ -115,7 +110,7 @@ func TestNoticeDelaysOnlyItsBranchAndOnlyWhileItsCallRuns(t *testing.T) {
 		time.AfterFunc(remainingCallDuration, cancel)
 		duration := pushToMain(t, busy, maintenancetest.StartInstance(t, store), 3)
 		assert.Greater(t, duration, remainingCallDuration)
-		assert.Less(t, duration, remainingCallDuration+35*time.Second, "the last key of the call expires within 30 s")
+		assert.Less(t, duration, remainingCallDuration+11*time.Second, "the reservation expires within 10 s")
 		assert.Less(t, pushToMain(t, busy, maintenancetest.StartInstance(t, store), 4), time.Second)
 		require.ErrorContains(t, <-result, context.Canceled.Error())
 	})
@@ -137,5 +132,5 @@ func TestPushYieldsForLessThanTheTimeoutOfHAProxy(t *testing.T) {
 		}
 		require.NoError(t, <-result)
 	})
-	knownbug.ExpectFailure(t, violation, "^a push yielded for")
+	require.NoError(t, violation)
 }
