@@ -21,6 +21,8 @@ type MergeRequest struct {
 	Results []MergeResult `cbor:"9,keyasint,omitempty"`
 	// Decided, if not nil, replaces the other fields. Release 0.3.0 stored a first copy with Results in this way.
 	Decided *MergeRequest `cbor:"10,keyasint,omitempty"`
+	// SourceRefs is the stored form of the Ref of each source. Only Encode and DecodeMergeRequest use it.
+	SourceRefs []string `cbor:"11,keyasint,omitempty"`
 }
 
 // MergeCredential is what a check for revocation needs besides the actor. It holds no secret.
@@ -44,12 +46,29 @@ type MergeSource struct {
 	_      struct{} `cbor:",toarray"`
 	Label  string
 	Commit object.ID
+	// Ref is that of the MergedSource.
+	Ref string `cbor:"-"`
 }
 
 // Encode returns the stored form of the request.
-func (r *MergeRequest) Encode() []byte { return encodeFrame(mergeRequestMagic, r) }
+func (r *MergeRequest) Encode() []byte {
+	stored := *r
+	stored.SourceRefs = nil
+	for _, source := range r.Sources {
+		stored.SourceRefs = append(stored.SourceRefs, source.Ref)
+	}
+	return encodeFrame(mergeRequestMagic, &stored)
+}
 
 // DecodeMergeRequest parses the stored form of a request.
 func DecodeMergeRequest(data []byte) (*MergeRequest, error) {
-	return decodeFrame(mergeRequestMagic, data, func(*MergeRequest) bool { return true })
+	request, err := decodeFrame(mergeRequestMagic, data, func(r *MergeRequest) bool { return len(r.SourceRefs) <= len(r.Sources) })
+	if err != nil {
+		return nil, err
+	}
+	for index, refName := range request.SourceRefs {
+		request.Sources[index].Ref = refName
+	}
+	request.SourceRefs = nil
+	return request, nil
 }

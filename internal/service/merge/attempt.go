@@ -17,7 +17,7 @@ func (c *queuedCall) mergePending(ctx context.Context) error {
 	if c.stopReservation == nil {
 		c.stopReservation = c.target.startReservation(ctx, c.own.ID)
 	}
-	outcomes, err := c.target.commitRequests(ctx, requests)
+	outcomes, err := c.target.commitRequests(ctx, c.history, requests)
 	switch refusal := getRefusal(err); {
 	case err == nil:
 		return c.finishBatch(ctx, requests[:len(outcomes)], outcomes)

@@ -27,6 +27,8 @@ type batch struct {
 	tip      object.ID
 	head     mergeHead
 	outcomes []repostate.MergeOutcome
+	// mergeSlotByCommit is that of the refHistory.
+	mergeSlotByCommit map[object.ID]uint64
 }
 
 func newBatch(ctx context.Context, merger *commitMerger, ref repostate.Ref) (*batch, error) {
@@ -35,11 +37,13 @@ func newBatch(ctx context.Context, merger *commitMerger, ref repostate.Ref) (*ba
 }
 
 // buildBatch merges the first request into tip, and as many further ones as fit.
-func buildBatch(ctx context.Context, merger *commitMerger, ref repostate.Ref, requests []*repostate.MergeRequest) (b *batch, err error) {
+func buildBatch(ctx context.Context, merger *commitMerger, history *refHistory, requests []*repostate.MergeRequest) (b *batch, err error) {
+	ref := history.target.ref
 	merger.prefetchSources(ctx, ref.ID, requests)
 	if b, err = newBatch(ctx, merger, ref); err != nil {
 		return nil, err
 	}
+	b.mergeSlotByCommit = history.mergeSlotByCommit
 	for index := 0; err == nil && index < len(requests) && b.stage.GetByteCount() < maxBatchSize; index++ {
 		err = b.addRequest(ctx, requests[index])
 	}
@@ -54,12 +58,16 @@ func (b *batch) addRequest(ctx context.Context, request *repostate.MergeRequest)
 			return fmt.Errorf("merge %s: %w", source.Commit, err)
 		}
 		outcome.Results = append(outcome.Results, repostate.MergeResult{Status: status, Tip: b.tip})
+		outcome.Sources = append(outcome.Sources, repostate.MergedSource{Commit: source.Commit, Ref: source.Ref})
 	}
 	b.outcomes = append(b.outcomes, outcome)
 	return nil
 }
 
 func (b *batch) addSource(ctx context.Context, request *repostate.MergeRequest, source repostate.MergeSource) (repostate.MergeStatus, error) {
+	if b.mergeSlotByCommit[source.Commit] > request.ObservedSlot { // Merging it again could undo the revert of a squash.
+		return repostate.UpToDate, nil
+	}
 	admission.Yield(ctx)
 	merged, err := b.mergeIntoHead(ctx, b.head, source.Commit)
 	if err != nil || merged.status != repostate.Merged {

@@ -1,7 +1,6 @@
 package merge_test
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,11 +70,11 @@ func (d delayedMerge) sendRequest(t *testing.T, store objstore.Store, isSquash b
 	return err
 }
 
-func TestDelayedMergeFailsOnlyIfARewindRemovedItsSource(t *testing.T) {
+func TestDelayedMergeFailsAfterARewind(t *testing.T) {
 	newStore := exportDelayedMergeHistory(t)
 	for name, test := range map[string]delayedMerge{
-		"merge of another source":  {mergedBranch: "1"},
-		"push of another branch":   {pushedBranch: "1"},
+		"merge of another source":  {mergedBranch: "1", expected: commit.ErrUnorderedChange},
+		"push of another branch":   {pushedBranch: "1", expected: commit.ErrUnorderedChange},
 		"repetition":               {mergedBranch: "0", expected: commit.ErrUnorderedChange},
 		"push of the source":       {pushedBranch: "0", expected: commit.ErrUnorderedChange},
 		"push of an ancestor":      {pushedBranch: "0", laterSource: "descendant", expected: commit.ErrUnorderedChange},
@@ -87,7 +86,7 @@ func TestDelayedMergeFailsOnlyIfARewindRemovedItsSource(t *testing.T) {
 		"reverted source":          {pushedBranch: "reverted", expected: commit.ErrUnorderedChange},
 		"rename after cherry-pick": {pushedBranch: "rebased", laterSource: "renamed", expected: commit.ErrUnorderedChange},
 		"rename with an edit":      {mergedBranch: "rebased", laterSource: "renamed-edited", expected: commit.ErrUnorderedChange},
-		"rename of another file":   {pushedBranch: "1", laterSource: "renamed"},
+		"rename of another file":   {pushedBranch: "1", laterSource: "renamed", expected: commit.ErrUnorderedChange},
 		"amended after repetition": {mergedBranch: "0", laterSource: "amended", expected: commit.ErrUnorderedChange},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -106,16 +105,34 @@ func TestDelayedDeliberateMergeOfARolledBackSourceIsApplied(t *testing.T) {
 	knownbug.ExpectFailure(t, violation, commit.ErrUnorderedChange.Error())
 }
 
-// See journal/bug-paused-merge-undoes-rollback-of-renamed-file.md.
 func TestDelayedMergeOfARewrittenSourceWithARenamedFileIsRefused(t *testing.T) {
 	newStore := exportDelayedMergeHistory(t)
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
-		if err := (delayedMerge{pushedBranch: "rebased", laterSource: "rewritten"}).sendRequest(t, newStore(t), false); err != nil {
-			require.ErrorIs(t, err, commit.ErrUnorderedChange)
-			return
-		}
-		violation = errors.New("the rolled-back file was merged under another path")
+		err := delayedMerge{pushedBranch: "rebased", laterSource: "rewritten"}.sendRequest(t, newStore(t), false)
+		require.ErrorIs(t, err, commit.ErrUnorderedChange)
 	})
-	knownbug.ExpectFailure(t, violation, "merged under another path")
+}
+
+func TestDelayedMergeFailsAfterAMergeOnlyIfThatHadItsSource(t *testing.T) {
+	newStore := exportDelayedMergeHistory(t)
+	for mergedBranch, expected := range map[string]error{"0": commit.ErrUnorderedChange, "1": nil} {
+		synctest.Test(t, func(t *testing.T) {
+			store := newStore(t)
+			writer, stalled := maintenancetest.StartInstance(t, store), maintenancetest.StartInstance(t, store)
+			stalled.Node.Clock.AddSample(time.Now().Truncate(time.Second), time.Now())
+			stalled.Sync(testRepository)
+			requireSquash(t, writer, mergedBranch)
+			ref, err := writer.Open(testRepository).Log.GetRef(t.Context(), writer.Sync(testRepository), "refs/heads/0")
+			require.NoError(t, err)
+			tip := maintenancetest.Commit{ID: ref.ID} // The source moves, so only its ref identifies it.
+			writer.Push(testRepository, "0", tip, maintenancetest.NewCommit("later", tip))
+
+			repo := stalled.Open(testRepository)
+			request := merge.Request{Actor: "agent", Ref: mainRef, IsSquash: true, Sources: []merge.Source{{Repository: repo, Revision: "0"}}}
+			request.Precondition = repo.Committer.Observe(t.Context(), commit.Precondition{})
+			time.Sleep(4 * time.Second)
+			_, err = stalled.Node.Merger.MergeSources(t.Context(), repo, request)
+			require.ErrorIs(t, err, expected)
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 	"github.com/veltrane/packlog/internal/repository/revwalk"
@@ -17,6 +18,9 @@ type refHistory struct {
 	outcomes            map[copyGroupID][]slotOutcome
 	// rewindSlot is the last slot that deleted the ref or removed commits from it.
 	rewindSlot uint64
+	// mergeSlotByCommit and isMergedRef describe the sources that were merged.
+	mergeSlotByCommit map[object.ID]uint64
+	isMergedRef       map[string]bool
 }
 
 // slotOutcome is an outcome and the slot that holds it.
@@ -27,7 +31,10 @@ type slotOutcome struct {
 
 func newRefHistory(target *target) *refHistory {
 	slot := target.state.Slot
-	return &refHistory{target: target, afterSlot: slot, lastSlot: slot, outcomes: map[copyGroupID][]slotOutcome{}}
+	return &refHistory{
+		target: target, afterSlot: slot, lastSlot: slot, outcomes: map[copyGroupID][]slotOutcome{},
+		mergeSlotByCommit: map[object.ID]uint64{}, isMergedRef: map[string]bool{},
+	}
 }
 
 // readMissingSlots reads the slots that the history lacks after afterSlot, through the target's state.
@@ -80,6 +87,11 @@ func (h *refHistory) addOutcomes(slot uint64, outcomes ...repostate.MergeOutcome
 	for _, outcome := range outcomes {
 		groupID := getCopyGroupID(outcome.RequestID)
 		h.outcomes[groupID] = append(h.outcomes[groupID], slotOutcome{outcome, slot})
+		for index, source := range outcome.Sources {
+			if index < len(outcome.Results) && outcome.Results[index].Status == repostate.Merged {
+				h.mergeSlotByCommit[source.Commit], h.isMergedRef[source.Ref] = max(h.mergeSlotByCommit[source.Commit], slot), true
+			}
+		}
 	}
 }
 

@@ -65,6 +65,9 @@ func resolveAndCopySources(ctx context.Context, target *target, repo *repository
 	tips := make([]object.ID, len(sources))
 	for index, source := range sources {
 		tips[index], source.Label = source.Commit, fmt.Sprintf("%s:%s", repo.Name, source.Label)
+		if source.Ref != "" {
+			source.Ref = fmt.Sprintf("%s:%s", repo.Name, source.Ref)
+		}
 	}
 	return target.copyHistory(ctx, repo, state, tips)
 }
@@ -75,9 +78,24 @@ func resolveCommits(ctx context.Context, repo *repository.Repository, state *rep
 	group.SetLimit(maxConcurrentReads)
 	for _, source := range sources {
 		group.Go(panicguard.Wrap(func() (err error) {
-			source.Commit, err = reader.ResolveCommitID(ctx, source.Label)
+			if source.Commit, err = reader.ResolveCommitID(ctx, source.Label); err == nil {
+				source.Ref, err = findSourceRef(ctx, repo, state, source.Label)
+			}
 			return err
 		}))
 	}
 	return group.Wait()
+}
+
+// findSourceRef returns the full name of the ref that revision names, or "".
+func findSourceRef(ctx context.Context, repo *repository.Repository, state *repostate.State, revision string) (string, error) {
+	if _, err := state.Format.ParseID(revision); err == nil {
+		return "", nil
+	}
+	for _, prefix := range []string{"", "refs/", "refs/tags/", "refs/heads/"} {
+		if ref, err := repo.Log.GetRef(ctx, state, prefix+revision); err != nil || !ref.ID.IsZero() {
+			return prefix + revision, err
+		}
+	}
+	return "", nil
 }

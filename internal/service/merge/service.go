@@ -108,7 +108,7 @@ func (s *Service) mergeSources(
 		err = target.syncState(ctx) // The state lacks the sources that were copied from forks.
 	}
 	if err == nil {
-		err = target.checkNotRewound(ctx, write, own)
+		err = target.checkDependencies(ctx, write, own)
 	}
 	if err == nil {
 		decideEarly(ctx, target, own)

@@ -109,7 +109,9 @@ func (t *target) commitPush(ctx context.Context, request ingest.Request) (*repos
 }
 
 // commitRequests decides the first request, and as many further ones as fit in one push.
-func (t *target) commitRequests(ctx context.Context, requests []*repostate.MergeRequest) ([]repostate.MergeOutcome, error) {
+func (t *target) commitRequests(
+	ctx context.Context, history *refHistory, requests []*repostate.MergeRequest,
+) ([]repostate.MergeOutcome, error) {
 	update := repostate.RefUpdate{Name: t.refName, Old: t.ref.ID}
 	var outcomes []repostate.MergeOutcome
 	spool := t.ingester.NewSpool(ctx)
@@ -117,7 +119,7 @@ func (t *target) commitRequests(ctx context.Context, requests []*repostate.Merge
 	err := runWithinBudget(ctx, t.repo.EstimateReadMemory(), maxBatchSize, func(ctx context.Context, memory *memoryAccount) error {
 		objects := t.repo.OpenObjects(t.state)
 		objects.ReadAhead(ctx, t.state.GetHeadID())
-		built, err := buildBatch(ctx, newCommitMerger(objects, memory), t.ref, requests)
+		built, err := buildBatch(ctx, newCommitMerger(objects, memory), history, requests)
 		if err != nil {
 			return err
 		}
