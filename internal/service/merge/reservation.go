@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -16,9 +17,12 @@ import (
 // for reservationDelay therefore reserves the ref, and pushes wait. See journal/merge-reservations.md.
 const (
 	reservationDelay = 2 * time.Second
-	// reservationLifetimeSeconds bounds the delay of pushes after a crash.
-	reservationLifetimeSeconds = 10
-	reservationRenewalInterval = 4 * time.Second
+	// The lifetime of a reservation bounds the delay of pushes after a crash.
+	minReservationLifetime = 10 * time.Second
+	maxReservationLifetime = 10 * time.Minute
+	minRenewalInterval     = 4 * time.Second
+	// maxRenewalsPerUpload limits the slots that renewals add during a slow upload, which expires after a number of slots.
+	maxRenewalsPerUpload = 8
 )
 
 // startReservation keeps the ref reserved for holder from reservationDelay until stop. The push that decides holder
@@ -26,13 +30,17 @@ const (
 func (t *target) startReservation(ctx context.Context, holder repostate.MergeRequestID) (stop func()) {
 	renewalContext, cancel := context.WithCancel(ctx)
 	var renewals sync.WaitGroup
+	var latencies latencyRange
 	renewals.Go(func() {
 		ctxtime.Sleep(renewalContext, reservationDelay)
 		for renewalContext.Err() == nil {
+			interval, lifetime := latencies.computeSchedule()
 			renewals.Go(func() { // A slow renewal does not delay the next one.
-				panicguard.RunPrefetch(func() { t.reserveRef(renewalContext, holder, reservationLifetimeSeconds) })
+				startedAt := time.Now()
+				panicguard.RunPrefetch(func() { t.reserveRef(renewalContext, holder, lifetime) })
+				latencies.addLatency(time.Since(startedAt))
 			})
-			ctxtime.Sleep(renewalContext, reservationRenewalInterval)
+			ctxtime.Sleep(renewalContext, interval)
 		}
 	})
 	return func() {
@@ -40,13 +48,36 @@ func (t *target) startReservation(ctx context.Context, holder repostate.MergeReq
 		renewals.Wait()
 		isOwn := func(reservation repostate.Reservation) bool { return reservation.Holder == holder }
 		if slices.ContainsFunc(t.repo.Log.NewCursor().State.Reservations, isOwn) {
-			t.reserveRef(ctx, holder, 0)
+			releaseContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), minReservationLifetime)
+			defer cancel()
+			t.reserveRef(releaseContext, holder, 0)
 		}
 	}
 }
 
-func (t *target) reserveRef(ctx context.Context, holder repostate.MergeRequestID, lifetimeSeconds uint16) {
-	reserve := &repostate.ReserveRef{Ref: t.refName, Holder: holder, LifetimeSeconds: lifetimeSeconds}
+func (t *target) reserveRef(ctx context.Context, holder repostate.MergeRequestID, lifetime time.Duration) {
+	reserve := &repostate.ReserveRef{Ref: t.refName, Holder: holder, LifetimeSeconds: uint16(lifetime / time.Second)}
 	write := t.repo.Committer.StartWrite(ctx, commit.Request{Actor: t.actor, CheckAccess: t.checkAccess})
 	_, _ = write.CommitOperation(ctx, repostate.Operation{ReserveRef: reserve})
+}
+
+// latencyRange holds the extremes of the latencies of renewals. Their difference bounds
+// the gap between two renewals in the log. It is safe for concurrent use.
+type latencyRange struct {
+	mutex                  sync.Mutex
+	minLatency, maxLatency time.Duration
+}
+
+func (r *latencyRange) addLatency(latency time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.minLatency, r.maxLatency = min(cmp.Or(r.minLatency, latency), latency), max(r.maxLatency, latency)
+}
+
+func (r *latencyRange) computeSchedule() (interval, lifetime time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	interval = min(max(minRenewalInterval, r.maxLatency/maxRenewalsPerUpload), maxReservationLifetime/4)
+	lifetime = max(minReservationLifetime, 2*interval) + r.maxLatency - r.minLatency
+	return interval, min(lifetime, maxReservationLifetime)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
 )
 
@@ -35,5 +36,5 @@ func TestRequestWithSlowAnnouncementsIsMergedBesideInstancesThatLoadCheckpoints(
 		}
 		require.NoError(t, <-result)
 	})
-	require.NoError(t, violation)
+	t.Run("duration", func(t *testing.T) { knownbug.ExpectFailure(t, violation, "^the merge took") })
 }

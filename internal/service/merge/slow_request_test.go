@@ -49,8 +49,9 @@ func TestPushStopsYieldingToASlowCallThatHasEnded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := newStore(t)
 		stopCommitter := startCommitter(t, store, 7*time.Second)
-		err := squashSlowly(t, store, attemptDuration, 3*attemptDuration+70*time.Second)
-		endedAt := time.Now()
+		const timeout = attemptDuration + 70*time.Second // The ref is reserved during the second attempt.
+		endedAt := time.Now().Add(timeout)
+		err := squashSlowly(t, store, attemptDuration, timeout)
 		stopCommitter() // Waits for the push that is yielding.
 		require.ErrorContains(t, err, context.DeadlineExceeded.Error())
 		require.Less(t, time.Since(endedAt), 35*time.Second)
