@@ -20,16 +20,15 @@ const (
 	unionDriver
 )
 
-// readMergeDriver returns textDriver for a custom driver, as git does if its configuration lacks that driver.
-func (m *merger) readMergeDriver(ctx context.Context, filePath string) (mergeDriver, error) {
-	rules, err := m.attributes.ReadRules(ctx, filePath)
+// getMergeDriver returns textDriver for a custom driver, as git does if its configuration lacks that driver.
+func getMergeDriver(rules *gitattributes.Rules, filePath string) mergeDriver {
 	switch value := rules.GetValue(filePath, "merge"); {
 	case value.State == gitattributes.Unset || value.Text == "binary":
-		return binaryDriver, err
+		return binaryDriver
 	case value.Text == "union":
-		return unionDriver, err
+		return unionDriver
 	default:
-		return textDriver, err
+		return textDriver
 	}
 }
 

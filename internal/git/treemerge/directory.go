@@ -45,6 +45,10 @@ type changedEntry struct {
 	subdirectory *directory
 	// hasMovedBase means that the base of files comes from the source of a rename.
 	hasMovedBase bool
+	// origins, which only a rename sets, holds the entry from which the version of each side comes.
+	origins [sideCount]*changedEntry
+	// isMergedAgain means that the merged content is the input of another merge of contents.
+	isMergedAgain bool
 }
 
 func (e *changedEntry) getPath() string { return e.parent.path.JoinPath(e.name) }

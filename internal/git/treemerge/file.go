@@ -8,9 +8,6 @@ import (
 	"github.com/veltrane/packlog/internal/git/object"
 )
 
-// virtualBranchNames are git's names for the sides of a merge of merge bases.
-var virtualBranchNames = [sideCount]string{"Temporary merge branch 1", "Temporary merge branch 2"}
-
 // mergeFile merges files, symbolic links and submodules. After a conflict it returns what a merge of merge bases keeps.
 func (m *merger) mergeFile(ctx context.Context, entry *changedEntry) (merged version, err error) {
 	merged, isClean := chooseChanged(entry.files[mergeBase], entry.files[ourSide], entry.files[theirSide])
@@ -41,7 +38,9 @@ func (m *merger) mergeVersions(ctx context.Context, entry *changedEntry, files v
 }
 
 func (m *merger) mergeContents(ctx context.Context, entry *changedEntry, files versions) (_ object.ID, isClean bool, err error) {
-	driver, err := m.readMergeDriver(ctx, entry.getPath())
+	filePath := entry.getPath()
+	rules, err := m.attributes.ReadRules(ctx, filePath)
+	driver := getMergeDriver(rules, filePath)
 	if err != nil || driver == binaryDriver && m.depth == 0 {
 		return files[ourSide].id, false, err
 	}
@@ -56,7 +55,7 @@ func (m *merger) mergeContents(ctx context.Context, entry *changedEntry, files v
 	}
 	var merged []byte
 	if isKnown {
-		merged, isKnown = m.runDriver(driver, contents)
+		merged, isKnown = m.runDriver(driver, contents, func() linediff.Markers { return m.newMarkers(entry, rules) })
 	}
 	if isKnown {
 		return m.objects.AddObject(object.TypeBlob, merged), true, nil
@@ -68,7 +67,9 @@ func (m *merger) mergeContents(ctx context.Context, entry *changedEntry, files v
 }
 
 // runDriver fails after a conflict that the merge does not tolerate, or if git's result is unknown.
-func (m *merger) runDriver(driver mergeDriver, contents [inputCount][]byte) (merged []byte, ok bool) {
+func (m *merger) runDriver(
+	driver mergeDriver, contents [inputCount][]byte, newMarkers func() linediff.Markers,
+) (merged []byte, ok bool) {
 	base, ours, theirs := contents[mergeBase], contents[ourSide], contents[theirSide]
 	switch {
 	case driver == binaryDriver || slices.ContainsFunc(contents[:], linediff.IsBinary):
@@ -76,9 +77,7 @@ func (m *merger) runDriver(driver mergeDriver, contents [inputCount][]byte) (mer
 	case driver == unionDriver:
 		return linediff.MergeConflictingTexts(base, ours, theirs, linediff.Markers{})
 	case m.depth > 0:
-		const markerLength, markerLengthPerDepth = 7, 2
-		markers := linediff.NewMarkers(markerLength+markerLengthPerDepth*m.depth, virtualBranchNames)
-		return linediff.MergeConflictingTexts(base, ours, theirs, markers)
+		return linediff.MergeConflictingTexts(base, ours, theirs, newMarkers())
 	default:
 		return linediff.MergeTexts(base, ours, theirs)
 	}

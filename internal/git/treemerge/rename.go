@@ -52,6 +52,7 @@ func (m *merger) followRename(ctx context.Context, source *changedEntry, destina
 		return nil
 	}
 	m.addConflict(source)
+	source.origins, source.isMergedAgain = destinations, true
 	merged, _, err := m.mergeVersions(ctx, source, versions{
 		ourSide: ours.files[ourSide], theirSide: theirs.files[theirSide], mergeBase: source.files[mergeBase],
 	})
@@ -60,7 +61,8 @@ func (m *merger) followRename(ctx context.Context, source *changedEntry, destina
 }
 
 func (m *merger) followRenameOfOneSide(ctx context.Context, source, destination *changedEntry, side int) error {
-	otherSide := getOtherSide(side)
+	otherSide, origins := getOtherSide(side), [sideCount]*changedEntry{source, source}
+	origins[side] = destination
 	switch other := source.files[otherSide]; {
 	case other.isAbsent():
 		m.addConflict(source)
@@ -70,10 +72,12 @@ func (m *merger) followRenameOfOneSide(ctx context.Context, source, destination 
 	case other.mode.IsRegularFile() != destination.files[side].mode.IsRegularFile():
 		// The other side has deleted the file, and added one of another type at its path.
 		destination.takeBase(source)
+		destination.origins = [sideCount]*changedEntry{destination, destination}
 	case destination.files[otherSide].isAbsent():
 		destination.takeBase(source)
-		destination.files[otherSide], source.files[otherSide] = other, version{}
+		destination.files[otherSide], source.files[otherSide], destination.origins = other, version{}, origins
 	default:
+		source.origins, source.isMergedAgain = origins, true
 		return m.followRenameOntoAddition(ctx, source, destination, side)
 	}
 	return nil
