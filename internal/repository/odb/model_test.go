@@ -34,6 +34,7 @@ func checkRepository(f *odbtest.Fixture) {
 	}
 	checkObjects(f, f.OpenSnapshot(cache))
 	checkCommits(f, f.OpenSnapshot(cache))
+	checkAbbreviations(f, f.OpenSnapshot(cache))
 	for range 4 {
 		checkFetch(f, f.OpenSnapshot(cache))
 		checkSelection(f, f.OpenSnapshot(cache))
@@ -56,6 +57,14 @@ func checkObjects(f *odbtest.Fixture, snapshot *odb.Snapshot) {
 		return nil
 	}))
 	require.Equal(f.T, f.Commits, visited)
+}
+
+func checkAbbreviations(f *odbtest.Fixture, snapshot *odb.Snapshot) {
+	for _, id := range f.Commits {
+		ids, err := snapshot.ExpandAbbreviation(f.Context, id.String()[:odb.MinAbbreviationLength])
+		require.NoError(f.T, err)
+		require.Equal(f.T, []object.ID{id}, ids)
+	}
 }
 
 func checkCommits(f *odbtest.Fixture, snapshot *odb.Snapshot) {

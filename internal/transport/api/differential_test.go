@@ -103,7 +103,7 @@ func TestHistoryEqualsGitLog(t *testing.T) {
 func TestRevisionsEqualGitRevParse(t *testing.T) {
 	p := importHistory(t, formatRandomHistory(1, 40)+"tag v1\nfrom :30\ntagger T <> 1 +0000\ndata 0\n")
 	id := p.runGit("rev-parse", "main")
-	for _, name := range []string{"main", "v1", id[:7], strings.ToUpper(id[:13]), p.runGit("rev-parse", "v1")[:8], "0000000", id[:40] + "0"} {
+	for _, name := range []string{"main", "v1", id[:7], strings.ToUpper(id[:13]), p.runGit("rev-parse", "v1")[:8], "0000000"} {
 		for _, suffix := range []string{"", "~", "^", "^0", "~0", "^2", "^9", "~3^2~", "^^", "^{}", "^{commit}~2", "~999"} {
 			expected, _, _ := p.git.TryRun(t, "", "rev-parse", "--verify", name+suffix+"^{commit}")
 			var commit struct{ ID string }
@@ -111,6 +111,8 @@ func TestRevisionsEqualGitRevParse(t *testing.T) {
 			assert.Equal(t, strings.TrimSpace(expected), commit.ID, name+suffix)
 		}
 	}
+	// Git is no reference for an overlong ID: 2.39 rejects it, and 2.56 ignores the extra zero.
+	assert.Equal(t, http.StatusNotFound, p.getResource("/commits/"+id[:40]+"0").Code)
 	for _, query := range []string{"revision=v1..main", "revision=main:a", "revision=main@{1}", "revision=~1", "revision=", "limit=", "recursive="} {
 		assert.Equal(t, http.StatusBadRequest, p.getResource("/tree?"+query).Code, query)
 	}
