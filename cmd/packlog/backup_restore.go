@@ -81,6 +81,7 @@ func (c *backupRestoreCommand) readSourceRevocations(ctx context.Context, source
 	defer cancel()
 	store, err := c.openStore(ctx, s3store.Options{
 		URL: source.URL, Endpoint: cmp.Or(c.SourceS3Endpoint, source.Endpoint), Region: source.Region, AWSProfile: c.SourceProfile,
+		Addressing: source.Addressing,
 	})
 	if err != nil {
 		return nil, err

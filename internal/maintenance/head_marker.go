@@ -19,17 +19,17 @@ func (c *collection) markHeadBeforeDeletion(ctx context.Context, storeKeys []str
 	if state.Slot == c.markedSlot || !slices.ContainsFunc(storeKeys, isUploadKey) {
 		return nil
 	}
-	err := c.putHeadMarker(ctx, c.repository.Name, state)
+	err := PutHeadMarker(ctx, c.options.Store, c.repository.Name, state.GetPosition())
 	if err == nil {
 		c.markedSlot = state.Slot
 	}
 	return err
 }
 
-// putHeadMarker stores the marker of state, and then deletes those of earlier slots.
-func (m *Maintainer) putHeadMarker(ctx context.Context, name reponame.Name, state *repostate.State) error {
-	store, hash := m.options.Store, state.GetPosition().Hash
-	if err := store.Put(ctx, keys.GetHeadKey(name, state.Slot, [4]byte(hash[:])), objstore.NewBody(nil)); err != nil {
+// PutHeadMarker shows incremental backups that the log of name has reached head, and deletes the markers of earlier slots.
+// Whatever writes a slot without an upload must call it.
+func PutHeadMarker(ctx context.Context, store objstore.Store, name reponame.Name, head repostate.Position) error {
+	if err := store.Put(ctx, keys.GetHeadKey(name, head.Slot, [4]byte(head.Hash[:])), objstore.NewBody(nil)); err != nil {
 		return err
 	}
 	var earlierKeys []string
@@ -37,7 +37,7 @@ func (m *Maintainer) putHeadMarker(ctx context.Context, name reponame.Name, stat
 		if err != nil {
 			return err
 		}
-		if slot, ok := keys.ParseHeadKey(info.Key); ok && slot < state.Slot {
+		if slot, ok := keys.ParseHeadKey(info.Key); ok && slot < head.Slot {
 			earlierKeys = append(earlierKeys, info.Key)
 		}
 	}

@@ -76,7 +76,7 @@ func (c *collection) submitFinal(ctx context.Context, repo *repository.Repositor
 	}
 	result, err := submitUpload(ctx, repo, operation, nil)
 	if err == nil && repo.Name != c.repository.Name { // deleteKeys marks only this collection's own log.
-		err = c.putHeadMarker(ctx, repo.Name, result.State)
+		err = PutHeadMarker(ctx, c.options.Store, repo.Name, result.State.GetPosition())
 	}
 	if err == nil {
 		c.obsoleteManifestKeys = append(c.obsoleteManifestKeys, result.UploadKey)

@@ -16,9 +16,11 @@ import (
 	"github.com/veltrane/packlog/internal/maintenance/backup/capture"
 	"github.com/veltrane/packlog/internal/maintenance/backup/restore"
 	"github.com/veltrane/packlog/internal/maintenance/maintenancetest"
+	"github.com/veltrane/packlog/internal/maintenance/recovery"
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/storetest"
 	"github.com/veltrane/packlog/internal/repository/keys"
+	"github.com/veltrane/packlog/internal/repository/odb"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/transport/auth/revocation"
 )
@@ -190,5 +192,44 @@ func TestRestoreOfOneRepositoryCopiesAgainWhatCollectionHasDeleted(t *testing.T)
 		f.deleteRepository(restoredName)
 		f.RequireCollect(restoredName, purgePolicy)
 		assert.Empty(t, maintenancetest.ListKeys(t, f.source, keys.GetPrefix(keys.LFSRoot, restoredName)))
+	})
+}
+
+func TestLostIndexSegmentCostsOnlyItsShard(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for index := range 12 {
+			f.pushBranch(reponame.Name(fmt.Sprint("acme/r", index)), "main")
+		}
+		options, backup := newCaptureOptions(), archive.Open(f.backup)
+		options.ShardSize = 4
+		created, err := capture.Create(t.Context(), f.source, f.backup, options)
+		require.NoError(t, err)
+		index, err := backup.ReadIndex(t.Context(), created.Snapshot)
+		require.NoError(t, err)
+		require.NoError(t, f.backup.Delete(t.Context(), backup.OpenIndex().GetKey(index.Shards[1].Segments[0].Blob)))
+
+		target, result := f.restoreDamagedSnapshot(0)
+		require.Len(t, result.Problems, 1)
+		assert.Contains(t, result.Problems[0].Message, "4 repositories with names after")
+		assert.Len(t, listLogNames(t, target), 8)
+		requireAllIntact(t, target)
+	})
+}
+
+func TestIncrementalSnapshotCapturesTheSlotsOfARecovery(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.pushBranch(project, "main")
+		f.addLargeObject(project, "lost")
+		f.createSnapshot()
+		copied := newFixture(t, cloneStore(t, f.source), f.backup)
+		deletePrefix(t, copied.source, keys.LFSRoot)
+		objects, err := odb.NewCache(copied.source, odb.CacheOptions{})
+		require.NoError(t, err)
+		defer objects.Close()
+		_, err = recovery.Run(t.Context(), recovery.Options{Store: copied.source, Objects: objects})
+		require.NoError(t, err)
+
+		assert.EqualValues(t, 1, copied.createSnapshot().ChangedCount)
+		copied.requireCurrentSnapshot()
 	})
 }

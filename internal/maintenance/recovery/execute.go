@@ -30,6 +30,7 @@ func (p *planner) executePlan(ctx context.Context) error {
 	}
 	for _, step := range []func(context.Context, *draft) error{
 		p.storeDueMarker,
+		p.storeHeadMarker,
 		p.truncateLog,
 		func(ctx context.Context, d *draft) error { return p.createSlots(ctx, d, d.appended[:d.releaseIndex]) },
 		func(ctx context.Context, d *draft) error { return p.createSlots(ctx, d, d.appended[d.releaseIndex:]) },
@@ -75,6 +76,14 @@ func (p *planner) storeDueMarker(ctx context.Context, d *draft) error {
 		return nil
 	}
 	return p.Store.Put(ctx, keys.GetDueKey(p.Clock.ReadTime().Truncate(time.Minute), d.name, [8]byte{}), objstore.NewBody(nil))
+}
+
+// storeHeadMarker precedes the changes, because a run that follows a crash does not see those that were completed.
+func (p *planner) storeHeadMarker(ctx context.Context, d *draft) error {
+	if d.report.isEmpty() && len(d.appended) == 0 {
+		return nil
+	}
+	return maintenance.PutHeadMarker(ctx, p.Store, d.name, d.state.GetPosition())
 }
 
 // truncateLog deletes what may have been computed from a lost slot, and then the discarded slots.

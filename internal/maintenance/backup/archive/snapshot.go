@@ -47,6 +47,8 @@ type Source struct {
 	Region   string `cbor:"3,keyasint,omitempty" json:"region,omitempty"`
 	// RestoreID is that of the restore that filled the bucket, if any. It tells apart two buckets under one URL.
 	RestoreID string `cbor:"4,keyasint,omitempty" json:"-"`
+	// Addressing is the value of --s3-addressing.
+	Addressing string `cbor:"5,keyasint,omitempty" json:"-"`
 }
 
 // Totals describes a set of index entries.

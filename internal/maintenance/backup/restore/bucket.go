@@ -5,6 +5,7 @@ package restore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 
 	"github.com/veltrane/packlog/internal/maintenance/backup/archive"
@@ -94,11 +95,15 @@ func (w *worker) restoreShard(ctx context.Context, snapshotNumber uint64, shardI
 		w.Progress.RepositoryCount.Add(shard.Totals.RepositoryCount)
 		return recorded, err
 	}
-	entries, err := w.backup.ReadShard(ctx, shard)
-	if err != nil {
-		return nil, err
-	}
 	var problems archive.ProblemList
+	entries, err := w.backup.ReadShard(ctx, shard)
+	if err = w.backup.ExplainLoss(ctx, snapshotNumber, err); err != nil {
+		entries = nil // A lost segment may supersede any entry of the others.
+		if err = problems.AddLoss("", fmt.Errorf("%d repositories with names after %q are not restored: %w",
+			shard.Totals.RepositoryCount, shard.Range.After, err)); err != nil {
+			return nil, err
+		}
+	}
 	err = parallel.ForEach(ctx, w.Repositories, shuffleElements(entries.ListSorted()), func(ctx context.Context, entry archive.Entry) error {
 		defer w.Progress.RepositoryCount.Add(1)
 		problems.Add(entry.Name, entry.DescribeSourceDamage())
