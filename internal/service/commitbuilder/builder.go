@@ -73,8 +73,8 @@ func Build(ctx context.Context, objects *odb.Snapshot, request Request) (*Result
 		return nil, err
 	}
 	// The attributes are those of the new tree, since the commit may change them.
-	isChanged, err := convertContents(ctx, gitattributes.NewTree(stage, commit.Tree), root)
-	if isChanged {
+	contents := converter{stage: stage, attributes: gitattributes.NewTree(stage, commit.Tree)}
+	if err = contents.convertDirectory(ctx, root); err == nil && contents.hasChanges {
 		commit.Tree, err = stage.writeRootTree(ctx, root)
 	}
 	if err != nil {
