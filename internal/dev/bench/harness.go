@@ -27,6 +27,7 @@ type Options struct {
 	Seed        uint64        `help:"Seed of the data and the arrival times. The default is random." placeholder:"N"`
 	Shape       string        `help:"Shape of the generated repository: ${shapes}. The default depends on the workload." placeholder:"NAME"`
 	Objects     int           `help:"Override the shape's object count." placeholder:"N"`
+	Files       int           `help:"Override the shape's file count." placeholder:"N"`
 	Branches    int           `help:"Override the shape's branch count." placeholder:"N"`
 	Age         int           `help:"Push this many commits to the default branch, one at a time, after the repository is repacked." placeholder:"N"`
 	Repository  string        `help:"Use this local repository instead of a generated one." type:"existingdir" placeholder:"DIR"`
@@ -135,6 +136,7 @@ func (h *Harness) createRepository(ctx context.Context, defaultShapeName string,
 		return nil, err
 	}
 	shape.ObjectCount = cmp.Or(h.options.Objects, shape.ObjectCount)
+	shape.FileCount = cmp.Or(h.options.Files, shape.FileCount)
 	shape.BranchCount = cmp.Or(h.options.Branches, shape.BranchCount)
 	return repogen.Generate(shape, seed)
 }

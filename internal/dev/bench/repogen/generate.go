@@ -23,11 +23,12 @@ const (
 
 // generator builds a history in time order.
 type generator struct {
-	shape      Shape
-	source     contentSource
-	pack       *packBuilder
-	textPaths  []string
-	popularity *rand.Zipf
+	shape       Shape
+	source      contentSource
+	pack        *packBuilder
+	textPaths   []string
+	binaryPaths []string
+	popularity  *rand.Zipf
 	// pathsByRank maps a popularity rank to an index of textPaths.
 	pathsByRank []int
 	root        *node
@@ -80,6 +81,7 @@ func (g *generator) addInitialCommit() {
 		}
 		if i > 0 && g.source.Float64() < g.shape.BinaryShare {
 			changes[i] = fileChange{filePath + ".png", g.source.generateBinary(size * binarySizeFactor)}
+			g.binaryPaths = append(g.binaryPaths, changes[i].path)
 			continue
 		}
 		changes[i] = fileChange{filePath + ".go", g.source.generateText(size)}
@@ -108,7 +110,11 @@ func (g *generator) editFiles(root *node) []fileChange {
 	index := g.pathsByRank[g.popularity.Uint64()]
 	for count := 1 + g.source.IntN(g.shape.MaxFilesPerCommit); count > 0 && index < len(g.textPaths); count-- {
 		filePath := g.textPaths[index]
-		changes = append(changes, fileChange{filePath, g.source.editText(root.findFile(filePath).content, g.shape.MaxEditSize)})
+		var content []byte
+		if file := root.findFile(filePath); file != nil { // A topic branch lacks the paths of later renames.
+			content = file.content
+		}
+		changes = append(changes, fileChange{filePath, g.source.editText(content, g.shape.MaxEditSize)})
 		index += 1 + g.source.IntN(fileLocality/g.shape.MaxFilesPerCommit)
 	}
 	return changes
@@ -128,6 +134,10 @@ func (g *generator) addSkewedCommit(clockSkew int64, root *node, parents ...obje
 }
 
 func (g *generator) advanceDefaultBranch() {
+	if g.shape.IsMonorepo {
+		g.advanceMonorepo()
+		return
+	}
 	if g.shape.TopicCount > 0 {
 		g.advanceTopic()
 		return

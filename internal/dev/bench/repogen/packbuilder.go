@@ -68,7 +68,14 @@ func (b *packBuilder) addObject(objectType object.Type, content []byte) {
 }
 
 // addNewestVersion adds current, and stores previous as a delta against it.
+// If current is nil or already in the pack, as after a rename, previous is stored whole.
 func (b *packBuilder) addNewestVersion(previous, current *node) {
+	if current == nil || b.entriesByID[current.id] != nil {
+		if previous != nil {
+			b.encode(b.entriesByID[previous.id], nil, previous.content)
+		}
+		return
+	}
 	entry := b.addEntry(current.mode.GetType())
 	b.entriesByID[current.id] = entry
 	if previous == nil {

@@ -58,6 +58,24 @@ func TestEveryShapeIsValidAndHasTheStatedCounts(t *testing.T) {
 	}
 }
 
+func TestMonorepoHasMergesRenamesAndBinaryChanges(t *testing.T) {
+	shape, err := repogen.GetShape("monorepo")
+	require.NoError(t, err)
+	shape.ObjectCount, shape.FileCount, shape.BranchCount, shape.LargeFileCount = 20_000, 400, 10, 0
+	repository, err := repogen.Generate(shape, 1)
+	require.NoError(t, err)
+	git := stockgit.Directory(t.TempDir())
+	require.NoError(t, repository.WriteBare(t.Context(), string(git)))
+	_, err = git.Run(t.Context(), "fsck", "--strict")
+	require.NoError(t, err)
+	assert.Equal(t, repository.Counts.Full, countObjects(t, git, "--all"))
+	for _, filter := range []string{"--merges", "--diff-filter=R", "--diff-filter=M -- *.png"} {
+		commit, err := git.Run(t.Context(), strings.Fields("log -1 --format=%H "+filter)...)
+		require.NoError(t, err)
+		assert.NotEmpty(t, commit, filter)
+	}
+}
+
 func TestDataDependsOnlyOnTheSeed(t *testing.T) {
 	first, second, other := generate(t, "small", 1), generate(t, "small", 1), generate(t, "small", 2)
 	assert.Equal(t, first.Pack, second.Pack)

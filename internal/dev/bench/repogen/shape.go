@@ -32,6 +32,8 @@ type Shape struct {
 	// TopicCount, unless zero, is the number of topic branches in progress. The
 	// default branch then advances only by merging them.
 	TopicCount int
+	// IsMonorepo adds direct commits, renames and replaced binary files to the merges of TopicCount.
+	IsMonorepo bool
 }
 
 var shapes = map[string]Shape{
@@ -58,6 +60,11 @@ var shapes = map[string]Shape{
 	"merges": {
 		ObjectCount: 100_000, BranchCount: 100, TagCount: 50, FileCount: 4000, MedianFileSize: 2500,
 		FilesPerDirectory: 500, Subdirectories: 4, MaxFilesPerCommit: 2, MaxEditSize: 400, LargeFileCount: 8, TopicCount: 30,
+	},
+	"monorepo": {
+		ObjectCount: 1_000_000, BranchCount: 1000, TagCount: 200, FileCount: 50_000, MedianFileSize: 2000,
+		FilesPerDirectory: 12, Subdirectories: 10, MaxFilesPerCommit: 5, MaxEditSize: 500, BinaryShare: 0.01,
+		LargeFileCount: 8, TopicCount: 30, IsMonorepo: true,
 	},
 	"small": {
 		ObjectCount: 3000, BranchCount: 10, TagCount: 3, FileCount: 250, MedianFileSize: 3500,

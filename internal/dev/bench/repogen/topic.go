@@ -16,6 +16,8 @@ type topic struct {
 	files          map[string][]byte
 	remainingCount int
 	clockSkew      int64
+	// deferredVersions holds the previous and the new node of each object that is added to the pack at the merge.
+	deferredVersions [][2]*node
 }
 
 // advanceTopic starts a topic branch, adds a commit to one, or merges one.
@@ -38,7 +40,13 @@ func (g *generator) advanceTopic() {
 	for _, change := range changes {
 		current.files[change.path] = change.content
 	}
-	current.root = applyChanges(current.root, changes, g.pack.addBranchVersion)
+	record := g.pack.addBranchVersion
+	if g.shape.IsMonorepo { // Deferral keeps the newest version of each path whole.
+		record = func(previous, added *node) {
+			current.deferredVersions = append(current.deferredVersions, [2]*node{previous, added})
+		}
+	}
+	current.root = applyChanges(current.root, changes, record)
 	current.tip = g.addSkewedCommit(current.clockSkew, current.root, current.tip)
 	current.remainingCount--
 }
@@ -49,6 +57,15 @@ func (g *generator) mergeTopic(merged *topic) {
 	for filePath, content := range merged.files {
 		changes = append(changes, fileChange{filePath, content})
 	}
-	g.root = applyChanges(g.root, changes, g.pack.addMergedVersion)
+	record := g.pack.addMergedVersion
+	if g.shape.IsMonorepo {
+		record = g.pack.addNewestVersion
+	}
+	g.root = applyChanges(g.root, changes, record)
+	for _, version := range merged.deferredVersions {
+		if g.pack.entriesByID[version[1].id] == nil {
+			g.pack.addBranchVersion(version[0], version[1])
+		}
+	}
 	g.tip = g.addCommit(g.root, g.tip, merged.tip)
 }

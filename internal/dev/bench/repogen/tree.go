@@ -20,13 +20,13 @@ type node struct {
 	children []*node
 }
 
-// fileChange sets the content of one file, which is created if it is absent.
+// fileChange sets the content of one file, which is created if it is absent. A nil content deletes the file.
 type fileChange struct {
 	path    string
 	content []byte
 }
 
-// changeRecorder receives each new object with the node that it replaces, or nil.
+// changeRecorder receives each new object with the node that it replaces, or nil. For a deletion, current is nil.
 type changeRecorder func(previous, current *node)
 
 func newFile(name string, content []byte) *node {
@@ -85,16 +85,21 @@ func applyChanges(root *node, changes []fileChange, record changeRecorder) *node
 }
 
 // updateNode applies changes, whose paths all have the node's path as their first prefixLength bytes.
+// It returns nil for a deleted file or an empty directory.
 func updateNode(previous *node, name string, prefixLength int, changes []fileChange, record changeRecorder) *node {
 	var current *node
 	if prefixLength > len(changes[0].path) {
-		current = newFile(name, changes[0].content)
+		if changes[0].content != nil {
+			current = newFile(name, changes[0].content)
+		}
 	} else {
 		var children []*node
 		if previous != nil {
 			children = slices.Clone(previous.children)
 		}
-		current = newDirectory(name, updateChildren(children, prefixLength, changes, record))
+		if children = updateChildren(children, prefixLength, changes, record); len(children) > 0 {
+			current = newDirectory(name, children)
+		}
 	}
 	record(previous, current)
 	return current
@@ -112,6 +117,9 @@ func updateChildren(children []*node, prefixLength int, changes []fileChange, re
 			children = slices.Insert(children, index, nil)
 		}
 		children[index] = updateNode(children[index], name, prefixLength+len(name)+1, changes[:count], record)
+		if children[index] == nil {
+			children = slices.Delete(children, index, index+1)
+		}
 		changes = changes[count:]
 	}
 	return children
