@@ -66,9 +66,9 @@ func (f *fixture) addAgents(ctx context.Context, count int) ([]*agent, error) {
 }
 
 // limitTokens gives each of agents a token for the directory of its own branch.
-func (f *fixture) limitTokens(agents []*agent) (err error) {
+func limitTokens(agents []*agent) (err error) {
 	for _, limited := range agents {
-		if limited.token, err = f.server.CreateToken(f.name, path.Dir(limited.branch)+"/*"); err != nil {
+		if limited.token, err = limited.fixture.server.CreateToken(limited.fixture.name, path.Dir(limited.branch)+"/*"); err != nil {
 			return err
 		}
 	}

@@ -40,7 +40,7 @@ func (o BurstOptions) prepareBurst(
 		return nil, err
 	}
 	if o.RefLimitedTokens {
-		if err := f.limitTokens(agents); err != nil {
+		if err := limitTokens(agents); err != nil {
 			return nil, err
 		}
 	}

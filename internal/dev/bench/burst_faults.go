@@ -56,7 +56,7 @@ func (w *BurstFaults) runOnFixture(ctx context.Context, h *Harness, f *fixture) 
 	}
 	var balancerURL string
 	if w.HAProxy {
-		balancer, err := h.cluster.Processes.StartHAProxy(ctx)
+		balancer, err := h.cluster.StartHAProxy(ctx)
 		if err != nil {
 			return err
 		}

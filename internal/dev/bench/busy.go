@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -12,15 +13,20 @@ const busyZipfExponent = 1.1
 
 // Busy measures pushes to many active repositories at once, each push by a new agent to a new branch.
 type Busy struct {
-	Repositories int           `help:"Number of repositories, with Zipf popularity." default:"30" positive:""`
-	Rates        []float64     `help:"Pushes per second in consecutive phases of one run, such as 200,600,200 for an overload." default:"200" positive:""`
-	Duration     time.Duration `help:"Length of each phase." default:"15s" positive:""`
-	Windows      int           `help:"Number of intervals of each phase to report separately." default:"3"`
+	Repositories     int           `help:"Number of repositories, with Zipf popularity." default:"30" positive:""`
+	Rates            []float64     `help:"Pushes per second in consecutive phases of one run, such as 200,600,200 for an overload." default:"200" positive:""`
+	Duration         time.Duration `help:"Length of each phase." default:"15s" positive:""`
+	Windows          int           `help:"Number of intervals of each phase to report separately." default:"3"`
+	RefLimitedTokens bool          `help:"Give each agent a token that may write only its own branches."`
+	KillShare        float64       `help:"With --affinity, fraction of the instances that are killed at random times."`
 }
 
 // Run runs the workload.
 func (w *Busy) Run(ctx context.Context, h *Harness) error {
 	h.options.Peer = false // The peer has no store whose quota the repositories could share.
+	if w.KillShare > 0 && !h.options.Cluster.Affinity {
+		return errors.New("--kill-share requires --affinity, whose balancer retries the pushes of a killed instance")
+	}
 	repository, err := h.setUp(ctx, defaultInstanceCount, "default")
 	if err != nil {
 		return err
@@ -37,13 +43,19 @@ func (w *Busy) Run(ctx context.Context, h *Harness) error {
 	if err := preparePushes(ctx, agents); err != nil {
 		return err
 	}
+	if w.RefLimitedTokens {
+		if err := limitTokens(agents); err != nil {
+			return err
+		}
+	}
 	if err := h.resetInstances(ctx, fixtures[0], "", false); err != nil {
 		return err
 	}
 	label := fmt.Sprintf("%g pushes/s, each for %s, on %d repositories", w.Rates, w.Duration, w.Repositories)
 	run, err := h.measureRun(ctx, h.cluster, label, func(results *recorder) {
-		pushOnce(ctx, results, agents, arrivals)
-		results.addWindows(w.Windows*len(w.Rates), w.Duration*time.Duration(len(w.Rates)))
+		duration := w.Duration * time.Duration(len(w.Rates))
+		runLoads(results, func(results *recorder) { pushOnce(ctx, results, agents, arrivals) }, h.prepareKills(ctx, w.KillShare, duration))
+		results.addWindows(w.Windows*len(w.Rates), duration)
 	})
 	if err != nil {
 		return err

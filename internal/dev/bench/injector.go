@@ -104,6 +104,19 @@ func (i *faultInjector) failInstances(ctx context.Context, random *rand.Rand, sh
 	})
 }
 
+// prepareKills returns the load that kills a share of the instances at random times in window.
+func (h *Harness) prepareKills(ctx context.Context, share float64, window time.Duration) loadFunc {
+	return func(results *recorder) {
+		if share > 0 {
+			injector := newFaultInjector(h.cluster, 0)
+			injector.failInstances(ctx, h.newRandom(faultStream), share, window, killFault)
+			results.mutex.Lock()
+			defer results.mutex.Unlock()
+			injector.finishFaults(results.run)
+		}
+	}
+}
+
 // failCombiners injects faults, evenly spaced in window, into the instance that then writes the slots of a repository.
 func (i *faultInjector) failCombiners(ctx context.Context, repositoryName string, window time.Duration, faults ...instanceFault) error {
 	start := time.Now()

@@ -49,6 +49,14 @@ func runConcurrently(count int, work func(index int)) {
 	group.Wait()
 }
 
+// loadFunc sends one kind of traffic of a run, from results.startedAt on, and returns when it has ended.
+type loadFunc func(results *recorder)
+
+// runLoads runs loads concurrently.
+func runLoads(results *recorder, loads ...loadFunc) {
+	runConcurrently(len(loads), func(index int) { loads[index](results) })
+}
+
 // runWorkers calls work for each index below count on workerCount goroutines, and stops at the first error.
 func runWorkers(ctx context.Context, workerCount, count int, work func(index int) error) error {
 	group, ctx := errgroup.WithContext(ctx)

@@ -16,9 +16,9 @@ const (
 	exampleInstanceAddress = "127.0.0.1:8080"
 )
 
-// StartHAProxy runs the haproxy in PATH in front of the instances, with the shipped
-// configuration. It ends with the cluster, unless the caller kills it earlier.
-func (c *Cluster) StartHAProxy(ctx context.Context) (*Process, error) {
+// StartHAProxy runs the haproxy in PATH in front of the instances, with a configuration in the
+// form of deploy.HAProxyConfig. It ends with the cluster, unless the caller kills it earlier.
+func (c *Cluster) StartHAProxy(ctx context.Context, template string) (*Process, error) {
 	address, err := c.ports.reserveAddress(anyLoopbackPort)
 	if err != nil {
 		return nil, err
@@ -28,7 +28,7 @@ func (c *Cluster) StartHAProxy(ctx context.Context) (*Process, error) {
 		instanceAddresses = append(instanceAddresses, strings.TrimPrefix(instance.URL, "http://"))
 	}
 	configPath := filepath.Join(c.directory, "haproxy.cfg")
-	if err := os.WriteFile(configPath, []byte(FormatHAProxyConfig(instanceAddresses)), 0o600); err != nil {
+	if err := os.WriteFile(configPath, []byte(expandHAProxyConfig(template, instanceAddresses)), 0o600); err != nil {
 		return nil, err
 	}
 	process := c.newProcess("haproxy", address, "/livez", "haproxy", "-f", configPath)
@@ -38,8 +38,12 @@ func (c *Cluster) StartHAProxy(ctx context.Context) (*Process, error) {
 
 // FormatHAProxyConfig returns deploy.HAProxyConfig with each line of the example instance repeated for every address.
 func FormatHAProxyConfig(addresses []string) string {
+	return expandHAProxyConfig(deploy.HAProxyConfig, addresses)
+}
+
+func expandHAProxyConfig(template string, addresses []string) string {
 	var config strings.Builder
-	for line := range strings.Lines(deploy.HAProxyConfig) {
+	for line := range strings.Lines(template) {
 		if !strings.Contains(line, exampleInstanceAddress) {
 			config.WriteString(line)
 			continue

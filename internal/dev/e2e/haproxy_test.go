@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltrane/packlog/deploy"
 	"github.com/veltrane/packlog/internal/dev/devcluster"
 	"github.com/veltrane/packlog/internal/dev/faultproxy"
 	"github.com/veltrane/packlog/internal/git/protocol"
@@ -22,7 +23,7 @@ func startClusterWithHAProxy(t *testing.T, environment ...string) (*Cluster, *de
 	SkipUnlessLong(t)
 	SkipUnlessInstalled(t, "haproxy")
 	cluster := StartCluster(t, devcluster.Options{InstanceCount: 3, Env: environment})
-	haproxy, err := cluster.StartHAProxy(t.Context())
+	haproxy, err := cluster.StartHAProxy(t.Context(), deploy.HAProxyConfig)
 	require.NoError(t, err)
 	return cluster, haproxy
 }

@@ -24,7 +24,9 @@ type ClusterOptions struct {
 	Binary         string             `help:"The packlog executable. By default it is built from the source tree, or found beside this program or in PATH." type:"existingfile" placeholder:"FILE"`
 	Data           string             `help:"Keep a new cluster's store and logs in this directory." type:"path" placeholder:"DIR"`
 	MinIO          string             `help:"Run a new cluster on this MinIO executable." name:"minio" type:"existingfile" placeholder:"FILE"`
-	Balancer       bool               `help:"Send requests through the balancer, instead of picking an instance in the client."`
+	Balancer       bool               `help:"Send requests through the balancer, instead of picking an instance in the client." xor:"routing"`
+	Affinity       bool               `help:"Send requests through the haproxy in PATH with deploy/haproxy.cfg, which hashes by repository." xor:"routing"`
+	HAProxyConfig  string             `help:"Use this edited copy of deploy/haproxy.cfg." name:"haproxy-config" type:"existingfile" placeholder:"FILE"`
 
 	ReadyFile string   `help:"Use the running cluster that this ready file of 'packlog dev' describes." type:"existingfile" placeholder:"FILE"`
 	URLs      []string `help:"Use these running instances. Overrides the ready file's." name:"urls" placeholder:"URL"`
@@ -35,6 +37,12 @@ type ClusterOptions struct {
 // IsRunning reports whether o selects a running cluster.
 func (o ClusterOptions) IsRunning() bool { return o.ReadyFile != "" || len(o.URLs) > 0 }
 
+// getStartFaults returns the faults under which instances start. An instance
+// takes its first estimate of the store's latency from its start-up probe.
+func (o ClusterOptions) getStartFaults() faultproxy.Faults {
+	return faultproxy.Faults{Latency: o.StoreLatency}
+}
+
 // Cluster is a set of packlog instances on one store.
 type Cluster struct {
 	// Processes is nil for a cluster that was already running.
@@ -43,7 +51,9 @@ type Cluster struct {
 	options  ClusterOptions
 	external devcluster.Description
 	// proxies is empty if the store's fault proxies are unknown.
-	proxies        []*faultproxy.Client
+	proxies []*faultproxy.Client
+	// haproxy is nil without ClusterOptions.Affinity.
+	haproxy        *devcluster.Process
 	endpoints      Endpoints
 	binary         string
 	buildDirectory string
@@ -58,6 +68,9 @@ func OpenCluster(ctx context.Context, options ClusterOptions, defaultInstanceCou
 		err = cluster.connect(ctx)
 	} else {
 		err = cluster.start(ctx, cmp.Or(options.Instances, defaultInstanceCount))
+	}
+	if err == nil && options.Affinity {
+		cluster.haproxy, err = cluster.StartHAProxy(ctx)
 	}
 	if err == nil {
 		err = cluster.setEndpoints()
@@ -85,6 +98,7 @@ func (c *Cluster) start(ctx context.Context, instanceCount int) (err error) {
 	}
 	c.Processes, err = devcluster.Start(ctx, devcluster.Options{
 		Binary: c.binary, InstanceCount: instanceCount, DataDirectory: c.options.Data, MinIOBinary: c.options.MinIO,
+		Faults: c.options.getStartFaults(),
 	})
 	if err != nil {
 		return err
@@ -142,6 +156,8 @@ func (c *Cluster) setEndpoints() error {
 		return errors.New("the cluster has no instances")
 	case c.options.Balancer && description.URL == "":
 		return errors.New("--balancer is set, but the cluster has no balancer; pass its URL in --urls")
+	case c.haproxy != nil:
+		requestURLs, description.URL = []string{c.haproxy.URL}, c.haproxy.URL
 	case c.options.Balancer:
 		requestURLs = []string{description.URL}
 	}

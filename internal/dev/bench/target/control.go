@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/veltrane/packlog/deploy"
 	"github.com/veltrane/packlog/internal/dev/devcluster"
 	"github.com/veltrane/packlog/internal/dev/faultproxy"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
@@ -21,6 +22,8 @@ const (
 	strategyVariable = "PACKLOG_COMMIT_STRATEGY"
 	quietInterval    = 500 * time.Millisecond
 	maxQuietWait     = 30 * time.Second
+
+	healthCheckCoresPerInstance = 0.01
 )
 
 // ErrNotOwned reports that an operation needs a cluster that the benchmark started.
@@ -47,9 +50,28 @@ func (c *Cluster) Restart(ctx context.Context, strategy string) error {
 // RestartWithEnvironment restarts the instances that the benchmark started, with empty caches and with additional variables.
 func (c *Cluster) RestartWithEnvironment(ctx context.Context, environment ...string) error {
 	defer c.endpoints.Client.Close()
-	// An instance takes its first estimate of the store's latency from its start-up probe.
-	keepOnlyLatency := func(faults *faultproxy.Faults) { *faults = faultproxy.Faults{Latency: c.options.StoreLatency} }
-	return c.RunWithFaults(ctx, keepOnlyLatency, func() error { return c.Processes.RestartInstances(ctx, environment...) })
+	keepOnlyLatency := func(faults *faultproxy.Faults) { *faults = c.options.getStartFaults() }
+	err := c.RunWithFaults(ctx, keepOnlyLatency, func() error { return c.Processes.RestartInstances(ctx, environment...) })
+	if err != nil || c.haproxy == nil {
+		return err
+	}
+	c.haproxy.Kill() // A new process starts with every instance marked as up.
+	return c.haproxy.Start(ctx)
+}
+
+// StartHAProxy runs HAProxy in front of the instances, with ClusterOptions.HAProxyConfig or the shipped configuration.
+func (c *Cluster) StartHAProxy(ctx context.Context) (*devcluster.Process, error) {
+	if c.Processes == nil {
+		return nil, ErrNotOwned
+	}
+	if c.options.HAProxyConfig == "" {
+		return c.Processes.StartHAProxy(ctx, deploy.HAProxyConfig)
+	}
+	template, err := os.ReadFile(c.options.HAProxyConfig)
+	if err != nil {
+		return nil, err
+	}
+	return c.Processes.StartHAProxy(ctx, string(template))
 }
 
 // RunWithoutLatency runs set-up work with the store's faults and latency switched
@@ -119,8 +141,12 @@ func (c *Cluster) Collect(ctx context.Context, name string, grace time.Duration)
 }
 
 // WaitUntilQuiet waits, for at most maxQuietWait, for an interval in which the
-// store gets no write and the instances use less than half a core.
+// store gets no write and the instances use less than half a core besides HAProxy's checks.
 func (c *Cluster) WaitUntilQuiet(ctx context.Context) error {
+	maxQuietCores := 0.5
+	if c.haproxy != nil {
+		maxQuietCores += healthCheckCoresPerInstance * float64(len(c.endpoints.InstanceURLs))
+	}
 	previous, err := c.ReadCounters(ctx)
 	for deadline := time.Now().Add(maxQuietWait); err == nil && time.Now().Before(deadline); {
 		if !ctxtime.Sleep(ctx, quietInterval) {
@@ -132,7 +158,7 @@ func (c *Cluster) WaitUntilQuiet(ctx context.Context) error {
 		}
 		hasWrites := current.Store != nil && current.Store.Subtract(*previous.Store).Requests["PUT"] > 0
 		// Reading the counters of remote instances costs them more CPU time than the threshold.
-		isBusy := c.Processes != nil && current.GetCPUSecondsSince(previous)[ComponentServer] >= quietInterval.Seconds()/2
+		isBusy := c.Processes != nil && current.GetCPUSecondsSince(previous)[ComponentServer] >= quietInterval.Seconds()*maxQuietCores
 		if !hasWrites && !isBusy {
 			break
 		}

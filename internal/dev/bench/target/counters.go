@@ -34,6 +34,9 @@ func (c *Cluster) ReadCounters(ctx context.Context) (Counters, error) {
 		counters.CPUSeconds[ComponentServer][process] = usage.cpuSeconds
 	}
 	counters.Memory = summarizeMemory(usages)
+	if c.haproxy != nil {
+		description.BalancerPID = c.haproxy.GetPID()
+	}
 	for component, pid := range map[string]int{
 		"store": description.StorePID, "proxy": description.ProxyPID, "balancer": description.BalancerPID,
 	} {
