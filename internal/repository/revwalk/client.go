@@ -2,20 +2,25 @@ package revwalk
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/reach"
 )
 
-// maxExaminedHaves limits the haves whose content findClientObjects reads. Git sends its newest commits first.
-const maxExaminedHaves = 64
+// The limits keep the search for the client's objects in proportion to the response: see journal/client-objects.md.
+const (
+	// maxExaminedHaves limits the haves whose trees are compared. Git sends its newest commits first.
+	maxExaminedHaves = 64
+	// A search may visit minSearchedObjectCount objects, and searchedObjectRatio more for each candidate.
+	minSearchedObjectCount = 4096
+	searchedObjectRatio    = 8
+)
 
-// findClientObjects returns the part of the client's objects that is cheap to
-// find and likely to matter: the trees of the commits next to the missing
-// history, what its newest commits changed (a rebase or a revert repeats that),
-// and all of the history that stored bitmaps cover.
-func (w *Walker) findClientObjects(ctx context.Context, query *Query, history *missingHistory) (*reach.Set, error) {
+// findClientObjects returns objects of the client that are likely to be among candidates, or to be their delta
+// bases. That is its whole history if bitmaps nearly cover it, and otherwise its versions of the changed paths.
+func (w *Walker) findClientObjects(ctx context.Context, query *Query, history *missingHistory, candidates *reach.Set) (*reach.Set, error) {
 	objects := reach.NewSet(w.objects)
 	if query.Filter.omitsTreesAndBlobs() || len(history.clientCommits) == 0 {
 		return objects, nil
@@ -24,22 +29,76 @@ func (w *Walker) findClientObjects(ctx context.Context, query *Query, history *m
 	if err != nil {
 		return nil, err
 	}
-	var indexed, unindexed []object.ID
-	for _, commit := range slices.Concat(history.clientCommits, haves) {
-		// A bitmap would also cover the history below a shallow commit.
-		if commit.hasGeneration() && len(query.ClientShallow) == 0 {
-			indexed = append(indexed, commit.ID)
-		} else {
-			unindexed = append(unindexed, commit.ID)
+	commits, maxObjectCount := slices.Concat(history.clientCommits, haves), minSearchedObjectCount+searchedObjectRatio*candidates.Len()
+	// A bitmap would also cover the history below a shallow commit.
+	if len(query.ClientShallow) == 0 && slices.ContainsFunc(history.clientCommits, (*Commit).hasGeneration) {
+		indexed := slices.DeleteFunc(slices.Clone(commits), func(commit *Commit) bool { return !commit.hasGeneration() })
+		isAdded, err := objects.TryAddHistory(ctx, getCommitIDs(indexed), maxObjectCount)
+		if err != nil || isAdded && len(indexed) == len(commits) {
+			return objects, err
 		}
 	}
-	if err := objects.AddHistory(ctx, indexed); err != nil {
+	search := clientSearch{filter: query.Filter, remainingDeletedCount: maxObjectCount, isFound: newIDSet(getCommitIDs(commits))}
+	if search.isCandidate, err = candidates.NewKeyFilter(ctx); err != nil {
 		return nil, err
 	}
-	if err := objects.AddTrees(ctx, getTreeIDs(history.clientCommits), objects.Clone()); err != nil {
+	if err := prefetchSelectedTrees(ctx, candidates); err != nil {
 		return nil, err
 	}
-	return objects, objects.AddChanges(ctx, removeSeenIDs(unindexed, newIDSet(getCommitIDs(history.clientCommits))))
+	walk := pathWalk{objects: w.objects, isRelevant: search.isCandidate, visit: search.visitPath}
+	if err := walk.walkTrees(ctx, getTreeIDs(commits), append(getTreeIDs(history.listComparedCommits()), query.Wants.Trees...)); err != nil {
+		return nil, err
+	}
+	return objects, objects.Add(ctx, slices.Collect(maps.Keys(search.isFound))...)
+}
+
+// clientSearch collects the client's objects during a pathWalk.
+type clientSearch struct {
+	filter      Filter
+	isCandidate func(object.ID) bool
+	isFound     idSet
+	// remainingDeletedCount limits the deleted paths, which matter only as the sources of renames.
+	remainingDeletedCount int
+}
+
+// visitPath also enters a candidate that the client has, since its entries may be candidates too.
+func (s *clientSearch) visitPath(path *pathVersions) (isEntered bool) {
+	if path.isDeleted {
+		s.remainingDeletedCount--
+		path.isDeleted = s.remainingDeletedCount >= 0
+	}
+	isChanged := len(path.missing) > 0 || path.isDeleted
+	if !path.isTree && s.filter.omitsType(object.TypeBlob) {
+		return false
+	}
+	for _, id := range path.client {
+		if isChanged || !s.isFound[id] && s.isCandidate(id) {
+			s.isFound[id], isEntered = true, true
+		}
+	}
+	return isEntered
+}
+
+// addMissingTrees adds to objects trees and everything below them, except what clientCommits have at the same paths.
+func (w *Walker) addMissingTrees(ctx context.Context, objects *reach.Set, trees []object.ID, clientCommits []*Commit, filter Filter) error {
+	var changed, addedTrees []object.ID
+	walk := pathWalk{objects: w.objects, visit: func(path *pathVersions) bool {
+		if path.isDeleted = false; path.isTree && len(path.client) == 0 {
+			addedTrees = append(addedTrees, path.missing...)
+			return false
+		}
+		if path.isTree || !filter.omitsType(object.TypeBlob) {
+			changed = append(changed, path.missing...)
+		}
+		return len(path.missing) > 0
+	}}
+	if err := walk.walkTrees(ctx, getTreeIDs(clientCommits), trees); err != nil {
+		return err
+	}
+	if err := objects.AddTrees(ctx, addedTrees, nil); err != nil {
+		return err
+	}
+	return objects.Add(ctx, changed...)
 }
 
 // findDeltaBases returns the bases for the deltas of a thin pack. A client lacks the members of

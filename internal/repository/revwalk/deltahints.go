@@ -16,7 +16,7 @@ import (
 // newest commits gain most: see journal/fetch-deltas.md.
 const maxDeltaBaseCommits = 256
 
-// maxPrefetchedObjects is the largest selection whose trees findDeltaHints loads at once.
+// maxPrefetchedObjects is the largest selection whose trees are loaded at once.
 const maxPrefetchedObjects = 16 << 10
 
 // maxPendingChanges bounds the changes that are tested against the selection in one batch.
@@ -125,9 +125,8 @@ func (w *Walker) findDeltaHints(ctx context.Context, history *missingHistory, ba
 		selected:   selected, hasOldVersion: map[object.ID]bool{},
 	}
 	pairs := history.listTreePairs(baseTrees)
-	// The comparison would otherwise wait for the store at each directory level.
-	if len(pairs) > 0 && selected.Len() <= maxPrefetchedObjects {
-		if err := selected.PrefetchTrees(ctx); err != nil {
+	if len(pairs) > 0 {
+		if err := prefetchSelectedTrees(ctx, selected); err != nil {
 			return packgen.DeltaHints{}, err
 		}
 	}
@@ -145,11 +144,29 @@ func (w *Walker) findDeltaHints(ctx context.Context, history *missingHistory, ba
 	return collector.DeltaHints, err
 }
 
-// listTreePairs returns the base tree and the tree of the commits that findDeltaHints compares.
-func (h *missingHistory) listTreePairs(baseTrees map[object.ID]object.ID) (pairs []Change) {
+// prefetchSelectedTrees saves a comparison from waiting for the store at each directory level.
+func prefetchSelectedTrees(ctx context.Context, selected *reach.Set) error {
+	if selected.Len() > maxPrefetchedObjects {
+		return nil
+	}
+	return selected.PrefetchTrees(ctx)
+}
+
+// listComparedCommits returns the missing commits whose trees are compared with the client's.
+func (h *missingHistory) listComparedCommits() (commits []*Commit) {
 	isTip := newIDSet(h.tips)
 	for index, commit := range h.commits {
-		if base := baseTrees[commit.ID]; !base.IsZero() && (index < maxDeltaBaseCommits || isTip[commit.ID]) {
+		if index < maxDeltaBaseCommits || isTip[commit.ID] {
+			commits = append(commits, commit)
+		}
+	}
+	return commits
+}
+
+// listTreePairs returns the base tree and the tree of the commits that findDeltaHints compares.
+func (h *missingHistory) listTreePairs(baseTrees map[object.ID]object.ID) (pairs []Change) {
+	for _, commit := range h.listComparedCommits() {
+		if base := baseTrees[commit.ID]; !base.IsZero() {
 			pairs = append(pairs, Change{OldMode: object.ModeTree, NewMode: object.ModeTree, OldID: base, NewID: commit.Tree})
 		}
 	}

@@ -82,11 +82,11 @@ func (w *Walker) selectRange(ctx context.Context, query *Query) (Selection, erro
 	if err != nil {
 		return Selection{}, err
 	}
-	clientObjects, err := w.findClientObjects(ctx, query, history)
+	objects, err := w.findContent(ctx, query, history)
 	if err != nil {
 		return Selection{}, err
 	}
-	objects, err := w.findContent(ctx, query, history, clientObjects)
+	clientObjects, err := w.findClientObjects(ctx, query, history, objects)
 	if err != nil {
 		return Selection{}, err
 	}
@@ -108,8 +108,8 @@ func (w *Walker) selectRange(ctx context.Context, query *Query) (Selection, erro
 }
 
 // findContent returns the missing commits, and the trees and blobs of those
-// and of the wanted trees. It may include members of clientObjects.
-func (w *Walker) findContent(ctx context.Context, query *Query, history *missingHistory, clientObjects *reach.Set) (*reach.Set, error) {
+// and of the wanted trees. It may include objects that the client has.
+func (w *Walker) findContent(ctx context.Context, query *Query, history *missingHistory) (*reach.Set, error) {
 	objects := reach.NewSet(w.objects)
 	if query.Filter.limitsTreeWalk() {
 		ids, err := w.listUpperLevels(ctx, getTreeIDs(history.commits), query.Wants.Trees, query.Filter)
@@ -127,7 +127,7 @@ func (w *Walker) findContent(ctx context.Context, query *Query, history *missing
 			others = append(others, commit)
 		}
 	}
-	if err := objects.AddTrees(ctx, append(getTreeIDs(shallow), query.Wants.Trees...), clientObjects); err != nil {
+	if err := w.addMissingTrees(ctx, objects, append(getTreeIDs(shallow), query.Wants.Trees...), history.clientCommits, query.Filter); err != nil {
 		return nil, err
 	}
 	if err := objects.AddChanges(ctx, getCommitIDs(others)); err != nil {
