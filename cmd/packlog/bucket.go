@@ -8,6 +8,7 @@ import (
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/objstore/s3store"
 	"github.com/veltrane/packlog/internal/process/exitcode"
+	"github.com/veltrane/packlog/internal/transport/webhook"
 )
 
 // connectionFlags selects one store. A command with a second store embeds it again, with a prefix.
@@ -42,6 +43,7 @@ func (f *storeFlags) openNode(ctx context.Context, options node.Options, observe
 	options.Logs.GetStartTime, options.Logs.IsShortLived = options.Clock.GetStartTime, observers == nil
 	options.Logs.ManifestInBodyOnly = !f.ManifestInKey
 	options.Maintenance.Location = s3store.NormalizeURL(f.Store)
+	options.Webhooks = cmp.Or(options.Webhooks, new(webhook.Options))
 	storeOptions := f.completeOptions(*cmp.Or(observers, new(s3store.Options)))
 	storeOptions.Clock = options.Clock
 	store, err := s3store.Open(ctx, storeOptions)

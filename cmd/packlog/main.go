@@ -28,6 +28,7 @@ type commandLine struct {
 	Recover recoverCommand `cmd:"" help:"Make an rclone copy or a lagging replica of a bucket whole."`
 	Log     logCommand     `cmd:"" help:"Show who changed which ref, when, and in which slot."`
 	Token   tokenCommand   `cmd:"" help:"Manage access tokens."`
+	Webhook webhookCommand `cmd:"" help:"Create a webhook secret, or end the delivery of webhooks."`
 	Key     keyCommand     `cmd:"" help:"Manage the keys that sign and verify tokens."`
 
 	Doctor      doctorCommand      `cmd:"" help:"Test a bucket's permissions, conditional writes and latency."`

@@ -32,6 +32,7 @@ type serveCommand struct {
 	accessFlags      `group:"Access"`
 	sshFlags         `group:"SSH"`
 	packfileURIFlags `group:"Packfile URIs"`
+	webhookFlags     `group:"Webhooks"`
 	cacheFlags       `group:"Caches"`
 	maintenanceFlags `group:"Maintenance"`
 	limitFlags       `group:"Limits"`
@@ -72,7 +73,7 @@ func (c *serveCommand) Run(ctx context.Context, output *console) error {
 			return fmt.Errorf("--huge-pages needs Linux with transparent huge pages: %w", err)
 		}
 	}
-	running, err := c.newInstance(ctx, c.newLogger(output.Stderr))
+	running, err := c.newInstance(ctx, c.newLogger(output.Stderr), loaded.webhook)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/veltrane/packlog/internal/transport/auth"
 	"github.com/veltrane/packlog/internal/transport/httpserver"
 	"github.com/veltrane/packlog/internal/transport/sshserver"
+	"github.com/veltrane/packlog/internal/transport/webhook"
 )
 
 // credentials is what serve reads from files before it uses the network.
@@ -18,6 +19,8 @@ type credentials struct {
 	tls           *tls.Config
 	// revocations is read later, from the store.
 	revocations *auth.Revocations
+	// webhook is nil if webhooks are off.
+	webhook *webhook.Endpoint
 	// ssh is nil if SSH is off.
 	ssh *sshserver.Options
 }
@@ -42,6 +45,9 @@ func (c *credentials) loadRevocations(ctx context.Context, running *instance) (e
 func (c *serveCommand) loadCredentials() (loaded credentials, err error) {
 	keys, err := c.loadVerificationKeys()
 	if err = errors.Join(err, c.checkPublicURL()); err != nil {
+		return loaded, err
+	}
+	if loaded.webhook, err = c.loadWebhookEndpoint(); err != nil {
 		return loaded, err
 	}
 	loaded.authenticator = auth.NewAuthenticator(keys, c.AnonymousAccess)

@@ -19,6 +19,7 @@ import (
 	"github.com/veltrane/packlog/internal/service/ingest"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
 	"github.com/veltrane/packlog/internal/transport/metrics"
+	"github.com/veltrane/packlog/internal/transport/webhook"
 )
 
 // instance is the node of a server, with its log and metrics.
@@ -38,13 +39,14 @@ func (i *instance) observeStoreRequest(observation objstore.Observation) {
 }
 
 // newInstance sends no request. The caller closes the result.
-func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger) (*instance, error) {
+func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger, endpoint *webhook.Endpoint) (*instance, error) {
 	if err := c.createSpoolDirectory(); err != nil {
 		return nil, err
 	}
 	memory := c.applyMemoryLimit()
 	running := &instance{logger: logger, budget: c.newBudget(memory), metrics: metrics.New(getVersion())}
 	options := c.buildNodeOptions(running, memory)
+	options.Webhooks = &webhook.Options{Endpoint: endpoint, OnAttempt: running.metrics.AddWebhooks()}
 	storeOptions := s3store.Options{Observe: running.observeStoreRequest, Monitor: &running.storeMonitor}
 	err := c.addClonePackOptions(ctx, &options, &storeOptions)
 	if err != nil {

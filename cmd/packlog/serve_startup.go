@@ -26,7 +26,7 @@ func (c *serveCommand) recordSettings(ctx context.Context, running *instance) er
 	} else if err != nil {
 		return err
 	}
-	return running.Maintainer.RecordPeriods(ctx, c.getPolicy())
+	return errors.Join(running.Webhooks.Subscribe(ctx), running.Maintainer.RecordPeriods(ctx, c.getPolicy()))
 }
 
 // probeStore tests the store's conditional writes, which a read-only instance does not use.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository"
@@ -31,6 +32,8 @@ type collection struct {
 	markedSlot uint64
 	// hasShards is visit.hasShards.
 	hasShards bool
+	// nextSweepAt is visit.nextSweepAt.
+	nextSweepAt time.Time
 	// initialState is the first fresh state of the run. The policy applies only to the repository
 	// and the deletions in it, and not to those that the name gains while the run is paused.
 	initialState *repostate.State
@@ -94,6 +97,7 @@ func (m *Maintainer) collectRepository(ctx context.Context, visit visit, links r
 	run := &collection{
 		Maintainer: m, repository: m.options.OpenRepository(visit.name), policy: policy, observer: observer, report: &report, links: links,
 		dueMarkers: slices.DeleteFunc(visit.dueMarkers, m.isPendingGuard), hasShards: visit.hasShards, initialState: visit.initialState,
+		nextSweepAt: visit.nextSweepAt,
 	}
 	err := panicguard.Wrap(func() error { return run.runSteps(ctx) })()
 	m.stats.collectionCount.Add(1)

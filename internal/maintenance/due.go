@@ -104,6 +104,11 @@ func (c *collection) listDueTimes(ctx context.Context, state *repostate.State) (
 // a due marker. It cannot rely on the marks that it leaves, which an overlapping
 // collection with an older state may delete. See journal/due-markers.md.
 func (c *collection) replaceMarks(ctx context.Context, objects []storedObject, plan garbagePlan) error {
+	if !c.policy.DryRun {
+		if err := c.deliverEvents(ctx, c.repository, c.getState().Slot, c.nextSweepAt); err != nil {
+			return err
+		}
+	}
 	deletedKeyCount := len(plan.deletions) + len(c.obsoleteManifestKeys) + len(c.dueMarkers)
 	if deletedKeyCount == 0 && slices.ContainsFunc(objects, isYoungUpload) {
 		return nil

@@ -43,6 +43,8 @@ type Options struct {
 	SpoolDirectory string
 	// CollectionConcurrency is the number of repositories that are collected at once. The default is 16.
 	CollectionConcurrency int
+	// Deliverer, if not nil, must have delivered every event of a repository before collection removes its last mark.
+	Deliverer Deliverer
 	// Clock decides which periods have passed. Nil selects the system clock.
 	Clock  *objstore.Clock
 	Logger *slog.Logger

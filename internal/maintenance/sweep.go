@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltrane/packlog/internal/process/admission"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
+	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
@@ -113,7 +114,11 @@ func (m *Maintainer) collectVisits(ctx context.Context, visits []visit, policy P
 	for _, visit := range visits {
 		group.Go(func() error {
 			defer m.stats.pendingRepositoryCount.Add(-1)
-			_, _ = m.collectRepository(ctx, visit, links, policy, observer) // The observer gets the result.
+			if visit.isForDelivery {
+				m.logFailure(ctx, "delivery failed", visit.name, panicguard.Wrap(func() error { return m.visitForDelivery(ctx, visit) })())
+			} else {
+				_, _ = m.collectRepository(ctx, visit, links, policy, observer) // The observer gets the result.
+			}
 			return nil
 		})
 	}

@@ -28,6 +28,10 @@ type visit struct {
 	isTruncated bool
 	// hasShards reports a sharded upload, which the state of a restored log may not know of.
 	hasShards bool
+	// isForDelivery means that the repository may have undelivered events, and needs no collection yet.
+	isForDelivery bool
+	// nextSweepAt is zero outside a sweep.
+	nextSweepAt time.Time
 	// initialState, unless nil, is collection.initialState.
 	initialState *repostate.State
 }

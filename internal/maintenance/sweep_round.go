@@ -58,21 +58,23 @@ func (r sweepRound) claimPage(ctx context.Context, pageIndex uint64, nextCursor 
 }
 
 // selectVisits returns the visits whose turn it is in this round, and
-// those whose repositories became quiet after the latest sweeps that ran.
+// those whose repositories became quiet, or may have new events, after the latest sweeps that ran.
 func (r sweepRound) selectVisits(ctx context.Context, visits []visit, grace time.Duration) (selected []visit, _ error) {
 	roundIndex := r.start.UnixNano() / int64(r.interval)
+	sendsEvents := r.options.Deliverer != nil && r.options.Deliverer.HasEndpoint()
 	getCoveredTime := sync.OnceValues(func() (time.Time, error) { return r.findCoveredTime(ctx) })
 	for _, visit := range visits {
 		period := visit.getPeriod(grace, r.interval, r.readTime())
 		isSelected := period != 0 && (roundIndex+int64(crc32.ChecksumIEEE([]byte(visit.name))))%period == 0
-		if !isSelected && hasElapsed(grace, visit.newestUpload, r.readTime()) {
+		if isQuiet := hasElapsed(grace, visit.newestUpload, r.readTime()); !isSelected && (isQuiet || sendsEvents) {
 			coveredTime, err := getCoveredTime()
 			if err != nil {
 				return nil, err
 			}
-			isSelected = visit.newestUpload.Add(grace).After(coveredTime)
+			isSelected = isQuiet && visit.newestUpload.Add(grace).After(coveredTime)
+			visit.isForDelivery = !isSelected && sendsEvents && visit.mayHaveNewEvents(coveredTime)
 		}
-		if isSelected {
+		if visit.nextSweepAt = r.start.Add(r.interval); isSelected || visit.isForDelivery {
 			selected = append(selected, visit)
 		}
 	}

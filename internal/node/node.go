@@ -22,6 +22,7 @@ import (
 	"github.com/veltrane/packlog/internal/service/receivepack"
 	"github.com/veltrane/packlog/internal/service/repoadmin"
 	"github.com/veltrane/packlog/internal/service/uploadpack"
+	"github.com/veltrane/packlog/internal/transport/webhook"
 )
 
 const defaultAdvertisementCacheSize = 1 << 20
@@ -45,6 +46,8 @@ type Options struct {
 	UploadPack   uploadpack.Options
 	// ClonePacks enables packfile URIs if it has a Signer.
 	ClonePacks clonepack.Options
+	// Webhooks is nil only for a bucket that cannot have a subscription.
+	Webhooks *webhook.Options
 }
 
 // Node holds the caches and services that the transports of one process share.
@@ -61,6 +64,8 @@ type Node struct {
 	UploadPack     *uploadpack.Service
 	Admin          *repoadmin.Service
 	Merger         *merge.Service
+	// Webhooks is nil without Options.Webhooks.
+	Webhooks *webhook.Service
 	// clonePacks is nil without packfile URIs.
 	clonePacks *clonepack.Service
 	// CompactsInBackground makes the node run the merges that it owns.
@@ -76,6 +81,11 @@ func New(store objstore.Store, options Options) (*Node, error) {
 	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	n := &Node{Store: store, Clock: cmp.Or(options.Clock, new(objstore.Clock)), Objects: objects}
 	n.CompactsInBackground.Store(options.Compaction)
+	if webhooks := options.Webhooks; webhooks != nil {
+		webhooks.Clock, webhooks.Logger = n.Clock, logger
+		n.Webhooks = webhook.NewService(store, *webhooks)
+		options.Maintenance.Deliverer = n.Webhooks
+	}
 	n.Logs = n.newLogClient(options.Logs, logger)
 	options.Repositories.ExpectsMerges = n.CompactsInBackground.Load
 	options.Repositories.FinishRename = func(ctx context.Context, rename repository.Rename) error { return n.Admin.FinishRename(ctx, rename) }
@@ -106,6 +116,9 @@ func (n *Node) newLogClient(options repolog.Options, logger *slog.Logger) *repol
 		if n.CompactsInBackground.Load() {
 			n.Maintainer.ObserveWonSlot(name, state)
 		}
+		if n.Webhooks != nil {
+			n.Webhooks.ObserveWonSlot(name, record)
+		}
 		if onSlotWon != nil {
 			onSlotWon(name, record, state)
 		}
@@ -135,6 +148,9 @@ func (n *Node) Close() {
 	}
 	n.Maintainer.Close()
 	n.Logs.Close()
+	if n.Webhooks != nil {
+		n.Webhooks.Close()
+	}
 	n.Objects.Close()
 	n.Repositories.Close()
 }

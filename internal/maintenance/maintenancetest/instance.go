@@ -36,12 +36,16 @@ type Instance struct {
 
 // StartInstance returns a cold instance that ends with the test.
 func StartInstance(t testing.TB, store objstore.Store) *Instance {
+	return StartInstanceWithOptions(t, store, node.Options{})
+}
+
+// StartInstanceWithOptions is StartInstance for a node with options.
+func StartInstanceWithOptions(t testing.TB, store objstore.Store, options node.Options) *Instance {
+	options.Logger, options.Maintenance.ThreadCount = slog.New(slog.NewTextHandler(t.Output(), nil)), 1
 	i := &Instance{t: t, pauser: &pauser{}}
 	i.Recorder = storetest.NewRecorder(objstore.Intercept(store, i.pauser.interceptRequest), StoreLatency)
 	var err error
-	i.Node, err = node.New(i.Recorder, node.Options{
-		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), Maintenance: maintenance.Options{ThreadCount: 1},
-	})
+	i.Node, err = node.New(i.Recorder, options)
 	require.NoError(t, err)
 	i.Maintainer = i.Node.Maintainer
 	t.Cleanup(i.Stop)

@@ -92,7 +92,7 @@ func (p *planner) truncateLog(ctx context.Context, d *draft) error {
 		return nil
 	}
 	staleKeys := slices.DeleteFunc(d.derivedKeys, func(key string) bool {
-		slot := parseCheckpointSlot(key)
+		slot := parseDerivedSlot(key)
 		return slot > 0 && slot <= d.report.KeptSlot
 	})
 	var slotKeys []string

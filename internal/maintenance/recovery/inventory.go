@@ -16,7 +16,9 @@ import (
 )
 
 // repositoryRoots holds the top-level prefixes whose keys belong to one history of a log.
-var repositoryRoots = []string{keys.LogRoot, keys.UploadsRoot, keys.PacksRoot, keys.LFSRoot, keys.DerivedRoot, keys.HintsRoot}
+var repositoryRoots = []string{
+	keys.LogRoot, keys.UploadsRoot, keys.PacksRoot, keys.LFSRoot, keys.DerivedRoot, keys.HintsRoot, keys.WebhooksRoot,
+}
 
 // inventory lists the keys of the copy, one name at a time.
 type inventory struct {
@@ -35,7 +37,7 @@ type listing struct {
 	slots []uint64
 	// content holds the uploads, packs and Git LFS objects.
 	content map[string]objstore.ObjectInfo
-	// derivedKeys holds what was computed from some state: checkpoints, hints and the keys under derived/.
+	// derivedKeys holds what was computed from some state: checkpoints, hints, webhook receipts and the keys under derived/.
 	derivedKeys []string
 }
 
@@ -74,7 +76,7 @@ func (l *listing) addKey(info objstore.ObjectInfo) {
 	switch slot, isSlot := keys.ParseSlotKey(info.Key); {
 	case isSlot:
 		l.slots = append(l.slots, slot)
-	case isDerived || isFixedKey || parseCheckpointSlot(info.Key) > 0:
+	case isDerived || isFixedKey || parseDerivedSlot(info.Key) > 0:
 		l.derivedKeys = append(l.derivedKeys, info.Key)
 	case keys.IsContentKey(info.Key):
 		l.content[info.Key] = info
@@ -92,7 +94,7 @@ func (l *listing) getLastSlot() uint64 {
 func (l *listing) findLastKnownSlot() uint64 {
 	slot := l.getLastSlot()
 	for _, key := range l.derivedKeys {
-		slot = max(slot, parseCheckpointSlot(key))
+		slot = max(slot, parseDerivedSlot(key))
 	}
 	for key := range l.content {
 		slot = max(slot, parseBaseSlot(key))
@@ -100,8 +102,11 @@ func (l *listing) findLastKnownSlot() uint64 {
 	return slot
 }
 
-// parseCheckpointSlot returns 0 unless key is that of a checkpoint or ref table.
-func parseCheckpointSlot(key string) uint64 {
+// parseDerivedSlot returns the last slot that a checkpoint, ref table or webhook receipt covers, and 0 for any other key.
+func parseDerivedSlot(key string) uint64 {
+	if _, lastSlot, isReceipt := keys.ParseReceiptKey(key); isReceipt {
+		return lastSlot
+	}
 	if checkpoint, ok := keys.ParseCheckpointKey(key); ok {
 		return checkpoint.Slot
 	} else if slot, ok := keys.ParseRefTableKey(key); ok {

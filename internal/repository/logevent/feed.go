@@ -97,8 +97,8 @@ func ReadPage(ctx context.Context, log *repolog.Log, after Position, state *repo
 		if err != nil {
 			return Page{}, err
 		}
-		for _, event := range ListEvents(record) {
-			if !event.IsUserChange() || event.Slot == after.Slot && event.Index <= after.Index {
+		for _, event := range ListFeedEvents(record) {
+			if event.Slot == after.Slot && event.Index <= after.Index {
 				continue
 			}
 			if len(page.Events) == limit || updateCount >= maxUpdatesPerPage || textBytes >= maxTextBytesPerPage {
@@ -107,11 +107,21 @@ func ReadPage(ctx context.Context, log *repolog.Log, after Position, state *repo
 			}
 			updateCount += len(event.Updates)
 			textBytes += event.countTextBytes()
-			event.Pack = "" // Store keys are for operators.
-			page.Events = append(page.Events, FeedEvent{ID: Position{Slot: event.Slot, Index: event.Index}, Event: event})
+			page.Events = append(page.Events, event)
 		}
 	}
 	return page, nil
+}
+
+// ListFeedEvents returns the user changes of record, in order.
+func ListFeedEvents(record *repostate.Record) (events []FeedEvent) {
+	for _, event := range ListEvents(record) {
+		if event.IsUserChange() {
+			event.Pack = "" // Store keys are for operators.
+			events = append(events, FeedEvent{ID: Position{Slot: event.Slot, Index: event.Index}, Event: event})
+		}
+	}
+	return events
 }
 
 // countTextBytes returns the size of the strings in the event's lists.

@@ -1,0 +1,54 @@
+package webhook
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/veltrane/packlog/internal/repository/logevent"
+	"github.com/veltrane/packlog/internal/repository/reponame"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+// maxBodySize is below the default limit of nginx, so that no message is refused forever for its size.
+const maxBodySize = 1_000_000
+
+// message is the request for one slot.
+type message struct {
+	// id is the same on every instance. It differs for a slot number that a restored bucket uses again.
+	id        string
+	body      []byte
+	writtenAt time.Time
+}
+
+type payload struct {
+	Type       string               `json:"type"`
+	Timestamp  time.Time            `json:"timestamp"`
+	Repository reponame.Name        `json:"repository"`
+	Slot       uint64               `json:"slot"`
+	Events     []logevent.FeedEvent `json:"events"`
+	// Truncated means that Events is empty because it would exceed maxBodySize.
+	Truncated bool `json:"truncated,omitempty"`
+}
+
+// newMessage returns nil if record has no event for users.
+func newMessage(name reponame.Name, record *repostate.Record) *message {
+	events := logevent.ListFeedEvents(record)
+	if len(events) == 0 {
+		return nil
+	}
+	content := payload{Type: "repository.changed", Timestamp: events[0].Time, Repository: name, Slot: record.Slot, Events: events}
+	body, _ := json.Marshal(content) // Every field has an encoding.
+	if len(body) > maxBodySize {
+		content.Events, content.Truncated = events[:0], true
+		body, _ = json.Marshal(content)
+	}
+	hash := sha256.Sum256(fmt.Appendln(nil, name, record.Slot, record.Time, record.WriterID))
+	return &message{id: fmt.Sprintf("msg_%x", hash[:16]), body: body, writtenAt: content.Timestamp}
+}
+
+func (m *message) getSize() int64 {
+	const overheadSize = 16 << 10 // A goroutine's stack and a request.
+	return overheadSize + int64(len(m.body))
+}
