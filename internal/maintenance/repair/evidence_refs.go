@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/veltrane/packlog/internal/git/object"
@@ -49,8 +50,8 @@ func (h *refHistory) drawConclusions(ctx context.Context) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if !change.isRecorded() && h.isImpossible(change) {
-			change.markExcluded()
+		if !change.isRecorded() {
+			h.restrictChange(change)
 		}
 	}
 	return nil
@@ -81,15 +82,22 @@ func (h *refHistory) confirmSource(reading refReading) {
 	confirmOneOf(group, reading.slot)
 }
 
-// isImpossible reports whether change fits neither before nor after some reading or accepted change.
-func (h *refHistory) isImpossible(change refChange) bool {
-	return slices.ContainsFunc(h.readings, func(reading refReading) bool {
-		canBeEarlier := change.firstSlot <= reading.slot && h.canReach(change.newID, reading.id)
-		canBeLater := change.lastSlot > reading.slot && (change.acceptsAnyValue || h.canReach(reading.id, change.oldID))
-		return !canBeEarlier && !canBeLater
-	}) || slices.ContainsFunc(h.changes, func(other refChange) bool {
+// restrictChange keeps change on the side of each reading where its values fit. It excludes
+// change if it fits on neither side of a reading or of an accepted change.
+func (h *refHistory) restrictChange(change refChange) {
+	for _, reading := range h.readings {
+		if !h.canReach(change.newID, reading.id) {
+			change.restrictSlots(reading.slot+1, math.MaxUint64)
+		}
+		if !change.acceptsAnyValue && !h.canReach(reading.id, change.oldID) {
+			change.restrictSlots(0, reading.slot)
+		}
+	}
+	if slices.ContainsFunc(h.changes, func(other refChange) bool {
 		return h.isProvenOf(other, change, func(other refChange) bool { return h.areExclusive(change, other) })
-	})
+	}) {
+		change.markExcluded()
+	}
 }
 
 // isProvenOf reports whether a slot accepted change, or a copy other than excepted, that satisfies condition.

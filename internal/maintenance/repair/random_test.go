@@ -1,7 +1,6 @@
 package repair_test
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -12,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltrane/packlog/internal/dev/knownbug"
 	"github.com/veltrane/packlog/internal/maintenance/repair"
 	"github.com/veltrane/packlog/internal/repository/reponame"
 	"github.com/veltrane/packlog/internal/repository/repostate"
@@ -171,21 +169,17 @@ func repairRandomLogs(t *testing.T, hasDigests bool) {
 }
 
 func TestRepairFindsTheOrderOfTwoPinsAmongPushesWithoutPacks(t *testing.T) {
-	for _, seed := range []uint64{1654, 7961, 34295} {
+	for _, seed := range []uint64{1654, 7961, 14976, 34295} {
 		synctest.Test(t, func(t *testing.T) { assert.NotEqual(t, "refused", repairRandomLog(t, seed, false), "seed %d", seed) })
 	}
 }
 
-func TestRepairLeavesEveryLocalMinimum(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		if repairRandomLog(t, 14976, false) == "refused" {
-			violation = errors.New("a log with intact uploads is refused")
-		}
-	})
-	knownbug.ExpectFailure(t, violation, "intact uploads is refused")
-}
-
 func TestDigestsAvoidALocalMinimum(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { assert.Equal(t, "rebuilt", repairRandomLog(t, 14976, true)) })
+}
+
+func TestRepairOrdersPushesThatChangeNoRef(t *testing.T) {
+	for _, seed := range []uint64{662, 896, 2319, 3456, 6279, 6300, 7460, 8235, 9119} {
+		synctest.Test(t, func(t *testing.T) { assert.Equal(t, "rebuilt", repairRandomLog(t, seed, true), "seed %d", seed) })
+	}
 }

@@ -72,6 +72,8 @@ func (t *tail) computePinRanks() map[*candidate]int {
 func getKindRank(c *candidate) int {
 	switch operation := c.Operation; {
 	case operation.Create != nil:
+		return -1
+	case operation.Push != nil && !c.changesUserData():
 		return 0
 	case operation.Delete != nil, operation.Freeze != nil:
 		return 4
@@ -99,7 +101,7 @@ func (s *search) removeContradictions(ctx context.Context) error {
 }
 
 // findLocalMinimum moves one candidate at a time, while that lowers the number of contradictions.
-// The confirmed ones, which are nearly all of a burst, are moved only if the others do not suffice.
+// The confirmed ones with a pack, which are nearly all of a burst, are moved only if the others do not suffice.
 func (s *search) findLocalMinimum(ctx context.Context) {
 	for previousCount := -1; s.best.contradictionCount != previousCount; {
 		previousCount = s.best.contradictionCount
@@ -109,6 +111,7 @@ func (s *search) findLocalMinimum(ctx context.Context) {
 		}
 		if s.best.contradictionCount == previousCount {
 			s.moveCandidates(ctx, true)
+			s.removeCollectedOperations(ctx)
 		}
 		if s.best.contradictionCount == previousCount {
 			s.moveRandomly(ctx)
@@ -139,9 +142,11 @@ func (s *search) isFinished(ctx context.Context) bool {
 	return s.best.contradictionCount == 0 || s.stepCount > maxStepCount || ctx.Err() != nil
 }
 
-func (s *search) moveCandidates(ctx context.Context, isConfirmed bool) {
-	for _, c := range s.candidates {
-		if c.isExcluded() || c.isConfirmed() != isConfirmed || s.isFinished(ctx) {
+// moveCandidates follows the current order, so that a restart does not repeat the moves that led to the last local minimum.
+func (s *search) moveCandidates(ctx context.Context, hasConfirmedPack bool) {
+	for _, placed := range s.best.placements {
+		c := placed.candidate
+		if c.isExcluded() || (c.isConfirmed() && c.Operation.Pack != nil) != hasConfirmedPack || s.isFinished(ctx) {
 			continue
 		}
 		s.tryEarlier(ctx, c)
@@ -194,6 +199,15 @@ func (s *search) addCollectedOperations(ctx context.Context) {
 			if s.keepIfBetter(ctx, slices.Insert(slices.Clone(s.best.placements), 0, placement{candidate: added, firstSlot: slot})) {
 				break
 			}
+		}
+	}
+}
+
+// removeCollectedOperations drops the results of addCollectedOperations that only compensated for a misplaced candidate.
+func (s *search) removeCollectedOperations(ctx context.Context) {
+	for _, added := range s.best.placements {
+		if !slices.Contains(s.candidates, added.candidate) {
+			s.keepIfBetter(ctx, slices.DeleteFunc(slices.Clone(s.best.placements), func(other placement) bool { return other == added }))
 		}
 	}
 }
