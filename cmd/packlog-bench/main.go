@@ -48,6 +48,7 @@ type commandLine struct {
 	Caches          bench.Caches          `cmd:"" help:"Cache sizes and resident memory under a working set several times the cache limits."`
 	Noisy           bench.Noisy           `cmd:"" help:"Small pushes on an instance of 2 GiB, while other tenants try to exhaust it."`
 	Generate        bench.Generate        `cmd:"" help:"Write a generated monorepo, or another shape, as a bare repository."`
+	Prepare         bench.Prepare         `cmd:"" help:"Import, settle and age a repository in --data, for runs with --prepared."`
 	Plot            plotCommand           `cmd:"" help:"Draw JSON reports as an SVG file."`
 	Chaos           bench.Chaos           `cmd:"" help:"Conflicting traffic under every fault, checked against the guarantees."`
 	CheckHistory    bench.CheckHistory    `cmd:"" help:"Check a record that chaos --history wrote."`

@@ -57,6 +57,8 @@ func TestEachWorkloadRuns(t *testing.T) {
 		{"burst --pushes 6 --spread 20ms --strategies cooperative,group --peer", 3, "push", 6},
 		{"burst-clones --pushes 4 --spread 20ms --clones 10 --clone-window 50ms --stock-git --balancer", 1, "clone, depth 1", 7},
 		{"burst-clones --age 5 --pushes 4 --spread 20ms --clones 10 --clone-window 50ms --peer", 2, "clone, full", 1},
+		{"burst-clones --age 3 --pushes 4 --spread 20ms --clones 20 --clone-window 400ms --main-rate 50 --checkout-rate 20 --fetch-pushes", 1, "sparse checkout, lazy fetch", 8},
+		{"steady --rate 40 --duration 200ms --agents 4 --fetch-pushes --realistic-sizes --checkout-rate 10 --peer", 2, "fetch of a push", 4},
 		{"burst --pushes 3 --large-pushes 1 --spread 0s", 1, "push, large", 1},
 		{"burst-faults --pushes 12 --spread 300ms --instance-share 0.4 --pause 50ms --slow-rate 0", 1, "push", 12},
 		{"steady --rate 40 --duration 200ms --agents 20", 1, "push", 8},
@@ -90,6 +92,22 @@ func TestEachWorkloadRuns(t *testing.T) {
 			assert.NotNil(t, results.Runs[0].Store)
 		})
 	}
+}
+
+func TestPreparedStoreServesOneRun(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	source, store := filepath.Join(directory, "source.git"), filepath.Join(directory, "store")
+	runTinyWorkload(t, "generate", source)
+	options := []string{"--repository", source, "--data", store, "--seed", "1", "--age", "2", "--instances", "1", "--binary", e2e.GetBinary(t)}
+	burst := append(strings.Fields("burst --prepared --pushes 2 --spread 0s --store-latency 1ms-3ms"), options...)
+	for _, arguments := range [][]string{append([]string{"prepare"}, options...), burst} {
+		exitCode, _, stderr := runCommand(t, arguments...)
+		require.Equal(t, exitcode.Success, exitCode, stderr)
+	}
+	exitCode, _, stderr := runCommand(t, burst...)
+	assert.Equal(t, exitcode.Failure, exitCode)
+	assert.Contains(t, stderr, "requires an unused copy")
 }
 
 func TestRunningClusterIsMeasuredAndPlotted(t *testing.T) {

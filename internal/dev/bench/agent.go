@@ -45,6 +45,7 @@ func (r *pushRecord) acknowledge() {
 // addAgent adds an agent that has no prepared push yet.
 func (f *fixture) addAgent(name string) *agent {
 	generator := f.repository.NewAgent(f.seed, name)
+	generator.HasRealisticSizes = f.hasRealisticSizes
 	added := &agent{fixture: f, generator: generator, branch: generator.GetBranch(), token: f.server.GetEndpoints().Token}
 	added.next.Version = f.repository.GetHeadVersion()
 	f.agents[added.branch] = added
@@ -82,7 +83,7 @@ func preparePushes(ctx context.Context, agents []*agent) error {
 // pushOnce sends the prepared push of each of agents, at the offset in arrivals with the same index.
 func pushOnce(ctx context.Context, results *recorder, agents []*agent, arrivals []time.Duration) {
 	runOpenLoop(ctx, results.startedAt, arrivals, func(index int, scheduledAt time.Time) {
-		results.recordOperation(pushOperation, scheduledAt, agents[index].push(ctx, agents[index].fixture.client))
+		_ = agents[index].measurePush(ctx, results, pushOperation, scheduledAt)
 	})
 }
 

@@ -19,14 +19,16 @@ const (
 	cutOffStream
 	popularityStream
 	listingStream
+	checkoutStream
 )
 
 const largePushSize = 10 << 20
 
 // BurstOptions describes the pushes of a burst, each by one agent to its own branch.
 type BurstOptions struct {
+	TrafficOptions
 	Pushes           int  `help:"Number of agents, each of which pushes once." default:"300" positive:""`
-	StockGit         bool `help:"Push with git processes, and check that each push is visible at once on another instance."`
+	StockGit         bool `help:"Push with git processes, and check that each push is visible at once on another instance." xor:"push-client"`
 	LargePushes      int  `help:"Number of the pushes that also add a 10 MiB binary file. They are reported separately."`
 	RefLimitedTokens bool `help:"Give each agent a token that may write only its own branches."`
 }
@@ -35,6 +37,7 @@ type BurstOptions struct {
 func (o BurstOptions) prepareBurst(
 	ctx context.Context, h *Harness, f *fixture, spread time.Duration, generator GeneratorOptions,
 ) (func(results *recorder, start time.Time), error) {
+	o.configureFixture(f)
 	agents, err := o.addAgents(ctx, f)
 	if err != nil {
 		return nil, err
@@ -66,7 +69,7 @@ func (o BurstOptions) prepareBurst(
 				operation += ", large"
 			}
 			if !o.StockGit {
-				results.recordOperation(operation, scheduledAt, agents[index].push(ctx, f.client))
+				_ = agents[index].measurePush(ctx, results, operation, scheduledAt)
 				return
 			}
 			results.recordOperation(operation, scheduledAt, agents[index].pushWithStockGit(ctx, checkouts[index]))
@@ -167,11 +170,12 @@ func (w *Burst) runCase(ctx context.Context, h *Harness, burst burstCase) (*repo
 	if err != nil {
 		return nil, err
 	}
+	sendTraffic := w.prepareLoad(ctx, h, f, max(burst.spread, time.Second))
 	if err := h.resetInstances(ctx, f, burst.strategy, !w.Cold); err != nil {
 		return nil, err
 	}
 	run, err := h.measureRun(ctx, f.server, w.formatLabel(burst.spread), func(results *recorder) {
-		sendPushes(results, results.startedAt)
+		runLoads(results, sendTraffic, func(results *recorder) { sendPushes(results, results.startedAt) })
 	})
 	if err != nil {
 		return nil, err

@@ -49,7 +49,7 @@ type BurstClones struct {
 
 // Run runs the workload.
 func (w *BurstClones) Run(ctx context.Context, h *Harness) error {
-	if err := w.validate(h.options, w.CloneGenerators); err != nil {
+	if err := w.validate(h.options, w.TrafficOptions, w.CloneGenerators); err != nil {
 		return err
 	}
 	if w.Generator > 0 {
@@ -96,15 +96,17 @@ func (w *BurstClones) measureLoad(ctx context.Context, h *Harness, f *fixture, s
 	random := h.newRandom(cloneStream)
 	clones, arrivals := planClones(random, w.Clones), drawArrivals(random, w.Clones, w.CloneWindow)
 	label := fmt.Sprintf("%s among %d clones in %s", w.formatLabel(w.Spread), w.Clones, w.CloneWindow)
+	sendTraffic := w.prepareLoad(ctx, h, f, w.CloneWindow)
 	run, err := h.measureRun(ctx, f.server, label, func(results *recorder) {
-		var pushes sync.WaitGroup
-		pushes.Go(func() { sendPushes(results, results.startedAt.Add(w.BurstDelay)) })
+		var otherLoads sync.WaitGroup
+		otherLoads.Go(func() { sendTraffic(results) })
+		otherLoads.Go(func() { sendPushes(results, results.startedAt.Add(w.BurstDelay)) })
 		runOpenLoop(ctx, results.startedAt, arrivals, func(index int, scheduledAt time.Time) {
 			if clone := clones[index]; w.ownsClone(index) {
 				results.recordOperation(clone.kind.operation, scheduledAt, f.cloneAndSample(ctx, f.client, clone.kind, clone.isSample))
 			}
 		})
-		pushes.Wait()
+		otherLoads.Wait()
 	})
 	if err != nil {
 		return err

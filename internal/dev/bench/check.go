@@ -35,21 +35,22 @@ func (f *fixture) clone(ctx context.Context, client *gitclient.Client, kind clon
 
 // cloneAndSample is clone that, if isSample is set, also keeps the pack for verify.
 func (f *fixture) cloneAndSample(ctx context.Context, client *gitclient.Client, kind cloneKind, isSample bool) error {
+	_, err := f.runClone(ctx, client, kind, isSample)
+	return err
+}
+
+// runClone is cloneAndSample that also returns the answer.
+func (f *fixture) runClone(ctx context.Context, client *gitclient.Client, kind cloneKind, isSample bool) (result gitclient.CloneResult, err error) {
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
-	cloneTo := func(output io.Writer) (gitclient.CloneResult, error) {
+	err = f.runFetch(packSample{kind: kind}, isSample, func(output io.Writer) (gitclient.CloneResult, error) {
 		startedAt := time.Now()
-		result, err := client.Clone(ctx, f.name, gitclient.FetchOptions{Depth: kind.depth, Filter: kind.filter, Output: output})
-		if err != nil {
+		if result, err = client.Clone(ctx, f.name, gitclient.FetchOptions{Depth: kind.depth, Filter: kind.filter, Output: output}); err != nil {
 			return result, err
 		}
 		return result, f.checkClone(result, kind, startedAt)
-	}
-	if isSample {
-		return f.addSample(kind, cloneTo)
-	}
-	_, err := cloneTo(nil)
-	return err
+	})
+	return result, err
 }
 
 func (f *fixture) checkClone(result gitclient.CloneResult, kind cloneKind, startedAt time.Time) error {
@@ -57,14 +58,15 @@ func (f *fixture) checkClone(result gitclient.CloneResult, kind cloneKind, start
 	if err != nil {
 		return err
 	}
-	switch kind {
-	case shallowClone:
-		// A root commit has no parents to omit, but git reports it as shallow too.
-		if head := f.repository.GetHead().ID; !slices.Equal(result.Shallow, []object.ID{head}) {
+	if kind.depth > 0 {
+		// HEAD is the first ref. A root commit has no parents to omit, but git reports it as shallow too.
+		head := result.Refs[0].ID
+		if !slices.Equal(result.Shallow, []object.ID{head}) {
 			return fmt.Errorf("shallow commits are %s, expected %s", result.Shallow, head)
 		}
-		return checkObjectCount(result.ObjectCount, f.repository.SnapshotCount)
-	case bloblessClone:
+		counts = f.getHeadVersion(head).SnapshotCounts
+	}
+	if kind.filter != "" {
 		return checkObjectCount(result.ObjectCount, counts.Blobless)
 	}
 	return checkObjectCount(result.ObjectCount, counts.Full)
@@ -91,11 +93,22 @@ func (f *fixture) listRefs(ctx context.Context, client *gitclient.Client) ([]git
 // started at startedAt. It returns the number of objects that refs reach.
 func (f *fixture) checkRefs(refs []gitclient.Ref, startedAt time.Time) (repogen.ObjectCounts, error) {
 	counts, importedCount := f.repository.Counts, 0
+	var head object.ID
+	if f.mainUpdater != nil && len(refs) > 0 {
+		commit, err := f.mainUpdater.agent.checkValue(refs[0].ID, startedAt)
+		if err != nil {
+			return counts, err
+		}
+		head, counts = commit.ID, counts.Add(commit.Counts)
+	}
 	agentValues := make(map[string]object.ID, len(f.agents))
 	for _, ref := range refs {
 		var expected object.ID
 		if importedCount < len(f.importedRefs) && f.importedRefs[importedCount].Name == ref.Name {
 			expected = f.importedRefs[importedCount].ID
+			if !head.IsZero() && f.isHeadRef(ref.Name) {
+				expected = head
+			}
 		}
 		switch isImported := !expected.IsZero(); {
 		case isImported && ref.ID == expected:
@@ -115,8 +128,7 @@ func (f *fixture) checkRefs(refs []gitclient.Ref, startedAt time.Time) (repogen.
 			return counts, err
 		}
 		if commit != nil {
-			counts.Full += commit.Counts.Full
-			counts.Blobless += commit.Counts.Blobless
+			counts = counts.Add(commit.Counts)
 		}
 	}
 	return counts, nil

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltrane/packlog/internal/dev/bench/repogen"
@@ -30,14 +31,24 @@ type fixture struct {
 	hasForeignRefs bool
 	// agents is keyed by branch. It must not change while operations run.
 	agents map[string]*agent
+	// mainUpdater is nil unless the default branch advances during the run.
+	mainUpdater                      *mainUpdater
+	warmUpKind                       cloneKind
+	fetchesPushes, hasRealisticSizes bool
+	pushFetchCount                   atomic.Int64
 
 	sampleMutex sync.Mutex
 	samples     []packSample
+	// pushSamples holds the fetches of single pushes.
+	pushSamples []packSample
 }
 
 // newFixture returns the fixture of a repository that is not on server yet.
 func (h *Harness) newFixture(server target.Target, repository *repogen.Repository) *fixture {
 	h.repositoryCount++
+	if h.options.Prepared && h.repositoryCount == 1 {
+		return h.newNamedFixture(server, repository, preparedRepositoryName)
+	}
 	return h.newNamedFixture(server, repository, fmt.Sprintf("bench-%s/%s-%d", h.runID, h.Report.Workload, h.repositoryCount))
 }
 
@@ -45,7 +56,7 @@ func (h *Harness) newNamedFixture(server target.Target, repository *repogen.Repo
 	importedRefs := append([]gitclient.Ref{{Name: "HEAD", ID: repository.GetHead().ID}}, repository.Refs...)
 	slices.SortFunc(importedRefs, func(a, b gitclient.Ref) int { return strings.Compare(a.Name, b.Name) })
 	return &fixture{
-		name: name, repository: repository, server: server, client: server.GetEndpoints().Client,
+		name: name, repository: repository, server: server, client: server.GetEndpoints().Client, warmUpKind: shallowClone,
 		seed: h.options.Seed, timeout: h.options.Timeout, pushTracer: h.pushTracer, importedRefs: importedRefs, agents: map[string]*agent{},
 	}
 }
@@ -53,10 +64,14 @@ func (h *Harness) newNamedFixture(server target.Target, repository *repogen.Repo
 // setExpectedHead sets the value that later listings must have for HEAD and the default branch.
 func (f *fixture) setExpectedHead(tip object.ID) {
 	for index, ref := range f.importedRefs {
-		if ref.Name == "HEAD" || ref.Name == f.repository.GetHead().Name {
+		if f.isHeadRef(ref.Name) {
 			f.importedRefs[index].ID = tip
 		}
 	}
+}
+
+func (f *fixture) isHeadRef(name string) bool {
+	return name == "HEAD" || name == f.repository.GetHead().Name
 }
 
 // importRepository pushes the repository through client.
@@ -83,6 +98,9 @@ func (h *Harness) importFixtures(ctx context.Context, fixtures ...*fixture) erro
 	return h.cluster.RunWithoutLatency(ctx, func() error {
 		return runWorkers(ctx, runtime.GOMAXPROCS(0), len(fixtures), func(index int) error {
 			f := fixtures[index]
+			if h.options.Prepared && f.name == preparedRepositoryName {
+				return h.adoptPreparedRepository(ctx, f)
+			}
 			if err := f.importRepository(ctx, f.getInstanceClient(0)); err != nil {
 				return err
 			}
@@ -96,11 +114,8 @@ func (h *Harness) importFixtures(ctx context.Context, fixtures ...*fixture) erro
 
 // ageFixture pushes the commits of Options.Age, and waits for the compactions that they start.
 func (h *Harness) ageFixture(ctx context.Context, f *fixture) error {
-	if h.options.Age == 0 {
-		return nil
-	}
-	aged, requests, err := f.repository.AdvanceDefaultBranch(f.seed, h.options.Age)
-	if err != nil {
+	requests, err := f.planAging(h.options.Age)
+	if len(requests) == 0 {
 		return err
 	}
 	for _, request := range requests {
@@ -108,9 +123,21 @@ func (h *Harness) ageFixture(ctx context.Context, f *fixture) error {
 			return fmt.Errorf("advance the default branch of %s: %w", f.name, err)
 		}
 	}
+	return h.cluster.WaitUntilQuiet(ctx)
+}
+
+// planAging makes f expect commitCount further commits on the default branch, and returns the pushes that add them.
+func (f *fixture) planAging(commitCount int) ([]gitclient.PushRequest, error) {
+	if commitCount == 0 {
+		return nil, nil
+	}
+	aged, requests, err := f.repository.AdvanceDefaultBranch(f.seed, commitCount)
+	if err != nil {
+		return nil, err
+	}
 	f.repository = aged
 	f.setExpectedHead(aged.GetHead().ID)
-	return h.cluster.WaitUntilQuiet(ctx)
+	return requests, nil
 }
 
 // runOnEachTarget sets up the servers, and calls run with a settled copy of the
@@ -148,7 +175,7 @@ func (h *Harness) warmUp(ctx context.Context, f *fixture) error {
 	h.logf("warming up %s", f.server.GetEndpoints().ServerName)
 	return h.cluster.RunWithoutLatency(ctx, func() error {
 		return runWorkers(ctx, runtime.GOMAXPROCS(0), len(f.server.GetEndpoints().InstanceURLs), func(index int) error {
-			return f.clone(ctx, f.getInstanceClient(index), shallowClone)
+			return f.clone(ctx, f.getInstanceClient(index), f.warmUpKind)
 		})
 	})
 }

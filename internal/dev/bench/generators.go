@@ -24,12 +24,12 @@ type GeneratorOptions struct {
 // singleGenerator runs a whole workload in one process.
 var singleGenerator = GeneratorOptions{PushGenerators: 1}
 
-func (o GeneratorOptions) validate(options Options, cloneGeneratorCount int) error {
+func (o GeneratorOptions) validate(options Options, traffic TrafficOptions, cloneGeneratorCount int) error {
 	switch count := o.PushGenerators + cloneGeneratorCount; {
 	case o.Generator >= count:
 		return fmt.Errorf("--generator is %d, but --push-generators and --clone-generators add up to %d", o.Generator, count)
-	case count > 1 && (options.StartAt.IsZero() || !options.Cluster.IsRunning() || options.Peer || options.Age > 0):
-		return errors.New("--push-generators or --clone-generators needs --start-at and a running cluster, and excludes --peer and --age")
+	case count > 1 && (options.StartAt.IsZero() || !options.Cluster.IsRunning() || options.Peer || options.Age > 0 || traffic.MainRate > 0):
+		return errors.New("--push-generators or --clone-generators needs --start-at and a running cluster, and excludes --peer, --age and --main-rate")
 	}
 	return nil
 }

@@ -31,6 +31,7 @@ type Options struct {
 	Branches    int           `help:"Override the shape's branch count." placeholder:"N"`
 	Age         int           `help:"Push this many commits to the default branch, one at a time, after the repository is repacked." placeholder:"N"`
 	Repository  string        `help:"Use this local repository instead of a generated one." type:"existingdir" placeholder:"DIR"`
+	Prepared    bool          `help:"Do not import the first repository: the command prepare has stored it, with the same repository options, --seed and --age."`
 	Peer        bool          `help:"Also run the workload on git http-backend."`
 	Maintenance bool          `help:"Also report the cost of the maintenance that follows the pushes."`
 	Breakdown   bool          `help:"Also report the stages of the slowest 5% of pushes, and the store requests by kind of key."`

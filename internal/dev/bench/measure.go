@@ -36,6 +36,8 @@ type recorder struct {
 	// failedLatencies holds those of the operations that failed.
 	failedLatencies map[string][]time.Duration
 	run             *report.Run
+	// pendingOperations holds operations that outlive the load that started them. The run ends after them.
+	pendingOperations sync.WaitGroup
 }
 
 // recordOperation adds an operation that was due at scheduledAt and has just ended with err.
@@ -95,7 +97,10 @@ func (h *Harness) measureRun(ctx context.Context, server target.Target, label st
 	var elapsed time.Duration
 	err = h.runWithBreakdown(ctx, server, run, func() {
 		results.startedAt = time.Now()
-		h.runWithProgress(results.formatProgress, func() { load(results) })
+		h.runWithProgress(results.formatProgress, func() {
+			load(results)
+			results.pendingOperations.Wait()
+		})
 		elapsed = time.Since(results.startedAt)
 	})
 	if err := cmp.Or(ctx.Err(), err); err != nil {

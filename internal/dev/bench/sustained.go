@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/veltrane/packlog/internal/dev/bench/report"
@@ -16,6 +15,7 @@ const closedLoopRampUp = time.Second
 
 // Steady measures a moderate, constant rate of pushes to one repository.
 type Steady struct {
+	TrafficOptions
 	Rate     float64       `help:"Pushes per second." default:"10" positive:""`
 	Duration time.Duration `help:"Length of the run." default:"30s" positive:""`
 	Agents   int           `help:"Number of agents, which push in turn." default:"100" positive:""`
@@ -23,12 +23,15 @@ type Steady struct {
 
 // Run runs the workload.
 func (w *Steady) Run(ctx context.Context, h *Harness) error {
-	return (&Sustained{GeneratorOptions: singleGenerator, Agents: w.Agents, Duration: w.Duration, Rates: []float64{w.Rate}}).Run(ctx, h)
+	return (&Sustained{
+		GeneratorOptions: singleGenerator, TrafficOptions: w.TrafficOptions, Agents: w.Agents, Duration: w.Duration, Rates: []float64{w.Rate},
+	}).Run(ctx, h)
 }
 
 // Sustained measures the throughput of one repository, and whether its latency drifts.
 type Sustained struct {
 	GeneratorOptions
+	TrafficOptions
 	Agents   int           `help:"Number of agents." default:"1000" positive:""`
 	Duration time.Duration `help:"Length of each run." default:"5m" positive:""`
 	Windows  int           `help:"Number of intervals to report separately." default:"10"`
@@ -37,7 +40,7 @@ type Sustained struct {
 
 // Run runs the workload.
 func (w *Sustained) Run(ctx context.Context, h *Harness) error {
-	if err := w.validate(h.options, 0); err != nil {
+	if err := w.validate(h.options, w.TrafficOptions, 0); err != nil {
 		return err
 	}
 	repository, err := h.setUp(ctx, defaultInstanceCount, "default")
@@ -78,6 +81,7 @@ func (w *Sustained) prepareAgents(ctx context.Context, h *Harness, f *fixture) (
 }
 
 func (w *Sustained) runOnFixture(ctx context.Context, h *Harness, f *fixture, rate float64) error {
+	w.configureFixture(f)
 	agents, err := w.prepareAgents(ctx, h, f)
 	if err != nil {
 		return err
@@ -87,10 +91,11 @@ func (w *Sustained) runOnFixture(ctx context.Context, h *Harness, f *fixture, ra
 		label = fmt.Sprintf("%g pushes/s by %s", rate, label)
 	}
 	getDueTime := w.planPushes(h, rate)
+	sendTraffic := w.prepareLoad(ctx, h, f, w.Duration)
 	var packCounts []int
 	run, err := h.measureRun(ctx, f.server, label, func(results *recorder) {
-		var sampler sync.WaitGroup
-		sampler.Go(func() { packCounts = w.sampleLivePacks(ctx, f, results) })
+		results.pendingOperations.Go(func() { sendTraffic(results) })
+		results.pendingOperations.Go(func() { packCounts = w.sampleLivePacks(ctx, f, results) })
 		runConcurrently(len(agents), func(index int) {
 			if !w.ownsAgent(index) {
 				return
@@ -99,7 +104,7 @@ func (w *Sustained) runOnFixture(ctx context.Context, h *Harness, f *fixture, ra
 				return getDueTime(results.startedAt, turn*len(agents)+index)
 			})
 		})
-		sampler.Wait()
+		results.pendingOperations.Wait()
 		results.addWindows(w.Windows, w.Duration)
 		addDrift(results.run)
 	})
@@ -151,9 +156,7 @@ func (a *agent) pushRepeatedly(ctx context.Context, results *recorder, getDueTim
 		if !isDue || !ctxtime.SleepUntil(ctx, dueAt) {
 			return
 		}
-		err := a.push(ctx, a.fixture.client)
-		results.recordOperation(pushOperation, dueAt, err)
-		if err != nil {
+		if a.measurePush(ctx, results, pushOperation, dueAt) != nil {
 			return
 		}
 		if err := a.preparePush(); err != nil {

@@ -89,6 +89,14 @@ func (c *Client) Fetch(ctx context.Context, repository string, request FetchRequ
 	return result, err
 }
 
+// FetchMissingBlobs makes the requests of a partial clone's lazy fetch. output may be nil.
+func (c *Client) FetchMissingBlobs(ctx context.Context, repository string, blobs []object.ID, output io.Writer) (FetchResult, error) {
+	if err := c.requestAdvertisement(ctx, repository, uploadPackService, checkCapabilities); err != nil {
+		return FetchResult{}, err
+	}
+	return c.Fetch(ctx, repository, FetchRequest{Wants: blobs, FetchOptions: FetchOptions{Filter: "blob:none", Output: output}})
+}
+
 // PrepareFetch returns a function that fetches wants. It encodes the request once, which is costly for many of them.
 func (c *Client) PrepareFetch(repository string, wants []object.ID) func(context.Context) (FetchResult, error) {
 	encoded := encodeCommand(repository, "fetch", appendLines(FetchRequest{Wants: wants}.encodeArguments(), "done"))

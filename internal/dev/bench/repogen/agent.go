@@ -3,6 +3,7 @@ package repogen
 import (
 	"fmt"
 	"hash/fnv"
+	"math"
 	"path"
 	"slices"
 
@@ -17,6 +18,13 @@ const (
 	maxFilesPerPush  = 10
 	existingFileGoal = 9
 	workingSetSize   = 12
+
+	medianPushSize = 20 << 10
+	// pushSizeSigma is ln(3 MiB / medianPushSize), divided by the 99th percentile of the standard normal distribution.
+	pushSizeSigma = 2.164
+	maxPushSize   = 32 << 20
+	// typicalEditPackSize is the size of a push without an added binary file.
+	typicalEditPackSize = 3 << 10
 )
 
 // Commit is one generated commit. It is immutable, so several agents can build on it.
@@ -28,6 +36,8 @@ type Commit struct {
 	Generation int
 	// Counts holds the objects of this commit and its generated ancestors.
 	Counts ObjectCounts
+	// SnapshotCounts holds the objects of a depth-1 clone. It is set only for commits of the default branch.
+	SnapshotCounts ObjectCounts
 }
 
 // Version is a commit with its tree, which is needed to build on it.
@@ -39,7 +49,8 @@ type Version struct {
 
 // GetHeadVersion returns the tip of the default branch.
 func (r *Repository) GetHeadVersion() Version {
-	return Version{Commit: &Commit{ID: r.GetHead().ID}, root: r.root, time: r.commitTime}
+	counts := ObjectCounts{Full: r.SnapshotCount, Blobless: r.SnapshotCount - r.snapshotBlobCount}
+	return Version{Commit: &Commit{ID: r.GetHead().ID, SnapshotCounts: counts}, root: r.root, time: r.commitTime}
 }
 
 // Agent generates the commits of one coding agent. Each changes 1 to 10 files of
@@ -50,6 +61,8 @@ type Agent struct {
 	workingSet []string
 	// AssetSize, if positive, adds an incompressible file of that many bytes to each commit.
 	AssetSize int
+	// HasRealisticSizes adds an incompressible file that gives pushes a median size of 20 KiB and a p99 of 3 MiB.
+	HasRealisticSizes bool
 }
 
 // NewAgent returns an agent whose commits depend only on r, seed, name and their parents.
@@ -98,16 +111,19 @@ func (p Push) GetRequest(name string, old object.ID) gitclient.PushRequest {
 
 // CreateCommit returns a new child of parent. All of its new objects are unique.
 func (a *Agent) CreateCommit(parent Version) (Push, error) {
+	return a.createCommit(parent, func(_, _ *node) {})
+}
+
+// createCommit is CreateCommit that also passes each new tree and blob to record.
+func (a *Agent) createCommit(parent Version, record changeRecorder) (Push, error) {
 	commit := &Commit{
 		Parent: parent.Commit, Generation: parent.Generation + 1,
 		Counts: ObjectCounts{Full: parent.Counts.Full + 1, Blobless: parent.Counts.Blobless + 1},
 	}
-	changes := a.editFiles(parent.root)
-	if a.AssetSize > 0 {
-		changes = append(changes, fileChange{path: fmt.Sprintf("asset_%08x.bin", a.source.Uint32()), content: a.source.generateBinary(a.AssetSize)})
-	}
+	edits, assets := a.editFiles(parent.root), a.generateAssets()
 	var replacements [][2]*node
-	root := applyChanges(parent.root, changes, func(previous, current *node) {
+	root := applyChanges(parent.root, slices.Concat(edits, assets), func(previous, current *node) {
+		record(previous, current)
 		replacements = append(replacements, [2]*node{previous, current})
 		commit.Counts.Full++
 		if current.mode == object.ModeTree {
@@ -129,7 +145,27 @@ func (a *Agent) CreateCommit(parent Version) (Push, error) {
 		}
 		return nil
 	})
+	for _, asset := range assets {
+		root.findFile(asset.path).content = nil // No later commit edits it, and a long run must not retain it.
+	}
 	return push, err
+}
+
+func (a *Agent) generateAssets() (changes []fileChange) {
+	addAsset := func(directory string, size int) {
+		if size > 0 {
+			name := fmt.Sprintf("asset_%08x.bin", a.source.Uint32())
+			changes = append(changes, fileChange{path.Join(directory, name), a.source.generateBinary(size)})
+		}
+	}
+	addAsset("", a.AssetSize)
+	if a.HasRealisticSizes {
+		const minUniqueSize = 16
+		if size := int(min(medianPushSize*math.Exp(pushSizeSigma*a.source.NormFloat64()), maxPushSize)) - typicalEditPackSize; size >= minUniqueSize {
+			addAsset(path.Dir(a.workingSet[0]), size)
+		}
+	}
+	return changes
 }
 
 func (a *Agent) editFiles(root *node) []fileChange {

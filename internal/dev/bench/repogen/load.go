@@ -58,10 +58,14 @@ func (r *Repository) loadPack(ctx context.Context, git stockgit.Directory) (err 
 	for _, ref := range r.Refs {
 		revisions = fmt.Appendln(revisions, ref.ID)
 	}
-	if r.Counts.Full, err = git.CountObjects(ctx, revisions); err != nil {
+	if r.Counts.Full, err = git.CountWithBitmaps(ctx, revisions); err != nil {
 		return err
 	}
-	if r.Counts.Blobless, err = git.CountObjects(ctx, revisions, "--filter=blob:none"); err != nil {
+	if r.Counts.Blobless, err = git.CountWithBitmaps(ctx, revisions, "--filter=blob:none"); err != nil {
+		return err
+	}
+	r.Source.Head = r.GetHead().ID
+	if r.Source.ObjectDirectory, err = git.Run(ctx, "rev-parse", "--path-format=absolute", "--git-path", "objects"); err != nil {
 		return err
 	}
 	r.Pack, err = git.RunWithInput(ctx, revisions, "pack-objects", "--revs", "--stdout", "--delta-base-offset", "--quiet")

@@ -2,6 +2,7 @@ package repogen_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -108,6 +109,20 @@ func TestAgentPushesAreThinPacksWithTheStatedCounts(t *testing.T) {
 		_, err = git.RunWithInput(t.Context(), push.Pack, "index-pack", "--stdin")
 		assert.ErrorContains(t, err, "unresolved delta")
 	}
+}
+
+func TestRealisticPushSizesHaveTheStatedPercentiles(t *testing.T) {
+	repository := generate(t, "small", 1)
+	agent, sizes := repository.NewAgent(1, "agent"), make([]int, 2000)
+	agent.HasRealisticSizes = true
+	for index := range sizes {
+		push, err := agent.CreateCommit(repository.GetHeadVersion())
+		require.NoError(t, err)
+		sizes[index] = len(push.Pack)
+	}
+	slices.Sort(sizes)
+	assert.InEpsilon(t, 20<<10, sizes[len(sizes)/2], 0.15)
+	assert.InEpsilon(t, 3<<20, sizes[len(sizes)*99/100], 0.4)
 }
 
 func TestBadInputNamesTheCause(t *testing.T) {

@@ -14,6 +14,17 @@ type ObjectCounts struct {
 	Full, Blobless int
 }
 
+// Add returns the sum of c and other.
+func (c ObjectCounts) Add(other ObjectCounts) ObjectCounts {
+	return ObjectCounts{Full: c.Full + other.Full, Blobless: c.Blobless + other.Blobless}
+}
+
+// Source describes the local repository that Load has read.
+type Source struct {
+	ObjectDirectory string
+	Head            object.ID
+}
+
 // Repository is an immutable repository, ready to be pushed.
 type Repository struct {
 	// Refs starts with the default branch.
@@ -23,8 +34,11 @@ type Repository struct {
 	Counts ObjectCounts
 	// SnapshotCount is the number of objects in a depth-1 clone.
 	SnapshotCount int
+	// Source is the zero value for a generated repository.
+	Source Source
 
-	root *node
+	root              *node
+	snapshotBlobCount int
 	// commitTime is the Unix time of the default branch's tip.
 	commitTime int64
 	// editablePaths holds the files of about agentFileSize in root, in tree order.
@@ -51,16 +65,14 @@ func (r *Repository) String() string {
 // setSnapshot records root as the tree of the default branch.
 func (r *Repository) setSnapshot(root *node, commitTime int64) {
 	r.root, r.commitTime = root, commitTime
-	objectIDs := map[object.ID]bool{r.GetHead().ID: true, root.id: true}
 	for filePath, file := range root.walk() {
-		if file.mode != object.ModeSubmodule {
-			objectIDs[file.id] = true
-		}
 		if isEditable(file.mode, len(file.content)) {
 			r.editablePaths = append(r.editablePaths, filePath)
 		}
 	}
-	r.SnapshotCount += len(objectIDs)
+	counts := newSnapshotCounter(root).counts
+	r.SnapshotCount += counts.Full
+	r.snapshotBlobCount = counts.Full - counts.Blobless
 }
 
 func isEditable(mode object.Mode, size int) bool {

@@ -9,6 +9,8 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -93,6 +95,33 @@ func (d Directory) AddPack(ctx context.Context, pack []byte, options ...string) 
 func (d Directory) AddPackFrom(ctx context.Context, pack io.Reader, options ...string) error {
 	_, err := d.runWithEnvironment(ctx, GetEnvironment(), pack, append([]string{"index-pack", "--stdin", "--fix-thin"}, options...)...)
 	return err
+}
+
+// ListPack returns the output of git show-index for a pack, which may be thin. It does not add the pack to the repository.
+func (d Directory) ListPack(ctx context.Context, pack io.Reader) (string, error) {
+	directory, err := os.MkdirTemp("", "packlog-pack-")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(directory)
+	if err := d.AddPackFrom(ctx, pack, filepath.Join(directory, "listed.pack")); err != nil {
+		return "", err
+	}
+	index, err := os.ReadFile(filepath.Join(directory, "listed.idx"))
+	if err != nil {
+		return "", err
+	}
+	listing, err := d.RunWithInput(ctx, index, "show-index")
+	return string(listing), err
+}
+
+// CountWithBitmaps is CountObjects without the check for missing objects. It uses the repository's bitmaps, if it has any.
+func (d Directory) CountWithBitmaps(ctx context.Context, input []byte, arguments ...string) (int, error) {
+	output, err := d.RunWithInput(ctx, input, append([]string{"rev-list", "--objects", "--count", "--use-bitmap-index", "--stdin"}, arguments...)...)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(string(bytes.TrimSpace(output)))
 }
 
 // CountObjects returns the number of objects that git rev-list --objects prints with arguments
