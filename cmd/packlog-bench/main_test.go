@@ -59,6 +59,7 @@ func TestEachWorkloadRuns(t *testing.T) {
 		{"burst-clones --age 5 --pushes 4 --spread 20ms --clones 10 --clone-window 50ms --peer", 2, "clone, full", 1},
 		{"burst-clones --age 3 --pushes 4 --spread 20ms --clones 20 --clone-window 400ms --main-rate 50 --checkout-rate 20 --fetch-pushes", 1, "sparse checkout, lazy fetch", 8},
 		{"steady --rate 40 --duration 200ms --agents 4 --fetch-pushes --realistic-sizes --checkout-rate 10 --peer", 2, "fetch of a push", 4},
+		{"burst --pushes 3 --large-pushes 1 --spread 0s --store-tls --store-bandwidth 90 --store-late-visibility", 1, "push, large", 1},
 		{"burst --pushes 3 --large-pushes 1 --spread 0s", 1, "push, large", 1},
 		{"burst-faults --pushes 12 --spread 300ms --instance-share 0.4 --pause 50ms --slow-rate 0", 1, "push", 12},
 		{"steady --rate 40 --duration 200ms --agents 20", 1, "push", 8},

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
 	"runtime/debug"
@@ -63,6 +65,7 @@ type devProxyCommand struct {
 	ControlListen string             `required:"" placeholder:"ADDR" help:"Address of /stats, /faults and /trace."`
 	Upstream      hostPort           `required:"" placeholder:"ADDR" help:"Address of the store."`
 	StoreLatency  faultproxy.Latency `default:"0" help:"Initial latency of each request."`
+	Certificate   string             `placeholder:"FILE" help:"Serve the S3 API over TLS, with the certificate and key in this PEM file."`
 }
 
 func (c *devProxyCommand) Run(ctx context.Context, _ *console) error {
@@ -70,6 +73,13 @@ func (c *devProxyCommand) Run(ctx context.Context, _ *console) error {
 	listener, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return err
+	}
+	if c.Certificate != "" {
+		certificate, err := tls.LoadX509KeyPair(c.Certificate, c.Certificate)
+		if err != nil {
+			return errors.Join(err, listener.Close())
+		}
+		listener = tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}})
 	}
 	proxy := faultproxy.New(string(c.Upstream), faultproxy.Faults{Latency: c.StoreLatency})
 	control := &http.Server{Addr: c.ControlListen, Handler: proxy.NewControlHandler(), ReadHeaderTimeout: time.Minute}

@@ -44,6 +44,8 @@ type Options struct {
 	SyncsWrites bool
 	// Faults is the initial setting of the fault proxy.
 	Faults faultproxy.Faults
+	// ServesTLS makes the fault proxy serve the S3 API over TLS.
+	ServesTLS bool
 	// Env holds NAME=VALUE variables for the instances, which also inherit this
 	// process's environment.
 	Env []string

@@ -107,7 +107,13 @@ func (c *Cluster) defineProxy() error {
 		"AWS_REGION":                Region,
 		"AWS_EC2_METADATA_DISABLED": "true",
 	}
-	return nil
+	if !c.options.ServesTLS {
+		return nil
+	}
+	certificatePath := filepath.Join(c.directory, "proxy.pem")
+	c.proxy.arguments = append(c.proxy.arguments, "--certificate", certificatePath)
+	c.clientEnvironment["PACKLOG_S3_ENDPOINT"], c.clientEnvironment["AWS_CA_BUNDLE"] = "https://"+address, certificatePath
+	return writeCertificate(certificatePath)
 }
 
 // defineKey loads the data directory's signing key, or generates it, and signs the admin token.

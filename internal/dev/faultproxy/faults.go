@@ -13,6 +13,10 @@ import (
 type Faults struct {
 	// Latency passes half before and half after a request takes effect.
 	Latency Latency `json:"latency"`
+	// LateVisibility makes a write take effect after 95% of its latency.
+	LateVisibility bool `json:"late_visibility,omitzero"`
+	// ConnectionBandwidth, unless zero, limits each connection to that many bytes per second.
+	ConnectionBandwidth int64 `json:"connection_bandwidth,omitzero"`
 	// SlowRate of the requests take SlowLatency instead of Latency.
 	SlowRate    float64       `json:"slow_rate"`
 	SlowLatency DurationRange `json:"slow_latency"`
@@ -66,6 +70,9 @@ const (
 )
 
 func (f *Faults) validate() error {
+	if f.ConnectionBandwidth < 0 {
+		return fmt.Errorf("connection_bandwidth %d is negative", f.ConnectionBandwidth)
+	}
 	for _, rate := range []float64{f.SlowRate, f.UnavailableRate, f.ConflictRate, f.ResetRate, f.LostReplyRate, f.DelayedEffectRate} {
 		if rate < 0 || rate > 1 {
 			return fmt.Errorf("fault rate %v is not between 0 and 1", rate)
@@ -89,6 +96,15 @@ func (f *Faults) drawLatency(kind string) time.Duration {
 		return f.SlowLatency.Draw()
 	}
 	return f.Latency.drawDelay(kind)
+}
+
+// splitLatency returns the delays before and after request takes effect. The first includes the transfer of its body.
+func (f *Faults) splitLatency(request *storeRequest, latency time.Duration) (before, after time.Duration) {
+	after = latency / 2
+	if f.LateVisibility && request.isWrite() {
+		after = latency / 20
+	}
+	return latency - after + f.getTransferTime(int64(len(request.body))), after
 }
 
 func (f *Faults) drawFault(request *storeRequest, limiter *prefixLimiter, keyLimiter *keyLimiter) Fault {

@@ -58,7 +58,7 @@ func (p *Proxy) handleRequest(client *httprelay.Connection, head *httprelay.Head
 	p.recorder.recordArrival(entry)
 	defer p.recorder.recordCompletion(entry)
 	if entry.Fault == FaultNone {
-		return p.forwardRequest(client, request, faults.drawLatency(request.kind), entry)
+		return p.forwardRequest(client, request, faults, entry)
 	}
 	keepAlive := p.injectFault(client, request, faults, entry)
 	entry.End = time.Now()
@@ -80,13 +80,14 @@ func receiveRequest(client *httprelay.Connection, head *httprelay.Head) (*storeR
 	return request, err == nil
 }
 
-func (p *Proxy) forwardRequest(client *httprelay.Connection, request *storeRequest, latency time.Duration, entry *TraceEntry) bool {
-	time.Sleep(latency / 2)
+func (p *Proxy) forwardRequest(client *httprelay.Connection, request *storeRequest, faults *Faults, entry *TraceEntry) bool {
+	beforeEffect, afterEffect := faults.splitLatency(request, faults.drawLatency(request.kind))
+	time.Sleep(beforeEffect)
 	var upstream *httprelay.Connection
 	var response *httprelay.Head
 	var err error
 	p.runWithStall(request, func() { upstream, response, err = p.sendToStore(request) })
-	time.Sleep(latency / 2)
+	time.Sleep(afterEffect)
 	for p.faults.Load().holdsReply(request, err == nil && response.Status < http.StatusMultipleChoices) {
 		time.Sleep(heldReplyPollInterval)
 	}
@@ -95,6 +96,7 @@ func (p *Proxy) forwardRequest(client *httprelay.Connection, request *storeReque
 		return client.WriteResponse(http.StatusBadGateway, formatError("BadGateway", err.Error()), true) == nil
 	}
 	entry.Status = response.Status
+	client.WrapOutput(faults.limitBandwidth)
 	entry.BytesRead, err = client.ForwardMessage(response, upstream)
 	keepAlive := err == nil && response.KeepAlive
 	p.store.Release(upstream, keepAlive && request.head.KeepAlive)
@@ -114,9 +116,10 @@ func (p *Proxy) injectFault(client *httprelay.Connection, request *storeRequest,
 		time.Sleep(latency)
 		return client.WriteResponse(http.StatusConflict, formatError("ConditionalRequestConflict", "injected by the fault proxy"), true) == nil
 	case FaultLostReply:
-		time.Sleep(latency / 2)
+		beforeEffect, afterEffect := faults.splitLatency(request, latency)
+		time.Sleep(beforeEffect)
 		entry.Status = p.applyWithoutReply(request)
-		time.Sleep(latency / 2)
+		time.Sleep(afterEffect)
 	case FaultDelayedEffect:
 		client.DiscardUntilClosed()
 		time.Sleep(faults.EffectDelay.Draw())

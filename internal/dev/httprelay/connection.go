@@ -2,6 +2,7 @@ package httprelay
 
 import (
 	"bufio"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -15,20 +16,35 @@ import (
 
 const bufferSize = 16 << 10
 
-// Connection is a buffered TCP connection. One goroutine may read it while
+// duplexSocket is a *net.TCPConn, or a *tls.Conn over one.
+type duplexSocket interface {
+	net.Conn
+	CloseWrite() error
+}
+
+// Connection is a buffered TCP or TLS connection. One goroutine may read it while
 // another writes it.
 type Connection struct {
-	socket *net.TCPConn
+	socket duplexSocket
+	// output is socket, or the wrapper from WrapOutput.
+	output io.Writer
 	reader *bufio.Reader
 	writer *bufio.Writer
 }
 
 func newConnection(socket net.Conn) *Connection {
 	return &Connection{
-		socket: socket.(*net.TCPConn),
+		socket: socket.(duplexSocket),
+		output: socket,
 		reader: bufio.NewReaderSize(socket, bufferSize),
 		writer: bufio.NewWriterSize(socket, bufferSize),
 	}
+}
+
+// WrapOutput sends later messages through the writer that wrap returns for the socket. It replaces any earlier wrapper.
+func (c *Connection) WrapOutput(wrap func(io.Writer) io.Writer) {
+	c.output = wrap(c.socket)
+	c.writer.Reset(c.output)
 }
 
 // ReadResponse reads the head of the next response to request.
@@ -112,7 +128,7 @@ func (c *Connection) forwardBytes(source *Connection, count int64) error {
 			if err := c.writer.Flush(); err != nil {
 				return err
 			}
-			_, err := io.CopyN(c.socket, source.socket, count)
+			_, err := io.CopyN(c.output, source.socket, count)
 			return err
 		}
 		if err := c.waitForData(source); err != nil {
@@ -160,8 +176,12 @@ func (c *Connection) Close() { _ = c.socket.Close() }
 
 // Reset closes the connection with a TCP reset.
 func (c *Connection) Reset() {
-	_ = c.socket.SetLinger(0)
-	c.Close()
+	var socket net.Conn = c.socket
+	if encrypted, isTLS := socket.(*tls.Conn); isTLS {
+		socket = encrypted.NetConn()
+	}
+	_ = socket.(*net.TCPConn).SetLinger(0)
+	_ = socket.Close()
 }
 
 type flushingWriter struct{ writer *bufio.Writer }

@@ -39,5 +39,5 @@ func (p *Pool) Release(connection *Connection, keepAlive bool) {
 
 // IsReusable implements connpool.Connection.
 func (c *Connection) IsReusable() bool {
-	return c.reader.Buffered() == 0 && connpool.IsSocketIdle(c.socket)
+	return c.reader.Buffered() == 0 && connpool.IsSocketIdle(c.socket.(*net.TCPConn))
 }

@@ -16,17 +16,20 @@ import (
 
 // ClusterOptions selects a cluster: a running one if ReadyFile or URLs is set, and otherwise a new one.
 type ClusterOptions struct {
-	Instances      int                `help:"Instances to start, or to use of a running cluster. The default depends on the workload: usually 200." placeholder:"N"`
-	StoreLatency   faultproxy.Latency `help:"Latency of each store request in a new cluster: a range, or s3." default:"30ms-80ms" placeholder:"RANGE"`
-	StoreTail      float64            `help:"Fraction of the store requests in a new cluster that take 0.5 to 3 s." placeholder:"FRACTION"`
-	Throttle       bool               `help:"Enforce S3's request rates per prefix in a new cluster."`
-	ThrottleBucket bool               `help:"Enforce those rates for the whole bucket, as S3 does before it has split the prefixes."`
-	Binary         string             `help:"The packlog executable. By default it is built from the source tree, or found beside this program or in PATH." type:"existingfile" placeholder:"FILE"`
-	Data           string             `help:"Keep a new cluster's store and logs in this directory." type:"path" placeholder:"DIR"`
-	MinIO          string             `help:"Run a new cluster on this MinIO executable." name:"minio" type:"existingfile" placeholder:"FILE"`
-	Balancer       bool               `help:"Send requests through the balancer, instead of picking an instance in the client." xor:"routing"`
-	Affinity       bool               `help:"Send requests through the haproxy in PATH with deploy/haproxy.cfg, which hashes by repository." xor:"routing"`
-	HAProxyConfig  string             `help:"Use this edited copy of deploy/haproxy.cfg." name:"haproxy-config" type:"existingfile" placeholder:"FILE"`
+	Instances           int                `help:"Instances to start, or to use of a running cluster. The default depends on the workload: usually 200." placeholder:"N"`
+	StoreLatency        faultproxy.Latency `help:"Latency of each store request in a new cluster: a range, or s3." default:"30ms-80ms" placeholder:"RANGE"`
+	StoreTail           float64            `help:"Fraction of the store requests in a new cluster that take 0.5 to 3 s." placeholder:"FRACTION"`
+	StoreTLS            bool               `help:"Serve the store of a new cluster over TLS." name:"store-tls"`
+	StoreBandwidth      float64            `help:"Limit each connection to the store of a new cluster to this many MB/s, such as 90." placeholder:"MB"`
+	StoreLateVisibility bool               `help:"Apply each write to the store of a new cluster after 95% of its latency, not after half."`
+	Throttle            bool               `help:"Enforce S3's request rates per prefix in a new cluster."`
+	ThrottleBucket      bool               `help:"Enforce those rates for the whole bucket, as S3 does before it has split the prefixes."`
+	Binary              string             `help:"The packlog executable. By default it is built from the source tree, or found beside this program or in PATH." type:"existingfile" placeholder:"FILE"`
+	Data                string             `help:"Keep a new cluster's store and logs in this directory." type:"path" placeholder:"DIR"`
+	MinIO               string             `help:"Run a new cluster on this MinIO executable." name:"minio" type:"existingfile" placeholder:"FILE"`
+	Balancer            bool               `help:"Send requests through the balancer, instead of picking an instance in the client." xor:"routing"`
+	Affinity            bool               `help:"Send requests through the haproxy in PATH with deploy/haproxy.cfg, which hashes by repository." xor:"routing"`
+	HAProxyConfig       string             `help:"Use this edited copy of deploy/haproxy.cfg." name:"haproxy-config" type:"existingfile" placeholder:"FILE"`
 
 	ReadyFile string   `help:"Use the running cluster that this ready file of 'packlog dev' describes." type:"existingfile" placeholder:"FILE"`
 	URLs      []string `help:"Use these running instances. Overrides the ready file's." name:"urls" placeholder:"URL"`
@@ -98,7 +101,7 @@ func (c *Cluster) start(ctx context.Context, instanceCount int) (err error) {
 	}
 	c.Processes, err = devcluster.Start(ctx, devcluster.Options{
 		Binary: c.binary, InstanceCount: instanceCount, DataDirectory: c.options.Data, MinIOBinary: c.options.MinIO,
-		Faults: c.options.getStartFaults(),
+		Faults: c.options.getStartFaults(), ServesTLS: c.options.StoreTLS,
 	})
 	if err != nil {
 		return err
@@ -107,6 +110,7 @@ func (c *Cluster) start(ctx context.Context, instanceCount int) (err error) {
 	c.endpoints.Strategy = os.Getenv(strategyVariable)
 	return c.Processes.Proxy.SetFaults(ctx, faultproxy.Faults{
 		Latency: c.options.StoreLatency, Throttle: c.options.Throttle, ThrottleBucket: c.options.ThrottleBucket,
+		ConnectionBandwidth: int64(c.options.StoreBandwidth * 1e6), LateVisibility: c.options.StoreLateVisibility,
 		SlowRate: c.options.StoreTail, SlowLatency: faultproxy.DurationRange{Min: 500 * time.Millisecond, Max: 3 * time.Second},
 	})
 }
