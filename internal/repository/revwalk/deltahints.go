@@ -86,7 +86,7 @@ func (w *Walker) addFallbackVersions(ctx context.Context, hints packgen.DeltaHin
 	}
 	var roots []Change
 	for _, tree := range removeSeenIDs(getTreeIDs(clientCommits), idSet{}) {
-		roots = append(roots, Change{OldID: tree})
+		roots = append(roots, Change{OldMode: object.ModeTree, OldID: tree})
 	}
 	isVisited := idSet{}
 	return treeDiffer{objects: w.objects, isApproximate: true}.walkChanges(ctx, roots, func(entry Change) (bool, error) {

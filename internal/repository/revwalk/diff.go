@@ -42,7 +42,7 @@ func (c *Change) isTree() bool {
 func (w *Walker) DiffTrees(ctx context.Context, oldTree, newTree object.ID, maxCount int) ([]Change, error) {
 	var changes []Change
 	count := 0
-	err := treeDiffer{objects: w.objects}.walkChanges(ctx, []Change{{OldID: oldTree, NewID: newTree}}, func(change Change) (bool, error) {
+	err := treeDiffer{objects: w.objects}.walkChanges(ctx, []Change{{OldMode: object.ModeTree, OldID: oldTree, NewID: newTree}}, func(change Change) (bool, error) {
 		if count += 1 + len(change.Path)/pathLengthUnit; count > maxCount {
 			return false, fmt.Errorf("%w: the limit is %d", ErrTooManyChanges, maxCount)
 		}
@@ -101,10 +101,13 @@ func (d treeDiffer) walkChanges(ctx context.Context, level []Change, visit func(
 	return nil
 }
 
-func (d treeDiffer) prefetchDirectories(ctx context.Context, directories []Change) error {
-	trees := make([]object.ID, 0, 2*len(directories))
-	for _, directory := range directories {
-		trees = append(trees, directory.OldID, directory.NewID)
+// prefetchDirectories loads the trees of the directories among changes.
+func (d treeDiffer) prefetchDirectories(ctx context.Context, changes []Change) error {
+	var trees []object.ID
+	for _, change := range changes {
+		if change.isTree() {
+			trees = append(trees, change.OldID, change.NewID)
+		}
 	}
 	trees = slices.DeleteFunc(trees, object.ID.IsZero)
 	if len(trees) < 2 {

@@ -9,113 +9,94 @@ import (
 )
 
 const (
-	// siblingPrefetchCount is the number of sibling directories that DiffTreesAfter loads at once.
-	siblingPrefetchCount = 64
-	// maxChildBatchSize bounds the children that the walk holds of one directory. A long name counts as several.
-	maxChildBatchSize = 4096
+	// minFrontierSize and maxFrontierSize bound the weight of the changes that one pass holds.
+	minFrontierSize = 64
+	maxFrontierSize = 4096
+	// wholeDirectoryWeight is the number of files that an added or deleted directory is expected to hold.
+	wholeDirectoryWeight = 4
 	// maxDirectoriesPerPage bounds the work on trees that hold only empty trees.
 	maxDirectoriesPerPage = 1_000_000
 )
 
-// DiffTreesAfter returns the first count results of DiffTrees whose path is
-// greater than after. It walks depth first, so its cost follows count rather
-// than the size of the whole difference.
+// DiffTreesAfter returns the first count results of DiffTrees whose path is greater than after. It walks breadth first
+// and keeps only the first paths of each level, so its cost follows count rather than the size of the whole difference.
 func (w *Walker) DiffTreesAfter(ctx context.Context, oldTree, newTree object.ID, after string, count int) ([]Change, error) {
-	page := &diffPage{treeDiffer: treeDiffer{objects: w.objects}, after: after, count: count}
-	root := []Change{{OldID: oldTree, NewID: newTree}}
-	if err := page.prefetchDirectories(ctx, root); err != nil {
-		return nil, err
+	page := &diffPage{treeDiffer: treeDiffer{objects: w.objects}, after: after, minPath: after}
+	// A further pass is needed only if directories hold fewer files than their weight.
+	for frontierSize := max(count, minFrontierSize); len(page.changes) < count; frontierSize = 2 * page.frontierSize {
+		page.frontierSize, page.firstOmittedPath = min(frontierSize, maxFrontierSize), ""
+		for frontier := []Change{{OldMode: object.ModeTree, OldID: oldTree, NewID: newTree}}; len(frontier) > 0 && len(page.changes) < count; {
+			var err error
+			if frontier, err = page.expandFrontier(ctx, frontier, count); err != nil {
+				return nil, err
+			}
+		}
+		if page.minPath = page.firstOmittedPath; page.minPath == "" {
+			break
+		}
 	}
-	err := page.addDirectory(ctx, root[0])
-	return page.changes, err
+	return page.changes, nil
 }
 
 type diffPage struct {
 	treeDiffer
 	after          string
-	count          int
 	changes        []Change
 	directoryCount int
-	// stack holds the children of the directories that are being added.
-	stack []Change
+	frontierSize   int
+	// The current pass covers the paths from minPath on and, unless it is empty, before firstOmittedPath.
+	minPath, firstOmittedPath string
 }
 
-func (p *diffPage) addDirectory(ctx context.Context, directory Change) error {
+// expandFrontier replaces the directories in frontier, which is sorted, with their changed children.
+// The files that then precede the first directory move to p.changes, until that has count members.
+func (p *diffPage) expandFrontier(ctx context.Context, frontier []Change, count int) (next []Change, _ error) {
+	if err := p.prefetchDirectories(ctx, frontier); err != nil {
+		return nil, err
+	}
+	remainingWeight, isFull := p.frontierSize, false
+	addChange := func(change Change) {
+		switch {
+		case len(p.changes) == count || remainingWeight <= 0:
+			if p.firstOmittedPath, isFull = change.Path, true; change.isTree() {
+				p.firstOmittedPath += "/"
+			}
+		case len(next) == 0 && !change.isTree():
+			p.changes = appendChange(p.changes, change)
+		default:
+			next, remainingWeight = appendChange(next, change), remainingWeight-change.getWeight()
+		}
+	}
+	for index := 0; index < len(frontier) && !isFull; index++ {
+		if !frontier[index].isTree() {
+			addChange(frontier[index])
+		} else if err := p.visitChildren(ctx, frontier[index], func(child Change) bool { addChange(child); return !isFull }); err != nil {
+			return nil, err
+		}
+	}
+	return next, nil
+}
+
+// getWeight estimates the number of files that c stands for. A long path counts as several.
+func (c *Change) getWeight() int {
+	weight := 1 + len(c.Path)/pathLengthUnit
+	if c.isTree() && (c.OldID.IsZero() || c.NewID.IsZero()) {
+		return max(weight, wholeDirectoryWeight)
+	}
+	return weight
+}
+
+// visitChildren calls visit, until it returns false, for the changed children of directory from p.minPath on.
+func (p *diffPage) visitChildren(ctx context.Context, directory Change, visit func(Change) bool) error {
 	if p.directoryCount++; p.directoryCount > maxDirectoriesPerPage || len(directory.Path) > maxPathLength {
 		return fmt.Errorf("%w: the limits are %d directories per page and %d bytes per path", ErrTooManyChanges, maxDirectoriesPerPage, maxPathLength)
 	}
-	// Every level of the walk holds a batch of children. Batches grow, because each one scans the directory again.
-	for offset, hasMore := 0, true; hasMore && len(p.changes) < p.count; {
-		start := len(p.stack)
-		var err error
-		if offset, hasMore, err = p.pushChildren(ctx, directory, offset, min(siblingPrefetchCount+offset, maxChildBatchSize)); err != nil {
-			return err
-		}
-		if err := p.addChildren(ctx, directory.Path, p.stack[start:]); err != nil {
-			return err
-		}
-		p.stack = p.stack[:start]
+	var minName string
+	if rest, isInside := strings.CutPrefix(p.minPath, joinPath(directory.Path, nil)); isInside {
+		minName = rest
 	}
-	return nil
-}
-
-// addChildren adds children, whose paths are relative to directoryPath, until the page is full.
-func (p *diffPage) addChildren(ctx context.Context, directoryPath string, children []Change) error {
-	prefix := joinPath(directoryPath, nil)
-	var subdirectories []Change
-	for _, child := range children {
-		if child.isTree() {
-			subdirectories = append(subdirectories, child)
-		}
-	}
-	visitedCount := 0
-	for _, child := range children {
-		if len(p.changes) == p.count {
-			break
-		}
-		child.Path = prefix + child.Path
-		if !child.isTree() {
-			p.changes = appendChange(p.changes, child)
-			continue
-		}
-		if visitedCount%siblingPrefetchCount == 0 {
-			if err := p.prefetchDirectories(ctx, subdirectories[visitedCount:min(visitedCount+siblingPrefetchCount, len(subdirectories))]); err != nil {
-				return err
-			}
-		}
-		visitedCount++
-		if err := p.addDirectory(ctx, child); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// pushChildren adds the changed files that precede the first subdirectory, and pushes the other children on p.stack.
-// It omits those in which no path is greater than p.after, and those that follow enough files to fill the page.
-// It starts at the child with index offset, and stops once it has pushed batchSize.
-func (p *diffPage) pushChildren(ctx context.Context, directory Change, offset, batchSize int) (nextOffset int, hasMore bool, err error) {
-	var after string
-	if rest, isInside := strings.CutPrefix(p.after, joinPath(directory.Path, nil)); isInside {
-		after = rest
-	}
-	start, remainingCount := len(p.stack), p.count-len(p.changes)
-	err = p.compareTrees(ctx, directory, after, func(change Change, name []byte) bool {
-		if nextOffset++; nextOffset <= offset || !change.isTree() && string(name) == after {
-			return true
-		}
-		if !change.isTree() {
-			remainingCount--
-		}
-		if len(p.stack) == start && !change.isTree() {
-			change.Path = joinPath(directory.Path, name)
-			p.changes = appendChange(p.changes, change)
-		} else {
-			change.Path = string(name)
-			p.stack = appendChange(p.stack, change)
-			batchSize -= 1 + len(name)/pathLengthUnit
-		}
-		return remainingCount > 0 && batchSize > 0
+	return p.compareTrees(ctx, directory, minName, func(change Change, name []byte) bool {
+		change.Path = joinPath(directory.Path, name)
+		return !change.isTree() && change.Path == p.after || visit(change)
 	})
-	return nextOffset, batchSize <= 0, err
 }
