@@ -127,6 +127,9 @@ func (c *collection) runSteps(ctx context.Context) error {
 	}
 	// A pack that cannot be rewritten must not keep garbage in the bucket.
 	rewriteErr := c.rewritePacks(ctx, isQuiet || c.policy.Exhaustive || c.isFirstRepackRequested())
+	if rewriteErr == nil && !c.policy.IsPurge() {
+		rewriteErr = c.maintainSnapshot(ctx, isQuiet || c.policy.Exhaustive)
+	}
 	// A damaged repository must not keep a secret. Otherwise the exhaustive pruning must have found all that the refs need.
 	c.toleratesMissingPacks = c.policy.IsPurge() || c.policy.isPartOfPurge() && rewriteErr == nil
 	if err := c.collectGarbage(ctx); err != nil || c.policy.DryRun {

@@ -17,6 +17,7 @@ const maxScheduledMerges = 1024
 // ObserveResult takes the result of an operation that this instance submitted,
 // and starts the merges that fall to it in the background. It does no I/O.
 func (m *Maintainer) ObserveResult(name reponame.Name, result repolog.Result) {
+	m.observeHeadUpdate(name, result)
 	packs := result.State.Packs
 	if result.Pack != nil && result.Verdict.IsAccepted() && len(packs) > 0 && packs[len(packs)-1].Key == result.Pack.Key {
 		m.scheduleOwnedMerges(name, result.State, lastSubmitter)
@@ -35,7 +36,13 @@ func (m *Maintainer) scheduleOwnedMerges(name reponame.Name, state *repostate.St
 }
 
 func (m *Maintainer) scheduleMerge(name reponame.Name, group mergeGroup) {
-	key := group.packs[0].Key
+	m.startBackgroundJob(group.packs[0].Key, "compaction failed", name, len(group.packs), func(ctx context.Context) error {
+		return m.runMerge(ctx, m.options.OpenRepository(name), group)
+	})
+}
+
+// startBackgroundJob calls run, which replaces packCount packs, unless a job with the same key is scheduled.
+func (m *Maintainer) startBackgroundJob(key, failureMessage string, name reponame.Name, packCount int, run func(context.Context) error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.backgroundContext.Err() != nil || m.scheduledKeys[key] || len(m.scheduledKeys) >= maxScheduledMerges {
@@ -43,12 +50,12 @@ func (m *Maintainer) scheduleMerge(name reponame.Name, group mergeGroup) {
 	}
 	m.scheduledKeys[key] = true
 	m.stats.pendingMergeCount.Add(1)
-	m.stats.pendingPackCount.Add(int64(len(group.packs)))
+	m.stats.pendingPackCount.Add(int64(packCount))
 	m.background.Go(func() {
-		err := panicguard.Wrap(func() error { return m.runMerge(m.backgroundContext, m.options.OpenRepository(name), group) })()
-		m.logFailure(m.backgroundContext, "compaction failed", name, ignoreSuperseded(err))
+		err := panicguard.Wrap(func() error { return run(m.backgroundContext) })()
+		m.logFailure(m.backgroundContext, failureMessage, name, ignoreSuperseded(err))
 		m.stats.pendingMergeCount.Add(-1)
-		m.stats.pendingPackCount.Add(-int64(len(group.packs)))
+		m.stats.pendingPackCount.Add(-int64(packCount))
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		delete(m.scheduledKeys, key)

@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"maps"
 	"math"
 	"time"
 
@@ -45,9 +46,10 @@ type garbagePlan struct {
 	deferred  Usage
 }
 
-// listUnprotected returns the objects that are neither live nor pinned in state.
+// listUnprotected returns the objects that are neither live, pinned nor a layer in state.
 func listUnprotected(objects []storedObject, state *repostate.State) []storedObject {
 	isProtected := state.GetProtectedKeys()
+	maps.Copy(isProtected, repostate.NewKeySet(state.HeadHistory.ListLayerPacks()))
 	var unprotected []storedObject
 	for _, stored := range objects {
 		if !isProtected[stored.key] {

@@ -52,10 +52,11 @@ type Options struct {
 
 // Maintainer runs the maintenance of one process. It is safe for concurrent use.
 type Maintainer struct {
-	options       Options
-	queues        jobQueues
-	stats         counters
-	pruningMemory *semaphore.Weighted
+	options        Options
+	queues         jobQueues
+	stats          counters
+	pruningMemory  *semaphore.Weighted
+	refreshPermits *semaphore.Weighted
 	// nonce tells this process's sweep claims from those of others.
 	nonce uint64
 
@@ -81,6 +82,7 @@ func New(options Options) *Maintainer {
 		options:           options,
 		queues:            newJobQueues(options.MemoryLimit),
 		pruningMemory:     semaphore.NewWeighted(options.MemoryLimit / pruningMemoryShare),
+		refreshPermits:    semaphore.NewWeighted(maxConcurrentRefreshes),
 		nonce:             rand.Uint64(),
 		backgroundContext: ctx,
 		cancelBackground:  cancel,

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -24,30 +25,62 @@ type basePack struct {
 	liveAt time.Time
 }
 
-// recentPacks holds the packs in which a push most cheaply finds what it refers
-// to. They may have been replaced, so a read may fail with odb.ErrPackMissing.
-type recentPacks struct {
-	*odb.Snapshot
-	// hasBase reports that they include an optimized pack.
-	hasBase bool
-	uploads []*repostate.Pack
+// OpenHeadObjects is OpenObjects for a request that reads trees and blobs near the default branch's tip.
+// The packs that it searches first have no bitmaps and no generation numbers.
+func (r *Repository) OpenHeadObjects(state *repostate.State) *odb.Snapshot {
+	if len(listUsableLayerPacks(state)) == 0 {
+		return r.OpenObjects(state)
+	}
+	return r.openPreferring(state, r.listHeadPacks(state))
 }
 
-// openRecentPacks returns the small packs of the last pushes to refName and the
-// base, or nil if that leaves only a live base. All their objects are in
-// uncondemned live packs of state. See journal/sustained.md.
-func (r *Repository) openRecentPacks(state *repostate.State, refName string) *recentPacks {
-	uploads := slices.DeleteFunc(r.Log.ListRecentPacks(state, refName), func(pack *repostate.Pack) bool { return !odb.IsSmall(pack) })
-	base, isReplaced := r.findBase(state)
-	if len(uploads) == 0 && !isReplaced {
+func (r *Repository) openPreferring(state *repostate.State, preferred []*repostate.Pack) *odb.Snapshot {
+	return r.objects.OpenSnapshot(state, r.newRefreshFunc(state), preferred...)
+}
+
+// listUsableLayerPacks returns nothing during a pruning, when only condemned packs may hold an object of a layer.
+func listUsableLayerPacks(state *repostate.State) []*repostate.Pack {
+	if len(state.HeadHistory.Layers) == 0 || state.HasCondemnedPacks() {
 		return nil
 	}
-	packs := uploads
-	if base != nil {
-		packs = append(packs, base)
+	return state.HeadHistory.ListLayerPacks()
+}
+
+// listHeadPacks returns the packs that hold the default branch's tree: its last uploads, and its snapshot or else the optimized pack.
+func (r *Repository) listHeadPacks(state *repostate.State) []*repostate.Pack {
+	if layers := listUsableLayerPacks(state); len(layers) > 0 {
+		return append(state.ListHeadUploads(), layers...)
 	}
-	recentState := &repostate.State{Metadata: repostate.Metadata{Settings: state.Settings, Packs: packs}}
-	return &recentPacks{Snapshot: r.objects.OpenSnapshot(recentState, nil), hasBase: base != nil, uploads: uploads}
+	if base := r.findBase(state); base != nil {
+		return append([]*repostate.Pack{base}, slices.DeleteFunc(state.ListHeadUploads(), func(upload *repostate.Pack) bool {
+			return upload.AddedAt <= base.Contents.Last
+		})...)
+	}
+	return nil
+}
+
+// listRefPacks returns the small packs of the last pushes to the ref of update, which may have been replaced.
+// If this instance has not seen the last one, merged holds the larger live packs that have its objects.
+func (r *Repository) listRefPacks(state *repostate.State, update repostate.RefUpdate) (uploads, merged []*repostate.Pack) {
+	if update.Old.IsZero() {
+		return nil, nil
+	}
+	uploads = slices.DeleteFunc(r.Log.ListRecentPacks(state, update.Name), func(pack *repostate.Pack) bool { return !packlist.IsFiltered(pack) })
+	if slices.ContainsFunc(uploads, func(upload *repostate.Pack) bool { return odb.MatchesFilter(upload, update.Old) }) {
+		return uploads, nil
+	}
+	var ref repostate.Ref
+	state.ReadRefs(func(refs repostate.RefView) { ref, _ = refs.Get(update.Name) })
+	for _, pack := range state.ListTipPacks(ref) {
+		switch {
+		case pack.Condemned || odb.IsOptimized(pack):
+		case !packlist.IsFiltered(pack):
+			merged = append(merged, pack)
+		default:
+			uploads = append(uploads, pack)
+		}
+	}
+	return uploads, merged
 }
 
 // SeedCache caches a pack that this process has just stored from source.
@@ -60,18 +93,18 @@ func (r *Repository) DiscardCachedPacks(packs []*repostate.Pack) { r.objects.Dis
 
 // findBase returns the known base even if state no longer has it. Otherwise
 // every instance would load the index of each repack's output at the same moment.
-func (r *Repository) findBase(state *repostate.State) (base *repostate.Pack, isReplaced bool) {
+func (r *Repository) findBase(state *repostate.State) (base *repostate.Pack) {
 	known := r.knownBase.Load()
 	if known != nil && known.slot > state.Slot {
-		return nil, false
+		return nil
 	}
 	if known != nil && known.slot >= state.ValidationFloor && time.Since(known.liveAt) < maxBaseAge &&
 		!slices.ContainsFunc(state.Packs, func(pack *repostate.Pack) bool { return pack.Slot == known.pack.Slot && pack.Key == known.pack.Key }) {
-		return known.pack, true
+		return known.pack
 	}
 	if index := slices.IndexFunc(state.Packs, odb.IsOptimized); index >= 0 && !state.Packs[index].Condemned {
 		base = state.Packs[index]
 		r.knownBase.Store(&basePack{pack: base, slot: state.Slot, liveAt: time.Now()})
 	}
-	return base, false
+	return base
 }

@@ -83,14 +83,14 @@ func (r *Repository) prefetchTip(ctx context.Context, state *repostate.State) {
 	}
 	wasPrefetched := r.tip.isPrefetched.Swap(true)
 	if !wasPrefetched {
-		r.OpenObjects(state).ReadAheadTree(ctx, state.GetHeadID())
+		r.OpenHeadObjects(state).ReadAheadTree(ctx, state.GetHeadID())
 	}
 }
 
 // AwaitTip returns when reads of state would no longer repeat those of StartTipLoad.
 func (r *Repository) AwaitTip(ctx context.Context, state *repostate.State) {
 	done := r.tip.done.Load()
-	if done == nil || isClosed(*done) || r.FindTipBlocks(state) == nil {
+	if done == nil || isClosed(*done) || r.FindTipBlocks(state) == nil || len(state.HeadHistory.Layers) > 0 {
 		return
 	}
 	select {

@@ -7,6 +7,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
 	"github.com/veltrane/packlog/internal/repository/odb/packreader"
@@ -122,6 +123,38 @@ func readDirectory(reader *packreader.Reader, access *blockcache.Access, id obje
 // VisitObjects calls visit, in no fixed order, with the index and content of each of ids, which must
 // have expectedType. It costs the round trips of one object. It may visit an index again.
 func (s *Snapshot) VisitObjects(ctx context.Context, ids []object.ID, expectedType object.Type, visit func(index int, content []byte) error) error {
+	return s.visitByLocation(ctx, ids, visit, func(reader *packreader.Reader, access *blockcache.Access, at packlist.Location) ([]byte, error) {
+		return reader.Contents.ReadTyped(access, at, expectedType)
+	})
+}
+
+// VisitWholeEntries is VisitObjects with each object as a pack entry that is no delta.
+func (s *Snapshot) VisitWholeEntries(ctx context.Context, ids []object.ID, visit func(index int, entry []byte) error) error {
+	return s.visitByLocation(ctx, ids, visit, readWholeEntry)
+}
+
+func readWholeEntry(reader *packreader.Reader, access *blockcache.Access, at packlist.Location) ([]byte, error) {
+	var row storedpack.Row
+	stored, position, err := reader.OpenLocation(at)
+	if err == nil {
+		err = stored.ReadRow(access, position, &row)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if row.Base == storedpack.NoBase && row.Length <= packreader.MaxBufferedEntryBytes {
+		return access.Read(stored.GetEntrySpan(&row))
+	}
+	content, err := reader.Contents.Read(access, at)
+	if err != nil {
+		return nil, err
+	}
+	return pack.Deflate(pack.AppendEntryHeader(nil, pack.EntryHeader{Type: row.Type, Size: row.Size}), content), nil
+}
+
+func (s *Snapshot) visitByLocation(
+	ctx context.Context, ids []object.ID, visit func(int, []byte) error, read func(*packreader.Reader, *blockcache.Access, packlist.Location) ([]byte, error),
+) error {
 	return s.retry(ctx, func(reader *packreader.Reader) error {
 		locations, err := reader.Locator.RequireAll(ctx, ids)
 		if err != nil {
@@ -129,11 +162,11 @@ func (s *Snapshot) VisitObjects(ctx context.Context, ids []object.ID, expectedTy
 		}
 		order := packreader.RankLocations(locations)
 		return reader.Blocks.RunBatch(ctx, len(order), func(access *blockcache.Access, item int) error {
-			content, err := reader.Contents.ReadTyped(access, order[item].GetRank(), expectedType)
+			data, err := read(reader, access, order[item].GetRank())
 			if err != nil {
 				return err
 			}
-			return visit(order[item].GetIndex(), content)
+			return visit(order[item].GetIndex(), data)
 		})
 	})
 }

@@ -29,9 +29,9 @@ type Snapshot struct {
 	current atomic.Pointer[packreader.Reader]
 }
 
-// OpenSnapshot does no I/O. If refresh is nil, a deleted pack is an error.
-func (c *Cache) OpenSnapshot(state *repostate.State, refresh RefreshFunc) *Snapshot {
-	return Source{Packs: packlist.New(state.Format, state.Packs), cache: c, refresh: refresh}.OpenSnapshot()
+// OpenSnapshot does no I/O. If refresh is nil, a deleted pack is an error. For preferred, see packlist.NewPreferring.
+func (c *Cache) OpenSnapshot(state *repostate.State, refresh RefreshFunc, preferred ...*repostate.Pack) *Snapshot {
+	return Source{Packs: packlist.NewPreferring(state.Format, preferred, state.Packs), cache: c, refresh: refresh}.OpenSnapshot()
 }
 
 // Source identifies the packs of a Snapshot. It pins no data, so it may outlive a request.
@@ -93,6 +93,10 @@ func (s *Snapshot) ReplaceReader(ctx context.Context, used *packreader.Reader, c
 		return nil
 	}
 	key, isUnreadable := FindUnreadablePack(cause)
+	if isUnreadable && containsPack(used.Packs.ListPreferred(), key) {
+		s.current.CompareAndSwap(used, s.cache.newReader(packlist.New(used.Packs.Format, used.Packs.Live)))
+		return nil
+	}
 	if s.refresh == nil || !isUnreadable || !containsPack(used.Packs.Ordered, key) {
 		return cause
 	}
@@ -111,7 +115,7 @@ func (s *Snapshot) ReplaceReader(ctx context.Context, used *packreader.Reader, c
 	if slices.Contains(unreadableKeys, key) {
 		return cause
 	}
-	s.current.CompareAndSwap(used, s.cache.newReader(packlist.New(used.Packs.Format, used.Packs.Ordered, append(slices.Clip(unreadableKeys), key)...)))
+	s.current.CompareAndSwap(used, s.cache.newReader(packlist.New(used.Packs.Format, used.Packs.Live, append(slices.Clip(unreadableKeys), key)...)))
 	return nil
 }
 

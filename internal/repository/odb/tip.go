@@ -38,20 +38,13 @@ func (c *Cache) OpenTipBlocks(listed *repostate.Pack) *TipBlocks {
 	}
 	stored.PrefersPrefix.Store(true)
 	spans := readahead.ListFirstSpans(stored, readahead.ScopeTree)
-	indexBytes := sumLengths(stored.File.AlignSpans(spans[1:]))
+	indexBytes := readahead.SumLengths(stored.File.AlignSpans(spans[1:]))
 	entryBytes := min(maxTipBytes, listed.Size/minPackToTipRatio) - indexBytes
 	if entryBytes < indexBytes { // That would not hold the trees.
 		return nil
 	}
 	spans[0] = spans[0].Slice(max(spans[0].Length-entryBytes, 0), entryBytes)
 	return &TipBlocks{reader, stored.File, stored.File.AlignSpans(spans)}
-}
-
-func sumLengths(spans []blockcache.Span) (length int64) {
-	for _, span := range spans {
-		length += span.Length
-	}
-	return length
 }
 
 // GetPackKey returns the key of the pack.

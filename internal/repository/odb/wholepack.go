@@ -1,16 +1,18 @@
 package odb
 
 import (
+	"bytes"
 	"context"
 	"io"
+	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/git/pack"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
 	"github.com/veltrane/packlog/internal/repository/odb/packlist"
 	"github.com/veltrane/packlog/internal/repository/odb/packreader"
-	"github.com/veltrane/packlog/internal/repository/odb/readahead"
 	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
@@ -54,7 +56,22 @@ func (s *Snapshot) ReadEntries(ctx context.Context, listed *repostate.Pack) ([]p
 // IsOptimized reports whether a pack is the output of a delta search, with a commit graph and bitmaps. It does no I/O.
 func IsOptimized(stored *repostate.Pack) bool { return storedpack.IsOptimized(stored.Summary) }
 
-// IsSmall reports whether a lookup reads the pack only if its filter matches, and then whole. It does no I/O.
-func IsSmall(stored *repostate.Pack) bool {
-	return packlist.IsFiltered(stored) && stored.Size <= readahead.MaxSmallPackBytes
+// MatchesFilter reports whether the pack has a filter that holds the key of id. It does no I/O.
+func MatchesFilter(stored *repostate.Pack, id object.ID) bool {
+	filter, _ := storedpack.GetFilter(stored.Summary, stored.ObjectCount)
+	for key := range slices.Chunk(filter, storedpack.KeySize) {
+		if bytes.HasPrefix(id.Bytes(), key) {
+			return true
+		}
+	}
+	return false
+}
+
+// HasTreeInPrefix is storedpack.Summary.HasTreeInPrefix. It does no I/O.
+func HasTreeInPrefix(stored *repostate.Pack, head object.ID) bool {
+	if !storedpack.HasPrefixLookup(stored.Summary) {
+		return false
+	}
+	summary, err := storedpack.ParseSummary(stored.Summary)
+	return err == nil && summary.HasTreeInPrefix(head)
 }

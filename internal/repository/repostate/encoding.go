@@ -127,7 +127,7 @@ func (c *Checkpoint) openRefs() error {
 
 func (c *Checkpoint) isWellFormed() bool {
 	metadata := State{Metadata: c.Metadata}
-	return metadata.Status <= Redirected && !slices.Contains(metadata.GetProtectedPacks(), nil) &&
+	return metadata.Status <= Redirected && metadata.HeadHistory.isWellFormed(metadata.Format) && !slices.Contains(metadata.GetProtectedPacks(), nil) &&
 		(c.BaseSlot == 0 || !c.Refs.IsDetached()) && !slices.Contains(c.LargeObjects, nil)
 }
 

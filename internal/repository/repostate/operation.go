@@ -46,6 +46,7 @@ type Operation struct {
 	JoinRename      *JoinRename      `cbor:"23,keyasint,omitempty"`
 	ReserveRef      *ReserveRef      `cbor:"25,keyasint,omitempty"`
 	Reset           *Reset           `cbor:"26,keyasint,omitempty"`
+	ReplaceLayers   *ReplaceLayers   `cbor:"35,keyasint,omitempty"`
 }
 
 // change is the rule and the effect of one kind of operation.
@@ -93,6 +94,8 @@ func (o *Operation) getChange() (change, string) {
 		return o.JoinRename, "join_rename"
 	case o.ReserveRef != nil:
 		return o.ReserveRef, "reserve_ref"
+	case o.ReplaceLayers != nil:
+		return o.ReplaceLayers, "replace_layers"
 	case o.Reset != nil:
 		return o.Reset, "reset"
 	}

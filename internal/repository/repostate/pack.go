@@ -28,6 +28,8 @@ type Pack struct {
 	RestoredAt uint64 `cbor:"9,keyasint,omitempty"`
 	// Contents is set if the pack replaced others. It spans the AddedAt of the packs that first held its objects.
 	Contents SequenceRange `cbor:"10,keyasint,omitzero"`
+	// Sections is set only in the packs of a Layer.
+	Sections LayerSections `cbor:"15,keyasint,omitzero"`
 }
 
 // IsLFSPrefix reports whether Key is a prefix of Git LFS objects.

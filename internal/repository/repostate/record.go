@@ -110,6 +110,7 @@ func (s *State) applyDecision(decision Decision) {
 	s.Sequence++
 	change, _ := decision.Operation.getChange()
 	contents := s.getContentRange(decision.Operation)
+	defer s.recordHeadChange(decision.Operation, s.GetHeadID())
 	change.apply(s, decision.Operation)
 	if pack := decision.Operation.Pack; pack != nil {
 		if decision.Operation.Push == nil {

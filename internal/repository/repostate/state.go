@@ -114,6 +114,7 @@ type Metadata struct {
 	Reservations []Reservation `cbor:"28,keyasint,omitempty"`
 	// AcceptedDigest is that of the record in Slot.
 	AcceptedDigest UploadDigest `cbor:"29,keyasint,omitzero"`
+	HeadHistory    HeadHistory  `cbor:"35,keyasint,omitzero"`
 }
 
 // Settings is the configuration of a repository.

@@ -40,7 +40,7 @@ func startValidationBasis(ctx context.Context, repo *repository.Repository, requ
 			if state != cachedState {
 				objects = repo.NewValidationReader(state, b.firstUpdate)
 			}
-			objects.ReadAhead(ctx, nil)
+			objects.ReadAheadBases(ctx, nil)
 		}
 	})
 	return b

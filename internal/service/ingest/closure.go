@@ -32,7 +32,7 @@ func (t *transaction) checkClosure(ctx context.Context) ([]object.ID, error) {
 	if len(ids) == 0 {
 		return nil, nil
 	}
-	t.basis.objects.ReadAhead(ctx, listPossibleCommits(references))
+	t.basis.objects.ReadAheadBases(ctx, listPossibleCommits(references))
 	infos, err := t.basis.objects.Lookup(ctx, ids)
 	if err != nil {
 		return nil, err

@@ -87,7 +87,7 @@ func (t *transaction) readBases(ctx context.Context, ids []object.ID, limits pac
 
 // openLargeBase implements pack.IndexOptions.OpenLargeBase.
 func (t *transaction) openLargeBase(ctx context.Context, id object.ID) (int64, io.ReadCloser, error) {
-	info, content, err := t.basis.objects.GetLive().OpenObject(ctx, id)
+	info, content, err := t.basis.objects.OpenObject(ctx, id)
 	if errors.Is(err, odb.ErrNotFound) {
 		return 0, nil, nil
 	} else if err != nil {
@@ -138,7 +138,7 @@ func (t *transaction) lookUpBases(ctx context.Context, ids []object.ID) (infos [
 		if err := t.evaluateOnBasis(); err != nil {
 			return err
 		}
-		t.basis.objects.ReadAhead(ctx, parents)
+		t.basis.objects.ReadAheadBases(ctx, parents)
 		if infos, err = t.basis.objects.Lookup(ctx, slices.Concat(ids, parents)); err != nil {
 			return err
 		}

@@ -62,6 +62,11 @@ func (t *transaction) findAncestry(ctx context.Context, prover *ancestryProver, 
 		return repostate.AncestryUnknown, nil
 	case t.basis.state.IsProtected(update.Name) || t.requiresFastForward(update.Name):
 		return prover.searchHistory(ctx, update.Old, update.New)
+	case update.Name == t.basis.state.Head: // Its snapshot and its former values last only through proven fast-forwards.
+		if ancestry, err := prover.searchHistory(ctx, update.Old, update.New); err == nil {
+			return ancestry, nil
+		}
+		return repostate.AncestryUnknown, ctx.Err()
 	default:
 		return prover.searchPush(update.Old, update.New), nil
 	}

@@ -20,7 +20,7 @@ func (t *transaction) prepareUpload(ctx context.Context, condemned []object.ID) 
 		}
 		t.setUpload(extended)
 	}
-	return t.upload.appendTrailer(ctx, t.basis.objects.GetNearest())
+	return t.upload.appendTrailer(ctx, t.basis.objects.Snapshot)
 }
 
 // extendPack returns a pack of the received entries and of the stored objects ids, which may repeat.

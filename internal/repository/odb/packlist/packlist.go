@@ -32,7 +32,10 @@ type List struct {
 	UnreadableKeys []string
 	// Starts has the first location of each pack, and then the total count.
 	Starts []Location
-	groups [4]packGroup
+	// Live is the argument of the constructor. The first PreferredCount of Ordered precede the groups: see NewPreferring.
+	Live           []*repostate.Pack
+	PreferredCount int
+	groups         []packGroup
 }
 
 // packGroup is the ordinals [first, end), of which [firstFiltered, end) have a filter.
@@ -43,13 +46,15 @@ type packGroup struct {
 
 // New orders the live packs of a state.
 func New(format object.Format, live []*repostate.Pack, unreadableKeys ...string) *List {
-	list := &List{Format: format, Ordered: make([]*repostate.Pack, 0, len(live)), UnreadableKeys: unreadableKeys}
-	list.groups[0] = list.appendGroup(live, false, false)
-	list.groups[1] = list.appendGroup(live, true, false)
-	list.groups[2] = list.appendGroup(live, false, true)
-	list.groups[3] = list.appendGroup(live, true, true)
-	list.computeStarts()
+	list := &List{Format: format, Live: live, UnreadableKeys: unreadableKeys}
+	list.appendLivePacks(live)
 	return list
+}
+
+func (l *List) appendLivePacks(live []*repostate.Pack) {
+	l.Ordered = slices.Grow(l.Ordered, len(live))
+	l.groups = append(l.groups, l.appendGroup(live, false, false), l.appendGroup(live, true, false), l.appendGroup(live, false, true), l.appendGroup(live, true, true))
+	l.computeStarts()
 }
 
 func (l *List) appendGroup(live []*repostate.Pack, isCondemned, isUnreadable bool) packGroup {
@@ -62,7 +67,7 @@ func (l *List) appendGroup(live []*repostate.Pack, isCondemned, isUnreadable boo
 		return len(l.Ordered)
 	}
 	group := packGroup{first: len(l.Ordered)}
-	if group.first == len(live) {
+	if group.first == l.PreferredCount+len(live) {
 		return packGroup{first: group.first, firstFiltered: group.first, end: group.first}
 	}
 	group.firstFiltered = appendPacks(false)
@@ -106,7 +111,7 @@ func (l *List) GetMemorySize() int { return 200 * len(l.Ordered) }
 
 // PrependPack returns a list in which first precedes the packs of l.
 func (l *List) PrependPack(format object.Format, first *repostate.Pack) *List {
-	list := &List{Format: format, Ordered: append([]*repostate.Pack{first}, l.Ordered...), groups: l.groups}
+	list := &List{Format: format, Ordered: append([]*repostate.Pack{first}, l.Ordered...), groups: slices.Clone(l.groups)}
 	for index := range list.groups {
 		group := &list.groups[index]
 		group.first, group.firstFiltered, group.end = group.first+min(index, 1), group.firstFiltered+1, group.end+1
@@ -191,5 +196,6 @@ func (l *List) CountUnfilteredPacks() int { return l.groups[0].firstFiltered }
 
 // IsCondemned reports whether a location is in a condemned pack.
 func (l *List) IsCondemned(at Location) bool {
-	return at >= l.Starts[l.groups[1].first] && (at < l.Starts[l.groups[2].first] || at >= l.Starts[l.groups[3].first])
+	live := l.groups[len(l.groups)-4:]
+	return at >= l.Starts[live[1].first] && (at < l.Starts[live[2].first] || at >= l.Starts[live[3].first])
 }

@@ -57,7 +57,7 @@ func (l *Locator) searchPacks(access *blockcache.Access, key uint32, search pack
 		at, err = search(access, ordinal)
 		return at == packlist.NoLocation && err == nil
 	})
-	if err != nil && errors.Is(err, blockcache.ErrDeferred) && !l.prefetcher.isAwaitingPrefix() {
+	if err != nil && errors.Is(err, blockcache.ErrDeferred) {
 		l.requestLaterCandidates(access, key, lastOrdinal, search)
 	}
 	return at, err
@@ -68,12 +68,19 @@ func (l *Locator) searchPacks(access *blockcache.Access, key uint32, search pack
 // popular base that completed thin packs, so an earlier pack has it too.
 func (l *Locator) requestLaterCandidates(access *blockcache.Access, key uint32, deferredOrdinal int, search packSearch) {
 	var matches []int
+	likelyCount := l.prefetcher.countLikelyPacks(deferredOrdinal)
+	if likelyCount <= deferredOrdinal+1 {
+		return
+	}
 	l.index.Packs.VisitCandidates(key, func(ordinal int, isFilterMatch bool) bool {
-		if isFilterMatch {
+		if ordinal >= likelyCount {
+			return false
+		}
+		if isFilterMatch && ordinal >= l.index.Packs.PreferredCount {
 			matches = append(matches, ordinal)
 		} else if ordinal > deferredOrdinal {
 			at, _ := search(access, ordinal)
-			return at == packlist.NoLocation
+			return at == packlist.NoLocation && !isFilterMatch && ordinal+1 < likelyCount
 		}
 		return len(matches) < 2
 	})

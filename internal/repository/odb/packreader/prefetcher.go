@@ -8,14 +8,16 @@ import (
 
 	"github.com/veltrane/packlog/internal/git/object"
 	"github.com/veltrane/packlog/internal/repository/odb/blockcache"
+	"github.com/veltrane/packlog/internal/repository/odb/packlist"
 	"github.com/veltrane/packlog/internal/repository/odb/readahead"
-	"github.com/veltrane/packlog/internal/repository/odb/storedpack"
 )
 
 // Prefetcher keeps the state of one request's read-ahead, and starts the loads that package readahead chooses.
 type Prefetcher struct {
 	index *Index
-	mutex sync.Mutex
+	// mainOrdinal is packlist.List.FindMainPack.
+	mainOrdinal int
+	mutex       sync.Mutex
 	// scope is the widest readahead.Scope that has been read ahead.
 	scope atomic.Int32
 	// smallPackRoundCount counts the sequential loads of packs that have a filter.
@@ -27,30 +29,70 @@ type Prefetcher struct {
 func (p *Prefetcher) ReadAhead(ctx context.Context, expected readahead.Scope, head object.ID) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.index.Packs.Ordered) == 0 || p.scope.Load() >= expected {
+	if p.scope.Load() >= expected {
 		return
 	}
-	stored, err := p.index.OpenPack(0)
-	if err != nil {
-		return
+	spans := p.listPreferredSpans(expected)
+	if expected == readahead.ScopeHistory || !p.index.Packs.HasLayers() {
+		spans = append(spans, p.listMainPackSpans(expected, head)...)
 	}
-	graph := stored.Graph
-	stored.PrefersPrefix.Store(!head.IsZero() && graph != nil && graph.HasPrefixLookup && graph.HeadKey == storedpack.GetKey(&head))
 	p.scope.Store(expected)
+	blockcache.StartLoads(ctx, spans...)
+}
+
+func (p *Prefetcher) listPreferredSpans(expected readahead.Scope) (spans []blockcache.Span) {
+	var layers []readahead.LayerPack
+	for ordinal, listed := range p.index.Packs.ListPreferred() {
+		switch stored, err := p.index.OpenPack(ordinal); {
+		case err != nil || ordinal == p.mainOrdinal:
+		case listed.IsLayer():
+			layers = append(layers, readahead.LayerPack{Pack: stored, LayerSections: listed.Sections})
+		default:
+			spans = append(spans, readahead.ListPreferredSpans(stored, expected)...)
+		}
+	}
+	return append(spans, readahead.ListLayerSpans(layers, expected)...)
+}
+
+// listMainPackSpans also makes lookups start with the prefix if that holds the tree of head.
+func (p *Prefetcher) listMainPackSpans(expected readahead.Scope, head object.ID) []blockcache.Span {
+	if p.mainOrdinal == len(p.index.Packs.Ordered) {
+		return nil
+	}
+	stored, err := p.index.OpenPack(p.mainOrdinal)
+	if err != nil {
+		return nil
+	}
+	stored.PrefersPrefix.Store(stored.HasTreeInPrefix(head))
 	spans := readahead.ListFirstSpans(stored, expected)
-	if !head.IsZero() && !stored.PrefersPrefix.Load() {
+	if !head.IsZero() && !stored.PrefersPrefix.Load() && p.index.Packs.PreferredCount == 0 {
 		for _, ordinal := range readahead.ListHeadUploads(p.index.Packs, head) {
 			if upload, err := p.index.OpenPack(ordinal); err == nil {
 				spans = append(spans, upload.GetFileSpan())
 			}
 		}
 	}
-	blockcache.StartLoads(ctx, spans...)
+	return spans
+}
+
+// countLikelyPacks returns the number of first packs in which a lookup should go on while the pack at deferredOrdinal loads.
+func (p *Prefetcher) countLikelyPacks(deferredOrdinal int) int {
+	packs := p.index.Packs
+	switch isPreferred := deferredOrdinal < packs.PreferredCount; {
+	case isPreferred && packlist.IsFiltered(packs.Ordered[deferredOrdinal]):
+		return 0
+	case isPreferred && (packs.HasLayers() || !readahead.IsQuiet(packs)), p.isAwaitingPrefix():
+		return packs.PreferredCount
+	}
+	return len(packs.Ordered)
 }
 
 // isAwaitingPrefix reports whether the request expects its objects in a prefix that is still loading.
 func (p *Prefetcher) isAwaitingPrefix() bool {
-	stored, scope := p.index.opened[0].Load(), p.scope.Load()
+	if p.mainOrdinal == len(p.index.opened) {
+		return false
+	}
+	stored, scope := p.index.opened[p.mainOrdinal].Load(), p.scope.Load()
 	return stored != nil && stored.PrefersPrefix.Load() && scope < readahead.ScopeHistory &&
 		slices.ContainsFunc(readahead.ListFirstSpans(stored, scope), func(span blockcache.Span) bool { return !span.IsLoaded() })
 }
@@ -63,7 +105,7 @@ func (p *Prefetcher) planRound(ctx context.Context, missed blockcache.Round) []b
 		ordinal := miss.File.Tag
 		stored := p.index.opened[ordinal].Load()
 		round.MissedPacks = append(round.MissedPacks, stored)
-		if ordinal == 0 && p.scope.Load() == readahead.NoScope && miss.Overlaps(stored.GetLookupSpan()) {
+		if ordinal <= p.mainOrdinal && p.scope.Load() == readahead.NoScope && miss.Overlaps(stored.GetLookupSpan()) {
 			p.ReadAhead(ctx, readahead.ScopeHistory, object.ID{})
 		}
 		if stored.Filter != nil {

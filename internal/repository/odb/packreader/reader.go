@@ -33,7 +33,7 @@ type Reader struct {
 func New(cache *blockcache.Cache, derived *DerivedCache, packs *packlist.List) *Reader {
 	r := &Reader{Derived: derived, cache: cache}
 	r.Index = Index{Packs: packs, Blocks: cache.NewReader(r.Prefetcher.planRound), opened: make([]atomic.Pointer[storedpack.Pack], len(packs.Ordered))}
-	r.Prefetcher = Prefetcher{index: &r.Index}
+	r.Prefetcher = Prefetcher{index: &r.Index, mainOrdinal: packs.FindMainPack()}
 	r.Locator = Locator{index: &r.Index, prefetcher: &r.Prefetcher}
 	r.Contents = ContentReader{index: &r.Index}
 	r.Contents.cache.initialize(packs.Ordered)
@@ -46,9 +46,9 @@ func New(cache *blockcache.Cache, derived *DerivedCache, packs *packlist.List) *
 func (r *Reader) PrependPack(first *storedpack.Pack) *Reader {
 	combined := New(r.cache, nil, r.Packs.PrependPack(first.Format, &repostate.Pack{ObjectCount: first.ObjectCount}))
 	combined.opened[0].Store(first)
-	if len(r.opened) > 0 && r.opened[0].Load() != nil {
-		second, _ := combined.OpenPack(1) // r has opened the same pack.
-		second.PrefersPrefix.Store(r.opened[0].Load().PrefersPrefix.Load())
+	if ordinal := r.Prefetcher.mainOrdinal; ordinal < len(r.opened) && r.opened[ordinal].Load() != nil {
+		reopened, _ := combined.OpenPack(ordinal + 1) // r has opened the same pack.
+		reopened.PrefersPrefix.Store(r.opened[ordinal].Load().PrefersPrefix.Load())
 	}
 	return combined
 }

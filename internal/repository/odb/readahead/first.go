@@ -38,10 +38,13 @@ const (
 	ScopeHistory
 )
 
+// IsQuiet reports whether packs are few enough for speculative reads in any of them.
+func IsQuiet(packs *packlist.List) bool { return len(packs.Ordered) <= maxQuietPackCount }
+
 // ListHeadUploads returns the ordinals of the small pack that holds head and those just before it. They hold
 // the newest trees of the default branch, which a request would otherwise discover one level at a time.
 func ListHeadUploads(packs *packlist.List, head object.ID) (ordinals []int) {
-	if len(packs.Ordered) > maxQuietPackCount {
+	if !IsQuiet(packs) {
 		return nil
 	}
 	headOrdinal := -1

@@ -72,6 +72,11 @@ func (g *GraphSummary) listFields() []*int64 {
 // IsMerged reports whether the pack has the commit graph of a merge.
 func (s *Summary) IsMerged() bool { return s.Graph != nil && s.Graph.IsMerge }
 
+// HasTreeInPrefix reports whether the prefix has its own lookup table, and was written for the commit head.
+func (s *Summary) HasTreeInPrefix(head object.ID) bool {
+	return !head.IsZero() && s.Graph != nil && s.Graph.HasPrefixLookup && s.Graph.HeadKey == GetKey(&head)
+}
+
 // IsOptimized reports whether an encoded summary has a commit graph that is not a merge's.
 func IsOptimized(encoded []byte) bool {
 	return hasFlag(encoded, flagGraph) && !hasFlag(encoded, flagMerge)

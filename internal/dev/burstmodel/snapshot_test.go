@@ -1,0 +1,144 @@
+package burstmodel
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltrane/packlog/internal/dev/bench/repogen"
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/maintenance/layers"
+	"github.com/veltrane/packlog/internal/node"
+	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/objstore/storetest"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repolog"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+var defaultPolicy = maintenance.Policy{Grace: maintenance.DefaultGrace, Retention: maintenance.DefaultRetention}
+
+// agedCluster is a cluster whose default branch has advanced since the repack.
+type agedCluster struct {
+	*cluster
+	// versions holds the values of the default branch, oldest first.
+	versions    []repogen.Version
+	commitCount int
+}
+
+func newAgedCluster(t *testing.T, commitCount int) *agedCluster {
+	c := &agedCluster{cluster: newCluster(t, 0)}
+	c.versions = []repogen.Version{c.repository.GetHeadVersion()}
+	c.advanceHead(c.newNode(c.memory, true), commitCount)
+	return c
+}
+
+func (c *agedCluster) createCommit(parent repogen.Version) repogen.Push {
+	c.commitCount++
+	push, err := c.repository.NewAgent(1, fmt.Sprint("agent-", c.commitCount)).CreateCommit(parent)
+	require.NoError(c.t, err)
+	return push
+}
+
+func (c *agedCluster) getVersion(age int) repogen.Version { return c.versions[len(c.versions)-1-age] }
+
+// advanceHead waits after each push for the background work of writer.
+func (c *agedCluster) advanceHead(writer *node.Node, commitCount int) {
+	for range commitCount {
+		push := c.createCommit(c.getVersion(0))
+		c.sendPush(writer, push.GetRequest(repostate.DefaultHead, c.getVersion(0).ID))
+		c.versions = append(c.versions, push.Version)
+		time.Sleep(time.Second)
+	}
+}
+
+func (c *agedCluster) readState() *repostate.State {
+	state, err := c.newNode(c.memory, false).Repositories.Open(repositoryName).Log.ReadState(c.t.Context(), repolog.Fresh)
+	require.NoError(c.t, err)
+	return state
+}
+
+func (c *agedCluster) collect(policy maintenance.Policy) {
+	_, err := c.newNode(c.memory, false).Maintainer.Collect(c.t.Context(), repositoryName, policy, maintenance.Observer{})
+	require.NoError(c.t, err)
+}
+
+// countObjectRounds returns the round trips in which an instance that has only the state validates a push on parent.
+func (c *agedCluster) countObjectRounds(parent repogen.Version) int {
+	receiver, push := c.newNode(storetest.NewRecorder(c.memory, roundTrip), false), c.createCommit(parent)
+	_, err := receiver.Repositories.Open(repositoryName).Log.ReadState(c.t.Context(), repolog.Fresh)
+	require.NoError(c.t, err)
+	return int(c.sendPush(receiver, push.GetRequest(fmt.Sprint("refs/heads/new-", c.commitCount), object.ID{})) / roundTrip)
+}
+
+// requireCompleteSnapshot reads the tree of the default branch from its layers and last uploads alone.
+func (c *agedCluster) requireCompleteSnapshot() {
+	state := *c.readState()
+	state.Packs = append(state.HeadHistory.ListLayerPacks(), state.ListHeadUploads()...)
+	cache, err := odb.NewCache(c.memory, odb.CacheOptions{})
+	require.NoError(c.t, err)
+	defer cache.Close()
+	objects := cache.OpenSnapshot(&state, nil)
+	var visitObject object.ReferenceVisitor
+	visitObject = func(id object.ID, expectedType object.Type) error {
+		if expectedType == object.TypeCommit {
+			return nil
+		}
+		objectType, content, err := objects.ReadObject(c.t.Context(), id)
+		require.NoError(c.t, err)
+		return object.VisitReferences(state.Format, objectType, content, visitObject)
+	}
+	require.NoError(c.t, visitObject(state.GetHeadID(), 0))
+}
+
+func TestSnapshotFollowsTheDefaultBranch(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newAgedCluster(t, layers.RefreshInterval-1)
+		assert.Empty(t, c.readState().HeadHistory.Layers)
+		assert.Equal(t, 1, c.countObjectRounds(c.getVersion(0)))
+		writer := c.newNode(c.memory, true)
+		c.advanceHead(writer, 1)
+		assert.Len(t, c.readState().HeadHistory.Layers, 1)
+		for range 6 {
+			c.advanceHead(writer, 19)
+			c.requireCompleteSnapshot()
+			assert.LessOrEqual(t, len(c.readState().HeadHistory.Layers), 3)
+			assert.Equal(t, 1, c.countObjectRounds(c.getVersion(0)))
+			assert.LessOrEqual(t, c.countObjectRounds(c.getVersion(15)), 2)
+		}
+
+		c.collect(maintenance.Policy{Exhaustive: true, Retention: time.Hour})
+		assert.Empty(t, c.readState().HeadHistory.Layers, "the prefix of the repack's output holds the tree")
+	})
+}
+
+func TestUnreadableLayerCostsOnlyTime(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(c *agedCluster, key string) error{
+		"deleted": func(c *agedCluster, key string) error { return c.memory.Delete(c.t.Context(), key) },
+		"truncated": func(c *agedCluster, key string) error {
+			return c.memory.Put(c.t.Context(), key, objstore.NewBody([]byte("PACK")))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newAgedCluster(t, 20)
+				for _, pack := range c.readState().HeadHistory.ListLayerPacks() {
+					require.NoError(t, damage(c, pack.Key))
+				}
+				assert.Greater(t, c.countObjectRounds(c.getVersion(layers.RefreshInterval)), 1)
+
+				c.collect(defaultPolicy)
+
+				c.requireCompleteSnapshot()
+				assert.Equal(t, 1, c.countObjectRounds(c.getVersion(0)))
+			})
+		})
+	}
+}

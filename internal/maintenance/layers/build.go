@@ -1,0 +1,137 @@
+package layers
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/git/pack"
+	"github.com/veltrane/packlog/internal/maintenance/repack"
+	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/repository/odb"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+const (
+	// MaxObjectBytes is the size above which an object is not copied. Its transfer takes longer than its lookup.
+	MaxObjectBytes = 4 << 20
+	// memoryPerMember covers a member, its path and its entry in the set of selected IDs.
+	memoryPerMember = 400
+)
+
+// ErrTooLarge reports a layer that would exceed Options.MaxBytes.
+var ErrTooLarge = errors.New("the layer exceeds MaxBytes")
+
+// Options configures Build.
+type Options struct {
+	repack.Options
+	// MaxBytes limits the entries of the layer, and MaxPackBytes those of each pack.
+	MaxBytes, MaxPackBytes int64
+	// MaxHistoryBytes limits the inflated size of the objects of Plan.FormerHeads.
+	MaxHistoryBytes int64
+}
+
+// Build passes each pack of the layer of plan to storePack, which must not retain it.
+// The packs hold no delta, so one request reads any object.
+func Build(ctx context.Context, objects *odb.Snapshot, plan *Plan, options Options, storePack func(*repack.Result) error) error {
+	var memory admission.Reservation
+	defer memory.Release()
+	members, err := selectMembers(ctx, objects, plan, func(count int) error {
+		if byteCount := int64(count)*memoryPerMember + options.MemoryLimit; !memory.TryGrow(byteCount) {
+			return memory.Reserve(ctx, byteCount, admission.None)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	members, inflatedBytes, err := omitLargeMembers(ctx, objects, members, options.MaxHistoryBytes)
+	if err != nil {
+		return err
+	}
+	disk, err := admission.Reserve(ctx, admission.Disk, min(inflatedBytes, options.MaxBytes)+min(inflatedBytes, options.MaxPackBytes))
+	if err != nil {
+		return err
+	}
+	defer disk.Release()
+	staged := pack.NewSpool(options.SpoolDirectory)
+	defer staged.Close()
+	if err := stageMembers(ctx, objects, members, staged, options.MaxBytes); err != nil {
+		return err
+	}
+	for len(members) > 0 {
+		count := countPackMembers(members, options.MaxPackBytes)
+		output, err := buildPack(ctx, members[:count], staged, options.Options)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(storePack(output), output.Close()); err != nil {
+			return err
+		}
+		members = members[count:]
+	}
+	return nil
+}
+
+func listIDs(members []member) []object.ID {
+	ids := make([]object.ID, len(members))
+	for index := range members {
+		ids[index] = members[index].id
+	}
+	return ids
+}
+
+func omitLargeMembers(ctx context.Context, objects *odb.Snapshot, members []member, maxHistoryBytes int64) (kept []member, inflatedBytes int64, err error) {
+	infos, err := objects.Lookup(ctx, listIDs(members))
+	kept = members[:0]
+	for index, info := range infos {
+		if info.Size <= MaxObjectBytes && (members[index].section != sectionHistory || inflatedBytes+info.Size <= maxHistoryBytes) {
+			kept, inflatedBytes = append(kept, members[index]), inflatedBytes+info.Size
+		}
+	}
+	return kept, inflatedBytes, err
+}
+
+// stageMembers appends the entries of members to staged in the order of their sources, so that it loads each block once.
+func stageMembers(ctx context.Context, objects *odb.Snapshot, members []member, staged *pack.Spool, maxBytes int64) error {
+	return objects.VisitWholeEntries(ctx, listIDs(members), func(index int, entry []byte) error {
+		next := &members[index]
+		if next.length > 0 {
+			return nil
+		}
+		if next.offset, next.length = staged.Size(), int64(len(entry)); next.offset+next.length > maxBytes {
+			return ErrTooLarge
+		}
+		_, err := staged.Write(entry)
+		return err
+	})
+}
+
+// countPackMembers returns the number of first members that fit maxPackBytes, and at least 1.
+func countPackMembers(members []member, maxPackBytes int64) int {
+	for index := range members {
+		if maxPackBytes -= members[index].length; maxPackBytes < 0 {
+			return max(index, 1)
+		}
+	}
+	return len(members)
+}
+
+func buildPack(ctx context.Context, members []member, staged *pack.Spool, options repack.Options) (*repack.Result, error) {
+	sections := repostate.LayerSections{BlobOffset: pack.HeaderSize, TreeOffset: pack.HeaderSize}
+	output, err := repack.BuildPlainPack(ctx, listIDs(members), options, func(writer *pack.Writer, index int) error {
+		next := &members[index]
+		if next.section < sectionBlobs {
+			sections.BlobOffset += next.length
+		}
+		if next.section < sectionTrees {
+			sections.TreeOffset += next.length
+		}
+		return writer.CopyEntries(io.LimitReader(io.NewSectionReader(staged, next.offset, next.length), next.length), 1) // The limit sizes the copy buffer.
+	})
+	if err == nil {
+		output.Pack.Sections = sections
+	}
+	return output, err
+}

@@ -1,0 +1,91 @@
+// Package layers plans and builds the snapshot of the default branch: a stack of layers whose
+// sizes fall geometrically, so that a refresh costs time per change. See journal/snapshot.md.
+package layers
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltrane/packlog/internal/git/object"
+	"github.com/veltrane/packlog/internal/repository/repostate"
+)
+
+const (
+	// RefreshInterval is the number of updates of the default branch between two refreshes.
+	RefreshInterval = 8
+	// sizeRatio is the smallest ratio between the size of a layer and the total size of those above it.
+	sizeRatio = 4
+	// minChangeBytes is the size that the changes of one refresh count as, at least.
+	minChangeBytes = 64 << 10
+)
+
+// Plan describes one new layer.
+type Plan struct {
+	// Lower is the newest layer that stays, or the zero value.
+	Lower repostate.Layer
+	// Layer has no packs yet.
+	Layer repostate.Layer
+	// FormerHeads holds the known values of the default branch between those of the two layers, oldest first.
+	FormerHeads []object.ID
+	// EstimatedBytes is the size of the layers and uploads that Layer replaces.
+	EstimatedBytes int64
+}
+
+// NewPlan returns the layer that brings the snapshot of state up to date. It replaces every layer but the first usableCount.
+func NewPlan(state *repostate.State, usableCount int, now time.Time) Plan {
+	history := &state.HeadHistory
+	plan := Plan{Layer: repostate.Layer{Slot: state.Slot, Commit: state.GetHeadID(), UpdateCount: history.UpdateCount}}
+	isAbandoned := func(layer repostate.Layer) bool { return layer.IsClaim() && !layer.IsClaimedAt(now) }
+	if index := slices.IndexFunc(history.Layers[:usableCount], isAbandoned); index >= 0 {
+		usableCount = index
+	}
+	plan.EstimatedBytes = max(SumSizes(history.Uploads), minChangeBytes)
+	for index, layer := range slices.Backward(history.Layers) {
+		size := SumSizes(layer.Packs)
+		if index < usableCount && (layer.IsClaim() || layer.Commit == plan.Layer.Commit || size >= sizeRatio*plan.EstimatedBytes) {
+			plan.Lower = layer
+			break
+		}
+		plan.EstimatedBytes += size
+	}
+	formerHeads := state.ListFormerHeads()
+	skippedCount := max(history.UpdateCount-plan.Lower.UpdateCount, 1) - 1
+	plan.FormerHeads = formerHeads[len(formerHeads)-int(min(skippedCount, uint64(len(formerHeads)))):]
+	return plan
+}
+
+// IsBase reports whether the layer holds the whole tree.
+func (p *Plan) IsBase() bool { return p.Lower.Slot == 0 }
+
+// IsEmpty reports whether the layers that stay already hold the whole tree.
+func (p *Plan) IsEmpty() bool { return p.Lower.Commit == p.Layer.Commit }
+
+// NewOperation returns the operation that replaces the layers above p.Lower with layer, which may be nil.
+func (p *Plan) NewOperation(layer *repostate.Layer) repostate.Operation {
+	return repostate.Operation{
+		ValidatedAt:   p.Layer.Slot,
+		ReplaceLayers: &repostate.ReplaceLayers{AfterSlot: p.Lower.Slot, ThroughSlot: p.Layer.Slot, Layer: layer},
+	}
+}
+
+// listHistoryPairs returns the comparisons that find the objects of p.FormerHeads, newest first.
+// Each commit is compared with a neighbor whose tree is covered.
+func (p *Plan) listHistoryPairs() (pairs []comparison) {
+	commits := slices.Concat([]object.ID{p.Lower.Commit}, p.FormerHeads, []object.ID{p.Layer.Commit})
+	for index := len(p.FormerHeads); index > 0; index-- {
+		neighbor := commits[index-1]
+		if p.IsBase() {
+			neighbor = commits[index+1]
+		}
+		pairs = append(pairs, comparison{newID: commits[index], oldID: neighbor})
+	}
+	return pairs
+}
+
+// SumSizes returns the total size of packs.
+func SumSizes(packs []*repostate.Pack) (size int64) {
+	for _, pack := range packs {
+		size += pack.Size
+	}
+	return size
+}
