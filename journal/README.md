@@ -20,7 +20,8 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [takeover](takeover.md) | Choose a combiner from short listings; since replaced | Burst p99 on MinIO: 3.5 s to 0.55 s |
 | [manifest-in-key](manifest-in-key.md) | An upload's key repeats its manifest | p99 from upload to verdict: 5.3 to 4.1 R |
 | [sustained](sustained.md) | Fewer reads per push under sustained load | p99 of 0.9-1.3 s with 1,000 agents |
-| [prefix-throttling](prefix-throttling.md) | Delay all reads of a throttled prefix evenly | p99: 3.0 to 1.2 s |
+| [store-overload](store-overload.md) | Budget throttled attempts per instance, and delay new requests before commits | Reads per push at three times the quota: 143 to 46 |
+| [prefix-throttling](prefix-throttling.md) | Delay all reads of a throttled prefix evenly; replaced by store-overload | p99: 3.0 to 1.2 s |
 | [record-encoding](record-encoding.md) | A fixed layout for accepted pushes | Slot reads per push: 130 to 64 KB |
 
 ## State and its freshness

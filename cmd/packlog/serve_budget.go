@@ -9,6 +9,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/veltrane/packlog/internal/maintenance"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/admission"
 )
 
@@ -73,12 +74,13 @@ func (c *serveCommand) applyMemoryLimit() memoryPlan {
 	return plan
 }
 
-func (f *budgetFlags) newBudget(memory memoryPlan) *admission.Budget {
+func (f *budgetFlags) newBudget(memory memoryPlan, storeLimiter *objstore.Limiter) *admission.Budget {
 	newQueue := func(capacity, reserved int64) admission.PoolOptions {
 		return admission.PoolOptions{Capacity: capacity, Reserved: reserved, MaxWaiting: f.MaxQueuedRequests}
 	}
 	options := admission.BudgetOptions{
-		IsCPUSaturated: admission.HasRunnableGoroutines,
+		AwaitStoreCapacity: storeLimiter.AwaitCapacity,
+		IsCPUSaturated:     admission.HasRunnableGoroutines,
 		Pools: map[admission.Resource]admission.PoolOptions{
 			admission.Memory:       newQueue(memory.working, memory.working/8),
 			admission.Requests:     {Capacity: memory.waiting, Reserved: memory.waiting / 16},

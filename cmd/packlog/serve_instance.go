@@ -43,11 +43,11 @@ func (c *serveCommand) newInstance(ctx context.Context, logger *slog.Logger, end
 	if err := c.createSpoolDirectory(); err != nil {
 		return nil, err
 	}
-	memory := c.applyMemoryLimit()
-	running := &instance{logger: logger, budget: c.newBudget(memory), metrics: metrics.New(getVersion())}
+	memory, storeLimiter := c.applyMemoryLimit(), objstore.NewLimiter()
+	running := &instance{logger: logger, budget: c.newBudget(memory, storeLimiter), metrics: metrics.New(getVersion())}
 	options := c.buildNodeOptions(running, memory)
 	options.Webhooks = &webhook.Options{Endpoint: endpoint, OnAttempt: running.metrics.AddWebhooks()}
-	storeOptions := s3store.Options{Observe: running.observeStoreRequest, Monitor: &running.storeMonitor}
+	storeOptions := s3store.Options{Observe: running.observeStoreRequest, Monitor: &running.storeMonitor, Limiter: storeLimiter}
 	err := c.addClonePackOptions(ctx, &options, &storeOptions)
 	if err != nil {
 		return nil, err

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/veltrane/packlog/internal/process/admission"
+	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/process/panicguard"
 	"github.com/veltrane/packlog/internal/repository/keys"
@@ -20,7 +20,7 @@ const lostClaimBackoff = 10
 
 // RunSweeps joins the shared sweep about once per interval, at random times, until ctx is canceled.
 func (m *Maintainer) RunSweeps(ctx context.Context, policy Policy, interval time.Duration) {
-	ctx = admission.WithPriority(ctx, admission.Low)
+	ctx = objstore.WithSweepPriority(ctx)
 	for ctxtime.Sleep(ctx, interval/2+rand.N(interval)) {
 		m.logFailure(ctx, "sweep failed", "", m.Sweep(ctx, policy, interval))
 	}
@@ -33,24 +33,16 @@ func (m *Maintainer) Sweep(ctx context.Context, policy Policy, interval time.Dur
 	round := sweepRound{Maintainer: m, start: m.readTime().Truncate(interval), interval: interval}
 	observer := Observer{OnReport: func(report Report, err error) { m.logFailure(ctx, "collection failed", report.Repository, err) }}
 	for minPageIndex := uint64(0); ; {
-		pageIndex, cursor, err := round.findNextPage(ctx)
+		next, err := round.findNextPage(ctx)
 		// The index decreases if a much later sweep has deleted this one's claims.
-		if err != nil || cursor == endCursor || pageIndex < minPageIndex {
+		if err != nil || next.cursor == endCursor || next.index < minPageIndex {
 			return err
 		}
-		minPageIndex = pageIndex + 1
+		minPageIndex = next.index + 1
 		start := time.Now()
-		page, err := listSweepPage(ctx, m.options.Store, cursor, m.readTime())
+		page, err := listSweepPage(ctx, m.options.Store, next.cursor, m.readTime())
 		if err != nil {
 			return err
-		}
-		isClaimed, err := round.claimPage(ctx, pageIndex, page.nextCursor)
-		if err != nil {
-			return err
-		}
-		if !isClaimed {
-			ctxtime.Sleep(ctx, min(lostClaimBackoff*time.Since(start), interval))
-			continue
 		}
 		if policy, err = m.resolvePolicy(ctx, policy); err != nil {
 			return err
@@ -58,6 +50,14 @@ func (m *Maintainer) Sweep(ctx context.Context, policy Policy, interval time.Dur
 		visits, err := round.selectVisits(ctx, page.visits, policy.Grace)
 		if err != nil {
 			return err
+		}
+		isClaimed, err := round.claimPage(ctx, next, page.nextCursor, len(visits))
+		if err != nil || !isClaimed && round.hasEnded() { // The winner continues the round.
+			return err
+		}
+		if !isClaimed {
+			ctxtime.Sleep(ctx, min(lostClaimBackoff*time.Since(start), interval))
+			continue
 		}
 		if err := m.collectVisits(ctx, visits, policy, observer); err != nil {
 			return err

@@ -9,11 +9,15 @@ import (
 	"time"
 
 	"github.com/veltrane/packlog/internal/objstore"
+	"github.com/veltrane/packlog/internal/process/ctxtime"
 	"github.com/veltrane/packlog/internal/repository/keys"
 )
 
 // keptSweepCount is the number of intervals for which a sweep's claims stay.
 const keptSweepCount = 8
+
+// maxSweepRate limits the repositories per second that all instances together claim in one sweep. See journal/store-overload.md.
+const maxSweepRate = 250
 
 // sweepRound is the sweep of one interval. Instances divide it by creating
 // numbered claims, each of which holds the cursor of the next page. Nobody
@@ -24,32 +28,46 @@ type sweepRound struct {
 	interval time.Duration
 }
 
+// unclaimedPage is the start of a page. previousClaimAt is read from the store's clock, and is zero for the first page.
+type unclaimedPage struct {
+	index           uint64
+	cursor          string
+	previousClaimAt time.Time
+}
+
+func (r sweepRound) hasEnded() bool { return r.readTime().Sub(r.start) >= r.interval }
+
 // findNextPage returns the first unclaimed page.
-func (r sweepRound) findNextPage(ctx context.Context) (pageIndex uint64, cursor string, err error) {
+func (r sweepRound) findNextPage(ctx context.Context) (unclaimedPage, error) {
 	query := objstore.ListQuery{Prefix: keys.GetSweepPrefix(r.start), MaxKeys: 1}
 	for info, err := range objstore.ListAll(ctx, r.options.Store, query) {
 		if err != nil {
-			return 0, "", err
+			return unclaimedPage{}, err
 		}
 		data, err := r.options.Store.Get(ctx, info.Key, objstore.Range{})
 		if errors.Is(err, objstore.ErrNotFound) {
-			return 0, endCursor, nil // A much later sweep has deleted this one's claims.
+			return unclaimedPage{cursor: endCursor}, nil // A much later sweep has deleted this one's claims.
 		} else if err != nil {
-			return 0, "", err
+			return unclaimedPage{}, err
 		}
 		claim, err := decodeClaim(data)
 		if err != nil {
-			return 0, "", fmt.Errorf("%s: %w", info.Key, err)
+			return unclaimedPage{}, fmt.Errorf("%s: %w", info.Key, err)
 		}
-		return claim.pageIndex + 1, claim.nextCursor, nil
+		return unclaimedPage{claim.pageIndex + 1, claim.nextCursor, info.ModifiedAt}, nil
 	}
-	return 0, startCursor, nil
+	return unclaimedPage{cursor: startCursor}, nil
 }
 
-// claimPage reports whether this process is the one that collects the page.
-func (r sweepRound) claimPage(ctx context.Context, pageIndex uint64, nextCursor string) (bool, error) {
-	key := keys.GetSweepClaimKey(r.start, pageIndex)
-	data := sweepClaim{nonce: r.nonce, pageIndex: pageIndex, nextCursor: nextCursor}.encode()
+// claimPage reports whether this process is the one that collects the page. It first waits
+// until visitCount repositories since the previous claim are within maxSweepRate.
+func (r sweepRound) claimPage(ctx context.Context, page unclaimedPage, nextCursor string, visitCount int) (bool, error) {
+	pageTime := time.Duration(visitCount) * time.Second / maxSweepRate
+	if delay := page.previousClaimAt.Add(pageTime).Sub(r.readTime()); delay > 0 && !ctxtime.Sleep(ctx, min(delay, pageTime)) {
+		return false, context.Cause(ctx)
+	}
+	key := keys.GetSweepClaimKey(r.start, page.index)
+	data := sweepClaim{nonce: r.nonce, pageIndex: page.index, nextCursor: nextCursor}.encode()
 	isStored, err := objstore.CreateOrCompare(ctx, r.options.Store, key, data)
 	if errors.Is(err, objstore.ErrNotFound) {
 		return false, nil

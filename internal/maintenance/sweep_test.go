@@ -105,6 +105,26 @@ func TestInstancesDivideASweep(t *testing.T) {
 	})
 }
 
+func TestAllInstancesTogetherClaimAtMostTheSweepRate(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, c *cluster) {
+		const pageCount, pageTime = 8, 5 * time.Second / 250
+		createRepositories(c, 5*pageCount-1)
+		time.Sleep(maintenance.DefaultGrace)
+		var sweeps sync.WaitGroup
+		for range 20 {
+			instance := maintenancetest.StartInstance(t, limitPageSize{c.store})
+			sweeps.Go(func() { assert.NoError(t, instance.Sweep(t.Context(), defaultPolicy, 24*time.Hour)) })
+		}
+		sweeps.Wait()
+		claims, err := c.store.List(t.Context(), objstore.ListQuery{Prefix: keys.SweepsRoot})
+		require.NoError(t, err)
+		require.Len(t, claims.Objects, pageCount)
+		for index, older := range claims.Objects[1:] {
+			assert.GreaterOrEqual(t, claims.Objects[index].ModifiedAt.Sub(older.ModifiedAt), pageTime)
+		}
+	})
+}
+
 func TestRunSweepsSettlesAndDeletesOldClaims(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, c *cluster) {
 		ctx, cancel := context.WithTimeout(t.Context(), 12*time.Hour)

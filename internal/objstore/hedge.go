@@ -2,14 +2,16 @@ package objstore
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
 )
 
 const (
+	// Above maxHedgedSize, a write is not hedged, and a read only until its first byte.
 	maxHedgedSize = 1 << 20
+	// maxHedgeCount limits the copies of one request, each of which follows the previous one by the hedge delay.
+	maxHedgeCount = 3
 	// initialHedgeDelay caps the delay until maxLatencySamples requests have
 	// completed. The first few, at start-up, are often unusually slow.
 	initialHedgeDelay  = 150 * time.Millisecond
@@ -22,21 +24,23 @@ const (
 	maxHedgeTokens = 16 * hedgeCost
 )
 
-// WithHedging returns a Store that sends a second copy of a small request that
+// WithHedging returns a Store that sends further copies of a request that
 // is slower than recent ones, and returns the first answer. A hedged Create may
 // return ErrExists for its own write. See journal/store-hedging.md.
 func WithHedging(store Store) Store {
 	reads, listings, writes := newHedger(), newHedger(), newHedger()
 	return Intercept(store, func(ctx context.Context, request Request, send Sender) (Response, error) {
 		switch {
+		case request.Size > maxHedgedSize && request.Kind == KindGet:
+			return reads.sendHedged(ctx, send, new(transfer))
 		case request.Size > maxHedgedSize, request.Kind == KindDelete, request.Kind == KindAbort:
 			return send(ctx)
 		case request.Kind == KindGet:
-			return reads.sendHedged(ctx, send)
+			return reads.sendHedged(ctx, send, nil)
 		case request.Kind == KindList:
-			return listings.sendHedged(ctx, send)
+			return listings.sendHedged(ctx, send, nil)
 		default:
-			return writes.sendHedged(ctx, send)
+			return writes.sendHedged(ctx, send, nil)
 		}
 	})
 }
@@ -59,63 +63,6 @@ type hedger struct {
 
 func newHedger() *hedger {
 	return &hedger{delay: initialHedgeDelay, tokens: maxHedgeTokens}
-}
-
-// sendHedged runs the first attempt on the calling goroutine, so that a request
-// that needs no hedge costs only a timer. Both attempts end before it returns.
-func (h *hedger) sendHedged(ctx context.Context, send Sender) (Response, error) {
-	if ctx.Value(unhedgedKey{}) != nil {
-		return h.sendTimed(ctx, send)
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	hedgeAnswer := make(chan *answer, 1)
-	timer := time.AfterFunc(h.getDelay(), func() {
-		defer close(hedgeAnswer)
-		if !h.spendTokens() {
-			return
-		}
-		if response, err := h.sendTimed(context.WithValue(ctx, hedgedKey{}, true), send); isConclusive(err) {
-			hedgeAnswer <- &answer{response, err}
-			h.cancelOtherAttempt(cancel, err)
-		}
-	})
-	response, err := h.sendTimed(ctx, send)
-	if timer.Stop() {
-		return response, err
-	}
-	if isConclusive(err) {
-		h.cancelOtherAttempt(cancel, err)
-	}
-	if hedge := <-hedgeAnswer; hedge != nil && err != nil {
-		return hedge.response, hedge.err
-	}
-	return response, err
-}
-
-// cancelOtherAttempt waits for one more delay after ErrExists, whose cause may be the other
-// attempt. Its success then saves the caller a read of the object.
-func (h *hedger) cancelOtherAttempt(cancel context.CancelFunc, err error) {
-	if errors.Is(err, ErrExists) {
-		time.AfterFunc(h.getDelay(), cancel)
-	} else {
-		cancel()
-	}
-}
-
-type answer struct {
-	response Response
-	err      error
-}
-
-func (h *hedger) sendTimed(ctx context.Context, send Sender) (Response, error) {
-	start := time.Now()
-	response, err := send(ctx)
-	if isConclusive(err) {
-		h.recordLatency(time.Since(start))
-	}
-	reportFailure(ctx, err)
-	return response, err
 }
 
 // recordLatency keeps the delay a quarter above the recent 90th percentile.

@@ -20,6 +20,8 @@ const usualLatency = 40 * time.Millisecond
 type attempt struct {
 	latency time.Duration
 	err     error
+	// transferTime follows latency, which ends with the first byte.
+	transferTime time.Duration
 }
 
 // hedgeFixture is a hedged store that has learned usualLatency.
@@ -62,6 +64,10 @@ func (f *hedgeFixture) runAttempt(ctx context.Context, _ objstore.Request, send 
 	}
 	select {
 	case <-time.After(next.latency):
+		if err == nil && !objstore.ClaimTransfer(ctx) {
+			return objstore.Response{}, context.Canceled
+		}
+		time.Sleep(next.transferTime)
 		return response, err
 	case <-ctx.Done():
 		return objstore.Response{}, ctx.Err()
@@ -77,7 +83,8 @@ func TestHedgingReturnsTheFirstAnswer(t *testing.T) {
 	}{
 		"fast request":       {nil, usualLatency, 0},
 		"slow request":       {[]attempt{{latency: time.Second}}, hedgeDelay + usualLatency, 1},
-		"slower hedge":       {[]attempt{{latency: time.Second}, {latency: time.Minute}}, time.Second, 1},
+		"slow hedge":         {[]attempt{{latency: time.Second}, {latency: time.Minute}}, 2*hedgeDelay + usualLatency, 2},
+		"slower hedges":      {append([]attempt{{latency: time.Second}}, slices.Repeat([]attempt{{latency: time.Minute}}, 3)...), time.Second, 3},
 		"failed hedge":       {[]attempt{{latency: time.Second}, {err: objstore.ErrTransient}}, time.Second, 1},
 		"slow first failure": {[]attempt{{latency: hedgeDelay + 1, err: objstore.ErrTransient}}, hedgeDelay + usualLatency, 1},
 	} {
@@ -113,7 +120,33 @@ func TestHedgedCreateReportsASuccessThatCloselyFollowsTheHedge(t *testing.T) {
 	})
 }
 
-func TestLargeRequestsAndDeletesAreNotHedged(t *testing.T) {
+func TestLargeReadIsHedgedOnlyUntilItsFirstByte(t *testing.T) {
+	const hedgeDelay = usualLatency * 5 / 4
+	prompt := attempt{latency: usualLatency, transferTime: time.Second}
+	for name, test := range map[string]struct {
+		script             []attempt
+		expectedLatency    time.Duration
+		expectedHedgeCount int
+	}{
+		"slow transfer":                  {[]attempt{prompt}, usualLatency + time.Second, 0},
+		"late first byte":                {[]attempt{{latency: time.Minute}, prompt}, hedgeDelay + usualLatency + time.Second, 1},
+		"first byte during the transfer": {[]attempt{{latency: time.Second / 2}, prompt}, hedgeDelay + usualLatency + time.Second, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store := newHedgeFixture(t, test.script...)
+				start := time.Now()
+				data, err := store.Get(t.Context(), "key", objstore.Range{Length: 2 << 20})
+				require.NoError(t, err)
+				assert.Equal(t, "data", string(data))
+				assert.Equal(t, test.expectedLatency, time.Since(start))
+				assert.Equal(t, test.expectedHedgeCount, store.hedgeCount)
+			})
+		})
+	}
+}
+
+func TestLargeWritesAndDeletesAreNotHedged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := newHedgeFixture(t, attempt{latency: time.Second}, attempt{latency: time.Second})
 		require.NoError(t, store.Put(t.Context(), "large", objstore.NewBody(make([]byte, 2<<20))))

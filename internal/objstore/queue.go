@@ -2,7 +2,7 @@ package objstore
 
 import (
 	"context"
-	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,18 +12,26 @@ import (
 // maxQueuedSize keeps a long transfer from holding a turn that small requests wait for.
 const maxQueuedSize = 1 << 20
 
-// Queue makes requests wait in order of arrival while the store throttles their prefix, so that
+var queueThrottleBudget = throttleBudget{burst: 4, perAnswer: 1.0 / 8, refillInterval: 333 * time.Millisecond}
+
+// Queue makes the requests of each prefix wait in order of arrival while the store throttles them, so that
 // overload lengthens the queue and does not multiply the attempts. The store must include
-// WithPriorities. The zero value is ready to use. See journal/commit-collapse.md.
+// a Limiter. The zero value is ready to use. See journal/commit-collapse.md.
 type Queue struct {
-	windows throttleWindows
+	once  sync.Once
+	limit *adaptiveLimit
+}
+
+func (q *Queue) getLimit() *adaptiveLimit {
+	q.once.Do(func() { q.limit = newAdaptiveLimit(queueThrottleBudget) })
+	return q.limit
 }
 
 type queueEntryKey struct{}
 
 type queueEntry struct {
-	windows *throttleWindows
-	prefix  string
+	limit  *adaptiveLimit
+	prefix string
 	// firstTurn is nil once an attempt has used it.
 	firstTurn atomic.Pointer[admission.Lease]
 }
@@ -34,18 +42,14 @@ func (q *Queue) Enter(ctx context.Context, key string, size int64) (_ context.Co
 	if size > maxQueuedSize {
 		return ctx, func() {}, nil
 	}
-	entry := &queueEntry{windows: &q.windows, prefix: getRatePrefix(key)}
-	turn, err := q.windows.acquireTurn(admission.WithPriority(ctx, admission.Low), entry.prefix)
+	entry := &queueEntry{limit: q.getLimit(), prefix: getRatePrefix(key)}
+	turn, err := entry.limit.acquirePermit(ctx, admission.Waiter{Tenant: entry.prefix})
 	entry.firstTurn.Store(turn)
 	return context.WithValue(ctx, queueEntryKey{}, entry), turn.Release, err
 }
 
-// IsThrottled reports whether requests under the prefix of key have to wait for their turn.
-func (q *Queue) IsThrottled(key string) bool {
-	q.windows.mutex.Lock()
-	defer q.windows.mutex.Unlock()
-	return q.windows.byPrefix[getRatePrefix(key)] != nil
-}
+// IsThrottled reports whether requests have to wait for their turn.
+func (q *Queue) IsThrottled() bool { return q.getLimit().isActive.Load() }
 
 func getQueueEntry(ctx context.Context) *queueEntry {
 	entry, _ := ctx.Value(queueEntryKey{}).(*queueEntry)
@@ -56,7 +60,7 @@ func getQueueEntry(ctx context.Context) *queueEntry {
 func (e *queueEntry) sendInTurn(ctx context.Context, send Sender) (response Response, err error) {
 	turn := e.firstTurn.Swap(nil)
 	if turn == nil {
-		turn, err = e.windows.acquireTurn(admission.WithPriority(ctx, admission.High), e.prefix)
+		turn, err = e.limit.acquirePermit(ctx, admission.Waiter{Tenant: e.prefix, IsRetry: true})
 	}
 	if err != nil {
 		return Response{}, err
@@ -65,12 +69,5 @@ func (e *queueEntry) sendInTurn(ctx context.Context, send Sender) (response Resp
 	if turn != nil { // The oldest request is the next to time out. Canceling it would use the store's rate and achieve nothing.
 		ctx = context.WithoutCancel(ctx)
 	}
-	sentAt := time.Now()
-	response, err = send(ctx)
-	if errors.Is(err, ErrThrottled) {
-		e.windows.shrinkWindow(e.prefix, sentAt)
-	} else if isConclusive(err) {
-		e.windows.growWindow(e.prefix)
-	}
-	return response, err
+	return e.limit.sendAttempt(ctx, send)
 }

@@ -40,8 +40,12 @@ func (r *Repository) AdmitWrite(ctx context.Context) (release func()) {
 	return func() { r.closeCharge(charge) }
 }
 
-// AdmitRead is AdmitWrite, but waits for room if a large state has yet to be loaded. The caller must hold no admission.Memory.
+// AdmitRead is AdmitWrite, but waits while the store is overloaded, and for room
+// if a large state has yet to be loaded. The caller must hold no admission.Memory.
 func (r *Repository) AdmitRead(ctx context.Context) (release func(), err error) {
+	if err := admission.AwaitStoreCapacity(ctx, string(r.Name)); err != nil {
+		return nil, err
+	}
 	charge := r.openCharge(ctx)
 	if charge != nil && !r.tryAdmitLoad(charge) {
 		if err := r.awaitLoadAdmission(ctx, charge); err != nil {

@@ -142,7 +142,7 @@ func (s *simulatedStore) connect(instanceIndex int) objstore.Store {
 	retrier := &objstore.Retrier{DrawJitter: func(limit time.Duration) time.Duration {
 		return time.Duration(s.newRandom(strconv.Itoa(instanceIndex)).Int64N(int64(limit)))
 	}}
-	return s.separateRequests(instanceIndex, retrier.Wrap(objstore.WithThrottleDelay(objstore.WithPriorities(objstore.WithHedging(store)))))
+	return s.separateRequests(instanceIndex, retrier.Wrap(objstore.NewLimiter().Wrap(objstore.WithHedging(store))))
 }
 
 // separateRequests delays each request by up to 50 µs, so that simultaneous ones set no equal timers, and reach the quotas in a fixed order.

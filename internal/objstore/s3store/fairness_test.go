@@ -42,7 +42,7 @@ func TestLargeUploadsBlockNoOtherRequest(t *testing.T) {
 			time.Sleep(requestTime)
 			runningCount.Add(-1)
 		})
-		store := objstore.WithPriorities(objstore.Intercept(nil, func(ctx context.Context, request objstore.Request, _ objstore.Sender) (objstore.Response, error) {
+		store := objstore.NewLimiter().Wrap(objstore.Intercept(nil, func(ctx context.Context, request objstore.Request, _ objstore.Sender) (objstore.Response, error) {
 			var connections sync.WaitGroup
 			for range min(1+request.Size/minPartSize, parallelPartCount) {
 				connections.Go(func() {

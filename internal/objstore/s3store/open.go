@@ -43,6 +43,8 @@ type Options struct {
 	Observe func(objstore.Observation)
 	// Monitor, if not nil, observes every attempt too.
 	Monitor *objstore.Monitor
+	// Limiter limits every attempt. Nil selects a private one.
+	Limiter *objstore.Limiter
 	// DisableHedging makes request counts and latencies exact. It is off because
 	// hedging cuts the latency tail; turn it on to measure or test the store
 	// itself. See journal/store-hedging.md.
@@ -72,7 +74,7 @@ func Open(ctx context.Context, options Options) (objstore.Store, error) {
 	if !options.DisableHedging {
 		store = objstore.WithHedging(store)
 	}
-	return client.retrier.Wrap(objstore.WithThrottleDelay(objstore.WithPriorities(store))), nil
+	return client.retrier.Wrap(cmp.Or(options.Limiter, objstore.NewLimiter()).Wrap(store)), nil
 }
 
 func newClient(ctx context.Context, options Options) (*client, error) {

@@ -132,6 +132,9 @@ func (c *client) exchangeWithTimeout(r request, httpRequest *http.Request, cance
 		c.congestion.recordProgress(sentAt)
 	}
 	recordProgress()
+	if httpResponse.StatusCode < http.StatusMultipleChoices && !objstore.ClaimTransfer(httpRequest.Context()) {
+		return response{err: context.Canceled}, nil
+	}
 	result, err := readResponse(httpResponse, progressReader{httpResponse.Body, recordProgress})
 	if err != nil {
 		return result, err

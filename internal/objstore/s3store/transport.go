@@ -12,6 +12,8 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
@@ -26,6 +28,12 @@ const maxIdleConnections = 1024
 // maxTLSRecordSize is the size up to which a request is one TLS record, which the store receives whole or not at all.
 // MinIO locks the key of a conditional PUT while it waits for the rest of the body. See journal/bug-minio-partial-slot.md.
 const maxTLSRecordSize = 16 << 10
+
+// The limits of discardResponse.
+const (
+	maxDiscardTime   = 500 * time.Millisecond
+	maxDiscardedBody = 64 << 10
+)
 
 // requestWriters holds the write buffers, which a connection does not need while it waits.
 var requestWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, maxTLSRecordSize) }}
@@ -68,8 +76,8 @@ func (b *standardBody) discardConnection() { _ = b.connection.Close() }
 type directTransport struct {
 	address string
 	// tlsConfig is nil for plain HTTP.
-	tlsConfig *tls.Config
-	idle      connpool.Pool[*connection]
+	tlsConfig   *tls.Config
+	connections *connpool.Dialer[*connection]
 	// standard sends the large bodies, because the store may reject one before it has read it.
 	standard standardTransport
 }
@@ -102,6 +110,7 @@ func newTransport(awsConfig aws.Config, bucketURL *url.URL) http.RoundTripper {
 		direct.tlsConfig.DynamicRecordSizingDisabled = true // The first records of a connection would have the size of one TCP segment.
 	}
 	direct.address = net.JoinHostPort(bucketURL.Hostname(), cmp.Or(bucketURL.Port(), defaultPort))
+	direct.connections = connpool.NewDialer(direct.dialConnection)
 	return direct
 }
 
@@ -111,21 +120,30 @@ func (t *directTransport) RoundTrip(request *http.Request) (*http.Response, erro
 		return t.standard.RoundTrip(request)
 	}
 	ctx := request.Context()
-	used, err := t.acquireConnection(ctx)
+	used, err := t.connections.AcquireConnection(ctx)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
-	stopWatching := context.AfterFunc(ctx, used.Close)
+	interrupted := make(chan struct{})
+	stopWatching := context.AfterFunc(ctx, func() {
+		used.interruptExchange()
+		close(interrupted)
+	})
 	response, err := used.exchangeMessages(request)
+	if errors.Is(err, errAbandoned) {
+		<-interrupted
+		go t.discardResponse(used)
+	} else if err != nil {
+		used.Close()
+	}
 	if err != nil {
 		stopWatching()
-		used.Close()
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	used.socket.unreadBodySize = response.ContentLength
 	response.Body = &responseBody{ctx: ctx, source: response.Body, socket: used.socket, release: func(isReusable bool) {
 		if stopWatching() && isReusable && !response.Close {
-			t.idle.AddConnection(used)
+			t.connections.ReleaseConnection(used)
 		} else {
 			used.Close()
 		}
@@ -133,13 +151,22 @@ func (t *directTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	return response, nil
 }
 
-func (t *directTransport) acquireConnection(ctx context.Context) (*connection, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
+// discardResponse saves the connection of a canceled probe or hedge, if its response is prompt and cheaper than a handshake.
+func (t *directTransport) discardResponse(used *connection) {
+	_ = used.socket.SetReadDeadline(time.Now().Add(maxDiscardTime)) // The read reports a closed socket.
+	response, err := http.ReadResponse(used.reader, nil)
+	isReusable := err == nil && !response.Close && response.ContentLength >= 0 && response.ContentLength <= maxDiscardedBody &&
+		(response.StatusCode/100 == 2 || response.StatusCode == http.StatusNotFound)
+	if isReusable && response.Body.Close() == nil && used.socket.SetReadDeadline(time.Time{}) == nil { // Close reads the body to its end.
+		t.connections.ReleaseConnection(used)
+	} else {
+		used.Close()
 	}
-	if idle, isFound := t.idle.TakeConnection(); isFound {
-		return idle, nil
-	}
+}
+
+func (t *directTransport) dialConnection() (*connection, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), defaultStallTimeout)
+	defer cancel()
 	dialed, err := t.standard.DialContext(ctx, "tcp", t.address)
 	if err != nil {
 		return nil, err
@@ -154,7 +181,7 @@ func (t *directTransport) acquireConnection(ctx context.Context) (*connection, e
 		}
 		stream = encrypted
 	}
-	return &connection{socket, bufio.NewReader(stream), stream}, nil
+	return &connection{socket: socket, reader: bufio.NewReader(stream), writer: stream}, nil
 }
 
 // connection is a socket with its streams, which may be encrypted.
@@ -162,6 +189,19 @@ type connection struct {
 	socket *batchingSocket
 	reader *bufio.Reader
 	writer io.Writer
+	// awaitsRead is set from the end of a GET request until the first byte of its response, or its cancellation.
+	awaitsRead atomic.Bool
+}
+
+// errAbandoned reports a canceled GET whose response is still wholly unread.
+var errAbandoned = errors.New("request abandoned")
+
+func (c *connection) interruptExchange() {
+	if c.awaitsRead.Swap(false) {
+		_ = c.socket.SetReadDeadline(time.Unix(0, 0)) // It fails only for a closed socket.
+	} else {
+		c.Close()
+	}
 }
 
 func (c *connection) writeRequest(request *http.Request) error {
@@ -173,6 +213,16 @@ func (c *connection) writeRequest(request *http.Request) error {
 
 func (c *connection) exchangeMessages(request *http.Request) (*http.Response, error) {
 	writeErr := c.writeRequest(request)
+	if writeErr == nil && request.Method == http.MethodGet {
+		c.socket.setBatchSize(0) // A later change would replace the deadline of interruptExchange.
+		c.awaitsRead.Store(true)
+		_, err := c.reader.Peek(1)
+		if !c.awaitsRead.Swap(false) {
+			return nil, errAbandoned
+		} else if err != nil {
+			return nil, err
+		}
+	}
 	// A store that rejects a request may close the connection before it has read the body.
 	response, err := http.ReadResponse(c.reader, request)
 	for err == nil && response.StatusCode < http.StatusOK { // The final response follows an informational one.

@@ -97,12 +97,13 @@ func TestIdleConnectionThatTheStoreClosedIsNotUsed(t *testing.T) {
 	store, err := newClient(t.Context(), getTestOptions(server.URL))
 	require.NoError(t, err)
 	require.NoError(t, store.Create(t.Context(), "first", nil))
-	idle := &store.transport.(priorityTransport)[admission.High].(*directTransport).idle
-	used, _ := idle.TakeConnection()
+	connections := store.transport.(priorityTransport)[admission.High].(*directTransport).connections
+	used, err := connections.AcquireConnection(t.Context())
+	require.NoError(t, err)
 	server.CloseClientConnections()
 	_, err = used.reader.Peek(1) // It waits until the closure has arrived.
 	require.Error(t, err)
-	idle.AddConnection(used)
+	connections.ReleaseConnection(used)
 	require.NoError(t, store.Create(t.Context(), "second", nil))
 }
 

@@ -45,14 +45,17 @@ type BudgetOptions struct {
 	MaxRequestMemory int64
 	// IsCPUSaturated makes Yield wait. If it is nil, Yield never waits.
 	IsCPUSaturated func() bool
+	// AwaitStoreCapacity implements the function of that name. If it is nil, that never waits.
+	AwaitStoreCapacity func(ctx context.Context, repository string) error
 }
 
 // Budget holds the resources of one process.
 type Budget struct {
-	pools            map[Resource]*Pool
-	maxRequestMemory int64
-	cpu              cpuGate
-	revocable        revocableFiles
+	pools              map[Resource]*Pool
+	maxRequestMemory   int64
+	cpu                cpuGate
+	revocable          revocableFiles
+	awaitStoreCapacity func(context.Context, string) error
 }
 
 // account is the use of a Budget by one request or background job.
@@ -66,6 +69,7 @@ type account struct {
 // NewBudget returns a Budget of which nothing is held.
 func NewBudget(options BudgetOptions) *Budget {
 	b := &Budget{pools: map[Resource]*Pool{}, maxRequestMemory: options.MaxRequestMemory, cpu: newCPUGate(options.IsCPUSaturated)}
+	b.awaitStoreCapacity = options.AwaitStoreCapacity
 	for resource, poolOptions := range options.Pools {
 		b.pools[resource] = NewPool(poolOptions)
 	}
@@ -100,6 +104,14 @@ func (c class) getPool(resource Resource) *Pool {
 		return nil
 	}
 	return c.account.pools[resource]
+}
+
+// AwaitStoreCapacity delays a new client request for repository while the work in progress needs the store's whole request rate.
+func AwaitStoreCapacity(ctx context.Context, repository string) error {
+	if account := getClass(ctx).account; account != nil && account.awaitStoreCapacity != nil {
+		return account.awaitStoreCapacity(ctx, repository)
+	}
+	return nil
 }
 
 // ClampMemory reduces an upper bound of a request's Memory to the most that Reserve accepts.

@@ -94,3 +94,11 @@ func (p *Promotion) AddWaiter(waiter context.Context) {
 		p.once.Do(func() { close(p.promoted) })
 	}
 }
+
+// getPendingPromotion returns nil if ctx's work already has priority High.
+func getPendingPromotion(ctx context.Context) <-chan struct{} {
+	if GetPriority(ctx) == High {
+		return nil
+	}
+	return getClass(ctx).promoted
+}

@@ -63,7 +63,23 @@ func (p *Pool) SetCapacity(capacity int64) {
 // work. The caller must hold no other lease of p. The result is nil if a Promotion
 // ends the wait. The error wraps ErrOverloaded or is the cause of ctx's cancellation.
 func (p *Pool) Acquire(ctx context.Context, amount int64) (*Lease, error) {
-	owner := getClass(ctx)
+	return p.acquire(ctx, getClass(ctx), amount)
+}
+
+// Waiter replaces the class of a context in the order of one Pool.
+type Waiter struct {
+	// Tenant has the form GROUP/NAME, like a repository.
+	Tenant string
+	// IsRetry precedes the other waiters of Tenant.
+	IsRetry bool
+}
+
+// AcquireAs is Acquire of the amount 1 for waiter. It also waits while the capacity is 0.
+func (p *Pool) AcquireAs(ctx context.Context, waiter Waiter) (*Lease, error) {
+	return p.acquire(ctx, class{isDemoted: waiter.IsRetry, repository: waiter.Tenant, promoted: getPendingPromotion(ctx)}, 1)
+}
+
+func (p *Pool) acquire(ctx context.Context, owner class, amount int64) (*Lease, error) {
 	lease, err := p.enqueue(owner, amount)
 	if err != nil || lease.granted == nil {
 		return lease, err

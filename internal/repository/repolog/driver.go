@@ -12,7 +12,6 @@ import (
 
 	"github.com/veltrane/packlog/internal/objstore"
 	"github.com/veltrane/packlog/internal/repository/commitpolicy"
-	"github.com/veltrane/packlog/internal/repository/keys"
 	"github.com/veltrane/packlog/internal/repository/repostate"
 )
 
@@ -57,7 +56,7 @@ func (d *driver) runPolicy(ctx context.Context) error {
 
 func (d *driver) newObservation(current position) *commitpolicy.Observation {
 	state, queue := current.state, d.queue.describe()
-	queue.IsThrottled = len(queue.Unread) > 0 && d.client.manifestReads.IsThrottled(keys.GetUploadsPrefix(d.reader.name, 0))
+	queue.IsThrottled = len(queue.Unread) > 0 && d.client.manifestReads.IsThrottled()
 	return &commitpolicy.Observation{
 		Now: time.Now(), Latency: d.client.latency.getMeans(), Backlog: d.describeBacklog(), Queue: queue,
 		Log: commitpolicy.Log{

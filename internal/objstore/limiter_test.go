@@ -18,9 +18,13 @@ const priorityTestRoundTrip = 50 * time.Millisecond
 
 // newRateLimitedStore throttles the requests past maxCount in each priorityTestRoundTrip.
 func newRateLimitedStore(maxCount int) objstore.Store {
+	return objstore.NewLimiter().Wrap(newStoreWithQuota(maxCount))
+}
+
+func newStoreWithQuota(maxCount int) objstore.Store {
 	var mutex sync.Mutex
 	tokens, refilledAt := float64(maxCount), time.Now()
-	return objstore.WithPriorities(objstore.Intercept(nil, func(context.Context, objstore.Request, objstore.Sender) (_ objstore.Response, err error) {
+	return objstore.Intercept(nil, func(context.Context, objstore.Request, objstore.Sender) (_ objstore.Response, err error) {
 		defer time.Sleep(priorityTestRoundTrip)
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -31,7 +35,7 @@ func newRateLimitedStore(maxCount int) objstore.Store {
 		}
 		tokens--
 		return objstore.Response{}, nil
-	}))
+	})
 }
 
 func measureGet(ctx context.Context, store objstore.Store) (time.Duration, error) {

@@ -1,0 +1,158 @@
+package objstore
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/veltrane/packlog/internal/process/admission"
+)
+
+// Requests of priority Low hold their size, between minLowPriorityBytes and maxLowPriorityBytes,
+// out of lowPriorityBytesInFlight for reads and as much for writes. That limits each to 256
+// connections, and bounds the queue that they can build on the link.
+const (
+	lowPriorityBytesInFlight = 128 << 20
+	minLowPriorityBytes      = 512 << 10
+	maxLowPriorityBytes      = 16 << 20
+	// maxLowPriorityPartCount limits the parts in flight of all uploads above maxLowPriorityBytes.
+	maxLowPriorityPartCount = 64
+)
+
+// requestClass orders requests by priority, highest first.
+type requestClass int
+
+const (
+	highClass requestClass = iota
+	lowClass
+	sweepClass
+	classCount
+)
+
+// throttleBudgets makes a class yield once the throttled share of the attempts exceeds about perAnswer/(1+perAnswer).
+// All instances observe the same share, so the priorities also hold between instances.
+var throttleBudgets = [classCount]throttleBudget{
+	highClass:  {burst: 16, perAnswer: 1, refillInterval: 125 * time.Millisecond},
+	lowClass:   {burst: 4, perAnswer: 1.0 / 20, refillInterval: 333 * time.Millisecond},
+	sweepClass: {burst: 2, perAnswer: 1.0 / 64, refillInterval: 2 * time.Second},
+}
+
+// prefixSegmentCount selects one top-level directory of one repository.
+const prefixSegmentCount = 3
+
+// Limiter shares the store's request rate and the link among all requests of one instance, in order of
+// priority. See journal/store-overload.md for the rate, and journal/instance-budget.md for the link.
+type Limiter struct {
+	// Reads and writes have separate quotas, and use opposite directions of the link.
+	reads, writes directionLimits
+	parts         *admission.Pool
+	admissions    admissionRate
+}
+
+type directionLimits struct {
+	lowPriorityBytes *admission.Pool
+	byClass          [classCount]*adaptiveLimit
+}
+
+// NewLimiter returns a Limiter that has seen no throttling.
+func NewLimiter() *Limiter {
+	return &Limiter{
+		reads: newDirectionLimits(), writes: newDirectionLimits(), parts: admission.NewPool(admission.PoolOptions{Capacity: maxLowPriorityPartCount}),
+	}
+}
+
+func newDirectionLimits() directionLimits {
+	limits := directionLimits{lowPriorityBytes: admission.NewPool(admission.PoolOptions{Capacity: lowPriorityBytesInFlight})}
+	for class, budget := range throttleBudgets {
+		limits.byClass[class] = newAdaptiveLimit(budget)
+	}
+	return limits
+}
+
+type (
+	partPoolKey struct{}
+	sweepKey    struct{}
+)
+
+// WithSweepPriority returns a context of priority Low whose requests are the first to yield when the store throttles.
+func WithSweepPriority(ctx context.Context) context.Context {
+	return context.WithValue(admission.WithPriority(ctx, admission.Low), sweepKey{}, true)
+}
+
+func getRequestClass(ctx context.Context) requestClass {
+	switch {
+	case admission.GetPriority(ctx) == admission.High:
+		return highClass
+	case ctx.Value(sweepKey{}) != nil:
+		return sweepClass
+	default:
+		return lowClass
+	}
+}
+
+// AwaitCapacity delays a new client request for repository while the store throttles reads, so that the pushes in progress commit first.
+func (l *Limiter) AwaitCapacity(ctx context.Context, repository string) error {
+	return l.admissions.awaitAdmission(ctx, repository)
+}
+
+// Wrap returns a Store whose attempts l limits. store must not retry.
+func (l *Limiter) Wrap(store Store) Store {
+	return Intercept(store, func(ctx context.Context, request Request, send Sender) (response Response, err error) {
+		limits, class := &l.writes, getRequestClass(ctx)
+		if request.Kind.isRead() {
+			limits = &l.reads
+		}
+		if entry := getQueueEntry(ctx); entry != nil {
+			response, err = entry.sendInTurn(ctx, send)
+		} else {
+			response, err = l.sendWithPermit(ctx, limits, class, request, send)
+		}
+		if class == highClass && request.Kind.isRead() {
+			l.admissions.recordResult(err)
+		}
+		for _, lowerLimit := range limits.byClass[class+1:] {
+			lowerLimit.recordResult(err, true)
+		}
+		return response, err
+	})
+}
+
+func (l *Limiter) sendWithPermit(ctx context.Context, limits *directionLimits, class requestClass, request Request, send Sender) (Response, error) {
+	permit, err := limits.byClass[class].acquirePermit(ctx, admission.Waiter{Tenant: getRatePrefix(request.Key), IsRetry: ctx.Value(retriedKey{}) != nil})
+	if err != nil {
+		return Response{}, err
+	}
+	defer permit.Release()
+	isLargePut := request.Kind == KindPut && request.Size > maxLowPriorityBytes
+	if isLargePut {
+		permit.Release() // The duration of the upload has no bound.
+	}
+	if class != highClass && isLargePut {
+		ctx = context.WithValue(ctx, partPoolKey{}, l.parts)
+	} else if class != highClass {
+		connection, err := limits.lowPriorityBytes.Acquire(ctx, min(max(request.Size, minLowPriorityBytes), maxLowPriorityBytes))
+		if err != nil {
+			return Response{}, err
+		}
+		defer connection.Release()
+	}
+	return limits.byClass[class].sendAttempt(ctx, send)
+}
+
+func getRatePrefix(key string) string {
+	length := 0
+	for range prefixSegmentCount {
+		length += strings.IndexByte(key[length:], '/') + 1
+	}
+	return key[:length]
+}
+
+// AcquirePartConnection waits for the connection of one request of a large Put of priority Low,
+// which holds none between its requests. In any other context it returns nil at once.
+func AcquirePartConnection(ctx context.Context) (*admission.Lease, error) {
+	parts, isLargePut := ctx.Value(partPoolKey{}).(*admission.Pool)
+	if !isLargePut {
+		return nil, nil
+	}
+	return parts.Acquire(ctx, 1)
+}
