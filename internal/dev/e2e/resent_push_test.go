@@ -9,6 +9,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"regexp"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -57,6 +58,30 @@ func TestPushThroughHAProxyUsesANewConnection(t *testing.T) {
 	t.Parallel()
 	cluster, haproxy := startClusterWithHAProxy(t)
 	assertPushesUseNewConnections(t, InitRepository(t), FormatRemote(haproxy.URL, cluster.Token, "acme/app"), "HTTP/1.1")
+}
+
+// Over TLS 1.3, each connection costs two round trips and each request one: 7 by default, and 4 at least.
+func TestPushUsesFewConnectionsAndRequests(t *testing.T) {
+	t.Parallel()
+	checkCounts := func(t *testing.T, baseURL, token string) {
+		workspace, remote := InitRepository(t), FormatRemote(baseURL, token, NewRepositoryName())
+		push := func(options ...string) (connectionAndRequestCounts [2]int) {
+			workspace.CommitFile("file", generateRandomBytes(100+len(options)))
+			result := workspace.WithEnv("GIT_TRACE_CURL=1", "GIT_TRACE_CURL_NO_DATA=1").TryGit(append(options, "push", remote, "main")...)
+			require.Zero(t, result.ExitCode, result.Stderr)
+			return [2]int{strings.Count(result.Stderr, "Trying 127.0.0.1"), len(tracedRequestLine.FindAllString(result.Stderr, -1))}
+		}
+		assert.Equal(t, [2]int{2, 3}, push())
+		assert.Equal(t, [2]int{1, 2}, push("-c", "http.extraHeader=Authorization: Bearer "+token, "-c", "http.extraHeader=Idempotency-Key: second"))
+	}
+	t.Run("direct", func(t *testing.T) {
+		cluster := GetSharedCluster(t)
+		checkCounts(t, cluster.InstanceURLs[0], cluster.Token)
+	})
+	t.Run("HAProxy", func(t *testing.T) {
+		cluster, haproxy := startClusterWithHAProxy(t)
+		checkCounts(t, haproxy.URL, cluster.Token)
+	})
 }
 
 // pushWithLostResponse pushes main through a proxy that keeps its client's connection open,

@@ -97,7 +97,7 @@ func (h *GitHandler) serve(current *exchange, request *http.Request, repositoryP
 	current.operation = selected.operation
 	current.Header().Set("Cache-Control", "no-store")
 	if selected == &pushRoute && (isProbe(request) || request.Header.Get("Authorization") == "") {
-		preventResend(current)
+		preventResend(current, request)
 	}
 	current.err = h.authorizeAndServe(current, request, selected, repositoryPath, endpoint)
 	if current.err == nil || current.hasResponded() {

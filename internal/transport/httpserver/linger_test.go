@@ -42,8 +42,8 @@ type slowDownload struct {
 func startSlowHTTP2Download(ctx context.Context, t *testing.T, readInterval time.Duration) *slowDownload {
 	certificateSource := httptest.NewTLSServer(nil)
 	certificateSource.Close()
-	server := newTestServer(func(response http.ResponseWriter, _ *http.Request) {
-		preventResend(response)
+	server := newTestServer(func(response http.ResponseWriter, request *http.Request) {
+		preventResend(response, request)
 		_, _ = response.Write(make([]byte, slowResponseSize))
 	})
 	server.options.TLS = &tls.Config{Certificates: certificateSource.TLS.Certificates, MinVersion: tls.VersionTLS12}

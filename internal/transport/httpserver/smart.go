@@ -35,7 +35,7 @@ func (h *GitHandler) advertisePush(response http.ResponseWriter, request gitRequ
 	if err != nil {
 		return h.redirectIfRenamed(response, request, err)
 	}
-	preventResend(response)
+	preventResend(response, request.Request)
 	header := response.Header()
 	header.Set("Content-Type", "application/x-git-receive-pack-advertisement")
 	header.Set("Content-Length", strconv.FormatInt(advertisement.Size, 10))
@@ -48,7 +48,12 @@ func (h *GitHandler) advertisePush(response http.ResponseWriter, request gitRequ
 
 // preventResend closes the connection, with GOAWAY in HTTP/2, after a response that precedes a push.
 // libcurl silently resends a request that gets no response, but only on a reused connection.
-func preventResend(response http.ResponseWriter) { response.Header().Set("Connection", "close") }
+// That is harmless with an idempotency key, which git sends in all requests of a push or in none.
+func preventResend(response http.ResponseWriter, request *http.Request) {
+	if request.Header.Get(idempotencyKeyHeader) == "" {
+		response.Header().Set("Connection", "close")
+	}
+}
 
 // redirectIfRenamed returns err unless that reports a renamed repository.
 // The redirect is temporary, since the old name can be used again.
